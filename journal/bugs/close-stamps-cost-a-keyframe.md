@@ -1,6 +1,6 @@
 # Two encoders that opened with the same tables were taken for one
 
-**Found** by an independent check, whose report follows. `tests/cases/inputs/close-stamps-cost-a-keyframe.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/close-stamps-cost-a-keyframe.py` showed it.
 
 Two encoders that start together are taken for one. A takeover then loses a further group of pictures, and the gap log is wrong both ways. Same flag as later-encoder-takes-over-late.md, set another way.
 

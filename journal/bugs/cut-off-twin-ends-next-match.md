@@ -1,6 +1,6 @@
 # A twin that was cut off told viewers that a live match had ended
 
-**Found** by an independent check of the fix for [next-match-takes-viewers-end](next-match-takes-viewers-end.md), which caused it. Behind the example proxy, 27 of 40 requests got the last match's ended playlist. `tests/cases/decisions/cut-off-twin-ends-next-match.py` shows it.
+**Found** by an independent check of the fix for [next-match-takes-viewers-end](next-match-takes-viewers-end.md), which caused it. Behind the example proxy, 27 of 40 requests got the last match's ended playlist. `tests/cases/viewers/cut-off-twin-ends-next-match.py` shows it.
 
 **Cause.** The edge took "I have no segment of the next match" for "it has not begun".
 

@@ -1,6 +1,6 @@
 # A step in the stamps made a standby's frames 150 ms late
 
-**Found** by an independent check, whose report follows. `tests/cases/inputs/stamp-step-moves-playout.py` showed it.
+**Found** by an independent check, whose report follows. `tests/cases/sources/stamp-step-moves-playout.py` showed it.
 
 New with the change (81b3f22): after a takeover, a step of the encoder's stamps makes every edge pause and play 150 ms later at once.
 Promise: SOURCE-2 and docs/redundancy.md (inputs within 200 ms: edges see nothing); B3 by the feed's capture times.

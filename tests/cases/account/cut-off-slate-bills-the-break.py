@@ -14,10 +14,9 @@ from tests.rig.loopback.plans import TWO_SOURCES
 from tests.rig.loopback.sandbox import firewall
 from tests.rig.ts import frames
 
-PLAN = TWO_SOURCES
 feed, sinks = frames(clip(62)), (Sink(6000), Sink(6001))
 zero = int(time.time()) + 2
-write(PLAN + f'[matches.early]\nfeeds = ["final"]\nfrom = {date(zero + 5)}\nuntil = {date(zero + 20)}\n'
+write(TWO_SOURCES + f'[matches.early]\nfeeds = ["final"]\nfrom = {date(zero + 5)}\nuntil = {date(zero + 20)}\n'
       f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(zero + 50)}\nuntil = {date(zero + 60)}\n')
 must("plan", "desk/cup.toml")
 install("source", "venue", "relay", "oslo", "rome")

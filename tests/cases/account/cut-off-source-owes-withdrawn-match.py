@@ -4,44 +4,21 @@ Right outcome: rome, which never had the match, is not charged for it.
 With the argument `control`, the first source is killed and restarted, and not cut off."""
 import time
 
-from tests.rig.case import CONTROL, verdict
+from tests.rig.case import verdict
 from tests.rig.loopback import desk
 from tests.rig.loopback.clips import clip
 from tests.rig.loopback.decoders import Sink
-from tests.rig.loopback.desk import date, deploy, must, nodes, report_by_feed, start, until
+from tests.rig.loopback.desk import deploy, must, report_by_feed, start, until
 from tests.rig.loopback.encoders import encode
-from tests.rig.loopback.plans import TWO_SOURCES
-from tests.rig.loopback.sandbox import firewall
+from tests.rig.loopback.situations.matches import lose_venue, regain_venue, two_sources_with_semi
 from tests.rig.ts import frames
 
 desk.PATIENCE_S = 40
 
-
-def lose_venue():
-    nodes["venue"].kill() if CONTROL else firewall("udp dport 7003 drop", "udp sport 7003 drop")
-
-
-def regain_venue():
-    start("venue") if CONTROL else firewall()
-
-
-PLAN = TWO_SOURCES
 feed, sinks = frames(clip(85)), [Sink(6000), Sink(6001)]
 zero = int(time.time()) + 1
 
-
-def match(begins, ends):
-    return PLAN + f"""[matches.semi]
-feeds = ["final"]
-from = {date(zero + begins)}
-until = {date(zero + ends)}
-[[rights]]
-matches = ["semi"]
-to = ["oslo", "rome"]
-"""
-
-
-start(*deploy(match(32, 60)))
+start(*deploy(two_sources_with_semi(zero + 32, zero + 60)))
 encode(feed, 5000, 5001)
 until(zero + 13)
 lose_venue()

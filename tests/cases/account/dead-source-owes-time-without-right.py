@@ -17,11 +17,10 @@ from tests.rig.ts import frames
 FPS = 30
 desk.PATIENCE_S = 40
 
-PLAN = ONE_RELAY
 feed = frames(clip(65))
 first = int(time.time()) + 10
 ends, again = first + 12, first + 42
-write(PLAN + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
+write(ONE_RELAY + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
       f'[matches.early]\nfeeds = ["final"]\nfrom = {date(first)}\nuntil = {date(ends)}\n'
       f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(again)}\nuntil = {date(again + 8)}\n'
       '[[rights]]\nto = ["oslo"]\nmatches = ["early", "semi"]\n')

@@ -22,13 +22,12 @@ from tests.rig.ts import frames
 
 FPS = 30
 
-PLAN = ONE_RELAY
 DISK = "disk" in sys.argv[1:]
 feed = frames(clip(85))
 # Entries end at each tenth second, so this match ends 7 s into one.
 ends = (int(time.time()) + 39) // 10 * 10 + 7
 begins = ends - 20
-write(PLAN + 'oslo = { listen = "127.0.0.1:7005", status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
+write(ONE_RELAY + 'oslo = { listen = "127.0.0.1:7005", status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
       'rome = { listen = "127.0.0.1:7006", status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }\n'
       f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(begins)}\nuntil = {date(ends)}\n'
       '[[rights]]\nto = ["oslo"]\nmatches = ["semi"]\n[[rights]]\nto = ["rome"]\nfeeds = ["final"]\n')

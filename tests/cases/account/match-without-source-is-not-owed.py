@@ -17,12 +17,11 @@ from tests.rig.ts import frames
 FPS = 30
 desk.PATIENCE_S = 40
 
-PLAN = ONE_RELAY
 FROZEN = "frozen" in sys.argv[1:]
 feed = frames(clip(60))
 first = int(time.time()) + 10
 begins, ends = first + 25, first + 40
-write(PLAN + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
+write(ONE_RELAY + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
       'rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }\n'
       f'[matches.early]\nfeeds = ["final"]\nfrom = {date(first)}\nuntil = {date(first + 6)}\n'
       f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(begins)}\nuntil = {date(ends)}\n'

@@ -15,10 +15,9 @@ from tests.rig.ts import frames
 
 FPS = 30
 
-PLAN = ONE_RELAY
 feed = frames(clip(55))
 second = ', feeds.final.outputs = "udp://127.0.0.1:6000"' if CONTROL else ""
-write(PLAN + 'oslo-1 = { site = "oslo", status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6001" }\n'
+write(ONE_RELAY + 'oslo-1 = { site = "oslo", status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6001" }\n'
       'oslo-2 = { site = "oslo", status.listen = 7083 %s }\n' % second)
 code, said = run("plan", "desk/cup.toml")
 if code != 0:

@@ -14,11 +14,9 @@ from tests.rig.ts import frames
 
 FPS = 30
 
-PLAN = ONE_RELAY
-
 
 def plan(site):
-    write(PLAN + "".join(f'host-{n} = {{ site = "{site}", status.listen = {7082 + n}, feeds.final.outputs = "udp://127.0.0.1:600{n}" }}\n' for n in (0, 1)))
+    write(ONE_RELAY + "".join(f'host-{n} = {{ site = "{site}", status.listen = {7082 + n}, feeds.final.outputs = "udp://127.0.0.1:600{n}" }}\n' for n in (0, 1)))
 
 
 feed = frames(clip(85))

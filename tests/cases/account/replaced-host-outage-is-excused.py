@@ -14,9 +14,8 @@ from tests.rig.ts import frames
 
 FPS = 30
 
-PLAN = ONE_RELAY
 feed = frames(clip(75))
-write(PLAN + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
+write(ONE_RELAY + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
       'rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }\n')
 run("plan", "desk/cup.toml")
 install("source", "relay", "oslo", "rome")

@@ -14,12 +14,10 @@ from tests.rig.ts import frames
 
 FPS = 30
 
-PLAN = ONE_RELAY
-
 
 def plan(takes):
     outputs = ', feeds.final.outputs = "udp://127.0.0.1:6000"' if "final" in takes else ""
-    write(PLAN + f'oslo = {{ status.listen = 7082, takes = {json.dumps(takes)} {outputs} }}\n'
+    write(ONE_RELAY + f'oslo = {{ status.listen = 7082, takes = {json.dumps(takes)} {outputs} }}\n'
           'rome = { status.listen = 7083, takes = ["final"], feeds.final.outputs = "udp://127.0.0.1:6001" }\n'
           '[feeds.other]\nsources = ["source"]\ninput = "udp://127.0.0.1:5001"\n'
           f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(begins)}\nuntil = {date(ends)}\n')

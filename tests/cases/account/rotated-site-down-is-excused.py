@@ -16,11 +16,10 @@ from tests.rig.ts import frames
 
 FPS = 30
 
-PLAN = ONE_RELAY
 feed = frames(clip(70))
 begins = int(time.time()) + 30
 ends = begins + 15
-write(PLAN + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
+write(ONE_RELAY + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
       'rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }\n'
       'lima = { status.listen = 7084, feeds.final.outputs = "udp://127.0.0.1:6002" }\n'
       f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(begins)}\nuntil = {date(ends)}\n')

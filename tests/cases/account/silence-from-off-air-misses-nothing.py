@@ -6,33 +6,17 @@ import json, time
 
 from tests.rig.case import BIN, CONTROL, verdict
 from tests.rig.loopback.clips import clip
-from tests.rig.loopback.decoders import Sink, lacks
-from tests.rig.loopback.desk import date, file, install, nodes, run, start, write
-from tests.rig.loopback.encoders import encode
-from tests.rig.loopback.plans import plan
+from tests.rig.loopback.decoders import lacks
+from tests.rig.loopback.desk import file, nodes, start
 from tests.rig.loopback.sandbox import sh
+from tests.rig.loopback.situations.matches import start_semi
 from tests.rig.ts import frames
 
 FPS = 30
 
-HOSTS = "source", "relay", "oslo", "rome"
-
 feed = frames(clip(65))
 begins = int(time.time()) + 18
-write(plan(tail=f"""[matches.semi]
-feeds = ["final"]
-from = {date(begins)}
-until = {date(begins + 35)}
-[[rights]]
-matches = ["semi"]
-to = ["oslo"]
-[[rights]]
-feeds = ["final"]
-to = ["rome"]"""))
-run("plan", "desk/cup.toml")
-install(*HOSTS)
-start(*HOSTS)
-oslo, rome, sent = Sink(6000), Sink(6001), encode(feed, 5000)
+oslo, rome, sent = start_semi(feed, begins)
 time.sleep(begins + (2 if CONTROL else -8) - time.time())
 nodes["source"].kill()
 time.sleep(begins + 18 - time.time())

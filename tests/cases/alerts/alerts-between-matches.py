@@ -18,10 +18,9 @@ from tests.rig.ts import frames
 FPS = 30
 desk.PATIENCE_S = 40
 
-PLAN = ONE_RELAY
 feed = frames(clip(10 if CONTROL else 85))
 begins = int(time.time()) + 36000
-write(PLAN + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
+write(ONE_RELAY + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
       'rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }\n'
       f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(begins)}\nuntil = {date(begins + 7200)}\n')
 run("plan", "desk/cup.toml")

@@ -17,10 +17,9 @@ from tests.rig.loopback.viewers import open_url
 from tests.rig.ts import frames
 
 EARLY = "early" in sys.argv[1:]
-PLAN = TWO_SOURCES
 feed, sinks = frames(clip(55)), (Sink(6000), Sink(6001))
 zero = int(time.time()) + 2
-write(PLAN + f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(zero)}\nuntil = {date(zero + 20)}\n')
+write(TWO_SOURCES + f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(zero)}\nuntil = {date(zero + 20)}\n')
 must("plan", "desk/cup.toml")
 install("source", "venue", "relay", "oslo", "rome")
 start("source", "venue", "relay", "oslo", "rome")

@@ -14,10 +14,9 @@ from tests.rig.ts import frames
 
 FPS = 30
 
-PLAN = ONE_RELAY
 feed = frames(clip(35))
 begins = int(time.time()) + 14
-write(PLAN.replace("7080 }", '7080, status.others = ["127.0.0.1:7090"] }\nsecond = { address = "127.0.0.1:7010", status.listen = 7090 }')
+write(ONE_RELAY.replace("7080 }", '7080, status.others = ["127.0.0.1:7090"] }\nsecond = { address = "127.0.0.1:7010", status.listen = 7090 }')
       + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000", feeds.other.outputs = "udp://127.0.0.1:6001" }\n'
       '[feeds.other]\nsources = ["second"]\ninput = "udp://127.0.0.1:5001"\n'
       f'[matches.semi]\nfeeds = ["other"]\nfrom = {date(begins)}\nuntil = {date(begins + 600)}\n')

@@ -13,10 +13,9 @@ from tests.rig.loopback.services import start_prometheus
 from tests.rig.loopback.viewers import open_url
 from tests.rig.ts import frames
 
-PLAN = TWO_SOURCES
 feed, sinks = frames(clip(50)), (Sink(6000), Sink(6001))
 zero = int(time.time()) + 2
-write(PLAN + "".join(f'[matches.{name}]\nfeeds = ["final"]\nfrom = {date(zero + begins)}\nuntil = {date(zero + ends)}\n'
+write(TWO_SOURCES + "".join(f'[matches.{name}]\nfeeds = ["final"]\nfrom = {date(zero + begins)}\nuntil = {date(zero + ends)}\n'
                      for name, begins, ends in (("first", 0, 20), ("second", 9000, 9900))))
 must("plan", "desk/cup.toml")
 install("source", "venue", "relay", "oslo", "rome")

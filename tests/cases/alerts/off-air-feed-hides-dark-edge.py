@@ -15,10 +15,9 @@ from tests.rig.ts import frames
 
 FPS = 30
 
-PLAN = ONE_RELAY
 feed = frames(clip(12))
 now = int(time.time())
-write(PLAN + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000", feeds.other.outputs = "udp://127.0.0.1:6001" }\n'
+write(ONE_RELAY + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000", feeds.other.outputs = "udp://127.0.0.1:6001" }\n'
       '[feeds.other]\nsources = ["source"]\ninput = "udp://127.0.0.1:5001"\n'
       f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(now)}\nuntil = {date(now + 600)}\n'
       f'[matches.late]\nfeeds = ["other"]\nfrom = {date(now + 7200)}\nuntil = {date(now + 9000)}\n'

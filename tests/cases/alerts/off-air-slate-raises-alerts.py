@@ -14,9 +14,8 @@ from tests.rig.loopback.services import start_prometheus
 from tests.rig.loopback.viewers import open_url
 from tests.rig.ts import frames
 
-PLAN = TWO_SOURCES
 feed, sinks = frames(clip(50)), (Sink(6000), Sink(6001))
-write(PLAN)
+write(TWO_SOURCES)
 must("plan", "desk/cup.toml")
 install("source", "venue", "relay", "oslo", "rome")
 start("source", "venue", "relay", "oslo", "rome")

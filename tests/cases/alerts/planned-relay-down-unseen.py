@@ -15,10 +15,9 @@ from tests.rig.ts import frames
 
 FPS = 30
 
-PLAN = ONE_RELAY
 feed = frames(clip(50))
 more = "".join(f'relay-{n} = {{ address = "127.0.0.1:700{n}", status.listen = 709{n} }}\n' for n in (2, 3))
-write(PLAN.replace("[edges]", more + "[edges]") + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
+write(ONE_RELAY.replace("[edges]", more + "[edges]") + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
       'rome = { status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }\n')
 HOSTS = "source", "relay", "relay-2", "relay-3", "oslo", "rome"
 run("plan", "desk/cup.toml")

@@ -17,12 +17,11 @@ from tests.rig.ts import frames
 
 FPS = 30
 
-PLAN = ONE_RELAY
 OLD, NEW = "leaked-token-0123456789", "fresh-token-0123456789"
 
 
 def plan(token, *outputs):
-    write(PLAN + f'oslo = {{ status.listen = 7082, feeds.final.outputs = {json.dumps(outputs)}, '
+    write(ONE_RELAY + f'oslo = {{ status.listen = 7082, feeds.final.outputs = {json.dumps(outputs)}, '
           f'viewers = {{ listen = "127.0.0.1:8080", tokens = ["{token}"], threads = 1 }} }}\n')
 
 

@@ -10,9 +10,8 @@ from tests.rig.loopback.plans import ONE_RELAY
 
 FPS = 30
 
-PLAN = ONE_RELAY
 begins = int(time.time()) + (3600 if CONTROL else 12)
-write(PLAN + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
+write(ONE_RELAY + 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" }\n'
       f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(begins)}\nuntil = {date(begins + 600)}\n')
 run("plan", "desk/cup.toml")
 install("source", "relay", "oslo")

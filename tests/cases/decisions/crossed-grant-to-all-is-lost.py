@@ -10,7 +10,7 @@ from tests.rig.loopback.decoders import gets, playing
 from tests.rig.loopback.desk import file, must, nodes, run, start, stop
 from tests.rig.loopback.encoders import encode_clip
 from tests.rig.loopback.sandbox import firewall
-from tests.rig.loopback.situations import admit_two_sides
+from tests.rig.loopback.situations.rights import admit_two_sides
 
 if "upgrade" in sys.argv:
     case.BIN = os.environ["BEFORE"]

@@ -9,7 +9,7 @@ from tests.rig.loopback.decoders import gets, playing
 from tests.rig.loopback.desk import file, must, run, start
 from tests.rig.loopback.encoders import encode_clip
 from tests.rig.loopback.sandbox import firewall
-from tests.rig.loopback.situations import admit_two_sides
+from tests.rig.loopback.situations.rights import admit_two_sides
 
 KEY = "cup.admitting-key"
 sinks = admit_two_sides("lima", "paris", "rome")

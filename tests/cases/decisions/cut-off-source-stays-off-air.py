@@ -5,31 +5,21 @@ Right outcome: the report has those seconds as unrecorded, as it does until the 
 With the argument `control`, the first source is killed and restarted, and not cut off."""
 import time
 
-from tests.rig.case import CONTROL, verdict
+from tests.rig.case import verdict
 from tests.rig.loopback import desk
 from tests.rig.loopback.clips import clip
 from tests.rig.loopback.decoders import Sink
 from tests.rig.loopback.desk import date, deploy, must, nodes, report_by_feed, start, until
 from tests.rig.loopback.encoders import encode, play, udp
 from tests.rig.loopback.plans import TWO_SOURCES
-from tests.rig.loopback.sandbox import firewall
+from tests.rig.loopback.situations.matches import lose_venue, regain_venue
 from tests.rig.ts import frames
 
 desk.PATIENCE_S = 40
 
-
-def lose_venue():
-    nodes["venue"].kill() if CONTROL else firewall("udp dport 7003 drop", "udp sport 7003 drop")
-
-
-def regain_venue():
-    start("venue") if CONTROL else firewall()
-
-
-PLAN = TWO_SOURCES
 feed, sinks = frames(clip(85)), [Sink(6000), Sink(6001)]
 zero = int(time.time()) + 1
-start(*deploy(PLAN))
+start(*deploy(TWO_SOURCES))
 sends = [udp(5000), udp(5001)]
 play(feed[:240], lambda part: [send(part) for send in sends])
 must("off-air", "hosts/source/node.toml")

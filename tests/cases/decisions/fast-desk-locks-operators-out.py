@@ -9,10 +9,9 @@ from tests.rig.loopback.desk import file, install, must, run, run_in_one_line, s
 from tests.rig.loopback.encoders import encode_clip
 from tests.rig.loopback.plans import VENUE_WITH_OPERATOR
 
-PLAN = VENUE_WITH_OPERATOR
 HOSTS = "venue", "relay", "oslo", "rome"
 oslo, rome = Sink(6000), Sink(6001)
-write(PLAN + '[[rights]]\nfeeds = "final"\nto = ["oslo", "rome"]\n')
+write(VENUE_WITH_OPERATOR + '[[rights]]\nfeeds = "final"\nto = ["oslo", "rome"]\n')
 must("plan", "desk/cup.toml")
 install(*HOSTS)
 encode_clip(50, 5000)

@@ -9,7 +9,7 @@ from tests.rig.loopback.clips import clip
 from tests.rig.loopback.decoders import Sink
 from tests.rig.loopback.desk import file, must, run, start, stop
 from tests.rig.loopback.sandbox import firewall
-from tests.rig.loopback.situations import admit_replaceable_source, give_controls, judge_that_controls_stay_undone, undo_controls
+from tests.rig.loopback.situations.controls import admit_replaceable_source, give_controls, judge_that_controls_stay_undone, undo_controls
 from tests.rig.ts import frames
 
 KEY = "cup.admitting-key"

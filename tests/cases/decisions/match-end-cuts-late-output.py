@@ -16,13 +16,12 @@ from tests.rig.ts import frames, packets, pid
 
 FPS = 30
 
-PLAN = ONE_RELAY
 HLS = "hls" in sys.argv[1:]
 feed = frames(clip(45))
 begins = int(time.time()) + 16
 ends = begins + 12
 end = 'viewers = { listen = "127.0.0.1:8080", open = true, threads = 1 }' if HLS else 'feeds.final.outputs = "udp://127.0.0.1:6000?offset=800ms"'
-write(PLAN + f'oslo = {{ status.listen = 7082, {end} }}\n[matches.semi]\nfeeds = ["final"]\nfrom = {date(begins)}\nuntil = {date(ends)}\n'
+write(ONE_RELAY + f'oslo = {{ status.listen = 7082, {end} }}\n[matches.semi]\nfeeds = ["final"]\nfrom = {date(begins)}\nuntil = {date(ends)}\n'
       '[[rights]]\nto = ["oslo"]\n' + ('feeds = ["final"]\n' if CONTROL else 'matches = ["semi"]\n'))
 run("plan", "desk/cup.toml")
 install("source", "relay", "oslo")

@@ -15,10 +15,9 @@ from tests.rig.ts import frames
 
 FPS = 30
 
-PLAN = ONE_RELAY
 EDGE = 'oslo = { status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:6000" %s }\n'
 feed = frames(clip(40))
-write(PLAN + EDGE % "")
+write(ONE_RELAY + EDGE % "")
 run("plan", "desk/cup.toml")
 install("source", "relay", "oslo")
 start("source", "relay", "oslo")
@@ -31,7 +30,7 @@ time.sleep(5)
 if not CONTROL:
     run("keys", "revoke", "desk/cup.admitting-key", "oslo", "--keep", "oslo.key")
     run("revoke", file("source"), "oslo.revocation")
-write(PLAN + EDGE % ', downlink = "50 Mbps"')
+write(ONE_RELAY + EDGE % ', downlink = "50 Mbps"')
 code, said = run("plan", "desk/cup.toml")
 if code != 0 or "revoked" in said and "new key" not in said:
     verdict(not CONTROL, f"plan said {said.strip()!r}")

@@ -5,38 +5,12 @@ With the argument `control`, `lockstep plan` is not run before the apply."""
 import time
 
 from tests.rig.case import CONTROL, verdict
-from tests.rig.loopback.decoders import Sink, gets, playing
-from tests.rig.loopback.desk import file, install, must, run, start, write
-from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.decoders import gets
+from tests.rig.loopback.desk import file, must, run
 from tests.rig.loopback.sandbox import firewall
+from tests.rig.loopback.situations.rights import withdraw_at_cut_off_desk
 
-PLAN = """name = "cup"
-[feeds.final]
-sources = ["source"]
-input = "udp://127.0.0.1:5000"
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080 }
-[relays]
-south = { address = "127.0.0.1:7002", status.listen = 7082 }
-north = { address = "127.0.0.1:7001", status.listen = 7081 }
-[edges]
-oslo = { listen = "127.0.0.1:7003", status.listen = 7083 }
-rome = { listen = "127.0.0.1:7004", feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7084 }
-[[rights]]
-feeds = ["final"]
-to = ["oslo", "rome"]
-"""
-write(PLAN)
-must("plan", "desk/cup.toml")
-HOSTS = "source", "north", "south", "oslo", "rome"
-install(*HOSTS)
-sink = Sink(6000)
-encode_clip(80, 5000)
-start(*HOSTS)
-playing(sink)
-REST = "{ 7000, 7001, 7003, 7004 }"
-firewall(f"udp sport {REST} udp dport {REST} accept", f"udp sport {REST} udp dport != 6000 drop", f"udp dport {REST} drop")
-write(PLAN.replace(', "rome"]', "]"))
+sink = withdraw_at_cut_off_desk()
 if not CONTROL:
     must("plan", "desk/cup.toml")
 if "No source has the plan" not in run("apply", "desk/cup.toml")[1]:

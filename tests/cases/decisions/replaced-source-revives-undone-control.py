@@ -4,25 +4,16 @@ Right outcome: what was undone stays undone, so the site plays at 1.2 s from its
 import time
 
 from tests.rig.case import CONTROL
-from tests.rig.loopback.clips import clip
-from tests.rig.loopback.decoders import Sink
-from tests.rig.loopback.desk import install, must, run, start, stop, write
+from tests.rig.loopback.desk import install, run, start, stop, write
 from tests.rig.loopback.plans import VENUE
-from tests.rig.loopback.situations import give_controls, judge_that_controls_stay_undone, undo_controls
-from tests.rig.ts import frames
+from tests.rig.loopback.situations.controls import give_controls, judge_that_controls_stay_undone, start_venue, undo_controls
 
-PLAN = VENUE
-feed, sink = frames(clip(10)), Sink(6000)
-write(PLAN)
-must("plan", "desk/cup.toml")
-install("venue", "relay", "oslo")
-start("venue", "relay", "oslo")
-time.sleep(4)
+feed, sink = start_venue()
 if not CONTROL:
     give_controls("desk/cup.admitting-key")
     undo_controls()
 stop("venue")
-write(PLAN.replace("venue", "studio"))
+write(VENUE.replace("venue", "studio"))
 run("apply", "desk/cup.toml")
 install("studio")
 start("studio")

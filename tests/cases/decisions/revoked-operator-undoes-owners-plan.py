@@ -15,11 +15,9 @@ from tests.rig.ts import frames
 
 FPS = 30
 
-PLAN = ONE_RELAY
-
 
 def plan(port, holders):
-    write('operators = ["anna"]\n' + PLAN + f'oslo = {{ status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:{port}" }}\n'
+    write('operators = ["anna"]\n' + ONE_RELAY + f'oslo = {{ status.listen = 7082, feeds.final.outputs = "udp://127.0.0.1:{port}" }}\n'
           f'rome = {{ status.listen = 7083, feeds.final.outputs = "udp://127.0.0.1:6001" }}\n[[rights]]\nfeeds = ["final"]\nto = {json.dumps(holders)}\n')
 
 

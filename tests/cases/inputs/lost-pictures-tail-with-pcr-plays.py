@@ -4,11 +4,11 @@ Right outcome: no part of a frame whose picture was lost is played, and each los
 With `control` the part that comes holds no PCR."""
 import time
 
-from tests.rig.case import CONTROL, verdict
+from tests.rig.case import CONTROL
 from tests.rig.loopback.chain import Chain
 from tests.rig.loopback.clips import clip
-from tests.rig.loopback.encoders import play, rtp, udp
 from tests.rig.loopback.sandbox import DIR
+from tests.rig.loopback.situations.streams import judge_that_only_whole_frames_play
 from tests.rig.ts import frames, packets, pid
 
 feed = frames(clip(15, mux="-omit_video_pes_length 0 -muxrate 1000k -pes_payload_size 300"))
@@ -28,11 +28,4 @@ for moment in 4, 8, 12:
     lost |= set(range(next(i for i, (_, n, _) in enumerate(datagrams) if n == datagrams[back][1] - 42) + 1, back))
 rig = Chain(input="rtp://127.0.0.1:5000", outputs=[DIR + "/all.ts"])
 time.sleep(1)
-send, numbers = udp(), iter(range(len(datagrams)))
-play([(t, data) for t, _, data in datagrams], rtp(lambda datagram: next(numbers) in lost or send(datagram)))
-time.sleep(2.5)
-played = open("all.ts", "rb").read()
-whole = [data for _, data in feed if data in played]
-foreign, missing = len(played) - sum(map(len, whole)), len(feed) - len(whole)
-verdict(rig.alive() and not foreign and rig.gaps() >= missing,
-        f"{foreign} bytes were played that are in no whole frame; {missing} frames were not played, and {rig.gaps()} were logged as gaps")
+judge_that_only_whole_frames_play(rig, feed, [(t, data) for t, _, data in datagrams], lost)

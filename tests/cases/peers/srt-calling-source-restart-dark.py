@@ -3,11 +3,10 @@
 Right outcome: the edge is back within 2 s (docs/redundancy.md). With `control` the source is stopped with SIGTERM instead."""
 import time
 
-from tests.rig.case import CONTROL, verdict
 from tests.rig.loopback.chain import Chain
 from tests.rig.loopback.clips import clip
-from tests.rig.loopback.encoders import SrtSender, play
-from tests.rig.threads import later
+from tests.rig.loopback.encoders import SrtSender
+from tests.rig.loopback.situations.streams import judge_return_after_source_is_killed
 from tests.rig.ts import frames
 
 feed = frames(clip(16, mux="-omit_video_pes_length 0"))
@@ -15,17 +14,4 @@ send = SrtSender("srt://127.0.0.1:5000?mode=listener")
 rig = Chain("srt://127.0.0.1:5000")
 time.sleep(2)
 
-
-def restart():
-    if CONTROL:
-        rig.nodes["source"].terminate()
-        rig.nodes["source"].wait()
-    rig.restart("source")
-
-
-later(6, restart)
-play(feed, send)
-time.sleep(2)
-times = rig.sink.times
-dark = max(b - a for a, b in zip(times, times[1:]))
-verdict(rig.alive() and dark <= 2, f"the edge was dark for {dark:.1f} s")
+judge_return_after_source_is_killed(rig, feed, send)

@@ -9,17 +9,16 @@ from tests.rig.loopback.desk import file, install, must, start, stop, write
 from tests.rig.loopback.encoders import encode_clip
 from tests.rig.loopback.plans import VENUE_WITH_OPERATOR
 
-PLAN = VENUE_WITH_OPERATOR
 HOSTS = "venue", "relay", "oslo", "rome"
 oslo, rome = Sink(6000), Sink(6001)
 KEY, new = "desk/cup.admitting-key", Sink(6002)
-write(PLAN)
+write(VENUE_WITH_OPERATOR)
 must("plan", "desk/cup.toml")
 install(*HOSTS)
 encode_clip(60, 5000)
 start(*HOSTS)
 playing(oslo, rome)
-write(PLAN.replace("6001", "6002"))
+write(VENUE_WITH_OPERATOR.replace("6001", "6002"))
 must("apply", "desk/cup.toml")
 if not CONTROL:
     must("keys", "admit", KEY, "edge", "rome", "--replace")

@@ -6,7 +6,8 @@ import time
 from tests.rig.case import CONTROL, verdict
 from tests.rig.loopback.chain import Chain
 from tests.rig.loopback.encoders import play, rtp, udp
-from tests.rig.loopback.sandbox import DIR, firewall, sh
+from tests.rig.loopback.sandbox import DIR, sh
+from tests.rig.loopback.situations.streams import cut_off_leader
 from tests.rig.threads import later
 from tests.rig.ts import frames
 
@@ -15,16 +16,7 @@ rig = Chain(input="rtp://127.0.0.1:5000", outputs=[DIR + "/all.ts"])
 rig.add_standby()
 time.sleep(4)
 
-
-def cut():
-    firewall("udp dport 7000 drop", "udp sport 7000 drop")
-    while "leading from" not in open("standby.log").read():
-        time.sleep(.005)
-    time.sleep(3 if CONTROL else 0)
-    firewall()
-
-
-later(10.4, cut)
+later(10.4, lambda: cut_off_leader(3 if CONTROL else 0))
 later(2, lambda: play(feed, rtp(udp(5002))))
 play(feed, rtp(udp()))
 time.sleep(5)

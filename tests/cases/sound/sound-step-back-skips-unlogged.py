@@ -7,7 +7,7 @@ from tests.rig.case import CONTROL
 from tests.rig.loopback.chain import Chain
 from tests.rig.loopback.encoders import play, rtp, udp
 from tests.rig.loopback.sandbox import DIR, sh
-from tests.rig.loopback.situations import judge_that_sound_is_whole
+from tests.rig.loopback.situations.streams import judge_that_sound_is_whole
 from tests.rig.threads import later
 from tests.rig.ts import frames
 

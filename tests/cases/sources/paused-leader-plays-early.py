@@ -5,9 +5,8 @@ on. The standby takes over with no frame lost.
 
 Right outcome: frames are off for at most 0.4 s (docs/limits.md), so in each round at most 24 are over 12 ms off.
 Control: the machine's clocks run on during the pause."""
-import signal, time
-
 from tests.rig.case import main
+from tests.rig.internet.disturbances import pause
 from tests.rig.internet.tournament import LATENCY_S, Tournament
 
 ROUNDS, ROUND_S, PAUSE_S, MOST = [10, 25, 40], 15, 3, 24
@@ -19,13 +18,7 @@ def check(control):
         rig.start(seconds=ROUNDS[-1] + ROUND_S, rtp_in=True)
         for start in ROUNDS:
             leader = rig.busiest_source(until=start)
-            rig.world.signal(leader, signal.SIGSTOP)
-            began = time.time()
-            time.sleep(PAUSE_S)
-            if not control:
-                lost_s = time.time() - began
-                rig.clocks[leader].change(step_ms=-lost_s * 1e3, jump_ms=-lost_s * 1e3)
-            rig.world.signal(leader, signal.SIGCONT)
+            pause(rig, leader, PAUSE_S, with_its_clocks=not control)
         playout = rig.finish()["a"]
 
     worst, figures = 0, []

@@ -4,9 +4,8 @@ for 80 ms, as in a live migration: its oscillator and its date stand still.
 
 Right outcome: frames are off for at most 0.4 s (docs/limits.md), so in each round at most 24 are over 12 ms off.
 Control: the machine's clocks run on during the pause."""
-import signal, time
-
 from tests.rig.case import main
+from tests.rig.internet.disturbances import pause
 from tests.rig.internet.tournament import LATENCY_S, Tournament
 
 ROUNDS, ROUND_S, PAUSE_S, MOST = [9, 22, 35], 13, 0.08, 24
@@ -17,13 +16,7 @@ def check(control):
         rig.start(seconds=ROUNDS[-1] + ROUND_S, rtp_in=True)
         for start in ROUNDS:
             rig.wait_until(start)
-            rig.world.signal("s1", signal.SIGSTOP)
-            began = time.time()
-            time.sleep(PAUSE_S)
-            if not control:
-                lost_s = time.time() - began
-                rig.clocks["s1"].change(step_ms=-lost_s * 1e3, jump_ms=-lost_s * 1e3)
-            rig.world.signal("s1", signal.SIGCONT)
+            pause(rig, "s1", PAUSE_S, with_its_clocks=not control)
         playout = rig.finish()["a"]
 
     worst, figures = 0, []

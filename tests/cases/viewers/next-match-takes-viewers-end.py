@@ -18,12 +18,11 @@ from tests.rig.ts import frames, packets, pid
 FPS = 30
 desk.PATIENCE_S = 40
 
-PLAN = ONE_RELAY
 feed = frames(clip(60, "-c:v libx264 -preset ultrafast -g 60 -sc_threshold 0 -b:v 300k"))
 begins = int(time.time()) + 12
 ends = begins + 24
 again = ends + (60 if CONTROL else 8)
-write(PLAN + 'oslo = { status.listen = 7082, viewers = { listen = "127.0.0.1:8080", open = true, threads = 1 } }\n'
+write(ONE_RELAY + 'oslo = { status.listen = 7082, viewers = { listen = "127.0.0.1:8080", open = true, threads = 1 } }\n'
       f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(begins)}\nuntil = {date(ends)}\n'
       f'[matches.next]\nfeeds = ["final"]\nfrom = {date(again)}\nuntil = {date(again + 600)}\n'
       '[[rights]]\nto = ["oslo"]\nmatches = ["semi", "next"]\n')

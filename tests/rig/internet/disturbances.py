@@ -1,6 +1,7 @@
-"""Ways in which a site's line misleads its clock."""
+"""Ways in which a host's line or its machine misleads its clock."""
 
 import random
+import signal
 import socket
 import time
 from collections.abc import Callable, Sequence
@@ -51,3 +52,14 @@ def transfer(rig: Tournament, sender: str, receiver: str, window: int, until: fl
 
     in_background(repeat, lambda: out.sendall(bytes(16384)))
     in_background(repeat, lambda: into.recv(1 << 20))
+
+
+def pause(rig: Tournament, node: str, seconds: float, with_its_clocks: bool) -> None:
+    """Stops the node for that long. A paused virtual machine's clocks stand still as well."""
+    rig.world.signal(node, signal.SIGSTOP)
+    began = time.time()
+    time.sleep(seconds)
+    if with_its_clocks:
+        lost_ms = (time.time() - began) * 1e3
+        rig.clocks[node].change(step_ms=-lost_ms, jump_ms=-lost_ms)
+    rig.world.signal(node, signal.SIGCONT)

@@ -79,6 +79,12 @@ def host(role: str, name: str, text: str, *admit: str) -> None:
     Path(f"{name}.toml").write_text(f'key = "{name}.key"\n{text}\n')
 
 
+def server_keys(port: int, *joins: int) -> str:
+    """The keys of a source or a relay on this port, which joins those."""
+    join = json.dumps([f"127.0.0.1:{other}" for other in joins])
+    return f'listen = "127.0.0.1:{port}"\njoin = {join}\nstatus.listen = {port + 80}'
+
+
 def file(name: str) -> str:
     """The file of a host that was admitted by hand, or else by a plan."""
     return f"{name}.toml" if os.path.exists(f"{name}.toml") else f"hosts/{name}/node.toml"

@@ -20,11 +20,10 @@ from tests.rig.ts import frames, packets, pid
 
 FPS = 30
 
-PLAN = ONE_RELAY
 feed = frames(clip(60, "-c:v libx264 -preset ultrafast -g 60 -sc_threshold 0 -b:v 300k"))
 begins = int(time.time()) + 12
 ends = begins + 32
-write(PLAN + "".join(f'oslo-{n} = {{ site = "oslo", listen = "127.0.0.1:700{5 + n}", status.listen = {7082 + n}, '
+write(ONE_RELAY + "".join(f'oslo-{n} = {{ site = "oslo", listen = "127.0.0.1:700{5 + n}", status.listen = {7082 + n}, '
                      f'viewers = {{ listen = "127.0.0.1:808{1 + n}", open = true, threads = 1 }} }}\n' for n in (0, 1)) +
       f'[matches.semi]\nfeeds = ["final"]\nfrom = {date(begins)}\nuntil = {date(ends)}\n[[rights]]\nto = ["oslo"]\nmatches = ["semi"]\n')
 run("plan", "desk/cup.toml")

@@ -1,0 +1,1 @@
+"""Beginnings and endings that several cases share, by subject."""
