@@ -10,9 +10,10 @@ from tests.rig.loopback import desk
 from tests.rig.loopback.clips import clip
 from tests.rig.loopback.decoders import Sink
 from tests.rig.loopback.desk import date, deploy, must, nodes, report_by_feed, start, until
-from tests.rig.loopback.encoders import encode, play, udp
+from tests.rig.loopback.encoders import play, udp
 from tests.rig.loopback.plans import TWO_SOURCES
 from tests.rig.loopback.situations.matches import lose_venue, regain_venue
+from tests.rig.threads import in_background
 from tests.rig.ts import frames
 
 desk.PATIENCE_S = 40
@@ -26,8 +27,7 @@ must("off-air", "hosts/source/node.toml")
 until(zero + 13)
 lose_venue()
 until(zero + 16)
-feed = feed[600:]
-encode(feed, 5000)
+in_background(play, feed[600:], udp(5000))
 must("on-air", "hosts/source/node.toml")
 until(zero + 30)
 nodes["rome"].kill()
