@@ -48,6 +48,7 @@ class Simulation {
 
   Report run() {
     const std::function<void(size_t)> run_machine = [this](size_t node) {
+      if (options_.on_turn) options_.on_turn(node);
       machines_[node].run_until(now_);
     };
     while (now_ < world_.run_end()) {

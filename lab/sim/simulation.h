@@ -20,6 +20,8 @@ inline constexpr Duration kViewsEvery = 100ms;
 /// Ways to watch a simulation. None of them, nor the number of threads, changes its course.
 struct SimulationOptions {
   size_t threads = 1;
+  /// Before each spell of a machine's work, on the thread that does it.
+  std::function<void(size_t node)> on_turn;
   /// Each node's events, in order of time.
   std::function<void(TrueTime, NodeIndex, const Event&)> on_event;
   std::function<void(TrueTime, const Fault&, bool begins)> on_fault;

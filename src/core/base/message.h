@@ -45,6 +45,10 @@ concept FixedWidth = std::is_floating_point_v<T> || kIs<T, std::chrono::time_poi
 template <class T>
 concept Packed = Scalar<typename T::value_type> || FixedWidth<typename T::value_type>;
 
+/// An empty list is no field at all, so an optional one travels inside a structure.
+template <class T>
+concept OptionalList = kIs<T, std::optional> && kIs<typename T::value_type, std::vector>;
+
 /// Anything but a structure stands as the only field of one, so that it can grow too.
 template <class T>
 decltype(auto) fields_of(T& value) {
@@ -76,6 +80,8 @@ void write_field(FieldWriter& out, std::uint32_t number, const T& value) {
     out.add_unsigned(number, value);
   } else if constexpr (kIs<T, std::chrono::duration>) {
     write_field(out, number, value.count());
+  } else if constexpr (OptionalList<T>) {
+    if (value) out.even_if_empty().add_structure(number, write_structure(*value));
   } else if constexpr (kIs<T, std::optional>) {
     if (value) write_field(out.even_if_empty(), number, *value);
   } else if constexpr (Frozen<T>) {
@@ -147,6 +153,9 @@ bool read_field(FieldReader& in, std::uint32_t number, T& value) {
     typename T::rep count{};
     return read_field(in, number, count) &&
            read_fixed({reinterpret_cast<const std::uint8_t*>(&count), sizeof count}, value);
+  } else if constexpr (OptionalList<T>) {
+    value.reset();
+    return !in.is_at(number) || read_structure(in.take_bytes(number), value.emplace());
   } else if constexpr (kIs<T, std::optional>) {
     value.reset();
     return !in.is_at(number) || read_field(in, number, value.emplace(typename T::value_type{}));

@@ -111,6 +111,13 @@ TEST(Message, ABareValueCanGrowIntoAStructure) {
   EXPECT_EQ(decode_body<std::uint16_t>(encode_body(kItem)), 4);
 }
 
+TEST(Message, TellsAnEmptyListFromNone) {
+  using List = std::optional<std::vector<Item>>;
+  for (const List& list : {List(), List(std::in_place), List({kItem})}) {
+    EXPECT_EQ(decode_body<List>(encode_body(list)).value(), list);
+  }
+}
+
 TEST(Message, LeavesWhatFollowsItsBody) {
   Bytes bytes = encode_body(kItem);
   bytes.push_back(42);
