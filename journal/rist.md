@@ -54,3 +54,63 @@ The simple profile does not provide for a receiver that calls. No hardware was t
 librist released packets on its own thread, and we dated them as we read them. Now each bears its stamp plus the buffer, tied to our clock
 by the quickest trip of the last 5 to 10 s. In virtual time, with 20% loss, 15 ms of jitter and 100 ppm of drift, all of 100,000 packets
 are released within 2 ms of that. A receiver is given up after 5 s of silence, as in SRT; until then its frames count as sent.
+
+## Against the specifications
+
+An independent check compared the code with librist's source, and with TR-06-1 and TR-06-2 at second hand, since their text was not at hand.
+
+| what it found | now |
+| --- | --- |
+| In a group, GStreamer's receiver sends its requests to the group's next port | An output joins that port. The receiver lacked 7% of the frames, and now none of 390 |
+| The wait before a first request was always 5 ms | `reorder-buffer` sets it, and otherwise it is learned. See below |
+| `timing-mode`, `max-retries`, `session-timeout` and others were dropped | Each has its effect, or is refused ([url-options.md](url-options.md)) |
+| The full datagram mode was thrown away in silence | An input takes it over IPv4, and answers in it. Tried only with a stand-in, since librist does not send a feed that way |
+| No keep-alives were sent, and they made no peer | Both. With a secret, a keep-alive makes a peer only if it has a JSON text, since its other bytes could be any |
+| A flow with only odd SSRCs was dropped in silence | An odd SSRC marks a repair only once the flow has had an even one |
+| Up to 200 ranges in a request, where 16 are allowed | 16 in each part of a report |
+| No report block, no counts in a sender's report, and an echo's padding was not returned | All three are sent |
+| `virt-dst-port` was refused | It and `virt-src-port` set the ports of what we send. An input takes any port, as librist's does |
+| A caller took a new port after 6 s of silence, which cost frames each time | It keeps its port. See below |
+| The extension to 32-bit sequence numbers is neither read nor asked by | **Left.** A packet with the extension plays, and a request with it is served by its low 16 bits. So repair reaches back 65,000 packets, which is 3.4 s of the fastest feed. librist and GStreamer reach no further |
+
+Whatever else a peer keeps sending for 6 s without being understood is now logged with the reason, by one function.
+
+I guessed that an input in a group had the mirror fault, and made it send its requests to the group. But the released program already lost
+nothing from `ristsink` or `ristsender`, which both hear requests at their own addresses, and source-specific multicast would not carry
+ours to the group. So that was taken out again.
+
+### Reordering
+
+| wait before the first request | bonded paths 60 ms apart | one path |
+| --- | --- | --- |
+| 5 ms | Half the feed is sent twice | Best |
+| 70 ms, as TR-06-1 suggests | Right up to that difference | Takes 65 ms from every repair, which is most of a short buffer |
+| **5 ms plus 1.25 times the longest that a packet has lately come late unasked** | No request after the first second, for 15 to 200 ms (simulated) | As 5 ms |
+
+On a short path a repair overtakes the slow original, so the original must count even when its place has been filled.
+
+### No way back
+
+A longer time-out would only lose frames less often. A caller now never gives up a socket for silence alone. It makes a second call
+beside the first, from a new port and to each of the name's addresses in turn, with its reports and one packet in 80 ms. It moves only if that one is answered.
+librist's receiver lost 0 of 839 frames in either profile. It still starts anew if its name has moved, or if it has several addresses
+and either none has answered yet or `localport` allows only one call.
+
+### Does the feed arrive?
+
+A receiver goes on reporting when nothing reaches it, so frames were billed as played.
+
+| proof | against |
+| --- | --- |
+| The report block's highest number | librist always writes 0 there |
+| Requests that go on until a packet's time | librist gives up after 20, long before that. A receiver that gets nothing asks for nothing |
+| An answered echo | A tunnel that drops large packets passes it |
+| **An answered echo, padded to the size of the feed's packets** | About four more packets a second. GStreamer answers no echoes, so there a change in the report block's last date must do |
+
+## libsrt against its documents
+
+| what the check found | now |
+| --- | --- |
+| The send buffer was sized by the URL's latency, which the receiver may raise | libsrt's limit is its largest, which costs nothing until it fills. The writer sets the real one by the agreed latency and the packets' size |
+| `maxbw=0` made keyframes up to 250 ms late, with no log line | That is what the option is documented to do. The output now warns when the wait exceeds the receiver's latency |
+| A listener reads the reason for a refusal from libsrt's log text | **Left.** 1.5.1 tells a listener in no other way. If the text changes, only that log line is lost, and `Srt.BothEndsSayWhyACallIsRefusedAndKeepTheSecret` fails |

@@ -17,3 +17,6 @@ The receiver report's highest number, and requests for a packet that go on until
 
 **Not fixed, and nothing was built.** libsrt tells a sender only how many packets were asked for again, not which ones or whether they came, so a count would need a threshold
 that could bill a lossy path which repairs its losses. For RIST, `parse_report` reads no reception blocks yet, and what each receiver puts in them must be measured first.
+
+**Mended for RIST**, by echoes as large as the feed's packets ([rist.md](../rist.md#does-the-feed-arrive)). The report has 404 of the 452 frames that the decoder
+lacks as missed, and 408 of 447 with `rist`. The rest left within a buffer and 0.6 s of the next proof. `srt` is still open.

@@ -1,4 +1,4 @@
-# Killed SRT callers that share a port wait 5 s (open)
+# Killed SRT callers that share a port wait 5 s
 
 **Found** by an independent check, whose report follows. `tests/cases/peers/srt-shared-port-restart-dark.py` shows it.
 
@@ -16,3 +16,6 @@ The journal's "Cost" mentions this, but no case or known issue does.
 **No fix has been tried.** The callers of a port would need one record between them, which reads the copies for all and keeps them on while any caller wants them.
 The callers run on different threads, and one that keeps calling in vain would keep the copies on for the others' feeds, where they take room from what the socket receives.
 That could cost frames in plain use, to mend a wait after a kill.
+
+**Mended.** The calls of a port share one `SrtPeers`. Only a call that has been answered asks for copies, and only until its peer's id is known,
+so one that calls in vain does not keep them on. All 9 returns take 0.4 s.

@@ -17,8 +17,8 @@ void run(Reader script) {
   LocalTime released = kLongAgo;
   rist::TunnelEntry entry("", 16, 1);
   rist::TunnelExit exit("");
-  rist::SentFlow sender(6, kBuffer, std::nullopt);
-  rist::ReceivedFlow receiver(kBuffer, [&](const io::Chunk& chunk) {
+  rist::SentFlow sender(6, kBuffer);
+  rist::ReceivedFlow receiver(kBuffer, {}, [&](const io::Chunk& chunk) {
     require(chunk.arrived >= released && chunk.arrived <= now, "times rise and have passed");
     released = chunk.arrived;
   });
@@ -40,7 +40,7 @@ void run(Reader script) {
       const auto contents = exit.unwrap(now, datagram);
       if (fate == 2 || !contents) continue;
       if (const auto report = rist::parse_report(contents->packet)) {
-        sender.repair(now, report->lacking, carry);
+        sender.repair(now, {}, report->lacking, carry);
       } else if (const auto packet = io::parse_rtp(contents->packet)) {
         receiver.add(now, 0s, *packet);
       }

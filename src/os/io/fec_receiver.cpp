@@ -60,11 +60,11 @@ void FecReceiver::report(LocalTime now) {
     worker_.warn(fmt::format("its FEC has repaired {} lost datagrams so far", counted_));
   }
   if (const auto warning = decoder_.take_warning()) worker_.warn(*warning);
-  std::string state = "listening on " + place_.address.to_string();
-  if (decoder_.wanted_delay() > 0s) {
-    state += fmt::format(", with a delay of {} ms for its FEC", decoder_.wanted_delay() / 1ms);
-  }
-  worker_.report_working(std::move(state));
+}
+
+std::string FecReceiver::describe() const {
+  const Duration delay = decoder_.wanted_delay();
+  return delay > 0s ? fmt::format(", with a delay of {} ms for its FEC", delay / 1ms) : "";
 }
 
 }  // namespace lockstep::io

@@ -20,8 +20,10 @@ class FecReceiver {
   /// Readable when `media` or an FEC port is.
   [[nodiscard]] int descriptor() const { return sockets_.descriptor(); }
   fec::Decoder& decoder() { return decoder_; }
-  /// Reads the FEC, passes on what is due by `now`, and reports on both.
+  /// Reads the FEC, passes on what is due by `now`, and warns of trouble.
   void advance(LocalTime now);
+  /// To follow "listening on 127.0.0.1:5000". It may be empty.
+  [[nodiscard]] std::string describe() const;
 
  private:
   struct Port {

@@ -19,8 +19,7 @@ UdpSocket open_beside(const StreamUrl& url, Place place, const UdpSocket& media)
   place.own = media.address();
   media.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
   UdpSocket socket = open_socket(url, place, /*shared=*/true);
-  media.set_option(SOL_SOCKET, SO_REUSEADDR, 0);
-  socket.set_option(SOL_SOCKET, SO_BROADCAST, 1);
+  media.set_option(SOL_SOCKET, SO_REUSEADDR, url.shares_port == true ? 1 : 0);
   return socket;
 }
 

@@ -74,6 +74,17 @@ TEST(UdpInput, WaitsForItsPortAndTakesAHostName) {
   EXPECT_EQ(input.events.count("input_failed"), 1);
 }
 
+TEST(UdpInput, FailsAfterItsTimeoutWithoutClosingAndSharesItsPortIfAsked) {
+  const std::string place = "127.0.0.1:" + free_port();
+  std::optional<UdpSocket> other(std::in_place, Address::parse(place).value(), /*shared=*/true);
+  TestInput input("udp://" + place + "?timeout=500000&reuse=1");
+  ASSERT_TRUE(input.logs("nothing has come within its timeout"));
+  other.reset();
+  const Bytes stream = ts::joined(ts::TestStream({.keyframe_bytes = 8000}).frames(3));
+  TestSocket().send(place, stream);
+  EXPECT_TRUE(input.receives(stream));
+}
+
 TEST(UdpInput, TakesIpv6) {
   if (!std::filesystem::exists("/proc/net/if_inet6") ||
       bytes_in_file("/proc/net/if_inet6").empty()) {

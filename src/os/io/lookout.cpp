@@ -106,6 +106,18 @@ Place Lookout::next_call(std::vector<Place> places) {
   return place;
 }
 
+std::vector<Place> Lookout::look_again(const StreamUrl& url) {
+  const std::scoped_lock lock(mutex_);
+  try {
+    if (is_done(answer_)) names_ = answer_.get();
+    ask_for_names(url);
+  } catch (const std::runtime_error&) {
+    // The last answer holds.
+    return places_of(url, names_);
+  }
+  return places_of(url, names_);
+}
+
 void Lookout::note_answer() {
   answered_ = called_;
   calls_ = 0;

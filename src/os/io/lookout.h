@@ -28,6 +28,9 @@ class Lookout {
   /// Where to open the URL, which is always the same one. A caller gets each place in turn, and the
   /// one that last answered every second time. May block, and throws.
   Place locate(const StreamUrl& url);
+  /// All of a caller's places, by the last answer for its names, which it asks for again. It never
+  /// blocks, and throws if the URL's interface has gone.
+  std::vector<Place> look_again(const StreamUrl& url);
   /// The caller has been answered at the place that it was last given.
   void note_answer();
   /// Whether another place answered before than the one that the caller was last given.

@@ -187,6 +187,15 @@ TEST(SrtOutput, NamesAReceiverForWhichLibsrtDropsPackets) {
   }));
 }
 
+TEST(SrtOutput, SaysWhenItsMaxbwHoldsFramesBack) {
+  const std::string url = "srt://127.0.0.1:" + free_port();
+  const TestInput input(url + "?mode=listener");
+  TestOutputs test({url + "?maxbw=200000"});
+  ASSERT_TRUE(test.logs("sending to"));
+  test.play({ts::TestStream({.keyframe_bytes = 150'000}).next_frame()}, 15ms, 0s);
+  EXPECT_TRUE(test.logs("its maxbw holds packets"));
+}
+
 TEST(Srt, AListenerTakesANewPassphraseOnItsOldPort) {
   const std::string url = "srt://127.0.0.1:" + free_port() + "?latency=500&passphrase=";
   TestOutputs test({});

@@ -148,12 +148,15 @@ std::vector<Place> places_of(const StreamUrl& url, const Names& names) {
 
 UdpSocket open_socket(const StreamUrl& url, const Place& place, bool shared) {
   const bool joins = is_multicast(place.own);
-  UdpSocket socket(place.own, joins || shared, place.interface);
+  UdpSocket socket(place.own, url.shares_port.value_or(joins) || shared, place.interface);
   if (joins) join_group(socket, place);
   const bool v4 = place.address.is_v4();
   const int level = v4 ? IPPROTO_IP : IPPROTO_IPV6;
   socket.set_option(level, v4 ? IP_MULTICAST_TTL : IPV6_MULTICAST_HOPS,
                     url.ttl.value_or(kMulticastTtl));
+  socket.set_option(level, v4 ? IP_MULTICAST_LOOP : IPV6_MULTICAST_LOOP, url.loops_back ? 1 : 0);
+  socket.set_option(SOL_SOCKET, SO_BROADCAST, url.is_udp() && url.may_broadcast ? 1 : 0);
+  if (url.least_socket_bytes > kSocketBufferBytes) socket.ask_for_buffers(url.least_socket_bytes);
   if (url.ttl) socket.set_option(level, v4 ? IP_TTL : IPV6_UNICAST_HOPS, *url.ttl);
   if (url.tos) socket.set_option(level, v4 ? IP_TOS : IPV6_TCLASS, *url.tos);
   return socket;

@@ -6,6 +6,7 @@
 #include "core/input/rtp.h"
 #include "os/io/test_lossy_path.h"
 #include "os/rist/sent_flow.h"
+#include "os/rist/tunnel.h"
 
 namespace lockstep::io {
 namespace {
@@ -145,7 +146,7 @@ TEST(RistInput, TheSimpleProfileTakesPacketsThatComeBeforeAnyReport) {
   ASSERT_TRUE(input.logs("listening on"));
   const std::vector<Bytes> frames = ts::TestStream().frames(10);
   const Bytes stream = ts::joined(frames);
-  rist::SentFlow flow(6, 1s, std::nullopt);
+  rist::SentFlow flow(6, 1s);
   const TestSocket sender;
   for (size_t at = 0; at < stream.size(); at += ts::kPacketBytes) {
     flow.add({}, {}, ByteView(stream).subspan(at, ts::kPacketBytes), [&](ByteView packet) {
@@ -154,6 +155,70 @@ TEST(RistInput, TheSimpleProfileTakesPacketsThatComeBeforeAnyReport) {
     });
   }
   EXPECT_TRUE(input.receives(stream));
+}
+
+TEST(RistOutput, FeedsACallerThatSendsOnlyKeepAlivesByTheTunnelsPortsThatTheUrlNames) {
+  const std::string place = "127.0.0.1:" + free_port();
+  TestOutputs output({"rist://@" + place + "?secret=horse&virt-dst-port=2000"});
+  TestSocket caller;
+  rist::TunnelEntry entry("horse", 16, 1000);
+  rist::TunnelExit exit("horse");
+  ts::TestStream stream;
+  bool is_kept_alive = false;
+  std::uint16_t feed_port = 0;
+  size_t seen = 0;
+  EXPECT_TRUE(eventually([&] {
+    caller.send(place, entry.keep_alive(6));
+    output.play({stream.next_frame()});
+    for (const std::vector<Bytes>& all = caller.received(); seen < all.size(); ++seen) {
+      Bytes datagram = all[seen];
+      const rist::TunnelExit::Contents contents = exit.unwrap({}, datagram).value();
+      is_kept_alive |= contents.is_keep_alive;
+      if (parse_rtp(contents.packet)) feed_port = contents.ports.to;
+    }
+    return is_kept_alive && feed_port != 0;
+  }));
+  EXPECT_EQ(feed_port, 2000);
+}
+
+TEST(RistOutput, WithoutAnAnswerGoesOnFromItsPortAndMovesOnlyToOneThatIsAnswered) {
+  const UdpSocket called(Address::v4(INADDR_LOOPBACK, 0));
+  UdpReceiver receiver(called);
+  TestOutputs output(
+      {fmt::format("rist://{}?buffer=50&session-timeout=250", called.address().to_string())});
+  ts::TestStream stream({.picture_bytes = 20'000});
+  std::vector<Address> callers;
+  std::map<Address, size_t> datagrams;
+  const auto play_until = [&](const std::function<bool()>& done) {
+    return eventually([&] {
+      output.play({stream.next_frame()});
+      while (const ReceivedDatagram* datagram = receiver.next()) {
+        if (datagrams[datagram->from]++ == 0) callers.push_back(datagram->from);
+      }
+      return done();
+    });
+  };
+  ASSERT_TRUE(play_until([&] { return callers.size() == 2; }));
+  const size_t before = datagrams[callers[0]];
+  ASSERT_TRUE(play_until([&] { return datagrams[callers[0]] > before + 200; }));
+
+  rist::TunnelEntry entry("", 16, 1);
+  EXPECT_TRUE(play_until([&] {
+    const SocketAddress to(callers.back());
+    const ByteView answer = entry.wrap({}, rist::write_report({}));
+    sendto(called.descriptor(), answer.data(), answer.size(), 0, to.get(), to.size());
+    return datagrams[callers.back()] > 1000;
+  }));
+}
+
+TEST(RistInput, NamesASenderThatAsksForAUserName) {
+  const std::string place = "127.0.0.1:" + free_port();
+  TestInput input("rist://@" + place);
+  const Command sender(
+      fmt::format("exec ristsender -v -1 -i udp://127.0.0.1:{} -o "
+                  "'rist://{}?username=a&password=b' 2> /dev/null",
+                  free_port(), place));
+  EXPECT_TRUE(input.logs("logs in with a user name"));
 }
 
 TEST(RistInput, WaitsForItsPort) {
@@ -182,7 +247,7 @@ TEST(RistInput, TheSimpleProfileTellsSendersApartAndLosesNothingOfOneThatFollows
   // Both count from the same number, and send from one port.
   for (const std::uint32_t life : {2, 4}) {
     const Bytes stream = ts::joined(ts::TestStream({.seed = life}).frames(10));
-    rist::SentFlow flow(life, 1s, std::nullopt);
+    rist::SentFlow flow(life, 1s);
     for (size_t at = 0; at < stream.size(); at += ts::kPacketBytes) {
       flow.add({}, {}, ByteView(stream).subspan(at, ts::kPacketBytes), [&](ByteView packet) {
         sender.send(place, packet);

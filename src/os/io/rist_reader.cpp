@@ -1,5 +1,6 @@
 // Reads RIST. Each sender's flow is repaired by itself; what stays lost shows in its chunks.
 
+#include <fmt/format.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -23,18 +24,21 @@ constexpr Duration kLookEvery = 20ms;
 /// Packets are released this much late at most, and bear their exact times.
 constexpr Duration kWakeGrid = 1ms;
 
-class RistReader : public RistLink::Reader {
+class RistReader : public RistLink::Owner {
  public:
   RistReader(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver)
-      : buffer_(url.latency), worker_(worker), link_(url, worker), unwrapper_(deliver) {}
+      : buffer_(url.latency),
+        tuning_(url.rist),
+        worker_(worker),
+        link_(url, worker, *this),
+        unwrapper_(deliver) {}
 
   void run() {
     while (!worker_.stopping()) {
       const LocalTime now = local_now();
-      link_.read(*this);
-      const auto time = static_cast<std::uint64_t>(local_now().time_since_epoch().count());
-      link_.keep_up({.echo_request = rist::Report::Echo{link_.id(), time}});
-      LocalTime wake = std::min(now + kLookEvery, link_.next_report());
+      link_.read();
+      link_.keep_up();
+      LocalTime wake = std::min(now + kLookEvery, link_.next_wake());
       for (auto& [id, flow] : flows_) {
         flow.packets.advance(now);
         request_repairs(now, id, flow);
@@ -51,6 +55,7 @@ class RistReader : public RistLink::Reader {
  private:
   struct Flow {
     rist::ReceivedFlow packets;
+    LocalTime began{};
     Address from;
     LocalTime heard{};
   };
@@ -63,16 +68,36 @@ class RistReader : public RistLink::Reader {
       std::erase_if(flows_, [&](const auto& other) {
         return other.second.packets.empty() && other.second.heard + 1s < datagram.arrived;
       });
-      if (flows_.size() == kMostFlows) return;
+      if (flows_.size() == kMostFlows) {
+        return worker_.warn(fmt::format("ignoring {}: the limit is {} flows",
+                                        datagram.from.to_string(), kMostFlows));
+      }
       // A flow is one sender, wherever it comes from.
       const auto deliver = [this, id](Chunk chunk) {
         lock_.add(Address::v4(id, 0), std::move(chunk));
       };
-      flow = flows_.emplace(id, Flow{.packets{buffer_, deliver}}).first;
+      flow =
+          flows_.emplace(id, Flow{.packets{buffer_, tuning_, deliver}, .began = datagram.arrived})
+              .first;
     }
     flow->second.from = datagram.from;
     flow->second.heard = datagram.arrived;
     flow->second.packets.add(datagram.arrived, datagram.doubt, packet);
+  }
+
+  rist::Report report_for(const RistLink::Peer* peer) override {
+    const LocalTime now = local_now();
+    const auto time = static_cast<std::uint64_t>(now.time_since_epoch().count());
+    rist::Report report{.echo_request = rist::Report::Echo{link_.id(), time}};
+    const auto flow =
+        peer != nullptr ? flows_.find(peer->flow.value_or(peer->source)) : flows_.end();
+    if (flow == flows_.end()) return report;
+    rist::Report::Reception& reception =
+        report.reception.emplace(flow->second.packets.take_reception());
+    reception.flow = flow->first;
+    reception.date_mark = peer->date_mark;
+    if (peer->date_mark != 0) reception.since_date_mark = now - peer->date_mark_at;
+    return report;
   }
 
   /// In the simple profile, a sender's reports come from another port than its packets.
@@ -92,8 +117,13 @@ class RistReader : public RistLink::Reader {
     const RistLink::Peer* sender = sender_of(id, flow);
     const auto round_trip = sender != nullptr ? sender->round_trip : std::nullopt;
     auto lacking = flow.packets.take_requests(now, round_trip);
-    if (sender == nullptr || lacking.empty()) return;
-    link_.send(*sender, {.lacking = std::move(lacking), .flow = id});
+    if (lacking.empty()) return;
+    if (sender != nullptr) {
+      link_.send(*sender, {.lacking = std::move(lacking), .flow = id});
+    } else if (now - flow.began > RistLink::kFirstReportWithin) {
+      worker_.warn(fmt::format("{} sends no reports, so its losses cannot be repaired",
+                               flow.from.to_string()));
+    }
   }
 
   void report_state() {
@@ -104,6 +134,7 @@ class RistReader : public RistLink::Reader {
   }
 
   Duration buffer_;
+  rist::Tuning tuning_;
   Worker& worker_;
   RistLink link_;
   std::uint32_t drops_ = 0;

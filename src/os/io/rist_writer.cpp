@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "os/io/rist_link.h"
 #include "os/io/writer.h"
@@ -12,23 +13,29 @@
 namespace lockstep::io {
 namespace {
 
-class RistWriter : public OutputWriter, RistLink::Reader {
+constexpr Duration kDeafAfter = 3s;
+constexpr Duration kPause = 1s;
+
+class RistWriter : public OutputWriter, RistLink::Owner {
  public:
   RistWriter(const StreamUrl& url, Worker& worker, std::optional<rist::SentFlow>& flow)
       : datagram_bytes_(url.datagram_bytes),
         buffer_(url.latency),
         worker_(worker),
-        link_(url, worker, flow ? std::optional(flow->id()) : std::nullopt),
-        flow_(flow ? *flow : flow.emplace(link_.id(), url.latency, url.rist_kbps)),
-        is_group_(!url.listener && !link_.is_caller()) {
-    flow_.set_limits(url.latency, url.rist_kbps);
+        link_(url, worker, *this, flow ? std::optional(flow->id()) : std::nullopt),
+        flow_(flow ? *flow : flow.emplace(link_.id(), url.latency, url.rist)) {
+    flow_.set_limits(url.latency, url.rist);
   }
 
   // Also while nobody answers, since some receivers answer only once they have packets.
   size_t send(const Piece& piece) override {
     const LocalTime now = local_now();
+    if (now > std::exchange(sent_at_, now) + kPause) sending_since_ = now;
     due_ = std::max(due_, std::min(piece.due, now));
-    const auto to_all = [this](ByteView packet) { return link_.send_to_all(packet); };
+    const auto to_all = [this](ByteView packet) {
+      largest_packet_ = std::max(largest_packet_, packet.size());
+      return link_.send_to_all(packet);
+    };
     ByteView rest = piece.bytes;
     while (!rest.empty()) {
       const ByteView payload = rest.first(std::min(rest.size(), datagram_bytes_));
@@ -39,8 +46,8 @@ class RistWriter : public OutputWriter, RistLink::Reader {
   }
 
   void tend() override {
-    link_.read(*this);
-    link_.keep_up({.clock = rist::Report::Clock{utc_now(), rist::stamp_of(local_now())}});
+    link_.read();
+    link_.keep_up();
     if (!link_.report_if_unanswered()) worker_.report_working(describe());
   }
 
@@ -53,9 +60,9 @@ class RistWriter : public OutputWriter, RistLink::Reader {
   }
 
   [[nodiscard]] std::optional<LocalTime> heard_at() const override {
-    std::optional<LocalTime> heard = is_group_ ? std::optional(kNever) : std::nullopt;
+    std::optional<LocalTime> heard = is_group() ? std::optional(kNever) : std::nullopt;
     for (const auto& [address, peer] : link_.peers())
-      heard = std::max(heard, std::optional(peer.heard));
+      heard = std::max(heard, std::optional(peer.hearing.proved_at()));
     return heard;
   }
 
@@ -63,6 +70,9 @@ class RistWriter : public OutputWriter, RistLink::Reader {
   [[nodiscard]] Duration stamp_holds_for() const override { return buffer_; }
 
   [[nodiscard]] std::string describe() const override {
+    if (is_group() && link_.peers().size() > 1) {
+      return fmt::format("sending to {} receivers in its group", link_.peers().size());
+    }
     std::vector<std::string> receivers;
     for (const auto& [address, peer] : link_.peers()) receivers.push_back(address.to_string());
     if (receivers.empty()) return link_.describe();
@@ -70,9 +80,42 @@ class RistWriter : public OutputWriter, RistLink::Reader {
   }
 
  private:
+  [[nodiscard]] bool is_group() const { return link_.is_group(); }
+
+  void on_packet(const ReceivedDatagram& datagram, const RtpPacket& /*packet*/) override {
+    worker_.warn(
+        fmt::format("ignoring {}, which sends a feed to this output", datagram.from.to_string()));
+  }
+
   void on_report(const RistLink::Peer& peer, const rist::Report& report) override {
-    flow_.repair(local_now(), report.lacking,
+    const LocalTime now = local_now();
+    // Some receivers give no proof while there is no feed.
+    const LocalTime unproved_since =
+        std::max({peer.joined, peer.hearing.proved_at(), sending_since_});
+    if (!is_group() && now < sent_at_ + kPause && sent_at_ > unproved_since + kDeafAfter) {
+      worker_.warn(fmt::format(
+          "{} answers, but the feed does not reach it; check the way there, or lower pkt_size",
+          peer.address.to_string()));
+    }
+    // Another sender may share the group.
+    if (is_group() && (report.flow & ~rist::kRepairBit) != flow_.id()) return;
+    const rist::SentFlow::Asker asker{.id = is_group() ? 0 : std::hash<Address>()(peer.address),
+                                      .round_trip = peer.round_trip.value_or(0s)};
+    flow_.repair(now, asker, report.lacking,
                  [&](ByteView packet) { return link_.send(peer, packet); });
+  }
+
+  rist::Report report_for(const RistLink::Peer* peer) override {
+    const LocalTime now = local_now();
+    const bool is_padded = peer != nullptr && peer->hearing.wants_padded_echo(now);
+    rist::Report report = link_.signed_report(
+        {.clock = flow_.clock(now, utc_now()),
+         .echo_request = rist::Report::Echo{link_.id(), rist::Hearing::echo_time(now, is_padded)}});
+    if (is_padded) {
+      const size_t bytes = rist::write_report(report).size();
+      report.echo_request->padding.resize((std::max(largest_packet_, bytes) - bytes) / 4 * 4);
+    }
+    return report;
   }
 
   size_t datagram_bytes_;
@@ -80,8 +123,10 @@ class RistWriter : public OutputWriter, RistLink::Reader {
   Worker& worker_;
   RistLink link_;
   rist::SentFlow& flow_;
-  bool is_group_;
+  size_t largest_packet_ = 0;
   LocalTime due_ = kLongAgo;
+  LocalTime sent_at_ = kLongAgo;
+  LocalTime sending_since_ = kLongAgo;
 };
 
 }  // namespace

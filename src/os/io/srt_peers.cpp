@@ -107,9 +107,26 @@ void hang_up_former_calls(LocalTime now, const Address& listener) {
 
 }  // namespace
 
-SrtPeers::SrtPeers(UdpSocket socket, std::optional<Address> called)
-    : socket_(std::move(socket)), called_(called) {
+SrtPeers::SrtPeers(UdpSocket socket, std::optional<Address> called) : socket_(std::move(socket)) {
+  if (called) called_.insert(*called);
   make_copies(true);
+}
+
+std::shared_ptr<SrtPeers> SrtPeers::of_shared_port(const Address& own, const Address& called) {
+  static InheritingMutex ports_mutex;
+  static std::map<Address, std::weak_ptr<SrtPeers>> ports;
+  const std::lock_guard ports_lock(ports_mutex);
+  std::erase_if(ports, [](const auto& port) { return port.second.expired(); });
+  std::shared_ptr<SrtPeers> peers = ports[own].lock();
+  if (!peers) {
+    std::optional<UdpSocket> socket = UdpSocket::bound_to(own);
+    if (!socket) return nullptr;
+    ports[own] = peers = std::make_shared<SrtPeers>(*std::move(socket));
+  }
+  const std::lock_guard lock(peers->mutex_);
+  if (peers->called_.size() == kMostConnections) peers->called_.erase(peers->called_.begin());
+  peers->called_.insert(called);
+  return peers;
 }
 
 SrtPeers::~SrtPeers() {
@@ -120,6 +137,7 @@ SrtPeers::~SrtPeers() {
 }
 
 void SrtPeers::tend(LocalTime now) {
+  const std::lock_guard own_lock(mutex_);
   std::array<std::uint8_t, 2048> copy{};
   for (int copies = 0; copies < kMostCopiesAtOnce; ++copies) {
     const ssize_t size = recv(socket_.descriptor(), copy.data(), copy.size(), MSG_ERRQUEUE);
@@ -143,10 +161,11 @@ void SrtPeers::tend(LocalTime now) {
   }
   std::erase_if(present_, [now](const auto& one) { return now - one.second >= kLongestQuiet; });
   hang_up_on_former(now);
-  if (called_) hang_up_former_calls(now, *called_);
+  for (const Address& called : called_) hang_up_former_calls(now, called);
 }
 
 SrtPeers::Hold SrtPeers::hold(LocalTime now, const Address& receiver) {
+  const std::lock_guard own_lock(mutex_);
   // Whatever was at that address has gone, and a hang-up might now hit the new connection.
   const auto is_there = [&](const auto& one) { return one.first.peer == receiver; };
   std::erase_if(former_, is_there);
@@ -181,7 +200,10 @@ void SrtPeers::follow_receivers(LocalTime now) {
 }
 
 void SrtPeers::note_sent(LocalTime now, ByteView packet) {
-  const std::optional<Sent> sent = read_copy(packet, own_, called_);
+  std::optional<Sent> sent = called_.empty() ? read_copy(packet, own_, {}) : std::nullopt;
+  for (auto called = called_.begin(); !sent && called != called_.end(); ++called) {
+    sent = read_copy(packet, own_, *called);
+  }
   if (!sent || sent->type == kShutdown) return;
   former_.erase(sent->connection);
   // Any stranger is answered a handshake, and must not fill the list or keep the disk busy.

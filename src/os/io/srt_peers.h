@@ -11,10 +11,12 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "core/base/bytes.h"
 #include "core/base/time.h"
+#include "os/net/inheriting_mutex.h"
 #include "os/net/udp_socket.h"
 
 namespace lockstep::io {
@@ -30,7 +32,9 @@ struct SrtConnection {
   static auto fields(auto& self) { return std::tie(self.own, self.peer, self.peer_id); }
 };
 
-/// Notes the connections of one socket, and ends those that it had in the last run.
+/// Notes the connections of one socket, and ends those that it had in the last run. The kernel
+/// keeps one queue of copies for a socket, so all calls from it share one of these, from any
+/// thread.
 class SrtPeers {
  public:
   /// Keeps a receiver on record for as long as it lives.
@@ -38,13 +42,16 @@ class SrtPeers {
 
   /// libsrt sends by `socket`, which has `called` one peer or is bound to one address.
   explicit SrtPeers(UdpSocket socket, std::optional<Address> called = {});
+  /// For a call from a port that libsrt has bound, and may use for other calls too. Null if its
+  /// socket cannot be found.
+  static std::shared_ptr<SrtPeers> of_shared_port(const Address& own, const Address& called);
   ~SrtPeers();
   SrtPeers(const SrtPeers&) = delete;
   SrtPeers& operator=(const SrtPeers&) = delete;
 
   /// Call it many times a second. It never blocks.
   void tend(LocalTime now);
-  /// For a connection that is about to be sent a feed. Copies take room from what the socket
+  /// For a connection that has just been made. Copies take room from what the socket
   /// receives, so while it has such receivers they are made only until each one's id is known.
   [[nodiscard]] Hold hold(LocalTime now, const Address& receiver);
 
@@ -61,7 +68,8 @@ class SrtPeers {
 
   UdpSocket socket_;
   Address own_ = socket_.address();
-  std::optional<Address> called_;
+  InheritingMutex mutex_;
+  std::set<Address> called_;
   /// When each was last sent something.
   std::map<SrtConnection, LocalTime> present_;
   /// How often each has been hung up on. Nothing confirms that, and it may be lost.

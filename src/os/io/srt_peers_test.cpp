@@ -108,6 +108,25 @@ TEST_F(SrtPeersTest, ACallFromAPortThatLibsrtHasBoundIsOnRecordToo) {
   EXPECT_THAT(receive(0), testing::IsEmpty());
 }
 
+TEST_F(SrtPeersTest, AllCallsFromOnePortAreOnRecordWhicheverReadsTheCopies) {
+  peers.reset();
+  const UdpSocket libsrts(own);
+  const UdpSocket other(Address::v4(0x7f000003, 0));
+  std::array calls{SrtPeers::of_shared_port(own, other.address()),
+                   SrtPeers::of_shared_port(own, encoder.address())};
+  const SrtPeers::Hold hold = calls[1]->hold(now, encoder.address());
+  const Bytes packet = control_packet(kAck, 1);
+  const SocketAddress to(encoder.address());
+  sendto(libsrts.descriptor(), packet.data(), packet.size(), 0, to.get(), to.size());
+  ASSERT_EQ(receive(), packet);
+  calls[0]->tend(now);
+  const Bytes saved = take_unsaved_srt_peers().value();
+  calls = {};
+  restore_srt_peers(saved);
+  SrtPeers::of_shared_port(own, encoder.address())->tend(now);
+  EXPECT_EQ(receive(), control_packet(kShutdown, 1));
+}
+
 TEST_F(SrtPeersTest, AReceiverStaysOnRecordThoughOnlyItsFirstPacketsAreCopied) {
   const SrtPeers::Hold hold = peers->hold(now, encoder.address());
   send(control_packet(kAck, 1));

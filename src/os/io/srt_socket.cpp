@@ -102,16 +102,14 @@ void set_tuning(SRTSOCKET socket, const SrtTuning& tuning, std::int64_t value) {
 /// libsrt sets up an input's room between getting a call and noting its time, and all that the
 /// connection carries is late by as long as that took. So room must not be generous.
 void set_buffers(SRTSOCKET socket, const StreamUrl& url) {
-  const auto packets_for = [&url](Duration span) {
-    return std::max(static_cast<int>(kMostPacketsASecond * to_seconds(span + 2s)),
-                    url.srt_least_packets);
-  };
-  const int held = packets_for(url.is_input ? url.latency + kRaisedLatency : 0s);
+  const int held = srt_packets_for(url, url.is_input ? url.latency + kRaisedLatency : 0s);
   // The window caps the receive buffer, so it comes first.
   set_option(socket, SRTO_FC, held);
   set_option(socket, SRTO_RCVBUF, held * kSrtPacketBytes);
-  set_option(socket, SRTO_SNDBUF, packets_for(url.latency) * kSrtPacketBytes);
-  const int socket_bytes = std::max(kSocketBufferBytes, url.srt_least_socket_bytes);
+  // This one grows only as it fills, and the receiver may ask for any latency. So the writer sets
+  // the limit, once that is known.
+  set_option(socket, SRTO_SNDBUF, kMostSrtPackets * kSrtPacketBytes);
+  const int socket_bytes = std::max(kSocketBufferBytes, url.least_socket_bytes);
   set_option(socket, SRTO_UDP_RCVBUF, socket_bytes);
   set_option(socket, SRTO_UDP_SNDBUF, socket_bytes);
 }
@@ -148,6 +146,11 @@ class CallWatch {
 };
 
 }  // namespace
+
+int srt_packets_for(const StreamUrl& url, Duration latency) {
+  return std::max(static_cast<int>(kMostPacketsASecond * to_seconds(latency + 2s)),
+                  url.srt_least_packets);
+}
 
 std::string explain_srt_refusal(int reason) {
   if (reason == SRT_REJ_TIMEOUT || reason == SRT_REJ_UNKNOWN) return "nothing answers";
@@ -237,11 +240,10 @@ SrtSocket SrtSocket::call(const StreamUrl& url, Worker& worker,
     // This way several callers can have one port.
     const SocketAddress own(place.own);
     srt_checked(srt_bind(socket.id_, own.get(), static_cast<int>(own.size())), failure);
-    if (std::optional<UdpSocket> port = UdpSocket::bound_to(place.own))
-      socket.record_ = std::make_unique<SrtPeers>(*std::move(port), socket.peer_);
+    socket.record_ = SrtPeers::of_shared_port(place.own, socket.peer_);
   } else {
     UdpSocket port = socket.bind(place, /*shared=*/false, failure);
-    socket.record_ = std::make_unique<SrtPeers>(std::move(port), socket.peer_);
+    socket.record_ = std::make_shared<SrtPeers>(std::move(port), socket.peer_);
   }
   const SocketAddress name(socket.peer_);
   const CallWatch watch(socket.id_);
@@ -255,8 +257,7 @@ SrtSocket SrtSocket::call(const StreamUrl& url, Worker& worker,
     throw std::runtime_error("cannot call: " +
                              explain_srt_refusal(srt_getrejectreason(socket.id_)));
   }
-  if (socket.record_ && !url.is_input)
-    socket.hold_ = socket.record_->hold(local_now(), socket.peer_);
+  if (socket.record_) socket.hold_ = socket.record_->hold(local_now(), socket.peer_);
   worker.note_answer();
   return socket;
 }
@@ -266,6 +267,8 @@ Duration SrtSocket::latency(SRT_SOCKOPT latency_option) const {
 }
 
 bool SrtSocket::holds_packets() const { return option(id_, SRTO_RCVDATA) > 0; }
+
+size_t SrtSocket::unconfirmed_packets() const { return option(id_, SRTO_SNDDATA); }
 
 size_t SrtSocket::payload_bytes() const {
   return std::max(option(id_, SRTO_MSS) - kHeaderBytes, 1);

@@ -53,6 +53,8 @@ class SrtSocket {
   [[nodiscard]] Duration latency(SRT_SOCKOPT latency_option) const;
   /// Whether packets have come that are not due yet.
   [[nodiscard]] bool holds_packets() const;
+  /// How many have been given to it to send, and are not yet known to have arrived.
+  [[nodiscard]] size_t unconfirmed_packets() const;
   /// What one packet carries, by the smaller `mss` of the two ends. libsrt splits a longer message.
   [[nodiscard]] size_t payload_bytes() const;
   [[nodiscard]] std::string describe(SRT_SOCKOPT latency_option) const;
@@ -60,9 +62,12 @@ class SrtSocket {
  private:
   SRTSOCKET id_;
   Address peer_;
-  std::unique_ptr<SrtPeers> record_;
+  std::shared_ptr<SrtPeers> record_;
   SrtPeers::Hold hold_;
 };
+
+/// How many packets of the usual size the fastest feed needs room for at that latency.
+int srt_packets_for(const StreamUrl& url, Duration latency);
 
 /// One of libsrt's, which waits even while it has no sockets.
 int open_srt_poller();

@@ -8,6 +8,7 @@
 
 #include "core/ts/packet.h"
 #include "os/io/srt_listener.h"
+#include "os/io/srt_tuning.h"
 #include "os/io/writer.h"
 #include "os/net/os_clock.h"
 
@@ -20,8 +21,8 @@ constexpr Duration kTimeToRead = 30ms;
 class SrtWriter : public OutputWriter {
  public:
   SrtWriter(const StreamUrl& url, Worker& worker)
-      : worker_(worker),
-        datagram_bytes_(url.datagram_bytes),
+      : url_(url),
+        worker_(worker),
         sent_ahead_by_(url.ahead ? std::optional(url.latency) : std::nullopt) {
     if (url.listener) {
       listener_.emplace(url, worker);
@@ -95,6 +96,14 @@ class SrtWriter : public OutputWriter {
     // A receiver's clock is set by the handshake, so the trip itself is on top of its latency.
     stamp_holds_for_ =
         std::min(stamp_holds_for_, sent_ahead_by_.value_or(receiver.latency(SRTO_PEERLATENCY)));
+    // libsrt spaces packets by `maxbw`, or by its guess at the rate if that is 0.
+    const int unsent = since_last.pktSndBuf - since_last.pktFlightSize;
+    const Duration backlog = from_ms(unsent * since_last.usPktSndPeriod / 1000);
+    if (srt_tuning_of(url_, "maxbw") >= 0 && backlog > receiver.latency(SRTO_PEERLATENCY)) {
+      worker_.warn(fmt::format(
+          "its maxbw holds packets for {} back for longer than the latency; raise either",
+          receiver.peer().to_string()));
+    }
     // Only those at this end: a receiver tells nobody of the late packets that it skips.
     if (since_last.pktSndDrop == 0) return;
     worker_.warn(
@@ -107,7 +116,11 @@ class SrtWriter : public OutputWriter {
   bool send_to(const SrtSocket& receiver, ByteView bytes) {
     // Live mode promises its receivers one packet for each message.
     const size_t fitting = receiver.payload_bytes() / ts::kPacketBytes * ts::kPacketBytes;
-    const size_t message_bytes = std::clamp(fitting, ts::kPacketBytes, datagram_bytes_);
+    const size_t message_bytes = std::clamp(fitting, ts::kPacketBytes, url_.datagram_bytes);
+    const size_t room = srt_packets_for(url_, receiver.latency(SRTO_PEERLATENCY));
+    if (receiver.unconfirmed_packets() * message_bytes > room * kRtpPayloadBytes) {
+      return hang_up_on(receiver);
+    }
     // A receiver may ask for more latency than the frame was sent ahead by. Its stamps make up for
     // it.
     const Duration extra =
@@ -122,18 +135,21 @@ class SrtWriter : public OutputWriter {
       const int size = static_cast<int>(message.size());
       // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): it is given the size.
       if (srt_sendmsg2(receiver.id(), message.data(), size, &control) < 0) {
-        if (srt_getlasterror(nullptr) == SRT_EASYNCSND) {
-          worker_.warn("hung up on " + receiver.peer().to_string() + ", which does not keep up");
-        }
-        return false;
+        return srt_getlasterror(nullptr) == SRT_EASYNCSND && hang_up_on(receiver);
       }
       bytes = bytes.subspan(message.size());
     }
     return true;
   }
 
+  /// Returns false, as send_to() then does.
+  bool hang_up_on(const SrtSocket& receiver) {
+    worker_.warn("hung up on " + receiver.peer().to_string() + ", which does not keep up");
+    return false;
+  }
+
+  StreamUrl url_;
   Worker& worker_;
-  size_t datagram_bytes_;
   std::optional<Duration> sent_ahead_by_;
   std::optional<SrtListener> listener_;
   std::vector<SrtSocket> receivers_;

@@ -1,8 +1,7 @@
 #pragma once
 
-// URLs are pasted from ffmpeg, srt-live-transmit and librist's tools, so their spellings are taken
-// and their tuning of UDP and RIST is passed over. Anything else is honoured or refused: a typo
-// must not become a recording, or an open port.
+// URLs are pasted from ffmpeg, srt-live-transmit and librist's tools, so their spellings are taken.
+// Every option is honoured or refused: a typo must not become a recording, or an open port.
 
 #include <cstdint>
 #include <filesystem>
@@ -14,6 +13,7 @@
 
 #include "core/base/time.h"
 #include "core/fec/matrix.h"
+#include "os/rist/tuning.h"
 
 namespace lockstep {
 
@@ -51,10 +51,19 @@ struct StreamUrl {
   bool listener = false;
   std::optional<int> ttl;
   std::optional<int> tos;
+  /// Raises the sizes of the socket's buffers.
+  int least_socket_bytes = 0;
 
   // UDP and RTP.
   /// The only sender that an input takes.
   std::string sender;
+  /// Whether other programs may bind the port too. By default they may only in a group.
+  std::optional<bool> shares_port;
+  bool may_broadcast = true;
+  /// Whether this host hears what an output sends to a group.
+  bool loops_back = true;
+  /// An input that is silent for so long counts as failed, until it has a datagram again.
+  Duration silence_fails_after = kForever;
   /// An output leaves it to the kernel or the card to cut a frame into datagrams (UDP_SEGMENT),
   /// which makes the write four or more times as fast. It is off because some drivers accept such
   /// sends and lose them, and a decoder never answers to show that. Turn it on for many outputs or
@@ -79,14 +88,11 @@ struct StreamUrl {
   /// By their places in kSrtTunings.
   std::map<size_t, std::int64_t> srt_tunings;
   std::string srt_packet_filter;
-  /// The least that libsrt is given: packets in flight or held, and bytes of the socket's buffers.
+  /// The least that libsrt is given of packets in flight or held.
   int srt_least_packets = 0;
-  int srt_least_socket_bytes = 0;
   /// The simple profile, and not the main one.
   bool rist_simple = false;
-  std::optional<int> rist_kbps;
-  /// How many packets one key encrypts.
-  std::uint32_t rist_key_rotation = 1U << 30U;
+  rist::Tuning rist;
 
   // Files.
   std::filesystem::path path;

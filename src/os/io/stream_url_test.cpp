@@ -165,6 +165,49 @@ TEST(StreamUrl, ReadsFecAsFfmpegAndDecodersSpellIt) {
   EXPECT_FALSE(output("udp://:6004").mixes_with(output("rtp://:6000?fec=1&row_fec=0")));
 }
 
+TEST(StreamUrl, KeepsEachOfLibristsTuningOptions) {
+  const StreamUrl url = input(
+      "rist://@:9000?buffer-min=1500&bandwidth=9000&return-bandwidth=50&reorder-buffer=70&"
+      "rtt-min=20&rtt-max=300&max-retries=9&min-retries=3&congestion-control=2&timing-mode=1&"
+      "session-timeout=60000&keepalive-interval=500&virt-src-port=33&virt-dst-port=2000&"
+      "key-rotation=500&weight=5&verbose-level=6&multiplex-mode=-1&fifo_size=16384");
+  EXPECT_EQ(url.rist,
+            (rist::Tuning{9000, 50, 70ms, 20ms, 300ms, 9, 2, 3, true, 60s, 500ms, 33, 2000, 500}));
+  EXPECT_EQ(std::tuple(url.latency, url.least_socket_bytes), std::tuple(1500ms, 16'384 * 1316));
+}
+
+TEST(StreamUrl, KeepsEachOfTheUdpOptionsOfOtherPrograms) {
+  const StreamUrl url = input(
+      "udp://:5000?fifo_size=1000000&buffer_size=65536&overrun_nonfatal=1&reuse=1&timeout=2000000&"
+      "listen=1&connect=0&multicast=0&max_delay=500000&reorder_queue_size=500&rtcp_port=-1");
+  EXPECT_EQ(std::tuple(url.least_socket_bytes, url.shares_port, url.silence_fails_after),
+            std::tuple(188'000'000, true, 2s));
+  const StreamUrl out =
+      output("udp://239.1.1.1:6000?broadcast=0&mcloop=0&multicast=1&burst_bits=9");
+  EXPECT_FALSE(out.may_broadcast || out.loops_back);
+}
+
+TEST(StreamUrl, RefusesByNameEachOptionThatWouldNotHaveItsEffect) {
+  const std::map<std::string, std::vector<std::string>> refused{
+      {"rist://@:9000?secret=x&",
+       {"timing-mode=2", "verbose-level=100", "log_level=7", "username=a", "password=a",
+        "compression=1", "multiplex-mode=2", "virt-dst-port=1969", "overrun_nonfatal=0",
+        "weight=5,rist://b:1", "rtt=soon", "max-retries=-4", "congestion-control=3"}},
+      {"rtp://:5000?",
+       {"overrun_nonfatal=0", "connect=1", "listen=0", "write_to_source=1", "rtcpport=5001",
+        "localrtcpport=5001", "max_delay=0", "reorder_queue_size=0", "block=192.0.2.1",
+        "udplite_coverage=8", "buffer_size=big", "timeout=soon"}},
+      {"srt://:9000?passphrase=0123456789&",
+       {"groupconnect=1", "groupminstabletimeo=60", "cryptomode=2", "maxrexmitbw=1", "tsbpd=0"}}};
+  for (const auto& [start, options] : refused) {
+    for (const std::string& option : options) {
+      const auto url = parse_input_url(start + option);
+      ASSERT_FALSE(url) << option;
+      EXPECT_THAT(url.error(), HasSubstr(option.substr(0, option.find('='))));
+    }
+  }
+}
+
 TEST(StreamUrl, AMistakeNamesItsCure) {
   const std::map<std::string, std::string> mistakes{
       {"", "give a file's path"},

@@ -16,11 +16,13 @@ namespace {
 /// A datagram whose stamp is in doubt may be as old as the last look at the socket. Without these
 /// looks an encoder's silence would pass for a freeze.
 constexpr Duration kLookEvery = 20ms;
+constexpr Duration kReportEvery = 200ms;
 
 class UdpReader {
  public:
   UdpReader(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver)
-      : worker_(worker),
+      : silence_fails_after_(url.silence_fails_after),
+        worker_(worker),
         place_(worker.locate(url)),
         socket_(open_socket(url, place_)),
         unwrapper_(deliver) {
@@ -30,7 +32,7 @@ class UdpReader {
   }
 
   void run() {
-    worker_.report_working("listening on " + place_.address.to_string());
+    report_state();
     raise_priority(Priority::kForwarding);
     while (!worker_.stopping()) {
       worker_.wait(next_wake(), fec_ ? fec_->descriptor() : socket_.descriptor(), POLLIN);
@@ -43,6 +45,7 @@ class UdpReader {
       if (fec_) fec_->advance(local_now());
       unwrapper_.advance(before_reading);
       if (const auto warning = lock_.take_warning()) worker_.warn(*warning);
+      if (before_reading >= next_report_) report_state();
       worker_.leave_if_moved();
     }
   }
@@ -53,8 +56,19 @@ class UdpReader {
                      fec_ ? fec_->decoder().next_wake() : kNever});
   }
 
+  void report_state() {
+    const LocalTime now = local_now();
+    next_report_ = now + kReportEvery;
+    if (now - heard_ > silence_fails_after_) {
+      return worker_.report_failure("nothing has come within its timeout");
+    }
+    worker_.report_working("listening on " + place_.address.to_string() +
+                           (fec_ ? fec_->describe() : ""));
+  }
+
   void take(const ReceivedDatagram& datagram) {
     if (place_.sender && datagram.from.ip != place_.sender->ip) return;
+    heard_ = datagram.arrived;
     if (std::exchange(drops_, datagram.drops) != datagram.drops) {
       lock_.note_loss();
       worker_.warn(kHostDrops);
@@ -67,6 +81,9 @@ class UdpReader {
                               .may_hide_loss = true});
   }
 
+  Duration silence_fails_after_;
+  LocalTime heard_ = local_now();
+  LocalTime next_report_ = kLongAgo;
   Worker& worker_;
   Place place_;
   UdpSocket socket_;

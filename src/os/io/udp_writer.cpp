@@ -28,7 +28,6 @@ class UdpWriter : public OutputWriter {
         datagram_bytes_(url.datagram_bytes),
         header_bytes_(url.transport == Transport::kRtp ? sizeof(RtpHeader) : 0),
         offload_(url.offload) {
-    socket_.set_option(SOL_SOCKET, SO_BROADCAST, 1);
     // Or the kernel reports success for a datagram that the card's queue had no room for.
     socket_.set_option(to_.is_v4() ? IPPROTO_IP : IPPROTO_IPV6,
                        to_.is_v4() ? IP_RECVERR : IPV6_RECVERR, 1);

@@ -25,13 +25,7 @@ UdpSocket::UdpSocket(int family)
 UdpSocket::UdpSocket(const Address& listen, bool shared, unsigned interface)
     : UdpSocket(listening_family(listen)) {
   if (shared) set_option(SOL_SOCKET, SO_REUSEADDR, 1);
-  // Only a privileged process may pass net.core.rmem_max and wmem_max.
-  if (!set_option(SOL_SOCKET, SO_RCVBUFFORCE, kSocketBufferBytes)) {
-    set_option(SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
-  }
-  if (!set_option(SOL_SOCKET, SO_SNDBUFFORCE, kSocketBufferBytes)) {
-    set_option(SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
-  }
+  ask_for_buffers(kSocketBufferBytes);
   if (interface != 0 && !set_option(SOL_SOCKET, SO_BINDTOIFINDEX, static_cast<int>(interface))) {
     checked(-1, "cannot bind a UDP socket to its interface");
   }
@@ -89,6 +83,16 @@ int UdpSocket::unsent_bytes() const {
 }
 
 Address UdpSocket::address() const { return local_address(descriptor()); }
+
+void UdpSocket::ask_for_buffers(int bytes) const {
+  // Only a privileged process may pass net.core.rmem_max and wmem_max.
+  if (!set_option(SOL_SOCKET, SO_RCVBUFFORCE, bytes)) {
+    set_option(SOL_SOCKET, SO_RCVBUF, bytes);
+  }
+  if (!set_option(SOL_SOCKET, SO_SNDBUFFORCE, bytes)) {
+    set_option(SOL_SOCKET, SO_SNDBUF, bytes);
+  }
+}
 
 int UdpSocket::buffer_bytes() const {
   // The kernel reports twice what it granted, to cover its bookkeeping.

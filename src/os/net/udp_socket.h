@@ -24,6 +24,8 @@ class UdpSocket {
   [[nodiscard]] int descriptor() const { return descriptor_.get(); }
   [[nodiscard]] int family() const { return family_; }
   [[nodiscard]] Address address() const;
+  /// Of that size each way, as far as the kernel grants it.
+  void ask_for_buffers(int bytes) const;
   /// The smaller of the two buffers that the kernel granted.
   [[nodiscard]] int buffer_bytes() const;
   /// What it has sent that has not yet left the machine, as the kernel charges it.

@@ -22,6 +22,22 @@ struct Report {
   struct Clock {
     UtcTime date{};
     std::uint32_t stamp = 0;
+    /// How much it has sent, without repairs. Both wrap.
+    std::uint32_t packets = 0;
+    std::uint32_t payload_bytes = 0;
+  };
+  /// How a flow arrives, as in RFC 3550's report block.
+  struct Reception {
+    std::uint32_t flow = 0;
+    /// In 256ths since the last report, and in all. Repairs do not lower them.
+    std::uint8_t fraction_lost = 0;
+    std::uint32_t lost = 0;
+    /// With the count of its wraps above it.
+    std::uint32_t highest_sequence = 0;
+    Ticks jitter{};
+    /// The `date_mark` of the sender's last report, or 0, and how long ago that came.
+    std::uint32_t date_mark = 0;
+    Duration since_date_mark{};
   };
   /// By which either end measures the round trip.
   struct Echo {
@@ -29,6 +45,8 @@ struct Report {
     /// The asker's own, and returned as it is.
     std::uint64_t time = 0;
     Duration held{};
+    /// By which the asker learns whether packets of that size pass.
+    Bytes padding;
   };
 
   /// The SSRC of whoever reports.
@@ -36,6 +54,10 @@ struct Report {
   /// These two are only written.
   std::string name;
   std::optional<Clock> clock;
+  /// Only read: of a sender's report, the middle 32 bits of its date.
+  std::optional<std::uint32_t> date_mark;
+  /// Of a receiver's report. Only its `date_mark` is read.
+  std::optional<Reception> reception;
   /// What a receiver asks for again, and of which flow.
   std::vector<Run> lacking;
   std::uint32_t flow = 0;

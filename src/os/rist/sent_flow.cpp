@@ -1,6 +1,7 @@
 #include "os/rist/sent_flow.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/input/rtp.h"
 
@@ -23,27 +24,42 @@ void SentFlow::advance(LocalTime now) {
     kept_bytes_ -= kept_.front().packet.size();
     kept_.pop_front();
   }
-  if (kbps_ && now > advanced_) allowance_bytes_ += *kbps_ * to_ms(now - advanced_) / 8;
+  if (tuning_.kbps && now > advanced_)
+    allowance_bytes_ += *tuning_.kbps * to_ms(now - advanced_) / 8;
   advanced_ = now;
   const double most = kRepairsForEachPacket * static_cast<double>(kept_bytes_);
   allowance_bytes_ = std::clamp(allowance_bytes_, -most, most);
 }
 
 bool SentFlow::add(LocalTime now, LocalTime due, ByteView payload, const Send& send) {
-  const io::RtpHeader header = io::rtp_header(next_sequence_, stamp_of(due), id_);
+  const io::RtpHeader header =
+      io::rtp_header(next_sequence_, stamp_of(tuning_.goes_by_arrival ? now : due), id_);
   Bytes packet(header.size() + payload.size());
   std::ranges::copy(payload, std::ranges::copy(header, packet.begin()).out);
   if (!send(packet)) return false;
   ++next_sequence_;
+  ++packets_;
+  payload_bytes_ += payload.size();
   packet[kLastByteOfSource] |= kRepairBit;
-  allowance_bytes_ += (kbps_ ? -1 : kRepairsForEachPacket) * static_cast<double>(packet.size());
+  allowance_bytes_ +=
+      (tuning_.kbps ? -1 : kRepairsForEachPacket) * static_cast<double>(packet.size());
   kept_bytes_ += packet.size();
   kept_.push_back({now, std::move(packet)});
   advance(now);
   return true;
 }
 
-void SentFlow::repair(LocalTime now, const std::vector<Report::Run>& lacking, const Send& send) {
+bool SentFlow::may_repair(LocalTime now, const Asker& asker, const Kept& kept) const {
+  if (kept.repairs == 0) return true;
+  if (tuning_.most_retries && kept.repairs >= *tuning_.most_retries) return false;
+  return kept.repairs < tuning_.free_retries ||
+         now - kept.repaired >=
+             tuning_.round_trips_between_repairs *
+                 std::clamp(asker.round_trip, tuning_.least_round_trip, tuning_.most_round_trip);
+}
+
+void SentFlow::repair(LocalTime now, const Asker& asker, const std::vector<Report::Run>& lacking,
+                      const Send& send) {
   advance(now);
   const auto oldest = static_cast<std::uint16_t>(next_sequence_ - kept_.size());
   for (const Report::Run& run : lacking) {
@@ -52,9 +68,13 @@ void SentFlow::repair(LocalTime now, const std::vector<Report::Run>& lacking, co
     if (place >= std::ssize(kept_)) place -= 65'536;
     const std::int64_t end = std::min(place + run.count, std::ssize(kept_));
     for (place = std::max<std::int64_t>(place, 0); place < end; ++place) {
-      const Bytes& packet = kept_[place].packet;
-      if (allowance_bytes_ <= 0 || !send(packet)) return;
-      allowance_bytes_ -= static_cast<double>(packet.size());
+      Kept& kept = kept_[place];
+      if (std::exchange(kept.asker, asker.id) != asker.id) kept.repairs = 0;
+      if (!may_repair(now, asker, kept)) continue;
+      if (allowance_bytes_ <= 0 || !send(kept.packet)) return;
+      allowance_bytes_ -= static_cast<double>(kept.packet.size());
+      ++kept.repairs;
+      kept.repaired = now;
     }
   }
 }

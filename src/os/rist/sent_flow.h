@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "os/rist/report.h"
+#include "os/rist/tuning.h"
 
 namespace lockstep::rist {
 
@@ -16,32 +17,49 @@ class SentFlow {
   /// Returns whether there was room for the packet.
   using Send = std::function<bool(ByteView packet)>;
 
-  /// `kbps` limits the feed and its repair together, by leaving out repair.
-  SentFlow(std::uint32_t id, Duration buffer, std::optional<int> kbps)
-      : id_(id & ~kRepairBit), buffer_(buffer), kbps_(kbps) {}
+  /// Who asks for a repair. The members of a group have one `id`, since each gets every repair.
+  struct Asker {
+    std::uint64_t id = 0;
+    Duration round_trip{};
+  };
+
+  SentFlow(std::uint32_t id, Duration buffer, const Tuning& tuning = {})
+      : id_(id & ~kRepairBit), buffer_(buffer), tuning_(tuning) {}
 
   [[nodiscard]] std::uint32_t id() const { return id_; }
   /// Another output goes on with the flow.
-  void set_limits(Duration buffer, std::optional<int> kbps) {
+  void set_limits(Duration buffer, const Tuning& tuning) {
     buffer_ = buffer;
-    kbps_ = kbps;
+    tuning_ = tuning;
   }
   /// A receiver releases the payload its buffer after `due`. One that finds no room has no number.
   bool add(LocalTime now, LocalTime due, ByteView payload, const Send& send);
-  void repair(LocalTime now, const std::vector<Report::Run>& lacking, const Send& send);
+  void repair(LocalTime now, const Asker& asker, const std::vector<Report::Run>& lacking,
+              const Send& send);
+  /// For a sender's report.
+  [[nodiscard]] Report::Clock clock(LocalTime now, UtcTime date) const {
+    return {date, stamp_of(now), packets_, payload_bytes_};
+  }
   [[nodiscard]] size_t kept_bytes() const { return kept_bytes_; }
 
  private:
   struct Kept {
     LocalTime sent{};
     Bytes packet;
+    /// How often it has been sent again to the last who asked, and when last.
+    std::uint64_t asker = 0;
+    int repairs = 0;
+    LocalTime repaired = kLongAgo;
   };
 
   void advance(LocalTime now);
+  [[nodiscard]] bool may_repair(LocalTime now, const Asker& asker, const Kept& kept) const;
 
   std::uint32_t id_;
   Duration buffer_;
-  std::optional<int> kbps_;
+  Tuning tuning_;
+  std::uint32_t packets_ = 0;
+  std::uint32_t payload_bytes_ = 0;
   std::uint16_t next_sequence_ = 0;
   /// The last is the one before `next_sequence_`.
   std::deque<Kept> kept_;

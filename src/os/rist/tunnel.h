@@ -1,6 +1,7 @@
 #pragma once
 
-// The main profile's tunnel: a GRE header, two port numbers, and an RTP or RTCP packet.
+// The main profile's tunnel: a GRE header, two port numbers, and an RTP or RTCP packet. In the full
+// datagram mode, IP and UDP headers take the place of the ports.
 //
 // With a secret, all after the header is in AES-CTR, under a key made from the secret and the
 // header's nonce. Nothing authenticates it, so any bytes decrypt to something. A nonce is therefore
@@ -21,6 +22,11 @@ namespace lockstep::rist {
 struct Ports {
   std::uint16_t from = 0;
   std::uint16_t to = 0;
+  /// In the full datagram mode, the IPv4 addresses that it is from and to.
+  std::optional<std::pair<std::uint32_t, std::uint32_t>> addresses;
+
+  /// For an answer, in the same mode.
+  [[nodiscard]] Ports reversed() const;
 };
 
 class Key {
@@ -46,10 +52,16 @@ class TunnelEntry {
 
   /// Valid until the next call.
   ByteView wrap(Ports ports, ByteView packet);
+  /// Opens the tunnel and holds it open. `id` tells this end from others.
+  ByteView keep_alive(std::uint32_t id);
   /// Whether it is under our own key. Anyone can send that back, so it shows no secret.
   [[nodiscard]] bool is_reflection(ByteView datagram) const;
 
  private:
+  /// Writes the GRE header, and returns its size.
+  size_t begin(std::uint16_t kind);
+  ByteView finish(size_t header, ByteView packet);
+
   std::string secret_;
   int key_bytes_;
   std::uint32_t rotation_;
@@ -59,16 +71,24 @@ class TunnelEntry {
   Bytes datagram_;
 };
 
-enum class Refusal : std::uint8_t { kNotMainProfile, kNotEncrypted, kEncrypted, kWrongSecret };
+enum class Refusal : std::uint8_t {
+  kNotMainProfile,
+  kNotEncrypted,
+  kEncrypted,
+  kWrongSecret,
+  kUserName,
+};
 
 /// For one peer.
 class TunnelExit {
  public:
   struct Contents {
     Ports ports;
-    /// Empty for the tunnel's own messages, which we have no use for.
+    /// Empty for the tunnel's own messages, and for what is not UDP.
     ByteView packet;
     bool trusted = true;
+    /// Under a key that is not trusted, only one with a text that chance would not yield.
+    bool is_keep_alive = false;
   };
 
   explicit TunnelExit(std::string secret) : secret_(std::move(secret)) {}
