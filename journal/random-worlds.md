@@ -108,3 +108,47 @@ mistimed or unlogged frame. An edge took over 2 s to return in 7, 7 and 4 of the
 
 We read six of the worlds. Two had a reboot behind a download. Two that lost hundreds of frames had 23 ms of jitter and lines of about two feeds with downloads; `ailing` 6000156 still
 loses 159 at one edge with every other fault taken out. One had two encoders and both sources ailing at once. No fix was tried.
+
+## Legs, muxers, loops and other streams
+
+Bugs of identity and order were being found one at a time by hand, since no world had a second leg, a second muxer, a loop or a
+feed without pictures. Ten options now add those (`e851bbdf`), and `--any-options` draws some for each seed. Legs go through the
+program's own sender lock, RTP reader and merge. Each option has its own dice, so older seeds give the worlds that they gave.
+
+The judge had to learn three things. A second muxer's frame is another name for the same place. A loop's frame has one place in each
+round, and the time of its output tells which, so rounds are drawn longer than twice any lag. A slate's frames must be whole and use
+up numbers, but have no place. We first tried to give them places as a second encoder's, and no order fits: the feed may return on
+a slower leg, at a picture from before the slate began.
+
+It also got stricter. Pictures that no source had needed no line in the log, which hid `loss-without-stamps-unlogged`; now a hole in
+one run of the encoder needs one. Skew was put down to a split from 200 ms of lag on, and now only beyond the slack.
+
+One first result was the judge's fault. With sound alone and no fault, 5 of 8 worlds had frames up to 29 ms early. With no DTS the
+source smooths along the PCR, by up to the 50 ms that the design allows, and this encoder's bursts do not keep to their PCR.
+
+At `e851bbdf`, `worlds splits --seeds 1-200 --any-options` kept every promise in 47 worlds:
+
+| breach | worlds | breach | worlds |
+| --- | --- | --- | --- |
+| `corrupt` | 5 | `unlogged` | 49 |
+| `partial` | 4 | `false_gap` | 29 |
+| `repeated` | 20 | `name_reused` | 4 |
+| `out_of_order` | 20 | `segment_renumbered` | 18 |
+| `early` | 37 | `rtp_reused` | 15 |
+| `late` | 24 | `part_differs` | 11 |
+| `skew` | 27 | `missed` | 112 |
+
+## An input that overflows before a takeover
+
+With 48 feeds and a takeover, the simulator reported a partial frame and a number that did not rise. All feeds shared one socket
+buffer, and their keyframes fell together. We shrank that buffer to 40 datagrams for one feed, and ran 40 seeds each way:
+
+| input | with a takeover | with none |
+| --- | --- | --- |
+| raw UDP | `partial` and `unlogged` in 19 | the same 19 |
+| RTP | neither | neither |
+
+So the takeover had no part in it. The partial frame of the 48 feeds lacked 224 packets, a multiple of 16, which no counter shows and the manual
+lists as harm that leaves no mark. The number that did not rise was in a feed that had earlier lost a whole picture with no line in
+the log. The judge counts such a picture and the source does not, so we take that breach for its echo; no small world gave one.
+A real source would have known of both losses, since the kernel says when a socket overflows. The lab now says so too, and each feed has its own buffer.

@@ -2,69 +2,81 @@
 
 #include <algorithm>
 
-#include "lab/world/encoder.h"
-
 namespace lockstep::lab {
 namespace {
 
 /// As srt-live-transmit does: it gives up a silent peer, and holds its input while it calls again.
 constexpr Duration kSrtGivesUp = 5s;
 constexpr Duration kSrtBacklog = 1s;
-constexpr InputSender kCountingSender{.under_way = true, .may_hide_loss = false};
 
 }  // namespace
 
-InputPath::InputPath(const World& world, NodeIndex source)
-    : spec_(world.scenario().source.input),
+InputPath::InputPath(const World& world, NodeIndex source, EventSink& events)
+    : world_(world),
+      events_(events),
+      spec_(world.scenario().source.input),
       is_srt_(spec_.srt == world.nodes()[source].name),
       tells_of_loss_(is_srt_ || spec_.rtp),
       random_(world.random("input", source)),
-      connections_(world.feeds()) {}
+      sockets_(world.feeds()) {}
 
 void InputPath::add(TrueTime sent, size_t feed, ByteView bytes) {
-  if (waiting_.size() >= kSocketPackets) return lose(feed, bytes.size());
+  Socket& socket = sockets_[feed];
+  if (socket.waiting >= kSocketPackets) {
+    // The kernel says when a socket has overflowed, even if the transport counts nothing.
+    if (!tells_of_loss_ && socket.join == io::Join::kFollows) socket.join = io::Join::kAfterLoss;
+    return lose(feed);
+  }
   if (std::exchange(last_sent_, sent) != sent) {
     const Duration delay = (is_srt_ ? InputSpec::kSrtLatency : 0ms) +
                            from_seconds(to_seconds(spec_.jitter) * random_.uniform());
     last_arrived_ = std::max(last_arrived_, sent + delay);
   }
-  PacketPtr packet = new_packet();
-  packet->feed = feed;
-  packet->size = bytes.size();
-  std::ranges::copy(bytes, packet->storage.begin());
-  const Connection connection = std::exchange(connections_[feed], {.is_new = false});
-  waiting_.push_back(
-      {std::move(packet), last_arrived_,
-       tells_of_loss_ && connection.is_new ? std::optional(kCountingSender) : std::nullopt,
-       connection.lost_bytes});
+  ++socket.waiting;
+  waiting_.push_back({feed,
+                      last_arrived_,
+                      {.bytes{bytes.begin(), bytes.end()},
+                       .join = std::exchange(socket.join, io::Join::kFollows),
+                       .lost = std::exchange(socket.lost, 0),
+                       .under_way = true,
+                       .may_hide_loss = !tells_of_loss_}});
 }
 
-void InputPath::lose(size_t feed, size_t bytes) {
-  // RTP tells how many datagrams are missing, and not how full they were.
-  if (tells_of_loss_) connections_[feed].lost_bytes += is_srt_ ? bytes : Encoder::kDatagramBytes;
-}
+void InputPath::lose(size_t feed) { sockets_[feed].lost += tells_of_loss_ ? 1 : 0; }
 
 void InputPath::open() {
   waiting_.clear();
-  std::ranges::fill(connections_, Connection{});
+  for (Socket& socket : sockets_) socket = {.join = io::Join::kNewSender};
 }
 
 void InputPath::thaw(TrueTime now) {
   readable_from_ = now + from_seconds(to_seconds(spec_.thaw) * random_.uniform());
   if (!is_srt_ || now < frozen_at_ + kSrtGivesUp) return;
   std::erase_if(waiting_, [&](const Datagram& held) { return held.arrived < now - kSrtBacklog; });
-  std::ranges::fill(connections_, Connection{});
+  for (Socket& socket : sockets_)
+    socket = {.join = io::Join::kNewSender, .merge = std::move(socket.merge)};
   for (Datagram& held : waiting_) {
     held.arrived = last_arrived_ = std::max(last_arrived_, now + InputSpec::kSrtLatency);
-    if (std::exchange(connections_[held.packet->feed].is_new, false))
-      held.new_sender = kCountingSender;
+    Socket& socket = sockets_[held.feed];
+    if (socket.waiting++ == 0) held.chunk.join = std::exchange(socket.join, io::Join::kFollows);
   }
 }
 
-InputPath::Datagram InputPath::take() {
-  Datagram first = std::move(waiting_.front());
-  waiting_.pop_front();
-  return first;
+void InputPath::read(TrueTime now, const Oscillator& oscillator, Host& host) {
+  const LocalTime local = oscillator.read(now);
+  for (; next_time() <= now; waiting_.pop_front()) {
+    auto& [feed, arrived, chunk] = waiting_.front();
+    Socket& socket = sockets_[feed];
+    --socket.waiting;
+    if (!socket.merge)
+      socket.merge = std::make_unique<io::Legs>(std::vector<std::string>{"input"}, events_);
+    chunk.arrived = std::min(local, oscillator.read(arrived));
+    socket.merge->add(local, 0, std::move(chunk));
+  }
+  for (size_t feed = 0; feed < sockets_.size(); ++feed) {
+    if (const auto& merge = sockets_[feed].merge)
+      merge->advance(local, host.feed(world_.feed_name(feed))->input());
+  }
 }
 
 }  // namespace lockstep::lab

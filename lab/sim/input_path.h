@@ -2,30 +2,24 @@
 
 #include <deque>
 
-#include "core/ts/input_sink.h"
-#include "lab/sim/packet.h"
+#include "core/host/host.h"
+#include "core/input/legs.h"
+#include "lab/sim/oscillator.h"
 
 namespace lockstep::lab {
 
-/// The way from the encoders to one source's program: raw UDP, RTP or SRT.
+/// The way from the encoders to a source that has one leg for each feed: raw UDP, RTP or SRT. It
+/// stands in for the transport's reader, and tells the program what that would have found.
 class InputPath {
  public:
   /// About what a socket buffer of 8 MB holds.
   static constexpr size_t kSocketPackets = 3500;
 
-  struct Datagram {
-    PacketPtr packet;
-    /// As the program is told it.
-    TrueTime arrived{};
-    std::optional<InputSender> new_sender;
-    /// Before it, if the transport tells.
-    size_t lost_bytes = 0;
-  };
-
-  InputPath(const World& world, NodeIndex source);
+  InputPath(const World& world, NodeIndex source, EventSink& events);
 
   void add(TrueTime sent, size_t feed, ByteView bytes);
-  void lose(size_t feed, size_t bytes);
+  /// A datagram is lost on the way.
+  void lose(size_t feed);
   /// The program starts.
   void open();
   void freeze(TrueTime now) { frozen_at_ = now; }
@@ -35,20 +29,32 @@ class InputPath {
   [[nodiscard]] TrueTime next_time() const {
     return waiting_.empty() ? kEndOfTime : std::max(waiting_.front().arrived, readable_from_);
   }
-  Datagram take();
+  void read(TrueTime now, const Oscillator& oscillator, Host& host);
 
  private:
-  /// What the next datagram of a feed brings with it.
-  struct Connection {
-    bool is_new = true;
-    size_t lost_bytes = 0;
+  struct Datagram {
+    size_t feed = 0;
+    /// As the program is told it.
+    TrueTime arrived{};
+    io::Chunk chunk;
   };
 
+  /// Each feed has its own.
+  struct Socket {
+    size_t waiting = 0;
+    /// How the next datagram joins the last.
+    io::Join join = io::Join::kFollows;
+    size_t lost = 0;
+    std::unique_ptr<io::Legs> merge;
+  };
+
+  const World& world_;
+  EventSink& events_;
   InputSpec spec_;
   bool is_srt_;
   bool tells_of_loss_;
   Random random_;
-  std::vector<Connection> connections_;
+  std::vector<Socket> sockets_;
   std::deque<Datagram> waiting_;
   TrueTime last_sent_ = kNodesStart;
   TrueTime last_arrived_ = kNodesStart;

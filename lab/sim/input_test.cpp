@@ -58,6 +58,19 @@ TEST(Input, ALoanFromAnInputThatIsAheadKeepsItsPace) {
   EXPECT_TRUE(report.promises_kept()) << to_text(report);
 }
 
+TEST(Input, ASocketThatOverflowsCostsWholeFramesOfItsOwnFeedOnly) {
+  // Each keyframe of the first feed is more than a socket holds, and comes with the other's.
+  const Report report = simulate(World(load_scenario(
+      LOCKSTEP_SOURCE_DIR "/scenarios/one-path.toml",
+      {"seconds=2", "feed={mbps=45, fps=10, keyframe_every=10, keyframe_weight=100, size_spread=0}",
+       "extra_feed=[{name='small', regions=['af'], mbps=1, keyframe_weight=2}]"})));
+  for (const Breach& breach : report.breaches) {
+    EXPECT_EQ(breach.kind, "missed") << breach.detail;
+    EXPECT_EQ(breach.feed, "");
+  }
+  EXPECT_GT(report.missed, 0);
+}
+
 class KindOfStream : public testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(Options, KindOfStream,
                          testing::Values("--sound-alone", "--programs", "--scrambled",

@@ -49,7 +49,7 @@ SimulatedMachine::SimulatedMachine(const World& world, NodeIndex index, Network&
           [this](const Sighting& frame) { checker_.frame_output(index_, frame, feed_being_cut_); }),
       oscillator_(kNodesStart, world.clock(index, 0)),
       packet_cost_(packet_cost_of(world, index)),
-      input_(world, index) {
+      input_(world, index, *this) {
   if (std::ranges::count(world.scenario().source.input.legs, index, &LegSpec::source) > 0) {
     for (size_t feed = 0; feed < world.feeds(); ++feed)
       legs_.emplace_back(world, index, feed, static_cast<EventSink&>(*this));
@@ -190,14 +190,7 @@ void SimulatedMachine::read_sockets(Host& host) {
     host.handle_datagram(local, arrived(packet), packet.faces.to_line, packet.from_address,
                          packet.bytes());
   }
-  while (input_.next_time() <= now_) {
-    const InputPath::Datagram datagram = input_.take();
-    InputSink& input = host.feed(world_.feed_name(datagram.packet->feed))->input();
-    if (datagram.new_sender) input.handle_restart(local, *datagram.new_sender);
-    if (datagram.lost_bytes > 0) input.handle_loss(local, datagram.lost_bytes);
-    input.handle_bytes(local, std::min(local, oscillator_.read(datagram.arrived)),
-                       datagram.packet->bytes());
-  }
+  input_.read(now_, oscillator_, host);
   for (size_t feed = 0; feed < legs_.size(); ++feed)
     legs_[feed].read(now_, oscillator_, host.feed(world_.feed_name(feed))->input());
 }
@@ -249,7 +242,7 @@ void SimulatedMachine::play(const std::string& feed, const FramePtr& frame) {
 
 void SimulatedMachine::add_input(TrueTime when, size_t feed, ByteView bytes) {
   if (!program_) return;
-  input_cuts_ > 0 ? input_.lose(feed, bytes.size()) : input_.add(when, feed, bytes);
+  input_cuts_ > 0 ? input_.lose(feed) : input_.add(when, feed, bytes);
 }
 
 void SimulatedMachine::begin_fault(TrueTime now, const Fault& fault) {

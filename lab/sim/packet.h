@@ -14,8 +14,6 @@ struct Packet {
   Address to_address;
   Faces faces;
   Passage passage;
-  /// For a datagram from an encoder.
-  size_t feed = 0;
   size_t size = 0;
   std::array<std::uint8_t, kMaxPacketBytes> storage;
 
