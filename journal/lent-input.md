@@ -45,3 +45,40 @@ apart. The output is the encoder's, byte for byte.
 - That a borrowed packet could be passed on as soon as it came. With SRT at the leader and RTP, 120 ms ahead, at the lender, the audit
   saw a frame leave 103 ms early, and then 45 ms early for 2.3 s, since smoothing follows the earliest arrival. It looked like a fault
   of SRT's connection. A borrowed packet now waits until it would have come on the source's own input (d9feeed).
+
+## A standby stopped the main job above 100 Mbps
+
+These figures are from real processes on a shared and busy machine, one run each.
+
+With a standby, 16 feeds of 8 Mbps missed up to 96% of their frames, and one feed of 150 Mbps 80%. The logs were 56% of the profile. Each packet was
+hashed a byte at a time, twice, and put into four `std::unordered_map`s and taken out again, and each entry was one allocation of a `std::deque`.
+Nearly none was ever looked for.
+
+| option | why, or why not |
+| --- | --- |
+| Index by frame: a place is a picture, an offset and a digest | Not built. A search walks the list of pictures, and a scrambled or hostile stream can make every packet an anchor. A hole within a picture still needs packets found by content |
+| Hash nothing until a break | Not built. One XXH3 of a packet is a small part of what is left, and the first break would stall a turn for 90,000 packets |
+| **Hash once, keep packets in blocks, and index only when a search comes** | The searches and their rules stay as they were |
+
+The index is two arrays, as in deflate: a bucket names the newest packet, and each packet the one before it. A chain ends where the log begins,
+so nothing is removed. Whether two sources share a stream is asked five times a second, and would have kept the index alive, so the few trails that
+prove it are noted as they pass.
+
+| | missed | leader, % of a core | standby | one source alone |
+| --- | --- | --- | --- | --- |
+| `cliffs/standby-16-feeds` | 0 | 64 | 84 | 54 |
+| `cliffs/standby-one-fast-feed` at 200 Mbps | 0 | 30 | 25 | 22 |
+
+At 200 Mbps the leader also sends the standby its copy, 3.3 feeds for 2.2. What the standby adds at 16 feeds is no longer in the logs, which are about 3%
+of its profile. It is the comparison with the leader's frames, which was repeated in every turn.
+
+**The 1.4 GB** was the backlog, and no leak. An overloaded source reads all that its input threads have queued in one turn, so turns grow to seconds, and
+each stage held that much: the queue, both logs if there was a break in it, and the intake. Page faults of 48 overloaded feeds were 44% in the logs, 41% in the
+intake and 13% in the queue. The logs now give up a break as soon as the input has run past its wait, so each holds about 1.2 s at most.
+
+## Another muxer's packets
+
+Two muxers of one encoder can have the same packets of each picture, so each was the other's lender. In any pause of its own input a source then passed on the
+other's sound or tables, and they played twice. A loan now needs a proven hole. A transport's count or a counter proves one at once, and a silence does when it
+has lasted the whole wait. After a mere pause, the loan must hold packets of a picture before the one that our input goes on with, which keeps the mend for
+losses of 16 packets. What is given up is sound that raw UDP loses in a pause with no video.

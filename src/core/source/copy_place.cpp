@@ -16,7 +16,7 @@ constexpr Duration kLongestHole = 2s;
 size_t size_of(const PacketLog& log) { return log.end() - log.begin(); }
 
 std::optional<size_t> exact_hole_before(const PacketLog::Entry& entry) {
-  if (!entry.break_before || !entry.break_before->is_exact) return std::nullopt;
+  if (entry.break_before == nullptr || !entry.break_before->is_exact) return std::nullopt;
   return entry.break_before->lost_bytes / ts::kPacketBytes;
 }
 
@@ -47,7 +47,8 @@ std::optional<CopyPlace> by_telling_packet(const PacketLog& copy, const PacketLo
 std::optional<CopyPlace> by_count(const PacketLog& copy, const PacketLog& passed, CopyPlace place) {
   const PacketLog::Entry& entry = copy[place.next];
   const std::optional<size_t> hole =
-      entry.break_before && entry.break_before->lost_bytes > 0 ? exact_hole_before(entry) : 0;
+      entry.break_before != nullptr && entry.break_before->lost_bytes > 0 ? exact_hole_before(entry)
+                                                                          : 0;
   if (!hole || *hole >= place.lacked || place.lacked - *hole > size_of(passed)) return std::nullopt;
   const size_t behind = place.lacked - *hole;
   if (passed[passed.end() - behind].bytes != entry.bytes) return std::nullopt;
@@ -85,9 +86,15 @@ bool follows(const PacketLog::Entry& earlier, const PacketLog::Entry& later) {
 const PacketLog::Entry* open_picture(const PacketLog& log) {
   for (Serial serial = log.end(); serial-- > log.begin();) {
     if (log[serial].is_anchor) return &log[serial];
-    if (log[serial].break_before) break;
+    if (log[serial].break_before != nullptr) break;
   }
   return nullptr;
+}
+
+/// The end of the log if there is none.
+Serial next_of_picture(const PacketLog& log, Serial from) {
+  while (from < log.end() && !log[from].is_anchored) ++from;
+  return from;
 }
 
 }  // namespace
@@ -103,7 +110,7 @@ std::optional<CopyPlace> find_place(const PacketLog& copy, const PacketLog& pass
   while (place && place->lacked > 0 && place->next < copy.end()) {
     // Null packets fit any count, so at a break the content goes first.
     std::optional<CopyPlace> further;
-    if (!copy[place->next].break_before) further = by_count(copy, passed, *place);
+    if (copy[place->next].break_before == nullptr) further = by_count(copy, passed, *place);
     if (!further) further = by_telling_packet(copy, passed, *place);
     if (!further && exact_hole_before(copy[place->next])) further = by_count(copy, passed, *place);
     if (!further) break;
@@ -117,10 +124,10 @@ std::optional<Serial> first_ahead(const PacketLog& copy, const PacketLog& passed
   if (lacked == 0) return next;
 
   // If what the copy lacks was passed on with no hole, any packet that is not in it comes later.
-  bool is_unbroken = copy[next].break_before && lacked <= size_of(passed);
+  bool is_unbroken = copy[next].break_before != nullptr && lacked <= size_of(passed);
   std::unordered_set<std::string_view> lacking;
   for (Serial serial = passed.end() - lacked; is_unbroken && serial < passed.end(); ++serial) {
-    is_unbroken = !passed[serial].break_before;
+    is_unbroken = passed[serial].break_before == nullptr;
     lacking.insert(text_of(passed[serial].bytes));
   }
   if (!is_unbroken) {
@@ -152,6 +159,24 @@ bool comes_first(const PacketLog& copy, Serial next, const PacketLog& other, Ser
   const PacketLog::Entry* picture = next_picture(copy, next);
   const PacketLog::Entry* others = next_picture(other, other_next);
   return picture != nullptr && others != nullptr && follows(*picture, *others);
+}
+
+bool picture_goes_on_alike(const PacketLog& copy, Serial next, const PacketLog& other,
+                           Serial other_next) {
+  next = next_of_picture(copy, next);
+  other_next = next_of_picture(other, other_next);
+  return next < copy.end() && other_next < other.end() && copy[next].hash == other[other_next].hash;
+}
+
+bool has_more_of_picture(const PacketLog& copy, Serial next, const PacketLog& other,
+                         Serial other_next) {
+  other_next = next_of_picture(other, other_next);
+  if (other_next == other.end() || picture_goes_on_alike(copy, next, other, other_next))
+    return false;
+  for (; next < copy.end(); ++next) {
+    if (copy[next].hash == other[other_next].hash) return true;
+  }
+  return false;
 }
 
 }  // namespace lockstep

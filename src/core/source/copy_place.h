@@ -37,4 +37,15 @@ std::optional<PacketLog::Serial> first_new_picture(const PacketLog& copy, const 
 bool comes_first(const PacketLog& copy, PacketLog::Serial next, const PacketLog& other,
                  PacketLog::Serial other_next);
 
+// Two copies that have come to the same place go on at `next` and `other_next`. These look only at
+// the pictures' own packets, which two muxers may have alike whatever else they put between.
+
+/// Whether both have the same packet of a picture next.
+bool picture_goes_on_alike(const PacketLog& copy, PacketLog::Serial next, const PacketLog& other,
+                           PacketLog::Serial other_next);
+
+/// Whether `copy` has others before the one that `other` has next.
+bool has_more_of_picture(const PacketLog& copy, PacketLog::Serial next, const PacketLog& other,
+                         PacketLog::Serial other_next);
+
 }  // namespace lockstep

@@ -1,5 +1,6 @@
 #include "core/source/input_loans.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "core/base/codec.h"
@@ -45,6 +46,14 @@ void InputLoans::handle_message(LocalTime now, NodeId from, ByteView message) {
 }
 
 void InputLoans::handle_request(LocalTime now, NodeId from, const Request& request) {
+  const auto answer = [&] {
+    links_.send(now, from, encode_message(SourceMessage::kInput, Packets{.arrived = request.sent}));
+  };
+  if (!request.loan) {
+    const auto is_known = [this](Fingerprint proof) { return splicer_.own().has_proof(proof); };
+    if (std::ranges::any_of(request.landmarks, is_known)) answer();
+    return;
+  }
   if (const auto known = lending_.find(from);
       known == lending_.end() || known->second.id != request.loan) {
     std::optional<Serial> place;
@@ -52,11 +61,6 @@ void InputLoans::handle_request(LocalTime now, NodeId from, const Request& reque
       place = std::max(place, splicer_.own().find_trail(landmark));
     }
     if (!place) return;
-    if (!request.loan) {
-      links_.send(now, from,
-                  encode_message(SourceMessage::kInput, Packets{.arrived = request.sent}));
-      return;
-    }
     lending_[from] = {.id = *request.loan, .start = *place, .next = *place};
   }
   Lending& loan = lending_[from];
@@ -65,7 +69,7 @@ void InputLoans::handle_request(LocalTime now, NodeId from, const Request& reque
   for (const Range& range : request.missing | std::views::take(kMaxMissingRanges)) {
     lend(now, from, loan, {range.first, std::min(range.end, loan.next)});
   }
-  links_.send(now, from, encode_message(SourceMessage::kInput, Packets{.arrived = request.sent}));
+  answer();
 }
 
 void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range) {
@@ -74,7 +78,7 @@ void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range
   const std::uint64_t sent_before = links_.wire_bytes_sent();
   for (Serial next = std::max(range.first, own.begin()); next < range.end;) {
     Packets packets{loan.id, loan.start, next, own.trail_before(next), own[next].arrived};
-    if (const auto& gap = own[next].break_before) {
+    if (const auto* gap = own[next].break_before) {
       packets.lost_bytes_before =
           static_cast<std::uint32_t>(gap->new_sender ? InputSink::kUnknownLoss : gap->lost_bytes);
       packets.is_loss_exact = gap->is_exact;

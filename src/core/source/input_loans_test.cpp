@@ -229,6 +229,46 @@ TEST_P(InputLoansTest, ASoundTrackInCommonDoesNotMakeTwoEncodersOne) {
   EXPECT_EQ(one.longest_wait, 0ms);
 }
 
+TEST_P(InputLoansTest, APauseIsNoHoleForAnotherMuxersPackets) {
+  // The other muxer has the same pictures, and puts more packets wherever ours pauses.
+  const ts::TestStreamShape shape;
+  ts::TestStream encoder(shape);
+  Bytes extra(ts::kPacketBytes, 0xff);
+  std::ranges::copy(std::array{0x47, 0x03, 0x00, 0x10}, extra.begin());
+  Splicer& splicer = one.splicer;
+  LocalTime now = one.starts_at;
+  splicer.set_patience(now, 230ms);
+  splicer.handle_restart(now, {.may_hide_loss = !GetParam()});
+  Bytes expected;
+  for (int frame = 0; frame < 200; ++frame) {
+    const Bytes bytes = encoder.next_frame();
+    Writer(expected).raw(bytes);
+    splicer.handle_bytes(now, now, bytes);
+    splicer.borrowed().add_datagram(bytes, now, {}, {});
+    const bool pauses = frame % 50 == 40;
+    if (pauses) splicer.borrowed().add_datagram(extra, now + 1ms, {}, {});
+    for (const LocalTime next = now + (pauses ? 150ms : 16ms); now < next; now += 1ms)
+      splicer.advance(now);
+  }
+  EXPECT_TRUE(one.output == expected);
+  EXPECT_EQ(one.splicer.mended_at(), kLongAgo);
+}
+
+TEST_P(InputLoansTest, ABacklogBehindAHoleIsNotHeldWhole) {
+  Splicer& splicer = one.splicer;
+  const LocalTime now = one.starts_at + (kDatagrams * kDatagramTime);
+  splicer.set_patience(now, 230ms);
+  size_t most_held = 0;
+  for (size_t at = 0; at < kDatagrams; ++at) {
+    if (at % 1000 == 50) continue;
+    splicer.handle_bytes(now, one.starts_at + (at * kDatagramTime),
+                         ByteView(one.input).subspan(at * kRtpPayloadBytes, kRtpPayloadBytes));
+    most_held = std::max(most_held, splicer.own().end() - splicer.own().begin());
+  }
+  EXPECT_LT(most_held, 7 * (1500ms / kDatagramTime));
+  EXPECT_EQ(one.output.size(), (kDatagrams - 4) * kRtpPayloadBytes);
+}
+
 TEST_P(InputLoansTest, ContentThatRecursIsJoinedAtTheRightPlace) {
   for (SourceHost* source : {&one, &other})
     source->input = encode_stream({.keyframe_every = 1000, .sound_period = 16, .is_still = true});

@@ -21,12 +21,13 @@ constexpr Duration kLossyFor = 10s;
 constexpr Duration kLongestWaitForAnchor = 300ms;
 /// A sender that has filled so many has filled the ones that were lost.
 constexpr size_t kFullByHabit = 100;
-/// Two encoders' pictures may begin alike, with their headers, but not for so many packets.
-constexpr size_t kPacketsThatProve = 32;
-constexpr size_t kMostProofs = 16;
 
 bool goes_straight_on(const PacketLog& input, CopyPlace place) {
-  return place.lacked == 0 && !input[place.next].break_before;
+  return place.lacked == 0 && input[place.next].break_before == nullptr;
+}
+
+PacketLog::Break break_before(const PacketLog::Entry& entry) {
+  return entry.break_before != nullptr ? *entry.break_before : PacketLog::Break{};
 }
 
 }  // namespace
@@ -52,7 +53,7 @@ void Splicer::handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Dur
   });
   full_datagrams_in_a_row_ = bytes.size() == kRtpPayloadBytes ? full_datagrams_in_a_row_ + 1 : 0;
   if (!jumps && !break_) note_pause(arrived, pause);
-  if ((jumps || is_late) && may_hide_loss_ && !break_) break_ = PacketLog::Break{};
+  if ((jumps || is_late) && may_hide_loss_ && !break_) break_ = {.is_only_pause = !jumps};
   if (jumps) jumped_at_ = arrived;
   const bool is_in_doubt = is_padding || (!has_video && arrived < jumped_at_ + kLossyFor);
   if (may_hide_loss_ && is_in_doubt && !break_ && patience_ > 0ms) {
@@ -64,7 +65,9 @@ void Splicer::handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Dur
   if (break_ && full_datagrams_in_a_row_ < kFullByHabit) break_->is_exact = false;
   if (!bytes.empty()) own_.add_datagram(bytes, arrived, doubt, std::exchange(break_, {}));
   // Behind a break there is nothing to do for each datagram that advance() cannot do for all.
-  if (was_clear) advance(now);
+  // But an overloaded host reads seconds of input in one turn, and the logs must not hold it all.
+  if (was_clear || arrived > own_[own_place_.next].arrived + *patience_ + kLongestWaitForAnchor)
+    advance(now);
 }
 
 void Splicer::log_unvouched(bool follows_break) {
@@ -128,7 +131,7 @@ void Splicer::advance(LocalTime now) {
   while (patience_) {
     find_own_place(now);
     if (has_own() && goes_straight_on(own_, own_place_)) {
-      pass_own_run(now);
+      pass_own_packets(now);
       continue;
     }
     if (!is_held_up(now)) break;
@@ -138,6 +141,8 @@ void Splicer::advance(LocalTime now) {
     if (leg == Leg::kOwn) {
       if (now >= own_[own_place_.next].arrived + *patience_ && patience_ > 0ms) gave_up_at_ = now;
       pass_own_run(now);
+    } else if (leg == Leg::kOwnAfterPause) {
+      pass_own_packets(now);
     } else {
       pass_borrowed_run(now);
     }
@@ -164,6 +169,7 @@ std::optional<Splicer::Leg> Splicer::next_leg(LocalTime now) const {
   const Duration overdue =
       has_own() ? now - own_[own_place_.next].arrived - patience_.value() : -kForever;
   if (borrowed_start()) {
+    if (!has_proven_hole(now)) return leg_after_pause(overdue);
     if (!has_own() || goes_straight_on(borrowed_, *theirs)) return Leg::kBorrowed;
     // Both inputs have a break here, so the one that goes on sooner comes first. Counters fit by
     // chance too, so they count only when nothing better has come in time.
@@ -178,11 +184,25 @@ std::optional<Splicer::Leg> Splicer::next_leg(LocalTime now) const {
   return gives_up ? std::optional(Leg::kOwn) : std::nullopt;
 }
 
+std::optional<Splicer::Leg> Splicer::leg_after_pause(Duration overdue) const {
+  const CopyPlace theirs = borrowed_place_.value();
+  if (has_own() && picture_goes_on_alike(own_, own_place_.next, borrowed_, theirs.next))
+    return goes_straight_on(borrowed_, theirs) ? Leg::kOwnAfterPause : Leg::kOwn;
+  return overdue >= 0ms ? std::optional(Leg::kOwn) : std::nullopt;
+}
+
+bool Splicer::has_proven_hole(LocalTime now) const {
+  if (!has_own()) return now >= last_arrival_ + patience_.value();
+  // A loan that is under way has had its proof.
+  if (own_place_.lacked > 0 || !break_before(own_[own_place_.next]).is_only_pause) return true;
+  return has_more_of_picture(borrowed_, borrowed_place_.value().next, own_, own_place_.next);
+}
+
 std::optional<Splicer::Serial> Splicer::borrowed_start() const {
   if (!borrowed_place_ || borrowed_place_->next == borrowed_.end()) return std::nullopt;
   const CopyPlace place = *borrowed_place_;
   // Without a break of its own, a loan that lacks some of the output has fallen behind it.
-  if (!borrowed_[place.next].break_before)
+  if (borrowed_[place.next].break_before == nullptr)
     return place.lacked == 0 ? std::optional(place.next) : std::nullopt;
   const std::optional<Serial> first = first_ahead(borrowed_, passed_, place);
   if (!first || has_own() || fits_counters(borrowed_, *first)) return first;
@@ -213,19 +233,25 @@ bool Splicer::fits_counters(const PacketLog& input, Serial next) const {
 }
 
 void Splicer::pass_own_run(LocalTime now) {
-  Serial& next = own_place_.next;
+  const Serial next = own_place_.next;
   // With no picture to go on from, the newest packet is the least likely to have been passed on.
   const Serial first = own_start().value_or(own_.end() - 1);
   // A loan that has not reached our own input in time leaves a hole, which counters can miss.
   const bool falls_short =
       own_place_.lacked > 0 && now >= own_[next].arrived + patience_.value_or(0ms);
-  const size_t told = own_[next].break_before.value_or(PacketLog::Break{}).lost_bytes;
+  const size_t told = break_before(own_[next]).lost_bytes;
   cross_break(now, own_, own_place_, first,
               falls_short && told < own_place_.lacked * ts::kPacketBytes);
+  pass_own_packets(now);
+}
+
+void Splicer::pass_own_packets(LocalTime now) {
+  Serial& next = own_place_.next;
   do {
-    pass(now, own_[next++]);
+    pass(now, own_[next], own_[next].arrived);
+    ++next;
     if (borrowed_place_) ++borrowed_place_->lacked;
-  } while (next < own_.end() && !own_[next].break_before);
+  } while (next < own_.end() && own_[next].break_before == nullptr);
 }
 
 LocalTime Splicer::borrowed_arrival() const {
@@ -246,17 +272,16 @@ void Splicer::pass_borrowed_run(LocalTime now) {
   const PacketLog::Entry* own_picture = next_picture(own_, own_place_.next);
   const LocalTime latest = own_picture != nullptr ? own_picture->arrived : now;
   // The framer looks for the weaker signs of a loss only if our own transport can hide one.
-  const auto& gap = borrowed_[next].break_before;
+  const auto* gap = borrowed_[next].break_before;
   cross_break(now, borrowed_, theirs, borrowed_start().value(),
-              gap && gap->lost_bytes == 0 && !may_hide_loss_);
+              gap != nullptr && gap->lost_bytes == 0 && !may_hide_loss_);
   while (true) {
-    PacketLog::Entry entry = borrowed_[next++];
-    entry.arrived = std::min(arrived, latest);
-    pass(now, entry);
+    const PacketLog::Entry& entry = borrowed_[next++];
+    pass(now, entry, std::min(arrived, latest));
     ++own_place_.lacked;
     const bool has_met_own = own_.find_trail(entry.trail) >= own_place_.next ||
                              own_.find_packet(entry) >= own_place_.next;
-    if (next == borrowed_.end() || borrowed_[next].break_before || has_met_own) break;
+    if (next == borrowed_.end() || borrowed_[next].break_before != nullptr || has_met_own) break;
     arrived = borrowed_arrival();
     if (own_picture == nullptr && arrived > now) break;
   }
@@ -266,10 +291,11 @@ void Splicer::pass_borrowed_run(LocalTime now) {
 void Splicer::cross_break(LocalTime now, const PacketLog& input, CopyPlace& place, Serial first,
                           bool may_lack_more) {
   if (goes_straight_on(input, place)) return;
-  PacketLog::Break gap = input[place.next].break_before.value_or(PacketLog::Break{});
+  PacketLog::Break gap = break_before(input[place.next]);
   gap.lost_bytes -= std::min(gap.lost_bytes, place.lacked * ts::kPacketBytes);
   for (; place.next < first; ++place.next) {
-    if (const auto& later = input[place.next + 1].break_before; later && later->new_sender)
+    if (const auto* later = input[place.next + 1].break_before;
+        later != nullptr && later->new_sender)
       gap.new_sender = later->new_sender;
     may_lack_more = true;
   }
@@ -284,10 +310,9 @@ void Splicer::pass_break(LocalTime now, const PacketLog::Break& gap) {
   if (gap.lost_bytes > 0) output_.handle_loss(now, gap.lost_bytes);
 }
 
-void Splicer::pass(LocalTime now, PacketLog::Entry entry) {
-  entry.break_before = std::exchange(passed_break_, {});
-  passed_arrival_ = entry.arrived = std::max(passed_arrival_, entry.arrived);
-  passed_.add(entry);
+void Splicer::pass(LocalTime now, const PacketLog::Entry& entry, LocalTime arrived) {
+  passed_arrival_ = std::max(passed_arrival_, arrived);
+  passed_.add(entry, passed_arrival_, std::exchange(passed_break_, {}));
   passed_counters_.note(entry.packet());
   Writer(datagram_).raw(entry.bytes);
   if (entry.ends_datagram) flush(now);
@@ -306,24 +331,6 @@ std::vector<Fingerprint> Splicer::landmarks() const {
     back = (2 * back) + 6;
   }
   return found;
-}
-
-std::vector<Fingerprint> Splicer::proofs_of_stream() const {
-  std::vector<Fingerprint> found;
-  // Of the packets since the last anchor, those that are part of its picture.
-  size_t packets = 0;
-  for (Serial serial = passed_.begin(); serial < passed_.end(); ++serial) {
-    const PacketLog::Entry& entry = passed_[serial];
-    if (entry.is_anchor && packets < kPacketsThatProve)
-      found.push_back(passed_.trail_before(serial));
-    if (entry.is_anchor) packets = 0;
-    if (entry.is_telling && ++packets == kPacketsThatProve) found.push_back(entry.trail);
-  }
-  // An input that lags has only the older ones.
-  std::vector<Fingerprint> spread;
-  for (size_t at = 0; at < found.size(); at += 1 + (found.size() / kMostProofs))
-    spread.push_back(found[at]);
-  return spread;
 }
 
 }  // namespace lockstep

@@ -7,6 +7,10 @@
 // again. The framer sees one stream that lacks only what both inputs lack, and it is still the
 // framer that judges whether a frame is whole. Where a copy's place is not proven, the output goes
 // on only with what is proven to be new, and the framer is told of a loss.
+//
+// The other source may have the same pictures from another muxer, with its sound and tables in
+// other places. So its packets go only into a hole that is proven: by our transport, by a counter,
+// by a silence as long as the whole wait, or by packets of a picture that we lack. A pause is none.
 
 #include <vector>
 
@@ -35,8 +39,7 @@ class Splicer final : public InputSink {
   PacketLog& borrowed() { return borrowed_; }
   /// Trails of packets that were passed on, the newest first and then ever further apart.
   [[nodiscard]] std::vector<Fingerprint> landmarks() const;
-  /// Trails that only a source with the same encoder has: those of whole pictures, or nearly.
-  [[nodiscard]] std::vector<Fingerprint> proofs_of_stream() const;
+  [[nodiscard]] std::vector<Fingerprint> proofs_of_stream() const { return passed_.some_proofs(); }
 
   /// Whether the output waits, at a break or in a silence, for what another source may have.
   [[nodiscard]] bool can_use_loan(LocalTime now) const {
@@ -63,7 +66,12 @@ class Splicer final : public InputSink {
     Duration doubt{};
   };
 
-  enum class Leg : std::uint8_t { kOwn, kBorrowed };
+  enum class Leg : std::uint8_t {
+    kOwn,
+    /// The loan shows that nothing was lost in it.
+    kOwnAfterPause,
+    kBorrowed,
+  };
   /// Reasons to believe that one input's next packet comes before the other's. The last is the
   /// best.
   enum class Evidence : std::uint8_t {
@@ -83,6 +91,9 @@ class Splicer final : public InputSink {
   void find_borrowed_place();
   /// Nothing if it is too soon to say.
   [[nodiscard]] std::optional<Leg> next_leg(LocalTime now) const;
+  [[nodiscard]] std::optional<Leg> leg_after_pause(Duration overdue) const;
+  /// Whether our own input certainly lacks something where the output stands.
+  [[nodiscard]] bool has_proven_hole(LocalTime now) const;
   /// Where our own input goes on if no loan leads up to it.
   [[nodiscard]] std::optional<Serial> own_start() const;
   /// Where the loan goes on, if it has anything that is proven to be new.
@@ -98,13 +109,15 @@ class Splicer final : public InputSink {
   [[nodiscard]] bool is_borrowed_early(LocalTime now) const {
     return borrowed_arrival() > now && next_picture(own_, own_place_.next) == nullptr;
   }
+  /// Both go on up to the next break, and the first begins by crossing one.
   void pass_own_run(LocalTime now);
+  void pass_own_packets(LocalTime now);
   void pass_borrowed_run(LocalTime now);
   /// Moves `place` on to `first`, and tells the output what may be missing before that.
   void cross_break(LocalTime now, const PacketLog& input, CopyPlace& place, Serial first,
                    bool may_lack_more);
   void pass_break(LocalTime now, const PacketLog::Break& gap);
-  void pass(LocalTime now, PacketLog::Entry entry);
+  void pass(LocalTime now, const PacketLog::Entry& entry, LocalTime arrived);
   void flush(LocalTime now);
   /// Passes on what waits, and forgets the past.
   void stand_aside(LocalTime now);
