@@ -9,3 +9,6 @@
 **Left.** A longer cut still ends ffmpeg. The manual promises that 503, and an edge cannot tell a lone player from a proxy that does not send the header.
 
 **Test.** `ViewerServerTest.APlaylistThatStandsStillIsRefusedOnlyIfOtherEdgesMayBePlaying` holds the refusals, and that the plain one comes no sooner.
+
+**It came back.** The script failed in 3 runs of 3. The edge was playing again after 5.3 s, but needed up to two more for a new playlist, and refused the old one from the
+sixth. An edge that plays again now has two more target durations.

@@ -1,4 +1,4 @@
-# The watch page stays dark with groups of over 12 s (open)
+# The watch page stays dark with groups of over 12 s
 
 **Found** by an independent check, whose report follows. **No fix has been tried.** `tests/cases/viewers/watch-long-groups.py` shows it, as an expected failure.
 
@@ -13,3 +13,5 @@ slot opens no segment: in the case the segments began at 12, 12.9, 13.8 and 14.7
 listed as independent, and hls.js gives up at each start.
 
 **Not tried.** To let that keyframe open a segment. That changes the signed numbering, on which two sources must agree.
+
+**Mended.** That keyframe now opens a segment, and the page had three more faults: see [tables-for-players](../tables-for-players.md#groups-of-over-12-s).

@@ -28,9 +28,13 @@ async function expectPictures(when) {
 await screen.open();
 await expectPictures("after opening");
 await screen.page.click("#sound");
-await screen.page.getByText("cannot play the feed's sound").waitFor({ timeout: 60_000 });
+await screen.page.getByText("cannot play the feed's sound, which is MP2").waitFor({ timeout: 60_000 });
 await expectPictures("after the sound failed");
 assert.equal(await screen.page.textContent("#sound"), "Sound on");
+for (const isFull of [true, false]) {
+  await screen.page.click("#full");
+  await screen.page.waitForFunction((wanted) => (document.fullscreenElement !== null) === wanted, isFull);
+}
 assert.deepEqual(screen.errors, []);
 await rig.close();
 process.exit();

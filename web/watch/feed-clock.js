@@ -1,12 +1,19 @@
 // Which moment of the feed belongs on every screen now. It is asked of an edge, since the viewer's
-// own date may be wrong by any amount.
+// own date may be wrong by any amount. The edge's answer also says which feeds it offers, and what
+// is in them.
+
+/**
+ * A track's name is empty if there is none, and its codec if that is unknown.
+ * @typedef {{name: string, video: string, video_codec: string, intra_refresh: boolean,
+ *   sound: string, sound_codec: string, sound_lag_ms: number}} Feed
+ */
 
 /** How far this device's oscillator may stray, so how fast an answer ages. */
 const DRIFT = 100e-6;
 /** Answers vary with the network's queues, so the quickest of several is taken. */
 const FIRST_ANSWERS = 8;
 const ASK_EVERY_MS = 5000;
-const RETRY_MS = 300;
+const RETRY_MS = 200;
 const GIVE_UP_MS = 1500;
 
 export class FeedClock {
@@ -14,6 +21,8 @@ export class FeedClock {
   delay = 0;
   /** The edge does not take the token. */
   refused = false;
+  /** Those that can be played now. There are none while the edge is down or has no playlist. @type {Feed[]} */
+  feeds = [];
 
   #url;
   /** @type {{offset: number, error: number, at: number} | undefined} */
@@ -21,6 +30,7 @@ export class FeedClock {
   #answers = 0;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
+  #askedAt = 0;
   #stopped = false;
 
   /** @param {URL} url An edge's `time`. */
@@ -37,24 +47,38 @@ export class FeedClock {
     return this.#best && time + this.#best.offset - this.delay;
   }
 
+  /** For when something has gone wrong that the edge may explain. */
+  askSoon() {
+    if (this.#timer !== undefined) this.#askIn(this.#askedAt + RETRY_MS - performance.now());
+  }
+
   stop() {
     this.#stopped = true;
     clearTimeout(this.#timer);
   }
 
+  #askIn(/** @type {number} */ pause) {
+    clearTimeout(this.#timer);
+    if (!this.#stopped) this.#timer = setTimeout(() => this.#ask(), pause);
+  }
+
   async #ask() {
-    const asked = performance.now();
-    let pause = RETRY_MS;
+    const asked = (this.#askedAt = performance.now());
+    this.#timer = undefined;
     try {
       const response = await fetch(this.#url, { cache: "no-store", signal: AbortSignal.timeout(GIVE_UP_MS) });
       const answered = performance.now();
       this.refused = response.status === 401;
-      if (response.ok) this.#take(await response.json(), asked, answered);
-      if (this.refused || response.ok) pause = response.ok && this.#answers < FIRST_ANSWERS ? 20 : ASK_EVERY_MS;
-    } catch {
-      // The last answer holds meanwhile.
+      const answer = response.ok ? await response.json() : undefined;
+      this.feeds = answer?.feeds ?? [];
+      if (answer) this.#take(answer, asked, answered);
+    } catch (error) {
+      // The last date holds meanwhile. A slow line says nothing of the edge.
+      if (/** @type {Error} */ (error).name !== "TimeoutError") this.feeds = [];
+      return this.#askIn(RETRY_MS);
     }
-    if (!this.#stopped) this.#timer = setTimeout(() => this.#ask(), pause);
+    if (this.refused) return this.#askIn(ASK_EVERY_MS);
+    this.#askIn(this.feeds.length === 0 ? RETRY_MS : this.#answers < FIRST_ANSWERS ? 20 : ASK_EVERY_MS);
   }
 
   /**

@@ -6,7 +6,7 @@
 //
 // Some encoders send sound a third of a second after its pictures, which may leave it no time to
 // arrive, and any encoder may do so once. So a muted screen does without the sound and stays in step.
-// One with sound waits for it.
+// One with sound waits for it, by as much as the edge says, so that all such screens wait alike.
 //
 // In open groups, the pictures after a keyframe may name some from before it. Chromium's decoder then
 // fails if it starts there, which each seek makes it do. So after such a failure the player tries
@@ -15,8 +15,10 @@
 //
 // Times in the media are in seconds, and dates and timers in ms.
 
+import { canPlayPictures, canPlaySound, nameOfPictures } from "./codecs.js";
 import { FeedClock } from "./feed-clock.js";
 import { markRecoveryPoints } from "./intra-refresh.js";
+import { leaveOutSound, overlookSoundCodecs, timeMpegAudio } from "./sound.js";
 
 /** @typedef {import("hls.js").default} Hls */
 
@@ -41,6 +43,10 @@ const SOUND_NEEDS = 0.43;
 /** hls.js is started afresh if it brings nothing for so long, unless there is nothing to bring. */
 const REOPEN_AFTER_MS = 4000;
 const REOPEN_AFTER_FAILURE_MS = 300;
+const STANDS_AFTER_MS = 300;
+/** How much stays in the buffer from before the newest keyframe. */
+const KEPT_BEHIND = 10;
+const LOADS_ON_FOR = 1;
 
 /** The feed does not wait, so a request is repeated soon, however often it has failed. */
 function insistent(/** @type {number} */ patience) {
@@ -48,56 +54,12 @@ function insistent(/** @type {number} */ patience) {
   return { default: { maxTimeToFirstByteMs: patience, maxLoadTimeMs: 20_000, timeoutRetry: retry, errorRetry: retry } };
 }
 
-/** hls.js has no setting for this, so the sound is taken out of the events that carry it to the buffers. */
-function leaveOutSound(/** @type {Hls} */ hls, /** @type {typeof import("hls.js").Events} */ events) {
-  const trigger = hls.trigger.bind(hls);
-  let hasPictures = false;
-  let header = "";
-  hls.trigger = (event, /** @type {any} */ data) => {
-    if (event === events.BUFFER_CODECS && data.video) [data, hasPictures] = [{ video: data.video }, true];
-    if (!hasPictures) return trigger(event, data);
-    // When sound first turns up, the pictures' header is sent again, and they would then wait for a keyframe.
-    if (event === events.BUFFER_RESET) header = "";
-    if (event === events.BUFFER_APPENDING && data.type === "video" && String.fromCharCode(...data.data.subarray(4, 8)) === "ftyp") {
-      if (header === data.data.join()) return true;
-      header = data.data.join();
-    }
-    if (event === events.FRAG_PARSED) for (const piece of [data.frag, data.part ?? data.frag]) piece.elementaryStreams.audio = null;
-    return (event === events.BUFFER_APPENDING && data.type === "audio") || trigger(event, data);
-  };
-}
-
-/** By how much a feed's sound has come after its pictures, in the last half minute. */
-class SoundLag {
-  most = 0;
-  /** @type {number[]} */
-  #lags = [];
-  #pictureEnd = NaN;
-  #soundEnd = NaN;
-
-  /**
-   * For each part in turn. Some have no sound at all.
-   * @param {{startPTS: number, endPTS: number}} pictures
-   * @param {{endPTS: number} | null} sound
-   */
-  note(pictures, sound) {
-    const follows = Math.abs(pictures.startPTS - this.#pictureEnd) < 0.15;
-    this.#pictureEnd = pictures.endPTS;
-    this.#soundEnd = sound?.endPTS ?? (follows ? this.#soundEnd : NaN);
-    const lag = this.#pictureEnd - this.#soundEnd;
-    // More is a hole in the sound, which no waiting fills.
-    if (!(lag < 1)) return;
-    this.#lags = [...this.#lags.slice(-150), lag];
-    this.most = Math.max(...this.#lags);
-  }
-}
-
 export class InStep {
   /** @type {Hls | undefined} */
   hls;
   /** How far the picture is behind where it should be, in seconds. */
   late = 0;
-  /** The browser could not decode the sound when it was last turned on, so the player muted it. */
+  /** The browser could not play the sound when it was last turned on, so the player muted it. */
   soundFailed = false;
 
   #Hls;
@@ -107,16 +69,21 @@ export class InStep {
   #timer;
   /** Where each segment's first picture is in the media, and its date. Oldest first. @type {{time: number, date: number}[]} */
   #anchors = [];
-  #soundLag = new SoundLag();
+  /** The names of the feeds that could be played when hls.js was last started, unless the edge has since had none. @type {string[]} */
+  #openedFor = [];
+  /** Feeds' pictures that the decoder has turned down, though the browser had said that it has one. @type {Set<string>} */
+  #turnedDown = new Set();
+  /** The names of the listed parts at which the decoder can start. @type {Set<string | undefined>} */
+  #starts = new Set();
   #hasSound = false;
   #reopenAt = 0;
   /** The name of the part that was loaded last, until it is no longer the last that the edge lists. @type {string | undefined} */
   #lastPart;
+  /** The number of the segment that hls.js last began to load. */
+  #segment = NaN;
   #hasFailed = false;
   /** How often the pictures' decoder has failed. */
   #failures = 0;
-  /** The newest segment opens with no keyframe. */
-  #refreshes = false;
   /** @type {number[]} */
   #lates = [];
   #soughtAt = -Infinity;
@@ -133,6 +100,7 @@ export class InStep {
     this.#Hls = Hls;
     this.#video = video;
     this.#url = new URL(url, location.href);
+    this.#url.searchParams.set("soonest", "1");
     this.#clock = new FeedClock(new URL("time", this.#url));
     video.addEventListener("error", this.#onError);
     this.#timer = setInterval(() => this.#steer(), STEER_EVERY_MS);
@@ -151,38 +119,71 @@ export class InStep {
     this.hls?.destroy();
   }
 
+  /** The names of the codecs for want of which there are no pictures, or no sound though it was asked for. */
+  get lacks() {
+    const list = (/** @type {string[]} */ names) => [...new Set(names)].join(" or ");
+    const { feeds } = this.#clock;
+    const wantsSound = this.soundFailed || feeds.every((feed) => feed.video === "" && !canPlaySound(feed));
+    return {
+      pictures: this.#playable.length === 0 ? list(feeds.map(nameOfPictures)) : "",
+      sound: wantsSound ? list(feeds.map((feed) => feed.sound).filter(Boolean)) : "",
+    };
+  }
+
   /** By how much a screen with sound must be later than the others. */
   get waitForSound() {
-    return Math.max(0, this.#soundLag.most + SOUND_NEEDS - this.#clock.delay / 1000);
+    const lag = Math.max(0, ...this.#clock.feeds.map((feed) => feed.sound_lag_ms / 1000));
+    return Math.max(0, lag + SOUND_NEEDS - this.#clock.delay / 1000);
+  }
+
+  get #playable() {
+    return this.#clock.feeds.filter((feed) => canPlayPictures(feed) && !this.#turnedDown.has(nameOfPictures(feed)));
+  }
+
+  /** The name of the feed that hls.js is loading. */
+  get #loading() {
+    return this.hls?.loadLevelObj?.uri.match(/\/feeds\/([^/]+)\/[^?]*\?rendition/)?.[1] ?? this.#openedFor.at(0);
+  }
+
+  get #refreshes() {
+    return this.#clock.feeds.some((feed) => feed.intra_refresh);
   }
 
   #open() {
-    const goesBack = (this.#failures % KEYFRAMES_TRIED) * (this.hls?.latestLevelDetails?.averagetargetduration ?? 0);
+    this.#openedFor = this.#playable.map((feed) => feed.name);
     this.hls?.destroy();
     this.#hasFailed = false;
     this.#anchors = [];
+    this.#segment = NaN;
     this.#lastPart = undefined;
     this.#reopenAt = performance.now() + REOPEN_AFTER_MS;
     const hls = (this.hls = new this.#Hls({
-      liveSyncDuration: this.#clock.delay / 1000 + goesBack,
+      liveSyncDuration: this.#clock.delay / 1000,
       liveSyncOnStallIncrease: 0,
-      backBufferLength: 10,
       manifestLoadPolicy: insistent(1500),
       playlistLoadPolicy: insistent(1500),
       fragLoadPolicy: insistent(1500),
     }));
     const { Events } = this.#Hls;
     this.#allowForRefresh(hls);
-    if (!this.#hasSound) leaveOutSound(hls, Events);
+    this.#goByKeyframes(hls);
+    overlookSoundCodecs(hls, Events);
+    (this.#hasSound ? timeMpegAudio : leaveOutSound)(hls, Events);
     // Parts that are already there are loaded in a row, and only the last of them is reported parsed.
     let opensSegment = false;
-    hls.on(Events.FRAG_LOADING, (_, { part }) => (opensSegment = !part?.index));
+    hls.on(Events.FRAG_LOADING, (_, { frag, part }) => {
+      opensSegment = !part?.index;
+      // When hls.js loads a segment's start again, it puts that after what it has of the segment, which moves all later pictures.
+      if (opensSegment && frag.sn === this.#segment) /** @type {any} */ (hls).streamController.resetTransmuxer();
+      this.#segment = Number(frag.sn);
+    });
     hls.on(Events.FRAG_PARSED, (_, { frag, part }) => this.#study(frag, part, opensSegment));
     hls.on(Events.FRAG_BUFFERED, (_, { part }) => {
       this.#lastPart = part?.relurl;
       this.#putOffReopening();
     });
     hls.on(Events.ERROR, (_, { fatal, type }) => {
+      if (type === this.#Hls.ErrorTypes.NETWORK_ERROR) this.#clock.askSoon();
       if (!fatal) return;
       // A pause of the feed explains no other error.
       if (type !== this.#Hls.ErrorTypes.NETWORK_ERROR) this.#lastPart = undefined;
@@ -192,19 +193,39 @@ export class InStep {
     hls.attachMedia(this.#video);
   }
 
+  /** hls.js takes every segment to open with a keyframe, which some do not if groups are very long. */
+  #goByKeyframes(/** @type {Hls} */ hls) {
+    let isFirst = true;
+    const study = (/** @type {import("hls.js").LevelDetails} */ details) => {
+      const parts = details.partList ?? [];
+      const openings = parts.filter((part) => part.index === 0 && !part.gap);
+      const starts = openings.filter((part) => part.independent || this.#refreshes);
+      const usual = details.edge - this.#clock.delay / 1000;
+      const newest = starts.findLastIndex((part) => part.start <= usual);
+      // When a keyframe is dropped from the buffer, the browser drops all pictures that depend on it.
+      hls.config.backBufferLength = newest < 0 ? Infinity : KEPT_BEHIND + usual - starts[newest].start;
+      const start = starts.at(Math.max(0, newest - (this.#failures % KEYFRAMES_TRIED)));
+      const isUsual = start === starts[newest] && starts.at(-1) === openings.at(-1);
+      if (isFirst && start && !isUsual && details.live) details.startTimeOffset = start.start + 0.05;
+      isFirst = false;
+      // Unless it has just loaded the part before, hls.js loads only a part that is independent.
+      for (const part of openings) Object.assign(part, { independent: true });
+      this.#starts = new Set(starts.map((part) => part.relurl));
+      hls.config.forceKeyFrameOnDiscontinuity = !this.#refreshes;
+    };
+    const trigger = hls.trigger.bind(hls);
+    hls.trigger = (event, /** @type {any} */ data) => {
+      if (event === this.#Hls.Events.LEVEL_LOADED) study(data.details);
+      return trigger(event, data);
+    };
+  }
+
   #allowForRefresh(/** @type {Hls} */ hls) {
     const { Events } = this.#Hls;
     let isH264 = false;
-    const study = (/** @type {import("hls.js").LevelDetails} */ details) => {
-      const openings = details.partList?.filter((part) => part.index === 0 && !part.gap) ?? [];
-      if (openings.length > 0) this.#refreshes = !openings.at(-1)?.independent;
-      hls.config.forceKeyFrameOnDiscontinuity = !this.#refreshes;
-      if (this.#refreshes) for (const part of openings) Object.assign(part, { independent: true });
-    };
     // A listener would come after those that load and append.
     const trigger = hls.trigger.bind(hls);
     hls.trigger = (event, /** @type {any} */ data) => {
-      if (event === Events.LEVEL_LOADED) study(data.details);
       if (event === Events.BUFFER_CODECS && data.video) isH264 = data.video.codec?.startsWith("avc");
       if (event === Events.BUFFER_APPENDING && data.type === "video" && isH264 && this.#refreshes) markRecoveryPoints(data.data);
       return trigger(event, data);
@@ -244,6 +265,8 @@ export class InStep {
     if (this.#hasSound && /audio/i.test(this.#video.error.message)) {
       this.soundFailed = this.#video.muted = true;
     } else {
+      const feed = this.#clock.feeds.find(({ name }) => name === this.#loading);
+      if (feed && /NOT_SUPPORTED/.test(this.#video.error.message)) this.#turnedDown.add(nameOfPictures(feed));
       ++this.#failures;
       this.#reopenSoon();
     }
@@ -256,8 +279,6 @@ export class InStep {
    * @param {boolean} opensSegment
    */
   #study(segment, part, opensSegment) {
-    const { video, audio } = (part ?? segment).elementaryStreams;
-    if (video) this.#soundLag.note(video, audio);
     const first = segment.elementaryStreams.video ?? segment.elementaryStreams.audio;
     const date = segment.programDateTime;
     if (!first || date === null || !opensSegment) return;
@@ -284,21 +305,37 @@ export class InStep {
     return undefined;
   }
 
+  /** Starts hls.js afresh when it is stuck, or when what it should play has changed. */
+  #keepOpen(/** @type {number} */ now) {
+    const video = this.#video;
+    const playable = this.#playable;
+    if (playable.length === 0) {
+      // A picture that still moves has got through whatever the edge's answer did not.
+      if (now > this.#movedAt + STANDS_AFTER_MS) this.#openedFor = [];
+      return;
+    }
+    if (!video.muted && playable.every((feed) => feed.sound !== "" && !canPlaySound(feed))) this.soundFailed = video.muted = true;
+    const isOverdue = now >= this.#reopenAt;
+    const isWithdrawn = this.#openedFor.some((name) => name === this.#loading && !playable.some((feed) => feed.name === name));
+    const hasOtherFeeds = isWithdrawn || playable.some((feed) => !this.#openedFor.includes(feed.name));
+    if (hasOtherFeeds || video.muted === this.#hasSound || (isOverdue && (!this.#lastPart || this.#hasFailed))) {
+      this.#hasSound = !video.muted;
+      this.soundFailed &&= video.muted;
+      this.#open();
+    } else if (isOverdue) {
+      this.#lookForNews();
+    }
+  }
+
   #steer() {
     const video = this.#video;
     const now = performance.now();
     const date = this.#clock.dateAt(now);
     if (date === undefined) return;
-    const isOverdue = now >= this.#reopenAt;
-    if (isOverdue && this.#lastPart && !this.#hasFailed) {
-      this.#lookForNews();
-    } else if (isOverdue || video.muted === this.#hasSound) {
-      this.#hasSound = !video.muted;
-      this.soundFailed &&= video.muted;
-      this.#open();
-    }
+    this.#keepOpen(now);
     const time = video.currentTime;
-    if (time !== this.#lastTime) [this.#lastTime, this.#movedAt] = [time, now];
+    if (time > this.#lastTime && time < this.#lastTime + 1 && !video.seeking && !video.paused) this.#movedAt = now;
+    this.#lastTime = time;
     const wanted = this.#timeOf(date - (this.#hasSound ? 1000 * this.waitForSound : 0));
     if (wanted === undefined) return;
     this.late = wanted - time;
@@ -332,11 +369,13 @@ export class InStep {
     const parts = this.hls?.latestLevelDetails?.partList ?? [];
     const ahead = parts.filter((part) => part.start > loadedUntil + 0.1);
     const canLoadOn = time > 0 && ahead.length < parts.length && !parts.some((part) => part.gap && part.end > loadedUntil);
-    if (this.#avoidsSeeks && canLoadOn) return;
-    const keyframes = ahead.filter((part) => part.independent && !part.gap);
+    const keyframes = ahead.filter((part) => this.#starts.has(part.relurl));
     const next = keyframes.findLast((part) => part.start <= wanted) ?? keyframes.at(0);
     const target = next && next.start + 0.05;
     if (target === undefined || Math.abs(target - time) < 0.01) return;
+    // A seek breaks off what is being loaded, which costs more than a few parts do.
+    const isBeingLoaded = next?.fragment.sn === this.#segment && time === 0;
+    if (isBeingLoaded || (canLoadOn && (this.#avoidsSeeks || target < loadedUntil + LOADS_ON_FOR))) return;
     this.#video.pause();
     this.#seek(target);
     // Once it has met a gap, a seek alone does not get it to load. Its public startLoad() would also

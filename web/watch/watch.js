@@ -11,16 +11,25 @@ sound.onclick = () => {
   video.muted = !video.muted;
   labelSound();
 };
-document.querySelector("#full")?.addEventListener("click", () => document.body.requestFullscreen());
+const full = /** @type {HTMLElement} */ (document.querySelector("#full"));
+full.onclick = () => (document.fullscreenElement ? document.exitFullscreen() : document.body.requestFullscreen());
+document.onfullscreenchange = () => (full.textContent = document.fullscreenElement ? "Leave full screen" : "Full screen");
+
+/** @param {InStep} player */
+function noticeOf({ state, lacks }) {
+  if (state === "refused") return "This link is not valid, or has expired";
+  if (lacks.pictures) return `This browser cannot play the feed's pictures, which are ${lacks.pictures}`;
+  const sound = lacks.sound && `This browser cannot play the feed's sound, which is ${lacks.sound}`;
+  return [state === "waiting" && "Waiting for the feed", sound].filter(Boolean).join(". ");
+}
 
 const { Hls } = /** @type {{Hls?: typeof import("hls.js").default}} */ (globalThis);
 if (Hls?.isSupported()) {
   const player = new InStep(Hls, video, "live.m3u8");
   // For the browser's console.
   Object.assign(globalThis, { player });
-  const words = { playing: "", waiting: "Waiting for the feed", refused: "This link is not valid, or has expired" };
   setInterval(() => {
-    notice.textContent = words[player.state] || (player.soundFailed ? "This browser cannot play the feed's sound" : "");
+    notice.textContent = noticeOf(player);
     // The player may mute, and the event for that is lost when it reopens.
     labelSound();
   }, 250);

@@ -6,7 +6,7 @@ namespace lockstep {
 
 FeedEnds::FeedEnds(const Config& config, HelperThreads& helpers, EventSink& log)
     : helpers_(helpers), log_(log) {
-  if (config.viewers) viewers_.emplace(*config.viewers);
+  if (config.viewers) viewers_.emplace(*config.viewers, &log_);
   if (config.role() == Role::kEdge && usable_cores() > 1) backup_.emplace(config.realtime);
   prepare(config);
   add(config);
@@ -36,8 +36,9 @@ void FeedEnds::add(const Config& config) {
   // Taking [viewers] out of the file shuts everyone out at once, though the port stays open.
   if (viewers_) viewers_->set_access(config.viewers.value_or(ViewerSettings{}).access);
   const std::string& set = config.credentials.certificate.feed;
+  std::vector<std::string> names;
   for (const FeedConfig& feed : config.feeds) {
-    const std::string& name = feed.settings.name;
+    const std::string& name = names.emplace_back(feed.settings.name);
     const std::unique_ptr<Ends>& ends = feeds_.at(name);
     if (ends->input) ends->input->set(feed.inputs);
     if (!ends->destinations) continue;
@@ -47,6 +48,7 @@ void FeedEnds::add(const Config& config) {
   // By the file alone, so that a reload, a restart and a twin all answer alike.
   const bool has_one_feed = config.feeds.size() == 1;
   if (viewers_) viewers_->set_default_feed(has_one_feed ? config.feeds[0].settings.name : set);
+  if (viewers_) viewers_->expect_feeds(names);
 }
 
 void FeedEnds::remove_all_but(const Config& config) {

@@ -118,8 +118,9 @@ TEST_F(ViewerAccessTest, AProxyMayNotRememberATokenPastItsEnd) {
 TEST_F(ViewerAccessTest, AProgrammeListsItsRenditions) {
   const std::string token = token_for("final");
   EXPECT_THAT(get(token, "programmes/final/live.m3u8").body,
-              testing::MatchesRegex("#EXTM3U\n(#EXT-X-STREAM-INF:BANDWIDTH=[1-9][0-9]{4,}\n"
-                                    "../../feeds/[hs]d/live.m3u8\n){2}"));
+              testing::MatchesRegex("#EXTM3U\n(#EXT-X-STREAM-INF:BANDWIDTH=[1-9][0-9]{4,},"
+                                    "AVERAGE-BANDWIDTH=[1-9][0-9]{4,},FRAME-RATE=60.000\n"
+                                    "../../feeds/[hs]d/live.m3u8[?]rendition=1\n){2}"));
   EXPECT_THAT(get(token, "programmes/final/~monitor/live.m3u8").body,
               HasSubstr("\n../../../feeds/sd/~monitor/live.m3u8"));
   EXPECT_EQ(get(token, "programmes/other/live.m3u8").status, 404);

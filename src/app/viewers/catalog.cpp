@@ -17,24 +17,9 @@ constexpr std::chrono::seconds kCacheNewest = 1s;
 
 }  // namespace
 
-std::uint64_t Catalog::peak_bps() const {
-  double peak = 1;
-  for (const Segment& segment : playlist.segments) {
-    size_t bytes = 0;
-    for (size_t index = 0; index < segment.parts.size(); ++index) {
-      const auto part = media.find(segment.name_of_part(index));
-      if (part != media.end()) bytes += part->second.body.bytes.size();
-    }
-    // One that is short, or has only begun, is mostly its keyframe.
-    const Duration length =
-        std::max<Duration>(std::chrono::round<Duration>(segment.duration()), playlist.target / 2);
-    peak = std::max(peak, 8 * static_cast<double>(bytes) / to_seconds(length));
-  }
-  return static_cast<std::uint64_t>(peak);
-}
-
 Cataloguer::Prepared Cataloguer::add(const Frame& frame) {
   const Packager::Step step = packager_.add(frame);
+  describer_.add(frame);
   Prepared prepared{.frame = stream_frame(frame)};
   for (const Packager::WholePart& part : step.parts) add_part(part);
   if (!step.parts.empty()) forget_old_media();
@@ -121,13 +106,22 @@ void Cataloguer::forget_old_media() {
 }
 
 std::shared_ptr<const Catalog> Cataloguer::catalog() const {
-  auto catalog = std::make_shared<Catalog>(Catalog{
-      .made_at = local_now(), .playlist = packager_.playlist(), .reach = reach(), .media = media_});
+  auto catalog = std::make_shared<Catalog>(Catalog{.made_at = local_now(),
+                                                   .description = describer_.description(),
+                                                   .playlist = packager_.playlist(),
+                                                   .reach = reach(),
+                                                   .media = media_});
+  if (!has_playlist_ && !catalog->playlist.has_ended)
+    catalog->is_early = catalog->playlist.lead_in_with_gap();
   if (catalog->playlist.ready()) {
     const std::string text = catalog->playlist.render();
     const std::string gzipped = gzip(text);
     catalog->newest = {text, gzipped, kCacheNewest};
-    catalog->reloaded = {text, gzipped, kTargetsToCacheReload * catalog->playlist.target};
+    // An ended playlist answers for any part, also for those that the next match will come to have.
+    catalog->reloaded = {text, gzipped,
+                         catalog->playlist.has_ended
+                             ? kCacheNewest
+                             : kTargetsToCacheReload * catalog->playlist.target};
   }
   return catalog;
 }

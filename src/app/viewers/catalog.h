@@ -6,6 +6,7 @@
 #include <map>
 
 #include "app/viewers/responses.h"
+#include "core/hls/description.h"
 #include "core/hls/packager.h"
 #include "core/hls/stream_gate.h"
 
@@ -25,16 +26,16 @@ struct Catalog {
   };
 
   LocalTime made_at{};
+  FeedDescription description;
   Playlist playlist;
+  /// The edge has no whole segment yet, so the playlist opens with a gap in place of one.
+  bool is_early = false;
   /// Of the playlist that is being made, which need not be this one yet.
   PlaylistReach reach = PlaylistReach::kNotYet;
   /// Empty unless the playlist is ready. The answer to a blocking reload may be cached longer.
   PlaylistResponses newest;
   PlaylistResponses reloaded;
   std::map<MediaName, Media> media;
-
-  /// Of the listed segment that has the highest rate.
-  [[nodiscard]] std::uint64_t peak_bps() const;
 };
 
 /// A frame as continuous streams get it.
@@ -71,6 +72,7 @@ class Cataloguer {
   [[nodiscard]] PlaylistReach reach() const;
 
   Packager packager_;
+  Describer describer_;
   bool has_playlist_ = false;
   std::optional<FeedTime> first_ready_;
   /// On a line that keeps failing the playlist never gets long, and viewers must not wait for that.

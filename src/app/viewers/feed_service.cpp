@@ -8,6 +8,8 @@ namespace lockstep {
 namespace {
 
 constexpr int kTargetsToHold = 3;
+/// An edge that plays again needs a keyframe, a whole segment and a part before it has a playlist.
+constexpr int kTargetsToStartAgain = 2;
 constexpr Duration kExpiryCheck = 250ms;
 
 /// Returns false if the parameter is there but is no number.
@@ -43,10 +45,11 @@ void FeedService::handle_request(HttpConnection& connection, const HttpRequest& 
     if (target.file != "live.m3u8") return connection.reply(refusals().not_found);
     wanted.gzip = accepts_gzip(request);
     wanted.refuses_gaps = refuses_gaps;
-    if (!read_number(request, "_HLS_msn", wanted.segment) ||
-        !read_number(request, "_HLS_part", wanted.part) || (wanted.part && !wanted.segment)) {
-      return connection.reply(refusals().bad_reload);
-    }
+    wanted.is_rendition = request.parameter("rendition").has_value();
+    wanted.is_soonest = request.parameter("soonest").has_value();
+    wanted.is_malformed = !read_number(request, "_HLS_msn", wanted.segment) ||
+                          !read_number(request, "_HLS_part", wanted.part) ||
+                          (wanted.part && !wanted.segment);
   }
   // Another thread may have served the first playlist already, before this one was woken for it.
   if (known_.catalog->reach != PlaylistReach::kFull) known_.catalog = served_->copy().catalog;
@@ -81,7 +84,7 @@ const ReadyResponse* FeedService::answer(const Wanted& wanted) {
     const auto found = catalog.media.find(*wanted.media);
     if (found != catalog.media.end()) return &found->second.responses->of(wanted.sharing);
     if (const ReadyResponse* earlier = answer_from_earlier(wanted)) return earlier;
-    const bool is_due = playlist.ready() && playlist.expects(*wanted.media) &&
+    const bool is_due = playlist.ready() && !catalog.is_early && playlist.expects(*wanted.media) &&
                         !has_fallen_behind(wanted.media->segment, wanted.media->part);
     return is_due ? nullptr : &refusals().not_found;
   }
@@ -96,18 +99,21 @@ const ReadyResponse* FeedService::answer_from_earlier(const Wanted& wanted) {
   for (const std::shared_ptr<const Catalog>& catalog : served_->earlier_catalogs()) {
     earlier_ = catalog;
     if (!wanted.media) {
-      const bool is_whole = catalog->playlist.has_ended && catalog->playlist.ready() &&
-                            !(wanted.refuses_gaps && has_gaps(*catalog));
-      // A player that asks for much more has seen another edge's playlist go on.
-      const bool is_its_own =
-          is_whole && (!wanted.segment || catalog->playlist.reload(*wanted.segment, std::nullopt) !=
-                                              Playlist::Reload::kTooFarAhead);
-      return is_its_own ? &wanted.playlist_in(*catalog) : nullptr;
+      const bool has_ended = catalog->playlist.has_ended && catalog->playlist.ready();
+      return has_ended && !wanted.may_do_better_than(*catalog) ? &wanted.playlist_in(*catalog)
+                                                               : nullptr;
     }
     const auto found = catalog->media.find(*wanted.media);
     if (found != catalog->media.end()) return &found->second.responses->of(wanted.sharing);
   }
   return nullptr;
+}
+
+bool FeedService::Wanted::may_do_better_than(const Catalog& ended) const {
+  // A player that asks for much more has seen another edge's playlist go on.
+  const bool is_ahead =
+      segment && ended.playlist.reload(*segment, std::nullopt) == Playlist::Reload::kTooFarAhead;
+  return refuses_gaps && (has_gaps(ended) || is_ahead);
 }
 
 const ReadyResponse& FeedService::Wanted::playlist_in(const Catalog& catalog) const {
@@ -118,8 +124,20 @@ const ReadyResponse& FeedService::Wanted::playlist_in(const Catalog& catalog) co
 const ReadyResponse* FeedService::answer_for_playlist(const Wanted& wanted) const {
   const Catalog& catalog = *known_.catalog;
   const Playlist& playlist = catalog.playlist;
-  if (!playlist.ready()) return &refusals().no_playlist;
+  if (wanted.is_rendition && served_->is_left_behind) return &refusals().left_behind;
+  // HLS has an ended playlist ignore what a blocking reload asks for.
+  if (playlist.has_ended && playlist.ready()) {
+    return wanted.may_do_better_than(catalog) ? &refusals().has_gaps : &wanted.playlist_in(catalog);
+  }
+  if (wanted.is_malformed) return &refusals().bad_reload;
+  if (!playlist.ready() || (catalog.is_early && !wanted.is_soonest)) return &refusals().no_playlist;
   if (wanted.refuses_gaps && served_->is_cut_off) return &refusals().no_feed;
+  return answer_while_live(wanted);
+}
+
+const ReadyResponse* FeedService::answer_while_live(const Wanted& wanted) const {
+  const Catalog& catalog = *known_.catalog;
+  const Playlist& playlist = catalog.playlist;
   if (wanted.segment) {
     if (has_fallen_behind(*wanted.segment, wanted.part)) return &refusals().no_feed;
     const Playlist::Reload reload = playlist.reload(*wanted.segment, wanted.part);
@@ -127,11 +145,10 @@ const ReadyResponse* FeedService::answer_for_playlist(const Wanted& wanted) cons
     // Only a proxy can find out whether another edge has got that far.
     if (reload == Playlist::Reload::kTooFarAhead)
       return wanted.refuses_gaps ? &refusals().no_feed : &refusals().bad_reload;
-  } else if (catalog.reach == PlaylistReach::kNotYet) {
+  } else if (catalog.reach == PlaylistReach::kNotYet && !wanted.is_soonest) {
     // Whoever asks an edge that has just started is new, or has come from another edge.
     return &refusals().no_playlist;
-  } else if ((served_->is_cut_off || catalog.reach != PlaylistReach::kFull) &&
-             stands_still(kTargetsToHold)) {
+  } else if (may_be_outrun()) {
     return &refusals().no_feed;
   }
   // A player skips what is tagged as a gap or is not listed, and never asks whether another edge
@@ -147,6 +164,12 @@ bool FeedService::has_fallen_behind(std::uint64_t segment,
                                     std::optional<std::uint64_t> part) const {
   const MediaName next = known_.catalog->playlist.next_part();
   return stands_still(1) && std::tie(segment, part) > std::tie(next.segment, next.part);
+}
+
+bool FeedService::may_be_outrun() const {
+  if (served_->is_cut_off) return stands_still(kTargetsToHold);
+  return known_.catalog->reach != PlaylistReach::kFull &&
+         stands_still(kTargetsToHold + kTargetsToStartAgain);
 }
 
 bool FeedService::stands_still(int targets) const {

@@ -36,7 +36,15 @@ class FeedService {
     bool gzip = false;
     /// A proxy asks so while it has other edges to try.
     bool refuses_gaps = false;
+    /// The player came by a programme, and changes to another feed if it is refused.
+    bool is_rendition = false;
+    /// The player goes by the date and not by its place in the playlist, as the watch page does. So
+    /// it can start from this edge's very first part.
+    bool is_soonest = false;
+    bool is_malformed = false;
 
+    /// Whether a proxy should ask another edge before it takes this ended playlist.
+    [[nodiscard]] bool may_do_better_than(const Catalog& ended) const;
     [[nodiscard]] const ReadyResponse& playlist_in(const Catalog& catalog) const;
   };
   struct Held {
@@ -51,8 +59,11 @@ class FeedService {
   /// Null unless the request is a player's that is still at an earlier match.
   [[nodiscard]] const ReadyResponse* answer_from_earlier(const Wanted& wanted);
   [[nodiscard]] const ReadyResponse* answer_for_playlist(const Wanted& wanted) const;
+  [[nodiscard]] const ReadyResponse* answer_while_live(const Wanted& wanted) const;
   [[nodiscard]] bool has_fallen_behind(std::uint64_t segment,
                                        std::optional<std::uint64_t> part) const;
+  /// Whether the playlist has long stood still for a reason of this edge's own.
+  [[nodiscard]] bool may_be_outrun() const;
   /// Whether the playlist has not changed for so many target durations.
   [[nodiscard]] bool stands_still(int targets) const;
   void answer_held();

@@ -10,6 +10,7 @@ Lineup::Selection Lineup::select(const ViewerTarget& target) const {
     const auto served = feeds.find(name);
     selected.names.push_back(name);
     if (served != feeds.end()) selected.feeds.push_back(served->second);
+    selected.is_expected |= served != feeds.end() || std::ranges::count(expected_feeds, name) > 0;
   };
   if (target.programme.empty()) {
     add(target.feed.empty() ? default_feed : target.feed);

@@ -18,6 +18,8 @@ struct Lineup {
     std::vector<std::string_view> names;
     /// Those of them that are served now.
     std::vector<std::shared_ptr<const ServedFeed>> feeds;
+    /// Some of them are served now or will be, as when a match begins.
+    bool is_expected = false;
 
     [[nodiscard]] std::optional<UtcTime> date(LocalTime now) const;
     /// The newest date that all of them have played.
@@ -30,6 +32,8 @@ struct Lineup {
   ViewerAccess access;
   /// Answers URLs that name no feed.
   std::string default_feed;
+  /// All that the edge is set up to take, whether or not it has a right to them now.
+  std::vector<std::string> expected_feeds;
   std::map<std::string, std::shared_ptr<const ServedFeed>, std::less<>> feeds;
 };
 

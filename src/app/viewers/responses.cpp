@@ -104,12 +104,26 @@ const ReadyResponse* watch_response(std::string_view file, const HttpRequest& re
   return &responses.at({file, accepts_gzip(request)}).of(sharing);
 }
 
-ReadyResponse time_response(UtcTime due, Duration delay) {
-  return ReadyResponse::of(
-      for_any_origin({.content_type = "application/json",
-                      .body = fmt::format("{{\"due_ms\": {:.1f}, \"delay_ms\": {}}}\n",
-                                          to_ms(due.time_since_epoch()), delay / 1ms)}));
+ReadyResponse time_response(
+    UtcTime due, Duration delay,
+    std::span<const std::pair<std::string_view, const FeedDescription*>> feeds) {
+  // No name of a feed or a codec has a character that JSON escapes.
+  std::vector<std::string> described;
+  for (const auto& [name, feed] : feeds) {
+    described.push_back(
+        fmt::format(R"({{"name": "{}", "video": "{}", "video_codec": "{}", "intra_refresh": {}, )"
+                    R"("sound": "{}", "sound_codec": "{}", "sound_lag_ms": {}}})",
+                    name, feed->video.name, feed->video.codec, feed->has_intra_refresh,
+                    feed->sound.name, feed->sound.codec, feed->sound_lag / 1ms));
+  }
+  return ReadyResponse::of(for_any_origin(
+      {.content_type = "application/json",
+       .body =
+           fmt::format("{{\"due_ms\": {:.1f}, \"feeds\": [{}], \"delay_ms\": {}}}\n",
+                       to_ms(due.time_since_epoch()), fmt::join(described, ", "), delay / 1ms)}));
 }
+
+HttpResponse redirect_to_watch() { return {.status = 308, .headers = {{"Location", "../watch"}}}; }
 
 ReadyResponse access_response(Sharing sharing, std::chrono::seconds max_age) {
   return ReadyResponse::of(cacheable({}, sharing, fmt::format("max-age={}", max_age.count())));
@@ -145,7 +159,8 @@ const Refusals& refusals() {
           ready(400, "_HLS_msn and _HLS_part must name a segment and part that are due soon."),
       .no_playlist = ready(503, "This edge has not yet played enough for a playlist."),
       .no_feed = ready(503, "This edge has no feed now."),
-      .has_gaps = ready(503, "This edge's playlist has gaps.")};
+      .has_gaps = ready(503, "This edge's playlist has gaps."),
+      .left_behind = ready(404, "This feed has stopped, and others of its programme go on.")};
   return all;
 }
 

@@ -5,6 +5,7 @@
 #include <chrono>
 
 #include "core/base/time.h"
+#include "core/hls/description.h"
 #include "os/http/piece.h"
 
 namespace lockstep {
@@ -48,7 +49,12 @@ ReadyResponse multivariant_response(std::string text, Sharing sharing);
 const ReadyResponse* watch_response(std::string_view file, const HttpRequest& request,
                                     Sharing sharing);
 /// For players that keep in step: the date that is due at the edges now, and how far behind to be.
-ReadyResponse time_response(UtcTime due, Duration delay);
+/// It also describes the feeds that they may play, by name.
+ReadyResponse time_response(
+    UtcTime due, Duration delay,
+    std::span<const std::pair<std::string_view, const FeedDescription*>> feeds);
+/// Sends a browser from the page's address with a slash at its end to the one without.
+HttpResponse redirect_to_watch();
 /// Tells a proxy that it may serve this token from its cache.
 ReadyResponse access_response(Sharing sharing, std::chrono::seconds max_age);
 
@@ -65,6 +71,7 @@ struct Refusals {
   ReadyResponse no_playlist;
   ReadyResponse no_feed;
   ReadyResponse has_gaps;
+  ReadyResponse left_behind;
 };
 const Refusals& refusals();
 

@@ -67,6 +67,8 @@ class ServedFeed {
   PlayedDates time;
   /// For a reason of this edge's own, until a frame plays again.
   std::atomic<bool> is_cut_off = false;
+  /// It has stopped, while another feed of one of its programmes goes on.
+  mutable std::atomic<bool> is_left_behind = false;
   /// Connections that last asked for this feed, other than monitors.
   Headcount viewers;
   Headcount streams;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <list>
 
+#include "app/viewers/programme.h"
 #include "app/viewers/viewer_service.h"
 #include "os/http/listener.h"
 #include "os/http/loop.h"
@@ -65,7 +66,8 @@ struct QueuedFeed {
 
 class ViewerServer::State {
  public:
-  explicit State(const ViewerSettings& settings) : limit_(limit_for(settings.max_connections)) {
+  State(const ViewerSettings& settings, EventSink* events)
+      : limit_(limit_for(settings.max_connections)), programmes_(events) {
     set_access(settings.access);
     const unsigned threads = settings.threads > 0 ? settings.threads : default_threads();
     for (FileDescriptor& listener : listen_tcp(settings.listen, threads)) {
@@ -82,6 +84,10 @@ class ViewerServer::State {
 
   void set_default_feed(const std::string& name) {
     change_lineup([&](Lineup& lineup) { lineup.default_feed = name; });
+  }
+
+  void expect_feeds(const std::vector<std::string>& names) {
+    change_lineup([&](Lineup& lineup) { lineup.expected_feeds = names; });
   }
 
   void add(const std::shared_ptr<QueuedFeed>& feed) {
@@ -144,12 +150,14 @@ class ViewerServer::State {
     become_background_thread("viewer-frames", 0);
     for (eventfd_t count = 0; !stopping_; eventfd_read(queued_.get(), &count)) {
       for (const auto& feed : feeds()) feed->prepare_frames();
+      programmes_.review(lineup_, local_now());
       wake_workers();
     }
   }
 
   ConnectionLimit limit_;
   SharedLineup lineup_;
+  ProgrammeWatch programmes_;
   std::list<Worker> workers_;
   mutable std::mutex feeds_mutex_;
   std::vector<std::shared_ptr<QueuedFeed>> feeds_;
@@ -158,14 +166,18 @@ class ViewerServer::State {
   std::thread preparer_;
 };
 
-ViewerServer::ViewerServer(const ViewerSettings& settings)
-    : state_(std::make_unique<State>(settings)) {}
+ViewerServer::ViewerServer(const ViewerSettings& settings, EventSink* events)
+    : state_(std::make_unique<State>(settings, events)) {}
 
 ViewerServer::~ViewerServer() = default;
 
 void ViewerServer::set_access(const ViewerAccess& access) { state_->set_access(access); }
 
 void ViewerServer::set_default_feed(const std::string& name) { state_->set_default_feed(name); }
+
+void ViewerServer::expect_feeds(const std::vector<std::string>& names) {
+  state_->expect_feeds(names);
+}
 
 ViewerCounters ViewerServer::counters() const { return state_->counters(); }
 

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "app/viewers/settings.h"
+#include "core/base/event.h"
 #include "core/base/frame.h"
 #include "core/feed/cause.h"
 #include "os/net/os_clock.h"
@@ -32,8 +33,9 @@ struct ViewerCounters {
 
 class ViewerServer {
  public:
-  /// Throws std::runtime_error if the settings are wrong or it cannot listen.
-  explicit ViewerServer(const ViewerSettings& settings);
+  /// Throws std::runtime_error if the settings are wrong or it cannot listen. `events` may be null,
+  /// and is called from another thread.
+  explicit ViewerServer(const ViewerSettings& settings, EventSink* events = nullptr);
   ~ViewerServer();
   ViewerServer(const ViewerServer&) = delete;
   ViewerServer& operator=(const ViewerServer&) = delete;
@@ -43,6 +45,8 @@ class ViewerServer {
 
   /// From any thread. That feed also answers URLs that name none; if `name` is empty, none does.
   void set_default_feed(const std::string& name);
+  /// From any thread. The watch page of these feeds waits for them while they are not served.
+  void expect_feeds(const std::vector<std::string>& names);
 
   /// From any thread; takes no lock.
   [[nodiscard]] ViewerCounters counters() const;

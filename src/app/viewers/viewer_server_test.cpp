@@ -297,6 +297,47 @@ TEST_F(ViewerServerTest, OnlyAnEdgeThatIsNotCutOffSaysThatTheFeedHasEnded) {
   }));
 }
 
+TEST_F(ViewerServerTest, AnEndedPlaylistIgnoresWhatABlockingReloadAsksFor) {
+  start_feed();
+  feed->finish();
+  const auto has_ended = [&](const std::string& query) {
+    return client.get(kPath + "live.m3u8" + query).body.ends_with("#EXT-X-ENDLIST\n");
+  };
+  ASSERT_TRUE(eventually([&] { return has_ended(""); }));
+  std::optional<ViewerFeed> next_match;
+  for (int turn = 0; turn < 2; ++turn, next_match.emplace(server, "final")) {
+    for (const std::string query :
+         {"?_HLS_msn=3&_HLS_part=0", "?_HLS_msn=900", "?_HLS_part=1", "?_HLS_msn=x"}) {
+      EXPECT_TRUE(eventually([&] { return has_ended(query); })) << query;
+    }
+    // Another edge's playlist may have gone on, which only a proxy can find out.
+    EXPECT_EQ(status_of(kPath + "live.m3u8?_HLS_msn=900", "Lockstep-Gaps: refuse\r\n"), 503);
+  }
+}
+
+TEST_F(ViewerServerTest, APageThatAsksForTheSoonestPlaylistGetsItWithTheFirstPart) {
+  for (int missed = 0; missed <= 5 * 60; ++missed) source.next();
+  play(13);
+  ASSERT_TRUE(eventually([&] { return status_of(kPath + "live.m3u8?soonest=1") == 200; }));
+  const ReadPlaylist early(client.get(kPath + "live.m3u8?soonest=1").body);
+  ASSERT_EQ(early.segments.size(), 2);
+  EXPECT_TRUE(early.segments[0].gap);
+  EXPECT_EQ(early.segments[1].parts.at(0).uri, source.name(5, 0));
+  EXPECT_EQ(status_of(kPath + "live.m3u8"), 503);
+  EXPECT_EQ(status_of(kPath + "live.m3u8?_HLS_msn=5&_HLS_part=0"), 503);
+}
+
+TEST_F(ViewerServerTest, ThePageOfAFeedThatIsExpectedIsServedBeforeTheFeed) {
+  server.expect_feeds({"semi"});
+  EXPECT_EQ(status_of(kPath + "feeds/semi/watch"), 200);
+  EXPECT_EQ(status_of(kPath + "feeds/semi/in-step.js"), 200);
+  EXPECT_EQ(status_of(kPath + "feeds/semi/time"), 503);
+  EXPECT_EQ(status_of(kPath + "feeds/semi/live.m3u8"), 404);
+  EXPECT_EQ(status_of(kPath + "feeds/smei/watch"), 404);
+  EXPECT_EQ(status_of("/feeds/semi/watch"), 401);
+  EXPECT_THAT(client.get(kPath + "feeds/semi/watch/").head, HasSubstr("Location: ../watch\r"));
+}
+
 TEST_F(ViewerServerTest, AnEdgeThatStartsInMidFeedGivesThePlainPlaylistOnceItIsAsLongAsOthers) {
   for (int missed = 0; missed <= 5 * 60; ++missed) source.next();
   play(3 * 60);
@@ -378,6 +419,8 @@ TEST_F(ViewerServerTest, NoCacheMayShareWhatATokenInAHeaderFetched) {
 
 TEST_F(ViewerServerTest, MonitorsAreServedButNotCounted) {
   start_feed();
+  // The server may not have noticed yet that the connections of start_feed() have closed.
+  ASSERT_TRUE(eventually([&] { return feed->status().viewers == 1; }));
   TestClient stream(server.address());
   TestClient player(server.address());
   EXPECT_EQ(stream.get(kPath + "~monitor/live.ts").status, 200);

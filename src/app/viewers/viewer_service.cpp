@@ -1,7 +1,6 @@
 #include "app/viewers/viewer_service.h"
 
-#include <fmt/format.h>
-
+#include "app/viewers/programme.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -17,6 +16,8 @@ void ViewerService::handle_request(HttpConnection& connection, const HttpRequest
   if (request.method != "GET" && request.method != "HEAD") {
     return connection.reply_and_close(refusal(405, "Use GET."));
   }
+  if (request.path.ends_with("/watch/"))
+    return connection.reply(ReadyResponse::of(redirect_to_watch()));
   const ViewerTarget target = ViewerTarget::of(request);
   // A request can come before this thread has been woken for a change.
   const std::shared_ptr<const Lineup> lineup = shared_.get();
@@ -35,14 +36,16 @@ void ViewerService::handle_request(HttpConnection& connection, const HttpRequest
         std::chrono::floor<std::chrono::seconds>(std::min(until, date + kCacheAccess) - date);
     return connection.reply(access_response(sharing, left));
   }
-  if (selected.feeds.empty()) return connection.reply(refusals().unknown_feed);
+  if (!selected.is_expected) return connection.reply(refusals().unknown_feed);
   if (target.file == "time") return tell_time(connection, selected);
 
   if (!connection.take_seat()) return;
   if (const ReadyResponse* file = watch_response(target.file, request, sharing)) {
     return connection.reply(*file);
   }
-  if (!target.programme.empty()) return list_renditions(connection, target, selected, sharing);
+  if (selected.feeds.empty()) return connection.reply(refusals().unknown_feed);
+  if (!target.programme.empty())
+    return list_renditions(connection, request, target, selected, sharing);
   const std::shared_ptr<const ServedFeed>& served = selected.feeds.front();
   if (!target.is_monitor) {
     connection.take_place(served->viewers.place());
@@ -54,22 +57,23 @@ void ViewerService::handle_request(HttpConnection& connection, const HttpRequest
 
 void ViewerService::tell_time(HttpConnection& connection, const Lineup::Selection& selected) const {
   const std::optional<UtcTime> due = selected.due(local_now());
-  connection.reply(due ? time_response(*due, lineup_->access.delay) : refusals().no_feed);
+  if (!due) return connection.reply(refusals().no_feed);
+  const std::vector<Rendition> renditions = renditions_of(selected.feeds);
+  std::vector<std::pair<std::string_view, const FeedDescription*>> offered;
+  for (const Rendition& one : renditions) {
+    if (one.standing != Rendition::Standing::kOffered) continue;
+    offered.emplace_back(one.feed->name, &one.catalog->description);
+  }
+  connection.reply(time_response(*due, lineup_->access.delay, offered));
 }
 
-void ViewerService::list_renditions(HttpConnection& connection, const ViewerTarget& target,
-                                    const Lineup::Selection& selected, Sharing sharing) {
+void ViewerService::list_renditions(HttpConnection& connection, const HttpRequest& request,
+                                    const ViewerTarget& target, const Lineup::Selection& selected,
+                                    Sharing sharing) {
   if (target.file != "live.m3u8") return connection.reply(refusals().not_found);
-  std::string renditions;
-  for (const auto& feed : selected.feeds) {
-    const std::shared_ptr<const Catalog> catalog = feed->copy().catalog;
-    if (catalog->reach == PlaylistReach::kNotYet) continue;
-    renditions += fmt::format("#EXT-X-STREAM-INF:BANDWIDTH={}\n{}../../feeds/{}/{}live.m3u8\n",
-                              catalog->peak_bps(), target.is_monitor ? "../" : "", feed->name,
-                              target.is_monitor ? "~monitor/" : "");
-  }
-  connection.reply(renditions.empty() ? refusals().no_playlist
-                                      : multivariant_response("#EXTM3U\n" + renditions, sharing));
+  const std::string text = multivariant_playlist(renditions_of(selected.feeds), target,
+                                                 request.parameter("soonest").has_value());
+  connection.reply(text.empty() ? refusals().no_playlist : multivariant_response(text, sharing));
 }
 
 void ViewerService::handle_wake(LocalTime now) {

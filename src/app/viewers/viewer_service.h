@@ -19,8 +19,9 @@ class ViewerService final : public HttpService {
 
  private:
   void tell_time(HttpConnection& connection, const Lineup::Selection& selected) const;
-  static void list_renditions(HttpConnection& connection, const ViewerTarget& target,
-                              const Lineup::Selection& selected, Sharing sharing);
+  static void list_renditions(HttpConnection& connection, const HttpRequest& request,
+                              const ViewerTarget& target, const Lineup::Selection& selected,
+                              Sharing sharing);
   void follow_lineup();
 
   const SharedLineup& shared_;

@@ -116,6 +116,19 @@ bool Playlist::expects(const MediaName& name) const {
          (name.segment == next.segment && (!name.part || name.part >= next.part));
 }
 
+bool Playlist::lead_in_with_gap() {
+  if (ready() || target == 0s || segments.empty()) return false;
+  const Segment& first = segments.front();
+  if (first.number == 0 || first.parts.empty()) return false;
+  const StreamTime length = first.part_length;
+  segments.push_front({.number = first.number - 1,
+                       .discontinuities = first.discontinuities,
+                       .date = first.date - std::chrono::round<Milliseconds>(length),
+                       .parts = {{.end = length, .gap = true}},
+                       .ended = true});
+  return true;
+}
+
 void Playlist::trim() {
   Duration unlisted{};
   for (const Segment& segment : segments) {

@@ -97,6 +97,9 @@ struct Playlist {
   /// Whether `name` is not listed yet, but may be soon.
   [[nodiscard]] bool expects(const MediaName& name) const;
 
+  /// Makes a playlist ready that has only parts, by listing the segment before them as a gap.
+  /// Returns whether it did.
+  bool lead_in_with_gap();
   /// Drops the segments that are no longer needed.
   void trim();
   /// It must be ready().

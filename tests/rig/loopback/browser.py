@@ -12,7 +12,7 @@ from .sandbox import spawn
 
 _OPTIONS = (
     "--headless=new --no-sandbox --disable-gpu --disable-background-networking --no-proxy-server "
-    "--remote-debugging-pipe --user-data-dir=browser"
+    "--remote-debugging-pipe"
 )
 _VIDEO = "document.querySelector('video')"
 
@@ -23,11 +23,11 @@ def increases(counts: list[int]) -> list[int]:
 
 
 class Browser:
-    def __init__(self) -> None:
+    def __init__(self, profile: str = "browser") -> None:
         (its_input, self._orders), (self._answers, its_output) = os.pipe(), os.pipe()
         # Chromium wants them as 3 and 4, so they are first moved out of the way.
         ends = [fcntl.fcntl(end, fcntl.F_DUPFD, 100) for end in (its_input, its_output)]
-        command = f"exec chromium {_OPTIONS} about:blank 3<&{ends[0]} 4>&{ends[1]}"
+        command = f"exec chromium {_OPTIONS} --user-data-dir={profile} about:blank 3<&{ends[0]} 4>&{ends[1]}"
         spawn(["bash", "-c", command], pass_fds=ends)
         self._unread = b""
         self._session: dict[str, str] = {}
