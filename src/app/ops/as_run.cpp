@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "core/base/utc_text.h"
-#include "core/telemetry/postings.h"
 
 namespace lockstep {
 namespace {
@@ -11,96 +10,94 @@ namespace {
 /// An entry grows for 10 s, and then waits for a report that gets through.
 constexpr Duration kStillOnItsWay = 22s;
 
+/// Frames are taken to be evenly spaced within a run, so those of the span stay in short ones.
+constexpr Duration kLongestRun = 5min;
+
+std::vector<const HostRecord*> all_of(const std::map<std::string, HostRecord>& hosts) {
+  std::vector<const HostRecord*> all;
+  all.reserve(hosts.size());
+  for (const auto& [name, host] : hosts) all.push_back(&host);
+  return all;
+}
+
 }  // namespace
 
-HostRecord& AsRun::Feed::host(const std::string& site, const std::string& name) {
-  if (site != name) hosts_of_sites.insert(name);
-  return sites[site][name];
-}
-
-bool AsRun::Feed::is_alias(const std::string& site, const Sites& among) const {
-  const auto found = among.find(site);
-  return hosts_of_sites.contains(site) && found != among.end() && found->second.size() == 1 &&
-         found->second.contains(site) && found->second.at(site).boots.empty();
-}
-
-AsRun::Sites AsRun::Feed::as_played() const {
-  Sites played = sites;
-  for (const auto& [site, hosts] : sites) {
-    for (const auto& [name, host] : hosts) {
-      for (const Posting& posting : postings_away(owed, name, site)) {
-        if (!is_alias(posting.site, sites))
-          repost(posting, played[site][name], played[posting.site][name]);
-      }
-    }
+bool AsRun::Seen::add(std::uint64_t number) {
+  const auto next = runs_.upper_bound(number);
+  if (next == runs_.begin() || std::prev(next)->second < number) {
+    runs_.emplace(number, number + 1);
+    return true;
   }
-  std::map<std::string_view, std::vector<HostRecord*>> records;
-  for (auto& [site, hosts] : played) {
-    for (auto& [name, host] : hosts) {
-      if (const auto runs = around.find(name); runs != around.end()) host.around = runs->second;
-      if (const auto lists = output_lists.find(name); lists != output_lists.end())
-        host.output_lists = lists->second;
-      for (HostRecord* other : records[name]) {
-        other->elsewhere.push_back(&host);
-        host.elsewhere.push_back(other);
-      }
-      records[name].push_back(&host);
-    }
-  }
-  return played;
+  std::uint64_t& end = std::prev(next)->second;
+  if (end > number) return false;
+  ++end;
+  return true;
 }
 
-FeedRecord AsRun::owed_by(const Feed& feed, UtcTime now) const {
-  FeedRecord owed = feed.owed;
-  owed.asked = span_;
-  for (const Entry& entry : feed.source_runs.unfinished()) owed.add_from_source(entry);
-  owed.expect_where_untold();
-  if (feed.has_match && now > span_.from)
-    owed.expected.push_back({{span_.from, std::min(span_.to, now)}});
-  return owed;
+FeedRecord AsRun::record_of(const Feed& feed, UtcTime now) const {
+  FeedRecord record = feed.record;
+  for (const Entry& entry : feed.source_runs.unfinished()) record.add_from_source(entry);
+  if (feed.has_match) record.owed_throughout = {span_.from, std::min(span_.to, now)};
+  return record;
 }
 
 void AsRun::add(const NodeEntry& named, bool first_hand) {
   const Entry& entry = named.entry;
   Feed& feed = feeds_[named.feed];
-  const bool is_in_span = entry.from < span_.to && entry.to >= span_.from;
-  const auto is_new = [&] {
-    return feed.seen[named.node].insert((std::uint64_t{named.boot} << 32U) ^ named.number).second;
-  };
+  // The same entry may come from a source's record, and then from the edge's own.
+  if (named.role == Role::kEdge) feed.record.add_from_edge(entry, first_hand);
   if (named.role == Role::kSource) {
-    feed.owed.add_from_source(entry);
+    feed.record.add_from_source(entry);
     feed.source_runs.add(named);
-    // A site that was owed the feed has a row, even if it never came.
-    if (entry.kind == kOwedEntry && entry.from < span_.to) feed.host(entry.message, entry.subject);
-    if (entry.kind == kInputFaultEntry && is_in_span && is_new())
-      feed.input_faults.push_back(named);
   }
-  if (named.role != Role::kEdge) return;
-  feed.owed.note_play(entry);
-  if (first_hand) feed.owed.add_from_edge(entry);
-  feed.around[named.node].add(entry, span_);
-  if (entry.from >= span_.to) return;
-  HostRecord& host = feed.host(named.site, named.node);
-  if (entry.kind == kOutputsEntry) feed.output_lists[named.node].push_back(entry);
-  if (!entry.tells_of_play() && entry.kind != kReceivedEntry) return;
-  if (!is_in_span || is_new()) host.add(named.boot, entry, span_);
+  if (!feed.seen[{named.node, named.boot}].add(named.number)) return;
+  if (named.role == Role::kEdge) add_from_edge(feed, named);
+  if (named.role != Role::kSource || entry.from >= span_.to) return;
+  // A site that was owed the feed has a row, even if it never came.
+  if (entry.kind == kOwedEntry) {
+    feed.hosts.try_emplace(entry.subject);
+    feed.sites[entry.message].try_emplace(entry.subject);
+  }
+  if (entry.kind == kInputFaultEntry && entry.to >= span_.from) feed.input_faults.push_back(named);
 }
 
-std::vector<SiteReport> AsRun::sites(UtcTime now) const {
+void AsRun::add_from_edge(Feed& feed, const NodeEntry& named) const {
+  const Entry& entry = named.entry;
+  const bool is_outside = entry.to < span_.from || entry.from > span_.to;
+  const bool is_inside = entry.from > span_.from && entry.to < span_.to;
+  // An entry that the span cuts stays by itself, so that the next span cuts it at the same frame.
+  feed.hosts[named.node].add(named, is_outside ? kForever : is_inside ? kLongestRun : 0s);
+  if (entry.from >= span_.to) return;
+  SupplyFigures& supply = feed.sites[named.site][named.node];
+  if (entry.kind != kReceivedEntry || entry.to <= span_.from) return;
+  const Run bytes{.span = entry.span(), .frames = entry.bytes.value_or(0), .is_estimate = true};
+  supply.add({cut(bytes, span_).frames, entry.least_spare});
+}
+
+std::vector<SiteReport> AsRun::sites(UtcTime now) {
   std::vector<SiteReport> reports;
-  for (const auto& [feed_name, feed] : feeds_) {
-    const FeedRecord owed = owed_by(feed, now);
-    const Accountant accountant(owed, {{now - kStillOnItsWay, now + kStillOnItsWay}},
-                                Accountant(owed).timelines_apart(feed.sites));
-    const Sites played = feed.as_played();
-    for (const auto& [name, hosts] : played) {
-      if (feed.is_alias(name, played)) continue;
-      const auto is_other = [&own = name, &all = feed, &played](const std::string& site) {
-        return site != own && !all.is_alias(site, played);
-      };
-      SiteReport& report = reports.emplace_back(accountant.site(hosts, {}, is_other));
+  for (auto& [feed_name, feed] : feeds_) {
+    const FeedRecord record = record_of(feed, now);
+    const Accountant accountant(record, all_of(feed.hosts),
+                                {now - kStillOnItsWay, now + kStillOnItsWay});
+    for (const auto& [site, hosts] : feed.sites) {
+      for (const auto& [name, supply] : hosts) {
+        const auto own = feed.sites.find(name);
+        HostRecord& host = feed.hosts.at(name);
+        if (name == site || own == feed.sites.end() || own->second.size() > 1 ||
+            !own->second.contains(name)) {
+          continue;
+        }
+        host.own_name_is_no_site = !accountant.has_entries_at(name, name, host);
+      }
+    }
+    for (const auto& [site, supplies] : feed.sites) {
+      if (supplies.contains(site) && feed.hosts.at(site).own_name_is_no_site) continue;
+      Accountant::Hosts hosts;
+      for (const auto& [name, supply] : supplies) hosts[name] = &feed.hosts.at(name);
+      SiteReport& report = reports.emplace_back(accountant.site(site, hosts, span_));
       report.feed = feed_name;
-      report.site = name;
+      for (HostReport& host : report.hosts) host.supply = supplies.at(host.name);
     }
   }
   return reports;
@@ -115,22 +112,18 @@ std::vector<std::string> AsRun::remarks(const std::vector<SiteReport>& sites) co
                                     utc_text(fault.entry.from), utc_text(fault.entry.to),
                                     fault.node, fault.entry.message));
     }
-    std::vector<Span> unrecorded;
+    Spans unrecorded;
     for (const SiteReport& site : sites) {
-      if (site.feed != name) continue;
-      std::ranges::copy(site.account.unrecorded_spans, std::back_inserter(unrecorded));
+      if (site.feed == name) unrecorded = unrecorded | site.account.unrecorded_spans;
     }
-    const FeedRecord owed = owed_by(feed, kAllTime.to);
-    const Accountant accountant(owed, {}, Accountant(owed).timelines_apart(feed.sites));
+    const FeedRecord record = record_of(feed, kAllTime.to);
+    const Axis axis(record, all_of(feed.hosts));
+    const Air air(record, axis, {});
     // What is owed all the same is in the figures, and needs a remark only where it is unrecorded.
-    std::vector<Span> expected;
-    std::ranges::transform(owed.expected, std::back_inserter(expected), &FeedRecord::Spell::span);
-    std::vector<Span> missing =
-        uncovered(feed.source_runs.missing_in(span_), joined(std::move(expected), 0s));
-    std::ranges::copy(
-        shared_with(accountant.untold_by_sources(), joined(std::move(unrecorded), 0s)),
-        std::back_inserter(missing));
-    for (const Span& span : joined(std::move(missing), 0s)) {
+    const Spans missing = (feed.source_runs.missing_in(span_) - axis.dates_of(air.expected)) |
+                          (axis.dates_of(air.untold) & unrecorded) |
+                          (axis.dates_of(air.expected & axis.between_timelines()) & span_);
+    for (const Span& span : missing) {
       if (span.to < span.from + 1s) continue;
       remarks.push_back(fmt::format(
           "{}: no source's record here covers {} to {}; name another source's, or the edges' own",

@@ -1,12 +1,12 @@
 // Sorts the entries of one or more stored records by feed, site and host, for the account of a span
-// of time (core/telemetry/account.h).
+// of time (core/account/account.h).
 #pragma once
 
 #include <map>
-#include <unordered_set>
+#include <set>
 
 #include "app/ops/source_runs.h"
-#include "core/telemetry/account.h"
+#include "core/account/account.h"
 
 namespace lockstep {
 
@@ -26,37 +26,35 @@ class AsRun {
 
   /// In order of feed and name. Entries for the last moments before `now` are still on their way,
   /// so nobody is blamed for those.
-  [[nodiscard]] std::vector<SiteReport> sites(UtcTime now) const;
+  [[nodiscard]] std::vector<SiteReport> sites(UtcTime now);
   /// What the figures of `sites` do not show, in plain words: faults in the sources' input, and
   /// times that are missing from the sources' records.
   [[nodiscard]] std::vector<std::string> remarks(const std::vector<SiteReport>& sites) const;
 
  private:
-  using Sites = std::map<std::string, SiteRecord>;
+  /// The numbers of the entries that have come, as runs from the first to the one after the last.
+  class Seen {
+   public:
+    /// Returns whether it is new.
+    bool add(std::uint64_t number);
+
+   private:
+    std::map<std::uint64_t, std::uint64_t> runs_;
+  };
   struct Feed {
-    FeedRecord owed;
+    FeedRecord record;
     SourceRuns source_runs;
-    /// By the site that each entry bears.
-    Sites sites;
-    std::unordered_set<std::string> hosts_of_sites;
-    /// By host.
-    std::map<std::string, RunsAround> around;
-    /// By host, as a list holds at whichever site the host is.
-    std::map<std::string, std::vector<Entry>> output_lists;
-    /// For each node, the boots and numbers of its entries.
-    std::map<std::string, std::unordered_set<std::uint64_t>> seen;
+    std::map<std::string, HostRecord> hosts;
+    /// By site: the hosts that it had, or should have had, before the span's end.
+    std::map<std::string, std::map<std::string, SupplyFigures>> sites;
+    /// By node and boot.
+    std::map<std::pair<std::string, std::uint32_t>, Seen> seen;
     std::vector<NodeEntry> input_faults;
-
     bool has_match = false;
-
-    HostRecord& host(const std::string& site, const std::string& name);
-    /// A host goes by its own name until it has heard that it may use its site's.
-    [[nodiscard]] bool is_alias(const std::string& site, const Sites& among) const;
-    /// By the site that each host was of at the time.
-    [[nodiscard]] Sites as_played() const;
   };
 
-  [[nodiscard]] FeedRecord owed_by(const Feed& feed, UtcTime now) const;
+  void add_from_edge(Feed& feed, const NodeEntry& named) const;
+  [[nodiscard]] FeedRecord record_of(const Feed& feed, UtcTime now) const;
 
   Span span_;
   std::map<std::string, Feed> feeds_;

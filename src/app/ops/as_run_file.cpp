@@ -111,7 +111,7 @@ AsRunFiles::File AsRunFiles::begin_file(const std::string& day) {
     }
   }
   file.path =
-      folder_ / fmt::format("{}.{}.{:08x}.v3.jsonl", day, highest + 1, std::random_device{}());
+      folder_ / fmt::format("{}.{}.{:08x}.v4.jsonl", day, highest + 1, std::random_device{}());
   return file;
 }
 

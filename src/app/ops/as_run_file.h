@@ -9,7 +9,7 @@
 #include <stop_token>
 
 #include "app/ops/as_run_seal.h"
-#include "core/telemetry/entry.h"
+#include "core/account/entry.h"
 
 namespace lockstep {
 

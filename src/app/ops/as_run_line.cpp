@@ -18,38 +18,48 @@ NodeEntry entry_of(const Json& line) {
   const UtcTime from{microseconds_at(line, "from_us")};
   const std::string role = line.at("role");
   const std::string site = line.at("site");
-  return {.feed = line.value("feed", ""),
-          .node = line.value("node", site),
-          .site = site,
-          .role = role == to_string(Role::kEdge)    ? Role::kEdge
-                  : role == to_string(Role::kRelay) ? Role::kRelay
-                                                    : Role::kSource,
-          .boot = line.at("boot"),
-          .number = line.at("n"),
-          .entry = {.kind = line.at("kind"),
-                    .from = from,
-                    .to = from + std::max<Duration>(microseconds_at(line, "us"), 0s),
-                    .subject = line.value("subject", ""),
-                    .message = line.value("message", ""),
-                    .output = line.value("output", ""),
-                    .epoch = line.value("epoch", Epoch{0}),
-                    .first = line.value("first", FrameNumber{0}),
-                    .last = line.value("last", FrameNumber{0}),
-                    .frames = line.value("frames", std::uint64_t{0}),
-                    .holes = line.value("holes", std::vector<std::uint16_t>{}),
-                    .timed = line.value("timed", false),
-                    .spoiled = microseconds_at(line, "spoiled_us"),
-                    .clock_error = microseconds_at(line, "clock_us"),
-                    .dating = {line.value("timeline", std::uint32_t{0}),
-                               microseconds_at(line, "offset_us")},
-                    .bytes = line.contains("bytes") ? std::optional<std::uint64_t>(line.at("bytes"))
-                                                    : std::nullopt,
-                    .least_spare = line.contains("spare_us")
-                                       ? std::optional(microseconds_at(line, "spare_us"))
-                                       : std::nullopt,
-                    .untold = microseconds_at(line, "untold_us"),
-                    .is_planned = line.value("planned", false),
-                    .is_repeated = line.value("repeated", false)}};
+  NodeEntry named{
+      .feed = line.value("feed", ""),
+      .node = line.value("node", site),
+      .site = site,
+      .role = role == to_string(Role::kEdge)    ? Role::kEdge
+              : role == to_string(Role::kRelay) ? Role::kRelay
+                                                : Role::kSource,
+      .boot = line.at("boot"),
+      .number = line.at("n"),
+      .entry = {
+          .kind = line.at("kind"),
+          .from = from,
+          .to = from + std::max<Duration>(microseconds_at(line, "us"), 0s),
+          .subject = line.value("subject", ""),
+          .message = line.value("message", ""),
+          .output = line.value("output", ""),
+          .epoch = line.value("epoch", Epoch{0}),
+          .first = line.value("first", FrameNumber{0}),
+          .last = line.value("last", FrameNumber{0}),
+          .frames = line.value("frames", std::uint64_t{0}),
+          .holes = line.value("holes", std::vector<std::uint16_t>{}),
+          .timed = line.value("timed", false),
+          .spoiled = microseconds_at(line, "spoiled_us"),
+          .clock_error = microseconds_at(line, "clock_us"),
+          .dating = {line.value("timeline", std::uint32_t{0}), microseconds_at(line, "offset_us")},
+          .bytes = line.contains("bytes") ? std::optional<std::uint64_t>(line.at("bytes"))
+                                          : std::nullopt,
+          .least_spare = line.contains("spare_us")
+                             ? std::optional(microseconds_at(line, "spare_us"))
+                             : std::nullopt,
+          .untold = microseconds_at(line, "untold_us"),
+          .is_planned = line.value("planned", false),
+          .is_repeated = line.value("repeated", false),
+          .format = line.value("v", std::uint8_t{3}),
+          .is_pause = line.value("pause", false),
+          .frame_time =
+              std::clamp<Duration>(line.value("frame_ns", std::int64_t{0}) * 1ns, 0s, 24h),
+          .issued = UtcTime{line.value("issued_ns", std::int64_t{0}) * 1ns}}};
+  // Format 3 kept the date of an edge's key in the place of a frame number.
+  if (Entry& entry = named.entry; entry.says_who_is_owed() && entry.first != 0)
+    entry.issued = UtcTime{static_cast<Duration::rep>(entry.first) * 1ns};
+  return named;
 }
 
 }  // namespace
@@ -82,6 +92,11 @@ std::string as_run_line(const NodeEntry& named) {
   add("untold_us", entry.untold / 1us);
   add("planned", entry.is_planned);
   add("repeated", entry.is_repeated);
+  add("pause", entry.is_pause);
+  add("frame_ns", entry.frame_time / 1ns);
+  add("issued_ns", entry.issued.time_since_epoch() / 1ns);
+  // Sources pass on entries that an earlier release stored, so a file can hold several formats.
+  line["v"] = entry.format;
   add("subject", entry.subject);
   add("message", entry.message);
   return json_text(line);

@@ -6,13 +6,13 @@
 #include <istream>
 #include <optional>
 
-#include "core/telemetry/entry.h"
+#include "core/account/entry.h"
 
 namespace lockstep {
 
 /// Without a newline.
 std::string as_run_line(const NodeEntry& named);
-/// Reads either version. Nothing if the line is damaged.
+/// Reads every format. Nothing if the line is damaged.
 std::optional<NodeEntry> parse_as_run_line(std::string_view text);
 
 /// A file's lines, in order. A month has millions, so other threads parse those that lie ahead.

@@ -6,9 +6,9 @@
 #include <fstream>
 
 #include "app/ops/as_run_line.h"
+#include "core/account/spans.h"
 #include "core/base/host_name.h"
 #include "core/base/utc_text.h"
-#include "core/telemetry/spans.h"
 #include "os/net/file_descriptor.h"
 
 namespace lockstep {
@@ -85,7 +85,7 @@ class FolderReader {
         std::ranges::stable_partition(all, [this](const File& file) { return !is_doubtful(file); });
     keeps_cover_ = !doubtful.empty();
     for (auto file = all.begin(); file != doubtful.begin(); ++file) read_sealed(*file);
-    covered_ = joined(std::move(covered_), 1s);
+    covered_ = Spans(std::move(sealed_times_), 1s);
     for (const File& file : doubtful) read_doubtful(file);
     // With nothing better, the rows come from these.
     if (!has_proven_file_) reading_.proof = std::max(reading_.proof, outside_span_);
@@ -140,7 +140,7 @@ class FolderReader {
     read_and_check(file, [&](NodeEntry named, bool first_hand) {
       const Entry& entry = named.entry;
       reaches_span = reaches_span || is_in_span(entry);
-      if (keeps_cover_ && entry.to > entry.from) covered_.push_back({entry.from, entry.to});
+      if (keeps_cover_ && entry.to > entry.from) sealed_times_.push_back(entry.span());
       visit_(std::move(named), first_hand);
     });
     if (!file.seal) return;
@@ -160,9 +160,8 @@ class FolderReader {
     std::vector<NodeEntry> claims;
     const auto take = [&](NodeEntry named, bool first_hand) {
       const Entry& entry = named.entry;
-      const auto cover = std::ranges::upper_bound(covered_, entry.from, {}, &Span::to);
       reaches_span = reaches_span || is_in_span(entry);
-      if (cover != covered_.end() && cover->from < entry.to) {
+      if (covered_.meets(entry.span())) {
         left_out += is_in_span(entry) ? 1 : 0;
       } else if (entry.says_who_is_owed() || (entry.describes_feed() && !is_in_span(entry))) {
         claims.push_back(std::move(named));
@@ -297,7 +296,8 @@ class FolderReader {
   std::vector<Certificate> known_keys_;
   bool keeps_cover_ = false;
   /// The times of which the files that are not doubtful tell.
-  std::vector<Span> covered_;
+  std::vector<Span> sealed_times_;
+  Spans covered_;
   bool has_proven_file_ = false;
   Proof outside_span_ = Proof::kSealed;
   AsRunReading reading_;

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "app/ops/as_run_seal.h"
-#include "core/telemetry/entry.h"
+#include "core/account/entry.h"
 
 namespace lockstep {
 

@@ -153,7 +153,7 @@ AsRunName::AsRunName(const fs::path& file) {
   day = name.substr(0, kDayLetters);
   std::from_chars(name.data() + std::min(name.size(), kDayLetters + 1), name.data() + name.size(),
                   number);
-  for (const int known : {1, 2, 3}) {
+  for (const int known : {1, 2, 3, 4}) {
     if (name.ends_with(fmt::format(".v{}.jsonl", known))) version = known;
   }
 }

@@ -29,7 +29,7 @@ struct FileMark {
   static auto fields(auto& self) { return std::tie(self.length, self.digest); }
 };
 
-/// The parts of DAY.N.TAG.v3.jsonl, DAY.N.v2.jsonl or DAY.v1.jsonl.
+/// The parts of DAY.N.TAG.v4.jsonl, the same with v3, DAY.N.v2.jsonl or DAY.v1.jsonl.
 struct AsRunName {
   explicit AsRunName(const std::filesystem::path& file);
 

@@ -6,6 +6,7 @@
 
 #include <CLI/CLI.hpp>
 #include <fstream>
+#include <regex>
 
 #include "app/ops/as_run_file.h"
 #include "app/ops/as_run_line.h"
@@ -13,8 +14,8 @@
 #include "app/ops/as_run_writer.h"
 #include "app/ops/commands.h"
 #include "app/ops/json.h"
+#include "core/base/random.h"
 #include "core/base/utc_text.h"
-#include "core/telemetry/output_log.h"
 
 namespace lockstep {
 namespace {
@@ -30,6 +31,19 @@ constexpr Duration kSpan = 20ms;
 void step_date(NodeEntry& named, Duration step) {
   named.entry.shift(step);
   named.entry.dating.offset += step;
+}
+
+/// As format 3 listed an edge's outputs.
+Entry list_of_outputs(Duration at, std::initializer_list<std::string_view> outputs) {
+  Entry list{.kind = std::string(kOutputsEntry), .from = kStart + at, .to = kStart + at, .message = "has", .format = 3};
+  for (const std::string_view name : outputs)
+    list.message += fmt::format(" {:08x}", static_cast<std::uint32_t>(stable_hash(name)));
+  return list;
+}
+
+/// Without the columns that have been added since release 0.2.
+std::string as_of_old(const std::string& csv) {
+  return std::regex_replace(csv, std::regex("(,record|sealed),.*"), "$1");
 }
 
 class AsRunTest : public testing::Test {
@@ -53,7 +67,8 @@ class AsRunTest : public testing::Test {
                       .last = first + frames - 1,
                       .frames = frames,
                       .spoiled = gap ? to - from : 0s,
-                      .clock_error = gap ? 0s : to / 10'000}};
+                      .clock_error = gap ? 0s : to / 10'000,
+ .format = format_}};
   }
   /// A source's word on `host`, which is owed the feed at `site` if that is named.
   NodeEntry claim(std::string_view kind, Duration at, const char* host = "",
@@ -129,6 +144,8 @@ class AsRunTest : public testing::Test {
   }
 
   fs::path root_ = fs::path(testing::TempDir()) / ("as-run-" + std::to_string(getpid()));
+  /// Stored records must keep their figures, so most tests are of the last release's format.
+  std::uint8_t format_ = 3;
   std::uint64_t next_number_ = 0;
   AsRunReading reading_;
   Authority authority_{"final", digest_of(bytes_of("1"))};
@@ -140,7 +157,7 @@ class AsRunTest : public testing::Test {
 
 TEST_F(AsRunTest, AddsUpAMatchAcrossMidnightAndDoesNotPassADeadSiteAsPerfect) {
   write("one", match());
-  EXPECT_THAT(sites_csv({report(-1h, 1h)}),
+  EXPECT_THAT(as_of_old(sites_csv({report(-1h, 1h)})),
               testing::EndsWith("\nlima,1400,100,1,2.500,0.000,3.000,late: 100,final,sealed\n"
                                 "oslo,500,0,0,0.000,20.000,1.000,,final,sealed\n"));
 }
@@ -176,8 +193,8 @@ TEST_F(AsRunTest, JoinsThePiecesOfOneGap) {
   write("one", std::vector{entry("lima", kGapEntry, 1s, 2s), entry("lima", kGapEntry, 0s, 1s),
                            entry("lima", kGapEntry, 3s, 4s)});
   EXPECT_THAT(report(0s, 10s).at(0).account.gaps,
-              testing::ElementsAre(testing::Field(&Entry::frames, 100),
-                                   testing::Field(&Entry::frames, 50)));
+              testing::ElementsAre(testing::Field(&lockstep::Run::frames, 100),
+                                   testing::Field(&lockstep::Run::frames, 50)));
 }
 
 TEST_F(AsRunTest, MergesOverlappingRecordsWithoutCountingTwice) {
@@ -491,7 +508,7 @@ TEST_F(AsRunTest, ARecordOfTheFirstReleaseGivesTheFiguresThatItGaveThen) {
     for (std::string line; std::getline(then, line);) {
       expected += line + (expected.empty() ? ",feed,record\n" : ",,unsealed\n");
     }
-    EXPECT_EQ(text, expected);
+    EXPECT_EQ(as_of_old(text), expected);
   }
 }
 
@@ -510,7 +527,7 @@ TEST_F(AsRunTest, AnEarlierSealedRecordGivesTheFiguresThatItGaveThen) {
   for (const auto& [name, text] : {std::pair{"sites.csv", sites_csv(report)},
                                    {"gaps.csv", gaps_csv(report)},
                                    {"outputs.csv", outputs_csv(report)}}) {
-    EXPECT_EQ(text, (std::ostringstream() << std::ifstream(folder / name).rdbuf()).str());
+    EXPECT_EQ(as_of_old(text), (std::ostringstream() << std::ifstream(folder / name).rdbuf()).str());
   }
 }
 
@@ -581,7 +598,7 @@ TEST_F(AsRunTest, KeepsTwoFeedsApart) {
   std::vector entries{entry("lima", kPlayedEntry, 0s, 10s), entry("lima", kPlayedEntry, 0s, 4s)};
   entries[1].feed = "semi";
   write("one", entries);
-  EXPECT_THAT(sites_csv({report(0s, 10s)}),
+  EXPECT_THAT(as_of_old(sites_csv({report(0s, 10s)})),
               testing::ContainsRegex("\nlima,500,[^\n]*,final,sealed\nlima,200,[^\n]*,semi,"));
 }
 
@@ -632,7 +649,7 @@ TEST_F(AsRunTest, TimeOnAirCountsOnceWhateverTheLeadersDates) {
     write("one", entries);
     const std::vector<SiteReport> sites = report(-600h, 600h);
     EXPECT_EQ(sites.at(0).account.unrecorded, 0s);
-    EXPECT_EQ(sites.at(0).account.gaps.at(0).from, kStart + 11s + date_step);
+    EXPECT_EQ(sites.at(0).account.gaps.at(0).span.from, kStart + 11s + date_step);
     EXPECT_EQ(sites.at(1).account.unrecorded, 15s);
   }
 }
@@ -689,7 +706,7 @@ TEST_F(AsRunTest, ADateThatIsPutRightAtARestartOfAllNodesTakesNothingFromTheSums
     const std::vector<SiteReport> sites = as_run.sites(now_);
     EXPECT_EQ(sites.at(0).account.frames_played, 1850U) << to_seconds(fast_by);
     EXPECT_EQ(sites.at(0).account.unrecorded, 0s);
-    EXPECT_EQ(sites.at(0).account.gaps.at(0).from, kStart + 22s);
+    EXPECT_EQ(sites.at(0).account.gaps.at(0).span.from, kStart + 22s);
     EXPECT_EQ(sites.at(1).account.unrecorded, 33s);
   }
 }
@@ -1060,15 +1077,7 @@ TEST_F(AsRunTest, AnOutputIsOwedOnlyWhileItsHostHasIt) {
                       entry("lima", kPlayedEntry, 20s, 30s)};
   entries[3].entry.output = "old";
   entries[4].entry.output = "new";
-  OutputLog log;
-  std::vector<Entry> lists;
-  for (Duration at = 0s; at < 40s; at += 1s) {
-    const std::vector<OutputDeliveries> outputs{{.output = "old", .is_closing = at >= 20s},
-                                                {.output = at >= 20s ? "new" : "other"}};
-    log.tick(kStart + at, {}, outputs, lists);
-  }
-  ASSERT_EQ(lists.size(), 2U);
-  for (const Entry& list : lists)
+  for (const Entry& list : {list_of_outputs(0s, {"old", "other"}), list_of_outputs(20s, {"new"})})
     entries.emplace_back(entry("lima", kPlayedEntry, 0s, 1s)).entry = list;
   write("one", entries);
   const auto outputs = report(0s, 1h).at(0).hosts.at(0).outputs;
@@ -1105,9 +1114,7 @@ TEST_F(AsRunTest, AListOfOutputsHoldsAtAnySiteAndGivesWayToAnOutputsOwnEntries) 
   std::vector entries{entry("main", kOnAirEntry, 0s, 50s), entry("lima", kPlayedEntry, 0s, 30s),
                       entry("lima", kPlayedEntry, 20s, 30s), entry("lima", kPlayedEntry, 0s, 1s)};
   entries[2].entry.output = "new";
-  std::vector<Entry> lists;
-  OutputLog().tick(kStart, {}, std::vector<OutputDeliveries>{{.output = "old"}}, lists);
-  entries[3].entry = lists.at(0);
+  entries[3].entry = list_of_outputs(0s, {"old"});
   entries[3].site = "peru";
   write("one", entries);
   EXPECT_EQ(report(0s, 1h).at(0).hosts.at(0).outputs.at("new").unrecorded, 20s);
@@ -1330,7 +1337,7 @@ TEST_F(AsRunTest, AnEdgesWaitForItsFirstFrameIsATimeWithNoInputWhereTheFeedWasOw
                       .from = kStart - 100s,
                       .to = kStart + 15s,
                       .subject = "no input at the source",
-                      .timed = true};
+                      .timed = true, .format = 3};
   for (const bool is_match : {false, true}) {
     AsRun as_run(kStart, kStart + 20s);
     for (const NodeEntry& named : entries) as_run.add(named);
@@ -1398,7 +1405,7 @@ TEST_F(AsRunTest, KeepsEntriesUntilTheDiskTakesThem) {
 
 TEST_F(AsRunTest, RefusesANewerFormat) {
   write("one", match());
-  std::ofstream(root_ / "one/2027-06-14.v4.jsonl") << "{}\n";
+  std::ofstream(root_ / "one/2027-06-14.v5.jsonl") << "{}\n";
   EXPECT_THROW(report(0s, 10s), std::runtime_error);
 }
 
@@ -1407,9 +1414,9 @@ TEST(AsRunText, WordsStayWordsInASpreadsheet) {
 }
 
 TEST(AsRunText, OnlyASiteThatWasOwedAMatchHasAShareOfIt) {
-  const Report report{.sites = {{.site = "lima"}, {.site = "oslo", .account = {.unrecorded = 1h}}},
+  const Report report{.sites = {{.site = "lima"}, {.site = "oslo", .account = {.owed = 1h, .unrecorded = 1h}}},
                       .match_length = 1h};
-  EXPECT_THAT(sites_csv(report), testing::ContainsRegex("\nlima.*,\noslo.*,0.000\n"));
+  EXPECT_THAT(sites_csv(report), testing::ContainsRegex("\nlima.*sealed,,0.000,.*\noslo.*sealed,0.000,0.000,"));
   EXPECT_TRUE(Json::parse(report_json(report))["sites"][0].at("availability_percent").is_null());
 }
 

@@ -106,7 +106,7 @@ void judge_losses(const FrameTally& tally, bool delivers, std::vector<Finding>& 
                         fmt::format(" has just been down for {}", counted(frames, "frame")),
                         " have just been down", true});
   }
-  if (const std::uint64_t frames = tally.recently_missed - tally.recently_lost_upstream) {
+  if (const std::uint64_t frames = tally.recently_missed - tally.all_recently_lost_upstream()) {
     const Severity severity = severity_of_loss(frames);
     findings.push_back(
         {severity, fmt::format(" has just missed {}", counted(frames, "frame")),
@@ -288,12 +288,17 @@ void add_alarms_of_input(const Snapshot& snapshot, std::vector<Alarm>& alarms) {
   }
   const auto& sites = snapshot.cluster.sites;
   const auto worst = std::ranges::max_element(
-      sites, {}, [](const SiteView& site) { return site.tally.recently_lost_upstream; });
-  if (worst == sites.end() || worst->tally.recently_lost_upstream == 0) return;
-  const std::uint64_t frames = worst->tally.recently_lost_upstream;
-  alarms.push_back({severity_of_loss(frames),
-                    fmt::format("the feed has just lost {}: {}", counted(frames, "frame"),
-                                to_string(worst->tally.last_upstream_cause))});
+      sites, {}, [](const SiteView& site) { return site.tally.all_recently_lost_upstream(); });
+  if (worst == sites.end()) return;
+  std::multimap<std::uint64_t, Cause, std::greater<>> losses;
+  for (const auto& [cause, frames] : worst->tally.recently_lost_upstream)
+    losses.emplace(frames, cause);
+  if (losses.empty()) return;
+  std::vector<std::string> parts;
+  for (const auto& [frames, cause] : losses)
+    parts.push_back(fmt::format("{}: {}", counted(frames, "frame"), to_string(cause)));
+  alarms.push_back({severity_of_loss(worst->tally.all_recently_lost_upstream()),
+                    fmt::format("the feed has just lost {}", fmt::join(parts, "; and "))});
 }
 
 void add_alarm_of_other_keys(const ClusterSnapshot& cluster, std::vector<Alarm>& alarms) {

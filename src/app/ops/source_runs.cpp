@@ -7,7 +7,8 @@ namespace lockstep {
 void SourceRuns::add(const NodeEntry& named) {
   const Entry& entry = named.entry;
   const bool is_claim = entry.says_who_is_owed();
-  if (!entry.describes_feed() || entry.kind == kInputFaultEntry) return;
+  if (!entry.describes_feed() || entry.kind == kInputFaultEntry || entry.kind == kMatchEntry)
+    return;
   // A claim that reaches back says nothing of what was on air then.
   const Span span{is_claim ? entry.to : entry.from, entry.to};
   Run& run = runs_.try_emplace({named.node, named.boot}, Run{span}).first->second;
@@ -55,19 +56,18 @@ std::vector<Entry> SourceRuns::unfinished() const {
                        .from = from,
                        .to = claim->to,
                        .dating = claim->dating,
-                       .untold = air->untold});
+                       .untold = air->untold,
+                       .format = air->format});
   }
   return entries;
 }
 
-std::vector<Span> SourceRuns::missing_in(const Span& span) const {
+Spans SourceRuns::missing_in(const Span& span) const {
   if (runs_.empty()) return {};
-  std::vector<Span> told;
-  for (const Run& run : processes()) told.push_back(run.reach);
-  told = joined(std::move(told), 0s);
-  std::vector<Span> missing = uncovered(span, told);
-  if (missing == std::vector{span}) return missing;
-  return shared_with(missing, {{told.front().from, told.back().to}});
+  std::vector<Span> reaches;
+  for (const Run& run : processes()) reaches.push_back({run.reach.from, run.reach.to + 1ns});
+  const Spans told(std::move(reaches));
+  return told.meets(span) ? (span - told) & told.hull() : span;
 }
 
 }  // namespace lockstep

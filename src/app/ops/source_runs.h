@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "core/telemetry/entry.h"
-#include "core/telemetry/spans.h"
+#include "core/account/entry.h"
+#include "core/account/spans.h"
 
 namespace lockstep {
 
@@ -18,7 +18,7 @@ class SourceRuns {
   /// breaks off may end in a claim, and its last time on air then went on until that.
   [[nodiscard]] std::vector<Entry> unfinished() const;
   /// The parts of `span` between two runs, or all of it if no run reaches into it.
-  [[nodiscard]] std::vector<Span> missing_in(const Span& span) const;
+  [[nodiscard]] Spans missing_in(const Span& span) const;
 
  private:
   struct Run {

@@ -322,7 +322,7 @@ TEST(Assessment, NothingThatIsStoppedOrStartingIsGreen) {
 
 TEST(Assessment, ALossBeforeTheSourceNamesNoSite) {
   Snapshot snapshot = healthy_cluster(1, 2);
-  const FrameTally tally{.recently_missed = 9, .recently_lost_upstream = 9};
+  const FrameTally tally{.recently_missed = 9, .recently_lost_upstream = {{Cause::kDamaged, 9}}};
   for (SiteView& site : snapshot.cluster.sites) {
     site.tally = snapshot.cluster.nodes[site.hosts[0]].tally = tally;
   }

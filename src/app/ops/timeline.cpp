@@ -6,8 +6,8 @@
 #include <set>
 #include <unordered_set>
 
+#include "core/account/runs.h"
 #include "core/feed/cause.h"
-#include "core/telemetry/coverage.h"
 
 namespace lockstep {
 namespace {
@@ -101,7 +101,7 @@ Incident::Cut cost_of(const Incident& incident, const std::string& region,
     ++cut.sites;
     for (const auto& loss : *site.tally.losses.episodes()) {
       if (is_hosts_own(loss->entry)) continue;
-      const std::uint64_t frames = lockstep::cut(loss->entry, time.from, time.to).frames;
+      const std::uint64_t frames = lockstep::cut(run_of(loss->entry), time).frames;
       (loss->entry.kind == kGapEntry ? cut.frames_missed : cut.frames_unrecorded) += frames;
     }
   }

@@ -1,1 +1,1 @@
-lockstep_module(telemetry lockstep_host)
+lockstep_module(telemetry lockstep_account lockstep_host)

@@ -1,12 +1,13 @@
 #include "core/telemetry/air_log.h"
 
-#include "core/telemetry/spans.h"
-
 namespace lockstep {
 namespace {
 
 /// Frames that are further apart than this leave a time with no input.
 constexpr Duration kLongestPause = 1500ms;
+/// In a shorter freeze of this process, its socket holds the input, or the stream shows what is
+/// lost.
+constexpr Duration kLongestBriefFreeze = 2500ms;
 constexpr Duration kDateJump = 100ms;
 
 bool leads(const NodeStatus& status) {
@@ -68,7 +69,7 @@ UtcTime AirLog::tell_unled(UtcTime from, const NodeStatus& status, bool is_off_a
     first_due = std::min(first_due, begins);
   }
   // The operator may have overruled the plan in the break that had begun, or that still lasts.
-  for (const auto& [begins, ends] : uncovered(Span{from, *status.date}, joined(matches, 0s))) {
+  for (const auto& [begins, ends] : Span{from, *status.date} - Spans(matches)) {
     const bool held = begins > from ? ends < *status.date || is_off_air
                                     : !matches.empty() && stayed_off_air_ && stayed_off_air_(from);
     if (held) tell(kOffAirEntry, begins, ends);
@@ -89,7 +90,7 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
   const Dating dating = dating_of(status);
   const std::string_view silence = silence_of(status);
   if (open_ && (!leads(status) || has_jumped(open_->dating, dating))) close(finished);
-  if (now - last.at > kLongestPause) skip_freeze(status, is_off_air, finished);
+  if (open_ && now - last.at > kLongestBriefFreeze) skip_freeze(status, is_off_air, finished);
 
   if (!open_) {
     if (has_frames)
@@ -99,7 +100,7 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
     if (has_frames) extend(kOnAirEntry, date, finished);
   } else if (has_frames || now - last.at > kLongestPause) {
     // The newest frames may be the last, and no site is to be blamed for the moment after them.
-    // The encoder does not stop when this process does, so a freeze is time on air.
+    // The encoder does not stop when this process does, so a brief freeze is time on air.
     extend(kOnAirEntry, has_frames ? std::max(frames_at_, open_->to) : date, finished);
     open_->frames += status.input->frames - std::min(last.frames, status.input->frames);
     frames_at_ = date;
@@ -121,23 +122,12 @@ void AirLog::note_untold(bool is_off_air, std::vector<Entry>& finished) {
   }
 }
 
-// A source that was frozen cannot say that a silence went on, but for the time that was off air.
-// Time on air did go on, until the plan's first break.
+// A source that was frozen saw nothing, and leaves the same hole in its record as a dead one.
 void AirLog::skip_freeze(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished) {
-  if (!open_) return;
-  std::vector<Entry> unled;
-  const UtcTime rested_until = tell_unled(open_->to, status, is_off_air, unled);
-  if (open_->kind == kOnAirEntry) {
-    const auto first_break = std::ranges::find(unled, kOffAirEntry, &Entry::kind);
-    if (first_break == unled.end()) return;
-    open_->to = first_break->from;
-  }
-  std::ranges::move(unled, std::back_inserter(finished));
+  const UtcTime rested_until = tell_unled(open_->to, status, is_off_air, finished);
   if (open_->kind == kOffAirEntry) open_->to = rested_until;
-  Entry next{.kind = open_->kind == kOnAirEntry ? std::string(silence_of(status)) : open_->kind,
-             .from = *status.date,
-             .to = *status.date,
-             .dating = open_->dating};
+  frames_at_ = *status.date - encoder_delay_;
+  Entry next{.kind = open_->kind, .from = frames_at_, .to = frames_at_, .dating = open_->dating};
   close(finished);
   open_ = std::move(next);
 }

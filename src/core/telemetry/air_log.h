@@ -6,9 +6,9 @@
 #include <optional>
 #include <vector>
 
+#include "core/account/entry.h"
 #include "core/control/rights.h"
 #include "core/node/status.h"
-#include "core/telemetry/entry.h"
 
 namespace lockstep {
 

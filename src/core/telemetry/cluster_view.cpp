@@ -59,9 +59,10 @@ bool is_plausible(const Entry& entry) {
   return entry.from >= UtcTime{} && entry.from <= entry.to && entry.to < UtcTime{3 * kForever} &&
          entry.to - entry.from <= kLongestEntry && entry.frames <= kFramesInAWeek &&
          entry.holes.size() <= kMaxHoles && entry.spoiled >= 0s && entry.spoiled <= kWeek &&
-         entry.untold >= 0s && entry.untold <= 2 * kEntryPeriod &&
-         entry.severity <= Severity::kError && entry.dating.offset >= -kForever &&
-         entry.dating.offset <= 2 * kForever && listed_bytes(entry) <= kMaxEntryBytes;
+         entry.frame_time >= 0s && entry.frame_time <= kWeek && entry.untold >= 0s &&
+         entry.untold <= 2 * kEntryPeriod && entry.severity <= Severity::kError &&
+         entry.dating.offset >= -kForever && entry.dating.offset <= 2 * kForever &&
+         listed_bytes(entry) <= kMaxEntryBytes;
 }
 
 Standing standing_by_own_word(const NodeSummary& summary) {
@@ -208,7 +209,7 @@ void ClusterView::recall(const std::vector<NodeEntry>& stored) {
     if (named.role == Role::kEdge) sites[named.node] = named.site;
     if (named.role != Role::kSource || (entry.kind != kOwedEntry && entry.kind != kExcludedEntry))
       continue;
-    keys[entry.subject] = std::max(keys[entry.subject], entry.key_issued());
+    keys[entry.subject] = std::max(keys[entry.subject], entry.issued);
     const Entry*& last = claims[entry.subject];
     if (last != nullptr && last->to > entry.to) continue;
     last = &entry;
@@ -412,7 +413,7 @@ bool ClusterView::take_entry(NodeEntry& named) {
   if (entry.kind == kOwedEntry && is_valid_name(entry.subject) && is_valid_name(entry.message)) {
     find_or_add({.name = entry.subject, .given_site = entry.message});
   }
-  if (entry.says_who_is_owed()) learn_key(entry.subject, entry.key_issued());
+  if (entry.says_who_is_owed()) learn_key(entry.subject, entry.issued);
   // The latest claim stands, and a source that led in a cut may have made one by an old table.
   if (entry.says_who_is_owed() && node_id(named.node) != here_.self) {
     const auto edge = nodes_.find(node_id(entry.subject));
@@ -439,7 +440,8 @@ void ClusterView::note_frames(Known& known, const NodeEntry& named) {
   if (site == sites_.end() || entry.dating.timeline != here_.dating.timeline) return;
   const FeedTime end =
       std::min(FeedTime{entry.to.time_since_epoch() - entry.dating.offset}, feed_now());
-  if (entry.kind != kPlayedEntry) site->second.newest_gap = std::max(site->second.newest_gap, end);
+  if (entry.kind != kPlayedEntry && entry.subject != to_string(Cause::kOffAir))
+    site->second.newest_gap = std::max(site->second.newest_gap, end);
   if (named.boot == known.boot.id) {
     known.told_until = std::max(end - kDisorder, known.told_until.value_or(FeedTime{}));
   }
@@ -692,8 +694,8 @@ void ClusterView::claim(Known& known, bool is_owed, UtcTime since, bool even_if_
                               .dating = here_.dating,
                               .untold = plays_out ? 1us : here_.latency,
                               .is_planned = known.is_planned,
-                              .is_repeated = is_repeated});
-  findings_.claims.back().set_key_issued(key);
+                              .is_repeated = is_repeated,
+                              .issued = key});
 }
 
 // A goodbye is said once, and another source may have been out of touch just then.

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "core/telemetry/entry.h"
+#include "core/account/entry.h"
 
 namespace lockstep {
 

@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include "core/account/entry.h"
 #include "core/node/status.h"
-#include "core/telemetry/entry.h"
 
 namespace lockstep {
 

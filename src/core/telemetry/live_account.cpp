@@ -1,17 +1,14 @@
 #include "core/telemetry/live_account.h"
 
-#include <algorithm>
 #include <ranges>
-
-#include "core/telemetry/postings.h"
 
 namespace lockstep {
 namespace {
 
-/// A site with more entries has the older half folded, as far as all its hosts have had their say.
-constexpr size_t kFewEntries = 24;
+/// A site with more runs has those folded of which all its hosts and the source have had their say.
+constexpr size_t kFewRuns = 32;
 /// With this many it waits for no host. What that one tells later is then only in the report.
-constexpr size_t kMostEntries = 1024;
+constexpr size_t kMostRuns = 2048;
 /// An edge's entries are in order of time, give or take this.
 constexpr Duration kDisorder = 6s;
 /// Of the times on air and off, and of each edge's times with a right and without.
@@ -20,70 +17,97 @@ constexpr Duration kRecent = 1min;
 /// A shorter loss is a gap, and no outage.
 constexpr Duration kDark = 1s;
 /// Losses that are closer than this leave no frame between them.
-constexpr Duration kSeam = 10ms;
+constexpr Duration kNoFrameBetween = 10ms;
 /// The sums of a site that is being blamed for passing time are done this often.
 constexpr Duration kGrowsEvery = 500ms;
-
-void for_each_list(SiteRecord& record, auto visit) {
-  for (auto& [name, host] : record) {
-    for (auto& [id, boot] : host.boots) {
-      for (auto* list : {&boot.frames.played, &boot.frames.gaps, &boot.stalls}) visit(name, *list);
-    }
-  }
-}
-
-/// A gap is told just after the frames that end it, and reaches back over the whole stall.
-bool awaits_gap(const SiteRecord& record, UtcTime settled) {
-  return std::ranges::any_of(std::views::values(record), [&](const HostRecord& host) {
-    return std::ranges::any_of(std::views::values(host.boots), [&](const BootRecord& boot) {
-      const std::vector<Entry>& played = boot.frames.played;
-      return !boot.stalls.empty() && !played.empty() && boot.stalls.back().to > settled &&
-             played.back().to > boot.stalls.back().to;
-    });
-  });
-}
 
 void keep_newest(auto& list) {
   if (list.size() > kMostSpells) list.erase(list.begin());
 }
 
-std::optional<Cause> upstream_cause(const Entry& gap) {
+std::optional<Cause> upstream_cause(const Run& gap) {
   for (const Cause cause :
        {Cause::kNoInput, Cause::kDamaged, Cause::kSourceChanged, Cause::kShortened}) {
-    if (gap.subject == to_string(cause)) return cause;
+    if (gap.has_cause(cause)) return cause;
   }
   return std::nullopt;
 }
 
-void add_counts(FrameTally& tally, const Account& account) {
-  tally.frames_played += account.frames_played;
-  tally.frames_missed += account.frames_missed;
-  tally.without_input += account.without_input;
-  tally.unrecorded += account.unrecorded;
+void add_counts(FrameCounts& counts, const Account& account) {
+  counts.frames_played += account.frames_played;
+  counts.frames_missed += account.frames_missed;
+  counts.without_input += account.without_input;
+  counts.unrecorded += account.unrecorded;
 }
 
-void take_off_counts(FrameTally& tally, const Account& account) {
-  tally.frames_played -= std::min(tally.frames_played, account.frames_played);
-  tally.frames_missed -= std::min(tally.frames_missed, account.frames_missed);
-  tally.without_input -= std::min(tally.without_input, account.without_input);
-  tally.unrecorded -= std::min(tally.unrecorded, account.unrecorded);
+/// A stall's cost depends on all of it, so the runs since the last one played before `until` stay,
+/// unless they are `too_many`.
+void drop_before(HostRecord& host, UtcTime until, bool too_many) {
+  for (auto& [id, boot] : host.boots) {
+    UtcTime keep_from = until;
+    for (const Run& run : boot.frames.played) {
+      if (run.span.from <= until && !too_many) keep_from = run.span.from;
+    }
+    const auto is_old = [&](const Run& run) { return run.span.to < keep_from; };
+    std::erase_if(boot.frames.played, is_old);
+    std::erase_if(boot.frames.gaps, is_old);
+    std::erase_if(boot.stalls, [&](const Stall& stall) { return is_old(stall.run); });
+    for (Stall& stall : boot.stalls) stall.run.span.from = std::max(stall.run.span.from, keep_from);
+  }
+  std::erase_if(host.boots, [until](const auto& one) {
+    const BootRecord& boot = one.second;
+    return boot.frames.time().hull().to + (2 * kEntryPeriod) < until &&
+           (boot.stalls.empty() || boot.stalls.back().run.span.to + kEntryPeriod < until);
+  });
+  for (auto& [site, spells] : host.sites)
+    std::erase_if(spells, [until](const Spell& spell) { return spell.span.to < until; });
 }
 
 }  // namespace
 
-SiteReport LiveAccount::Site::report(const Accountant& accountant) const {
-  return accountant.site(record, from, [this](const std::string& other) { return other != name; });
+// The leader's entry is taken to last until now, so that a dead site is counted as time passes.
+void LiveAccount::with_accountant(const auto& use) {
+  auto claims = std::exchange(feed_.claims, {});
+  FeedRecord feed = feed_;
+  feed.claims = std::move(claims);
+  if (air_) {
+    Entry air = *air_;
+    air.shift(air.dating.step_to(steady_));
+    air.dating = steady_;
+    air.to = std::max(air.to, due_);
+    feed.add_from_source(air);
+  }
+  use(Accountant(feed, {}, {due_, kAllTime.to}));
+  feed_.claims = std::move(feed.claims);
+}
+
+void LiveAccount::for_each_page(Sites::value_type& site, const Accountant& accountant,
+                                UtcTime until, const auto& use) {
+  auto& [name, held] = site;
+  Accountant::Hosts hosts;
+  for (auto& [host, record] : held.hosts) {
+    record.own_name_is_no_site = host != name && !own_sites_.contains(host);
+    hosts[host] = &record;
+  }
+  const SiteReport report = accountant.site(name, hosts, {held.from, until});
+  use(held.pages[""], report.account, true);
+  for (const HostReport& host : report.hosts) {
+    if (held.pages.contains(host.name)) use(held.pages[host.name], host.account, false);
+  }
 }
 
 void LiveAccount::advance(UtcTime due, Dating dating, size_t history_limit) {
   history_limit_ = history_limit;
   if (dating.timeline != steady_.timeline) {
     // The new timeline's dates may go back over the old one's.
-    for (auto& [name, site] : sites_) {
+    for (auto& site : sites_) {
       if (steady_.timeline != 0) fold(site, kAllTime.to);
-      site.from = {};
+      site.second.from = {};
     }
-    if (steady_.timeline != 0) feed_ = {};
+    if (steady_.timeline != 0) {
+      feed_ = {};
+      first_due_ = due;
+    }
     air_.reset();
     steady_ = dating;
   }
@@ -92,59 +116,56 @@ void LiveAccount::advance(UtcTime due, Dating dating, size_t history_limit) {
   due_ = std::max(due + dating.step_to(steady_), kAllTime.from);
 }
 
-void LiveAccount::add(const NodeEntry& named, bool is_own) {
-  const bool tells_frames = named.entry.tells_of_play();
-  if (!named.entry.output.empty() || (!tells_frames && !named.entry.describes_feed())) return;
-  Entry entry = named.entry;
+void LiveAccount::set_match_start(UtcTime date) {
+  if (std::exchange(match_date_, date) == date) return;
+  for (auto& [name, site] : sites_) {
+    site.stale_at = {};
+    for (auto& [host, page] : site.pages) page.before_match = page.folded.tally;
+  }
+}
+
+void LiveAccount::add(NodeEntry named, bool is_own) {
+  Entry& entry = named.entry;
+  if (!entry.output.empty() || (!entry.tells_of_play() && !entry.describes_feed())) return;
   entry.shift(entry.dating.step_to(steady_));
   entry.dating = steady_;
   if (named.role == Role::kSource) return add_from_source(entry);
-  feed_.note_play(entry);
+  feed_.add_from_edge(entry, is_own && entry.kind == kStalledEntry);
   keep_newest(feed_.played_by_any);
+  keep_newest(feed_.heard_no_input);
   const auto site = sites_.find(named.site);
-  if (site == sites_.end() || !site->second.record.contains(named.node) || !tells_frames) return;
+  if (site == sites_.end() || !site->second.hosts.contains(named.node)) return;
+  if (named.site == named.node) own_sites_.insert(named.node);
   since_ = since_.value_or(entry.from);
-  if (is_own && entry.kind == kStalledEntry) {
-    feed_.add_from_edge(entry);
-    keep_newest(feed_.no_input);
-  }
-  // What a host played for the site that it has left is only in the report.
-  Span here = kAllTime;
-  for (const Posting& posting : postings_away(feed_, named.node, named.site)) {
-    if (posting.site != named.node) here.from = std::max(here.from, posting.span.to);
-  }
-  site->second.record[named.node].add(named.boot, entry, here);
+  site->second.hosts[named.node].add(named);
   site->second.stale_at = {};
-  fold_if_full(site->second);
+  fold_if_full(*site);
 }
 
 void LiveAccount::add_from_source(const Entry& entry) {
-  if (entry.says_who_is_owed()) feed_.note_leader(entry);
-  keep_newest(feed_.led);
-  // The view itself excludes whom the plan drops.
-  if (entry.kind == kRollCallEntry) return;
+  feed_.add_from_source(entry);
+  for (Spells* spells : {&feed_.on_air, &feed_.slate, &feed_.no_input, &feed_.off_air,
+                         &feed_.rested, &feed_.due, &feed_.led}) {
+    keep_newest(*spells);
+  }
   if (entry.says_who_is_owed()) {
-    // The leader says it again every hour.
+    // The leader says it again every hour, and the view itself excludes whom the plan drops.
     std::vector<Entry>& claims = feed_.claims[entry.subject];
-    if (claims.empty() || claims.back().kind != entry.kind ||
-        claims.back().message != entry.message || entry.from < claims.back().from) {
-      claims.push_back(entry);
+    const Entry* last = claims.size() > 1 ? &claims[claims.size() - 2] : nullptr;
+    if (entry.kind == kRollCallEntry ||
+        (last != nullptr && last->kind == entry.kind && last->message == entry.message &&
+         last->from <= entry.from)) {
+      claims.pop_back();
     }
     keep_newest(claims);
-    if (const auto site = sites_.find(entry.message); site != sites_.end()) {
+    if (const auto site = sites_.find(entry.message); site != sites_.end())
       site->second.stale_at = {};
-    }
     return;
   }
-  feed_.add_from_source(entry);
-  for (auto* spells :
-       {&feed_.on_air, &feed_.no_input, &feed_.off_air, &feed_.rested, &feed_.watched, &feed_.due})
-    keep_newest(*spells);
   if (entry.kind == kOnAirEntry) {
     since_ = std::min(since_.value_or(entry.from), entry.from);
-    if (entry.frames > 0 && (frame_time_ == 0s || entry.to > entry.from + kEntryPeriod / 2)) {
+    if (entry.frames > 0 && (frame_time_ == 0s || entry.to > entry.from + kEntryPeriod / 2))
       frame_time_ = (entry.to - entry.from) / static_cast<std::int64_t>(entry.frames);
-    }
   }
   for (auto& [name, site] : sites_) site.stale_at = {};
 }
@@ -152,11 +173,10 @@ void LiveAccount::add_from_source(const Entry& entry) {
 void LiveAccount::expect(const std::string& site, const std::string& host,
                          std::optional<FeedTime> told_until) {
   Site& held = sites_[site];
-  held.name = site;
   const UtcTime until =
       told_until ? UtcTime{told_until->time_since_epoch() + steady_.offset} : kAllTime.to;
-  const auto [record, is_new] = held.record.try_emplace(host);
-  if (std::exchange(record->second.told_until, until) != until || is_new) held.stale_at = {};
+  const bool is_new = held.pages.try_emplace(host).second;
+  if (std::exchange(held.hosts[host].told_until, until) != until || is_new) held.stale_at = {};
 }
 
 void LiveAccount::set_dark(const std::string& site, std::optional<UtcTime> since) {
@@ -168,106 +188,83 @@ void LiveAccount::set_dark(const std::string& site, std::optional<UtcTime> since
 
 void LiveAccount::forget(const std::string& site, const std::string& host) {
   const auto found = sites_.find(site);
-  if (found == sites_.end()) return;
-  found->second.record.erase(host);
-  found->second.hosts.erase(host);
+  if (found == sites_.end() || found->second.pages.erase(host) == 0) return;
+  found->second.hosts[host].told_until = kAllTime.to;
   found->second.stale_at = {};
-  if (found->second.record.empty()) sites_.erase(found);
+  if (found->second.pages.size() == 1) sites_.erase(found);
 }
 
-// The leader's entry is taken to last until now, so that a dead site is counted as time passes.
-FeedRecord LiveAccount::owed() const {
-  FeedRecord feed{.watched = feed_.watched,
-                  .due = feed_.due,
-                  .played_by_any = feed_.played_by_any,
-                  .on_air = feed_.on_air,
-                  .no_input = feed_.no_input,
-                  .off_air = feed_.off_air,
-                  .rested = feed_.rested,
-                  .led = feed_.led};
-  if (air_) {
-    Entry air = *air_;
-    air.shift(air.dating.step_to(steady_));
-    air.dating = steady_;
-    air.to = std::max(air.to, due_);
-    feed.add_from_source(air);
-  }
-  feed.expect_where_untold();
-  for (FeedRecord::Spell& spell : feed.on_air) spell.span.to = std::min(spell.span.to, due_);
-  return feed;
-}
-
-void LiveAccount::fold_if_full(Site& site) {
+void LiveAccount::fold_if_full(Sites::value_type& site) {
+  Site& held = site.second;
   std::vector<UtcTime> ends;
-  std::map<std::string_view, UtcTime> told;
-  for (const auto& [name, host] : site.record) told[name] = {};
-  for_each_list(site.record, [&](const std::string& host, const std::vector<Entry>& list) {
-    for (const Entry& entry : list) told[host] = std::max(told[host], ends.emplace_back(entry.to));
-  });
-  if (ends.size() <= kFewEntries) return;
-  const auto middle = ends.begin() + std::ssize(ends) / 2;
+  UtcTime settled = due_ - kEntryPeriod;
+  for (const auto& [name, host] : held.hosts) {
+    UtcTime played_until{};
+    for (const auto& [id, boot] : host.boots) {
+      for (const Run& run : boot.frames.played)
+        played_until = std::max(played_until, ends.emplace_back(run.span.to));
+      for (const Run& run : boot.frames.gaps) ends.push_back(run.span.to);
+      for (const Stall& stall : boot.stalls) ends.push_back(stall.run.span.to);
+    }
+    if (held.pages.contains(name)) settled = std::min(settled, played_until);
+  }
+  if (ends.size() <= kFewRuns) return;
+  const auto middle = ends.begin() + (std::ssize(ends) / 2);
   std::ranges::nth_element(ends, middle);
-  const UtcTime settled = std::ranges::min(std::views::values(told)) - kDisorder;
-  if (ends.size() < kMostEntries && (*middle > settled || awaits_gap(site.record, settled))) return;
-  for (auto& [name, host] : site.record) {
+  const bool too_many = ends.size() >= kMostRuns;
+  if (!too_many && (*middle > settled - kDisorder || *middle <= held.from)) return;
+  for (auto& [name, host] : held.hosts)
     host.told_until = std::max(host.told_until, std::min(*middle + 1s, kAllTime.to));
-  }
-  fold(site, *middle);
-}
-
-// Hosts may differ by a frame on which side of `until` that lies. So what is folded is the
-// difference between the sums with the old entries and without them, and no frame can be lost.
-void LiveAccount::fold(Site& site, UtcTime until) {
-  FeedRecord feed = owed();
-  for (const auto& [name, host] : site.record) feed.claims[name] = feed_.claims[name];
-  const Accountant accountant(feed);
-  const SiteReport before = site.report(accountant);
-  for_each_list(site.record, [until](const std::string& /*host*/, std::vector<Entry>& list) {
-    std::erase_if(list, [until](const Entry& entry) { return entry.to <= until; });
+  fold(site, std::max(held.from, *middle));
+  for (auto& [name, host] : held.hosts) drop_before(host, held.from, too_many);
+  std::erase_if(held.hosts, [&](const auto& host) {
+    return host.second.boots.empty() && !held.pages.contains(host.first);
   });
-  for (auto& [name, host] : site.record) {
-    std::erase_if(host.boots, [](const auto& boot) { return boot.second.is_empty(); });
-    for (auto& [id, boot] : host.boots) boot.closed_runs = boot.frames.played.size();
-  }
-  site.from = std::max(site.from, until);
-  site.stale_at = {};
-  const SiteReport after = site.report(accountant);
-  const auto carry = [&](Page& page, const Account& with, const Account& without, bool is_site) {
-    add_counts(page.folded.tally, with);
-    take_off_counts(page.folded.tally, without);
-    list_losses(page.folded, with, until, is_site);
-  };
-  carry(site.whole, before.account, after.account, true);
-  for (size_t index = 0; index < before.hosts.size(); ++index) {
-    const HostReport& host = before.hosts[index];
-    carry(site.hosts[host.name], host.account, after.hosts[index].account, false);
-  }
 }
 
-void LiveAccount::list_losses(Sums& sums, const Account& account, UtcTime until,
-                              bool is_site) const {
+void LiveAccount::fold(Sites::value_type& site, UtcTime until) {
+  with_accountant([&](const Accountant& accountant) {
+    count_before_match(site, accountant);
+    for_each_page(site, accountant, until,
+                  [this](Page& page, const Account& account, bool is_site) {
+                    add_to(page.folded, account, is_site);
+                  });
+  });
+  site.second.from = until;
+  site.second.stale_at = {};
+  if (until != kAllTime.to) return;
+  for (auto& [name, host] : site.second.hosts) host = {};
+}
+
+void LiveAccount::count_before_match(Sites::value_type& site, const Accountant& accountant) {
+  const UtcTime start = match_date_ + dating_.step_to(steady_);
+  // After a change of timeline, what is folded may be of this match too.
+  if (match_date_ == UtcTime{} || start <= site.second.from || start < first_due_) return;
+  for_each_page(site, accountant, start, [](Page& page, const Account& account, bool /*is_site*/) {
+    page.before_match = page.folded.tally;
+    add_counts(page.before_match, account);
+  });
+}
+
+void LiveAccount::add_to(Sums& sums, const Account& account, bool is_site) const {
+  add_counts(sums.tally, account);
   std::vector<Entry> losses;
   std::vector<Span> spans;
-  for (const Entry& gap : account.gaps) {
-    if (gap.from < until) losses.push_back(cut(gap, gap.from, until));
-  }
-  for (const Span& span : shared_with(account.unrecorded_spans, {{kAllTime.from, until}})) {
-    losses.push_back({.kind = std::string(kUnrecordedEpisode),
-                      .from = span.from,
-                      .to = span.to,
-                      .severity = Severity::kWarning,
-                      .frames = frames_in(span.to - span.from)});
-  }
-  for (const Entry& loss : losses) {
-    spans.push_back({loss.from, loss.to});
-    sums.recent.push_back(
-        {spans.back(), loss.frames, loss.kind == kUnrecordedEpisode, upstream_cause(loss)});
-  }
-  std::erase_if(sums.recent, [this](const Loss& loss) { return loss.span.to < due_ - kRecent; });
-  std::erase_if(losses, [](const Entry& loss) { return loss.frames == 0; });
-  for (const Span& span : joined(is_site ? std::move(spans) : std::vector<Span>{}, kSeam)) {
-    if (span.to < span.from + kDark) continue;
-    losses.push_back({std::string(kDarkEpisode), span.from, span.to, Severity::kError});
+  const auto add = [&](std::string_view kind, const Run& run) {
+    spans.push_back(run.span);
+    sums.recent.push_back({run.span.to, run.frames, kind != kGapEntry, upstream_cause(run)});
+    if (run.frames == 0) return;
+    losses.push_back(
+        {std::string(kind), run.span.from, run.span.to, Severity::kWarning, run.cause});
+    losses.back().frames = run.frames;
+  };
+  for (const Run& gap : account.gaps) add(kGapEntry, gap);
+  for (const Span& span : account.unrecorded_spans)
+    add(kUnrecordedEpisode, {.span = span, .frames = frames_in(span.length())});
+  std::erase_if(sums.recent, [this](const Loss& loss) { return loss.end < due_ - kRecent; });
+  for (const Span& span : Spans(std::move(spans), kNoFrameBetween)) {
+    if (is_site && span.length() >= kDark)
+      losses.push_back({std::string(kDarkEpisode), span.from, span.to, Severity::kError});
   }
   std::ranges::stable_sort(losses, {}, &Entry::from);
   for (Entry& loss : losses) loss.shift(steady_.step_to(dating_));
@@ -275,74 +272,67 @@ void LiveAccount::list_losses(Sums& sums, const Account& account, UtcTime until,
 }
 
 void LiveAccount::add_up() {
-  const auto is_stale = [this](const Site& site) { return site.stale_at <= due_; };
-  if (std::ranges::none_of(std::views::values(sites_), is_stale)) return;
-  FeedRecord feed = owed();
-  // Lent, since there is a list for every edge.
-  feed.claims = std::move(feed_.claims);
-  const Accountant accountant(feed);
-  for (auto& [name, site] : sites_) {
-    if (is_stale(site)) add_up(site, accountant);
-  }
-  feed_.claims = std::move(feed.claims);
+  const auto is_stale = [this](const auto& site) { return site.second.stale_at <= due_; };
+  if (std::ranges::none_of(sites_, is_stale)) return;
+  with_accountant([&](const Accountant& accountant) {
+    for (auto& site : sites_) {
+      if (is_stale(site)) add_up(site, accountant);
+    }
+  });
 }
 
-void LiveAccount::add_up(Site& site, const Accountant& accountant) {
-  const SiteReport report = site.report(accountant);
+void LiveAccount::add_up(Sites::value_type& site, const Accountant& accountant) {
+  count_before_match(site, accountant);
   const auto renew = [this](Page& page, const Account& account, bool is_site) {
     const FrameTally last = std::exchange(page.all, page.folded).tally;
     FrameTally& tally = page.all.tally;
-    add_counts(tally, account);
-    list_losses(page.all, account, kAllTime.to, is_site);
+    add_to(page.all, account, is_site);
     tally.most_played = std::max(last.most_played, tally.frames_played);
     tally.most_missed = std::max(last.most_missed, tally.frames_missed);
   };
-  renew(site.whole, report.account, true);
-  for (const HostReport& host : report.hosts) renew(site.hosts[host.name], host.account, false);
-  if (site.dark_since) {
-    site.whole.all.tally.losses.add(
-        {std::string(kDarkEpisode), *site.dark_since, *site.dark_since, Severity::kError},
+  for_each_page(site, accountant, kAllTime.to, renew);
+  Site& held = site.second;
+  if (held.dark_since) {
+    held.pages[""].all.tally.losses.add(
+        {std::string(kDarkEpisode), *held.dark_since, *held.dark_since, Severity::kError},
         history_limit_);
   }
   const bool is_unheard = std::ranges::any_of(
-      site.record, [](const auto& host) { return host.second.told_until == kAllTime.to; });
-  site.stale_at = is_unheard ? due_ + kGrowsEvery : kAllTime.to;
+      held.hosts, [](const auto& host) { return host.second.told_until == kAllTime.to; });
+  held.stale_at = is_unheard ? due_ + kGrowsEvery : kAllTime.to;
 }
 
 std::uint64_t LiveAccount::frames_in(Duration time) const {
   Duration frame = frame_time_;
-  if (frame == 0s && air_ && air_->frames > 0) {
+  if (frame == 0s && air_ && air_->frames > 0)
     frame = (air_->to - air_->from) / static_cast<std::int64_t>(air_->frames);
-  }
   return frame > 0s ? (time + frame / 2) / frame : 0;
 }
 
 FrameTally LiveAccount::tally_of(const Page& page) const {
   FrameTally tally = page.all.tally;
-  tally.frames_without_input = frames_in(tally.without_input);
-  tally.frames_unrecorded = frames_in(tally.unrecorded);
+  const auto less = [](auto all, auto part) { return all - std::min(all, part); };
+  const FrameCounts& before = page.before_match;
+  tally.in_match = {less(tally.frames_played, before.frames_played),
+                    less(tally.frames_missed, before.frames_missed),
+                    less(tally.without_input, before.without_input),
+                    less(tally.unrecorded, before.unrecorded)};
+  for (FrameCounts* counts : {static_cast<FrameCounts*>(&tally), &tally.in_match}) {
+    counts->frames_without_input = frames_in(counts->without_input);
+    counts->frames_unrecorded = frames_in(counts->unrecorded);
+  }
   for (const Loss& loss : page.all.recent) {
-    const std::uint64_t frames = loss.span.from >= due_ - kRecent ? loss.frames
-                                                                  : cut({.from = loss.span.from,
-                                                                         .to = loss.span.to,
-                                                                         .frames = loss.frames,
-                                                                         .timed = true},
-                                                                        due_ - kRecent, kAllTime.to)
-                                                                        .frames;
-    (loss.is_unrecorded ? tally.recently_unrecorded : tally.recently_missed) += frames;
-    if (!loss.upstream_cause || frames == 0) continue;
-    tally.recently_lost_upstream += frames;
-    tally.last_upstream_cause = *loss.upstream_cause;
+    if (loss.end < due_ - kRecent || loss.frames == 0) continue;
+    (loss.is_unrecorded ? tally.recently_unrecorded : tally.recently_missed) += loss.frames;
+    if (loss.upstream_cause) tally.recently_lost_upstream[*loss.upstream_cause] += loss.frames;
   }
   return tally;
 }
 
-FrameTally LiveAccount::of_site(const std::string& site) const {
-  return tally_of(sites_.at(site).whole);
-}
+FrameTally LiveAccount::of_site(const std::string& site) const { return of_host(site, ""); }
 
 FrameTally LiveAccount::of_host(const std::string& site, const std::string& host) const {
-  return tally_of(sites_.at(site).hosts.at(host));
+  return tally_of(sites_.at(site).pages.at(host));
 }
 
 std::optional<UtcTime> LiveAccount::since() const {

@@ -27,7 +27,7 @@ struct Twins {
                       .frames = end - first,
                       .dating = {1}};
     live.add({.node = host, .site = "oslo", .entry = entry}, false);
-    whole[host].add(0, entry, kAllTime);
+    whole[host].add({.site = "oslo", .entry = entry});
   }
   FrameTally tally() {
     live.add_up();
@@ -35,7 +35,7 @@ struct Twins {
   }
 
   LiveAccount live;
-  SiteRecord whole;
+  std::map<std::string, HostRecord> whole;
 };
 
 TEST(LiveAccount, TwinsThatChangeSourceAtDifferentFramesCountEachOnce) {
@@ -110,11 +110,12 @@ TEST(LiveAccount, GivesTheReportsFiguresHoweverOftenItFolds) {
       const auto length = static_cast<FrameNumber>(random.between(1, plays ? 300 : 40));
       const FrameNumber end = reached[host] = std::min(first + length, kFrames);
       for (FrameNumber number = first; plays && number < end; ++number) is_played[number] = true;
+      site.live.advance(captures[end], {1}, 100);
       site.add(host == 0 ? "a" : "b", plays ? kPlayedEntry : kGapEntry, 1, first, end,
                {captures[first], captures[end]});
     }
     const FeedRecord feed;
-    const SiteReport report = Accountant(feed).site(site.whole);
+    const SiteReport report = Accountant(feed).site("oslo", {{"a", &site.whole["a"]}, {"b", &site.whole["b"]}}, kAllTime);
     EXPECT_EQ(report.account.frames_played, std::ranges::count(is_played, true));
     EXPECT_EQ(site.tally().frames_played, report.account.frames_played) << seed;
     EXPECT_EQ(site.tally().frames_missed, report.account.frames_missed) << seed;

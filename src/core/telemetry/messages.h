@@ -7,9 +7,9 @@
 
 #include <vector>
 
+#include "core/account/entry.h"
 #include "core/crypto/credentials.h"
 #include "core/link/message_type.h"
-#include "core/telemetry/entry.h"
 #include "core/telemetry/summary.h"
 
 namespace lockstep {

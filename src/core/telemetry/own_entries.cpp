@@ -4,13 +4,13 @@
 #include <array>
 
 #include "core/telemetry/summary.h"
-#include "core/ts/picture_stamp.h"
 
 namespace lockstep {
 namespace {
 
 constexpr size_t kSubjectBytes = 64;
 constexpr size_t kMessageBytes = 200;
+constexpr size_t kOutputBytes = 160;
 /// A recording, the most patient output, may start on a frame five seconds late.
 constexpr Duration kLongestWait = 6s;
 constexpr size_t kMaxEpochs = 64;
@@ -67,10 +67,7 @@ Entry note_of(const Event& event, UtcTime at, Dating dating) {
 
 }  // namespace
 
-void OwnEntries::observe_frame(const Frame& frame) {
-  const std::uint16_t counted = frame.traits.discontinuity ? frame.traits.lost_before : 0;
-  unsorted_.emplace_back(PlayedFrame{label_of(frame), ts::picture_stamp(frame.bytes), counted});
-}
+void OwnEntries::observe_frame(const Frame& frame) { unsorted_.emplace_back(label_of(frame)); }
 
 void OwnEntries::observe(const Event& event) {
   if (event.name != kGapEntry) {
@@ -84,8 +81,8 @@ void OwnEntries::observe(const Event& event) {
   Entry gap = gap_of(event);
   auto place = unsorted_.end();
   for (; place != unsorted_.begin(); --place) {
-    const auto* frame = std::get_if<PlayedFrame>(&*std::prev(place));
-    if (frame == nullptr || frame->label.number < gap.first) break;
+    const auto* frame = std::get_if<FrameLabel>(&*std::prev(place));
+    if (frame == nullptr || frame->number < gap.first) break;
   }
   unsorted_.insert(place, std::move(gap));
 }
@@ -99,6 +96,7 @@ void OwnEntries::tick(LocalTime now, const NodeStatus& status,
   date_ = status.date;
   clock_error_ = status.clock.estimated_error;
   if (date_) {
+    due_ = *date_ - status.latency;
     dating_ = dating_of(status);
     timelines_[status.epoch] = dating_.timeline;
     if (timelines_.size() > kMaxEpochs) timelines_.erase(timelines_.begin());
@@ -107,8 +105,7 @@ void OwnEntries::tick(LocalTime now, const NodeStatus& status,
   note_waiting(status);
   now_ = now;
   take_deliveries(outputs);
-  if (needs_output_ && status.role == Role::kEdge && date_)
-    output_log_.tick(*date_ - status.latency, dating_, outputs, finished_, status.latency);
+  if (needs_output_ && status.role == Role::kEdge && date_) tell_of_outputs(outputs);
   settle();
   edge_.take(now, finished_);
   air_.tick(now, status, is_off_air_, finished_);
@@ -135,15 +132,15 @@ void OwnEntries::name_timeline(Entry& entry) const {
 
 void OwnEntries::sort_in(LocalTime now, Duration latency) {
   for (auto& item : std::exchange(unsorted_, {})) {
-    if (const auto* frame = std::get_if<PlayedFrame>(&item)) {
+    if (const auto* frame = std::get_if<FrameLabel>(&item)) {
       // The host may have been frozen since, so this tick's time says little of when it played.
-      const Duration ago = date_ ? *date_ - frame->label.capture_utc - latency : 0s;
+      const Duration ago = date_ ? *date_ - frame->capture_utc - latency : 0s;
       gaps_.note_played(now_, now - std::clamp<Duration>(ago, 0s, now - now_), *frame);
       take_gaps();
-      waiting_.emplace_back(Waiting{frame->label, now, open_outputs_});
+      waiting_.emplace_back(Waiting{*frame, now, open_outputs_});
     } else if (auto& entry = std::get<Entry>(item); entry.kind == kGapEntry) {
       entry.dating = dating_;
-      gaps_.note_missed(now, std::move(entry));
+      gaps_.note_missed(std::move(entry));
     } else {
       stall_cause_ = std::move(entry.subject);
       note_stall(now, latency);
@@ -151,7 +148,7 @@ void OwnEntries::sort_in(LocalTime now, Duration latency) {
   }
   if (gaps_.is_stalled() && is_unheard(stall_cause_) && stall_is_off_air_ != is_off_air_)
     note_stall(now, latency);
-  gaps_.advance(now, date_ ? *date_ - latency : UtcTime{});
+  gaps_.advance(now, due_);
   take_gaps();
 }
 
@@ -175,8 +172,8 @@ void OwnEntries::note_waiting(const NodeStatus& status) {
              .from = *date_,
              .to = *date_,
              .subject = std::string(to_string(Cause::kNoInput)),
-             .timed = true,
-             .dating = dating_};
+             .dating = dating_,
+             .is_pause = true};
 }
 
 void OwnEntries::take_gaps() {
@@ -190,31 +187,63 @@ void OwnEntries::take_gaps() {
 }
 
 void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
-  std::map<std::string, RunLog> present;
   open_outputs_ = std::ranges::count(outputs, false, &OutputDeliveries::is_closing);
   if (std::ranges::none_of(outputs, &OutputDeliveries::is_unwatched)) watched_at_ = now_;
   for (const auto& [name, deliveries, is_unwatched, is_closing] : outputs) {
     // Frames that are only on offer must not hide that the site's decoder gets none.
     const bool speaks_for_edge =
         !is_unwatched || open_outputs_ == 1 || now_ < watched_at_ + kWatchedFor;
-    auto kept = outputs_.extract(name);
-    RunLog& ledger = kept ? present.insert(std::move(kept)).position->second
-                          : present.try_emplace(name, shorten(name, kOutputBytes)).first->second;
+    RunLog& runs =
+        outputs_.try_emplace(name, Output{RunLog(shorten(name, kOutputBytes))}).first->second.runs;
     for (const auto& [frame, taken] : deliveries) {
       if (taken) {
-        ledger.add_played(now_, frame, clock_error_);
+        runs.add_played(now_, frame, clock_error_);
       } else {
-        ledger.add_gap(now_, gap_of(frame, kOutputFailed));
+        runs.add_gap(now_, gap_of(frame, kOutputFailed));
       }
       Answers& answers = answers_[frame.number];
       answers.taken = answers.taken || (taken && speaks_for_edge);
       answers.drops += taken && speaks_for_edge ? 0 : 1;
       if (answers_.size() > kMaxUnreadDeliveries) answers_.erase(answers_.begin());
     }
-    ledger.take(now_, finished_);
+    runs.take(now_, finished_);
   }
-  for (auto& [name, removed] : outputs_) removed.take(kNever, finished_);
-  outputs_ = std::move(present);
+  for (auto output = outputs_.begin(); output != outputs_.end();) {
+    auto& [name, its] = *output;
+    if (std::ranges::count(outputs, name, &OutputDeliveries::output) > 0) {
+      ++output;
+      continue;
+    }
+    its.runs.take(kNever, finished_);
+    const UtcTime last_frame{its.runs.complete_until().time_since_epoch() + dating_.offset};
+    if (its.opened_at)
+      tell(kOutputClosedEntry, name, is_playing() ? std::max(last_frame, *its.opened_at) : due_);
+    output = outputs_.erase(output);
+  }
+}
+
+// An output opens at its first frame, which for one that leaves early or late is not the one that
+// is due. While nothing plays, it lacks all that falls due from now on.
+void OwnEntries::tell_of_outputs(std::span<const OutputDeliveries> outputs) {
+  const bool is_start = !std::exchange(has_told_start_, true);
+  if (is_start) tell(kFeedOpenedEntry, "", due_);
+  for (const OutputDeliveries& output : outputs) {
+    std::optional<UtcTime>& opened_at = outputs_.at(output.output).opened_at;
+    if (opened_at || (!is_start && is_playing() && output.frames.empty())) continue;
+    opened_at =
+        is_start || output.frames.empty()
+            ? due_
+            : UtcTime{output.frames.front().frame.capture.time_since_epoch() + dating_.offset};
+    tell(kOutputOpenedEntry, output.output, *opened_at);
+  }
+}
+
+void OwnEntries::tell(std::string_view kind, std::string_view output, UtcTime at) {
+  finished_.push_back({.kind = std::string(kind),
+                       .from = at,
+                       .to = at,
+                       .output = shorten(output, kOutputBytes),
+                       .dating = dating_});
 }
 
 void OwnEntries::settle() {
@@ -253,7 +282,7 @@ void OwnEntries::close() {
   });
   settle();
   edge_.take(kNever, finished_);
-  for (auto& [name, ledger] : outputs_) ledger.take(kNever, finished_);
+  for (auto& [name, output] : outputs_) output.runs.take(kNever, finished_);
   air_.close(finished_);
   input_.close(finished_);
   reception_.close(finished_);

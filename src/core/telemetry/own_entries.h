@@ -9,11 +9,10 @@
 
 #include "core/base/rate_limit.h"
 #include "core/telemetry/air_log.h"
-#include "core/telemetry/gap_timer.h"
+#include "core/telemetry/stall_log.h"
 #include "core/telemetry/input_log.h"
-#include "core/telemetry/ledger.h"
-#include "core/telemetry/output_log.h"
 #include "core/telemetry/reception_log.h"
+#include "core/telemetry/run_log.h"
 
 namespace lockstep {
 
@@ -60,6 +59,11 @@ class OwnEntries {
     /// How many outputs it was given to.
     size_t outputs = 0;
   };
+  struct Output {
+    RunLog runs;
+    /// Once the record has that.
+    std::optional<UtcTime> opened_at;
+  };
   struct Answers {
     bool taken = false;
     size_t drops = 0;
@@ -70,12 +74,17 @@ class OwnEntries {
   void note_waiting(const NodeStatus& status);
   void take_gaps();
   void take_deliveries(std::span<const OutputDeliveries> outputs);
+  void tell_of_outputs(std::span<const OutputDeliveries> outputs);
+  void tell(std::string_view kind, std::string_view output, UtcTime at);
   void settle();
   void note(const Event& event);
+  [[nodiscard]] bool is_playing() const { return gaps_.has_played() && !gaps_.is_stalled(); }
   void name_timeline(Entry& entry) const;
 
   LocalTime now_{};
   std::optional<UtcTime> date_;
+  /// The capture time that should be playing, as of the last tick that had a date.
+  UtcTime due_{};
   Dating dating_;
   /// A frame names its epoch, but not its timeline.
   std::map<Epoch, std::uint32_t> timelines_;
@@ -83,8 +92,8 @@ class OwnEntries {
   RateLimit notes_{1s, 12};
 
   /// Since the last tick: frames played, gaps, and stalls.
-  std::vector<std::variant<PlayedFrame, Entry>> unsorted_;
-  GapTimer gaps_;
+  std::vector<std::variant<FrameLabel, Entry>> unsorted_;
+  StallLog gaps_;
   bool is_off_air_ = false;
   bool needs_output_ = false;
   /// Of the last stall: its cause as playout gave it, and whether it was taken as time off air.
@@ -99,14 +108,14 @@ class OwnEntries {
   std::optional<LocalTime> untaken_since_;
 
   RunLog edge_;
-  std::map<std::string, RunLog> outputs_;
+  std::map<std::string, Output> outputs_;
   /// Those of them that are given frames.
   size_t open_outputs_ = 0;
   LocalTime watched_at_ = kLongAgo;
   AirLog air_;
   InputLog input_;
   ReceptionLog reception_;
-  OutputLog output_log_;
+  bool has_told_start_ = false;
   std::vector<Entry> finished_;
 };
 

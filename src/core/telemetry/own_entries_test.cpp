@@ -2,24 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include "core/account/account.h"
+
 namespace lockstep {
 namespace {
 
 constexpr UtcTime kKickOff{1'800'000'000s};
 constexpr Duration kSpan = 20ms;
 constexpr Duration kLatency = 1200ms;
-
-/// The first packet of a picture.
-Bytes picture_at(Duration time) {
-  const auto stamp = static_cast<std::uint64_t>(time / 1ms * 90);
-  Bytes packet{0x47, 0x41, 0, 0x10, 0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5, 0x21};
-  for (const std::uint64_t byte :
-       {stamp >> 22U, stamp >> 14U | 1U, stamp >> 7U, stamp << 1U | 1U}) {
-    packet.push_back(static_cast<std::uint8_t>(byte));
-  }
-  packet.resize(ts::kPacketBytes);
-  return packet;
-}
 
 /// An edge at 50 frames a second, with a keyframe each second.
 class OwnEntriesTest : public testing::Test {
@@ -40,8 +30,7 @@ class OwnEntriesTest : public testing::Test {
                         .number = next_,
                         .capture = FeedTime{elapsed_},
                         .capture_utc = kKickOff + elapsed_ + date_step_,
-                        .traits = {.keyframe = next_ % 50 == 0, .span = span_},
-                        .bytes = picture_at(elapsed_ - held_back_)};
+                        .traits = {.keyframe = next_ % 50 == 0, .span = span_}};
       own_entries_.observe_frame(frame);
       for (OutputDeliveries& one : outputs_) {
         if (!one.is_closing) one.frames.push_back({label_of(frame), one.output == "good"});
@@ -80,8 +69,8 @@ class OwnEntriesTest : public testing::Test {
   }
 
   std::vector<Entry> entries(std::string_view kind, std::string_view output = "") {
-    own_entries_.tick(LocalTime{elapsed_}, status_, outputs_);
-    own_entries_.close();
+    if (!is_closed_) own_entries_.tick(LocalTime{elapsed_}, status_, outputs_);
+    if (!std::exchange(is_closed_, true)) own_entries_.close();
     std::ranges::move(own_entries_.take(), std::back_inserter(taken_));
     std::vector<Entry> found = taken_;
     std::erase_if(found,
@@ -89,14 +78,39 @@ class OwnEntriesTest : public testing::Test {
     return found;
   }
 
+  HostReport report(const Span& dates = kAllTime) {
+    entries(kPlayedEntry);
+    HostRecord host;
+    FeedRecord feed = feed_;
+    for (const Entry& entry : taken_) {
+      host.add({.site = "lima", .entry = entry});
+      feed.add_from_edge(entry, true);
+    }
+    return Accountant(feed).site("lima", {{"lima", &host}}, dates).hosts.at(0);
+  }
+  /// The gaps that the account makes of the entries, but for those of no frames.
+  Runs losses(const Span& dates = kAllTime) {
+    Runs gaps = report(dates).account.gaps;
+    std::erase_if(gaps, [](const lockstep::Run& gap) { return gap.frames == 0; });
+    return gaps;
+  }
+  std::uint64_t missed() { return report().account.frames_missed; }
+  void tell_on_air(Duration from, Duration to) {
+    feed_.add_from_source({.kind = std::string(kOnAirEntry),
+                           .from = kKickOff + from,
+                           .to = kKickOff + to,
+                           .dating = {.offset = kKickOff.time_since_epoch()}});
+  }
+
   OwnEntries own_entries_;
-  NodeStatus status_{.state = NodeState::kLive, .latency = kLatency};
+  NodeStatus status_{.state = NodeState::kLive, .date_offset = kKickOff.time_since_epoch(), .latency = kLatency};
   Duration elapsed_{};
   Duration span_ = kSpan;
   Duration date_step_{};
-  /// How far the stream's time stamps have fallen behind.
-  Duration held_back_{};
+  /// What a source says of the same time.
+  FeedRecord feed_;
   std::vector<OutputDeliveries> outputs_;
+  bool is_closed_ = false;
   FrameNumber next_ = 0;
   std::vector<Entry> taken_;
 };
@@ -148,13 +162,15 @@ TEST_F(OwnEntriesTest, PlacesALongGapAndOneAfterAPauseInTheInput) {
   play(100);
   miss(3000, "stalled");
   play(50);
+  stall("no input at the source");
   pass(600s);
   miss(1, "late");
-  const auto gaps = entries(kGapEntry);
+  play(1);
+  const Runs gaps = losses();
   ASSERT_EQ(gaps.size(), 2U);
-  EXPECT_EQ(gaps[0].from, kKickOff + 2s);
-  EXPECT_NEAR(to_seconds(gaps[0].to - kKickOff), 62, 0.11);
-  EXPECT_NEAR(to_seconds(gaps[1].from - kKickOff), 663, 0.11);
+  EXPECT_EQ(gaps[0].span.from, kKickOff + 2s);
+  EXPECT_NEAR(to_seconds(gaps[0].span.to - kKickOff), 62, 0.11);
+  EXPECT_NEAR(to_seconds(gaps[1].span.from - kKickOff), 663, 0.11);
 }
 
 TEST_F(OwnEntriesTest, PlacesAFreezeThatIsReportedAfterTheFrameThatEndsIt) {
@@ -169,10 +185,10 @@ TEST_F(OwnEntriesTest, PlacesAFreezeThatIsReportedAfterTheFrameThatEndsIt) {
   next_ = 521;
   elapsed_ += kSpan;
   play(100);
-  const auto gaps = entries(kGapEntry);
+  const Runs gaps = losses();
   ASSERT_EQ(gaps.size(), 1U);
-  EXPECT_EQ(gaps[0].from, kKickOff + 100 * kSpan);
-  EXPECT_EQ(gaps[0].to, kKickOff + 520 * kSpan);
+  EXPECT_EQ(gaps[0].span.from, kKickOff + 100 * kSpan);
+  EXPECT_EQ(gaps[0].span.to, kKickOff + 520 * kSpan);
   EXPECT_EQ(entries(kPlayedEntry).at(1).spoiled, 30 * kSpan);
 }
 
@@ -185,10 +201,11 @@ TEST_F(OwnEntriesTest, CountsAndDatesAFrozenSourceByTimeWhenItsNumbersFallShort)
   stall("no input at the source");
   pass(1s);
   play(100);
-  const Entry gap = whole_gap();
-  EXPECT_EQ(gap.frames, 750U);
-  EXPECT_EQ(gap.from, kKickOff + 8s);
-  EXPECT_EQ(gap.to, kKickOff + 23s);
+  const Runs gaps = losses();
+  ASSERT_EQ(gaps.size(), 1U);
+  EXPECT_EQ(gaps[0].frames, 750U);
+  EXPECT_EQ(gaps[0].span.from, kKickOff + 8s);
+  EXPECT_EQ(gaps[0].span.to, kKickOff + 23s);
 }
 
 TEST_F(OwnEntriesTest, NumbersThatComeAfterACutOffAreNotCountedAgain) {
@@ -196,7 +213,7 @@ TEST_F(OwnEntriesTest, NumbersThatComeAfterACutOffAreNotCountedAgain) {
   stall("cut off from the feed");
   miss(3001, "cut off from the feed");
   play(100);
-  EXPECT_EQ(whole_gap().frames, 3001U);
+  EXPECT_EQ(missed(), 3001U);
 }
 
 TEST_F(OwnEntriesTest, NumbersThatComeInTwoLotsAreNotCountedAgain) {
@@ -210,7 +227,7 @@ TEST_F(OwnEntriesTest, NumbersThatComeInTwoLotsAreNotCountedAgain) {
   report_gap(800, "no word from the source");
   next_ += 800;
   play(100);
-  EXPECT_NEAR(static_cast<double>(whole_gap().frames), 1300, 5);
+  EXPECT_NEAR(static_cast<double>(missed()), 1300, 5);
 }
 
 TEST_F(OwnEntriesTest, NoInputSpoilsItsTimeAndOffAirDoesNot) {
@@ -223,10 +240,9 @@ TEST_F(OwnEntriesTest, NoInputSpoilsItsTimeAndOffAirDoesNot) {
   stall("off air", Severity::kInfo);
   pass(60s);
   play(100);
-  EXPECT_TRUE(entries(kGapEntry).empty());
-  const Entry stalled = whole_gap(kStalledEntry);
-  EXPECT_EQ(stalled.frames, 0U);
-  EXPECT_EQ(stalled.to - stalled.from, 5s);
+  EXPECT_EQ(missed(), 0U);
+  EXPECT_EQ(report().account.without_input, 5s);
+  EXPECT_EQ(report().account.spoiled, 5s);
 }
 
 TEST_F(OwnEntriesTest, ASourceThatIsDownWhileTheFeedIsOffAirSpoilsNothing) {
@@ -243,10 +259,10 @@ TEST_F(OwnEntriesTest, ASourceThatIsDownWhileTheFeedIsOffAirSpoilsNothing) {
   pass(30s);
   own_entries_.set_off_air(false);
   pass(10s);
-  EXPECT_TRUE(entries(kGapEntry).empty());
-  const Entry stalled = whole_gap(kStalledEntry);
-  EXPECT_EQ(stalled.subject, "cut off from the feed");
-  EXPECT_NEAR(to_seconds(stalled.to - stalled.from), 8, 0.5) << "but for the time on air";
+  const Runs gaps = report().account.gaps;
+  ASSERT_EQ(gaps.size(), 1U);
+  EXPECT_EQ(gaps[0].cause, "cut off from the feed");
+  EXPECT_NEAR(to_seconds(gaps[0].span.length()), 8, 0.5) << "but for the time on air";
 }
 
 TEST_F(OwnEntriesTest, ASourceThatStaysDownMissesEachMatchAndNoBreak) {
@@ -260,12 +276,12 @@ TEST_F(OwnEntriesTest, ASourceThatStaysDownMissesEachMatchAndNoBreak) {
   report_gap(2000, "the source restarted or changed");
   next_ += 2000;
   play(100);
-  const std::vector<Entry> gaps = entries(kGapEntry);
+  const Runs gaps = losses();
   ASSERT_EQ(gaps.size(), 2U);
   // What plays as the second match begins was captured a latency before it.
   EXPECT_NEAR(static_cast<double>(gaps[0].frames), 500, 10);
   EXPECT_NEAR(static_cast<double>(gaps[1].frames), 500 - 60, 10);
-  EXPECT_NEAR(to_seconds(gaps[1].from - gaps[0].to), 10, 0.2);
+  EXPECT_NEAR(to_seconds(gaps[1].span.from - gaps[0].span.to), 10, 0.2);
 }
 
 TEST_F(OwnEntriesTest, TheWaitForANewSourcesKeyframeIsMissedThoughTheLastOneHadNoInput) {
@@ -277,7 +293,7 @@ TEST_F(OwnEntriesTest, TheWaitForANewSourcesKeyframeIsMissedThoughTheLastOneHadN
   report_gap(100, "the source restarted or changed");
   next_ += 100;
   play(100);
-  EXPECT_NEAR(static_cast<double>(whole_gap().frames), 100, 10);
+  EXPECT_NEAR(static_cast<double>(missed()), 100, 10);
 }
 
 TEST_F(OwnEntriesTest, NumbersThatComeAfterMissedMatchesAreDatedInThoseMatches) {
@@ -290,11 +306,11 @@ TEST_F(OwnEntriesTest, NumbersThatComeAfterMissedMatchesAreDatedInThoseMatches) 
   }
   report_gap(1100, "not received in time");
   pass(10s);
-  const std::vector<Entry> gaps = entries(kGapEntry);
-  ASSERT_EQ(gaps.size(), 2U);
-  EXPECT_NEAR(to_seconds(gaps[0].from - kKickOff), 13.2, 0.2);
+  const UtcTime in_break = kKickOff + 28s;
+  const Runs gaps{losses({kAllTime.from, in_break}).at(0), losses({in_break, kAllTime.to}).at(0)};
+  EXPECT_NEAR(to_seconds(gaps[0].span.from - kKickOff), 13.2, 0.2);
   EXPECT_NEAR(static_cast<double>(gaps[0].frames), 500, 10);
-  EXPECT_NEAR(to_seconds(gaps[1].from - kKickOff), 33.2, 0.2);
+  EXPECT_NEAR(to_seconds(gaps[1].span.from - kKickOff), 33.2, 0.2);
   EXPECT_EQ(gaps[1].first, gaps[0].last + 1);
   EXPECT_EQ(gaps[0].frames + gaps[1].frames, 1100U);
 }
@@ -311,9 +327,7 @@ TEST_F(OwnEntriesTest, AnOutageIsCountedAtTheRateOfItsOwnTime) {
     play(10);
     expected += 300;
   }
-  std::uint64_t missed = 0;
-  for (const Entry& gap : entries(kGapEntry)) missed += gap.frames;
-  EXPECT_EQ(missed, expected);
+  EXPECT_EQ(missed(), expected);
 }
 
 TEST_F(OwnEntriesTest, OnlyTheLastEntryOfAnEdgeThatStopsSaysThatNothingFollowed) {
@@ -329,9 +343,10 @@ TEST_F(OwnEntriesTest, FramesThatTheEncoderHeldBackDuringAStallAreNotMissed) {
   pass(4s);
   report_gap(20, "cut off from the feed");
   next_ += 20;
-  held_back_ = 180 * kSpan;
   play(100);
-  EXPECT_EQ(whole_gap().frames, 20U);
+  EXPECT_EQ(missed(), 20U);
+  tell_on_air(0s, elapsed_);
+  EXPECT_EQ(missed(), 20U);
 }
 
 TEST_F(OwnEntriesTest, NumbersThatANewSourcePassesOverCountOnlyAsFarAsFramesWereMade) {
@@ -347,8 +362,8 @@ TEST_F(OwnEntriesTest, NumbersThatANewSourcePassesOverCountOnlyAsFarAsFramesWere
   report_gap(210, "the source restarted or changed");
   next_ += 210;
   play(100);
-  EXPECT_EQ(whole_gap().frames, 10U);
-  EXPECT_EQ(whole_gap(kStalledEntry).to, kKickOff + 210 * kSpan + 4200ms);
+  EXPECT_EQ(missed(), 10U);
+  EXPECT_EQ(entries(kStalledEntry).back().to, kKickOff + 210 * kSpan + 4200ms);
 }
 
 TEST_F(OwnEntriesTest, PicturesThatWereLostInATimeWithNoInputAreMissed) {
@@ -359,7 +374,7 @@ TEST_F(OwnEntriesTest, PicturesThatWereLostInATimeWithNoInputAreMissed) {
   next_ += 200;
   pass(200ms);
   play(100);
-  EXPECT_EQ(whole_gap().frames, 200U);
+  EXPECT_EQ(missed(), 200U);
   EXPECT_EQ(whole_gap(kStalledEntry).to, kKickOff + 6200ms);
 }
 
@@ -372,7 +387,7 @@ TEST_F(OwnEntriesTest, PicturesThatAPipeSkippedAreMissedThoughThereWasNoPause) {
        .capture = FeedTime{elapsed_},
        .capture_utc = kKickOff + elapsed_,
        .traits = {.discontinuity = true, .span = kSpan, .lost_before = 200}});
-  EXPECT_EQ(whole_gap().frames, 200U);
+  EXPECT_EQ(missed(), 200U);
 }
 
 TEST_F(OwnEntriesTest, FramesThatAShorterLatencySkipsFillTheirTime) {
@@ -383,9 +398,10 @@ TEST_F(OwnEntriesTest, FramesThatAShorterLatencySkipsFillTheirTime) {
                               .capture = FeedTime{5s},
                               .capture_utc = kKickOff + 5s,
                               .traits = {.span = kSpan}});
-  const Entry gap = whole_gap();
-  EXPECT_EQ(gap.from, kKickOff + 2s);
-  EXPECT_EQ(gap.to, kKickOff + 5s);
+  const Runs gaps = losses();
+  ASSERT_EQ(gaps.size(), 1U);
+  EXPECT_EQ(gaps[0].span.from, kKickOff + 2s);
+  EXPECT_EQ(gaps[0].span.to, kKickOff + 5s);
 }
 
 TEST_F(OwnEntriesTest, NumbersThatComeEarlyInAStallAreNotCountedAgainByTime) {
@@ -398,9 +414,7 @@ TEST_F(OwnEntriesTest, NumbersThatComeEarlyInAStallAreNotCountedAgainByTime) {
   report_gap(50, "not received in time");
   next_ += 50;
   play(100);
-  std::uint64_t missed = 0;
-  for (const Entry& gap : entries(kGapEntry)) missed += gap.frames;
-  EXPECT_EQ(missed, 250U);
+  EXPECT_EQ(missed(), 250U);
 }
 
 TEST_F(OwnEntriesTest, ASourceThatComesBackWithoutInputLostOnlyWhatWasMadeWhileItWasAway) {
@@ -410,9 +424,10 @@ TEST_F(OwnEntriesTest, ASourceThatComesBackWithoutInputLostOnlyWhatWasMadeWhileI
   stall("no input at the source");
   pass(60s);
   play(100);
-  const Entry gap = whole_gap();
-  EXPECT_NEAR(static_cast<double>(gap.frames), 500, 5);
-  EXPECT_EQ(gap.subject, "no word from the source");
+  const Runs gaps = losses();
+  ASSERT_EQ(gaps.size(), 1U);
+  EXPECT_NEAR(static_cast<double>(gaps[0].frames), 500, 5);
+  EXPECT_EQ(gaps[0].cause, "no word from the source");
 }
 
 TEST_F(OwnEntriesTest, AnEdgeThatHearsTheSourceGuessesNoFramesPastTheInputsEnd) {
@@ -421,8 +436,7 @@ TEST_F(OwnEntriesTest, AnEdgeThatHearsTheSourceGuessesNoFramesPastTheInputsEnd) 
   miss(60, "not received in time");
   stall("no input at the source");
   pass(10s);
-  EXPECT_EQ(whole_gap().frames, 60U);
-  EXPECT_EQ(whole_gap(kStalledEntry).frames, 60U);
+  EXPECT_EQ(missed(), 60U);
 }
 
 TEST_F(OwnEntriesTest, DatesAFrameThatTheInputsEndDamagedAtThatEnd) {
@@ -431,7 +445,7 @@ TEST_F(OwnEntriesTest, DatesAFrameThatTheInputsEndDamagedAtThatEnd) {
   stall("no input at the source");
   pass(15s);
   play(100);
-  EXPECT_EQ(whole_gap().from, kKickOff + 2s);
+  EXPECT_EQ(losses().at(0).span.from, kKickOff + 2s);
 }
 
 TEST_F(OwnEntriesTest, TellsTheEndOfALongGapSoonAfterItHasStoppedGrowing) {
@@ -471,6 +485,39 @@ TEST_F(OwnEntriesTest, FramesThatNobodyWatchesDoNotHideADeadDecoder) {
   EXPECT_FALSE(own_entries_.delivers_nothing());
   EXPECT_NEAR(static_cast<double>(whole_gap().frames), 100, 5);
   EXPECT_EQ(entries(kPlayedEntry, "good").at(0).frames, 300U);
+}
+
+TEST_F(OwnEntriesTest, AnOutputIsOwedFromItsFirstFrameToItsLast) {
+  own_entries_.set_needs_output(true);
+  outputs_ = {{"bad"}};
+  play(100);
+  // It leaves early, so its first frame is later than the one that is due.
+  outputs_.push_back({.output = "good", .is_closing = true});
+  play(125);
+  outputs_.back().is_closing = false;
+  play(100);
+  outputs_.back().is_closing = true;
+  play(10);
+  outputs_.pop_back();
+  miss(100, "not received in time");
+  play(100);
+  const Account account = report().outputs.at("good");
+  EXPECT_EQ(account.frames_played, 100U);
+  EXPECT_EQ(account.owed, account.played);
+}
+
+TEST_F(OwnEntriesTest, AnOutputLacksWhatFallsDueWhileItsEdgeHasNothingToPlay) {
+  own_entries_.set_needs_output(true);
+  outputs_ = {{"bad"}};
+  play(100);
+  stall("cut off from the feed");
+  pass(4s);
+  outputs_.push_back({"good"});
+  pass(6s);
+  report_gap(500, "cut off from the feed");
+  next_ += 500;
+  play(100);
+  EXPECT_EQ(report().outputs.at("good").frames_missed, 300U);
 }
 
 TEST_F(OwnEntriesTest, CountsEveryFrameOfAFloodOfGapsInFewEntries) {
@@ -533,10 +580,10 @@ TEST_F(OwnEntriesTest, AFreezeJustAfterAFrameIsDatedFromThatFrame) {
   play(103);
   elapsed_ += 10s;
   report_gap(500, "this host woke too late");
-  pass(100ms);
-  const Entry gap = whole_gap();
-  EXPECT_EQ(gap.frames, 500U);
-  EXPECT_EQ(gap.to - gap.from, 10s);
+  next_ += 500;
+  play(10);
+  EXPECT_EQ(missed(), 500U);
+  EXPECT_EQ(losses().at(0).span, (Span{kKickOff + 103 * kSpan, kKickOff + 603 * kSpan}));
 }
 
 TEST_F(OwnEntriesTest, ASourceThatIsFrozenOffAirSaysThatAMatchWasDueMeanwhile) {
@@ -557,7 +604,7 @@ TEST_F(OwnEntriesTest, ASourceThatIsFrozenOffAirSaysThatAMatchWasDueMeanwhile) {
   EXPECT_EQ(whole_gap(kDueEntry).to, status_.date);
 }
 
-TEST_F(OwnEntriesTest, ASourceThatIsFrozenOnAirStaysSoOnlyUntilTheMatchEnds) {
+TEST_F(OwnEntriesTest, ASourceThatIsFrozenOnAirIsOwedOnlyUntilTheMatchEnds) {
   const UtcTime ends = kKickOff + 10s;
   const UtcTime next = kKickOff + 20s;
   own_entries_.set_plan(std::make_shared<Rights>(
@@ -567,7 +614,13 @@ TEST_F(OwnEntriesTest, ASourceThatIsFrozenOnAirStaysSoOnlyUntilTheMatchEnds) {
     status_.input = InputStatus{.frames = frames};
     pass(100ms);
   }
-  EXPECT_EQ(whole_gap(kOnAirEntry).to, ends);
+  FeedRecord feed;
+  for (const std::string_view kind : {kOnAirEntry, kOffAirEntry}) {
+    for (const Entry& entry : entries(kind)) feed.add_from_source(entry);
+  }
+  const Accountant accountant(feed);
+  EXPECT_LT(accountant.air().published.begin()->to, kKickOff + 2s) << "it saw no more";
+  EXPECT_EQ(accountant.air().owed.begin()->to, ends);
   EXPECT_EQ(whole_gap(kOffAirEntry).to, next);
   EXPECT_EQ(whole_gap(kDueEntry).from, next);
 }

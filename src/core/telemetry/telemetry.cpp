@@ -191,7 +191,8 @@ void Telemetry::hand_over(LocalTime now) {
   for (const Entry& entry : fresh) {
     // Every node ends these at the same instant, so they wait for its next report.
     const bool is_routine =
-        entry.kind == kPlayedEntry || entry.is_bookkeeping() || entry.describes_feed();
+        entry.kind == kPlayedEntry || entry.is_bookkeeping() || entry.describes_feed() ||
+        (entry.kind == kStalledEntry && entry.subject == to_string(Cause::kOffAir));
     if (!is_routine) urgent_reports_ = std::max(urgent_reports_, 1);
     kept_.push_back(entry);
   }

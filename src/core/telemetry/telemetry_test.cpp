@@ -496,12 +496,12 @@ TEST_F(TelemetryTest, ARevokedEdgeIsOwedAllThatItWasSent) {
   edge_.cut_off = true;
   broadcast(15s, {&edge_});
   FeedRecord feed;
-  SiteRecord site;
+  HostRecord edge;
   for (const NodeEntry& named : main_.record) {
     if (named.role == Role::kSource) feed.add_from_source(named.entry);
-    if (named.entry.kind == kPlayedEntry) site["edge"].add(named.boot, named.entry, kAllTime);
+    if (named.entry.kind == kPlayedEntry) edge.add(named);
   }
-  const Account account = Accountant(feed).site(site).account;
+  const Account account = Accountant(feed).site("edge", {{"edge", &edge}}, kAllTime).account;
   EXPECT_GT(account.unrecorded, 0s);
   EXPECT_NEAR(to_seconds(account.played + account.unrecorded), 8, 0.25);
 }

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """On air, oslo's right ends at its date. Three seconds later all hosts are killed, and they are started again 20 s after. The encoder never stops.
-Right outcome: the feed is owed while a source has died on air, so the report has rome's dark seconds as missed or unrecorded.
+Right outcome: the feed is owed while a source has died on air, so the report has rome's dark seconds as missed, unrecorded or down by the dates.
 With the argument `control`, oslo's right does not end."""
 import json, time
 
@@ -42,6 +42,6 @@ until(stored + 35 + 24)
 said = json.loads(sh(f"'{BIN}' report {file('source')} --json --from {date(stored)} --to {date(stored + 35)}"))
 row = next(row for row in said["sites"] if row["site"] == "rome")
 had, owed = got(sent, rome.data, stored, stored + 35)
-told = (row["frames_played"] + row["frames_missed"]) / FPS + row["unrecorded_seconds"] + row["joining_seconds"]
+told = (row["frames_played"] + row["frames_missed"]) / FPS + row["unrecorded_seconds"] + row["joining_seconds"] + row["down_by_dates_seconds"]
 verdict(told > 33, f"rome's decoder got {had} of {owed} frames; the {said['record']} report says played {row['frames_played']}, missed "
-        f"{row['frames_missed']}, unrecorded {row['unrecorded_seconds']} s, which is {told:.1f} of 35 s, with the remarks {said['remarks']}")
+        f"{row['frames_missed']}, unrecorded {row['unrecorded_seconds']} s, down {row['down_by_dates_seconds']} s, which is {told:.1f} of 35 s, with the remarks {said['remarks']}")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """On air, all hosts are down for 30 s. The source is a virtual machine that was moved meanwhile: it has the same boot, its date is right,
 and its oscillator has lost 25 s (a time namespace stands in for that). No date was ever wrong.
-Right outcome: the feed is owed while a source has died on air, so the report has the whole outage as unrecorded.
+Right outcome: the feed is owed while a source has died on air, so the report has the whole outage as unrecorded or down by the dates.
 With the argument `control`, the oscillator loses nothing."""
 import time
 
@@ -37,5 +37,5 @@ playing(rome)
 until(dies + 55)
 row = report("source", "--from", date(dies + 1), "--to", date(dies + 29))["rome"]
 whole = report("source")["rome"]
-verdict(row["unrecorded_seconds"] > 27, f"of 28 s on air, rome's decoder lacks {lacks(sent, rome, dies + 1, dies + 29)} frames; the report has "
-        f"{row['frames_missed']} missed and {row['unrecorded_seconds']} s unrecorded ({whole['unrecorded_seconds']} s in the whole run)")
+verdict(row["unrecorded_seconds"] + row["down_by_dates_seconds"] > 27, f"of 28 s on air, rome's decoder lacks {lacks(sent, rome, dies + 1, dies + 29)} frames; the report has "
+        f"{row['frames_missed']} missed, {row['down_by_dates_seconds']} s down and {row['unrecorded_seconds']} s unrecorded ({whole['unrecorded_seconds']} s in the whole run)")

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A break ends with `on-air`, and rome plays. 6 s later all hosts lose power for 20 s. The encoder never stops.
-Right outcome: the feed is owed while a source has died on air, so the report has that time as unrecorded.
+Right outcome: the feed is owed while a source has died on air, so the report has that time as unrecorded or down by the dates.
 With the argument `control`, the power goes 10 s later."""
 import time
 
@@ -37,5 +37,5 @@ until(dies + 20)
 start(*HOSTS)
 until(dies + 50)
 row = report("source", "--from", date(dies + 1), "--to", date(dies + 19))["rome"]
-verdict(row["unrecorded_seconds"] > 17, f"of 18 s on air, rome's decoder lacks {lacks(sent, rome, dies + 1, dies + 19)} frames; the report has "
-        f"{row['frames_missed']} missed and {row['unrecorded_seconds']} s unrecorded")
+verdict(row["unrecorded_seconds"] + row["down_by_dates_seconds"] > 17, f"of 18 s on air, rome's decoder lacks {lacks(sent, rome, dies + 1, dies + 19)} frames; the report has "
+        f"{row['frames_missed']} missed, {row['down_by_dates_seconds']} s down and {row['unrecorded_seconds']} s unrecorded")

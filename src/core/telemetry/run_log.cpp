@@ -1,4 +1,4 @@
-#include "core/telemetry/ledger.h"
+#include "core/telemetry/run_log.h"
 
 #include <algorithm>
 
@@ -104,7 +104,6 @@ void RunLog::add_played(LocalTime now, const FrameLabel& frame, Duration clock_e
 }
 
 void RunLog::add_gap(LocalTime now, Entry gap) {
-  if (gap.timed) finish_played();
   const bool goes_on =
       in_gap_ && std::chrono::abs(feed_time(gap.from, gap) - reached_) < kLinger / 2;
   in_gap_ = true;

@@ -1,6 +1,6 @@
-// The as-run record is a list of entries. An edge accounts for every moment since its first frame:
-// as played, as a gap, or as nothing at all while the feed is off air. The leading source says when
-// the feed was on air, which shows up an edge that recorded nothing.
+// The as-run record is a list of entries, in which each node tells what it did. An edge tells what
+// it played, which numbers it skipped, and when it ran with nothing to play. The leading source
+// tells when it published, and which decisions were in force. account.h makes figures of them.
 #pragma once
 
 #include <algorithm>
@@ -10,6 +10,7 @@
 #include <tuple>
 #include <vector>
 
+#include "core/account/spans.h"
 #include "core/base/event.h"
 #include "core/base/frame.h"
 #include "core/base/identity.h"
@@ -17,23 +18,30 @@
 
 namespace lockstep {
 
+/// Up to format 3 an edge guessed how many frames a stall had cost, and listed its outputs.
+inline constexpr std::uint8_t kRecordFormat = 4;
+
 /// An edge delivered `frames` frames that were captured between `from` and `to`.
 inline constexpr std::string_view kPlayedEntry = "played";
-/// An edge missed `frames` frames that were captured between `from` and `to`.
+/// An edge skipped `frames` frames, which were captured somewhere between `from` and `to`.
 inline constexpr std::string_view kGapEntry = "gap";
-/// An edge had nothing to play from `from` until `to`. `frames` is a guess by the time, which
-/// stands only if the edge never played again.
+/// An edge ran, and had nothing to play from `from` until `to`.
 inline constexpr std::string_view kStalledEntry = "stalled";
 /// An edge that has yet to play heard from `from` until `to` that the source had no input. It
 /// counts as a stall where the feed was owed.
 inline constexpr std::string_view kWaitingEntry = "waiting";
 /// From `from` until `to` an edge had `bytes` and `least_spare`.
 inline constexpr std::string_view kReceivedEntry = "received";
-/// From `from` until its next such entry, an edge had the outputs whose tags are in `message`. That
-/// is empty if they were too many.
-inline constexpr std::string_view kOutputsEntry = "outputs";
-/// The leading source had input from `from` until `to`.
+/// At `from` an edge opened the feed. It has no outputs but those that it opens from then on.
+inline constexpr std::string_view kFeedOpenedEntry = "feed_opened";
+/// An output's first frame was captured at `from`.
+inline constexpr std::string_view kOutputOpenedEntry = "output_opened";
+/// Its last frame ended at `from`.
+inline constexpr std::string_view kOutputClosedEntry = "output_closed";
+/// The leading source had input from `from` until `to`. Its subject may be kSlate.
 inline constexpr std::string_view kOnAirEntry = "on_air";
+/// The input was a slate or a looped file.
+inline constexpr std::string_view kSlate = "slate";
 /// It had none, and should have.
 inline constexpr std::string_view kNoInputEntry = "no_input";
 /// It had none, as the operator had announced. Or a match had ended, and no source led.
@@ -43,7 +51,12 @@ inline constexpr std::string_view kOffAirEntry = "off_air";
 inline constexpr std::string_view kRestedEntry = "rested";
 /// The plan had a match from `from` until `to`, which began while no source led.
 inline constexpr std::string_view kDueEntry = "due";
+/// The plan had the match named by `subject` on this feed from `from` until `to`.
+inline constexpr std::string_view kMatchEntry = "match";
 
+/// Up to format 3: until its next such entry, an edge had the outputs whose tags are in `message`.
+/// That is empty if they were too many.
+inline constexpr std::string_view kOutputsEntry = "outputs";
 /// Stored records may hold these. They count for nothing.
 inline constexpr std::string_view kDateStepEntry = "date_stepped";
 
@@ -115,8 +128,8 @@ struct Entry {
   std::uint64_t frames = 0;
   /// The numbers between `first` and `last` that are not among the frames, less `first`, rising.
   std::vector<std::uint16_t> holes;
-  /// Its frames were counted by the time that passed, as not all had numbers. Of a claim: it goes
-  /// back to when its source last knew of a leader, and one may have led for longer.
+  /// Up to format 3: its frames were counted by the time that passed. Of a claim: it goes back to
+  /// when its source last knew of a leader, and one may have led for longer.
   bool timed = false;
   /// Time without a sound picture: missed frames, and those after them until a keyframe.
   Duration spoiled{};
@@ -133,7 +146,16 @@ struct Entry {
   // Of a claim that an edge is owed the feed: the plan has it, and this source has said so before.
   bool is_planned = false;
   bool is_repeated = false;
+  std::uint8_t format = kRecordFormat;
+  /// Of a stall: the last that the edge had heard from the source was that it had no input.
+  bool is_pause = false;
+  /// Of a stall: the mean length of the frames that the edge had played.
+  Duration frame_time{};
+  /// Of a claim about an edge that no plan lists: when its key was issued, or zero if that is not
+  /// known. Of a match: when the source said so.
+  UtcTime issued{};
 
+  [[nodiscard]] Span span() const { return {from, to}; }
   /// Stays within the dates that sums can take, whatever a node has claimed.
   void shift(Duration step) {
     step = std::max(UtcTime{} - from, std::min(step, UtcTime{3 * kForever} - to));
@@ -147,7 +169,11 @@ struct Entry {
   }
   /// It is only for the report's figures, and no news.
   [[nodiscard]] bool is_bookkeeping() const {
-    return kind == kReceivedEntry || kind == kOutputsEntry || kind == kDateStepEntry;
+    return kind == kReceivedEntry || kind == kDateStepEntry || tells_of_outputs();
+  }
+  [[nodiscard]] bool tells_of_outputs() const {
+    return kind == kFeedOpenedEntry || kind == kOutputOpenedEntry || kind == kOutputClosedEntry ||
+           kind == kOutputsEntry;
   }
   [[nodiscard]] bool says_who_is_owed() const {
     return kind == kExcludedEntry || kind == kOwedEntry || kind == kReadmittedEntry ||
@@ -155,27 +181,12 @@ struct Entry {
   }
   /// Of the feed, when a claim was made. Older records do not say what it was.
   [[nodiscard]] Duration latency() const { return untold > 0s ? untold : 1200ms; }
-  /// Of a claim about an edge that no plan lists: when its key was issued, or zero if that is not
-  /// known. A claim has no frames, so this takes the place of `first`.
-  [[nodiscard]] UtcTime key_issued() const {
-    return UtcTime{Duration{static_cast<Duration::rep>(first)}};
-  }
-  void set_key_issued(UtcTime date) {
-    first = static_cast<FrameNumber>(date.time_since_epoch().count());
-  }
   /// Only a source can say these.
   [[nodiscard]] bool describes_feed() const {
     return kind == kOnAirEntry || kind == kNoInputEntry || kind == kOffAirEntry ||
            kind == kRestedEntry || kind == kDueEntry || kind == kInputFaultEntry ||
-           says_who_is_owed();
+           kind == kMatchEntry || says_who_is_owed();
   }
-  /// A gap of frames that no source had, so that somebody estimated how many there were.
-  [[nodiscard]] bool is_guess() const {
-    return timed || subject == to_string(Cause::kSourceChanged) ||
-           subject == to_string(Cause::kDamaged);
-  }
-  /// The source has seen that these pictures were made and lost, even if it had no input meanwhile.
-  [[nodiscard]] bool was_lost_in_transit() const { return subject == to_string(Cause::kDamaged); }
   /// Whether it says exactly which frames it holds.
   [[nodiscard]] bool is_numbered() const {
     return !timed && frames > 0 && last >= first && last < UINT64_MAX &&
@@ -186,7 +197,8 @@ struct Entry {
     return std::tie(self.kind, self.from, self.to, self.severity, self.subject, self.message,
                     self.moved_to, self.output, self.epoch, self.first, self.last, self.frames,
                     self.holes, self.timed, self.spoiled, self.clock_error, self.dating, self.bytes,
-                    self.least_spare, self.untold, self.is_planned, self.is_repeated);
+                    self.least_spare, self.untold, self.is_planned, self.is_repeated, self.format,
+                    self.is_pause, self.frame_time, self.issued);
   }
 };
 

@@ -1,4 +1,4 @@
-// A line for each frame would be 620 million lines a match. The ledger gathers frames into runs, so
+// A line for each frame would be 620 million lines a match. This gathers frames into runs, so
 // that steady play costs an entry every ten seconds and a flood of gaps a few a second, and still
 // keeps every frame's number, which is what lets two hosts' records be laid over each other.
 #pragma once
@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include "core/account/entry.h"
 #include "core/base/delivery.h"
-#include "core/telemetry/entry.h"
 
 namespace lockstep {
 

@@ -1,4 +1,4 @@
-#include "core/telemetry/ledger.h"
+#include "core/telemetry/run_log.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,1 @@
+lockstep_module(account lockstep_base)

@@ -1,0 +1,237 @@
+#include "core/account/account.h"
+
+#include "core/account/output_times.h"
+#include "core/base/ensure.h"
+
+namespace lockstep {
+namespace {
+
+/// Two hosts may date a frame inside an entry this differently.
+constexpr Duration kDoubt = 200ms;
+/// Longer than an edge takes to find a supplier and lock its clock.
+constexpr Duration kTimeToJoin = 10s;
+
+void append(Runs& runs, const Runs& more) { runs.insert(runs.end(), more.begin(), more.end()); }
+
+/// The seams in which numbers show that frames are lacking, with no gap to tell of them.
+Spans skips_in(const Coverage& coverage) {
+  const Spans gaps = spans_of(coverage.gaps);
+  std::vector<Span> skips;
+  for (size_t index = 1; index < coverage.played.size(); ++index) {
+    const Run& before = coverage.played[index - 1];
+    const Run& after = coverage.played[index];
+    const Span seam{before.span.to, after.span.from};
+    if (before.is_numbered() && after.is_numbered() && after.epoch == before.epoch &&
+        after.first > before.last + 1 && seam.length() <= kSeam &&
+        !gaps.meets({seam.from - kSeam, seam.to + kSeam})) {
+      skips.push_back(seam);
+    }
+  }
+  return Spans(std::move(skips));
+}
+
+/// Adds the stalls that no frame and no gap accounts for, as gaps of no frames.
+void add_stalls(Coverage& frames, Runs stalls) {
+  if (stalls.empty()) return;
+  const Spans counted = frames.time();
+  sort_by_time(stalls);
+  UtcTime reached{};
+  for (const Run& stall : stalls) {
+    if (stall.span.to <= reached) continue;
+    append(frames.gaps, outside({cut(stall, {reached, stall.span.to})}, counted));
+    reached = stall.span.to;
+  }
+  sort_by_time(frames.gaps);
+}
+
+/// The moments of `runs`, which are in order, whose frames bore these dates.
+Spans moments_in(const Runs& runs, const Span& dates) {
+  std::vector<Span> spans;
+  UtcTime reached{};
+  for (const Run& run : runs) {
+    const Span asked = dates.moved(-run.to_date);
+    spans.push_back(
+        {std::max({run.span.from, asked.from, reached}), std::min(run.span.to, asked.to)});
+    reached = std::max(reached, run.span.to);
+  }
+  return Spans(std::move(spans));
+}
+
+bool is_rest_of(const Run& gap, const Run& piece) {
+  if (piece.cause != gap.cause) return false;
+  if (gap.is_numbered() && piece.is_numbered())
+    return piece.epoch == gap.epoch && piece.first == gap.last + 1;
+  return gap.is_estimate && piece.is_estimate &&
+         std::chrono::abs(piece.span.from - gap.span.to) < 1ms;
+}
+
+void count_played(Account& account, const Runs& played, const Span& dates) {
+  for (const Run& whole : played) {
+    const Run run = cut(whole, dates.moved(-whole.to_date));
+    account.frames_played += run.frames;
+    account.spoiled += run.spoiled;
+    if (run.frames > 0)
+      account.worst_clock_error = std::max(account.worst_clock_error, run.clock_error);
+  }
+}
+
+/// A long gap is recorded in pieces, and listed as one.
+void count_missed(Account& account, const Runs& gaps, const Span& dates) {
+  for (const Run& whole : gaps) {
+    Run piece = cut(whole, dates.moved(-whole.to_date));
+    account.frames_missed += piece.frames;
+    account.spoiled += piece.spoiled;
+    if (piece.has_cause(Cause::kNoInput)) account.without_input += piece.span.length();
+    if (piece.frames == 0 && (whole.frames > 0 || piece.span.length() == 0s)) continue;
+    if (account.gaps.empty() || !is_rest_of(account.gaps.back(), piece)) {
+      account.gaps.push_back(std::move(piece));
+      continue;
+    }
+    Run& gap = account.gaps.back();
+    gap.last = piece.last;
+    gap.span.to = piece.span.to;
+    gap.frames += piece.frames;
+    gap.spoiled += piece.spoiled;
+  }
+  for (Run& gap : account.gaps) gap.span = gap.span.moved(std::exchange(gap.to_date, {}));
+}
+
+}  // namespace
+
+SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const Span& dates) const {
+  SiteReport site{.site = name};
+  const Spans on_air = on_air_for(hosts);
+  std::vector<Coverage> parts;
+  Playback whole;
+  Debt site_debt;
+  Spans unknown;
+  UtcTime slowest = kAllTime.to;
+  UtcTime furthest{};
+  for (const auto& [host_name, host] : hosts) {
+    const Entitlement terms = entitlement(feed_, axis_, air_, name, host_name, *host);
+    Playback playback = playback_of(host->boots, axis_, air_, terms);
+    const Debt debt = debt_of(*host, playback, terms, on_air);
+    site.hosts.push_back({host_name, settle(playback, debt, dates)});
+    add_outputs(site.hosts.back(), *host, playback, terms, debt, dates);
+    if (hosts.size() == 1) {
+      site.account = site.hosts.back().account;
+      return site;
+    }
+    site_debt = {site_debt.owed | debt.owed, site_debt.joining | debt.joining};
+    unknown = unknown | (may_have_played(*host, playback) - terms.away);
+    append(whole.stalls, playback.stalls);
+    parts.push_back(std::move(playback.frames));
+    slowest = std::min(slowest, host->told_until);
+    furthest = std::max(furthest, host->told_until);
+  }
+  // What one host lacks is the site's loss only once the others have had their say.
+  const Span untold{slowest < furthest ? slowest - kDoubt : slowest, kAllTime.to};
+  unknown = unknown.longer_than(kSeam) | untold;
+  whole.frames = overlay(std::move(parts));
+  whole.frames.gaps = outside(whole.frames.gaps, unknown);
+  whole.stalls = outside(whole.stalls, unknown);
+  site.account = settle(std::move(whole),
+                        {site_debt.owed - untold, site_debt.joining - site_debt.owed}, dates);
+  return site;
+}
+
+bool Accountant::has_entries_at(const std::string& site, const std::string& name,
+                                const HostRecord& host) const {
+  const auto labelled = host.sites.find(site);
+  return labelled != host.sites.end() &&
+         !(axis_.place(labelled->second) - entitlement(feed_, axis_, air_, site, name, host).away)
+              .empty();
+}
+
+// A source that is back with an old disk has a hole in its record, and so in each site's. The
+// site's own numbers show whether the feed ran on meanwhile, and that can harm no other site.
+Spans Accountant::on_air_for(const Hosts& hosts) const {
+  if (air_.untold.empty()) return air_.owed;
+  Runs runs;
+  for (const auto& [name, host] : hosts) {
+    for (const auto& [id, boot] : host->boots) append(runs, axis_.place(boot.frames.played));
+  }
+  return (air_.owed | (air_.between_runs(std::move(runs)) & air_.untold)).closed(kSeam);
+}
+
+Accountant::Debt Accountant::debt_of(const HostRecord& host, const Playback& playback,
+                                     const Entitlement& entitlement, const Spans& on_air) const {
+  const Spans due = (on_air | playback.unheard).closed(kSeam) - entitlement.excused -
+                    entitlement.away - air_.off_air - Span{host.told_until, kAllTime.to};
+  const Spans played = spans_of(playback.frames.played);
+  std::vector<Span> waits;
+  for (const UtcTime start : entitlement.starts) {
+    const auto run = played.after(start);
+    waits.push_back(
+        {start, std::min(run != played.end() ? run->from : kAllTime.to, start + kTimeToJoin)});
+  }
+  // In a match with no source there is nothing to join.
+  const Spans joining = Spans(std::move(waits)) - air_.due;
+  return {due - joining, due & joining};
+}
+
+// A host with no entries was down, unless it had no time to make them or the sources have lost
+// theirs too. Then it may have played what its twin missed.
+Spans Accountant::may_have_played(const HostRecord& host, const Playback& playback) const {
+  const Spans recorded = (playback.frames.time() | spans_of(playback.stalls)).closed(kSeam);
+  std::vector<Span> spans;
+  for (const auto& [id, boot] : host.boots) {
+    if (!boot.untold) continue;
+    Span& span = spans.emplace_back(axis_.place(boot.untold->span, boot.untold->dating));
+    const auto next = recorded.after(span.from + kSeam);
+    if (next != recorded.end()) span.to = std::min(span.to, next->from);
+  }
+  return Spans(std::move(spans)) | (air_.lost - playback.frames.time());
+}
+
+void Accountant::add_outputs(HostReport& report, const HostRecord& host, const Playback& playback,
+                             const Entitlement& entitlement, const Debt& debt,
+                             const Span& dates) const {
+  for (const auto& [name, boots] : host.outputs) {
+    const Spans absent = times_without(host, name, axis_);
+    // What the edge never had, its output lacks too.
+    Playback its{overlay({playback_of(boots, axis_, air_, entitlement).frames,
+                         {.gaps = outside(playback.frames.gaps, absent)}}),
+                outside(playback.stalls, absent)};
+    Account account = settle(std::move(its), {debt.owed - absent, debt.joining - absent}, dates);
+    if (account.owed > 0s) report.outputs[name] = std::move(account);
+  }
+}
+
+Account Accountant::settle(Playback playback, const Debt& debt, const Span& dates) const {
+  Coverage& frames = playback.frames;
+  sort_by_time(frames.gaps);
+  add_stalls(frames, std::move(playback.stalls));
+
+  const Spans played = spans_of(frames.played);
+  const Spans missed = spans_of(frames.gaps) - played;
+  const Spans recorded = played | missed;
+  const Spans seamless = recorded.closed(kSeam);
+  const Spans absent =
+      (debt.owed - seamless).longer_than(kSeam) | ((debt.owed & skips_in(frames)) - recorded);
+  const Spans joining = (debt.joining - seamless).longer_than(kSeam);
+  const Spans seams = (debt.owed | debt.joining) - recorded - absent - joining;
+  const Spans owed = (debt.owed | debt.joining | recorded) - seams;
+
+  // A frame belongs to the span that holds its own date.
+  const Spans asked = moments_in(frames.played, dates) | (moments_in(frames.gaps, dates) - played) |
+                      (axis_.when(dates) - recorded);
+  const Spans unrecorded = (absent - axis_.between_timelines()) & asked;
+  Account account{.owed = (owed & asked).total(),
+                  .played = (played & asked).total(),
+                  .missed = (missed & asked).total(),
+                  .unrecorded = unrecorded.total(),
+                  .joining = (joining & asked).total(),
+                  .down_by_dates = (absent & axis_.between_timelines() & asked).total(),
+                  .slate = (played & air_.slate & asked).total(),
+                  .unrecorded_spans = axis_.dates_of(unrecorded)};
+  count_played(account, frames.played, dates);
+  count_missed(account, frames.gaps, dates);
+  ensure(account.played + account.missed + account.unrecorded + account.joining +
+                 account.down_by_dates ==
+             account.owed,
+         "each moment that was owed is played, missed or unrecorded, and only one of those");
+  return account;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,215 @@
+#include "core/account/account.h"
+
+#include <gtest/gtest.h>
+
+#include "core/base/random.h"
+
+namespace lockstep {
+namespace {
+
+constexpr UtcTime kStart{1'800'000'000s};
+constexpr Duration kFrame = 20ms;
+
+struct Record {
+  void add(const std::string& node, const std::string& site, Entry entry, std::uint32_t boot = 0) {
+    if (site.empty()) return feed.add_from_source(entry);
+    feed.add_from_edge(entry, node == "a");
+    hosts[node].add({.node = node, .site = site, .boot = boot, .entry = std::move(entry)});
+  }
+  [[nodiscard]] SiteReport report(const Span& dates = kAllTime) const {
+    std::vector<const HostRecord*> all;
+    Accountant::Hosts named;
+    for (const auto& [name, host] : hosts) named[name] = all.emplace_back(&host);
+    return Accountant(feed, all).site("oslo", named, dates);
+  }
+
+  FeedRecord feed;
+  std::map<std::string, HostRecord> hosts;
+};
+
+Entry entry_of(std::string_view kind, Duration from, Duration to, std::string_view subject = {}) {
+  const auto first = static_cast<FrameNumber>(from / kFrame);
+  const auto frames = static_cast<std::uint64_t>((to - from) / kFrame);
+  return {.kind = std::string(kind),
+          .from = kStart + from,
+          .to = kStart + to,
+          .subject = std::string(subject),
+          .epoch = 1,
+          .first = first,
+          .last = first + frames - 1,
+          .frames = frames,
+          .spoiled = kind == kGapEntry ? to - from : 0s,
+          .dating = {1, kStart.time_since_epoch()},
+          .frame_time = kFrame};
+}
+
+/// Its entries agree with nothing, not even with each other, as those of a faulty node might not.
+Record random_record(Random& random) {
+  const auto pick = [&](const auto& list) { return list.at(random.below(list.size())); };
+  const auto format = static_cast<std::uint8_t>(3 + random.below(2));
+  Record record;
+  const auto tell = [&](const std::string& node, const auto& kinds, const auto& subjects) {
+    Duration step{};
+    std::uint32_t timeline = 1;
+    std::uint32_t boot = 0;
+    for (Duration at = 0s; at < 2min;) {
+      const Duration from = at + (random.chance(0.3) ? from_seconds(random.between(-1, 8)) : 0s);
+      at = from + from_seconds(random.between(0, random.chance(0.5) ? 1 : 10));
+      if (from < 0s) continue;
+      if (random.chance(0.03)) step = from_seconds(random.between(-100, 100));
+      timeline += random.chance(0.02) ? 1 : 0;
+      boot += random.chance(0.1) ? 1 : 0;
+      Entry entry = entry_of(pick(kinds), from, at, pick(subjects));
+      entry.shift(step);
+      entry.dating = {timeline, entry.dating.offset + step};
+      entry.epoch = timeline;
+      entry.format = format;
+      entry.timed = random.chance(0.1);
+      entry.is_pause = random.chance(0.3);
+      entry.untold = random.chance(0.5) ? kEntryPeriod : 0s;
+      if (entry.kind == kOwedEntry) entry.message = random.chance(0.8) ? "oslo" : "rome";
+      if (entry.counts_frames() && random.chance(0.2)) entry.output = "decoder";
+      record.add(node, node == "main" ? "" : random.chance(0.95) ? "oslo" : "rome", entry, boot);
+    }
+  };
+  tell("main", std::array{kOnAirEntry, kOnAirEntry, kNoInputEntry, kOffAirEntry, kDueEntry},
+       std::array{std::string_view(), kSlate});
+  tell("main", std::array{kOwedEntry, kOwedEntry, kOwedEntry, kExcludedEntry},
+       std::array{"a", "b"});
+  for (const char* host : {"a", "b"}) {
+    tell(host, std::array{kPlayedEntry, kPlayedEntry, kGapEntry, kStalledEntry},
+         std::array{to_string(Cause::kCutOff), to_string(Cause::kNoInput),
+                    to_string(Cause::kDamaged), to_string(Cause::kSourceChanged)});
+  }
+  return record;
+}
+
+void expect_sum(const Account& first, const Account& second, const Account& whole) {
+  EXPECT_EQ(first.frames_played + second.frames_played, whole.frames_played);
+  EXPECT_EQ(first.frames_missed + second.frames_missed, whole.frames_missed);
+  for (const auto time :
+       {&Account::owed, &Account::played, &Account::missed, &Account::unrecorded, &Account::joining,
+        &Account::down_by_dates, &Account::slate, &Account::without_input}) {
+    EXPECT_EQ(first.*time + second.*time, whole.*time);
+  }
+  EXPECT_NEAR(to_seconds(first.spoiled + second.spoiled), to_seconds(whole.spoiled), 1e-6);
+}
+
+TEST(Account, AnyTwoAdjoiningSpansOfAnyRecordAddUpToTheWhole) {
+  for (std::uint64_t seed = 1; seed <= 500 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const Record record = random_record(random);
+    for (int cut = 0; cut < 4; ++cut) {
+      std::array<UtcTime, 3> at;
+      for (UtcTime& time : at) time = kStart + from_seconds(random.between(-20, 140));
+      std::ranges::sort(at);
+      SiteReport first = record.report({at[0], at[1]});
+      SiteReport second = record.report({at[1], at[2]});
+      SiteReport whole = record.report({at[0], at[2]});
+      expect_sum(first.account, second.account, whole.account);
+      for (size_t host = 0; host < whole.hosts.size(); ++host) {
+        expect_sum(first.hosts[host].account, second.hosts[host].account,
+                   whole.hosts[host].account);
+        expect_sum(first.hosts[host].outputs["decoder"], second.hosts[host].outputs["decoder"],
+                   whole.hosts[host].outputs["decoder"]);
+      }
+    }
+  }
+}
+
+TEST(Account, NumbersThatAnEdgeSkippedAreDatedWhereTheSourceHadInput) {
+  Record record;
+  record.add("main", "", entry_of(kOnAirEntry, 0s, 15s));
+  record.add("main", "", entry_of(kNoInputEntry, 15s, 35s));
+  record.add("main", "", entry_of(kOnAirEntry, 35s, 50s));
+  Entry skipped = entry_of(kGapEntry, 10s, 20s, to_string(Cause::kCutOff));
+  skipped.to += 20s;
+  for (const Entry& entry : {entry_of(kPlayedEntry, 0s, 10s), skipped,
+                             entry_of(kStalledEntry, 10s, 40s, to_string(Cause::kCutOff)),
+                             entry_of(kPlayedEntry, 40s, 50s)}) {
+    record.add("b", "oslo", entry);
+  }
+  EXPECT_EQ(record.report({kStart, kStart + 15s}).account.frames_missed, 250U);
+  EXPECT_EQ(record.report({kStart + 15s, kStart + 35s}).account.frames_missed, 0U);
+  EXPECT_EQ(record.report().account.frames_missed, 500U);
+}
+
+TEST(Account, AnEdgeThatNeverComesBackMissedAllThatWasPublishedWhileItRan) {
+  Record record;
+  record.add("main", "", entry_of(kOnAirEntry, 0s, 15s));
+  record.add("main", "", entry_of(kNoInputEntry, 15s, 20s));
+  record.add("main", "", entry_of(kOnAirEntry, 20s, 50s));
+  record.add("b", "oslo", entry_of(kPlayedEntry, 0s, 10s));
+  record.add("b", "oslo", entry_of(kStalledEntry, 10s, 40s, to_string(Cause::kCutOff)));
+  const Account account = record.report().account;
+  EXPECT_EQ(account.frames_missed, 1250U);
+  EXPECT_EQ(account.unrecorded, 10s);
+}
+
+TEST(Account, AnEdgeThatIsCutOffInAPauseDoesNotAccountForWhatFollowsIt) {
+  Record record;
+  record.add("main", "", entry_of(kOnAirEntry, 0s, 10s));
+  record.add("main", "", entry_of(kNoInputEntry, 10s, 20s));
+  record.add("main", "", entry_of(kOnAirEntry, 20s, 40s));
+  Entry pause = entry_of(kStalledEntry, 10s, 40s, to_string(Cause::kNoInput));
+  pause.is_pause = true;
+  for (const Entry& entry : {entry_of(kPlayedEntry, 0s, 10s), pause,
+                             entry_of(kGapEntry, 10s, 10s + kFrame, to_string(Cause::kDamaged))}) {
+    record.add("b", "oslo", entry);
+  }
+  EXPECT_EQ(record.report().account.unrecorded, 20s);
+}
+
+TEST(Account, AStallForALongerLatencyCostsNoFrame) {
+  Record record;
+  record.add("b", "oslo", entry_of(kPlayedEntry, 0s, 20s));
+  record.add("b", "oslo", entry_of(kStalledEntry, 10s, 13s, to_string(Cause::kSourceSilent)));
+  EXPECT_TRUE(record.report().account.gaps.empty());
+}
+
+TEST(Account, TheTimeBetweenTwoTimelinesIsOnlyByTheDates) {
+  Record record;
+  Entry last = entry_of(kOnAirEntry, 0s, 10s);
+  last.untold = kEntryPeriod;
+  record.add("main", "", last);
+  record.add("b", "oslo", entry_of(kPlayedEntry, 0s, 10s));
+  Entry next = entry_of(kOnAirEntry, 1h, 1h + 5s);
+  next.dating.timeline = 2;
+  record.add("main", "", next);
+  const Account account = record.report().account;
+  EXPECT_EQ(account.down_by_dates, 1h - 10s);
+  EXPECT_EQ(account.unrecorded, 5s);
+}
+
+TEST(Account, ASlateIsPlayedAndIsToldApart) {
+  Record record;
+  record.add("main", "", entry_of(kOnAirEntry, 0s, 8s));
+  record.add("main", "", entry_of(kOnAirEntry, 8s, 30s, kSlate));
+  record.add("b", "oslo", entry_of(kPlayedEntry, 0s, 25s));
+  const Account account = record.report().account;
+  EXPECT_EQ(account.played, 25s);
+  EXPECT_EQ(account.slate, 17s);
+}
+
+TEST(Account, AnOutputThatARestartedHostNoLongerHasIsOwedUntilThatStart) {
+  Record record;
+  record.add("main", "", entry_of(kOnAirEntry, 0s, 60s));
+  const auto run = [&](std::uint32_t boot, Duration from, Duration to, const char* output) {
+    record.add("b", "oslo", entry_of(kFeedOpenedEntry, from, from), boot);
+    record.add("b", "oslo", entry_of(kPlayedEntry, from, to), boot);
+    for (Entry entry :
+         {entry_of(kOutputOpenedEntry, from, from), entry_of(kPlayedEntry, from, to)}) {
+      entry.output = output;
+      record.add("b", "oslo", entry, boot);
+    }
+  };
+  run(1, 5s, 20s, "old");
+  run(2, 30s, 50s, "new");
+  const auto outputs = record.report().hosts.at(0).outputs;
+  EXPECT_EQ(outputs.at("old").unrecorded, 15s);
+  EXPECT_EQ(outputs.at("new").unrecorded, 10s);
+}
+
+}  // namespace
+}  // namespace lockstep

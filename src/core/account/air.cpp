@@ -1,0 +1,107 @@
+#include "core/account/air.h"
+
+#include <set>
+
+namespace lockstep {
+namespace {
+
+Spans due_until_watched(const Spells& matches, const Axis& axis, const Spans& watched) {
+  std::vector<Span> spans;
+  for (const Spell& match : matches) {
+    Span& span = spans.emplace_back(axis.place(match.span, match.dating));
+    const auto next = watched.after(span.from + kUnseenPause);
+    if (next != watched.end()) span.to = std::min(span.to, next->from);
+  }
+  return Spans(std::move(spans));
+}
+
+/// From the end of each spell that was to go on, until somebody next tells of the feed, or a source
+/// takes the lead.
+Spans broken_off(const Spells& spells, const Axis& axis, const Spans& told,
+                 const std::set<UtcTime>& leads) {
+  std::vector<Span> spans;
+  for (const Spell& spell : spells) {
+    const UtcTime end = axis.place(spell.span, spell.dating).to;
+    const auto next = told.after(end);
+    const auto lead = leads.upper_bound(end);
+    const UtcTime until = std::min(next != told.end() ? next->from : kAllTime.to,
+                                   lead != leads.end() ? *lead : kAllTime.to);
+    if (spell.goes_on && until != kAllTime.to) spans.push_back({end, until});
+  }
+  return Spans(std::move(spans)).longer_than(kUnseenPause);
+}
+
+}  // namespace
+
+Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
+    : unsettled(axis.when(unsettled_dates)),
+      published(axis.place(feed.on_air).closed(kSeam)),
+      slate(axis.place(feed.slate)),
+      watched(axis.place(feed.on_air) | axis.place(feed.no_input)),
+      led(watched | axis.place(feed.off_air)),
+      off_air(axis.place(feed.off_air)),
+      rested(axis.place(feed.rested)),
+      due(due_until_watched(feed.due, axis, watched)) {
+  const Spans pauses = axis.place(feed.no_input) | axis.place(feed.heard_no_input);
+  no_input = pauses - disproved(pauses);
+  // Either of two sources that disagree may be the one that was cut off. The edges show which.
+  const Spans followed = axis.place(feed.played_by_any).closed(kSeam);
+  off_air = off_air - disproved(off_air.where([&](const Span& span) {
+              return !(span & followed).longer_than(kUnseenPause).empty();
+            }));
+
+  std::set<UtcTime> leads;
+  for (const Spell& lead : feed.led) leads.insert(axis.place(lead.span, lead.dating).to);
+  // A silence that the feed never came back from was the end of the match.
+  const auto was_resumed = [](const Spans& on_air) {
+    return [end = on_air.hull().to](const Span& span) { return span.to < end; };
+  };
+  const Spans silences = broken_off(feed.no_input, axis, led, leads) - axis.between_timelines();
+  expected = due | axis.when(feed.owed_throughout) |
+             broken_off(feed.on_air, axis, led | pauses, leads) |
+             silences.where(was_resumed(published));
+
+  const Runs played = axis.place(feed.played.played);
+  const Spans known = (published | spans_of(played)).closed(kSeam);
+  const Spans on_air = (known | expected).closed(kSeam);
+  // An edge that is shut down after the last frame is not absent from anything.
+  owed = on_air | pauses.where(was_resumed(on_air));
+  // Without a source's record, a time when a site had no right would look like an absence.
+  if (!published.empty() || !expected.empty()) {
+    owed = owed | between_runs(played);
+    lost = known - published;
+    const Spans covered = (published | no_input | off_air).closed(kSeam);
+    untold = (on_air | covered.hull()) - covered;
+    unknown = (untold - known).where([this](const Span& span) {
+      return no_input.meets({span.from - kSeam, span.from});
+    });
+  }
+  owed = owed.closed(kSeam) - unsettled;
+}
+
+Spans Air::between_runs(Runs runs) const {
+  std::erase_if(runs, [](const Run& run) { return run.dating.timeline == 0; });
+  std::ranges::sort(runs, {},
+                    [](const Run& run) { return std::pair(run.dating.timeline, run.span); });
+  double seconds = 0;
+  double frames = 0;
+  for (const Run& run : runs) {
+    seconds += to_seconds(run.span.length());
+    frames += static_cast<double>(run.frames);
+  }
+  std::vector<Span> spans;
+  const Run* latest = nullptr;
+  for (const Run& run : runs) {
+    if (latest == nullptr || latest->dating.timeline != run.dating.timeline) latest = &run;
+    const UtcTime reached = latest->span.to;
+    if (run.span.from > reached && run.first > latest->last) {
+      const double numbered = static_cast<double>(run.first - latest->last - 1) * seconds / frames;
+      const bool fills_it = numbered >= to_seconds(run.span.from - reached);
+      spans.push_back({reached, fills_it ? run.span.from : reached + from_seconds(numbered)});
+    }
+    if (run.span.to > reached) latest = &run;
+  }
+  return Spans(std::move(spans)) - rested - unsettled;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,203 @@
+#include "core/account/losses.h"
+
+#include <cmath>
+#include <functional>
+
+namespace lockstep {
+namespace {
+
+/// The frame rate is an estimate, and so is the time that a number of frames takes.
+constexpr Duration kDoubt = 100ms;
+constexpr Duration kShortestFrame = 1ms;
+
+using Stalls = std::span<const Stall>;
+
+Spans time_of(Stalls stalls, const auto& test) {
+  std::vector<Span> spans;
+  for (const Stall& stall : stalls) {
+    if (std::invoke(test, stall)) spans.push_back(stall.run.span);
+  }
+  // Pauses with any picture between them are apart, as they are for the source.
+  return Spans(std::move(spans), kShortestFrame);
+}
+
+void append(Runs& runs, Runs more) { std::ranges::move(more, std::back_inserter(runs)); }
+
+/// The first `length` of `time`.
+Spans first_of(const Spans& time, Duration length) {
+  for (const Span& span : time) {
+    if (span.length() >= length) return time & Span{kAllTime.from, span.from + length};
+    length -= span.length();
+  }
+  return time;
+}
+
+/// What one unbroken stall cost. `numbers` are those that the edge skipped in it, and `next` is the
+/// run that it played afterwards, if any. A longer latency stalls an edge too, but the frames of
+/// that time are then `played` later.
+///
+/// The numbers are the count if one source numbered every frame and the edge heard of them. They
+/// are too few if the edge never came back or no source was there, and a new source's go by the
+/// time, even over a night with no input. So in those cases they must fit the time in which frames
+/// were made, or else that time is the count.
+Runs cost_of(Stalls stalls, const Runs& numbers, const Run* next, const Spans& played,
+             const Air& air) {
+  const Run& first = stalls.front().run;
+  const Spans whole = (spans_of(numbers) | Span{first.span.from, stalls.back().run.span.to}).hull();
+  const Spans pauses = time_of(stalls, &Stall::is_pause);
+  // Numbers for a pause whose end the edge did not hear come only once it plays again.
+  const Spans idle = next != nullptr ? pauses - air.disproved(pauses) : pauses;
+  const Spans made = whole - idle - air.no_input - air.off_air - air.unknown - played;
+  const double frame = to_seconds(std::max(stalls.front().frame_time, kShortestFrame));
+  double numbered = 0;
+  bool has_new_source = next != nullptr && next->epoch != first.epoch;
+  bool were_all_seen_lost = true;
+  for (const Run& gap : numbers) {
+    numbered += frame * static_cast<double>(gap.frames);
+    has_new_source =
+        has_new_source || gap.epoch != first.epoch || gap.has_cause(Cause::kSourceChanged);
+    were_all_seen_lost = were_all_seen_lost && gap.has_cause(Cause::kDamaged);
+  }
+  const double spare = to_seconds(made.total()) - numbered;
+  const double doubt = numbers.empty() ? frame / 2 : to_seconds(kDoubt + (made.total() / 100));
+  const Spans blind = time_of(stalls, [](const Stall& one) { return is_unheard(one.run.cause); });
+  // Without any source's record, only the edge can say that a source was away.
+  const Spans sourceless =
+      air.published.empty()
+          ? time_of(stalls,
+                    [](const Stall& one) { return one.run.has_cause(Cause::kSourceSilent); })
+          : made - air.published;
+  const bool may_lack_numbers =
+      has_new_source || (!(blind - pauses).empty() &&
+                         (next == nullptr || (made & sourceless).total() > kLongestUsualPause));
+  const bool has_too_many = has_new_source && !were_all_seen_lost && spare < -doubt;
+  // A silence that has only just begun may be the end of the match.
+  const Spans counted = next == nullptr ? made - pauses - air.unsettled : made - pauses;
+  const auto frames = static_cast<std::uint64_t>(std::llround(to_seconds(counted.total()) / frame));
+  if (has_too_many ||
+      (may_lack_numbers && spare > doubt && to_seconds(counted.total()) > numbered)) {
+    if (frames == 0) return {};
+    Run estimate = std::ranges::min(stalls, {}, &Stall::is_pause).run;
+    estimate.frames = frames;
+    if (has_new_source && !numbers.empty())
+      estimate.cause = std::ranges::max(numbers, {}, &Run::frames).cause;
+    return spread({estimate}, counted);
+  }
+  if (numbers.empty() || whole.total() < kShortestFrame) return numbers;
+  if (spare >= -doubt && !made.empty()) return spread(numbers, made);
+  // A source may find that pictures were lost on their way in a time when it had no input. Numbers
+  // that were logged at once came before the pause.
+  const Spans silent = whole - made;
+  const Duration lacking = from_seconds(std::min(-spare, to_seconds(silent.total())));
+  const bool came_first = numbers.front().span.from < whole.hull().from + kSeam;
+  return spread(numbers, made | (came_first ? first_of(silent, lacking)
+                                            : silent - first_of(silent, silent.total() - lacking)));
+}
+
+/// The gaps, with those of each stall replaced by its cost. All are in order of time.
+Runs with_costs(const Coverage& frames, Stalls stalls, const Air& air) {
+  const Spans played = spans_of(frames.played);
+  Runs gaps;
+  auto gap = frames.gaps.begin();
+  while (!stalls.empty()) {
+    Span span = stalls.front().run.span;
+    size_t count = 1;
+    for (; count < stalls.size() && stalls[count].run.span.from < span.to + kShortestFrame; ++count)
+      span.to = std::max(span.to, stalls[count].run.span.to);
+    Runs numbers;
+    for (; gap != frames.gaps.end() && gap->span.from <= span.to; ++gap) {
+      const Duration shared = std::min(gap->span.to, span.to) - std::max(gap->span.from, span.from);
+      const bool is_inside = shared >= std::min(gap->span.length(), span.length()) / 2;
+      if (!is_inside && gap->span.to > span.to) break;
+      (is_inside ? numbers : gaps).push_back(*gap);
+    }
+    const auto next = std::ranges::upper_bound(frames.played, span.from + kShortestFrame, {},
+                                               [](const Run& run) { return run.span.to; });
+    const Run* next_run = next != frames.played.end() ? &*next : nullptr;
+    append(gaps, cost_of(stalls.first(count), numbers, next_run, played, air));
+    stalls = stalls.subspan(count);
+  }
+  gaps.insert(gaps.end(), gap, frames.gaps.end());
+  return gaps;
+}
+
+/// Up to format 3 an edge counted each stall itself, as it ended. The guess of one that never ended
+/// stands in for that.
+Runs with_guesses(const Coverage& frames, Stalls stalls, const Air& air) {
+  Runs gaps = frames.gaps;
+  const Span uncounted{frames.time().hull().to, kAllTime.to};
+  for (const Stall& stall : stalls) {
+    Run guess = cut(stall.run, uncounted);
+    guess.spoiled = guess.span.length();
+    if (guess.frames > 0 && !air.unsettled.meets(stall.run.span)) gaps.push_back(std::move(guess));
+  }
+  return gaps;
+}
+
+/// An edge that is frozen or refused skips every number, even those that it had no right to. Frames
+/// that no source had are missed only where frames were owed, and were being made.
+Runs owed_of(const Runs& gaps, const Air& air, const Entitlement& entitlement) {
+  if (gaps.empty()) return {};
+  const Spans unowed = entitlement.excused | air.off_air;
+  const Spans unmade = unowed | air.no_input | air.unknown;
+  Runs owed;
+  for (const Run& gap : gaps) {
+    const bool is_guess = gap.is_estimate || gap.has_cause(Cause::kSourceChanged);
+    append(owed, outside({gap}, gap.has_cause(Cause::kDamaged) ? unowed
+                                : is_guess                     ? unmade
+                                                               : entitlement.withheld));
+  }
+  return owed;
+}
+
+Spans unheard_in(Stalls stalls, const Air& air) {
+  const auto hears_nobody = [](const Stall& stall) { return is_unheard(stall.run.cause); };
+  const Spans unheard =
+      time_of(stalls, hears_nobody) & (time_of(stalls, &Stall::is_pause) | air.unknown);
+  return ((unheard & Span{kAllTime.from, air.owed.hull().to}) - air.no_input).longer_than(kSeam);
+}
+
+Runs as_gaps(Stalls stalls, const Air& air, const Spans& left_out) {
+  Runs gaps;
+  for (const Stall& stall : stalls) {
+    if (stall.run.has_cause(Cause::kOffAir)) continue;
+    Run gap = stall.run;
+    gap.frames = 0;
+    gap.spoiled = gap.span.length();
+    Runs pieces = outside({gap}, left_out);
+    if (stall.is_before_first_frame) pieces = outside(pieces, gap.span - air.owed);
+    append(gaps, std::move(pieces));
+  }
+  return gaps;
+}
+
+}  // namespace
+
+Playback playback_of(const Boots& boots, const Axis& axis, const Air& air,
+                   const Entitlement& entitlement) {
+  Playback playback;
+  std::vector<Coverage> parts;
+  for (const auto& [id, boot] : boots) {
+    Coverage frames{axis.place(boot.frames.played), axis.place(boot.frames.gaps)};
+    std::vector<Stall> stalls = boot.stalls;
+    for (Stall& stall : stalls) stall.run = axis.place(std::move(stall.run));
+    std::ranges::stable_sort(stalls, {}, [](const Stall& stall) { return stall.run.span; });
+    const Runs gaps =
+        (boot.format < kRecordFormat ? with_guesses : with_costs)(frames, stalls, air);
+    parts.push_back({outside(frames.played, entitlement.away),
+                     outside(owed_of(gaps, air, entitlement), entitlement.away)});
+    if (stalls.empty()) continue;
+
+    const Spans unheard = unheard_in(stalls, air);
+    const Spans unsettled = air.unsettled & Span{frames.time().hull().to, kAllTime.to};
+    append(playback.stalls,
+           as_gaps(stalls, air,
+                   entitlement.excused | entitlement.away | air.off_air | unsettled | unheard |
+                       air.disproved(time_of(stalls, &Stall::is_pause))));
+    playback.unheard = playback.unheard | unheard;
+  }
+  playback.frames = overlay(std::move(parts));
+  return playback;
+}
+
+}  // namespace lockstep

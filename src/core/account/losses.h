@@ -1,0 +1,22 @@
+// An edge records the numbers that it skipped and the times in which it had nothing to play. It
+// cannot know what a stall cost, since it hears nothing meanwhile. That follows here, from what the
+// sources published in that time.
+#pragma once
+
+#include "core/account/owed.h"
+
+namespace lockstep {
+
+/// What an edge or one of its outputs did, on the Axis, and without what it was not owed.
+struct Playback {
+  Coverage frames;
+  /// As gaps of no frames. They may overlap each other and `frames`.
+  Runs stalls;
+  /// It heard nobody, and nobody knows whether frames were made, but the feed came back later.
+  Spans unheard;
+};
+
+Playback playback_of(const Boots& boots, const Axis& axis, const Air& air,
+                   const Entitlement& entitlement);
+
+}  // namespace lockstep

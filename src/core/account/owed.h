@@ -1,0 +1,25 @@
+// Which edge was owed a feed, when, and as a host of which site. This is all that the account asks
+// of the operator's decisions. It goes by the claims in which each leader put on record what the
+// decisions in force meant for each edge.
+#pragma once
+
+#include "core/account/air.h"
+
+namespace lockstep {
+
+/// What the decisions say of one host at one site, on the Axis.
+struct Entitlement {
+  /// The site was not owed the feed by this host.
+  Spans excused;
+  /// The parts of that in which a source published.
+  Spans withheld;
+  /// The host was of another site, to which its entries belong.
+  Spans away;
+  /// The moments from which it was owed the feed anew.
+  std::vector<UtcTime> starts;
+};
+
+Entitlement entitlement(const FeedRecord& feed, const Axis& axis, const Air& air,
+                        const std::string& site, const std::string& name, const HostRecord& host);
+
+}  // namespace lockstep

@@ -1,0 +1,94 @@
+#include "core/account/records.h"
+
+namespace lockstep {
+namespace {
+
+Spell spell_of(const Entry& entry) {
+  return {entry.span(), entry.dating, entry.describes_feed() && entry.untold > 0s, entry.format};
+}
+
+/// The pieces of one spell become one again.
+void add_piece(Spells& spells, const Spell& piece) {
+  if (spells.empty() || spells.back().dating.timeline != piece.dating.timeline ||
+      spells.back().dating.offset != piece.dating.offset ||
+      spells.back().span.to != piece.span.from) {
+    return spells.push_back(piece);
+  }
+  spells.back().span.to = piece.span.to;
+  spells.back().goes_on = piece.goes_on;
+}
+
+/// For entries that overlap, or leave seams.
+void add_roughly(Spells& spells, const Entry& entry) {
+  if (!spells.empty() && spells.back().dating.timeline == entry.dating.timeline) {
+    Span& last = spells.back().span;
+    const Span span = entry.span().moved(entry.dating.step_to(spells.back().dating));
+    if (span.from <= last.to + kSeam && span.to + kSeam >= last.from) {
+      last = {std::min(last.from, span.from), std::max(last.to, span.to)};
+      return;
+    }
+  }
+  spells.push_back(spell_of(entry));
+}
+
+void add_stall(std::vector<Stall>& stalls, const Entry& entry) {
+  const bool has_guess = entry.format < kRecordFormat;
+  Stall stall{run_of(entry), entry.frame_time, has_guess ? entry.frames == 0 : entry.is_pause,
+              entry.kind == kWaitingEntry};
+  if (!has_guess) stall.run.frames = 0;
+  stall.run.is_estimate = true;
+  if (!has_guess && !stalls.empty()) {
+    Stall& last = stalls.back();
+    if (last.run.span.to == entry.from && last.run.cause == entry.subject &&
+        last.run.dating.offset == entry.dating.offset && last.is_pause == stall.is_pause &&
+        last.is_before_first_frame == stall.is_before_first_frame) {
+      last.run.span.to = stall.run.span.to;
+      return;
+    }
+  }
+  stalls.push_back(std::move(stall));
+}
+
+}  // namespace
+
+void FeedRecord::add_from_source(const Entry& entry) {
+  if (entry.says_who_is_owed()) {
+    claims[entry.subject].push_back(entry);
+    if (!entry.is_repeated)
+      add_piece(led, {{entry.to, entry.to}, entry.dating, false, entry.format});
+  }
+  const Spell spell = spell_of(entry);
+  if (entry.kind == kOnAirEntry) add_piece(on_air, spell);
+  if (entry.kind == kOnAirEntry && entry.subject == kSlate) add_piece(slate, spell);
+  if (entry.kind == kNoInputEntry) add_piece(no_input, spell);
+  if (entry.kind == kOffAirEntry) add_piece(off_air, spell);
+  if (entry.kind == kRestedEntry) add_piece(rested, spell);
+  if (entry.kind == kDueEntry) due.push_back(spell);
+}
+
+void FeedRecord::add_from_edge(const Entry& entry, bool is_trusted) {
+  if (entry.kind == kPlayedEntry) add_roughly(played_by_any, entry);
+  if (!is_trusted || !entry.output.empty()) return;
+  if (entry.kind == kPlayedEntry) played.add(entry, kForever);
+  if (entry.kind == kStalledEntry && entry.subject == to_string(Cause::kNoInput))
+    add_piece(heard_no_input, spell_of(entry));
+}
+
+void HostRecord::add(const NodeEntry& named, Duration longest_run) {
+  const Entry& entry = named.entry;
+  if (entry.tells_of_outputs()) output_changes.push_back(entry);
+  if (!entry.tells_of_play()) return;
+  if (entry.output.empty()) add_roughly(sites[named.site], entry);
+  BootRecord& boot = (entry.output.empty() ? boots : outputs[entry.output])[named.boot];
+  boot.format = entry.format;
+  if (!entry.counts_frames()) return add_stall(boot.stalls, entry);
+  boot.frames.add(entry, longest_run);
+  std::optional<Spell>& untold = boot.untold;
+  if (entry.kind == kPlayedEntry &&
+      (!untold ||
+       entry.span().moved(entry.dating.step_to(untold->dating)).to > untold->span.from)) {
+    untold = Spell{{entry.to, entry.span().moved(entry.untold).to}, entry.dating};
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,88 @@
+// One feed's entries, sorted by who made them. Nothing here is cut to a span or reasoned about, so
+// entries can come in any order.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "core/account/runs.h"
+
+namespace lockstep {
+
+/// A span on the dates of the entry that told of it.
+struct Spell {
+  Span span;
+  Dating dating;
+  /// The source expected to go on, so the feed stays owed if no more is heard from it.
+  bool goes_on = false;
+  std::uint8_t format = kRecordFormat;
+};
+
+using Spells = std::vector<Spell>;
+
+/// What the sources published, and which decisions were in force.
+struct FeedRecord {
+  void add_from_source(const Entry& entry);
+  /// Any edge's frames show which of two sources was followed. They show that the feed was on air
+  /// only if `is_trusted`, or one edge could make all the others look absent.
+  void add_from_edge(const Entry& entry, bool is_trusted);
+
+  Spells on_air;
+  Spells slate;
+  Spells no_input;
+  Spells off_air;
+  Spells rested;
+  Spells due;
+  /// The moments at which a leader made new claims, as it does on taking the lead.
+  Spells led;
+  /// For each edge, the entries that say from when it was owed the feed, or was not. Those for
+  /// all edges have no name.
+  std::map<std::string, std::vector<Entry>> claims;
+
+  Spells played_by_any;
+  // By the word of trusted edges.
+  Coverage played;
+  Spells heard_no_input;
+
+  /// Dates that are owed whatever the entries say, as those of a match are.
+  Span owed_throughout{};
+};
+
+/// A time in which an edge ran, and had nothing to play.
+struct Stall {
+  /// Up to format 3 its frames are the edge's guess. Otherwise it has none.
+  Run run;
+  Duration frame_time{};
+  /// The last that the edge had heard from the source was that it had no input.
+  bool is_pause = false;
+  bool is_before_first_frame = false;
+};
+
+/// From one start of a process: its own entries, or those of one of its outputs.
+struct BootRecord {
+  Coverage frames;
+  std::vector<Stall> stalls;
+  /// From the end of its last played entry, for as long as it may have played on unrecorded.
+  std::optional<Spell> untold;
+  std::uint8_t format = kRecordFormat;
+};
+
+using Boots = std::map<std::uint32_t, BootRecord>;
+
+/// What one edge did.
+struct HostRecord {
+  /// Takes each entry once. `longest_run` is as for Coverage::add().
+  void add(const NodeEntry& named, Duration longest_run = kForever);
+
+  Boots boots;
+  std::map<std::string, Boots> outputs;
+  std::vector<Entry> output_changes;
+  /// The times of its entries, by the site that it was of when a source took them.
+  std::map<std::string, Spells> sites;
+  /// A host goes by its own name until it has heard of its site, and that makes no site of it.
+  bool own_name_is_no_site = false;
+  /// Its entries for later times are still on their way, so nobody is blamed for those.
+  UtcTime told_until = kAllTime.to;
+};
+
+}  // namespace lockstep

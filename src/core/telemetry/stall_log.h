@@ -1,0 +1,69 @@
+// Playout knows a gap by its frame numbers, and often learns those only when the gap is over. Some
+// frames never get a number, as when the source itself is frozen. So an edge records the two things
+// that it knows, and guesses nothing: which numbers it skipped between two times, and for how long
+// it had nothing to play. The account works out what that cost (core/account/losses.h).
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "core/account/entry.h"
+#include "core/base/delivery.h"
+
+namespace lockstep {
+
+/// Dates an edge's gaps and stalls. All times are on the date of the last frame played.
+class StallLog {
+ public:
+  /// Playout has logged these frames as missed. Their times are not set.
+  void note_missed(Entry gap) { undated_.push_back(std::move(gap)); }
+  /// Playout has nothing to play.
+  void note_stall(LocalTime now, Duration latency, std::string cause);
+  /// `frame` was played between `not_before` and `now`.
+  void note_played(LocalTime not_before, LocalTime now, const FrameLabel& frame);
+  /// `due` is the capture time that should be playing. It counts only until a frame has been
+  /// played, since a date can jump.
+  void advance(LocalTime now, UtcTime due);
+  void close(LocalTime now);
+
+  [[nodiscard]] bool has_played() const { return last_.has_value(); }
+  [[nodiscard]] bool is_stalled() const { return !stalls_.empty(); }
+  /// Gaps and stalls, each kind in order.
+  std::vector<Entry> take() { return std::exchange(finished_, {}); }
+
+ private:
+  struct LastPlayed {
+    FrameLabel frame;
+    LocalTime not_before;
+    LocalTime not_after;
+  };
+  /// The mean length of some frames.
+  struct Sample {
+    Duration time{};
+    std::int64_t frames = 0;
+
+    [[nodiscard]] Duration mean() const { return time / frames; }
+  };
+
+  void sample(Duration length);
+  /// Tells all that is known of the time before `until`.
+  void tell(UtcTime until);
+  void date_numbers(Span span);
+  [[nodiscard]] UtcTime due_at(LocalTime now) const;
+  [[nodiscard]] UtcTime gap_start() const;
+  [[nodiscard]] Duration frame_time() const;
+
+  std::optional<LastPlayed> last_;
+  std::vector<Entry> undated_;
+  /// One for each cause, from where it has not been told.
+  std::deque<Entry> stalls_;
+  UtcTime told_until_{};
+  std::vector<Entry> finished_;
+
+  /// Since the frame rate last changed, and of the last second.
+  Sample sampled_;
+  Sample latest_;
+};
+
+}  // namespace lockstep
