@@ -1,2 +1,2 @@
 add_executable(collect-bench EXCLUDE_FROM_ALL main.cpp)
-target_link_libraries(collect-bench PRIVATE lockstep_ops)
+target_link_libraries(collect-bench PRIVATE lockstep_status)

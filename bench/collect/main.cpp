@@ -10,7 +10,7 @@
 
 #include <deque>
 
-#include "app/ops/collector_thread.h"
+#include "app/status/collector_thread.h"
 #include "core/base/codec.h"
 #include "core/telemetry/telemetry.h"
 #include "os/net/os_clock.h"

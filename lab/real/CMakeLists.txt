@@ -3,5 +3,5 @@ lockstep_module(real lockstep_audience lockstep_check lockstep_deploy lockstep_n
 add_dependencies(lockstep_real lockstep_preload)
 if(TARGET real_test)
   add_dependencies(real_test programs)
-  target_link_libraries(real_test PRIVATE lockstep_excuses lockstep_ops)
+  target_link_libraries(real_test PRIVATE lockstep_excuses lockstep_wall)
 endif()

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "app/ops/as_run.h"
-#include "app/ops/as_run_file.h"
-#include "app/ops/as_run_reader.h"
-#include "app/ops/status_client.h"
+#include "app/record/as_run.h"
+#include "app/record/as_run_file.h"
+#include "app/record/as_run_reader.h"
+#include "app/status/status_client.h"
 #include "lab/excuses/rig_witness.h"
 #include "lab/real/rig.h"
 

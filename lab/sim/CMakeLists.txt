@@ -1,1 +1,1 @@
-lockstep_module(sim lockstep_check lockstep_input lockstep_net lockstep_ops lockstep_virtual Threads::Threads)
+lockstep_module(sim lockstep_check lockstep_input lockstep_net lockstep_wall lockstep_virtual Threads::Threads)

@@ -6,8 +6,8 @@
 
 #include <ranges>
 
-#include "app/ops/as_run.h"
-#include "app/ops/as_run_line.h"
+#include "app/record/as_run.h"
+#include "app/record/as_run_line.h"
 #include "lab/sim/test_seeds.h"
 #include "lab/sim/test_tournament.h"
 

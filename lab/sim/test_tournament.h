@@ -9,7 +9,7 @@
 #include <deque>
 #include <set>
 
-#include "app/ops/assessment.h"
+#include "app/status/assessment.h"
 #include "core/link/test_network.h"
 #include "core/ts/test_stream.h"
 #include "lab/virtual/virtual_host.h"

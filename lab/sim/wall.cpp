@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "app/ops/charts.h"
+#include "app/status/charts.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep::lab {

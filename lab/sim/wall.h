@@ -4,7 +4,7 @@
 
 #include <mutex>
 
-#include "app/ops/status_site.h"
+#include "app/wall/status_site.h"
 #include "lab/sim/simulation.h"
 #include "os/http/server.h"
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "app/ops/assessment.h"
+#include "app/status/assessment.h"
 #include "lab/sim/simulation.h"
 
 namespace lockstep::lab {

@@ -1,5 +1,5 @@
 // node layout.js SCREENSHOT_FOLDER URL...
-// Each URL serves troubled_cluster() of src/app/ops/test_snapshots.h, at some size.
+// Each URL serves troubled_cluster() of src/app/status/test_snapshots.h, at some size.
 
 import assert from "node:assert/strict";
 import { countInSight, withWall } from "./browser.js";

@@ -8,8 +8,8 @@
 #include <optional>
 
 #include "app/config/config.h"
-#include "app/ops/snapshot.h"
 #include "app/program/backup_playout.h"
+#include "app/status/snapshot.h"
 #include "app/viewers/viewer_server.h"
 #include "os/io/outputs.h"
 #include "os/net/inheriting_mutex.h"

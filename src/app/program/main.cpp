@@ -6,9 +6,10 @@
 #include "app/console/commands.h"
 #include "app/doctor/commands.h"
 #include "app/keys/commands.h"
-#include "app/ops/commands.h"
 #include "app/plan/commands.h"
 #include "app/program/node_commands.h"
+#include "app/record/report_command.h"
+#include "app/status/status_command.h"
 
 int main(int argc, char** argv) {
   CLI::App app("Carries a live feed to many sites, which all output each frame at the same moment.",
@@ -20,7 +21,8 @@ int main(int argc, char** argv) {
   lockstep::add_apply_command(app);
   lockstep::add_node_commands(app);
   lockstep::add_key_commands(app);
-  lockstep::add_ops_commands(app);
+  lockstep::add_status_command(app);
+  lockstep::add_report_command(app);
   lockstep::add_control_commands(app);
   lockstep::add_doctor_command(app);
   try {

@@ -8,7 +8,6 @@
 
 #include "app/config/config.h"
 #include "app/console/console.h"
-#include "app/ops/operations.h"
 #include "app/program/address_book.h"
 #include "app/program/exit_timer.h"
 #include "app/program/feed_ends.h"
@@ -18,6 +17,7 @@
 #include "app/program/plan_follower.h"
 #include "app/program/port.h"
 #include "app/program/signals.h"
+#include "app/wall/operations.h"
 
 namespace lockstep {
 

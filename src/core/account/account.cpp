@@ -191,8 +191,8 @@ void Accountant::add_outputs(HostReport& report, const HostRecord& host, const P
     const Spans absent = times_without(host, name, axis_);
     // What the edge never had, its output lacks too.
     Playback its{overlay({playback_of(boots, axis_, air_, entitlement).frames,
-                         {.gaps = outside(playback.frames.gaps, absent)}}),
-                outside(playback.stalls, absent)};
+                          {.gaps = outside(playback.frames.gaps, absent)}}),
+                 outside(playback.stalls, absent)};
     Account account = settle(std::move(its), {debt.owed - absent, debt.joining - absent}, dates);
     if (account.owed > 0s) report.outputs[name] = std::move(account);
   }

@@ -174,7 +174,7 @@ Runs as_gaps(Stalls stalls, const Air& air, const Spans& left_out) {
 }  // namespace
 
 Playback playback_of(const Boots& boots, const Axis& axis, const Air& air,
-                   const Entitlement& entitlement) {
+                     const Entitlement& entitlement) {
   Playback playback;
   std::vector<Coverage> parts;
   for (const auto& [id, boot] : boots) {

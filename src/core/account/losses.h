@@ -17,6 +17,6 @@ struct Playback {
 };
 
 Playback playback_of(const Boots& boots, const Axis& axis, const Air& air,
-                   const Entitlement& entitlement);
+                     const Entitlement& entitlement);
 
 }  // namespace lockstep

@@ -115,7 +115,8 @@ TEST(LiveAccount, GivesTheReportsFiguresHoweverOftenItFolds) {
                {captures[first], captures[end]});
     }
     const FeedRecord feed;
-    const SiteReport report = Accountant(feed).site("oslo", {{"a", &site.whole["a"]}, {"b", &site.whole["b"]}}, kAllTime);
+    const SiteReport report =
+        Accountant(feed).site("oslo", {{"a", &site.whole["a"]}, {"b", &site.whole["b"]}}, kAllTime);
     EXPECT_EQ(report.account.frames_played, std::ranges::count(is_played, true));
     EXPECT_EQ(site.tally().frames_played, report.account.frames_played) << seed;
     EXPECT_EQ(site.tally().frames_missed, report.account.frames_missed) << seed;

@@ -9,10 +9,10 @@
 
 #include "core/base/rate_limit.h"
 #include "core/telemetry/air_log.h"
-#include "core/telemetry/stall_log.h"
 #include "core/telemetry/input_log.h"
 #include "core/telemetry/reception_log.h"
 #include "core/telemetry/run_log.h"
+#include "core/telemetry/stall_log.h"
 
 namespace lockstep {
 

@@ -103,7 +103,8 @@ class OwnEntriesTest : public testing::Test {
   }
 
   OwnEntries own_entries_;
-  NodeStatus status_{.state = NodeState::kLive, .date_offset = kKickOff.time_since_epoch(), .latency = kLatency};
+  NodeStatus status_{
+      .state = NodeState::kLive, .date_offset = kKickOff.time_since_epoch(), .latency = kLatency};
   Duration elapsed_{};
   Duration span_ = kSpan;
   Duration date_step_{};

@@ -1,0 +1,136 @@
+#include "app/record/as_run.h"
+
+#include <fmt/format.h>
+
+#include "core/base/utc_text.h"
+
+namespace lockstep {
+namespace {
+
+/// An entry grows for 10 s, and then waits for a report that gets through.
+constexpr Duration kStillOnItsWay = 22s;
+
+/// Frames are taken to be evenly spaced within a run, so those of the span stay in short ones.
+constexpr Duration kLongestRun = 5min;
+
+std::vector<const HostRecord*> all_of(const std::map<std::string, HostRecord>& hosts) {
+  std::vector<const HostRecord*> all;
+  all.reserve(hosts.size());
+  for (const auto& [name, host] : hosts) all.push_back(&host);
+  return all;
+}
+
+}  // namespace
+
+bool AsRun::Seen::add(std::uint64_t number) {
+  const auto next = runs_.upper_bound(number);
+  if (next == runs_.begin() || std::prev(next)->second < number) {
+    runs_.emplace(number, number + 1);
+    return true;
+  }
+  std::uint64_t& end = std::prev(next)->second;
+  if (end > number) return false;
+  ++end;
+  return true;
+}
+
+FeedRecord AsRun::record_of(const Feed& feed, UtcTime now) const {
+  FeedRecord record = feed.record;
+  for (const Entry& entry : feed.source_runs.unfinished()) record.add_from_source(entry);
+  if (feed.has_match) record.owed_throughout = {span_.from, std::min(span_.to, now)};
+  return record;
+}
+
+void AsRun::add(const NodeEntry& named, bool first_hand) {
+  const Entry& entry = named.entry;
+  Feed& feed = feeds_[named.feed];
+  // The same entry may come from a source's record, and then from the edge's own.
+  if (named.role == Role::kEdge) feed.record.add_from_edge(entry, first_hand);
+  if (named.role == Role::kSource) {
+    feed.record.add_from_source(entry);
+    feed.source_runs.add(named);
+  }
+  if (!feed.seen[{named.node, named.boot}].add(named.number)) return;
+  if (named.role == Role::kEdge) add_from_edge(feed, named);
+  if (named.role != Role::kSource || entry.from >= span_.to) return;
+  // A site that was owed the feed has a row, even if it never came.
+  if (entry.kind == kOwedEntry) {
+    feed.hosts.try_emplace(entry.subject);
+    feed.sites[entry.message].try_emplace(entry.subject);
+  }
+  if (entry.kind == kInputFaultEntry && entry.to >= span_.from) feed.input_faults.push_back(named);
+}
+
+void AsRun::add_from_edge(Feed& feed, const NodeEntry& named) const {
+  const Entry& entry = named.entry;
+  const bool is_outside = entry.to < span_.from || entry.from > span_.to;
+  const bool is_inside = entry.from > span_.from && entry.to < span_.to;
+  // An entry that the span cuts stays by itself, so that the next span cuts it at the same frame.
+  feed.hosts[named.node].add(named, is_outside ? kForever : is_inside ? kLongestRun : 0s);
+  if (entry.from >= span_.to) return;
+  SupplyFigures& supply = feed.sites[named.site][named.node];
+  if (entry.kind != kReceivedEntry || entry.to <= span_.from) return;
+  const Run bytes{.span = entry.span(), .frames = entry.bytes.value_or(0), .is_estimate = true};
+  supply.add({cut(bytes, span_).frames, entry.least_spare});
+}
+
+std::vector<SiteReport> AsRun::sites(UtcTime now) {
+  std::vector<SiteReport> reports;
+  for (auto& [feed_name, feed] : feeds_) {
+    const FeedRecord record = record_of(feed, now);
+    const Accountant accountant(record, all_of(feed.hosts),
+                                {now - kStillOnItsWay, now + kStillOnItsWay});
+    for (const auto& [site, hosts] : feed.sites) {
+      for (const auto& [name, supply] : hosts) {
+        const auto own = feed.sites.find(name);
+        HostRecord& host = feed.hosts.at(name);
+        if (name == site || own == feed.sites.end() || own->second.size() > 1 ||
+            !own->second.contains(name)) {
+          continue;
+        }
+        host.own_name_is_no_site = !accountant.has_entries_at(name, name, host);
+      }
+    }
+    for (const auto& [site, supplies] : feed.sites) {
+      if (supplies.contains(site) && feed.hosts.at(site).own_name_is_no_site) continue;
+      Accountant::Hosts hosts;
+      for (const auto& [name, supply] : supplies) hosts[name] = &feed.hosts.at(name);
+      SiteReport& report = reports.emplace_back(accountant.site(site, hosts, span_));
+      report.feed = feed_name;
+      for (HostReport& host : report.hosts) host.supply = supplies.at(host.name);
+    }
+  }
+  return reports;
+}
+
+std::vector<std::string> AsRun::remarks(const std::vector<SiteReport>& sites) const {
+  std::vector<std::string> remarks;
+  for (const auto& [name, feed] : feeds_) {
+    if (std::ranges::count(sites, name, &SiteReport::feed) == 0) continue;
+    for (const NodeEntry& fault : feed.input_faults) {
+      remarks.push_back(fmt::format("{}: from {} to {} the stream was damaged before {} ({})", name,
+                                    utc_text(fault.entry.from), utc_text(fault.entry.to),
+                                    fault.node, fault.entry.message));
+    }
+    Spans unrecorded;
+    for (const SiteReport& site : sites) {
+      if (site.feed == name) unrecorded = unrecorded | site.account.unrecorded_spans;
+    }
+    const FeedRecord record = record_of(feed, kAllTime.to);
+    const Axis axis(record, all_of(feed.hosts));
+    const Air air(record, axis, {});
+    // What is owed all the same is in the figures, and needs a remark only where it is unrecorded.
+    const Spans missing = (feed.source_runs.missing_in(span_) - axis.dates_of(air.expected)) |
+                          (axis.dates_of(air.untold) & unrecorded) |
+                          (axis.dates_of(air.expected & axis.between_timelines()) & span_);
+    for (const Span& span : missing) {
+      if (span.to < span.from + 1s) continue;
+      remarks.push_back(fmt::format(
+          "{}: no source's record here covers {} to {}; name another source's, or the edges' own",
+          name, utc_text(span.from), utc_text(span.to)));
+    }
+  }
+  return remarks;
+}
+
+}  // namespace lockstep

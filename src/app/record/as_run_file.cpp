@@ -1,0 +1,226 @@
+#include "app/record/as_run_file.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <random>
+#include <ranges>
+
+#include "app/record/as_run_line.h"
+#include "core/base/utc_text.h"
+
+namespace lockstep {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Nearly all entries are dated within a week of the source's date.
+constexpr size_t kMaxOpenDays = 32;
+
+std::string day_of(UtcTime time) {
+  const std::string text = utc_text(time);
+  return text.substr(0, text.find('T'));
+}
+
+}  // namespace
+
+fs::path as_run_folder(const fs::path& state_dir) { return state_dir / "as-run"; }
+
+AsRunFiles::AsRunFiles(fs::path folder, const Credentials& signer)
+    : folder_(std::move(folder)),
+      // A source of named feeds has a signing key for each, and none of its own.
+      signer_(signer.certificate.can_sign() || signer.feeds.empty()
+                  ? signer
+                  : signer.for_feed(signer.feeds.front().feed).value()) {}
+
+bool AsRunFiles::File::is_intact() const {
+  const std::uint64_t size = size_of(path);
+  return fs::exists(seal_path(path)) && size >= seal.written.length && size <= seal.intended.length;
+}
+
+// A key vouches only for what was here before it, so it does this once, and a file that an earlier
+// key would not vouch for gains nothing by the change.
+void AsRunFiles::inherit() {
+  const Certificate& own = signer_.certificate;
+  const std::vector<Inheritance> earlier = read_inheritances(folder_);
+  const auto own_list = std::ranges::find(earlier, own, &Inheritance::signer);
+  if (own_list != earlier.end()) {
+    inherited_ = *own_list;
+    return;
+  }
+  std::map<fs::path, AsRunSeal> seals;
+  // This node's keys that have had their turn to vouch.
+  std::vector<Certificate> keys;
+  for (const fs::path& path : as_run_files_in(folder_)) {
+    const std::optional<AsRunSeal> seal = read_seal(path);
+    if (!seal) continue;
+    seals[path] = *seal;
+    if (AsRunName(path).version > 2 && seal->signer.name == own.name &&
+        std::ranges::count(keys, seal->signer) == 0)
+      keys.push_back(seal->signer);
+  }
+  Inheritance found;
+  if (std::ranges::count(keys, own) > 0) seals.clear();
+  for (const auto& [path, seal] : seals) {
+    const auto would_have_listed = [&its = seal.signer](const Certificate& key) {
+      return key.name != its.name || key.issued > its.issued;
+    };
+    const auto lists_it = [&keys, &file = path, &its = seal](const Inheritance& one) {
+      return std::ranges::count(keys, one.signer) > 0 && one.holds(file, its);
+    };
+    if (seal.signer != own &&
+        (std::ranges::none_of(keys, would_have_listed) || std::ranges::any_of(earlier, lists_it))) {
+      found.files.push_back({path.filename(), seal.intended, size_of(path)});
+    }
+  }
+  if (!found.files.empty()) write_inheritance(folder_, found, signer_);
+  inherited_ = std::move(found);
+}
+
+bool AsRunFiles::is_own(const fs::path& file, const AsRunSeal& seal) const {
+  return seal.signer == signer_.certificate || (inherited_ && inherited_->holds(file, seal));
+}
+
+AsRunFiles::File& AsRunFiles::file_for(const std::string& day) {
+  if (const auto open = days_.find(day); open != days_.end()) {
+    const File& file = open->second;
+    if (file.is_intact()) return open->second;
+    // If an older copy was put over it, with its seal, the loss must still show.
+    if (fs::exists(file.path) && fs::exists(seal_path(file.path))) {
+      write_seal(file.path, file.seal, signer_);
+    }
+  }
+  if (days_.size() >= kMaxOpenDays) days_.erase(days_.begin());
+  return days_[day] = begin_file(day);
+}
+
+AsRunFiles::File AsRunFiles::begin_file(const std::string& day) {
+  File file;
+  unsigned highest = 0;
+  unsigned highest_own = 0;
+  for (const fs::path& path : as_run_files_in(folder_)) {
+    const AsRunName name(path);
+    // A restored backup is whole in itself, and is never written to.
+    if (name.day != day || path != folder_ / path.filename()) continue;
+    highest = std::max(highest, name.number);
+    const std::optional<AsRunSeal> seal = read_seal(path);
+    if (seal && name.number > highest_own && is_own(path, *seal)) {
+      highest_own = name.number;
+      file.seal.earlier = EarlierFile{path.filename(), seal->signer.key, seal->written.length};
+    }
+  }
+  file.path =
+      folder_ / fmt::format("{}.{}.{:08x}.v4.jsonl", day, highest + 1, std::random_device{}());
+  return file;
+}
+
+// This vouches for no more than the old seal did. If that names a later file which has been
+// removed, it goes on naming it.
+void AsRunFiles::point_to(const File& file) {
+  if (!file.seal.earlier) return;
+  const fs::path path = folder_ / file.seal.earlier->name;
+  std::optional<AsRunSeal> seal = read_seal(path);
+  if (!seal || AsRunName(path).version < 3 || !seal->later.empty()) return;
+  const Credentials sealer =
+      seal->signer == signer_.certificate ? signer_ : former_signer_.value_or(signer_);
+  if (seal->signer != sealer.certificate) return;
+  seal->later = file.path.filename();
+  // One that came from a backup may be shorter or longer than its seal.
+  seal->is_closed = seal->is_closed || File{path, *seal}.is_intact();
+  write_seal(path, *seal, sealer);
+}
+
+void AsRunFiles::write(File& file, const std::vector<const NodeEntry*>& entries) {
+  AsRunSeal seal = file.seal;
+  seal.intended = seal.written;
+  std::string text;
+  const auto add = [&](const std::string& line) {
+    seal.intended.add_line(line);
+    text.append(line).push_back('\n');
+  };
+  for (const NodeEntry* named : entries) {
+    add(as_run_line(*named));
+    seal.reach = std::max(seal.reach, named->entry.to);
+  }
+  add(stamp_line(file.path, seal.intended, signer_));
+  // What a failed write has left must go before the seal that allowed it does.
+  if (size_of(file.path) > seal.written.length) write_durably(file.path, seal.written.length, {});
+  write_seal(file.path, seal, signer_);
+  file.seal = seal;
+  if (seal.written.length == 0) point_to(file);
+  write_durably(file.path, seal.written.length, text);
+  file.seal.written = seal.intended;
+  write_seal(file.path, file.seal, signer_);
+}
+
+// An entry goes into the files of the days on which it starts and ends.
+void AsRunFiles::append(std::span<const NodeEntry> entries) {
+  if (entries.empty() && days_to_follow_.empty() && (inherited_ || !fs::exists(folder_))) return;
+  std::map<std::string, std::vector<const NodeEntry*>> days;
+  for (const std::string& day : days_to_follow_) days[day];
+  for (const NodeEntry& named : entries) {
+    for (const std::string& day : std::set{day_of(named.entry.from), day_of(named.entry.to)}) {
+      days[day].push_back(&named);
+    }
+  }
+  fs::create_directories(folder_);
+  if (!inherited_) inherit();
+  for (const auto& [day, its_entries] : days) write(file_for(day), its_entries);
+  days_to_follow_.clear();
+}
+
+std::vector<NodeEntry> AsRunFiles::recall(const std::string& feed, std::uint64_t bytes,
+                                          const std::stop_token& stop) const {
+  if (!fs::exists(folder_)) return {};
+  // By the time of writing, since entries may bear any date.
+  std::multimap<fs::file_time_type, fs::path, std::greater<>> files;
+  for (const fs::path& path : as_run_files_in(folder_)) {
+    if (fs::exists(path)) files.emplace(fs::last_write_time(path), path);
+  }
+  std::vector<NodeEntry> entries;
+  for (const auto& [written_at, path] : files) {
+    const std::optional<AsRunSeal> seal = bytes > 0 ? read_seal(path) : std::nullopt;
+    if (!seal || !is_own(path, *seal) || seal->signer.role != Role::kSource) continue;
+    const std::uint64_t taken = std::min(bytes, seal->written.length);
+    std::vector<NodeEntry> tail;
+    std::ifstream file(path);
+    FileMark mark;
+    for (std::string line; mark.length < seal->written.length && !stop.stop_requested() &&
+                           std::getline(file, line);) {
+      mark.add_line(line);
+      if (mark.length <= seal->written.length - taken || looks_like_stamp(line)) continue;
+      if (auto named = parse_as_run_line(line); named && named->feed == feed)
+        tail.push_back(*std::move(named));
+    }
+    if (mark != seal->written) continue;
+    bytes -= taken;
+    std::ranges::move(std::views::reverse(tail), std::back_inserter(entries));
+  }
+  std::ranges::reverse(entries);
+  return entries;
+}
+
+void AsRunFiles::change_key(const Credentials& signer) {
+  AsRunFiles next(folder_, signer);
+  // A key that has sealed nothing has no file to point from.
+  next.former_signer_ = days_.empty() && former_signer_ ? *former_signer_ : signer_;
+  next.days_to_follow_ = days_to_follow_;
+  for (const auto& [day, file] : days_) next.days_to_follow_.insert(day);
+  close();
+  *this = std::move(next);
+}
+
+void AsRunFiles::close() {
+  for (auto& [day, file] : std::exchange(days_, {})) {
+    try {
+      file.seal.is_closed = true;
+      if (file.is_intact()) write_seal(file.path, file.seal, signer_);
+    } catch (const std::system_error&) {
+      // It is then as after a kill, which loses nothing that was written.
+      continue;
+    }
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,213 @@
+#include "app/record/as_run_text.h"
+
+#include <fmt/format.h>
+
+#include "app/record/json.h"
+#include "core/base/utc_text.h"
+
+namespace lockstep {
+namespace {
+
+constexpr std::string_view kAccountColumns =
+    "frames_played,frames_missed,gaps,spoiled_seconds,unrecorded_seconds,worst_clock_error_ms,"
+    "missed_by_cause";
+
+std::map<std::string, std::uint64_t> missed_by_cause(const Account& account) {
+  std::map<std::string, std::uint64_t> causes;
+  for (const Run& gap : account.gaps) causes[gap.cause] += gap.frames;
+  return causes;
+}
+
+std::string csv_text(std::string_view text) {
+  std::string cell;
+  // A spreadsheet would run what starts like a formula.
+  if (text.find_first_of("=+-@\t\r") == 0) cell = "'";
+  for (const char letter : text) cell.append(letter == '"' ? 2 : 1, letter);
+  return cell.find_first_of(",\"\r\n") == std::string::npos ? cell : '"' + cell + '"';
+}
+
+std::string account_cells(const Account& account) {
+  std::string causes;
+  for (const auto& [cause, frames] : missed_by_cause(account)) {
+    causes += fmt::format("{}{}: {}", causes.empty() ? "" : "; ", cause, frames);
+  }
+  return fmt::format("{},{},{},{:.3f},{:.3f},{:.3f},{}", account.frames_played,
+                     account.frames_missed, account.gaps.size(), to_seconds(account.spoiled),
+                     to_seconds(account.unrecorded), to_ms(account.worst_clock_error),
+                     csv_text(causes));
+}
+
+/// The share of the match's time that the site played, and not as a slate, rounded down so that 100
+/// means all. Nothing for a site that was owed none of it.
+std::optional<double> availability_percent(const Report& report, const Account& account) {
+  if (account.owed == 0s) return std::nullopt;
+  const Duration length = std::max(report.match_length.value(), account.owed);
+  // A match may begin or end within a frame that nobody was owed.
+  const Duration frame = account.played / std::max<std::int64_t>(account.frames_played, 1);
+  const bool is_whole = account.gaps.empty() && account.played == account.owed &&
+                        account.played - account.slate + (2 * frame) >= length;
+  const double share = to_seconds(account.played - account.slate) / to_seconds(length);
+  return is_whole ? 100 : std::min(std::floor(share * 1e5) / 1e3, 99.999);
+}
+
+/// The times that a row has beside `unrecorded_seconds`. In the report of a match they add up to
+/// its length, so that each share follows from its own row.
+std::vector<std::pair<std::string_view, double>> times_of(const Report& report,
+                                                          const Account& account) {
+  std::vector<std::pair<std::string_view, double>> times{
+      {"played_seconds", to_seconds(account.played - account.slate)},
+      {"slate_seconds", to_seconds(account.slate)},
+      {"missed_seconds", to_seconds(account.missed)},
+      {"joining_seconds", to_seconds(account.joining)},
+      {"down_by_dates_seconds", to_seconds(account.down_by_dates)}};
+  if (const auto length = report.match_length)
+    times.emplace_back("not_owed_seconds", to_seconds(*length - std::min(*length, account.owed)));
+  return times;
+}
+
+std::string time_columns(const Report& report) {
+  std::string text;
+  for (const auto& [name, seconds] : times_of(report, {})) text += fmt::format(",{}", name);
+  return text;
+}
+
+std::string time_cells(const Report& report, const Account& account) {
+  std::string text;
+  for (const auto& [name, seconds] : times_of(report, account))
+    text += fmt::format(",{:.3f}", seconds);
+  return text;
+}
+
+/// Newer columns come last, so that what reads the others by their place keeps working.
+std::string row(const Report& report, const SiteReport& site, std::string_view cells,
+                std::string_view last_cells = {}) {
+  return fmt::format("{},{},{},{}{}\n", csv_text(site.site), cells, csv_text(site.feed),
+                     proof_name(report.record.proof), last_cells);
+}
+
+Json gap_json(const Run& gap) {
+  return {{"from", utc_text(gap.span.from)},
+          {"to", utc_text(gap.span.to)},
+          {"epoch", gap.epoch},
+          {"first", gap.is_estimate ? Json() : Json(gap.first)},
+          {"last", gap.is_estimate ? Json() : Json(gap.last)},
+          {"frames", gap.frames},
+          {"cause", gap.cause}};
+}
+
+/// At the rate of the frames that were played.
+std::int64_t frames_without_input(const Account& account) {
+  if (account.played <= 0s) return 0;
+  return std::llround(to_seconds(account.without_input) / to_seconds(account.played) *
+                      static_cast<double>(account.frames_played));
+}
+
+Json with_account(const Report& report, Json row, const Account& account) {
+  Json gaps = Json::array();
+  std::ranges::transform(account.gaps, std::back_inserter(gaps), gap_json);
+  row.update({{"frames_played", account.frames_played},
+              {"frames_missed", account.frames_missed},
+              {"spoiled_seconds", rounded(to_seconds(account.spoiled))},
+              {"unrecorded_seconds", rounded(to_seconds(account.unrecorded))},
+              {"no_input_seconds", rounded(to_seconds(account.without_input))},
+              {"no_input_frames", frames_without_input(account)},
+              {"worst_clock_error_ms", rounded(to_ms(account.worst_clock_error))},
+              {"missed_by_cause", missed_by_cause(account)},
+              {"gaps", std::move(gaps)}});
+  for (const auto& [name, seconds] : times_of(report, account))
+    row[std::string(name)] = rounded(seconds);
+  return row;
+}
+
+Json supply_json(const SupplyFigures& supply) {
+  return {{"bytes_received", supply.bytes_received ? Json(*supply.bytes_received) : Json()},
+          {"least_time_to_spare_ms",
+           supply.least_spare ? Json(rounded(to_ms(*supply.least_spare))) : Json()}};
+}
+
+Json host_json(const Report& report, const HostReport& host) {
+  Json row = with_account(report, {{"host", host.name}}, host.account);
+  row.update(supply_json(host.supply));
+  Json& outputs = row["outputs"] = Json::array();
+  for (const auto& [name, account] : host.outputs) {
+    outputs.push_back(with_account(report, {{"output", name}}, account));
+  }
+  return row;
+}
+
+}  // namespace
+
+std::string sites_csv(const Report& report) {
+  std::string csv =
+      fmt::format("site,{},feed,record{}{}\n", kAccountColumns,
+                  report.match_length ? ",availability_percent" : "", time_columns(report));
+  for (const SiteReport& site : report.sites) {
+    std::string share;
+    if (report.match_length) {
+      const std::optional<double> percent = availability_percent(report, site.account);
+      share = percent ? fmt::format(",{:.3f}", *percent) : ",";
+    }
+    csv += row(report, site, account_cells(site.account), share + time_cells(report, site.account));
+  }
+  return csv;
+}
+
+std::string outputs_csv(const Report& report) {
+  std::string csv =
+      fmt::format("site,host,output,{},feed,record{}\n", kAccountColumns, time_columns(report));
+  for (const SiteReport& site : report.sites) {
+    for (const HostReport& host : site.hosts) {
+      const auto add = [&](std::string_view output, const Account& account) {
+        csv += row(
+            report, site,
+            fmt::format("{},{},{}", csv_text(host.name), csv_text(output), account_cells(account)),
+            time_cells(report, account));
+      };
+      add("", host.account);
+      for (const auto& [output, account] : host.outputs) add(output, account);
+    }
+  }
+  return csv;
+}
+
+std::string gaps_csv(const Report& report) {
+  std::string csv = "site,from,to,epoch,first,last,frames,cause,feed,record\n";
+  for (const SiteReport& site : report.sites) {
+    for (const Run& gap : site.account.gaps) {
+      const std::string numbers = gap.is_estimate ? "," : fmt::format("{},{}", gap.first, gap.last);
+      csv += row(report, site,
+                 fmt::format("{},{},{},{},{},{}", utc_text(gap.span.from), utc_text(gap.span.to),
+                             gap.epoch, numbers, gap.frames, csv_text(gap.cause)));
+    }
+  }
+  return csv;
+}
+
+std::string report_json(const Report& report) {
+  Json rows = Json::array();
+  for (const SiteReport& site : report.sites) {
+    Json& row = rows.emplace_back(
+        with_account(report, {{"site", site.site}, {"feed", site.feed}}, site.account));
+    if (report.match_length) {
+      const std::optional<double> share = availability_percent(report, site.account);
+      row["availability_percent"] = share ? Json(*share) : Json();
+    }
+    SupplyFigures supply;
+    Json hosts = Json::array();
+    for (const HostReport& host : site.hosts) {
+      supply.add(host.supply);
+      hosts.push_back(host_json(report, host));
+    }
+    row.update(supply_json(supply));
+    row["hosts"] = std::move(hosts);
+  }
+  return json_text({{"version", 1},
+                    {"record", proof_name(report.record.proof)},
+                    {"sealed_by", report.record.signers},
+                    {"remarks", report.record.remarks},
+                    {"sites", std::move(rows)}},
+                   2) +
+         '\n';
+}
+
+}  // namespace lockstep

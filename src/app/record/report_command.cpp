@@ -1,0 +1,247 @@
+#include "app/record/report_command.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <set>
+
+#include "app/config/config.h"
+#include "app/keys/key_file.h"
+#include "app/record/as_run_file.h"
+#include "app/record/as_run_text.h"
+#include "app/record/print.h"
+#include "app/record/stored_match.h"
+#include "core/base/utc_text.h"
+#include "os/net/os_clock.h"
+
+namespace lockstep {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct ReportOptions {
+  std::vector<std::string> paths;
+  std::string from;
+  std::string to;
+  std::vector<std::string> sites;
+  std::vector<std::string> feeds;
+  std::string match;
+  std::vector<std::string> keys;
+  bool json = false;
+  bool gaps = false;
+  bool outputs = false;
+};
+
+UtcTime time_option(std::string_view option, const std::string& text, UtcTime unstated) {
+  if (text.empty()) return unstated;
+  if (const auto time = parse_utc(text)) return *time;
+  throw std::runtime_error(
+      fmt::format("{} \"{}\" is not a UTC time; write it like 2027-06-14T19:00:00Z", option, text));
+}
+
+/// Where one node keeps its as-run record.
+struct Folder {
+  fs::path path;
+  /// For the entries of a release that did not name their feed.
+  std::optional<std::string> feed;
+  Trust trust;
+  /// Otherwise `feed` is taken from the records named beside it.
+  bool names_feed = false;
+};
+
+Folder find_folder(const fs::path& path) {
+  Folder folder{path};
+  if (!fs::is_directory(path)) {
+    const Config config = read_config(path);
+    const Credentials& own = config.credentials;
+    folder = {
+        as_run_folder(config.state_dir), own.certificate.feed, {{own.authority}, own.certificate}};
+  } else if (fs::exists(as_run_folder(path))) {
+    folder.path = as_run_folder(path);
+  }
+  if (!fs::exists(folder.path)) {
+    throw std::runtime_error("no record yet in " + folder.path.string());
+  }
+  if (!folder.feed) folder.feed = feed_of_folder(folder.path);
+  folder.names_feed = folder.feed.has_value();
+  return folder;
+}
+
+/// What an unsealed record played, by which its feed can be told from another.
+struct Trace {
+  std::set<Epoch> epochs;
+  std::set<std::int64_t> periods;
+};
+
+bool intersect(const auto& one, const auto& other) {
+  return std::ranges::any_of(one, [&](const auto& item) { return other.contains(item); });
+}
+
+/// The first release wrote no feed's name. But epochs are random, so records that played at the
+/// same time and never in the same epoch are of two feeds.
+void refuse_mixed_feeds(const std::vector<Folder>& folders, UtcTime from, UtcTime to) {
+  if (folders.size() < 2 || std::ranges::all_of(folders, &Folder::names_feed)) return;
+  std::vector<Trace> traces(folders.size());
+  for (size_t index = 0; index < folders.size(); ++index) {
+    const Folder& folder = folders[index];
+    Trace& trace = traces[index];
+    read_entries(folder.path, from, to, {}, [&](const NodeEntry& named, bool /*first_hand*/) {
+      if (!named.feed.empty() || named.entry.kind != kPlayedEntry) return;
+      trace.epochs.insert(named.entry.epoch);
+      trace.periods.insert(named.entry.from.time_since_epoch() / kEntryPeriod);
+    });
+    for (size_t other = 0; other < index; ++other) {
+      if (folders[other].feed == folder.feed && intersect(trace.periods, traces[other].periods) &&
+          !intersect(trace.epochs, traces[other].epochs)) {
+        throw std::runtime_error(
+            fmt::format("{} and {} are old records of different feeds; report each alone, or name "
+                        "the nodes' files",
+                        folders[other].path.string(), folder.path.string()));
+      }
+    }
+  }
+}
+
+/// One node's revocations count in every folder.
+std::map<std::string, UtcTime> revocations_beside(const std::vector<Folder>& folders) {
+  std::map<std::string, UtcTime> revoked;
+  for (const Folder& folder : folders) {
+    try {
+      for (const auto& [name, until] : stored_revocations(folder.path / "..")) {
+        revoked[name] = std::max(revoked[name], until);
+      }
+    } catch (const std::runtime_error& error) {
+      fmt::print(stderr, "Seals are not checked against these revocations: {}\n", error.what());
+    }
+  }
+  return revoked;
+}
+
+/// A bare folder is taken to belong with the nodes whose files are named beside it, if they agree.
+std::vector<Folder> find_folders(const ReportOptions& options) {
+  std::vector<Folder> folders;
+  std::set<std::string> feeds;
+  std::set<PublicKey> authorities;
+  for (const std::string& path : options.paths) {
+    const Folder& folder = folders.emplace_back(find_folder(path));
+    if (folder.feed) feeds.insert(*folder.feed);
+    authorities.insert(folder.trust.authorities.begin(), folder.trust.authorities.end());
+  }
+  const std::map<std::string, UtcTime> revoked = revocations_beside(folders);
+  for (Folder& folder : folders) {
+    if (!folder.feed && feeds.size() == 1) folder.feed = *feeds.begin();
+    Trust& trust = folder.trust;
+    if (!trust.node && authorities.size() == 1) trust.authorities = authorities;
+    for (const std::string& key : options.keys) {
+      trust.authorities.insert(load_credentials(key).authority);
+    }
+    trust.revoked = revoked;
+  }
+  return folders;
+}
+
+bool is_named(const SiteReport& site, const std::string& name) {
+  return site.site == name || std::ranges::count(site.hosts, name, &HostReport::name) > 0;
+}
+
+/// With no names it keeps all.
+void keep_only(std::vector<SiteReport>& sites, const std::vector<std::string>& names,
+               std::string_view what, bool (*matches)(const SiteReport&, const std::string&)) {
+  for (const std::string& name : names) {
+    if (std::ranges::none_of(sites, [&](const SiteReport& site) { return matches(site, name); })) {
+      throw std::runtime_error(
+          fmt::format("the record holds no {} named {} for this span", what, name));
+    }
+  }
+  std::erase_if(sites, [&](const SiteReport& site) {
+    return !names.empty() &&
+           std::ranges::none_of(names, [&](const auto& name) { return matches(site, name); });
+  });
+}
+
+std::optional<Rights::Match> match_option(const ReportOptions& options,
+                                          const std::vector<Folder>& folders) {
+  if (options.match.empty()) return std::nullopt;
+  std::vector<fs::path> state_dirs;
+  state_dirs.reserve(folders.size());
+  for (const Folder& folder : folders) state_dirs.push_back(folder.path / "..");
+  Rights::Match match = stored_match(state_dirs, options.match);
+  if (utc_now() < match.period.until + (2 * kEntryPeriod)) {
+    fmt::print(stderr,
+               "The match is not over, or not yet all recorded; the rest counts as not played.\n");
+  }
+  return match;
+}
+
+void show_report(const ReportOptions& options) {
+  const std::vector<Folder> folders = find_folders(options);
+  const std::optional<Rights::Match> match = match_option(options, folders);
+  const UtcTime from = time_option("--from", options.from, match ? match->period.from : UtcTime{});
+  const UtcTime to =
+      time_option("--to", options.to, match ? match->period.until : UtcTime{3 * kForever});
+  if (from >= to) throw std::runtime_error("--from must be before --to");
+  AsRun as_run(from, to);
+  Report report;
+  refuse_mixed_feeds(folders, from, to);
+  for (const Folder& folder : folders) {
+    AsRunReading reading =
+        read_entries(folder.path, from, to, folder.trust, [&](NodeEntry entry, bool first_hand) {
+          if (entry.feed.empty()) entry.feed = folder.feed.value_or("");
+          as_run.add(entry, first_hand);
+        });
+    report.record.proof = std::max(report.record.proof, reading.proof);
+    std::ranges::move(reading.signers, std::back_inserter(report.record.signers));
+    std::ranges::move(reading.remarks, std::back_inserter(report.record.remarks));
+  }
+  for (const std::string& remark : report.record.remarks) fmt::print(stderr, "{}\n", remark);
+  for (const std::string& feed : match ? match->feeds : std::vector<std::string>{})
+    as_run.expect_match(feed);
+  report.sites = as_run.sites(utc_now());
+  if (match) {
+    report.match_length = to - from;
+    std::erase_if(report.sites, [&](const SiteReport& site) {
+      return std::ranges::count(match->feeds, site.feed) == 0;
+    });
+  }
+  if (report.sites.empty()) throw std::runtime_error("the record holds no edge for this span");
+  keep_only(report.sites, options.feeds, "feed",
+            [](const SiteReport& site, const std::string& name) { return site.feed == name; });
+  keep_only(report.sites, options.sites, "site or edge", is_named);
+  for (std::string& remark : as_run.remarks(report.sites)) {
+    fmt::print(stderr, "{}\n", remark);
+    report.record.remarks.push_back(std::move(remark));
+  }
+  print((options.json      ? report_json
+         : options.gaps    ? gaps_csv
+         : options.outputs ? outputs_csv
+                           : sites_csv)(report));
+  if (report.record.proof == Proof::kEdited) {
+    throw std::runtime_error("the record has been edited, so this report proves nothing");
+  }
+}
+
+}  // namespace
+
+void add_report_command(CLI::App& app) {
+  const auto span = std::make_shared<ReportOptions>();
+  CLI::App* report = app.add_subcommand("report", "Print what each site played and missed, as CSV");
+  report->add_option("RECORD", span->paths, "Nodes' files or state folders; several are merged")
+      ->required();
+  report->add_option("--from", span->from, "The first capture time, as 2027-06-14T19:00:00Z");
+  report->add_option("--to", span->to, "The capture time at which to stop");
+  report->add_option("--match", span->match, "A match of the plan, with each site's availability")
+      ->excludes("--from", "--to");
+  report->add_option("--site", span->sites, "Only this site, or this edge's; may be repeated")
+      ->allow_extra_args(false);
+  report->add_option("--feed", span->feeds, "Only this feed; may be repeated")
+      ->allow_extra_args(false);
+  report->add_option("--key", span->keys, "Any node's key file, to check seals by; may be repeated")
+      ->allow_extra_args(false);
+  CLI::Option* gaps = report->add_flag("--gaps", span->gaps, "A row for each gap");
+  report->add_flag("--outputs", span->outputs, "A row for each host and each output")
+      ->excludes(gaps);
+  report->add_flag("--json", span->json, "Print JSON, with sites, hosts, outputs and gaps");
+  report->callback([span] { show_report(*span); });
+}
+
+}  // namespace lockstep

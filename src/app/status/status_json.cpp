@@ -1,0 +1,330 @@
+#include "app/status/status_json.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "app/status/assessment.h"
+#include "app/status/charts.h"
+#include "app/status/wording.h"
+#include "core/base/utc_text.h"
+
+namespace lockstep {
+namespace {
+
+/// Of one incident. The rest are in their own histories.
+constexpr size_t kNamedNodes = 128;
+
+Json ms(std::optional<Duration> span) { return span ? Json(rounded(to_ms(*span), 100)) : Json(); }
+
+template <class T>
+Json or_null(const std::optional<T>& value) {
+  return value ? Json(*value) : Json();
+}
+
+Json path_json(const std::optional<PathStatus>& path) {
+  if (!path) return {};
+  return {{"name", path->name},
+          {"round_trip_ms", ms(path->round_trip)},
+          {"loss", rounded(path->loss, 10'000)}};
+}
+
+Json suppliers_json(const std::vector<SupplierStatus>& suppliers) {
+  Json list = Json::array();
+  for (const SupplierStatus& supplier : suppliers) {
+    list.emplace_back(path_json(supplier.path))
+        .update({{"line", supplier.line},
+                 {"share", rounded(supplier.share)},
+                 {"mbps", rounded(supplier.bits_per_second / 1e6)}});
+  }
+  return list;
+}
+
+Json lines_json(const std::vector<LineStatus>& lines) {
+  Json list = Json::array();
+  for (const LineStatus& line : lines) {
+    list.push_back({{"name", line.name},
+                    {"state", line.state == LineState::kAlive  ? "alive"
+                              : line.state == LineState::kDead ? "dead"
+                                                               : "unknown"},
+                    {"costly", line.costly},
+                    {"bytes_sent", line.bytes_sent},
+                    {"bytes_received", line.bytes_received}});
+  }
+  return list;
+}
+
+Json legs_json(const std::vector<LegStatus>& legs) {
+  Json list = Json::array();
+  for (const LegStatus& leg : legs) {
+    Json errors;
+    for (size_t index = 0; index < leg.errors.size(); ++index) {
+      errors[std::string(kStreamErrorNames[index])] = leg.errors[index];
+    }
+    list.push_back({{"name", leg.name},
+                    {"receiving", leg.receiving},
+                    {"trouble", leg.trouble().empty() ? Json() : Json(leg.trouble())},
+                    {"datagrams", leg.datagrams},
+                    {"lost_datagrams", leg.lost_datagrams},
+                    {"errors", std::move(errors)}});
+  }
+  return list;
+}
+
+Json with_tally(const FrameTally& tally, Json row) {
+  row.update({{"frames_missed", tally.frames_missed},
+              {"recently_missed", tally.recently_missed},
+              {"no_input_seconds", rounded(to_seconds(tally.without_input))},
+              {"no_input_frames", tally.frames_without_input},
+              {"unrecorded_seconds", rounded(to_seconds(tally.unrecorded))},
+              {"frames_unrecorded", tally.frames_unrecorded},
+              {"recently_unrecorded", tally.recently_unrecorded}});
+  return row;
+}
+
+Json node_json(const NodeView& node, Severity severity) {
+  const NodeSummary& summary = *node.summary;
+  return with_tally(
+      node.tally,
+      {{"name", summary.name},
+       {"role", to_string(summary.role)},
+       {"region", summary.region},
+       {"site", summary.role == Role::kEdge ? Json(summary.site()) : Json()},
+       {"state", state_name(node)},
+       {"severity", severity_name(severity)},
+       {"heard_ms_ago", node.last_heard_ago / 1ms},
+       {"parent", path_json(summary.parent)},
+       {"standby", path_json(summary.backup)},
+       {"suppliers", suppliers_json(summary.suppliers)},
+       {"lines", lines_json(summary.lines)},
+       {"legs", legs_json(summary.legs)},
+       {"survives_parent_death", summary.survives_parent_death},
+       {"failovers", summary.failovers},
+       {"children", summary.children},
+       {"spare_children", or_null(summary.spare_children)},
+       {"viewers", or_null(summary.viewers)},
+       {"frames_output", node.tally.frames_played},
+       {"input_faults", summary.input_faults.empty() ? Json() : Json(summary.input_faults)},
+       {"stalls", summary.stalls},
+       {"outages", node.history.outages()},
+       {"time_to_spare_ms", ms(summary.time_to_spare)},
+       {"lowest_latency_ms", ms(summary.lowest_latency)},
+       {"clock_locked", summary.clock.locked},
+       {"clock_error_ms", ms(summary.clock.estimated_error)},
+       {"clock_bound_ms", ms(summary.clock.guaranteed_error)},
+       {"trusted_clock", summary.clock.using_trusted_clock},
+       {"key_expires",
+        summary.key_expires > UtcTime{} ? Json(utc_text(summary.key_expires)) : Json()}});
+}
+
+/// The worst alarm of each node, and of each site of several hosts.
+struct Severities {
+  Severities(const Snapshot& snapshot, const Assessment& assessment) {
+    // The alarm names the source, and it is the sites that are dark.
+    for (const NodeView& node : snapshot.cluster.nodes) {
+      const NodeSummary& summary = *node.summary;
+      if (node.answers() && summary.role == Role::kEdge && summary.state == NodeState::kNoInput &&
+          assessment.is_seen_by_viewers) {
+        nodes.emplace(summary.name, Severity::kError);
+      }
+    }
+    for (const Alarm& alarm : assessment.alarms) {
+      for (const std::string& name : alarm.sites) sites.try_emplace(name, alarm.severity);
+      if (!alarm.sites.empty()) continue;
+      for (const std::string& name : alarm.nodes) nodes.try_emplace(name, alarm.severity);
+    }
+  }
+
+  std::unordered_map<std::string, Severity> nodes;
+  std::unordered_map<std::string, Severity> sites;
+};
+
+Json nodes_json(std::vector<NodeView> nodes, Severities& worst) {
+  // Shorter names first puts edge-2 before edge-10.
+  std::ranges::sort(nodes, {}, [](const NodeView& node) {
+    const NodeSummary& summary = *node.summary;
+    return std::tuple(summary.role, std::string_view(summary.region), summary.name.size(),
+                      std::string_view(summary.name));
+  });
+  Json list = Json::array();
+  for (const NodeView& node : nodes)
+    list.push_back(node_json(node, worst.nodes[node.summary->name]));
+  return list;
+}
+
+Json sites_json(const ClusterSnapshot& cluster, Severities& worst) {
+  Json list = Json::array();
+  for (const SiteView& site : cluster.sites) {
+    Severity severity = worst.sites[site.name];
+    std::vector<std::string> hosts;
+    for (const size_t host : site.hosts) {
+      severity =
+          std::max(severity, worst.nodes[hosts.emplace_back(cluster.nodes[host].summary->name)]);
+    }
+    std::ranges::sort(hosts);
+    list.push_back(
+        with_tally(site.tally, {{"name", site.name},
+                                {"region", cluster.nodes[site.hosts.front()].summary->region},
+                                {"state", state_name(site, cluster)},
+                                {"severity", severity_name(severity)},
+                                {"hosts", hosts},
+                                {"hosts_delivering", count_hosts(site, cluster).delivering},
+                                {"frames_played", site.tally.frames_played},
+                                {"outages", site.tally.losses.outages()}}));
+  }
+  return list;
+}
+
+Json timeline_json(const std::vector<Incident>& incidents, UtcTime date) {
+  Json list = Json::array();
+  for (const Incident& incident : incidents) {
+    const Entry& entry = incident.first();
+    Json names = Json::array();
+    Json frames = Json::object();
+    Json lengths = Json::object();
+    for (const auto& [name, episode] : incident.members) {
+      if (names.size() == kNamedNodes) break;
+      names.push_back(*name);
+      if (episode->entry.frames > 0) frames[*name] = episode->entry.frames;
+      if (is_outage(entry)) {
+        lengths[*name] =
+            ((episode->ongoing ? date : episode->entry.to) - episode->entry.from) / 1ms;
+      }
+    }
+    const UtcTime end = incident.end(date);
+    list.push_back({{"from", utc_text(entry.from)},
+                    {"to", utc_text(end)},
+                    {"duration_ms", (end - entry.from) / 1ms},
+                    {"ongoing", incident.ongoing()},
+                    {"kind", incident.cut ? "region_cut" : entry.kind},
+                    {"subject", incident.cut ? incident.cut->region : entry.subject},
+                    {"severity", severity_name(incident.severity())},
+                    {"text", describe(incident, date)},
+                    {"node_count", incident.members.size()},
+                    {"nodes", std::move(names)},
+                    {"frames_missed", std::move(frames)},
+                    {"out_for_ms", std::move(lengths)},
+                    {"moved_to", moves_of(incident)}});
+  }
+  return list;
+}
+
+Json alignment_json(const std::optional<Alignment>& alignment) {
+  return {{"in_step", alignment ? Json(alignment->in_step()) : Json()},
+          {"within_ms", alignment ? ms(alignment->within) : Json()},
+          {"worst_edge", alignment ? Json(alignment->worst_edge) : Json()},
+          {"at_most_ms", alignment ? ms(alignment->at_most) : Json()},
+          {"assumes_even_paths", alignment ? Json(alignment->assumes_even_paths()) : Json()},
+          {"trusted_regions", alignment ? Json(alignment->trusted_regions) : Json()},
+          {"note", alignment ? Json(explain(*alignment)) : Json()},
+          {"limit_ms", ms(2 * kClockErrorLimit)},
+          {"clock_error_limit_ms", ms(kClockErrorLimit)}};
+}
+
+Json input_json(const std::optional<InputStatus>& input) {
+  if (!input) return {};
+  return {{"receiving", input->receiving},
+          {"format", input->format},
+          {"frames", input->frames},
+          {"damaged_frames", input->damaged_frames},
+          {"budget_eaten_ms", ms(input->budget_eaten)},
+          {"legs", legs_json(input->legs)}};
+}
+
+/// The nodes whose main supplier a server is, and if it is gone, where each that it had went.
+Json fed_json(const ClusterSnapshot& cluster, const NodeView& server) {
+  const std::string& name = server.summary->name;
+  const auto& episodes = *server.history.episodes();
+  // Children leave a relay that drains some seconds before it goes.
+  const UtcTime gone_from =
+      server.answers() || episodes.empty() ? kAllTime.to : episodes.back()->entry.from - 12s;
+  Json fed = Json::array();
+  for (const NodeView& node : cluster.nodes) {
+    const std::optional<PathStatus>& parent = node.summary->parent;
+    const bool has_left = std::ranges::any_of(*node.history.episodes(), [&](const auto& episode) {
+      const Entry& entry = episode->entry;
+      return entry.kind == "parent" && entry.subject == name && entry.from >= gone_from;
+    });
+    if (!has_left && (!parent || parent->name != name)) continue;
+    fed.push_back({{"name", node.summary->name},
+                   {"state", state_name(node)},
+                   {"now_from", parent && node.answers() ? Json(parent->name) : Json()}});
+  }
+  return fed;
+}
+
+/// What the page of one feed and the page of all feeds have in common.
+Json feed_json(const Snapshot& snapshot, const Assessment& assessment, Severities& worst) {
+  const NodeStatus& own = snapshot.own;
+  Json alarms = Json::array();
+  for (const Alarm& alarm : assessment.alarms) {
+    alarms.push_back({{"severity", severity_name(alarm.severity)},
+                      {"text", alarm.text},
+                      {"nodes", alarm.nodes},
+                      {"sites", alarm.sites},
+                      {"region", alarm.region.empty() ? Json() : Json(alarm.region)}});
+  }
+  const std::optional<UtcTime>& since = snapshot.cluster.counted_since;
+  return {{"version", 1},
+          {"feed", own.feed},
+          {"node", own.name},
+          {"role", to_string(own.role)},
+          {"state", state_name(own.state)},
+          {"date", own.date ? Json(utc_text(*own.date)) : Json()},
+          {"epoch", own.epoch},
+          {"latency_ms", ms(own.latency)},
+          {"feed_mbps", rounded(own.feed_bps / 1e6)},
+          {"input", input_json(own.input)},
+          {"severity", severity_name(assessment.severity)},
+          {"headline", assessment.headline},
+          {"seen_by_viewers", assessment.is_seen_by_viewers},
+          {"counted_since", since ? Json(utc_text(*since)) : Json()},
+          {"alignment", alignment_json(assessment.alignment)},
+          {"alarms", std::move(alarms)},
+          {"sites", sites_json(snapshot.cluster, worst)}};
+}
+
+}  // namespace
+
+Json feed_summary_json(const Snapshot& snapshot) {
+  const Assessment assessment = assess(snapshot);
+  Severities worst(snapshot, assessment);
+  return feed_json(snapshot, assessment, worst);
+}
+
+Json status_json(const Snapshot& snapshot) {
+  const Assessment assessment = assess(snapshot);
+  Severities worst(snapshot, assessment);
+  Json status = feed_json(snapshot, assessment, worst);
+  status["nodes"] = nodes_json(snapshot.cluster.nodes, worst);
+  status["timeline"] =
+      timeline_json(timeline_of(snapshot.cluster), snapshot.own.date.value_or(UtcTime{}));
+  return status;
+}
+
+std::optional<Json> history_json(const Snapshot& snapshot, const std::string& name) {
+  const ClusterSnapshot& cluster = snapshot.cluster;
+  const UtcTime date = snapshot.own.date.value_or(UtcTime{});
+  const auto is_named = [&](size_t node) { return cluster.nodes[node].summary->name == name; };
+  const auto site = std::ranges::find_if(cluster.sites, [&](const SiteView& one) {
+    return one.name == name || std::ranges::any_of(one.hosts, is_named);
+  });
+  Json history{{"feed", snapshot.own.feed}, {"site", nullptr}, {"nodes", Json::array()}};
+  if (site != cluster.sites.end()) {
+    history["site"] = {{"name", site->name}, {"timeline", timeline_json(timeline_of(*site), date)}};
+  }
+  for (size_t index = 0; index < cluster.nodes.size(); ++index) {
+    if (!is_named(index) &&
+        (site == cluster.sites.end() || std::ranges::count(site->hosts, index) == 0)) {
+      continue;
+    }
+    const NodeView& node = cluster.nodes[index];
+    const std::string& host = node.summary->name;
+    history["nodes"].push_back({{"name", host},
+                                {"timeline", timeline_json(timeline_of(node), date)},
+                                {"fed", fed_json(cluster, node)},
+                                {"charts", snapshot.charts->of_node(host)}});
+  }
+  return history["nodes"].empty() ? std::nullopt : std::optional(std::move(history));
+}
+
+}  // namespace lockstep

@@ -1,0 +1,232 @@
+#include "app/wall/operations.h"
+
+#include <random>
+
+#include "app/status/collector_thread.h"
+#include "app/wall/status_site.h"
+#include "core/telemetry/dropped_feeds.h"
+#include "core/telemetry/telemetry.h"
+#include "os/http/server.h"
+#include "os/net/os_clock.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kSnapshotEvery = 100ms;
+
+using Desk = CollectorThread::Desk;
+
+/// One feed's telemetry, with what only the program knows added to it.
+class FeedWatch {
+ public:
+  FeedWatch(Node& node, Lookups lookups, std::function<HostStatus()> read_host,
+            CollectorThread& collector)
+      : node_(node),
+        read_host_(std::move(read_host)),
+        collector_(collector),
+        desk_(collector.open()),
+        telemetry_(
+            node.router(), [this](LocalTime now) { return amend(node_.status(now)); },
+            std::random_device{}(),
+            [this](Inbox inbox) { collector_.collect(desk_, std::move(inbox)); },
+            std::move(lookups)) {
+    node.attach(Channel::kTelemetry, telemetry_);
+  }
+
+  void stop(LocalTime now, Farewell farewell) { telemetry_.stop(now, farewell); }
+  [[nodiscard]] Leftover leftover() const { return telemetry_.leftover(); }
+  [[nodiscard]] const NodeStatus& status() const { return telemetry_.status(); }
+  [[nodiscard]] bool has_ticked() const { return !telemetry_.status().name.empty(); }
+  [[nodiscard]] Desk desk() const { return desk_; }
+  void run(LocalTime now, Errand errand) { telemetry_.run(now, std::move(errand)); }
+
+  /// Without the cluster.
+  [[nodiscard]] Snapshot snapshot(LocalTime now) const {
+    return {.taken_at = now,
+            .own = telemetry_.status(),
+            .lacks_playlist = host_.lacks_playlist,
+            .figures = host_.figures};
+  }
+
+ private:
+  NodeStatus amend(NodeStatus status) {
+    if (read_host_) host_ = read_host_();
+    std::ranges::copy(host_.troubles, std::back_inserter(status.troubles));
+    if (const auto& trouble = collector_.trouble()) status.troubles.push_back(*trouble);
+    if (host_.viewers) telemetry_.set_viewers(*host_.viewers);
+    return status;
+  }
+
+  Node& node_;
+  std::function<HostStatus()> read_host_;
+  CollectorThread& collector_;
+  Desk desk_;
+  HostStatus host_;
+  Telemetry telemetry_;
+};
+
+std::set<std::string> feeds_due(Host& host, LocalTime now) {
+  std::set<std::string> due;
+  const std::shared_ptr<const Rights>& plan = host.control().table();
+  if (!plan) return due;
+  for (const Rights::Match& match : plan->matches) {
+    for (const std::string& feed : match.feeds) {
+      const UtcTime date = host.rights_date(now, feed);
+      if (match.period.contains(date) && !host.control().policy_for(feed, date).off_air)
+        due.insert(feed);
+    }
+  }
+  return due;
+}
+
+}  // namespace
+
+class Operations::State {
+ public:
+  State(const StatusSettings& settings, const std::filesystem::path& state_dir, Host& host,
+        EventSink& events)
+      : host_(host),
+        events_(events),
+        sealing_key_(host.links().credentials().certificate.signature),
+        collector_(as_run_folder(state_dir), host.links().credentials()),
+        site_(settings) {}
+
+ private:
+  friend class Operations;
+
+  Address listen(const Address& address) {
+    server_.emplace(address, [this](const HttpRequest& request) {
+      return site_.answer(request, collector_.latest(), local_now());
+    });
+    return server_->address();
+  }
+
+  void publish(LocalTime now) {
+    std::vector<std::pair<Desk, Snapshot>> fresh;
+    const auto add = [&](Desk desk, Snapshot snapshot) {
+      snapshot.default_feed = host_.links().credentials().certificate.feed;
+      const UtcTime date = host_.rights_date(now, snapshot.own.feed);
+      snapshot.is_between_matches = host_.control().is_between_matches(snapshot.own.feed, date);
+      snapshot.is_off_air = host_.control().policy_for(snapshot.own.feed, date).off_air;
+      fresh.emplace_back(desk, std::move(snapshot));
+    };
+    for (const Node* node : host_.feeds()) {
+      if (const FeedWatch& feed = *feeds_.at(node); feed.has_ticked()) {
+        add(feed.desk(), feed.snapshot(now));
+      }
+    }
+    const auto add_closed = [&](std::string_view feed) {
+      add(Desk::kNone, {.taken_at = now, .own = host_.status(now, feed)});
+    };
+    for (const std::string& feed : host_.listed_feeds()) {
+      if (host_.feed(feed) == nullptr) add_closed(feed);
+    }
+    if (fresh.empty()) add_closed({});
+    fresh.front().second.feeds_due = feeds_due(host_, now);
+    collector_.publish(std::move(fresh));
+  }
+
+  void exchange(LocalTime now) {
+    collector_.exchange([&](Desk desk, Errand errand) {
+      const auto feed = by_desk_.find(desk);
+      if (feed == by_desk_.end()) return dropped_.run(now, errand);
+      feed->second->run(now, std::move(errand));
+    });
+  }
+
+  void take_late_entries(LocalTime now) {
+    for (Inbox& inbox : dropped_.take(now)) {
+      Desk& desk = late_desks_[inbox.viewpoint.feed];
+      if (desk == Desk::kNone) desk = collector_.open();
+      collector_.collect(desk, std::move(inbox));
+    }
+    std::erase_if(late_desks_, [this](const auto& late) {
+      if (dropped_.has(late.first)) return false;
+      collector_.close(late.second);
+      return true;
+    });
+  }
+
+  void watch_record() {
+    const Credentials& own = host_.links().credentials();
+    if (std::exchange(sealing_key_, own.certificate.signature) != own.certificate.signature) {
+      collector_.change_key(own);
+    }
+    const std::optional<std::string>& trouble = collector_.trouble();
+    if (std::exchange(record_is_failing_, trouble.has_value()) == trouble.has_value()) return;
+    events_.report(trouble
+                       ? Event{Severity::kError, "record_failed", *trouble}
+                       : Event{Severity::kInfo, "record_kept", "the as-run record is kept again"});
+  }
+
+  Host& host_;
+  EventSink& events_;
+  Signature sealing_key_;
+  bool record_is_failing_ = false;
+  CollectorThread collector_;
+  std::map<const Node*, std::unique_ptr<FeedWatch>> feeds_;
+  std::map<Desk, FeedWatch*> by_desk_;
+  Leftovers leftovers_{host_, std::random_device{}()};
+  DroppedFeeds dropped_{host_};
+  std::map<std::string, Desk> late_desks_;
+  LocalTime publish_at_ = kLongAgo;
+
+  /// Only the server's thread uses it.
+  StatusSite site_;
+  std::optional<HttpServer> server_;
+};
+
+Operations::Operations(const StatusSettings& settings, const std::filesystem::path& state_dir,
+                       Host& host, EventSink& events)
+    : state_(std::make_unique<State>(settings, state_dir, host, events)) {
+  try {
+    const Address address = state_->listen(settings.listen.value_or(kDefaultStatusAddress));
+    const std::string url = "http://" + address.to_string() + "/";
+    events.report({.name = "status_port", .message = "status at " + url, .fields = {{"url", url}}});
+  } catch (const std::system_error& error) {
+    if (settings.listen) throw;
+    events.report({.name = "status_port",
+                   .message = std::string("no status port (") + error.what() +
+                              "); to have one, set [status] listen"});
+  }
+}
+
+Operations::~Operations() = default;
+
+void Operations::feed_opened(LocalTime /*now*/, Node& node, DestinationReaders destinations) {
+  Lookups lookups = lookups_in(state_->host_, node);
+  lookups.take_deliveries = std::move(destinations.take_deliveries);
+  auto& feed = state_->feeds_[&node] = std::make_unique<FeedWatch>(
+      node, std::move(lookups), std::move(destinations.status), state_->collector_);
+  state_->by_desk_[feed->desk()] = feed.get();
+}
+
+void Operations::feed_closing(LocalTime now, Node& node) {
+  const std::unique_ptr<FeedWatch> feed = std::move(state_->feeds_.extract(&node).mapped());
+  feed->stop(now, Farewell::kLeft);
+  state_->leftovers_.add(now, feed->leftover());
+  state_->dropped_.add(now, feed->status());
+  state_->by_desk_.erase(feed->desk());
+  state_->collector_.close(feed->desk());
+}
+
+void Operations::advance(LocalTime now) {
+  if (state_->server_ && now >= state_->publish_at_) {
+    state_->publish_at_ = now + kSnapshotEvery;
+    state_->publish(now);
+  }
+  state_->leftovers_.advance(now);
+  state_->take_late_entries(now);
+  state_->watch_record();
+  state_->exchange(now);
+}
+
+LocalTime Operations::next_wake(LocalTime now) const {
+  return state_->collector_.has_errands() ? now + 1ms : kNever;
+}
+
+void Operations::stop(LocalTime now) {
+  for (const auto& [node, feed] : state_->feeds_) feed->stop(now, Farewell::kStopped);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,48 @@
+// All that an operator sees of a running host: each feed's telemetry, the status port and the
+// as-run record. Call it from the host's thread. It does its slow work on threads of its own.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "app/config/status_settings.h"
+#include "app/status/snapshot.h"
+#include "core/base/delivery.h"
+#include "core/host/host.h"
+
+namespace lockstep {
+
+/// How to ask after one feed's outputs and viewers, ten times a second. Either may be left empty.
+struct DestinationReaders {
+  std::function<HostStatus()> status;
+  std::function<std::vector<OutputDeliveries>()> take_deliveries;
+};
+
+class Operations {
+ public:
+  /// Throws if a stated address cannot be bound.
+  Operations(const StatusSettings& settings, const std::filesystem::path& state_dir, Host& host,
+             EventSink& events);
+  /// Waits until the record is on disk.
+  ~Operations();
+  Operations(const Operations&) = delete;
+  Operations& operator=(const Operations&) = delete;
+
+  // As the Platform's calls of these names. The readers are used until feed_closing() returns.
+  void feed_opened(LocalTime now, Node& node, DestinationReaders destinations);
+  void feed_closing(LocalTime now, Node& node);
+
+  /// Call it on every turn of the loop, and send the host's datagrams afterwards.
+  void advance(LocalTime now);
+  [[nodiscard]] LocalTime next_wake(LocalTime now) const;
+  /// Closes the record and tells the sources that this host stops on purpose. Send the host's
+  /// datagrams once more afterwards.
+  void stop(LocalTime now);
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace lockstep

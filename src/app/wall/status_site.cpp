@@ -1,0 +1,154 @@
+#include "app/wall/status_site.h"
+
+#include <strings.h>
+
+#include "app/status/assessment.h"
+#include "app/status/charts.h"
+#include "app/status/metrics.h"
+#include "app/status/status_json.h"
+#include "app/status/wording.h"
+#include "app/viewers/watch_files.h"
+#include "app/wall/web_files.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kFreshFor = 200ms;
+/// Only the wall's own scripts run; the players fetch from edges and feed <video> through blobs.
+constexpr std::string_view kContentPolicy =
+    "default-src 'self'; connect-src *; media-src * blob:; worker-src blob:; img-src 'self' data:";
+
+std::string content_type(std::string_view name) {
+  if (name.ends_with(".js")) return "text/javascript; charset=utf-8";
+  return name.ends_with(".css") ? "text/css; charset=utf-8" : "text/html; charset=utf-8";
+}
+
+/// Null if the request names a feed that is not here.
+const Snapshot* feed_for(const HttpRequest& request, const Snapshots& feeds) {
+  const std::optional<std::string> named = request.parameter("feed");
+  for (const auto& feed : feeds) {
+    if (feed->own.feed == named.value_or(feed->default_feed)) return feed.get();
+  }
+  return named ? nullptr : feeds.front().get();
+}
+
+HttpResponse not_found(const std::string& what) {
+  return {404, "application/json", json_text({{"error", "this node knows no " + what}})};
+}
+
+/// One feed's trouble must not turn a balancer away from the others, unless it asks for that feed.
+HttpResponse health(const HttpRequest& request, const Snapshots& feeds, LocalTime now) {
+  const Snapshot* feed = feed_for(request, feeds);
+  if (feed == nullptr) return {.status = 503, .body = "no such feed\n"};
+  const auto is_resting = [](const Snapshot& one) {
+    return one.own.state == NodeState::kNoRight || one.own.state == NodeState::kIdle;
+  };
+  const auto worth = [&](const Snapshot& one) {
+    return std::tuple(!is_resting(one), one.own.state != NodeState::kOffAir, !unhealthy(one, now));
+  };
+  if (!request.parameter("feed")) {
+    for (const auto& other : feeds) feed = worth(*other) > worth(*feed) ? other.get() : feed;
+  } else if (feed->own.state == NodeState::kNoRight) {
+    return {.status = 503, .body = "no_right\n"};
+  }
+  if (const auto reason = unhealthy(*feed, now)) return {.status = 503, .body = *reason + '\n'};
+  return {.body = std::string(state_name(feed->own.state)) + '\n'};
+}
+
+}  // namespace
+
+StatusSite::StatusSite(const StatusSettings& settings)
+    : settings_(settings), others_(settings.others) {}
+
+HttpResponse StatusSite::serve(const HttpRequest& request, const std::string& key, LocalTime now,
+                               const std::function<std::string()>& render) {
+  std::erase_if(pages_, [now](const auto& page) { return now - page.second.made_at >= kFreshFor; });
+  Page& page = pages_[request.path + ' ' + key];
+  if (page.plain.empty()) page = {.made_at = now, .plain = render()};
+  const std::string type =
+      request.path == "/metrics" ? "text/plain; version=0.0.4; charset=utf-8" : "application/json";
+  if (request.header("accept-encoding").find("gzip") == std::string_view::npos) {
+    return {.content_type = type, .body = page.plain};
+  }
+  if (page.zipped.empty()) page.zipped = gzip(page.plain);
+  return {.content_type = type, .body = page.zipped, .headers = {{"Content-Encoding", "gzip"}}};
+}
+
+HttpResponse StatusSite::answer(const HttpRequest& request, const Snapshots& feeds, LocalTime now) {
+  if (request.method != "GET" && request.method != "HEAD") {
+    return {.status = 405, .body = "this port only shows\n", .headers = {{"Allow", "GET, HEAD"}}};
+  }
+  if (request.path == "/health") return health(request, feeds, now);
+  if (!request.path.ends_with(".json") && request.path != "/metrics") return file(request.path);
+  // An old picture of a healthy cluster is worse than none.
+  if (frozen(*feeds.front(), now))
+    return {.status = 503, .body = "the node's loop is not running\n"};
+  if (request.path == "/metrics")
+    return serve(request, "", now, [&] { return metrics_text(feeds); });
+  if (request.path == "/feeds.json") {
+    const bool own_only = request.parameter("own").has_value();
+    return serve(request, own_only ? "own" : "", now,
+                 [&] { return json_text(overview(feeds, own_only)); });
+  }
+  const Snapshot* feed = feed_for(request, feeds);
+  if (feed == nullptr) return not_found("feed named " + *request.parameter("feed"));
+  return feed_page(request, feeds, *feed, now);
+}
+
+HttpResponse StatusSite::feed_page(const HttpRequest& request, const Snapshots& feeds,
+                                   const Snapshot& feed, LocalTime now) {
+  if (request.path == "/charts.json") {
+    return serve(request, feed.own.feed, now, [&] { return json_text(feed.charts->of_feed()); });
+  }
+  if (request.path == "/history.json") {
+    const std::string name = request.parameter("name").value_or("");
+    const std::optional<Json> history = history_json(feed, name);
+    if (!history) return not_found("site or node named " + name);
+    return serve(request, feed.own.feed + ' ' + name, now, [&] { return json_text(*history); });
+  }
+  if (request.path != "/status.json") return file(request.path);
+  const bool with_tokens = may_see_tokens(request);
+  return serve(request, feed.own.feed + (with_tokens ? " tokens" : ""), now, [&] {
+    Json status = status_json(feed);
+    Json& monitors = status["monitors"] = Json::array();
+    for (const Monitor& monitor : with_tokens ? settings_.monitors : std::vector<Monitor>{}) {
+      monitors.push_back({{"name", monitor.name}, {"url", monitor.url}});
+    }
+    status["monitors_withheld"] = monitors.size() < settings_.monitors.size();
+    status["has_other_feeds"] = feeds.size() > 1 || !settings_.others.empty();
+    return json_text(status);
+  });
+}
+
+Json StatusSite::overview(const Snapshots& feeds, bool own_only) const {
+  std::vector<PortView> ports(1);
+  for (const auto& feed : feeds) ports.front().feeds.push_back(feed_summary_json(*feed));
+  if (!own_only) std::ranges::move(others_.views(), std::back_inserter(ports));
+  return overview_json(ports, feeds.front()->feeds_due);
+}
+
+// Any web page can point a name of its own at this port, and then read the answers through the
+// operator's browser. It cannot do that with an address, or with a name that the operator owns.
+bool StatusSite::may_see_tokens(const HttpRequest& request) const {
+  std::string host(request.header("host"));
+  if (const size_t colon = host.rfind(':'); colon != std::string::npos && !host.ends_with(']')) {
+    host.resize(colon);
+  }
+  const auto is = [&](const std::string& name) {
+    return strcasecmp(name.c_str(), host.c_str()) == 0;
+  };
+  return Address::parse(host + ":1") || is("localhost") || std::ranges::any_of(settings_.names, is);
+}
+
+HttpResponse StatusSite::file(std::string_view path) {
+  const std::string_view name = path.size() <= 1 ? "index.html" : path.substr(1);
+  std::optional<std::string_view> text = web_file(name);
+  if (!text && name.ends_with(".js") && watch_files().contains(name)) text = watch_files().at(name);
+  if (!text)
+    return {.status = 404, .body = "try /, /status.json, /feeds.json, /metrics or /health\n"};
+  return {.content_type = content_type(name),
+          .body = std::string(*text),
+          .headers = {{"Content-Security-Policy", std::string(kContentPolicy)}}};
+}
+
+}  // namespace lockstep

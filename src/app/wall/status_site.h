@@ -1,0 +1,42 @@
+// Answers the status port's requests: the wall, its JSON pages, /metrics and /health. The pages of
+// one feed take ?feed=NAME, and without it show the default feed, or else the first.
+#pragma once
+
+#include <map>
+
+#include "app/config/status_settings.h"
+#include "app/status/overview.h"
+#include "app/status/snapshot.h"
+#include "os/http/message.h"
+
+namespace lockstep {
+
+class StatusSite {
+ public:
+  explicit StatusSite(const StatusSettings& settings);
+
+  HttpResponse answer(const HttpRequest& request, const Snapshots& feeds, LocalTime now);
+
+ private:
+  /// With a thousand nodes a page is worth making only once for all who watch.
+  struct Page {
+    LocalTime made_at = kLongAgo;
+    std::string plain;
+    std::string zipped;
+  };
+
+  /// `key` tells the pages of one path apart.
+  HttpResponse serve(const HttpRequest& request, const std::string& key, LocalTime now,
+                     const std::function<std::string()>& render);
+  HttpResponse feed_page(const HttpRequest& request, const Snapshots& feeds, const Snapshot& feed,
+                         LocalTime now);
+  [[nodiscard]] Json overview(const Snapshots& feeds, bool own_only) const;
+  [[nodiscard]] bool may_see_tokens(const HttpRequest& request) const;
+  [[nodiscard]] static HttpResponse file(std::string_view path);
+
+  StatusSettings settings_;
+  std::map<std::string, Page> pages_;
+  OtherPorts others_;
+};
+
+}  // namespace lockstep
