@@ -1151,6 +1151,7 @@ TEST_F(AsRunTest, NorIfTheLeaderRepeatsThatASiteIsOwedInTheTurnInWhichItDropsThe
                       entry("lima", kPlayedEntry, 0s, 8800ms),
                       claim(kOwedEntry, 10s, "lima", "lima"),
                       claim(kDroppedEntry, 10s),
+                      claim(kExcludedEntry, 10s, "lima"),
                       claim(kOwedEntry, 40s, "lima", "lima"),
                       entry("main", kOnAirEntry, 40s, 50s),
                       entry("lima", kPlayedEntry, 41s, 50s)};

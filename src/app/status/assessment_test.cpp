@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "app/status/metrics.h"
 #include "app/status/status_json.h"
 #include "app/status/test_snapshots.h"
 #include "app/status/wording.h"
@@ -21,8 +22,6 @@ std::vector<std::string> alarms_of(const Snapshot& snapshot) {
   for (const Alarm& alarm : assess(snapshot).alarms) texts.push_back(alarm.text);
   return texts;
 }
-
-bool succeeds(const std::string& command) { return std::system(command.c_str()) == 0; }
 
 TEST(Assessment, AHealthyClusterRaisesNothing) {
   const Assessment assessment = assess(healthy_cluster(4, 60));

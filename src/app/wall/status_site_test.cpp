@@ -23,6 +23,8 @@ using testing::StartsWith;
 
 const Address kAnyLoopbackPort = Address::v4(0x7f000001, 0);
 
+bool succeeds(const std::string& command) { return std::system(command.c_str()) == 0; }
+
 /// A status port that shows one snapshot for ever.
 struct ServedSnapshot {
   explicit ServedSnapshot(Snapshot shown) : snapshot(std::move(shown)) {}

@@ -13,18 +13,18 @@ constexpr Duration kTimeToJoin = 10s;
 
 void append(Runs& runs, const Runs& more) { runs.insert(runs.end(), more.begin(), more.end()); }
 
-/// The seams in which numbers show that frames are lacking, with no gap to tell of them.
+/// The slivers in which numbers show that frames are lacking, with no gap to tell of them.
 Spans skips_in(const Coverage& coverage) {
   const Spans gaps = spans_of(coverage.gaps);
   std::vector<Span> skips;
   for (size_t index = 1; index < coverage.played.size(); ++index) {
     const Run& before = coverage.played[index - 1];
     const Run& after = coverage.played[index];
-    const Span seam{before.span.to, after.span.from};
+    const Span sliver{before.span.to, after.span.from};
     if (before.is_numbered() && after.is_numbered() && after.epoch == before.epoch &&
-        after.first > before.last + 1 && seam.length() <= kSeam &&
-        !gaps.meets({seam.from - kSeam, seam.to + kSeam})) {
-      skips.push_back(seam);
+        after.first > before.last + 1 && sliver.length() <= kSliver &&
+        !gaps.meets({sliver.from - kSliver, sliver.to + kSliver})) {
+      skips.push_back(sliver);
     }
   }
   return Spans(std::move(skips));
@@ -126,7 +126,7 @@ SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const S
   }
   // What one host lacks is the site's loss only once the others have had their say.
   const Span untold{slowest < furthest ? slowest - kDoubt : slowest, kAllTime.to};
-  unknown = unknown.longer_than(kSeam) | untold;
+  unknown = unknown.longer_than(kSliver) | untold;
   whole.frames = overlay(std::move(parts));
   whole.frames.gaps = outside(whole.frames.gaps, unknown);
   whole.stalls = outside(whole.stalls, unknown);
@@ -151,12 +151,12 @@ Spans Accountant::on_air_for(const Hosts& hosts) const {
   for (const auto& [name, host] : hosts) {
     for (const auto& [id, boot] : host->boots) append(runs, axis_.place(boot.frames.played));
   }
-  return (air_.owed | (air_.between_runs(std::move(runs)) & air_.untold)).closed(kSeam);
+  return (air_.owed | (air_.between_runs(std::move(runs)) & air_.untold)).closed(kSliver);
 }
 
 Accountant::Debt Accountant::debt_of(const HostRecord& host, const Playback& playback,
                                      const Entitlement& entitlement, const Spans& on_air) const {
-  const Spans due = (on_air | playback.unheard).closed(kSeam) - entitlement.excused -
+  const Spans due = (on_air | playback.unheard).closed(kSliver) - entitlement.excused -
                     entitlement.away - air_.off_air - Span{host.told_until, kAllTime.to};
   const Spans played = spans_of(playback.frames.played);
   std::vector<Span> waits;
@@ -173,12 +173,12 @@ Accountant::Debt Accountant::debt_of(const HostRecord& host, const Playback& pla
 // A host with no entries was down, unless it had no time to make them or the sources have lost
 // theirs too. Then it may have played what its twin missed.
 Spans Accountant::may_have_played(const HostRecord& host, const Playback& playback) const {
-  const Spans recorded = (playback.frames.time() | spans_of(playback.stalls)).closed(kSeam);
+  const Spans recorded = (playback.frames.time() | spans_of(playback.stalls)).closed(kSliver);
   std::vector<Span> spans;
   for (const auto& [id, boot] : host.boots) {
     if (!boot.untold) continue;
     Span& span = spans.emplace_back(axis_.place(boot.untold->span, boot.untold->dating));
-    const auto next = recorded.after(span.from + kSeam);
+    const auto next = recorded.after(span.from + kSliver);
     if (next != recorded.end()) span.to = std::min(span.to, next->from);
   }
   return Spans(std::move(spans)) | (air_.lost - playback.frames.time());
@@ -206,12 +206,12 @@ Account Accountant::settle(Playback playback, const Debt& debt, const Span& date
   const Spans played = spans_of(frames.played);
   const Spans missed = spans_of(frames.gaps) - played;
   const Spans recorded = played | missed;
-  const Spans seamless = recorded.closed(kSeam);
+  const Spans seamless = recorded.closed(kSliver);
   const Spans absent =
-      (debt.owed - seamless).longer_than(kSeam) | ((debt.owed & skips_in(frames)) - recorded);
-  const Spans joining = (debt.joining - seamless).longer_than(kSeam);
-  const Spans seams = (debt.owed | debt.joining) - recorded - absent - joining;
-  const Spans owed = (debt.owed | debt.joining | recorded) - seams;
+      (debt.owed - seamless).longer_than(kSliver) | ((debt.owed & skips_in(frames)) - recorded);
+  const Spans joining = (debt.joining - seamless).longer_than(kSliver);
+  const Spans slivers = (debt.owed | debt.joining) - recorded - absent - joining;
+  const Spans owed = (debt.owed | debt.joining | recorded) - slivers;
 
   // A frame belongs to the span that holds its own date.
   const Spans asked = moments_in(frames.played, dates) | (moments_in(frames.gaps, dates) - played) |

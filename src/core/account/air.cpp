@@ -35,7 +35,7 @@ Spans broken_off(const Spells& spells, const Axis& axis, const Spans& told,
 
 Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
     : unsettled(axis.when(unsettled_dates)),
-      published(axis.place(feed.on_air).closed(kSeam)),
+      published(axis.place(feed.on_air).closed(kSliver)),
       slate(axis.place(feed.slate)),
       watched(axis.place(feed.on_air) | axis.place(feed.no_input)),
       led(watched | axis.place(feed.off_air)),
@@ -45,7 +45,7 @@ Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
   const Spans pauses = axis.place(feed.no_input) | axis.place(feed.heard_no_input);
   no_input = pauses - disproved(pauses);
   // Either of two sources that disagree may be the one that was cut off. The edges show which.
-  const Spans followed = axis.place(feed.played_by_any).closed(kSeam);
+  const Spans followed = axis.place(feed.played_by_any).closed(kSliver);
   off_air = off_air - disproved(off_air.where([&](const Span& span) {
               return !(span & followed).longer_than(kUnseenPause).empty();
             }));
@@ -62,21 +62,21 @@ Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
              silences.where(was_resumed(published));
 
   const Runs played = axis.place(feed.played.played);
-  const Spans known = (published | spans_of(played)).closed(kSeam);
-  const Spans on_air = (known | expected).closed(kSeam);
+  const Spans known = (published | spans_of(played)).closed(kSliver);
+  const Spans on_air = (known | expected).closed(kSliver);
   // An edge that is shut down after the last frame is not absent from anything.
   owed = on_air | pauses.where(was_resumed(on_air));
   // Without a source's record, a time when a site had no right would look like an absence.
   if (!published.empty() || !expected.empty()) {
     owed = owed | between_runs(played);
     lost = known - published;
-    const Spans covered = (published | no_input | off_air).closed(kSeam);
+    const Spans covered = (published | no_input | off_air).closed(kSliver);
     untold = (on_air | covered.hull()) - covered;
     unknown = (untold - known).where([this](const Span& span) {
-      return no_input.meets({span.from - kSeam, span.from});
+      return no_input.meets({span.from - kSliver, span.from});
     });
   }
-  owed = owed.closed(kSeam) - unsettled;
+  owed = owed.closed(kSliver) - unsettled;
 }
 
 Spans Air::between_runs(Runs runs) const {

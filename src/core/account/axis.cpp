@@ -37,7 +37,7 @@ struct Timeline {
     return id != 0 && other.id != 0 && std::ranges::any_of(played, [&](const auto& host) {
              const auto same = other.played.find(host.first);
              return same != other.played.end() &&
-                    (Spans(host.second, kSeam) & Spans(same->second, kSeam)).total() > kSeam;
+                    (Spans(host.second, kSliver) & Spans(same->second, kSliver)).total() > kSliver;
            });
   }
 };

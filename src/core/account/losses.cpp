@@ -89,7 +89,7 @@ Runs cost_of(Stalls stalls, const Runs& numbers, const Run* next, const Spans& p
   // that were logged at once came before the pause.
   const Spans silent = whole - made;
   const Duration lacking = from_seconds(std::min(-spare, to_seconds(silent.total())));
-  const bool came_first = numbers.front().span.from < whole.hull().from + kSeam;
+  const bool came_first = numbers.front().span.from < whole.hull().from + kSliver;
   return spread(numbers, made | (came_first ? first_of(silent, lacking)
                                             : silent - first_of(silent, silent.total() - lacking)));
 }
@@ -154,7 +154,7 @@ Spans unheard_in(Stalls stalls, const Air& air) {
   const auto hears_nobody = [](const Stall& stall) { return is_unheard(stall.run.cause); };
   const Spans unheard =
       time_of(stalls, hears_nobody) & (time_of(stalls, &Stall::is_pause) | air.unknown);
-  return ((unheard & Span{kAllTime.from, air.owed.hull().to}) - air.no_input).longer_than(kSeam);
+  return ((unheard & Span{kAllTime.from, air.owed.hull().to}) - air.no_input).longer_than(kSliver);
 }
 
 Runs as_gaps(Stalls stalls, const Air& air, const Spans& left_out) {

@@ -32,7 +32,7 @@ Claims claims_about(const std::string& name, const FeedRecord& feed, const Axis&
     for (const Entry& claim : found->second) {
       const Entry*& held = claims[start_of(claim, axis, air)];
       // A drop is the last thing that a source says in its turn.
-      if (held == nullptr || held->kind != kDroppedEntry || claim.kind != kOwedEntry) held = &claim;
+      if (held == nullptr || held->kind != kDroppedEntry) held = &claim;
     }
   }
   return claims;
@@ -74,7 +74,7 @@ Spans time_away(const Claims& claims, const Axis& axis, const Air& air, const Ho
   std::string_view posted_at;
   UtcTime reached{};
   for (const auto& [at, claim] : claims) {
-    if (claim->subject.empty() || std::exchange(posted_at, claim->message) == claim->message)
+    if (claim->kind == kRollCallEntry || std::exchange(posted_at, claim->message) == claim->message)
       continue;
     // The frames that a host plays just after it has come to a site were captured before.
     reached = std::max(reached, claim->kind == kOwedEntry ? at - claim->latency() : at);

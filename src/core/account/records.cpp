@@ -18,12 +18,12 @@ void add_piece(Spells& spells, const Spell& piece) {
   spells.back().goes_on = piece.goes_on;
 }
 
-/// For entries that overlap, or leave seams.
+/// For entries that overlap, or leave slivers.
 void add_roughly(Spells& spells, const Entry& entry) {
   if (!spells.empty() && spells.back().dating.timeline == entry.dating.timeline) {
     Span& last = spells.back().span;
     const Span span = entry.span().moved(entry.dating.step_to(spells.back().dating));
-    if (span.from <= last.to + kSeam && span.to + kSeam >= last.from) {
+    if (span.from <= last.to + kSliver && span.to + kSliver >= last.from) {
       last = {std::min(last.from, span.from), std::max(last.to, span.to)};
       return;
     }

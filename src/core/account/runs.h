@@ -12,7 +12,7 @@ namespace lockstep {
 
 /// Times that a source or an edge has estimated may be this far out, so a shorter hole between two
 /// entries means nothing.
-inline constexpr Duration kSeam = 250ms;
+inline constexpr Duration kSliver = 250ms;
 
 /// Frames in a row that were all played, or all missed for one cause. They are taken to be evenly
 /// spaced.
@@ -60,8 +60,8 @@ struct Coverage {
   /// Takes an entry of either kind, as runs without holes. Played frames that follow on join one
   /// run of up to `longest`, or a month at a thousand sites would fill the memory.
   void add(const Entry& entry, Duration longest);
-  /// Without its seams.
-  [[nodiscard]] Spans time() const { return (spans_of(played) | spans_of(gaps)).closed(kSeam); }
+  /// Without its slivers.
+  [[nodiscard]] Spans time() const { return (spans_of(played) | spans_of(gaps)).closed(kSliver); }
 
   Runs played;
   Runs gaps;

@@ -34,10 +34,10 @@ class Spans {
   Spans() = default;
   // NOLINTNEXTLINE(*-explicit-con*): a span is a set of times.
   Spans(const Span& span) { append(span); }
-  /// Spans with no more than `seam` between them become one.
-  explicit Spans(std::vector<Span> spans, Duration seam = {}) {
+  /// Spans with no more than `sliver` between them become one.
+  explicit Spans(std::vector<Span> spans, Duration sliver = {}) {
     std::ranges::sort(spans);
-    for (const Span& span : spans) append(span, seam);
+    for (const Span& span : spans) append(span, sliver);
   }
 
   [[nodiscard]] auto begin() const { return spans_.begin(); }
@@ -61,8 +61,8 @@ class Spans {
     return total;
   }
 
-  /// With the holes of up to `seam` filled in.
-  [[nodiscard]] Spans closed(Duration seam) const { return Spans(spans_, seam); }
+  /// With the holes of up to `sliver` filled in.
+  [[nodiscard]] Spans closed(Duration sliver) const { return Spans(spans_, sliver); }
   [[nodiscard]] Spans where(const auto& test) const {
     Spans some;
     std::ranges::copy_if(spans_, std::back_inserter(some.spans_), test);
@@ -78,9 +78,9 @@ class Spans {
   friend Spans operator-(const Spans& one, const Spans& other);
 
  private:
-  void append(const Span& span, Duration seam = {}) {
+  void append(const Span& span, Duration sliver = {}) {
     if (span.to <= span.from) return;
-    if (empty() || span.from > spans_.back().to + seam) spans_.push_back(span);
+    if (empty() || span.from > spans_.back().to + sliver) spans_.push_back(span);
     spans_.back().to = std::max(spans_.back().to, span.to);
   }
 
