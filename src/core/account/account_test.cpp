@@ -43,43 +43,50 @@ Entry entry_of(std::string_view kind, Duration from, Duration to, std::string_vi
           .frame_time = kFrame};
 }
 
-/// Its entries agree with nothing, not even with each other, as those of a faulty node might not.
+using Words = std::vector<std::string_view>;
+
+/// They agree with nothing, not even with each other, as those of a faulty node might not.
+std::vector<Entry> random_entries(Random& random, const Words& kinds, const Words& subjects) {
+  const auto pick = [&](const Words& words) { return words.at(random.below(words.size())); };
+  std::vector<Entry> entries;
+  Duration step{};
+  std::uint32_t timeline = 1;
+  for (Duration at = 1s; at < 2min;) {
+    const Duration from = at + (random.chance(0.3) ? from_seconds(random.between(-1, 8)) : 0s);
+    at = from + from_seconds(random.between(0, random.chance(0.5) ? 1 : 10));
+    if (random.chance(0.03)) step = from_seconds(random.between(-100, 100));
+    if (random.chance(0.02)) ++timeline;
+    Entry& entry = entries.emplace_back(entry_of(pick(kinds), from, at, pick(subjects)));
+    entry.shift(step);
+    entry.dating = {timeline, entry.dating.offset + step};
+    entry.epoch = timeline;
+    entry.timed = random.chance(0.1);
+    entry.is_pause = random.chance(0.3);
+    if (random.chance(0.5)) entry.untold = kEntryPeriod;
+    if (entry.kind == kOwedEntry) entry.message = pick({"oslo", "oslo", "oslo", "rome"});
+    if (entry.counts_frames() && random.chance(0.2)) entry.output = "decoder";
+  }
+  return entries;
+}
+
 Record random_record(Random& random) {
-  const auto pick = [&](const auto& list) { return list.at(random.below(list.size())); };
   const auto format = static_cast<std::uint8_t>(3 + random.below(2));
   Record record;
-  const auto tell = [&](const std::string& node, const auto& kinds, const auto& subjects) {
-    Duration step{};
-    std::uint32_t timeline = 1;
+  const auto tell = [&](const std::string& node, const Words& kinds, const Words& subjects) {
     std::uint32_t boot = 0;
-    for (Duration at = 0s; at < 2min;) {
-      const Duration from = at + (random.chance(0.3) ? from_seconds(random.between(-1, 8)) : 0s);
-      at = from + from_seconds(random.between(0, random.chance(0.5) ? 1 : 10));
-      if (from < 0s) continue;
-      if (random.chance(0.03)) step = from_seconds(random.between(-100, 100));
-      timeline += random.chance(0.02) ? 1 : 0;
-      boot += random.chance(0.1) ? 1 : 0;
-      Entry entry = entry_of(pick(kinds), from, at, pick(subjects));
-      entry.shift(step);
-      entry.dating = {timeline, entry.dating.offset + step};
-      entry.epoch = timeline;
+    for (Entry& entry : random_entries(random, kinds, subjects)) {
       entry.format = format;
-      entry.timed = random.chance(0.1);
-      entry.is_pause = random.chance(0.3);
-      entry.untold = random.chance(0.5) ? kEntryPeriod : 0s;
-      if (entry.kind == kOwedEntry) entry.message = random.chance(0.8) ? "oslo" : "rome";
-      if (entry.counts_frames() && random.chance(0.2)) entry.output = "decoder";
-      record.add(node, node == "main" ? "" : random.chance(0.95) ? "oslo" : "rome", entry, boot);
+      if (random.chance(0.1)) ++boot;
+      const char* site = random.chance(0.95) ? "oslo" : "rome";
+      record.add(node, node == "main" ? "" : site, entry, boot);
     }
   };
-  tell("main", std::array{kOnAirEntry, kOnAirEntry, kNoInputEntry, kOffAirEntry, kDueEntry},
-       std::array{std::string_view(), kSlate});
-  tell("main", std::array{kOwedEntry, kOwedEntry, kOwedEntry, kExcludedEntry},
-       std::array{"a", "b"});
+  tell("main", {kOnAirEntry, kOnAirEntry, kNoInputEntry, kOffAirEntry, kDueEntry}, {"", kSlate});
+  tell("main", {kOwedEntry, kOwedEntry, kOwedEntry, kExcludedEntry}, {"a", "b"});
   for (const char* host : {"a", "b"}) {
-    tell(host, std::array{kPlayedEntry, kPlayedEntry, kGapEntry, kStalledEntry},
-         std::array{to_string(Cause::kCutOff), to_string(Cause::kNoInput),
-                    to_string(Cause::kDamaged), to_string(Cause::kSourceChanged)});
+    tell(host, {kPlayedEntry, kPlayedEntry, kGapEntry, kStalledEntry},
+         {to_string(Cause::kCutOff), to_string(Cause::kNoInput), to_string(Cause::kDamaged),
+          to_string(Cause::kSourceChanged)});
   }
   return record;
 }

@@ -208,6 +208,10 @@ void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
     }
     runs.take(now_, finished_);
   }
+  close_outputs_but(outputs);
+}
+
+void OwnEntries::close_outputs_but(std::span<const OutputDeliveries> outputs) {
   for (auto output = outputs_.begin(); output != outputs_.end();) {
     auto& [name, its] = *output;
     if (std::ranges::count(outputs, name, &OutputDeliveries::output) > 0) {

@@ -74,6 +74,7 @@ class OwnEntries {
   void note_waiting(const NodeStatus& status);
   void take_gaps();
   void take_deliveries(std::span<const OutputDeliveries> outputs);
+  void close_outputs_but(std::span<const OutputDeliveries> outputs);
   void tell_of_outputs(std::span<const OutputDeliveries> outputs);
   void tell(std::string_view kind, std::string_view output, UtcTime at);
   void settle();
