@@ -17,7 +17,7 @@ would differ, and a receiver that merges the two could rebuild wrong bytes from 
 ## FEC never delays a frame
 
 It could follow the frame on the same thread. But that thread plays other outputs' frames too, or has their priority, and a keyframe's
-FEC is hundreds of datagrams. So it has a thread below playout's priority. It has its own socket on the media's port as well: on one
+FEC is hundreds of datagrams. So it has a thread whose priority is below those of playout and forwarding. It has its own socket on the media's port as well: on one
 socket, each ICMP answer from a decoder that does not listen for FEC would fail a send of the media.
 
 ## How long an input waits
@@ -40,3 +40,37 @@ Its SSRC is 0, and ffmpeg sends it from other ports than the media. With two enc
 whose sync bytes are all in place. Demanding that an origin first match a whole row would stop that, but under a loss of one datagram in
 every row and column nothing is ever whole. So proof is demanded only while there is reason for doubt: two senders, a third origin,
 another address, or an earlier mismatch.
+
+## Against other makers
+
+Real processes on loopback; the scripts are in `tests/cases/peers`.
+
+| peer | losses | result |
+| --- | --- | --- |
+| from ffmpeg's `prompeg`, 10x5 at 8 Mbps | 416 datagrams: whole rows, strays, and some FEC | 0 of 419 frames missing, and 105 without `fec=1` |
+| the same, 5x5 at 0.6 Mbps | 46 datagrams | 0 missing |
+| to GStreamer's `rtpst2022-1-fecdec`, 6x5, unpaced and paced | 7% in bursts of a row, and strays | All 492 and 378 repaired |
+| a twin that starts 5 s later | | All 792 and 1,029 of its FEC datagrams are the first edge's |
+
+`ffmpeg -re -c copy` pauses for 250 ms between bursts, so even at 8 Mbps the input learns a delay of about 280 ms from it.
+GStreamer gives a repaired datagram the SSRC 0, and I expected its `rtpbin` to take that for another stream. It lost 0 of 300 frames, so our SSRC stays.
+
+## Cost
+
+`bench/fec_cost.py`, 5x5, on a shared machine, in percent of a core. Loopback charges the receiver's work in the kernel to the sender.
+Each figure is the range of two or three runs of 6 s.
+
+| feed | the output's FEC thread | the input's thread, without and with FEC |
+| --- | --- | --- |
+| 1 Mbps | 0.15 to 0.16 | 0.6; 1.0 to 1.3 |
+| 8 Mbps | 0.3 to 0.4 | 0.7 to 0.8; 1.2 to 1.4 |
+| 200 Mbps | 4.2 to 4.7, and 1.1 with `offload` (one run) | 9 to 10; 15 to 17 |
+| 8 Mbps, paced | 0.8 to 0.9 | 3.7 to 3.8; 4.7 |
+| 200 Mbps, paced | 12 to 14 | 35 to 37; 43 to 48 |
+
+A paced output first woke the FEC thread for each datagram (1.6 and 18), and the input looked at three sockets for each (6.0 and 56).
+The thread is now woken only when FEC is due, and the FEC's sockets are read every 5 ms.
+
+Eight outputs of 50 Mbps with 4x4, on one core, logged no gap and no late frame in two runs. Without FEC they logged 32 and 2 such lines, probably since
+seven had no listener, and the FEC's socket was not there to take the ICMP answers. A paced output of 200 Mbps takes over 80% of a core without FEC.
+On that one core the edge logged 0 and 3 such lines without FEC, and 2 and 0 with it (12 before the changes above). On two cores it logged none in two runs.

@@ -58,7 +58,7 @@ void Decoder::add(io::Chunk datagram) {
   }
   const std::optional<Place> place = is_media ? follow(datagram, *packet) : std::nullopt;
   if (place) known_.emplace(*place, Known{now, datagram.bytes});
-  hold(place.value_or(newest_), std::move(datagram));
+  hold(place ? std::max(*place, stream_->first) : newest_, std::move(datagram));
   if (place) repair_around(now, *place);
 }
 
@@ -92,14 +92,15 @@ std::optional<Decoder::Place> Decoder::follow(const io::Chunk& datagram,
 }
 
 void Decoder::begin_stream(LocalTime now, const io::RtpPacket& packet) {
+  // The leap keeps the places of the two streams apart, and is no loss to wait for.
+  newest_ += 2 * kMostApart;
   stream_ = {.source = packet.source,
              .payload_type = packet.payload_type,
              .sequence = packet.sequence,
+             .first = newest_,
              .began = now,
              .heard = now,
              .resumed = now};
-  // The leap keeps the places of the two streams apart, and is no loss to wait for.
-  newest_ += 2 * kMostApart;
   known_.clear();
   pending_.clear();
   origins_.clear();
@@ -233,7 +234,7 @@ bool Decoder::rebuild(LocalTime now, Place place, const Parity& parity) {
     newest_ = place;
     stream_->sequence = sequence;
   }
-  if (place > released_) {
+  if (place > std::max(released_, stream_->first)) {
     rebuilt_.emplace(place, now);
     hold(place, {.arrived = now, .bytes = *std::move(datagram)});
   }
@@ -242,12 +243,14 @@ bool Decoder::rebuild(LocalTime now, Place place, const Parity& parity) {
 
 bool Decoder::hears_fec(LocalTime now) const { return fec_heard_ > now - kFecGoneAfter; }
 
+bool Decoder::is_waiting() const {
+  const Place lacking = held_.empty() ? 0 : held_.begin()->first - released_ - 1;
+  return lacking > 0 && lacking < kMostApart;
+}
+
 LocalTime Decoder::next_wake() const {
   if (held_.empty()) return kNever;
-  const auto& [place, first] = *held_.begin();
-  const Place lacking = place - released_ - 1;
-  const bool waits = lacking > 0 && lacking < kMostApart;
-  return first.arrived + (waits ? kMostHeldBack : 0s);
+  return held_.begin()->second.arrived + (is_waiting() ? kMostHeldBack : 0s);
 }
 
 void Decoder::advance(LocalTime now) {

@@ -45,6 +45,8 @@ class Decoder {
   void add_fec(LocalTime arrived, const Address& from, ByteView datagram);
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const;
+  /// Whether advance() would begin by giving up a lost datagram.
+  [[nodiscard]] bool gives_up_by(LocalTime now) const { return is_waiting() && next_wake() <= now; }
 
   [[nodiscard]] Duration delay() const { return delay_; }
   /// Where the delay is heading.
@@ -63,6 +65,8 @@ class Decoder {
     std::uint8_t payload_type = 0;
     /// Of its newest datagram.
     std::uint16_t sequence = 0;
+    /// Its first datagram may mark a new sender, so nothing is passed on before that.
+    Place first = 0;
     LocalTime began{};
     LocalTime heard{};
     /// When it last paused for so long that the wait for FEC says nothing about the next.
@@ -95,6 +99,7 @@ class Decoder {
     LocalTime failed = kLongAgo;
   };
 
+  [[nodiscard]] bool is_waiting() const;
   [[nodiscard]] Place place_of(std::uint16_t sequence) const;
   /// Nothing for a stray datagram of another stream or count, while this one goes on.
   std::optional<Place> follow(const io::Chunk& datagram, const io::RtpPacket& packet);

@@ -3,6 +3,15 @@
 #include "core/ts/packet.h"
 
 namespace lockstep::fec {
+namespace {
+
+/// The first count from `number` on that ends in the header's sequence number.
+DatagramNumber aligned(DatagramNumber number, const io::RtpHeader& header) {
+  return number +
+         static_cast<std::uint16_t>(ts::big_endian(ByteView(header).subspan(2, 2)) - number);
+}
+
+}  // namespace
 
 bool Encoder::Group::add(DatagramNumber number, bool is_first, const io::RtpHeader& header,
                          ByteView payload) {
@@ -21,8 +30,13 @@ bool Encoder::Group::add(DatagramNumber number, bool is_first, const io::RtpHead
   return true;
 }
 
+bool Encoder::has_fec_after(DatagramNumber number, const io::RtpHeader& header) const {
+  number = aligned(number, header);
+  return number % matrix_.rows == 0 || (matrix_.has_row_fec && (number + 1) % matrix_.columns == 0);
+}
+
 void Encoder::add(DatagramNumber number, const io::RtpHeader& header, ByteView payload, Due& due) {
-  number += static_cast<std::uint16_t>(ts::big_endian(ByteView(header).subspan(2, 2)) - number);
+  number = aligned(number, header);
   const DatagramNumber matrix = number / matrix_.size();
   const unsigned row = number % matrix_.size() / matrix_.columns;
   const unsigned column = number % matrix_.columns;

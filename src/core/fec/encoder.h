@@ -30,6 +30,8 @@ class Encoder {
   /// Takes a datagram that has been sent, and appends the FEC that should follow it. `number` is
   /// its count, which may differ from the header's sequence number by any constant.
   void add(DatagramNumber number, const io::RtpHeader& header, ByteView payload, Due& due);
+  /// Whether FEC is to follow that datagram, if none is missing. Any thread may ask.
+  [[nodiscard]] bool has_fec_after(DatagramNumber number, const io::RtpHeader& header) const;
 
  private:
   /// A row or a column that is being filled.

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <cstring>
 #include <set>
 
 #include "core/base/random.h"
@@ -19,20 +20,24 @@ Bytes media(DatagramNumber number, std::uint32_t stream = 1, std::uint32_t sourc
   const io::RtpHeader header = io::rtp_header(number, (number * 100) + random.below(9000), source);
   Bytes datagram(header.begin(), header.end());
   for (size_t packets = random.chance(0.2) ? 1 + random.below(6) : 7; packets > 0; --packets) {
+    const std::uint64_t word = random.next();
     datagram.push_back(ts::kSyncByte);
-    for (size_t at = 1; at < ts::kPacketBytes; ++at) datagram.push_back(random.next());
+    datagram.resize(datagram.size() + ts::kPacketBytes - 1, word >> 56U);
+    std::memcpy(&datagram.end()[-8], &word, sizeof word);
   }
   if (random.chance(0.1)) datagram[1] |= 0x80U;
   return datagram;
 }
 
 /// The columns first.
-std::vector<Bytes> fec_after(Encoder& encoder, DatagramNumber number, ByteView datagram) {
+std::vector<Bytes> fec_after(Encoder& encoder, DatagramNumber number, ByteView datagram,
+                             bool follows_gap = false) {
   io::RtpHeader header{};
   std::ranges::copy(datagram.first(header.size()), header.begin());
   Encoder::Due due;
   encoder.add(number, header, datagram.subspan(header.size()), due);
   std::ranges::move(due.rows, std::back_inserter(due.columns));
+  EXPECT_TRUE(due.columns.empty() || encoder.has_fec_after(number, header) || follows_gap);
   return due.columns;
 }
 
@@ -249,6 +254,16 @@ TEST(Fec, FollowsASenderThatCountsAfreshAndMixesNothingOfItsTwoRuns) {
   }
 }
 
+TEST(Fec, NothingThatIsRepairedOrLateOvertakesASendersFirstDatagram) {
+  Link link({5, 5}, 100ms);
+  link.next = 1000;
+  link.play(50, [](DatagramNumber number) { return number == 1000; });
+  link.arrive(media(999));
+  const std::vector<Bytes> got = link.finish();
+  EXPECT_TRUE(got.front() == media(1001));
+  EXPECT_EQ(got.size(), 50);
+}
+
 TEST(Fec, WithoutFecALossIsGivenUpAndWhatIsNotRtpPasses) {
   Link link({5, 5});
   link.fec_loss = 1;
@@ -275,7 +290,7 @@ TEST(Fec, TwoEdgesSendTheSameWheneverEachStartedAndWhateverEachMissed) {
       const std::vector<Bytes> fec = fec_after(first, number, datagram);
       all.merge(set_of(fec));
       if (number < second_begins || (number >= gap && number < gap_ends)) continue;
-      const std::vector<Bytes> twins = fec_after(second, number, datagram);
+      const std::vector<Bytes> twins = fec_after(second, number, datagram, number == gap_ends);
       for (const Bytes& one : twins) ASSERT_TRUE(all.contains(text_of(one))) << "seed " << seed;
       if (number >= gap_ends + (3 * matrix.size())) {
         ASSERT_TRUE(twins == fec) << "seed " << seed;

@@ -7,13 +7,15 @@ namespace {
 
 /// So that a flood cannot keep the media waiting.
 constexpr int kMostReadAtOnce = 4096;
+/// A paced feed wakes the reader for each datagram, and a look at each port costs as much again.
+constexpr Duration kReadEvery = 5ms;
 constexpr Duration kReportEvery = 500ms;
 constexpr Duration kCountEvery = 1min;
 
 }  // namespace
 
-FecReceiver::FecReceiver(const StreamUrl& url, const Place& place, const UdpSocket& media,
-                         Worker& worker, ChunkHandler deliver)
+FecReceiver::FecReceiver(const StreamUrl& url, const Place& place, Worker& worker,
+                         ChunkHandler deliver)
     : place_(place),
       worker_(worker),
       decoder_(url.fec_delay, [this, deliver = std::move(deliver)](Chunk chunk) {
@@ -25,16 +27,15 @@ FecReceiver::FecReceiver(const StreamUrl& url, const Place& place, const UdpSock
         delivered_at_ = chunk.arrived;
         deliver(std::move(chunk));
       }) {
-  sockets_.add(media.descriptor());
   for (const std::uint16_t offset : {fec::kRowPortOffset, fec::kColumnPortOffset}) {
     if (offset > url.fec->last_port_offset()) continue;
     Place for_fec = place;
     for_fec.own.port += offset;
-    sockets_.add(ports_.emplace_back(url, for_fec).socket.descriptor());
+    ports_.emplace_back(url, for_fec);
   }
 }
 
-void FecReceiver::advance(LocalTime now) {
+void FecReceiver::read_fec() {
   for (Port& port : ports_) {
     for (int count = 0; count < kMostReadAtOnce; ++count) {
       const ReceivedDatagram* datagram = port.receiver.next();
@@ -42,6 +43,14 @@ void FecReceiver::advance(LocalTime now) {
       if (place_.sender && datagram->from.ip != place_.sender->ip) continue;
       decoder_.add_fec(datagram->arrived, datagram->from, datagram->bytes);
     }
+  }
+}
+
+void FecReceiver::advance(LocalTime now) {
+  // No loss is given up while its FEC waits in a socket.
+  if (now >= next_read_ || decoder_.gives_up_by(now)) {
+    next_read_ = now + kReadEvery;
+    read_fec();
   }
   decoder_.advance(now);
   if (now >= next_report_) report(now);

@@ -6,7 +6,6 @@
 
 #include "core/fec/decoder.h"
 #include "os/io/worker.h"
-#include "os/net/poll_set.h"
 #include "os/net/udp_receiver.h"
 
 namespace lockstep::io {
@@ -14,13 +13,11 @@ namespace lockstep::io {
 class FecReceiver {
  public:
   /// Throws if a port cannot be opened.
-  FecReceiver(const StreamUrl& url, const Place& place, const UdpSocket& media, Worker& worker,
-              ChunkHandler deliver);
+  FecReceiver(const StreamUrl& url, const Place& place, Worker& worker, ChunkHandler deliver);
 
-  /// Readable when `media` or an FEC port is.
-  [[nodiscard]] int descriptor() const { return sockets_.descriptor(); }
   fec::Decoder& decoder() { return decoder_; }
-  /// Reads the FEC, passes on what is due by `now`, and warns of trouble.
+  /// Reads the FEC, passes on what is due by `now`, and warns of trouble. Nothing waits on its
+  /// ports, since media follows, so call this at least every 20 ms.
   void advance(LocalTime now);
   /// To follow "listening on 127.0.0.1:5000". It may be empty.
   [[nodiscard]] std::string describe() const;
@@ -33,12 +30,12 @@ class FecReceiver {
     UdpReceiver receiver{socket};
   };
 
+  void read_fec();
   void report(LocalTime now);
 
   Place place_;
   Worker& worker_;
   std::deque<Port> ports_;
-  PollSet sockets_;
   fec::Decoder decoder_;
   /// Since when the feed has come without FEC.
   LocalTime unprotected_since_ = kNever;
@@ -47,6 +44,7 @@ class FecReceiver {
   /// How many repairs the log has named.
   std::uint64_t counted_ = 0;
   LocalTime next_count_ = kLongAgo;
+  LocalTime next_read_ = kLongAgo;
   LocalTime next_report_ = kLongAgo;
 };
 

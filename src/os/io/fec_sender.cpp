@@ -12,6 +12,8 @@ namespace {
 
 /// Beyond this the thread is starved, and frames go without FEC.
 constexpr size_t kMostQueuedBytes = 2 * kMaxFrameBytes;
+/// Up to 80 Mbps this is less than a row takes, within which the standard wants its FEC.
+constexpr Duration kWakeAtMostEvery = 500us;
 
 /// The kernel gives a port's ICMP errors to the socket that was bound last. So a decoder that does
 /// not listen for FEC fails no send of the media.
@@ -52,12 +54,18 @@ void FecSender::add(const Piece& piece, size_t bytes) {
     queued_bytes_ += bytes;
     queue_.push_back(std::move(sent));
   }
+  // A paced output comes here for each datagram, and waking the thread costs more than the FEC.
+  is_fec_due_ |= piece.frame || encoder_.has_fec_after(*piece.first_number, headers.front());
+  if (!is_fec_due_ || (!piece.frame && std::chrono::abs(piece.due - rung_at_) < kWakeAtMostEvery))
+    return;
+  is_fec_due_ = false;
+  rung_at_ = piece.due;
   doorbell_.ring();
 }
 
 void FecSender::run() {
   pthread_setname_np(pthread_self(), "fec");
-  raise_priority(Priority::kForwarding);
+  raise_priority(Priority::kFec);
   std::vector<Sent> taken;
   for (bool is_last = false; !is_last; taken.clear()) {
     pollfd rung{.fd = doorbell_.fd(), .events = POLLIN};
@@ -70,6 +78,9 @@ void FecSender::run() {
       queued_bytes_ = 0;
     }
     for (const Sent& sent : taken) protect(sent);
+    send(due_.rows, fec::kRowPortOffset);
+    send(due_.columns, fec::kColumnPortOffset);
+    sender_.flush();
   }
 }
 
@@ -81,9 +92,6 @@ void FecSender::protect(const Sent& sent) {
     encoder_.add(number++, header, payload, due_);
     rest = rest.subspan(payload.size());
   }
-  send(due_.rows, fec::kRowPortOffset);
-  send(due_.columns, fec::kColumnPortOffset);
-  sender_.flush();
 }
 
 void FecSender::send(std::vector<Bytes>& datagrams, std::uint16_t port_offset) {

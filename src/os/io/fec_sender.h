@@ -1,8 +1,8 @@
 #pragma once
 
-// Sends an RTP output's SMPTE 2022-1 FEC. It has a thread of its own, below playout's priority, and
-// a socket of its own, so that neither its work nor its datagrams stand between any output's frame
-// and the kernel.
+// Sends an RTP output's SMPTE 2022-1 FEC. It has a thread of its own, below forwarding's priority,
+// and a socket of its own, so that neither its work nor its datagrams stand between any output's
+// frame and the kernel.
 
 #include <atomic>
 #include <thread>
@@ -50,6 +50,10 @@ class FecSender {
   UdpSender sender_{socket_};
   fec::Encoder encoder_;
   fec::Encoder::Due due_;
+
+  // For whichever thread has the writer.
+  bool is_fec_due_ = false;
+  LocalTime rung_at_{};
 
   InheritingMutex mutex_;
   std::vector<Sent> queue_;

@@ -27,15 +27,14 @@ class UdpReader {
         socket_(open_socket(url, place_)),
         unwrapper_(deliver) {
     if (!url.fec) return;
-    fec_.emplace(url, place_, socket_, worker,
-                 [this](Chunk chunk) { unwrapper_.add(std::move(chunk)); });
+    fec_.emplace(url, place_, worker, [this](Chunk chunk) { unwrapper_.add(std::move(chunk)); });
   }
 
   void run() {
     report_state();
     raise_priority(Priority::kForwarding);
     while (!worker_.stopping()) {
-      worker_.wait(next_wake(), fec_ ? fec_->descriptor() : socket_.descriptor(), POLLIN);
+      worker_.wait(next_wake(), socket_.descriptor(), POLLIN);
       const LocalTime before_reading = local_now();
       while (const ReceivedDatagram* datagram = receiver_.next()) {
         if (worker_.stopping()) return;

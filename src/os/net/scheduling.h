@@ -9,8 +9,9 @@
 
 namespace lockstep {
 
-/// Real-time priorities. Playout comes before forwarding, which has a second to spare.
-enum class Priority : int { kForwarding = 10, kPlayout = 20 };
+/// Real-time priorities. Playout comes before forwarding, which has a second to spare. An output's
+/// FEC comes last, since no frame needs it.
+enum class Priority : int { kFec = 5, kForwarding = 10, kPlayout = 20 };
 
 /// From then on raise_priority() gives no thread of this process real-time priority.
 void forgo_realtime();
