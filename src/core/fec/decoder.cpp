@@ -46,7 +46,6 @@ void Decoder::add(io::Chunk datagram) {
   if (datagram.join == io::Join::kNewSender) {
     stream_.reset();
     recent_ = io::RecentPackets(10s);
-    if (learns_ && held_.empty()) delay_ = wanted_delay_ = needed_ = 0s;
   }
   const LocalTime now = datagram.arrived;
   const std::optional<io::RtpPacket> packet = io::parse_rtp(datagram.bytes);

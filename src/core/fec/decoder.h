@@ -7,7 +7,8 @@
 // quick costs no latency. But a long hold would pass for a silent encoder, and take the time that
 // the frames need to reach the edges. Where the FEC takes longer than kMostHeldBack, as a large
 // matrix on a slow feed does, every datagram is therefore delayed by the rest, and bears the later
-// time. That delay is learned from the FEC, and never shrinks while the sender lasts.
+// time. That delay is learned from the FEC, and never shrinks, since that would hide as much of an
+// outage.
 //
 // Nothing in an FEC datagram names its stream, and another stream's would rebuild wrong bytes. So
 // each is checked against the datagrams that it protects whenever all of those are here. FEC from

@@ -17,6 +17,7 @@ constexpr Duration kCountEvery = 1min;
 FecReceiver::FecReceiver(const StreamUrl& url, const Place& place, Worker& worker,
                          ChunkHandler deliver)
     : place_(place),
+      stated_delay_(url.latency),
       worker_(worker),
       decoder_(url.fec_delay, [this, deliver = std::move(deliver)](Chunk chunk) {
         if (decoder_.hears_fec(chunk.arrived)) {
@@ -53,6 +54,7 @@ void FecReceiver::advance(LocalTime now) {
     read_fec();
   }
   decoder_.advance(now);
+  worker_.set_learned_delay(decoder_.delay() - stated_delay_);
   if (now >= next_report_) report(now);
 }
 

@@ -34,6 +34,7 @@ class FecReceiver {
   void report(LocalTime now);
 
   Place place_;
+  Duration stated_delay_;
   Worker& worker_;
   std::deque<Port> ports_;
   fec::Decoder decoder_;

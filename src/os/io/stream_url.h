@@ -73,7 +73,8 @@ struct StreamUrl {
   /// takes two more ports and up to half as many bytes again. Turn it on when the encoder sends it,
   /// or the decoder expects it (journal/smpte-fec.md). An input reads the matrix from the FEC.
   std::optional<fec::Matrix> fec;
-  /// By how much an input is delayed for its FEC. Without it, that is learned.
+  /// By how much an input is delayed for its FEC, which is then its `latency` too. Without it, the
+  /// delay is learned.
   std::optional<Duration> fec_delay;
 
   // SRT and RIST.

@@ -130,6 +130,7 @@ void read_udp_options(StreamUrl& url, std::span<const Option> options) {
     }
   }
   check_fec(url, row_fec);
+  if (url.is_input) url.latency = url.fec_delay.value_or(0s);
 }
 
 }  // namespace lockstep::io::url_options
