@@ -73,7 +73,7 @@ An independent check compared the code with librist's source, and with TR-06-1 a
 | A caller took a new port after 6 s of silence, which cost frames each time | It keeps its port. See below |
 | The extension to 32-bit sequence numbers is neither read nor asked by | **Left.** A packet with the extension plays, and a request with it is served by its low 16 bits. So repair reaches back 65,000 packets, which is 3.4 s of the fastest feed. librist and GStreamer reach no further |
 
-Whatever else a peer keeps sending for 6 s without being understood is now logged with the reason, by one function.
+Whatever else a peer keeps sending for 2 s without being understood is now logged with the reason, by one function.
 
 I guessed that an input in a group had the mirror fault, and made it send its requests to the group. But the released program already lost
 nothing from `ristsink` or `ristsender`, which both hear requests at their own addresses, and source-specific multicast would not carry

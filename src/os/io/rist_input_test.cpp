@@ -221,6 +221,33 @@ TEST(RistInput, NamesASenderThatAsksForAUserName) {
   EXPECT_TRUE(input.logs("logs in with a user name"));
 }
 
+TEST(RistInput, NamesASenderThatKeepsSendingWhatIsOfNoUse) {
+  const Bytes frame = ts::TestStream().next_frame();
+  const RtpHeader rtp = rtp_header(1, 0, 6);
+  const Bytes data = ts::joined({{rtp.begin(), rtp.end()}, {frame.begin(), frame.begin() + 1316}});
+  rist::TunnelEntry clear("", 16, 1);
+  rist::TunnelEntry keyed("horse", 16, 1000);
+  const auto copy = [](ByteView bytes) { return Bytes(bytes.begin(), bytes.end()); };
+  struct Case {
+    std::string options;
+    Bytes datagram;
+    std::string reason;
+    std::string place = "127.0.0.1:" + free_port();
+    std::unique_ptr<TestInput> input = std::make_unique<TestInput>("rist://@" + place + options);
+  };
+  const std::array cases{
+      Case{"", {0, 8, 0xcc, 0xe0, 0, 1, 0, 0, 9, 9, 9, 9}, "neither RTP nor RTCP"},
+      Case{"", copy(clear.wrap({}, Bytes{0x80, 201, 0, 1, 0, 0, 0, 6})),
+           "without the report and name"},
+      Case{"?secret=horse", copy(keyed.wrap({}, data)), "no report that shows the same secret"}};
+  const TestSocket sender;
+  EXPECT_TRUE(eventually([&] {
+    for (const Case& one : cases) sender.send(one.place, one.datagram, 2000);
+    return std::ranges::all_of(
+        cases, [](const Case& one) { return one.input->events.count(one.reason) > 0; });
+  }));
+}
+
 TEST(RistInput, WaitsForItsPort) {
   auto squatter = squat();
   TestInput input("rist://@" + squatter->address());

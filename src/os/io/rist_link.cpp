@@ -15,6 +15,8 @@ constexpr size_t kMostPeers = 16;
 constexpr size_t kMostPeersInGroup = 1024;
 constexpr Duration kAnswersWithin = 1s;
 constexpr Duration kTrialLasts = 2s;
+/// Two keep-alives, and many reports.
+constexpr Duration kMakesSenseWithin = 2s;
 constexpr Duration kLongestRoundTrip = 5s;
 constexpr std::string_view kNoAnswer =
     "the peer does not answer; check its address, profile and secret";
@@ -178,11 +180,11 @@ void RistLink::pass_over(const ReceivedDatagram& datagram, std::string_view reas
   const auto peer = peers_.find(datagram.from);
   if (peer != peers_.end() && (peer->second.flow || !url_.is_input)) return;
   std::erase_if(passed_over_, [&](const auto& one) {
-    return datagram.arrived - one.second > 2 * kFirstReportWithin;
+    return datagram.arrived - one.second > 3 * kMakesSenseWithin;
   });
   if (passed_over_.size() < kMostPeers) passed_over_.emplace(datagram.from, datagram.arrived);
   const auto since = passed_over_.find(datagram.from);
-  if (since == passed_over_.end() || datagram.arrived - since->second < kFirstReportWithin) return;
+  if (since == passed_over_.end() || datagram.arrived - since->second < kMakesSenseWithin) return;
   worker_.warn(fmt::format("ignoring {}, which {}", datagram.from.to_string(), reason));
 }
 

@@ -26,8 +26,6 @@ class RistLink {
  public:
   /// The standard asks for a report at least every 100 ms.
   static constexpr Duration kReportEvery = 80ms;
-  /// GStreamer's may come five seconds after its first packet.
-  static constexpr Duration kFirstReportWithin = 6s;
 
   struct Peer {
     Address address;

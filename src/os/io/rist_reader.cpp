@@ -23,6 +23,8 @@ constexpr size_t kMostFlows = 8;
 constexpr Duration kLookEvery = 20ms;
 /// Packets are released this much late at most, and bear their exact times.
 constexpr Duration kWakeGrid = 1ms;
+/// GStreamer's first report may come five seconds after its first packet.
+constexpr Duration kFirstReportWithin = 6s;
 
 class RistReader : public RistLink::Owner {
  public:
@@ -120,7 +122,7 @@ class RistReader : public RistLink::Owner {
     if (lacking.empty()) return;
     if (sender != nullptr) {
       link_.send(*sender, {.lacking = std::move(lacking), .flow = id});
-    } else if (now - flow.began > RistLink::kFirstReportWithin) {
+    } else if (now - flow.began > kFirstReportWithin) {
       worker_.warn(fmt::format("{} sends no reports, so its losses cannot be repaired",
                                flow.from.to_string()));
     }

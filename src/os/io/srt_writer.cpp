@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include "core/ts/packet.h"
@@ -17,6 +18,7 @@ namespace {
 
 constexpr size_t kMostReceivers = 16;
 constexpr Duration kTimeToRead = 30ms;
+constexpr std::int64_t kPacketsToJudge = 200;
 
 class SrtWriter : public OutputWriter {
  public:
@@ -51,6 +53,9 @@ class SrtWriter : public OutputWriter {
                                  caller->peer().to_string(), kMostReceivers));
       }
     }
+    std::erase_if(sends_, [this](const auto& one) {
+      return std::ranges::count(receivers_, one.first, &SrtSocket::id) == 0;
+    });
     stamp_holds_for_ = kForever;
     for (SrtSocket& receiver : receivers_) {
       receiver.tend(local_now());
@@ -85,6 +90,12 @@ class SrtWriter : public OutputWriter {
   }
 
  private:
+  /// Packets sent to a receiver since it was last judged.
+  struct Sends {
+    std::int64_t first = 0;
+    std::int64_t again = 0;
+  };
+
   void require_connection() const {
     if (!listener_ && receivers_.empty()) throw std::runtime_error("the connection has ended");
   }
@@ -96,6 +107,7 @@ class SrtWriter : public OutputWriter {
     // A receiver's clock is set by the handshake, so the trip itself is on top of its latency.
     stamp_holds_for_ =
         std::min(stamp_holds_for_, sent_ahead_by_.value_or(receiver.latency(SRTO_PEERLATENCY)));
+    note_repairs(receiver, since_last);
     // libsrt spaces packets by `maxbw`, or by its guess at the rate if that is 0.
     const int unsent = since_last.pktSndBuf - since_last.pktFlightSize;
     const Duration backlog = from_ms(unsent * since_last.usPktSndPeriod / 1000);
@@ -110,6 +122,21 @@ class SrtWriter : public OutputWriter {
         fmt::format("gave up on packets that {} did not confirm in time, so it may get "
                     "parts of frames",
                     receiver.peer().to_string()));
+  }
+
+  /// A receiver confirms the packets that it has given up too, so its requests are the only sign.
+  void note_repairs(const SrtSocket& receiver, const SRT_TRACEBSTATS& since_last) {
+    Sends& sends = sends_[receiver.id()];
+    sends.first += since_last.pktSentUnique;
+    sends.again += since_last.pktRetrans;
+    if (sends.first < kPacketsToJudge) return;
+    if (sends.again > 2 * sends.first) {
+      worker_.warn(fmt::format(
+          "{} asks for its packets again and again, so it may get few of them; check the way "
+          "there, or lower pkt_size",
+          receiver.peer().to_string()));
+    }
+    sends = {};
   }
 
   /// Returns false if the receiver is gone, or so far behind that its buffer is full.
@@ -153,6 +180,7 @@ class SrtWriter : public OutputWriter {
   std::optional<Duration> sent_ahead_by_;
   std::optional<SrtListener> listener_;
   std::vector<SrtSocket> receivers_;
+  std::map<SRTSOCKET, Sends> sends_;
   /// On libsrt's clock. A receiver releases a packet its latency after this.
   std::int64_t source_time_ = 0;
   Duration stamp_holds_for_ = kForever;
