@@ -1,4 +1,4 @@
-# A faster leg's return costs frames that the slower one has (open)
+# A faster leg's return costs frames that the slower one has
 
 **Found** by an independent check, whose report follows. **No fix has been tried.** `tests/cases/inputs/fast-leg-return-costs-frames.py` shows it, as an expected failure.
 
@@ -16,3 +16,5 @@ The returning leg keeps its RTP count, so it is placed ahead at once, and the ho
 or stay with the slow leg.
 
 How often: 3 of 3 returns in the script, 2 of 3 at 400 ms with x264. Control (120 ms): 0.
+
+**Mended.** A leg that is ahead is now held, and gains its lead back at 4% ([ledger](../ledger.md)).

@@ -1,4 +1,4 @@
-# With a standby, the failure of the leader's faster leg costs frames (open)
+# With a standby, the failure of the leader's faster leg costs frames
 
 **Found** by an independent check, whose report follows. `tests/cases/sources/leaders-fast-leg-costs-frames.py` shows it.
 
@@ -32,3 +32,5 @@ With all three the script lost no frame. Simulated, with legs 120 to 400 ms apar
 last late copy's deadline (`Playout::covered_until`), so that run should end where spares end.
 
 The attempt is in [a patch](../trials/leaders-fast-leg.patch).
+
+**Mended.** The slower leg keeps the feed's times, so the leader's frames still match the standby's spares ([ledger](../ledger.md)).

@@ -1,4 +1,4 @@
-# A lost picture's sound played as a frame of its own (open)
+# A lost picture's sound played as a frame of its own
 
 **Found** by an independent check, whose report follows. `tests/cases/inputs/lost-pictures-tail-plays-as-frame.py` shows it.
 
@@ -15,3 +15,5 @@ In a run with random losses the log had gaps 480 and 482 to 491, and frame 481 w
 **How often.** 3 of 3. The control, which resumes at a picture's start, passes. Not brought in by cdea23c, but a hole in it: the last release plays the same bytes, and logs 35.
 
 [A fix for a tail that opens a frame](lost-pictures-sound-plays-as-frame.md) came after this report, and was undone. The case failed with it too: 3,384 stray bytes, and 35 of 36 frames logged. No other fix has been tried.
+
+**Mended.** A frame without a picture that opens after a loss is damaged if the next picture shows that video was lost ([ledger](../ledger.md)).

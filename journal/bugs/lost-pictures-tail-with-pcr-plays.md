@@ -1,4 +1,4 @@
-# A lost picture's tail with a PCR plays as a frame (open)
+# A lost picture's tail with a PCR plays as a frame
 
 **Found** by an independent check, whose report follows. `tests/cases/inputs/lost-pictures-tail-with-pcr-plays.py` shows it.
 
@@ -13,3 +13,5 @@ After a long RTP loss that began in mid-picture, a lost picture's tail still pla
 **How often.** 2 of 2, and in one of three runs with random outages. The control, whose tails hold no PCR, passes. 954d3bb did not bring it in, but leaves it: the program before it and the last release play 3,384 bytes.
 
 No fix has been tried. The change that the report speaks of has since been undone.
+
+**Mended.** What the PCR leaps over at a loss no longer counts as a silence of the video, so nothing is cut there ([ledger](../ledger.md)).

@@ -24,3 +24,5 @@ In the control both legs are listed and the fast one returns: the same 45 are lo
 
 **Still open.** With `replace`, the slow leg is closed, so nothing shows that the new one has the same encoder. To count its leap by the stamps alone would bill a change to another encoder as a loss.
 Keeping the old leg open until the two have been compared was not tried.
+
+**Mended.** The ledger outlives a reload, and a dropped leg is read on until the new one is placed, so nothing is skipped ([ledger](../ledger.md)).

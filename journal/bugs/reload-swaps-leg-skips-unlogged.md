@@ -1,4 +1,4 @@
-# A new leg that is ahead can skip pictures unlogged (open)
+# A new leg that is ahead can skip pictures unlogged
 
 **Found** by an independent check, whose report follows. `tests/cases/inputs/reload-swaps-leg-skips-unlogged.py` shows it.
 
@@ -17,3 +17,5 @@ With `far`, a leg that is 3 s ahead is only added: 90 lost, at most 1 logged. At
 **With no reload.** A leg that is listed from the start, and first comes through when it is 3 s ahead, does the same: 90 lost and at most 1 logged, also in the last release (once each). A leg that had flowed before its cut is logged rightly.
 
 No fix has been tried.
+
+**Mended.** The ledger outlives a reload, and the new leg is held until the old one comes to it, so nothing is skipped ([ledger](../ledger.md)).

@@ -1,4 +1,4 @@
-# At a very low latency, the wait at a seam costs a keyframe (open)
+# At a very low latency, the wait at a seam costs a keyframe
 
 **Found** by an independent check, whose report follows. **No fix has been tried.** `tests/cases/inputs/seam-wait-costs-keyframe.py` shows it, as an expected failure.
 
@@ -12,3 +12,5 @@ Shows: latency 120 ms on loopback. The encoder pauses 0.5 s, loses nothing, and 
 Cause: src/core/ts/seam_wait.h, `kLongest`. With no loss no counter ever breaks, so the wait always runs to its end, even after every PID has shown that it counts on.
 
 How often: 3 of 3 at 0918763, 0 of 2 on c2a63df; `control` passes.
+
+**Mended.** The wait ends with the slack that the latency leaves ([ledger](../ledger.md)).

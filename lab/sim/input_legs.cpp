@@ -91,18 +91,19 @@ void InputLegs::send(Leg& leg, const MuxedFrame& frame) {
 
 void InputLegs::open(TrueTime now) {
   opened_ = last_read_ = now;
-  std::vector<std::string> names;
+  merge_.emplace(std::vector<std::string>{}, events_);
+  std::vector<io::Legs::Id> ids;
   for (Leg& leg : legs_) {
-    leg.reader = std::make_unique<Reader>([this, index = names.size()](io::Chunk chunk) {
+    leg.reader = std::make_unique<Reader>([this, index = ids.size()](io::Chunk chunk) {
       chunks_.emplace_back(index, std::move(chunk));
     });
-    names.push_back(fmt::format("leg-{}", names.size()));
+    ids.push_back(merge_->open(fmt::format("leg-{}", ids.size()), {.is_slate = leg.spec.slate}));
     std::erase_if(leg.on_the_way, [now](const Datagram& sent) { return sent.arrives < now; });
     leg.has_overflowed = false;
     leg.slate_frame = 0;
     leg.slate_began = now;
   }
-  merge_.emplace(names, events_);
+  merge_->list({}, ids);
 }
 
 TrueTime InputLegs::Leg::next_slate_time() const {
@@ -122,7 +123,7 @@ TrueTime InputLegs::next_time(const Oscillator& oscillator) const {
   return next;
 }
 
-void InputLegs::read(TrueTime now, const Oscillator& oscillator, InputSink& sink) {
+void InputLegs::read(TrueTime now, const Oscillator& oscillator, Node& source) {
   last_read_ = now;
   for (size_t index = 0; index < legs_.size(); ++index) {
     legs_[index].spec.slate ? read_slate(index, now, oscillator)
@@ -133,7 +134,8 @@ void InputLegs::read(TrueTime now, const Oscillator& oscillator, InputSink& sink
   const LocalTime local = oscillator.read(now);
   for (auto& [index, chunk] : std::exchange(chunks_, {}))
     merge_->add(local, index, std::move(chunk));
-  merge_->advance(local, sink);
+  merge_->set_slack(source.input_slack());
+  merge_->advance(local, source.input());
 }
 
 void InputLegs::read_socket(Leg& leg, TrueTime now, const Oscillator& oscillator) {

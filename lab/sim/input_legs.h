@@ -8,6 +8,7 @@
 #include "core/input/legs.h"
 #include "core/input/rtp_unwrapper.h"
 #include "core/input/sender_lock.h"
+#include "core/node/node.h"
 #include "lab/sim/oscillator.h"
 
 namespace lockstep::lab {
@@ -35,7 +36,7 @@ class InputLegs {
 
   /// When there is next something to read, or to wait no longer for.
   [[nodiscard]] TrueTime next_time(const Oscillator& oscillator) const;
-  void read(TrueTime now, const Oscillator& oscillator, InputSink& sink);
+  void read(TrueTime now, const Oscillator& oscillator, Node& source);
 
  private:
   struct Datagram {

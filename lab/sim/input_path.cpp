@@ -74,8 +74,11 @@ void InputPath::read(TrueTime now, const Oscillator& oscillator, Host& host) {
     socket.merge->add(local, 0, std::move(chunk));
   }
   for (size_t feed = 0; feed < sockets_.size(); ++feed) {
-    if (const auto& merge = sockets_[feed].merge)
-      merge->advance(local, host.feed(world_.feed_name(feed))->input());
+    const std::unique_ptr<io::Legs>& merge = sockets_[feed].merge;
+    if (!merge) continue;
+    Node& node = *host.feed(world_.feed_name(feed));
+    merge->set_slack(node.input_slack());
+    merge->advance(local, node.input());
   }
 }
 

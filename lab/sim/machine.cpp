@@ -192,7 +192,7 @@ void SimulatedMachine::read_sockets(Host& host) {
   }
   input_.read(now_, oscillator_, host);
   for (size_t feed = 0; feed < legs_.size(); ++feed)
-    legs_[feed].read(now_, oscillator_, host.feed(world_.feed_name(feed))->input());
+    legs_[feed].read(now_, oscillator_, *host.feed(world_.feed_name(feed)));
 }
 
 MutableBytes SimulatedMachine::add_datagram(LineIndex line, const Address& to, size_t size) {

@@ -101,7 +101,7 @@ void FeedEnds::tick(LocalTime now) {
 
 void FeedEnds::drain_inputs(Host& host) {
   for (const auto& [name, ends] : feeds_) {
-    if (ends->input) ends->input->drain(host.feed(name)->input());
+    if (ends->input) ends->input->drain(host.feed(name)->input(), host.feed(name)->input_slack());
   }
 }
 

@@ -1,1 +1,1 @@
-lockstep_module(input lockstep_ts)
+lockstep_module(input lockstep_ledger)

@@ -36,7 +36,6 @@ struct Chunk {
   /// Its transport does not number what it carries, and may lose some.
   bool may_hide_loss = false;
   /// Of a new sender.
-  std::optional<LegChange> leg_change;
   size_t skipped_frames = 0;
 };
 

@@ -4,263 +4,347 @@
 #include <ranges>
 #include <utility>
 
-#include "core/base/ensure.h"
-#include "core/ts/aligner.h"
-
 namespace lockstep::io {
 namespace {
 
-constexpr Duration kSilence = 300ms;
-/// A leg that is further ahead or behind than this is not lined up.
+/// A leg that is further behind than this is not tied.
 constexpr Duration kMemory = 1s;
-/// An earlier leg must have worked this long before a fallback gives way, which costs a picture.
-constexpr Duration kSteadyFor = 2s;
 constexpr size_t kMostRemembered = 32'768;
-/// A stream's opening may be held up so long by another's end. Capture times are smoothed as much.
-constexpr Duration kMostOverlap = 50ms;
 /// How many datagrams a new leader may have lost at its very start.
 constexpr std::int64_t kRoomBeforeFirst = 64;
+/// Two encoders of one make may open with the same datagram, whatever they show.
+constexpr int kMatchesToTrust = 3;
+/// Legs that are closer together than this are level.
+constexpr Duration kLevel = 20ms;
+/// A leg that is held gains 4% of the time that passes, which decoders follow. One whose lag comes
+/// out of the time for repair gives that back too slowly for another source to notice.
+constexpr int kGain = 25;
+constexpr int kGiveBack = 1000;
+
+LocalTime time_of(const LegMerge::Lane& lane) {
+  return lane.ready.front().second.chunk.arrived + lane.shift.value();
+}
+
+void keep_waiting(LegMerge::Lane& lane, Datagram datagram, bool at_front) {
+  if (!datagram.starts.empty()) lane.starts[datagram.hash] = datagram.count;
+  lane.waiting_bytes += datagram.chunk.bytes.size();
+  lane.waiting.insert(at_front ? lane.waiting.begin() : lane.waiting.end(), std::move(datagram));
+}
 
 }  // namespace
 
-LegMerge::LegMerge(size_t legs) : legs_(legs), finders_(legs), trail_(legs) {
-  ensure(legs >= 1 && legs <= kMostLegs, "an input has from one to four legs");
+void LegMerge::close(const Lane& lane) {
+  if (pace_ == &lane) pace_ = nullptr;
+  lanes_.remove_if([&lane](const Lane& any) { return &any == &lane; });
 }
 
-void LegMerge::add(LocalTime now, size_t index, Chunk chunk) {
-  if (legs_.size() == 1) {
-    ready_.push_back(std::move(chunk));
-    return;
-  }
-  if (chunk.bytes.empty()) return;
-  // What a dead leg has left would go out in one burst, when a slower one came to it.
-  for (Leg& any : legs_) forget_waiting(any, chunk.arrived);
-  Leg& leg = legs_[index];
-  // Junk must not keep a working leg waiting.
-  if (chunk.bytes[0] == ts::kSyncByte || ts::could_be_transport_stream(chunk.bytes))
-    leg.heard = now;
-  if (chunk.join != Join::kFollows) {
-    const bool waits_whole = leg.offset || chunk.join == Join::kNewSender;
-    leg = {.count = leg.count, .heard = leg.heard, .waits_whole = waits_whole};
-  }
-  leg.count += 1 + static_cast<std::int64_t>(chunk.lost);
-  const size_t hash = ts::hash_of(chunk.bytes);
-  const std::optional<Trail::Picture> picture = finders_[index].add(chunk);
-  if (picture) leg.trails = trail_.follow(now, index, *picture);
-  Datagram datagram{leg.count, hash, picture, std::move(chunk)};
+bool LegMerge::is_trusted(const Lane& lane) { return lane.matches >= kMatchesToTrust; }
 
-  if (leg.offset && place(now, leg, datagram)) {
-    line_up_others_at(now, hash, leg.count + *leg.offset);
-    return;
-  }
-  if (std::exchange(leg.offset, std::nullopt)) leg.waits_whole = false;
-  keep_waiting(now, leg, std::move(datagram));
-  const bool has_passed = picture && leg.trails == true;
-  if (has_passed) leg.trailed_at = now;
-  // A leg that comes back with its own old pictures is a clip that starts again.
-  if (const auto same = numbers_.find(hash);
-      same != numbers_.end() && (has_passed || now < known_.at(same->second).since + kMemory))
-    line_up(now, leg, leg.count, same->second);
+void LegMerge::add(Lane& lane, Datagram datagram) {
+  if (lanes_.size() > 1) datagram.hash = ts::hash_of(datagram.chunk.bytes);
+  if (datagram.chunk.join != Join::kFollows) lane.offset.reset();
+  if (!lane.offset || !place(lane, datagram)) keep_waiting(lane, std::move(datagram), false);
+  if (can_tie(lane) && numbers_.at(lane.waiting.back().hash) >= next_) tie(lane);
+  tie_waiting_lanes();
 }
 
-bool LegMerge::place(LocalTime now, Leg& leg, Datagram& datagram) {
-  const std::int64_t number = datagram.count + leg.offset.value();
-  if (const auto known = known_.find(number); known != known_.end()) {
-    leg.is_confirmed = known->second.hash == datagram.hash;
-    leg.lag = now - known->second.since;
-    for (Datagram& filler : std::exchange(leg.fillers, {})) {
-      const std::int64_t place = filler.count + *leg.offset;
-      if (leg.is_confirmed && place >= next_ && !known_.contains(place))
-        hold(now, leg, place, std::move(filler));
+bool LegMerge::place(Lane& lane, Datagram& datagram) {
+  const std::int64_t number = datagram.count + lane.offset.value();
+  // The common count may have slipped while this leg was away, by a raw leg's loss.
+  const LocalTime before = std::exchange(lane.arrived, datagram.chunk.arrived);
+  if (lane.arrived > before + kPatience && &lane != pace_ && datagram.chunk.lost > 0 &&
+      std::cmp_less(number - next_, datagram.chunk.lost))
+    lane.matches = std::min(lane.matches, kMatchesToTrust - 1);
+  auto known = known_.find(number);
+  if (known != known_.end() && known->second.hash != datagram.hash && &lane == pace_ &&
+      number >= next_) {
+    // The leg that the stream follows is believed before one that is ahead.
+    for (Lane& other : lanes_) {
+      if (&other != &lane) untie(other, std::min(other.matched_at, number - 1));
     }
-    return leg.is_confirmed;
+    known_.erase(number);
+    known = known_.end();
   }
-  if (number < next_) return !known_.empty() && number > known_.begin()->first;
-  const bool fills_hole = held_.upper_bound(number) != held_.end();
-  if (!fills_hole || !datagram.chunk.may_hide_loss) {
-    leg.lag = {};
-    hold(now, leg, number, std::move(datagram));
-  } else if (leg.is_confirmed) {
-    leg.fillers.push_back(std::move(datagram));
+  const bool is_forgotten = number < next_ && (known_.empty() || number < known_.begin()->first);
+  if (known == known_.end() ? is_forgotten : known->second.hash != datagram.hash) {
+    untie(lane, &lane == pace_ ? number : lane.matched_at);
+    return false;
   }
+  if (known != known_.end()) {
+    const Duration lag = datagram.chunk.arrived - known->second.time;
+    lane.lag = lane.matches == 0 ? lag : lane.lag + ((lag - lane.lag) / 8);
+    lane.matches = std::min(lane.matches + 1, kMatchesToTrust);
+    lane.matched_at = number;
+    if (lane.shift && lag > 0s) lane.shift = 0s;
+  } else if (number >= next_ && lanes_.size() > 1 && is_trusted(lane)) {
+    remember(lane, number, datagram);
+  }
+  if (number >= next_) lane.ready.emplace_back(number, std::move(datagram));
   return true;
 }
 
-void LegMerge::hold(LocalTime now, const Leg& leg, std::int64_t number, Datagram datagram) {
-  known_.emplace(number, Known{datagram.hash, now});
-  if (datagram.picture) {
+void LegMerge::remember(const Lane& lane, std::int64_t number, const Datagram& datagram) {
+  const bool begins_picture = !datagram.starts.empty();
+  known_[number] = {datagram.hash, datagram.chunk.arrived + lane.shift.value_or(0s),
+                    begins_picture};
+  if (begins_picture) {
     numbers_[datagram.hash] = number;
-    trail_.extend(now, &leg - legs_.data(), *datagram.picture);
-  }
-  // The stream had got this far when the next one came, so a repair does not move its times.
-  LocalTime& arrived = datagram.chunk.arrived;
-  if (const auto later = held_.upper_bound(number); later != held_.end()) {
-    arrived = std::min(arrived, later->second.arrived);
-  }
-  held_.emplace(number, std::move(datagram.chunk));
-}
-
-void LegMerge::keep_waiting(LocalTime now, Leg& leg, Datagram datagram) {
-  const LocalTime arrived = datagram.chunk.arrived;
-  if (leg.waiting.empty() || arrived > leg.waiting.back().chunk.arrived + kSilence) {
-    leg.waiting_since = now;
-  }
-  if (datagram.picture) leg.waiting_counts[datagram.hash] = datagram.count;
-  leg.waiting.push_back(std::move(datagram));
-}
-
-void LegMerge::forget_waiting(Leg& leg, LocalTime newest) {
-  while (!leg.waiting.empty() && (leg.waiting.size() > kMostRemembered ||
-                                  leg.waiting.front().chunk.arrived < newest - kMemory)) {
-    leg.waiting_counts.erase(leg.waiting.front().hash);
-    leg.waiting.pop_front();
-    leg.waits_whole = false;
+    new_starts_.push_back(datagram.hash);
   }
 }
 
-void LegMerge::line_up(LocalTime now, Leg& leg, std::int64_t count, std::int64_t number) {
-  leg.offset = number - count;
-  leg.is_confirmed = false;
-  leg.fillers.clear();
-  leg.waiting_counts.clear();
-  // Before the anchor, legs may differ by a loss or by their datagrams' size. The anchor says
-  // nothing of what lies beyond such a difference.
-  const auto differs = [&](const Datagram& datagram) {
-    const auto known = known_.find(datagram.count + number - count);
-    return datagram.count < count && known != known_.end() && known->second.hash != datagram.hash;
-  };
-  leg.waiting.erase(leg.waiting.begin(),
-                    std::ranges::find_if(std::views::reverse(leg.waiting), differs).base());
-  for (Datagram& datagram : std::exchange(leg.waiting, {})) {
-    // What is before the anchor may be too old. After it, the legs have parted again.
-    if (leg.offset && (place(now, leg, datagram) || datagram.count < count)) continue;
-    leg.offset.reset();
-    leg.waits_whole = false;
-    keep_waiting(now, leg, std::move(datagram));
-  }
+bool LegMerge::can_tie(const Lane& lane) const {
+  return !lane.offset && lane.ready.empty() && !lane.waiting.empty() &&
+         !lane.waiting.back().starts.empty() && numbers_.contains(lane.waiting.back().hash);
 }
 
-void LegMerge::line_up_others_at(LocalTime now, size_t hash, std::int64_t number) {
-  for (Leg& leg : legs_) {
-    if (const auto same = leg.waiting_counts.find(hash); same != leg.waiting_counts.end())
-      line_up(now, leg, same->second, number);
-  }
+void LegMerge::tie(Lane& lane) {
+  tie(lane, lane.waiting.back().count, numbers_.at(lane.waiting.back().hash));
+  tie_waiting_lanes();
 }
 
-bool LegMerge::may_lead(LocalTime now, size_t index) const {
-  const Leg& leg = legs_[index];
-  if (leg.waiting.empty() || now >= leg.heard + kSilence) return false;
-  // Only a picture shows where in the stream it is.
-  return leg.trails ? !*leg.trails
-                    : !trail_.is_ahead_of(index) || now >= leg.waiting_since + kSilence;
-}
-
-void LegMerge::choose_leader(LocalTime now) {
-  for (size_t index = 0; index < legs_.size(); ++index) {
-    const Leg& leg = legs_[index];
-    if (!may_lead(now, index)) continue;
-    // A fallback that stops with the others has nothing to add.
-    const LocalTime goes_on_until = leg.waits_whole ? now : leg.heard;
-    const auto first_working = std::ranges::find_if(legs_, [goes_on_until](const Leg& other) {
-      return other.offset && other.lag < kMemory && goes_on_until < other.heard + kSilence;
-    });
-    const bool goes_before = index < static_cast<size_t>(first_working - legs_.begin());
-    const bool is_steady = now >= std::max(leg.waiting_since, leg.trailed_at) + kSteadyFor;
-    // A slow leg has come to where its stream ended, and a fallback has only filled the pause.
-    const bool resumes = first_working != legs_.end() && goes_before &&
-                         leg.trailed_at >= leg.waiting_since &&
-                         trail_.has_caught_up_beside(index, first_working - legs_.begin());
-    if (first_working == legs_.end() || (goes_before && is_steady) || resumes) {
-      lead_with(now, index, resumes && !is_steady);
-      return;
+void LegMerge::tie_waiting_lanes() {
+  while (!new_starts_.empty()) {
+    const size_t hash = new_starts_.back();
+    new_starts_.pop_back();
+    for (Lane& lane : lanes_) {
+      const auto same = lane.starts.find(hash);
+      const auto number = numbers_.find(hash);
+      if (!lane.offset && lane.ready.empty() && same != lane.starts.end() &&
+          number != numbers_.end())
+        tie(lane, same->second, number->second);
     }
   }
 }
 
-void LegMerge::lead_with(LocalTime now, size_t index, bool resumes) {
-  while (!held_.empty()) release_first();
-  Leg& leg = legs_[index];
-  const Chunk& first = leg.waiting.front().chunk;
-  first_join_ = {.join = first.join, .under_way = first.under_way};
-  const bool is_stale =
-      !trail_.shares_stream(index) && first.arrived + kMostOverlap < last_arrival_;
-  const bool is_whole = leg.waits_whole && first.arrived > leg.trailed_at && !is_stale;
-  if (!is_whole) {
-    first_join_ = {.join = Join::kNewSender, .under_way = true};
-    const auto has_passed = [&](const Datagram& datagram) {
-      return datagram.chunk.arrived <= leg.trailed_at ||
-             (resumes ? !datagram.picture : datagram.chunk.arrived < last_arrival_);
-    };
-    while (leg.waiting.size() > 1 && has_passed(leg.waiting.front())) leg.waiting.pop_front();
+void LegMerge::tie(Lane& lane, std::int64_t count, std::int64_t number) {
+  std::deque<Datagram> waiting = std::exchange(lane.waiting, {});
+  auto first = std::ranges::lower_bound(waiting, count, {}, &Datagram::count);
+  const Duration lead = known_.at(number).time - first->chunk.arrived;
+  lane = {.offset = number - count,
+          .shift = std::max<Duration>(lead, 0s),
+          .shifted_at = first->chunk.arrived + kSteadyFor,
+          .works_until = lane.works_until};
+  // Before that datagram, legs may differ by a loss or by their datagrams' size, and it says
+  // nothing of what lies beyond such a difference. A raw leg's count holds only between two that
+  // are equal.
+  for (auto at = first; at != waiting.begin() && at->chunk.join == Join::kFollows;) {
+    const auto known = known_.find((--at)->count + *lane.offset);
+    if (known == known_.end() ? at->count + *lane.offset < next_ : known->second.hash != at->hash)
+      break;
+    if (known != known_.end() || !at->chunk.may_hide_loss) first = at;
   }
-  first_join_->leg_change = trail_.change_to(index);
-  known_.clear();
-  numbers_.clear();
-  // What the others bring next does not follow what this one passes on.
-  for (Leg& other : legs_) {
-    if (std::exchange(other.offset, std::nullopt)) other.waits_whole = false;
+  for (auto at = first; at != waiting.end(); ++at) {
+    if (at != first && at->chunk.join != Join::kFollows) lane.offset.reset();
+    if (!lane.offset || !place(lane, *at)) keep_waiting(lane, std::move(*at), false);
   }
-  // Where the time for its earlier datagrams has passed, it has passed for the others' copies too.
-  line_up(now, leg, leg.waiting.front().count, next_ + (is_whole ? kRoomBeforeFirst : 0));
-  // A copy, since the others may add to it.
-  for (const auto& [hash, number] : std::unordered_map(numbers_))
-    line_up_others_at(now, hash, number);
 }
 
-std::optional<Chunk> LegMerge::take(LocalTime now) {
-  if (ready_.empty() && legs_.size() > 1) {
-    choose_leader(now);
-    while (!held_.empty() && !may_yet_fill(now, held_.begin()->first)) release_first();
-    forget(now);
+void LegMerge::untie(Lane& lane, std::int64_t after) {
+  lane.offset.reset();
+  for (; !lane.ready.empty() && lane.ready.back().first > after; lane.ready.pop_back()) {
+    auto& [number, datagram] = lane.ready.back();
+    if (const auto known = known_.find(number);
+        known != known_.end() && known->second.hash == datagram.hash) {
+      if (known->second.begins_picture) numbers_.erase(datagram.hash);
+      known_.erase(known);
+    }
+    keep_waiting(lane, std::move(datagram), true);
   }
-  if (ready_.empty()) return std::nullopt;
-  Chunk chunk = std::move(ready_.front());
-  ready_.pop_front();
-  return chunk;
+}
+
+void LegMerge::untie_all() {
+  for (Lane& lane : lanes_) untie(lane, std::numeric_limits<std::int64_t>::min());
+}
+
+void LegMerge::put_back(Lane& lane, Datagram rest) {
+  untie_all();
+  // The datagram has not gone on whole, so no leg may go on from it by count.
+  known_.clear();
+  numbers_.clear();
+  keep_waiting(lane, std::move(rest), true);
+}
+
+void LegMerge::drop_first_waiting(Lane& lane) {
+  const Datagram& first = lane.waiting.front();
+  if (const auto start = first.starts.empty() ? lane.starts.end() : lane.starts.find(first.hash);
+      start != lane.starts.end() && start->second == first.count)
+    lane.starts.erase(start);
+  lane.waiting_bytes -= std::min(lane.waiting_bytes, first.chunk.bytes.size());
+  lane.waiting.pop_front();
+}
+
+void LegMerge::lead_with(Lane& lane, Duration shift, bool may_lack_start) {
+  untie_all();
+  known_.clear();
+  numbers_.clear();
+  std::deque<Datagram> waiting = std::exchange(lane.waiting, {});
+  const std::int64_t room = may_lack_start && lanes_.size() > 1 ? kRoomBeforeFirst : 0;
+  lane = {.offset = next_ + room - waiting.front().count,
+          .matches = kMatchesToTrust,
+          .matched_at = std::numeric_limits<std::int64_t>::min(),
+          .shift = shift,
+          .shifted_at = waiting.front().chunk.arrived,
+          .works_until = lane.works_until};
+  pace_ = &lane;
+  is_at_start_ = true;
+  waiting.front().chunk.join = Join::kFollows;
+  for (Datagram& datagram : waiting) {
+    if (datagram.chunk.join != Join::kFollows) lane.offset.reset();
+    if (!lane.offset || !place(lane, datagram)) keep_waiting(lane, std::move(datagram), false);
+  }
+  tie_waiting_lanes();
+}
+
+bool LegMerge::works(LocalTime now) const {
+  return std::ranges::any_of(lanes_, [now](const Lane& lane) { return works(now, lane); });
+}
+
+bool LegMerge::works(LocalTime now, const Lane& lane) {
+  return is_trusted(lane) &&
+         (!lane.ready.empty() || (lane.offset && lane.lag < kMemory && now < lane.works_until));
+}
+
+void LegMerge::untie_untrusted() {
+  for (Lane& lane : lanes_) {
+    if (!is_trusted(lane) && !lane.ready.empty()) untie(lane, next_ - 1);
+  }
+}
+
+LegMerge::Lane* LegMerge::beyond_hole() {
+  const auto order = [](const Lane& lane) {
+    return std::pair(lane.ready.front().first, time_of(lane));
+  };
+  Lane* beyond = nullptr;
+  for (Lane& lane : lanes_) {
+    if (lane.ready.empty() || !is_trusted(lane) || !lane.shift) continue;
+    if (lane.ready.front().first > next_ && (beyond == nullptr || order(lane) < order(*beyond)))
+      beyond = &lane;
+  }
+  return beyond;
 }
 
 // A silent leg is waited for too, since it may be back with the very packet.
-bool LegMerge::may_yet_fill(LocalTime now, std::int64_t before) const {
-  if (before == next_ || held_.size() > kMostRemembered) return false;
-  return now < known_.at(before).since + kPatience &&
-         std::ranges::any_of(
-             legs_,
-             [before](const Leg& leg) {
-               return !leg.offset || !leg.fillers.empty() || leg.count + *leg.offset < before - 1;
-             });
+Duration LegMerge::patience(const Lane& beyond) const {
+  Duration longest{};
+  for (const Lane& lane : lanes_) {
+    if (!lane.ready.empty() && lane.ready.front().first >= beyond.ready.front().first) continue;
+    longest = std::max(longest, kPatience);
+    if (lane.offset && lane.lag <= most_kept_lag_) longest = std::max(longest, lane.lag + kLevel);
+  }
+  return longest;
 }
 
-void LegMerge::release_first() {
-  auto node = held_.extract(held_.begin());
-  Chunk& chunk = node.mapped();
-  chunk.join = Join::kFollows;
-  chunk.lost = node.key() - next_;
-  if (const std::optional<FirstJoin> first = std::exchange(first_join_, std::nullopt)) {
-    chunk.join = first->join;
-    chunk.under_way = first->under_way;
-    chunk.leg_change = first->leg_change;
-    chunk.lost = 0;
+// A leg that is ahead by an unknown amount is needed when no other can go on.
+void LegMerge::settle_shifts(LocalTime now) {
+  const bool has_line = std::ranges::any_of(
+      lanes_, [now](const Lane& lane) { return lane.shift && works(now, lane); });
+  for (Lane& lane : lanes_) {
+    if (lane.shift || lane.ready.empty()) continue;
+    const auto& [number, datagram] = lane.ready.front();
+    const bool fills_hole = number == next_ && beyond_hole() != nullptr;
+    if (has_line && !fills_hole) continue;
+    lane.shift = std::max<Duration>((fills_hole ? last_time_ : now) - datagram.chunk.arrived, 0s);
+    lane.shifted_at = datagram.chunk.arrived;
   }
-  next_ = node.key() + 1;
-  last_arrival_ = chunk.arrived;
-  ready_.push_back(std::move(chunk));
+}
+
+LegMerge::Lane* LegMerge::next(LocalTime now) {
+  settle_shifts(now);
+  Lane* const beyond = beyond_hole();
+  Lane* first = nullptr;
+  for (Lane& lane : lanes_) {
+    if (lane.ready.empty() || !is_trusted(lane) || !lane.shift) continue;
+    // A raw leg's count slips at each loss, so it must be confirmed at a hole's other end too.
+    const bool may_have_slipped = beyond != nullptr && &lane != pace_ && lane.matched_at < next_ &&
+                                  lane.ready.front().second.chunk.may_hide_loss;
+    if (lane.ready.front().first == next_ && !may_have_slipped &&
+        (first == nullptr || time_of(lane) < time_of(*first)))
+      first = &lane;
+  }
+  wake_ = kNever;
+  if (first != nullptr) {
+    wake_ = first->shift > 0s ? time_of(*first) : now;
+  } else if (beyond != nullptr) {
+    first = beyond;
+    const LocalTime added = beyond->ready.front().second.added;
+    wake_ = std::max(beyond->shift > 0s ? time_of(*beyond) : added, added) + patience(*beyond);
+  }
+  return now >= wake_ ? first : nullptr;
+}
+
+void LegMerge::pop_ready(Lane& lane) {
+  const LocalTime arrived = lane.ready.front().second.chunk.arrived;
+  const Duration passed = std::max<Duration>(arrived - lane.shifted_at, 0s);
+  lane.shifted_at += passed;
+  if (lane.shift) *lane.shift -= std::clamp(*lane.shift, -passed / kGiveBack, passed / kGain);
+  lane.ready.pop_front();
+}
+
+void LegMerge::change_pace(Lane& lane) {
+  if (std::exchange(pace_, &lane) == &lane || lane.lag < kLevel || lane.shift != 0s) return;
+  if (lane.lag <= most_kept_lag_) {
+    lane.shift = -lane.lag;
+    lane.shifted_at = lane.ready.front().second.chunk.arrived;
+    return;
+  }
+  // The stream pauses, and the faster legs are ahead of it from now on.
+  const Duration pause = lane.lag;
+  for (Lane& any : lanes_) {
+    if (any.lag < pause - kLevel) any.shift.reset();
+    any.lag -= std::min(any.lag, pause);
+  }
+}
+
+void LegMerge::compare(Lane& lane, const Datagram& taken) {
+  const auto& [number, own] = lane.ready.front();
+  if (own.hash != taken.hash) return untie(lane, number - 1);
+  lane.matches = std::min(lane.matches + 1, kMatchesToTrust);
+  lane.matched_at = std::max(lane.matched_at, number);
+  if (!lane.shift) {
+    lane.shift = std::max<Duration>(taken.chunk.arrived - own.chunk.arrived, 0s);
+    lane.shifted_at = own.chunk.arrived;
+  }
+  pop_ready(lane);
+}
+
+Datagram LegMerge::take(Lane& lane) {
+  // The stream had got this far when the next one came, so a repair does not move its times.
+  const Lane* const beyond = beyond_hole();
+  if (beyond == nullptr || beyond == &lane) change_pace(lane);
+  LocalTime time = time_of(lane);
+  if (beyond != nullptr) time = std::min(time, time_of(*beyond));
+  if (lane.shift != 0s) time = std::max(time, last_time_);
+  last_time_ = time;
+
+  const std::int64_t number = lane.ready.front().first;
+  Datagram datagram = std::move(lane.ready.front().second);
+  pop_ready(lane);
+  datagram.chunk.arrived = time;
+  datagram.chunk.lost = std::exchange(is_at_start_, false) ? 0 : number - next_;
+  next_ = number + 1;
+  for (Lane& other : lanes_) {
+    while (!other.ready.empty() && other.ready.front().first < number) pop_ready(other);
+    if (!other.ready.empty() && other.ready.front().first == number) compare(other, datagram);
+  }
+  if (lanes_.size() > 1) {
+    Known& known = known_[number];
+    known = {datagram.hash, time, known.begins_picture};
+  }
+  forget();
+  return datagram;
 }
 
 // The stream's last second is kept while nothing follows it, for a slower leg to go on from.
-void LegMerge::forget(LocalTime now) {
-  trail_.forget(now);
-  while (known_.size() > 1 && known_.begin()->first < next_) {
+void LegMerge::forget() {
+  while (!known_.empty() && known_.begin()->first < next_) {
     const auto& [number, oldest] = *known_.begin();
-    if (known_.rbegin()->second.since < oldest.since + kMemory && known_.size() <= kMostRemembered)
-      break;
-    const auto same = numbers_.find(oldest.hash);
-    if (same != numbers_.end() && same->second == number) numbers_.erase(same);
+    if (last_time_ < oldest.time + kMemory && std::cmp_less(next_ - number, kMostRemembered)) break;
+    if (const auto same = oldest.begins_picture ? numbers_.find(oldest.hash) : numbers_.end();
+        same != numbers_.end() && same->second == number)
+      numbers_.erase(same);
     known_.erase(known_.begin());
   }
-}
-
-bool LegMerge::is_fallback(LocalTime now, size_t leg) const {
-  return !legs_[leg].waiting.empty() && now > legs_[leg].waiting_since + kMemory;
 }
 
 }  // namespace lockstep::io

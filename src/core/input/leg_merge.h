@@ -1,27 +1,25 @@
 #pragma once
 
-// Makes one stream of several legs from the encoder.
+// Merges the legs that bring the same datagrams, as SMPTE 2022-7 does.
 //
-// Legs are lined up by content: when two have brought the same datagram with an anchor in it
-// (ts::Anchors), their counts are tied together, until they differ under one number. From then on
-// each datagram has one number whichever leg brings it, and the first copy goes on at once. That
-// covers SMPTE 2022-7, RTP legs that number differently, SRT and RIST alike. A hole that one leg
-// reports is held open for the others. Raw UDP reports none, so a second leg covers its outages but
-// not its stray losses.
+// When a leg brings a datagram that begins a picture and that another has brought, their counts are
+// tied together, until they differ under one number. From then on each datagram has one number
+// whichever leg brings it, and the first copy goes on at once. That covers RTP legs that number
+// differently, SRT and RIST alike. A hole that one leg reports is held open for the others. Raw UDP
+// reports none, so a second leg covers its outages but not its stray losses.
 //
-// A leg that matches no other, such as a second encoder's, is a fallback: it takes over when the
-// others fall silent, and gives way when an earlier one in the list is back. A leg that is too far
-// behind to fill holes never takes over with what has passed (trail.h). When the others die, it is
-// lined up as it comes to where they ended.
+// The merged stream has one line of time. A slower leg that takes over keeps the faster one's times
+// if the latency has room for that, and otherwise the stream pauses. A leg that is ahead of the
+// line is held, and gains its lead back slowly.
+//
+// A leg that is not tied waits here. Whether it may take over is for LegChooser to say.
 
 #include <deque>
+#include <list>
 #include <map>
-#include <optional>
 #include <unordered_map>
-#include <vector>
 
-#include "core/input/chunk.h"
-#include "core/input/trail.h"
+#include "core/input/leg_pictures.h"
 
 namespace lockstep::io {
 
@@ -30,88 +28,104 @@ class LegMerge {
   static constexpr size_t kMostLegs = 4;
   /// Legs may be 150 ms apart. Each has waited for its own reordered packets before this.
   static constexpr Duration kPatience = 170ms;
+  /// A leg that has been silent for so long no longer works, unless its pictures are further apart.
+  static constexpr Duration kSilence = 300ms;
+  /// A leg must have worked this long before the stream moves to it or towards its times.
+  static constexpr Duration kSteadyFor = 2s;
 
-  explicit LegMerge(size_t legs);
+  struct Lane {
+    /// What it has brought while it was not tied, and the counts of those that begin a picture.
+    std::deque<Datagram> waiting;
+    std::unordered_map<size_t, std::int64_t> starts;
+    size_t waiting_bytes = 0;
+    /// What has its number and has yet to go on.
+    std::deque<std::pair<std::int64_t, Datagram>> ready;
+    /// What turns its count into the common number, while it is tied.
+    std::optional<std::int64_t> offset;
+    /// How many of its datagrams have been equal to another leg's since then, and the last of them.
+    int matches = 0;
+    std::int64_t matched_at = 0;
+    /// How long after the stream it brings the same datagrams, lately.
+    Duration lag{};
+    /// What is added to its arrivals. Nothing while it is ahead by an amount that has yet to show.
+    std::optional<Duration> shift{0s};
+    LocalTime shifted_at{};
+    /// Of the last datagram that was given a number.
+    LocalTime arrived = kLongAgo;
+    /// It counts as working until then.
+    LocalTime works_until = kLongAgo;
+  };
 
-  /// Takes each leg's chunks in that leg's order.
-  void add(LocalTime now, size_t index, Chunk chunk);
-  /// The next chunk of the merged stream, if it is ready.
-  std::optional<Chunk> take(LocalTime now);
+  /// A lane stays where it is until it is closed.
+  Lane& open() { return lanes_.emplace_back(); }
+  void close(const Lane& lane);
+  /// How much of a leg's lag may come out of the time for repair.
+  void set_most_kept_lag(Duration lag) { most_kept_lag_ = lag; }
 
-  /// Whether what that leg brings does not match the merged stream.
-  [[nodiscard]] bool is_fallback(LocalTime now, size_t leg) const;
+  /// Takes each leg's datagrams in that leg's order.
+  void add(Lane& lane, Datagram datagram);
+  /// Whether the last datagram that waits begins a picture, and is one that the stream has had.
+  [[nodiscard]] bool can_tie(const Lane& lane) const;
+  void tie(Lane& lane);
+  /// The stream goes on with what waits in that lane, so much later than it came. `may_lack_start`:
+  /// another leg may have datagrams from just before.
+  void lead_with(Lane& lane, Duration shift, bool may_lack_start);
+  /// Every lane waits again, with all that has not gone on.
+  void untie_all();
+  /// The same, and the rest of the datagram that was last taken from that lane waits too.
+  void put_back(Lane& lane, Datagram rest);
+  static void drop_first_waiting(Lane& lane);
+
+  /// The lane whose first ready datagram is to go on now, or null.
+  [[nodiscard]] Lane* next(LocalTime now);
+  /// That datagram, with the stream's time and the count of those that are lost before it.
+  Datagram take(Lane& lane);
+  [[nodiscard]] LocalTime next_wake() const { return wake_; }
+
+  /// Whether a leg that is tied has more to give, or may have soon.
+  [[nodiscard]] bool works(LocalTime now) const;
+  /// Whether it has had enough datagrams in common with the stream to supply some.
+  [[nodiscard]] static bool is_trusted(const Lane& lane);
+  void untie_untrusted();
 
  private:
-  struct Datagram {
-    /// In its leg's own count.
-    std::int64_t count = 0;
-    size_t hash = 0;
-    /// Of its last anchor, if it has one.
-    std::optional<Trail::Picture> picture;
-    Chunk chunk;
-  };
-  struct Leg {
-    std::int64_t count = 0;
-    /// What turns its count into the common number, while it is lined up.
-    std::optional<std::int64_t> offset;
-    LocalTime heard = kLongAgo;
-    /// Whether another leg was first with its last picture; nothing until it has brought one.
-    std::optional<bool> trails;
-    /// How long after the first it brought the last datagram that was not new.
-    Duration lag{};
-    /// Its last datagram is known to be where its count says.
-    bool is_confirmed = false;
-    /// What it has for a hole since then. A raw leg's count slips at each loss, so these wait until
-    /// it is confirmed at the hole's other end too.
-    std::vector<Datagram> fillers;
-    /// What it has brought lately while it was not lined up, and the counts of its anchors by hash.
-    std::deque<Datagram> waiting;
-    std::unordered_map<size_t, std::int64_t> waiting_counts;
-    LocalTime waiting_since{};
-    /// The last of them that began a picture which had passed.
-    LocalTime trailed_at = kLongAgo;
-    /// Nothing lies between the first that waits and what the leg brought before, or its start.
-    bool waits_whole = true;
-  };
-  struct FirstJoin {
-    Join join;
-    bool under_way;
-    std::optional<LegChange> leg_change;
-  };
   struct Known {
     size_t hash = 0;
-    LocalTime since{};
+    LocalTime time{};
+    bool begins_picture = false;
   };
 
-  /// Returns false if its number belongs to something else.
-  bool place(LocalTime now, Leg& leg, Datagram& datagram);
-  void hold(LocalTime now, const Leg& leg, std::int64_t number, Datagram datagram);
-  void keep_waiting(LocalTime now, Leg& leg, Datagram datagram);
-  static void forget_waiting(Leg& leg, LocalTime newest);
-  /// The leg's datagram with that count has that number.
-  void line_up(LocalTime now, Leg& leg, std::int64_t count, std::int64_t number);
-  void line_up_others_at(LocalTime now, size_t hash, std::int64_t number);
-  [[nodiscard]] bool may_lead(LocalTime now, size_t index) const;
-  void choose_leader(LocalTime now);
-  /// `resumes`: it goes on with its first new picture, and not with what it has brought last.
-  void lead_with(LocalTime now, size_t index, bool resumes);
-  [[nodiscard]] bool may_yet_fill(LocalTime now, std::int64_t before) const;
-  void release_first();
-  void forget(LocalTime now);
+  [[nodiscard]] static bool works(LocalTime now, const Lane& lane);
+  /// Gives the datagram its number. Returns false if that belongs to something else.
+  bool place(Lane& lane, Datagram& datagram);
+  void remember(const Lane& lane, std::int64_t number, const Datagram& datagram);
+  void tie(Lane& lane, std::int64_t count, std::int64_t number);
+  void tie_waiting_lanes();
+  /// Takes back the numbers of the lane's datagrams after that one.
+  void untie(Lane& lane, std::int64_t after);
+  static void pop_ready(Lane& lane);
+  void settle_shifts(LocalTime now);
+  /// The lane with the first datagram beyond a hole, or null.
+  [[nodiscard]] Lane* beyond_hole();
+  [[nodiscard]] Duration patience(const Lane& beyond) const;
+  /// The lane has its own copy of the datagram that has just gone on.
+  void compare(Lane& lane, const Datagram& taken);
+  void change_pace(Lane& lane);
+  void forget();
 
-  std::vector<Leg> legs_;
-  std::vector<PictureFinder> finders_;
-  Trail trail_;
-  /// The number that goes on next, and those after it that have come.
+  std::list<Lane> lanes_;
+  Duration most_kept_lag_{};
+  /// The number that goes on next, and the lane that last set the stream's time.
   std::int64_t next_ = 0;
-  std::map<std::int64_t, Chunk> held_;
-  /// While a new leader's first chunk is held: how that joins the stream before it.
-  std::optional<FirstJoin> first_join_;
-  std::deque<Chunk> ready_;
-  LocalTime last_arrival_ = kLongAgo;
-  /// What the recent numbers stand for, and the numbers of those with anchors.
+  const Lane* pace_ = nullptr;
+  bool is_at_start_ = true;
+  /// What the recent and coming numbers stand for, and the numbers of those that begin pictures.
   std::map<std::int64_t, Known> known_;
   std::unordered_map<size_t, std::int64_t> numbers_;
+  /// The hashes of the pictures' starts that are new to the other lanes.
+  std::vector<size_t> new_starts_;
+  LocalTime last_time_ = kLongAgo;
+  LocalTime wake_ = kNever;
 };
 
 }  // namespace lockstep::io

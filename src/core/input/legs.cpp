@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
+
+#include "core/base/ensure.h"
 
 namespace lockstep::io {
 namespace {
@@ -18,17 +21,50 @@ constexpr Duration kReportErrorsEvery = 1min;
 
 }  // namespace
 
-Legs::Legs(const std::vector<std::string>& names, EventSink& events)
-    : events_(events), merge_(names.size()) {
-  for (const std::string& name : names) legs_.emplace_back().status.name = name;
+Legs::Legs(const std::vector<std::string>& names, EventSink& events) : events_(events) {
+  std::vector<Id> ids(names.size());
+  std::ranges::transform(names, ids.begin(), [this](const auto& name) { return open(name, {}); });
+  list({}, ids);
 }
 
-void Legs::note_added(size_t index, const Legs& before) {
-  legs_[index].yields_until = before.handed_over_at_ + kPicturesOverdue;
+Legs::Id Legs::open(std::string name, Kind kind) {
+  Leg& leg = legs_[next_id_];
+  leg.status.name = std::move(name);
+  leg.copy = &chooser_.open();
+  leg.copy->is_slate = kind.is_slate;
+  leg.copy->comes_sooner = kind.comes_sooner;
+  return next_id_++;
 }
 
-void Legs::add(LocalTime now, size_t index, Chunk chunk) {
-  Leg& leg = legs_[index];
+void Legs::list(LocalTime now, const std::vector<Id>& ids) {
+  ensure(ids.size() <= LegMerge::kMostLegs, "an input has at most four legs");
+  listed_ = ids;
+  review_at_ = kLongAgo;
+  for (auto& [id, leg] : legs_) {
+    const auto place = std::ranges::find(ids, id);
+    leg.copy->rank = place != ids.end() ? std::optional(place - ids.begin()) : std::nullopt;
+    leg.dropped_at = leg.copy->rank ? kNever : std::min(leg.dropped_at, now);
+  }
+}
+
+bool Legs::is_needed(LocalTime now, Id id) const {
+  const Leg& leg = legs_.at(id);
+  const auto is_slate = [this](Id any) { return legs_.at(any).copy->is_slate; };
+  const auto is_placed = [&](Id any) {
+    return chooser_.is_placed(*legs_.at(any).copy) && now < legs_.at(any).heard + kStoppedAfter;
+  };
+  return chooser_.is_placed(*leg.copy) && now < leg.heard + kStoppedAfter &&
+         now - Ledger::kMostLag < leg.dropped_at && !is_slate(id) &&
+         !std::ranges::all_of(listed_, is_slate) && std::ranges::none_of(listed_, is_placed);
+}
+
+void Legs::close(Id id) {
+  chooser_.close(*legs_.at(id).copy);
+  legs_.erase(id);
+}
+
+void Legs::add(LocalTime now, Id id, Chunk chunk) {
+  Leg& leg = legs_.at(id);
   if (chunk.join == Join::kNewSender) leg.health.restart();
   leg.health.add(chunk.arrived, chunk.bytes);
   const size_t lost = chunk.join == Join::kAfterLoss ? std::max<size_t>(chunk.lost, 1) : chunk.lost;
@@ -38,16 +74,16 @@ void Legs::add(LocalTime now, size_t index, Chunk chunk) {
   leg.status.lost_datagrams += lost;
   ++leg.status.datagrams;
   leg.heard = now;
-  if (is_outdone(now, leg) || (handed_over_at_ == kLongAgo && now < leg.yields_until)) {
+  if (is_outdone(now, leg)) {
     leg.was_skipped = true;
     return;
   }
   if (std::exchange(leg.was_skipped, false)) chunk.join = Join::kAfterLoss;
-  merge_.add(now, index, std::move(chunk));
+  chooser_.add(now, *leg.copy, std::move(chunk));
 }
 
 bool Legs::is_outdone(LocalTime now, const Leg& leg) const {
-  return std::ranges::any_of(legs_, [&](const Leg& other) {
+  return std::ranges::any_of(std::views::values(legs_), [&](const Leg& other) {
     const Duration without = other.health.time_without_pictures() + (now - other.heard);
     return other.health.has_had_pictures() && without < kPicturesOverdue &&
            leg.health.time_without_pictures() > without + kPicturesOverdue;
@@ -55,52 +91,36 @@ bool Legs::is_outdone(LocalTime now, const Leg& leg) const {
 }
 
 void Legs::advance(LocalTime now, InputSink& sink) {
-  while (const std::optional<Chunk> chunk = merge_.take(now)) hand_over(now, *chunk, sink);
+  chooser_.advance(now, sink);
   if (now < review_at_) return;
   review_at_ = now + kReviewEvery;
   std::vector<LegStatus> all;
-  for (size_t index = 0; index < legs_.size(); ++index) {
-    review(now, index);
-    all.push_back(legs_[index].status);
+  for (const Id id : listed_) {
+    review(now, legs_.at(id));
+    all.push_back(legs_.at(id).status);
   }
   sink.handle_legs(std::move(all));
 }
 
-void Legs::hand_over(LocalTime now, const Chunk& chunk, InputSink& sink) {
-  handed_over_at_ = now;
-  if (chunk.join == Join::kNewSender) {
-    largest_datagram_ = 0;
-    sink.handle_restart(now, {.under_way = chunk.under_way,
-                              .may_hide_loss = chunk.may_hide_loss,
-                              .leg_change = chunk.leg_change,
-                              .skipped_frames = chunk.skipped_frames,
-                              .comes_sooner = std::exchange(comes_sooner_, {})});
-  }
-  largest_datagram_ = std::max({largest_datagram_, chunk.bytes.size(), 7 * ts::kPacketBytes});
-  if (chunk.join == Join::kAfterLoss) sink.handle_loss(now);
-  if (chunk.join == Join::kRenumbered) sink.handle_loss(now, largest_datagram_);
-  if (chunk.lost > 0) sink.handle_loss(now, chunk.lost * largest_datagram_);
-  sink.handle_bytes(now, chunk.arrived, chunk.bytes, chunk.doubt);
-}
-
-void Legs::review(LocalTime now, size_t index) {
-  Leg& leg = legs_[index];
+void Legs::review(LocalTime now, Leg& leg) {
   LegStatus& status = leg.status;
   status.receiving = now < leg.heard + kStoppedAfter;
-  status.lacks_pictures =
-      status.receiving && leg.health.time_without_pictures() > kStoppedAfter &&
-      std::ranges::any_of(legs_, [](const Leg& any) { return any.health.has_had_pictures(); });
-  status.is_fallback = status.receiving && !leg.was_skipped && merge_.is_fallback(now, index);
+  status.lacks_pictures = status.receiving && leg.health.time_without_pictures() > kStoppedAfter &&
+                          std::ranges::any_of(std::views::values(legs_), [](const Leg& any) {
+                            return any.health.has_had_pictures();
+                          });
+  status.is_fallback = status.receiving && !leg.was_skipped && chooser_.is_fallback(*leg.copy);
+  status.plays_slate = leg.copy->is_slate && chooser_.on_air() == leg.copy;
   status.is_losing = now < leg.lost_at + kLosingFor;
   status.errors = leg.health.errors();
   report_errors(now, leg);
 
   // When no leg brings anything, that is the whole input's trouble.
-  const bool others_work = std::ranges::any_of(legs_, [&](const Leg& other) {
+  const bool others_work = std::ranges::any_of(std::views::values(legs_), [&](const Leg& other) {
     return other.heard > std::max(leg.heard, other.heard_since) + kMostApart;
   });
   status.is_down = !status.receiving && (others_work || status.is_down);
-  const std::string_view trouble = legs_.size() > 1 ? status.trouble() : "";
+  const std::string_view trouble = listed_.size() > 1 ? status.trouble() : "";
   if (std::exchange(leg.reported_trouble, trouble) == trouble) return;
   events_.report({trouble.empty() ? Severity::kInfo : Severity::kWarning,
                   trouble.empty() ? "leg_restored" : "leg_trouble",

@@ -7,12 +7,12 @@
 // padding, sound or tables is kept from the merge, which then treats it like a silent one.
 
 #include <algorithm>
-#include <deque>
+#include <map>
 #include <string>
 #include <vector>
 
 #include "core/base/event.h"
-#include "core/input/leg_merge.h"
+#include "core/input/leg_chooser.h"
 #include "core/input/stream_health.h"
 #include "core/ts/input_sink.h"
 
@@ -20,29 +20,46 @@ namespace lockstep::io {
 
 class Legs {
  public:
-  /// One name for each leg, and LegMerge::kMostLegs at most.
+  /// Legs are counted from 0 as they are opened.
+  using Id = size_t;
+
+  struct Kind {
+    /// It plays a file in a loop.
+    bool is_slate = false;
+    /// It replaces a leg whose buffer was longer by this much, and was thrown away.
+    Duration comes_sooner{};
+  };
+
+  /// Opens and lists a leg for each name.
   Legs(const std::vector<std::string>& names, EventSink& events);
 
-  /// The leg is new beside those of `before`, which all stay. It lets them go on first, since only
-  /// beside them can the merge see whether it leaps ahead in their stream.
-  void note_added(size_t index, const Legs& before);
-  /// An input is opened again with a buffer that is shorter by that much.
-  void note_shorter_buffer(Duration by) { comes_sooner_ = std::max(comes_sooner_, by); }
+  Id open(std::string name, Kind kind);
+  /// Gives the legs their order, LegMerge::kMostLegs at most. One that is left out goes on until
+  /// it is closed, but gives way to any other.
+  void list(LocalTime now, const std::vector<Id>& ids);
+  /// Whether a leg that has been left out should be read on. Only beside it can a new leg be placed
+  /// in the stream, and so take over with no picture lost or repeated.
+  [[nodiscard]] bool is_needed(LocalTime now, Id id) const;
+  void close(Id id);
+  /// What the latency leaves for waits on this side of the source. Until then no leg keeps
+  /// another's times.
+  void set_slack(Duration slack) { chooser_.set_slack(slack); }
 
-  void add(LocalTime now, size_t index, Chunk chunk);
-  /// Hands over what is ready. Call it after adding, and every 10 ms or so.
+  void add(LocalTime now, Id id, Chunk chunk);
+  /// Hands over what is ready. Call it after adding, at next_wake(), and every 10 ms or so.
   void advance(LocalTime now, InputSink& sink);
+  [[nodiscard]] LocalTime next_wake() const { return chooser_.next_wake(); }
 
  private:
   struct Leg {
+    LegChooser::Leg* copy = nullptr;
     LegStatus status;
     StreamHealth health;
     LocalTime heard = kLongAgo;
     /// With no stop since.
     LocalTime heard_since = kLongAgo;
     LocalTime lost_at = kLongAgo;
-    /// It is kept from the merge until then, or until another leg has gone on.
-    LocalTime yields_until = kLongAgo;
+    LocalTime dropped_at = kNever;
     /// Its last chunk was kept from the merge.
     bool was_skipped = false;
     /// What the log last said of it.
@@ -52,17 +69,14 @@ class Legs {
   };
 
   [[nodiscard]] bool is_outdone(LocalTime now, const Leg& leg) const;
-  void hand_over(LocalTime now, const Chunk& chunk, InputSink& sink);
-  void review(LocalTime now, size_t index);
+  void review(LocalTime now, Leg& leg);
   void report_errors(LocalTime now, Leg& leg);
 
   EventSink& events_;
-  std::deque<Leg> legs_;
-  LegMerge merge_;
-  size_t largest_datagram_ = 0;
-  LocalTime handed_over_at_ = kLongAgo;
-  /// For the next new sender.
-  Duration comes_sooner_{};
+  std::map<Id, Leg> legs_;
+  std::vector<Id> listed_;
+  Id next_id_ = 0;
+  LegChooser chooser_;
   LocalTime review_at_ = kLongAgo;
 };
 

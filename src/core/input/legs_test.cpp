@@ -225,8 +225,15 @@ TEST_P(FarLegs, AFastOneThatIsBackIsNotUnseatedByWhatItMissed) {
   frames_ = ts::TestStream().frames(1200);
   send(1 - slow_, frames_, {.loses = [](size_t, Duration at) { return at > 6s && at < 9s; }});
   send(slow_, frames_, {.delay = lag_});
-  run_until(20s + 500ms);
-  EXPECT_TRUE(test_.cuts.back().bytes == frames_.back());
+  run_until(26s);
+  // If it is back before the slow one has got that far, the stream goes on at once.
+  EXPECT_EQ(test_.missed_of(frames_).size(), lag_ < 3s ? 0 : 180);
+  const auto pauses = [](const auto& one, const auto& next) {
+    return next.capture > one.capture + 100ms;
+  };
+  const auto pause = std::ranges::adjacent_find(test_.cuts, pauses);
+  ASSERT_NE(pause, test_.cuts.end());
+  EXPECT_EQ(std::adjacent_find(pause + 1, test_.cuts.end(), pauses), test_.cuts.end());
 }
 
 TEST_P(FarLegs, ASourceThatJoinsInMidStreamRepeatsNothing) {
@@ -273,7 +280,8 @@ class LegsWithASlate : public TwoLegs, public testing::WithParamInterface<int> {
     send(2, rounds, {.delay = 505ms});
   }
 
-  /// The first leg is the slow one, and the other misses the new run's first half second.
+  /// The first leg is the slow one, and the other misses the new run's first half second. It
+  /// is back on air at its first keyframe after 2 s, so 180 pictures are left out.
   void restart_after(Duration run) {
     frames_.resize(run / kFrameTime);
     const std::vector<Bytes> again =
@@ -334,12 +342,12 @@ TEST_P(LegsWithASlate, ASlowLegDoesNotResumeWithAPictureThatTheFastOneLost) {
 
 TEST_P(LegsWithASlate, ASlowLegRepeatsNothingAfterARestartWithTheSameStamps) {
   restart_after(8s);
-  EXPECT_GE(played().size(), frames_.size() - 155);
+  EXPECT_GE(played().size(), frames_.size() - 180);
 }
 
 TEST_P(LegsWithASlate, NorIfTheNewRunHasOvertakenTheOldWhenItComesOnAir) {
   restart_after(2200ms);
-  EXPECT_GE(played().size(), frames_.size() - 155);
+  EXPECT_GE(played().size(), frames_.size() - 180);
 }
 
 /// The first leg is 6 s behind. The other is out for a while, and the encoder restarts meanwhile.
@@ -385,26 +393,34 @@ TEST_F(MissedRestart, NorIsAnythingRepeatedIfTheSlowLegHasPlayedThatEnd) {
   EXPECT_GE(play(3s, 1500ms, 500s, {1s, 8500ms}), 180 + 400);
 }
 
-TEST_F(TwoLegs, WhatAnAddedLegLeapsOverIsALoss) {
-  Legs before({"b"}, test_.events);
-  for (size_t at = 0; at < 100; ++at) {
-    before.add(test_.now, 0, {.arrived = test_.now, .bytes = frames_[at]});
-    before.advance(test_.now, test_.framer);
-    test_.wait_until(test_.now + kFrameTime);
+/// By how many milliseconds the new leg is ahead, and whether the old one is dropped.
+class Reload : public TwoLegs, public testing::WithParamInterface<std::tuple<int, bool>> {
+ protected:
+  Reload() : TwoLegs({"old"}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(LeadAndDrop, Reload,
+                         testing::Combine(testing::Values(-1500, 0, 1500, 8000), testing::Bool()));
+
+TEST_P(Reload, ToALegOfTheSameStreamLosesNoPicture) {
+  const auto [lead_ms, drops_old] = GetParam();
+  frames_ = ts::TestStream().frames(1200);
+  const Duration delay = 8s - (lead_ms * 1ms);
+  send(0, frames_, {.delay = 8s});
+  run_until(11s);
+  const Legs::Id added = legs_.open("new", {});
+  legs_.list(test_.now, drops_old ? std::vector{added} : std::vector<Legs::Id>{added, 0});
+  send(added, frames_,
+       {.delay = delay, .loses = [=](size_t, Duration at) { return at + delay < 11s; }});
+  if (drops_old) {
+    while (legs_.is_needed(test_.now, 0)) run_until(test_.now - start_ + 10ms);
+    EXPECT_LT(test_.now - start_, 11200ms + (std::max(lead_ms, 0) * 1ms));
+    legs_.close(0);
+    std::erase_if(arrivals_, [](const auto& arrival) { return arrival.second.first == 0; });
   }
-  start_ = test_.now;
-  legs_.note_added(0, before);
-  send(0, {frames_.begin() + 190, frames_.end()}, {});
-  send(1, {frames_.begin() + 100, frames_.end()}, {.delay = 5ms});
-  EXPECT_GE(played().size(), 600 - 93);
-  auto next = frames_.begin();
-  for (const ts::FrameCollector::Cut& cut : test_.cuts) {
-    if (cut.traits.damaged) continue;
-    const auto found = std::find(next, frames_.end(), cut.bytes);
-    ASSERT_NE(found, frames_.end());
-    EXPECT_TRUE(found < next + 2 || cut.follows_loss) << found - frames_.begin();
-    next = found + 1;
-  }
+  run_until(32s);
+  EXPECT_THAT(test_.missed_of(frames_), IsEmpty());
+  EXPECT_THAT(test_.having(&FrameTraits::discontinuity), IsEmpty());
 }
 
 TEST_F(TwoLegs, TheSlowerRepeatsNothingOfTheSecondOfTwoOutagesInARow) {
@@ -436,7 +452,8 @@ class AfterASlate : public TwoLegs, public testing::WithParamInterface<int> {
       ++count;
       ASSERT_LT(to_ms(cut.capture - start_ - (kFrameTime * place)), GetParam() + 50) << place;
     }
-    EXPECT_GT(count, 290);
+    // The match is back at its first keyframe after 2 s.
+    EXPECT_GE(count, 270);
   }
 
   std::vector<Bytes> slate_ = ts::TestStream({.seed = 2}).frames(900);
@@ -476,71 +493,20 @@ TEST_P(TwoEncoders, ThatTakeTurnsNeverWaitForEachOther) {
   EXPECT_FALSE(std::ranges::any_of(test_.cuts, &ts::FrameCollector::Cut::follows_loss));
 }
 
-TEST(Trail, LegsThatHadOneStreamMayComeToCarryTwo) {
-  Trail trail(2);
-  for (size_t number = 0; number < 100; ++number) {
-    const LocalTime now = LocalTime{1h} + (kFrameTime * number);
-    const auto stamp = static_cast<ts::Ticks>(number) * ts::kTicksPerSecond / 60;
-    trail.follow(now, 0, {number, stamp});
-    trail.extend(now, 0, {number, stamp});
-    trail.follow(now, 1, {number < 50 ? number : number + 1000, stamp - (number < 50 ? 0 : 1)});
-    EXPECT_TRUE(number != 60 || trail.shares_stream(1));
-  }
-  EXPECT_FALSE(trail.shares_stream(1));
-}
-
-TEST(Trail, EvenIfOneGoesBackToDoSo) {
-  Trail trail(2);
-  for (size_t number = 0; number < 1000; ++number) {
-    const LocalTime now = LocalTime{1h} + (kFrameTime * number);
-    const auto stamp = static_cast<ts::Ticks>(number) * ts::kTicksPerSecond / 60;
-    trail.follow(now, 0, {number, stamp});
-    trail.extend(now, 0, {number, stamp});
-    const bool is_other = number >= 300;
-    trail.follow(now, 1,
-                 {is_other ? number + 1000 : number, stamp - (is_other ? ts::kTicksPerSecond : 0)});
-    trail.forget(now);
-  }
-  EXPECT_FALSE(trail.shares_stream(1));
-}
-
-TEST(PictureFinder, KnowsAPictureWhetherOrNotAPcrSharesItsFirstPacket) {
-  const auto first_of = [](ts::Pid pcr_pid) {
-    return PictureFinder().add({.bytes = ts::TestStream({.pcr_pid = pcr_pid}).next_frame()});
-  };
-  EXPECT_EQ(first_of(0x100).value_or(LegPicture{.hash = 1}).hash,
-            first_of(0x30).value_or(LegPicture{}).hash);
-}
-
-TEST(LegMerge, ALegWithSmallerDatagramsAddsNothingBeforeTheLeadersFirst) {
-  const std::vector<Bytes> frames = ts::TestStream().frames(2);
-  const LocalTime now{1h};
-  LegMerge merge(2);
+TEST_F(TwoLegs, OneWithSmallerDatagramsAddsNothingBeforeTheLeadersFirst) {
+  frames_.resize(2);
+  const LocalTime now = test_.now;
   for (const size_t leg : {0, 1}) {
     const size_t size = (8 - leg) * ts::kPacketBytes;
-    for (ByteView rest = frames[0]; !rest.empty();) {
+    for (ByteView rest = frames_[0]; !rest.empty();) {
       const ByteView piece = rest.first(std::min(size, rest.size()));
       rest = rest.subspan(piece.size());
-      merge.add(now, leg, {.arrived = now, .bytes{piece.begin(), piece.end()}});
+      legs_.add(now, leg, {.arrived = now, .bytes{piece.begin(), piece.end()}});
     }
-    merge.add(now, leg, {.arrived = now, .bytes = frames[1]});
+    legs_.add(now, leg, {.arrived = now, .bytes = frames_[1]});
   }
-  Bytes merged;
-  for (const Duration wait : {0ms, 200ms}) {
-    while (const std::optional<Chunk> chunk = merge.take(now + wait))
-      std::ranges::copy(chunk->bytes, std::back_inserter(merged));
-  }
-  EXPECT_TRUE(merged == ts::joined(frames));
-}
-
-TEST(Trail, TwoStreamsThatOnlyOpenAlikeAreNotOne) {
-  Trail trail(2);
-  const LocalTime now{1h};
-  for (const size_t hash : {1, 2, 3}) trail.extend(now, 0, {.hash = hash});
-  for (const size_t hash : {1, 7, 8, 1, 7}) trail.follow(now, 1, {.hash = hash});
-  EXPECT_FALSE(trail.shares_stream(1));
-  trail.follow(now, 1, {.hash = 2});
-  EXPECT_TRUE(trail.shares_stream(1));
+  run_until(2s);
+  EXPECT_TRUE(ts::joined(test_.bytes()) == ts::joined(frames_));
 }
 
 TEST_F(TwoLegs, TheFirstFallsBehindInAQueueAndDelaysNothing) {
@@ -554,11 +520,14 @@ TEST_F(TwoLegs, TheFirstFallsBehindInAQueueAndDelaysNothing) {
   EXPECT_THAT(missed(), IsEmpty());
 }
 
-TEST_F(TwoLegs, OneThatJoinsFarAheadShowsALoss) {
+TEST_F(TwoLegs, OneThatJoinsFarAheadIsHeldAndGainsItsLeadBack) {
   send(0, frames_, {.loses = [](size_t, Duration at) { return at < 4s; }});
   send(1, frames_, {.delay = 1500ms});
-  run_until(13s);
-  EXPECT_TRUE(std::ranges::any_of(test_.cuts, &ts::FrameCollector::Cut::follows_loss));
+  ASSERT_THAT(missed(), IsEmpty());
+  for (size_t at = 20; at < 600; ++at)
+    ASSERT_GT(test_.cuts[at].capture - test_.cuts[at - 1].capture, kFrameTime * 95 / 100) << at;
+  // It gains 4% from 2 s after it joined.
+  EXPECT_NEAR(to_ms(test_.cuts[599].capture - start_ - (kFrameTime * 599)), 1500 - 160, 5);
 }
 
 TEST_F(TwoLegs, ButNotIfItIsAnotherEncoders) {

@@ -79,6 +79,8 @@ class Comparison {
     for (const Entry& picture : unpaired()) {
       is_unbroken &= !breaks(picture);
       const Entry* equal = find_equal(picture, is_unbroken);
+      if (breaks(picture) || equal != nullptr)
+        is_astray_ = equal == nullptr && joint_.pair && may_be_behind(picture, picture, 0s);
       if (equal == nullptr) {
         const Entry* next = follows_pair(picture) ? feed_.find(joint_.pair->feed + 1) : nullptr;
         if (next != nullptr && next->hole == 0s && are_whole(*next, picture) &&
@@ -137,11 +139,12 @@ class Comparison {
       }
     });
     if (ahead != nullptr) return ahead;
-    return behind != nullptr && goes_back_to(*behind, picture) ? behind : nullptr;
+    return behind != nullptr && (is_astray_ || goes_back_to(*behind, picture)) ? behind : nullptr;
   }
 
   /// The copy brings a picture from before where it was. A slower sender does that, and so does a
-  /// clip that loops, which must play. A loop goes back to a beginning, and then runs on.
+  /// clip that loops, which must play. A loop goes back to a beginning that it has itself had
+  /// before.
   [[nodiscard]] bool goes_back_to(const Entry& entry, const Entry& picture) const {
     const Duration step = picture.step.value_or(1ms);
     if (!breaks(picture) && (step > 0s || (step == 0s && picture.link == Link::kFollows)))
@@ -153,7 +156,8 @@ class Comparison {
     auto opening = feed_.from(entry.number);
     while (!opening->is_seam && opening != feed_.entries().begin()) --opening;
     if (!opening->is_seam) return true;
-    if (opening->number == entry.number) return step == 0s;
+    if (opening->number == entry.number)
+      return !picture.recurs || (step == 0s && picture.link != Link::kNewStream);
     // A clip that has looped before may lose the start of a round.
     const auto at = copy_.from(picture.number);
     const Duration silence = at == copy_.entries().begin() ? 0s : at->time - std::prev(at)->time;
@@ -207,8 +211,9 @@ class Comparison {
     const std::optional<Duration> before = past(entry, picture);
     if (!before) return run <= entry.hole;
     const Duration doubt = entry.id.stamp && picture.id.stamp ? 0s : kLongestUsualPause;
-    if (*before > -doubt && *before < entry.hole + doubt &&
-        *before + (picture.time - entry.time) < Ledger::kMemory)
+    // Any picture may lie before the first entry, however long ago the copy had it.
+    const bool fits = *before < entry.hole + doubt || &entry == &feed_.entries().front();
+    if (*before >= -doubt && fits && *before + (picture.time - entry.time) < Ledger::kMemory)
       return true;
     // The end of the run before a restart may be missing too.
     const auto at = feed_.from(entry.number);
@@ -217,22 +222,43 @@ class Comparison {
     return beyond > 0s && beyond < entry.time - std::prev(at)->time;
   }
 
-  /// Whether a picture that the feed has not had may belong in one of its holes. `opening` is the
-  /// copy's first since it broke, if it has, and `run` how much it has brought since then.
-  [[nodiscard]] bool may_have_passed(const Entry& picture, const Entry* opening, Duration run,
-                                     const std::vector<const Entry*>& holes) const {
+  /// The feed's entries that follow a hole.
+  [[nodiscard]] const std::vector<const Entry*>& holes() const {
+    if (holes_) return *holes_;
+    holes_.emplace();
+    for (const Entry& entry : feed_.entries()) {
+      if (entry.hole > 0s) holes_->push_back(&entry);
+    }
+    return *holes_;
+  }
+
+  /// Whether a copy that has broken at `opening` may have gone to a hole that it had passed, or one
+  /// that was never placed may be in any. `run` is how much it has brought since its last equal.
+  [[nodiscard]] bool may_be_behind(const Entry& picture, const Entry& opening, Duration run) const {
+    return std::ranges::any_of(holes(), [&](const Entry* entry) {
+      if (picture.time - entry->time >= Ledger::kMemory ||
+          (joint_.pair && entry->number > joint_.pair->feed))
+        return false;
+      // Where the copy has itself begun afresh before, it may do so again.
+      const bool may_be_there = !joint_.pair || opening.link == Link::kNewSender ||
+                                (opening.link != Link::kNewStream && !entry->is_seam &&
+                                 past(*entry, picture) > 0s && past(*entry, picture) < entry->step);
+      return may_be_there && may_lie_before(*entry, picture, run);
+    });
+  }
+
+  /// Whether a picture that the feed has not had may belong in one of its holes. `opening` is null
+  /// if the copy has not broken since its last equal picture.
+  [[nodiscard]] bool may_have_passed(const Entry& picture, const Entry* opening,
+                                     Duration run) const {
+    if (opening != nullptr && may_be_behind(picture, *opening, run)) return true;
+    // A restart may hide in a hole that lies ahead of the copy, so stamps say nothing there. Only a
+    // run that is longer than those holes is sure to be out of them.
     Duration room{};
-    for (const Entry* entry : holes) {
-      if (picture.time - entry->time >= Ledger::kMemory) continue;
-      if (joint_.pair && entry->number > joint_.pair->feed) {
-        // A restart may hide in a hole, so stamps say nothing here. Only a longer run is sure.
+    for (const Entry* entry : holes()) {
+      if (joint_.pair && entry->number > joint_.pair->feed &&
+          picture.time - entry->time < Ledger::kMemory)
         room += entry->hole;
-      } else if (opening != nullptr) {
-        // Where the copy has itself begun afresh before, it may do so again.
-        const bool may_be_there = !joint_.pair || opening->link == Link::kNewSender ||
-                                  (opening->link != Link::kNewStream && !entry->is_seam);
-        if (may_be_there && may_lie_before(*entry, picture, run)) return true;
-      }
     }
     if (room > 0s && run <= room) return true;
     const Run rest = unreached();
@@ -248,10 +274,6 @@ class Comparison {
     const bool goes_straight_on = joint_.pair && joint_.pair->feed >= tip_.number;
     if (goes_straight_on && std::ranges::none_of(pictures, breaks)) return &pictures.front();
 
-    std::vector<const Entry*> holes;
-    for (const Entry& entry : feed_.entries()) {
-      if (entry.hole > 0s) holes.push_back(&entry);
-    }
     const Entry* first = nullptr;
     const Entry* opening = nullptr;
     Duration run{};
@@ -262,7 +284,7 @@ class Comparison {
       const bool opens = breaks(*at) || (!joint_.pair && at == pictures.begin());
       if (opens) opening = &*at;
       if (first != nullptr && !opens) continue;
-      if (is_stale(*at) || may_have_passed(*at, opening, run, holes)) {
+      if (is_stale(*at) || may_have_passed(*at, opening, run)) {
         first = nullptr;
       } else if (first == nullptr) {
         first = &*at;
@@ -298,6 +320,9 @@ class Comparison {
   Joint joint_;
   /// The copy's newest picture is still arriving, and the feed has had its head.
   bool has_open_equal_ = false;
+  /// The copy has gone back to what may be a hole, so its next equal picture may be an early one.
+  bool is_astray_ = false;
+  mutable std::optional<std::vector<const Entry*>> holes_;
 };
 
 }  // namespace

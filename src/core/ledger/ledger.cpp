@@ -5,10 +5,12 @@
 namespace lockstep {
 namespace {
 
-/// Stamps step back by less in a stream of B-frames without a DTS, and run ahead of the time that
-/// passes by less when an encoder starts.
+/// Where B-frames have no DTS, the stamps step back by less, or into the step that led to them.
+/// When an encoder starts, they run ahead of the time that passes by less.
 constexpr Duration kMostBack = kLongestUsualPause;
 constexpr Duration kMostAhead = 1s;
+/// A longer silence, where stamps do not bridge it, may hide pictures or a restart.
+constexpr Duration kLongestJitter = 200ms;
 
 }  // namespace
 
@@ -29,13 +31,17 @@ void Ledger::add(const Picture& picture) {
     static_cast<Picture&>(entries_[index]) = picture;
   } else {
     entries_.insert(at, Entry{picture});
-    relate(index);
+    if (index == 0) relate(index);
   }
   if (index > 0) relate(index);
   if (index + 1 < entries_.size()) relate(index + 1);
   if (picture.id.has_content) {
     const auto added = heads_.emplace(picture.id.head, picture.number).first;
-    entries_[index].recurs = added != heads_.begin() && std::prev(added)->first == picture.id.head;
+    Entry& entry = entries_[index];
+    entry.recurs = added != heads_.begin() && std::prev(added)->first == picture.id.head;
+    // However short a clip is, each round opens as the last one did.
+    entry.is_seam |=
+        entry.recurs && entry.step && entry.step < 0s && from(std::prev(added)->second)->is_seam;
   }
 
   while (entries_.size() > kMostEntries ||
@@ -66,14 +72,18 @@ void Ledger::relate(size_t index) {
   if (entry.clock && before.clock)
     entry.step = ts::to_duration(ts::ticks_between(*before.clock, *entry.clock));
   const Duration step = entry.step.value_or(elapsed);
-  entry.is_seam = step < -kMostBack || step > elapsed + kMostAhead;
+  const bool goes_back = step < -kMostBack && (-step >= before.step || -step >= kMostAhead);
+  entry.is_seam = goes_back || entry.link == Link::kNewStream || step > elapsed + kMostAhead;
 
-  if (entry.link == Link::kFollows && entry.number == before.number + 1) {
-    // Raw UDP can lose whole pictures and leave no sign but a longer step.
-    const bool skips = entry.id.stamp && before.id.stamp && !entry.is_seam && before.step &&
-                       step > std::chrono::abs(*before.step) * 3 / 2;
-    entry.hole = skips ? step : 0s;
-  } else if (entry.is_seam || !entry.id.stamp || !before.id.stamp) {
+  // Raw UDP and gateways can lose whole pictures, and leave no sign but a longer step or a silence.
+  const bool is_unbroken = entry.link == Link::kFollows && entry.number == before.number + 1;
+  const Duration longest = std::chrono::abs(before.step.value_or(0s)) * 3 / 2;
+  const bool is_measured = !entry.is_seam && entry.id.stamp && before.id.stamp;
+  if (is_unbroken && is_measured) {
+    entry.hole = before.step && step > longest ? step : 0s;
+  } else if (is_unbroken && elapsed <= std::max(longest, kLongestJitter)) {
+    entry.hole = 0s;
+  } else if (!is_measured) {
     // Arrivals cannot measure it, since a queue may have drained meanwhile.
     entry.hole = kMostLag;
   } else {

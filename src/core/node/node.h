@@ -72,6 +72,8 @@ class Node final : public LinkListener {
   void handle_date(LocalTime now, UtcTime host_date, UtcTime date_to_sign);
   /// Where a source's input goes.
   InputSink& input();
+  /// What the latency leaves for waits in front of that.
+  [[nodiscard]] Duration input_slack() const;
 
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const;

@@ -40,8 +40,9 @@ void Intake::add_bytes(LocalTime /*now*/, ByteView bytes, bool keyframe) {
   if (open_ && open_->bytes.empty()) {
     const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
     if (const auto cut = ts::stamped(bytes, keyframe).stamp; cut && !stamp) time_sound(*cut);
-    const bool starts_frame = stamp || skipped_ > 0;
-    stamp ? count_picture(*stamp) : leave_places(skipped_);
+    const bool is_picture = pace_.is_picture(ts::Packet(bytes), keyframe);
+    const bool starts_frame = is_picture || skipped_ > 0;
+    is_picture ? count_picture(ts::Packet(bytes), stamp) : leave_places(skipped_);
     skipped_ = 0;
     // Otherwise it may be the rest of the picture that broke off, which only its end will show.
     if (starts_frame || !last_was_damaged_ || !picture_period()) place_open_piece();
@@ -71,13 +72,15 @@ void Intake::end_frame(LocalTime now, const FrameTraits& traits) {
 
 void Intake::place_open_piece() { frames_.push_back(*std::exchange(open_, std::nullopt)); }
 
-void Intake::count_picture(ts::Ticks stamp) {
+void Intake::count_picture(const ts::Packet& first, std::optional<ts::Ticks> stamp) {
   sound_steps_.clear();
+  const std::optional<std::int64_t> by_pace = pace_.add(first, open_->capture, open_->follows_loss);
   if (last_picture_) {
-    const ts::Ticks step = ts::ticks_between(last_picture_->stamp, stamp);
+    const ts::Ticks step =
+        stamp && last_picture_->stamp ? ts::ticks_between(*last_picture_->stamp, *stamp) : 0;
     const auto placed = static_cast<std::int64_t>(end_serial() - last_picture_->serial - 1);
-    if (skipped_ > 0) {
-      leave_places(skipped_ - placed);
+    if (skipped_ > 0 || by_pace) {
+      leave_places((skipped_ > 0 ? skipped_ : *by_pace) - placed);
     } else if (!open_->follows_loss) {
       const std::optional<ts::Ticks> period = picture_period();
       if (period && step > 0 && ts::to_duration(step) <= ts::kLongestLoss) {

@@ -11,6 +11,7 @@
 
 #include "core/marks/openings.h"
 #include "core/ts/framer.h"
+#include "core/ts/picture_pace.h"
 
 namespace lockstep {
 
@@ -74,12 +75,12 @@ class Intake final : public FrameSink {
  private:
   struct Picture {
     Serial serial;
-    ts::Ticks stamp;
+    std::optional<ts::Ticks> stamp;
   };
 
   void place_open_piece();
-  /// The open piece starts with the picture that bears `stamp`.
-  void count_picture(ts::Ticks stamp);
+  /// The open piece starts with a picture, whose DTS is `stamp`.
+  void count_picture(const ts::Packet& first, std::optional<ts::Ticks> stamp);
   /// It is of a stream without video, and was cut at `stamp`.
   void time_sound(ts::Ticks stamp);
   void leave_places(std::int64_t lost);
@@ -90,6 +91,7 @@ class Intake final : public FrameSink {
   Openings openings_;
   Serial begin_ = 0;
   std::optional<Picture> last_picture_;
+  ts::PicturePace pace_;
   /// Before the open frame, as the framer has told.
   std::int64_t skipped_ = 0;
   /// Between the last few pictures that had no loss between them.

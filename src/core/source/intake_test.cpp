@@ -201,7 +201,7 @@ TEST_P(Radio, EachLostFrameHasAPlace) {
 TEST_P(Radio, SoHasEachThatALegLeapsOver) {
   const auto leap = [](Input& input) {
     input.stream.frames(40);
-    input.change_to({.under_way = true, .leg_change = LegChange{}});
+    input.change_to({.under_way = true, .is_same_stream = true});
   };
   EXPECT_EQ(surplus_after(leap), 40);
 }

@@ -22,6 +22,9 @@ class Source : EventSink {
          const FreezeWatch& freezes, LocalTime now);
 
   InputSink& input() { return splicer_; }
+  [[nodiscard]] Duration input_slack() const {
+    return slack_in(publisher_.latency() - settings_.encoder_delay);
+  }
   /// Of this source's own input, whatever the other source lends it.
   [[nodiscard]] InputStatus input_status(LocalTime now) const;
   /// Whether that input has lately lost packets that edges need not lack.

@@ -105,9 +105,10 @@ void Cutter::choose_video(Pid pid, bool has_ended) {
 void Cutter::guess_video(LocalTime arrived, const Packet& packet) {
   if (listed_video_ || packet.pid() == video_pid_) return;
   if (video_pid_ != kNullPid && arrived - video_arrived_ < kPidSilence) return;
-  if (const std::optional<PesStart> start = pes_start(packet); start && start->is_video()) {
+  const std::optional<PesStart> start = pes_start(packet);
+  const bool is_former = packet.pid() == former_video_ && packet.scrambled() && !has_tables();
+  if (start ? start->is_video() : is_former && packet.starts_unit())
     choose_video(packet.pid(), true);
-  }
 }
 
 void Cutter::read_picture_start(LocalTime arrived, const Packet& packet, Verdict& verdict) {
@@ -154,6 +155,10 @@ void Cutter::read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict)
   verdict.follows_shortfall = counts_packets && !jump_announced_ && pcr_clock_.shortfall() > 0.5;
   if (video_pid_ == kNullPid) jump_announced_ = false;
 
+  // What the PCR leaps over at a loss is no silence of the video, and so no reason to cut.
+  if (video_pcr_ && previous && step > kLongestPcrStep && pictures_.has_any_loss() &&
+      to_duration(ticks_between(*video_pcr_, *previous)) <= kVideoSilence)
+    video_pcr_.reset();
   if (!video_pcr_) video_pcr_ = pcr;
   const bool video_silent =
       video_pid_ == kNullPid ||

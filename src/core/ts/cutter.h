@@ -29,7 +29,9 @@ class Cutter {
   };
 
   /// `may_hide_loss`: the transport would not tell of one, so weaker signs count too.
-  explicit Cutter(bool may_hide_loss) : pictures_(may_hide_loss) {}
+  /// `former_video`: the last sender's, by which a scrambled stream is cut until its tables come.
+  explicit Cutter(bool may_hide_loss, Pid former_video = kNullPid)
+      : pictures_(may_hide_loss), former_video_(former_video) {}
 
   Verdict add(LocalTime arrived, const Packet& packet);
   /// Of the last packet, which arrived together with `packets_after` more.
@@ -39,10 +41,9 @@ class Cutter {
 
   /// Nothing while there is no video to cut by.
   [[nodiscard]] std::optional<VideoCodec> codec() const;
+  [[nodiscard]] Pid video_pid() const { return video_pid_; }
   [[nodiscard]] bool has_tables() const { return !streams_.empty(); }
   [[nodiscard]] bool lacks_video() const { return video_pid_ == kNullPid && has_tables(); }
-  /// The video's, or with none the first stream's; kNullPid until either is known.
-  [[nodiscard]] Pid main_pid() const { return lacks_video() ? streams_.front().pid : video_pid_; }
   /// How long the rest of a picture is waited for. A pipe's writer pauses anywhere, and a sender of
   /// full datagrams holds the last packets until the next picture.
   [[nodiscard]] Duration longest_picture() const;
@@ -62,6 +63,7 @@ class Cutter {
 
   Tables tables_;
   PictureCheck pictures_;
+  Pid former_video_;
   bool has_null_packets_ = false;
   std::uint16_t program_number_ = 0;
   /// Since that program was chosen.

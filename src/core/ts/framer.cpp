@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <map>
 #include <utility>
 
 #include "core/ts/aligner.h"
@@ -12,7 +11,6 @@
 #include "core/ts/keyframe_finder.h"
 #include "core/ts/lead_in.h"
 #include "core/ts/picture_stamp.h"
-#include "core/ts/repeat_guard.h"
 #include "core/ts/seam_wait.h"
 #include "core/ts/sound_count.h"
 #include "core/ts/stamp_leap.h"
@@ -68,6 +66,7 @@ struct OpenFrame {
   Duration whole_after{};
   size_t bytes = 0;
   bool discontinuity = false;
+  bool opens_after_loss = false;
   bool has_video = false;
   /// Why its bytes go no further, if they do not.
   std::string_view refused_for;
@@ -85,7 +84,7 @@ class Framer::State {
   void handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt) {
     if (bytes.empty()) return;
     now_ = now;
-    if (!wait_ && may_follow_unseen_loss(arrived, bytes)) wait_.emplace(now, counters_);
+    if (!wait_ && may_follow_unseen_loss(arrived, bytes)) wait_.emplace(now, slack_, counters_);
     if (!wait_) return take_bytes(arrived, bytes, doubt);
     wait_->add(arrived, bytes, doubt);
     if (now >= wait_->ends_at()) end_wait();
@@ -102,28 +101,27 @@ class Framer::State {
     }
     cutter_.pictures().note_hole(most_bytes);
     sound_.note_hole(most_bytes);
-    repeats_.note_break();
   }
 
   void handle_restart(LocalTime now, InputSender sender) {
     now_ = now;
     end_wait();
+    if (sender.spoils_picture) cutter_.pictures().note_splice();
     if (sender.under_way) cutter_.pictures().note_cut_off();
     end_frame(Ending::kSilence);
     aligner_.reset();
     if (cutter_.has_tables()) former_codec_ = cutter_.codec().value_or(ts::VideoCodec::kOther);
-    cutter_ = ts::Cutter(sender.may_hide_loss);
+    cutter_ = ts::Cutter(sender.may_hide_loss, cutter_.video_pid());
     lead_in_.emplace(sender.under_way);
     counters_broke_ = false;
     skipped_frames_ += sender.skipped_frames;
     if (last_picture_) last_picture_->arrived -= sender.comes_sooner;
-    has_same_stream_ = sender.leg_change && sender.leg_change->from == sender.leg_change->to;
-    if (sender.leg_change && !has_same_stream_) change_stream(*sender.leg_change);
+    has_same_stream_ = sender.is_same_stream;
+    slack_ = sender.slack;
     first_arrival_ = kNever;
     broke_off_at_ = sender.under_way ? last_arrival_ : kNever;
     seam_ = started_;
     sound_.note_hole(kUnknownLoss);
-    repeats_.note_break();
   }
 
   void handle_legs(std::vector<LegStatus> legs) { monitor_.note_legs(std::move(legs)); }
@@ -183,12 +181,6 @@ class Framer::State {
     for (const auto& [arrived, bytes, doubt] : wait->held()) take_bytes(arrived, bytes, doubt);
   }
 
-  void change_stream(LegChange change) {
-    resting_guards_[change.from] = std::exchange(repeats_, std::move(resting_guards_[change.to]));
-    resting_guards_.erase(change.to);
-    repeats_.note_return();
-  }
-
   [[nodiscard]] Duration patience() {
     if (cutter_.pictures().unfinished() || aligner_.held_bytes() > 0)
       return cutter_.longest_picture();
@@ -204,14 +196,7 @@ class Framer::State {
       const ts::Arrivals::Piece& piece = arrivals_.reaching(end);
       if (std::exchange(piece_end_, piece.end) != piece.end) cutter_.pictures().note_datagram();
       first_arrival_ = std::min(first_arrival_, piece.arrived);
-      const bool was_dropping = repeats_.is_dropping();
-      if (repeats_.admits(piece.arrived, packet, cutter_.main_pid())) {
-        take_packet(packet, piece, (piece.end - end) / aligner_.stride());
-      } else if (!was_dropping) {
-        cutter_.pictures().note_turn_back(packet);
-        end_frame(Ending::kSilence);
-        cutter_.pictures().note_hole(kUnknownLoss);
-      }
+      take_packet(packet, piece, (piece.end - end) / aligner_.stride());
       last_arrival_ = piece.arrived;
     });
     pass_on();
@@ -230,6 +215,12 @@ class Framer::State {
     // Borrowed packets may come after silence has ended the frame before their hole.
     const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
     if (verdict.after_lost_start && was_flowing) begin_lost_frame(piece.arrived);
+    // The rest of a frame that silence has ended is no frame. The next one is marked as lacking it.
+    if (!frame_ && started_ && !seam_ && !lead_in_ && was_flowing && !verdict.starts_frame &&
+        !verdict.video && !cutter_.lacks_video()) {
+      has_dropped_rest_ = true;
+      return;
+    }
     if (!frame_ || verdict.starts_frame ||
         piece.earliest() - frame_->arrived > cutter_.longest_frame(piece.earliest())) {
       begin_frame(packet, verdict, piece, packets_after);
@@ -259,7 +250,8 @@ class Framer::State {
     lead_in_->add(packet);
     counters_broke_ |= !counters_.is_followed_by(packet);
     if (!verdict.starts_frame || !(verdict.video || cutter_.lacks_video())) {
-      return lead_in_->is_tail();
+      // Until the tables come, nothing shows where scrambled pictures begin.
+      return lead_in_->is_tail() || (packet.scrambled() && !cutter_.has_tables());
     }
     const ts::VideoCodec codec = cutter_.codec().value_or(ts::VideoCodec::kOther);
     if (verdict.video && !may_start_keyframe(codec, packet)) lead_in_->note_plain_picture();
@@ -367,9 +359,17 @@ class Framer::State {
     }
     const Ending early = fell_silent ? Ending::kSilence : Ending::kTime;
     const std::optional<ts::KeyframeFinder> before = frame_ ? frame_->finder : std::nullopt;
+    const bool after_loss = cutter_.pictures().has_any_loss();
+    // What came between a loss of video and the next picture is what is left of a lost frame.
+    if (is_picture && !afresh && frame_ && !frame_->has_video && frame_->opens_after_loss &&
+        (lost_video_ || verdict.after_lost_start))
+      frame_->damage = kLost;
     end_frame(is_picture ? Ending::kNextPicture : early);
 
-    frame_ = OpenFrame{.arrived = piece.arrived, .capture = capture, .discontinuity = afresh};
+    frame_ = OpenFrame{.arrived = piece.arrived,
+                       .capture = capture,
+                       .discontinuity = afresh,
+                       .opens_after_loss = after_loss};
     if (const auto codec = cutter_.codec(); codec && is_picture) {
       frame_->finder.emplace(*codec, packet.random_access());
       if (before) frame_->finder->carry_on_from(*before);
@@ -408,10 +408,11 @@ class Framer::State {
     if (!frame_->refused_for.empty()) frame_->damage = frame_->refused_for;
     const FrameTraits traits{.keyframe = keyframe(),
                              .damaged = !frame_->damage.empty(),
-                             .incomplete = cutter_.pictures().take_any_loss(),
+                             .incomplete = cutter_.pictures().take_any_loss() || has_dropped_rest_,
                              .discontinuity = frame_->discontinuity,
                              .span = span_,
                              .intra_refresh = frame_->finder && frame_->finder->is_intra_refresh()};
+    has_dropped_rest_ = false;
     lost_video_ |= traits.damaged;
     sound_has_loss_ |= traits.incomplete;
     if (!traits.incomplete) sound_.note_whole_frame(frame_->bytes);
@@ -439,9 +440,6 @@ class Framer::State {
   ts::Aligner aligner_{[this](ByteView packets) { take_packets(packets); },
                        [this](ByteView junk) { monitor_.note_junk(now_, junk); }};
   ts::Arrivals arrivals_;
-  ts::RepeatGuard repeats_;
-  /// Of the other legs' streams, so that a slate does not wipe out what the match has played.
-  std::map<size_t, ts::RepeatGuard> resting_guards_;
   ts::Cutter cutter_{true};
   ts::CaptureClock clock_;
   /// Until the sender's first picture.
@@ -464,6 +462,7 @@ class Framer::State {
   ByteView unsent_;
   Duration span_ = 16ms;
   bool started_ = false;
+  bool has_dropped_rest_ = false;
   /// Since the last picture began, or the last cut of a stream without pictures.
   bool lost_video_ = false;
   std::optional<Picture> last_picture_;
@@ -477,6 +476,7 @@ class Framer::State {
   bool sound_has_loss_ = false;
   bool sound_has_seam_ = false;
   std::optional<ts::SeamWait> wait_;
+  Duration slack_ = kForever;
   ts::PacketCounters counters_;
   /// From the last sender to this one. Otherwise a skip in the stamps is the encoder's own pause.
   bool counters_broke_ = false;

@@ -164,16 +164,6 @@ TEST_F(HiddenLoss, PicturesThatComeLateOrTwiceAreNotPlayedOutOfOrder) {
   EXPECT_EQ(next, sent.end());
 }
 
-TEST_F(HiddenLoss, AnOldHeadThatFitsTheCountBreaksThePictureThatItInterrupts) {
-  const size_t kept = to_hide(size_of(47) + size_of(48));
-  const Bytes head(frames_[47].begin(), frames_[47].begin() + 1316);
-  const std::vector<Bytes> sent = frames_;
-  frames_[49].insert(frames_[49].begin() + static_cast<std::ptrdiff_t>(kept * kPacketBytes),
-                     head.begin(), head.end());
-  EXPECT_THAT(damaged(), ElementsAre(49));
-  EXPECT_THAT(test_.missed_of(sent), ElementsAre(49));
-}
-
 TEST_F(HiddenLoss, AnEarlierPauseOfTheEncodersHidesNoLoss) {
   TestStream stream(kShape);
   test_.framer.handle_restart(test_.now, {.may_hide_loss = false});
@@ -267,21 +257,6 @@ TEST_F(HiddenLoss, AMuxerThatRestartsWithStampsThatRunOnHasLostNothing) {
   std::rotate(again[0].begin(), tables, again[0].end());
   frames_.insert(frames_.end(), again.begin(), again.end());
   EXPECT_THAT(damaged(), IsEmpty());
-}
-
-TEST_F(HiddenLoss, AnOldTailThatFitsTheCountBreaksThePictureThatItEnds) {
-  // The stream goes back from the middle of picture 60 to the middle of picture 20.
-  size_t between = 5;
-  for (size_t frame = 20; frame < 60; ++frame) between += size_of(frame);
-  const std::vector<Bytes> sent = frames_;
-  frames_[60].resize(5 * kPacketBytes);
-  Bytes tail = sent[20];
-  tail.resize(video_in(tail).size() * kPacketBytes);
-  lose(tail, 0, 16 + (between % 16));
-  frames_[60] = joined({frames_[60], tail});
-  frames_.insert(frames_.begin() + 61, sent.begin() + 21, sent.begin() + 61);
-  damaged();
-  EXPECT_THAT(test_.missed_of(sent), ElementsAre(60));
 }
 
 TEST_F(HiddenLoss, APictureThatTheEncoderDroppedCostsNoOther) {

@@ -4,7 +4,6 @@
 // transport, so each says what it knows: where bytes are missing, and whether it would know.
 
 #include <limits>
-#include <optional>
 #include <vector>
 
 #include "core/base/bytes.h"
@@ -13,23 +12,21 @@
 
 namespace lockstep {
 
-/// A new sender is another leg, which the merge has watched and found not to be behind.
-struct LegChange {
-  /// The streams that it is between. If they are one, any pictures that it leaps over are lost.
-  size_t from = 0;
-  size_t to = 0;
-};
-
 struct InputSender {
   /// It may have started before we listened, so its first tables may be the tail of a frame.
   bool under_way = false;
   /// Its transport does not tell of every loss, as raw UDP does not.
   bool may_hide_loss = true;
-  std::optional<LegChange> leg_change;
+  /// An equal picture has shown that it has the last one's stream, so what it leaps over is lost.
+  bool is_same_stream = false;
+  /// The last sender's open picture has taken in the tail of another.
+  bool spoils_picture = false;
   /// How many were left out before its first, if the transport has counted them.
   size_t skipped_frames = 0;
   /// It is held back for this much less than the last sender was, whose buffer was thrown away.
   Duration comes_sooner{};
+  /// How long its first picture can wait and still be in time.
+  Duration slack = kForever;
 };
 
 /// Takes one transport stream in order, and what its transport knows about breaks in it.

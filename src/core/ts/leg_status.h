@@ -50,6 +50,8 @@ struct LegStatus {
   bool is_fallback = false;
   /// It has lost a datagram in the last ten seconds.
   bool is_losing = false;
+  /// It is a slate or a file that loops, and is what is on air.
+  bool plays_slate = false;
   std::uint64_t datagrams = 0;
   /// As far as its transport tells.
   std::uint64_t lost_datagrams = 0;
@@ -66,7 +68,8 @@ struct LegStatus {
 
   static auto fields(auto& self) {
     return std::tie(self.name, self.receiving, self.is_down, self.lacks_pictures, self.is_fallback,
-                    self.is_losing, self.datagrams, self.lost_datagrams, self.errors);
+                    self.is_losing, self.datagrams, self.lost_datagrams, self.errors,
+                    self.plays_slate);
   }
 };
 

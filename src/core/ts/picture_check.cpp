@@ -180,11 +180,8 @@ void PictureCheck::note_cut_off() {
   if (open_.is_begun && !open_.ends_padded && open_.bytes_due != 0) blame(Harm::kCutShort);
 }
 
-// If the counter runs on into the old picture, the tail of the one before that has been taken for
-// the open picture's.
-void PictureCheck::note_turn_back(const Packet& start) {
-  const bool counts_on = Counter(counter_).add(start) == Counter::Step::kNext;
-  if (open_.is_begun && (is_cut() || (counts_on && open_.bytes_due != 0))) blame(Harm::kCutShort);
+void PictureCheck::note_splice() {
+  if (open_.is_begun && open_.bytes_due != 0) blame(Harm::kCutShort);
 }
 
 void PictureCheck::change_video(Pid pid, bool has_ended) {

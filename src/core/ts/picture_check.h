@@ -66,8 +66,8 @@ class PictureCheck {
   void note_early_end(bool stopped);
   /// The input is left where it stands, which may be anywhere, so the picture must show its end.
   void note_cut_off();
-  /// The input goes back to a picture that it has brought, which starts in `start`.
-  void note_turn_back(const Packet& start);
+  /// The tail of another picture has been taken for the open one's, unless its length denies that.
+  void note_splice();
   /// What follows is another video, with habits of its own. `has_ended`: the old one goes no
   /// further.
   void change_video(Pid pid, bool has_ended);

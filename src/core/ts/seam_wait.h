@@ -4,6 +4,7 @@
 // fits, the encoder has only paused. But the video's fits one loss in 16 too, and those of the
 // tables and the sound come later. A picture's number depends on the answer, so it waits for them.
 
+#include <algorithm>
 #include <vector>
 
 #include "core/ts/counter.h"
@@ -18,9 +19,9 @@ class SeamWait {
     Duration doubt;
   };
 
-  /// `counters` are where the last sender left them.
-  SeamWait(LocalTime now, const PacketCounters& counters)
-      : ends_at_(now + kLongest), counters_(counters) {}
+  /// `counters` are where the last sender left them. The wait ends with the `slack`.
+  SeamWait(LocalTime now, Duration slack, const PacketCounters& counters)
+      : ends_at_(now + std::min(kLongest, slack)), counters_(counters) {}
 
   void add(LocalTime arrived, ByteView bytes, Duration doubt) {
     held_.push_back({arrived, {bytes.begin(), bytes.end()}, doubt});

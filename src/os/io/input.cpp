@@ -34,7 +34,7 @@ void read(const StreamUrl& url, io::Worker& worker, const io::ChunkHandler& deli
 
 class Input::State {
  public:
-  explicit State(EventSink& events) : events_(events) {}
+  explicit State(EventSink& events) : events_(events), legs_({}, events) {}
   ~State() {
     for (Leg& leg : open_) leg.worker.request_stop();
   }
@@ -43,23 +43,29 @@ class Input::State {
 
   void set(const std::vector<StreamUrl>& urls) {
     if (urls == urls_) return;
-    const std::vector<StreamUrl> former = std::exchange(urls_, urls);
+    urls_ = urls;
     std::vector<std::string> names(urls.size());
-    keep_or_close(names);
+    std::vector<io::Legs::Id> ids(urls.size());
+    for (Leg& leg : open_) {
+      const size_t index = std::ranges::find(urls, leg.url) - urls.begin();
+      leg.is_listed = !leg.is_closed && index < urls.size() && names[index].empty();
+      if (!leg.is_listed) continue;
+      names[index] = leg.name;
+      ids[index] = leg.id;
+    }
     for (size_t index = 0; index < urls.size(); ++index) {
       if (!names[index].empty()) continue;
       names[index] = io::own_name(urls[index].name, names);
-      open(index, names[index]);
+      ids[index] = open(urls[index], names[index]);
     }
-    const std::unique_ptr<io::Legs> before =
-        std::exchange(legs_, std::make_unique<io::Legs>(names, events_));
-    if (before) tell_of_change(former, *before);
+    legs_.list(local_now(), ids);
+    close_unneeded(local_now());
   }
 
   [[nodiscard]] int fd() const { return doorbell_.fd(); }
 
-  void drain(InputSink& sink) {
-    open_.remove_if([](const Leg& leg) { return !leg.index && leg.worker.finished(); });
+  void drain(InputSink& sink, std::optional<Duration> slack) {
+    open_.remove_if([](const Leg& leg) { return leg.is_closed && leg.worker.finished(); });
     for (Leg& leg : open_) leg.worker.start_if_refused();
     {
       const std::lock_guard lock(mutex_);
@@ -69,80 +75,70 @@ class Input::State {
     }
     // Read only now, since the sink takes no chunk to have arrived after it.
     const LocalTime now = local_now();
-    if (!legs_) return;
-    for (auto& [leg, chunk] : draining_) legs_->add(now, leg, std::move(chunk));
+    if (slack) legs_.set_slack(*slack);
+    for (auto& [id, chunk] : draining_) legs_.add(now, id, std::move(chunk));
     draining_.clear();
-    legs_->advance(now, sink);
+    legs_.advance(now, sink);
+    close_unneeded(now);
   }
 
  private:
   struct Leg {
-    Leg(StreamUrl its_url, size_t its_index, const std::string& its_name, EventSink& events)
+    Leg(StreamUrl its_url, io::Legs::Id its_id, const std::string& its_name, EventSink& events)
         : url(std::move(its_url)),
           name(its_name),
-          index(its_index),
+          id(its_id),
           worker(io::Worker::Kind::kInput, its_name, events) {}
 
     StreamUrl url;
     std::string name;
-    // These two need the lock.
-    /// Its place in the list, until it is closed.
-    std::optional<size_t> index;
+    io::Legs::Id id;
+    bool is_listed = true;
+    // Changing these two needs the lock.
+    bool is_closed = false;
     /// How its next chunk joins the last one that the queue kept.
     io::Join dropped = io::Join::kFollows;
     io::Worker worker;
   };
 
-  /// The new list may bring the stream sooner, and what it leaps over must count as lost.
-  void tell_of_change(const std::vector<StreamUrl>& former, const io::Legs& before) {
-    const auto stays = [this](const StreamUrl& url) { return std::ranges::count(urls_, url) > 0; };
-    for (size_t index = 0; index < urls_.size(); ++index) {
-      const StreamUrl& url = urls_[index];
-      if (std::ranges::count(former, url) > 0) continue;
-      if (std::ranges::all_of(former, stays)) legs_->note_added(index, before);
-      for (const StreamUrl& old : former) {
-        if (!stays(old) && old.may_collide(url))
-          legs_->note_shorter_buffer(old.latency - url.latency);
-      }
-    }
-  }
-
-  /// Fills in the names of the legs that stay.
-  void keep_or_close(std::vector<std::string>& names) {
-    const std::lock_guard lock(mutex_);
-    doorbell_.clear();
-    queue_.clear();
-    queued_bytes_ = 0;
+  void close_unneeded(LocalTime now) {
     for (Leg& leg : open_) {
-      const size_t index = std::ranges::find(urls_, leg.url) - urls_.begin();
-      if (leg.index && index < urls_.size() && names[index].empty()) {
-        names[index] = leg.name;
-        leg.index = index;
-        leg.dropped = io::Join::kNewSender;
-      } else {
-        leg.index.reset();
-        leg.worker.request_stop();
-      }
+      if (!leg.is_listed && !leg.is_closed && !legs_.is_needed(now, leg.id)) close(leg);
     }
   }
 
-  void open(size_t index, const std::string& name) {
-    const StreamUrl& url = urls_[index];
+  void close(Leg& leg) {
+    legs_.close(leg.id);
+    const std::lock_guard lock(mutex_);
+    leg.is_closed = true;
+    leg.worker.request_stop();
+    std::erase_if(queue_, [&leg](const auto& queued) { return queued.first == leg.id; });
+    if (queue_.empty()) doorbell_.clear();
+  }
+
+  io::Legs::Id open(const StreamUrl& url, const std::string& name) {
+    io::Legs::Kind kind{.is_slate = url.loop};
     std::vector<io::Worker::Running> in_the_way;
-    for (const Leg& old : open_) {
-      if (!old.index && old.url.may_collide(url)) in_the_way.push_back(old.worker.running());
+    for (Leg& old : open_) {
+      if (old.is_listed || !old.url.may_collide(url)) continue;
+      if (!old.is_closed) {
+        kind.comes_sooner = std::max(kind.comes_sooner, old.url.latency - url.latency);
+        close(old);
+      }
+      in_the_way.push_back(old.worker.running());
     }
-    Leg& leg = open_.emplace_back(url, index, name, events_);
+    Leg& leg = open_.emplace_back(url, legs_.open(name, kind), name, events_);
     if (!url.caution.empty()) leg.worker.warn(url.caution);
     const io::ChunkHandler deliver = [this, &leg](io::Chunk chunk) { push(leg, std::move(chunk)); };
     leg.worker.start([&leg, deliver] { read(leg.url, leg.worker, deliver); },
                      std::move(in_the_way));
+    return leg.id;
   }
 
   void push(Leg& leg, io::Chunk chunk) {
     const size_t cost = chunk.bytes.size() + sizeof chunk;
     const std::lock_guard lock(mutex_);
-    if (!leg.index) return;
+    if (leg.is_closed) return;
     io::Join& dropped = leg.dropped;
     if (queued_bytes_ + cost > kMostQueuedBytes) {
       const bool is_new = chunk.join == io::Join::kNewSender || dropped == io::Join::kNewSender;
@@ -156,17 +152,17 @@ class Input::State {
     dropped = io::Join::kFollows;
     if (queue_.empty()) doorbell_.ring();
     queued_bytes_ += cost;
-    queue_.emplace_back(*leg.index, std::move(chunk));
+    queue_.emplace_back(leg.id, std::move(chunk));
   }
 
   EventSink& events_;
   std::vector<StreamUrl> urls_;
-  std::unique_ptr<io::Legs> legs_;
+  io::Legs legs_;
   Doorbell doorbell_;
   InheritingMutex mutex_;
-  std::vector<std::pair<size_t, io::Chunk>> queue_;
+  std::vector<std::pair<io::Legs::Id, io::Chunk>> queue_;
   size_t queued_bytes_ = 0;
-  std::vector<std::pair<size_t, io::Chunk>> draining_;
+  std::vector<std::pair<io::Legs::Id, io::Chunk>> draining_;
   /// With those that are still closing. Last, so that their threads end before the rest goes.
   std::list<Leg> open_;
 };
@@ -180,6 +176,6 @@ Input::~Input() = default;
 void Input::set(const std::vector<StreamUrl>& legs) { state_->set(legs); }
 
 int Input::fd() const { return state_->fd(); }
-void Input::drain(InputSink& sink) { state_->drain(sink); }
+void Input::drain(InputSink& sink, std::optional<Duration> slack) { state_->drain(sink, slack); }
 
 }  // namespace lockstep

@@ -4,6 +4,7 @@
 // fails. Opening may block on a name or a peer, and that must never hold up the node.
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "core/base/event.h"
@@ -20,15 +21,17 @@ class Input {
   Input(const Input&) = delete;
   Input& operator=(const Input&) = delete;
 
-  /// Replaces the legs, which counts as a restart of the encoder. One that is in both lists stays
-  /// open, and none waits for an old one unless it needs its port. Never blocks.
+  /// Replaces the legs. One that is in both lists goes on undisturbed. One that is dropped while it
+  /// is on air is read until another can take over, for 10 s at most, unless a new one needs its
+  /// port. Never blocks.
   void set(const std::vector<StreamUrl>& legs);
 
   /// Readable while drain() has something to hand over. Never changes.
   [[nodiscard]] int fd() const;
   /// Hands over what has arrived, with its arrival times. Never blocks. Call it every 10 ms or so
-  /// even if nothing has, to end the wait for what one leg lost.
-  void drain(InputSink& sink);
+  /// even if nothing has, to end the wait for what one leg lost. `slack` is what the latency
+  /// leaves for such waits.
+  void drain(InputSink& sink, std::optional<Duration> slack = {});
 
  private:
   class State;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/input/legs.h"
 #include "core/ts/test_stream.h"
 
 namespace lockstep::ts {
@@ -13,9 +14,25 @@ using testing::IsEmpty;
 class GoingBack : public testing::Test {
  protected:
   void play(size_t first, size_t end) {
-    test_.play({frames_.begin() + std::ptrdiff_t(first), frames_.begin() + std::ptrdiff_t(end)});
+    play({frames_.begin() + std::ptrdiff_t(first), frames_.begin() + std::ptrdiff_t(end)});
   }
-  void change_sender() { test_.framer.handle_restart(test_.now, {.under_way = true}); }
+  void play(const std::vector<Bytes>& frames, Duration period = Duration{1s} / 60) {
+    for (const Bytes& frame : frames) {
+      for (ByteView rest = frame; !rest.empty();) {
+        const ByteView piece = rest.first(std::min<size_t>(1316, rest.size()));
+        rest = rest.subspan(piece.size());
+        legs_.add(test_.now, 0,
+                  {.arrived = test_.now,
+                   .bytes{piece.begin(), piece.end()},
+                   .join = std::exchange(join_, io::Join::kFollows),
+                   .under_way = true,
+                   .may_hide_loss = true});
+      }
+      legs_.advance(test_.now, test_.framer);
+      test_.wait_until(test_.now + period);
+    }
+  }
+  void change_sender() { join_ = io::Join::kNewSender; }
   std::vector<size_t> missed() {
     test_.finish();
     return test_.missed_of(frames_);
@@ -23,6 +40,8 @@ class GoingBack : public testing::Test {
 
   std::vector<Bytes> frames_ = TestStream().frames(400);
   TestFramer test_;
+  io::Legs legs_{{"a"}, test_.events};
+  io::Join join_ = io::Join::kNewSender;
 };
 
 TEST_F(GoingBack, ByAnyStepRepeatsNothingAndLosesNothing) {
@@ -67,7 +86,7 @@ TEST_F(GoingBack, ToAnotherClipsBeginningPlays) {
   frames_.resize(60);
   const std::vector<Bytes> other = TestStream({.first_dts = kTicksPerSecond, .seed = 2}).frames(60);
   for (int turn = 0; turn < 3; ++turn) {
-    test_.play(other);
+    play(other);
     play(0, 60);
   }
   test_.finish();
@@ -102,8 +121,7 @@ TEST_F(GoingBack, InLongRunsOfBFramesWithNoDtsIsTheStreamsOwnOrder) {
         frame.begin() + std::ptrdiff_t(kPacketBytes - Packet(frame).payload().size());
     header[7] = 0x80;
     std::copy_n(header + 14, 5, header + 9);
-    test_.send(frame);
-    test_.wait_until(test_.now + 40ms);
+    play({frame}, 40ms);
   }
   EXPECT_THAT(missed(), IsEmpty());
   EXPECT_LE(test_.having(&FrameTraits::discontinuity).size(), 1);
@@ -116,7 +134,7 @@ TEST_F(GoingBack, IntoAnEarlierJumpOfTheStampsIsANewEncoderAndPlays) {
         TestStream({.first_dts = second * kTicksPerSecond, .seed = std::uint64_t(second)})
             .frames(60);
     frames_.insert(frames_.end(), run.begin(), run.end());
-    test_.play(run);
+    play(run);
     test_.wait_until(test_.now + 700ms);
   }
   EXPECT_THAT(missed(), IsEmpty());
@@ -129,10 +147,53 @@ TEST_F(GoingBack, ToTheBeginningIsALoopAndPlays) {
   EXPECT_EQ(test_.cuts.size() - test_.having(&FrameTraits::damaged).size(), 360);
 }
 
+TEST_F(GoingBack, SoDoesAVeryShortOne) {
+  for (int loop = 0; loop < 20; ++loop) play(0, 5);
+  test_.finish();
+  EXPECT_EQ(test_.cuts.size(), 100);
+}
+
 TEST_F(GoingBack, ALoopThatLosesItsFirstPictureLosesARoundOnlyIfItIsTheFirstToComeBack) {
   for (const size_t first : {0, 1, 0, 1, 0}) play(first, 120);
   test_.finish();
   EXPECT_EQ(test_.cuts.size() - test_.having(&FrameTraits::damaged).size(), (3 * 120) + 119);
+}
+
+/// The packets of the frame's picture, which come first in it.
+Bytes video_of(ByteView frame) {
+  Bytes video;
+  for_each_packet(frame, [&video](const Packet& packet) {
+    if (packet.pid() == TestStreamShape{}.video_pid)
+      video.insert(video.end(), packet.bytes().begin(), packet.bytes().end());
+  });
+  return video;
+}
+
+TEST_F(GoingBack, ToAnOldHeadThatFitsTheCountBreaksThePictureThatItInterrupts) {
+  const size_t between =
+      (video_of(frames_[47]).size() + video_of(frames_[48]).size()) / kPacketBytes;
+  Bytes broken = frames_[49];
+  broken.insert(broken.begin() + std::ptrdiff_t((16 - (between % 16)) * kPacketBytes),
+                frames_[47].begin(), frames_[47].begin() + 1316);
+  play(0, 49);
+  play({broken});
+  play(50, 400);
+  EXPECT_THAT(missed(), ElementsAre(49));
+}
+
+TEST_F(GoingBack, ToAnOldTailThatFitsTheCountBreaksThePictureThatItEnds) {
+  // The stream goes back from the middle of picture 60 to the middle of picture 20.
+  size_t between = 5;
+  for (size_t frame = 20; frame < 60; ++frame)
+    between += video_of(frames_[frame]).size() / kPacketBytes;
+  const Bytes old = video_of(frames_[20]);
+  Bytes spliced(frames_[60].begin(), frames_[60].begin() + (5 * kPacketBytes));
+  spliced.insert(spliced.end(), old.begin() + std::ptrdiff_t((between % 16) * kPacketBytes),
+                 old.end());
+  play(0, 60);
+  play({spliced});
+  play(21, 400);
+  EXPECT_THAT(missed(), ElementsAre(60));
 }
 
 TEST_F(GoingBack, WithOtherPicturesIsANewEncoderAndPlays) {

@@ -1,0 +1,47 @@
+# One ledger of pictures, and the legs that ask it
+
+## The problem
+
+Whether two streams are one was guessed in seven places. In front of the framer those were `Kinship` (2 equal pictures, 32 unequal), `Trail`,
+a `RepeatGuard` for each leg and more in the framer. Each bug got one more rule, and a slower leg still repeated pictures in 7 of 2,000 simulated restarts.
+
+## The design
+
+`join(feed, copy, last)` compares two `Ledger`s, and answers Next, Gap, Wait or Cut. Only an equal picture places a copy. A copy's picture that the
+feed has not had is *in doubt* while it may lie in one of the feed's holes:
+
+- A placed copy is sure once it has brought more than the holes ahead of it can hold. Stamps say nothing there, since a restart may hide in a hole.
+- A copy that is not placed, or has broken, is in doubt while its stamps fit a hole or the time before the feed began.
+
+| option | why not |
+| --- | --- |
+| A class with a cursor for each copy, fed in order | A source gets the other's frames out of order, and cuts them back at a new epoch. A pure function of two ledgers serves both users |
+| One ledger for all that has been on air, with a "line" on each entry | It needs lines to merge and split. A ledger for each stream, and a leg joined to each, needs neither |
+| Naming a picture by its first packet alone | No wait at all, but two encoders of one make have equal heads. The head now finds a picture while it arrives, and the whole one proves it |
+| Waiting 10 s for any copy that is not placed, as the model did | A fallback would stay dark in a source's first 10 s. Stamps that fit no hole now end the wait, at the price of the first limit below |
+
+`LegMerge` keeps only the merge by count. `LegChooser` puts all else to the ledger, and changes only where a picture starts.
+
+## Times
+
+A leg that is ahead is held, and gains 4% from 2 s after it was tied. Without that wait a leg that was back for 1.5 s moved the feed by 60 ms and back.
+
+A leg that is behind keeps the feed's times. The design allowed the whole slack, 800 ms by default. That would leave far edges 400 ms for repair for as long as the
+faster leg stays down, which [legs.md](legs.md) had rejected. It is half the slack, and is given back at 0.1%, which another source does not notice.
+
+If the faster leg is back before a slower one has reached the hole, the feed goes on at once with a gap. Waiting would lose no picture, but be dark for longer.
+
+## What the random tests found
+
+`RandomCopies` (the ledger alone) and `RandomLegs` (datagrams to frames) have judges that know the true order. Each of these was a wrong guess of ours.
+
+- **A hole is as long as the silence.** A queue may drain across it, or the next copy may be faster. Without real stamps on both sides a hole now counts as 10 s.
+- **Ten seconds of memory are enough.** A picture that has waited for 10 s must be compared with the 10 s before it, or its doubt is simply forgotten.
+- **Another picture at the same stamp is another encoder.** Not if the copy may be in the run before a restart.
+- **No loss was reported, so there is no hole.** A gateway that numbers only what it gets hides an outage and a restart alike. A silence at a seam is a hole.
+- **A copy only moves forward.** One that goes back into a hole must be allowed to find its next equal picture behind it.
+- **Counts that were tied stay tied.** A raw leg's loss moves the common count while another leg is away. That leg must match again, and any picture that is already in the ledger stops the merge.
+- **A scrambled stream needs only a stamp.** Until a new sender's tables came, the framer cut it by time and passed parts of pictures. It now goes by the last sender's PID, or skips.
+- A leg with no picture to place it by was led from its old pictures, cut, and led again, for ever.
+
+Real processes then found that a loop of five pictures never looks like a seam. A round now opens as the last one did.

@@ -1,0 +1,418 @@
+#include "core/input/leg_chooser.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace lockstep::io {
+namespace {
+
+using enum Joint::Verdict;
+using Link = Ledger::Link;
+using Start = Datagram::Start;
+
+constexpr Duration kSilence = LegMerge::kSilence;
+constexpr Duration kLongestSlide = 3s;
+/// A stream's opening may be held up so long by another's end. Capture times are smoothed as much.
+constexpr Duration kMostOverlap = 50ms;
+/// How long a leg's bytes wait, unless the stream on air may yet come to them.
+constexpr Duration kKeptFor = 1s;
+/// Ten seconds at 50 Mbps. A leg that is further ahead cannot be held, and the stream leaps to it.
+constexpr size_t kMostWaitingBytes = size_t{64} << 20U;
+
+/// Leaves the datagram's bytes before that position, and returns the rest.
+Datagram split(Datagram& datagram, std::uint64_t position) {
+  position = std::max(position, datagram.position);
+  Datagram rest = datagram;
+  Bytes& bytes = rest.chunk.bytes;
+  bytes.erase(bytes.begin(), bytes.begin() + static_cast<std::ptrdiff_t>(position - rest.position));
+  datagram.chunk.bytes.resize(position - datagram.position);
+  rest.position = position;
+  rest.chunk.lost = 0;
+  rest.hash = 0;
+  std::erase_if(rest.starts, [&](const Start& start) { return start.position < position; });
+  return rest;
+}
+
+struct Preceding {
+  /// The count of its sender's first datagram, if no picture has begun since.
+  std::optional<std::int64_t> opening;
+  /// Where the last picture began.
+  std::optional<std::uint64_t> previous;
+};
+
+Preceding what_precedes(const std::deque<Datagram>& waiting, std::uint64_t position) {
+  Preceding found;
+  for (const Datagram& datagram : waiting) {
+    if (datagram.position > position) break;
+    if (datagram.chunk.join == Join::kNewSender || datagram.chunk.join == Join::kRenumbered)
+      found.opening = datagram.count;
+    for (const Start& earlier : datagram.starts) {
+      if (earlier.position < position) found = {.previous = earlier.position};
+    }
+  }
+  return found;
+}
+
+}  // namespace
+
+void LegChooser::close(const Leg& leg) {
+  if (on_air_ == &leg) on_air_ = nullptr;
+  for (auto& [id, stream] : streams_) {
+    if (stream.leg == &leg) stream.leg = nullptr;
+  }
+  merge_.close(leg.lane_);
+  legs_.remove_if([&leg](const Leg& any) { return &any == &leg; });
+}
+
+void LegChooser::set_slack(Duration slack) {
+  slack_ = slack;
+  // The other half is left for repair, which a slower leg must not starve for as long as it lasts.
+  merge_.set_most_kept_lag(slack / 2);
+}
+
+Duration LegChooser::silence_of(const Leg& leg) {
+  return std::clamp(leg.pictures_.period() * 3 / 2, kSilence, kLongestSlide);
+}
+
+void LegChooser::add(LocalTime now, Leg& leg, Chunk chunk) {
+  if (chunk.bytes.empty()) return;
+  // Junk must not keep a working leg waiting.
+  if (legs_.size() == 1 || chunk.bytes[0] == ts::kSyncByte ||
+      ts::could_be_transport_stream(chunk.bytes)) {
+    if (now > leg.heard_ + silence_of(leg)) leg.heard_since_ = chunk.arrived;
+    leg.heard_ = now;
+    leg.lane_.works_until = now + silence_of(leg);
+  }
+  Datagram datagram = leg.pictures_.add(now, std::move(chunk));
+  leg.is_joint_stale_ |= !datagram.starts.empty();
+  merge_.add(leg.lane_, std::move(datagram));
+  // A clip that starts again brings the same datagrams too, but the ledger lets that go on.
+  if (legs_.size() > 1 && merge_.can_tie(leg.lane_) && ask(leg).verdict == kWait)
+    merge_.tie(leg.lane_);
+  trim(now, leg);
+}
+
+void LegChooser::trim(LocalTime now, Leg& leg) {
+  LegMerge::Lane& lane = leg.lane_;
+  while (lane.waiting_bytes > kMostWaitingBytes) LegMerge::drop_first_waiting(lane);
+  if (now < leg.trimmed_at_ + kKeptFor || (leg.lane_.offset && legs_.size() == 1)) return;
+  leg.trimmed_at_ = now;
+  const Duration kept_for = ask(leg).may_be_ahead ? Ledger::kMemory : kKeptFor;
+  while (!lane.waiting.empty() && lane.waiting.front().added < now - kept_for)
+    LegMerge::drop_first_waiting(lane);
+}
+
+const Joint& LegChooser::ask(Leg& leg) {
+  if (!std::exchange(leg.is_joint_stale_, false)) return leg.joint_;
+  std::erase_if(leg.joints_, [this](const auto& one) { return !streams_.contains(one.first); });
+  const Ledger& own = leg.pictures_.ledger();
+  const std::optional<StreamId> home = std::exchange(leg.home_, std::nullopt);
+  leg.joint_ = join({}, own);
+  bool waits = leg.joint_.verdict == kWait;
+  Ledger::Number first = 0;
+  for (auto& [id, stream] : streams_) {
+    if (stream.is_slate != leg.is_slate) continue;
+    complete_last(stream);
+    Joint& joint = leg.joints_[id];
+    joint.is_told_apart |= !joint.pair && home && stream.strangers.contains(*home);
+    joint = join(stream.ledger, own, joint);
+    waits |= joint.verdict == kWait;
+    first = std::max(first, joint.first);
+    if (joint.pair && leg.home_ != stream_) leg.home_ = id;
+    if (leg.home_ ? leg.home_ == id : id == stream_) leg.joint_ = joint;
+  }
+  if (leg.joint_.verdict == kNext && first > leg.joint_.first) leg.joint_.verdict = kGap;
+  if (waits) leg.joint_.verdict = kWait;
+  leg.joint_.first = first;
+  leg.joint_.may_be_ahead &= leg.home_.value_or(stream_) == stream_;
+  return leg.joint_;
+}
+
+bool LegChooser::is_placed(const Leg& leg) const {
+  return (leg.lane_.offset && LegMerge::is_trusted(leg.lane_)) || leg.home_ == stream_;
+}
+
+bool LegChooser::is_fallback(const Leg& leg) const {
+  return !streams_.empty() && !is_placed(leg) && leg.joint_.verdict != kWait &&
+         !leg.joint_.may_be_ahead && leg.heard_ > leg.heard_since_ + kKeptFor;
+}
+
+std::vector<LegChooser::Leg*> LegChooser::by_rank() {
+  std::vector<Leg*> all;
+  for (Leg& leg : legs_) all.push_back(&leg);
+  std::ranges::stable_sort(all, {}, [](const Leg* leg) { return leg->rank.value_or(SIZE_MAX); });
+  return all;
+}
+
+void LegChooser::advance(LocalTime now, InputSink& sink) {
+  for (bool has_passed_on = true; std::exchange(has_passed_on, false);) {
+    if (!merge_.works(now)) replace_silent(now);
+    while (const LegMerge::Lane* lane = merge_.next(now)) {
+      pass_on(now, *std::ranges::find(legs_, lane, [](const Leg& leg) { return &leg.lane_; }),
+              sink);
+      has_passed_on = true;
+    }
+  }
+}
+
+void LegChooser::replace_silent(LocalTime now) {
+  merge_.untie_untrusted();
+  if (std::ranges::all_of(legs_, [](const Leg& leg) { return leg.lane_.waiting.empty(); })) return;
+  const std::vector<Leg*> legs = by_rank();
+  for (Leg* leg : legs) {
+    if (!leg->lane_.waiting.empty() && go_on_with_same_sender(*leg)) return;
+  }
+  // The stream on air is better than another, and its next picture better than a later one.
+  for (const Joint::Verdict verdict : {kNext, kGap, kCut}) {
+    for (Leg* leg : legs) {
+      if (leg->lane_.waiting.empty()) continue;
+      const bool fits = verdict == kCut || (ask(*leg).verdict == verdict && is_placed(*leg));
+      if (fits && take_over_in_silence(now, *leg)) return;
+    }
+  }
+}
+
+// Nothing has gone on air since its last datagram, so there is nothing to ask.
+bool LegChooser::go_on_with_same_sender(Leg& leg) {
+  const Datagram& first = leg.lane_.waiting.front();
+  const auto lost = static_cast<std::int64_t>(first.chunk.lost);
+  if (&leg != on_air_ || leg.last_count_ != first.count - lost - 1 ||
+      first.chunk.join == Join::kNewSender)
+    return false;
+  largest_datagram_ = std::max(largest_datagram_, first.chunk.bytes.size());
+  const size_t datagrams = first.chunk.lost + (first.chunk.join == Join::kRenumbered ? 1 : 0);
+  handover_ = {.lost_bytes = first.chunk.join == Join::kAfterLoss ? InputSink::kUnknownLoss
+                                                                  : datagrams * largest_datagram_};
+  merge_.lead_with(leg.lane_, leg.lane_.shift.value_or(0s), false);
+  return true;
+}
+
+bool LegChooser::take_over_in_silence(LocalTime now, Leg& leg) {
+  const Datagram& first = leg.lane_.waiting.front();
+  const Joint& joint = ask(leg);
+  const bool is_own = &leg == on_air_ || leg.home_ == stream_;
+  const LocalTime silent_at = handed_over_at_ + (on_air_ != nullptr ? silence_of(*on_air_) : 0s);
+  // A fallback that stops with the others has nothing to add.
+  if (!is_own &&
+      (now < silent_at || (leg.heard_ < silent_at && first.chunk.join != Join::kNewSender)))
+    return false;
+
+  // Another stream is taken as it is now, and the stream on air from where it was left.
+  const LocalTime recent = std::max(
+      first.added >= last_time_ - kMostOverlap ? first.added : last_time_, now - (2 * kSilence));
+  const Start* start =
+      joint.verdict == kWait ? nullptr : first_start(leg, is_own ? kLongAgo : recent, false);
+  if (start == nullptr) return take_over_without_pictures(now, leg);
+  lead_with(leg, *start, now - kSilence - kMostOverlap);
+  return true;
+}
+
+// There is nothing to place it by, and the framer can say what it is.
+bool LegChooser::take_over_without_pictures(LocalTime now, Leg& leg) {
+  if (leg.pictures_.has_pictures(leg.heard_) || leg.heard_ < last_time_) return false;
+  std::deque<Datagram>& waiting = leg.lane_.waiting;
+  const auto is_of_past = [](const Datagram& datagram) {
+    return !datagram.starts.empty() || datagram.chunk.join == Join::kNewSender;
+  };
+  auto first = std::ranges::find_if(std::views::reverse(waiting), is_of_past).base();
+  if (first != waiting.begin() && std::prev(first)->starts.empty()) --first;
+  if (first == waiting.end() || (handed_over_at_ != kLongAgo && now < first->added + kSilence))
+    return false;
+  for (auto count = first - waiting.begin(); count > 0; --count)
+    LegMerge::drop_first_waiting(leg.lane_);
+  lead_with(leg, std::nullopt, kLongAgo);
+  return true;
+}
+
+std::optional<LegChooser::Successor> LegChooser::successor(LocalTime now) {
+  if (legs_.size() == 1) return std::nullopt;
+  for (Leg* leg : by_rank()) {
+    if (!leg->rank || leg->lane_.offset || !leg->lane_.ready.empty()) {
+      if (now < leg->lane_.works_until || !leg->lane_.ready.empty()) break;
+      continue;
+    }
+    if (leg->lane_.waiting.empty() || now >= leg->lane_.works_until) continue;
+    if (const Start* start = start_beside_working(now, *leg)) return Successor{leg, *start};
+  }
+  return std::nullopt;
+}
+
+const Start* LegChooser::start_beside_working(LocalTime now, Leg& leg) {
+  const Joint& joint = ask(leg);
+  const bool is_steady = now >= leg.heard_since_ + LegMerge::kSteadyFor || !on_air_->rank;
+  // Another stream has only filled the pause before a slow leg came to where its own had ended.
+  const bool resumes = leg.home_ != stream_;
+  if (joint.verdict == kNext && (resumes || is_steady)) {
+    const Start* start = first_start(leg, resumes ? now - kSilence : kLongAgo, false);
+    if (start != nullptr && start->number == joint.first) return start;
+  }
+  if (joint.verdict == kWait || joint.may_be_ahead || !is_steady) return nullptr;
+  return first_start(leg, now - on_air_->pictures_.period(), leg.pictures_.has_keyframes(now));
+}
+
+const Start* LegChooser::first_start(const Leg& leg, LocalTime since, bool keyframe) {
+  const std::deque<Datagram>& waiting = leg.lane_.waiting;
+  for (auto at = std::ranges::lower_bound(waiting, since, {}, &Datagram::added);
+       at != waiting.end(); ++at) {
+    for (const Start& start : at->starts) {
+      const Ledger::Entry* picture = leg.pictures_.ledger().find(start.number);
+      if (start.number >= leg.joint_.first && start.position >= waiting.front().position &&
+          picture != nullptr && (!keyframe || picture->id.keyframe))
+        return &start;
+    }
+  }
+  return nullptr;
+}
+
+LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> start) {
+  std::deque<Datagram>& waiting = leg.lane_.waiting;
+  const Joint& joint = leg.joint_;
+  const bool is_same = start && leg.home_ == stream_ && joint.verdict != kCut;
+  InputSender sender{.under_way = true,
+                     .may_hide_loss = waiting.back().chunk.may_hide_loss,
+                     .is_same_stream = is_same,
+                     .comes_sooner = std::exchange(leg.comes_sooner, {}),
+                     .slack = slack_};
+  const std::uint64_t position = start ? start->position : waiting.front().position;
+  const Ledger::Number number = start ? start->number : 0;
+
+  // A sender that is taken from its first picture keeps the tables that it opens with.
+  const auto [opening, previous] = what_precedes(waiting, position);
+  const bool is_next = is_same && joint.verdict == kNext && number == joint.first;
+  const bool is_whole = is_next && link_ == Link::kFollows && previous &&
+                        position_ - picture_position_ == position - *previous;
+  link_ = is_next ? Link::kFollows : Link::kNewSender;
+  while (opening ? waiting.front().count < *opening
+                 : waiting.size() > 1 && waiting[1].position <= position)
+    LegMerge::drop_first_waiting(leg.lane_);
+  Datagram& first = waiting.front();
+  if (opening) {
+    sender.under_way = first.chunk.under_way;
+    sender.skipped_frames = first.chunk.skipped_frames;
+    return {.sender = sender};
+  }
+  if (position > first.position) first = split(first, position);
+  for (Datagram& datagram : waiting)
+    std::erase_if(datagram.starts, [&](const Start& any) { return any.position < position; });
+
+  if (!is_same || joint.is_remuxed || !(is_next || &leg == on_air_)) return {.sender = sender};
+  return {.lost_bytes = is_whole ? 0 : InputSink::kUnknownLoss};
+}
+
+void LegChooser::lead_with(Leg& leg, std::optional<Start> start, LocalTime not_before) {
+  merge_.untie_all();
+  if (start) leg.cleared_ = start->number;
+  handover_ = handover_to(leg, start);
+  if (leg.home_ || &leg != on_air_) stream_ = leg.home_ ? *leg.home_ : ++last_stream_;
+
+  const Datagram& first = leg.lane_.waiting.front();
+  const Duration shift = std::max<Duration>(not_before - first.added, 0s);
+  const bool opens = first.chunk.join != Join::kFollows && handover_->sender && !leg.is_slate;
+  on_air_ = &leg;
+  merge_.lead_with(leg.lane_, shift, opens);
+}
+
+// What a leg brings next with no break in it always passes, so loops and restarts need no rule.
+bool LegChooser::has_passed(Leg& leg, const Start& start) {
+  const Ledger::Entry* picture = leg.pictures_.ledger().find(start.number);
+  if (picture == nullptr || leg.cleared_ >= start.number) return false;
+  // One program may go back while the others go on, and the frame holds them all.
+  if (picture->link == Link::kFollows && leg.pictures_.has_several_programs()) return false;
+  if (!picture->is_seam && !picture->has_new_sender()) {
+    const auto stream = streams_.find(stream_);
+    if (stream == streams_.end()) return false;
+    bool is_known = false;
+    stream->second.ledger.for_each_with(picture->id.head, [&](const auto&) { is_known = true; });
+    // Counts that were tied may have slipped, as between legs whose datagrams differ in size.
+    if (is_known && !picture->recurs && picture->id.stamp && legs_.size() > 1 &&
+        !stream->second.ledger.entries().back().recurs)
+      return true;
+    if (!is_known || picture->step > 0s) return false;
+  }
+  const Joint& joint = ask(leg);
+  return joint.verdict == kWait || joint.first > start.number;
+}
+
+void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
+  Datagram datagram = merge_.take(leg.lane_);
+  on_air_ = &leg;
+  leg.last_count_ = datagram.count;
+  if (datagram.chunk.lost > 0 || (handover_ && handover_->lost_bytes > 0))
+    link_ = std::max(link_, Link::kAfterLoss);
+  for (const Start& start : datagram.starts) {
+    const bool goes_back = has_passed(leg, start);
+    const std::optional<Successor> next = goes_back || handover_ ? std::nullopt : successor(now);
+    if (!goes_back && !next) {
+      admit(leg, start.number, datagram.chunk.arrived);
+      picture_position_ = position_ + start.position - datagram.position;
+      continue;
+    }
+    // If the counter runs on into the old picture, the open one has taken in another's tail.
+    const bool is_spliced = goes_back && link_ == Link::kFollows && leg.pictures_.counts_on();
+    Datagram rest = split(datagram, start.position);
+    hand_over(now, datagram.chunk, sink);
+    if (is_spliced)
+      sink.handle_restart(now, {.may_hide_loss = rest.chunk.may_hide_loss, .spoils_picture = true});
+    leg.last_count_.reset();
+    merge_.put_back(leg.lane_, std::move(rest));
+    if (next) lead_with(*next->leg, next->start, now);
+    return;
+  }
+  hand_over(now, datagram.chunk, sink);
+}
+
+void LegChooser::hand_over(LocalTime now, const Chunk& chunk, InputSink& sink) {
+  const Handover handover = std::exchange(handover_, std::nullopt).value_or(Handover{});
+  if (handover.sender) {
+    largest_datagram_ = 0;
+    sink.handle_restart(now, *handover.sender);
+  }
+  largest_datagram_ = std::max({largest_datagram_, chunk.bytes.size(), 7 * ts::kPacketBytes});
+  const size_t lost_bytes = handover.lost_bytes + (chunk.lost * largest_datagram_);
+  if (lost_bytes > 0) sink.handle_loss(now, std::min(lost_bytes, InputSink::kUnknownLoss));
+  if (chunk.bytes.empty()) return;
+  sink.handle_bytes(now, chunk.arrived, chunk.bytes, chunk.doubt);
+  position_ += chunk.bytes.size();
+  last_time_ = chunk.arrived;
+  handed_over_at_ = now;
+}
+
+void LegChooser::admit(Leg& leg, Ledger::Number number, LocalTime time) {
+  const Ledger::Entry* picture = leg.pictures_.ledger().find(number);
+  if (picture == nullptr) return;
+  Stream& stream = streams_[stream_];
+  complete_last(stream);
+  const Ledger::Entries& entries = stream.ledger.entries();
+  const Ledger::Number next = entries.empty() ? 0 : entries.back().number + 1;
+  // A gateway that numbers afresh may have become another sender.
+  const bool is_new = link_ != Link::kFollows && picture->has_new_sender();
+  const Link link = std::exchange(link_, Link::kFollows);
+  stream.ledger.add(
+      {.number = next, .time = time, .id = picture->id, .link = is_new ? picture->link : link});
+  stream.is_slate = leg.is_slate;
+  stream.leg = &leg;
+  stream.number_in_leg = number;
+  leg.joints_[stream_].note_admitted(next, number, picture->time - time);
+  leg.home_ = stream_;
+  for (const auto& [id, joint] : leg.joints_) {
+    if (joint.is_told_apart) stream.strangers.insert(id);
+  }
+  std::erase_if(stream.strangers, [this](StreamId id) { return !streams_.contains(id); });
+  for (Leg& any : legs_) any.is_joint_stale_ = true;
+  std::erase_if(streams_, [time](const auto& one) {
+    return one.second.ledger.entries().back().time < time - (2 * Ledger::kMemory);
+  });
+}
+
+void LegChooser::complete_last(Stream& stream) {
+  if (stream.leg == nullptr) return;
+  const Ledger::Entry* picture = stream.leg->pictures_.ledger().find(stream.number_in_leg);
+  if (picture == nullptr || picture->is_open) return;
+  Ledger::Picture last = stream.ledger.entries().back();
+  last.id = picture->id;
+  stream.ledger.add(last);
+  stream.leg = nullptr;
+}
+
+}  // namespace lockstep::io
