@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 #include "os/net/os_clock.h"
@@ -15,6 +16,8 @@ namespace {
 /// Longer than an ordinary wake-up takes.
 constexpr Duration kGrace = 600us;
 constexpr Duration kLookForCuesEvery = 10ms;
+/// So many write 64 keyframes of 25 Mbps feeds inside the window, with offload.
+constexpr size_t kMostThreads = 8;
 constexpr Duration kUsualWrite = 50us;
 
 cpu_set_t allowed_processors() {
@@ -93,17 +96,33 @@ std::vector<TakenCue> BackupPlayout::Lane::collect_taken() {
   return {taken.begin(), taken.end()};
 }
 
-LocalTime BackupPlayout::Lane::overdue_at(LocalTime now) {
+std::optional<LocalTime> BackupPlayout::Lane::next_due() {
   const Progress progress = progress_;
-  if (progress.is_writing()) return now + kGrace;
-  const LocalTime due = list_at(progress).next_due;
-  // A frame that is still on its way may come before one that is far off.
-  return due < now + (2 * kLookForCuesEvery) ? due + kGrace : now + kLookForCuesEvery;
+  if (progress.is_writing()) return std::nullopt;
+  return list_at(progress).next_due.load();
 }
 
-BackupPlayout::BackupPlayout(bool realtime)
-    : processor_(choose_processor()),
-      thread_([this, realtime](const std::stop_token& stop) { work(stop, realtime); }) {}
+BackupPlayout::BackupPlayout(bool realtime) : processor_(choose_processor()) {
+  sem_init(&spare_wanted_, 0, 0);
+  // The edge's own thread and the backup have a processor each.
+  for (size_t threads = 2; threads < std::min(usable_cores(), kMostThreads); ++threads) {
+    spares_.emplace_back([this, realtime](const std::stop_token& stop) { help(stop, realtime); });
+  }
+  thread_ = std::jthread([this, realtime](const std::stop_token& stop) { work(stop, realtime); });
+}
+
+BackupPlayout::~BackupPlayout() {
+  dismiss();
+  sem_destroy(&spare_wanted_);
+}
+
+void BackupPlayout::dismiss() {
+  thread_ = {};
+  // Any spare may take any waking, so all must have been told to stop before the first is woken.
+  for (std::jthread& spare : spares_) spare.request_stop();
+  for (size_t woken = 0; woken < spares_.size(); ++woken) sem_post(&spare_wanted_);
+  spares_.clear();
+}
 
 void BackupPlayout::keep_apart() const {
   cpu_set_t others = allowed_processors();
@@ -111,15 +130,47 @@ void BackupPlayout::keep_apart() const {
   sched_setaffinity(0, sizeof others, &others);
 }
 
-LocalTime BackupPlayout::output_overdue() {
-  const std::scoped_lock lock(mutex_);
+// It needs no lock, since only the calling thread changes the list of lanes.
+void BackupPlayout::output_due() { output_overdue(0ns); }
+
+LocalTime BackupPlayout::output_overdue(Duration grace) {
   while (true) {
     // Oldest first, so that an early output has had a frame by the time that its deadline is told.
     const LocalTime now = local_now();
-    std::pair<LocalTime, Lane*> first{now + (3 * kLookForCuesEvery), nullptr};
-    for (Lane* lane : lanes_) first = std::min(first, {lane->overdue_at(now), lane});
-    if (first.first > now) return first.first;
-    first.second->take_next(now - kGrace);
+    std::pair<LocalTime, Lane*> first{kNever, nullptr};
+    bool is_any_writing = false;
+    size_t overdue = 0;
+    for (Lane* lane : lanes_) {
+      const std::optional<LocalTime> due = lane->next_due();
+      is_any_writing = is_any_writing || !due;
+      first = std::min(first, {due.value_or(kNever), lane});
+      if (due && *due <= now - kGrace) ++overdue;
+    }
+    const auto [due, lane] = first;
+    if (due > now - grace) {
+      // A frame that is still on its way may come before one that is far off.
+      const LocalTime next =
+          due < now + (2 * kLookForCuesEvery) ? due + grace : now + kLookForCuesEvery;
+      return is_any_writing ? std::min(next, now + kGrace) : next;
+    }
+    if (overdue > 1) wake_spare();
+    lane->take_next(now - grace);
+  }
+}
+
+void BackupPlayout::wake_spare() {
+  // Wakings must not pile up while every spare is at work, or if there is none.
+  int unanswered = 0;
+  sem_getvalue(&spare_wanted_, &unanswered);
+  if (unanswered == 0) sem_post(&spare_wanted_);
+}
+
+void BackupPlayout::help(const std::stop_token& stop, bool realtime) {
+  pthread_setname_np(pthread_self(), "spare playout");
+  if (realtime) raise_priority(Priority::kPlayout);
+  while (TEMP_FAILURE_RETRY(sem_wait(&spare_wanted_)) == 0 && !stop.stop_requested()) {
+    const std::shared_lock lock(mutex_);
+    output_overdue(0ns);
   }
 }
 
@@ -131,7 +182,12 @@ void BackupPlayout::work(const std::stop_token& stop, bool realtime) {
   CPU_SET(processor_, &own);
   sched_setaffinity(0, sizeof own, &own);
 
-  while (!stop.stop_requested()) sleep_until(output_overdue());
+  while (!stop.stop_requested()) {
+    std::shared_lock lock(mutex_);
+    const LocalTime next = output_overdue(kGrace);
+    lock.unlock();
+    sleep_until(next);
+  }
 }
 
 }  // namespace lockstep

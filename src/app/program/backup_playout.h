@@ -8,11 +8,18 @@
 // never share a processor, the backup is given its frames beforehand, and a list of frames is
 // replaced in one atomic step. Only a stop in the middle of a write holds up the other thread, as
 // it must, or frames would leave out of order.
+//
+// When many feeds' keyframes fall together, two threads cannot write them all inside the window.
+// A thread that finds more than one feed overdue then wakes a spare thread, which does the same.
+// Each takes whole cues, so every frame is still judged by the clock just before its own write.
+
+#include <semaphore.h>
 
 #include <array>
 #include <atomic>
 #include <functional>
-#include <mutex>
+#include <optional>
+#include <shared_mutex>
 #include <thread>
 
 #include "core/feed/frame_output.h"
@@ -24,7 +31,7 @@ class BackupPlayout {
   /// The cues of one feed and one shift. One thread serves all feeds.
   class Lane {
    public:
-    /// `output` runs on either thread, never on both at once, and returns whether the frame was
+    /// `output` runs on any of the threads, never on two at once, and returns whether the frame was
     /// still in time.
     Lane(BackupPlayout& backup, std::function<bool(const Cue&)> output);
     ~Lane();
@@ -58,8 +65,8 @@ class BackupPlayout {
     /// Outputs the next cue, unless it is due after `time` or the other thread has taken it.
     bool take_next(LocalTime time);
     std::vector<TakenCue> collect_taken();
-    /// When the backup thread should step in.
-    LocalTime overdue_at(LocalTime now);
+    /// Nothing, while another thread is writing this lane's frame.
+    std::optional<LocalTime> next_due();
 
     BackupPlayout& backup_;
     std::function<bool(const Cue&)> output_;
@@ -71,22 +78,31 @@ class BackupPlayout {
   };
 
   explicit BackupPlayout(bool realtime);
+  ~BackupPlayout();
+  BackupPlayout(const BackupPlayout&) = delete;
+  BackupPlayout& operator=(const BackupPlayout&) = delete;
 
   /// Keeps the calling thread, and those that it starts, off the backup thread's processor.
   void keep_apart() const;
+  /// Outputs what is due in every lane. The edge's own thread calls this before its other work.
+  void output_due();
   /// It outputs nothing after this.
-  void dismiss() { thread_ = {}; }
+  void dismiss();
 
  private:
   void work(const std::stop_token& stop, bool realtime);
-  /// Returns when to look again.
-  LocalTime output_overdue();
+  void help(const std::stop_token& stop, bool realtime);
+  /// Outputs the cues that have been due for `grace`, oldest first. Returns when to look again.
+  LocalTime output_overdue(Duration grace);
+  void wake_spare();
 
   int processor_;
   /// Guards `lanes_`. The edge's own thread takes it only as a feed or an output comes or goes.
-  std::mutex mutex_;
+  std::shared_mutex mutex_;
   std::vector<Lane*> lanes_;
 
+  sem_t spare_wanted_{};
+  std::vector<std::jthread> spares_;
   std::jthread thread_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <list>
 #include <numeric>
 
 #include "os/net/os_clock.h"
@@ -58,6 +59,39 @@ TEST(BackupPlayout, PlaysOnWhileTheEdgeIsStoppedInTheMiddleOfChangingItsCues) {
   size_t taken = lane.play(now, {cue_of(1, now + 100ms), cue_of(2, now + 120ms)}).size();
   while (!stopped) taken += lane.play(now, {}).size();
   EXPECT_EQ(taken, 2);
+}
+
+TEST(BackupPlayout, TheEdgeOutputsWhatIsDueInEveryLaneOldestFirst) {
+  std::vector<FrameNumber> left;
+  const auto output = [&](const Cue& cue) { return left.push_back(cue.frame->number), true; };
+  BackupPlayout backup(false);
+  backup.dismiss();
+  BackupPlayout::Lane one(backup, output);
+  BackupPlayout::Lane other(backup, output);
+  const LocalTime now = local_now();
+  one.play(kLongAgo, {cue_of(2, now - 2ms), cue_of(4, now + 1h)});
+  other.play(kLongAgo, {cue_of(1, now - 3ms), cue_of(3, now - 1ms)});
+  backup.output_due();
+  EXPECT_THAT(left, ElementsAre(1, 2, 3));
+}
+
+TEST(BackupPlayout, WritesFramesThatFallTogetherSideBySide) {
+  if (usable_cores() < 4) GTEST_SKIP() << "an edge has a spare thread for each processor over two";
+  // No write ends until three are under way, which takes the backup and two spares.
+  std::atomic<int> begun = 0;
+  const auto output = [&](const Cue& /*cue*/) {
+    ++begun;
+    return eventually([&] { return begun >= 3; });
+  };
+  BackupPlayout backup(false);
+  std::list<BackupPlayout::Lane> lanes;
+  for (int feed = 0; feed < 4; ++feed) lanes.emplace_back(backup, output);
+  const LocalTime due = local_now() + 500ms;
+  for (BackupPlayout::Lane& lane : lanes) lane.play(kLongAgo, {cue_of(1, due)});
+  ASSERT_TRUE(eventually([&] { return begun == 4; }));
+  for (BackupPlayout::Lane& lane : lanes) {
+    EXPECT_THAT(lane.play(local_now(), {}), ElementsAre(is_taken(1, true)));
+  }
 }
 
 TEST(BackupPlayout, TheTwoThreadsCannotShareAProcessor) {

@@ -46,6 +46,10 @@ class FeedEnds {
   /// Moves the host's own thread off the processor of the one that plays when it is held up.
   void tick(LocalTime now);
 
+  /// Writes every feed's frames that are due, so that none waits for the rest of a turn's work.
+  void output_due() {
+    if (backup_) backup_->output_due();
+  }
   void keep_apart_from_backup() const;
   /// From then on only the host's own thread outputs frames. Returns whether another did until now.
   bool dismiss_backup();

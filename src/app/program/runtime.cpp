@@ -132,6 +132,8 @@ void Runtime::take_turn() {
   const Duration had_core = is_server ? thread_time() : 0ns;
   if (const Duration slept = time_suspended(); std::exchange(suspended_, slept) != slept) {
     for (Node* feed : host_.feeds()) feed->clock().handle_suspension(start);
+  } else {
+    ends_.output_due();
   }
   if (start >= chores_at_) {
     chores_at_ = start + kChoresEvery;
@@ -147,6 +149,7 @@ void Runtime::take_turn() {
   }
   const bool busy = port_.receive(host_, end_of_receiving(start)) || input_ready_;
   ends_.drain_inputs(host_);
+  ends_.output_due();
   const LocalTime received = local_now();
   host_.advance(received);
   port_.flush();

@@ -30,7 +30,7 @@ UdpSocket open_beside(const StreamUrl& url, Place place, const UdpSocket& media)
 FecSender::FecSender(const StreamUrl& url, const Place& place, const UdpSocket& media)
     : to_(place.address),
       datagram_bytes_(url.datagram_bytes),
-      offload_(url.offload),
+      offload_(url.offload.value_or(false)),
       socket_(open_beside(url, place, media)),
       encoder_(url.fec.value()) {}
 

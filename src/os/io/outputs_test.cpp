@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <list>
 
 #include "core/base/message.h"
 #include "core/input/rtp.h"
@@ -139,6 +140,32 @@ TEST(Outputs, ADriverThatLosesSegmentedSendsCostsNothing) {
   TestOutputs test({"udp://" + decoder.address()});
   test.play(kFrames);
   EXPECT_TRUE(gets(decoder, joined(kFrames)));
+}
+
+TEST(Outputs, UseOffloadOnlyWhereNoDriverCanLoseIt) {
+  const TestNetwork network(
+      "ip link add card up type veth peer name far && ip link set far up && "
+      "ip address add 192.0.2.1/24 dev card && "
+      "ip link add plain up type veth peer name plain-far && ip link set plain-far up && "
+      "ip address add 198.51.100.1/24 dev plain && ethtool -K plain tx-udp-segmentation off");
+  if (!network) GTEST_SKIP() << "needs root, iproute2 and ethtool";
+  ts::EventCollector events;
+  std::list<Worker> workers;
+  const auto open = [&](const char* url) {
+    return open_udp_writer(parse_output_url(url).value(),
+                           workers.emplace_back(Worker::Kind::kOutput, url, events));
+  };
+  EXPECT_TRUE(open("udp://127.0.0.1:6000")->uses_offload());
+  EXPECT_TRUE(open("rtp://192.0.2.1:6000")->uses_offload());
+  EXPECT_FALSE(open("udp://127.0.0.1:6000?offload=0")->uses_offload());
+  EXPECT_FALSE(open("udp://192.0.2.2:6000")->uses_offload());
+  EXPECT_TRUE(open("udp://192.0.2.2:6000?offload=1")->uses_offload());
+
+  const auto moving = open("udp://198.51.100.2:6000");
+  EXPECT_TRUE(moving->uses_offload());
+  ASSERT_TRUE(TestNetwork::run("ip route add 198.51.100.2/32 dev card"));
+  moving->tend();
+  EXPECT_FALSE(moving->uses_offload());
 }
 
 TEST(Outputs, OneThatGetsNoThreadSaysSoAndStartsOnceItCan) {

@@ -1,8 +1,9 @@
 #pragma once
 
-// Questions to the kernel's routing table, as `ip route get` asks them.
+// Questions to the kernel's routing table and its interfaces, as `ip` asks them.
 
 #include <optional>
+#include <string>
 
 #include "core/base/address.h"
 
@@ -12,5 +13,7 @@ namespace lockstep::io {
 std::optional<int> interface_towards(const Address& address);
 /// Through the interface with that index, or any if it is 0.
 bool has_route(const Address& address, int interface);
+/// The kind of the interface's root queueing discipline, such as "fq_codel". Empty if it has gone.
+std::string queue_of(int interface);
 
 }  // namespace lockstep::io

@@ -65,10 +65,11 @@ struct StreamUrl {
   /// An input that is silent for so long counts as failed, until it has a datagram again.
   Duration silence_fails_after = kForever;
   /// An output leaves it to the kernel or the card to cut a frame into datagrams (UDP_SEGMENT),
-  /// which makes the write four or more times as fast. It is off because some drivers accept such
-  /// sends and lose them, and a decoder never answers to show that. Turn it on for many outputs or
-  /// a very fast feed, once the decoder has been seen to play (journal/outputs-and-the-kernel.md).
-  bool offload = false;
+  /// which makes the write four or more times as fast. Some drivers accept such sends and lose
+  /// them, and a decoder never answers to show that, so by default it is used only where it is
+  /// proved safe (offload_check.h). Turn it on elsewhere for a very fast feed, once the decoder has
+  /// been seen to play (journal/outputs-and-the-kernel.md).
+  std::optional<bool> offload;
   /// SMPTE 2022-1, which repairs losses where nothing can be asked for again. It is off because it
   /// takes two more ports and up to half as many bytes again. Turn it on when the encoder sends it,
   /// or the decoder expects it (journal/smpte-fec.md). An input reads the matrix from the FEC.

@@ -8,6 +8,7 @@
 
 #include "os/io/fec_sender.h"
 #include "os/io/frame_finisher.h"
+#include "os/io/offload_check.h"
 #include "os/io/writer.h"
 #include "os/net/segmentation.h"
 #include "os/net/socket_address.h"
@@ -36,6 +37,7 @@ class UdpWriter : public OutputWriter {
     *control = {
         .cmsg_len = CMSG_LEN(sizeof segment), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
     std::memcpy(CMSG_DATA(control), &segment, sizeof segment);
+    if (!offload_ && !url.paced) check_.emplace(place);
     if (url.fec) fec_.emplace(url, place, socket_);
   }
 
@@ -50,6 +52,13 @@ class UdpWriter : public OutputWriter {
     // While the caller still holds it. Freeing it just before a later frame could make that late.
     layout_->frame = last_layout_->frame = nullptr;
     return taken;
+  }
+
+  [[nodiscard]] bool uses_offload() const override {
+    return offload_.value_or(check_ && check_->is_safe());
+  }
+  void tend() override {
+    if (check_) check_->review();
   }
 
   int take_refusal() override { return std::exchange(refusal_, 0); }
@@ -78,7 +87,7 @@ class UdpWriter : public OutputWriter {
 
   size_t send_all(const Piece& piece) {
     size_t taken = 0;
-    if (offload_) {
+    if (uses_offload()) {
       const size_t run =
           std::min(kMostSegments, kMostSegmentedBytes / (header_bytes_ + datagram_bytes_));
       lay_out(piece, run);
@@ -159,7 +168,9 @@ class UdpWriter : public OutputWriter {
   UdpSocket socket_;
   size_t datagram_bytes_;
   size_t header_bytes_;
-  bool offload_;
+  /// What the URL says. Where it is silent, the check decides.
+  std::optional<bool> offload_;
+  std::optional<OffloadCheck> check_;
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(std::uint16_t))> segmenting_{};
   int refusal_ = 0;
   /// The errno that ended the last send, if one did.

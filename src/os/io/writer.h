@@ -43,7 +43,10 @@ class OutputWriter {
   virtual size_t send(const Piece& piece) = 0;
   /// Becomes writable when send() can take more. Without one, send() is tried again in a moment.
   [[nodiscard]] virtual int descriptor() const { return -1; }
-  /// For a writer with a connection: keeps it up and reports on it. Called many times a second.
+  /// Whether it hands the kernel runs of datagrams, which cost much less than single ones.
+  [[nodiscard]] virtual bool uses_offload() const { return false; }
+  /// Keeps a connection up and reports on it, many times a second. A writer without one is tended
+  /// once a second, while another thread may be in send().
   virtual void tend() {}
   /// Becomes readable when tend() has something to answer.
   [[nodiscard]] virtual int incoming() const { return -1; }

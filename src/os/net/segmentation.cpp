@@ -6,6 +6,7 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <cstring>
 #include <memory>
 
@@ -16,6 +17,8 @@ namespace {
 
 /// Far more than the kernel has.
 constexpr std::uint32_t kMostFeatures = 1024;
+
+constexpr std::string_view kSegmentsUdp = "tx-udp-segmentation";
 
 /// A request for SIOCETHTOOL, which the kernel overwrites with its answer.
 using Words = std::vector<std::uint32_t>;
@@ -49,6 +52,13 @@ bool lacks_feature(const FileDescriptor& socket, std::string_view card, std::str
 
 }  // namespace
 
+bool kernel_segments_for(int interface) {
+  const FileDescriptor asker(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  std::array<char, IF_NAMESIZE> name{};
+  return if_indextoname(interface, name.data()) != nullptr &&
+         lacks_feature(asker, name.data(), kSegmentsUdp);
+}
+
 std::vector<std::string> cards_that_do_not_segment() {
   const FileDescriptor asker(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
   const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> all(if_nameindex(),
@@ -58,7 +68,7 @@ std::vector<std::string> cards_that_do_not_segment() {
     ifreq flags{};
     const bool is_in_use = ask(asker, card->if_name, SIOCGIFFLAGS, flags) &&
                            (flags.ifr_flags & (IFF_RUNNING | IFF_LOOPBACK)) == IFF_RUNNING;
-    if (is_in_use && lacks_feature(asker, card->if_name, "tx-udp-segmentation")) {
+    if (is_in_use && lacks_feature(asker, card->if_name, kSegmentsUdp)) {
       cards.emplace_back(card->if_name);
     }
   }

@@ -21,6 +21,9 @@ inline bool refuses_to_segment(int error) {
   return error == EIO || error == EINVAL || error == EMSGSIZE;
 }
 
+/// Whether the kernel has to cut runs up itself for the interface with this index.
+bool kernel_segments_for(int interface);
+
 /// The running interfaces for which the kernel has to cut runs up itself.
 std::vector<std::string> cards_that_do_not_segment();
 
