@@ -17,6 +17,7 @@
 
 import { canPlayPictures, canPlaySound, nameOfPictures } from "./codecs.js";
 import { FeedClock } from "./feed-clock.js";
+import { intercept } from "./intercept.js";
 import { markRecoveryPoints } from "./intra-refresh.js";
 import { leaveOutSound, overlookSoundCodecs, timeMpegAudio } from "./sound.js";
 
@@ -46,6 +47,7 @@ const REOPEN_AFTER_FAILURE_MS = 300;
 const STANDS_AFTER_MS = 300;
 /** How much stays in the buffer from before the newest keyframe. */
 const KEPT_BEHIND = 10;
+/** A keyframe that is no further ahead is reached by loading on, without a seek. */
 const LOADS_ON_FOR = 1;
 
 /** The feed does not wait, so a request is repeated soon, however often it has failed. */
@@ -196,7 +198,9 @@ export class InStep {
   /** hls.js takes every segment to open with a keyframe, which some do not if groups are very long. */
   #goByKeyframes(/** @type {Hls} */ hls) {
     let isFirst = true;
-    const study = (/** @type {import("hls.js").LevelDetails} */ details) => {
+    intercept(hls, (event, /** @type {{details: import("hls.js").LevelDetails}} */ data) => {
+      if (event !== this.#Hls.Events.LEVEL_LOADED) return;
+      const { details } = data;
       const parts = details.partList ?? [];
       const openings = parts.filter((part) => part.index === 0 && !part.gap);
       const starts = openings.filter((part) => part.independent || this.#refreshes);
@@ -212,24 +216,16 @@ export class InStep {
       for (const part of openings) Object.assign(part, { independent: true });
       this.#starts = new Set(starts.map((part) => part.relurl));
       hls.config.forceKeyFrameOnDiscontinuity = !this.#refreshes;
-    };
-    const trigger = hls.trigger.bind(hls);
-    hls.trigger = (event, /** @type {any} */ data) => {
-      if (event === this.#Hls.Events.LEVEL_LOADED) study(data.details);
-      return trigger(event, data);
-    };
+    });
   }
 
   #allowForRefresh(/** @type {Hls} */ hls) {
     const { Events } = this.#Hls;
     let isH264 = false;
-    // A listener would come after those that load and append.
-    const trigger = hls.trigger.bind(hls);
-    hls.trigger = (event, /** @type {any} */ data) => {
+    intercept(hls, (event, data) => {
       if (event === Events.BUFFER_CODECS && data.video) isH264 = data.video.codec?.startsWith("avc");
       if (event === Events.BUFFER_APPENDING && data.type === "video" && isH264 && this.#refreshes) markRecoveryPoints(data.data);
-      return trigger(event, data);
-    };
+    });
   }
 
   get #avoidsSeeks() {

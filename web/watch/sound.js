@@ -1,24 +1,28 @@
 // What hls.js does with a feed's sound, where that does not suit a broadcast feed or a muted screen.
 
+import { intercept } from "./intercept.js";
+
 /** @typedef {import("hls.js").default} Hls */
 
 /** hls.js has no setting for this, so the sound is taken out of the events that carry it to the buffers. */
 export function leaveOutSound(/** @type {Hls} */ hls, /** @type {typeof import("hls.js").Events} */ events) {
-  const trigger = hls.trigger.bind(hls);
   let hasPictures = false;
   let header = "";
-  hls.trigger = (event, /** @type {any} */ data) => {
-    if (event === events.BUFFER_CODECS && data.video) [data, hasPictures] = [{ video: data.video }, true];
-    if (!hasPictures) return trigger(event, data);
+  intercept(hls, (event, data) => {
+    if (event === events.BUFFER_CODECS && data.video) {
+      hasPictures = true;
+      return { video: data.video };
+    }
+    if (!hasPictures) return;
     // When sound first turns up, the pictures' header is sent again, and they would then wait for a keyframe.
     if (event === events.BUFFER_RESET) header = "";
     if (event === events.BUFFER_APPENDING && data.type === "video" && String.fromCharCode(...data.data.subarray(4, 8)) === "ftyp") {
-      if (header === data.data.join()) return true;
+      if (header === data.data.join()) return false;
       header = data.data.join();
     }
     if (event === events.FRAG_PARSED) for (const piece of [data.frag, data.part ?? data.frag]) piece.elementaryStreams.audio = null;
-    return (event === events.BUFFER_APPENDING && data.type === "audio") || trigger(event, data);
-  };
+    if (event === events.BUFFER_APPENDING && data.type === "audio") return false;
+  });
 }
 
 /**
@@ -26,13 +30,12 @@ export function leaveOutSound(/** @type {Hls} */ hls, /** @type {typeof import("
  * pictures are to play in any case.
  */
 export function overlookSoundCodecs(/** @type {Hls} */ hls, /** @type {typeof import("hls.js").Events} */ events) {
-  const trigger = hls.trigger.bind(hls);
-  hls.trigger = (event, /** @type {any} */ data) => {
+  intercept(hls, (event, data) => {
     if (event === events.MANIFEST_LOADED) {
       for (const level of data.levels) if (level.videoCodec) level.audioCodec = level.unknownCodecs = undefined;
     }
-    return (event === events.ERROR && /EC-3/.test(data.reason)) || trigger(event, data);
-  };
+    if (event === events.ERROR && /EC-3/.test(data.reason)) return false;
+  });
 }
 
 /**
@@ -49,8 +52,7 @@ export function timeMpegAudio(/** @type {Hls} */ hls, /** @type {typeof import("
     newestStart = chunk.startPTS;
     hand(chunk, ...rest);
   };
-  const trigger = hls.trigger.bind(hls);
-  hls.trigger = (event, /** @type {any} */ data) => {
+  intercept(hls, (event, data) => {
     if (event === events.BUFFER_APPENDING) starts.set(data.data, newestStart);
     if (event === events.BUFFER_CREATED && data.tracks.audio?.container === "audio/mpeg") {
       const buffer = /** @type {SourceBuffer} */ (data.tracks.audio.buffer);
@@ -59,6 +61,5 @@ export function timeMpegAudio(/** @type {Hls} */ hls, /** @type {typeof import("
         SourceBuffer.prototype.appendBuffer.call(buffer, sound);
       };
     }
-    return trigger(event, data);
-  };
+  });
 }
