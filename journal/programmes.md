@@ -53,3 +53,24 @@ reaches the source later looks the same. At 0.4 and 0.9 s either way, the page c
 | Rendition reports | They would make each feed's playlist depend on its programme and on how far each edge is with the others. They save one request at a change |
 | The target never changes | [It rises](hls-cuts.md) only if groups grow, where any playlist breaks some rule |
 | Byte ranges | HLS does not require them of parts that have their own names |
+
+## Cost
+
+On a loaded machine, in three alternating runs of each program, with made-up feeds of 60 pictures a second whose PMT is replaced. Describing a frame and replacing its tables happen on the viewers' own
+thread, and making its opening on the source's.
+
+| microseconds for a frame of | 600 bytes | 16 kB | 120 kB |
+| --- | --- | --- | --- |
+| preparing responses, before | 4.0 to 6.3 | 7.6 to 10.7 | 30 to 37 |
+| now | 6.7 to 7.5 | 9.5 to 12.3 | 36 to 41 |
+| the opening, before | 1.6 to 2.0 | 4.8 to 6.6 | 13 to 23 |
+| now | 1.7 to 2.2 | 5.1 to 7.4 | 15 to 17 |
+
+Under wrk with 50 connections, a request cost the edge this much, at 0.6 and 20 Mbps. The differences are within the spread of the runs, or about 1 µs.
+
+| microseconds for | a playlist | a small part | a large part | `time` | a programme of one feed |
+| --- | --- | --- | --- | --- | --- |
+| before | 7.7 to 10.0 | 10.2 to 11.1 | 64 to 77 | 9.1 to 11.2 | 8.3 to 10.2 |
+| now | 8.1 to 10.1 | 11.2 to 12.0 | 60 to 84 | 8.2 to 11.2 | 9.3 to 11.9 |
+
+`bench/screens.mjs`, run once for each side by side, gave the same skew (0.1 ms, and 16.8 ms at p99). In step after an outage of 2 s took 0.4 to 1.3 s, against 0.3 to 1.0 s, in four each.

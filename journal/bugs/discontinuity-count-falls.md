@@ -23,3 +23,7 @@ The argument `quick` keeps that limit, as an expected failure.
 In one traced run the edge played after 2.2 s, and had a playlist for blocking reloads after 4.9 s and the plain one after 10 s. So most of the wait is the one that
 [twin-restart-skips-segments](twin-restart-skips-segments.md) brought in, for three target durations. To drop it would make players skip again behind a proxy that does not ask for whole playlists.
 It is needless only if no other edge has a past, and no frame tells an edge that. This is still open.
+
+**Mended.** One frame does tell. In seven traced restarts the edge's very first frame was one that starts the feed afresh, which an edge that joins a running feed hardly ever
+meets. Such an edge now serves its first whole segment. If it starts within an encoder's restart while its twin runs on, players that are still before the break can skip to it.
+In seven restarts the plain playlist came after 3.8 to 4.6 s, where it had taken 8.0 to 12.8 s. None of the seven had the source's longest wait, of nearly 7 s, which the earlier figure includes.

@@ -36,6 +36,19 @@ TEST(Cataloguer, AnEdgeThatStartsOnALineThatKeepsFailingStillComesToHaveAPlaylis
   EXPECT_TRUE(cataloguer.has_playlist());
 }
 
+TEST(Cataloguer, OnlyAnEdgeThatStartsWithTheFeedsReturnServesItsFirstWholeSegment) {
+  for (const bool is_return : {true, false}) {
+    TestSource source;
+    for (int frame = 0; frame < 5 * 60; ++frame) source.next();
+    source.restart_encoder(3s);
+    // The encoder's tables are a frame of their own, and its first picture is the discontinuity.
+    for (int frame = 0; frame < (is_return ? 1 : 2); ++frame) source.next();
+    Cataloguer cataloguer;
+    for (int frame = 0; frame < 3 * 60; ++frame) cataloguer.add(source.next());
+    EXPECT_EQ(cataloguer.has_playlist(), is_return);
+  }
+}
+
 TEST(Cataloguer, AFinishedFeedListsItsLastFrameUnderANameThatNoOtherBytesHave) {
   for (int last = 300; last < 365; ++last) {
     TestSource source;

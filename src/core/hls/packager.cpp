@@ -60,6 +60,9 @@ StreamTime start_of_part(const Marks& marks) {
 }  // namespace
 
 Packager::Step Packager::add(const Frame& frame) {
+  // If a new edge's very first frame starts the feed afresh, the edge was waiting through a break
+  // that every edge has had. So it does not hold viewers off for the sake of others' past.
+  has_missed_ &= last_ || !frame.traits.discontinuity;
   has_missed_ |= last_ && frame.epoch == last_->epoch && frame.first_lost() > last_->number + 1;
   const std::optional<Marks> marks = follow(frame);
   if (!marks) return {};
