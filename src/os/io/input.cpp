@@ -122,7 +122,8 @@ class Input::State {
     for (Leg& old : open_) {
       if (old.is_listed || !old.url.may_collide(url)) continue;
       if (!old.is_closed) {
-        kind.comes_sooner = std::max(kind.comes_sooner, old.url.latency - url.latency);
+        kind.comes_sooner =
+            std::max(kind.comes_sooner, old.url.latency + old.worker.learned_delay() - url.latency);
         close(old);
       }
       in_the_way.push_back(old.worker.running());
