@@ -52,3 +52,5 @@ Neither world has a relay, and their edges cannot reach each other, so each edge
 
 Make a path `d` slower outwards and `d` quicker back, and set the edge's oscillator ahead by `d`: every packet is then sent and received at the same readings as on an even path.
 No rule can tell the two apart, so an edge that plays in one plays `d` off in the other. To wait instead would keep every edge with one long path dark for good, even ones included. We tuned nothing.
+
+**Closed** by [stated-error](../stated-error.md). What no packet can show is in `docs/limits.md`.

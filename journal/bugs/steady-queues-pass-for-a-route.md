@@ -18,3 +18,5 @@ edge had taken it up, is remembered as a queue: that edge waits until the route 
 **Left.** Queues at rest that begin both ways while the edge is down are remembered by nobody, and still pass for a route.
 
 **Later.** [restart-after-new-route-dark](restart-after-new-route-dark.md) ended the wait after a route that grew shortly before. [old-queue-hides-new-route](old-queue-hides-new-route.md) shows why what is left cannot be told from a route.
+
+**Closed** by [stated-error](../stated-error.md). What no packet can show is in `docs/limits.md`.

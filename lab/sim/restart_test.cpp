@@ -3,6 +3,7 @@
 
 #include "lab/sim/crew.h"
 #include "lab/sim/test_seeds.h"
+#include "lab/world/random_world.h"
 
 namespace lockstep::lab {
 namespace {
@@ -46,6 +47,22 @@ TEST(Restart, MostEdgesWithOnePathInHeavyJitterPlayOnThroughTheSourcesReboots) {
     EXPECT_LT(report.skew_max_ms, 16.7) << to_text(report);
   }
   EXPECT_LE(unlocked, 2 * seeds_to_run(4));
+}
+
+// No packet shows how uneven an edge's only path is. So these edges may be a frame apart, and each
+// must say how far off it may be.
+TEST(Restart, EdgesWithOneLongUnevenPathStateNoLessErrorThanTheyHave) {
+  const World world(parse_scenario(random_world("mixed", 900283, Lines::kReal), "one path"));
+  Duration worst{};
+  const auto check = [&](TrueTime now, NodeIndex node, const NodeStatus& status,
+                         std::optional<Duration> delay) {
+    if (!delay || !status.clock.locked || status.state != NodeState::kLive) return;
+    const Duration error = abs(*delay - world.scenario().latency);
+    worst = std::max(worst, error);
+    EXPECT_GE(status.clock.estimated_error, error) << node << " at " << second_of(now);
+  };
+  simulate(world, {.on_status = check});
+  EXPECT_GT(worst, 5ms);
 }
 
 TEST(Restart, ASourceIsBackInTimeBehindADownloadThatBeganWhileItWasDown) {

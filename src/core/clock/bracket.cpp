@@ -169,6 +169,11 @@ void Bracket::add(LocalTime now, NodeId peer, const Bounds& bounds) {
     samples_.pop_front();
 }
 
+std::optional<Bracket::Fix> Bracket::gap() const {
+  if (samples_.empty()) return std::nullopt;
+  return End(samples_, &Bounds::most, 1).gap_to(End(samples_, &Bounds::least, -1));
+}
+
 std::optional<Bracket::Reading> Bracket::read(LocalTime now, std::optional<NodeId> parent,
                                               std::optional<Fix> by_oscillator) {
   // The first few packets may all have met jitter.

@@ -81,6 +81,8 @@ class Bracket {
   /// is left of the node's last sure time, if it has had one.
   [[nodiscard]] std::optional<Reading> read(LocalTime now, std::optional<NodeId> parent,
                                             std::optional<Fix> by_oscillator = {});
+  /// All that the latest bounds leave possible, with no judgement.
+  [[nodiscard]] std::optional<Fix> gap() const;
 
  private:
   struct Sample {

@@ -179,8 +179,14 @@ bool FeedClock::is_behind_queue(LocalTime now) const {
 }
 
 Duration FeedClock::estimated_error(LocalTime now) const {
-  return from_seconds(
+  const Duration measured = from_seconds(
       std::hypot(to_seconds(estimate_.error(now)), to_seconds(estimate_.known(now).unevenness)));
+  return std::max(measured, error_of_guess(now));
+}
+
+Duration FeedClock::error_of_guess(LocalTime now) const {
+  if (!possible_offsets_ || !has_mapping()) return {};
+  return abs(offset_for(now, to_feed(now)) - possible_offsets_->offset) + possible_offsets_->doubt;
 }
 
 void FeedClock::peer_up(LocalTime now, const Peer& peer) {
@@ -276,6 +282,7 @@ void FeedClock::change_timeline(LocalTime now, TimelineId timeline) {
   own_.timeline = timeline;
   estimate_.forget("the source has started a new timeline");
   neighbours_.forget_feed_time();
+  own_.is_proven = false;
   has_joined_running_set_ = false;
   solver_.reset();
   region_correction_.reset();
@@ -285,6 +292,7 @@ void FeedClock::change_timeline(LocalTime now, TimelineId timeline) {
 void FeedClock::begin_era(LocalTime now) {
   own_.era = static_cast<Era>(random_.next());
   own_.era_began = now;
+  own_.is_proven = false;
   neighbours_.forget_clocks(now);
   date_.forget();
   review(now);
@@ -297,6 +305,7 @@ void FeedClock::review(LocalTime now) {
   if (const auto sure = estimate_.last_sure(now))
     by_oscillator = {sure->mapping.offset, sure->error};
   bracket_ = neighbours_.bracket().read(now, own_.parent, by_oscillator);
+  possible_offsets_ = own_.is_proven ? std::nullopt : neighbours_.possible_offsets();
   check_recalled(now);
   consult_neighbours(now);
   report_holdover(now);
@@ -383,7 +392,9 @@ void FeedClock::publish(LocalTime now) {
   const bool is_solved = now >= solved_since_ + kUnheardAfter && now < solved_until_;
   has_joined_running_set_ = has_joined_running_set_ || is_solved;
   own_.standing = has_joined_running_set_ ? ClockStanding::kRunning : ClockStanding::kStarting;
-  if (is_solved && own_.is_sure()) own_.standing = ClockStanding::kSolved;
+  // Paths are calibrated only between solved clocks, so that no guess goes into their memory.
+  own_.is_proven |= is_solved && own_.is_sure() && error_of_guess(now) <= kLockWithin;
+  if (is_solved && own_.is_sure() && own_.is_proven) own_.standing = ClockStanding::kSolved;
 }
 
 void FeedClock::choose_peers(LocalTime now) {

@@ -97,6 +97,9 @@ class FeedClock {
   void handle_solution(LocalTime now, const Solution& solution);
   void handle_verdict(DateVerdict verdict);
   void change_timeline(LocalTime now, TimelineId timeline);
+  /// A node that starts behind a queue or on a longer route locks by a guess at how that delay
+  /// divides. This is the most that the guess can be wrong by.
+  [[nodiscard]] Duration error_of_guess(LocalTime now) const;
   void begin_era(LocalTime now);
   void review(LocalTime now);
   void check_recalled(LocalTime now);
@@ -123,6 +126,7 @@ class FeedClock {
   PeerChoice choice_;
   Estimate estimate_;
   std::optional<Bracket::Reading> bracket_;
+  std::optional<Bracket::Fix> possible_offsets_;
   std::optional<SavedClock> recalled_;
   /// The mapping that allows() has been asked about, since it last changed.
   std::optional<Line> offered_;

@@ -448,6 +448,17 @@ TEST_P(FeedClockTest, AQueueThatHasGoneDoesNotHideANewRoute) {
   }
 }
 
+TEST_P(FeedClockTest, AQueueThatSwungHasNotGoneWhileTheDelayStillMoves) {
+  start({.edges_per_region = 2, .unevenness = 0});
+  fill_line("edge-1-1", 0ms, 170ms);
+  cluster->run(20s);
+  restart("edge-1-1");
+  delay_line("edge-1-1", 10ms, 190ms, 70ms);
+  EXPECT_LT(cluster->run(60s), kGateMs / 2);
+  delay_line("edge-1-1", 0ms, 0ms);
+  EXPECT_TRUE(locks_within("edge-1-1", 5s));
+}
+
 TEST_P(FeedClockTest, AQueueThatRestsAtAnotherLengthIsTakenNeitherForTheOldOneNorForARoute) {
   for (const auto& [inward, outward] : {std::pair(20ms, 20ms), {0ms, 40ms}}) {
     start({.edges_per_region = 2, .unevenness = 0});
@@ -503,6 +514,51 @@ TEST_P(FeedClockTest, RememberedQueuesAtRestAreNeverTakenForARoute) {
       EXPECT_TRUE(locks_within("edge-1-1", 5s));
       EXPECT_LT(cluster->run(10s), kGateMs / 2);
     }
+  }
+}
+
+TEST_P(FeedClockTest, AnEdgeThatLocksByAGuessStatesAllThatTheGuessCouldHide) {
+  // While it is down, queues come to rest both ways, or its route grows beside an upload.
+  const auto fault_at = [this](int world, Random& dice) {
+    const Duration inward = from_ms(dice.between(10, 200));
+    const Duration outward = from_ms(dice.between(10, 200));
+    cluster->fault = [=, this](const Site& from, const Site& to) -> Duration {
+      if (to.id() == node_id("edge-1-1")) return inward;
+      if (from.id() != node_id("edge-1-1")) return 0ns;
+      return world % 2 == 0 ? outward : inward + sawtooth(outward, 6100ms);
+    };
+  };
+  Random dice(GetParam());
+  double worst_ms = 0;
+  for (int world = 0; world < 4; ++world) {
+    start({.edges_per_region = 2, .unevenness = 0});
+    // The second reboot must not inherit the first one's guess.
+    fault_at(world, dice);
+    for (int boot = 0; boot < 2; ++boot) {
+      restart("edge-1-1");
+      for (int step = 0; step < 160; ++step) {
+        cluster->run(250ms);
+        if (!host("edge-1-1").locked()) continue;
+        const double error_ms = std::abs(ms_between("edge-1-1", "edge-1-0"));
+        worst_ms = std::max(worst_ms, error_ms);
+        ASSERT_GE(to_ms(host("edge-1-1").status().estimated_error) + 1, error_ms)
+            << "world " << world << ", boot " << boot << ", step " << step;
+      }
+    }
+    delay_line("edge-1-1", 0ms, 0ms);
+    cluster->run(20s);
+    EXPECT_LT(host("edge-1-1").status().estimated_error, 8ms) << "world " << world;
+    EXPECT_NEAR(ms_between("edge-1-1", "edge-1-0"), 0, 3) << "world " << world;
+  }
+  EXPECT_GT(worst_ms, kGateMs);
+}
+
+TEST_P(FeedClockTest, ARunningEdgeStatesNoMoreErrorForAQueueOrALongerRoute) {
+  start({.edges_per_region = 2, .unevenness = 0});
+  for (const auto& [inward, outward] : {std::pair(0ms, 100ms), {40ms, 40ms}}) {
+    delay_line("edge-1-1", inward, outward);
+    cluster->run(30s);
+    EXPECT_LT(host("edge-1-1").status().estimated_error, 15ms);
   }
 }
 

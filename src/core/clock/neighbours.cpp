@@ -160,12 +160,9 @@ Finding Neighbours::measure(LocalTime now, LocalTime arrived, const Peer& from, 
     clock.learn_bias(*expected);
   }
   if (own_.standing == ClockStanding::kSolved) {
-    bracket_ = {};
+    forget_feed_time();
   } else if (clock.bias() && is_peer_sure) {
-    Bounds bounds = clock.bounds_from(exchange);
-    bounds.least.offset += reading->offset;
-    bounds.most.offset += reading->offset;
-    bracket_.add(arrived, path.peer, bounds);
+    note_bounds(path.peer, clock, exchange, reading->offset);
   }
   neighbour.quick_probes = 0;
   if (is_rerouted) return Finding::kRouteChange;
@@ -183,6 +180,17 @@ Finding Neighbours::measure(LocalTime now, LocalTime arrived, const Peer& from, 
       verdict >= (clock.is_stepping() ? Verdict::kContradicts : Verdict::kJumpOrStep))
     clock.forget_clock();
   return hear_verdict(now, from, verdict);
+}
+
+void Neighbours::note_bounds(NodeId peer, const PeerClock& clock, const Exchange& exchange,
+                             Duration peers_offset) {
+  const auto add = [&](Bracket& bracket, Bounds bounds) {
+    bounds.least.offset += peers_offset;
+    bounds.most.offset += peers_offset;
+    bracket.add(exchange.arrived, peer, bounds);
+  };
+  add(bracket_, clock.bounds_from(exchange));
+  if (!own_.is_proven) add(widest_, clock.widest_bounds_from(exchange));
 }
 
 // A node's first path is measured before it asks for the feed, and is presumed clear. Any other has
@@ -240,7 +248,7 @@ void Neighbours::forget_clocks(LocalTime now) {
   answers_.clear();
   lines_ = {};
   objectors_.clear();
-  bracket_ = {};
+  forget_feed_time();
   for (auto& [path, neighbour] : neighbours_) {
     neighbour.clock.forget_clock();
     neighbour.unanswered.reset();

@@ -23,6 +23,9 @@ struct OwnClock {
   std::optional<NodeId> parent;
   /// It takes no feed, so that its probes have the line to themselves.
   bool needs_idle_line = false;
+  /// In this era, packets have shown the time with no guess about a queue or a route. From then on
+  /// the oscillator tells a new delay from an offset.
+  bool is_proven = false;
 
   [[nodiscard]] bool is_sure() const { return known && known->error <= kLockWithin; }
 };
@@ -49,7 +52,7 @@ class Neighbours {
   /// This node's oscillator has started a new era.
   void forget_clocks(LocalTime now);
   /// Feed time has been replaced by another timeline.
-  void forget_feed_time() { bracket_ = {}; }
+  void forget_feed_time() { bracket_ = widest_ = {}; }
 
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const { return next_tick_; }
@@ -57,6 +60,9 @@ class Neighbours {
   // Each peer counts once, by its best path.
   [[nodiscard]] std::vector<Vote> votes(LocalTime now) const;
   [[nodiscard]] Bracket& bracket() { return bracket_; }
+  /// Where this node's offset may lie, whatever queues and routes have done since its peers last
+  /// knew it. Nothing if they remember no path. Kept only until the clock is proven.
+  [[nodiscard]] std::optional<Bracket::Fix> possible_offsets() const { return widest_.gap(); }
   [[nodiscard]] bool has_heavy_jitter(NodeId peer) const;
   [[nodiscard]] bool do_most_have_heavy_jitter(LocalTime now) const;
   /// Whether `peer` chose this node not long ago, and has since fallen silent.
@@ -108,6 +114,8 @@ class Neighbours {
   Neighbour* admit(LocalTime now, const Peer& peer, Path path);
   Finding measure(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                   Neighbour& neighbour, const ClockProbe& probe);
+  void note_bounds(NodeId peer, const PeerClock& clock, const Exchange& exchange,
+                   Duration peers_offset);
   void watch_own_line(LocalTime before, Path path, Neighbour& neighbour, bool met_queue);
   Finding hear_verdict(LocalTime now, const Peer& peer, PeerClock::Verdict verdict);
   /// Asks every chosen neighbour for an exchange now, since an oscillator may have jumped.
@@ -131,6 +139,7 @@ class Neighbours {
   std::map<Path, Neighbour> neighbours_;
   std::array<OwnLine, kMaxLines> lines_;
   Bracket bracket_;
+  Bracket widest_;
   /// Paths to edges that are being probed only because those chose this node.
   size_t guests_ = 0;
   /// Those who have contradicted this node's clock since anyone last agreed with it.

@@ -100,8 +100,9 @@ bool PeerClock::find_route(std::optional<Duration> expected) {
   const std::optional<RouteWatch::Route> route = route_.steady_for(span, line());
   if (!route) return false;
   // A full buffer, or a sender at the limit of its window, holds a queue at rest for any time.
-  // One that kept swinging had neither, and has gone.
-  const bool remembers_queue = path_.queues.longest > kShortestQueue && !path_.queues.has_swung;
+  // One that kept swinging had neither, so it has gone if the delay now stands still.
+  const bool has_gone = path_.queues.has_swung && route->unrest <= to_seconds(kLargestStep);
+  const bool remembers_queue = path_.queues.longest > kShortestQueue && !has_gone;
   // A queue's rise and fall is lost in heavy jitter. But no queue brings such jitter to both ways.
   const bool may_hide_queue = route->jitter > std::max(kShortestQueue, rise * kSwingOfQueue) &&
                               route->jitter < 2 * path_.jitter;
@@ -429,10 +430,16 @@ bool PeerClock::allows(const Exchange& exchange, Duration expected, Duration mar
   return std::max(least.offset - expected, expected - most.offset) < margin;
 }
 
-Bounds PeerClock::bounds_from(const Exchange& exchange) const {
+Bounds PeerClock::bounds_by(const Delays& floors, const Exchange& exchange) const {
   const Duration bias = path_.bias.value_or(Duration{});
-  const Duration least = bias + from_seconds(floors().back) - exchange.back;
-  const Duration most = bias + exchange.outward - from_seconds(floors().outward);
+  return {{bias + from_seconds(floors.back) - exchange.back},
+          {bias + exchange.outward - from_seconds(floors.outward)}};
+}
+
+Bounds PeerClock::bounds_from(const Exchange& exchange) const {
+  const Bounds plain = bounds_by(floors(), exchange);
+  const Duration least = plain.least.offset;
+  const Duration most = plain.most.offset;
   const Queues& queues = path_.queues;
   const double height = to_seconds(most - least);
   const bool may_be_same = height <= (1.25 * queues.longest) + kShortestQueue;

@@ -72,6 +72,10 @@ class PeerClock {
   /// Whether neither way was over `margin` quicker than it can be, if the offset is `expected`.
   [[nodiscard]] bool allows(const Exchange& exchange, Duration expected, Duration margin) const;
   [[nodiscard]] Bounds bounds_from(const Exchange& exchange) const;
+  /// By the least delays ever seen, so they hold even if a longer route was misjudged.
+  [[nodiscard]] Bounds widest_bounds_from(const Exchange& exchange) const {
+    return bounds_by(path_.floors, exchange);
+  }
 
   // The rest need measured().
   [[nodiscard]] const Line& line() const { return filter_->line(); }
@@ -119,6 +123,7 @@ class PeerClock {
   /// Whether the round trip has stayed at one level for so long that it must be a route's.
   bool watch_level(const Delays& least);
 
+  [[nodiscard]] Bounds bounds_by(const Delays& floors, const Exchange& exchange) const;
   /// The least delay each way, by the line.
   [[nodiscard]] Delays least_of(std::span<const Exchange> exchanges) const {
     return least_delays(exchanges, line());

@@ -73,7 +73,8 @@ std::optional<RouteWatch::Route> RouteWatch::steady_over(Duration span, const Li
     const double near = kSlack + (2 * waits.sum() / static_cast<double>(part.size()));
     if (std::abs(floor_of(part) - floor_of(parts.back())) > near) return std::nullopt;
   }
-  return Route{least_delays(all, line), std::min(waits.outward, waits.back)};
+  return Route{least_delays(all, line), std::min(waits.outward, waits.back),
+               std::max(waits.outward, waits.back)};
 }
 
 }  // namespace lockstep

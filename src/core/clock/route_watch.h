@@ -23,7 +23,9 @@ class RouteWatch {
   struct Route {
     /// By the line that was given.
     Delays floors;
+    /// The mean wait of the calmer direction, and of the other.
     double jitter = 0;
+    double unrest = 0;
   };
 
   void add(const Exchange& exchange);
