@@ -57,14 +57,14 @@ Bytes FieldWriter::with_length() const {
   return out;
 }
 
-FieldReader::FieldReader(ByteView fields) : reader_(view_of(fields)) {
-  read_next();
-}
+FieldReader::FieldReader(ByteView fields) : reader_(view_of(fields)) { read_next(); }
 
 void FieldReader::read_next() {
   number_ = 0;
   try {
     if (!is_sound_ || !reader_.next()) return;
+    // In builds with assertions, protozero forgets the tag once the value has been read.
+    const std::uint32_t number = reader_.tag();
     if (reader_.wire_type() == pbf_wire_type::varint) {
       value_ = reader_.get_uint64();
     } else if (reader_.wire_type() == pbf_wire_type::fixed32) {
@@ -75,7 +75,7 @@ void FieldReader::read_next() {
       const protozero::data_view view = reader_.get_view();
       bytes_ = bytes_of({view.data(), view.size()});
     }
-    number_ = reader_.tag();
+    number_ = number;
   } catch (const protozero::exception&) {
     is_sound_ = false;
   }
