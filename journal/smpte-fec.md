@@ -20,6 +20,9 @@ It could follow the frame on the same thread. But that thread plays other output
 FEC is hundreds of datagrams. So it has a thread whose priority is below those of playout and forwarding. It has its own socket on the media's port as well: on one
 socket, each ICMP answer from a decoder that does not listen for FEC would fail a send of the media.
 
+When segmentation offload became the default, GStreamer lacked 118 of 3,077 datagrams, and none with `offload=0`. The host's filter had dropped
+runs of about 40 datagrams as one packet, as its queues would too. So an output with FEC uses offload only on request.
+
 ## How long an input waits
 
 A column's FEC comes up to two matrices after the datagram that it repairs: 60 ms for 5x5 at 8 Mbps, and 3 s at 0.15 Mbps.

@@ -155,6 +155,7 @@ TEST(StreamUrl, ReadsFecAsFfmpegAndDecodersSpellIt) {
   EXPECT_EQ(output("rtp://:6000?row_fec=0&fec=1x20").fec, (fec::Matrix{1, 20, false}));
   EXPECT_EQ(input("rtp://:5000?fec=1&latency=300").fec_delay, 300ms);
   EXPECT_FALSE(output("rtp://:6000?fec=0").fec);
+  EXPECT_EQ(output("rtp://:6000?fec=1").offload, false);
   for (const char* text :
        {"rtp://:6000?fec=3x5", "rtp://:6000?fec=11x10", "rtp://:6000?fec=5x3", "udp://:6000?fec=1",
         "rtp://:6000?fec=raptor", "rtp://:65532?fec=1", "rtp://:6000?row_fec=0"}) {

@@ -41,6 +41,8 @@ void check_fec(StreamUrl& url, std::optional<bool> row_fec) {
     fail("fec needs the ports 2 and 4 above the address's too");
   }
   if (url.is_input) return;
+  // This host's queues and filters drop an offloaded run as one packet, and no matrix repairs that.
+  url.offload = url.offload.value_or(false);
   if (url.transport != Transport::kRtp) fail("fec needs RTP's numbers; write rtp://");
   if (matrix.columns < (matrix.has_row_fec ? 4 : 1) || matrix.columns > 20 || matrix.rows < 4 ||
       matrix.rows > 20 || matrix.size() > 100) {
