@@ -72,9 +72,21 @@ prove it are noted as they pass.
 At 200 Mbps the leader also sends the standby its copy, 3.3 feeds for 2.2. What the standby adds at 16 feeds is no longer in the logs, which are about 3%
 of its profile. It is the comparison with the leader's frames, which was repeated in every turn.
 
-**The 1.4 GB** was the backlog, and no leak. An overloaded source reads all that its input threads have queued in one turn, so turns grow to seconds, and
-each stage held that much: the queue, both logs if there was a break in it, and the intake. Page faults of 48 overloaded feeds were 44% in the logs, 41% in the
-intake and 13% in the queue. The logs now give up a break as soon as the input has run past its wait, so each holds about 1.2 s at most.
+**The 1.4 GB** is no leak. With 48 feeds of 8 Mbps and a standby, which is far more than one thread can do, the two sources rose to 0.9 and 1.3 GB in 30 s,
+and to 1.1 and 1.5 GB by 80 s. A heap profile of a shorter run (jemalloc's) shows what was alive:
+
+| MB | one source | the other | its bound for each feed |
+| --- | --- | --- | --- |
+| the intake | 205 | 418 | 1.7 s of input, but 6.7 s while a follower finds none of the leader's frames in its own, as here |
+| symbols and parity | 212 | 125 | the latency, for each epoch that is still live |
+| the two logs | 98 | 114 | 0.7 s each, and about 1.2 s at a break |
+| the readers' buffers, mostly untouched | 105 | about as much | fixed |
+| the input's queue | 15 | about 75 | 32 MiB |
+
+So each part has a bound, and under overload several reach it at once, as the lead passes back and forth. One had none: behind a break, the logs held all that
+a turn read. They now give up the break once the input has run past its wait.
+
+**Wrong guess.** We first counted page faults, and blamed the logs for 44%. Their short-lived blocks only touch new pages first, and other things then keep those.
 
 ## Another muxer's packets
 
