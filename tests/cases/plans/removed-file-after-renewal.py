@@ -36,7 +36,10 @@ for node in rig.nodes.values():
     node.terminate()
     node.wait()
 whole = report()
-for path in glob.glob("source.state/as-run/*.2.*.v3.*"):
+newest = glob.glob("source.state/as-run/*.2.*.v*.*")
+if not newest:
+    verdict(False, "could not judge: the source began no second file")
+for path in newest:
     os.remove(path)
 after = report()
 verdict(after[3] == "edited", f"played, missed, unrecorded, record, exit: whole {whole}; without the newest file {after}")
