@@ -1,4 +1,4 @@
-# A leader's death just after a longer latency costs 25 frames (open)
+# A leader's death just after a longer latency costs 25 frames
 
 **Found** by an independent check, whose report follows. `tests/cases/sources/latency-change-spoils-takeover.py` shows it.
 
@@ -17,3 +17,5 @@ of the last beacon (src/core/source/understudy.cpp:108), although it has the con
 **Last release.** It has it too: 3 of 4 kills.
 
 No fix has been tried.
+
+**Mended** with [the move onto the ledger](../source-on-the-ledger.md). A spare takes the latency of the leader's newest frame, if that is newer than its beacon.

@@ -1,4 +1,4 @@
-# A restarted standby takes its later encoder for a lagging input (open)
+# A restarted standby takes its later encoder for a lagging input
 
 **Found** by an independent check, whose report follows. `tests/cases/sources/later-encoder-passes-for-lagging-input.py` shows it.
 
@@ -16,3 +16,5 @@ journal/bugs/later-encoder-takes-over-late.md names this under "Cost", but the m
 
 **Open.** No fix was tried. With no bytes to compare, the two cases look alike until the stamps reach the feed's, and to start sooner would repeat pictures if the encoder is the same.
 A note in the state folder would repeat them too if the input was changed during the restart, so it would have to name both encoders by something that outlasts a restart.
+
+**Mended** with [the move onto the ledger](../source-on-the-ledger.md). The beacon lists a picture from each second, which tells the encoders apart.

@@ -1,4 +1,4 @@
-# A restart of a source that reads a pipe logs a gap of another size (open)
+# A restart of a source that reads a pipe logs a gap of another size
 
 **Found** by an independent check, whose report follows. `tests/cases/sources/pipe-restart-gap-log-wrong.py` shows it.
 
@@ -13,3 +13,5 @@ When a source that reads a named pipe is restarted, the edge logs a gap of anoth
 **How often.** 7 of 7; the control, with RTP, passes 2 of 2. The last release has it too.
 
 No fix has been tried.
+
+**Mended** with [the move onto the ledger](../source-on-the-ledger.md). The edge sizes the gap by the two frames' positions.

@@ -41,3 +41,5 @@ bytes can still find a landmark and sign spares, of which some may be packed oth
 If the leader dies before a restarted standby has had a keyframe, the standby still passes for another encoder: 15 to 23 pictures were lost and none repeated (simulated).
 Two muxings seldom give spares or loans. Counters jump at the change, and sound that the muxers placed differently is lost or repeated there.
 A feed without pictures, or a scrambled one, is still known by its bytes alone.
+
+**Mended** with [the move onto the ledger](../source-on-the-ledger.md). A standby within the slack keeps the feed's times, and takes over without first waiting for its input.

@@ -1,4 +1,4 @@
-# A standby that restarts in a split costs frames at its end (open)
+# A standby that restarts in a split costs frames at its end
 
 **Found** by an independent check, whose report follows. `tests/cases/sources/restart-in-split-heal-loses.py` shows it.
 
@@ -19,3 +19,5 @@ earlier epoch's frames and wait for a keyframe (`Playout::why_barred`, src/core/
 **Last release.** It passes: the healing cost no frame in 2 runs.
 
 No fix has been tried. The [likely cause](locked-encoder-cuts-in-without-keyframe.md) stays, since a skipped picture is better than one that is decoded from another encoder's.
+
+**Mended** with [the move onto the ledger](../source-on-the-ledger.md). Each frame names the one before it, so edges go straight on into the other run.

@@ -1,4 +1,4 @@
-# A stream with no keyframes is dark for 30 s after a restart at the other source (open)
+# A stream with no keyframes is dark for 30 s after a restart at the other source
 
 **Found** by an independent check, whose report follows. `tests/cases/sources/restart-without-keyframes-dark.py` shows it.
 
@@ -17,3 +17,5 @@ The feed had shown for long that it has no keyframes. If the last source's frame
 
 **Weighed, and not built.** The source would have to learn from the beacon that the feed has no keyframes, which changes the wire and what nodes store.
 The [fix that brought it](locked-encoder-cuts-in-without-keyframe.md) stays: that bug gave decoders wrong pictures, and a stream with neither keyframes nor random-access flags is rare.
+
+**Mended** with [the move onto the ledger](../source-on-the-ledger.md). The beacon says that the feed has no keyframes, and a source stores that.

@@ -1,4 +1,4 @@
-# A clip that begins again just after a restart is skipped, unlogged (open)
+# A clip that begins again just after a restart is skipped, unlogged
 
 **Found** by an independent check, whose report follows. `tests/cases/sources/restarted-clip-dark-unlogged.py` shows it.
 
@@ -13,3 +13,5 @@ New with e99ca53: if a lone source and its encoder restart within 10 s of the en
 **How often.** 3 of 3. The control, where the clip has run for 11 s, passes. The last release passes, and so does a build from shortly before (b458f40).
 
 No fix has been tried. The rule should hold only for another source's epoch. [The fix that brought it](lagging-standby-repeats-restart.md) stays, since that bug repeated pictures.
+
+**Mended** with [the move onto the ledger](../source-on-the-ledger.md). A source that restarts keeps its run, so the clip plays. From another source it is skipped and logged.

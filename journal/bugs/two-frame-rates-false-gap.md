@@ -1,4 +1,4 @@
-# With two frame rates, a split's end logs too many gaps (open)
+# With two frame rates, a split's end logs too many gaps
 
 **Found** by an independent check, whose report follows. `tests/cases/sources/two-frame-rates-false-gap.py` shows it.
 
@@ -15,3 +15,5 @@ the slower encoder logged 340 for 49 frames' time, and 277 for 13. With 60 on bo
 **How often.** Every run; 5 of 6 healings in the load run. The last release has it too (64 for 12).
 
 No fix has been tried in code. The edge also logs the leap by the new epoch's beacon, before it has any frame by which to tell that the encoder is another, so a limit in `account_until` alone would not do.
+
+**Mended** with [the move onto the ledger](../source-on-the-ledger.md). Between two epochs an edge logs no more numbers than the time has room for.

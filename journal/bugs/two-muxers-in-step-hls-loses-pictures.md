@@ -1,4 +1,4 @@
-# With two muxers nearly in step, a takeover still costs HLS pictures (open)
+# With two muxers nearly in step, a takeover still costs HLS pictures
 
 **Found** by an independent check, whose report follows. `tests/cases/viewers/two-muxers-in-step-hls-loses-pictures.py` shows it.
 
@@ -15,3 +15,5 @@ In three runs with the kill at a keyframe, the segment before was never finished
 **How often.** 14 of 20 with the standby 10 to 40 ms sooner, and 1 of 8 with it 0.7 s later (`later`). With one muxer, 0 of 4. The last release has it every time, so 682d999 did not bring it in but leaves this case.
 
 No fix has been tried.
+
+**Mended** with [the move onto the ledger](../source-on-the-ledger.md). A source whose pictures come in other bytes signs no spares.

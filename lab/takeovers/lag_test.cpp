@@ -82,6 +82,14 @@ class Lagging : public testing::TestWithParam<int> {
     return playback;
   }
 
+  /// By how much the feed's times have moved against the encoder's, from first to last.
+  [[nodiscard]] Duration moved() const {
+    const Frame& first = *site_.edge.played.front();
+    const Frame& last = *site_.edge.played.back();
+    return last.capture - first.capture -
+           (static_cast<int>(last.number - first.number) * kFrameTime);
+  }
+
   /// Of the standby's input behind the first source's.
   std::chrono::milliseconds lag_{GetParam()};
   Duration pause_{};
@@ -129,16 +137,47 @@ TEST_P(Lagging, TheLeadGoingThereAndBackRepeatsNothing) {
   EXPECT_EQ(finish().steps_back, 0);
 }
 
-TEST_P(Lagging, TheFeedComesToFollowTheInputThatLeads) {
+TEST_P(Lagging, TheFeedKeepsItsTimesWhileTheOtherSourceIsSilentUnlessTheInputIsTooFarBehind) {
   site_.run_until(kFails);
   site_.isolate(site_.source);
   finish();
-  const Frame& first = *site_.edge.played.front();
-  const Frame& last = *site_.edge.played.back();
-  const Duration moved =
-      last.capture - first.capture - (static_cast<int>(last.number - first.number) * kFrameTime);
-  // An input that is ahead gains 40 ms a second, for the 20 s that are left.
-  EXPECT_NEAR(to_ms(moved), to_ms(std::max<Duration>(lag_, -800ms)), lag_ < -800ms ? 200 : 5);
+  const bool is_too_far = lag_ > 800ms;
+  EXPECT_NEAR(to_ms(moved()), is_too_far ? to_ms(lag_) : 0, 2);
+  EXPECT_EQ(site_.edge.node.feed()->signed_epoch()->beacon.body.may_be_apart, is_too_far);
+}
+
+TEST_P(Lagging, TheFeedComesToFollowTheInputThatLeadsOnceTheOtherSourceAnswers) {
+  site_.run_until(kFails);
+  site_.isolate(site_.source);
+  site_.run_until(kFails + 250);
+  site_.cuts.clear();
+  finish();
+  // It gains 5 ms a second for the 15 s that are left, and for as long as it has held its input.
+  const double most = 5 * to_seconds(15s + std::max(-lag_, 0ms));
+  EXPECT_NEAR(to_ms(moved()), lag_ > 800ms ? to_ms(lag_) : std::clamp(to_ms(lag_), -most, most), 6);
+  EXPECT_FALSE(site_.edge.node.feed()->signed_epoch()->beacon.body.may_be_apart);
+}
+
+TEST_P(Lagging, AStandbyWarnsIfItsInputIsTooFarBehindToKeepASplitInStep) {
+  site_.run_until(kFails);
+  EXPECT_THAT(
+      site_.standby.node.status(site_.network.now).troubles,
+      testing::Contains(testing::HasSubstr("would play apart")).Times(lag_ > 800ms ? 1 : 0));
+}
+
+TEST_P(Lagging, TheTwoSidesOfASplitPlayInStepIfTheInputIsWithinTheSlack) {
+  Machine far(site_.network, "far", Role::kEdge);
+  far.join({site_.source.address});
+  site_.run_until(kFails);
+  for (const Machine* one : {&site_.source, &far}) {
+    for (const Machine* other : {&site_.standby, &site_.relay, &site_.edge})
+      site_.cuts.emplace_back(one, other);
+  }
+  finish();
+  ASSERT_EQ(far.played.back()->bytes, site_.edge.played.back()->bytes);
+  ASSERT_NE(far.played.back()->epoch, site_.edge.played.back()->epoch);
+  EXPECT_NEAR(to_ms(site_.edge.played.back()->capture - far.played.back()->capture),
+              lag_ > 800ms ? to_ms(lag_) : 0, 2);
 }
 
 TEST_P(Lagging, SegmentsAreCountedOnThroughATakeover) {
@@ -232,10 +271,10 @@ TEST_P(FarBehind, NorDoesOneThatHasBeenListening) {
   EXPECT_EQ(playback.missed, 0);
 }
 
-class Shedding : public Lagging {};
-INSTANTIATE_TEST_SUITE_P(Milliseconds, Shedding, testing::Values(-1900));
+class Ahead : public Lagging {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, Ahead, testing::Values(-1900));
 
-TEST_P(Shedding, APauseThatOpensAnEpochGainsNoMoreThanAnyOtherTime) {
+TEST_P(Ahead, APauseThatOpensAnEpochGainsNoTime) {
   static constexpr int kPauses = kFails + 300;
   static constexpr int kDropped = 40;
   const auto sent_at = [](int frame) {
@@ -261,7 +300,7 @@ TEST_P(Shedding, APauseThatOpensAnEpochGainsNoMoreThanAnyOtherTime) {
         ->capture;
   };
   EXPECT_NEAR(to_ms(capture_of(kPauses + 1) - capture_of(kPauses - 2)),
-              0.96 * to_ms(sent_at(kPauses + 1) - sent_at(kPauses - 2)), 3);
+              to_ms(sent_at(kPauses + 1) - sent_at(kPauses - 2)), 3);
 }
 
 class FarAhead : public Lagging {};

@@ -55,7 +55,7 @@ TEST(Takeover, AnotherEncoderTakesOverFromOneWhosePicturesHaveStoppedUnlessItsOw
     site.finish();
     EXPECT_EQ(site.standby.count("epoch"), both ? 0 : 1);
     EXPECT_EQ(site.source.count("epoch"), 1);
-    EXPECT_EQ(site.edge.played.back()->encoder == EncoderId::kFirst, both);
+    EXPECT_EQ(site.edge.played.back()->run == site.edge.played.front()->run, both);
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "core/source/handover.h"
+#include "core/source/line_of_time.h"
 #include "lab/takeovers/test_site.h"
 
 namespace lockstep::test::races {
@@ -41,7 +41,7 @@ class SoundSite : public Site {
     standby.arrivals = [=](int piece) {
       const Duration due = (piece * period) + std::max<Duration>(lag, 0ms);
       // It is to follow, however much sooner its input comes.
-      return lag < -kMostLag && due < 6s ? std::nullopt : std::optional(due);
+      return lag < -kLevelWithin && due < 6s ? std::nullopt : std::optional(due);
     };
   }
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "core/marks/marks.h"
+#include "core/tree/messages.h"
 #include "lab/takeovers/test_site.h"
 
 namespace lockstep::test::races {
@@ -143,6 +144,24 @@ TEST(Spares, ALeaderThatCannotCountItsLossDoesNotUseTheirNumbersAgain) {
       EXPECT_TRUE(entry->second == frame->bytes) << frame->number;
     }
   }
+}
+
+TEST(Takeover, TheSignedEpochFitsARoutedMessage) {
+  Site site;
+  site.source.input = site.standby.input =
+      ts::TestStream(
+          {.frame_ticks = ts::kTicksPerSecond / 50, .picture_bytes = 1500, .mux_bps = 3'000'000})
+          .frames(800);
+  site.standby.arrivals = [](int frame) { return *on_time(frame) + 300ms; };
+  site.run_until(600);
+  site.isolate(site.source);
+  site.run_until(750);
+  const SignedEpoch& held = *site.edge.node.feed()->signed_epoch();
+  ASSERT_TRUE(held.epoch_start.body.landmark);
+  ASSERT_GE(held.beacon.body.samples.size(), 9);
+  // Longer names, and the larger numbers of a feed that has run for long, need the rest.
+  EXPECT_LE(encode_message(TreeMessage::kShow, held).size() + (2 * kMaxNameBytes) + 40,
+            kShownEpochBytes);
 }
 
 TEST(Padding, ItIsLeftOffTheWireAndPlayedAllTheSameFromEitherSource) {

@@ -42,9 +42,10 @@ constexpr DatagramNumber datagrams_for(size_t frame_bytes) {
   return (frame_bytes + kRtpPayloadBytes - 1) / kRtpPayloadBytes;
 }
 
-/// Tells a feed's encoders apart. A later one is named after the epoch in which it first cut in.
-enum class EncoderId : std::uint32_t { kFirst = 0 };
-/// At a change of encoder. It is three times the longest group that encoders make by default.
+/// A run is a stretch of the feed that one decoder can follow. It is named after the epoch in which
+/// it began.
+enum class RunId : std::uint32_t {};
+/// At a change of run. It is three times the longest group that encoders make by default.
 inline constexpr Duration kLongestWaitForKeyframe = 30s;
 
 struct FrameTraits {
@@ -72,7 +73,7 @@ struct FrameTraits {
     return number - std::min<FrameNumber>(lost_before, number);
   }
 
-  /// Whether edges may change to its encoder here.
+  /// Whether edges may change to its run here.
   [[nodiscard]] bool may_cut_in() const { return keyframe || lacks_keyframes; }
   /// Another source's copy of the frame may be better.
   [[nodiscard]] bool is_flawed() const { return damaged || incomplete; }
@@ -99,7 +100,10 @@ struct Frame {
   /// The capture time as the source's date, for labels.
   UtcTime capture_utc{};
   FrameTraits traits;
-  EncoderId encoder = EncoderId::kFirst;
+  RunId run{};
+  /// The short_digest() of the frame just before it in its source's input. It is 0 if something may
+  /// be missing between them, or if that frame's bytes are ones that any stream may have.
+  std::uint64_t previous = 0;
   /// Where viewers' segments and parts are cut (marks/marks.h).
   Bytes marks;
   /// Packets that a viewer who starts here needs first (marks/openings.h). Most frames have none.
@@ -113,6 +117,12 @@ struct Frame {
   [[nodiscard]] FeedTime deadline() const { return capture + latency; }
   [[nodiscard]] FrameNumber first_lost() const { return traits.first_lost(number); }
 };
+
+constexpr std::uint64_t short_digest(const std::array<std::uint8_t, 32>& digest) {
+  std::uint64_t first = 0;
+  for (size_t at = 0; at < sizeof first; ++at) first = (first << 8U) | digest.at(at);
+  return first;
+}
 
 using FramePtr = std::shared_ptr<const Frame>;
 

@@ -1,1 +1,1 @@
-lockstep_module(feed lockstep_link lockstep_clock lockstep_ts PkgConfig::isal)
+lockstep_module(feed lockstep_link lockstep_clock lockstep_ts lockstep_marks PkgConfig::isal)

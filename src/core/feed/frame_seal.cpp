@@ -19,15 +19,16 @@ struct Seal {
   Millis16 latency{};
   UtcTime capture_utc{};
   FrameTraits traits;
-  EncoderId encoder{};
+  RunId run{};
+  std::uint64_t previous = 0;
   Bytes marks;
   Bytes opening;
   bool is_in_shorthand = false;
 
   static auto fields(auto& self) {
     return std::tie(self.number, self.first_datagram, self.first_packet, self.stamp, self.capture,
-                    self.latency, self.capture_utc, self.traits, self.encoder, self.marks,
-                    self.opening, self.is_in_shorthand);
+                    self.latency, self.capture_utc, self.traits, self.run, self.previous,
+                    self.marks, self.opening, self.is_in_shorthand);
   }
 };
 
@@ -43,12 +44,21 @@ Bytes signed_text(const std::string& feed, Epoch epoch, FrameStart start, ByteVi
 
 Bytes seal_frame(const Frame& frame, ByteView packed, FrameStart start, const std::string& feed,
                  const SigningKey& key) {
-  const Seal seal{frame.number,      frame.first_datagram, frame.first_packet,
-                  frame.stamp,       frame.capture,        to_millis16(frame.latency),
-                  frame.capture_utc, frame.traits,         frame.encoder,
-                  frame.marks,       frame.opening,        packed.size() != frame.bytes.size()};
+  const Seal seal{frame.number,
+                  frame.first_datagram,
+                  frame.first_packet,
+                  frame.stamp,
+                  frame.capture,
+                  to_millis16(frame.latency),
+                  frame.capture_utc,
+                  frame.traits,
+                  frame.run,
+                  frame.previous,
+                  frame.marks,
+                  frame.opening,
+                  packed.size() != frame.bytes.size()};
   Bytes trailer = encode_body(seal);
-  const Bytes text = signed_text(feed, frame.epoch, start, trailer, digest_of(frame.bytes));
+  const Bytes text = signed_text(feed, frame.epoch, start, trailer, frame.digest);
   Writer(trailer).put(key.sign(kPurpose, text));
   Writer(trailer).put(static_cast<TrailerSize>(trailer.size()));
   return trailer;
@@ -84,7 +94,8 @@ FramePtr open_frame(ByteView sealed, FrameStart start, const EpochStart& epoch_s
                                              .latency = seal.latency,
                                              .capture_utc = seal.capture_utc,
                                              .traits = seal.traits,
-                                             .encoder = seal.encoder,
+                                             .run = seal.run,
+                                             .previous = seal.previous,
                                              .marks = std::move(seal.marks),
                                              .opening = std::move(seal.opening),
                                              .bytes = *std::move(bytes),

@@ -17,7 +17,7 @@ struct FrameStart {
 };
 
 /// What follows `packed` on the wire, which is `frame.bytes` in shorthand (shorthand.h). The
-/// latency is in whole milliseconds.
+/// latency is in whole milliseconds, and the digest must be set.
 Bytes seal_frame(const Frame& frame, ByteView packed, FrameStart start, const std::string& feed,
                  const SigningKey& key);
 

@@ -24,7 +24,6 @@ void GapLog::forget() {
   epochs_.clear();
   recent_.clear();
   last_played_.reset();
-  renamed_.reset();
   next_ = 0;
 }
 
@@ -41,9 +40,6 @@ void GapLog::note_played(FrameNumber number) {
 }
 
 void GapLog::skip_to(LocalTime now, FrameNumber end, Cause cause, Epoch newest) {
-  if (renamed_ && newest >= renamed_->epoch && next_ < renamed_->end) {
-    start_from(std::min(end, renamed_->end));
-  }
   while (next_ < end) {
     const auto later = epochs_.upper_bound(next_);
     const Epoch epoch =

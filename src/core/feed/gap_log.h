@@ -26,9 +26,6 @@ class GapLog {
   void begin_epoch(Epoch epoch, FrameNumber first);
 
   void note_played(FrameNumber number);
-  /// An earlier epoch has played this picture. The numbers up to it are no gap in its own epoch,
-  /// but still are one if the earlier epoch plays on.
-  void note_other_name(const Frame& frame) { renamed_ = {frame.epoch, frame.number + 1}; }
   /// Everything before `end` that is not yet accounted for is a gap, in epoch `newest` or an
   /// earlier one. Some epoch must have begun.
   void skip_to(LocalTime now, FrameNumber end, Cause cause, Epoch newest);
@@ -60,11 +57,6 @@ class GapLog {
     LocalTime since;
   };
 
-  struct Renamed {
-    Epoch epoch;
-    FrameNumber end;
-  };
-
   /// Logs the numbers from `first` to before `end`, but for those that `epoch` has in a gap
   /// already. Returns how many it logged.
   FrameNumber log_as_used(LocalTime now, Epoch epoch, FrameNumber first, FrameNumber end);
@@ -76,7 +68,6 @@ class GapLog {
   std::map<FrameNumber, Epoch> epochs_;
   FrameNumber next_ = 0;
   std::optional<FrameNumber> last_played_;
-  std::optional<Renamed> renamed_;
   std::uint64_t missed_ = 0;
   /// The newest of those that were skipped and logged. An old epoch can play on after them.
   std::deque<Gap> recent_;

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "core/marks/marks.h"
-
 namespace lockstep {
 namespace {
 
@@ -29,8 +27,6 @@ constexpr Duration kTimeToJoin = 2s;
 constexpr Duration kTimeToFindFeed = 3s;
 /// Longer than a restart takes. An older bookmark may be from a disk that was put back.
 constexpr Duration kBookmarkLasts = 30s;
-/// How far two sources' times for one picture can differ. Further apart, the input itself repeats.
-constexpr Duration kRepeatsWithin = 1s;
 /// How far from its time a picture may leave.
 constexpr Duration kWindow = 8ms;
 /// A receiver that merges two edges' RTP waits for the slower for no longer.
@@ -46,20 +42,6 @@ Duration window_for(const Frame& frame, Duration window) {
 /// Frames whose deadlines are no further apart show the same moment.
 Duration one_moment(const Frame& frame) { return std::min<Duration>(frame.traits.span / 2, 4ms); }
 
-bool cuts_in(const Frame& frame, const Frame& other) {
-  return frame.traits.keyframe && frame.encoder != other.encoder;
-}
-
-/// Whether `frame` shows a later picture than `other`, if both the encoder's time stamps and the
-/// source's say so or deny it. Either alone can go back: in a loop, or after a guess.
-std::optional<bool> has_later_stamps(const Frame& frame, const Frame& other) {
-  const ts::Ticks step = ts::stamp_step(other.bytes, frame.bytes).value_or(0);
-  const auto run = stamps_apart(other.stamp, frame.stamp).count();
-  const bool is_told = frame.encoder == other.encoder &&
-                       std::chrono::abs(ts::to_duration(step)) < kLongestHoldUp && step * run > 0;
-  return is_told ? std::optional(step > 0) : std::nullopt;
-}
-
 /// Whether `frame`, of an epoch with earlier times, is due while `other` still has its turn. It
 /// would then be early by the times that this edge has kept so far.
 bool cuts_short(const Frame& frame, const Frame& other) {
@@ -71,25 +53,17 @@ bool cuts_short(const Frame& frame, const Frame& other) {
 
 /// Two sources may give one picture different numbers, and nearly the same capture time. An
 /// encoder's burst crowds many pictures into less than that difference, so times alone cannot tell.
-bool can_follow(const Frame& frame, const Frame& other) {
-  const std::optional<bool> is_later = has_later_stamps(frame, other);
-  if (is_later == true && cuts_short(frame, other)) return false;
-  if (is_later || frame.epoch == other.epoch)
-    return is_later != false && frame.deadline() > other.deadline() - kLeastRoom;
-  // Another encoder's keyframe is no copy, and passing over it would cost its whole group.
-  return frame.deadline() > other.deadline() + (cuts_in(frame, other) ? 0ms : one_moment(other));
+bool can_follow(const Frame& frame, const Frame& other, Step step) {
+  if (step == Step::kOnward)
+    return !cuts_short(frame, other) && frame.deadline() > other.deadline() - kLeastRoom;
+  // Another run's keyframe is no copy, and passing over it would cost its whole group.
+  return step == Step::kCut &&
+         frame.deadline() > other.deadline() + (frame.traits.keyframe ? 0ms : one_moment(other));
 }
 
 bool is_copy(const Frame& frame, const Frame& other) {
   return frame.digest == other.digest && frame.traits.damaged == other.traits.damaged &&
-         frame.encoder == other.encoder &&
          std::chrono::abs(frame.deadline() - other.deadline()) <= one_moment(other);
-}
-
-/// Whether equal bytes in an earlier frame of `epoch` can be a stream that idles. A picture's time
-/// stamp makes it unique.
-bool may_idle(const Frame& frame, Epoch epoch) {
-  return frame.epoch == epoch && !ts::picture_stamp(frame.bytes);
 }
 
 /// Of two frames with one number, the complete one wins.
@@ -188,13 +162,14 @@ void Playout::forget_revoked_source(LocalTime now) {
   while (follows_former_source() && play(now, {})) {
   }
   if (!follows_former_source()) return;
+  // What a stolen key has signed must not keep the next source's pictures back.
+  order_.forget_pictures();
   const bool is_ahead =
       gaps_.next() > beacon.next_frame + frames_in(1s, beacon.frames_per_second) ||
       (has_played() && last_released_->capture > beacon.time + 1s);
   if (!is_ahead) return;
   gaps_.forget();
-  released_.clear();
-  pictures_ = {};
+  order_ = {};
   last_released_.reset();
   last_played_.reset();
   epoch_.reset();
@@ -205,7 +180,7 @@ void Playout::forget_revoked_source(LocalTime now) {
 
 std::optional<FeedTime> Playout::add(LocalTime now, LocalTime arrived, const FramePtr& frame) {
   follow_epoch(now);
-  if (frame->traits.discontinuity) restart_ = frame;
+  order_.note_arrival(*frame, ready_);
   if (frame->number < gaps_.next() || leaps_waiting_leader(*frame)) return std::nullopt;
   // One that came in time is kept however late it is read: the host is then the cause of its gap.
   if (clock_.has_mapping() && arrived > due_of(*frame) &&
@@ -234,7 +209,6 @@ void Playout::hold(const FramePtr& frame, bool is_covered) {
   if (!held || is_more_complete(*frame, *held) ||
       (held->epoch < frame->epoch && !is_covered && !is_more_complete(*held, *frame))) {
     held = frame;
-    pictures_.note_waiting(*frame);
   }
 }
 
@@ -242,7 +216,8 @@ bool Playout::counts_far_below(const Frame& frame, const Frame& other) const {
   // Two counts that are nearer share numbers at a merge, so neither is worth staying with.
   const auto back = static_cast<std::int64_t>(other.first_datagram - frame.first_datagram);
   const double bits_back = static_cast<double>(back) * kRtpPayloadBytes * 8;
-  return frame.epoch > other.epoch && frame.encoder == other.encoder && !other.traits.damaged &&
+  return frame.epoch > other.epoch && order_.step(other, frame) != Step::kCut &&
+         !other.traits.damaged &&
          bits_back > feed_.beacon().bits_per_second * to_seconds(kMergeRemembers) &&
          !follows_former_source();
 }
@@ -261,10 +236,12 @@ bool Playout::would_count_back(const Frame& frame) const {
 
 bool Playout::leaps_waiting_leader(const Frame& frame) const {
   const Beacon& beacon = feed_.beacon();
-  const bool is_waiting = beacon.unseen_since && beacon.input == InputState::kReceiving;
   const bool follows_hole = frame.number > gaps_.next() && !ready_.contains(frame.number - 1);
-  return is_waiting && follows_hole && frame.epoch < beacon.epoch &&
-         frame.number > beacon.next_frame;
+  if (!follows_hole || frame.epoch >= beacon.epoch || beacon.input != InputState::kReceiving)
+    return false;
+  if (beacon.unseen_since) return frame.capture > beacon.newest_capture;
+  return frame.run == beacon.newest_run &&
+         frame.number > beacon.next_frame + frames_in(beacon.latency, beacon.frames_per_second);
 }
 
 std::optional<FeedTime> Playout::covered_until(const Frame& frame) const {
@@ -347,7 +324,7 @@ void Playout::advance(LocalTime now, bool in_contact) {
   const Beacon& beacon = feed_.beacon();
   if (beacon.oldest_frame > feed_.signed_epoch().epoch_start.body.first_frame && ready_.empty()) {
     if (has_just_joined) gaps_.skip_to(now, beacon.oldest_frame, kJoining, beacon.epoch);
-    skip_missing(now, beacon.oldest_frame, beacon.epoch);
+    skip_missing(now, std::min(beacon.oldest_frame, end_of_due(now)), beacon.epoch);
   } else if (!clock_.locked(now)) {
     ready_.erase(ready_.begin(), ready_.lower_bound(feed_.oldest_epoch().beacon.body.oldest_frame));
   }
@@ -356,8 +333,7 @@ void Playout::advance(LocalTime now, bool in_contact) {
 }
 
 bool Playout::awaits_keyframe(const Frame& frame, const Frame& last) const {
-  return !frame.traits.may_cut_in() && frame.encoder != last.encoder &&
-         !pictures_.has_same_encoder(frame) &&
+  return !frame.traits.may_cut_in() && order_.step(last, frame) == Step::kCut &&
          frame.capture < last.capture + kLongestWaitForKeyframe;
 }
 
@@ -365,48 +341,30 @@ bool Playout::follows_late_keyframe(const Frame& frame) const {
   return last_played_ && awaits_keyframe(frame, *last_played_);
 }
 
-FrameNumber Playout::pictures_before(const Frame& frame) const {
-  const Frame& last = *last_released_;
-  // An encoder's bursts crowd the capture times together, and leave its stamps as they are.
-  const std::optional<ts::Ticks> step = ts::stamp_step(last.bytes, frame.bytes);
-  if (frame.encoder == last.encoder && picture_period_) {
-    // A step that is the encoder's own restart or pause holds no pictures.
-    const bool is_restart =
-        step <= 0 || ts::to_duration(*step) >= frame.capture - last.capture + kLongestHoldUp;
-    const bool is_pause =
-        frame.number == last.number + 1 &&
-        (frame.first_datagram == last.first_datagram + datagrams_for(last.bytes.size()) ||
-         decode_body<Marks>(frame.marks).value_or(Marks{}).skip == Marks::Skip::kUnchecked);
-    // Those that the encoder has made since are counted by their own epoch's numbers.
-    if (is_restart && restart_ && restart_->epoch == frame.epoch &&
-        restart_->number < frame.number && restart_->capture > last.capture &&
-        ts::stamp_step(restart_->bytes, frame.bytes) > 0) {
-      return frame.number - restart_->number;
-    }
-    if (is_restart || is_pause) return 0;
-    return std::max<std::int64_t>(ts::pictures_between(*step, *picture_period_), 0);
-  }
-  Duration between = frame.capture - last.capture;
-  // A pause for a source whose input lags holds no sound, as the PCRs show.
-  const std::optional<ts::Ticks> from = ts::stamped(last).stamp;
-  const std::optional<ts::Ticks> to = ts::stamped(frame).stamp;
-  if (frame.encoder == last.encoder && !step && from && to && ts::ticks_between(*from, *to) > 0)
-    between = std::min(between, ts::to_duration(ts::ticks_between(*from, *to)));
-  const Duration hole = between - last.traits.span;
-  const Duration span = frame.traits.span;
-  return hole >= kSameMoment && span > 0ns ? (hole + span / 2) / span : 0;
+bool Playout::is_first_of(Epoch epoch) const {
+  return has_played() && epoch != last_released_->epoch &&
+         (!first_barred_ || first_barred_->epoch != epoch);
 }
 
-bool Playout::is_next_picture(const Frame& frame) const {
-  return last_released_ && frame.epoch != last_released_->epoch &&
-         frame.encoder == last_released_->encoder &&
-         ts::is_one_picture(ts::stamp_step(last_released_->bytes, frame.bytes), picture_period_);
+FrameNumber Playout::end_of_due(LocalTime now) const {
+  const Beacon& beacon = feed_.beacon();
+  if (!is_first_of(beacon.epoch) || beacon.frames_per_second <= 0) return UINT64_MAX;
+  const FrameNumber due = frames_in(now - last_due_, beacon.frames_per_second);
+  return gaps_.next() + due - std::min(due, gaps_.missed() - missed_at_release_);
+}
+
+FrameNumber Playout::unlogged_before(const Frame& frame) const {
+  const FrameNumber most = order_.pictures_before(frame).most;
+  return most - std::min(most, gaps_.missed() - missed_at_release_);
 }
 
 void Playout::account_until(LocalTime now, const Frame& frame) {
-  if (is_next_picture(frame)) gaps_.start_from(frame.number);
+  // Two epochs may count differently, and the numbers for which there is no picture are no gap.
+  if (is_first_of(frame.epoch))
+    gaps_.start_from(frame.number - std::min(frame.number, unlogged_before(frame)));
   skip_missing(now, frame.first_lost(), frame.epoch);
-  gaps_.skip_to(now, frame.number, kDamaged, frame.epoch);
+  const bool is_cut = has_played() && order_.step(*last_released_, frame) == Step::kCut;
+  gaps_.skip_to(now, frame.number, is_cut ? kSourceChanged : kDamaged, frame.epoch);
 }
 
 std::vector<Cue> Playout::next_cues(LocalTime now) const {
@@ -420,11 +378,7 @@ std::vector<Cue> Playout::next_cues(LocalTime now) const {
   for (const auto& [number, frame] : ready_) {
     if (is_superseded(*frame, previous)) continue;
     const LocalTime due = due_of(*frame);
-    // Whether it is a repeat can only be told once its like has been released.
-    const bool may_repeat = std::ranges::any_of(cues, [&](const Cue& cue) {
-      return cue.frame->digest == frame->digest && !may_idle(*frame, cue.frame->epoch);
-    });
-    if (due > now + kCueAhead || may_repeat) break;
+    if (due > now + kCueAhead) break;
     if (why_barred(now, *frame, previous)) continue;
 
     const bool follows_on =
@@ -434,8 +388,9 @@ std::vector<Cue> Playout::next_cues(LocalTime now) const {
     last_due = std::max(last_due + 1us, due);
     cues.push_back(
         {frame, last_due, follows_late_keyframe(*frame) ? kLongAgo : due + window, shift_});
-    // What may follow another encoder's frame depends on whether that is in time.
-    if (frame->encoder != (last_played_ ? last_played_ : cues.front().frame)->encoder) break;
+    // What may follow a cut depends on whether its keyframe is in time.
+    const Frame& first = *(last_played_ ? last_played_ : cues.front().frame);
+    if (order_.step(first, *frame) == Step::kCut) break;
     previous = frame.get();
     is_previous_in_time = now <= cues.back().latest;
   }
@@ -457,15 +412,19 @@ bool Playout::play(LocalTime now, std::vector<Cue> cues) {
 void Playout::pass_over_first(LocalTime now) {
   const FramePtr frame = std::move(ready_.extract(ready_.begin()).mapped());
   if (is_superseded(*frame, last_released_.get())) return;
-  // Without a stamp, equal bytes may be a stream that idles.
-  if (is_repeat(*frame) && ts::stamped(*frame).stamp) {
-    gaps_.note_other_name(*frame);
+  const bool is_copy = is_repeat(*frame) && !order_.may_be_replay(*frame);
+  // A later epoch's numbers are settled at its first new picture. A damaged frame may be a scrap,
+  // whose position settles nothing, so it is logged only if the numbers join on anyway.
+  if (is_first_of(frame->epoch) &&
+      (is_copy ||
+       (frame->traits.damaged && frame->number > gaps_.next() + unlogged_before(*frame))))
     return;
+  if (is_copy && !frame->traits.damaged) {
+    account_until(now, *frame);
+    return gaps_.start_from(frame->number + 1);
   }
-  // A damaged frame may be a scrap of a picture, whose time and length measure nothing.
-  if (!frame->traits.damaged && (!first_barred_ || first_barred_->epoch != frame->epoch))
-    first_barred_ = frame;
   account_until(now, *frame);
+  if (!frame->traits.damaged && is_first_of(frame->epoch)) first_barred_ = frame;
   // If nothing bars it, the host played a later frame before this one was read.
   const Cause cause = why_barred(now, *frame, last_released_.get()).value_or(kTooLate);
   gaps_.skip_to(now, frame->number + 1, cause, frame->epoch);
@@ -478,32 +437,21 @@ bool Playout::is_superseded(const Frame& frame, const Frame* previous) const {
   // Only the frame that would follow counts: a later one may be due sooner by a shortened latency.
   const auto successor =
       std::find_if(ready_.upper_bound(frame.number), ready_.end(), [&](const auto& entry) {
-        return entry.second->epoch > frame.epoch && !counts_far_below(*entry.second, frame);
+        return entry.second->epoch > frame.epoch && !counts_far_below(*entry.second, frame) &&
+               order_.step(frame, *entry.second) != Step::kBack;
       });
   if (successor == ready_.end()) return false;
   const Frame& next = *successor->second;
-  if (has_later_stamps(next, frame) && can_follow(next, frame)) return false;
+  const Step step = order_.step(frame, next);
+  if (can_follow(next, frame, step) && step == Step::kOnward) return false;
   // Of two that cannot both be played, a decoder has more need of the keyframe.
-  if (next.traits.keyframe && has_later_stamps(next, frame) == true) return true;
+  if (next.traits.keyframe && step == Step::kOnward) return true;
   // That keyframe will be played however close it comes, so this frame makes way for it.
-  return next.deadline() < frame.deadline() + (cuts_in(next, frame) ? one_moment(frame) : 0ms);
+  return next.deadline() < frame.deadline() + (next.traits.keyframe ? one_moment(frame) : 0ms);
 }
 
 bool Playout::is_repeat(const Frame& frame) const {
-  if (!has_played()) return false;
-  if (has_later_stamps(frame, *last_released_) == false) return true;
-  // What a stolen key has signed must not keep the next source's pictures back.
-  if (pictures_.is_behind(frame) && !follows_former_source()) return true;
-  // A short clip that loops has the same bytes again, but the source's stamp runs on through it.
-  const bool runs_on = stamps_apart(last_released_->stamp, frame.stamp).count() > 0;
-  for (const Released& earlier : released_) {
-    if (runs_on && earlier.epoch == frame.epoch) continue;
-    if (earlier.digest == frame.digest && frame.deadline() < earlier.deadline + kRepeatsWithin &&
-        !may_idle(frame, earlier.epoch)) {
-      return true;
-    }
-  }
-  return false;
+  return has_played() && order_.step(*last_released_, frame) == Step::kBack;
 }
 
 std::optional<Cause> Playout::why_barred(LocalTime now, const Frame& frame,
@@ -513,7 +461,9 @@ std::optional<Cause> Playout::why_barred(LocalTime now, const Frame& frame,
   if (previous != nullptr) {
     if (frame.latency < previous->latency && frame.deadline() <= previous->deadline())
       return kShortened;
-    if (!can_follow(frame, *previous) || awaits_keyframe(frame, *previous)) return kSourceChanged;
+    if (!can_follow(frame, *previous, order_.step(*previous, frame)) ||
+        awaits_keyframe(frame, *previous))
+      return kSourceChanged;
   }
   // Locking, or a step, can leave a frame overdue.
   const LocalTime due = due_of(frame);
@@ -529,7 +479,7 @@ void Playout::note_released(LocalTime now, const TakenCue& taken) {
     const Frame& first =
         first_barred_ && first_barred_->epoch == frame->epoch ? *first_barred_ : *frame;
     gaps_.note_change_of_epoch(now, *last_released_, *frame,
-                               pictures_before(first) + (frame->number - first.number),
+                               order_.pictures_before(first).least + (frame->number - first.number),
                                newest_held_[last_released_->epoch]);
     std::erase_if(newest_held_, [&](const auto& entry) {
       return entry.first < frame->epoch || entry.first > epoch_;
@@ -541,15 +491,8 @@ void Playout::note_released(LocalTime now, const TakenCue& taken) {
     const Cause cause = follows_late_keyframe(*frame) ? kSourceChanged : kTooLate;
     gaps_.skip_to(now, frame->number + 1, cause, frame->epoch);
   }
-  released_.push_back({frame->epoch, frame->deadline(), frame->digest});
-  while (released_.front().deadline + kRepeatsWithin < frame->deadline()) released_.pop_front();
-  if (frame->traits.discontinuity) {
-    picture_period_.reset();
-  } else if (last_released_) {
-    const std::optional<ts::Ticks> step = ts::stamp_step(last_released_->bytes, frame->bytes);
-    if (step > 0) picture_period_ = std::min(*step, picture_period_.value_or(*step));
-  }
-  pictures_.note_released(*frame, ready_);
+  order_.note_released(frame, ready_);
+  missed_at_release_ = gaps_.missed();
   last_released_ = frame;
   last_due_ = taken.cue.due;
   first_barred_.reset();

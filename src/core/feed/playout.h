@@ -11,7 +11,6 @@
 // were to arrive. The host plays that list until it is given another, and whatever the list passed
 // over is logged afterwards.
 
-#include <deque>
 #include <limits>
 #include <map>
 #include <variant>
@@ -19,10 +18,9 @@
 #include "core/base/freeze_watch.h"
 #include "core/feed/bookmark.h"
 #include "core/feed/feed.h"
+#include "core/feed/frame_order.h"
 #include "core/feed/frame_output.h"
 #include "core/feed/gap_log.h"
-#include "core/feed/played_pictures.h"
-#include "core/ts/picture_stamp.h"
 
 namespace lockstep {
 
@@ -59,13 +57,6 @@ class Playout {
   [[nodiscard]] std::optional<Duration> time_to_spare() const;
 
  private:
-  struct Released {
-    Epoch epoch;
-    FeedTime deadline;
-    Digest digest;
-  };
-
-  /// No source has been heard of.
   /// For the feed's first word.
   struct Waiting {
     LocalTime since;
@@ -112,14 +103,17 @@ class Playout {
   [[nodiscard]] bool leaps_waiting_leader(const Frame& frame) const;
   /// Whether that picture, or a later one, has just been played under another name.
   [[nodiscard]] bool is_repeat(const Frame& frame) const;
-  /// A decoder cannot follow one encoder's picture with another's, unless that is a keyframe.
+  /// A decoder cannot follow one run's picture with another's, unless that is a keyframe.
   [[nodiscard]] bool awaits_keyframe(const Frame& frame, const Frame& last) const;
-  /// Whether decoders lack its encoder's first keyframe, which was released too late for them.
+  /// Whether decoders lack its run's first keyframe, which was released too late for them.
   [[nodiscard]] bool follows_late_keyframe(const Frame& frame) const;
-  /// How many pictures lie between the last frame released and `frame`, of another epoch.
-  [[nodiscard]] FrameNumber pictures_before(const Frame& frame) const;
-  /// Whether `frame` opens another epoch with the very picture that comes after the last one.
-  [[nodiscard]] bool is_next_picture(const Frame& frame) const;
+  /// Whether no whole frame of `epoch` has been accounted for since the last one released.
+  [[nodiscard]] bool is_first_of(Epoch epoch) const;
+  /// How far the log may go by a beacon alone. Until a frame shows how a new epoch's numbers join
+  /// on, no more are logged than the time since the last frame has room for.
+  [[nodiscard]] FrameNumber end_of_due(LocalTime now) const;
+  /// The most pictures before a later epoch's frame that are neither played nor logged.
+  [[nodiscard]] FrameNumber unlogged_before(const Frame& frame) const;
   /// Logs the numbers before `frame` as gaps, unless they only rename pictures that were played.
   void account_until(LocalTime now, const Frame& frame);
   /// Why `frame` may not be output, if it may not.
@@ -163,19 +157,15 @@ class Playout {
   std::optional<Epoch> epoch_;
   Epoch first_epoch_ = std::numeric_limits<Epoch>::max();
   TimelineId timeline_{};
-  std::deque<Released> released_;
-  PlayedPictures pictures_;
+  FrameOrder order_;
   FramePtr last_released_;
+  std::uint64_t missed_at_release_ = 0;
   LocalTime last_due_ = kLongAgo;
   Freeze long_freeze_;
   /// The last of them that was in time.
   FramePtr last_played_;
   /// The first whole frame of its epoch that was passed over since the last release.
   FramePtr first_barred_;
-  /// The last frame to arrive at which time stamps start afresh, even if its number was used.
-  FramePtr restart_;
-  /// The least step between their time stamps.
-  std::optional<ts::Ticks> picture_period_;
   /// Who signs the epoch that the node follows, and who signed the one before.
   std::optional<Certificate> source_;
   std::optional<Certificate> previous_source_;

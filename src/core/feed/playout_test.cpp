@@ -17,6 +17,10 @@ constexpr Duration kFrameTime = 20ms;
 
 using Name = std::pair<Epoch, FrameNumber>;
 
+std::uint32_t stamp_of(size_t picture) {
+  return picture * std::chrono::floor<StreamTime>(kFrameTime).count();
+}
+
 class PlayoutTest : public testing::Test, public FrameOutput {
  protected:
   PlayoutTest() {
@@ -62,6 +66,7 @@ class PlayoutTest : public testing::Test, public FrameOutput {
            std::optional<FrameNumber> picture = {}, FrameNumber behind = 0) {
     add({.epoch = epoch,
          .number = number,
+         .stamp = stamp_of(picture.value_or(number)),
          .capture = kStart + kFrameTime * (number + behind),
          .latency = latency,
          .traits = {.damaged = damaged, .span = kFrameTime},
@@ -218,7 +223,7 @@ TEST_F(PlayoutTest, AfterAnotherEncodersKeyframeWasLateDecodersWaitForTheNext) {
          .capture = kStart + kFrameTime * number,
          .latency = 200ms,
          .traits = {.keyframe = number % 3 == 1, .span = kFrameTime},
-         .encoder = EncoderId{8},
+         .run = RunId{8},
          .digest = digest_of(encode(number))});
   }
   run_for(205ms);
@@ -277,11 +282,11 @@ TEST_F(PlayoutTest, CuesRunOnPastACopyAndIntoTheNextEpochButNeverBack) {
   EXPECT_THAT(cued(), ElementsAre(Name{7, 1}, Name{7, 2}, Name{7, 3}, Name{8, 4}, Name{8, 6}));
 }
 
-TEST_F(PlayoutTest, CuesEndBeforeAPictureThatIsCuedUnderAnotherName) {
+TEST_F(PlayoutTest, CuesPassOverAPictureThatIsCuedUnderAnotherName) {
   for (FrameNumber number = 0; number < 2; ++number) add(number);
   for (FrameNumber number = 2; number < 4; ++number) add(number, 8, 200ms, false, number - 1);
   run_for(205ms);
-  EXPECT_THAT(cued(), ElementsAre(Name{7, 1}));
+  EXPECT_THAT(cued(), ElementsAre(Name{7, 1}, Name{8, 3}));
 }
 
 TEST_F(PlayoutTest, AFrameThatIsReadLateIsBlamedOnTheHostOnlyIfItCameInTime) {
@@ -343,7 +348,7 @@ TEST_F(PlayoutTest, AFrameMakesWayForAnotherEncodersKeyframeOfTheSameMoment) {
                  .capture = kStart + 2 * kFrameTime + 100us,
                  .latency = 200ms,
                  .traits = {.keyframe = true, .span = kFrameTime},
-                 .encoder = EncoderId{8}};
+                 .run = RunId{8}};
   feed.open(now, test::TestFeed(8).signed_epoch);
   add(keyframe);
   run_for(260ms);
@@ -373,6 +378,7 @@ TEST_F(PlayoutTest, OnlyMissingPicturesAreAGapWhereAnotherEpochNumbersThemHigher
   const auto add_picture = [&](Epoch epoch, FrameNumber number, size_t picture) {
     add({.epoch = epoch,
          .number = number,
+         .stamp = stamp_of(picture),
          .capture = kStart + kFrameTime * picture + 1ms * epoch,
          .latency = 200ms,
          .traits = {.span = kFrameTime},
@@ -411,6 +417,7 @@ class TwoCounts : public PlayoutTest {
     playouts.add(now, now,
                  std::make_shared<Frame>(Frame{.epoch = epoch,
                                                .number = number,
+                                               .stamp = stamp_of(captured / kFrameTime),
                                                .capture = kStart + captured,
                                                .latency = 200ms,
                                                .traits = {.span = span},
@@ -479,7 +486,7 @@ class Healed : public PlayoutTest {
                   .digest = digest_of(pictures[number])};
       frame.bytes.resize(ts::kPacketBytes);
       frame.first_datagram = count + number;
-      frame.stamp = number * std::chrono::floor<StreamTime>(kFrameTime).count();
+      frame.stamp = stamp_of(number);
       add(frame);
     }
   }
@@ -571,7 +578,7 @@ TEST_F(PlayoutTest, APauseWhileAnotherEncodersKeyframeIsAwaitedSpendsNoNumbers) 
                                       .capture = kStart + kFrameTime * (keyframe ? 20 : number),
                                       .latency = 200ms,
                                       .traits = {.keyframe = keyframe, .span = kFrameTime},
-                                      .encoder = EncoderId{8},
+                                      .run = RunId{8},
                                       .digest = digest_of(encode(number))}));
   }
   run_for(320ms);
@@ -590,6 +597,7 @@ TEST_F(PlayoutTest, AScrapThatOpensAnEpochIsNoMeasureOfThePicturesSkipped) {
                  std::make_shared<Frame>(
                      Frame{.epoch = 8,
                            .number = number,
+                           .stamp = stamp_of(number),
                            .capture = kStart + kFrameTime * (number + 1) - span,
                            .latency = 200ms,
                            .traits = {.keyframe = !is_scrap, .damaged = is_scrap, .span = span},
@@ -622,11 +630,13 @@ TEST_F(PlayoutTest, APictureThatComesUnderTwoNumbersOfOneEpochIsPlayedOnce) {
   for (const size_t picture : {1, 2, 2, 3}) {
     add({.epoch = 7,
          .number = number,
+         .stamp = stamp_of(picture),
          .capture = kStart + kFrameTime * number,
          .latency = 200ms,
          .traits = {.span = kFrameTime},
          .bytes = pictures[picture],
-         .digest = digest_of(pictures[picture])});
+         .digest = digest_of(pictures[picture]),
+         .is_spare = number < 2});
     ++number;
   }
   run_for(290ms);
@@ -851,6 +861,7 @@ TEST_F(PlayoutTest, AFrameThatLockingLeftOverdueIsNotBlamedOnTheHost) {
 
 TEST_F(PlayoutTest, APictureIsNotPlayedAgainUnderAnotherEpochsName) {
   for (FrameNumber number = 0; number < 2; ++number) add(number);
+  feed.open(now, test::TestFeed(8).signed_epoch);
   for (FrameNumber number = 2; number < 5; ++number) add(number, 8, 200ms, false, number - 2);
   run_for(290ms);
   EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{7, 1}, Name{8, 4}));

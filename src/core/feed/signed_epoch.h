@@ -16,26 +16,40 @@ struct TimeBase {
   std::uint32_t set_in = 0;
   /// By how much leaders have since moved the times towards their own inputs'.
   Duration moved{};
-  /// By how much the leader has yet to make them earlier, as fast as it may.
-  Duration to_shed{};
+  /// What the leader adds to its own input's times.
+  Duration offset{};
 
-  static auto fields(auto& self) { return std::tie(self.set_in, self.moved, self.to_shed); }
+  static auto fields(auto& self) { return std::tie(self.set_in, self.moved, self.offset); }
 };
 
-/// A frame of a source's input. By it another source finds how the epoch counts and times its
-/// frames, even if none of those gets through.
+/// The feed's newest whole picture. By it another source finds its place in the run, even if none
+/// of the frames gets through.
 struct Landmark {
   FrameNumber number = 0;
   FeedTime capture{};
-  std::uint32_t size = 0;
-  std::uint32_t hash = 0;
-  /// Of the counts that RTP and HLS receivers see.
-  std::uint32_t numbers_hash = 0;
+  // As in a PictureId (ledger/picture_id.h).
+  std::uint64_t head = 0;
+  std::uint64_t picture = 0;
+  std::uint64_t bytes = 0;
+  std::optional<std::int64_t> stamp;
+  bool keyframe = false;
+  /// Of the counts that RTP and HLS receivers see. It is set only if the epoch counts and times its
+  /// frames straight on from this one.
+  std::optional<std::uint32_t> numbers_hash;
   TimeBase base;
 
   static auto fields(auto& self) {
-    return std::tie(self.number, self.capture, self.size, self.hash, self.numbers_hash, self.base);
+    return std::tie(self.number, self.capture, self.head, self.picture, self.bytes, self.stamp,
+                    self.keyframe, self.numbers_hash, self.base);
   }
+};
+
+/// The low bits of a picture's time stamp, at 90 kHz, and of its hash.
+struct PictureSample {
+  std::uint32_t stamp = 0;
+  std::uint32_t picture = 0;
+
+  static auto fields(auto& self) { return std::tie(self.stamp, self.picture); }
 };
 
 /// Opens an epoch.
@@ -49,7 +63,7 @@ struct EpochStart {
   Certificate source;
   /// Set for a follower's stream of spares, whose frames bear this epoch and its numbers.
   std::optional<Epoch> stands_in_for;
-  /// The frame before the first.
+  /// The frame before the first, if the epoch goes straight on from it.
   std::optional<Landmark> landmark;
 
   [[nodiscard]] Epoch epoch_of_frames() const { return stands_in_for.value_or(epoch); }
@@ -86,7 +100,7 @@ struct Beacon {
   float frames_per_second = 0;
   /// Of the newest frame, for a successor to go on from.
   FeedTime newest_capture{};
-  EncoderId newest_encoder = EncoderId::kFirst;
+  RunId newest_run{};
   /// The RTP and HLS numbers that this source has reached, for other sources (marks/marker.h).
   Bytes numbers;
   /// The encoder's time stamps run back to feed time 0, in 27 MHz ticks. By this a successor that
@@ -98,25 +112,36 @@ struct Beacon {
   /// It has had no frame since it took over from a source that had input, so the encoder may be
   /// running on unseen. Numbers have been left for its frames until then.
   std::optional<FeedTime> unseen_since;
+  /// A picture from each of the last ten seconds. By these a source that has just started can tell
+  /// another encoder from the same one on a slower path.
+  std::vector<PictureSample> samples;
+  /// The run that this one cut, if their encoders were seen to differ.
+  std::optional<RunId> unlike;
+  /// As in the newest frame's traits.
+  bool lacks_keyframes = false;
+  /// The source could not keep the last one's times, and has not heard it since. If that one plays
+  /// on beyond a split, sites are not in step.
+  bool may_be_apart = false;
 
   /// The rate that the feed can return to at any moment, as after a slate. Room is kept for this.
   [[nodiscard]] double full_bps() const { return std::max(bits_per_second, past_bps); }
 
   /// All that this tells of the newest frame.
   [[nodiscard]] Frame newest_frame() const {
-    return {.capture = newest_capture, .encoder = newest_encoder};
+    return {.capture = newest_capture, .run = newest_run};
   }
   void note_newest(const Frame& frame) {
     newest_capture = frame.capture;
-    newest_encoder = frame.encoder;
+    newest_run = frame.run;
   }
 
   static auto fields(auto& self) {
     return std::tie(self.epoch, self.time, self.utc_offset, self.oldest_frame, self.oldest_seq,
                     self.next_frame, self.next_seq, self.latency, self.age, self.input,
                     self.bits_per_second, self.past_bps, self.frames_per_second,
-                    self.newest_capture, self.newest_encoder, self.numbers, self.stamp_at_zero,
-                    self.landmark, self.lacks_pictures, self.unseen_since);
+                    self.newest_capture, self.newest_run, self.numbers, self.stamp_at_zero,
+                    self.landmark, self.lacks_pictures, self.unseen_since, self.samples,
+                    self.unlike, self.lacks_keyframes, self.may_be_apart);
   }
 };
 

@@ -52,12 +52,13 @@ class TestFeed {
 
   /// Appends a frame of `size` bytes, captured 20 ms after the last.
   void add_frame(size_t size, bool keyframe = false) {
-    const Frame& frame = frames.emplace_back(Frame{.epoch = signed_epoch.epoch(),
-                                                   .number = frames.size(),
-                                                   .capture = kStart + 20ms * frames.size(),
-                                                   .latency = 1200ms,
-                                                   .bytes = random_bytes(random, size)});
+    Frame& frame = frames.emplace_back(Frame{.epoch = signed_epoch.epoch(),
+                                             .number = frames.size(),
+                                             .capture = kStart + 20ms * frames.size(),
+                                             .latency = 1200ms,
+                                             .bytes = random_bytes(random, size)});
     Bytes sealed = frame.bytes;
+    frame.digest = digest_of(frame.bytes);
     Writer(sealed).raw(seal_frame(frame, frame.bytes, {kFirstCount + symbols.size(), keyframe},
                                   source.certificate.feed, key));
     std::uint16_t index = 0;

@@ -32,7 +32,8 @@ bool numbers_foretell(ByteView old_news, ByteView fresh_news) {
 /// it kept. So that beacon need not be fresh, but only for as long as this would come out right.
 bool foretells(const Beacon& old, const Beacon& fresh) {
   const Duration age = fresh.time - old.time;
-  return old.epoch == fresh.epoch && old.input == fresh.input && age < kOldestEpoch &&
+  return old.epoch == fresh.epoch && old.input == fresh.input &&
+         old.lacks_keyframes == fresh.lacks_keyframes && age < kOldestEpoch &&
          fresh.next_frame <=
              old.next_frame + frames_in(age + kReviewEvery, old.frames_per_second) &&
          numbers_foretell(old.numbers, fresh.numbers);

@@ -7,7 +7,8 @@ namespace {
 
 // The file holds the servers and then one list of feeds for each form, of which only the newest is
 // ever filled. So an older release that reads it finds the servers, and no feed.
-// Bookmarks follow as one more list, if there are any. A new form's list must come after that.
+// Bookmarks follow as one more list, and then the names of the feeds that show no keyframes. Empty
+// ones at the end are left out. A new list must come after those.
 
 /// As release 2 of the wire encoded a signed epoch. What is of no use any more is passed over.
 Remembered::Feed read_first_form(Reader& reader) {
@@ -21,8 +22,8 @@ Remembered::Feed read_first_form(Reader& reader) {
   get(start.epoch, start.timeline, start.first_frame, start.symbol_bytes, start.source, signature);
   get(beacon.epoch, beacon.time, beacon.utc_offset, beacon.oldest_frame, beacon.oldest_seq,
       beacon.next_frame, beacon.next_seq, next_datagram, beacon.latency, beacon.age, beacon.input,
-      beacon.bits_per_second, beacon.frames_per_second, beacon.newest_capture,
-      beacon.newest_encoder, marks, beacon.stamp_at_zero, signature);
+      beacon.bits_per_second, beacon.frames_per_second, beacon.newest_capture, beacon.newest_run,
+      marks, beacon.stamp_at_zero, signature);
   return feed;
 }
 
@@ -32,7 +33,7 @@ auto second_form(auto& feed) {
   auto& beacon = feed.signed_epoch.beacon.body;
   return std::tie(feed.name, start.source, start.epoch, start.timeline, beacon.time,
                   beacon.utc_offset, beacon.next_frame, beacon.latency, beacon.input,
-                  beacon.frames_per_second, beacon.newest_capture, beacon.newest_encoder,
+                  beacon.frames_per_second, beacon.newest_capture, beacon.newest_run,
                   beacon.stamp_at_zero, beacon.numbers);
 }
 
@@ -58,10 +59,15 @@ Bytes to_stored(const Remembered& remembered) {
     if (const auto numbers = decode_body<Numbering>(held)) held = encode(*numbers);
     std::apply([&](const auto&... fields) { (writer.put(fields), ...); }, second_form(feed));
   }
-  if (!remembered.bookmarks.empty())
+  std::vector<std::string> without_keyframes;
+  for (const Remembered::Feed& feed : remembered.feeds) {
+    if (feed.signed_epoch.beacon.body.lacks_keyframes) without_keyframes.push_back(feed.name);
+  }
+  if (!remembered.bookmarks.empty() || !without_keyframes.empty())
     writer.put(static_cast<std::uint16_t>(remembered.bookmarks.size()));
   for (const auto& [feed, mark] : remembered.bookmarks)
     writer.raw(encode(feed, mark.epoch, mark.next, mark.time));
+  if (!without_keyframes.empty()) writer.put(without_keyframes);
   return stored;
 }
 
@@ -79,6 +85,11 @@ Remembered from_stored(ByteView stored) {
     auto feed = reader.take<std::string>();
     const Bookmark mark{reader.take<Epoch>(), reader.take<FrameNumber>(), reader.take<FeedTime>()};
     if (reader.ok()) remembered.bookmarks[std::move(feed)] = mark;
+  }
+  const auto without_keyframes = reader.take<std::vector<std::string>>();
+  for (Remembered::Feed& feed : remembered.feeds) {
+    feed.signed_epoch.beacon.body.lacks_keyframes =
+        reader.ok() && std::ranges::count(without_keyframes, feed.name) > 0;
   }
   return remembered;
 }

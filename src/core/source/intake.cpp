@@ -59,6 +59,7 @@ void Intake::end_frame(LocalTime now, const FrameTraits& traits) {
   piece.traits.lost_before = lost_before;
   without_keyframe_ =
       traits.keyframe ? 0s : without_keyframe_ + std::clamp<Duration>(traits.span, 0s, kPause);
+  has_had_keyframe_ |= traits.keyframe;
   piece.traits.lacks_keyframes = without_keyframe_ > kLongestWaitForKeyframe;
   piece.opening = openings_.add(piece.bytes, traits.keyframe);
   piece.ended = true;
@@ -68,6 +69,10 @@ void Intake::end_frame(LocalTime now, const FrameTraits& traits) {
   open_.reset();
   // The frame in which the source first heard the stream has no head, through no fault of the path.
   if (traits.damaged && end_serial() > 1) damaged_at_ = now;
+}
+
+void Intake::expect_no_keyframes() {
+  if (!has_had_keyframe_) without_keyframe_ = std::max(without_keyframe_, kLongestWaitForKeyframe);
 }
 
 void Intake::place_open_piece() { frames_.push_back(*std::exchange(open_, std::nullopt)); }
@@ -116,6 +121,20 @@ void Intake::leave_places(std::int64_t lost) {
         {.capture = last_capture_ + (span * index), .traits = {.damaged = true}, .ended = true});
   }
   open_->traits.lost_before = static_cast<std::uint16_t>(lost);
+}
+
+const Digest& Intake::digest(Serial serial) const {
+  const Piece& piece = (*this)[serial];
+  if (!piece.digest) piece.digest = digest_of(piece.bytes);
+  return *piece.digest;
+}
+
+std::uint64_t Intake::previous_of(Serial serial) const {
+  const Piece& piece = (*this)[serial];
+  if (!holds(serial - 1) || piece.follows_loss || piece.traits.lost_before > 0) return 0;
+  const Piece& before = (*this)[serial - 1];
+  return !before.traits.damaged && ts::has_content(before.bytes) ? short_digest(digest(serial - 1))
+                                                                 : 0;
 }
 
 std::optional<ts::Ticks> Intake::picture_period() const { return period_of(steps_); }

@@ -9,6 +9,7 @@
 
 #include <deque>
 
+#include "core/crypto/primitives.h"
 #include "core/marks/openings.h"
 #include "core/ts/framer.h"
 #include "core/ts/picture_pace.h"
@@ -35,6 +36,8 @@ class Intake final : public FrameSink {
     Bytes opening;
     /// Without the bytes: the numbers that it is signed with, once the Numberer has come to it.
     Frame numbered;
+    /// Of the bytes, once something has needed it.
+    mutable std::optional<Digest> digest;
 
     /// Whether another source's input may differ from ours, in it or just before it.
     [[nodiscard]] bool may_differ() const {
@@ -49,6 +52,9 @@ class Intake final : public FrameSink {
   void add_bytes(LocalTime now, ByteView bytes, bool keyframe) override;
   void end_frame(LocalTime now, const FrameTraits& traits) override;
 
+  /// The feed has long had no keyframe. If this input has shown none either, none is to be awaited.
+  void expect_no_keyframes();
+
   /// Keeps the open frame and those from `keep` on, however old.
   void drop_before(LocalTime capture, Serial keep);
 
@@ -59,6 +65,11 @@ class Intake final : public FrameSink {
   }
   Piece& operator[](Serial serial) { return frames_[serial - begin_]; }
   const Piece& operator[](Serial serial) const { return frames_[serial - begin_]; }
+
+  /// Of a frame that has ended.
+  [[nodiscard]] const Digest& digest(Serial serial) const;
+  /// For Frame::previous.
+  [[nodiscard]] std::uint64_t previous_of(Serial serial) const;
 
   /// The usual step between the pictures' time stamps, if they have one.
   [[nodiscard]] std::optional<ts::Ticks> picture_period() const;
@@ -104,6 +115,7 @@ class Intake final : public FrameSink {
   LocalTime last_capture_{};
   /// Pauses aside.
   Duration without_keyframe_{};
+  bool has_had_keyframe_ = false;
   bool last_was_damaged_ = false;
   LocalTime newest_at_ = kLongAgo;
   LocalTime damaged_at_ = kLongAgo;

@@ -115,7 +115,8 @@ bool LeaderWatch::is_first(LocalTime now, const Situation& situation) const {
 
 std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
                                                              const Situation& situation) const {
-  if (!unmatched_since_ || !knows_time(now, situation)) return std::nullopt;
+  if (!unmatched_since_ || situation.has_nothing_new || !knows_time(now, situation))
+    return std::nullopt;
   // That source can go on without a break, and this one may not.
   if (situation.has_understudy) return std::nullopt;
 

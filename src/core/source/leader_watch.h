@@ -34,6 +34,8 @@ class LeaderWatch {
     bool leader_has_input = false;
     /// Its beacon says that it has had no new picture since it took over.
     bool leader_is_behind = false;
+    /// The leader still speaks, and the feed has had all that this source's input has brought.
+    bool has_nothing_new = false;
     /// It has another encoder, and nothing yet that a decoder could start from.
     bool lacks_keyframe = false;
     /// It signs whatever frames the leader fails to, so none waits for a takeover.

@@ -1,6 +1,6 @@
 #include "core/source/predecessor.h"
 
-#include "core/source/handover.h"
+#include "core/source/line_of_time.h"
 
 namespace lockstep {
 namespace {

@@ -1,7 +1,6 @@
 #include "core/source/publisher.h"
 
 #include "core/base/ensure.h"
-#include "core/source/landmark.h"
 #include "core/ts/picture_stamp.h"
 
 namespace lockstep {
@@ -16,21 +15,19 @@ constexpr Duration kLongestStandIn = 3s;
 constexpr Duration kLeastLatencyToWait = 480ms;
 /// Until the input has shown its rate.
 constexpr float kAssumedBps = 10e6;
-/// A predecessor's capture times give way to our own by 1 ms a second.
-constexpr int kOffsetDecay = 1000;
 
 }  // namespace
 
 Publisher::Publisher(const SourceSettings& settings, TreeContext& context, Intake& intake,
-                     Shadow& shadow, Numberer& numberer, const Framer& framer,
-                     CaptureOffset& offset)
+                     Placement& placement, Numberer& numberer, const Framer& framer,
+                     LineOfTime& line)
     : settings_(settings),
       context_(context),
       intake_(intake),
-      shadow_(shadow),
+      placement_(placement),
       numberer_(numberer),
       framer_(framer),
-      offset_(offset) {}
+      line_(line) {}
 
 FeedTime Publisher::input_zero(LocalTime now) const {
   return context_.clock.to_feed(now) - now.time_since_epoch() - settings_.encoder_delay;
@@ -40,10 +37,14 @@ Duration Publisher::utc_offset(LocalTime now) const {
   return date(now).time_since_epoch() - context_.clock.to_feed(now).time_since_epoch();
 }
 
-Duration Publisher::far_lag(LocalTime now) const {
-  if (context_.leading && !next_.is_behind) return next_.sheds_offset ? -next_.capture_offset : 0ms;
-  const Duration lag = shadow_.lag(input_zero(now)).value_or(0ms);
-  return std::chrono::abs(lag) > kFarBehind ? lag : 0ms;
+FeedTime Publisher::feeds_zero(LocalTime now) const {
+  if (context_.leading && !is_waiting_) return input_zero(now) + line_.offset();
+  if (!placement_.is_placed()) return input_zero(now);
+  return line_.input_zero(now).value_or(*placement_.feeds_zero());
+}
+
+bool Publisher::is_parted(LocalTime now) const {
+  return other_source_heard_at_ < now - kInTouch && !is_last_leader_gone_;
 }
 
 void Publisher::number_input(LocalTime now, const Splicer& splicer,
@@ -51,13 +52,12 @@ void Publisher::number_input(LocalTime now, const Splicer& splicer,
   other_source_heard_at_ = other_source_heard_at;
   input_may_hide_loss_ = splicer.may_hide_loss();
   if (other_source_heard_at < now - kInTouch) out_of_touch_at_ = now;
-  if (context_.leading && next_.is_behind) catch_up(now);
-  numberer_.catch_up({.input_zero = input_zero(now) - far_lag(now),
+  numberer_.catch_up({.input_zero = feeds_zero(now),
                       .utc_offset = utc_offset(now),
                       .bits_per_second = context_.feed.beacon().full_bps(),
-                      .is_leading = context_.leading && !next_.is_behind,
+                      .is_leading = context_.leading && !is_waiting_,
                       .input_may_hide_loss = splicer.may_hide_loss(),
-                      .alone_at = shadow_.has_another_encoder()
+                      .alone_at = placement_.has_another_encoder()
                                       ? kLongAgo
                                       : std::max(out_of_touch_at_, splicer.gave_up_at())});
 }
@@ -67,25 +67,44 @@ Duration Publisher::latency() const {
       std::clamp(context_.policy.latency.value_or(settings_.latency), kMinLatency, kMaxLatency));
 }
 
-EncoderId Publisher::name_encoder(Epoch epoch) const {
-  if (!next_.previous) return EncoderId::kFirst;
-  const EncoderId last = next_.previous->encoder;
-  // Keeping our name spares a wait at the edges that never left this encoder.
-  const EncoderId own = shadow_.shares_encoder() ? last : encoder_.value_or(last);
-  return next_.needs_keyframe && own == last ? static_cast<EncoderId>(epoch) : own;
+void Publisher::wait_at(const Reached& reached) {
+  next_ = {.first_number = reached.next_number};
+  newest_ = reached.newest;
+  is_waiting_ = true;
+  counts_on_ = may_be_apart_ = false;
+  unseen_since_ = reached.had_input ? std::optional(reached.until) : std::nullopt;
 }
 
-void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Handover handover,
-                           const Beacon* rates) {
+void Publisher::go_on(const Start& start, Epoch epoch, bool may_be_apart) {
+  next_ = start;
+  newest_ = start.previous;
+  is_waiting_ = false;
+  unseen_since_.reset();
+  may_be_apart_ = may_be_apart;
+  counts_on_ = start.counts_on;
+  // The frame before may have been a spare of ours.
+  if (counts_on_ && placement_.feed().find(start.first_number - 1) == nullptr) {
+    placement_.admit({.epoch = epoch,
+                      .number = start.first_number - 1,
+                      .capture = newest_.capture,
+                      .run = newest_.run},
+                     start.first_serial - 1);
+  }
+  run_ = newest_.run;
+  unlike_.reset();
+  if (!start.is_cut && run_ != RunId{}) return;
+  // Our own earlier run goes on, which spares a wait at the edges that never left it.
+  const RunId own = placement_.own_run().value_or(run_);
+  if (placement_.joint().is_told_apart) unlike_ = run_;
+  run_ = own != run_ ? own : static_cast<RunId>(epoch);
+}
+
+void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, const Beacon* last) {
   const Credentials& credentials = context_.links.credentials();
   key_ = credentials.signing_key();
-  next_ = std::move(handover);
-  encoder_ = name_encoder(epoch);
-  shadow_.forget_from(next_.first_number);
-  has_others_times_ = next_.published || next_.is_behind;
+  placement_.forget_from(next_.first_number);
   open_.reset();
   recent_.clear();
-  newest_ = next_.previous.value_or(Frame{});
   opened_at_ = now;
   beacon_ = {.epoch = epoch,
              .time = context_.clock.to_feed(now),
@@ -96,14 +115,20 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Hand
              .next_seq = kFirstCount,
              .latency = to_millis16(latency()),
              .input = framer_.status(now).receiving ? InputState::kReceiving : InputState::kNoInput,
-             .bits_per_second = rates != nullptr ? rates->bits_per_second : kAssumedBps,
-             .past_bps = rates != nullptr ? rates->past_bps : 0,
-             .frames_per_second = rates != nullptr ? rates->frames_per_second : 0,
-             .stamp_at_zero = rates != nullptr ? rates->stamp_at_zero : std::nullopt};
-  if (next_.previous) beacon_.note_newest(*next_.previous);
-  beacon_.unseen_since = next_.unseen_since;
+             .bits_per_second = kAssumedBps};
+  if (last != nullptr) {
+    beacon_.bits_per_second = last->bits_per_second;
+    beacon_.past_bps = last->past_bps;
+    beacon_.frames_per_second = last->frames_per_second;
+    beacon_.stamp_at_zero = last->stamp_at_zero;
+    beacon_.samples = last->samples;
+    beacon_.unlike = last->unlike;
+    beacon_.lacks_keyframes = last->lacks_keyframes;
+  }
+  beacon_.note_newest(newest_);
+  beacon_.unseen_since = unseen_since_;
   beacon_.numbers = numberer_.news();
-  beacon_.landmark = landmark(now);
+  beacon_.landmark = landmark();
 
   const EpochStart epoch_start{epoch,
                                timeline,
@@ -111,17 +136,11 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Hand
                                static_cast<std::uint16_t>(symbol_bytes_for(settings_.packet_bytes)),
                                credentials.certificate,
                                std::nullopt,
-                               beacon_.landmark};
+                               counts_on_ ? beacon_.landmark : std::nullopt};
   context_.feed.open(
       now, {Signed<EpochStart>::by(*key_, epoch_start), Signed<Beacon>::by(*key_, beacon_)});
   // Nodes that saw only this beacon, from before the backlog, would find our numbers behind.
   next_beacon_ = now;
-}
-
-Handover Publisher::position() const {
-  Handover position = next_;
-  position.previous = newest_;
-  return position;
 }
 
 bool Publisher::advance(LocalTime now) {
@@ -154,88 +173,44 @@ bool Publisher::may_clash_with_spares() const {
   if (context_.feed.spares() != nullptr) return piece.may_differ();
   // A follower's spares may be unheard of, and only a hidden loss would shift their names.
   return piece.skipped > 0 && !piece.traits.discontinuity &&
-         other_source_heard_at_ > opened_at_ - kLongestStandIn && !is_skip_counted();
-}
-
-bool Publisher::is_skip_counted() const {
-  return next_.counts_skip &&
-         next_.first_number == context_.feed.signed_epoch().epoch_start.body.first_frame;
-}
-
-void Publisher::catch_up(LocalTime now) {
-  shadow_.catch_up();
-  for (next_.first_serial = std::max(next_.first_serial, intake_.begin_serial());
-       intake_.holds(next_.first_serial); ++next_.first_serial) {
-    const Intake::Piece& piece = intake_[next_.first_serial];
-    if (piece.bytes.empty() || is_published(next_, shadow_, piece, input_zero(now))) continue;
-    return join_on(piece, next_.catches_up_by || shadow_.is_far_behind(input_zero(now)) ||
-                              (next_.landmark && holds_landmark(intake_, *next_.landmark)));
-  }
-}
-
-void Publisher::join_on(const Intake::Piece& piece, bool has_same_encoder) {
-  next_.is_behind = false;
-  if (has_same_encoder) {
-    next_.needs_keyframe = next_.discontinuity = false;
-    encoder_ = newest_.encoder;
-  }
-  numberer_.publish_from(next_.first_serial, next_.needs_keyframe);
-  // Only the time that has passed can count what another encoder has made meanwhile.
-  if (next_.needs_keyframe) return;
-  next_.unseen_since.reset();
-  next_.catches_up_by.reset();
-  const std::optional<PictureTime> published = std::exchange(next_.published, std::nullopt);
-  const std::optional<ts::Ticks> stamp = ts::stamped(piece).stamp;
-  const std::optional<ts::Ticks> period = intake_.picture_period();
-  const ts::Ticks step = stamp && published ? ts::ticks_between(published->stamp, *stamp) : 0;
-  const bool may_be_pause = has_same_encoder && piece.follows_pause && !piece.follows_loss;
-  // A longer step is a jump of the stamps, unless the intake has counted the pictures in it.
-  const bool holds_pictures =
-      ts::to_duration(step) < kLongestHoldUp || piece.traits.lost_before > 0;
-  if (period && step > 0 && holds_pictures && !may_be_pause)
-    next_.first_number += std::max<std::int64_t>(ts::pictures_between(step, *period), 0);
+         other_source_heard_at_ > opened_at_ - kLongestStandIn && !next_.counts_skip;
 }
 
 bool Publisher::find_usable_frame(LocalTime now) {
-  if (next_.is_behind) return false;
+  if (is_waiting_) return false;
   // Skipped frames keep their numbers, so edges account for them and a standby stays in step.
   for (; next_.first_serial < intake_.end_serial(); ++next_.first_serial, ++next_.first_number) {
     if (next_.first_serial < intake_.begin_serial()) continue;
-    const Intake::Piece& piece = intake_[next_.first_serial];
-    if (is_published(next_, shadow_, piece, input_zero(now))) {
-      // The last source gave this picture a number, so it must not use up another.
-      --next_.first_number;
-      continue;
-    }
+    Intake::Piece& piece = intake_[next_.first_serial];
     if (piece.bytes.empty()) continue;
-    count_unseen(now, piece);
     if (!count_hidden_loss(now)) break;
     // Nodes keep frames for the latency, and believe none from the future.
-    const LocalTime capture = piece.capture - settings_.encoder_delay + delay_of_input();
-    if (capture > now + kMostLag) break;
+    const LocalTime capture = piece.capture - settings_.encoder_delay + line_.offset();
+    if (capture > now + kLevelWithin) break;
     const bool is_overdue = capture + latency() < now;
-    if (!is_overdue && (piece.traits.may_cut_in() || !next_.needs_keyframe)) return true;
+    if (!is_overdue && (piece.traits.may_cut_in() || !next_.is_cut)) {
+      const std::uint16_t leap =
+          std::min<int>(std::exchange(next_.leap, 0), UINT16_MAX - piece.traits.lost_before);
+      next_.first_number += leap;
+      piece.traits.lost_before += leap;
+      return true;
+    }
     // An open frame may yet turn out to be a keyframe.
     if (!piece.ended) break;
+    next_.counts_skip = false;
   }
   return false;
-}
-
-void Publisher::count_unseen(LocalTime now, const Intake::Piece& piece) {
-  if (const std::optional<FeedTime> since = std::exchange(next_.unseen_since, std::nullopt))
-    next_.first_number +=
-        frames_by_time(own_capture(now, piece) - *since, beacon_.frames_per_second);
 }
 
 bool Publisher::count_hidden_loss(LocalTime now) {
   Intake::Piece& piece = intake_[next_.first_serial];
   if (std::exchange(piece.skip_is_loss, false) && piece.traits.lost_before == 0 &&
-      !is_skip_counted()) {
+      !next_.counts_skip) {
     next_.first_number += piece.traits.lost_before = piece.skipped;
   }
   // A frame that may clash with spares has its loss counted as it gets an epoch of its own.
   if (piece.skipped == 0 || piece.traits.discontinuity || piece.traits.lost_before > 0 ||
-      !input_may_hide_loss_ || may_clash_with_spares() || is_skip_counted() ||
+      !input_may_hide_loss_ || may_clash_with_spares() || next_.counts_skip ||
       latency() < kLeastLatencyToWait) {
     return true;
   }
@@ -245,52 +220,30 @@ bool Publisher::count_hidden_loss(LocalTime now) {
 }
 
 FeedTime Publisher::own_capture(LocalTime now, const Intake::Piece& piece) const {
-  return input_zero(now) + piece.capture.time_since_epoch() + next_.capture_offset;
+  return input_zero(now) + piece.capture.time_since_epoch() + line_.offset();
 }
 
-std::optional<Landmark> Publisher::landmark(LocalTime now) const {
-  if (!intake_.holds(next_.first_serial - 1) || next_.first_number == 0 || has_others_times_)
-    return std::nullopt;
-  const Intake::Piece& piece = intake_[next_.first_serial - 1];
-  const bool leads_to_break =
-      intake_.holds(next_.first_serial) && intake_[next_.first_serial].may_differ();
-  if (!piece.ended || piece.traits.is_flawed() || leads_to_break || !can_be_landmark(piece))
-    return std::nullopt;
-  Landmark landmark = landmark_of(piece, next_.first_number - 1, own_capture(now, piece));
-  landmark.base = offset_.base();
-  landmark.base.to_shed = next_.sheds_offset ? next_.capture_offset : 0ms;
+std::optional<Landmark> Publisher::landmark() const {
+  std::optional<Landmark> landmark = placement_.landmark_before(next_.first_number);
+  if (!landmark) return std::nullopt;
+  landmark->base = line_.base();
+  const Intake::Serial next = next_.first_serial;
+  const bool leads_to_break = intake_.holds(next) && intake_[next].may_differ();
+  if (counts_on_ && landmark->number + 1 == next_.first_number && intake_.holds(next - 1) &&
+      !leads_to_break)
+    landmark->numbers_hash = hash_of_numbers(intake_[next - 1]);
   return landmark;
 }
 
-void Publisher::shed_offset(LocalTime now, const Intake::Piece& piece) {
-  // An offset that makes up for our input's lag ends with that lag. The feed's times then stay as
-  // they were, so there is no move to tell.
-  if (next_.capture_offset < 0ms) {
-    const FeedTime capture = own_capture(now, piece);
-    const FeedTime earliest =
-        shadow_.past()
-            .earliest_for(
-                {.number = next_.first_number, .capture = capture, .traits = piece.traits},
-                piece.bytes, intake_.picture_period())
-            .value_or(capture);
-    next_.capture_offset += std::clamp<Duration>(earliest - capture, 0ms, -next_.capture_offset);
-  }
-  const Duration decay =
-      std::clamp<Duration>(own_capture(now, piece) - beacon_.newest_capture, 0s, 1s) /
-      (next_.sheds_offset ? kFastOffsetDecay : kOffsetDecay);
-  // Two sources that are parted must not move apart, unless they are too far apart to stay
-  // together.
-  const bool is_parted = numberer_.is_alone() && other_source_heard_at_ < now - kInTouch;
-  if (!is_parted || next_.sheds_offset) {
-    const Duration step = -std::clamp(next_.capture_offset, -decay, decay);
-    next_.capture_offset += step;
-    offset_.move(step);
-  }
+void Publisher::move_line(LocalTime now, const Intake::Piece& piece) {
+  line_.keep(without_ended_lag(line_.offset(), placement_, intake_, next_.first_serial,
+                               next_.first_number, input_zero(now)));
+  if (!is_parted(now)) line_.gain(own_capture(now, piece) - beacon_.newest_capture);
 }
 
 void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
   // A frame that needs an epoch of its own is opened again in that one.
-  if (std::exchange(shed_for_, next_.first_serial) != next_.first_serial) shed_offset(now, piece);
+  if (std::exchange(moved_for_, next_.first_serial) != next_.first_serial) move_line(now, piece);
   const FeedTime capture = std::max(own_capture(now, piece), beacon_.newest_capture + 1us);
 
   open_ = {.frame = {.epoch = beacon_.epoch,
@@ -307,13 +260,15 @@ void Publisher::close_frame(Intake::Piece& piece) {
   Frame& frame = open_->frame;
   frame.traits = piece.traits;
   frame.traits.discontinuity |= std::exchange(next_.discontinuity, false);
+  frame.digest = intake_.digest(next_.first_serial);
+  frame.previous = intake_.previous_of(next_.first_serial);
   frame.bytes = std::move(piece.bytes);
   frame.first_datagram = piece.numbered.first_datagram;
   frame.first_packet = piece.numbered.first_packet;
   frame.stamp = piece.numbered.stamp;
   frame.marks = piece.numbered.marks;
   frame.opening = piece.numbered.opening;
-  frame.encoder = *encoder_;
+  frame.run = run_;
 
   const ByteView packed = open_->packer.packed();
   Bytes tail(packed.begin() + static_cast<std::ptrdiff_t>(open_->bytes_sent), packed.end());
@@ -324,15 +279,16 @@ void Publisher::close_frame(Intake::Piece& piece) {
   const size_t headers = (stream().end_seq() - open_->start.seq) * SymbolHeader::kBytes;
   recent_.add({frame.first_lost(), open_->start.seq, frame.capture, frame.deadline(),
                open_->bytes_sent + tail.size() + headers, open_->packer.padding()});
+  if (frame.run != beacon_.newest_run) beacon_.unlike = unlike_;
   beacon_.note_newest(frame);
-  if (const auto stamp = stamp_at_zero(ts::stamped(frame), frame.capture))
-    beacon_.stamp_at_zero = stamp;
+  beacon_.lacks_keyframes = frame.traits.lacks_keyframes;
+  if (const std::optional<ts::Ticks> stamp = ts::stamped(frame).stamp)
+    beacon_.stamp_at_zero = stamp_at_zero(*stamp, frame.capture);
   piece.bytes = std::exchange(frame.bytes, {});
   newest_ = frame;
-  shadow_.add_own(frame, next_.first_serial);
-  next_.needs_keyframe = has_others_times_ = false;
-  // Our input has passed the last source's, so stamps that fall back are the encoder's doing.
-  if (ts::stamped(piece).stamp) next_.published.reset();
+  placement_.add_own(frame, next_.first_serial);
+  next_.is_cut = next_.counts_skip = false;
+  counts_on_ = true;
   ++next_.first_serial;
   ++next_.first_number;
   open_.reset();
@@ -346,8 +302,11 @@ void Publisher::sign_beacon(LocalTime now) {
   beacon_.next_frame = next_.first_number;
   beacon_.next_seq = stream().end_seq();
   beacon_.numbers = numberer_.news();
-  beacon_.landmark = landmark(now);
-  if (beacon_.landmark) offset_.note(intake_[next_.first_serial - 1].capture, *beacon_.landmark);
+  beacon_.landmark = landmark();
+  if (beacon_.landmark && beacon_.landmark->numbers_hash)
+    line_.note(intake_[next_.first_serial - 1].capture, *beacon_.landmark);
+  if (counts_on_) beacon_.samples = placement_.samples();
+  beacon_.may_be_apart = may_be_apart_ &= is_parted(now);
   beacon_.latency = to_millis16(latency());
   beacon_.age = to_millis16(input.budget_eaten + settings_.encoder_delay);
   beacon_.input = input.receiving           ? InputState::kReceiving
@@ -355,8 +314,8 @@ void Publisher::sign_beacon(LocalTime now) {
                                             : InputState::kNoInput;
   beacon_.lacks_pictures = input.lacks_pictures();
   // After a break that the operator has announced, the encoder need not be running.
-  if (context_.policy.off_air) next_.unseen_since.reset();
-  beacon_.unseen_since = next_.unseen_since;
+  if (context_.policy.off_air) unseen_since_.reset();
+  beacon_.unseen_since = unseen_since_;
   // The numbers of lost pictures go with the frame after them, which tells edges their cause.
   beacon_.oldest_frame = open_ ? intake_[next_.first_serial].traits.first_lost(next_.first_number)
                                : next_.first_number;

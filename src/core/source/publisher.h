@@ -5,11 +5,10 @@
 
 #include "core/feed/frame_seal.h"
 #include "core/feed/shorthand.h"
-#include "core/source/capture_offset.h"
-#include "core/source/handover.h"
 #include "core/source/numberer.h"
 #include "core/source/recent_frames.h"
 #include "core/source/splicer.h"
+#include "core/source/start.h"
 #include "core/tree/context.h"
 
 namespace lockstep {
@@ -23,14 +22,23 @@ struct SourceSettings {
 
 class Publisher {
  public:
-  Publisher(const SourceSettings& settings, TreeContext& context, Intake& intake, Shadow& shadow,
-            Numberer& numberer, const Framer& framer, CaptureOffset& offset);
+  Publisher(const SourceSettings& settings, TreeContext& context, Intake& intake,
+            Placement& placement, Numberer& numberer, const Framer& framer, LineOfTime& line);
 
-  /// `rates`: the last beacon of any epoch, if there was one.
-  void open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Handover handover,
-                  const Beacon* rates);
-  /// Where the current epoch has got to, for another of our own to carry on from.
-  [[nodiscard]] Handover position() const;
+  /// At a takeover. Until go_on(), epochs stand at the last source's newest picture.
+  void wait_at(const Reached& reached);
+  /// `epoch` is the one in which the frame will be signed. `may_be_apart` is as in a Beacon.
+  void go_on(const Start& start, Epoch epoch, bool may_be_apart);
+  /// The next frame gets at least this number. An epoch must be opened next.
+  void renumber_from(FrameNumber first) {
+    next_.first_number = std::max(next_.first_number, first);
+  }
+  /// The same, for a clock that was ahead: times need only rise from `capture`.
+  void retime_from(FeedTime capture) { newest_.capture = capture; }
+  /// Goes on from where the last one of ours has got to. `last`: the last beacon of any epoch.
+  void open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, const Beacon* last);
+  [[nodiscard]] const Start& next() const { return next_; }
+  [[nodiscard]] bool is_waiting() const { return is_waiting_; }
   void note_skip_counted() { next_.counts_skip = true; }
 
   void handle_date(LocalTime now, UtcTime date) { date_at_zero_ = date - now.time_since_epoch(); }
@@ -38,6 +46,8 @@ class Publisher {
   void note_out_of_touch(LocalTime now) { out_of_touch_at_ = now; }
   /// Also while following. The feed must have an epoch, and the clock a mapping.
   void number_input(LocalTime now, const Splicer& splicer, LocalTime other_source_heard_at);
+  /// Whether the source whose times this one has kept has lost its right to sign.
+  void note_last_leader_gone(bool is_gone) { is_last_leader_gone_ = is_gone; }
   /// Publishes whatever has come in, and a beacon if one is due. Returns false if it has stopped at
   /// a frame that needs an epoch of its own.
   [[nodiscard]] bool advance(LocalTime now);
@@ -47,10 +57,7 @@ class Publisher {
   [[nodiscard]] FeedTime input_zero(LocalTime now) const;
   [[nodiscard]] Duration latency() const;
   /// How long frames wait here, since the last source's input was behind ours.
-  [[nodiscard]] Duration delay_of_input() const {
-    return std::max<Duration>(next_.capture_offset, 0ms);
-  }
-  [[nodiscard]] Intake::Serial next_serial() const { return next_.first_serial; }
+  [[nodiscard]] Duration delay_of_input() const { return std::max<Duration>(line_.offset(), 0ms); }
 
  private:
   /// The frame whose symbols are going out.
@@ -64,26 +71,19 @@ class Publisher {
 
   [[nodiscard]] Stream& stream() const { return context_.feed.streams().back(); }
   [[nodiscard]] Duration utc_offset(LocalTime now) const;
-  /// Of our input behind the feed, if it is far either way. Sources know each other's numbers by
-  /// the frame and its time, since a clip may loop.
-  [[nodiscard]] Duration far_lag(LocalTime now) const;
-  [[nodiscard]] EncoderId name_encoder(Epoch epoch) const;
+  /// The same as input_zero(), by the feed's times. Sources know each other's numbers by the frame
+  /// and its time, since a clip may loop.
+  [[nodiscard]] FeedTime feeds_zero(LocalTime now) const;
+  /// Whether another source may be playing on by the times that we shared, unheard.
+  [[nodiscard]] bool is_parted(LocalTime now) const;
   [[nodiscard]] bool may_clash_with_spares() const;
-  [[nodiscard]] bool is_skip_counted() const;
-  /// While our input is behind: passes over what the feed has had, and joins on at the first frame
-  /// that it has not.
-  void catch_up(LocalTime now);
-  void join_on(const Intake::Piece& piece, bool has_same_encoder);
   bool find_usable_frame(LocalTime now);
   /// Leaves numbers for pictures that the stamps skip before the next frame, if other counters show
   /// that they were lost. Returns false if it is too soon to say.
   bool count_hidden_loss(LocalTime now);
-  /// Leaves numbers for pictures that no source has carried before this one.
-  void count_unseen(LocalTime now, const Intake::Piece& piece);
   [[nodiscard]] FeedTime own_capture(LocalTime now, const Intake::Piece& piece) const;
-  [[nodiscard]] std::optional<Landmark> landmark(LocalTime now) const;
-  /// Lets the last source's capture times give way to our own.
-  void shed_offset(LocalTime now, const Intake::Piece& piece);
+  [[nodiscard]] std::optional<Landmark> landmark() const;
+  void move_line(LocalTime now, const Intake::Piece& piece);
   void open_frame(LocalTime now, const Intake::Piece& piece);
   void close_frame(Intake::Piece& piece);
   void sign_beacon(LocalTime now);
@@ -91,20 +91,25 @@ class Publisher {
   const SourceSettings& settings_;
   TreeContext& context_;
   Intake& intake_;
-  Shadow& shadow_;
+  Placement& placement_;
   Numberer& numberer_;
   const Framer& framer_;
-  CaptureOffset& offset_;
+  LineOfTime& line_;
   std::optional<SigningKey> key_;
 
-  Handover next_;
-  /// Of this source's latest epoch.
-  std::optional<EncoderId> encoder_;
+  Start next_;
+  bool is_waiting_ = false;
+  /// As in a Beacon.
+  std::optional<FeedTime> unseen_since_;
+  std::optional<RunId> unlike_;
+  bool may_be_apart_ = false;
+  bool is_last_leader_gone_ = false;
+  RunId run_{};
   std::optional<OpenFrame> open_;
-  /// The last frame for whose time the offset has given way.
-  std::optional<Intake::Serial> shed_for_;
-  /// The beacon's times are the last source's, and ours may be seconds from them.
-  bool has_others_times_ = false;
+  /// The last frame for whose time the line has moved.
+  std::optional<Intake::Serial> moved_for_;
+  /// As in a Start, for the next frame.
+  bool counts_on_ = false;
   /// The last frame signed, or else the one that the epoch goes on from, without its bytes.
   Frame newest_;
   RecentFrames recent_;

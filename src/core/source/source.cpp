@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/source/predecessor.h"
+#include "core/ts/picture_stamp.h"
 
 namespace lockstep {
 namespace {
@@ -24,12 +25,21 @@ constexpr Duration kTellPartingFor = 700ms;
 /// Just short of where microseconds wrap on the wire, so that every run crosses it.
 constexpr FeedTime kFirstReading{std::chrono::microseconds(std::int64_t{1} << 32U) - 5s};
 
-void tell_what_was_signed(Numberer& numberer, const Shadow& shadow, const Handover& handover) {
-  // Our counts may have been worked back from the last source's later ones, which can be short.
-  numberer.go_on_from(shadow.whole_before(handover.first_number), shadow.is_remuxed());
-  for (const auto& [number, entry] : shadow.entries()) {
-    if (entry.twin >= handover.first_serial) numberer.sign_again(*entry.twin, *entry.frame);
-  }
+/// An input that lags by more goes on for long after the encoder has paused, so what it brings
+/// until it has caught up does not show that the leader has failed.
+constexpr Duration kFarBehind = 500ms;
+
+/// Whether as many numbers lie between two epochs of one run as their positions have room for. One
+/// is then ahead only because the other's input lags.
+bool count_alike(const Beacon& one, const Beacon& other, const Intake& intake) {
+  const std::optional<ts::Ticks> sound = intake.sound_period();
+  const std::optional<ts::Ticks> period = sound ? sound : intake.picture_period();
+  if (one.newest_run != other.newest_run || !period || !one.landmark || !other.landmark ||
+      !one.landmark->stamp || !other.landmark->stamp)
+    return false;
+  const ts::Ticks step = ts::ticks_between(*one.landmark->stamp, *other.landmark->stamp);
+  const auto numbers = static_cast<std::int64_t>(other.landmark->number - one.landmark->number);
+  return 2 * std::abs(step - (numbers * *period)) < *period;
 }
 
 }  // namespace
@@ -43,16 +53,15 @@ Source::Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
       framer_(intake_, *this),
       splicer_(framer_),
       loans_(context.links, splicer_),
-      shadow_(intake_),
-      publisher_(settings_, context, intake_, shadow_, numberer_, framer_, offset_),
-      understudy_(context, intake_, shadow_, inflow_, offset_),
+      publisher_(settings_, context, intake_, placement_, numberer_, framer_, line_),
+      understudy_(context, intake_, placement_, inflow_, line_),
       watch_(now, settings.standby) {}
 
 void Source::handle_frame(LocalTime now, const FramePtr& frame) {
   if (!clock_check_.is_in_doubt()) understudy_.handle_frame(now, *frame);
   const EpochStart& epoch_start = context_.feed.signed_epoch().epoch_start.body;
   if (frame->epoch == epoch_start.epoch || frame->number < epoch_start.first_frame)
-    shadow_.add(frame);
+    placement_.add(frame);
 }
 
 void Source::handle_message(LocalTime now, const Peer& from, ByteView message) {
@@ -81,9 +90,7 @@ void Source::share_numbers(LocalTime now) {
     };
     if (now < parted_at_ + kTellPartingFor) tell(parting_numbers_);
     // A follower's numbers for another encoder's frames, or another muxer's, mean nothing.
-    if ((shadow_.has_shared_encoder() && !shadow_.is_remuxed()) ||
-        loans_.shares_stream_with(peer->id))
-      tell(numberer_.news());
+    if (placement_.has_same_bytes() || loans_.shares_stream_with(peer->id)) tell(numberer_.news());
   }
 }
 
@@ -97,6 +104,16 @@ bool Source::has_hidden_input_loss(LocalTime now) const {
   const LocalTime lost_at =
       std::max(splicer_.mended_at(), context_.leading ? kLongAgo : intake_.damaged_at());
   return now < lost_at + kLossyFor;
+}
+
+Duration Source::lag(LocalTime now) const {
+  const std::optional<FeedTime> zero = placement_.feeds_zero();
+  return zero && clock_.has_mapping() ? publisher_.input_zero(now) - *zero : 0ms;
+}
+
+bool Source::lags_beyond_slack(LocalTime now) const {
+  return !context_.leading && placement_.is_placed() && line_.input_zero(now) &&
+         clock_.locked(now) && !offset_to_keep(now);
 }
 
 void Source::report(Event event) {
@@ -139,10 +156,10 @@ void Source::follow(LocalTime now, std::string_view reason) {
   // An epoch that carries on from the last leaves its frames standing, but no other timeline's.
   const bool same_timeline = context_.feed.streams().size() > 1;
   if (same_timeline) {
-    shadow_.forget_from(context_.feed.signed_epoch().epoch_start.body.first_frame);
+    placement_.forget_from(context_.feed.signed_epoch().epoch_start.body.first_frame);
   } else {
-    shadow_.forget();
-    offset_.forget();
+    placement_.forget();
+    line_.forget();
   }
   understudy_.stop();
   watch_.follow(now, context_.feed.frontier(), context_.leading);
@@ -200,9 +217,6 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
     must_move_above_ = context_.leading;
     is_rival_better_ = other.timeline() == own.timeline() && other.epoch() < own.epoch() &&
                        other.beacon.body.input == InputState::kReceiving;
-    if (!context_.leading || shadow_.is_told_apart()) return;
-    const auto lead = lead_of_stamps(intake_, other.beacon.body, publisher_.input_zero(now));
-    if (lead && *lead < -kFarBehind) published_by_rival_ = newest_picture(other.beacon.body);
   }
 }
 
@@ -212,31 +226,46 @@ bool Source::advance(LocalTime now, bool may_lead) {
   loans_.advance(now, publisher_.latency(), context_.leading);
   // The framer would take a wait for a loan for the input's silence.
   if (!splicer_.has_own()) framer_.advance(now);
+  placement_.take_input();
   if (!check_clock(now)) return std::exchange(changed_epoch_, false);
   if (clock_.locked(now)) first_locked_at_ = std::min(first_locked_at_, now);
   share_numbers(now);
   if (claim_ && now > claim_->since + kLongestAnswer) withdraw_claim(now);
+  std::vector<Placement::Sighting> sightings;
   if (!context_.leading) {
+    if (clock_.has_mapping()) sightings = compare(now);
     if (const auto reason = watch_leader(now); reason && may_lead) take_lead(now, *reason);
   } else if (const EpochStart& epoch_start = context_.feed.signed_epoch().epoch_start.body;
              must_move_above_ && (!is_rival_better_ || input_status(now).receiving)) {
-    open_epoch(now, next_epoch(), epoch_start.timeline, publisher_.position(),
-               "a node holds a newer record");
+    open_epoch(now, next_epoch(), epoch_start.timeline, "a node holds a newer record");
   } else if (epoch_start.source.signature != context_.links.credentials().certificate.signature) {
-    open_epoch(now, next_epoch(), epoch_start.timeline, publisher_.position(),
-               "this source has a new key");
+    open_epoch(now, next_epoch(), epoch_start.timeline, "this source has a new key");
   }
 
+  if (context_.leading && publisher_.is_waiting()) {
+    compare(now);
+    try_start(now, context_.feed.signed_epoch().epoch(), /*is_open=*/true);
+  }
   if (context_.feed.has_epoch() && clock_.has_mapping())
     publisher_.number_input(now, splicer_, other_source_heard_at_);
   if (context_.leading) {
     publish(now);
   } else if (context_.feed.has_epoch() && clock_.has_mapping()) {
-    understudy_.advance(now, publisher_.input_zero(now),
-                        may_lead && first_locked_at_ <= now - kTimeToSettle);
+    stand_in(now, sightings, may_lead);
   }
   drop_old_input(now);
   return std::exchange(changed_epoch_, false);
+}
+
+void Source::stand_in(LocalTime now, std::span<const Placement::Sighting> sightings,
+                      bool may_lead) {
+  for (const Placement::Sighting& sighting : sightings) {
+    // A source that has restarted must not stand in for itself.
+    if (!is_own_epoch()) understudy_.take_place(sighting);
+    if (!understudy_.is_contradicted()) line_.note(sighting.capture, sighting.landmark);
+  }
+  understudy_.advance(now, publisher_.input_zero(now),
+                      may_lead && first_locked_at_ <= now - kTimeToSettle);
 }
 
 bool Source::check_clock(LocalTime now) {
@@ -253,51 +282,73 @@ bool Source::check_clock(LocalTime now) {
   if (asks_peers) clock_.question(now);
   if (has_jumped) {
     framer_.forget_arrivals();
-    shadow_.forget_local_times();
-    offset_.forget();
+    line_.forget();
     understudy_.start_over();
     first_locked_at_ = kNever;
   }
   // It went on because nobody answered. Within an epoch times only rise.
   if (has_jumped && context_.leading &&
       context_.feed.beacon().time > clock_.to_feed(now) + kMostAhead) {
-    Handover position = publisher_.position();
-    position.previous->capture = clock_.to_feed(now) - publisher_.latency();
-    open_epoch(now, next_epoch(), context_.feed.signed_epoch().timeline(), std::move(position),
+    publisher_.retime_from(clock_.to_feed(now) - publisher_.latency());
+    open_epoch(now, next_epoch(), context_.feed.signed_epoch().timeline(),
                "this source's clock was ahead");
   }
   return !clock_check_.is_in_doubt();
 }
 
+std::vector<Placement::Sighting> Source::compare(LocalTime now, bool at_once) {
+  if (!context_.leading && context_.feed.has_epoch()) {
+    const Beacon& beacon = context_.feed.beacon();
+    placement_.add(context_.feed.signed_epoch());
+    if (beacon.landmark) line_.follow(beacon.landmark->base);
+    if (beacon.lacks_keyframes) intake_.expect_no_keyframes();
+  }
+  return placement_.compare(now, publisher_.input_zero(now), at_once);
+}
+
+bool Source::is_catching_up(LocalTime now) const {
+  if (placement_.joint().verdict != Joint::Verdict::kWait) return false;
+  return placement_.is_placed() ? lag(now) > kFarBehind
+                                : !is_own_epoch() && !placement_.feed().entries().empty();
+}
+
+bool Source::lacks_keyframe(LocalTime now) const {
+  if (!placement_.has_another_encoder() || placement_.frames().empty() || !clock_.has_mapping())
+    return false;
+  const FeedTime newest = placement_.frames().rbegin()->second.frame->capture;
+  const LocalTime since{newest + kSameMoment - publisher_.input_zero(now)};
+  for (Intake::Serial serial = intake_.end_serial() - 1;
+       intake_.holds(serial) && intake_[serial].capture >= since; --serial) {
+    if (intake_[serial].traits.may_cut_in()) return false;
+  }
+  return true;
+}
+
 void Source::drop_old_input(LocalTime now) {
   const LocalTime overdue = now - publisher_.latency() - 500ms;
-  if (context_.leading) {
-    intake_.drop_before(overdue - publisher_.delay_of_input(), publisher_.next_serial());
-  } else {
-    // Until a twin is found, the leader's input may be seconds behind ours.
-    const bool may_be_ahead =
-        context_.feed.has_epoch() && !is_own_epoch() && !shadow_.shares_encoder();
-    // An input that is ahead is overdue that much later, and until then landmarks may name it.
-    const Duration lag =
-        clock_.has_mapping() ? shadow_.lag(publisher_.input_zero(now)).value_or(0ms) : 0ms;
-    if (!may_be_ahead)
-      intake_.drop_before(overdue + std::min<Duration>(lag, 0ms), oldest_needed(intake_, shadow_));
-    intake_.drop_before(overdue - kLongestHoldUp, intake_.end_serial());
+  if (context_.leading && !publisher_.is_waiting())
+    return intake_.drop_before(overdue - publisher_.delay_of_input(),
+                               publisher_.next().first_serial);
+  // An input that is ahead is overdue that much later. Until it is placed, it may be seconds ahead.
+  const LocalTime by_feed = overdue + std::min<Duration>(lag(now), 0ms);
+  if (placement_.is_placed()) {
+    intake_.drop_before(by_feed, placement_.joint().pair->copy);
+  } else if (!context_.feed.has_epoch() || is_own_epoch() || placement_.has_another_encoder()) {
+    intake_.drop_before(overdue, intake_.end_serial());
   }
+  intake_.drop_before(std::min(by_feed, overdue - kLongestHoldUp), intake_.end_serial());
 }
 
 std::optional<std::string_view> Source::watch_leader(LocalTime now) {
-  shadow_.catch_up();
-  if (clock_.has_mapping() && is_another_encoders(intake_, shadow_, publisher_.input_zero(now)))
-    shadow_.note_another_encoder();
   if (context_.feed.has_epoch()) inflow_.note(now, context_.feed.streams().back());
-  watch_.note_input(intake_.newest_at(),
-                    clock_.has_mapping() && shadow_.is_catching_up(publisher_.input_zero(now)));
+  // An input that keeps the feed's times has none to lose once the leader has fallen silent.
+  const bool is_behind = is_catching_up(now);
+  const bool is_in_time = placement_.is_placed() && lag(now) <= most_lag_in(publisher_.latency());
+  watch_.note_input(intake_.newest_at(), is_behind && !is_in_time);
   const bool is_slow = inflow_.is_under(kLeastShare, kSilence);
   watch_.note_freeze(freezes_.last(now));
   watch_.observe(now, context_.feed.frontier(), /*is_flowing=*/!is_slow);
 
-  if (!is_own_epoch() && shadow_.is_undecided()) return std::nullopt;
   // Frames that were stamped now would be played early or late at every site.
   if (clock_.is_behind_queue(now) && !time_by_encoder(now)) return std::nullopt;
 
@@ -312,8 +363,8 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
        .has_encoders_time = time_by_encoder(now).has_value(),
        .leader_has_input = feed.has_epoch() && feed.beacon().input == InputState::kReceiving,
        .leader_is_behind = feed.has_epoch() && feed.beacon().unseen_since,
-       .lacks_keyframe =
-           clock_.has_mapping() && lacks_keyframe(intake_, shadow_, publisher_.input_zero(now)),
+       .has_nothing_new = is_behind && now < feed.beacon_rose_at() + kSilence,
+       .lacks_keyframe = lacks_keyframe(now),
        .signs_spares = understudy_.is_ready(),
        .is_contradicted = understudy_.is_contradicted(),
        .has_understudy = has_understudy(now),
@@ -321,9 +372,7 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
                                                    : feed.frontier().holes >= kSilence && is_slow,
        .alone_has_pictures = alone_has_pictures(now),
        .could_mend_loss = could_mend_leaders_loss(now),
-       .lag_of_sound = clock_.has_mapping()
-                           ? lag_of_sound(intake_, shadow_, publisher_.input_zero(now))
-                           : 0ms});
+       .lag_of_sound = lag(now) > kFarBehind && intake_.sound_period() ? lag(now) : 0ms});
 }
 
 bool Source::is_own_epoch() const {
@@ -333,7 +382,7 @@ bool Source::is_own_epoch() const {
 
 bool Source::alone_has_pictures(LocalTime now) const {
   if (!context_.feed.has_epoch() || !context_.feed.beacon().lacks_pictures ||
-      !shadow_.has_another_encoder()) {
+      !placement_.has_another_encoder()) {
     return false;
   }
   const InputStatus input = framer_.status(now);
@@ -360,11 +409,11 @@ bool Source::could_mend_leaders_loss(LocalTime now) const {
     return false;
   if (loans_.has_lost_its_input(context_.feed.signed_epoch().epoch_start.body.source.id()))
     return true;
-  // An input that is far behind never goes back.
-  if (shadow_.is_far_behind(publisher_.input_zero(now))) return false;
   const Beacon& beacon = context_.feed.beacon();
+  // An input that is far behind never goes back.
+  if (lag(now) > kFarBehind) return false;
   const FeedTime due_after = worth_going_back_after(clock_.to_feed(now), beacon);
-  return shadow_.before_loss(beacon.epoch, due_after) != shadow_.entries().end();
+  return placement_.before_loss(beacon.epoch, due_after) != placement_.frames().end();
 }
 
 FeedTime Source::first_reading(LocalTime now) const {
@@ -395,17 +444,6 @@ void Source::choose_past() {
     numberer_.hear(recalled_->beacon.body.numbers, false);
 }
 
-bool Source::may_change_encoder(LocalTime now, const Handover& handover,
-                                const SignedEpoch& last) const {
-  if (!handover.discontinuity || shadow_.shares_encoder() || is_own_epoch()) return false;
-  // Just after a restart there may be no bytes to compare. A mark or the stamps show two encoders,
-  // but only bytes show that another source had ours.
-  return handover.previous->encoder != EncoderId::kFirst ||
-         has_other_stamps(intake_, last.beacon.body, publisher_.input_zero(now)) ||
-         (last.epoch_start.body.source.id() != context_.self &&
-          !has_shown_same_bytes(intake_, shadow_, last.beacon.body));
-}
-
 void Source::take_lead(LocalTime now, std::string_view reason) {
   choose_past();
   const SignedEpoch* signed_epoch =
@@ -414,8 +452,8 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
   const auto timeline =
       keeps_timeline ? signed_epoch->timeline() : TimelineId{context_.random.next()};
   if (!keeps_timeline) {
-    shadow_.forget();
-    offset_.forget();
+    placement_.forget();
+    line_.forget();
     clock_.found(now, timeline, first_reading(now));
   }
   if (signed_epoch == nullptr && recalled_) signed_epoch = &*recalled_;
@@ -423,62 +461,112 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
   clock_.set_leading(now, true);
   context_.leading = true;
 
-  Handover handover{.first_serial = intake_.begin_serial()};
-  if (keeps_timeline && understudy_.is_ready() &&
-      !shadow_.is_catching_up(publisher_.input_zero(now)) &&
-      (understudy_.is_contradicted() || !could_mend_leaders_loss(now))) {
-    handover = *understudy_.position();
-  } else if (signed_epoch != nullptr) {
-    const bool has_made_it =
-        signed_epoch->epoch_start.body.source.id() == context_.self && signed_epoch->has_numbered();
-    handover = plan_handover(intake_, shadow_, signed_epoch->beacon.body, clock_.to_feed(now),
-                             publisher_.input_zero(now), settings_.encoder_delay, has_made_it);
-    handover.needs_keyframe |= may_change_encoder(now, handover, *signed_epoch);
+  legacy_ = {.taken_at = now};
+  if (signed_epoch != nullptr) {
+    const Certificate& source = signed_epoch->epoch_start.body.source;
+    legacy_.beacon = signed_epoch->beacon.body;
+    legacy_.is_own = source.id() == context_.self && signed_epoch->has_numbered();
+    legacy_.has_times = keeps_timeline;
+    if (source.id() != context_.self) last_leader_ = source;
+    if (legacy_.beacon.lacks_keyframes) intake_.expect_no_keyframes();
+  }
+  for (const auto& [landmark, serial, capture] : compare(now, /*at_once=*/true))
+    line_.note(capture, landmark);
+  const Epoch epoch = next_epoch();
+  if (intake_.begin_serial() == intake_.end_serial())
+    leave_numbers_until(clock_.to_feed(now) - settings_.encoder_delay, placement_, legacy_.beacon);
+  publisher_.wait_at(reached_by(placement_, legacy_.beacon));
+  if (signed_epoch == nullptr) {
+    go_on({.first_serial = intake_.begin_serial()}, epoch, std::nullopt);
+  } else if (understudy_.is_ready() && keeps_timeline &&
+             (understudy_.is_contradicted() || !could_mend_leaders_loss(now))) {
+    go_on(*understudy_.position(), epoch, offset_to_keep(now));
+  } else {
+    try_start(now, epoch, /*is_open=*/false);
   }
   understudy_.stop();
-  const Epoch epoch = next_epoch();
+  if (keeps_timeline && publisher_.next().is_cut) claim_ = {*signed_epoch, now};
+  open_epoch(now, epoch, timeline, reason);
+}
+
+std::optional<Duration> Source::offset_to_keep(LocalTime now) const {
   const FeedTime own_zero = publisher_.input_zero(now);
-  // Spares have kept up with the last leader's shedding.
-  const Intake::Serial last = handover.first_serial - 1;
-  offset_.move(intake_.holds(last) ? -offset_.shed_by(intake_[last].capture) : 0ms);
-  if (const std::optional<FeedTime> zero = offset_.input_zero(now); zero >= own_zero - kMostLag) {
-    handover.capture_offset = *zero - own_zero;
-  } else {
-    offset_.start_afresh(epoch);
-    // The other source may be playing on beyond a split, by the times that we shared.
-    if (!zero && keeps_timeline && is_own_epoch() && signed_epoch->has_numbered())
-      handover.capture_offset = offset_before_restart(intake_, signed_epoch->beacon.body, own_zero);
-    if (const std::optional<Duration> lead = lead_without_landmark(shadow_, own_zero);
-        !zero && lead)
-      handover.capture_offset = *lead;
+  const Duration most = most_lag_in(publisher_.latency() - settings_.encoder_delay);
+  if (placement_.is_placed() || understudy_.is_ready()) {
+    const Duration offset =
+        line_.input_zero(now).value_or(placement_.feeds_zero().value_or(own_zero)) - own_zero;
+    return offset >= -most ? std::optional(offset) : std::nullopt;
   }
-  handover.sheds_offset = handover.capture_offset > kMostLag;
-  numberer_.publish_from(handover.first_serial, handover.needs_keyframe);
-  tell_what_was_signed(numberer_, shadow_, handover);
-  if (keeps_timeline && handover.needs_keyframe) claim_ = {*signed_epoch, now};
-  open_epoch(now, epoch, timeline, std::move(handover), reason);
+  // The other source may be playing on beyond a split. With no picture to measure by, the stamps
+  // tell where its line is, and more exactly, so does what we added ourselves before a restart.
+  const Beacon& last = legacy_.beacon;
+  if (!legacy_.has_times || !last.landmark || placement_.joint().is_told_apart) return std::nullopt;
+  std::optional<Duration> offset = lead_of_stamps(intake_, last, own_zero);
+  if (const Duration added = last.landmark->base.offset; legacy_.is_own) {
+    const bool has_ended = offset &&
+                           std::chrono::abs(*offset) < std::chrono::abs(*offset - added) &&
+                           std::chrono::abs(*offset) < most;
+    offset = has_ended ? 0ms : added;
+  }
+  return offset && std::chrono::abs(*offset) <= most ? offset : std::nullopt;
+}
+
+void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
+  // After a break that the operator has announced, the encoder need not be running.
+  if (is_open && context_.policy.off_air) {
+    legacy_.beacon.input = InputState::kOffAir;
+    legacy_.beacon.unseen_since.reset();
+  }
+  const std::optional<Duration> offset = offset_to_keep(now);
+  std::optional<Start> start =
+      find_start(intake_, placement_, legacy_, clock_.to_feed(now),
+                 publisher_.input_zero(now) + offset.value_or(0ms), offset && !is_open);
+  if (!start) return;
+  if (is_open) {
+    // The epoch may have moved above another source's numbers while it waited.
+    const FrameNumber first = publisher_.next().first_number;
+    const FrameNumber moved =
+        first - std::min(first, reached_by(placement_, legacy_.beacon).next_number);
+    start->first_number = std::max(start->first_number + moved, first);
+  }
+  go_on(*start, epoch, offset);
+}
+
+void Source::go_on(const Start& start, Epoch epoch, std::optional<Duration> offset) {
+  offset ? line_.keep(*offset) : line_.start_afresh(epoch);
+  const bool leaves_line = !offset && legacy_.has_times && !placement_.has_another_encoder();
+  publisher_.go_on(start, epoch, legacy_.is_own ? legacy_.beacon.may_be_apart : leaves_line);
+  numberer_.publish_from(start.first_serial, start.is_cut);
+  // Our counts may have been worked back from the last source's later ones, which can be short.
+  numberer_.go_on_from(placement_.whole_before(start.first_number), placement_.joint().is_remuxed);
+  for (const auto& [number, entry] : placement_.frames()) {
+    if (entry.twin >= start.first_serial) numberer_.sign_again(*entry.twin, *entry.frame);
+  }
 }
 
 void Source::publish(LocalTime now) {
+  publisher_.note_last_leader_gone(last_leader_ && is_former_source(*last_leader_, context_.links));
   while (!publisher_.advance(now)) {
-    Handover position = publisher_.position();
-    if (Intake::Piece& piece = intake_[position.first_serial];
+    const Start& next = publisher_.next();
+    if (Intake::Piece& piece = intake_[next.first_serial];
         piece.skipped > 0 && !piece.traits.discontinuity) {
-      const std::optional<bool> is_loss = intake_.shows_loss_from(position.first_serial, now);
+      const std::optional<bool> is_loss = intake_.shows_loss_from(next.first_serial, now);
       if (!is_loss) return;
-      if (*is_loss) position.first_number += piece.traits.lost_before = piece.skipped;
-      const bool is_first =
-          position.first_number == context_.feed.signed_epoch().epoch_start.body.first_frame;
-      // An epoch that starts after a mere pause has the right numbers already.
-      if (!std::exchange(position.counts_skip, true) && is_first && !*is_loss) {
-        publisher_.note_skip_counted();
-        continue;
+      if (*is_loss) {
+        piece.traits.lost_before = piece.skipped;
+        publisher_.renumber_from(next.first_number + piece.skipped);
       }
+      const bool is_first =
+          next.first_number == context_.feed.signed_epoch().epoch_start.body.first_frame;
+      const bool was_counted = next.counts_skip;
+      publisher_.note_skip_counted();
+      // An epoch that starts after a mere pause has the right numbers already.
+      if (!was_counted && is_first && !*is_loss) continue;
     }
     // Only just above, so as not to unseat a source that has taken over meanwhile.
     const SignedEpoch& own = context_.feed.signed_epoch();
     open_epoch(now, context_.feed.unused_epoch_above(own.epoch(), context_.random), own.timeline(),
-               std::move(position), "the input broke while the other source was out of touch");
+               "the input broke while the other source was out of touch");
   }
 }
 
@@ -486,19 +574,12 @@ Epoch Source::next_epoch() {
   return epoch_after(std::max(epoch_floor_, context_.feed.frontier().epoch), context_.random);
 }
 
-void Source::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Handover handover,
-                        std::string_view reason) {
-  if (handover.first_number < number_floor_) {
-    handover.first_number = number_floor_;
-    if (published_by_rival_) {
-      handover.published = std::exchange(published_by_rival_, std::nullopt);
-      handover.longest_lag = kMostInputLag;
-    }
-  }
-  const FrameNumber first = handover.first_number;
+void Source::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, std::string_view reason) {
+  publisher_.renumber_from(number_floor_);
+  const FrameNumber first = publisher_.next().first_number;
   const std::optional<Beacon> rates =
       context_.feed.has_epoch() ? std::optional(context_.feed.beacon()) : std::nullopt;
-  publisher_.open_epoch(now, epoch, timeline, std::move(handover), rates ? &*rates : nullptr);
+  publisher_.open_epoch(now, epoch, timeline, rates ? &*rates : nullptr);
   must_move_above_ = false;
   changed_epoch_ = true;
   context_.events.report({rates ? Severity::kWarning : Severity::kInfo,

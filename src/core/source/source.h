@@ -30,6 +30,9 @@ class Source : EventSink {
   /// Whether that input has lately lost packets that edges need not lack.
   [[nodiscard]] bool has_hidden_input_loss(LocalTime now) const;
 
+  /// Whether that input is too far behind to keep the feed's times in a takeover.
+  [[nodiscard]] bool lags_beyond_slack(LocalTime now) const;
+
   void handle_date(LocalTime now, UtcTime date) { publisher_.handle_date(now, date); }
   /// A latency that goes with another `encoder_delay` may be too short for ours, so it waits for a
   /// restart with that.
@@ -70,8 +73,19 @@ class Source : EventSink {
   void report(Event event) override;
   /// Hears the leader's numbers, and tells other sources ours.
   void share_numbers(LocalTime now);
+  /// While following: measures the feed's times at the landmarks, and signs any spares that are
+  /// due.
+  void stand_in(LocalTime now, std::span<const Placement::Sighting> sightings, bool may_lead);
   /// Returns whether anything may be signed by the clock.
   bool check_clock(LocalTime now);
+  /// Compares our input with the feed. The clock must have a mapping.
+  std::vector<Placement::Sighting> compare(LocalTime now, bool at_once = false);
+  /// How much later than the feed our input brings its pictures; 0 unless it is placed.
+  [[nodiscard]] Duration lag(LocalTime now) const;
+  /// Whether the feed has had, or may have had, all that our input has brought, and well before.
+  [[nodiscard]] bool is_catching_up(LocalTime now) const;
+  /// Whether our input is another encoder's, and has had no keyframe since the feed's newest frame.
+  [[nodiscard]] bool lacks_keyframe(LocalTime now) const;
   void drop_old_input(LocalTime now);
   /// Returns the reason to lead, if there is one.
   std::optional<std::string_view> watch_leader(LocalTime now);
@@ -87,9 +101,13 @@ class Source : EventSink {
   [[nodiscard]] FeedTime first_reading(LocalTime now) const;
   /// Settles which earlier record a new epoch goes on from, if the node holds none.
   void choose_past();
-  [[nodiscard]] bool may_change_encoder(LocalTime now, const Handover& handover,
-                                        const SignedEpoch& last) const;
   void take_lead(LocalTime now, std::string_view reason);
+  /// What to add to our own capture times to keep the feed's. Nothing if they cannot be kept.
+  [[nodiscard]] std::optional<Duration> offset_to_keep(LocalTime now) const;
+  /// Ends the publisher's wait if the input has a frame to go on with. `is_open` if the epoch has
+  /// begun, so that it cannot go back.
+  void try_start(LocalTime now, Epoch epoch, bool is_open);
+  void go_on(const Start& start, Epoch epoch, std::optional<Duration> offset);
   /// A source that was cut off just as it took the lead would come back with the highest epoch, and
   /// make every edge wait for a keyframe. If some node did see the epoch, it is as if this source
   /// had died.
@@ -98,8 +116,7 @@ class Source : EventSink {
   void publish(LocalTime now);
   /// Above every epoch that this source knows of.
   Epoch next_epoch();
-  void open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, Handover handover,
-                  std::string_view reason);
+  void open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, std::string_view reason);
 
   SourceSettings settings_;
   TreeContext& context_;
@@ -109,10 +126,10 @@ class Source : EventSink {
   Framer framer_;
   Splicer splicer_;
   InputLoans loans_;
-  Shadow shadow_;
+  Placement placement_{intake_};
   Numberer numberer_{intake_, settings_.standby};
   ClockCheck clock_check_{intake_};
-  CaptureOffset offset_;
+  LineOfTime line_;
   Publisher publisher_;
   Inflow inflow_;
   Understudy understudy_;
@@ -122,6 +139,10 @@ class Source : EventSink {
   /// The furthest record of a revoked source, while the node has no other.
   std::optional<SignedEpoch> predecessor_;
   std::optional<Claim> claim_;
+  /// Of this source's latest spell in the lead.
+  Legacy legacy_;
+  /// The other source that it went on from.
+  std::optional<Certificate> last_leader_;
   LocalTime first_locked_at_ = kNever;
   LocalTime other_source_heard_at_ = kLongAgo;
   /// The next epoch of ours must be above these.
@@ -133,8 +154,6 @@ class Source : EventSink {
   LocalTime next_telling_ = kLongAgo;
   /// The last that another source has told.
   Bytes others_numbers_;
-  /// Our input is far behind that source's, and new numbers must not bring its pictures again.
-  std::optional<PictureTime> published_by_rival_;
   bool must_move_above_ = false;
   /// The source to move above has input, so that waits until this one has too.
   bool is_rival_better_ = false;

@@ -2,7 +2,6 @@
 
 #include "core/feed/frame_seal.h"
 #include "core/feed/shorthand.h"
-#include "core/source/landmark.h"
 
 namespace lockstep {
 namespace {
@@ -10,8 +9,6 @@ namespace {
 /// A way from the leader that has grown longer is accepted by 50 ms a second.
 constexpr int kLagRise = 20;
 constexpr int kFramesOfJitter = 64;
-/// A second's worth, or more than two inputs can be apart.
-constexpr size_t kLandmarksKept = 10;
 constexpr Duration kBeaconEvery = 400ms;
 constexpr Duration kIdleBeaconEvery = 1s;
 /// With the time that a beacon can take on its way.
@@ -38,8 +35,6 @@ void Understudy::handle_frame(LocalTime now, const Frame& frame) {
 
 void Understudy::stop() {
   next_.reset();
-  landmarks_.clear();
-  last_landmark_.reset();
   has_found_landmark_ = false;
   spares_.clear();
   share_of_spares_ = 0;
@@ -51,6 +46,13 @@ void Understudy::stop() {
 
 Duration Understudy::slack() const { return slack_in(context_.feed.beacon().latency); }
 
+Duration Understudy::latency() const {
+  const Beacon& leader = context_.feed.beacon();
+  const auto newest = placement_.frames().rbegin();
+  const bool is_newer = newest != placement_.frames().rend() && newest->first >= leader.next_frame;
+  return is_newer ? newest->second.frame->latency : Duration(leader.latency);
+}
+
 void Understudy::advance(LocalTime now, FeedTime input_zero, bool may_sign) {
   const Beacon& leader = context_.feed.beacon();
   // A source that has restarted must not stand in for itself, in the place of a true follower.
@@ -59,15 +61,16 @@ void Understudy::advance(LocalTime now, FeedTime input_zero, bool may_sign) {
   const FeedTime feed_now = context_.clock.to_feed(now);
   const FeedTime by_beacon = leader.time + (now - context_.feed.beacon_rose_at());
   if (std::chrono::abs(feed_now - by_beacon) > kMostClockError) return stop();
-  follow_landmarks(input_zero);
-  const std::optional<FeedTime> leaders_zero = offset_.input_zero(now);
+  const std::optional<FeedTime> leaders_zero = line_.input_zero(now);
   // A spare that cannot reach edges in time would only use up its number.
-  const bool is_in_time = leaders_zero && input_zero - *leaders_zero <= std::max(slack(), kMostLag);
-  Stream* stream = may_sign && has_found_landmark_ && is_in_time ? own_stream(now) : nullptr;
+  const bool is_in_time = leaders_zero && input_zero - *leaders_zero <= most_lag_in(leader.latency);
+  // Another muxer's frames cannot stand between the leader's.
+  may_sign &= has_found_landmark_ && is_in_time && !placement_.joint().is_remuxed;
+  Stream* stream = may_sign ? own_stream(now) : nullptr;
   if (stream == nullptr) return next_.reset();
 
   const Duration wait = patience();
-  sign_overdue(*stream, *leaders_zero, feed_now, wait);
+  sign_overdue(*stream, input_zero, *leaders_zero - input_zero, feed_now, wait);
 
   context_.spare_age.reset();
   if (next_ && spares_in_a_row_ > 1) context_.spare_age = leader.age + wait;
@@ -77,8 +80,8 @@ void Understudy::advance(LocalTime now, FeedTime input_zero, bool may_sign) {
     sign_beacon(now, *stream);
 }
 
-void Understudy::sign_overdue(Stream& stream, FeedTime input_zero, FeedTime feed_now,
-                              Duration wait) {
+void Understudy::sign_overdue(Stream& stream, FeedTime input_zero, Duration offset,
+                              FeedTime feed_now, Duration wait) {
   const Beacon& leader = context_.feed.beacon();
   while (next_ && intake_.holds(next_->first_serial) && intake_[next_->first_serial].ended) {
     const Intake::Piece& piece = intake_[next_->first_serial];
@@ -87,27 +90,29 @@ void Understudy::sign_overdue(Stream& stream, FeedTime input_zero, FeedTime feed
       next_.reset();
       break;
     }
-    Frame& previous = next_->previous.value();
-    const auto theirs = shadow_.entries().find(next_->first_number);
-    if (theirs != shadow_.entries().end() && !is_contradicted_ &&
+    Frame& previous = next_->previous;
+    const auto theirs = placement_.frames().find(next_->first_number);
+    if (theirs != placement_.frames().end() && !is_contradicted_ &&
         !theirs->second.frame->traits.is_flawed()) {
-      previous = {.capture = theirs->second.frame->capture,
-                  .traits = piece.traits,
-                  .encoder = previous.encoder};
+      previous = {
+          .capture = theirs->second.frame->capture, .traits = piece.traits, .run = previous.run};
       spares_in_a_row_ = 0;
     } else {
+      const FeedTime own = input_zero + piece.capture.time_since_epoch();
+      if (feed_now < own + offset + piece.traits.span + wait) break;
       const FeedTime capture =
-          std::max(input_zero + piece.capture.time_since_epoch() - offset_.shed_by(piece.capture),
+          std::max(own + without_ended_lag(offset, placement_, intake_, next_->first_serial,
+                                           next_->first_number, input_zero),
                    previous.capture + 1us);
       if (feed_now < capture + piece.traits.span + wait) break;
-      const EncoderId encoder = previous.encoder;
+      const RunId run = previous.run;
       previous = piece.numbered;
       previous.epoch = leader.epoch;
       previous.number = next_->first_number;
       previous.capture = capture;
-      previous.latency = leader.latency;
+      previous.latency = latency();
       previous.capture_utc = UtcTime{capture.time_since_epoch() + leader.utc_offset};
-      previous.encoder = encoder;
+      previous.run = run;
       if (previous.deadline() > feed_now) sign_frame(stream, previous);
       ++spares_in_a_row_;
     }
@@ -152,59 +157,26 @@ Stream* Understudy::own_stream(LocalTime now) {
   return &opened;
 }
 
-std::optional<Intake::Serial> Understudy::find(const Landmark& landmark,
-                                               FeedTime input_zero) const {
-  // An idle stream can repeat its bytes, so the nearest in time is the one.
-  std::optional<Intake::Serial> found;
-  Duration nearest = kForever;
-  for (auto serial = std::max(intake_.begin_serial(), broke_at_); intake_.holds(serial); ++serial) {
-    const Intake::Piece& piece = intake_[serial];
-    const Duration apart =
-        std::chrono::abs(input_zero + piece.capture.time_since_epoch() - landmark.capture);
-    if (piece.ended && piece.bytes.size() == landmark.size && apart < nearest &&
-        landmark_of(piece, 0, {}).hash == landmark.hash) {
-      std::tie(found, nearest) = std::pair(serial, apart);
-    }
-  }
-  return found;
-}
-
-void Understudy::follow_landmarks(FeedTime input_zero) {
-  const auto& [start, beacon] = context_.feed.signed_epoch();
-  bool has_news = std::exchange(searched_until_, intake_.end_serial()) != intake_.end_serial();
-  for (const std::optional<Landmark>& landmark : {start.body.landmark, beacon.body.landmark}) {
-    if (!landmark || landmark->number <= last_landmark_) continue;
-    last_landmark_ = landmark->number;
-    landmarks_.push_back(*landmark);
-    if (landmarks_.size() > kLandmarksKept) landmarks_.pop_front();
-    has_news = true;
-  }
-  if (!has_news) return;
-  std::erase_if(landmarks_, [&](const Landmark& landmark) {
-    const std::optional<Intake::Serial> serial = find(landmark, input_zero);
-    if (serial) take_place(landmark, *serial);
-    return serial.has_value();
-  });
-}
-
-void Understudy::take_place(const Landmark& landmark, Intake::Serial serial) {
+void Understudy::take_place(const Placement::Sighting& sighting) {
+  const auto& [landmark, serial, capture] = sighting;
+  if (serial < broke_at_ || !intake_.holds(serial)) return;
   const Intake::Piece& piece = intake_[serial];
   const bool is_in_step =
       next_ && next_->first_serial - serial == next_->first_number - landmark.number;
   is_contradicted_ |= next_ && !is_in_step && !spares_.empty();
   if (is_contradicted()) return;
-  offset_.note(piece.capture, landmark);
   has_found_landmark_ = true;
   if (!is_in_step) {
     // Once placed, our unbroken input counts truly, even if the leader's loses something.
-    if (landmark_of(piece, 0, {}).numbers_hash != landmark.numbers_hash) return next_.reset();
+    if (hash_of_numbers(piece) != landmark.numbers_hash) return next_.reset();
     // A number that we have signed must not go to another picture.
     if (landmark.number + 1 < signed_until_) return next_.reset();
     next_ = {.first_serial = serial + 1,
              .first_number = landmark.number + 1,
+             .counts_on = true,
              .previous = Frame{.capture = landmark.capture, .traits = piece.traits}};
   }
-  next_->previous->encoder = context_.feed.beacon().newest_encoder;
+  next_->previous.run = context_.feed.beacon().newest_run;
 }
 
 // A needless spare costs bytes on every line below, so slack goes into waiting out jitter. A leader
@@ -221,6 +193,8 @@ Duration Understudy::patience() const {
 void Understudy::sign_frame(Stream& stream, Frame frame) {
   ensure(frame.number >= signed_until_, "a number is signed for one spare only");
   frame.bytes = intake_[next_->first_serial].bytes;
+  frame.digest = intake_.digest(next_->first_serial);
+  frame.previous = intake_.previous_of(next_->first_serial);
   const FrameStart start{stream.end_seq(), frame.traits.keyframe};
   Shorthand packer;
   packer.add(frame.bytes);

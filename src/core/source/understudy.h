@@ -10,22 +10,24 @@
 
 #include <deque>
 
-#include "core/source/capture_offset.h"
-#include "core/source/handover.h"
 #include "core/source/inflow.h"
+#include "core/source/start.h"
 #include "core/tree/context.h"
 
 namespace lockstep {
 
 class Understudy {
  public:
-  Understudy(TreeContext& context, const Intake& intake, const Shadow& shadow, const Inflow& inflow,
-             CaptureOffset& offset)
-      : context_(context), intake_(intake), shadow_(shadow), inflow_(inflow), offset_(offset) {}
+  Understudy(TreeContext& context, const Intake& intake, const Placement& placement,
+             const Inflow& inflow, const LineOfTime& line)
+      : context_(context), intake_(intake), placement_(placement), inflow_(inflow), line_(line) {}
 
   /// A verified frame that came from upstream.
   void handle_frame(LocalTime now, const Frame& frame);
-  /// While following, with a clock that has a mapping. `input_zero` is as in plan_handover().
+  /// Takes our place in the leader's count. The frame must have been numbered.
+  void take_place(const Placement::Sighting& sighting);
+  /// While following, with a clock that has a mapping. `input_zero` is the feed time of a frame
+  /// captured at LocalTime{}.
   void advance(LocalTime now, FeedTime input_zero, bool may_sign);
   /// This source leads now.
   void stop();
@@ -43,7 +45,7 @@ class Understudy {
   /// bear. Only a new epoch ends that.
   [[nodiscard]] bool is_contradicted() const { return is_ready() && is_contradicted_; }
   /// Where an epoch of our own would go on, after all that either source has signed.
-  [[nodiscard]] const std::optional<Handover>& position() const { return next_; }
+  [[nodiscard]] const std::optional<Start>& position() const { return next_; }
 
  private:
   struct Spare {
@@ -59,36 +61,31 @@ class Understudy {
   [[nodiscard]] Duration slack() const;
   /// Null if another follower's spares are the ones that nodes take.
   Stream* own_stream(LocalTime now);
-  /// Takes our place in the leader's count from its landmarks that our input has had.
-  void follow_landmarks(FeedTime input_zero);
-  void take_place(const Landmark& landmark, Intake::Serial serial);
-  [[nodiscard]] std::optional<Intake::Serial> find(const Landmark& landmark,
-                                                   FeedTime input_zero) const;
+  /// A change is in the leader's frames before it is in a beacon.
+  [[nodiscard]] Duration latency() const;
   /// How long after its end a frame of the leader's is overdue.
   [[nodiscard]] Duration patience() const;
   /// Moves past the frames that the leader has sent, and signs those that are `wait` overdue.
-  void sign_overdue(Stream& stream, FeedTime input_zero, FeedTime feed_now, Duration wait);
+  /// `offset` takes our capture times to the leader's.
+  void sign_overdue(Stream& stream, FeedTime input_zero, Duration offset, FeedTime feed_now,
+                    Duration wait);
   void sign_frame(Stream& stream, Frame frame);
   void forget_spares(Stream& stream, FeedTime now);
   void sign_beacon(LocalTime now, Stream& stream);
 
   TreeContext& context_;
   const Intake& intake_;
-  const Shadow& shadow_;
+  const Placement& placement_;
   const Inflow& inflow_;
-  CaptureOffset& offset_;
+  const LineOfTime& line_;
   std::optional<SigningKey> key_;
   /// Of our stream of spares.
   Beacon beacon_;
 
   /// The first frame that neither source is known to have signed.
-  std::optional<Handover> next_;
+  std::optional<Start> next_;
   /// Our input broke here, so the leader may count the frames after it differently.
   Intake::Serial broke_at_ = 0;
-  /// Those that our input has yet to reach, and the last that came.
-  std::deque<Landmark> landmarks_;
-  std::optional<FrameNumber> last_landmark_;
-  Intake::Serial searched_until_ = 0;
   /// With another encoder, none is ever found.
   bool has_found_landmark_ = false;
   FrameNumber signed_until_ = 0;

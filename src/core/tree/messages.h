@@ -24,6 +24,9 @@ enum class TreeMessage : std::uint8_t {
   kDown,
 };
 
+/// The largest kShow. It is routed without a certificate, and an Offer holds as much and more.
+inline constexpr size_t kShownEpochBytes = kSafeMessageBytes - 170;
+
 /// The most servers from the source to a relay, both counted.
 inline constexpr size_t kMaxDepth = 8;
 

@@ -57,8 +57,8 @@ void Routes::send_to_source(LocalTime now, ByteView message) {
   const std::optional<NodeId> next = parent();
   if (sealer == nullptr || !next) return;
   UpHead head{.seal = sealer->seal(Direction::kToSource, feed_now(now), message)};
-  if (answered_.first != context_.feed.signed_epoch().epoch() ||
-      now > answered_.second + kSurelyKnown) {
+  if (!proves_itself(message) && (answered_.first != context_.feed.signed_epoch().epoch() ||
+                                  now > answered_.second + kSurelyKnown)) {
     head.certificate = context_.links.credentials().certificate;
   }
   context_.links.send(now, *next, encode_message(TreeMessage::kUp, head), message);
@@ -104,8 +104,10 @@ void Routes::handle_up(LocalTime now, const Peer& from, ByteView body) {
   if (!read) return;
   UpHead& head = *read;
   const bool is_edge = from.role() == Role::kEdge;
-  if (message.empty() || message.size() > kRoutedMessageBytes || !context_.is_server() ||
-      head.way.size() >= (is_edge ? 1 : kLongestWay)) {
+  if (message.empty() ||
+      message.size() >
+          (proves_itself(message) && !head.certificate ? kShownEpochBytes : kRoutedMessageBytes) ||
+      !context_.is_server() || head.way.size() >= (is_edge ? 1 : kLongestWay)) {
     return;
   }
   const Allowance fresh{is_edge ? RateLimit(10ms, 100) : RateLimit(100us, 2000)};

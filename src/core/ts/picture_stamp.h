@@ -3,7 +3,9 @@
 // Pictures come from an encoder in bursts and reach two sources at different moments, but their
 // decoding time stamps rise evenly and are the same everywhere. So those are what counts them.
 
+#include <algorithm>
 #include <optional>
+#include <vector>
 
 #include "core/ts/packet.h"
 
@@ -34,6 +36,24 @@ inline Stamped stamped(ByteView bytes, bool is_keyframe) {
 
 /// For anything with a frame's `bytes` and `traits`.
 Stamped stamped(const auto& frame) { return stamped(frame.bytes, frame.traits.keyframe); }
+
+/// Tables and padding alone are the same bytes from any encoder of one make, and at many places
+/// in one stream.
+inline bool has_content(ByteView frame) {
+  std::vector<Pid> tables;
+  for (; frame.size() >= kPacketBytes; frame = frame.subspan(kPacketBytes)) {
+    const Packet packet(frame);
+    if (packet.pid() == kNullPid || !packet.has_payload()) continue;
+    // A long table goes on in packets that start nothing.
+    if (packet.scrambled() ||
+        (packet.starts_unit() ? text_of(packet.payload()).starts_with(std::string_view("\0\0\1", 3))
+                              : std::ranges::find(tables, packet.pid()) == tables.end())) {
+      return true;
+    }
+    tables.push_back(packet.pid());
+  }
+  return false;
+}
 
 /// Names a frame whichever muxer has packed it: by its picture's PES packet, stamps and all, with
 /// no regard to counters, PCRs or the other tracks. A frame without a picture goes by its bytes.

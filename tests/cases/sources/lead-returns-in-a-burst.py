@@ -3,7 +3,7 @@
 after that input is back, the standby is killed, and the first source, whose input is 2 s ahead, takes over.
 With `pause` the first source is stopped for those 4 s instead.
 
-Right outcome (docs/redundancy.md): no picture is lost, and frames leave 4% faster until the difference is gone.
+Right outcome (docs/redundancy.md): no picture is lost, and frames keep their pace.
 Control: the first source is killed and restarted in those 4 s, so that it has no memory of having led."""
 import bisect, signal, sys, time
 

@@ -1,0 +1,40 @@
+# Takeovers on the ledger, and one line of time
+
+Figures are simulated unless they say otherwise. *Lagging worlds* are `worlds splits --seeds 8100001-8100080 --input-dropouts --input-lag --recurring-content --new-routes`.
+
+## The problem
+
+A source had three judges of whether its input was the feed's stream (the shadow, the landmarks and the stamps in a handover), and the edge a fourth. Each went by the pictures' DTS somewhere, so a scrambled
+feed stepped back at a takeover. A frame's number was its name, its order and the count of lost pictures, so two epochs that counted differently logged false gaps. And a standby went by its own
+times as soon as its input was 200 ms from the feed, so 43 of the 80 lagging worlds played apart in a split.
+
+## What was built
+
+- **The seal has the run and the frame before.** `previous` is a function of the source's input alone, not of the epoch, so a source that never saw the other's frames still joins on without a keyframe.
+- **The edge** (`feed/frame_order`) compares positions within a run, and places an epoch by a picture that it has played. One function bounds the pictures between two epochs. The numbers stand if they are within those bounds.
+- **The source** (`source/placement`, `source/start`) keeps a ledger of the feed and one of its input, and asks `join`. A leader that cannot start yet opens its epoch, stands at the last picture, and asks again with each frame.
+  That replaced three ways of waiting in the publisher.
+- **One line of time** (`source/line_of_time`).
+
+## Options for gaining time back
+
+| rule | result |
+| --- | --- |
+| 4% at once, as before | `skew_in_split` in 43 of the lagging worlds |
+| 4% under a signed plan that the follower carries on | Weighed on paper. A split just after the plan is signed leaves the follower without it, and the two sides then part by all of it. A throwaway trial had early frames in 2 worlds |
+| 1%, only while the other source answers | `skew_in_split` in 24, all beyond the slack. Spares left 8.2 and 8.3 ms early in 8100051 and 8100057: a source that goes back a second for a lost frame uses the line as it is now |
+| **0.5%, the same** | Kept. No plan is signed, and the follower extrapolates nothing |
+
+The price is that a second of delay takes over three minutes to gain, and is never gained while the other source is silent and unrevoked.
+
+## What we guessed wrong
+
+- That a leader could always move above another's numbers when they meet, since edges now drop copies by position. A source that keeps the feed's times goes back behind the old leader's newest number, so it
+  moved at nearly every takeover, and the jump cost HLS a part. Counts that fit their positions are left alone, as before.
+- That the beacon's landmark made the one in the epoch's start needless. A source that thaws hears only the newest beacon, and could not sign the epoch's first four frames.
+- That stamps could count a gap whenever they were within the ledger's memory. After a restart of all nodes, another encoder with the same first stamp left 275 numbers too few.
+- That a damaged frame's position could be trusted. A scrap bears the stamp of the picture before it.
+- That a second muxer could go back and sign the leader's last frames again, as the same muxer does. Its marks then met the old leader's, and HLS started afresh. It waits for the tip.
+- That the beacon's list of pictures would fit. A signed epoch came to 891 bytes, and a routed message holds 826. It needs no certificate beside it, so it now goes without one.
+
+The beacon lists one picture a second and not keyframes, so that two encoders are told apart within a second whatever their groups.

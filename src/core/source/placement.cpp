@@ -1,0 +1,335 @@
+#include "core/source/placement.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/marks/marks.h"
+#include "core/ts/picture_stamp.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kCompareInFullEvery = 100ms;
+/// A clock that slews moves by less in the time that a ledger holds.
+constexpr Duration kLeastClockStep = 100ms;
+/// One encoder's pictures stray by less from their usual lag. Further off is a loop's other round.
+constexpr Duration kMostStray = 1s;
+constexpr Duration kSampleEvery = 1s;
+
+std::uint32_t low_stamp(ts::Ticks stamp) {
+  return static_cast<std::uint32_t>(stamp / (ts::kTicksPerSecond / StreamTime::period::den));
+}
+
+/// The bytes of the frame's own picture, which every muxer has alike.
+size_t weight_of(ByteView frame) {
+  if (!ts::picture_stamp(frame)) return frame.size();
+  size_t bytes = 0;
+  ts::for_each_packet(frame, [&, pid = ts::Packet(frame).pid()](const ts::Packet& packet) {
+    if (packet.pid() == pid) bytes += packet.payload().size();
+  });
+  return bytes;
+}
+
+}  // namespace
+
+std::uint32_t hash_of_numbers(const Intake::Piece& piece) {
+  const Frame& frame = piece.numbered;
+  // The other marks may differ between sound sources, as a date does by its rounding.
+  const Marks marks = decode_body<Marks>(frame.marks).value_or(Marks{});
+  return short_digest(digest_of(
+      encode(frame.first_datagram, frame.first_packet, frame.stamp, marks.segment, marks.tag)));
+}
+
+void Placement::take_input() {
+  next_serial_ = std::max(next_serial_, intake_.begin_serial());
+  for (; intake_.holds(next_serial_) && intake_[next_serial_].ended; ++next_serial_) {
+    const Intake::Piece& piece = intake_[next_serial_];
+    if (piece.bytes.empty()) continue;
+    input_.add({.number = next_serial_,
+                .time = piece.capture,
+                .id = identify(piece.bytes, piece.traits),
+                .link = piece.follows_loss ? Ledger::Link::kAfterLoss : Ledger::Link::kFollows});
+    has_changed_ = true;
+  }
+}
+
+void Placement::add(const FramePtr& frame) {
+  if (frames_.contains(frame->number)) return;
+  keep(frame, std::nullopt);
+  enter(frame->epoch, frame->run,
+        {.number = frame->number,
+         .time = local(frame->capture),
+         .id = identify(frame->bytes, frame->traits)});
+}
+
+void Placement::add(const SignedEpoch& followed) {
+  const Beacon& beacon = followed.beacon.body;
+  const auto last = std::exchange(last_beacon_, {beacon.epoch, beacon.time});
+  if (last == last_beacon_) return;
+  // Spares for an epoch's first frames are needed most, and no later beacon tells where those are.
+  const std::optional<Landmark>& opening = followed.epoch_start.body.landmark;
+  if (last.first != beacon.epoch && opening && opening->capture > beacon.time - beacon.latency)
+    add(beacon.epoch, beacon.newest_run, *opening);
+  if (beacon.landmark) add(beacon.epoch, beacon.newest_run, *beacon.landmark);
+  if (beacon.newest_run != run_) return;
+  samples_ = beacon.samples;
+  // Its source has seen that our encoder is another, which our own input may be too late to show.
+  if (beacon.unlike && beacon.unlike == own_run_ && !joint_.pair) joint_.is_told_apart = true;
+}
+
+void Placement::add(Epoch epoch, RunId run, const Landmark& landmark) {
+  if (feed_.find(landmark.number) == nullptr || run != run_) {
+    enter(epoch, run,
+          {.number = landmark.number,
+           .time = local(landmark.capture),
+           .id = {.head = landmark.head,
+                  .picture = landmark.picture,
+                  .bytes = landmark.bytes,
+                  .stamp = landmark.stamp,
+                  .keyframe = landmark.keyframe,
+                  .whole = true}});
+  }
+  if (!landmark.numbers_hash ||
+      (!landmarks_.empty() && landmarks_.back().number >= landmark.number))
+    return;
+  landmarks_.push_back(landmark);
+  while (landmarks_.front().capture < landmark.capture - Ledger::kMemory) landmarks_.pop_front();
+  has_changed_ = true;
+}
+
+void Placement::add_own(const Frame& frame, Intake::Serial serial) {
+  keep(std::make_shared<const Frame>(frame), serial);
+  admit(frame, serial);
+}
+
+void Placement::admit(const Frame& frame, Intake::Serial serial) {
+  const Ledger::Entry* own = input_.find(serial);
+  if (own == nullptr) return;
+  enter(frame.epoch, frame.run,
+        {.number = frame.number, .time = local(frame.capture), .id = own->id});
+  joint_.note_admitted(frame.number, serial, own->time - local(frame.capture));
+  own_run_ = frame.run;
+}
+
+void Placement::keep(const FramePtr& frame, std::optional<Intake::Serial> twin) {
+  frames_[frame->number] = {frame, twin};
+  while (frames_.begin()->second.frame->deadline() < frame->capture) frames_.erase(frames_.begin());
+}
+
+void Placement::enter(Epoch epoch, RunId run, const Ledger::Picture& picture) {
+  const Ledger::Entry* tip = feed_.entries().empty() ? nullptr : &feed_.entries().back();
+  if (tip != nullptr && picture.number <= tip->number) {
+    // It may have come late, from before the ledger was begun again.
+    if (run != run_ || (epoch < epoch_ && picture.number < feed_.entries().front().number)) return;
+  } else {
+    // A source that has moved above another's numbers may be bringing the same pictures again.
+    const bool goes_back = tip != nullptr && epoch > epoch_ && tip->id.stamp && picture.id.stamp &&
+                           ts::ticks_between(*tip->id.stamp, *picture.id.stamp) <= 0;
+    if (run != run_) joint_ = {};
+    if (run != run_ || goes_back) restart_ledger();
+    epoch_ = epoch;
+    run_ = run;
+  }
+  feed_.add(picture);
+  has_changed_ = true;
+}
+
+void Placement::restart_ledger() {
+  feed_ = {};
+  joint_.pair.reset();
+  landmarks_.clear();
+  samples_.clear();
+}
+
+void Placement::forget_from(FrameNumber first) {
+  frames_.erase(frames_.lower_bound(first), frames_.end());
+  feed_.forget_from(first);
+  if (joint_.pair && joint_.pair->feed >= first) joint_.pair.reset();
+  landmarks_.clear();
+  losses_.clear();
+  has_changed_ = true;
+}
+
+void Placement::forget() {
+  frames_.clear();
+  joint_ = {};
+  restart_ledger();
+}
+
+void Placement::follow_clock(FeedTime input_zero) {
+  const Duration step = input_zero - zero_;
+  if (std::chrono::abs(step) < kLeastClockStep) return;
+  zero_ = input_zero;
+  const Ledger before = std::exchange(feed_, {});
+  for (Ledger::Picture picture : before.entries()) {
+    picture.time -= step;
+    feed_.add(picture);
+  }
+  joint_.pair.reset();
+  has_changed_ = true;
+}
+
+std::vector<Placement::Sighting> Placement::compare(LocalTime now, FeedTime input_zero,
+                                                    bool at_once) {
+  follow_clock(input_zero);
+  if (!has_changed_ || (!at_once && !is_placed() && now < compared_at_ + kCompareInFullEvery))
+    return {};
+  has_changed_ = false;
+  compared_at_ = now;
+  losses_.clear();
+  if (!joint_.pair && std::ranges::any_of(samples_, std::bind_front(&Placement::contradicts, this)))
+    joint_.is_told_apart = true;
+  joint_ = join(feed_, input_, joint_);
+  if (!is_placed()) {
+    const bool is_other = joint_.verdict == Joint::Verdict::kCut && !joint_.may_be_ahead;
+    if (joint_.is_told_apart || (is_other && !feed_.entries().empty()))
+      relation_ = Relation::kOther;
+    return {};
+  }
+
+  own_run_ = run_;
+  const FrameNumber reached = joint_.pair->feed;
+  for (auto& [number, kept] : frames_) {
+    if (number > reached) break;
+    if (const Ledger::Entry* twin = kept.twin ? nullptr : pair_up(number)) kept.twin = twin->number;
+  }
+  find_losses();
+  std::vector<Sighting> found;
+  for (; !landmarks_.empty() && landmarks_.front().number <= reached; landmarks_.pop_front()) {
+    if (const Ledger::Entry* twin = pair_up(landmarks_.front().number))
+      found.push_back({landmarks_.front(), twin->number, twin->time});
+  }
+  return found;
+}
+
+const Ledger::Entry* Placement::pair_up(FrameNumber number) {
+  const Ledger::Entry* entry = feed_.find(number);
+  const Ledger::Entry* twin = entry != nullptr ? find_twin(*entry) : nullptr;
+  if (twin != nullptr)
+    relation_ = joint_.is_remuxed ? Relation::kSamePictures : Relation::kSameBytes;
+  return twin;
+}
+
+const Ledger::Entry* Placement::find_twin(const Ledger::Entry& entry) const {
+  const auto is_same = [&](const Ledger::Entry& own) {
+    return own.id.bytes == entry.id.bytes ||
+           (own.id.picture == entry.id.picture && own.id.whole && entry.id.whole);
+  };
+  const EqualPair& pair = joint_.pair.value();
+  // Tables and padding recur, so they are found only by counting.
+  const Ledger::Entry* twin = input_.find(pair.copy - (pair.feed - entry.number));
+  if (twin != nullptr && is_same(*twin)) return twin;
+  twin = nullptr;
+  Duration least = Ledger::kMemory;
+  input_.for_each_with(entry.id.head, [&](const Ledger::Entry& own) {
+    const Duration stray = std::chrono::abs(own.time - entry.time - pair.lag);
+    if (own.number <= pair.copy && stray < least && is_same(own) &&
+        (stray < kMostStray || !own.recurs))
+      std::tie(twin, least) = std::pair(&own, stray);
+  });
+  return twin;
+}
+
+bool Placement::contradicts(const PictureSample& sample) const {
+  const Ledger::Entries& own = input_.entries();
+  for (auto at = own.rbegin(); at != own.rend() && !at->is_seam; ++at) {
+    const Ledger::Entry& before = at[1];
+    if (!at->id.stamp || !before.id.stamp) continue;
+    const StreamTime past = stamps_apart(sample.stamp, low_stamp(*at->id.stamp));
+    if (past < 0s) return false;
+    if (past == 0s)
+      return at->id.whole && static_cast<std::uint32_t>(at->id.picture) != sample.picture;
+    if (stamps_apart(low_stamp(*before.id.stamp), sample.stamp) > 0s)
+      return at->hole == 0s && at->id.whole && before.id.whole && before.step;
+  }
+  return false;
+}
+
+std::optional<FeedTime> Placement::feeds_zero() const {
+  return is_placed() ? std::optional(zero_ - joint_.pair->lag) : std::nullopt;
+}
+
+const Frame* Placement::whole_before(FrameNumber number) const {
+  for (auto place = frames_.lower_bound(number); place != frames_.begin();) {
+    if (!(--place)->second.frame->traits.damaged) return place->second.frame.get();
+  }
+  return nullptr;
+}
+
+bool Placement::holds_more_between(Frames::const_iterator first,
+                                   Frames::const_iterator last) const {
+  const Intake::Serial begin = *first->second.twin;
+  const Intake::Serial end = *last->second.twin;
+  if (end <= begin + 1 || !intake_.holds(begin)) return false;
+  size_t ours = 0;
+  bool are_ours_whole = true;
+  for (Intake::Serial serial = begin + 1; serial < end; ++serial) {
+    if (intake_[serial].traits.damaged) return false;
+    are_ours_whole &= !intake_[serial].traits.incomplete;
+    ours += weight_of(intake_[serial].bytes);
+  }
+  if (last->second.frame->traits.lost_before > 0) return true;
+  size_t theirs = 0;
+  FrameNumber next = first->first + 1;
+  for (auto entry = std::next(first); entry != last; ++entry, ++next) {
+    const Frame& frame = *entry->second.frame;
+    if (frame.traits.damaged || (frame.traits.incomplete && are_ours_whole)) return true;
+    theirs += weight_of(frame.bytes);
+  }
+  // A loss need not show in the stream, but it always leaves fewer bytes.
+  return next == last->first && theirs < ours;
+}
+
+void Placement::find_losses() {
+  auto previous = frames_.cend();
+  for (auto entry = frames_.cbegin(); entry != frames_.end(); ++entry) {
+    const Frame& frame = *entry->second.frame;
+    if (!entry->second.twin || frame.traits.damaged) continue;
+    if (previous != frames_.end() && holds_more_between(previous, entry))
+      losses_.emplace_back(previous->first, entry->first);
+    // Our own frames may be what the other source has put right.
+    previous = frame.bytes.empty() ? frames_.end() : entry;
+  }
+}
+
+Placement::Frames::const_iterator Placement::before_loss(Epoch epoch, FeedTime due_after) const {
+  for (const auto& [first, last] : losses_) {
+    const auto after = frames_.find(last);
+    if (after != frames_.end() && after->second.frame->epoch == epoch &&
+        after->second.frame->deadline() > due_after)
+      return frames_.find(first);
+  }
+  return frames_.end();
+}
+
+std::optional<Landmark> Placement::landmark_before(FrameNumber end) const {
+  for (auto entry = feed_.from(end); entry != feed_.entries().begin();) {
+    const PictureId& id = (--entry)->id;
+    if (!id.whole || !id.has_content) continue;
+    return Landmark{.number = entry->number,
+                    .capture = capture_of(*entry),
+                    .head = id.head,
+                    .picture = id.picture,
+                    .bytes = id.bytes,
+                    .stamp = id.stamp,
+                    .keyframe = id.keyframe};
+  }
+  return std::nullopt;
+}
+
+std::vector<PictureSample> Placement::samples() const {
+  std::vector<PictureSample> samples;
+  if (feed_.entries().empty()) return samples;
+  // The newest is the beacon's landmark.
+  LocalTime taken = feed_.entries().back().time;
+  for (const Ledger::Entry& entry : std::views::reverse(feed_.entries())) {
+    if (entry.id.whole && entry.id.stamp && entry.time + kSampleEvery <= taken) {
+      samples.push_back({low_stamp(*entry.id.stamp), static_cast<std::uint32_t>(entry.id.picture)});
+      taken = entry.time;
+    }
+    if (entry.is_seam || entry.time < feed_.entries().back().time - Ledger::kMostLag) break;
+  }
+  return samples;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,252 @@
+#include "core/source/start.h"
+
+#include "core/ts/picture_stamp.h"
+
+namespace lockstep {
+namespace {
+
+/// A frame nearer its deadline than this would only hold up the ones after it.
+constexpr Duration kLeastTimeLeft = 350ms;
+/// A transport that connects again brings no more. If a source's own stamps are further back after
+/// its restart, the encoder has restarted too.
+constexpr Duration kLongestBacklog = 3s;
+
+using Place = Placement::Frames::const_iterator;
+
+FrameNumber frames_by_time(Duration span, float frames_per_second) {
+  return std::max(std::llround(to_seconds(span) * frames_per_second) - 1, 0LL);
+}
+
+Reached reached_at(const Frame& frame, bool had_input) {
+  return {frame.number + 1, frame.capture, frame, ts::stamped(frame).stamp, had_input};
+}
+
+class Finder {
+ public:
+  Finder(const Intake& intake, const Placement& placement, const Legacy& legacy, FeedTime now,
+         FeedTime input_zero)
+      : intake_(intake),
+        placement_(placement),
+        frames_(placement.frames()),
+        legacy_(legacy),
+        last_(legacy.beacon),
+        now_(now),
+        input_zero_(input_zero),
+        reached_(reached_by(placement, last_)) {}
+
+  /// Counts on from the last equal picture before anything that edges may lack and could still use.
+  [[nodiscard]] std::optional<Start> count_on() const {
+    const auto anchor = find_anchor();
+    const EqualPair& pair = placement_.joint().pair.value();
+    Start start{.first_serial = pair.copy + 1, .first_number = pair.feed + 1};
+    if (anchor != frames_.end()) {
+      start = {.first_serial = *anchor->second.twin + 1,
+               .first_number = anchor->first + 1,
+               .previous = *anchor->second.frame};
+    } else if (const Ledger::Entry* entry = placement_.feed().find(pair.feed)) {
+      start.previous = {.capture = placement_.capture_of(*entry), .run = reached_.newest.run};
+    }
+    start.counts_on = true;
+    if (!intake_.holds(start.first_serial - 1)) return std::nullopt;
+    // Counting on across a hole would give later pictures the numbers that edges have played.
+    // Starting afresh helps only if it starts beyond the hole.
+    const std::optional<Intake::Serial> hole = find_hole(start.first_serial - 1);
+    if (hole && *hole <= first_to_send(0, reached_)) return std::nullopt;
+    return start;
+  }
+
+  [[nodiscard]] std::optional<Start> go_past_tip() const {
+    using enum Joint::Verdict;
+    const Joint& joint = placement_.joint();
+    const bool is_placed = placement_.is_placed();
+    const bool needs_no_ledger =
+        placement_.feed().entries().empty() ||
+        (legacy_.is_own && !is_placed &&
+         lead_of_stamps(intake_, last_, input_zero_).value_or(-kForever) < -kLongestBacklog);
+    if (joint.verdict == kWait && !needs_no_ledger) return std::nullopt;
+
+    const bool is_cut = !is_placed && !legacy_.is_own;
+    const Reached reached = is_cut ? last_of_use() : reached_;
+    const Intake::Serial first = joint.verdict == kNext && intake_.holds(joint.first)
+                                     ? joint.first
+                                     : first_to_send(needs_no_ledger ? 0 : joint.first, reached);
+    if (!intake_.holds(first) || intake_[first].bytes.empty()) return std::nullopt;
+    Start start{.first_serial = first,
+                .first_number = reached.next_number,
+                .is_cut = is_cut,
+                .discontinuity = joint.verdict != kNext || first != joint.first,
+                .previous = reached.newest};
+    if (!start.discontinuity) return start;
+
+    // Numbers are left for the pictures that nobody carried, so that edges account for them. If the
+    // last source had no input, the encoder may have paused, so only what we have seen counts.
+    start.counts_skip = true;
+    const FeedTime by_feed =
+        placement_.feeds_zero().value_or(input_zero_) + intake_[first].capture.time_since_epoch();
+    const FrameNumber by_time =
+        reached.had_input ? frames_by_time(by_feed - reached.until, last_.frames_per_second)
+        : is_cut          ? 0
+                          : frames_passed_over(first);
+    const std::optional<FrameNumber> by_stamps = frames_by_stamps(first, reached);
+    if (is_cut && by_stamps > by_time)
+      start.leap = std::min<FrameNumber>(*by_stamps - by_time, UINT16_MAX);
+    start.first_number += by_stamps.value_or(by_time) - start.leap;
+    // Another encoder's frames fall between the old ones, and every edge is to log the cut.
+    if (is_cut && !by_stamps) ++start.first_number;
+    return start;
+  }
+
+ private:
+  [[nodiscard]] FeedTime capture_of(Intake::Serial serial) const {
+    return input_zero_ + intake_[serial].capture.time_since_epoch();
+  }
+
+  [[nodiscard]] Place find_anchor() const {
+    const FeedTime due_after = worth_going_back_after(now_, last_);
+    auto anchor = placement_.before_loss(last_.epoch, due_after);
+    for (auto place = frames_.end(); anchor == frames_.end() && place != frames_.begin();) {
+      const Frame& frame = *(--place)->second.frame;
+      if (frame.run != reached_.newest.run) break;
+      if (place->second.twin && !frame.traits.damaged) anchor = place;
+    }
+    if (anchor == frames_.end()) return anchor;
+
+    bool has_hole = false;
+    for (auto place = anchor; place != frames_.begin();) {
+      const auto& later = *place--;
+      has_hole |= later.first != place->first + 1 && later.second.frame->deadline() > due_after;
+      if (!place->second.twin) continue;
+      if (*place->second.twin - place->first != *anchor->second.twin - anchor->first) break;
+      if (std::exchange(has_hole, false)) anchor = place;
+    }
+    return anchor;
+  }
+
+  /// The first frame after `serial` that follows a hole whose pictures the intake could not count.
+  /// The last source may have had them. A pause with no sign of loss is the encoder's.
+  [[nodiscard]] std::optional<Intake::Serial> find_hole(Intake::Serial serial) const {
+    for (; intake_.holds(serial + 1); ++serial) {
+      const Intake::Piece& after = intake_[serial + 1];
+      const Duration step = after.capture - intake_[serial].capture;
+      const bool is_broken =
+          after.follows_loss || after.traits.damaged || after.traits.discontinuity;
+      if (is_broken && to_seconds(step) * last_.frames_per_second > 1.5) return serial + 1;
+    }
+    return std::nullopt;
+  }
+
+  /// What a failing leader has numbered beyond a hole is of no use to decoders, if a cut follows.
+  [[nodiscard]] Reached last_of_use() const {
+    for (const auto& [number, entry] : frames_) {
+      const auto next = frames_.upper_bound(number);
+      const bool is_past = next != frames_.end() && next->second.frame->deadline() < now_;
+      if (entry.frame->epoch == last_.epoch && !is_past && number + 1 < last_.next_frame &&
+          !frames_.contains(number + 1) && now_ < entry.frame->deadline()) {
+        return reached_at(*entry.frame, reached_.had_input);
+      }
+    }
+    return reached_;
+  }
+
+  /// From `first` on, a frame that is later than the last source's and that there is time to send.
+  /// One that has come since the takeover is sent however little time it has.
+  [[nodiscard]] Intake::Serial first_to_send(Intake::Serial first, const Reached& reached) const {
+    const FeedTime earliest = now_ - last_.latency + kLeastTimeLeft;
+    // The ledger vouches that a placed input's frame is new, whatever its time.
+    const bool is_new = placement_.is_placed() && first > 0;
+    for (first = std::max(first, intake_.begin_serial()); intake_.holds(first); ++first) {
+      if (intake_[first].bytes.empty() && intake_[first].ended) continue;
+      if ((is_new || capture_of(first) >= reached.until + kSameMoment) &&
+          (capture_of(first) >= earliest || intake_[first].capture >= legacy_.taken_at))
+        break;
+    }
+    return first;
+  }
+
+  /// How many frames lie between the last numbered one and our frame `first`, if stamps can tell.
+  [[nodiscard]] std::optional<FrameNumber> frames_by_stamps(Intake::Serial first,
+                                                            const Reached& reached) const {
+    std::optional<ts::Ticks> period = intake_.picture_period();
+    if (!period && last_.frames_per_second > 1)
+      period = std::llround(ts::kTicksPerSecond / last_.frames_per_second);
+    if (!period || !reached.stamp || reached.until != reached.newest.capture ||
+        placement_.joint().is_told_apart)
+      return std::nullopt;
+    for (Intake::Serial serial = intake_.begin_serial(); intake_.holds(serial); ++serial) {
+      if (intake_[serial].traits.discontinuity && capture_of(serial) >= reached.until) break;
+      const std::optional<ts::Ticks> stamp = ts::picture_stamp(intake_[serial].bytes);
+      if (serial < first || !stamp) continue;
+      const ts::Ticks step = ts::ticks_between(*reached.stamp, *stamp);
+      const Duration ahead = ts::to_duration(step) - (capture_of(serial) - reached.until);
+      const std::int64_t frames =
+          ts::pictures_between(step, *period) - static_cast<std::int64_t>(serial - first);
+      // Stamps that lag may be a restarted encoder's, and must not leave too few numbers.
+      const bool is_known_to_lag = placement_.is_placed() || last_.unseen_since == reached.until;
+      if (frames < 0 || ahead > Ledger::kMemory ||
+          -ahead > (is_known_to_lag ? Ledger::kMemory : 1s))
+        break;
+      return frames;
+    }
+    return std::nullopt;
+  }
+
+  /// How many pictures our own input has had after the last numbered one, and before `first`.
+  [[nodiscard]] FrameNumber frames_passed_over(Intake::Serial first) const {
+    FrameNumber count = 0;
+    for (Intake::Serial serial = intake_.begin_serial(); serial < first; ++serial) {
+      const std::optional<ts::Ticks> stamp = ts::stamped(intake_[serial]).stamp;
+      if (capture_of(serial) >= reached_.newest.capture && stamp && reached_.stamp &&
+          ts::ticks_between(*reached_.stamp, *stamp) > 0)
+        ++count;
+    }
+    return count;
+  }
+
+  const Intake& intake_;
+  const Placement& placement_;
+  const Placement::Frames& frames_;
+  const Legacy& legacy_;
+  const Beacon& last_;
+  FeedTime now_;
+  FeedTime input_zero_;
+  Reached reached_;
+};
+
+}  // namespace
+
+Reached reached_by(const Placement& placement, const Beacon& last) {
+  const bool had_input = last.input == InputState::kReceiving || last.unseen_since;
+  const auto newest = placement.frames().rbegin();
+  if (newest != placement.frames().rend() && newest->first >= last.next_frame)
+    return reached_at(*newest->second.frame, had_input);
+  // Just after a takeover, a source's newest frame is well behind its beacon.
+  const FeedTime until =
+      last.newest_capture > last.time - last.latency ? last.newest_capture : last.time;
+  return {last.next_frame, last.unseen_since.value_or(until), last.newest_frame(),
+          newest_stamp(last), had_input};
+}
+
+void leave_numbers_until(FeedTime now, const Placement& placement, Beacon& last) {
+  const Reached reached = reached_by(placement, last);
+  last.time = now;
+  if (!reached.had_input) return;
+  last.next_frame =
+      reached.next_number + frames_by_time(now - reached.until, last.frames_per_second);
+  last.note_newest(reached.newest);
+  last.unseen_since = now;
+}
+
+std::optional<Start> find_start(const Intake& intake, const Placement& placement,
+                                const Legacy& legacy, FeedTime now, FeedTime input_zero,
+                                bool keeps_times) {
+  const Finder finder(intake, placement, legacy, now, input_zero);
+  // Another muxer's bytes must not go out under names that the last source has used.
+  const Joint& joint = placement.joint();
+  if (keeps_times && placement.is_placed() &&
+      !(joint.is_remuxed && joint.verdict == Joint::Verdict::kWait)) {
+    if (std::optional<Start> start = finder.count_on()) return start;
+  }
+  return finder.go_past_tip();
+}
+
+}  // namespace lockstep

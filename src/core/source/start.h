@@ -1,0 +1,70 @@
+#pragma once
+
+// Where a new leader goes on in its input. It cannot ask the last one, so it asks the ledger
+// (placement.h), and does so again with each new frame for as long as the answer is to wait.
+//
+// A placed input counts on from an equal picture, and edges see nothing. Any other starts with what
+// there is still time to send, and leaves numbers for the pictures in between.
+
+#include "core/source/line_of_time.h"
+
+namespace lockstep {
+
+/// The next frame that a source is to sign, and how it joins on to what came before.
+struct Start {
+  Intake::Serial first_serial = 0;
+  FrameNumber first_number = 0;
+  /// It goes straight on from the frame before, with the same count and the same line of time.
+  bool counts_on = false;
+  /// The input may not be the feed's stream, so a new run begins at its next keyframe.
+  bool is_cut = false;
+  bool discontinuity = false;
+  /// Whether `first_number` allows for any pictures that the stamps skip just before that frame.
+  bool counts_skip = false;
+  /// At a cut, so many more pictures lie between the two stamps than between the two times. They
+  /// were skipped if this is the same encoder on a faster path.
+  std::uint16_t leap = 0;
+  /// The frame before; at least its capture time and run are known.
+  Frame previous;
+};
+
+/// What a new leader goes on from.
+struct Legacy {
+  Beacon beacon;
+  /// This source made those frames itself, before a restart, so its input is their stream.
+  bool is_own = false;
+  /// Feed time has run on since then, so the beacon's times compare with ours.
+  bool has_times = false;
+  LocalTime taken_at{};
+};
+
+/// Where the last source is known to have got to. An epoch stands there until it has a Start.
+struct Reached {
+  FrameNumber next_number = 0;
+  /// Numbers have been given to the pictures until then.
+  FeedTime until{};
+  Frame newest;
+  std::optional<ts::Ticks> stamp;
+  /// It had input to the end, so the encoder may be running on unseen.
+  bool had_input = false;
+};
+Reached reached_by(const Placement& placement, const Beacon& last);
+/// For a source that takes over without input. What the encoder has made until `now` is lost, even
+/// if a break follows, or no input ever comes.
+void leave_numbers_until(FeedTime now, const Placement& placement, Beacon& last);
+
+/// Going back for a frame means sending all after it again. For one that is due sooner than this,
+/// that would cost more frames than it saved.
+inline FeedTime worth_going_back_after(FeedTime now, const Beacon& last) {
+  return now + (Duration(last.latency) / 2);
+}
+
+/// Nothing if the input has no frame yet that may go on air. `input_zero` is the capture time that
+/// the new epoch would give to a frame that we took at LocalTime{}, and `keeps_times` says that
+/// this is the feed's own line, so that frames which the last source has signed may be signed
+/// again.
+std::optional<Start> find_start(const Intake& intake, const Placement& placement,
+                                const Legacy& legacy, FeedTime now, FeedTime input_zero,
+                                bool keeps_times);
+
+}  // namespace lockstep
