@@ -75,6 +75,11 @@ A short audit (`--edges 6 --mbps 4 --seconds 80`) ran on each rig, at a load of 
 both the same refused `withdraw`. No whole audit was run on the new rig. `bench/reboots.py edges --rounds 1` gave returns of 1.43, 1.56 and
 2.06 s before, and 1.48, 1.55 and 2.11 s after.
 
+One more audit on the new rig, over IPv6, had twelve edges, a feed of 1 Mbps, and the faults that use the carrier and the shim: NAT
+rebinding, thin uplinks, dropped large packets, lost lines and date steps. It missed none of 138,967 frames owed. It reported that
+`withdraw` again, and that a revoked edge was still sent up to about 13 kB a second. The old rig reports the latter too at 1 Mbps, since
+the limit is a twentieth of the feed.
+
 Three things are slightly different. `control` now counts wherever it stands among the arguments. A case with a shaped feed now fails if a
 node had exited before the script killed it, as all others did. And the carrier drops a packet that does not bear its line's address, in
 the audit too.
