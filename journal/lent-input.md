@@ -94,3 +94,7 @@ Two muxers of one encoder can have the same packets of each picture, so each was
 other's sound or tables, and they played twice. A loan now needs a proven hole. A transport's count or a counter proves one at once, and a silence does when it
 has lasted the whole wait. After a mere pause, the loan must hold packets of a picture before the one that our input goes on with, which keeps the mend for
 losses of 16 packets. What is given up is sound that raw UDP loses in a pause with no video.
+
+The new worlds then found one more (`splits --two-muxers`, seeds 4 and 12, simulated). A sender reconnected through another muxer while a loan stood in for it. None of its
+packets were among those of the loan, which was taken for proof that they came later, so up to 13 pictures played twice. That proof holds only for one muxer. After a new sender
+the output now goes on from the first picture that the loan has not had, by its bytes, its stamp or its time of arrival.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "core/base/frame.h"
 #include "core/ts/picture_stamp.h"
 
 namespace lockstep {
@@ -69,7 +70,7 @@ bool is_among(const PacketLog& passed, const PacketLog::Entry& anchor) {
     if (other.bytes == anchor.bytes) return true;
     const std::optional<ts::Ticks> others = stamp_of(other);
     if (!stamp || !others) continue;
-    if (has_earlier && ts::ticks_between(*stamp, *others) > 0) return true;
+    if (*stamp == *others || (has_earlier && ts::ticks_between(*stamp, *others) > 0)) return true;
     has_earlier |= ts::ticks_between(*others, *stamp) > 0;
   }
   return false;
@@ -148,6 +149,17 @@ std::optional<Serial> first_new_picture(const PacketLog& copy, const PacketLog& 
     if (copy[serial].is_anchor && !is_among(passed, copy[serial])) return serial;
   }
   return std::nullopt;
+}
+
+std::optional<Serial> first_picture_since(const PacketLog& copy, const PacketLog& passed,
+                                          Serial from) {
+  Serial last = passed.end();
+  while (last > passed.begin() && !passed[last - 1].is_anchor) --last;
+  if (last > passed.begin()) {
+    const LocalTime since = passed[last - 1].arrived + kSameMoment;
+    while (from < copy.end() && copy[from].arrived < since) ++from;
+  }
+  return first_new_picture(copy, passed, from);
 }
 
 bool comes_first(const PacketLog& copy, Serial next, const PacketLog& other, Serial other_next) {

@@ -254,6 +254,36 @@ TEST_P(InputLoansTest, APauseIsNoHoleForAnotherMuxersPackets) {
   EXPECT_EQ(one.splicer.mended_at(), kLongAgo);
 }
 
+TEST_P(InputLoansTest, ASenderThatReconnectsWithAnotherMuxerRepeatsNothingOfALoan) {
+  constexpr Duration kFrameTime = 20ms;
+  constexpr ts::Ticks kFrameTicks = ts::kTicksPerSecond / 50;
+  const std::vector<Bytes> before = ts::TestStream({.frame_ticks = kFrameTicks}).frames(200);
+  const std::vector<Bytes> after =
+      ts::TestStream({.pcr_pid = 0x30, .frame_ticks = kFrameTicks}).frames(200);
+  Splicer& splicer = one.splicer;
+  const auto time_of = [&](int frame) { return one.starts_at + (frame * kFrameTime); };
+  const int lenders_lead = GetParam() ? 5 : 0;
+  splicer.set_patience(time_of(0), 230ms);
+  for (int frame = 0, lent = 0, own = 0; frame < 190; ++frame) {
+    for (; lent <= frame + lenders_lead; ++lent)
+      splicer.borrowed().add_datagram(before[lent], time_of(lent), {}, {});
+    // The new sender is held until the old one has been silent for 300 ms.
+    for (; own <= frame && (frame < 100 || frame >= 115); ++own) {
+      if (own == 100) splicer.handle_restart(time_of(frame), {.under_way = true});
+      splicer.handle_bytes(time_of(frame), time_of(own), own < 100 ? before[own] : after[own]);
+    }
+    for (Duration later{}; later < kFrameTime; later += 1ms)
+      splicer.advance(time_of(frame) + later);
+  }
+  std::vector<ts::Ticks> stamps;
+  ts::for_each_packet(one.output, [&](const ts::Packet& packet) {
+    if (const auto start = ts::pes_start(packet); start && start->is_video())
+      stamps.push_back(start->dts.value());
+  });
+  EXPECT_EQ(stamps.size(), 190);
+  EXPECT_EQ(std::ranges::adjacent_find(stamps, std::greater_equal()), stamps.end());
+}
+
 TEST_P(InputLoansTest, ABacklogBehindAHoleIsNotHeldWhole) {
   Splicer& splicer = one.splicer;
   const LocalTime now = one.starts_at + (kDatagrams * kDatagramTime);

@@ -168,7 +168,10 @@ std::optional<Splicer::Leg> Splicer::next_leg(LocalTime now) const {
   const std::optional<CopyPlace>& theirs = borrowed_place_;
   const Duration overdue =
       has_own() ? now - own_[own_place_.next].arrived - patience_.value() : -kForever;
-  if (borrowed_start()) {
+  // The loan may never meet such a sender, so after the wait it only ends the picture at hand.
+  const bool has_ended = has_unplaced_sender() && overdue >= 0ms && borrowed_start() &&
+                         borrowed_[theirs->next].is_anchor;
+  if (!has_ended && borrowed_start()) {
     if (!has_proven_hole(now)) return leg_after_pause(overdue);
     if (!has_own() || goes_straight_on(borrowed_, *theirs)) return Leg::kBorrowed;
     // Both inputs have a break here, so the one that goes on sooner comes first. Counters fit by
@@ -211,8 +214,19 @@ std::optional<Splicer::Serial> Splicer::borrowed_start() const {
 }
 
 std::optional<Splicer::Serial> Splicer::own_start() const {
+  if (has_unplaced_sender()) return first_picture_since(own_, passed_, own_place_.next);
   const std::optional<Serial> first = first_ahead(own_, passed_, own_place_);
   return first ? first : first_new_picture(own_, passed_, own_place_.next);
+}
+
+bool Splicer::has_unplaced_sender() const {
+  return own_place_.lacked > 0 && has_own() && break_before(own_[own_place_.next]).new_sender;
+}
+
+const PacketLog::Entry* Splicer::own_picture() const {
+  if (!has_unplaced_sender()) return next_picture(own_, own_place_.next);
+  const std::optional<Serial> first = own_start();
+  return first ? &own_[*first] : nullptr;
 }
 
 Splicer::Evidence Splicer::weigh(const PacketLog& input, CopyPlace place, const PacketLog& rival,
@@ -269,8 +283,8 @@ void Splicer::pass_borrowed_run(LocalTime now) {
   Serial& next = theirs.next;
   LocalTime arrived = borrowed_arrival();
   // The loan may run on past our own packets that have no proven place, but not past a picture's.
-  const PacketLog::Entry* own_picture = next_picture(own_, own_place_.next);
-  const LocalTime latest = own_picture != nullptr ? own_picture->arrived : now;
+  const PacketLog::Entry* waiting = own_picture();
+  const LocalTime latest = waiting != nullptr ? waiting->arrived : now;
   // The framer looks for the weaker signs of a loss only if our own transport can hide one.
   const auto* gap = borrowed_[next].break_before;
   cross_break(now, borrowed_, theirs, borrowed_start().value(),
@@ -283,7 +297,8 @@ void Splicer::pass_borrowed_run(LocalTime now) {
                              own_.find_packet(entry) >= own_place_.next;
     if (next == borrowed_.end() || borrowed_[next].break_before != nullptr || has_met_own) break;
     arrived = borrowed_arrival();
-    if (own_picture == nullptr && arrived > now) break;
+    if (waiting == nullptr && arrived > now) break;
+    if (borrowed_[next].is_anchor && has_unplaced_sender()) break;
   }
   flush(now);
 }

@@ -107,8 +107,13 @@ class Splicer final : public InputSink {
   /// The other's input may be ahead of ours. Passed on at once, its frames would be captured early.
   /// Only a picture that waits in our own input shows that all before it is due.
   [[nodiscard]] bool is_borrowed_early(LocalTime now) const {
-    return borrowed_arrival() > now && next_picture(own_, own_place_.next) == nullptr;
+    return borrowed_arrival() > now && own_picture() == nullptr;
   }
+  /// The first in our own input that the output has yet to reach, or null.
+  [[nodiscard]] const PacketLog::Entry* own_picture() const;
+  /// Whether a new sender has come while a loan stood in for the last. It may be another muxer, so
+  /// bytes that the loan lacks do not show that it is further on.
+  [[nodiscard]] bool has_unplaced_sender() const;
   /// Both go on up to the next break, and the first begins by crossing one.
   void pass_own_run(LocalTime now);
   void pass_own_packets(LocalTime now);
