@@ -45,3 +45,9 @@ If the faster leg is back before a slower one has reached the hole, the feed goe
 - A leg with no picture to place it by was led from its old pictures, cut, and led again, for ever.
 
 Real processes then found that a loop of five pictures never looks like a seam. A round now opens as the last one did.
+
+## Several programs
+
+A program that goes back while the transport shows no break passes, as a loop does. That alone took the flawless program's loss from 92 pictures to 2: the picture
+at the splice was really broken, and its frame held the other program's packets too. Skipping it mends nothing in the first program and spoils the others until their next keyframes.
+So a frame passes if the transport counts its losses and has none, and no other program's counter has jumped.

@@ -1,4 +1,4 @@
-# Sound that is lost as silence ends is in no gap (open)
+# Sound that is lost as silence ends is in no gap
 
 **Found** by an independent check, whose report follows. `tests/cases/sound/sound-loss-as-silence-ends-unlogged.py` shows it.
 
@@ -13,3 +13,5 @@ New with b401015: in a feed of sound alone on raw UDP, a frame that is lost just
 **How often.** 3 of 3. The control, with the same loss a second later, passes. A build from shortly before b401015 (b458f40) passes. The last release fails too, so this undoes a part of a recent fix.
 
 No fix has been tried. The change stays, since without it reordered datagrams log false gaps.
+
+**Mended.** A datagram that comes twice or out of turn leaves the next lump's count as it was due, and a lost start does not. The length of the step is now asked only in the first case.

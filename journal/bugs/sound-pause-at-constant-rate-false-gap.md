@@ -1,4 +1,4 @@
-# A pause in sound at a constant rate is logged as lost frames (open)
+# A pause in sound at a constant rate is logged as lost frames
 
 **Found** by an independent check, whose report follows. `tests/cases/sound/sound-pause-at-constant-rate-false-gap.py` shows it.
 
@@ -16,3 +16,5 @@ New with 1ec97e1: when a constant-rate muxer of sound alone pauses on raw UDP, t
 
 **Not tried.** At the cut, a pause and a loss can be the same bytes: a packet with a PCR and no payload. Counting the frames once a counter confirms them would put the gap some frames too late.
 The cut could wait for the sound's next packet and the tables, as a picture does in `SeamWait`.
+
+**A limit.** Two worlds give the source the same bytes at the same times, so [docs/limits.md](../../docs/limits.md#what-an-input-cannot-show) states it, and the script is gone.

@@ -69,6 +69,13 @@ Cutter::Verdict Cutter::add(LocalTime arrived, const Packet& packet) {
 
 bool Cutter::follow_tables() {
   const Program* program = tables_.main_program();
+  other_pids_.reset();
+  for (const Program& other : tables_.programs()) {
+    for (const Stream& stream : other.streams) other_pids_[stream.pid] = true;
+  }
+  if (program != nullptr) {
+    for (const Stream& stream : program->streams) other_pids_[stream.pid] = false;
+  }
   if (program == nullptr || (program->streams == streams_ && program->pcr_pid == pcr_pid_)) {
     return false;
   }

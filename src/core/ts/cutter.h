@@ -5,6 +5,7 @@
 // the main program's video. While no video is on air, frames are cut by the PCR, so that sound
 // still flows.
 
+#include <bitset>
 #include <string>
 
 #include "core/ts/capture_clock.h"
@@ -43,6 +44,10 @@ class Cutter {
   [[nodiscard]] std::optional<VideoCodec> codec() const;
   [[nodiscard]] Pid video_pid() const { return video_pid_; }
   [[nodiscard]] bool has_tables() const { return !streams_.empty(); }
+  /// Whether the stream carries another program than the one that frames are cut by, and whether
+  /// the PID is of such a program.
+  [[nodiscard]] bool has_other_programs() const { return other_pids_.any(); }
+  [[nodiscard]] bool is_of_other_program(Pid pid) const { return other_pids_[pid]; }
   [[nodiscard]] bool lacks_video() const { return video_pid_ == kNullPid && has_tables(); }
   /// How long the rest of a picture is waited for. A pipe's writer pauses anywhere, and a sender of
   /// full datagrams holds the last packets until the next picture.
@@ -69,6 +74,7 @@ class Cutter {
   /// Since that program was chosen.
   std::uint64_t program_pictures_ = 0;
   std::vector<Stream> streams_;
+  std::bitset<kNullPid + 1> other_pids_;
   std::optional<Stream> listed_video_;
   Pid video_pid_ = kNullPid;
   VideoCodec codec_ = VideoCodec::kOther;

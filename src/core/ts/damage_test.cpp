@@ -624,5 +624,23 @@ TEST_F(Damage, ARestartIsASeamWithOrWithoutWarning) {
   }
 }
 
+TEST(SeveralPrograms, OnesOwnLossCostsNoFrameButTheTransportsDoes) {
+  for (const bool is_transports : {false, true}) {
+    std::vector<Bytes> frames = TestStream({.several_programs = true}).frames(100);
+    frames[50].erase(frames[50].begin() + (3 * kPacketBytes),
+                     frames[50].begin() + (4 * kPacketBytes));
+    TestFramer test;
+    test.framer.handle_restart(test.now, {.may_hide_loss = false});
+    test.play({frames.begin(), frames.begin() + 50});
+    test.send(ByteView(frames[50]).first(3 * kPacketBytes));
+    if (is_transports) test.framer.handle_loss(test.now, kPacketBytes);
+    test.send(ByteView(frames[50]).subspan(3 * kPacketBytes));
+    test.play({frames.begin() + 51, frames.end()});
+    test.finish();
+    EXPECT_EQ(test.having(&FrameTraits::damaged).size(), is_transports ? 1 : 0);
+    EXPECT_EQ(joined(test.bytes()), joined(frames));
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::ts

@@ -100,6 +100,7 @@ class Framer::State {
       aligner_.reset();
     }
     cutter_.pictures().note_hole(most_bytes);
+    doubt_multiplex();
     sound_.note_hole(most_bytes);
   }
 
@@ -121,6 +122,7 @@ class Framer::State {
     first_arrival_ = kNever;
     broke_off_at_ = sender.under_way ? last_arrival_ : kNever;
     seam_ = started_;
+    doubt_multiplex();
     sound_.note_hole(kUnknownLoss);
   }
 
@@ -181,6 +183,16 @@ class Framer::State {
     for (const auto& [arrived, bytes, doubt] : wait->held()) take_bytes(arrived, bytes, doubt);
   }
 
+  /// The loss may lie in the open frame or at the start of the next.
+  void doubt_multiplex() { frames_in_doubt_ = 2; }
+
+  /// Whether the frame holds other programs, and all that the multiplexer sent. What its picture
+  /// lacks was then lost before that, and skipping the frame would only spoil the others' too.
+  [[nodiscard]] bool is_multiplex_whole() {
+    return cutter_.has_other_programs() && frames_in_doubt_ == 0 &&
+           !cutter_.pictures().may_hide_loss();
+  }
+
   [[nodiscard]] Duration patience() {
     if (cutter_.pictures().unfinished() || aligner_.held_bytes() > 0)
       return cutter_.longest_picture();
@@ -189,6 +201,7 @@ class Framer::State {
 
   void take_packets(ByteView packets) {
     cutter_.pictures().note_junk(aligner_.gap());
+    if (aligner_.gap().bytes > 0) doubt_multiplex();
     monitor_.note_packets(now_, packets.size());
     std::uint64_t end = arrivals_.newest().end - aligner_.bytes_from_run();
     ts::for_each_packet(packets, [&](const ts::Packet& packet) {
@@ -207,6 +220,9 @@ class Framer::State {
     const ts::Cutter::Verdict verdict = cutter_.add(piece.arrived, packet);
     seam_ |= verdict.seam;
     const bool in_tail = follow_lead_in(packet, verdict, piece.arrived);
+    if (packet.has_error() ||
+        (cutter_.is_of_other_program(packet.pid()) && !counters_.is_followed_by(packet)))
+      doubt_multiplex();
     if (!packet.has_error()) counters_.note(packet);
     if (cutter_.lacks_video()) {
       sound_.add(packet, verdict.starts_frame);
@@ -214,7 +230,8 @@ class Framer::State {
     }
     // Borrowed packets may come after silence has ended the frame before their hole.
     const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
-    if (verdict.after_lost_start && was_flowing) begin_lost_frame(piece.arrived);
+    if (verdict.after_lost_start && was_flowing && !is_multiplex_whole())
+      begin_lost_frame(piece.arrived);
     // The rest of a frame that silence has ended is no frame. The next one is marked as lacking it.
     if (!frame_ && started_ && !seam_ && !lead_in_ && was_flowing && !verdict.starts_frame &&
         !verdict.video && !cutter_.lacks_video()) {
@@ -405,6 +422,8 @@ class Framer::State {
     if (harm != Harm::kNone && frame_->has_video && frame_->damage.empty()) {
       frame_->damage = harm == Harm::kLoss ? kLost : kBrokeOff;
     }
+    if (ending == Ending::kNextPicture && is_multiplex_whole()) frame_->damage = {};
+    frames_in_doubt_ = std::max(frames_in_doubt_ - 1, 0);
     if (!frame_->refused_for.empty()) frame_->damage = frame_->refused_for;
     const FrameTraits traits{.keyframe = keyframe(),
                              .damaged = !frame_->damage.empty(),
@@ -463,6 +482,7 @@ class Framer::State {
   Duration span_ = 16ms;
   bool started_ = false;
   bool has_dropped_rest_ = false;
+  int frames_in_doubt_ = 0;
   /// Since the last picture began, or the last cut of a stream without pictures.
   bool lost_video_ = false;
   std::optional<Picture> last_picture_;

@@ -29,6 +29,9 @@ class LumpCheck {
   [[nodiscard]] Starts judge(size_t hole_bytes) const;
   /// Whether the lump before the last cut was not of the length that it stated.
   [[nodiscard]] bool shows_loss() const { return ended_ && ended_->bytes_due != 0; }
+  /// Whether the next lump started with the count that was due, as it does when a datagram has only
+  /// come twice or out of turn.
+  [[nodiscard]] bool counts_on() const { return ended_ && ended_->counts_on; }
 
  private:
   struct Lump {

@@ -50,7 +50,8 @@ size_t SoundCount::add_cut(LocalTime arrived, Ticks pcr, Way way) {
   if (!is_same_stream && !accounts_for(step, arrived - last->arrived)) return 0;
   if (steps_.empty() || (starts == kUnknown && is_familiar(step))) return 0;
   // A datagram that comes twice or out of turn spoils a lump as a loss does, but takes no time.
-  if (hole_bytes == 0 && starts == kSomeLost && !has_room_for_two(step)) return 0;
+  if (hole_bytes == 0 && starts == kSomeLost && lumps_.counts_on() && !has_room_for_two(step))
+    return 0;
   const std::int64_t by_time = latest_within(steps_, step) - 1;
   const std::int64_t cuts = is_same_stream ? fit_to_hole(by_time, hole_bytes) : by_time;
   const std::int64_t least = starts == kSomeLost ? 1 : 0;
