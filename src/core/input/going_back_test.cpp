@@ -148,9 +148,10 @@ TEST_F(GoingBack, ToTheBeginningIsALoopAndPlays) {
 }
 
 TEST_F(GoingBack, SoDoesAVeryShortOne) {
+  play(3, 5);
   for (int loop = 0; loop < 20; ++loop) play(0, 5);
   test_.finish();
-  EXPECT_EQ(test_.cuts.size(), 100);
+  EXPECT_EQ(test_.cuts.size(), 102);
 }
 
 TEST_F(GoingBack, ALoopThatLosesItsFirstPictureLosesARoundOnlyIfItIsTheFirstToComeBack) {
@@ -194,6 +195,15 @@ TEST_F(GoingBack, ToAnOldTailThatFitsTheCountBreaksThePictureThatItEnds) {
   play({spliced});
   play(21, 400);
   EXPECT_THAT(missed(), ElementsAre(60));
+}
+
+TEST_F(GoingBack, ToTheFirstStampWithOtherPicturesIsARestartAndPlaysWhole) {
+  frames_.resize(10);
+  play(0, 10);
+  change_sender();
+  std::ranges::move(TestStream({.seed = 2}).frames(10), std::back_inserter(frames_));
+  play(10, 20);
+  EXPECT_THAT(missed(), IsEmpty());
 }
 
 TEST_F(GoingBack, WithOtherPicturesIsANewEncoderAndPlays) {

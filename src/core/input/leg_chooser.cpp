@@ -317,13 +317,13 @@ void LegChooser::lead_with(Leg& leg, std::optional<Start> start, LocalTime not_b
 bool LegChooser::has_passed(Leg& leg, const Start& start) {
   const Ledger::Entry* picture = leg.pictures_.ledger().find(start.number);
   if (picture == nullptr || leg.cleared_ >= start.number) return false;
+  if (picture->opens_round && legs_.size() == 1) return false;
   // One program may go back while the others go on, and the frame holds them all.
   if (picture->link == Link::kFollows && leg.pictures_.has_several_programs()) return false;
   if (!picture->is_seam && !picture->has_new_sender()) {
     const auto stream = streams_.find(stream_);
     if (stream == streams_.end()) return false;
-    bool is_known = false;
-    stream->second.ledger.for_each_with(picture->id.head, [&](const auto&) { is_known = true; });
+    const bool is_known = stream->second.ledger.has(picture->id.head);
     // Counts that were tied may have slipped, as between legs whose datagrams differ in size.
     if (is_known && !picture->recurs && picture->id.stamp && legs_.size() > 1 &&
         !stream->second.ledger.entries().back().recurs)
@@ -345,6 +345,7 @@ void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
     const std::optional<Successor> next = goes_back || handover_ ? std::nullopt : successor(now);
     if (!goes_back && !next) {
       admit(leg, start.number, datagram.chunk.arrived);
+      picture_time_ = datagram.chunk.arrived;
       picture_position_ = position_ + start.position - datagram.position;
       continue;
     }
@@ -356,7 +357,7 @@ void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
       sink.handle_restart(now, {.may_hide_loss = rest.chunk.may_hide_loss, .spoils_picture = true});
     leg.last_count_.reset();
     merge_.put_back(leg.lane_, std::move(rest));
-    if (next) lead_with(*next->leg, next->start, now);
+    if (next) lead_with(*next->leg, next->start, next->leg->home_ == stream_ ? now : picture_time_);
     return;
   }
   hand_over(now, datagram.chunk, sink);

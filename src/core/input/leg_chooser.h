@@ -132,6 +132,7 @@ class LegChooser {
   /// How many bytes have gone on air, and how many had when the last picture began.
   std::uint64_t position_ = 0;
   std::uint64_t picture_position_ = 0;
+  LocalTime picture_time_ = kLongAgo;
   size_t largest_datagram_ = 0;
   /// Of the last bytes on air: their time, and when they were handed over.
   LocalTime last_time_ = kLongAgo;

@@ -20,6 +20,10 @@ constexpr Duration kLevel = 20ms;
 /// out of the time for repair gives that back too slowly for another source to notice.
 constexpr int kGain = 25;
 constexpr int kGiveBack = 1000;
+/// What a stalled leg brings in a burst says nothing of its lag, so that may rise only by a quarter
+/// of the time that passes, and counts only once the leg has been tied for a while.
+constexpr int kLagRise = 4;
+constexpr Duration kLagSettles = 100ms;
 
 LocalTime time_of(const LegMerge::Lane& lane) {
   return lane.ready.front().second.chunk.arrived + lane.shift.value();
@@ -72,7 +76,10 @@ bool LegMerge::place(Lane& lane, Datagram& datagram) {
   }
   if (known != known_.end()) {
     const Duration lag = datagram.chunk.arrived - known->second.time;
-    lane.lag = lane.matches == 0 ? lag : lane.lag + ((lag - lane.lag) / 8);
+    lane.lag =
+        lane.matches == 0
+            ? lag
+            : std::min(lag, lane.lag + (std::min(lane.arrived - before, 2 * kLevel) / kLagRise));
     lane.matches = std::min(lane.matches + 1, kMatchesToTrust);
     lane.matched_at = number;
     if (lane.shift && lag > 0s) lane.shift = 0s;
@@ -122,6 +129,7 @@ void LegMerge::tie(Lane& lane, std::int64_t count, std::int64_t number) {
   auto first = std::ranges::lower_bound(waiting, count, {}, &Datagram::count);
   const Duration lead = known_.at(number).time - first->chunk.arrived;
   lane = {.offset = number - count,
+          .tied_at = first->chunk.arrived,
           .shift = std::max<Duration>(lead, 0s),
           .shifted_at = first->chunk.arrived + kSteadyFor,
           .works_until = lane.works_until};
@@ -283,6 +291,7 @@ void LegMerge::pop_ready(Lane& lane) {
 
 void LegMerge::change_pace(Lane& lane) {
   if (std::exchange(pace_, &lane) == &lane || lane.lag < kLevel || lane.shift != 0s) return;
+  if (lane.ready.front().second.chunk.arrived < lane.tied_at + kLagSettles) return;
   if (lane.lag <= most_kept_lag_) {
     lane.shift = -lane.lag;
     lane.shifted_at = lane.ready.front().second.chunk.arrived;

@@ -42,6 +42,7 @@ class LegMerge {
     std::deque<std::pair<std::int64_t, Datagram>> ready;
     /// What turns its count into the common number, while it is tied.
     std::optional<std::int64_t> offset;
+    LocalTime tied_at = kLongAgo;
     /// How many of its datagrams have been equal to another leg's since then, and the last of them.
     int matches = 0;
     std::int64_t matched_at = 0;

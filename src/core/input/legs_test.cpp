@@ -599,6 +599,28 @@ TEST_F(TwoLegs, ARepairFromTheSlowerDoesNotMoveCaptureTimes) {
   EXPECT_EQ(status(0).lost_datagrams, (status(1).datagrams - 1) / 30);
 }
 
+TEST_F(TwoLegs, AStallOfTheFasterAndItsBurstMoveNoCaptureTime) {
+  legs_.set_slack(800ms);
+  send(0, frames_, {});
+  for (auto& [sent, arrival] : std::exchange(arrivals_, {})) {
+    if (sent > start_ + 2s) arrival.second.arrived = std::max(sent, start_ + 2272ms);
+    arrivals_.emplace(arrival.second.arrived, std::move(arrival));
+  }
+  send(1, frames_, {.delay = 8ms});
+  ASSERT_THAT(missed(), IsEmpty());
+  for (size_t at = 200; at < 600; ++at)
+    ASSERT_NEAR(to_ms(test_.cuts[at].capture - start_), to_ms(kFrameTime * at), 1) << at;
+}
+
+TEST_F(TwoLegs, TheSlowerKeepsTheFastersTimesIfTheLatencyHasRoom) {
+  legs_.set_slack(800ms);
+  send(0, frames_, {.loses = [](size_t, Duration at) { return at > 3s && at < 6s; }});
+  send(1, frames_, {.delay = 300ms});
+  ASSERT_THAT(missed(), IsEmpty());
+  for (size_t at = 20; at < 600; ++at)
+    ASSERT_NEAR(to_ms(test_.cuts[at].capture - start_), to_ms(kFrameTime * at), 4) << at;
+}
+
 TEST_F(TwoLegs, MissOnlyTheFrameThatBothLack) {
   const auto loses = [](size_t, Duration sent) { return sent == kFrameTime * 100; };
   send(0, frames_, {.loses = loses});

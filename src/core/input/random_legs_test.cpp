@@ -295,7 +295,11 @@ INSTANTIATE_TEST_SUITE_P(Streams, RandomLegs,
                                          Kind::kSoundAlone, Kind::kLoops));
 
 TEST_P(RandomLegs, PlayNoWrongRepeatedOrReorderedPictureAndMarkEachSkip) {
+#ifdef __SANITIZE_ADDRESS__
+  constexpr std::uint64_t kWorlds = 10;
+#else
   constexpr std::uint64_t kWorlds = 100;
+#endif
   const std::uint64_t first =
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kWorlds : 0;
   size_t offered = 0;

@@ -153,6 +153,7 @@ class Comparison {
     const bool is_other_round = std::ranges::any_of(since, &Entry::is_seam);
     if (is_other_round && (!breaks(picture) || since.back().recurs)) return false;
 
+    if (picture.opens_round) return false;
     auto opening = feed_.from(entry.number);
     while (!opening->is_seam && opening != feed_.entries().begin()) --opening;
     if (!opening->is_seam) return true;
@@ -213,8 +214,11 @@ class Comparison {
     const Duration doubt = entry.id.stamp && picture.id.stamp ? 0s : kLongestUsualPause;
     // Any picture may lie before the first entry, however long ago the copy had it.
     const bool fits = *before < entry.hole + doubt || &entry == &feed_.entries().front();
-    if (*before >= -doubt && fits && *before + (picture.time - entry.time) < Ledger::kMemory)
-      return true;
+    // Two muxers may give neighbouring scrambled pictures one PCR. But a sender that takes the
+    // place of one that was placed, at the very stamp of an entry, is an encoder that has
+    // restarted.
+    const bool is_before = joint_.pair ? *before > -doubt : *before >= -doubt;
+    if (is_before && fits && *before + (picture.time - entry.time) < Ledger::kMemory) return true;
     // The end of the run before a restart may be missing too.
     const auto at = feed_.from(entry.number);
     if (!entry.is_seam || at == feed_.entries().begin()) return false;

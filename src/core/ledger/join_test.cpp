@@ -292,7 +292,11 @@ INSTANTIATE_TEST_SUITE_P(AreNear, RandomCopies, testing::Bool());
 
 // --gtest_repeat with --gtest_shuffle tries other worlds.
 TEST_P(RandomCopies, NeverStepBackOrSkipUnmarked) {
+#ifdef __SANITIZE_ADDRESS__
+  constexpr std::uint64_t kWorlds = 30;
+#else
   constexpr std::uint64_t kWorlds = 300;
+#endif
   const std::uint64_t first =
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kWorlds : 0;
   size_t offered = 0;

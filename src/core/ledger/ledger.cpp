@@ -14,7 +14,16 @@ constexpr Duration kLongestJitter = 200ms;
 
 }  // namespace
 
+bool Ledger::has(std::uint64_t head) const {
+  const auto found = heads_.lower_bound({head, 0});
+  return found != heads_.end() && found->first == head;
+}
+
 Ledger::Iterator Ledger::from(Number number) const {
+  // Mostly no number is left out.
+  if (const Number back = entries_.empty() ? 0 : entries_.back().number - number;
+      back < entries_.size() && entries_[entries_.size() - 1 - back].number == number)
+    return entries_.end() - 1 - static_cast<std::ptrdiff_t>(back);
   return std::ranges::lower_bound(entries_, number, {}, &Entry::number);
 }
 
@@ -39,9 +48,12 @@ void Ledger::add(const Picture& picture) {
     const auto added = heads_.emplace(picture.id.head, picture.number).first;
     Entry& entry = entries_[index];
     entry.recurs = added != heads_.begin() && std::prev(added)->first == picture.id.head;
-    // However short a clip is, each round opens as the last one did.
-    entry.is_seam |=
-        entry.recurs && entry.step && entry.step < 0s && from(std::prev(added)->second)->is_seam;
+    if (entry.recurs) {
+      // However short a clip is, each round opens as the last one did.
+      const Entry& earlier = *from(std::prev(added)->second);
+      entry.is_seam |= earlier.is_seam && entry.step.value_or(0s) < 0s;
+      entry.opens_round = entry.step.value_or(0s) < 0s && entry.step == earlier.step;
+    }
   }
 
   while (entries_.size() > kMostEntries ||

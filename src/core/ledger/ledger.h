@@ -56,6 +56,8 @@ class Ledger {
     Duration hole{};
     /// An earlier entry had the same picture, as in a clip that loops.
     bool recurs = false;
+    /// The stream has stepped back to this very picture before, by the same step.
+    bool opens_round = false;
 
     [[nodiscard]] bool has_new_sender() const { return link >= Link::kNewSender; }
   };
@@ -75,6 +77,8 @@ class Ledger {
   /// Null if it is not held.
   [[nodiscard]] const Entry* find(Number number) const;
 
+  /// Whether an entry has content and that head.
+  [[nodiscard]] bool has(std::uint64_t head) const;
   /// Calls `visit` with each entry that has content and that head, oldest first.
   template <class Visit>
   void for_each_with(std::uint64_t head, Visit visit) const {
