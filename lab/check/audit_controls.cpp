@@ -81,7 +81,10 @@ class ControlAudit {
     std::string words = describe(world_.order(control, begins, {}));
     words = words.substr(0, words.find(" up to "));
     for (NodeIndex node = 0; node < world_.size(); ++node) {
-      if (was_out(node, given)) continue;
+      // An edge is told of no other edge's pin.
+      const bool is_told =
+          control.kind != FaultKind::kPin || node < world_.first_edge() || node == control.target;
+      if (!is_told || was_out(node, given)) continue;
       const auto& lines = record_.nodes[node].controls;
       const auto line = std::ranges::find_if(lines, [&](const auto& one) {
         return one.first >= given && one.second.starts_with(words);

@@ -24,7 +24,7 @@ struct NodeFile {
   /// A source's inputs, or an edge's outputs, by the feed's name. The main feed comes first.
   std::vector<std::pair<std::string, std::string>> feeds;
   /// For a source: the table of rights, if there is one.
-  std::vector<ControlRecord> rights;
+  RightsFile rights;
   StatusSettings status;
   /// Serves viewers without a token, if given.
   std::optional<Address> viewers_listen;

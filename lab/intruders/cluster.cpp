@@ -106,8 +106,11 @@ Tap& Cluster::tap(VirtualNode& upper, VirtualNode& lower) {
                            Tap::End{lower.node.links().credentials(), lower.address});
 }
 
-void Cluster::order(const ControlRecord& record) {
-  source.control.issue(network.now, kTestDate, record);
+void Cluster::order(const ControlRecord& record) { source.control.issue(network.now, record); }
+
+void Cluster::state(const Rights& rights) {
+  filed = RightsFile::sign(rights, test_authority(), kTestDate, filed.as_previous());
+  source.control.file(network.now, filed);
 }
 
 bool Cluster::output_is_genuine() const {

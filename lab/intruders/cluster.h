@@ -89,8 +89,10 @@ class Cluster {
   void restart(VirtualNode& node, NodeSettings settings, const FeedSettings& feed = {});
   /// Before the two have met.
   Tap& tap(VirtualNode& upper, VirtualNode& lower);
-  /// Signs a control at the source.
+  /// Gives a control or a revocation at the source.
   void order(const ControlRecord& record);
+  /// Gives the source a new rights file.
+  void state(const Rights& rights);
 
   /// Whether every edge has output only the encoder's frames, in rising order.
   [[nodiscard]] bool output_is_genuine() const;
@@ -104,6 +106,7 @@ class Cluster {
   VirtualNode& north;
   VirtualNode& south;
   std::vector<VirtualNode*> edges;
+  RightsFile filed;
 };
 
 /// Makes a child's feedback claim that it lacks everything that the parent could still hold.

@@ -157,7 +157,7 @@ TEST_F(ControlsTest, APlannedHostIsExpectedBackIfItMayHaveANewerKeyThanWasRevoke
     for (const char* name : {"edge-0", "never-heard"})
       plan.hosts.push_back({name, Role::kEdge, "region", name, {"cup"}});
     plan.planned_at = date;
-    for (const ControlRecord& page : plan.sign(test_authority(), date)) cluster.order(page);
+    cluster.state(plan);
     network.run_for(15s);
   };
   for (const char* name : {"edge-0", "never-heard"})
@@ -267,7 +267,7 @@ TEST_F(ControlsTest, ARelayIsFedOnlyOnceItHasEveryRevocation) {
 }
 
 TEST_F(ControlsTest, ASourceThatKnowsItIsRevokedFeedsNoNewcomer) {
-  cluster.north.control.issue(network.now, kTestDate,
+  cluster.north.control.issue(network.now,
                               ControlRecord::revocation(test_authority(), "source", kTestDate));
   network.run_for(1s);
   VirtualNode& newcomer = cluster.add("newcomer", Role::kEdge, {.join = {cluster.source.address}});
@@ -286,7 +286,7 @@ TEST_F(ControlsTest, RevokingTheLeadingSourceHandsTheFeedToTheOther) {
   VirtualNode& second =
       cluster.add("second", Role::kSource, {.join = {cluster.north.address}}, {.standby = true});
   network.run_for(8s);
-  second.control.issue(network.now, kTestDate,
+  second.control.issue(network.now,
                        ControlRecord::revocation(test_authority(), "source", kTestDate));
   network.run_for(5s);
   for (VirtualNode* node : cluster.edges) {

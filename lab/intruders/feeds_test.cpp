@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "core/control/test_operator.h"
 #include "core/ts/test_stream.h"
 #include "lab/virtual/test_node.h"
 
@@ -135,9 +136,10 @@ class FeedsTest : public ::testing::Test {
   }
 
   void state_rights(const Rights& rights) {
-    for (const ControlRecord& page : rights.sign(test_authority(), date()))
-      north.node.control().issue(network.now, date(), page);
+    filed = RightsFile::sign(rights, test_authority(), date(), filed.as_previous());
+    north.node.control().file(network.now, filed);
   }
+  RightsFile filed;
 
   [[nodiscard]] UtcTime date() const { return kTestDate + network.now.time_since_epoch(); }
 
@@ -203,7 +205,7 @@ TEST_F(FeedsTest, OneSourceCannotSpeakForAnothersFeed) {
   EXPECT_THROW(nice.node.set_feeds(network.now, feeds_named({"a"})), std::invalid_argument);
   EXPECT_THROW(nice.node.set_feeds(network.now, feeds_named({"cup"})), std::invalid_argument);
   const ControlRecord slower{.kind = RecordKind::kLatency, .latency = 2s};
-  EXPECT_THROW(nice.node.control().issue(network.now, date(), slower, "a"), std::runtime_error);
+  EXPECT_THROW(nice.node.control().issue(network.now, slower, "a"), std::runtime_error);
 
   // A program that skips those checks, with the keys that this source really has.
   Credentials stretched = key;
@@ -213,7 +215,7 @@ TEST_F(FeedsTest, OneSourceCannotSpeakForAnothersFeed) {
   std::destroy_at(&nice);
   std::construct_at(&nice, network, address, stretched, NodeSettings{.join = {north.address}},
                     Names{"a", "b"});
-  nice.node.control().issue(network.now, date(), slower, "b");
+  nice.node.control().issue(network.now, slower, "b");
   settle();
   EXPECT_TRUE(plays(oslo, "a") && plays(oslo, "b"));
   EXPECT_EQ(oslo.of("a").epoch, lyon.of("a").epoch);
@@ -223,11 +225,10 @@ TEST_F(FeedsTest, OneSourceCannotSpeakForAnothersFeed) {
 }
 
 TEST_F(FeedsTest, TheAdmittingKeyControlsAllFeedsAndASourceItsOwn) {
-  ControlRecord slower{.kind = RecordKind::kLatency, .version = date(), .latency = 2s};
-  slower.sign_as(test_authority());
-  south.node.control().issue(network.now, date(), slower);
+  Command::give(network.now, south.node.control(),
+                for_all_feeds({.kind = RecordKind::kLatency, .latency = 2s}));
   settle();
-  lyon.node.control().issue(network.now, date(), {.kind = RecordKind::kLatency, .latency = 1500ms});
+  lyon.node.control().issue(network.now, {.kind = RecordKind::kLatency, .latency = 1500ms});
   network.run_for(3s);
   EXPECT_EQ(oslo.of("a").latency, 1500ms);
   EXPECT_EQ(lyon.of("a-low").latency, 1500ms);
@@ -410,16 +411,13 @@ TEST_F(FeedsTest, ANewTableOfRightsReachesAnEdgeThatHasNoneInFewCopies) {
   state_rights(rights);
   network.run_for(3s);
 
-  size_t table_bytes = 0;
-  for (const ControlRecord& page : rights.sign(test_authority(), date())) {
-    table_bytes += encode(page).size();
-  }
+  const size_t table_bytes = encode(rights.grants).size() / 2;
   const std::uint64_t stray = rome.node.stray_bytes();
   for (int change = 0; change < 5; ++change) {
     const std::uint64_t before = rome.bytes_received();
     state_rights(rights);
     network.run_for(2s);
-    // Each of six servers sends it unasked, and every neighbour compares.
+    // It fetches only its own view, and every neighbour compares.
     EXPECT_LT(rome.bytes_received() - before, 10 * table_bytes);
   }
   EXPECT_EQ(rome.node.stray_bytes(), stray);
@@ -442,9 +440,9 @@ TEST_F(FeedsTest, ARightHoldsBetweenItsTimesWhateverTheHostsDatesSay) {
 
 TEST_F(FeedsTest, ARightToAMatchLastsUntilItsLastFrameHasPlayedAndNoLonger) {
   const Rights::Match match{"final", {"a"}, {date() + 15s, date() + 25s}};
-  state_rights({.grants = {{"a", {"rome"}, match.right()}}, .matches = {match}});
+  state_rights({.matches = {match}, .match_grants = {{"final", {"rome"}}}});
   network.run_for(5s);
-  lyon.node.control().issue(network.now, date(), {.kind = RecordKind::kLatency, .latency = 3s});
+  lyon.node.control().issue(network.now, {.kind = RecordKind::kLatency, .latency = 3s});
   network.run_for(30s);
   ASSERT_FALSE(rome.played["a"].empty());
   EXPECT_GT(rome.played["a"].back()->capture_utc, match.period.until - 17ms);

@@ -139,12 +139,12 @@ TEST_F(HearsayTest, ARelayWhoseSumsKeepChangingDoesNotKeepARestartedSourceFromLe
   above_north.as_lower.rewrite = [&](Bytes& message) {
     const bool is_sums = channel_of(message[0]) == Channel::kControl && (message[0] & 0x0fU) < 2;
     if (!is_sums) return;
-    using Sums = std::tuple<std::uint64_t, std::vector<std::uint32_t>, std::uint64_t, bool>;
-    auto [buckets, sums, binding_sum, is_established] =
+    using Sums = std::tuple<std::uint64_t, std::vector<std::uint32_t>, bool, Position>;
+    auto [buckets, sums, is_established, position] =
         decode_body<Sums>(ByteView(message).subspan(1)).value();
     if ((buckets & 1U) == 0) sums.insert(sums.begin(), 0);
     sums.front() = ++count;
-    message = encode_message(message[0], buckets | 1U, sums, binding_sum, is_established);
+    message = encode_message(message[0], buckets | 1U, sums, is_established, position);
   };
   cluster.network.run_for(6s);
   const size_t played = apart.played.size();

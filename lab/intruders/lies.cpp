@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/clock/messages.h"
-#include "core/control/record_set.h"
+#include "core/control/gossip.h"
 #include "core/host/messages.h"
 #include "core/link/wire.h"
 #include "core/source/input_loans.h"
@@ -224,11 +224,15 @@ class Catalogue {
     add<DownHead>("down", TreeMessage::kDown);
     add<ClockProbe>("clock-probe", ClockMessage::kProbe);
     add<Solution>("solution", ClockMessage::kSolution);
-    add<std::uint64_t, std::vector<std::uint32_t>, std::uint64_t, bool>("sums", control(0));
-    add<std::uint64_t, std::vector<std::uint32_t>, std::uint64_t, bool>("sums-in-answer",
-                                                                        control(1));
-    add<std::uint64_t, std::vector<RecordSet::Fingerprint>>("inventory", control(2));
+    add<std::uint64_t, std::vector<std::uint32_t>, bool, Position, bool>("sums", control(0));
+    add<std::uint64_t, std::vector<std::uint32_t>, bool, Position, bool>("sums-in-answer",
+                                                                         control(1));
+    add<std::uint64_t, std::vector<RevocationSet::Fingerprint>>("inventory", control(2));
     add<ControlRecord>("record", control(3));
+    add<Letter, std::uint64_t, std::uint32_t, std::uint32_t, Bytes>("slice",
+                                                                    ControlMessage::kSlice);
+    add<Letter, std::uint64_t, std::uint32_t, std::uint32_t>("slice-received",
+                                                             ControlMessage::kSliceReceived);
     add<InputLoans::Request>("ask-for-input", SourceMessage::kAskForInput);
     add<InputLoans::Packets>("input", SourceMessage::kInput);
     add<Introduction>("introduction", HostMessage::kIntroduction);

@@ -20,7 +20,7 @@ class MembershipTest : public testing::TestWithParam<bool> {
     if (table == Rights{}) return;
     table.grants = Rights::open_to_all().grants;
     table.is_complete = GetParam();
-    for (const ControlRecord& page : table.sign(test_authority(), kTestDate)) cluster.order(page);
+    cluster.state(table);
   }
 
   Cluster cluster{1};

@@ -1,9 +1,9 @@
 // What a node tells the operator's commands of how far they have come, in virtual time.
 
-#include "app/console/orders.h"
-
 #include <gmock/gmock.h>
 
+#include "app/console/advice.h"
+#include "core/control/test_operator.h"
 #include "lab/intruders/cluster.h"
 
 namespace lockstep::test {
@@ -15,19 +15,25 @@ class OrdersTest : public testing::Test {
  protected:
   OrdersTest() { network.run_for(8s); }
 
-  Progress give(VirtualNode& node, const ControlRecord& record) {
-    const NodeCommand order{.records = {record}};
-    take_order(node.node, network.now, kTestDate, order);
-    network.run_for(3s);
-    return progress_of(node.node, network.now, order);
+  bool is_done(VirtualNode& node, const ControlRecord& record) {
+    const DeskRequest order{
+        .kind = record.is_control() ? DeskRequest::Kind::kControl : DeskRequest::Kind::kRevoke,
+        .records = {record}};
+    advice_on(node.node, order);
+    std::optional<Outcome> outcome;
+    node.control.serve(network.now, order,
+                       [&](LocalTime, const DeskAnswer& answer) { outcome = answer.outcome; });
+    network.run_until([&] { return outcome.has_value(); }, 1min);
+    return outcome.value().kind == Outcome::Kind::kDone;
   }
 
-  ControlRecord for_all_feeds(VirtualNode& node, Duration latency) {
-    ControlRecord record{.kind = RecordKind::kLatency, .latency = latency};
-    record.version =
-        version_for_order(node.node, network.now, kTestDate - 2min, {.records = {record}});
-    record.sign_as(test_authority());
-    return record;
+  /// Returns why it is not obeyed.
+  std::string set_for_all_feeds(VirtualNode& node, Duration latency) {
+    const ControlRecord record{.kind = RecordKind::kLatency, .latency = latency};
+    const auto command = Command::give(network.now, node.control, for_all_feeds(record));
+    network.run_for(3s);
+    EXPECT_TRUE(command->is_done());
+    return disobedience_to(node.node, network.now, {.records = {record}});
   }
 
   Cluster cluster{2};
@@ -40,11 +46,9 @@ TEST_F(OrdersTest, AnOrderIsNotDoneWhileOnlyNodesThatAreCutOffHaveIt) {
     return datagram.from != cluster.source.address && datagram.to != cluster.source.address;
   };
   const ControlRecord revocation = ControlRecord::revocation(test_authority(), "thief", kTestDate);
-  const Progress apart = give(cluster.north, revocation);
-  EXPECT_LT(apart.peers_behind, apart.peers);
-  EXPECT_FALSE(apart.has_reached_source);
+  EXPECT_FALSE(is_done(cluster.north, revocation));
   cluster.tamper = nullptr;
-  EXPECT_TRUE(give(cluster.north, revocation).has_reached_source);
+  EXPECT_TRUE(is_done(cluster.north, revocation));
 }
 
 TEST_F(OrdersTest, AnEdgeWithNoFeedOpenDoesNotTakeARelaysWordForASources) {
@@ -52,31 +56,29 @@ TEST_F(OrdersTest, AnEdgeWithNoFeedOpenDoesNotTakeARelaysWordForASources) {
   cluster.tamper = [&](const Datagram& datagram) {
     return datagram.from != cluster.source.address && datagram.to != cluster.source.address;
   };
-  EXPECT_FALSE(give(edge, ControlRecord::revocation(test_authority(), "thief", kTestDate))
-                   .has_reached_source);
+  EXPECT_FALSE(is_done(edge, ControlRecord::revocation(test_authority(), "thief", kTestDate)));
 }
 
 TEST_F(OrdersTest, RevokingTheOnlySourceNeedsNoWordFromIt) {
-  EXPECT_TRUE(give(cluster.north, ControlRecord::revocation(test_authority(), "source", kTestDate))
-                  .has_reached_source);
+  EXPECT_TRUE(
+      is_done(cluster.north, ControlRecord::revocation(test_authority(), "source", kTestDate)));
 }
 
-TEST_F(OrdersTest, AControlForAllFeedsIsObeyedWhateverTheDateWhereItIsGiven) {
-  EXPECT_EQ(give(cluster.source, {.kind = RecordKind::kLatency, .latency = 2500ms}).hindrance, "");
-  EXPECT_EQ(give(cluster.north, for_all_feeds(cluster.north, 800ms)).hindrance, "");
+TEST_F(OrdersTest, AControlForAllFeedsReplacesTheSourcesOwn) {
+  EXPECT_TRUE(is_done(cluster.source, {.kind = RecordKind::kLatency, .latency = 2500ms}));
+  EXPECT_EQ(set_for_all_feeds(cluster.north, 800ms), "");
   EXPECT_EQ(edge.status().latency, 800ms);
 }
 
 TEST_F(OrdersTest, ALatencyThatTheEncoderLeavesNoRoomForDarkensNobodyAndIsNotDone) {
   cluster.restart(cluster.source, {}, {.encoder_delay = 600ms});
   network.run_for(8s);
-  EXPECT_THROW(give(cluster.source, {.kind = RecordKind::kLatency, .latency = 500ms}),
+  EXPECT_THROW(is_done(cluster.source, {.kind = RecordKind::kLatency, .latency = 500ms}),
                std::runtime_error);
-  EXPECT_THAT(give(cluster.north, for_all_feeds(cluster.north, 500ms)).hindrance,
-              HasSubstr("stays at 1200 ms"));
-  give(cluster.source, {.kind = RecordKind::kLatency, .latency = 2500ms});
-  EXPECT_THAT(give(cluster.north, for_all_feeds(cluster.north, 500ms)).hindrance,
-              HasSubstr("stays at 2500 ms"));
+  EXPECT_THAT(set_for_all_feeds(cluster.north, 500ms), HasSubstr("stays at 1200 ms"));
+  is_done(cluster.source, {.kind = RecordKind::kLatency, .latency = 2500ms});
+  network.run_for(1s);
+  EXPECT_THAT(set_for_all_feeds(cluster.north, 500ms), HasSubstr("stays at 2500 ms"));
   EXPECT_THAT(edge.control.listing(), HasSubstr("the latency is 2500 ms"));
   edge.played.clear();
   network.run_for(1s);

@@ -61,7 +61,8 @@ TEST_F(ProcessTest, EachControlTakesEffectWithoutLosingAFrame) {
   cluster.command("on-air source.toml");
   cluster.command("reload oslo.toml");
   EXPECT_THAT(cluster.command("controls rome.toml"),
-              AllOf(HasSubstr("1500 ms"), HasSubstr("pinned"), Not(HasSubstr("air"))));
+              AllOf(HasSubstr("1500 ms"), Not(HasSubstr("pinned")), Not(HasSubstr("air"))));
+  EXPECT_THAT(cluster.command("controls oslo.toml"), HasSubstr("pinned"));
   cluster.command("drain north.toml");
   EXPECT_TRUE(cluster.logs("oslo", "to south"));
   expect_no_frame_lost();

@@ -12,7 +12,7 @@ TEST(ReplacedSource, TheNewOneGoesOnAboveTheOldOnesNumbers) {
   cluster.network.run_for(12s);
   cluster.source.frozen_until = kNever;
   VirtualNode& second = cluster.add("second", Role::kSource, {.join = {cluster.north.address}});
-  second.control.issue(cluster.network.now, kTestDate,
+  second.control.issue(cluster.network.now,
                        ControlRecord::revocation(test_authority(), "source", kTestDate));
   cluster.network.run_for(10s);
   for (VirtualNode* node : cluster.edges) {

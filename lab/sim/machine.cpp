@@ -73,9 +73,7 @@ void SimulatedMachine::start_program(TrueTime now) {
                                       .feeds = world_.feed_settings(index_)},
                    disk_, *this);
   if (world_.nodes()[index_].role != Role::kSource) return;
-  for (const ControlRecord& page : world_.rights(world_.authority(), kSimulatedDate)) {
-    program_->host().control().issue(this->now(), date(), page);
-  }
+  program_->host().control().file(this->now(), world_.rights(world_.authority(), kSimulatedDate));
 }
 
 void SimulatedMachine::stop_program() {
@@ -325,7 +323,7 @@ void SimulatedMachine::issue(TrueTime now, const ControlRecord& record) {
                         world_.nodes()[index_].name + ", which is not running then");
   }
   now_ = timer_ = now;
-  program_->host().control().issue(oscillator_.read(now), oscillator_.date(now), record);
+  program_->host().control().issue(oscillator_.read(now), record);
 }
 
 void SimulatedMachine::look_up_contacts() {

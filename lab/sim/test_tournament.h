@@ -388,8 +388,9 @@ class Tournament {
 
   void run() {
     for (Machine& one : machines_) one.start();
-    for (const ControlRecord& page : rights().sign(test::test_authority(), date()))
-      machines_.front().program->host().control().issue(network_.now, date(), page);
+
+    machines_.front().program->host().control().file(
+        network_.now, RightsFile::sign(rights(), test::test_authority(), date()));
     for (Duration at = 0s; at < kEnd + kAftermath; at += 1s)
       agenda_.emplace(at, [this, at] { look(at); });
     for (const auto& [at, act] : agenda_) {

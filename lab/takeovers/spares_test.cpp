@@ -49,8 +49,7 @@ TEST(Spares, AFollowerThatIsRenewedWithItsOldSecretSignsThemUnderItsNewCertifica
                              kTestDate + 1s, kTestDate + (24h * 365)));
   site.run_until(kTrouble - 50);
   site.source.node.control().issue(
-      site.network.now, kTestDate + 7s,
-      ControlRecord::revocation(test_authority(), "standby", kTestDate));
+      site.network.now, ControlRecord::revocation(test_authority(), "standby", kTestDate));
   site.run_until(kTrouble + 50);
   site.isolate(site.source);
   site.run_until(kTrouble + 65);

@@ -18,14 +18,14 @@ VirtualHost::VirtualHost(Setup setup, Disk& disk, VirtualMachine& machine)
       role_(setup.credentials.certificate.role),
       random_(stable_hash(text_of(setup.seed))),
       host_(std::move(setup.settings), setup.credentials, setup.seed, *this, machine.now()) {
-  host_.control().restore(machine.now(), disk.records);
+  host_.control().handle_date(machine.now(), machine.date());
+  host_.control().restore(machine.now(), disk.decisions);
   host_.restore_memory(disk.memory);
   host_.restore_clocks(machine.now(), machine.date(), disk.clocks);
   host_.set_feeds(machine.now(), std::move(setup.feeds));
 }
 
 VirtualHost::~VirtualHost() {
-  disk_.records = host_.control().take_unsaved().value_or(disk_.records);
   disk_.memory = host_.take_unsaved_memory().value_or(disk_.memory);
   disk_.clocks = host_.save_clocks(last_turn_, date_of_last_turn_);
 }
@@ -39,6 +39,7 @@ LocalTime VirtualHost::take_turn(const std::function<void(Host&)>& read) {
   }
   read(host_);
   host_.advance(now);
+  host_.control().store_at_once(now, disk_.decisions);
   leftovers_.advance(now);
   return std::max(std::min(host_.next_wake(), date_due_), now + kShortestSleep);
 }

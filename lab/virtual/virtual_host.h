@@ -30,7 +30,7 @@ class VirtualHost final : public Platform {
   };
   /// What one run of the program leaves for the next.
   struct Disk {
-    Bytes records;
+    Control::Stored decisions;
     Bytes memory;
     /// A reboot must empty it.
     Bytes clocks;

@@ -7,7 +7,6 @@
 #include <cmath>
 
 #include "core/base/codec.h"
-#include "core/control/rights.h"
 
 namespace lockstep::lab {
 namespace {
@@ -357,7 +356,7 @@ Credentials World::admit(const Authority& by, NodeIndex node, const SecretSeed& 
   return by.admit_source(spec.name, names, node_secret, issued, expires);
 }
 
-std::vector<ControlRecord> World::rights(const Authority& by, UtcTime date) const {
+RightsFile World::rights(const Authority& by, UtcTime date) const {
   Rights rights{.grants = {{by.feed, {std::string(kEvery)}}}};
   for (NodeIndex node = 0; node < size(); ++node) {
     const NodeSpec& spec = nodes_[node];
@@ -375,7 +374,7 @@ std::vector<ControlRecord> World::rights(const Authority& by, UtcTime date) cons
   }
   for (const ExtraFeedSpec& feed : scenario_.extra_feeds)
     rights.grants.push_back({feed.name, feed.regions});
-  return rights.sign(by, date);
+  return RightsFile::sign(rights, by, date);
 }
 
 ControlRecord World::order(const Fault& control, bool begins, UtcTime date) const {

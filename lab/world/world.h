@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "core/crypto/record.h"
+#include "core/control/rights_file.h"
 #include "core/node/settings.h"
 #include "lab/world/scenario.h"
 
@@ -153,7 +153,7 @@ class World {
                                   const SecretSeed& node_secret, UtcTime issued,
                                   UtcTime expires) const;
   /// The table of rights, signed; nothing if there is only one feed, which every edge may have.
-  [[nodiscard]] std::vector<ControlRecord> rights(const Authority& by, UtcTime date) const;
+  [[nodiscard]] RightsFile rights(const Authority& by, UtcTime date) const;
   /// What the operator gives as a control begins or ends, with keys that were made for `date`.
   [[nodiscard]] ControlRecord order(const Fault& control, bool begins, UtcTime date) const;
   [[nodiscard]] SecretSeed secret(std::string_view purpose, std::uint64_t first,

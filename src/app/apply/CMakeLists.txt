@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-lockstep_module(apply lockstep_plan nlohmann_json::nlohmann_json)
+lockstep_module(apply lockstep_console lockstep_plan nlohmann_json::nlohmann_json)

@@ -1,5 +1,6 @@
 // `lockstep apply` first does what `lockstep plan` does, if it has the admitting key. From the list
-// of admitted hosts it then makes each host's part and a new table, and hands those to one server.
+// of admitted hosts it then makes the hosts' parts and a new table. What differs from the running
+// set becomes one entry of the log, so the plan is applied whole or not at all.
 
 #include "app/apply/commands.h"
 
@@ -7,18 +8,18 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <future>
 
-#include "app/apply/handover.h"
 #include "app/apply/standing.h"
 #include "app/config/applied_plan.h"
+#include "app/console/log_client.h"
 #include "app/keys/key_dates.h"
 #include "app/keys/key_file.h"
 #include "app/plan/plan_rights.h"
-#include "app/plan/rights_change.h"
 #include "app/plan/rollout.h"
 #include "core/base/codec.h"
-#include "core/control/part.h"
+#include "core/control/decisions.h"
+#include "core/control/rights_change.h"
+#include "core/control/rules.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -30,8 +31,9 @@ using State = HostStanding::State;
 constexpr Duration kWaitForServers = 1s;
 constexpr Duration kWaitForReceipts = 3s;
 constexpr Duration kWaitForSpread = 5s;
-/// One host's word must not push versions past the end of an operator's key.
+/// One host's word must not push the serial numbers years ahead.
 constexpr Duration kFurthestStamp = 24h;
+constexpr Duration kFastestDesk = 24h;
 
 struct Arguments {
   fs::path file;
@@ -56,37 +58,22 @@ fs::path key_file_for(const Arguments& given, const Layout& layout, const fs::pa
       layout.admitting_key.filename().string()));
 }
 
-/// The admitting key cannot shake hands, so it makes itself an operator for one visit.
-Credentials visitor_for(const Signer& signer) {
-  const Authority* authority = std::get_if<Authority>(&signer);
-  if (authority == nullptr) return std::get<Credentials>(signer);
-  const std::string name =
-      fmt::format("{}{:x}", kOperatorMark, SecretSource(random_seed()).next_number());
-  return authority->admit(name, Role::kEdge, random_seed(), utc_now(), utc_now() + (24h * 365));
-}
-
-/// Names that do not resolve are left out, since one server is enough.
-std::vector<Address> addresses_of(const Arguments& given, const Plan& plan) {
+std::vector<HostPort> places_of(const Arguments& given, const Plan& plan) {
   std::vector<HostPort> places;
   for (const std::string& text : given.via) places.push_back(HostPort::parse(text).value());
   for (const PlannedHost& host : plan.hosts) {
     if (host.role != Role::kEdge) std::ranges::copy(host.addresses, std::back_inserter(places));
   }
-  std::vector<std::future<std::vector<Address>>> lookups;
-  lookups.reserve(places.size());
-  for (const HostPort& place : places) {
-    lookups.push_back(
-        std::async(place.numeric() ? std::launch::deferred : std::launch::async, [place] {
-          try {
-            return resolve(place);
-          } catch (const std::runtime_error&) {
-            return std::vector<Address>{};
-          }
-        }));
-  }
-  std::vector<Address> addresses;
-  for (auto& lookup : lookups) std::ranges::copy(lookup.get(), std::back_inserter(addresses));
-  return addresses;
+  return places;
+}
+
+/// The keys that this machine makes would bear its date.
+void require_sound_date(UtcTime own, std::span<const UtcTime> of_servers) {
+  if (of_servers.empty() || own - kFastestDesk < std::ranges::max(of_servers)) return;
+  throw std::runtime_error(fmt::format(
+      "nothing was changed, since this machine's date is far ahead of the servers', which is {}. "
+      "Put it right; add --force only if theirs is wrong",
+      date_text(std::ranges::max(of_servers))));
 }
 
 class Application {
@@ -97,7 +84,9 @@ class Application {
         layout_(layout_of(plan, given.file, given.out)),
         signer_(load_signer(key_file_for(given, layout_, folder))),
         admitted_(load_admitted()),
-        visit_(visitor_for(signer_), addresses_of(given, plan)) {
+        wanted_(table_in(facts_of(table_to_sign(plan))).value()),
+        visit_(signer_, places_of(given, plan)),
+        client_(visit_, checker_for(signer_)) {
     read_running_table();
     for (const PlannedHost& host : plan.hosts) visit_.allow_for_renaming(host.name);
   }
@@ -105,7 +94,7 @@ class Application {
   /// Returns whether the set matches the plan.
   bool check() {
     Standing standing = survey();
-    if (visit_.hand_over(server_, admitted_.revocations, true) > 0) {
+    if (!new_revocations().empty()) {
       standing.changes += "  keys are revoked\n";
     }
     if (const std::string need = need_for_operators(); !need.empty()) {
@@ -131,10 +120,13 @@ class Application {
     if (!given_.force) require_sound_date(utc_now(), visit_.dates());
     const std::string notes = admit();
     const UtcTime version = publish();
-    const Expectation expectation(plan_, admitted_, visit_.key(), version);
-    const auto receipts = visit_.call_roll(
-        expectation.hosts(), kWaitForSpread, [version](const PlanReceipt& receipt) {
-          return receipt.part_version >= version && receipt.table_version >= version;
+    const Outcome revoked = revoke();
+    const Position& position = client_.log().position();
+    const Expectation expectation(plan_, admitted_, visit_.key(), position);
+    const auto receipts =
+        visit_.call_roll(expectation.hosts(), kWaitForSpread, [&](const PlanReceipt& receipt) {
+          return receipt.position.has_edition_of(position) &&
+                 (receipt.part_version >= version || unchanged_.contains(receipt.host));
         });
     const Standing standing{changes(), expectation.judge(receipts)};
     print(standing, true, fmt::format("Applied {} at {}.", plan_.name, date_text(version)));
@@ -143,23 +135,15 @@ class Application {
       fmt::print("A host that is down gets its part when it returns. A new one needs {}.\n",
                  layout_.stem_of("NAME").parent_path().string());
     }
-    if (!given_.force && !has_reached_source(standing)) {
-      fmt::print(stderr,
-                 "No source has the plan yet, so it may still be overruled. It is passed on once "
-                 "one can be reached; then check with --check.\n");
+    if (revoked.kind != Outcome::Kind::kDone) {
+      fmt::print(stderr, "The plan's revocations may not hold everywhere yet: {}.\n",
+                 revoked.reason);
       return false;
     }
     return !standing.has_any(State::kRefused) && !standing.has_any(State::kDiffers);
   }
 
  private:
-  [[nodiscard]] bool has_reached_source(const Standing& standing) const {
-    return std::ranges::any_of(standing.hosts, [this](const HostStanding& host) {
-      const Certificate* key = admitted_.find(host.name);
-      return key != nullptr && key->role == Role::kSource && host.state != State::kSilent;
-    });
-  }
-
   [[nodiscard]] fs::path list_file() const {
     return Admissions::file_beside(layout_.admitting_key);
   }
@@ -174,11 +158,15 @@ class Application {
     return *list;
   }
 
-  /// By the plan, or by hand beside the admitting key.
+  /// By the plan, or by hand beside the admitting key. A server that leaves the plan will be.
   [[nodiscard]] std::map<NodeId, UtcTime> revoked_until() const {
     std::map<NodeId, UtcTime> until;
     for (const ControlRecord& revocation : admitted_.revocations)
       until[node_id(revocation.subject)] = revocation.version;
+    for (const NodeId server : visit_.servers()) {
+      const auto is_it = [server](const PlannedHost& host) { return node_id(host.name) == server; };
+      if (std::ranges::none_of(plan_.hosts, is_it)) until[server] = UtcTime::max();
+    }
     if (!std::holds_alternative<Authority>(signer_)) return until;
     for (const KeyDates by_hand(layout_.admitting_key); const PlannedHost& host : plan_.hosts) {
       UtcTime& date = until[node_id(host.name)];
@@ -207,37 +195,63 @@ class Application {
                                                               ? "the servers stopped answering"
                                                               : visit_.refusal()));
     }
-    servers_receipt_ = *latest;
-    server_ = latest->host;
-    running_ = without_overruling(admitted_.rights);
-    if (running_.size() != latest->table_records ||
-        (!running_.empty() && running_.front().version != latest->table_version)) {
-      running_ =
-          latest->table_records > 0 ? visit_.table_of(*latest) : std::vector<ControlRecord>{};
+    visit_.turn_to(latest->host);
+    DeskAnswer answer = client_.read(DeskRequest::Kind::kRead);
+    try {
+      if (!given_.check) answer = client_.read(DeskRequest::Kind::kSettle);
+    } catch (const std::runtime_error&) {
+      renews_ = std::holds_alternative<Authority>(signer_) && removes_most_keepers();
+      if (!renews_) throw;
     }
+    for (const ControlRecord& record : answer.revocations) revoked_.add(record);
+    stamp_ = client_.log().facts().get<TableStamp>(fact::kStamp);
+    running_ = table_in(client_.log().facts()).value_or(Rights::open_to_all());
+  }
+
+  /// Or, before there are any, every source that could seat them. Such servers may be gone already,
+  /// and this plan revokes them.
+  [[nodiscard]] bool removes_most_keepers() const {
+    const Rights running = table_in(client_.log().facts()).value_or(Rights{});
+    const auto stays = [this](const Rights::Host& host) {
+      const auto planned = std::ranges::find(plan_.hosts, host.name, &PlannedHost::name);
+      return planned != plan_.hosts.end() && planned->role == host.role;
+    };
+    const std::vector<Keeper>& keepers = client_.log().keepers();
+    const auto counts = [&](const Rights::Host& host) {
+      return keepers.empty() ? host.role == Role::kSource
+                             : std::ranges::count(keepers, host.name, &Keeper::name) > 0;
+    };
+    const auto leaves = [&](const Rights::Host& host) { return counts(host) && !stays(host); };
+    const auto leaving = static_cast<size_t>(std::ranges::count_if(running.hosts, leaves));
+    if (!keepers.empty()) return leaving >= majority_of(keepers.size());
+    return leaving > 0 && std::cmp_equal(leaving, std::ranges::count_if(running.hosts, counts));
+  }
+
+  [[nodiscard]] std::vector<ControlRecord> new_revocations() const {
+    std::vector<ControlRecord> news;
+    std::ranges::copy_if(admitted_.revocations, std::back_inserter(news),
+                         std::bind_front(&RevocationSet::is_news, &revoked_));
+    return news;
   }
 
   static bool any_receipt(const PlanReceipt& /*receipt*/) { return true; }
 
-  [[nodiscard]] Rights running_table() const {
-    return Rights::from_pages(running_).value_or(Rights::open_to_all());
-  }
-  [[nodiscard]] std::string changes() const {
-    return describe_plan_changes(running_table(), table_to_sign(plan_));
-  }
+  [[nodiscard]] std::string changes() const { return describe_plan_changes(running_, wanted_); }
 
   Standing survey() {
-    const Expectation expectation(plan_, admitted_, visit_.key(),
-                                  running_.empty() ? UtcTime{} : running_.front().version);
+    const Expectation expectation(plan_, admitted_, visit_.key(), client_.log().position());
     receipts_ = visit_.call_roll(expectation.hosts(), kWaitForReceipts, any_receipt);
-    return {changes(), expectation.judge(receipts_)};
+    const std::vector<HostStanding> hosts = expectation.judge(receipts_);
+    for (const HostStanding& host : hosts) {
+      if (host.state == State::kInForce) unchanged_.insert(node_id(host.name));
+    }
+    return {changes(), hosts};
   }
 
   /// What applying the plan would undo unawares, or nothing.
   [[nodiscard]] std::string unknown_change(const Standing& standing) const {
     if (has_changed_since()) {
-      return fmt::format("the change by {} at {}", running_.front().signed_by(),
-                         date_text(running_.front().version));
+      return fmt::format("the change by {} at {}", stamp_->signed_by, date_text(stamp_->serial));
     }
     for (const HostStanding& host : standing.hosts) {
       if (host.state != State::kDiffers || host.detail != kSettingsDiffer) continue;
@@ -253,15 +267,11 @@ class Application {
 
   /// Whether applying the plan could undo something that this folder does not know of.
   [[nodiscard]] bool has_changed_since() const {
-    if (running_.empty()) return false;
     const auto is_known = std::bind_front(knows_table, std::cref(admitted_));
-    if (std::ranges::all_of(SignedRights::standing(running_), is_known, &SignedRights::version)) {
-      return false;
-    }
+    if (!stamp_ || is_known(stamp_->serial)) return false;
     // Only rights have changed, and the plan has come to say the same.
-    const Rights running = running_table();
-    return !is_known(running.applied_at) || !is_known(running.planned_at) ||
-           !describe_changes(running, table_to_sign(plan_)).empty();
+    return !is_known(running_.applied_at) || !is_known(running_.planned_at) ||
+           !describe_changes(running_, wanted_).empty();
   }
 
   /// Makes, renews and revokes keys, if it can do so without shutting a running host out. Returns
@@ -286,7 +296,7 @@ class Application {
           fmt::format("nothing was changed, since {}, and {}", need, hindrance));
     }
     notes += revoke_the_unlisted();
-    date_revocations_of_sources();
+
     for (const std::string& warning : plan_.warnings) notes += "Warning: " + warning + "\n";
     return notes;
   }
@@ -307,9 +317,9 @@ class Application {
   /// A folder that came back from a copy has never heard of the hosts that were added since.
   std::string revoke_the_unlisted() {
     std::string notes;
-    for (const Rights running = running_table(); const Rights::Host& host : running.hosts) {
-      if (std::ranges::count(plan_.hosts, host.name, &PlannedHost::name) > 0 ||
-          has_revoked_listed(admitted_, running, host.name)) {
+    for (const Rights::Host& host : running_.hosts) {
+      if (std::ranges::binary_search(wanted_.hosts, host.name, {}, &Rights::Host::name) ||
+          has_revoked_listed(admitted_, running_, host.name)) {
         continue;
       }
       const Authority* authority = std::get_if<Authority>(&signer_);
@@ -319,20 +329,11 @@ class Application {
             "revoke it",
             host.name));
       }
-      admitted_.revoke(*authority, host.name, Rights::version_after(running_, utc_now()));
+      admitted_.revoke(*authority, host.name,
+                       std::max({utc_now(), running_.planned_at, running_.applied_at}));
       notes += fmt::format("{} is not in this plan, so its key is revoked.\n", host.name);
     }
     return notes;
-  }
-
-  void date_revocations_of_sources() {
-    const Authority* authority = std::get_if<Authority>(&signer_);
-    if (authority == nullptr) return;
-    for (const Rights running = running_table(); const Rights::Host& host : running.hosts) {
-      if (host.role != Role::kSource || admitted_.find(host.name) != nullptr) continue;
-      handover().date_revocation(admitted_, *authority, host.name,
-                                 KeyDates(layout_.admitting_key).latest_key(host.name), utc_now());
-    }
   }
 
   [[nodiscard]] HostPart part_of(const PlannedHost& host) const {
@@ -372,57 +373,99 @@ class Application {
     return {};
   }
 
-  PlanHandover handover() {
-    const auto receipt_in = [](const DeskVisit::Receipts& receipts, NodeId host) {
-      return receipts.contains(host) ? std::optional(receipts.at(host)) : std::nullopt;
-    };
-    PlanHandover handover{.hand_over = std::bind_front(&DeskVisit::hand_over, &visit_, server_),
-                          .ask_for_receipt =
-                              [this, receipt_in] {
-                                return receipt_in(
-                                    visit_.call_roll({server_}, kWaitForReceipts, any_receipt),
-                                    server_);
-                              },
-                          .read_at = servers_receipt_,
-                          .dates = visit_.dates(),
-                          .is_forced = given_.force};
-    for (const Rights running = running_table(); const Rights::Host& host : running.hosts) {
-      if (host.role != Role::kEdge && admitted_.find(host.name) != nullptr)
-        handover.servers[host.name] = receipt_in(receipts_, node_id(host.name));
+  /// Whether the log has a part for the host that says what a new one would.
+  [[nodiscard]] bool has_its_part(const Decisions& running, const PlannedHost& host) const {
+    const auto receipt = receipts_.find(node_id(host.name));
+    if (!unchanged_.contains(node_id(host.name)) || receipt->second.file_stamp ||
+        receipt->second.key_issued != admitted_.find(host.name)->issued) {
+      return false;
     }
-    return handover;
+    // An operator's part ends with their key, so it is always replaced.
+    const auto part = SealedPart::from_pages(running.part_pages(host.name, false));
+    return part && part->version == receipt->second.part_version &&
+           running.part_pages(host.name, true).empty();
   }
 
-  /// Returns the version that it signed.
-  UtcTime publish() {
-    // The table of a revoked operator falls, however late its version.
-    std::vector<ControlRecord> previous = running_;
-    const size_t fallen = std::erase_if(
-        previous, [this](const ControlRecord& page) { return admitted_.has_revoked_signer(page); });
-    std::ranges::copy(without_overruling(admitted_.rights), std::back_inserter(previous));
-    Rights table = table_to_sign(plan_);
-    table.note_server_keys(admitted_.hosts);
-    // A host takes no part that is older than its file.
-    UtcTime date = admitted_.after_stamps(std::max(utc_now(), admitted_.unconfirmed + 1ns));
+  std::vector<Edit> edits_for_parts(UtcTime version) {
+    const FactMap& facts = client_.log().facts();
+    const Decisions running(client_.log().position(), facts);
+    std::vector<Edit> edits;
+    for (const auto& [key, value] : facts.under(fact::kForHost)) {
+      if (!std::ranges::binary_search(wanted_.hosts, fact::word(key, 1), {}, &Rights::Host::name))
+        edits.push_back({key});
+    }
+    for (const PlannedHost& host : plan_.hosts) {
+      if (has_its_part(running, host)) continue;
+      unchanged_.erase(node_id(host.name));
+      const HostPart part = part_of(host);
+      std::ranges::move(edits_for_part(host.name, seal_part(encode(part), part.certificate,
+                                                            random_seed(), signer_, version)),
+                        std::back_inserter(edits));
+    }
+    return edits;
+  }
+
+  /// The level that every planned host speaks. It is zero unless all of them have answered.
+  [[nodiscard]] std::uint16_t common_wire_level() const {
+    if (receipts_.size() < plan_.hosts.size()) return 0;
+    return std::ranges::min(std::views::values(receipts_), {}, &PlanReceipt::wire_level).wire_level;
+  }
+
+  /// Later than every part, and than every host's file, since a host takes no older part.
+  [[nodiscard]] UtcTime next_version(std::span<const FiledTable> previous) const {
+    UtcTime date = admitted_.after_stamps(
+        std::max({utc_now(), admitted_.unconfirmed + 1ns, running_.applied_at + 1ns}));
     for (const auto& [host, receipt] : receipts_) {
       const UtcTime stamp = receipt.file_stamp.value_or(UtcTime{});
       if (stamp < date + kFurthestStamp) date = std::max(date, stamp + 1ns);
     }
-    const UtcTime version = table.applied_at = Rights::version_after(previous, date);
-    std::vector<ControlRecord> parts;
-    for (const PlannedHost& host : plan_.hosts) {
-      const HostPart part = part_of(host);
-      std::ranges::move(seal_part(encode(part), part.certificate, random_seed(), signer_, version),
-                        std::back_inserter(parts));
+    return next_serial(client_.log().facts(), serial_after(previous, date));
+  }
+
+  /// A revocation cannot be taken back, so it waits until the plan is in the log.
+  Outcome revoke() {
+    std::vector<ControlRecord> news = new_revocations();
+    if (news.empty()) return {Outcome::Kind::kDone};
+    return visit_
+        .ask({.kind = DeskRequest::Kind::kRevoke, .is_forced = true, .records = std::move(news)})
+        .outcome;
+  }
+
+  /// Returns the version that it signed.
+  UtcTime publish() {
+    std::vector<FiledTable> previous = admitted_.rights.as_previous();
+    Rights table = wanted_;
+    table.planned_at = std::max(
+        running_.planned_at, previous.empty() ? UtcTime{} : previous.front().rights().planned_at);
+    if (stamp_) {
+      previous.push_back(
+          {*stamp_, {running_.planned_at, running_.applied_at}, client_.log().position().edition});
     }
+    const UtcTime version = table.applied_at = next_version(previous);
+    RightsFile file = RightsFile::sign(table, signer_, version, previous);
+    const FiledTable filed = file.read().value();
+    const std::vector<Edit> parts = edits_for_parts(version);
     // It is noted first, so that a run that is cut short does not look like someone else's.
     admitted_.unconfirmed = version;
-    std::vector<ControlRecord> pages = table.sign_after(
-        previous, signer_, version,
-        given_.force || fallen > 0 ? Rights::Others::kOverruled : Rights::Others::kMerged);
     admitted_.save(list_file());
-    handover().hand_in(parts, pages, admitted_.revocations);
-    admitted_.rights = std::move(pages);
+    const auto draft = [&] {
+      const FactMap& facts = client_.log().facts();
+      const TableStamp now = facts.get<TableStamp>(fact::kStamp).value_or(TableStamp{});
+      if (!given_.force && now.serial != stamp_.value_or(TableStamp{}).serial) {
+        throw std::runtime_error(
+            "the plan is not applied, since someone has changed the rights meanwhile; try again");
+      }
+      Change change{.summary = "the plan is applied",
+                    .edits = edits_for_table(facts, filed.facts(), filed.stamp, filed.made_from)};
+      change.edits.insert(change.edits.end(), parts.begin(), parts.end());
+      if (const std::uint16_t level = common_wire_level();
+          level > facts.get<std::uint16_t>(fact::kWireLevel).value_or(0))
+        change.edits.push_back({std::string(fact::kWireLevel), pack(level)});
+      return change;
+    };
+    require_done(renews_ ? client_.renew(std::get<Authority>(signer_), draft)
+                         : client_.decide(signer_, draft));
+    admitted_.rights = std::move(file);
     admitted_.save(list_file());
     if (keeps_folders_) {
       roll_out(plan_, layout_, utc_now(), Writing::kFiles);
@@ -445,13 +488,20 @@ class Application {
   Layout layout_;
   Signer signer_;
   Admissions admitted_;
+  /// The plan's table, in the order in which the log has it.
+  Rights wanted_;
   DeskVisit visit_;
-  NodeId server_{};
-  PlanReceipt servers_receipt_;
-  /// The pages of that server's table.
-  std::vector<ControlRecord> running_;
+  LogClient client_;
+  /// What was in force when the command began.
+  std::optional<TableStamp> stamp_;
+  Rights running_;
+  RevocationSet revoked_;
+  /// The hosts that run by the plan already, and get no new part.
+  std::set<NodeId> unchanged_;
   /// From the last survey().
   DeskVisit::Receipts receipts_;
+  /// The plan begins a new generation of the log, since no vote can be had.
+  bool renews_ = false;
   bool keeps_folders_ = false;
 };
 
@@ -459,8 +509,14 @@ void run_apply(const Arguments& given) {
   Document document(given.file);
   const Plan plan = read_plan(document);
   const FileDescriptor lock = lock_folder(document.folder());
-  Application application(given, plan, document.folder());
-  if (!(given.check ? application.check() : application.apply())) throw CLI::RuntimeError(1);
+  try {
+    Application application(given, plan, document.folder());
+    if (!(given.check ? application.check() : application.apply())) throw CLI::RuntimeError(1);
+  } catch (const NoServer&) {
+    throw std::runtime_error(
+        "nothing was changed, since none of the plan's sources and relays answers; if they run at "
+        "other addresses, name one with --via");
+  }
 }
 
 }  // namespace

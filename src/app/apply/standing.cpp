@@ -6,8 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "app/plan/names.h"
-#include "app/plan/rights_change.h"
-#include "core/control/signed_rights.h"
+#include "core/control/rights_change.h"
 
 namespace lockstep {
 namespace {
@@ -30,8 +29,8 @@ std::string printable(std::string text) {
 }  // namespace
 
 Expectation::Expectation(const Plan& plan, const Admissions& admitted, const Credentials& visitor,
-                         UtcTime table_version)
-    : table_version_(table_version) {
+                         const Position& position)
+    : position_(position) {
   for (const PlannedHost& host : plan.hosts) {
     Expected& expected = expected_[order_.emplace_back(node_id(host.name))];
     expected.name = host.name;
@@ -54,7 +53,7 @@ HostStanding Expectation::judge(const PlanReceipt& receipt) const {
   }
   if (receipt.key_issued < expected.key_issued) return stands(State::kDiffers, "its key");
   if (receipt.settings != expected.settings) return stands(State::kDiffers, kSettingsDiffer);
-  if (receipt.table_version < table_version_) return stands(State::kDiffers, "its rights");
+  if (!receipt.position.has_edition_of(position_)) return stands(State::kDiffers, "its rights");
   return stands(receipt.for_restart.empty() ? State::kInForce : State::kRestart,
                 receipt.for_restart);
 }
@@ -113,9 +112,8 @@ std::string Standing::json(bool was_applied) const {
 }
 
 bool knows_table(const Admissions& admitted, UtcTime version) {
-  const SignedRights own =
-      SignedRights::together(without_overruling(admitted.rights)).value_or(SignedRights{});
-  return own.is_or_lists(version) || version == admitted.unconfirmed;
+  return admitted.rights.read().value_or(FiledTable{}).is_or_follows(version) ||
+         version == UtcTime{} || version == admitted.unconfirmed;
 }
 
 bool has_revoked_listed(const Admissions& admitted, const Rights& running,
@@ -133,7 +131,7 @@ std::optional<PlanReceipt> choose_server(const std::map<NodeId, UtcTime>& revoke
   const auto rank = [&](const PlanReceipt& receipt) {
     const auto revoked = revoked_until.find(receipt.host);
     const bool is_sound = revoked == revoked_until.end() || receipt.key_issued > revoked->second;
-    return std::tuple(is_sound, receipt.table_version, receipt.table_records);
+    return std::tuple(is_sound, receipt.position);
   };
   std::optional<PlanReceipt> best;
   for (const NodeId server : servers) {
@@ -153,10 +151,11 @@ std::string describe_plan_changes(const Rights& running, const Rights& wanted) {
       if (other.find_match(match.name) == nullptr)
         lines += fmt::format("  the match {} is {}\n", match.name, verb);
     }
+    std::set<std::string_view> others;
+    for (const Rights::Host& host : other.hosts) others.insert(host.name);
     std::vector<std::string> names;
     for (const Rights::Host& host : from.hosts) {
-      if (std::ranges::count(other.hosts, host.name, &Rights::Host::name) == 0)
-        names.push_back(host.name);
+      if (!others.contains(host.name)) names.push_back(host.name);
     }
     if (!names.empty()) lines += fmt::format("  hosts {}: {}\n", verb, fmt::join(names, ", "));
   };
@@ -167,9 +166,9 @@ std::string describe_plan_changes(const Rights& running, const Rights& wanted) {
   }
   list_lacking(wanted, running, "added");
   list_lacking(running, wanted, "removed");
-  if (lines.empty() &&
-      (running.hosts != wanted.hosts || !describe_changes(wanted, running).empty())) {
-    lines = "  the hosts' sites, regions, feeds, offsets or trusted clocks change\n";
+  if (lines.empty() && (running.hosts != wanted.hosts || running.groups != wanted.groups ||
+                        !describe_changes(wanted, running).empty())) {
+    lines = "  the hosts' groups, sites, regions, feeds, offsets or trusted clocks change\n";
   }
   return lines;
 }

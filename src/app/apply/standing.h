@@ -2,7 +2,7 @@
 
 // How the running set stands towards a plan, host by host.
 
-#include "app/apply/visit.h"
+#include "app/console/visit.h"
 #include "app/keys/admissions.h"
 #include "app/plan/plan.h"
 
@@ -23,9 +23,9 @@ struct HostStanding {
 /// Judges the hosts' receipts.
 class Expectation {
  public:
-  /// `table_version` is that of the latest table.
+  /// `position` is where the log stands.
   Expectation(const Plan& plan, const Admissions& admitted, const Credentials& visitor,
-              UtcTime table_version);
+              const Position& position);
 
   [[nodiscard]] std::vector<NodeId> hosts() const;
   [[nodiscard]] HostStanding judge(const PlanReceipt& receipt) const;
@@ -41,7 +41,7 @@ class Expectation {
 
   std::vector<NodeId> order_;
   std::map<NodeId, Expected> expected_;
-  UtcTime table_version_;
+  Position position_;
 };
 
 struct Standing {
@@ -63,8 +63,8 @@ bool knows_table(const Admissions& admitted, UtcTime version);
 /// never heard of may have admitted the name again.
 bool has_revoked_listed(const Admissions& admitted, const Rights& running, const std::string& host);
 
-/// The receipt of the server that a plan goes to: the first of `servers` that has the latest table.
-/// One whose key is revoked comes last, since the others may no longer listen to it.
+/// The receipt of the server that a plan goes to: the first of `servers` that has the latest log.
+/// One whose key is revoked, or is about to be, comes last, since the others will not listen to it.
 std::optional<PlanReceipt> choose_server(const std::map<NodeId, UtcTime>& revoked_until,
                                          const std::vector<NodeId>& servers,
                                          const DeskVisit::Receipts& receipts);

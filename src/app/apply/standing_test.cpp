@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "core/control/test_member.h"
+#include "core/link/test_network.h"
 
 namespace lockstep::test {
 namespace {
@@ -18,22 +18,21 @@ TEST(Standing, ARevocationDoesNotCoverAHostThatAnUnknownPlanHasListedSince) {
   EXPECT_FALSE(has_revoked_listed(admitted, running, "rome"));
   std::swap(running.applied_at, running.planned_at);
   EXPECT_FALSE(has_revoked_listed(admitted, running, "rome"));
-  admitted.rights = running.sign(test_authority(), running.planned_at);
+  admitted.rights = RightsFile::sign(running, test_authority(), running.planned_at);
   EXPECT_TRUE(has_revoked_listed(admitted, running, "rome")) << "its own plan, with a fast date";
 }
 
 TEST(Standing, APlanGoesToARevokedServerOnlyIfNoOtherAnswers) {
   const std::vector<NodeId> servers{node_id("near"), node_id("far"), node_id("farthest")};
   DeskVisit::Receipts receipts;
-  for (const NodeId server : servers)
-    receipts[server] = {.host = server, .key_issued = kTestDate, .table_version = kTestDate};
+  for (const NodeId server : servers) receipts[server] = {.host = server, .key_issued = kTestDate};
   std::map<NodeId, UtcTime> revoked;
   const auto chosen = [&] { return choose_server(revoked, servers, receipts).value().host; };
   EXPECT_EQ(chosen(), servers[0]);
   revoked[servers[0]] = kTestDate + 1min;
   EXPECT_EQ(chosen(), servers[1]);
-  receipts[servers[0]].table_version += 2min;
-  receipts[servers[2]].table_version += 1min;
+  receipts[servers[0]].position.edition = 2;
+  receipts[servers[2]].position.edition = 1;
   EXPECT_EQ(chosen(), servers[2]) << "although the revoked one has taken a later plan";
   receipts[servers[0]].key_issued += 2min;
   EXPECT_EQ(chosen(), servers[0]) << "with a new key";

@@ -42,8 +42,9 @@ bool is_within(const fs::path& path, const fs::path& folder) {
 }
 
 /// What a node keeps in its state folder. A draft of one has an ending too.
-constexpr std::array<std::string_view, 8> kStateNames{
-    "applied", "as-run", "clocks", "control.sock", "controls", "memory", "receivers", "senders"};
+constexpr std::array<std::string_view, 10> kStateNames{
+    "applied",   "as-run", "clocks",    "control.sock", "controls",
+    "decisions", "memory", "receivers", "senders",      "votes"};
 
 /// Even in an allowed folder, the host's key, file and state are not the plan's to serve or spoil.
 /// Under the package only the state folder can be written, so the own file may open the rest of it,

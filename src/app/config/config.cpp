@@ -57,8 +57,9 @@ class ConfigReader {
     read_network();
     read_feeds();
     read_priority();
-    config_.rights = read_records("rights", R"("cup.rights")", load_rights);
-    config_.revocations = read_records("revocations", R"("cup.revocations")", load_revocations);
+    config_.rights = read_signed<RightsFile>("rights", R"("cup.rights")", load_rights);
+    config_.revocations = read_signed<std::vector<ControlRecord>>(
+        "revocations", R"("cup.revocations")", load_revocations);
     const auto viewers = find_for({Role::kEdge}, "viewers", R"({ listen = ":8080" })");
     const auto status = top_.find("status", R"({ listen = "127.0.0.1:7080" })");
     if (viewers) read_viewers(*viewers);
@@ -304,9 +305,9 @@ class ConfigReader {
     }
   }
 
-  std::vector<ControlRecord> read_records(
-      std::string_view key, std::string_view example,
-      std::vector<ControlRecord> (*load)(const std::filesystem::path&, const Credentials&)) {
+  template <class Content>
+  Content read_signed(std::string_view key, std::string_view example,
+                      Content (*load)(const std::filesystem::path&, const Credentials&)) {
     const auto setting = top_.find(key, example);
     const auto path = setting ? setting->path() : std::nullopt;
     if (!path || !role_ || remote_key_ != nullptr) return {};

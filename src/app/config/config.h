@@ -12,7 +12,7 @@
 #include "app/config/lines.h"
 #include "app/config/status_settings.h"
 #include "app/viewers/settings.h"
-#include "core/crypto/record.h"
+#include "core/control/rights_file.h"
 #include "core/feed/symbol.h"
 #include "core/node/settings.h"
 #include "os/io/stream_url.h"
@@ -62,8 +62,8 @@ struct Config {
   std::vector<FeedConfig> feeds;
   /// Names of feeds, the most important first.
   std::vector<std::string> priority;
-  /// The pages of the rights file that it names, if any.
-  std::vector<ControlRecord> rights;
+  /// Empty unless it names one.
+  RightsFile rights;
   std::vector<ControlRecord> revocations;
   std::optional<ViewerSettings> viewers;
   StatusSettings status;

@@ -6,9 +6,14 @@
 
 #include "app/config/config.h"
 #include "app/config/units.h"
-#include "app/console/issue.h"
+#include "app/console/log_client.h"
+#include "app/console/log_commands.h"
 #include "app/console/rights_commands.h"
 #include "app/keys/key_file.h"
+#include "core/base/utc_text.h"
+#include "core/control/decisions.h"
+#include "core/control/rules.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep {
 namespace {
@@ -20,18 +25,103 @@ struct Arguments {
   std::string value;
   std::string feed;
   std::string admitting_key;
+  std::string until;
+  std::string length;
+  std::uint64_t undo_since = 0;
 
   [[nodiscard]] std::filesystem::path state_dir() const { return read_config(node_file).state_dir; }
 };
 
-void issue_control(const Arguments& given, ControlRecord control) {
-  if (!given.admitting_key.empty()) {
-    const Signer signer = load_signer(given.admitting_key);
-    control.version =
-        ask_node_for<UtcTime>(given.state_dir(), {.verb = Verb::kGetVersion, .records = {control}});
-    control.sign_as(signer);
+constexpr Duration kWaitForEffect = 10s;
+
+/// "30m" is how a match's extra time is usually written.
+Duration length_of(const std::string& text) {
+  const std::optional<Duration> length = parse_duration(text.ends_with('m') ? text + "in" : text);
+  if (!length || *length <= 0ns || *length > 24h * 366)
+    throw std::runtime_error("write a length of time with its unit, such as 30m or 2h");
+  return *length;
+}
+
+/// Only a node on this machine is asked.
+std::string ask_beside(const Arguments& given, Verb verb, const DeskRequest& request) {
+  return is_node_file(given.node_file) ? ask_node(given.state_dir(), {verb, request}) : "";
+}
+
+/// Without a key the source signs it. With one, this command does.
+DeskAnswer decide(const Arguments& given, const DeskRequest& request,
+                  const std::function<Change(const LogClient&, const Signer&)>& draft) {
+  if (given.admitting_key.empty())
+    return desk_at(given.node_file, given.admitting_key)->ask(request);
+  const Signer signer = load_signer(given.admitting_key);
+  const std::unique_ptr<ServerDesk> desk = desk_at(given.node_file, signer);
+  LogClient client(*desk, checker_for(signer));
+  return client.decide(signer, [&] { return draft(client, signer); });
+}
+
+void issue_control(const Arguments& given, const ControlRecord& control) {
+  DeskRequest request{
+      .kind = DeskRequest::Kind::kControl, .records = {control}, .name = given.feed};
+  if (!given.length.empty()) request.length = length_of(given.length);
+  if (!given.until.empty()) request.until = parse_utc(given.until);
+  const std::string advice = ask_beside(given, Verb::kAdvise, request);
+  const DeskAnswer answer =
+      decide(given, request, [&](const LogClient& client, const Signer& signer) {
+        const Period period = request.period(client.date());
+        return Change{.summary = describe(control) + period_text({.until = period.until}),
+                      .edits = edits_for_control(client.log().facts(), control,
+                                                 given.feed.empty() ? kEvery : given.feed, period,
+                                                 name_of(signer))};
+      });
+  // Only its source knows how little latency a feed can have.
+  const bool sets_latency = control.kind == RecordKind::kLatency && control.in_force;
+  for (const LocalTime end = local_now() + kWaitForEffect;
+       sets_latency && answer.outcome.kind == Outcome::Kind::kDone;) {
+    const std::string failure = ask_beside(given, Verb::kCheck, request);
+    if (failure.empty()) break;
+    if (local_now() > end)
+      throw std::runtime_error(fmt::format("not done: {}.\n{}", answer.summary, failure));
   }
-  issue(given.state_dir(), {control}, given.feed);
+  tell(answer);
+  fmt::print("{}", advice);
+}
+
+void move_end(const Arguments& given) {
+  DeskRequest request{.kind = DeskRequest::Kind::kMoveEnd, .name = given.subject};
+  if (!given.length.empty()) request.length = length_of(given.length);
+  tell(decide(given, request, [&](const LogClient& client, const Signer& /*signer*/) {
+    return change_of_end(client.log().facts(), request.name, request.length, client.date());
+  }));
+}
+
+void revoke(const Arguments& given) {
+  const DeskRequest request{.kind = DeskRequest::Kind::kRevoke,
+                            .records = {load_revocation(given.value)}};
+  const std::string advice = ask_beside(given, Verb::kAdvise, request);
+  // An edge takes a revocation too.
+  DeskAnswer answer = is_node_file(given.node_file)
+                          ? LocalDesk(given.state_dir()).ask(request)
+                          : desk_at(given.node_file, given.admitting_key)->ask(request);
+  answer.summary = describe(request.records.front());
+  tell(answer);
+  fmt::print("{}", advice);
+  if (given.undo_since == 0) return;
+  tell(decide(given, {}, [&](const LogClient& client, const Signer& signer) {
+    return change_to_undo(client.log(), checker_for(signer), request.records.front().subject,
+                          given.undo_since, client.date());
+  }));
+}
+
+void list_controls(const Arguments& given) {
+  std::string lines = ask_beside(given, Verb::kList, {});
+  if (!is_node_file(given.node_file)) {
+    const std::unique_ptr<ServerDesk> desk = desk_at(given.node_file, given.admitting_key);
+    LogClient client(*desk, checker_for(load_signer(given.admitting_key)));
+    for (const ControlRecord& record : client.read(DeskRequest::Kind::kRead).revocations)
+      lines += describe(record) + '\n';
+    lines += Decisions(client.log().position(), client.log().facts())
+                 .listing([&](const std::string& /*feed*/) { return client.date(); });
+  }
+  fmt::print("{}", lines.empty() ? "No control or revocation is in force.\n" : lines);
 }
 
 ControlRecord latency_record(const std::string& text) {
@@ -57,10 +147,19 @@ class CommandSet {
     return command->callback([arguments = arguments_, run = std::move(run)] { run(*arguments); });
   }
 
+  /// One that may also name a server by its address.
+  CLI::App* add_remote(const char* name, const char* description, const char* file,
+                       std::function<void(const Arguments&)> run) {
+    CLI::App* command = add(name, description, file, std::move(run));
+    command->get_option(file)->description(kWhereHelp);
+    command->add_option("--key", arguments_->admitting_key, kKeyHelp);
+    return command;
+  }
+
   /// `subject` labels the name that the control is about, if there is one.
   CLI::App* add_control(const char* name, const char* description, RecordKind kind, bool in_force,
                         const char* subject = nullptr) {
-    CLI::App* command = add(name, description, "SOURCE.toml", [=](const Arguments& given) {
+    CLI::App* command = add_remote(name, description, "SOURCE.toml", [=](const Arguments& given) {
       issue_control(
           given,
           {.kind = kind, .subject = given.subject, .in_force = in_force, .argument = given.relay});
@@ -111,20 +210,46 @@ void add_control_commands(CLI::App& app) {
   set.add_control("ban", "Have nodes use a relay only as a last resort", RecordKind::kBan, true,
                   "RELAY");
   set.add_control("unban", "Let nodes use a relay again", RecordKind::kBan, false, "RELAY");
-  set.add_scope(
-         set.add("latency", "Change the latency at all sites, at one frame", "SOURCE.toml",
-                 [](const Arguments& given) { issue_control(given, latency_record(given.value)); }))
+  set
+      .add_scope(set.add_remote(
+          "latency", "Change the latency at all sites, at one frame", "SOURCE.toml",
+          [](const Arguments& given) { issue_control(given, latency_record(given.value)); }))
       ->add_option("LATENCY", set.arguments().value, "Such as 1500ms, or `default`")
       ->required();
-  set.add_control("off-air", "Quiet the alarms between matches", RecordKind::kOffAir, true);
+  Arguments& arguments = set.arguments();
+  CLI::App* resting =
+      set.add_control("off-air", "Quiet the alarms until the next match, or a stated end",
+                      RecordKind::kOffAir, true);
+  resting->add_option("--until", arguments.until, "In UTC, as 2027-06-14T19:00")
+      ->check([](const std::string& text) {
+        return parse_utc(text) ? "" : "write a date in UTC, as 2027-06-14T19:00";
+      })
+      ->excludes(resting->add_option("--for", arguments.length, "Such as 15m"));
   set.add_control("on-air", "Arm the alarms again", RecordKind::kOffAir, false);
-  set.add("revoke", "Shut a node out of the running cluster", "NODE.toml",
-          [](const Arguments& given) { issue(given.state_dir(), {load_revocation(given.value)}); })
-      ->add_option("REVOCATION", set.arguments().value, "A file from `keys revoke`")
+  CLI::App* extending = set.add_remote(
+      "extend", "Put off a match's end, with its rights, alarms and report", "NODE.toml", move_end);
+  CommandSet::add_name(extending, "MATCH", arguments.subject);
+  extending->add_option("LENGTH", arguments.length, "Such as 30m")
+      ->required()
+      ->check([](const std::string& text) {
+        return text.empty() ? "write a length, such as 30m" : "";
+      });
+  CommandSet::add_name(set.add_remote("end", "End a match now", "NODE.toml", move_end), "MATCH",
+                       arguments.subject);
+  CLI::App* revoking = set.add_remote("revoke", "Shut a node or an operator out of the running set",
+                                      "NODE.toml", revoke);
+  revoking
+      ->add_option("--undo-since", arguments.undo_since,
+                   "Also revert what that name has changed from this entry on; see `history`")
+      ->type_name("ENTRY")
+      ->check(CLI::PositiveNumber)
+      ->needs("--key");
+  revoking->add_option("REVOCATION", set.arguments().value, "A file from `keys revoke`")
       ->required();
   add_rights_commands(app);
-  set.add_request("controls", "List the controls, revocations and rights in force", Verb::kList,
-                  "No control or revocation is in force.");
+  add_log_commands(app);
+  set.add_remote("controls", "List the controls, revocations and rights in force", "NODE.toml",
+                 list_controls);
   set.add_request("reload", "Read a node's file and key again", Verb::kReload, "Reloaded.");
   set.add_request("drain", "Hand a relay's children over to others", Verb::kDrain, "Draining.");
 }

@@ -4,9 +4,8 @@
 
 #include <algorithm>
 
-#include "app/console/issue.h"
-#include "app/console/orders.h"
-#include "app/keys/files.h"
+#include "app/console/advice.h"
+#include "app/keys/stored_decisions.h"
 #include "core/base/codec.h"
 #include "os/net/os_clock.h"
 
@@ -16,6 +15,7 @@ namespace {
 /// An estimate that nothing has checked is good for about twice as long.
 constexpr Duration kSaveClocksEvery = 8s;
 constexpr Duration kLookEvery = 1s;
+constexpr Duration kLookAtWrite = 5ms;
 constexpr Duration kLongestFirstLook = 2s;
 
 }  // namespace
@@ -24,8 +24,13 @@ Console::Console(const std::filesystem::path& state_dir, Host& host, HelperThrea
                  EventSink& events, Hooks hooks)
     : state_dir_(state_dir),
       helpers_(helpers),
-      controls_file_(helpers, state_dir / "controls", FileKind::kControls,
-                     "`lockstep controls` lists them."),
+      decision_files_{
+          StateFile(helpers, state_dir / kRevocationsFile, FileKind::kControls,
+                    "The revocations. `lockstep controls` lists them."),
+          StateFile(helpers, state_dir / kLogFile, FileKind::kLog,
+                    "`lockstep controls` lists what is in force."),
+          StateFile(helpers, state_dir / "votes", FileKind::kVotes,
+                    "Secret: this server's voting key and votes. Never put back an older copy.")},
       memory_file_(helpers, state_dir / "memory", FileKind::kMemory,
                    "The servers and feeds that this node knew. It runs without.",
                    StateFile::Room::kHeld),
@@ -42,6 +47,7 @@ Console::Console(const std::filesystem::path& state_dir, Host& host, HelperThrea
       events_(events),
       hooks_(std::move(hooks)),
       control_(host.control()) {
+  control_.handle_date(local_now(), utc_now());
   look_ = helpers_.run([this] { return std::optional(open_folder()); });
   read_memory_ = helpers_.run([this] { return memory_file_.read(); });
   read_clocks_ = helpers_.run([this] { return clocks_file_.read(); });
@@ -90,7 +96,7 @@ Console::~Console() {
   if (read_clocks_.valid()) read_clocks_.wait();
   if (read_receivers_.valid()) read_receivers_.wait();
   if (read_senders_.valid()) read_senders_.wait();
-  controls_file_.wait();
+  for (StateFile& file : decision_files_) file.wait();
   memory_file_.wait();
   clocks_file_.wait();
   receivers_file_.wait();
@@ -101,11 +107,13 @@ Console::~Console() {
 
 Console::OpenedFolder Console::open_folder() const {
   OpenedFolder folder;
-  try {
-    folder.controls = controls_file_.read();
-  } catch (const std::runtime_error& error) {
-    folder.problem = fmt::format(
-        "{}; revocations and controls will be learned again from other nodes", error.what());
+  for (size_t store = 0; store < decision_files_.size(); ++store) {
+    try {
+      folder.decisions.at(store) = decision_files_.at(store).read();
+    } catch (const std::runtime_error& error) {
+      folder.problem = fmt::format(
+          "{}; revocations and controls will be learned again from other nodes", error.what());
+    }
   }
   try {
     folder.listener = std::make_unique<LocalListener>(state_dir_);
@@ -120,7 +128,7 @@ Console::OpenedFolder Console::open_folder() const {
 
 void Console::take_up(LocalTime now, OpenedFolder folder) {
   listener_ = std::move(folder.listener);
-  control_.restore(now, folder.controls);
+  control_.restore(now, folder.decisions);
   if (std::exchange(problem_, folder.problem) == folder.problem) return;
   if (problem_.empty()) {
     events_.report({.name = "state_usable", .message = state_dir_.string() + " can be used again"});
@@ -142,12 +150,12 @@ void Console::watch_folder(LocalTime now) {
   });
 }
 
-void Console::serve(LocalTime now, UtcTime date) {
+void Console::serve(LocalTime now) {
   watch_folder(now);
   if (!listener_) return;
   listener_->serve([&](const NodeCommand& request, const Reply& reply) {
     try {
-      handle(now, date, request, reply);
+      handle(now, request, reply);
     } catch (const std::runtime_error& error) {
       reply(false, error.what());
     }
@@ -155,34 +163,39 @@ void Console::serve(LocalTime now, UtcTime date) {
   save(now);
 }
 
-void Console::handle(LocalTime now, UtcTime date, const NodeCommand& request, const Reply& reply) {
-  switch (request.verb) {
-    case Verb::kIssue: {
-      const std::string remark = take_order(host_, now, date, request);
-      save(now);
-      issued_content_ = controls_file_.last_taken();
-      reply(true, remark);
-      return;
+std::string Console::take_signed_files(LocalTime now, const Config& config) {
+  std::string refusals;
+  for (const ControlRecord& revocation : config.revocations) {
+    try {
+      control_.issue(now, revocation);
+    } catch (const std::runtime_error& error) {
+      const std::string message =
+          fmt::format("one of the file's revocations was refused: {}", error.what());
+      events_.report({Severity::kError, "control_refused", message});
+      refusals += message + '\n';
     }
-    case Verb::kGetProgress: {
-      Progress progress = progress_of(host_, now, request);
-      progress.is_stored = controls_file_.last_stored() >= issued_content_;
-      progress.disk_trouble = controls_file_.trouble();
-      reply(true, text_of(encode_body(progress)));
+  }
+  const std::string refusal = control_.file(now, config.rights);
+  return refusal.empty() ? refusals : refusals + refusal + '\n';
+}
+
+void Console::handle(LocalTime now, const NodeCommand& command, const Reply& reply) {
+  switch (command.verb) {
+    case Verb::kDesk:
+      control_.serve(now, command.request, [this, reply](LocalTime /*at*/, DeskAnswer answer) {
+        for (const StateFile& file : decision_files_) {
+          if (answer.outcome.kind == Outcome::Kind::kDone || file.trouble().empty()) continue;
+          answer.outcome.reason += ". This node's disk fails: " + file.trouble();
+          break;
+        }
+        reply(true, text_of(encode_body(answer)));
+      });
       return;
-    }
-    case Verb::kGetVersion:
-      reply(true, text_of(encode_body(version_for_order(host_, now, date, request))));
+    case Verb::kAdvise:
+      reply(true, advice_on(host_, command.request));
       return;
-    case Verb::kDoubtPeers:
-      control_.doubt_peers(now);
-      reply(true, {});
-      return;
-    case Verb::kIsHeard:
-      reply(true, text_of(encode_body(is_heard_by_source(host_, now))));
-      return;
-    case Verb::kGetRights:
-      reply(true, text_of(rights_answer(control_.rights_pages(), request)));
+    case Verb::kCheck:
+      reply(true, disobedience_to(host_, now, command.request));
       return;
     case Verb::kList:
       reply(true, control_.listing(std::bind_front(&Host::rights_date, &host_, now)));
@@ -200,10 +213,29 @@ void Console::handle(LocalTime now, UtcTime date, const NodeCommand& request, co
   reply(false, "the node's release does not know this command");
 }
 
+void Console::store_decisions(LocalTime now) {
+  if (!listener_) return;
+  for (const Control::Store store : Control::kStores) {
+    StateFile& file = decision_files_.at(static_cast<size_t>(store));
+    try {
+      file.save(now, control_.take_unsaved(store));
+    } catch (const std::runtime_error& error) {
+      warn(error, "all that the node has learned holds, but is not stored yet");
+    }
+    control_.note_stored(now, store, file.last_stored());
+  }
+}
+
+LocalTime Console::next_wake(LocalTime now) const {
+  return listener_ && std::ranges::any_of(decision_files_, &StateFile::is_writing)
+             ? now + kLookAtWrite
+             : kNever;
+}
+
 void Console::save(LocalTime now) {
   if (!listener_) return;
+  store_decisions(now);
   try {
-    controls_file_.save(now, control_.take_unsaved());
     memory_file_.save(now, host_.take_unsaved_memory());
     receivers_file_.save(now, hooks_.take_unsaved_receivers());
     senders_file_.save(now, hooks_.take_unsaved_senders());

@@ -1,9 +1,10 @@
 #pragma once
 
-// A running node's side of the operator's commands. It keeps the controls and the host's memory in
+// A running node's side of the operator's commands. It keeps the decisions and the host's memory in
 // the state folder. Without a usable folder it warns and keeps trying, and the node still obeys
 // what it hears from others.
 
+#include "app/config/config.h"
 #include "app/console/local_socket.h"
 #include "app/console/state_file.h"
 #include "core/host/host.h"
@@ -30,13 +31,20 @@ class Console {
   Console& operator=(const Console&) = delete;
 
   /// Call it a few times a second, on the node's thread. It never blocks.
-  void serve(LocalTime now, UtcTime date);
+  void serve(LocalTime now);
+  /// Call it on every turn, since votes wait for the disk. It never blocks.
+  void store_decisions(LocalTime now);
+  [[nodiscard]] LocalTime next_wake(LocalTime now) const;
+
+  /// Hands in the revocations and rights that the node's file names. Returns what was refused and
+  /// why, which it has logged too.
+  std::string take_signed_files(LocalTime now, const Config& config);
 
  private:
   struct OpenedFolder {
     /// Null if the folder is unusable.
     std::unique_ptr<LocalListener> listener;
-    Bytes controls;
+    Control::Stored decisions;
     /// What failed, and what follows from that.
     std::string problem;
   };
@@ -46,19 +54,18 @@ class Console {
   void take_up(LocalTime now, OpenedFolder folder);
   /// Opens the folder again whenever commands cannot find the socket in it.
   void watch_folder(LocalTime now);
-  void handle(LocalTime now, UtcTime date, const NodeCommand& request, const Reply& reply);
+  void handle(LocalTime now, const NodeCommand& command, const Reply& reply);
   void save(LocalTime now);
   void warn(const std::exception& error, std::string_view consequence);
 
   std::filesystem::path state_dir_;
   HelperThreads& helpers_;
-  StateFile controls_file_;
+  /// By Control::Store.
+  std::array<StateFile, Control::kStores.size()> decision_files_;
   StateFile memory_file_;
   StateFile clocks_file_;
   StateFile receivers_file_;
   StateFile senders_file_;
-  /// The content of that file which holds what the last command issued.
-  std::uint64_t issued_content_ = 0;
   std::string boot_id_;
   LocalTime save_clocks_at_;
   Host& host_;

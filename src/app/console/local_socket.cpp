@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -10,13 +11,15 @@
 
 #include <memory>
 
+#include "os/net/control_message.h"
+
 namespace lockstep {
 namespace {
 
 constexpr const char* kSocketName = "control.sock";
 constexpr int kMostCallers = 16;
 /// Fits a socket's default buffer, so that one send takes it all.
-constexpr size_t kLongestAnswer = 200'000;
+constexpr size_t kLongestPacket = 100'000;
 
 /// A socket's path may be only 107 bytes long, so it is reached through the open folder.
 struct SocketPath {
@@ -33,13 +36,49 @@ int open_folder(const std::filesystem::path& folder) {
   return open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
 }
 
+struct alignas(cmsghdr) RoomForDescriptor : std::array<char, CMSG_SPACE(sizeof(int))> {};
+
+/// What is too long for a packet goes as a file in memory, so that the node never waits for a
+/// reader.
+ssize_t send_whole(const FileDescriptor& socket, std::string_view bytes, int flags) {
+  RoomForDescriptor room{};
+  msghdr header{.msg_control = room.data()};
+  FileDescriptor file;
+  if (bytes.size() > kLongestPacket) {
+    file = FileDescriptor(memfd_create("lockstep", MFD_CLOEXEC));
+    if (!file || write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) return -1;
+    add_control(header, SOL_SOCKET, SCM_RIGHTS, file.get());
+    bytes = bytes.substr(0, 1);
+  }
+  iovec part{const_cast<char*>(bytes.data()), bytes.size()};  // NOLINT(*-const-cast)
+  header.msg_iov = &part;
+  header.msg_iovlen = 1;
+  return sendmsg(socket.get(), &header, flags | MSG_NOSIGNAL);
+}
+
+ssize_t receive_whole(const FileDescriptor& socket, std::string& bytes) {
+  bytes.resize(kLongestPacket);
+  RoomForDescriptor room{};
+  iovec part{bytes.data(), bytes.size()};
+  msghdr header{
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = room.data(), .msg_controllen = room.size()};
+  // With a timeout set, Linux fails the call when the process is stopped and continued.
+  ssize_t size = TEMP_FAILURE_RETRY(recvmsg(socket.get(), &header, MSG_CMSG_CLOEXEC));
+  if (const cmsghdr* control = size > 0 ? CMSG_FIRSTHDR(&header) : nullptr) {
+    int number = -1;
+    std::memcpy(&number, CMSG_DATA(control), sizeof number);
+    const FileDescriptor file(number);
+    bytes.resize(std::clamp<off_t>(lseek(file.get(), 0, SEEK_END), 0, 2 * DecisionLog::kMostBytes));
+    size = pread(file.get(), bytes.data(), bytes.size(), 0);
+  }
+  bytes.resize(std::max<ssize_t>(size, 0));
+  return size;
+}
+
 Reply reply_to(FileDescriptor caller) {
   return [socket = std::make_shared<FileDescriptor>(std::move(caller))](bool succeeded,
                                                                         std::string_view answer) {
-    std::string packet =
-        fmt::format("{}{}", succeeded ? '+' : '-', answer.substr(0, kLongestAnswer));
-    if (answer.size() > kLongestAnswer) packet += "... (cut short)\n";
-    send(socket->get(), packet.data(), packet.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    send_whole(*socket, fmt::format("{}{}", succeeded ? '+' : '-', answer), MSG_DONTWAIT);
   };
 }
 
@@ -82,14 +121,13 @@ void LocalListener::serve(const std::function<void(const NodeCommand&, Reply)>& 
   for (size_t left = callers_.size(); left > 0; --left) {
     FileDescriptor caller = std::move(callers_.front());
     callers_.pop_front();
-    Bytes packet(kLongestAnswer);
-    const ssize_t size = recv(caller.get(), packet.data(), packet.size(), 0);
+    std::string packet;
+    const ssize_t size = receive_whole(caller, packet);
     if (size < 0 && errno == EAGAIN) {
       callers_.push_back(std::move(caller));
     } else if (size > 0) {
       Reply reply = reply_to(std::move(caller));
-      const std::optional<NodeCommand> request =
-          decode_body<NodeCommand>(ByteView(packet).first(size));
+      const std::optional<NodeCommand> request = decode_body<NodeCommand>(bytes_of(packet));
       if (request) {
         handle(*request, std::move(reply));
       } else {
@@ -102,7 +140,7 @@ void LocalListener::serve(const std::function<void(const NodeCommand&, Reply)>& 
 std::string ask_node(const std::filesystem::path& state_dir, const NodeCommand& request) {
   const std::string what = "cannot reach the node through " + state_dir.string();
   const FileDescriptor node(checked(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), what));
-  const timeval patience{.tv_sec = 10};
+  const timeval patience{.tv_sec = request.verb == Verb::kDesk ? 15 : 10};
   setsockopt(node.get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
   setsockopt(node.get(), SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof patience);
   const FileDescriptor folder(open_folder(state_dir));
@@ -115,13 +153,11 @@ std::string ask_node(const std::filesystem::path& state_dir, const NodeCommand& 
     }
     checked(-1, errno == EACCES ? what + " (run this as the node's user)" : what);
   }
-  const Bytes question = encode_body(request);
-  checked(send(node.get(), question.data(), question.size(), MSG_NOSIGNAL), what);
-  std::string answer(kLongestAnswer + 64, '\0');
-  // With a timeout set, Linux fails the call when the process is stopped and continued.
-  const ssize_t size = TEMP_FAILURE_RETRY(recv(node.get(), answer.data(), answer.size(), 0));
-  if (size <= 0) throw std::runtime_error("the node gave no answer; its log shows what it did");
-  answer.resize(size);
+  checked(send_whole(node, text_of(encode_body(request)), 0), what);
+  std::string answer;
+  if (receive_whole(node, answer) <= 0) {
+    throw std::runtime_error("the node gave no answer, so what it did is unknown; see its log");
+  }
   if (answer.front() != '+') throw std::runtime_error(answer.substr(1));
   return answer.substr(1);
 }

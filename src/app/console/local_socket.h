@@ -7,59 +7,31 @@
 #include <functional>
 
 #include "core/base/message.h"
-#include "core/crypto/record.h"
+#include "core/control/desk.h"
 #include "os/net/file_descriptor.h"
 
 namespace lockstep {
 
 enum class Verb : std::uint8_t {
-  kIssue,
+  /// Answered by a DeskAnswer.
+  kDesk,
   kList,
-  kGetProgress,
+  /// Before the request's control or revocation is given: what to tell the operator besides. It
+  /// fails
+  /// if the control cannot work.
+  kAdvise,
   kDescribe,
   kReload,
   kDrain,
-  kGetRights,
-  /// For a control that is to be signed for all feeds.
-  kGetVersion,
-  /// What the node's neighbours have said so far no longer counts for kIsHeard.
-  kDoubtPeers,
-  /// Whether a source answers the node, and holds the same records.
-  kIsHeard,
+  /// After it: why a feed here does not obey it, if one does not.
+  kCheck,
 };
 
 struct NodeCommand {
   Verb verb = Verb::kList;
-  /// One control, or the pages of the rights.
-  std::vector<ControlRecord> records;
-  /// If empty, kIssue is for each of the source's feeds.
-  std::string feed;
-  /// For kGetRights: how many records the caller has already.
-  std::uint32_t skipped = 0;
+  DeskRequest request;
 
-  static auto fields(auto& self) {
-    return std::tie(self.verb, self.records, self.feed, self.skipped);
-  }
-};
-
-/// How far the records of a kIssue have come.
-struct Progress {
-  /// Why they are not in force at this node, if they are not.
-  std::string hindrance;
-  /// Nothing later can put them into force.
-  bool is_overtaken = false;
-  bool is_stored = false;
-  /// Why the node's writes fail, if they do.
-  std::string disk_trouble;
-  /// They are where the feeds come from, so no site can get one past them.
-  bool has_reached_source = false;
-  std::uint32_t peers = 0;
-  std::uint32_t peers_behind = 0;
-
-  static auto fields(auto& self) {
-    return std::tie(self.hindrance, self.is_overtaken, self.is_stored, self.disk_trouble,
-                    self.has_reached_source, self.peers, self.peers_behind);
-  }
+  static auto fields(auto& self) { return std::tie(self.verb, self.request); }
 };
 
 /// To be called once, at any time. `answer` is the reason if it failed.
@@ -98,7 +70,7 @@ std::string ask_node(const std::filesystem::path& state_dir, const NodeCommand& 
 template <class Answer>
 Answer ask_node_for(const std::filesystem::path& state_dir, const NodeCommand& request) {
   std::optional<Answer> answer = decode_body<Answer>(bytes_of(ask_node(state_dir, request)));
-  if (!answer) throw std::runtime_error("the node's answer is too long to be read");
+  if (!answer) throw std::runtime_error("the node's answer cannot be read");
   return *std::move(answer);
 }
 

@@ -12,6 +12,19 @@
 namespace lockstep {
 namespace {
 
+TEST(LocalSocket, CarriesMegabytesEitherWay) {
+  const lab::WorkFolder folder;
+  LocalListener listener(folder.path());
+  const std::jthread node([&listener](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(1ms))
+      listener.serve([](const NodeCommand& command, const Reply& reply) {
+        reply(true, command.request.name);
+      });
+  });
+  const std::string text(3'000'000, 'x');
+  EXPECT_TRUE(ask_node(folder.path(), {.request = {.name = text}}) == text);
+}
+
 // A handled signal interrupts the wait just as Ctrl-Z and `fg` do.
 TEST(LocalSocket, ACommandThatIsInterruptedStillGetsItsAnswer) {
   const lab::WorkFolder folder;

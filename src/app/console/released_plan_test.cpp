@@ -6,11 +6,10 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "app/console/filed_records.h"
 #include "app/keys/key_file.h"
-#include "app/plan/rights_change.h"
 #include "app/plan/rollout.h"
-#include "core/link/test_network.h"
+#include "core/control/rights_change.h"
+#include "core/control/test_member.h"
 #include "lab/deploy/work_folder.h"
 
 namespace lockstep::test {
@@ -44,34 +43,36 @@ class ReleasedPlan : public testing::Test {
         .text();
   }
 
+  [[nodiscard]] static Control::Stored disk_of(const Config& config) {
+    return {read_wrapped(config.state_dir / "controls", FileKind::kControls)};
+  }
+
   lab::WorkFolder folder;
   TestNetwork network;
 };
 
-TEST_F(ReleasedPlan, StoredControlsAndRightsOpenWholeAndAreSavedAsTheyWere) {
+TEST_F(ReleasedPlan, StoredControlsAndRightsOpenWholeAndOutlastTheirOldFile) {
   const Config config = node("main");
-  LinkHost host(network, config.credentials);
-  Control control(host.links, host, [] {});
-  const Bytes stored = read_wrapped(config.state_dir / "controls", FileKind::kControls);
-  control.restore(network.now, stored);
-  EXPECT_EQ(issue_filed_records(network.now, config, control, host), "");
-  EXPECT_THAT(
-      control.listing(),
-      AllOf(HasSubstr("the keys of lima issued"), HasSubstr("south is banned"),
-            HasSubstr("the site oslo is oslo, oslo-b"), HasSubstr("the clock of north is trusted"),
-            HasSubstr("final is granted to oslo until 2027-06-14 22:00:00 UTC"),
-            HasSubstr("clips is granted to europe, quito")));
+  Member host(network, config.credentials, {}, disk_of(config));
+  EXPECT_EQ(host.control.file(network.now, config.rights), "");
+  const std::string listing = host.control.listing();
+  EXPECT_THAT(listing, AllOf(HasSubstr("the keys of lima issued"), HasSubstr("south is banned"),
+                             HasSubstr("the site oslo is oslo, oslo-b"),
+                             HasSubstr("the clock of north is trusted"),
+                             HasSubstr("final is granted to oslo until 2027-06-14 22:00:00 UTC"),
+                             HasSubstr("clips is granted to europe, quito")));
 
-  Control restarted(host.links, host, [] {});
-  issue_filed_records(network.now, config, restarted, host);
-  restarted.restore(network.now, stored);
-  EXPECT_EQ(restarted.take_unsaved(), stored);
+  network.run_for(1s);
+  const Position adopted = host.control.log()->position();
+  host.restart(host.disk);
+  EXPECT_EQ(host.control.log()->position(), adopted) << "nothing is adopted twice";
+  EXPECT_EQ(host.control.listing(), listing);
 }
 
 TEST_F(ReleasedPlan, ARightsFileOfSeveralPagesOpensWhole) {
-  const auto pages = load_rights(path("guests.rights"), node("main").credentials);
-  EXPECT_GT(pages.size(), 2);
-  const RightsIndex index(Rights::from_pages(pages).value());
+  const RightsFile file = load_rights(path("guests.rights"), node("main").credentials);
+  EXPECT_GT(file.old_pages.size(), 2);
+  const RightsIndex index(file.read().value().rights());
   for (int guest = 100; guest <= 400; ++guest) {
     EXPECT_EQ(index.allows(node_id(fmt::format("guest-{}", guest)), "clips", {}), guest < 400);
   }
@@ -83,39 +84,35 @@ TEST_F(ReleasedPlan, ThePlanRunsAgainWithTheSameKeysRevocationsAndRights) {
   const Config after = node("main");
   EXPECT_EQ(after.credentials.certificate, before.credentials.certificate);
   EXPECT_EQ(after.revocations, before.revocations);
-  EXPECT_EQ(describe_changes(Rights::from_pages(before.rights).value(),
-                             Rights::from_pages(after.rights).value()),
-            "");
+  EXPECT_EQ(
+      describe_changes(before.rights.read().value().rights(), after.rights.read().value().rights()),
+      "");
 }
 
 TEST_F(ReleasedPlan, OfItsOwnTablesTheLastOneSignedHoldsAsItDidThen) {
-  Config config = node("main");
-  const auto planned = config.rights;
+  const Config config = node("main");
+  const auto& planned = config.rights;
   const auto last = load_rights(path("guests.rights"), config.credentials);
-  const Rights wanted = Rights::from_pages(last).value();
+  const Rights wanted = last.read().value().rights();
   const auto next =
-      wanted.sign_after(last, load_authority(path("cup.admitting-key")), last[0].version);
+      RightsFile::sign(wanted, load_authority(path("cup.admitting-key")), {}, last.as_previous());
   for (const auto& file : {last, next}) {
-    LinkHost host(network, config.credentials);
-    Control control(host.links, host, [] {});
-    control.restore(network.now, read_wrapped(config.state_dir / "controls", FileKind::kControls));
-    ASSERT_TRUE(control.rights().allows(node_id("quito"), "clips", {}));
-    config.rights = file;
-    EXPECT_EQ(issue_filed_records(network.now, config, control, host), "");
-    EXPECT_EQ(control.table()->listing(), wanted.listing());
+    Member host(network, config.credentials, {}, disk_of(config));
+    ASSERT_TRUE(host.allows("quito", "clips"));
+    EXPECT_EQ(host.control.file(network.now, file), "");
+    EXPECT_EQ(host.control.table()->listing(), wanted.listing());
+    EXPECT_EQ(host.control.file(network.now, planned), "");
+    EXPECT_EQ(host.control.table()->listing(), wanted.listing());
   }
-  EXPECT_EQ(FiledRights::of(last, planned).kind, FiledRights::Kind::kNothingNew);
 }
 
 TEST_F(ReleasedPlan, ANewTableFromThePlanDoesNotUndoTheGrantUnasked) {
   std::ignore = run_plan();
   const Config config = node("main");
-  LinkHost host(network, config.credentials);
-  Control control(host.links, host, [] {});
-  control.restore(network.now, read_wrapped(config.state_dir / "controls", FileKind::kControls));
-  EXPECT_THAT(issue_filed_records(network.now, config, control, host),
+  Member host(network, config.credentials, {}, disk_of(config));
+  EXPECT_THAT(host.control.file(network.now, config.rights),
               HasSubstr("clips is withdrawn from quito"));
-  EXPECT_TRUE(control.rights().allows(node_id("quito"), "clips", {}));
+  EXPECT_TRUE(host.allows("quito", "clips"));
 }
 
 }  // namespace

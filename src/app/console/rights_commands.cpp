@@ -1,5 +1,6 @@
-// Each command that changes the rights reads the present table, edits it and signs it anew. The
-// table may be a running node's, or a file's, for those who keep the admitting key off the nodes.
+// Each command that changes the rights reads the present table and edits it. For a running set the
+// difference becomes an entry of the log. Those who keep the admitting key off the network name a
+// rights file instead, which is then signed anew.
 //
 // No command changes a right that it does not name. If it would, it lists those and stops, unless
 // it is forced.
@@ -11,14 +12,12 @@
 #include <CLI/CLI.hpp>
 
 #include "app/config/config.h"
-#include "app/console/issue.h"
-#include "app/console/rights_order.h"
+#include "app/console/log_client.h"
 #include "app/keys/key_file.h"
 #include "app/plan/names.h"
-#include "app/plan/rights_change.h"
 #include "app/plan/rollout.h"
 #include "core/base/utc_text.h"
-#include "core/control/rights.h"
+#include "core/control/rights_change.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -26,7 +25,7 @@ namespace {
 
 struct RightsArguments {
   std::string admitting_key;
-  std::filesystem::path target;
+  std::string target;
   /// A feed's, a site's or a region's.
   std::string name;
   std::vector<std::string> members;
@@ -34,7 +33,14 @@ struct RightsArguments {
   std::string until;
   std::filesystem::path file;
   bool is_forced = false;
+  bool removes = false;
 };
+
+std::vector<std::string> split_at_commas(const std::string& text) {
+  std::vector<std::string> names;
+  for (const auto name : std::views::split(text, ',')) names.emplace_back(name.begin(), name.end());
+  return names;
+}
 
 void refuse_unless_forced(const RightsArguments& given, std::string_view why,
                           const std::string& changes) {
@@ -68,7 +74,10 @@ std::vector<std::string> all_of(const Rights& rights, std::string Rights::Host::
 
 /// Makes sure that a grant to `holder` reaches the edges that the operator has in mind.
 void resolve_holder(const RightsArguments& given, Rights& rights, const std::string& holder) {
-  if (std::ranges::count(rights.sites, holder, &Rights::Site::name) > 0) return;
+  if (std::ranges::count(rights.sites, holder, &Rights::Site::name) > 0 ||
+      std::ranges::count(rights.groups, holder, &Rights::Group::name) > 0) {
+    return;
+  }
   Rights::Site region{holder};
   for (const Rights::Host& host : rights.hosts) {
     if (host.role != Role::kEdge) continue;
@@ -83,68 +92,54 @@ void resolve_holder(const RightsArguments& given, Rights& rights, const std::str
   check_name(given, "site, edge or region of edges", holder, known);
 }
 
-std::vector<ControlRecord> present_pages(const std::filesystem::path& target) {
-  if (target.extension() != ".toml") {
-    return exists(target) ? without_overruling(load_rights(target)) : std::vector<ControlRecord>{};
-  }
-  return ask_for_rights(read_config(target).state_dir);
-}
+/// It returns what it has done, in words.
+using RightsEdit = std::function<std::string(Rights&)>;
 
-class LocalDesk final : public RightsDesk {
- public:
-  explicit LocalDesk(std::filesystem::path state_dir) : state_dir_(std::move(state_dir)) {}
-
-  std::vector<ControlRecord> rights() override { return ask_for_rights(state_dir_); }
-  UtcTime date() override {
-    return date_for_rights(utc_now(), [this] {
-      // No control is like this one, so its version is the date alone.
-      const ControlRecord of_nobody{.kind = RecordKind::kPin};
-      return ask_node_for<UtcTime>(state_dir_, {.verb = Verb::kGetVersion, .records = {of_nobody}});
-    });
-  }
-  Progress hand_in(const std::vector<ControlRecord>& pages, Wait wait) override {
-    if (wait == Wait::kNotAtAll) {
-      ask_node(state_dir_, {.verb = Verb::kIssue, .records = pages});
-      return {};
-    }
-    outcome = wait == Wait::kForAll ? lockstep::hand_in(state_dir_, pages)
-                                    : hand_to_source(state_dir_, pages);
-    return outcome.progress;
-  }
-
-  /// Of the last table that was waited for.
-  Outcome outcome;
-
- private:
-  std::filesystem::path state_dir_;
-};
-
-using Edit = std::function<void(Rights&, Rights::Named&)>;
-
-void edit_rights(const RightsArguments& given, const Edit& edit) {
-  const Signer signer = load_signer(given.admitting_key);
-  std::vector<ControlRecord> present = present_pages(given.target);
-  if (present.empty()) present = planned_rights(given.admitting_key);
-  const Credentials any_node = checker_for(signer);
-  if (!std::ranges::all_of(present, [&](const auto& page) { return page.is_genuine(any_node); })) {
+Rights edit_file(const RightsArguments& given, const Signer& signer, const RightsEdit& edit) {
+  const std::filesystem::path target = given.target;
+  const RightsFile present =
+      exists(target) ? load_rights(target) : planned_rights(given.admitting_key);
+  if (!present.empty() && !present.is_genuine(checker_for(signer))) {
     throw std::runtime_error("the present rights were not signed with this admitting key");
   }
+  const std::vector<FiledTable> previous = present.as_previous();
   // Starting from nothing would cut every other site off.
-  Rights rights = Rights::from_pages(present).value_or(Rights::open_to_all());
-  Rights::Named named;
-  edit(rights, named);
-  if (given.target.extension() == ".toml") {
-    LocalDesk desk(read_config(given.target).state_dir);
-    desk.outcome.progress = order_rights(desk, signer, present, rights, named);
-    desk.outcome.tell();
-  } else {
-    save_rights(given.target, rights.sign_after(present, signer, utc_now(),
-                                                Rights::Others::kMayBeOverruled, named));
-    fmt::print(
-        "Wrote {0}. It takes effect once you run, beside any running source or relay: lockstep "
-        "rights NODE.toml {0}\n",
-        given.target.string());
-  }
+  Rights rights = previous.empty() ? Rights::open_to_all() : previous.front().rights();
+  edit(rights);
+  save_rights(target, RightsFile::sign(rights, signer, utc_now(), previous));
+  fmt::print(
+      "Wrote {0}. It takes effect once you run, beside any running source or relay: lockstep "
+      "rights NODE.toml {0}\n",
+      given.target);
+  return rights;
+}
+
+Rights edit_running(const RightsArguments& given, const Signer& signer, const RightsEdit& edit) {
+  const std::unique_ptr<ServerDesk> desk = desk_at(given.target, signer);
+  LogClient client(*desk, checker_for(signer));
+  Rights rights;
+  tell(client.decide(signer, [&] {
+    const FactMap& facts = client.log().facts();
+    // A set whose servers were given no file yet starts from the plan beside the key.
+    const std::vector<FiledTable> planned = facts.contains(fact::kPlan)
+                                                ? std::vector<FiledTable>{}
+                                                : planned_rights(given.admitting_key).as_previous();
+    rights = table_in(facts).value_or(planned.empty() ? Rights::open_to_all()
+                                                      : planned.front().rights());
+    Change change{.summary = edit(rights)};
+    std::vector<UtcTime> made_from;
+    if (!planned.empty()) made_from = {planned.front().stamp.serial};
+    change.edits = edits_for_table(facts, facts_of(rights),
+                                   {next_serial(facts, client.date()), name_of(signer)}, made_from);
+    return change;
+  }));
+  return rights;
+}
+
+void edit_rights(const RightsArguments& given, const RightsEdit& edit) {
+  const Signer signer = load_signer(given.admitting_key);
+  const Rights rights = names_a_node(given.target) ? edit_running(given, signer, edit)
+                                                   : edit_file(given, signer, edit);
   if (std::ranges::any_of(rights.grants, [](const Rights::Grant& held) {
         return held.feed == kEvery && contains(held.holders, std::string(kEvery));
       })) {
@@ -160,93 +155,120 @@ Period period_of(const RightsArguments& given) {
   return period;
 }
 
-void grant(const RightsArguments& given) {
-  edit_rights(given, [&](Rights& rights, Rights::Named& named) {
-    const Rights::Match* match = rights.find_match(given.name);
-    if (match == nullptr) check_name(given, "feed or match", given.name, rights.feeds);
-    if (match != nullptr && period_of(given) != Period{}) {
-      throw std::runtime_error("a match has its own times; name a feed to give others");
-    }
-    const Period period = match != nullptr ? match->right() : period_of(given);
-    for (const std::string& holder : given.members) {
-      resolve_holder(given, rights, holder);
-      for (const std::string& feed : match != nullptr ? match->feeds : std::vector{given.name}) {
-        rights.grant(feed, holder, period);
-        named.granted.push_back({feed, {holder}, period});
-      }
-    }
-  });
+void grant_one(const RightsArguments& given, const std::string& name, Rights& rights) {
+  const bool is_match = rights.find_match(name) != nullptr;
+  if (!is_match) check_name(given, "feed or match", name, rights.feeds);
+  if (is_match && period_of(given) != Period{}) {
+    throw std::runtime_error("a match has its own times; name a feed to give others");
+  }
+  if (is_match) return rights.match_grants.push_back({name, given.members});
+  rights.grants.push_back({name, given.members, period_of(given)});
 }
 
-bool is_granted(const Rights& rights, const Rights::Match& match, const std::string& holder) {
-  return std::ranges::all_of(match.feeds, [&](const std::string& feed) {
-    return std::ranges::any_of(rights.grants, [&](const Rights::Grant& held) {
-      return held.feed == feed && held.period == match.right() && held.names(holder);
-    });
+void grant(const RightsArguments& given) {
+  edit_rights(given, [&](Rights& rights) {
+    for (const std::string& name : split_at_commas(given.name)) grant_one(given, name, rights);
+    for (const std::string& holder : given.members) resolve_holder(given, rights, holder);
+    return fmt::format("{} is granted to {}{}", given.name, fmt::join(given.members, ", "),
+                       period_text(period_of(given)));
   });
 }
 
 /// Takes back what was granted as that match, and leaves the same feeds' other matches.
 void withdraw_match(const RightsArguments& given, const Rights::Match& match, Rights& rights) {
   for (const std::string& holder : given.members) {
-    // A grant does not say which match it came from.
-    std::string losses;
-    for (const Rights::Match& other : rights.matches) {
-      if (other.name != match.name && other.period == match.period &&
-          std::ranges::find_first_of(other.feeds, match.feeds) != other.feeds.end() &&
-          is_granted(rights, other, holder)) {
-        losses += fmt::format("  {} would lose a feed of {}\n", holder, other.name);
-      }
-    }
-    refuse_unless_forced(given, "another match shares a feed and its times", losses);
-    size_t removed = 0;
-    for (Rights::Grant& held : rights.grants) {
-      if (held.period == match.right() && contains(match.feeds, held.feed)) {
-        removed += held.take_out(holder);
-      }
-    }
+    const bool was_granted = rights.withdraw_match(match.name, holder);
+    // A feed that it shares with another match of the holder's stays, for that match's time.
+    Rights rest = rights;
+    std::erase_if(rest.match_grants, [&](const auto& held) { return held.match != match.name; });
     const auto still_has_it = [&](const std::string& feed) {
-      return rights.leaves_some_of({feed, {holder}, match.own_time()});
+      return rest.leaves_some_of({feed, {holder}, match.own_time()});
     };
-    if (removed == 0 || std::ranges::any_of(match.feeds, still_has_it)) {
+    if (!was_granted || std::ranges::any_of(match.feeds, still_has_it)) {
       throw std::runtime_error(fmt::format(
           "nothing was changed, since {} is not granted to {} by that name alone; the rest is:\n{}",
           match.name, holder, rights.listing()));
     }
   }
-  rights.tidy_grants();
+}
+
+void withdraw_feed(const RightsArguments& given, const std::string& feed, Rights& rights) {
+  std::vector<std::string> unknown;
+  for (const std::string& holder : given.members) {
+    if (!rights.withdraw(feed, holder)) unknown.push_back(holder);
+  }
+  for (const std::string& holder : given.members) {
+    if (!rights.leaves_some_of({feed, {holder}})) continue;
+    throw std::runtime_error(
+        fmt::format("nothing was changed, since {} would still have {} by a grant of '*', to "
+                    "'*', or to its group, site or node; these are the others:\n{}",
+                    holder, feed == kEvery ? "some feed" : feed, rights.listing()));
+  }
+  if (!unknown.empty()) {
+    throw std::runtime_error(
+        fmt::format("nothing was changed, since {} is not granted to {}; check the spelling", feed,
+                    fmt::join(unknown, ", ")));
+  }
 }
 
 void withdraw(const RightsArguments& given) {
-  edit_rights(given, [&](Rights& rights, Rights::Named& named) {
-    if (const auto* match = rights.find_match(given.name)) {
-      for (const std::string& feed : match->feeds) {
-        named.withdrawn.push_back({feed, given.members, match->own_time()});
+  edit_rights(given, [&](Rights& rights) {
+    for (const std::string& name : split_at_commas(given.name)) {
+      if (const auto* match = rights.find_match(name)) {
+        withdraw_match(given, *match, rights);
+      } else {
+        withdraw_feed(given, name, rights);
       }
-      return withdraw_match(given, *match, rights);
     }
-    named.withdrawn = {{given.name, given.members}};
-    std::vector<std::string> unknown;
-    for (const std::string& holder : given.members) {
-      if (!rights.withdraw(given.name, holder)) unknown.push_back(holder);
+    return fmt::format("{} is withdrawn from {}", given.name, fmt::join(given.members, ", "));
+  });
+}
+
+/// Refuses if any edge but those of `members` would gain or lose.
+void mind_other_edges(const RightsArguments& given, const Rights& before, const Rights& after) {
+  std::set<std::string> named;
+  for (const std::string& member : given.members) {
+    for (const std::string& edge : after.edges_of(member)) named.insert(edge);
+    named.insert(member);
+  }
+  std::vector<RightChange> changes = changes_between(before, after);
+  for (RightChange& change : changes)
+    std::erase_if(change.edges, [&](const std::string& edge) { return named.contains(edge); });
+  std::erase_if(changes, [](const RightChange& change) { return change.edges.empty(); });
+  refuse_unless_forced(given, "it would change the rights of other edges", describe(changes));
+}
+
+void define_group(const RightsArguments& given) {
+  edit_rights(given, [&](Rights& rights) {
+    const auto is_group = [&](const std::string& name) {
+      return std::ranges::count(rights.groups, name, &Rights::Group::name) > 0;
+    };
+    if (std::ranges::count(rights.sites, given.name, &Rights::Site::name) > 0 ||
+        contains(all_of(rights, &Rights::Host::name), given.name)) {
+      throw std::runtime_error("nothing was changed, since a site or edge is named " + given.name);
     }
-    for (const std::string& holder : given.members) {
-      if (!rights.leaves_some_of({given.name, {holder}})) continue;
-      throw std::runtime_error(
-          fmt::format("nothing was changed, since {} would still have {} by a grant of '*', to "
-                      "'*', or to its site or node; these are the others:\n{}",
-                      holder, given.name == kEvery ? "some feed" : given.name, rights.listing()));
+    if (std::ranges::any_of(given.members, is_group) || contains(given.members, given.name))
+      throw std::runtime_error("nothing was changed, since a group cannot be in a group");
+    const Rights before = rights;
+    if (!is_group(given.name)) rights.groups.push_back({given.name});
+    for (const std::string& member : given.members) resolve_holder(given, rights, member);
+    auto& members = std::ranges::find(rights.groups, given.name, &Rights::Group::name)->members;
+    for (const std::string& member : given.members) {
+      if (!given.removes) {
+        members.push_back(member);
+      } else if (std::erase(members, member) == 0) {
+        throw std::runtime_error(
+            fmt::format("nothing was changed, since {} is not in {}", member, given.name));
+      }
     }
-    if (!unknown.empty()) {
-      throw std::runtime_error(
-          fmt::format("nothing was changed, since {} is not granted to {}; check the spelling",
-                      given.name, fmt::join(unknown, ", ")));
-    }
+    mind_other_edges(given, before, rights);
+    return fmt::format("the group {} {} {}", given.name, given.removes ? "no longer has" : "has",
+                       fmt::join(given.members, ", "));
   });
 }
 
 void define_site(const RightsArguments& given) {
-  edit_rights(given, [&](Rights& rights, Rights::Named& named) {
+  edit_rights(given, [&](Rights& rights) {
     for (const std::string& edge : given.members) {
       check_name(given, "edge", edge, all_of(rights, &Rights::Host::name));
     }
@@ -260,16 +282,13 @@ void define_site(const RightsArguments& given) {
     }
     refuse_unless_forced(given, "a host can be at only one site", moves);
     rights.sites.push_back({given.name, given.members});
-    named.sites = {rights.sites.back()};
-    std::vector<RightChange> changes = changes_between(before, rights);
-    std::erase_if(changes,
-                  [&](const auto& change) { return contains(given.members, change.edge); });
-    refuse_unless_forced(given, "it would change the rights of other edges", describe(changes));
+    mind_other_edges(given, before, rights);
+    return fmt::format("the site {} is {}", given.name, fmt::join(given.members, ", "));
   });
 }
 
 void trust_clocks(const RightsArguments& given) {
-  edit_rights(given, [&](Rights& rights, Rights::Named& named) {
+  edit_rights(given, [&](Rights& rights) {
     check_name(given, "region", given.name, all_of(rights, &Rights::Host::region, std::nullopt));
     for (const std::string& node : given.members) {
       check_name(given, "host", node, all_of(rights, &Rights::Host::name, std::nullopt));
@@ -279,39 +298,17 @@ void trust_clocks(const RightsArguments& given) {
     });
     for (const std::string& node : given.members) {
       rights.trusted_clocks.push_back({node, given.name});
-      named.trusted_clocks.push_back({node, given.name});
     }
+    return fmt::format("in {}, the clocks of {} are trusted", given.name,
+                       fmt::join(given.members, ", "));
   });
 }
 
 void hand_over(const RightsArguments& given) {
-  const Config config = read_config(given.target);
-  const std::vector<ControlRecord> pages = load_rights(given.file, config.credentials);
-  // A command's table counts as failed until a source has it. A file's cannot be signed anew, and
-  // would undo what is confirmed while this node is cut off.
-  if (!await_source(config.state_dir)) {
-    throw std::runtime_error(
-        "nothing was changed, since no source answers this node; run this beside a source that "
-        "is linked to others, or again once one answers");
-  }
-  std::vector<ControlRecord> running;
-  try {
-    running = present_pages(given.target);
-  } catch (const std::runtime_error&) {
-    if (!given.is_forced) throw;
-  }
-  const FiledRights filed = FiledRights::of(running, pages);
-  if (filed.kind == FiledRights::Kind::kUnforeseen) {
-    refuse_unless_forced(given,
-                         "the file was not made from the rights in force, and would change them",
-                         filed.changes);
-  } else if (filed.kind != FiledRights::Kind::kSuccessor && running.front() != pages.front()) {
-    throw std::runtime_error(
-        "nothing was changed, since this node holds rights that have replaced the file's");
-  }
-  Outcome outcome = hand_in(config.state_dir, given.is_forced ? pages : without_overruling(pages));
-  check_effect(ask_for_rights(config.state_dir), pages, {}, outcome.progress);
-  outcome.tell();
+  const std::unique_ptr<ServerDesk> desk = desk_at(given.target, given.admitting_key);
+  tell(desk->ask({.kind = DeskRequest::Kind::kFile,
+                  .file = load_rights(given.file),
+                  .is_forced = given.is_forced}));
 }
 
 }  // namespace
@@ -332,11 +329,26 @@ void add_rights_commands(CLI::App& app) {
                  ? ""
                  : fmt::format("a name has {}", kNameRule);
     };
+    const auto check_list = [check](const std::string& text) {
+      std::string complaint = text.empty() ? check(text) : "";
+      for (const std::string& one : split_at_commas(text))
+        complaint = std::max<std::string>(complaint, check(one));
+      return complaint;
+    };
     const char* help = takes_every ? "A name, or '*' for all" : "A name";
     command->add_option("ADMITTING-KEY", given->admitting_key, "Or an operator's key")->required();
-    command->add_option("WHERE", given->target, "A running node's NODE.toml, or a rights file")
+    command
+        ->add_option("WHERE", given->target,
+                     "A running node's NODE.toml, a server's HOST:PORT, or a rights file")
         ->required();
-    command->add_option(name, given->name, help)->required()->check(check);
+    if (takes_every) {
+      command
+          ->add_option(name, given->name, "Feeds or matches, with commas between, or '*' for all")
+          ->required()
+          ->check(check_list);
+    } else {
+      command->add_option(name, given->name, help)->required()->check(check);
+    }
     command->add_option(members, given->members, help)->required()->check(check);
     return command;
   };
@@ -344,7 +356,7 @@ void add_rights_commands(CLI::App& app) {
     return parse_utc(text) ? "" : "write a date in UTC, as 2027-06-14T19:00";
   };
 
-  CLI::App* granting = add_edit(add("grant", "Give sites or edges a feed or a match", grant),
+  CLI::App* granting = add_edit(add("grant", "Give groups, sites or edges feeds or matches", grant),
                                 "FEED", "HOLDER", true);
   granting->add_option("--from", given->from, "In UTC, as 2027-06-14T19:00")->check(check_date);
   granting->add_option("--until", given->until, "Likewise")->check(check_date);
@@ -352,10 +364,14 @@ void add_rights_commands(CLI::App& app) {
            "HOLDER", true);
   add_edit(add("site", "Say which edges are the hosts of a site", define_site), "SITE", "EDGE",
            false);
+  add_edit(add("group", "Put sites or edges into a group, which may hold rights", define_group),
+           "GROUP", "MEMBER", false)
+      ->add_flag("--remove", given->removes, "Take them out of it");
   add_edit(add("trust", "Say which hosts of a region have a trusted clock", trust_clocks), "REGION",
            "NODE", false);
   CLI::App* handing = add("rights", "Put a rights file into force", hand_over);
-  handing->add_option("NODE.toml", given->target, "A running node's file")->required();
+  handing->add_option("WHERE", given->target, kWhereHelp)->required();
+  handing->add_option("--key", given->admitting_key, kKeyHelp);
   handing->add_option("RIGHTS", given->file, "From `grant` or `withdraw`")->required();
 }
 

@@ -30,7 +30,7 @@ class RightsCommands : public testing::Test {
                 testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr(reason)));
   }
   [[nodiscard]] bool may_have(const std::string& edge) const {
-    return RightsIndex(Rights::from_pages(load_rights(folder.path() / "rights")).value())
+    return RightsIndex(load_rights(folder.path() / "rights").read().value().rights())
         .allows(node_id(edge), "final", kTestDate);
   }
 
@@ -52,23 +52,24 @@ TEST_F(RightsCommands, WithdrawingAMatchTakesNoFeedOfAnotherAtTheSameTime) {
   const Period evening{kTestDate, kTestDate + 2h};
   const Rights table{
       .matches = {{"a", {"one", "final"}, evening}, {"b", {"two", "final"}, evening}}};
-  save_rights(folder.path() / "rights", table.sign(test_authority(), kTestDate));
+  save_rights(folder.path() / "rights", RightsFile::sign(table, test_authority(), kTestDate));
   run("grant", "a oslo rome");
   run("grant", "b oslo");
-  refuses("withdraw", "a oslo", "oslo would lose a feed of b");
-  run("withdraw", "a rome");
+  run("withdraw", "a oslo rome");
   EXPECT_TRUE(may_have("oslo"));
   EXPECT_FALSE(may_have("rome"));
 }
 
-TEST_F(RightsCommands, NorOfOneWhoseGrantIsCutDown) {
-  const Period evening{kTestDate, kTestDate + 2h};
-  Rights table{.sites = {{"europe", {"oslo", "paris"}}},
-               .matches = {{"a", {"one", "final"}, evening}, {"b", {"two", "final"}, evening}}};
-  for (const char* feed : {"one", "two", "final"})
-    table.grant(feed, "europe but paris", table.matches[0].right());
-  save_rights(folder.path() / "rights", table.sign(test_authority(), kTestDate));
-  refuses("withdraw", "a europe", "europe would lose a feed of b");
+TEST_F(RightsCommands, AGroupsMembersHaveItsRightsForAsLongAsTheyAreInIt) {
+  run("site", "oslo oslo-1 oslo-2");
+  run("group", "nordic oslo bergen");
+  run("grant", "clips,final nordic");
+  EXPECT_TRUE(may_have("oslo-2") && may_have("bergen"));
+  refuses("withdraw", "final bergen", "bergen would still have final");
+  refuses("group", "europe nordic", "a group cannot be in a group");
+  run("group", "nordic oslo --remove");
+  EXPECT_FALSE(may_have("oslo-2"));
+  EXPECT_TRUE(may_have("bergen"));
 }
 
 TEST_F(RightsCommands, AHostThatIsMovedLosesItsOldSitesFeeds) {

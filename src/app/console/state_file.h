@@ -35,6 +35,7 @@ class StateFile {
   /// Contents are numbered from 1, in the order in which save() took them.
   [[nodiscard]] std::uint64_t last_taken() const { return last_taken_; }
   [[nodiscard]] std::uint64_t last_stored() const { return last_stored_; }
+  [[nodiscard]] bool is_writing() const { return saving_.valid(); }
   /// Why the last write failed, if it did.
   [[nodiscard]] const std::string& trouble() const { return trouble_; }
   /// Waits for the write that is under way, so that the next save() starts one at once.

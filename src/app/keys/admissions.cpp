@@ -6,7 +6,7 @@
 
 #include "app/keys/files.h"
 #include "core/base/codec.h"
-#include "core/control/record_set.h"
+#include "core/control/revocations.h"
 
 namespace lockstep {
 
@@ -18,7 +18,7 @@ std::optional<Admissions> Admissions::load(const std::filesystem::path& file) {
   reader.get(list.authority);
   reader.get(list.hosts);
   reader.get(list.revocations);
-  reader.get(list.rights);
+  reader.get(list.rights.old_pages);
   // Earlier releases' lists end here.
   if (!reader.rest().empty()) {
     reader.get(list.feeds);
@@ -26,27 +26,31 @@ std::optional<Admissions> Admissions::load(const std::filesystem::path& file) {
     reader.get(list.stamps);
     reader.get(list.unconfirmed);
   }
-  if (!reader.ok()) throw std::runtime_error(file.string() + " is damaged");
+  const std::optional<RightsFile> rights =
+      reader.rest().empty() ? list.rights : unpack<RightsFile>(reader.rest());
+  if (!reader.ok() || !rights) throw std::runtime_error(file.string() + " is damaged");
+  list.rights = *rights;
   return list;
 }
 
 void Admissions::save(const std::filesystem::path& file) const {
-  write_wrapped(
-      file, FileKind::kAdmissions,
-      "Keep it with the plan: it is how a removed host is known. It holds no secret.",
-      encode(authority, hosts, revocations, rights, feeds, operators, stamps, unconfirmed),
-      IfExists::kReplace);
+  Bytes content = encode(authority, hosts, revocations, std::vector<ControlRecord>{}, feeds,
+                         operators, stamps, unconfirmed);
+  LogPacker(content).put(rights);
+  write_wrapped(file, FileKind::kAdmissions,
+                "Keep it with the plan: it is how a removed host is known. It holds no secret.",
+                content, IfExists::kReplace);
 }
 
 void Admissions::revoke(const Authority& key, const std::string& name, UtcTime issued_up_to) {
   if (issued_up_to <= revoked_until(name)) return;
   const size_t replaced =
       std::erase_if(revocations, [&](const auto& held) { return held.subject == name; });
-  if (replaced == 0 && revocations.size() >= RecordSet::kCapacity) {
+  if (replaced == 0 && revocations.size() >= RevocationSet::kCapacity) {
     throw std::runtime_error(fmt::format(
         "nothing was written, since {} cannot be revoked: a set holds at most {} revocations. Keep "
         "it in the plan with no rights, or give all hosts keys from a new admitting key",
-        name, RecordSet::kCapacity));
+        name, RevocationSet::kCapacity));
   }
   revocations.push_back(ControlRecord::revocation(key, name, issued_up_to));
 }

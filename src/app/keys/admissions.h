@@ -5,7 +5,7 @@
 
 #include <filesystem>
 
-#include "core/crypto/record.h"
+#include "core/control/rights_file.h"
 
 namespace lockstep {
 
@@ -14,7 +14,8 @@ struct Admissions {
   /// Each host's newest.
   std::vector<Certificate> hosts;
   std::vector<ControlRecord> revocations;
-  std::vector<ControlRecord> rights;
+  /// The last table that this folder has signed.
+  RightsFile rights;
   /// The sources' further certificates.
   std::vector<Certificate> feeds;
   std::vector<Certificate> operators;
@@ -42,8 +43,8 @@ struct Admissions {
   [[nodiscard]] const Certificate* find(std::string_view name) const;
   /// Up to when the keys of that name are revoked.
   [[nodiscard]] UtcTime revoked_until(std::string_view name) const;
-  [[nodiscard]] bool has_revoked_signer(const ControlRecord& record) const {
-    return record.issuer && record.issuer->issued <= revoked_until(record.issuer->name);
+  [[nodiscard]] bool has_revoked_signer(const RightsFile& file) const {
+    return file.signer() && file.signer()->issued <= revoked_until(file.signer()->name);
   }
 };
 

@@ -8,7 +8,6 @@
 #include "app/keys/admissions.h"
 #include "app/keys/key_dates.h"
 #include "app/keys/key_file.h"
-#include "core/control/rights.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -173,11 +172,12 @@ std::string summary_of(const fs::path& file) {
     for (const ControlRecord& record : load_revocations(file)) listing += "\n" + describe(record);
     return listing;
   }
-  if (kind == FileKind::kRights) {
-    const std::vector<ControlRecord> pages = load_rights(file);
-    std::string listing = Rights::from_pages(pages).value().listing();
+  if (kind == FileKind::kRights || kind == FileKind::kOldRights) {
+    const FiledTable table = load_rights(file).read().value();
+    std::string listing = table.rights().listing();
     listing.pop_back();
-    return describe(pages.front()) + ":\n" + listing;
+    return fmt::format("the rights signed {} by {}:\n{}", date_text(table.stamp.serial),
+                       table.stamp.signed_by, listing);
   }
   if (kind == FileKind::kAdmittingKey) {
     const Authority authority = load_authority(file);

@@ -16,14 +16,19 @@ enum class FileKind : std::uint8_t {
   kAdmittingKey,
   kNodeKey,
   kRevocation,
+  /// Revocations, and from releases before the log all other records too.
   kControls,
-  kRights,
+  /// From those releases.
+  kOldRights,
   kMemory,
   kRevocations,
   kAdmissions,
   kApplied,
   kSteps,
-  kKeyDates
+  kKeyDates,
+  kRights,
+  kLog,
+  kVotes
 };
 
 enum class IfExists : std::uint8_t { kRefuse, kReplace };

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "core/base/codec.h"
-#include "core/control/rights.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -19,16 +18,10 @@ T load(const std::filesystem::path& file, FileKind kind) {
   return *value;
 }
 
-std::vector<ControlRecord> genuine(std::vector<ControlRecord> records, RecordKind kind,
-                                   const std::filesystem::path& file, const Credentials& node) {
-  if (!std::ranges::all_of(records, [&](const ControlRecord& record) {
-        const RecordKind counts_as = record.is_of_rights() ? RecordKind::kRights : record.kind;
-        return counts_as == kind && record.is_genuine(node);
-      })) {
-    throw std::runtime_error(fmt::format("{} was not signed with the admitting key of {}",
-                                         file.string(), node.certificate.feed));
-  }
-  return records;
+void require_genuine(bool is_genuine, const std::filesystem::path& file, const Credentials& node) {
+  if (is_genuine) return;
+  throw std::runtime_error(fmt::format("{} was not signed with the admitting key of {}",
+                                       file.string(), node.certificate.feed));
 }
 
 }  // namespace
@@ -112,7 +105,10 @@ std::vector<ControlRecord> load_revocations(const std::filesystem::path& file) {
 
 std::vector<ControlRecord> load_revocations(const std::filesystem::path& file,
                                             const Credentials& node) {
-  return genuine(load_revocations(file), RecordKind::kRevocation, file, node);
+  std::vector<ControlRecord> records = load_revocations(file);
+  for (const ControlRecord& record : records)
+    require_genuine(record.kind == RecordKind::kRevocation && record.is_genuine(node), file, node);
+  return records;
 }
 
 void save_revocations(const std::filesystem::path& file,
@@ -122,19 +118,26 @@ void save_revocations(const std::filesystem::path& file,
                 encode(revocations), IfExists::kReplace);
 }
 
-std::vector<ControlRecord> load_rights(const std::filesystem::path& file) {
-  auto pages = load<std::vector<ControlRecord>>(file, FileKind::kRights);
-  if (!Rights::from_pages(pages)) throw std::runtime_error(file.string() + " is damaged");
-  return pages;
+RightsFile load_rights(const std::filesystem::path& file) {
+  RightsFile rights;
+  if (kind_of(file) == FileKind::kOldRights) {
+    rights.old_pages = load<std::vector<ControlRecord>>(file, FileKind::kOldRights);
+  } else {
+    rights = unpack<RightsFile>(read_wrapped(file, FileKind::kRights)).value_or(RightsFile{});
+  }
+  if (!rights.read()) throw std::runtime_error(file.string() + " is damaged");
+  return rights;
 }
 
-std::vector<ControlRecord> load_rights(const std::filesystem::path& file, const Credentials& node) {
-  return genuine(load_rights(file), RecordKind::kRights, file, node);
+RightsFile load_rights(const std::filesystem::path& file, const Credentials& node) {
+  RightsFile rights = load_rights(file);
+  require_genuine(rights.is_genuine(node), file, node);
+  return rights;
 }
 
-void save_rights(const std::filesystem::path& file, const std::vector<ControlRecord>& pages) {
+void save_rights(const std::filesystem::path& file, const RightsFile& rights) {
   if (std::filesystem::exists(file)) load_rights(file);  // Replaces nothing of another kind.
-  write_wrapped(file, FileKind::kRights, "`lockstep keys show` lists them.", encode(pages),
+  write_wrapped(file, FileKind::kRights, "`lockstep keys show` lists them.", pack(rights),
                 IfExists::kReplace);
 }
 

@@ -3,8 +3,8 @@
 // Loading and saving throw std::runtime_error with the file's name and the cure.
 
 #include "app/keys/files.h"
+#include "core/control/rights_file.h"
 #include "core/crypto/credentials.h"
-#include "core/crypto/record.h"
 
 namespace lockstep {
 
@@ -36,11 +36,11 @@ std::vector<ControlRecord> load_revocations(const std::filesystem::path& file);
 void save_revocations(const std::filesystem::path& file,
                       const std::vector<ControlRecord>& revocations);
 
-/// The pages of a whole table, which the admitting key of `node` has signed.
-std::vector<ControlRecord> load_rights(const std::filesystem::path& file, const Credentials& node);
-/// Their signatures are not checked here.
-std::vector<ControlRecord> load_rights(const std::filesystem::path& file);
-void save_rights(const std::filesystem::path& file, const std::vector<ControlRecord>& pages);
+/// One that the admitting key of `node`, or an operator, has signed.
+RightsFile load_rights(const std::filesystem::path& file, const Credentials& node);
+/// Its signature is not checked here.
+RightsFile load_rights(const std::filesystem::path& file);
+void save_rights(const std::filesystem::path& file, const RightsFile& rights);
 
 /// One line for people, with nothing secret in it.
 std::string describe(const Certificate& certificate);

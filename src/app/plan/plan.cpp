@@ -84,6 +84,9 @@ std::optional<HostPort> read_address(const Setting& setting) {
   return std::nullopt;
 }
 
+/// No one host carries more than kMaxFeeds of them.
+constexpr size_t kMostPlannedFeeds = 256;
+
 class PlanReader {
  public:
   explicit PlanReader(Document& document) : document_(document), top_(document) {}
@@ -100,14 +103,18 @@ class PlanReader {
     read_feeds();
     priority_ = top_.find("priority", R"(["match-a", "match-b"])");
     if (priority_) read_names(*priority_, "feed", plan_.feeds);
-    for (size_t host = 0; host < plan_.hosts.size(); ++host) choose_feeds(host);
+    if (const auto setting = top_.find("groups", R"({ nordic = ["oslo", "bergen"] })")) {
+      plan_.groups = read_groups(*setting, plan_);
+    }
     if (const auto setting = top_.find("matches", R"({ final = { feeds = "match-a" } })")) {
       plan_.matches = read_matches(*setting, plan_);
     }
     if (const auto setting = top_.find("rights", R"([{ feeds = "match-a", to = "oslo" }])")) {
       plan_.rights = read_rights(*setting, plan_);
-      plan_.warnings = warn_of_unused(*plan_.rights, plan_);
     }
+    const RightsIndex rights(plan_.rights.value_or(Rights::open_to_all()));
+    for (size_t host = 0; host < plan_.hosts.size(); ++host) choose_feeds(host, rights);
+    if (plan_.rights) plan_.warnings = warn_of_unused(*plan_.rights, plan_);
     check_stray_regions();
     top_.reject_unknown_keys();
     for (size_t host = 0; host < plan_.hosts.size(); ++host) write_file(host);
@@ -234,12 +241,9 @@ class PlanReader {
   void check_stray_regions() {
     if (!plan_.rights) return;
     std::set<std::string> holders;
-    for (const Rights::Grant& grant : plan_.rights->grants) {
-      holders.insert(grant.holders.begin(), grant.holders.end());
-    }
-    std::erase_if(holders, [&](const std::string& holder) {
-      return std::ranges::count(plan_.hosts, holder, &PlannedHost::region) == 0;
-    });
+    for (const PlannedHost& host : plan_.hosts) holders.insert(host.region);
+    std::erase_if(holders,
+                  [&](const std::string& holder) { return !is_holder(*plan_.rights, holder); });
     for (size_t index = 0; index < plan_.hosts.size(); ++index) {
       const std::string& region = plan_.hosts[index].region;
       const auto meant = std::ranges::find_if(holders, std::bind_front(is_slip, region));
@@ -279,8 +283,8 @@ class PlanReader {
         table.complain(fmt::format("a feed's name has {}", kNameRule));
       }
     }
-    if (plan_.feeds.empty() || plan_.feeds.size() > kMaxFeeds) {
-      tables->reject(fmt::format("a table of 1 to {} feeds", kMaxFeeds));
+    if (plan_.feeds.empty() || plan_.feeds.size() > kMostPlannedFeeds) {
+      tables->reject(fmt::format("a table of 1 to {} feeds", kMostPlannedFeeds));
     }
   }
 
@@ -301,12 +305,18 @@ class PlanReader {
     return feed;
   }
 
-  /// An edge lists even the feeds that it has no right to, so that a new right needs no reload.
-  void choose_feeds(size_t index) {
+  /// An edge lists even the feeds that it has no right to, so that a new right needs no reload,
+  /// unless the plan has more than one host can list.
+  void choose_feeds(size_t index, const RightsIndex& rights) {
     PlannedHost& host = plan_.hosts[index];
     const auto takes = tables_[index].find("takes", R"(["match-a"])");
     if (host.role == Role::kEdge) {
       host.feeds = takes ? read_names(*takes, "feed", plan_.feeds) : plan_.feeds;
+      if (!takes && host.feeds.size() > kMaxFeeds) {
+        std::erase_if(host.feeds, [&](const std::string& feed) {
+          return !rights.allows(node_id(host.name), feed, std::nullopt);
+        });
+      }
       return;
     }
     if (takes) takes->complain("only an edge has this; remove it");

@@ -34,6 +34,7 @@ struct Plan {
   /// Sources, then relays, then edges.
   std::vector<PlannedHost> hosts;
   std::vector<Rights::Match> matches;
+  std::vector<Rights::Group> groups;
   /// Those who get a key for the daily work.
   std::vector<std::string> operators;
   /// Without a table, every edge has every feed.

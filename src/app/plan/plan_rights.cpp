@@ -47,11 +47,6 @@ Period read_period(const std::optional<Setting>& from, const std::optional<Setti
   return period;
 }
 
-bool is_holder(const Rights& rights, const std::string& name) {
-  return std::ranges::any_of(
-      rights.grants, [&](const Rights::Grant& grant) { return contains(grant.holders, name); });
-}
-
 class RightsReader {
  public:
   explicit RightsReader(const Plan& plan)
@@ -59,14 +54,34 @@ class RightsReader {
         regions_(group_edges(plan, &PlannedHost::region)),
         edges_(group_edges(plan, &PlannedHost::name)),
         feeds_(plan.feeds),
-        matches_(plan.matches) {
+        rights_{.matches = plan.matches, .groups = plan.groups} {
     feeds_.emplace_back(kEvery);
     for (const Groups* groups : {&sites_, &regions_, &edges_}) {
       for (const auto& [name, edges] : *groups) holders_.push_back(name);
     }
   }
 
+  std::vector<Rights::Group> read_groups(const Setting& setting) {
+    std::erase(holders_, kEvery);
+    std::vector<Rights::Group> groups;
+    for (const auto& [name, members] : setting.entries()) {
+      if (!is_valid_name(name) || contains(holders_, name)) {
+        members.complain(fmt::format(
+            "a group's name has {}, and is not a site's, edge's or region's", kNameRule));
+      }
+      groups.push_back({name, read_names(members, "site, edge or region of edges", holders_)});
+      for (const std::string& member : groups.back().members) resolve(members, member);
+    }
+    return groups;
+  }
+
   Rights read(const std::vector<Setting>& grants) && {
+    for (const Rights::Group& group : rights_.groups) {
+      holders_.push_back(group.name);
+      for (const std::string& member : group.members) {
+        if (regions_.contains(member)) define(member, regions_.at(member));
+      }
+    }
     for (const auto& [name, edges] : sites_) define(name, edges);
     for (const Setting& item : grants) read_grant(item);
     for (const auto& [name, edges] : groups_) rights_.sites.push_back({name, edges});
@@ -101,11 +116,9 @@ class RightsReader {
 
   void grant_matches(const Setting& setting, const std::vector<std::string>& holders) {
     std::vector<std::string> known;
-    std::ranges::transform(matches_, std::back_inserter(known), &Rights::Match::name);
+    std::ranges::transform(rights_.matches, std::back_inserter(known), &Rights::Match::name);
     for (const std::string& name : read_names(setting, "match", known)) {
-      const Rights::Match& match = *std::ranges::find(matches_, name, &Rights::Match::name);
-      for (const std::string& feed : match.feeds)
-        rights_.grants.push_back({feed, holders, match.right()});
+      rights_.match_grants.push_back({name, holders});
     }
   }
 
@@ -130,7 +143,7 @@ class RightsReader {
   Groups regions_;
   Groups edges_;
   std::vector<std::string> feeds_;
-  std::vector<Rights::Match> matches_;
+
   std::vector<std::string> holders_{std::string(kEvery)};
   Groups groups_;
   Rights rights_;
@@ -148,13 +161,17 @@ std::vector<Rights::Match> read_matches(const Setting& setting, const Plan& plan
     Section section(table);
     const auto feeds = section.require("feeds", R"(["match-a", "match-a-low"])");
     const auto from = section.require("from", "2027-06-14T18:30:00Z");
-    const auto until = section.require("until", "2027-06-14T22:00:00Z");
+    const auto until = section.find("until", "2027-06-14T22:00:00Z");
     section.reject_unknown_keys();
     matches.push_back({name,
                        feeds ? read_names(*feeds, "feed", plan.feeds) : std::vector<std::string>{},
                        read_period(from, until)});
   }
   return matches;
+}
+
+std::vector<Rights::Group> read_groups(const Setting& setting, const Plan& plan) {
+  return RightsReader(plan).read_groups(setting);
 }
 
 Rights read_rights(const Setting& setting, const Plan& plan) {
@@ -173,9 +190,17 @@ Rights table_to_sign(const Plan& plan) {
                          [&](const std::string& feed) { return contains(host.feeds, feed); });
   }
   table.feeds = plan.feeds;
-  table.matches = plan.matches;
+
   table.is_complete = true;
   return table;
+}
+
+bool is_holder(const Rights& rights, const std::string& name) {
+  const auto names_it = [&](const auto& grant) { return contains(grant.holders, name); };
+  const auto has_it = [&](const Rights::Group& group) { return contains(group.members, name); };
+  return std::ranges::any_of(rights.grants, names_it) ||
+         std::ranges::any_of(rights.match_grants, names_it) ||
+         std::ranges::any_of(rights.groups, has_it);
 }
 
 bool is_region_in_use(const std::string& region, const Plan& plan) {

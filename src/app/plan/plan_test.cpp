@@ -7,7 +7,6 @@
 #include "app/keys/admissions.h"
 #include "app/keys/key_dates.h"
 #include "app/keys/key_file.h"
-#include "app/plan/rights_change.h"
 #include "app/plan/rollout.h"
 #include "core/base/utc_text.h"
 #include "lab/deploy/work_folder.h"
@@ -74,7 +73,7 @@ class PlanTest : public testing::Test {
   }
   [[nodiscard]] bool may_have(std::string_view edge, std::string_view feed,
                               std::string_view date = "2027-06-14T19:59") const {
-    return RightsIndex(Rights::from_pages(node("relay-1").rights).value())
+    return RightsIndex(node("relay-1").rights.read().value().rights())
         .allows(node_id(edge), feed, parse_utc(date));
   }
   static auto refuses(const std::string& words) {
@@ -166,11 +165,14 @@ TEST_F(PlanTest, LeavesAHostThatWasAdmittedByHandAmongItsOwn) {
 
 TEST_F(PlanTest, TheRightsOfAFolderFromACopyAreKnownToBeOvertaken) {
   run();
-  const std::vector<ControlRecord> copy = node("north").rights;
+  const FiledTable copy = node("north").rights.read().value();
   edit(R"(to = "europe")", R"(to = "lima")");
   run();
-  const FiledRights filed = FiledRights::of(without_overruling(node("north").rights), copy);
-  EXPECT_EQ(filed.kind, FiledRights::Kind::kOvertaken);
+  const FiledTable running = node("north").rights.read().value();
+  FactMap facts;
+  facts.apply(edits_for_table({}, running.facts(), running.stamp, running.made_from));
+  const FileStanding filed = FileStanding::of(copy, facts);
+  EXPECT_EQ(filed.kind, FileStanding::Kind::kOvertaken);
   EXPECT_THAT(filed.changes, HasSubstr("withdrawn from lima"));
 }
 
@@ -262,7 +264,7 @@ TEST_F(PlanTest, RefusesOrPointsOutEverySlipInARegionThatHasRights) {
 TEST_F(PlanTest, TellsTheRunningSetItsHostsAndFeeds) {
   edit("lima = {", "lima = { takes = 'match-a',");
   run();
-  const Rights table = Rights::from_pages(node("north").rights).value();
+  const Rights table = node("north").rights.read().value().rights();
   EXPECT_THAT(table.feeds, ElementsAre("match-a", "match-b"));
   EXPECT_THAT(table.hosts, testing::IsSupersetOf<Rights::Host>(
                                {{"north", Role::kSource, "", "", {"match-a"}},
@@ -286,6 +288,24 @@ final = { feeds = "match-b", from = 2027-06-20T18:00:00Z, until = 2027-06-20T20:
   EXPECT_THAT([&] { run(); }, refuses("did you mean final?"));
 }
 
+TEST_F(PlanTest, AGroupOfSitesAndRegionsIsGrantedAMatchThatWaitsForItsEnd) {
+  text += R"([[rights]]
+matches = "final"
+to = "takers"
+[groups]
+takers = ["lima", "europe"]
+[matches]
+final = { feeds = "match-b", from = 2027-06-20T18:00:00Z }
+)";
+  run();
+  for (const char* edge : {"lima", "oslo-b"}) {
+    EXPECT_TRUE(may_have(edge, "match-b", "2027-06-21T18:00"));
+    EXPECT_FALSE(may_have(edge, "match-b", "2027-06-20T17:00"));
+  }
+  edit("takers = [", "lima = ['oslo']\ntakers = [");
+  EXPECT_THAT([&] { run(); }, refuses("a group's name"));
+}
+
 TEST_F(PlanTest, ARightToAMatchLastsUntilAnEdgesLatestOutputHasHadIt) {
   edit("udp://127.0.0.1:6100", "udp://127.0.0.1:6100?offset=800ms");
   text.erase(text.find("[[rights]]"));
@@ -299,8 +319,7 @@ to = )";
   for (const char* holders : {R"(["lima", "oslo"])", R"("*")"}) {
     text = start + holders;
     run();
-    const RightsIndex index(Rights::from_pages(node("north").rights).value(),
-                            {{"match-a", 1200ms}});
+    const RightsIndex index(node("north").rights.read().value().rights(), {{"match-a", 1200ms}});
     EXPECT_TRUE(index.allows(node_id("lima"), "match-a", last_leaves + 250ms));
     EXPECT_FALSE(index.allows(node_id("lima"), "match-a", last_leaves + 300ms));
     EXPECT_FALSE(index.allows(node_id("oslo"), "match-a", last_leaves));
@@ -342,7 +361,7 @@ TEST_F(PlanTest, SignsItsSitesAndTrustedClocksEvenWithNoRights) {
   text.replace(text.find("[[rights]]"), std::string::npos,
                R"(quito = { region = "america", trusted_clock = true })");
   run();
-  const Membership known = Rights::from_pages(node("north").rights).value().membership();
+  const Membership known = node("north").rights.read().value().rights().membership();
   EXPECT_TRUE(known.allows_site("oslo-b", site_id("oslo")));
   EXPECT_FALSE(known.allows_site("quito", site_id("lima")));
   EXPECT_TRUE(known.allows_trusted_clock(node_id("quito"), Role::kEdge, "america"));

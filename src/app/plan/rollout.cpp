@@ -12,8 +12,8 @@
 #include "app/keys/key_file.h"
 #include "app/plan/names.h"
 #include "app/plan/plan_rights.h"
-#include "app/plan/rights_change.h"
 #include "core/base/codec.h"
+#include "core/control/rights_change.h"
 
 namespace lockstep {
 namespace {
@@ -360,33 +360,28 @@ class Roller {
   /// Running nodes hold on to a table until a later one replaces it.
   void sign_rights() {
     Rights wanted = table_to_sign(plan_);
-    const std::vector<ControlRecord> previous = without_overruling(last_.rights);
-    const std::optional<Rights> last = Rights::from_pages(previous);
-    // An operator who leaves may have signed the rights in force, which then need a successor.
-    const bool has_operator_left = std::ranges::any_of(
-        last_.operators,
-        [this](const Certificate& key) { return next_.find(key.name) == nullptr; });
-    if (last && is_same_plan(*last, wanted) && !has_operator_left &&
-        !next_.has_revoked_signer(last_.rights[0])) {
-      return;
-    }
-    wanted.planned_at = Rights::version_after(previous, now_);
-    wanted.note_server_keys(next_.hosts);
-    next_.rights =
-        wanted.sign_after(previous, authority_, wanted.planned_at, Rights::Others::kMayBeOverruled);
+    const std::vector<FiledTable> previous = last_.rights.as_previous();
+    std::optional<Rights> last;
+    if (!previous.empty()) last = previous.front().rights();
+    if (last && is_same_plan(*last, wanted) && !next_.has_revoked_signer(last_.rights)) return;
+    wanted.planned_at = serial_after(previous, now_);
+    wanted.applied_at = last ? last->applied_at : UtcTime{};
+    next_.rights = RightsFile::sign(wanted, authority_, wanted.planned_at, previous);
     if (!plan_.rights && last && last->grants != wanted.grants)
       rollout.notes.emplace_back("With no [[rights]], every edge has every feed.");
   }
 
   /// Sources and relays get the signed records, and pass them on. Returns the line that names them.
-  std::string add_records(const PlannedHost& host, const std::string& key, FileKind kind,
-                          const std::vector<ControlRecord>& records, decltype(save_rights)& save,
-                          std::vector<std::string>& changed) {
-    if (host.role == Role::kEdge || records.empty()) return {};
+  template <class Content>
+  std::string add_signed(const PlannedHost& host, const std::string& key, const Content& content,
+                         Content (*load)(const fs::path&),
+                         void (*save)(const fs::path&, const Content&),
+                         std::vector<std::string>& changed) {
+    if (host.role == Role::kEdge || content.empty()) return {};
     const fs::path file = file_of(host.name, "." + key);
-    if (!is_there(file) || read_wrapped(file, kind) != encode(records)) {
+    if (!is_there(file) || load(file) != content) {
       changed.push_back(key);
-      writes_.emplace_back([file, &records, &save] { save(file, records); });
+      writes_.emplace_back([file, &content, save] { save(file, content); });
     }
     return fmt::format("{} = \"{}\"\n", key, file.filename().string());
   }
@@ -394,7 +389,8 @@ class Roller {
   /// By it, a host knows that an earlier part is outdated, and another folder that it is behind.
   UtcTime new_stamp() {
     if (next_.stamps == last_.stamps) {
-      next_.stamps.push_back(next_.after_stamps(std::max(now_, next_.rights[0].version)));
+      const UtcTime serial = next_.rights.read().value_or(FiledTable{}).stamp.serial;
+      next_.stamps.push_back(next_.after_stamps(std::max(now_, serial)));
       if (next_.stamps.size() > kMostStamps) next_.stamps.erase(next_.stamps.begin());
     }
     return next_.stamps.back();
@@ -411,9 +407,9 @@ class Roller {
         "# The {} {}{}{}. Edit that: its next run replaces this file.\nkey = "
         "\"{}\"\n",
         to_string(host.role), host.name, kFromThePlan, plan_.name, key_file.filename().string());
-    text += add_records(host, "rights", FileKind::kRights, next_.rights, save_rights, changed);
-    text += add_records(host, "revocations", FileKind::kRevocations, next_.revocations,
-                        save_revocations, changed);
+    text += add_signed(host, "rights", next_.rights, load_rights, save_rights, changed);
+    text += add_signed(host, "revocations", next_.revocations, load_revocations, save_revocations,
+                       changed);
     const std::string old_text = text_of(file);
     text += old_text.ends_with(host.text) && meaning_of(old_text) == meaning_of(host.text)
                 ? stamp_in(old_text)
@@ -493,9 +489,8 @@ void write_inventory(const Plan& plan, const Layout& layout) {
               IfExists::kReplace);
 }
 
-std::vector<ControlRecord> planned_rights(const fs::path& admitting_key) {
-  return without_overruling(
-      Admissions::load(Admissions::file_beside(admitting_key)).value_or(Admissions{}).rights);
+RightsFile planned_rights(const fs::path& admitting_key) {
+  return Admissions::load(Admissions::file_beside(admitting_key)).value_or(Admissions{}).rights;
 }
 
 Rollout roll_out(const Plan& plan, const Layout& layout, UtcTime now, Writing writing,

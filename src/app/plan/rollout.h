@@ -9,6 +9,7 @@
 
 #include "app/keys/files.h"
 #include "app/plan/plan.h"
+#include "core/control/rights_file.h"
 
 namespace lockstep {
 
@@ -54,7 +55,7 @@ enum class Writing : std::uint8_t {
 void write_inventory(const Plan& plan, const Layout& layout);
 
 /// The table that the plan beside `admitting_key` signed last. It is empty if there is no plan.
-std::vector<ControlRecord> planned_rights(const std::filesystem::path& admitting_key);
+RightsFile planned_rights(const std::filesystem::path& admitting_key);
 
 /// Throws std::runtime_error. It never replaces an admitting key, nor a key that another one made.
 /// Until `tell` has returned, each later run repeats this one's steps and notes.

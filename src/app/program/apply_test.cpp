@@ -344,12 +344,14 @@ TEST_F(ApplyTest, AnOperatorAdmitsNoHostAndCanBeRevoked) {
   EXPECT_THAT(log("oslo"), Not(HasSubstr("no_right")));
 }
 
-TEST_F(ApplyTest, RevokesAnOperatorOnlyAfterItsTableAndWithEverySourceOrByForce) {
+TEST_F(ApplyTest, RevokesAnOperatorOnlyOnceThePlanIsInTheLog) {
   hosts.erase("main");
   edit(R"(["alice"])", "[]");
-  EXPECT_THAT(command("apply cup.toml", 1), HasSubstr("main may hold rights"));
+  EXPECT_THAT(command("apply cup.toml", 1), HasSubstr("nothing was changed"));
+  EXPECT_THAT(log("north"), Not(HasSubstr("keys of @alice")));
+  start("main");
   const size_t before = log("north").size();
-  command("apply cup.toml --force");
+  command("apply cup.toml");
   EXPECT_TRUE(eventually([&] { return log("north").find("keys of @alice") != std::string::npos; }));
   EXPECT_LT(log("north").find("are in force", before), log("north").find("keys of @alice"));
 }
@@ -360,12 +362,6 @@ TEST_F(ApplyTest, HearsAHostThatHasSharedItsKey) {
   ASSERT_TRUE(eventually([&] { return log("copy").find("oslo~2") != std::string::npos; }));
   hosts.erase("oslo");
   EXPECT_TRUE(comes_to_match());
-}
-
-TEST_F(ApplyTest, FailsUntilASourceHasThePlan) {
-  hosts.erase("main");
-  edit(R"(to = "europe")", R"(to = "oslo")");
-  EXPECT_THAT(command("apply cup.toml", 1), HasSubstr("No source has the plan yet"));
 }
 
 TEST_F(ApplyTest, UndoesNoWithdrawalThatIsGivenWhileItWaitsForAHost) {

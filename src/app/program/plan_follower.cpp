@@ -16,7 +16,7 @@ constexpr Duration kLostAfter = 10s;
 /// If the old settings bring no answer in this time either, the part was not to blame.
 constexpr Duration kFoundAgainWithin = kLostAfter / 2;
 constexpr Duration kTrial = 15s;
-/// A plan that revokes an operator is handed in after the revocation.
+/// A revocation spreads sooner than the plan that was handed in before it.
 constexpr Duration kWaitForSuccessor = 5s;
 
 bool bears_on_links(const std::string& key) {
@@ -101,16 +101,14 @@ std::optional<SealedPart> PlanFollower::new_part() const {
   if (!has_revoked_signer()) return part && part->version > applied_.version ? part : std::nullopt;
   // An earlier one is news too, since the later has fallen with its operator's key.
   if (part && !part->is_outdated) return part;
-  const Duration wait = host_.control().has_pages_of_part() ? kTrial : kWaitForSuccessor;
-  if (local_now() - wait <= signer_revoked_at_) return std::nullopt;
+  if (local_now() - kWaitForSuccessor <= signer_revoked_at_) return std::nullopt;
   return part.value_or(SealedPart{});
 }
 
 bool PlanFollower::has_caught_up(LocalTime now) {
-  const UtcTime held = std::max(applied_.version, file_stamp_);
   const std::optional<SealedPart> part = new_part();
-  return !host_.control().desk().part_query().may_lack_part(now, held) &&
-         !(part && part->version > file_stamp_) && !must_start_again_;
+  return host_.control().has_caught_up(now) && !(part && part->version > file_stamp_) &&
+         !must_start_again_;
 }
 
 std::string PlanFollower::note_reload(const Reading& reading, const std::optional<SealedPart>& part,
@@ -211,10 +209,7 @@ std::vector<std::string> PlanFollower::troubles(LocalTime now) const {
     found.push_back("the plan is not in force here: " + applied_.failure);
   if (applied_.part.settings && !for_restart_.empty())
     found.push_back("the plan needs a restart here, for " + for_restart_);
-  // Every edge on the losing side knows it too, and would only repeat it.
-  const bool is_server = host_.links().credentials().certificate.role != Role::kEdge;
-  if (auto lost = host_.control().lost_change(now); lost && is_server)
-    found.push_back(*std::move(lost));
+  std::ranges::move(host_.control().troubles(now), std::back_inserter(found));
   return found;
 }
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "app/config/secrets.h"
-#include "app/console/filed_records.h"
 #include "app/program/runtime.h"
 #include "os/net/os_clock.h"
 
@@ -94,7 +93,7 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
     return;
   }
   ends_.add(fresh);
-  const std::string refusals = issue_filed_records(local_now(), fresh, host_.control(), log_);
+  const std::string refusals = console_.take_signed_files(local_now(), fresh);
   instruct_host(fresh);
   ends_.remove_all_but(fresh);
   if (!part) report({.name = "reloaded", .message = "read " + config_.file.string() + " again"});

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <csignal>
 
-#include "app/console/filed_records.h"
 #include "app/keys/key_file.h"
 #include "os/http/loop.h"
 #include "os/io/srt_peers.h"
@@ -52,7 +51,7 @@ Runtime::Runtime(Config config, AppliedPlan& applied, const Signals& signals, Ex
       plan_(applied, config_, host_, helpers_, log),
       saving_state_(exit_timer, kLongestSaving, "the disk of its state folder") {
   host_.handle_date(local_now(), utc_now());
-  issue_filed_records(local_now(), config_, host_.control(), log);
+  console_.take_signed_files(local_now(), config_);
   instruct_host(config_);
 }
 
@@ -144,13 +143,14 @@ void Runtime::take_turn() {
     address_book_.tick(start);
     line_watch_.tick(start);
     ends_.tick(start);
-    console_.serve(local_now(), date);
+    console_.serve(local_now());
     follow_plan(start);
   }
   const bool busy = port_.receive(host_, end_of_receiving(start)) || input_ready_;
   ends_.drain_inputs(host_);
   ends_.output_due();
   const LocalTime received = local_now();
+  console_.store_decisions(received);
   host_.advance(received);
   port_.flush();
   // The feed's packets do not wait for the collector's.
@@ -184,8 +184,8 @@ LocalTime Runtime::end_of_receiving(LocalTime start) const {
 void Runtime::wait() {
   const LocalTime now = local_now();
   const LocalTime wake =
-      std::min({host_.next_wake(), operations_.next_wake(now), now + kChoresEvery, stop_at_,
-                now < listen_at_ ? listen_at_ : kNever});
+      std::min({host_.next_wake(), operations_.next_wake(now), console_.next_wake(now),
+                now + kChoresEvery, stop_at_, now < listen_at_ ? listen_at_ : kNever});
   const bool listening = now >= listen_at_ && wake > now + patience();
   const timespec timeout =
       to_timespec(port_.behind() ? 0ns : safe_sleep(std::max(wake, now) - now));

@@ -60,9 +60,11 @@ class UpgradeTest : public testing::Test {
     return log.substr(at, log.find('"', at) - at);
   }
   void expect_controls_at(const std::string& name) const {
-    const auto all = AllOf(HasSubstr("the keys of rome issued up to 2027-01-05"),
-                           HasSubstr("oslo is pinned to north"), HasSubstr("south is banned"),
-                           HasSubstr("the latency is 1500 ms"), HasSubstr("off air"));
+    // An edge is not told of another edge's pin.
+    const std::string pin = name == "lima" ? "" : "oslo is pinned to north";
+    const auto all = AllOf(HasSubstr("the keys of rome issued up to 2027-01-05"), HasSubstr(pin),
+                           HasSubstr("south is banned"), HasSubstr("the latency is 1500 ms"),
+                           HasSubstr("off air"));
     std::string said;
     eventually([&] {
       return testing::Value(said = output_of("lockstep controls " + name + ".toml"), all);

@@ -106,7 +106,8 @@ class Operations::State {
     const auto add = [&](Desk desk, Snapshot snapshot) {
       snapshot.default_feed = host_.links().credentials().certificate.feed;
       const UtcTime date = host_.rights_date(now, snapshot.own.feed);
-      snapshot.is_between_matches = host_.control().is_between_matches(snapshot.own.feed, date);
+      snapshot.is_between_matches =
+          host_.control().decisions()->is_between_matches(snapshot.own.feed, date);
       snapshot.is_off_air = host_.control().policy_for(snapshot.own.feed, date).off_air;
       fresh.emplace_back(desk, std::move(snapshot));
     };

@@ -1,1 +1,1 @@
-lockstep_module(control lockstep_link)
+lockstep_module(control lockstep_link lockstep_log)

@@ -51,27 +51,20 @@ std::vector<ControlRecord> seal_part(ByteView content, const Certificate& host,
   return pages;
 }
 
-std::optional<SealedPart> SealedPart::from_pages(RecordSet::Range pages,
-                                                 const RecordSet::Applied& applied) {
-  const ControlRecord* latest = nullptr;
-  for (const auto& [key, entry] : pages) {
-    if (applied.covers(entry.record) &&
-        (latest == nullptr || entry.record.version > latest->version))
-      latest = &entry.record;
-  }
-  if (latest == nullptr || latest->argument.empty()) return std::nullopt;
-  const ControlRecord& first = *latest;
+std::optional<SealedPart> SealedPart::from_pages(std::span<const ControlRecord> pages) {
+  if (pages.empty()) return std::nullopt;
+  const ControlRecord& first = pages.front();
   SealedPart part{first.version, first.signed_by()};
   if (first.issuer) part.signer_issued = first.issuer->issued;
-  part.is_outdated = part.version < applied.by_anyone;
-  int count = 0;
-  // A longer part that came before leaves pages behind.
-  for (const auto& [key, entry] : pages) {
-    if (entry.record.version != part.version || entry.record.argument.empty()) continue;
-    Writer(part.box).raw(bytes_of(entry.record.argument).subspan(1));
-    ++count;
+  for (const ControlRecord& page : pages) {
+    if (page.kind != RecordKind::kPart || page.version != part.version ||
+        page.issuer != first.issuer || page.argument.empty() ||
+        page.argument[0] != std::ssize(pages)) {
+      return std::nullopt;
+    }
+    Writer(part.box).raw(bytes_of(page.argument).subspan(1));
   }
-  return count == first.argument[0] ? std::optional(std::move(part)) : std::nullopt;
+  return part;
 }
 
 std::optional<Bytes> SealedPart::open(const Credentials& host) const {

@@ -1,26 +1,27 @@
 #pragma once
 
 // A host's part of the plan holds its secrets, and every server stores it. So it is sealed to the
-// host's key, and then signed in pages like any record.
+// host's key. It is signed in pages that each fit a packet, so that a host whose key has expired,
+// and which can therefore have no link, can still be sent its renewal.
 
-#include "core/control/record_set.h"
+#include "core/crypto/record.h"
 
 namespace lockstep {
 
 struct SealedPart {
+  /// The serial of the table that it came with.
   UtcTime version{};
   std::string signed_by;
   Bytes box;
   /// Of the operator's key, if one signed it.
   std::optional<UtcTime> signer_issued;
-  /// A later plan has been applied, whose part for this host is not here.
+  /// An operator has applied a later one, and has since been revoked.
   bool is_outdated = false;
 
   /// Nothing if it was sealed to another key.
   [[nodiscard]] std::optional<Bytes> open(const Credentials& host) const;
-  /// The latest that is `applied`. Nothing until all its pages are there.
-  static std::optional<SealedPart> from_pages(RecordSet::Range pages,
-                                              const RecordSet::Applied& applied);
+  /// Nothing unless they are all the pages of one part, in order. It checks no signature.
+  static std::optional<SealedPart> from_pages(std::span<const ControlRecord> pages);
 };
 
 /// `seed` is used once. Throws std::runtime_error if `content` is too long.

@@ -1,6 +1,7 @@
 #include "core/control/plan_desk.h"
 
 #include "core/base/codec.h"
+#include "core/link/wire.h"
 
 namespace lockstep {
 namespace {
@@ -38,45 +39,22 @@ PlanReceipt PlanDesk::receipt_for(const Certificate& visitor) const {
   PlanReceipt receipt = receipt_;
   receipt.host = own.certificate.id();
   receipt.key_issued = own.certificate.issued;
-  receipt.table_version = records_.table_version().value_or(UtcTime{});
-  receipt.table_records = static_cast<std::uint16_t>(records_.table_pages().size());
+  receipt.position = position_();
+  receipt.wire_level = wire::Levels{}.newest;
   receipt.settings = settings_proof(own, visitor, settings_);
   return receipt;
 }
 
 void PlanDesk::handle_visitor(LocalTime now, const Peer& from, ByteView message) {
-  const bool is_server = links_.credentials().certificate.role != Role::kEdge;
-  if (!is_server || !is_operator(from.name()) || !work_.allow(now)) return;
-  const auto type = static_cast<DeskMessage>(message[0]);
-  const ByteView body = message.subspan(1);
-  if (type == DeskMessage::kHandover) {
-    if (const auto handover = decode_body<HandedRecord>(body)) take(now, from, *handover);
-  } else if (type == DeskMessage::kRollCall) {
-    if (const auto hosts = decode_body<std::vector<NodeId>>(body)) call_roll(now, from, *hosts);
-  } else if (type == DeskMessage::kTable) {
-    for (const ControlRecord& page : records_.table_pages()) {
-      links_.send(now, from.id, encode_message(type, page));
-      work_.charge(1);
-    }
-  }
-}
-
-void PlanDesk::take(LocalTime now, const Peer& from, const HandedRecord& handover) {
-  const ControlRecord& record = handover.record;
-  if (!handover.is_question && records_.is_news(record) && records_.has_room_for(record))
-    offer_(now, record);
-  const ControlRecord* held = records_.find(record);
-  const bool is_held =
-      held != nullptr &&
-      (record.kind == RecordKind::kRevocation ? held->version >= record.version : *held == record);
-  links_.send(now, from.id,
-              encode_message(DeskMessage::kHandover, RecordVerdict{handover.number, is_held}));
+  if (ControlMessage{message[0]} != ControlMessage::kRollCall || !work_.allow(now)) return;
+  if (const auto hosts = decode_body<std::vector<NodeId>>(message.subspan(1)))
+    call_roll(now, from, *hosts);
 }
 
 void PlanDesk::call_roll(LocalTime now, const Peer& from, const std::vector<NodeId>& hosts) {
   calls_[from.id].asked_at = now;
   const Bytes question =
-      encode_message(DeskMessage::kAskReceipt, ReceiptQuestion{from.id, from.certificate});
+      encode_message(ControlMessage::kAskReceipt, ReceiptQuestion{from.id, from.certificate});
   for (const NodeId host : hosts) {
     if (host == links_.credentials().certificate.id()) {
       pass_on(now, from.id, receipt_for(from.certificate));
@@ -88,25 +66,23 @@ void PlanDesk::call_roll(LocalTime now, const Peer& from, const std::vector<Node
 }
 
 void PlanDesk::handle_message(LocalTime now, const Peer& from, ByteView message) {
-  if (message[0] == PartQuery::kMessage)
-    return part_query_.handle_message(now, from, message.subspan(1));
-  const DeskMessage type{message.front()};
+  const ControlMessage type{message.front()};
   const ByteView body = message.subspan(1);
-  if (type == DeskMessage::kReceipt) {
+  if (type == ControlMessage::kReceipt) {
     const auto read = decode_body<std::tuple<NodeId, PlanReceipt>>(body);
     if (!read) return;
     const auto& [visitor, receipt] = *read;
     if (receipt.host == from.id && calls_.contains(visitor) && receipts_in_.allow(now)) {
       pass_on(now, visitor, receipt);
     }
-  } else if (type == DeskMessage::kAskReceipt && from.role() != Role::kEdge &&
+  } else if (type == ControlMessage::kAskReceipt && from.role() != Role::kEdge &&
              receipts_asked_.allow(now)) {
     const auto [visitor, certificate] =
         decode_body<ReceiptQuestion>(body).value_or(ReceiptQuestion{});
     if (is_operator(certificate.name) && certificate.is_signed_by(links_.credentials().authority) &&
         !links_.is_revoked(certificate)) {
       links_.send(now, from.id,
-                  encode_message(DeskMessage::kReceipt, visitor, receipt_for(certificate)));
+                  encode_message(ControlMessage::kReceipt, visitor, receipt_for(certificate)));
     }
   }
 }
@@ -123,11 +99,11 @@ void PlanDesk::pass_on(LocalTime now, NodeId visitor, PlanReceipt receipt) {
 
 void PlanDesk::flush(LocalTime now, NodeId visitor, RollCall& call) {
   if (std::exchange(call.unsent_bytes, 0) == 0) return;
-  links_.send(now, visitor, encode_message(DeskMessage::kRollCall, std::exchange(call.unsent, {})));
+  links_.send(now, visitor,
+              encode_message(ControlMessage::kRollCall, std::exchange(call.unsent, {})));
 }
 
 void PlanDesk::tick(LocalTime now) {
-  part_query_.tick(now);
   for (auto& [visitor, call] : calls_) flush(now, visitor, call);
   std::erase_if(calls_,
                 [now](const auto& call) { return now > call.second.asked_at + kRollCallLasts; });

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <ranges>
 
 #include "core/base/host_name.h"
 
@@ -14,28 +13,37 @@ namespace {
 /// An edge lets go of a feed up to 250 ms before its right ends.
 constexpr Duration kAfterLastFrame = 300ms;
 
-std::map<std::string, Duration> lags_of(const Rights& rights) {
-  std::map<std::string, Duration> lags;
-  for (const Rights::Host& host : rights.hosts) {
-    if (host.lag > 0ns) lags[host.name] = host.lag;
+/// A name stands for a group if there is one, or else for a site, or else for an edge.
+class Names {
+ public:
+  explicit Names(const Rights& rights) {
+    for (const Rights::Site& site : rights.sites) sites_[site.name] = site.nodes;
+    for (const Rights::Group& group : rights.groups) groups_[group.name] = group.members;
   }
-  return lags;
-}
 
-std::vector<std::uint32_t> hashes_left_out_of(const std::string& holder, const Rights& rights) {
-  std::vector<std::uint32_t> hashes;
-  for (const std::string& name : left_out_of(holder)) {
-    // A site is left out with whatever hosts it has now. An edge that bears its site's name is not
-    // the site.
-    std::vector<std::string> edges = rights.edges_of(name);
-    if (std::ranges::count(edges, name) > 0) edges.clear();
-    edges.push_back(name);
-    for (const std::string& edge : edges) {
-      for (const std::string_view mark : kHostMarks)
-        hashes.push_back(name_hash(edge + std::string(mark)));
+  void for_each_edge(const std::string& holder, const auto& visit) const {
+    for (const std::string& member : members(groups_, holder)) {
+      for (const std::string& edge : members(sites_, member)) visit(edge);
     }
   }
-  return hashes;
+
+ private:
+  using Lists = std::unordered_map<std::string_view, std::span<const std::string>>;
+
+  static std::span<const std::string> members(const Lists& lists, const std::string& name) {
+    const auto found = lists.find(name);
+    return found != lists.end() ? found->second : std::span(&name, 1);
+  }
+
+  Lists sites_;
+  Lists groups_;
+};
+
+size_t take_out(auto& grants, const std::string& holder, const auto& is_meant) {
+  size_t removed = 0;
+  for (auto& held : grants) removed += is_meant(held) ? std::erase(held.holders, holder) : 0;
+  std::erase_if(grants, [](const auto& held) { return held.holders.empty(); });
+  return removed;
 }
 
 }  // namespace
@@ -43,57 +51,43 @@ std::vector<std::uint32_t> hashes_left_out_of(const std::string& holder, const R
 std::string period_text(const Period& period) {
   std::string text;
   if (period.from != Period{}.from) text += " from " + date_text(period.from);
-  if (period.until != Period{}.until) text += " until " + date_text(period.until);
+  if (period.has_end()) text += " until " + date_text(period.until);
   return text;
 }
 
 Rights Rights::open_to_all() { return {.grants = {{std::string(kEvery), {std::string(kEvery)}}}}; }
 
 void Rights::grant(const std::string& feed, const std::string& holder, Period period) {
-  const auto alike = std::ranges::find_if(
-      grants, [&](const Grant& held) { return held.feed == feed && held.period == period; });
-  if (alike == grants.end()) {
-    grants.push_back({feed, {holder}, period});
-  } else if (std::ranges::count(alike->holders, holder) == 0) {
-    alike->holders.push_back(holder);
-  }
-}
-
-size_t Rights::Grant::take_out(std::string_view holder) {
-  return std::erase_if(holders,
-                       [&](const std::string& held) { return plain_name(held) == holder; });
-}
-
-bool Rights::Grant::names(std::string_view holder) const {
-  return std::ranges::count(holders, holder, plain_name) > 0;
+  grants.push_back({feed, {holder}, period});
 }
 
 bool Rights::withdraw(const std::string& feed, const std::string& holder) {
-  size_t removed = 0;
-  for (Grant& held : grants) {
-    // Withdrawing what is open to all must leave the feeds that were granted to all by name.
-    if (plain_name(held.feed) == feed || (feed == kEvery && holder != kEvery))
-      removed += held.take_out(holder);
+  // Withdrawing what is open to all must leave the feeds that were granted to all by name.
+  const bool takes_all = feed == kEvery && holder != kEvery;
+  const auto is_on_feed = [&](const MatchGrant& held) {
+    const Match* match = find_match(held.match);
+    return takes_all || (match != nullptr && std::ranges::count(match->feeds, feed) > 0);
+  };
+  // The holder keeps the other feeds of such a match, for the match's present times.
+  for (const MatchGrant& held : match_grants) {
+    if (takes_all || !is_on_feed(held) || std::ranges::count(held.holders, holder) == 0) continue;
+    const Match& match = *find_match(held.match);
+    for (const std::string& other : match.feeds) grant(other, holder, match.right());
   }
-  tidy_grants();
-  return removed > 0;
+  const size_t removed = take_out(match_grants, holder, is_on_feed);
+  const auto is_meant = [&](const Grant& held) { return takes_all || held.feed == feed; };
+  return removed + take_out(grants, holder, is_meant) > 0;
 }
 
-void Rights::tidy_grants() {
-  std::vector<std::string> feeds_for_all;
-  for (const Grant& held : grants) {
-    if (held.names(kEvery)) feeds_for_all.push_back(held.feed);
-  }
-  for (Grant& held : grants) {
-    const auto takes_it_in = [&](const std::string& feed) { return stands_for(feed, held.feed); };
-    if (std::ranges::none_of(feeds_for_all, takes_it_in)) std::erase_if(held.holders, is_via_every);
-  }
-  std::erase_if(grants, [](const Grant& held) { return held.holders.empty(); });
+bool Rights::withdraw_match(const std::string& match, const std::string& holder) {
+  const auto is_meant = [&](const MatchGrant& held) { return held.match == match; };
+  return take_out(match_grants, holder, is_meant) > 0;
 }
 
 std::vector<std::string> Rights::leave_sites(const std::string& edge) {
   std::vector<std::string> left;
   for (Site& site : sites) {
+    if (std::ranges::count(site.nodes, edge) == 0) continue;
     const bool is_region = std::ranges::count(hosts, site.name, &Host::region) > 0 &&
                            std::ranges::count(hosts, site.name, &Host::site) == 0;
     if (!is_region && std::erase(site.nodes, edge) > 0) left.push_back(site.name);
@@ -113,35 +107,27 @@ bool Rights::leaves_some_of(const Grant& withdrawn) const {
   });
 }
 
-bool Rights::is_for_a_match(const Grant& grant) const {
-  return std::ranges::any_of(matches, [&](const Match& match) {
-    return match.right() == grant.period && std::ranges::count(match.feeds, grant.feed) > 0;
-  });
-}
-
 const Rights::Match* Rights::find_match(std::string_view name) const {
   const auto found = std::ranges::find(matches, name, &Match::name);
   return found != matches.end() ? &*found : nullptr;
 }
 
 std::vector<std::string> Rights::edges_of(const std::string& holder) const {
-  if (is_wide(holder)) return {holder};
-  const std::string name(plain_name(holder));
-  const auto site = std::ranges::find(sites, name, &Site::name);
-  std::vector<std::string> edges = site != sites.end() ? site->nodes : std::vector{name};
-  for (const std::string& edge : left_out_of(holder)) std::erase(edges, edge);
+  std::vector<std::string> edges;
+  Names(*this).for_each_edge(holder, [&](const std::string& edge) { edges.push_back(edge); });
   return edges;
 }
 
-UtcTime Rights::key_date_of(std::string_view server) const {
-  const auto key = std::ranges::find(server_keys, server, &ServerKey::host);
-  return key != server_keys.end() ? key->issued : std::max(planned_at, applied_at);
-}
-
-void Rights::note_server_keys(std::span<const Certificate> admitted) {
-  for (const Certificate& key : admitted) {
-    if (key.role != Role::kEdge) server_keys.push_back({key.name, key.issued});
+std::map<std::string, std::vector<std::string>> Rights::holders_by_edge() const {
+  std::set<std::string> holders;
+  for (const Grant& held : grants) holders.insert(held.holders.begin(), held.holders.end());
+  for (const MatchGrant& held : match_grants)
+    holders.insert(held.holders.begin(), held.holders.end());
+  std::map<std::string, std::vector<std::string>> by_edge;
+  for (const Names names(*this); const std::string& holder : holders) {
+    names.for_each_edge(holder, [&](const std::string& edge) { by_edge[edge].push_back(holder); });
   }
+  return by_edge;
 }
 
 Membership Rights::membership() const {
@@ -161,102 +147,172 @@ std::string Rights::listing() const {
   for (const Site& site : sites) {
     lines += fmt::format("the site {} is {}\n", site.name, fmt::join(site.nodes, ", "));
   }
+  for (const Group& group : groups) {
+    lines += fmt::format("the group {} is {}\n", group.name, fmt::join(group.members, ", "));
+  }
   for (const TrustedClock& clock : trusted_clocks) {
     lines += fmt::format("the clock of {} is trusted\n", clock.node);
   }
   for (const Match& match : matches) {
-    lines += fmt::format("the match {} is on {}{}\n", match.name, fmt::join(match.feeds, ", "),
-                         period_text(match.period));
+    lines += fmt::format("the match {} is on {}{}{}\n", match.name, fmt::join(match.feeds, ", "),
+                         period_text(match.period),
+                         match.period.has_end() ? "" : " until `lockstep end`");
   }
   for (const Grant& held : grants) {
     lines += fmt::format("the feed {} is granted to {}{}\n", held.feed,
                          fmt::join(held.holders, ", "), period_text(held.period));
   }
-  return grants.empty() ? lines + "no feed is granted to anyone\n" : lines;
+  for (const MatchGrant& held : match_grants) {
+    lines +=
+        fmt::format("the match {} is granted to {}\n", held.match, fmt::join(held.holders, ", "));
+  }
+  return grants.empty() && match_grants.empty() ? lines + "no feed is granted to anyone\n" : lines;
 }
 
-RightsIndex::RightsIndex(const Rights& rights, const Latencies& latencies) {
-  std::map<std::string_view, const Rights::Site*> sites;
-  for (const Rights::Site& site : rights.sites) sites[site.name] = &site;
-  const std::map<std::string, Duration> lags = lags_of(rights);
-  for (const Rights::Grant& grant : rights.grants) {
-    Right right{grant.feed, grant.period};
-    const auto latency = latencies.find(grant.feed);
-    const bool has_tail = latency != latencies.end() && rights.is_for_a_match(grant);
-    if (has_tail) right.period.until += latency->second + kAfterLastFrame;
-    const auto give = [&](const std::string& node) {
-      add(node, right, has_tail && lags.contains(node) ? lags.at(node) : 0ns);
-    };
-    for (const std::string& holder : grant.holders) {
-      if (is_wide(holder)) {
-        of_all_.push_back({right.feed, right.period, hashes_left_out_of(holder, rights)});
-        const auto is_meant = [this](const std::string& edge) {
-          return of_all_.back().is_for(node_id(edge));
-        };
-        std::ranges::for_each(std::views::keys(lags) | std::views::filter(is_meant), give);
-      } else if (const auto site = sites.find(holder); site != sites.end()) {
-        std::ranges::for_each(site->second->nodes, give);
-      } else if (plain_name(holder) != holder) {
-        std::ranges::for_each(rights.edges_of(holder), give);
-      } else {
-        give(holder);
-      }
+struct RightsIndex::Table {
+  struct Holder {
+    std::vector<std::pair<std::string, Period>> feeds;
+    /// By their places in the table.
+    std::vector<bool> matches;
+  };
+  struct Edge {
+    std::vector<const Holder*> holders;
+    Duration lag{};
+  };
+
+  std::map<std::string, Holder> holders;
+  /// By feed: the place of each of its matches, and what a right to it lasts for.
+  std::map<std::string, std::vector<std::pair<size_t, Period>>, std::less<>> matches;
+  std::unordered_map<NodeId, Edge> edges;
+  /// It has only what is granted to everyone, as all the others have too.
+  Edge stranger;
+
+  [[nodiscard]] const Edge& find(NodeId id) const {
+    const auto found = edges.find(id);
+    return found != edges.end() ? found->second : stranger;
+  }
+};
+
+RightsIndex::RightsIndex(const Rights& rights, Latencies latencies)
+    : latencies_(std::move(latencies)) {
+  auto table = std::make_shared<Table>();
+  std::unordered_map<std::string_view, size_t> places;
+  for (size_t place = 0; const Rights::Match& match : rights.matches) {
+    for (const std::string& feed : match.feeds)
+      table->matches[feed].emplace_back(place, match.right());
+    places[match.name] = place++;
+  }
+  for (const Rights::Grant& held : rights.grants) {
+    for (const std::string& name : held.holders)
+      table->holders[name].feeds.emplace_back(held.feed, held.period);
+  }
+  for (const Rights::MatchGrant& held : rights.match_grants) {
+    const auto place = places.find(held.match);
+    for (const std::string& name : held.holders) {
+      std::vector<bool>& granted = table->holders[name].matches;
+      granted.resize(rights.matches.size());
+      if (place != places.end()) granted[place->second] = true;
     }
   }
-}
-
-bool RightsIndex::Right::is_for(NodeId edge) const {
-  // A name's hash is the lower half of its id.
-  return std::ranges::count(left_out, static_cast<std::uint32_t>(edge)) == 0;
-}
-
-void RightsIndex::add(const std::string& edge, Right right, Duration longer_by) {
-  right.period.until += longer_by;
-  for (const NodeId id : ids_with_key_of(edge)) by_edge_[id].push_back(right);
-}
-
-bool RightsIndex::has_any(NodeId edge, std::optional<std::string_view> feed, auto suits) const {
-  const auto applies = [&](const Right& right) {
-    return right.is_for(edge) && (!feed || stands_for(right.feed, *feed)) && suits(right.period);
+  if (const auto all = table->holders.find(std::string(kEvery)); all != table->holders.end())
+    table->stranger.holders = {&all->second};
+  const auto change = [&table](const std::string& edge, const auto& how) {
+    for (const NodeId id : ids_with_key_of(edge))
+      how(table->edges.try_emplace(id, table->stranger).first->second);
   };
-  if (std::ranges::any_of(of_all_, applies)) return true;
-  const auto own = by_edge_.find(edge);
-  return own != by_edge_.end() && std::ranges::any_of(own->second, applies);
+  for (const Names names(rights); const auto& named : table->holders) {
+    if (named.first == kEvery) continue;
+    names.for_each_edge(named.first, [&](const std::string& name) {
+      change(name, [&](Table::Edge& edge) { edge.holders.push_back(&named.second); });
+    });
+  }
+  for (const Rights::Host& host : rights.hosts) {
+    if (host.lag > 0ns) change(host.name, [&](Table::Edge& edge) { edge.lag = host.lag; });
+  }
+  table_ = std::move(table);
+}
+
+RightsIndex RightsIndex::with(Latencies latencies) const {
+  RightsIndex copy = *this;
+  copy.latencies_ = std::move(latencies);
+  return copy;
+}
+
+bool RightsIndex::has_any(NodeId edge, std::string_view feed, bool with_tail,
+                          const auto& suits) const {
+  const Table::Edge& known = table_->find(edge);
+  for (const Table::Holder* holder : known.holders) {
+    for (const auto& [name, period] : holder->feeds) {
+      if ((name == feed || name == kEvery) && suits(period)) return true;
+    }
+  }
+  const auto matches = table_->matches.find(feed);
+  if (matches == table_->matches.end()) return false;
+  const auto latency = with_tail ? latencies_.find(feed) : latencies_.end();
+  const Duration tail =
+      latency != latencies_.end() ? latency->second + kAfterLastFrame + known.lag : 0ns;
+  for (const Table::Holder* holder : known.holders) {
+    if (holder->matches.empty()) continue;
+    for (const auto& [place, right] : matches->second) {
+      if (holder->matches[place] && suits(Period{right.from, right.until + tail})) return true;
+    }
+  }
+  return false;
 }
 
 bool RightsIndex::allows(NodeId edge, std::string_view feed, std::optional<UtcTime> date) const {
-  return has_any(edge, feed, [&](const Period& period) {
+  return has_any(edge, feed, true, [&](const Period& period) {
     return !date || period == Period{} || period.contains(*date);
   });
 }
 
 bool RightsIndex::allows_some(NodeId edge, std::string_view feed, Period period) const {
-  return has_any(edge, feed == kEvery ? std::nullopt : std::optional(feed),
-                 [&](const Period& held) { return held.overlaps(period); });
+  const auto overlaps = [&](const Period& held) { return held.overlaps(period); };
+  if (feed != kEvery) return has_any(edge, feed, true, overlaps);
+  std::set<std::string> feeds = timed_feeds(edge);
+  for (const Table::Holder* holder : table_->find(edge).holders) {
+    for (const auto& [name, held] : holder->feeds) feeds.insert(name);
+  }
+  return std::ranges::any_of(
+      feeds, [&](const std::string& name) { return has_any(edge, name, true, overlaps); });
 }
 
 bool RightsIndex::allows_all(NodeId edge, std::string_view feed, Period period) const {
-  return has_any(edge, feed, [&](const Period& held) {
-    return held.from <= period.from && period.until <= held.until;
-  });
+  return has_any(edge, feed, true, [&](const Period& held) { return held.covers(period); });
 }
 
 std::set<std::string> RightsIndex::timed_feeds(NodeId edge) const {
   std::set<std::string> feeds;
-  const auto note = [&](const Right& right) {
-    if (right.is_for(edge) && !is_wide(right.feed) && right.period != Period{})
-      feeds.insert(right.feed);
-  };
-  std::ranges::for_each(of_all_, note);
-  if (const auto own = by_edge_.find(edge); own != by_edge_.end()) {
-    std::ranges::for_each(own->second, note);
+  for (const Table::Holder* holder : table_->find(edge).holders) {
+    for (const auto& [name, period] : holder->feeds) {
+      if (name != kEvery && period != Period{}) feeds.insert(name);
+    }
+    if (holder->matches.empty()) continue;
+    const auto is_granted = [holder](const auto& match) { return holder->matches[match.first]; };
+    for (const auto& [name, matches] : table_->matches) {
+      if (std::ranges::any_of(matches, is_granted)) feeds.insert(name);
+    }
   }
   return feeds;
 }
 
 bool RightsIndex::depends_on_date(NodeId edge, std::string_view feed) const {
-  return !has_any(edge, feed, [](const Period& period) { return period == Period{}; }) &&
+  return !has_any(edge, feed, false, [](const Period& period) { return period == Period{}; }) &&
          allows(edge, feed, std::nullopt);
+}
+
+std::vector<Period> RightsIndex::periods(NodeId edge, std::string_view feed) const {
+  std::set<Period> all;
+  has_any(edge, feed, false, [&all](const Period& period) {
+    all.insert(period);
+    return false;
+  });
+  std::vector<Period> joined;
+  for (const Period& period : all) {
+    if (joined.empty() || joined.back().until < period.from) joined.push_back(period);
+    joined.back().until = std::max(joined.back().until, period.until);
+  }
+  return joined;
 }
 
 }  // namespace lockstep

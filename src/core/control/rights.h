@@ -1,21 +1,20 @@
 #pragma once
 
-// Which sites may have which feeds, and when.
-//
-// The rights are one table, signed whole by the admitting key and replaced whole. So what is left
-// out of a new table is withdrawn, no source's revocation can lift a restriction, and a relay with
-// an empty disk needs a few packets to catch up. It travels as control records, a page in each.
+// Which sites may have which feeds, and when. The log holds this table as facts (see fact_keys.h).
 
 #include <map>
+#include <memory>
 #include <set>
 #include <span>
 #include <unordered_map>
 
 #include "core/base/membership.h"
-#include "core/control/every.h"
 #include "core/crypto/record.h"
 
 namespace lockstep {
+
+/// In place of a feed's name or a holder's: all of them.
+inline constexpr std::string_view kEvery = "*";
 
 /// From `from` until just before `until`, by the date that the feed's source signs.
 struct Period {
@@ -27,6 +26,10 @@ struct Period {
   [[nodiscard]] bool overlaps(const Period& other) const {
     return from < other.until && other.from < until;
   }
+  [[nodiscard]] bool covers(const Period& other) const {
+    return from <= other.from && other.until <= until;
+  }
+  [[nodiscard]] bool has_end() const { return until != Period{}.until; }
   auto operator<=>(const Period&) const = default;
   static auto fields(auto& self) { return std::tie(self.from, self.until); }
 };
@@ -41,18 +44,28 @@ struct Rights {
     bool operator==(const Site&) const = default;
     static auto fields(auto& self) { return std::tie(self.name, self.nodes); }
   };
+  /// Sites and edges that are granted the same.
+  struct Group {
+    std::string name;
+    std::vector<std::string> members;
+
+    bool operator==(const Group&) const = default;
+  };
   struct Grant {
     std::string feed;
-    /// Names of sites or edges.
+    /// Names of groups, sites or edges.
     std::vector<std::string> holders;
     Period period;
 
-    /// Takes out a holder as a command spells it, and returns how many it found.
-    size_t take_out(std::string_view holder);
-    [[nodiscard]] bool names(std::string_view holder) const;
-
     bool operator==(const Grant&) const = default;
     static auto fields(auto& self) { return std::tie(self.feed, self.holders, self.period); }
+  };
+  /// It follows the match when that is moved or extended.
+  struct MatchGrant {
+    std::string match;
+    std::vector<std::string> holders;
+
+    bool operator==(const MatchGrant&) const = default;
   };
 
   struct TrustedClock {
@@ -79,18 +92,10 @@ struct Rights {
     bool operator==(const Host&) const = default;
   };
 
-  /// The key that the plan gives a source or relay.
-  struct ServerKey {
-    std::string host;
-    UtcTime issued{};
-
-    bool operator==(const ServerKey&) const = default;
-    static auto fields(auto& self) { return std::tie(self.host, self.issued); }
-  };
-
   struct Match {
     std::string name;
     std::vector<std::string> feeds;
+    /// With no end, the match waits for `lockstep end`.
     Period period;
 
     /// An edge takes up to 4 s to start.
@@ -115,69 +120,35 @@ struct Rights {
   std::vector<std::string> feeds;
   std::vector<Host> hosts;
   std::vector<Match> matches;
-  /// The version of the table with which the hosts last got their parts of the plan.
+  /// The stamp of the table with which the hosts last got their parts of the plan.
   UtcTime applied_at{};
   /// That of the last table that `lockstep plan` signed.
   UtcTime planned_at{};
-  /// Earlier releases noted none.
-  std::vector<ServerKey> server_keys;
-
-  /// What becomes of earlier tables that a new one was not made from; see signed_rights.h.
-  enum class Others : std::uint8_t {
-    kMerged,
-    /// Merged too, unless the further record after the pages is issued.
-    kMayBeOverruled,
-    kOverruled,
-  };
-
-  /// What a command names. Its table alone does not show that: a grant may be there already, and a
-  /// withdrawal covers more than it found to take out.
-  struct Named {
-    std::vector<Grant> granted;
-    /// Each is for all of its period, and kEvery for any feed.
-    std::vector<Grant> withdrawn;
-    /// Each with all of its hosts, and all trusted clocks of their regions.
-    std::vector<Site> sites;
-    std::vector<TrustedClock> trusted_clocks;
-  };
+  std::vector<Group> groups;
+  std::vector<MatchGrant> match_grants;
 
   /// What holds while no table has been signed.
   static Rights open_to_all();
-  /// What the whole tables in `records` say together. It checks no signature.
-  static std::optional<Rights> from_pages(std::span<const ControlRecord> records);
-  /// How many pages the table has, of which this is one.
-  static size_t page_count(const ControlRecord& page);
-  /// It replaces every table of a lower `version`. Throws std::runtime_error if it is too large.
-  [[nodiscard]] std::vector<ControlRecord> sign(const Signer& signer, UtcTime version) const;
-  /// A version that is later than those in `previous`, which may be empty.
-  static UtcTime version_after(std::span<const ControlRecord> previous, UtcTime now);
-  /// Signs it as the successor of the tables in `previous`, which may be empty.
-  [[nodiscard]] std::vector<ControlRecord> sign_after(std::span<const ControlRecord> previous,
-                                                      const Signer& signer, UtcTime now,
-                                                      Others others = Others::kMerged,
-                                                      const Named& named = {}) const;
 
   void grant(const std::string& feed, const std::string& holder, Period period);
   /// Takes `holder` out of the grants of `feed`, or of all grants. Returns whether it was in any.
   bool withdraw(const std::string& feed, const std::string& holder);
-  /// Drops what is left of grants to everyone that have ended, and grants that have no holder.
-  void tidy_grants();
+  /// Likewise for a match.
+  bool withdraw_match(const std::string& match, const std::string& holder);
 
   /// Takes `edge` out of every site, and returns their names. A region is no site here.
   std::vector<std::string> leave_sites(const std::string& edge);
 
   /// Whether a holder would have the feed by any grant, at any time in the period.
   [[nodiscard]] bool leaves_some_of(const Grant& withdrawn) const;
-  [[nodiscard]] bool is_for_a_match(const Grant& grant) const;
   /// Null if there is none of that name.
   [[nodiscard]] const Match* find_match(std::string_view name) const;
   /// The edges that a grant to `holder` is for.
   [[nodiscard]] std::vector<std::string> edges_of(const std::string& holder) const;
-  /// When the key that the plan gives that server was issued, or else the latest that it can be.
-  [[nodiscard]] UtcTime key_date_of(std::string_view server) const;
-  void note_server_keys(std::span<const Certificate> admitted);
+  /// For each edge that some grant names, by whichever name: those holders, in order.
+  [[nodiscard]] std::map<std::string, std::vector<std::string>> holders_by_edge() const;
   [[nodiscard]] Membership membership() const;
-  /// A line for each site, trusted clock, match and grant.
+  /// A line for each site, group, trusted clock, match and grant.
   [[nodiscard]] std::string listing() const;
 
   bool operator==(const Rights&) const = default;
@@ -186,7 +157,8 @@ struct Rights {
 /// Such as " from 2027-06-14 18:30:00 UTC", or nothing for all time.
 std::string period_text(const Period& period);
 
-/// The table as it is consulted for each packet.
+/// The table as it is consulted for each packet. Its size is that of the table, not the number of
+/// edges times their grants.
 class RightsIndex {
  public:
   /// By feed.
@@ -194,8 +166,9 @@ class RightsIndex {
 
   /// A match is a span of capture times, so a right to one lasts until its last frame has left
   /// the edge by every output.
-  explicit RightsIndex(const Rights& rights = Rights::open_to_all(),
-                       const Latencies& latencies = {});
+  explicit RightsIndex(const Rights& rights = Rights::open_to_all(), Latencies latencies = {});
+  /// It shares the table with this one.
+  [[nodiscard]] RightsIndex with(Latencies latencies) const;
 
   /// Without a date, whether it may at any time.
   [[nodiscard]] bool allows(NodeId edge, std::string_view feed, std::optional<UtcTime> date) const;
@@ -207,22 +180,16 @@ class RightsIndex {
   [[nodiscard]] bool depends_on_date(NodeId edge, std::string_view feed) const;
   /// Those that its rights name for only some time.
   [[nodiscard]] std::set<std::string> timed_feeds(NodeId edge) const;
+  /// The capture times of the feed that the edge has a right to, in order and apart.
+  [[nodiscard]] std::vector<Period> periods(NodeId edge, std::string_view feed) const;
 
  private:
-  struct Right {
-    std::string feed;
-    Period period;
-    /// Of a right for all edges: the hashes of those that it is not for.
-    std::vector<std::uint32_t> left_out;
+  struct Table;
 
-    [[nodiscard]] bool is_for(NodeId edge) const;
-  };
+  bool has_any(NodeId edge, std::string_view feed, bool with_tail, const auto& suits) const;
 
-  void add(const std::string& edge, Right right, Duration longer_by);
-  [[nodiscard]] bool has_any(NodeId edge, std::optional<std::string_view> feed, auto suits) const;
-
-  std::vector<Right> of_all_;
-  std::unordered_map<NodeId, std::vector<Right>> by_edge_;
+  std::shared_ptr<const Table> table_;
+  Latencies latencies_;
 };
 
 }  // namespace lockstep

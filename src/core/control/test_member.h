@@ -1,23 +1,28 @@
 #pragma once
 
-#include "core/control/control.h"
-#include "core/link/test_network.h"
+#include "core/control/test_operator.h"
 
 namespace lockstep::test {
 
-/// A host that has links and controls, and no feed.
+/// A host that has links and decisions, and no feed.
 class Member final : public LinkHost {
  public:
-  using LinkHost::LinkHost;
-
-  void peer_up(LocalTime now, const Peer& peer) override {
-    LinkHost::peer_up(now, peer);
-    control.peer_up(now, peer);
+  Member(TestNetwork& test_network, Credentials credentials,
+         std::optional<Address> own_address = {}, Control::Stored stored = {})
+      : LinkHost(test_network, std::move(credentials), own_address), disk(std::move(stored)) {
+    control.handle_date(network.now, kTestDate);
+    control.restore(network.now, disk);
   }
+  Member(TestNetwork& test_network, const std::string& name, Role role = Role::kRelay)
+      : Member(test_network, test_credentials(name, role)) {}
+
+  void peer_up(LocalTime now, const Peer& peer) override { control.peer_up(now, peer); }
+  void peer_down(LocalTime /*now*/, NodeId peer) override { control.peer_down(peer); }
   void handle_message(LocalTime now, LocalTime /*arrived*/, const Peer& from, Path /*path*/,
                       ByteView message) override {
-    ++control_messages;
-    if (message[0] != ignored_type) control.handle_message(now, from, message);
+    if (channel_of(message[0]) != Channel::kControl) return;
+    control_bytes += message.size();
+    control.handle_message(now, from, message);
   }
   [[nodiscard]] std::vector<Bytes> notices_for(const Certificate& refused) const override {
     return control.notices_for(refused);
@@ -30,24 +35,74 @@ class Member final : public LinkHost {
       tick_at_ = now + 100ms;
       control.tick(now);
     }
+    // As a host's feeds do, it keeps its links heard.
+    if (greetings_.allow(now)) {
+      for (const Peer* peer : links.peers()) links.send(now, peer->id, encode(Channel::kHost));
+    }
+    if (!is_disk_full) control.store_at_once(now, disk);
     return std::min(tick_at_, LinkHost::advance(now));
   }
-  void issue(const ControlRecord& record, UtcTime date = kTestDate) {
-    control.issue(network.now, date, record);
+
+  [[nodiscard]] const std::string& name() const { return links.credentials().certificate.name; }
+  [[nodiscard]] Policy policy() const { return control.policy_for("cup", kTestDate); }
+  [[nodiscard]] bool allows(const std::string& edge, const std::string& feed = "cup") const {
+    return control.rights().allows(node_id(edge), feed, kTestDate);
+  }
+  /// Starts it again with that disk. References to it stay good.
+  void restart(Control::Stored stored) {
+    TestNetwork& on = network;
+    const auto [key, at, targets] = std::tuple(links.credentials(), address, dialling);
+    std::destroy_at(this);
+    std::construct_at(this, on, key, at, std::move(stored))->dialling = targets;
   }
 
-  Policy policy;
-  Control control{links, *this, [this] { policy = control.policy_for("cup"); }};
-  int control_messages = 0;
-  /// As at a release that does not know it.
-  std::optional<std::uint8_t> ignored_type;
+  Control::Stored disk;
+  bool is_disk_full = false;
+  Control control{links, *this, digest_of(encode(network.random.next()))};
+  size_t control_bytes = 0;
 
  private:
   LocalTime tick_at_ = kLongAgo;
+  RateLimit greetings_{1s};
 };
 
-inline bool allows(const Member& server, const std::string& edge) {
-  return server.control.rights().allows(node_id(edge), "cup", kTestDate);
-}
+/// Every host calls every server that was added before it.
+class MemberSet {
+ public:
+  explicit MemberSet(std::uint64_t seed = 1) : network(seed) {
+    network.tamper = [this](const Datagram& datagram) {
+      return cut_off.contains(datagram.from) == cut_off.contains(datagram.to);
+    };
+  }
+
+  Member& add(const std::string& name, Role role) {
+    Member& member = members.emplace_back(network, name, role);
+    member.dialling = servers_;
+    if (role != Role::kEdge) servers_.push_back(member.address);
+    return member;
+  }
+  /// Runs until the command has ended.
+  Outcome run(Member& server, Command::Draft draft, Signer signer = test_authority()) {
+    const auto command =
+        Command::give(network.now, server.control, std::move(draft), std::move(signer));
+    network.run_until([&] { return command->outcome.has_value(); }, 1min);
+    return command->outcome.value();
+  }
+  DeskAnswer ask(Member& server, DeskRequest request) {
+    std::optional<DeskAnswer> answer;
+    server.control.serve(network.now, std::move(request),
+                         [&](LocalTime, DeskAnswer given) { answer = std::move(given); });
+    network.run_until([&] { return answer.has_value(); }, 1min);
+    return answer.value();
+  }
+
+  TestNetwork network;
+  std::deque<Member> members;
+  /// They reach only each other.
+  std::set<Address> cut_off;
+
+ private:
+  std::vector<Address> servers_;
+};
 
 }  // namespace lockstep::test

@@ -49,10 +49,10 @@ bool ControlRecord::is_genuine(const Credentials& ours) const {
   if (!issuer) {
     return verify(ours.authority, kPurpose, signed_part(ours.certificate.feed, *this), signature);
   }
-  // The highest version stands, so an expired operator cannot replace what was signed since.
+  // A part's version is only a serial number, and the log's keepers judge its signer's key.
   const bool is_entitled =
       is_operator(issuer->name)
-          ? version <= issuer->expires
+          ? kind == RecordKind::kPart || version <= issuer->expires
           : !is_page() && issuer->role == Role::kSource && is_valid_name(issuer->name);
   return kind != RecordKind::kRevocation && is_entitled && issuer->is_signed_by(ours.authority) &&
          verify(issuer->key, kPurpose, signed_part(issuer->feed, *this), signature);

@@ -1,7 +1,8 @@
 #pragma once
 
-// The operator's decisions are signed and versioned, so any node may store one and pass it on, and
-// none need be trusted for it. In core/control, "record" always means one of these.
+// A record is signed by itself, so any node may store one and pass it on. Revocations and the pages
+// of a host's part are records. Controls and tables of rights were too, before the log of decisions
+// (see log/log.h), and an unsigned record is still how a control is named.
 
 #include <optional>
 #include <variant>
@@ -37,8 +38,7 @@ inline constexpr char kOperatorMark = '@';
 /// The admitting key, or an operator's.
 using Signer = std::variant<Authority, Credentials>;
 
-/// A signed decision of the operator's. Of those with one kind, subject and feed, the highest
-/// version stands.
+/// Of those with one kind, subject and feed, the highest version stands.
 struct ControlRecord {
   RecordKind kind = RecordKind::kRevocation;
   /// The node that is revoked, pinned or banned. For a part, "NODE/PAGE".

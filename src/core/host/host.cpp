@@ -13,20 +13,47 @@ Host::State::State(NodeSettings settings, const Credentials& credentials, const 
       secrets_(keyed_digest(seed, bytes_of("feeds"))),
       links_(credentials, settings_.region, keyed_digest(seed, bytes_of("links")), platform, *this,
              *this, Presence::kMember, settings_.lines),
-      control_(links_, platform, [this] { obey_controls(); }),
+      control_(links_, platform, keyed_digest(seed, bytes_of("control")), hooks_for_control()),
       reception_(
-          links_, control_.desk(), peer_feeds_,
+          links_, control_, peer_feeds_,
           [this](LocalTime at, const std::string& feed) { return status(at, feed); },
-          [this] {
-            OpenFeed* feed = foremost();
-            return feed != nullptr ? std::span(feed->node.router().servers())
-                                   : std::span<const Router::Server>();
-          }),
+          std::bind_front(&State::known_servers, this)),
       hellos_(links_, peer_feeds_, feeds_, secrets_.next_number()),
       ticked_at_(now),
       started_at_(now),
       next_tick_(now),
       next_sharing_(now) {}
+
+std::span<const Router::Server> Host::State::known_servers() const {
+  OpenFeed* feed = foremost();
+  return feed != nullptr ? std::span(feed->node.router().servers())
+                         : std::span<const Router::Server>();
+}
+
+ControlHooks Host::State::hooks_for_control() {
+  return {.obey = std::bind_front(&State::obey_controls, this),
+          .servers = std::bind_front(&State::known_servers, this),
+          .signed_date =
+              [this](LocalTime now) {
+                std::optional<UtcTime> date;
+                for (const auto& [name, feed] : feeds_)
+                  date = date ? date : dates_.of(now, feed_id(name));
+                return date;
+              },
+          .hears_source =
+              [this](LocalTime now) {
+                return std::ranges::any_of(feeds_, [now](const auto& open) {
+                  return open.second->node.has_fresh_beacon(now);
+                });
+              },
+          .has_revoked_source =
+              [this] {
+                return std::ranges::any_of(feeds_, [this](const auto& open) {
+                  const SignedEpoch* epoch = open.second->node.signed_epoch();
+                  return epoch != nullptr && links_.is_revoked(epoch->epoch_start.body.source);
+                });
+              }};
+}
 
 void Host::State::report(Event event) {
   for (const auto& [name, feed] : feeds_) feed->node.observe(event);
@@ -82,6 +109,7 @@ void Host::handle_date(LocalTime now, UtcTime date) {
                                         state_->hellos_.dates_nearby(now))
           : date;
   state_->dates_.note_host_date(now, chosen);
+  state_->control_.handle_date(now, chosen);
   for (const auto& [name, feed] : state_->feeds_) feed->node.handle_date(now, date, chosen);
 }
 

@@ -117,7 +117,10 @@ Duration Host::State::least_latency(const std::string& feed) const {
 }
 
 Policy Host::State::policy_for(const std::string& feed) const {
-  Policy policy = control_.policy_for(feed, dates_.best(ticked_at_, feed_id(feed)));
+  const UtcTime date = dates_.best(ticked_at_, feed_id(feed));
+  Policy policy = control_.policy_for(feed, date);
+  if (role() == Role::kSource)
+    policy.warning_of_end = control_.decisions()->warning_of_end(feed, date);
   // No frame could meet it, so every site would go dark.
   if (policy.latency && policy.latency < least_latency(feed)) policy.latency = usable_latency(feed);
   return policy;
@@ -143,16 +146,12 @@ void Host::State::overrule_unusable_latency(LocalTime now, const OpenFeed& feed)
     return;
   }
   const std::optional<Duration> usable = usable_latency(name);
-  try {
-    control_.issue(now, dates_.best(now, feed_id(name)),
-                   {.kind = RecordKind::kLatency,
-                    .in_force = usable.has_value(),
-                    .latency = usable.value_or(0ns)},
-                   name);
-  } catch (const std::runtime_error&) {
-    // policy_for() keeps the feed going all the same.
-    return;
-  }
+  // Until the keepers have voted, policy_for() keeps the feed going all the same.
+  control_.amend(now,
+                 {.kind = RecordKind::kLatency,
+                  .in_force = usable.has_value(),
+                  .latency = usable.value_or(0ns)},
+                 name);
 }
 
 std::vector<Address> Host::State::contacts() const {
@@ -224,24 +223,22 @@ void Host::State::tick(LocalTime now) {
 }
 
 // Matches begin and end. A feed without any is on air again once its encoder is back, or an
-// `off-air` that was forgotten would silence the next failure.
+// `off-air` with no end that was forgotten would silence the next failure.
 void Host::State::review_air(LocalTime now, OpenFeed& feed) {
   const std::string& name = feed.view.feed();
   const Policy policy = policy_for(name);
   feed.node.set_policy(policy);
-  if (!policy.off_air || control_.has_matches(name)) return feed.rested_at.reset();
+  const Decisions& decisions = *control_.decisions();
+  if (!policy.off_air || !decisions.matches_on(name).empty() ||
+      decisions.control(name, RecordKind::kOffAir).value_or(ControlFact{}).period.has_end()) {
+    return feed.rested_at.reset();
+  }
   // A source that starts cannot know that the encoder has run all along.
   if (const NodeState state = feed.node.status(now).state;
       state == NodeState::kOffAir || state == NodeState::kStarting) {
     feed.rested_at = now;
   } else if (state == NodeState::kLive && feed.rested_at && now > *feed.rested_at + kBackOnAir) {
-    feed.rested_at.reset();
-    try {
-      control_.issue(now, dates_.best(now, feed_id(name)),
-                     {.kind = RecordKind::kOffAir, .in_force = false}, name);
-    } catch (const std::runtime_error& error) {
-      report({Severity::kWarning, "control_refused", error.what()});
-    }
+    control_.amend(now, {.kind = RecordKind::kOffAir, .in_force = false}, name);
   }
 }
 

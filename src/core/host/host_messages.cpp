@@ -27,6 +27,7 @@ void Host::State::peer_down(LocalTime now, NodeId peer) {
     feed->node.peer_down(now, peer);
     feed->view.forget(peer);
   }
+  control_.peer_down(peer);
   peer_feeds_.forget(peer);
   hellos_.forget(peer);
   answers_.erase(peer);

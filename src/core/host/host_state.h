@@ -71,6 +71,8 @@ class Host::State final : LinkListener, EventSink {
   void give_up_name_if_taken(LocalTime now);
   void drop_presumed_feed(LocalTime now);
   void share_rates(LocalTime now);
+  ControlHooks hooks_for_control();
+  [[nodiscard]] std::span<const Router::Server> known_servers() const;
   void obey_controls();
   [[nodiscard]] Policy policy_for(const std::string& feed) const;
   [[nodiscard]] Duration least_latency(const std::string& feed) const;

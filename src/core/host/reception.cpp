@@ -23,10 +23,10 @@ Description Description::of(const NodeStatus& status) {
           .troubles = status.troubles};
 }
 
-Reception::Reception(Links& links, PlanDesk& desk, const PeerFeeds& peer_feeds, StatusOf status,
+Reception::Reception(Links& links, Control& control, const PeerFeeds& peer_feeds, StatusOf status,
                      std::function<std::span<const Router::Server>()> servers)
     : links_(links),
-      desk_(desk),
+      control_(control),
       peer_feeds_(peer_feeds),
       status_(std::move(status)),
       servers_(std::move(servers)) {
@@ -35,8 +35,8 @@ Reception::Reception(Links& links, PlanDesk& desk, const PeerFeeds& peer_feeds, 
 
 void Reception::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path /*path*/,
                                ByteView message) {
-  if (message[0] >= static_cast<int>(DeskMessage::kTable)) {
-    return desk_.handle_visitor(now, from, message);
+  if (message[0] >= static_cast<int>(ControlMessage::kSlice)) {
+    return control_.handle_visitor(now, from, message);
   }
   RateLimit& share = visitors_.try_emplace(from.id, 1ms, 256).first->second;
   if (!share.allow(now) || !answers_.allow(now)) return;

@@ -1,13 +1,13 @@
 #pragma once
 
-// What a node tells visitors: `lockstep doctor`, run with any admitted key. It shows `lockstep
-// apply` to the desk.
+// What a node tells visitors: `lockstep doctor`, run with any admitted key. It passes an
+// operator's commands on to the Control.
 
 #include <functional>
 #include <map>
 
 #include "core/base/rate_limit.h"
-#include "core/control/plan_desk.h"
+#include "core/control/control.h"
 #include "core/host/peer_feeds.h"
 #include "core/link/message_type.h"
 #include "core/link/router.h"
@@ -72,11 +72,14 @@ struct TrialPacket {
 class Reception final : public LinkListener {
  public:
   using StatusOf = std::function<NodeStatus(LocalTime, const std::string& feed)>;
-  Reception(Links& links, PlanDesk& desk, const PeerFeeds& peer_feeds, StatusOf status,
+  Reception(Links& links, Control& control, const PeerFeeds& peer_feeds, StatusOf status,
             std::function<std::span<const Router::Server>()> servers);
 
   void peer_up(LocalTime /*now*/, const Peer& /*peer*/) override {}
-  void peer_down(LocalTime /*now*/, NodeId peer) override { visitors_.erase(peer); }
+  void peer_down(LocalTime /*now*/, NodeId peer) override {
+    visitors_.erase(peer);
+    control_.peer_down(peer);
+  }
   void handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                       ByteView message) override;
 
@@ -86,7 +89,7 @@ class Reception final : public LinkListener {
   const Bytes& describe(LocalTime now, const std::string& feed);
 
   Links& links_;
-  PlanDesk& desk_;
+  Control& control_;
   const PeerFeeds& peer_feeds_;
   StatusOf status_;
   std::function<std::span<const Router::Server>()> servers_;

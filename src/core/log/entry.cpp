@@ -31,6 +31,12 @@ bool has_majority(const SignedEntry& entry, std::span<const Keeper> keepers) {
 
 }  // namespace
 
+std::string names_of(std::span<const Keeper> keepers) {
+  std::string names;
+  for (const Keeper& keeper : keepers) names += (names.empty() ? "" : ", ") + keeper.name;
+  return names;
+}
+
 Credentials signing_credentials(const Credentials& server) {
   Credentials key = server.certificate.can_sign() || server.feeds.empty()
                         ? server

@@ -54,6 +54,9 @@ struct Keeper {
   }
 };
 
+/// With commas between.
+std::string names_of(std::span<const Keeper> keepers);
+
 /// A server's own word that a voting key is its own. Without it, one server could fill every seat.
 struct Candidacy {
   Certificate certificate;

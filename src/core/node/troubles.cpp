@@ -105,6 +105,8 @@ void find_input_troubles(LocalTime now, const NodeParts& parts, std::vector<std:
         "off-air is in force, by a command or the plan, while the feed plays, so a failure may "
         "raise no alarm: if it is wanted, run `lockstep on-air`");
   }
+  if (input.receiving && parts.context.leading && parts.context.policy.warning_of_end)
+    found.push_back(*parts.context.policy.warning_of_end);
   if (input.lacks_pictures()) found.emplace_back("no pictures in this source's input");
   for (const LegStatus& leg : input.legs) {
     if (input.legs.size() == 1 || input.lacks_pictures() || leg.trouble().empty()) continue;

@@ -83,6 +83,10 @@ std::vector<Period> Roll::rights_in(std::string_view edge, Period period) const 
     if (grant.period.from > period.from && grant.period.from < period.until)
       ends.insert(grant.period.from);
   }
+  for (const Rights::Match& match : plan ? plan->matches : std::span<const Rights::Match>{}) {
+    if (match.right().from > period.from && match.right().from < period.until)
+      ends.insert(match.right().from);
+  }
   std::vector<Period> parts;
   for (const UtcTime end : ends) {
     const UtcTime from = std::exchange(period.from, end);

@@ -81,9 +81,9 @@ Lookups lookups_in(Host& host, Node& node) {
     return roll_of(host, node.feed(), date.value_or(host.rights_date(now, node.feed())));
   };
   const auto stayed_off_air = [&host, &node](UtcTime since) {
-    const Control& control = host.control();
-    return control.policy_for(node.feed(), since).off_air &&
-           control.version_for({.kind = RecordKind::kOffAir}, since) <= since;
+    const Decisions& decisions = *host.control().decisions();
+    const auto air = decisions.control(node.feed(), RecordKind::kOffAir);
+    return decisions.is_off_air(node.feed(), since) && (!air || air->period.from < since);
   };
   return {last_heard,
           roll,

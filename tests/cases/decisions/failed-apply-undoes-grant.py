@@ -11,8 +11,8 @@ from tests.rig.loopback.sandbox import firewall
 from tests.rig.loopback.situations.rights import withdraw_at_cut_off_desk
 
 sink = withdraw_at_cut_off_desk()
-if not CONTROL and "No source has the plan" not in run("apply", "desk/cup.toml")[1]:
-    verdict(False, "could not judge: the apply did not fail for want of a source")
+if not CONTROL and "nothing was changed" not in run("apply", "desk/cup.toml")[1]:
+    verdict(False, "could not judge: the apply did not fail beside the cut-off relay")
 must("grant", "desk/cup.admitting-key", file("source"), "final", "rome")
 firewall()
 time.sleep(12)

@@ -1,28 +1,11 @@
 """Sets that are split while rights change."""
 
 from ..decoders import Sink, playing
-from ..desk import deploy, file, host, must, server_keys, start, write
+from ..desk import deploy, host, server_keys, start, write
 from ..encoders import encode_clip
 from ..plans import TWO_RELAYS
 from ..sandbox import firewall
 
-_WITH_STANDBY = """name = "cup"
-[feeds.final]
-sources = ["source", "standby"]
-[sources]
-source = { address = "127.0.0.1:7000", status.listen = 7080, feeds.final.input = "udp://127.0.0.1:5000" }
-standby = { address = "127.0.0.1:7005", status.listen = 7085, feeds.final.input = "udp://127.0.0.1:5001" }
-[relays]
-north = { address = "127.0.0.1:7001", status.listen = 7081 }
-south = { address = "127.0.0.1:7002", status.listen = 7082 }
-west = { address = "127.0.0.1:7006", status.listen = 7086 }
-[edges]
-oslo = { listen = "127.0.0.1:7003", feeds.final.outputs = "udp://127.0.0.1:6001", status.listen = 7083 }
-rome = { listen = "127.0.0.1:7004", feeds.final.outputs = "udp://127.0.0.1:6000", status.listen = 7084 }
-[[rights]]
-feeds = ["final"]
-to = ["oslo", "rome"]
-"""
 _SOUTH_FIRST = """name = "cup"
 [feeds.final]
 sources = ["source"]
@@ -58,29 +41,6 @@ def admit_two_sides(*edges: str) -> list[Sink]:
         outputs = f'outputs = ["udp://127.0.0.1:{6000 + n}"]'
         host("edge", name, f'join = ["127.0.0.1:7001"]\n{outputs}\nstatus.listen = {7090 + n}')
     return [Sink(6000 + n) for n in range(len(edges))]
-
-
-def apart(*groups: str) -> None:
-    """Each group of ports reaches only itself."""
-    sets = [f"{{ {group} }}" for group in groups]
-    within = [f"udp sport {ports} udp dport {ports} accept" for ports in sets]
-    beyond = [f"udp {end} {ports} drop" for ports in sets for end in ("sport", "dport")]
-    firewall("udp dport { 6000, 6001 } accept", *within, *beyond)
-
-
-def grant_at_cut_off_standby() -> tuple[Sink, Sink]:
-    """Rome is granted the feed at a standby that is cut off, and then taken out of the desk's plan.
-
-    The relay south, on 7002, is alone too. Returns Rome's and Oslo's decoders."""
-    deploy(_WITH_STANDBY)
-    sinks = Sink(6000), Sink(6001)
-    encode_clip(80, 5000, 5001)
-    start("source", "standby", "north", "south", "west", "oslo", "rome")
-    playing(*sinks)
-    apart("7000, 7001, 7003, 7004", "7005, 7006")
-    must("grant", "desk/cup.admitting-key", file("standby"), "final", "rome")
-    write(_WITH_STANDBY.replace(', "rome"]', "]"))
-    return sinks
 
 
 def withdraw_at_cut_off_desk() -> Sink:

@@ -1,0 +1,118 @@
+#include "app/console/log_client.h"
+
+#include <fmt/format.h>
+
+#include "app/config/applied_plan.h"
+#include "app/console/visit.h"
+#include "app/keys/key_file.h"
+#include "os/net/os_clock.h"
+
+namespace lockstep {
+namespace {
+
+/// For which a command goes on trying while others come first.
+constexpr Duration kContention = 20s;
+
+}  // namespace
+
+bool is_node_file(const std::string& where) { return where.ends_with(".toml"); }
+
+bool names_a_node(const std::string& where) {
+  return is_node_file(where) ||
+         (where.find(':') != std::string::npos && where.find('/') == std::string::npos &&
+          !std::filesystem::exists(where));
+}
+
+std::unique_ptr<ServerDesk> desk_at(const std::string& where, const Signer& signer) {
+  if (is_node_file(where)) {
+    const Config config = read_config(where);
+    if (config.role() != Role::kEdge) return std::make_unique<LocalDesk>(config.state_dir);
+    return std::make_unique<DeskVisit>(signer, read_running_config(where).join);
+  }
+  const std::optional<HostPort> place = HostPort::parse(where);
+  if (!place) throw std::runtime_error(where + " is neither a node's file nor HOST:PORT");
+  return std::make_unique<DeskVisit>(signer, std::vector{*place});
+}
+
+std::unique_ptr<ServerDesk> desk_at(const std::string& where, const std::string& key_file) {
+  if (!key_file.empty()) return desk_at(where, load_signer(key_file));
+  if (names_a_node(where) && !is_node_file(where))
+    throw std::runtime_error("to reach a server by its address, name a key with --key");
+  return std::make_unique<LocalDesk>(read_config(where).state_dir);
+}
+
+std::string name_of(const Signer& signer) {
+  const Credentials* key = std::get_if<Credentials>(&signer);
+  return key != nullptr ? key->certificate.name : "the admitting key";
+}
+
+DeskAnswer LogClient::read(DeskRequest::Kind how) {
+  DeskAnswer answer = desk_.ask({.kind = how, .have = log_.position()});
+  require_done(answer);
+  log_.merge(answer.entries);
+  if (!answer.entries.empty() && log_.position() < answer.entries.back().position()) {
+    throw std::runtime_error(
+        "nothing was changed, since that server's log was not signed with this admitting key");
+  }
+  date_ = answer.date;
+  return answer;
+}
+
+DeskAnswer LogClient::decide(const Signer& signer, const std::function<Change()>& draft) {
+  for (const LocalTime end = local_now() + kContention;;) {
+    read(DeskRequest::Kind::kSettle);
+    Change change = draft();
+    change.date = date_;
+    change.nonce = SecretSource(random_seed()).next_number();
+    DeskAnswer answer =
+        desk_.ask({.kind = DeskRequest::Kind::kPropose, .entry = log_.draft(change, signer)});
+    answer.summary = change.summary;
+    if (answer.outcome.kind == Outcome::Kind::kDone) log_.merge(answer.entries);
+    if (answer.outcome.kind != Outcome::Kind::kOvertaken || local_now() > end) return answer;
+  }
+}
+
+DeskAnswer LogClient::renew(const Authority& key, const std::function<Change()>& draft) {
+  DeskAnswer survey = read(DeskRequest::Kind::kSurvey);
+  if (survey.keepers.empty())
+    throw std::runtime_error("nothing was changed: that server cannot write to its disk");
+  // One neighbour's false claim must not use up the generations.
+  const std::uint32_t own = log_.position().generation;
+  const std::uint32_t generation = std::clamp(survey.generation, own, own + 1000) + 1;
+  Change change = draft();
+  change.summary +=
+      fmt::format("{}generation {} of the log is kept by {}",
+                  change.summary.empty() ? "" : ", and ", generation, names_of(survey.keepers));
+  change.date = date_;
+  change.nonce = SecretSource(random_seed()).next_number();
+  change.candidacies = std::move(survey.candidacies);
+  // Rights that were lost must not turn into every feed for everyone.
+  if (survey.has_lost_rights && change.edits.empty())
+    change.edits = edits_for_table({}, facts_of({}), {date_, name_of(key)});
+  const SignedEntry first =
+      log_.draft_generation(generation, change, key, std::move(survey.keepers));
+  DeskAnswer answer = desk_.ask({.kind = DeskRequest::Kind::kPropose, .entry = first});
+  answer.summary = change.summary;
+  if (answer.outcome.kind == Outcome::Kind::kDone) log_.merge({&first, 1});
+  return answer;
+}
+
+void require_done(const DeskAnswer& answer) {
+  if (answer.outcome.kind == Outcome::Kind::kDone) return;
+  if (answer.outcome.kind != Outcome::Kind::kUnknown)
+    throw std::runtime_error("nothing was changed: " + answer.outcome.reason);
+  throw std::runtime_error(fmt::format(
+      "it is unknown whether {}: {}.\nIt may yet take effect, but never over a later change. "
+      "`lockstep controls` lists what is in force; to be sure, run this again",
+      answer.summary.empty() ? "the change was made" : answer.summary, answer.outcome.reason));
+}
+
+void tell(const DeskAnswer& answer) {
+  require_done(answer);
+  fmt::print("Done: {}.\n", answer.summary);
+  if (answer.outcome.index > 0)
+    fmt::print("It is entry {} of the log, and most of its keepers have stored it.\n",
+               answer.outcome.index);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,56 @@
+#pragma once
+
+// A command's side of the log. It fetches the log from one server and checks it, so it need not
+// trust that server. It signs each change for one place, and so never overwrites what it has not
+// seen.
+
+#include "app/console/server_desk.h"
+#include "core/control/rules.h"
+
+namespace lockstep {
+
+inline constexpr const char* kWhereHelp =
+    "A running node's file, or with --key a server's HOST:PORT";
+inline constexpr const char* kKeyHelp = "The admitting key or an operator's";
+
+[[nodiscard]] bool is_node_file(const std::string& where);
+/// By its file or by its address, and so not a rights file.
+[[nodiscard]] bool names_a_node(const std::string& where);
+/// An edge holds no log, so its file stands for the servers that it joins.
+std::unique_ptr<ServerDesk> desk_at(const std::string& where, const Signer& signer);
+/// `key_file` may be empty, for a node on this machine.
+std::unique_ptr<ServerDesk> desk_at(const std::string& where, const std::string& key_file);
+
+std::string name_of(const Signer& signer);
+
+class LogClient {
+ public:
+  /// `ours` is any key of the set.
+  LogClient(ServerDesk& desk, const Credentials& ours)
+      : desk_(desk), log_(ours, rules_of_decisions()) {}
+
+  /// Brings log() up to the server's. Throws std::runtime_error if that fails.
+  DeskAnswer read(DeskRequest::Kind how);
+  /// Calls `draft` on the newest head, and again whenever another change comes first.
+  DeskAnswer decide(const Signer& signer, const std::function<Change()>& draft);
+
+  /// Begins a new generation with what the server has in force and with that change, and with the
+  /// keepers that it suggests. It needs no vote, so it loses what only other servers have.
+  DeskAnswer renew(const Authority& key, const std::function<Change()>& draft);
+
+  [[nodiscard]] const DecisionLog& log() const { return log_; }
+  /// The set's, as of the last read().
+  [[nodiscard]] UtcTime date() const { return date_; }
+
+ private:
+  ServerDesk& desk_;
+  DecisionLog log_;
+  UtcTime date_{};
+};
+
+/// Throws std::runtime_error, which says whether anything may have changed, unless it is done.
+void require_done(const DeskAnswer& answer);
+/// The same, and prints that it is done.
+void tell(const DeskAnswer& answer);
+
+}  // namespace lockstep

@@ -1,0 +1,286 @@
+#include "core/control/clerk.h"
+
+#include <fmt/format.h>
+
+#include "core/base/ensure.h"
+
+namespace lockstep {
+namespace {
+
+using enum Outcome::Kind;
+
+constexpr size_t kMostJobs = 64;
+constexpr Duration kAskAgain = 1s;
+/// Proposers that outbid each other wait at random, for up to this times their losses.
+constexpr Duration kBackOff = 400ms;
+/// For the servers that could be seated to say so, unless two relays have.
+constexpr Duration kWaitForCandidates = 2s;
+/// An entry that is chosen is worth waiting for.
+constexpr Duration kLeastWaitForDisks = 3s;
+
+}  // namespace
+
+void Clerk::submit(LocalTime now, Drafter drafter, Duration patience, Report report) {
+  if (jobs_.size() == kMostJobs) return report(now, {kRefused, "too many changes are waiting"});
+  jobs_.push_back({std::move(drafter), std::move(report), now + patience});
+}
+
+void Clerk::submit(LocalTime now, SignedEntry entry, Duration patience, Report report) {
+  const Digest parent = entry.read_header().place.hash;
+  const size_t waiting = jobs_.size();
+  const auto check = [this, entry = std::move(entry)](LocalTime /*now*/) {
+    log_.check_proposal(entry);
+    return entry;
+  };
+  submit(now, check, patience, std::move(report));
+  if (jobs_.size() > waiting) jobs_.back().only_after = parent;
+}
+
+void Clerk::await_storing(LocalTime now, const Position& entry, Duration patience, Report report) {
+  storing_.push_back({entry, now + patience, std::move(report)});
+}
+
+SignedEntry Clerk::draft(LocalTime now, Change change,
+                         std::optional<DecisionLog::Seating> seating) {
+  change.date = around_.date(now);
+  change.nonce = secrets_.next_number();
+  return log_.draft(change, around_.links.credentials(), std::move(seating));
+}
+
+void Clerk::finish(LocalTime now, Outcome outcome) {
+  const Report report = std::move(jobs_.front().report);
+  jobs_.pop_front();
+  round_.reset();
+  report(now, outcome);
+}
+
+std::string Clerk::hindrance() const {
+  if (!jobs_.front().objection.empty()) return jobs_.front().objection;
+  if (!round_) return doubt_;
+  std::vector<std::string> silent;
+  for (size_t index = 0; const Keeper& voter : round_->voters) {
+    if (round_->proposer.awaits(index++)) silent.push_back(voter.name);
+  }
+  if (silent.empty()) return "this node's disk does not take its voting key";
+  if (round_->question.is_on_seating) {
+    return fmt::format(
+        "the log has no keepers yet, and too few servers can seat them: {} did not "
+        "answer, or cannot write to a disk",
+        fmt::join(silent, ", "));
+  }
+  return fmt::format(
+      "most of the log's keepers are needed, and {} did not vote. If they or their disks are lost "
+      "for good, run `lockstep keepers --renew`",
+      fmt::join(silent, ", "));
+}
+
+bool Clerk::settle_job(LocalTime now) {
+  Job& job = jobs_.front();
+  if (job.entry && log_.contains(job.entry->position())) {
+    await_storing(now, job.entry->position(), std::max(job.deadline - now, kLeastWaitForDisks),
+                  std::move(job.report));
+    jobs_.pop_front();
+    return true;
+  }
+  if (job.entry && job.entry->read_header().place.hash != log_.position().hash) job.entry.reset();
+  if (job.only_after && job.only_after != log_.position().hash) {
+    finish(now, {kOvertaken, "another change came first"});
+  } else if (now >= job.deadline) {
+    finish(now, {job.entry ? kUnknown : kRefused, hindrance()});
+  } else {
+    return false;
+  }
+  return true;
+}
+
+bool Clerk::advance(LocalTime now, bool is_log_stored) {
+  while (!jobs_.empty() && settle_job(now)) {
+  }
+  review_storing(now, is_log_stored);
+  if (round_ && round_->question.head != log_.position()) {
+    round_.reset();
+    highest_round_ = rounds_lost_ = 0;
+  }
+  if (jobs_.empty()) return false;
+
+  const bool is_on_seating = seats_.are_vacant(now);
+  if (is_on_seating && around_.own().role == Role::kSource) {
+    seats_.gather(now);
+    doubt_ = hooks_.doubt(now);
+  } else if (is_on_seating) {
+    doubt_ = "no source answers this node, and one is needed to seat the log's keepers";
+    ask_source_to_seat(now);
+  } else if (log_.keepers().size() == 1 && round_ && now > round_->began + kAskAgain) {
+    // It may have lost its voting key, and can then seat itself again.
+    ask_source_to_seat(now);
+  }
+  if (is_on_seating && !doubt_.empty()) {
+    round_.reset();
+    return false;
+  }
+  if (!round_ || round_->question.is_on_seating != is_on_seating || now >= round_->retry_at)
+    begin_round(now, is_on_seating);
+  if (round_->proposer.is_chosen()) {
+    commit(now);
+    return true;
+  }
+  return (round_->proposer.may_propose() && propose(now)) || ask_voters(now);
+}
+
+void Clerk::ask_source_to_seat(LocalTime now) {
+  if (!pleas_.allow(now)) return;
+  for (const Peer* peer : around_.live_servers(now)) {
+    if (peer->role() == Role::kSource) around_.courier.send(now, peer->id, Letter::kAskSeating);
+  }
+}
+
+void Clerk::begin_round(LocalTime now, bool is_on_seating) {
+  std::vector<Keeper> voters = log_.keepers();
+  if (is_on_seating) {
+    voters.clear();
+    for (std::string& name : seats_.electorate()) voters.push_back({std::move(name)});
+  }
+  const Ballot ballot{++highest_round_, secrets_.next_number()};
+  const Proposer proposer(ballot, voters.size());
+  round_ = {{log_.position(), is_on_seating, ballot}, std::move(voters), proposer, now};
+}
+
+bool Clerk::ask_voters(LocalTime now) {
+  Round& round = *round_;
+  const bool is_first_time = round.asked_at == kLongAgo;
+  if (now < round.asked_at + kAskAgain) return false;
+  round.asked_at = now;
+  for (size_t index = 0; const Keeper& voter : round.voters) {
+    if (!round.proposer.awaits(index++)) continue;
+    around_.reach(now, voter.id(), voter.address);
+    if (voter.id() == around_.own().id()) {
+      voter_.ask(now, voter.id(), round.question);
+    } else if (is_first_time || !around_.courier.is_sending(voter.id(), Letter::kVoteQuestion)) {
+      around_.courier.send(now, voter.id(), Letter::kVoteQuestion, round.question);
+    }
+  }
+  return true;
+}
+
+bool Clerk::propose(LocalTime now) {
+  Round& round = *round_;
+  VoteQuestion& question = round.question;
+  if (const std::optional<Digest> bound = round.proposer.bound_value()) {
+    for (const auto& [voter, answer] : round.answers) {
+      if (!answer.box.accepted || answer.box.accepted->value != *bound) continue;
+      question.entry = answer.entry;
+      question.earlier_vote = {static_cast<std::uint8_t>(voter), answer.vote};
+      question.earlier_ballot = answer.box.accepted->ballot;
+    }
+  } else {
+    try {
+      if (question.is_on_seating) {
+        const auto candidates = seats_.candidates(now);
+        const bool has_enough =
+            seats_.gather(now) ||
+            (candidates.size() >= 3 && candidates[2].second.certificate.role == Role::kRelay);
+        const auto seating =
+            has_enough || now > round.began + kWaitForCandidates ? seats_.fill(now) : std::nullopt;
+        if (!seating) return false;
+        question.entry = draft(now, seating->change, seating->seating);
+      } else {
+        // It is drafted once for each head, so that only one entry can be this job's.
+        Job& job = jobs_.front();
+        question.entry = job.entry ? job.entry : job.drafter(now);
+        if (!question.entry) {
+          finish(now, {kDone});
+          return true;
+        }
+        const std::string objection = voter_.objection_to(now, *question.entry);
+        if (!objection.empty() && !job.entry) throw RefusedChange(objection);
+        job.entry = question.entry;
+      }
+    } catch (const RefusedChange& refusal) {
+      finish(now, {kRefused, refusal.what()});
+      return true;
+    }
+  }
+  ensure(question.entry.has_value(), "a promise that binds a ballot comes with its entry");
+  round.proposer.propose(question.entry->hash());
+  round.answers.clear();
+  round.asked_at = kLongAgo;
+  return ask_voters(now);
+}
+
+void Clerk::handle_answer(LocalTime now, NodeId from, VoteAnswer answer) {
+  if (!round_ || jobs_.empty()) return;
+  Round& round = *round_;
+  const VoteQuestion& question = round.question;
+  const auto voter = std::ranges::find(round.voters, from, &Keeper::id);
+  if (voter == round.voters.end() || answer.head != question.head ||
+      answer.head != log_.position() || answer.ballot != question.ballot ||
+      answer.is_on_seating != question.is_on_seating ||
+      (!question.is_on_seating && answer.voting_key != voter->voting_key)) {
+    return;
+  }
+  if (!answer.objection.empty()) jobs_.front().objection = answer.objection.substr(0, 1000);
+  if (answer.box.promised > question.ballot) {
+    // One voter's word must not put the next ballot beyond what the others will promise.
+    highest_round_ = std::clamp(answer.box.promised.round, highest_round_, highest_round_ + 1000);
+    if (round.retry_at != kNever) return;
+    const auto longest = static_cast<std::uint64_t>((kBackOff * ++rounds_lost_).count());
+    round.retry_at = now + Duration(secrets_.next_number() % longest);
+    return;
+  }
+  const auto index = static_cast<size_t>(voter - round.voters.begin());
+  const std::optional<Acceptance>& accepted = answer.box.accepted;
+  if (!round.proposer.awaits(index) ||
+      (accepted && !is_vote_by(answer.voting_key, *accepted, answer.vote))) {
+    return;
+  }
+  if (accepted && !question.entry) {
+    if (!answer.entry || answer.entry->hash() != accepted->value) return;
+    try {
+      log_.check_proposal(*answer.entry);
+    } catch (const RefusedChange&) {
+      return;
+    }
+  }
+  round.proposer.hear(index, answer.box);
+  if (!round.proposer.awaits(index)) round.answers[index] = std::move(answer);
+}
+
+void Clerk::commit(LocalTime now) {
+  const Round round = *std::exchange(round_, std::nullopt);
+  SignedEntry entry = round.question.entry.value();
+  entry.ballot = round.question.ballot;
+  entry.votes.clear();
+  for (const auto& [voter, answer] : round.answers) {
+    if (!round.question.is_on_seating && entry.votes.size() < majority_of(round.voters.size()))
+      entry.votes.push_back({static_cast<std::uint8_t>(voter), answer.vote});
+  }
+  hooks_.commit(now, entry);
+  if (!log_.contains(entry.position())) finish(now, {kRefused, "the keepers chose what is void"});
+}
+
+void Clerk::review_storing(LocalTime now, bool is_log_stored) {
+  for (Storing& waiting : std::exchange(storing_, {})) {
+    const auto has_stored = [&](const Keeper& keeper) {
+      if (keeper.id() == around_.own().id()) return is_log_stored;
+      around_.reach(now, keeper.id(), keeper.address);
+      const Peer* peer = around_.links.find(keeper.id());
+      const auto word = peer != nullptr ? around_.gossip.word_of(*peer) : std::nullopt;
+      return word && word->is_stored && word->position >= waiting.entry &&
+             log_.contains(word->position);
+    };
+    const std::vector<Keeper>& keepers = log_.keepers();
+    const auto stored = static_cast<size_t>(std::ranges::count_if(keepers, has_stored));
+    if (log_.contains(waiting.entry) && stored >= majority_of(keepers.size())) {
+      waiting.report(now, {kDone, "", waiting.entry.index});
+    } else if (now >= waiting.deadline) {
+      waiting.report(now, {kUnknown,
+                           "it is in force at this node, but too few keepers have said that it is "
+                           "stored on their disks",
+                           waiting.entry.index});
+    } else {
+      storing_.push_back(std::move(waiting));
+    }
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,129 @@
+#pragma once
+
+// Takes changes through the vote, one at a time, at whichever server they are given. A change that
+// loses its place is drafted again on the new head, if its author is here to sign it.
+
+#include <deque>
+
+#include "core/base/random.h"
+#include "core/control/seats.h"
+
+namespace lockstep {
+
+struct Outcome {
+  enum class Kind : std::uint8_t {
+    /// It is not in the log, and never will be.
+    kRefused,
+    /// A majority of the keepers has stored it.
+    kDone,
+    /// Another entry has taken its place, so it may be made again.
+    kOvertaken,
+    /// It may yet take the place that it was made for, but no later one.
+    kUnknown,
+  };
+
+  Kind kind = Kind::kRefused;
+  /// Why it is not done.
+  std::string reason;
+  /// Of the entry, if one was made.
+  std::uint64_t index = 0;
+
+  static auto fields(auto& self) { return std::tie(self.kind, self.reason, self.index); }
+};
+
+class Clerk {
+ public:
+  /// Called with a head that a majority has just shown to be the newest. It returns the entry to
+  /// follow that, or nothing if none is wanted, or throws RefusedChange.
+  using Drafter = std::function<std::optional<SignedEntry>(LocalTime)>;
+  using Report = std::function<void(LocalTime, const Outcome&)>;
+
+  struct Hooks {
+    /// Puts a certified entry into the log.
+    std::function<void(LocalTime, const SignedEntry&)> commit;
+    /// Why this source must not seat keepers on its log yet, or nothing.
+    std::function<std::string(LocalTime)> doubt;
+  };
+
+  Clerk(Neighbourhood& around, const DecisionLog& log, Voter& voter, Seats& seats, Hooks hooks,
+        const SecretSeed& seed)
+      : around_(around),
+        log_(log),
+        voter_(voter),
+        seats_(seats),
+        hooks_(std::move(hooks)),
+        secrets_(seed) {}
+
+  /// `report` is called once, within `patience`.
+  void submit(LocalTime now, Drafter drafter, Duration patience, Report report);
+  /// For an entry that is signed already.
+  void submit(LocalTime now, SignedEntry entry, Duration patience, Report report);
+  /// Reports once a majority has stored an entry that needed no vote.
+  void await_storing(LocalTime now, const Position& entry, Duration patience, Report report);
+  [[nodiscard]] bool is_idle() const { return jobs_.empty(); }
+
+  /// The next entry, signed by this server.
+  SignedEntry draft(LocalTime now, Change change, std::optional<DecisionLog::Seating> seating = {});
+
+  void handle_answer(LocalTime now, NodeId from, VoteAnswer answer);
+  /// Call it whenever anything may have changed.
+  /// Returns whether it has asked this node's own Voter, or changed the log.
+  bool advance(LocalTime now, bool is_log_stored);
+
+ private:
+  struct Job {
+    Drafter drafter;
+    Report report;
+    LocalTime deadline;
+    /// The parent of an entry that cannot be drafted again.
+    std::optional<Digest> only_after;
+    /// The last entry that was put to the vote.
+    std::optional<SignedEntry> entry;
+    std::string objection;
+  };
+  struct Storing {
+    Position entry;
+    LocalTime deadline;
+    Report report;
+  };
+  struct Round {
+    VoteQuestion question;
+    /// In a vote on seating, their keys are empty.
+    std::vector<Keeper> voters;
+    Proposer proposer;
+    LocalTime began;
+    LocalTime asked_at = kLongAgo;
+    /// Set once a voter has promised a higher ballot.
+    LocalTime retry_at = kNever;
+    std::map<size_t, VoteAnswer> answers;
+  };
+
+  void finish(LocalTime now, Outcome outcome);
+  /// Returns whether the first job has come to its end.
+  bool settle_job(LocalTime now);
+  void begin_round(LocalTime now, bool is_on_seating);
+  /// Each returns whether it did.
+  bool ask_voters(LocalTime now);
+  bool propose(LocalTime now);
+  void commit(LocalTime now);
+  void ask_source_to_seat(LocalTime now);
+  void review_storing(LocalTime now, bool is_log_stored);
+  [[nodiscard]] std::string hindrance() const;
+
+  Neighbourhood& around_;
+  const DecisionLog& log_;
+  Voter& voter_;
+  Seats& seats_;
+  Hooks hooks_;
+  SecretSource secrets_;
+  std::deque<Job> jobs_;
+  std::vector<Storing> storing_;
+  std::optional<Round> round_;
+  /// The highest that has been seen in the vote on this head.
+  std::uint64_t highest_round_ = 0;
+  unsigned rounds_lost_ = 0;
+  std::string doubt_;
+  RateLimit pleas_{1s};
+};
+
+}  // namespace lockstep

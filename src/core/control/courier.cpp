@@ -1,0 +1,132 @@
+#include "core/control/courier.h"
+
+#include <algorithm>
+
+#include "core/log/log.h"
+
+namespace lockstep {
+namespace {
+
+struct Slice {
+  Letter kind{};
+  std::uint64_t letter = 0;
+  std::uint32_t index = 0;
+  std::uint32_t count = 0;
+  /// A receipt has none.
+  Bytes bytes;
+
+  static auto fields(auto& self) {
+    return std::tie(self.kind, self.letter, self.index, self.count, self.bytes);
+  }
+};
+
+constexpr size_t kSliceBytes = kSafeMessageBytes - 48;
+/// A letter of so few slices is not paced. A letter's last few are repeated before their receipts
+/// can be due.
+constexpr size_t kShort = 4;
+constexpr Duration kRepeatShort = 150ms;
+constexpr Duration kRepeatLong = 500ms;
+/// Each receipt lets two more go, so a long letter doubles its pace with each round trip.
+constexpr size_t kBurst = 32;
+constexpr size_t kMostOut = 1024;
+constexpr Duration kPatience = 8s;
+
+size_t longest_letter(const Peer& from) {
+  const bool is_site = from.role() == Role::kEdge && !is_operator(from.name());
+  return is_site ? 2'000'000 : 2 * DecisionLog::kMostBytes;
+}
+
+}  // namespace
+
+void Courier::post(LocalTime now, NodeId to, Letter kind, Bytes body) {
+  const size_t count = (body.size() / kSliceBytes) + 1;
+  Outgoing& letter = out_[{to, kind}] = {.number = ++last_number_,
+                                         .body = std::move(body),
+                                         .is_received = std::vector<bool>(count),
+                                         .progress_at = now};
+  send_slices(now, {to, kind}, letter, kBurst);
+}
+
+void Courier::send_slices(LocalTime now, const Key& key, Outgoing& letter, size_t most) {
+  const size_t count = letter.is_received.size();
+  const Duration repeat = count - letter.received <= kShort ? kRepeatShort : kRepeatLong;
+  for (; most > 0; --most) {
+    auto& sent = letter.sent;
+    while (!sent.empty() && letter.is_received[sent.front().second]) sent.pop_front();
+    const bool is_repeat = !sent.empty() && now >= sent.front().first + repeat;
+    if (!is_repeat && (letter.next == count || letter.next - letter.received >= kMostOut)) return;
+    if (count > kShort && !slices_.allow(now)) return;
+    const size_t index = is_repeat ? sent.front().second : letter.next++;
+    if (is_repeat) sent.pop_front();
+    sent.emplace_back(now, index);
+    const ByteView rest = ByteView(letter.body).subspan(index * kSliceBytes);
+    const ByteView bytes = rest.first(std::min(rest.size(), kSliceBytes));
+    const Slice slice{key.second, letter.number, static_cast<std::uint32_t>(index),
+                      static_cast<std::uint32_t>(count), Bytes(bytes.begin(), bytes.end())};
+    links_.send(now, key.first, encode_message(ControlMessage::kSlice, slice));
+  }
+}
+
+std::optional<Courier::Delivery> Courier::handle_message(LocalTime now, const Peer& from,
+                                                         ByteView message) {
+  std::optional<Slice> slice = decode_body<Slice>(message.subspan(1));
+  if (!slice || slice->kind > Letter::kAnswer || slice->index >= slice->count) return std::nullopt;
+  const Key key{from.id, slice->kind};
+  if (ControlMessage{message[0]} == ControlMessage::kSliceReceived) {
+    const auto found = out_.find(key);
+    if (found == out_.end()) return std::nullopt;
+    Outgoing& letter = found->second;
+    if (letter.number != slice->letter || slice->index >= letter.next ||
+        letter.is_received[slice->index]) {
+      return std::nullopt;
+    }
+    letter.is_received[slice->index] = true;
+    letter.progress_at = now;
+    if (++letter.received == letter.is_received.size()) {
+      out_.erase(found);
+    } else {
+      send_slices(now, key, letter, 2);
+    }
+    return std::nullopt;
+  }
+
+  if (slice->count > longest_letter(from) / kSliceBytes) return std::nullopt;
+  Incoming& letter = in_[key];
+  if (slice->letter > letter.number) letter = {slice->letter, slice->count};
+  Bytes bytes = std::exchange(slice->bytes, {});
+  links_.send(now, from.id, encode_message(ControlMessage::kSliceReceived, *slice));
+  if (slice->letter != letter.number || slice->count != letter.count || letter.is_delivered ||
+      !letter.slices.emplace(slice->index, std::move(bytes)).second) {
+    return std::nullopt;
+  }
+  letter.progress_at = now;
+  if (letter.slices.size() < letter.count) return std::nullopt;
+  letter.is_delivered = true;
+  Delivery delivery{slice->kind};
+  for (const auto& [index, part] : std::exchange(letter.slices, {}))
+    Writer(delivery.body).raw(part);
+  return delivery;
+}
+
+bool Courier::is_receiving(LocalTime now, NodeId from, Letter kind) const {
+  const auto found = in_.find({from, kind});
+  return found != in_.end() && !found->second.is_delivered && now < found->second.progress_at + 1s;
+}
+
+void Courier::tick(LocalTime now) {
+  std::erase_if(out_, [now](const auto& one) { return now > one.second.progress_at + kPatience; });
+  std::erase_if(in_,
+                [now](const auto& one) { return now > one.second.progress_at + 2 * kPatience; });
+  for (auto& [key, letter] : out_) send_slices(now, key, letter, kBurst);
+}
+
+void Courier::forget(NodeId peer) {
+  const auto erase = [peer](auto& letters) {
+    letters.erase(letters.lower_bound({peer, Letter{}}),
+                  letters.upper_bound({peer, Letter::kAnswer}));
+  };
+  erase(out_);
+  erase(in_);
+}
+
+}  // namespace lockstep

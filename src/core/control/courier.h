@@ -1,0 +1,70 @@
+#pragma once
+
+// Carries letters of any length over links, which themselves repeat nothing. A letter arrives whole
+// and once, or not at all if the peer is silent for long. A later letter of the same kind to the
+// same peer takes the place of one that is still on its way, so nothing queues up.
+
+#include <deque>
+#include <map>
+
+#include "core/base/message.h"
+#include "core/base/rate_limit.h"
+#include "core/control/messages.h"
+#include "core/link/links.h"
+
+namespace lockstep {
+
+class Courier {
+ public:
+  explicit Courier(Links& links) : links_(links) {}
+
+  template <class... Parts>
+  void send(LocalTime now, NodeId to, Letter kind, const Parts&... parts) {
+    post(now, to, kind, encode_body(parts...));
+  }
+  [[nodiscard]] bool is_sending(NodeId to, Letter kind) const { return out_.contains({to, kind}); }
+  /// Whether some of such a letter has come in the last second.
+  [[nodiscard]] bool is_receiving(LocalTime now, NodeId from, Letter kind) const;
+
+  struct Delivery {
+    Letter kind{};
+    Bytes body;
+  };
+  /// For a slice or its receipt. Returns the letter that it completes.
+  std::optional<Delivery> handle_message(LocalTime now, const Peer& from, ByteView message);
+  void tick(LocalTime now);
+  void forget(NodeId peer);
+
+ private:
+  using Key = std::pair<NodeId, Letter>;
+  struct Outgoing {
+    std::uint64_t number = 0;
+    Bytes body;
+    std::vector<bool> is_received;
+    size_t received = 0;
+    size_t next = 0;
+    /// The slices that are out, in the order in which they were sent.
+    std::deque<std::pair<LocalTime, size_t>> sent;
+    LocalTime progress_at;
+  };
+  struct Incoming {
+    std::uint64_t number = 0;
+    size_t count = 0;
+    /// Empty once it is delivered.
+    std::map<size_t, Bytes> slices;
+    bool is_delivered = false;
+    LocalTime progress_at;
+  };
+
+  void post(LocalTime now, NodeId to, Letter kind, Bytes body);
+  void send_slices(LocalTime now, const Key& key, Outgoing& letter, size_t most);
+
+  Links& links_;
+  std::map<Key, Outgoing> out_;
+  std::map<Key, Incoming> in_;
+  std::uint64_t last_number_ = 0;
+  /// For long letters, to all peers together: 45 Mbps.
+  RateLimit slices_{200us, 512};
+};
+
+}  // namespace lockstep

@@ -1,0 +1,192 @@
+#include "core/control/decisions.h"
+
+#include <fmt/format.h>
+
+#include "core/base/host_name.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kWarningTime = 5min;
+
+std::shared_ptr<const Rights> table_in_force(const FactMap& facts) {
+  std::optional<Rights> table = table_in(facts);
+  if (!table) return nullptr;
+  table->matches = matches_in_force(facts);
+  return std::make_shared<Rights>(*std::move(table));
+}
+
+}  // namespace
+
+std::optional<ControlRecord> control_in(std::string_view key, const ControlFact& control) {
+  using enum RecordKind;
+  for (const RecordKind kind : {kPin, kBan, kLatency, kOffAir}) {
+    if (fact::word(key, 2) != fact::word_for(kind)) continue;
+    return ControlRecord{kind,
+                         std::string(fact::word(key, 3)),
+                         control.period.from,
+                         control.in_force,
+                         control.argument,
+                         control.latency};
+  }
+  return std::nullopt;
+}
+
+Decisions::Table::Table(const FactMap& facts)
+    : rights(table_in_force(facts)),
+      index(rights ? RightsIndex(*rights) : RightsIndex()),
+      membership(std::make_shared<Membership>(rights ? rights->membership() : Membership{})) {
+  if (!rights) return;
+  for (const Rights::Match& match : rights->matches) {
+    for (const std::string& feed : match.feeds) matches[feed].push_back(&match);
+  }
+}
+
+Decisions::Decisions(const Position& position, FactMap facts, const Decisions* before)
+    : position_(position), facts_(std::move(facts)) {
+  const bool is_same = before != nullptr &&
+                       before->facts_.edits_towards(facts_, fact::kTable).empty() &&
+                       before->facts_.edits_towards(facts_, fact::kEnd).empty();
+  table_ = is_same ? before->table_ : std::make_shared<Table>(facts_);
+}
+
+std::optional<ControlFact> Decisions::control(const std::string& feed, RecordKind kind,
+                                              std::string_view subject) const {
+  const auto own = facts_.get<ControlFact>(fact::control(feed, kind, subject));
+  return own ? own : facts_.get<ControlFact>(fact::control(kEvery, kind, subject));
+}
+
+Policy Decisions::policy_for(std::string_view node, const std::string& feed, UtcTime date) const {
+  Policy policy{.off_air = is_off_air(feed, date), .membership = table_->membership};
+  if (const auto pin = control(feed, RecordKind::kPin, key_name(node)); pin && pin->in_force)
+    policy.pinned_to = node_id(pin->argument);
+  if (const auto set = control(feed, RecordKind::kLatency); set && set->in_force)
+    policy.latency = set->latency;
+  for (const std::string_view scope : {std::string_view(feed), kEvery}) {
+    for (const auto& [key, value] : facts_.under(fact::control(scope, RecordKind::kBan))) {
+      const std::string_view relay = fact::word(key, 3);
+      if (const auto ban = control(feed, RecordKind::kBan, relay); ban && ban->in_force)
+        std::ranges::copy(ids_with_key_of(relay), std::back_inserter(policy.banned));
+    }
+  }
+  return policy;
+}
+
+std::span<const Rights::Match* const> Decisions::matches_on(std::string_view feed) const {
+  const auto found = table_->matches.find(feed);
+  if (found == table_->matches.end()) return {};
+  return found->second;
+}
+
+bool Decisions::is_in_match(const std::string& feed, UtcTime date) const {
+  return std::ranges::any_of(matches_on(feed),
+                             [date](const auto* match) { return match->period.contains(date); });
+}
+
+bool Decisions::lasts(const ControlFact& air, const std::string& feed, UtcTime date) const {
+  const auto has_come = [&](UtcTime turn) { return air.period.from <= turn && turn <= date; };
+  return date < air.period.until && std::ranges::none_of(
+                                        matches_on(feed),
+                                        [&](const auto* match) {
+                                          return has_come(match->period.from) ||
+                                                 has_come(match->period.until);
+                                        });
+}
+
+bool Decisions::is_off_air(const std::string& feed, UtcTime date) const {
+  if (const auto air = control(feed, RecordKind::kOffAir); air && lasts(*air, feed, date))
+    return air->in_force;
+  return !matches_on(feed).empty() && !is_in_match(feed, date);
+}
+
+std::vector<Period> Decisions::off_air_periods(const std::string& feed) const {
+  const ControlFact air =
+      control(feed, RecordKind::kOffAir).value_or(ControlFact{.period = {{}, {}}});
+  std::set turns{Period{}.from, Period{}.until, air.period.from, air.period.until};
+  for (const Rights::Match* match : matches_on(feed))
+    turns.insert({match->period.from, match->period.until});
+  std::vector<Period> periods;
+  for (auto turn = turns.begin(); std::next(turn) != turns.end(); ++turn) {
+    const bool is_off = *turn < air.period.from
+                            ? !matches_on(feed).empty() && !is_in_match(feed, *turn)
+                            : is_off_air(feed, *turn);
+    if (!is_off) continue;
+    if (periods.empty() || periods.back().until < *turn) periods.push_back({*turn});
+    periods.back().until = *std::next(turn);
+  }
+  return periods;
+}
+
+bool Decisions::is_between_matches(const std::string& feed, UtcTime date) const {
+  return !matches_on(feed).empty() && !is_in_match(feed, date) && is_off_air(feed, date);
+}
+
+std::optional<std::string> Decisions::warning_of_end(const std::string& feed, UtcTime date) const {
+  if (!table()) return std::nullopt;
+  // A right that is shorter than the warning would be warned of from its start.
+  const auto is_ending = [date](const Period& period) {
+    return period.contains(date) && period.until <= date + kWarningTime &&
+           period.until - period.from > kWarningTime;
+  };
+  for (const Rights::Match* match : matches_on(feed)) {
+    if (!is_ending(match->period) ||
+        std::ranges::count(table()->match_grants, match->name, &Rights::MatchGrant::match) == 0) {
+      continue;
+    }
+    return fmt::format(
+        "the match {} ends at {}, and its rights with it: for extra time, run `lockstep extend`",
+        match->name, date_text(match->period.until));
+  }
+  for (const Rights::Grant& held : table()->grants) {
+    if ((held.feed != feed && held.feed != kEvery) || !is_ending(held.period)) continue;
+    const auto goes_dark = [&](const std::string& edge) {
+      return !rights().allows(node_id(edge), feed, held.period.until);
+    };
+    for (const std::string& holder : held.holders) {
+      if (std::ranges::none_of(table()->edges_of(holder), goes_dark)) continue;
+      return fmt::format("the right of {}{} ends at {}: for longer, run `lockstep grant`", holder,
+                         held.holders.size() > 1 ? " and others" : "",
+                         date_text(held.period.until));
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<ControlRecord> Decisions::part_pages(std::string_view host, bool is_by_operator) const {
+  return facts_.get<std::vector<ControlRecord>>(fact::part(host, is_by_operator))
+      .value_or(std::vector<ControlRecord>{});
+}
+
+std::string Decisions::line_for(const std::string& key, const DateOfFeed& date_of) const {
+  const ControlFact given = facts_.get<ControlFact>(key).value_or(ControlFact{.in_force = false});
+  const std::optional<ControlRecord> record = control_in(key, given);
+  if (!record || !given.in_force) return {};
+  const std::string scope(fact::word(key, 1));
+  const auto holds_in = [&](const std::string& feed) {
+    return (feed == scope ||
+            !facts_.contains(fact::control(feed, record->kind, record->subject))) &&
+           (record->kind != RecordKind::kOffAir || !date_of || lasts(given, feed, date_of(feed)));
+  };
+  if (!holds_in(scope)) return {};
+  std::string line = describe(*record) + period_text({.until = given.period.until});
+  std::set<std::string> others;
+  if (scope == kEvery) {
+    for (const auto& other : facts_.under(fact::kControl))
+      others.emplace(fact::word(other.first, 1));
+    const auto planned = table() ? table()->feeds : std::vector<std::string>{};
+    if (!planned.empty() && std::ranges::none_of(planned, holds_in)) return {};
+    others.insert(planned.begin(), planned.end());
+    std::erase_if(others, holds_in);
+  }
+  if (!others.empty()) line += fmt::format(" in all feeds but {}", fmt::join(others, ", "));
+  return fmt::format("{} ({}by {}, {})\n", line, scope == kEvery ? "" : "in " + scope + ", ",
+                     given.signed_by, date_text(given.period.from));
+}
+
+std::string Decisions::listing(const DateOfFeed& date_of) const {
+  std::string lines;
+  for (const auto& [key, value] : facts_.under(fact::kControl)) lines += line_for(key, date_of);
+  return table() ? lines + table()->listing() : lines;
+}
+
+}  // namespace lockstep

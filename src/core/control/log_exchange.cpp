@@ -1,0 +1,140 @@
+#include "core/control/log_exchange.h"
+
+#include "core/crypto/cipher.h"
+
+namespace lockstep {
+namespace {
+
+/// Several servers may each send this much unasked, which saves a round trip on every hop.
+constexpr size_t kMostPushed = 4000;
+/// To a server with an empty disk, whose feed waits for the log. The first whole copy serves.
+constexpr size_t kMostPushedToEmpty = 24'000;
+/// Another server is asked if nothing comes from the last for so long.
+constexpr Duration kAskAnother = 600ms;
+constexpr Duration kAskAgain = 1s;
+/// However steadily its answer trickles in.
+constexpr Duration kLongestAnswer = 20s;
+constexpr size_t kCopies = 3;
+constexpr size_t kLongestCopy = 1'900'000;
+
+bool fits(std::span<const SignedEntry> entries, size_t room) {
+  size_t bytes = 0;
+  return std::ranges::all_of(entries, [&](const SignedEntry& entry) {
+    return (bytes += entry.header.size() + entry.change.size()) <= room;
+  });
+}
+
+}  // namespace
+
+void LogExchange::review(LocalTime now, const Peer& peer) {
+  const std::optional<Gossip::Word> word = around_.gossip.word_of(peer);
+  if (peer.role() == Role::kEdge) return;
+  const Position theirs = word.value_or(Gossip::Word{}).position;
+  Contact& contact = peers_[peer.id];
+  if (theirs < log_.position()) {
+    const std::span<const SignedEntry> lacking = log_.entries_after(theirs);
+    const bool is_empty = theirs.index == 0 && (word || peer.role() == Role::kSource);
+    if (fits(lacking, is_empty ? kMostPushedToEmpty : kMostPushed) &&
+        std::exchange(contact.pushed, log_.position()) != log_.position())
+      around_.courier.send(now, peer.id, Letter::kEntries,
+                           std::vector(lacking.begin(), lacking.end()));
+    return;
+  }
+  const bool is_being_answered = around_.courier.is_receiving(now, asked_, Letter::kEntries);
+  if (theirs == log_.position() || now < contact.asked_at + kAskAgain ||
+      now < asked_at_ + (is_being_answered ? kLongestAnswer : kAskAnother) ||
+      around_.courier.is_receiving(now, peer.id, Letter::kEntries)) {
+    return;
+  }
+  asked_ = peer.id;
+  asked_at_ = contact.asked_at = now;
+  around_.courier.send(now, peer.id, Letter::kAskEntries, log_.position());
+}
+
+void LogExchange::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteView body) {
+  if (!peers_[from.id].letters.allow(now)) return;
+  const bool is_from_edge = from.role() == Role::kEdge;
+  if (kind == Letter::kAskEntries && !is_from_edge) {
+    const std::optional<Position> theirs = decode_body<Position>(body);
+    if (!theirs || around_.courier.is_sending(from.id, Letter::kEntries)) return;
+    const std::span<const SignedEntry> lacking = log_.entries_after(*theirs);
+    around_.courier.send(now, from.id, Letter::kEntries,
+                         std::vector(lacking.begin(), lacking.end()));
+  } else if (kind == Letter::kEntries && !is_from_edge) {
+    const Position before = log_.position();
+    if (const auto entries = decode_body<std::vector<SignedEntry>>(body)) take_(now, *entries);
+    if (log_.position() != before) asked_at_ = peers_[from.id].asked_at = kLongAgo;
+  } else if (kind == Letter::kAskView && is_from_edge) {
+    if (const auto question = decode_body<ViewQuestion>(body)) send_view(now, from, *question);
+  } else if (kind == Letter::kProofOfLog && !knows_of_rights_) {
+    const auto proof = decode_body<std::vector<SignedEntry>>(body);
+    knows_of_rights_ = proof && is_proof_of_head(*proof, around_.links.credentials()) &&
+                       proof->back().position().edition > 0;
+  } else if (kind == Letter::kSealedLog) {
+    std::optional<SealedLog> copy = decode_body<SealedLog>(body);
+    if (!copy || copy->head <= log_.position() || copy->box.size() < kTagBytes ||
+        !Cipher(key_of_copy(copy->digest)).open(0, copy->box)) {
+      return;
+    }
+    if (const auto entries = unpack<std::vector<SignedEntry>>(copy->box)) take_(now, *entries);
+  }
+}
+
+void LogExchange::send_view(LocalTime now, const Peer& edge, const ViewQuestion& question) {
+  if (log_.entries().empty()) return;
+  if (std::exchange(views_of_, log_.position()) != log_.position()) {
+    views_.emplace(log_.facts());
+    proof_ = log_.proof_of_head();
+  }
+  View view{.outline = views_->outline_for(key_name(edge.name()))};
+  const auto held = std::ranges::find(proof_, question.charter, &SignedEntry::hash);
+  view.follows_charter = held != proof_.end() && std::next(held) != proof_.end();
+  view.proof.assign(view.follows_charter ? std::next(held) : proof_.begin(), proof_.end());
+  std::set<std::uint64_t> known(question.pieces.begin(), question.pieces.end());
+  for (const Digest& name : view.outline.pieces()) {
+    if (known.insert(short_name(name)).second) view.pieces.push_back({views_->piece(name)});
+  }
+  around_.courier.send(now, edge.id, Letter::kView, view);
+}
+
+SecretSeed LogExchange::key_of_copy(const Digest& digest) const {
+  return keyed_digest(around_.links.credentials().secret,
+                      encode(std::string("lockstep log copy"), digest));
+}
+
+void LogExchange::leave_copies(LocalTime now) {
+  const std::vector<const Peer*> peers = around_.links.peers();
+  const auto edges = std::ranges::count(peers, Role::kEdge, &Peer::role);
+  if (around_.own().role != Role::kSource || log_.keepers().size() > 1 ||
+      std::ssize(peers) - edges > 1) {
+    return;
+  }
+  const auto is_edge = [](const Peer* peer) { return peer->role() == Role::kEdge; };
+  for (const Peer* edge : peers | std::views::filter(is_edge) | std::views::take(kCopies)) {
+    const std::optional<Gossip::Word> word = around_.gossip.word_of(*edge);
+    // An edge that is ahead may have the only copy of a later log.
+    if (!word || word->position != log_.position() ||
+        std::exchange(peers_[edge->id].pushed, log_.position()) == log_.position()) {
+      continue;
+    }
+    SealedLog copy{.head = log_.position(), .box = pack(log_.entries())};
+    if (copy.box.size() > kLongestCopy) return;
+    // The key follows from the content, so no nonce is used for two.
+    copy.digest = digest_of(copy.box);
+    copy.box.resize(copy.box.size() + kTagBytes);
+    Cipher(key_of_copy(copy.digest)).seal(0, copy.box);
+    around_.courier.send(now, edge->id, Letter::kSealedLog, copy);
+  }
+}
+
+void LogExchange::tick(LocalTime now) {
+  std::vector<const Peer*> servers = around_.live_servers(now);
+  // The one that was asked longest ago comes first, so that none can keep the others from being
+  // asked.
+  std::ranges::stable_sort(servers, {},
+                           [this](const Peer* peer) { return peers_[peer->id].asked_at; });
+  for (const Peer* peer : servers) review(now, *peer);
+  if (!log_.entries().empty()) leave_copies(now);
+}
+
+}  // namespace lockstep

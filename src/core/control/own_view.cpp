@@ -1,0 +1,190 @@
+#include "core/control/own_view.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kAskAnother = 500ms;
+constexpr Duration kAskAgain = 1s;
+constexpr Duration kAskForWord = 50ms;
+/// A server that claims to be further, and never proves it, holds up a start for no longer.
+constexpr Duration kLongestFetch = 5s;
+/// A server that is merely behind catches up sooner.
+constexpr Duration kBeforeGoingBack = 10s;
+
+}  // namespace
+
+bool is_proof_of_head(std::span<const SignedEntry> proof, const Credentials& ours) {
+  EntryHeader last;
+  for (const SignedEntry& entry : proof) {
+    EntryHeader header = entry.read_header();
+    const bool follows =
+        last.place.index == 0 ||
+        (header.place.index > last.place.index && header.place.generation == last.place.generation);
+    if (!follows || !entry.is_certified(last.keepers, ours)) return false;
+    last = std::move(header);
+  }
+  return last.place.index > 0;
+}
+
+void OwnView::restore(ByteView saved) {
+  StoredLog stored = StoredLog::read(saved);
+  if (!copy_) std::tie(copy_, copy_of_) = std::tie(stored.copy, stored.copy_of);
+  std::optional<View> view = completed(std::move(stored.view), {});
+  if (view && position_.index == 0) adopt(*std::move(view));
+}
+
+FactMap View::facts() const {
+  FactMap facts;
+  for (const Piece& piece : pieces)
+    facts.apply(unpack<std::vector<Edit>>(piece.edits).value_or(std::vector<Edit>{}));
+  return facts;
+}
+
+Digest OwnView::charter() const {
+  const std::vector<SignedEntry>& proof = view_.proof;
+  return proof.empty() ? Digest{} : proof[std::max<size_t>(proof.size(), 2) - 2].hash();
+}
+
+std::optional<View> OwnView::completed(View view, const Digest& charter) const {
+  if (std::exchange(view.follows_charter, false)) {
+    const auto last = std::ranges::find(view_.proof, charter, &SignedEntry::hash);
+    if (last == view_.proof.end()) return std::nullopt;
+    view.proof.insert(view.proof.begin(), view_.proof.begin(), std::next(last));
+  }
+  if (!is_proof_of_head(view.proof, around_.links.credentials()) ||
+      view.outline.root(key_name(around_.own().name)) != view.proof.back().read_header().views) {
+    return std::nullopt;
+  }
+  std::map<Digest, const View::Piece*> at_hand;
+  const std::vector<View::Piece> sent = std::exchange(view.pieces, {});
+  for (const auto* pieces : {&sent, &view_.pieces}) {
+    for (const View::Piece& piece : *pieces) at_hand[digest_of(piece.edits)] = &piece;
+  }
+  for (const Digest& name : view.outline.pieces()) {
+    if (!at_hand.contains(name)) return std::nullopt;
+    view.pieces.push_back(*at_hand[name]);
+  }
+  return view;
+}
+
+bool OwnView::is_voted_on_from_here(const View& view) const {
+  if (view.position().generation > position_.generation) return true;
+  if (!position_.has_keepers) return false;
+  const std::vector<Keeper> keepers = view_.proof.back().read_header().keepers;
+  for (auto entry = view.proof.rbegin(); std::next(entry) != view.proof.rend(); ++entry) {
+    if (entry->read_header().is_unvoted) return false;
+    if (std::next(entry)->read_header().keepers == keepers) return true;
+  }
+  return false;
+}
+
+size_t OwnView::standing_by(LocalTime now, const Position& position) const {
+  return std::ranges::count_if(around_.live_servers(now), [&](const Peer* peer) {
+    const auto known = servers_.find(peer->id);
+    return known != servers_.end() && known->second.position == position;
+  });
+}
+
+bool OwnView::is_wanted(LocalTime now, const Position& position) const {
+  if (position >= position_ || position.index == 0) return position > position_;
+  // The servers have lost the log that this edge knew, and have gone on with another.
+  const auto has_gone_on = [&](const auto& known) {
+    const Server& server = known.second;
+    return server.position == position && now > server.since + kBeforeGoingBack &&
+           (server.has_moved || !position_.has_keepers);
+  };
+  return std::ranges::any_of(servers_, has_gone_on) &&
+         standing_by(now, position) > 2 * standing_by(now, position_);
+}
+
+void OwnView::review(LocalTime now, const Peer& peer) {
+  const std::optional<Gossip::Word> word = around_.gossip.word_of(peer);
+  if (!word || peer.role() == Role::kEdge) return;
+  Server& server = servers_[peer.id];
+  const Position& theirs = word->position;
+  if (server.position != theirs) {
+    server.has_moved = server.position.has_value();
+    server.position = theirs;
+    server.since = now;
+    server.asked_at = kLongAgo;
+  }
+  Courier& courier = around_.courier;
+  if (copy_ && copy_of_ == peer.name() && theirs < copy_->head &&
+      !std::exchange(server.was_given_copy, true)) {
+    courier.send(now, peer.id, Letter::kSealedLog, *copy_);
+  }
+  if (theirs.edition == 0 && position_.edition > 0 && !std::exchange(server.was_shown_proof, true))
+    courier.send(now, peer.id, Letter::kProofOfLog, view_.proof);
+
+  const bool is_being_answered = courier.is_receiving(now, asked_, Letter::kView);
+  if (!is_wanted(now, theirs) || (offer_ && offer_->position() == theirs) ||
+      now < server.asked_at + kAskAgain || courier.is_receiving(now, peer.id, Letter::kView) ||
+      now < asked_at_ + (is_being_answered ? kLongestFetch : kAskAnother)) {
+    return;
+  }
+  asked_ = peer.id;
+  asked_at_ = server.asked_at = now;
+  ViewQuestion question{server.asked_after = charter()};
+  std::ranges::transform(view_.outline.pieces(), std::back_inserter(question.pieces), short_name);
+  courier.send(now, peer.id, Letter::kAskView, question);
+}
+
+void OwnView::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteView body) {
+  const auto server = servers_.find(from.id);
+  if (server == servers_.end()) return;
+  if (kind == Letter::kSealedLog && from.role() == Role::kSource) {
+    copy_ = decode_body<SealedLog>(body);
+    copy_of_ = from.name();
+    has_changed_ = true;
+  }
+  // An answer costs signatures to check, so none is taken unasked.
+  if (kind != Letter::kView || now > server->second.asked_at + 1min) return;
+  std::optional<View> view = decode_body<View>(body);
+  if (view) view = completed(*std::move(view), server->second.asked_after);
+  if (!view) return;
+  asked_at_ = kLongAgo;
+  offer_ = std::move(view);
+  consider_offer(now);
+}
+
+void OwnView::consider_offer(LocalTime now) {
+  if (!offer_) return;
+  const Position offered = offer_->position();
+  if (!is_wanted(now, offered)) return offer_.reset();
+  if (position_.index == 0 || is_voted_on_from_here(*offer_) ||
+      standing_by(now, offered) >= standing_by(now, position_)) {
+    adopt(*std::exchange(offer_, std::nullopt));
+  }
+}
+
+void OwnView::adopt(View view) {
+  view_ = std::move(view);
+  position_ = view_.position();
+  has_changed_ = true;
+}
+
+void OwnView::tick(LocalTime now) {
+  std::vector<const Peer*> servers = around_.live_servers(now);
+  // The one that was asked longest ago comes first, so that none can keep the others from being
+  // asked.
+  std::ranges::stable_sort(servers, {}, [this](const Peer* peer) {
+    return servers_.contains(peer->id) ? servers_.at(peer->id).asked_at : kLongAgo;
+  });
+  for (const Peer* peer : servers) review(now, *peer);
+  consider_offer(now);
+}
+
+bool OwnView::is_current(LocalTime now) {
+  bool has_word = false;
+  for (const auto& [id, server] : servers_) {
+    if (server.position > position_ && now < server.since + kLongestFetch) return false;
+    has_word |= server.position.has_value();
+  }
+  if (has_word) return true;
+  for (const Peer* peer : around_.links.peers()) {
+    if (peer->role() != Role::kEdge) around_.gossip.ask(now, *peer, kAskForWord);
+  }
+  return false;
+}
+
+}  // namespace lockstep

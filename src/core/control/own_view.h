@@ -1,0 +1,137 @@
+#pragma once
+
+// An edge's part of the log: its view, and the headers that prove it.
+//
+// A head that the keepers which it knows have voted on is taken from anyone. Any other may be one
+// server's invention, so it is taken only if no more of the edge's servers stand by its present
+// one.
+
+#include "core/control/neighbourhood.h"
+#include "core/control/views.h"
+
+namespace lockstep {
+
+struct ViewQuestion {
+  /// The hash of the last header before the edge's head that it can continue from.
+  Digest charter{};
+  /// The short names of the pieces that it has.
+  std::vector<std::uint64_t> pieces;
+
+  static auto fields(auto& self) { return std::tie(self.charter, self.pieces); }
+};
+
+struct View {
+  struct Piece {
+    Bytes edits;
+
+    static auto fields(auto& self) { return std::tie(self.edits); }
+  };
+
+  /// See DecisionLog::proof_of_head().
+  std::vector<SignedEntry> proof;
+  /// The proof is only what comes after the question's charter.
+  bool follows_charter = false;
+  ViewOutline outline;
+  /// On the wire, only those that the edge lacks.
+  std::vector<Piece> pieces;
+
+  [[nodiscard]] Position position() const {
+    return proof.empty() ? Position{} : proof.back().position();
+  }
+  [[nodiscard]] FactMap facts() const;
+
+  static auto fields(auto& self) {
+    return std::tie(self.proof, self.follows_charter, self.outline, self.pieces);
+  }
+};
+
+struct SealedLog {
+  Position head;
+  Digest digest{};
+  Bytes box;
+
+  static auto fields(auto& self) { return std::tie(self.head, self.digest, self.box); }
+};
+
+/// The file in which a server keeps the log, or an edge its view.
+struct StoredLog {
+  /// The set, so that the file can be read without a key.
+  std::string set;
+  PublicKey authority{};
+  std::vector<SignedEntry> entries;
+  View view;
+  /// And the source that left it with this edge.
+  std::optional<SealedLog> copy;
+  std::string copy_of;
+
+  /// An empty one if it is damaged.
+  static StoredLog read(ByteView saved) { return unpack<StoredLog>(saved).value_or(StoredLog{}); }
+  static auto fields(auto& self) {
+    return std::tie(self.set, self.authority, self.entries, self.view, self.copy, self.copy_of);
+  }
+};
+
+inline std::uint64_t short_name(const Digest& piece) { return Reader(piece).take<std::uint64_t>(); }
+
+/// Whether each of them is certified by the keepers of the one before.
+bool is_proof_of_head(std::span<const SignedEntry> proof, const Credentials& ours);
+
+class OwnView {
+ public:
+  explicit OwnView(Neighbourhood& around) : around_(around) {}
+
+  void restore(ByteView saved);
+  [[nodiscard]] StoredLog stored() const {
+    return {.view = view_, .copy = copy_, .copy_of = copy_of_};
+  }
+  /// Whether there is something new to store and to obey, since the last call.
+  bool take_change() { return std::exchange(has_changed_, false); }
+
+  [[nodiscard]] const Position& position() const { return position_; }
+  [[nodiscard]] FactMap facts() const { return view_.facts(); }
+  /// Whether a server has said where the log stands, and no server is known to be further.
+  bool is_current(LocalTime now);
+
+  /// After the peer's word has changed.
+  void review(LocalTime now, const Peer& peer);
+  void handle_letter(LocalTime now, const Peer& from, Letter kind, ByteView body);
+  void tick(LocalTime now);
+  void forget(NodeId peer) { servers_.erase(peer); }
+
+ private:
+  struct Server {
+    std::optional<Position> position;
+    /// When it said so first.
+    LocalTime since;
+    /// It has moved on while this edge was linked to it.
+    bool has_moved = false;
+    LocalTime asked_at = kLongAgo;
+    Digest asked_after{};
+    bool was_shown_proof = false;
+    bool was_given_copy = false;
+  };
+
+  /// With all its proof and pieces. Nothing if any of it is false or missing.
+  [[nodiscard]] std::optional<View> completed(View view, const Digest& charter) const;
+  [[nodiscard]] Digest charter() const;
+  [[nodiscard]] bool is_voted_on_from_here(const View& view) const;
+  /// How many servers that have been heard lately are at `position`.
+  [[nodiscard]] size_t standing_by(LocalTime now, const Position& position) const;
+  [[nodiscard]] bool is_wanted(LocalTime now, const Position& position) const;
+  void consider_offer(LocalTime now);
+  void adopt(View view);
+
+  Neighbourhood& around_;
+  View view_;
+  Position position_;
+  /// One that is proved, but not yet preferred.
+  std::optional<View> offer_;
+  std::optional<SealedLog> copy_;
+  std::string copy_of_;
+  std::map<NodeId, Server> servers_;
+  NodeId asked_{};
+  LocalTime asked_at_ = kLongAgo;
+  bool has_changed_ = false;
+};
+
+}  // namespace lockstep

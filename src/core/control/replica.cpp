@@ -1,0 +1,346 @@
+#include "core/control/replica.h"
+
+#include <fmt/format.h>
+
+#include "core/control/old_records.h"
+#include "core/control/rules.h"
+
+namespace lockstep {
+namespace {
+
+using Asked = DeskRequest::Kind;
+
+/// For the running nodes to find a source that has just started, and to show it their log.
+constexpr Duration kFirstLinks = 2s;
+constexpr Duration kLongestSurvey = 3s;
+
+std::optional<SignedEntry> no_entry(LocalTime /*now*/) { return std::nullopt; }
+void ignore(LocalTime /*now*/, const Outcome& /*outcome*/) {}
+
+}  // namespace
+
+Replica::Replica(Neighbourhood& around, Saving& saving, const SecretSeed& seed,
+                 std::function<void(LocalTime, std::span<const SignedEntry>)> note_change)
+    : around_(around),
+      saving_(saving),
+      note_change_(std::move(note_change)),
+      log_(around.links.credentials(), rules_of_decisions()),
+      exchange_(around, log_, std::bind_front(&Replica::take, this)),
+      voter_(around, log_, saving, keyed_digest(seed, bytes_of("voting key"))),
+      seats_(around, log_, voter_),
+      clerk_(around, log_, voter_, seats_,
+             {[this](LocalTime now, const SignedEntry& entry) { take(now, {&entry, 1}); },
+              std::bind_front(&Replica::doubt, this)},
+             keyed_digest(seed, bytes_of("ballots"))) {}
+
+bool Replica::has_lost_rights() const {
+  return exchange_.knows_of_rights() && log_.position().edition == 0;
+}
+
+void Replica::restore(LocalTime now, ByteView log, ByteView votes,
+                      std::vector<ControlRecord> old_records) {
+  if (!old_records.empty()) old_records_ = std::move(old_records);
+  take(now, StoredLog::read(log).entries);
+  // The disk may be another than the one that has the rest.
+  if (!log_.entries().empty()) saving_.note_change();
+  voter_.restore(votes);
+  add_documents(now);
+}
+
+void Replica::take(LocalTime now, std::span<const SignedEntry> entries) {
+  const Position before = log_.position();
+  DecisionLog::Merged merged = log_.merge(entries);
+  if (merged.added == 0) return;
+  // A new generation begins with all that was in force.
+  if (log_.position().generation != before.generation) merged.lost.clear();
+  saving_.note_change();
+  // The documents come first, so that no node obeys a fork that lacks them.
+  add_documents(now);
+  note_change_(now, merged.lost);
+  for (const Peer* peer : around_.live_servers(now)) exchange_.review(now, *peer);
+}
+
+Change Replica::change_for(const RightsFile& file, bool is_forced) const {
+  const TableStamp stamp = file.read().value_or(FiledTable{}).stamp;
+  return {.summary = fmt::format("the rights signed {} by {} are in force", date_text(stamp.serial),
+                                 stamp.signed_by),
+          .document = pack(FiledDocument{file, is_forced})};
+}
+
+void Replica::add_documents(LocalTime now) {
+  const Position before = log_.position();
+  const auto add = [&](const Change& change) {
+    try {
+      const SignedEntry entry = clerk_.draft(now, change);
+      if (voter_.objection_to(now, entry).empty()) log_.merge({&entry, 1});
+    } catch (const RefusedChange&) {
+      // The log has them already.
+      return;
+    }
+  };
+  if (log_.keepers().empty() && !old_records_.empty()) {
+    add({.summary = "what was stored before the log is adopted",
+         .document = pack(FiledDocument{.old_records = old_records_})});
+  }
+  if (filed_) standing_ = FileStanding::of(*filed_, log_.facts());
+  if (log_.keepers().empty() && standing_.kind == FileStanding::Kind::kSuccessor) {
+    add(change_for(file_, false));
+    standing_ = FileStanding::of(*filed_, log_.facts());
+  }
+  if (log_.position() == before) return;
+  saving_.note_change();
+  note_change_(now, {});
+}
+
+std::string Replica::complaint_about(const FileStanding& standing) const {
+  if (standing.kind == FileStanding::Kind::kOvertaken) {
+    return fmt::format(
+        "the rights in force are kept. The file's are from an earlier run of the plan, and would "
+        "change them:\n{}Copy the plan's present files here; or to go back, run `lockstep apply "
+        "--force`",
+        standing.changes);
+  }
+  if (standing.kind == FileStanding::Kind::kUnforeseen) {
+    return fmt::format(
+        "the rights in force are kept. The file's were not made from them, and would change "
+        "them:\n{}If that is meant, hand the file over with `lockstep rights --force`",
+        standing.changes);
+  }
+  const std::optional<Certificate>& signer = file_.signer();
+  if (standing.kind == FileStanding::Kind::kSuccessor && signer &&
+      around_.revocations.covers(signer->name, signer->issued)) {
+    return fmt::format("the file's rights are refused, since the key of {} is revoked",
+                       signer->name);
+  }
+  return {};
+}
+
+std::string Replica::file(LocalTime now, RightsFile file) {
+  file_ = std::move(file);
+  filed_ = file_.read();
+  standing_ = {FileStanding::Kind::kNothingNew};
+  add_documents(now);
+  complaint_ = complaint_about(standing_);
+  if (!complaint_.empty()) around_.events.report({Severity::kError, "control_refused", complaint_});
+  return complaint_;
+}
+
+void Replica::propose_file(LocalTime now) {
+  // A later plan that another host has brought is no fault of this one's file.
+  if (standing_.kind == FileStanding::Kind::kUnforeseen && complaint_.empty()) {
+    complaint_ = complaint_about(standing_);
+    around_.events.report({Severity::kError, "control_refused", complaint_});
+  }
+  if (standing_.kind != FileStanding::Kind::kSuccessor || log_.keepers().empty() ||
+      !complaint_about(standing_).empty() || !clerk_.is_idle() || !own_changes_.allow(now)) {
+    return;
+  }
+  const auto draft = [this](LocalTime at) -> std::optional<SignedEntry> {
+    if (standing_.kind != FileStanding::Kind::kSuccessor) return std::nullopt;
+    return clerk_.draft(at, change_for(file_, false));
+  };
+  clerk_.submit(now, draft, 3s, [this](LocalTime /*at*/, const Outcome& outcome) {
+    const std::string complaint = "the file's rights are not in force yet: " + outcome.reason;
+    if (outcome.kind != Outcome::Kind::kDone && complaint_.empty())
+      around_.events.report({Severity::kWarning, "control_refused", complaint_ = complaint});
+  });
+}
+
+std::string Replica::doubt(LocalTime now) const {
+  if (started_at_ == kNever || now < started_at_ + kFirstLinks)
+    return "this source has just started";
+  for (const Peer* peer : around_.live_servers(now)) {
+    if (around_.gossip.word_of(*peer).value_or(Gossip::Word{}).position > log_.position())
+      return peer->name() + " has a later log, which has yet to come";
+  }
+  if (!has_lost_rights()) return {};
+  return "the edges know of rights that no server has any more. Reload a source with a rights "
+         "file, or run `lockstep keepers --renew`";
+}
+
+Change Replica::change_for(LocalTime now, const DeskRequest& request) const {
+  const Credentials& own = around_.links.credentials();
+  const UtcTime date = around_.date(now);
+  Change change;
+  std::vector<std::string> feeds{request.name};
+  if (request.kind == Asked::kMoveEnd) {
+    change = change_of_end(log_.facts(), request.name, request.length, date);
+    feeds = log_.facts().get<MatchFact>(fact::key(fact::kMatch, request.name)).value().feeds;
+  } else {
+    if (request.name.empty()) feeds = own.published_feeds();
+    const ControlRecord& control = request.records.front();
+    const Period period = request.period(date);
+    change.summary = describe(control) + period_text({.until = period.until});
+    for (const std::string& feed : feeds) {
+      std::ranges::move(edits_for_control(log_.facts(), control, feed, period,
+                                          std::string(key_name(own.certificate.name))),
+                        std::back_inserter(change.edits));
+    }
+  }
+  for (const std::string& feed : feeds) {
+    const std::optional<Credentials> key = own.for_feed(feed);
+    if (!key) continue;
+    change.feeds.push_back(key->certificate);
+    change.feeds.back().name = key_name(own.certificate.name);
+  }
+  return change;
+}
+
+DeskAnswer Replica::answer_with_log(LocalTime now, const DeskRequest& request) const {
+  const std::span<const SignedEntry> lacking = log_.entries_after(request.have);
+  DeskAnswer answer{.outcome = {Outcome::Kind::kDone},
+                    .date = around_.date(now),
+                    .entries = {lacking.begin(), lacking.end()}};
+  for (const auto& [name, held] : around_.revocations.all())
+    answer.revocations.push_back(held.record);
+  return answer;
+}
+
+void Replica::serve(LocalTime now, DeskRequest request, Duration patience, DeskReply reply) {
+  const auto summary = std::make_shared<std::string>();
+  const auto report = [reply, summary](LocalTime at, const Outcome& outcome) {
+    reply(at, {.outcome = outcome, .summary = *summary});
+  };
+  const bool begins_generation =
+      request.entry && !request.entry->author && request.entry->position().index == 1;
+  if (request.kind == Asked::kRead) return reply(now, answer_with_log(now, request));
+  if (request.kind == Asked::kSurvey) {
+    if (surveys_.size() < 16) surveys_.push_back({std::move(request), std::move(reply), now});
+  } else if (request.kind == Asked::kSettle) {
+    clerk_.submit(now, no_entry, patience, [=, this](LocalTime at, const Outcome& outcome) {
+      if (outcome.kind != Outcome::Kind::kDone) return report(at, outcome);
+      reply(at, answer_with_log(at, request));
+    });
+  } else if (request.kind == Asked::kPropose && begins_generation) {
+    take(now, {&*request.entry, 1});
+    if (!log_.contains(request.entry->position()))
+      return report(now, {Outcome::Kind::kRefused, "the server has a later generation"});
+    clerk_.await_storing(now, request.entry->position(), patience, report);
+  } else if (request.kind == Asked::kPropose && request.entry) {
+    const Position place = request.entry->position();
+    // The command gets its entry back with the votes, and so holds the log that it has made.
+    clerk_.submit(now, *std::move(request.entry), patience,
+                  [=, this](LocalTime at, const Outcome& outcome) {
+                    DeskAnswer answer{.outcome = outcome};
+                    if (place.index > 0 && log_.contains(place))
+                      answer.entries = {log_.entries().at(place.index - 1)};
+                    reply(at, std::move(answer));
+                  });
+  } else if (request.kind == Asked::kFile || request.kind == Asked::kMoveEnd ||
+             (request.kind == Asked::kControl && request.records.size() == 1)) {
+    const auto draft = [=, this](LocalTime at) -> std::optional<SignedEntry> {
+      const bool is_file = request.kind == Asked::kFile;
+      const Change change =
+          is_file ? change_for(request.file, request.is_forced) : change_for(at, request);
+      *summary = change.summary;
+      const auto stamp = log_.facts().get<TableStamp>(fact::kStamp);
+      if (is_file && stamp &&
+          stamp->serial == request.file.read().value_or(FiledTable{}).stamp.serial)
+        return std::nullopt;
+      return clerk_.draft(at, change);
+    };
+    clerk_.submit(now, draft, patience, report);
+  } else {
+    report(now, {Outcome::Kind::kRefused, "the server's release does not know this request"});
+  }
+  advance(now);
+}
+
+void Replica::amend(LocalTime now, const ControlRecord& control, const std::string& feed) {
+  if (!clerk_.is_idle() || !own_changes_.allow(now)) return;
+  const DeskRequest request{.kind = Asked::kControl, .records = {control}, .name = feed};
+  const auto draft = [=, this, decisions = log_.position().decisions](LocalTime at) {
+    return log_.position().decisions == decisions
+               ? std::optional(clerk_.draft(at, change_for(at, request)))
+               : std::nullopt;
+  };
+  clerk_.submit(now, draft, 3s, ignore);
+}
+
+void Replica::answer_surveys(LocalTime now) {
+  if (surveys_.empty()) return;
+  const bool has_all = seats_.gather(now);
+  const auto candidates = seats_.candidates(now);
+  const bool has_own = voter_.candidacy().has_value();
+  for (Survey& survey : std::exchange(surveys_, {})) {
+    if ((!has_all || !has_own) && now < survey.began + kLongestSurvey) {
+      surveys_.push_back(std::move(survey));
+      continue;
+    }
+    DeskAnswer answer = answer_with_log(now, survey.request);
+    answer.has_lost_rights = has_lost_rights();
+    if (!candidates.empty()) {
+      Seats::Proposal proposal = seat_first_of(candidates);
+      answer.keepers = std::move(proposal.seating.keepers);
+      answer.candidacies = std::move(proposal.change.candidacies);
+    }
+    for (const Peer* peer : around_.links.peers()) {
+      const Position theirs = around_.gossip.word_of(*peer).value_or(Gossip::Word{}).position;
+      answer.generation = std::max(answer.generation, theirs.generation);
+    }
+    survey.reply(now, std::move(answer));
+  }
+}
+
+void Replica::review_seats(LocalTime now) {
+  if (!reviews_.allow(now) || !seats_.review(now) || !clerk_.is_idle() || !own_changes_.allow(now))
+    return;
+  const auto draft = [this](LocalTime at) -> std::optional<SignedEntry> {
+    const std::optional<Seats::Proposal> proposal = seats_.review(at);
+    if (!proposal) return std::nullopt;
+    return clerk_.draft(at, proposal->change, proposal->seating);
+  };
+  clerk_.submit(now, draft, 3s, ignore);
+}
+
+void Replica::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteView body) {
+  const bool is_from_server = from.role() != Role::kEdge;
+  if (kind < Letter::kVoteQuestion) {
+    exchange_.handle_letter(now, from, kind, body);
+  } else if (!is_from_server) {
+    return;
+  } else if (kind == Letter::kVoteQuestion) {
+    if (auto question = decode_body<VoteQuestion>(body))
+      voter_.ask(now, from.id, *std::move(question));
+  } else if (kind == Letter::kVoteAnswer) {
+    if (auto answer = decode_body<VoteAnswer>(body))
+      clerk_.handle_answer(now, from.id, *std::move(answer));
+  } else if (kind == Letter::kAskCandidacy || kind == Letter::kCandidacy) {
+    seats_.handle_letter(now, from, kind, body);
+  } else if (kind == Letter::kAskSeating && around_.own().role == Role::kSource &&
+             seats_.are_vacant(now) && clerk_.is_idle()) {
+    clerk_.submit(now, no_entry, 5s, ignore);
+  }
+}
+
+void Replica::forget(NodeId peer) {
+  exchange_.forget(peer);
+  seats_.forget(peer);
+}
+
+void Replica::advance(LocalTime now) {
+  if (std::exchange(is_advancing_, true)) return;
+  for (bool has_moved = true; has_moved;) {
+    for (auto& [proposer, answer] : voter_.take_answers(now)) {
+      if (proposer == around_.own().id()) {
+        clerk_.handle_answer(now, proposer, std::move(answer));
+      } else {
+        around_.courier.send(now, proposer, Letter::kVoteAnswer, answer);
+      }
+    }
+    has_moved = clerk_.advance(now, saving_.is_stored());
+  }
+  seats_.advance(now);
+  answer_surveys(now);
+  is_advancing_ = false;
+}
+
+void Replica::tick(LocalTime now) {
+  started_at_ = std::min(started_at_, now);
+  if (!log_.keepers().empty() && saving_.is_stored()) old_records_.clear();
+  exchange_.tick(now);
+  propose_file(now);
+  if (!log_.keepers().empty()) review_seats(now);
+}
+
+}  // namespace lockstep

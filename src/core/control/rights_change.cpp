@@ -1,0 +1,145 @@
+#include "core/control/rights_change.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/control/fact_keys.h"
+
+namespace lockstep {
+namespace {
+
+using Holders = std::vector<std::string>;
+/// By feed.
+using Periods = std::map<std::string, std::set<Period>, std::less<>>;
+
+class Holdings {
+ public:
+  explicit Holdings(const Rights& table) : by_edge(table.holders_by_edge()) {
+    for (const Rights::Grant& grant : table.grants) {
+      for (const std::string& holder : grant.holders)
+        by_holder_[holder].emplace_back(std::span(&grant.feed, 1), grant.period);
+    }
+    for (const Rights::MatchGrant& grant : table.match_grants) {
+      const Rights::Match* match = table.find_match(grant.match);
+      if (match == nullptr) continue;
+      for (const std::string& holder : grant.holders)
+        by_holder_[holder].emplace_back(match->feeds, match->right());
+    }
+  }
+
+  [[nodiscard]] Periods of(const Holders& holders) const {
+    Periods periods;
+    for (const std::string& holder : holders) {
+      const auto held = by_holder_.find(holder);
+      if (held == by_holder_.end()) continue;
+      for (const auto& [feeds, period] : held->second) {
+        for (const std::string& feed : feeds) periods[feed].insert(period);
+      }
+    }
+    return periods;
+  }
+
+  std::map<std::string, Holders> by_edge;
+
+ private:
+  std::map<std::string_view, std::vector<std::pair<std::span<const std::string>, Period>>>
+      by_holder_;
+};
+
+bool covers(const Periods& held, std::string_view feed, const Period& wanted) {
+  const auto is_enough = [&](const Period& period) { return period.covers(wanted); };
+  return std::ranges::any_of(std::array{feed, kEvery}, [&](std::string_view name) {
+    const auto periods = held.find(name);
+    return periods != held.end() &&
+           (periods->second.contains(wanted) || std::ranges::any_of(periods->second, is_enough));
+  });
+}
+
+}  // namespace
+
+std::vector<RightChange> changes_between(const Rights& from, const Rights& to) {
+  const std::array sides{Holdings(from), Holdings(to)};
+  // Edges that have the same holders before and after are compared once.
+  std::map<std::string, std::array<Holders, 2>> holders;
+  for (const size_t side : {0, 1}) {
+    for (const auto& [edge, names] : sides.at(side).by_edge) holders[edge].at(side) = names;
+  }
+  std::map<std::array<Holders, 2>, std::vector<std::string>> alike;
+  for (const auto& [edge, both] : holders) alike[both].push_back(edge);
+
+  std::vector<RightChange> changes;
+  for (const auto& [both, edges] : alike) {
+    for (const size_t side : {0, 1}) {
+      Holders others = both.at(1 - side);
+      others.emplace_back(kEvery);
+      const Periods otherwise = sides.at(1 - side).of(others);
+      for (const auto& [feed, periods] : sides.at(side).of(both.at(side))) {
+        for (const Period& period : periods) {
+          if (!covers(otherwise, feed, period)) changes.push_back({edges, feed, period, side == 1});
+        }
+      }
+    }
+  }
+  return changes;
+}
+
+std::string describe(std::span<const RightChange> changes) {
+  std::map<std::string, std::set<std::string_view>> edges_by_change;
+  for (const RightChange& change : changes) {
+    auto& edges = edges_by_change[fmt::format(
+        "{}{} is {}", change.feed == kEvery ? "every feed" : change.feed,
+        period_text(change.period), change.is_gain ? "granted to" : "withdrawn from")];
+    for (const std::string_view edge : change.edges)
+      edges.insert(edge == kEvery ? "every edge" : edge);
+  }
+  std::string lines;
+  for (const auto& [change, edges] : edges_by_change) {
+    lines += fmt::format("  {} {}\n", change, fmt::join(edges, ", "));
+  }
+  return lines;
+}
+
+std::string describe_changes(const Rights& from, const Rights& to) {
+  std::string lines = describe(changes_between(from, to));
+  std::set<std::string_view> regions;
+  for (const Rights::Host& host : from.hosts) regions.insert(host.region);
+  std::map<std::string_view, std::span<const std::string>> sites;
+  for (const Rights::Site& site : to.sites) sites[site.name] = site.nodes;
+  for (const Rights::Site& site : from.sites) {
+    // A region is a site only while it has rights, which are described above.
+    if (regions.contains(site.name)) continue;
+    const auto kept = sites.try_emplace(site.name, &site.name, 1).first->second;
+    for (const std::string& node : site.nodes) {
+      if (std::ranges::count(kept, node) == 0) {
+        lines += fmt::format("  {} is no longer a host of {}\n", node, site.name);
+      }
+    }
+  }
+  for (const Rights::TrustedClock& clock : from.trusted_clocks) {
+    if (std::ranges::count(to.trusted_clocks, clock) == 0) {
+      lines += fmt::format("  the clock of {} is no longer trusted\n", clock.node);
+    }
+  }
+  return lines;
+}
+
+std::string describe_replacement(const Rights& from, const Rights& to) {
+  std::string lines = describe_changes(from, to);
+  std::set<std::string_view> staying;
+  for (const Rights::Host& host : to.hosts) staying.insert(host.name);
+  for (const Rights::Host& host : from.hosts) {
+    if (staying.empty() || staying.contains(host.name)) continue;
+    // A plan revokes only the hosts that its own folder knows of.
+    lines += fmt::format("  {} leaves the plan; revoke its key, if that is not done\n", host.name);
+  }
+  return lines;
+}
+
+bool is_same_plan(Rights one, const Rights& other) {
+  one.planned_at = other.planned_at;
+  one.applied_at = other.applied_at;
+  return facts_of(one).edits_towards(facts_of(other)).empty();
+}
+
+}  // namespace lockstep

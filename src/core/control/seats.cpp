@@ -1,0 +1,225 @@
+#include "core/control/seats.h"
+
+#include "core/control/fact_keys.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kAskAgain = 2s;
+/// Longer than a restart, so that seats do not wander.
+constexpr Duration kLongSilence = 30s;
+
+Seats::Proposal proposal_for(std::vector<Keeper> keepers, std::vector<Candidacy> candidacies) {
+  return {
+      {.summary = "the log is kept by " + names_of(keepers), .candidacies = std::move(candidacies)},
+      {std::move(keepers)}};
+}
+
+}  // namespace
+
+Seats::Proposal seat_first_of(std::span<const std::pair<Keeper, Candidacy>> candidates) {
+  std::vector<Keeper> keepers;
+  std::vector<Candidacy> candidacies;
+  for (const auto& [keeper, candidacy] : candidates.first(candidates.size() >= 3 ? 3 : 1)) {
+    keepers.push_back(keeper);
+    candidacies.push_back(candidacy);
+  }
+  return proposal_for(std::move(keepers), std::move(candidacies));
+}
+
+void Seats::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteView body) {
+  if (kind == Letter::kAskCandidacy) {
+    known_[from.id].wants_ours = true;
+    return advance(now);
+  }
+  const std::optional<Candidacy> candidacy = decode_body<Candidacy>(body);
+  if (candidacy && candidacy->certificate.name == from.name() &&
+      candidacy->is_genuine(around_.links.credentials().authority)) {
+    known_[from.id].candidacy = candidacy;
+  }
+}
+
+void Seats::advance(LocalTime now) {
+  for (auto& [peer, known] : known_) {
+    const auto own = known.wants_ours ? voter_.candidacy() : std::nullopt;
+    if (!own) continue;
+    known.wants_ours = false;
+    around_.courier.send(now, peer, Letter::kCandidacy, *own);
+  }
+}
+
+bool Seats::gather(LocalTime now) {
+  bool has_all = true;
+  for (const Peer* peer : around_.live_servers(now)) {
+    Known& known = known_[peer->id];
+    if (known.candidacy && known.candidacy->certificate.issued >= peer->certificate.issued)
+      continue;
+    has_all = false;
+    if (now < known.asked_at + kAskAgain) continue;
+    known.asked_at = now;
+    around_.courier.send(now, peer->id, Letter::kAskCandidacy);
+  }
+  return has_all;
+}
+
+std::vector<std::pair<Keeper, Candidacy>> Seats::candidates(LocalTime now) {
+  std::vector<std::pair<Keeper, Candidacy>> found;
+  if (const std::optional<Candidacy> own = voter_.candidacy())
+    found.emplace_back(own->keeper(), *own);
+  // Sources share a venue and relays a region, and either may fail together.
+  std::multimap<std::pair<bool, int>, const Peer*> ranked;
+  std::map<std::pair<Role, std::string>, int> in_region;
+  for (const Peer* peer : around_.live_servers(now)) {
+    if (!known_[peer->id].candidacy) continue;
+    ranked.insert(
+        {{peer->role() == Role::kSource, in_region[{peer->role(), peer->region}]++}, peer});
+  }
+  for (const auto& [rank, peer] : ranked) {
+    const Candidacy& candidacy = *known_[peer->id].candidacy;
+    const Keeper keeper = candidacy.keeper(peer->address);
+    if (!has_left(keeper, around_.revocations, log_.facts())) found.emplace_back(keeper, candidacy);
+  }
+  return found;
+}
+
+bool Seats::is_own(const Keeper& keeper) const {
+  return keeper.name == around_.own().name && keeper.voting_key == voter_.voting_key();
+}
+
+std::vector<ControlRecord> Seats::revocations_of_keepers() const {
+  std::vector<ControlRecord> revocations;
+  for (const Keeper& keeper : log_.keepers()) {
+    if (const ControlRecord* revocation = around_.revocations.find(keeper.name))
+      revocations.push_back(*revocation);
+  }
+  return revocations;
+}
+
+bool Seats::are_vacant(LocalTime now) const {
+  const std::vector<Keeper>& keepers = log_.keepers();
+  if (keepers.empty()) return true;
+  if (keepers.size() == 1 && keepers.front().name == around_.own().name)
+    return !is_own(keepers.front());
+  // A keeper that has a new key since the revocation still votes.
+  const std::vector<const Peer*> live = around_.live_servers(now);
+  const auto is_here = [&](const Keeper& keeper) {
+    return is_own(keeper) || std::ranges::count(live, keeper.id(), &Peer::id) > 0;
+  };
+  return are_mostly_revoked(keepers, revocations_of_keepers()) &&
+         std::cmp_less(std::ranges::count_if(keepers, is_here), majority_of(keepers.size()));
+}
+
+std::vector<std::string> Seats::electorate() const {
+  // By role, sources first.
+  std::set<std::pair<Role, std::string>> servers;
+  for (const auto& [key, value] : log_.facts().under(fact::kHost)) {
+    const std::string name(fact::word(key, 2));
+    const Role role = unpack<HostFact>(*value).value_or(HostFact{}).role;
+    const Peer* peer = around_.links.find(node_id(name));
+    const bool is_shut_out =
+        around_.revocations.find(name) != nullptr && peer == nullptr && name != around_.own().name;
+    if (role != Role::kEdge && !is_shut_out) servers.emplace(role, name);
+  }
+  const bool is_planned = !servers.empty();
+  if (!is_planned) {
+    servers.emplace(around_.own().role, around_.own().name);
+    for (const Peer* peer : around_.links.peers()) {
+      if (peer->role() != Role::kEdge && key_name(peer->name()) == peer->name())
+        servers.emplace(peer->role(), peer->name());
+    }
+  }
+  std::vector<std::string> names;
+  for (const auto& [role, name] : servers) names.push_back(name);
+  if (names.size() < 3) return {log_.keepers().empty() ? names.front() : around_.own().name};
+  if (!is_planned) return names;
+  // Relays run all through a tournament, and a source may not.
+  const auto relays =
+      std::ranges::count(servers, Role::kRelay, &std::pair<Role, std::string>::first);
+  const auto second =
+      std::clamp(std::ssize(names) - relays, std::ptrdiff_t{1}, std::ssize(names) - 2);
+  return {names.front(), names[second], names[second + 1]};
+}
+
+std::optional<Seats::Proposal> Seats::fill(LocalTime now) {
+  if (!voter_.candidacy()) return std::nullopt;
+  Proposal proposal = seat_first_of(candidates(now));
+  proposal.seating.is_unvoted = true;
+  proposal.seating.revocations = revocations_of_keepers();
+  return proposal;
+}
+
+bool Seats::is_first_to_act(LocalTime now) const {
+  for (const Keeper& keeper : log_.keepers()) {
+    if (is_own(keeper)) return true;
+    const auto known = known_.find(keeper.id());
+    const Peer* peer = around_.links.find(keeper.id());
+    const bool can_act = peer != nullptr && now <= peer->last_heard + Neighbourhood::kSilence &&
+                         known != known_.end() && known->second.candidacy &&
+                         known->second.candidacy->voting_key == keeper.voting_key;
+    if (can_act) return false;
+  }
+  return false;
+}
+
+std::optional<Seats::Proposal> Seats::review(LocalTime now) {
+  std::vector<Keeper> keepers = log_.keepers();
+  if (std::ranges::none_of(keepers, std::bind_front(&Seats::is_own, this))) {
+    heard_at_.clear();
+    // Of two servers the source keeps the log, since it can seat itself again if it loses its disk.
+    const std::vector<const Peer*> others = around_.live_servers(now);
+    const bool relieves_relay = around_.own().role == Role::kSource && keepers.size() == 1 &&
+                                others.size() == 1 && others.front()->id == keepers.front().id() &&
+                                others.front()->role() == Role::kRelay;
+    const std::optional<Candidacy> own = relieves_relay ? voter_.candidacy() : std::nullopt;
+    return own ? std::optional(proposal_for({own->keeper()}, {*own})) : std::nullopt;
+  }
+  std::erase_if(heard_at_, [&](const auto& heard) {
+    return std::ranges::count(keepers, heard.first, &Keeper::id) == 0;
+  });
+  for (const Keeper& keeper : keepers) {
+    around_.reach(now, keeper.id(), keeper.address);
+    LocalTime& heard = heard_at_.try_emplace(keeper.id(), now).first->second;
+    if (const Peer* peer = around_.links.find(keeper.id()))
+      heard = std::max(heard, peer->last_heard);
+    if (is_own(keeper)) heard = now;
+  }
+  gather(now);
+  if (!is_first_to_act(now)) return std::nullopt;
+  auto spare = candidates(now);
+  if (spare.empty() || spare.front().first.name != around_.own().name) return std::nullopt;
+  if (keepers.size() == 1 && spare.size() >= 3) {
+    Proposal grown = seat_first_of(spare);
+    grown.seating.keepers.front() = keepers.front();
+    return grown;
+  }
+  const auto own = spare.front();
+  for (Keeper& keeper : keepers) {
+    const auto same =
+        std::ranges::find_if(spare, [&](const auto& one) { return one.first.name == keeper.name; });
+    if (same == spare.end()) continue;
+    if (same->first.voting_key != keeper.voting_key || same->first.issued > keeper.issued) {
+      keeper = same->first;
+      return proposal_for(keepers, {same->second});
+    }
+    spare.erase(same);
+  }
+  for (Keeper& keeper : keepers) {
+    const bool is_gone = !is_own(keeper) && has_left(keeper, around_.revocations, log_.facts());
+    // Two sources may fail together, and would take the majority with them.
+    const Peer* peer = around_.links.find(keeper.id());
+    const bool is_second_source = around_.own().role == Role::kSource && peer != nullptr &&
+                                  peer->role() == Role::kSource && !spare.empty() &&
+                                  spare.front().second.certificate.role == Role::kRelay;
+    if (!spare.empty() &&
+        (is_gone || is_second_source || now > heard_at_[keeper.id()] + kLongSilence)) {
+      keeper = spare.front().first;
+      return proposal_for(keepers, {spare.front().second});
+    }
+    const bool is_away = now > heard_at_[keeper.id()] + Neighbourhood::kSilence;
+    if (is_gone && is_away && around_.own().role == Role::kSource)
+      return proposal_for({own.first}, {own.second});
+  }
+  return std::nullopt;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,62 @@
+#pragma once
+
+// Who should keep the log. Nobody has to say: the first change that needs a vote has a source seat
+// itself and two other servers, or itself alone in a smaller set. From then on the keepers replace
+// one of their number at a time, when it has lost its disk, has left, or has long been silent.
+
+#include "core/control/voter.h"
+
+namespace lockstep {
+
+class Seats {
+ public:
+  struct Proposal {
+    Change change;
+    DecisionLog::Seating seating;
+  };
+
+  Seats(Neighbourhood& around, const DecisionLog& log, Voter& voter)
+      : around_(around), log_(log), voter_(voter) {}
+
+  void handle_letter(LocalTime now, const Peer& from, Letter kind, ByteView body);
+  void forget(NodeId peer) { known_.erase(peer); }
+  /// Answers the servers that have asked for this one's candidacy.
+  void advance(LocalTime now);
+  /// Asks each live server for its own. Returns whether all have come.
+  bool gather(LocalTime now);
+  /// Of this server and the live ones, the best first.
+  std::vector<std::pair<Keeper, Candidacy>> candidates(LocalTime now);
+
+  /// Whether there are no keepers, or they can never vote again and a source may replace them.
+  [[nodiscard]] bool are_vacant(LocalTime now) const;
+  /// The servers of which a majority must agree to that, so that no two sources do it at once.
+  [[nodiscard]] std::vector<std::string> electorate() const;
+  /// At a source. Nothing while its voting key is not on disk.
+  std::optional<Proposal> fill(LocalTime now);
+
+  /// A few times a second: a change that the keepers should vote on.
+  std::optional<Proposal> review(LocalTime now);
+
+ private:
+  struct Known {
+    std::optional<Candidacy> candidacy;
+    LocalTime asked_at = kLongAgo;
+    bool wants_ours = false;
+  };
+
+  [[nodiscard]] bool is_own(const Keeper& keeper) const;
+  [[nodiscard]] std::vector<ControlRecord> revocations_of_keepers() const;
+  [[nodiscard]] bool is_first_to_act(LocalTime now) const;
+
+  Neighbourhood& around_;
+  const DecisionLog& log_;
+  Voter& voter_;
+  std::map<NodeId, Known> known_;
+  /// When each keeper was last heard, or else first missed.
+  std::map<NodeId, LocalTime> heard_at_;
+};
+
+/// The first of `candidates`, and two more if there are, with their candidacies.
+Seats::Proposal seat_first_of(std::span<const std::pair<Keeper, Candidacy>> candidates);
+
+}  // namespace lockstep

@@ -1,0 +1,126 @@
+#include "core/control/voter.h"
+
+#include <fmt/format.h>
+
+#include "core/base/ensure.h"
+#include "core/control/rules.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kQuestionLasts = 10s;
+
+}  // namespace
+
+bool has_left(const Keeper& keeper, const RevocationSet& revocations, const FactMap& facts) {
+  const auto planned = facts.get<HostFact>(fact::key(fact::kHost, keeper.name));
+  return revocations.covers(keeper.name, keeper.issued) ||
+         (!facts.under(fact::kHost).empty() && (!planned || planned->role == Role::kEdge));
+}
+
+void Voter::restore(ByteView saved) {
+  std::optional<Stored> stored = unpack<Stored>(saved);
+  if (key_) {
+    // What this run has promised outranks a disk that has turned up since.
+    saving.note_change();
+  } else if (stored && stored->secret && stored->head <= log_.position()) {
+    // Otherwise the log has gone back, and with it the votes that made it.
+    stored_ = *std::move(stored);
+    key_.emplace(*stored_.secret);
+  }
+}
+
+const SigningKey& Voter::key() {
+  if (key_) return *key_;
+  stored_.secret = fresh_secret_;
+  saving.note_change();
+  return key_.emplace(fresh_secret_);
+}
+
+std::optional<PublicKey> Voter::voting_key() const {
+  return key_ ? std::optional(key_->public_key()) : std::nullopt;
+}
+
+std::optional<Candidacy> Voter::candidacy() {
+  const PublicKey& voting_key = key().public_key();
+  if (!saving.is_stored()) return std::nullopt;
+  return Candidacy::of(around_.links.credentials(), voting_key);
+}
+
+void Voter::ask(LocalTime now, NodeId proposer, VoteQuestion question) {
+  asked_[proposer] = {std::move(question), now};
+}
+
+std::vector<std::pair<NodeId, VoteAnswer>> Voter::take_answers(LocalTime now) {
+  std::erase_if(asked_, [now](const auto& one) { return now > one.second.at + kQuestionLasts; });
+  for (auto& [proposer, asked] : asked_) {
+    if (!asked.answer && asked.question.head == log_.position() && log_saving_.is_stored())
+      asked.answer = consider(now, asked.question);
+  }
+  std::vector<std::pair<NodeId, VoteAnswer>> answers;
+  if (!saving.is_stored()) return answers;
+  for (auto& [proposer, asked] : asked_) {
+    if (asked.answer) answers.emplace_back(proposer, *std::move(asked.answer));
+  }
+  for (const auto& given : answers) asked_.erase(given.first);
+  return answers;
+}
+
+VoteAnswer Voter::consider(LocalTime now, const VoteQuestion& question) {
+  VoteAnswer answer{question.head, question.is_on_seating, question.ballot};
+  answer.voting_key = key().public_key();
+  ensure(stored_.head <= question.head, "a voter never returns to a place that it has forgotten");
+  if (stored_.head != question.head) stored_ = {stored_.secret, question.head};
+  Box& box = question.is_on_seating ? stored_.on_seating : stored_.on_entry;
+  const BallotBox before = box.votes;
+  if (!question.entry) {
+    if (box.votes.promise(question.ballot)) answer.entry = box.entry;
+  } else if (answer.objection = objection_to(now, question); answer.objection.empty()) {
+    if (box.votes.accept({question.ballot, question.entry->hash()})) box.entry = question.entry;
+  }
+  if (box.votes != before) saving.note_change();
+  answer.box = box.votes;
+  if (box.votes.accepted) answer.vote = sign_vote(key(), *box.votes.accepted);
+  return answer;
+}
+
+std::string Voter::objection_to(LocalTime now, const VoteQuestion& question) const {
+  const SignedEntry& entry = *question.entry;
+  if (question.is_on_seating != entry.read_header().is_unvoted ||
+      (question.is_on_seating &&
+       !entry.is_certified(log_.keepers(), around_.links.credentials()))) {
+    return "the keepers may not be replaced without their votes";
+  }
+  try {
+    log_.check_proposal(entry);
+  } catch (const RefusedChange& refusal) {
+    return refusal.what();
+  }
+  const std::optional<KeeperVote>& earlier = question.earlier_vote;
+  const bool was_judged = earlier && earlier->keeper < log_.keepers().size() &&
+                          is_vote_by(log_.keepers()[earlier->keeper].voting_key,
+                                     {question.earlier_ballot, entry.hash()}, earlier->signature);
+  return was_judged || question.is_on_seating ? "" : objection_to(now, entry);
+}
+
+std::string Voter::objection_to(LocalTime now, const SignedEntry& entry) const {
+  const Bytes document = unpack<Change>(entry.change).value_or(Change{}).document;
+  const RightsFile file = unpack<FiledDocument>(document).value_or(FiledDocument{}).file;
+  for (const std::optional<Certificate>& key : {entry.author, file.signer()}) {
+    if (key && around_.revocations.covers(key->name, key->issued))
+      return fmt::format("the key of {}, which signed it, is revoked", key->name);
+    if (key && is_operator(key->name) && around_.date(now) > key->expires)
+      return fmt::format("the key of {} expired at {}", key->name, date_text(key->expires));
+  }
+  const auto is_gone = [this](const Keeper& keeper) {
+    return has_left(keeper, around_.revocations, log_.facts());
+  };
+  const bool is_by_server = entry.author && !is_operator(entry.author->name);
+  if (is_by_server && entry.read_header().keepers.size() < log_.keepers().size() &&
+      std::ranges::none_of(log_.keepers(), is_gone)) {
+    return "a source may become the only keeper only once another has left";
+  }
+  return {};
+}
+
+}  // namespace lockstep

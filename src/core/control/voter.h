@@ -1,0 +1,115 @@
+#pragma once
+
+// A server's side of a vote. Any server answers, and the proposer knows whose answers count. It
+// answers only about the place after its own head, and only once its log and its answer are on
+// disk. Its voting key is made when it is first needed, and is stored with its votes.
+
+#include "core/control/neighbourhood.h"
+#include "core/control/saving.h"
+#include "core/log/log.h"
+
+namespace lockstep {
+
+struct VoteQuestion {
+  /// The head that the entry is to follow.
+  Position head;
+  /// The vote among servers on who seats keepers, which is apart from the keepers' own.
+  bool is_on_seating = false;
+  Ballot ballot;
+  /// Nothing asks for a promise.
+  std::optional<SignedEntry> entry;
+  /// If it has a keeper's vote from an earlier ballot, its author's standing was judged then, and
+  /// it may be chosen already.
+  std::optional<KeeperVote> earlier_vote;
+  Ballot earlier_ballot;
+
+  static auto fields(auto& self) {
+    return std::tie(self.head, self.is_on_seating, self.ballot, self.entry, self.earlier_vote,
+                    self.earlier_ballot);
+  }
+};
+
+struct VoteAnswer {
+  Position head;
+  bool is_on_seating = false;
+  /// The one that was asked about.
+  Ballot ballot;
+  BallotBox box;
+  PublicKey voting_key{};
+  /// Of what the box has accepted.
+  Signature vote{};
+  /// That entry, with a promise.
+  std::optional<SignedEntry> entry;
+  std::string objection;
+
+  static auto fields(auto& self) {
+    return std::tie(self.head, self.is_on_seating, self.ballot, self.box, self.voting_key,
+                    self.vote, self.entry, self.objection);
+  }
+};
+
+class Voter {
+ public:
+  Voter(Neighbourhood& around, const DecisionLog& log, const Saving& log_saving,
+        const SecretSeed& seed)
+      : around_(around), log_(log), log_saving_(log_saving), fresh_secret_(seed) {}
+
+  /// Call it after the log has been restored.
+  void restore(ByteView saved);
+  [[nodiscard]] Bytes save() const { return pack(stored_); }
+  Saving saving;
+
+  /// Nothing until the voting key is on disk.
+  std::optional<Candidacy> candidacy();
+  /// Nothing if it has never needed one.
+  [[nodiscard]] std::optional<PublicKey> voting_key() const;
+
+  /// It replaces the last question of that proposer, which may be this node.
+  void ask(LocalTime now, NodeId proposer, VoteQuestion question);
+  /// The answers that may now be given, and to whom.
+  std::vector<std::pair<NodeId, VoteAnswer>> take_answers(LocalTime now);
+
+  /// Why no keeper should vote for it now, though the log would take it. Empty if there is no
+  /// reason.
+  [[nodiscard]] std::string objection_to(LocalTime now, const SignedEntry& entry) const;
+
+ private:
+  struct Box {
+    BallotBox votes;
+    std::optional<SignedEntry> entry;
+
+    static auto fields(auto& self) { return std::tie(self.votes, self.entry); }
+  };
+  struct Stored {
+    std::optional<Digest> secret;
+    Position head;
+    Box on_entry;
+    Box on_seating;
+
+    static auto fields(auto& self) {
+      return std::tie(self.secret, self.head, self.on_entry, self.on_seating);
+    }
+  };
+  struct Asked {
+    VoteQuestion question;
+    LocalTime at;
+    std::optional<VoteAnswer> answer;
+  };
+
+  const SigningKey& key();
+  VoteAnswer consider(LocalTime now, const VoteQuestion& question);
+  [[nodiscard]] std::string objection_to(LocalTime now, const VoteQuestion& question) const;
+
+  Neighbourhood& around_;
+  const DecisionLog& log_;
+  const Saving& log_saving_;
+  SecretSeed fresh_secret_;
+  Stored stored_;
+  std::optional<SigningKey> key_;
+  std::map<NodeId, Asked> asked_;
+};
+
+/// Whether it is revoked, or a plan that is in force has no such server.
+bool has_left(const Keeper& keeper, const RevocationSet& revocations, const FactMap& facts);
+
+}  // namespace lockstep
