@@ -94,3 +94,6 @@ If every peer that it meets in that second has lost its disk too, the file's tab
 - Spreading a plan is limited to 2,000 records a second from each server, and does not come out of a stated `uplink`.
 - A `grant` that crosses an `apply` and wins keeps its rights, while the hosts keep that plan's settings. `--check` shows it.
 - `grant` still runs beside a node or on a file; from elsewhere, edit the plan.
+
+## Since then
+Dated records, their merging and the gossip of parts have given way to [one log of decisions](log.md). Revocations and the rule of catching up before serving stay.

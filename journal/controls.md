@@ -100,3 +100,6 @@ Staging each trouble, and reading each sentence as an operator would, found thes
 | no link to an IPv6 address | the host has no IPv6, and the same name answered over IPv4 |
 | sockets get 8 MB | only root's do, and the packaged node is not root |
 | `RISK`, on a healthy set-up with default files | `uplink` was not stated, so nothing was known |
+
+## Since then
+Dated records, their merging and the gossip of parts have given way to [one log of decisions](log.md). Revocations and the rule of catching up before serving stay.

@@ -93,3 +93,6 @@ Any change made every node fetch every page. A server now stays on its page, eac
 holds. With 900 servers a change costs one page where it cost over 40. A separate signed index would have doubled the packets of small
 sets, so each page carries a checksum of all versions instead. A leader that starts to lead makes a new edition, since its pages and
 another's do not go together. The relays' votes on the source's address are recounted when one changes, not at each announcement.
+
+## Since then
+Dated records, their merging and the gossip of parts have given way to [one log of decisions](log.md). Revocations and the rule of catching up before serving stay.

@@ -13,3 +13,4 @@
 
 **Cost.** The next command signs that wording, and an older node takes it for the name of an edge that does not exist. It then feeds none of the others by that grant until it is upgraded, or the grant is given again.
 An edge that is left out by its hash loses all feeds and times of that grant, but a second host with its key is not left out.
+- **Its case is deleted.** It needs a change that is confirmed on the minority side of a split, which [the log of decisions](../log.md) refuses.

@@ -22,3 +22,4 @@ c2a63df, the last release, cuts no grant down and takes no name with a space, an
 
 The check also noted that no successor of the first test had both kinds of rest in one table. `CutDownGrant.ToEveryoneIsWithdrawnWholeButFromOneWhoHoldsTheRestByName` has, and expects what that test did.
 It reaches its table by crossing commands.
+- **Its case is deleted.** It needs a change that is confirmed on the minority side of a split, which [the log of decisions](../log.md) refuses.

@@ -12,3 +12,4 @@
 - **Undone,** with its tests. The two fixes let withdrawals that were in force lose to a grant: [repeated-apply-stays-failed](repeated-apply-stays-failed.md) and [failed-apply-weakens-reloaded-plan](failed-apply-weakens-reloaded-plan.md). A leak is worse than a dark site.
 - **Weighed again,** by reading, and not built: to mark only what this run has signed, and to let the next `apply` state those withdrawals anew. A failed `apply` still writes the hosts' files, and a source that is reloaded with them confirms the withdrawal and signs nothing.
   The set then holds the same records whether the withdrawal was confirmed or not, so a merge that lets the grant win in one case leaks in the other. A sound fix needs a signed word from the source that takes a plan, and sources cannot sign rights.
+- **Mended** by [the log of decisions](../log.md), in which no date orders anything and nothing is merged.

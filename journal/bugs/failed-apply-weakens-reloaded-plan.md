@@ -20,3 +20,4 @@ How often: 2 of 2. Control passes. The program from before passes 2 of 2 (a thir
 
 **The case can end in "could not judge".** Its firewall goes by ports, and an edge that a relay has not answered for 20 s calls it from a new one. That now happens just before the `apply`, about 20 s after the cut.
 The relay then learns the rights from the edge, and `apply` rightly refuses, since they changed while it ran. The first guess, that the relay's own part brought the table, was wrong. The case is left as it is.
+- **Its case is deleted.** It needs a change that is confirmed on the minority side of a split, which [the log of decisions](../log.md) refuses.

@@ -22,3 +22,4 @@ Any date past the end of the operator's key does it, so a month ahead is enough 
 **Tests added later.** The two rules are now functions of their own, `date_for_rights` and `require_sound_date`, so that CI can fail. `DateForRights.IsTheSetsOnlyIfTheDesksIsWellAheadOfIt` fails if the desk's date is always taken, and if the set's is. `SoundDate.OnlyOneThatIsADayAheadOfEveryServersIsRefused` fails without the refusal. Neither shows that the commands call these functions; the case does for `grant`.
 
 **Left.** `plan`, `apply --force`, a rights file and a command beside a node with no links still sign with the machine's date, and a set that has such a table already is not mended.
+- **Mended** by [the log of decisions](../log.md), in which no date orders anything and nothing is merged.

@@ -13,3 +13,4 @@ If the only source is revoked at a desk whose date is fast, undone controls stil
 **How often.** 2 of 2. The control, with the right date, passes. Not brought in by 6f7d92a, but a hole in it: the last release fails with either date.
 
 No fix has been tried in code. Until the revocation's date has come, a node cannot tell this undoing from one that a thief has signed since.
+- **Mended** by [the log of decisions](../log.md), in which no date orders anything and nothing is merged.

@@ -9,3 +9,4 @@
 - **Left.** If an edge bears its site's name, the wording cannot say which was meant. It is taken for the edge, as [crossed-twin-darkens-its-site](crossed-twin-darkens-its-site.md) needs.
 - **The fix was not whole**, as a reading of it found. A host with an output that lags, in a plan with matches, gets a grant to all a second time, for longer. That still went by the names alone, and so reached the new host.
   Both now use one list. `CutDownGrant.LeavesOutSuchAHostWhoseOutputLags` shows it.
+- **Its case is deleted.** It needs a change that is confirmed on the minority side of a split, which [the log of decisions](../log.md) refuses.

@@ -9,3 +9,4 @@
   That takes a set in three parts. Before, one cut was enough to undo a grant.
 - **Undone,** with its tests. The two fixes let withdrawals that were in force lose to a grant: [repeated-apply-stays-failed](repeated-apply-stays-failed.md) and [failed-apply-weakens-reloaded-plan](failed-apply-weakens-reloaded-plan.md). A leak is worse than a dark site.
 - **Why the desk cannot mend it.** Whether or not the files of `plan` were reloaded beyond the cut, the folder and the relay that it reaches hold the same. So any mark that `apply` signs also weakens a withdrawal that said Reloaded. See [failed-apply-undoes-grant](failed-apply-undoes-grant.md) for what a fix would need.
+- **Mended** by [the log of decisions](../log.md), in which no date orders anything and nothing is merged.

@@ -15,3 +15,4 @@ How often: 2 of 2. Control passes. The program from before passes 2 of 2.
 **Test.** Only the script, which CI does not run: the code at fault is gone.
 
 **Cost.** [failed-apply-undoes-grant](failed-apply-undoes-grant.md) is open again.
+- **Its case is deleted.** It needs a change that is confirmed on the minority side of a split, which [the log of decisions](../log.md) refuses.

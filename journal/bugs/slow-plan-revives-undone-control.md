@@ -6,3 +6,4 @@
 - **Why it is not fixed.** The new source is shown a revocation, a control that is dated after it, and a still later undoing by the revoked key. A thief who undoes what has been ordered since the revocation shows it the same three records.
   Only the relays and edges know which came first, and any of them may be the thief's. So whatever believes the one believes the other, and a revoked key would gain by it.
 - **Test.** `tests/cases/decisions/slow-plan-revives-undone-control.py`, which is expected to fail.
+- **Mended** by [the log of decisions](../log.md), in which no date orders anything and nothing is merged.

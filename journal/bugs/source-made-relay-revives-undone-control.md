@@ -15,3 +15,4 @@
 **Also seen,** once: a desk that is two days slow revives them when the host leaves, because of `kSlowestDesk`. The manual does not name that limit.
 
 No fix has been tried in code. The revocation covers every key of that name up to its date, so to date it by the set the relay's new key would have to be dated after that too.
+- **Mended** by [the log of decisions](../log.md), in which no date orders anything and nothing is merged.

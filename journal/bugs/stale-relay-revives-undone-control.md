@@ -9,3 +9,4 @@
 No fix has been tried. To believe such an undoing at any time would let a revoked key undo controls.
 
 **Wrong guess.** That a firewall between the nodes' ports would keep the relay uninformed. It still learned the undoings, so the case stops the other nodes.
+- **Mended** by [the log of decisions](../log.md), in which no date orders anything and nothing is merged.

@@ -6,3 +6,4 @@
 - **Fix.** What an edge keeps of a grant to everyone is cut by a withdrawal from everyone.
 - **Tests.** `CutDownGrant.ToEveryoneLosesJustWhatTwoWithdrawalsDenyInEitherOrder`, and `tests/cases/decisions/twice-cut-grant-darkens-edge.py`.
 - **Cost.** None.
+- **Its case is deleted.** It needs a change that is confirmed on the minority side of a split, which [the log of decisions](../log.md) refuses.

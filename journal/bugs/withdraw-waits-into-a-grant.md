@@ -10,3 +10,4 @@ In both runs the wall showed a revoked edge as silent, and a fault, for one look
 There is no script for either, and no fix has been tried.
 
 All three runs also saw `/health` answer 200 for under a second at an edge that had no playlist. That was not traced either.
+- **Mended** by [the log of decisions](../log.md), in which no date orders anything and nothing is merged. The sightings on the wall and `/health` remain.
