@@ -51,10 +51,17 @@ Credentials load_credentials(const std::filesystem::path& file) {
   return credentials;
 }
 
-void save_credentials(const std::filesystem::path& file, const Credentials& credentials,
-                      IfExists if_exists) {
+void save_credentials(const std::filesystem::path& file, const Credentials& credentials, IfExists if_exists, const std::optional<Credentials>& former) {
   write_wrapped(file, FileKind::kNodeKey, "Secret: " + describe(credentials.certificate),
-                encode(credentials, credentials.feeds), if_exists);
+                former ? encode(credentials, credentials.feeds, *former) : encode(credentials, credentials.feeds), if_exists);
+}
+
+std::optional<Credentials> load_former_credentials(const std::filesystem::path& file) {
+  const Bytes content = read_wrapped(file, FileKind::kNodeKey);
+  Reader reader(content);
+  reader.take<Credentials>();
+  reader.take<std::vector<Certificate>>();
+  return decode<Credentials>(reader.rest());
 }
 
 Authority load_authority(const std::filesystem::path& file) {

@@ -68,7 +68,9 @@ PlanFollower::Reading PlanFollower::read(const std::filesystem::path& file, Appl
   applied.review(own);
   std::optional<HostPart> content;
   if (part && part->version > own.planned_at) {
-    content = decode<HostPart>(part->open(own.credentials).value_or(Bytes{}));
+    std::optional<Bytes> opened = part->open(own.credentials);
+    if (const auto former = opened ? std::nullopt : load_former_credentials(own.key_file)) opened = part->open(*former);
+    content = decode<HostPart>(opened.value_or(Bytes{}));
     if (!content) throw std::runtime_error("it is for another key; give this host its new folder");
   }
   // Only the fall of an operator's part leads back to an earlier one.

@@ -47,7 +47,7 @@ SignedEntry Clerk::draft(LocalTime now, Change change,
   return log_.draft(change, around_.links.credentials(), std::move(seating));
 }
 
-void Clerk::finish(LocalTime now, Outcome outcome) {
+void Clerk::finish(LocalTime now, const Outcome& outcome) {
   const Report report = std::move(jobs_.front().report);
   jobs_.pop_front();
   round_.reset();
@@ -162,6 +162,25 @@ bool Clerk::ask_voters(LocalTime now) {
   return true;
 }
 
+std::optional<SignedEntry> Clerk::draft_seating(LocalTime now) {
+  const auto candidates = seats_.candidates(now);
+  const bool has_enough = seats_.gather(now) || (candidates.size() >= 3 && candidates[2].second.certificate.role == Role::kRelay);
+  if (!has_enough && now <= round_->began + kWaitForCandidates) return std::nullopt;
+  const std::optional<Seats::Proposal> proposal = seats_.fill(now);
+  if (!proposal) return std::nullopt;
+  return draft(now, proposal->change, proposal->seating);
+}
+
+std::optional<SignedEntry> Clerk::draft_job(LocalTime now) {
+  // It is drafted once for each head, so that only one entry can be this job's.
+  Job& job = jobs_.front();
+  if (job.entry) return job.entry;
+  std::optional<SignedEntry> entry = job.drafter(now);
+  const std::string objection = entry ? voter_.objection_to(now, *entry) : "";
+  if (!objection.empty()) throw RefusedChange(objection);
+  return job.entry = std::move(entry);
+}
+
 bool Clerk::propose(LocalTime now) {
   Round& round = *round_;
   VoteQuestion& question = round.question;
@@ -174,29 +193,14 @@ bool Clerk::propose(LocalTime now) {
     }
   } else {
     try {
-      if (question.is_on_seating) {
-        const auto candidates = seats_.candidates(now);
-        const bool has_enough =
-            seats_.gather(now) ||
-            (candidates.size() >= 3 && candidates[2].second.certificate.role == Role::kRelay);
-        const auto seating =
-            has_enough || now > round.began + kWaitForCandidates ? seats_.fill(now) : std::nullopt;
-        if (!seating) return false;
-        question.entry = draft(now, seating->change, seating->seating);
-      } else {
-        // It is drafted once for each head, so that only one entry can be this job's.
-        Job& job = jobs_.front();
-        question.entry = job.entry ? job.entry : job.drafter(now);
-        if (!question.entry) {
-          finish(now, {kDone});
-          return true;
-        }
-        const std::string objection = voter_.objection_to(now, *question.entry);
-        if (!objection.empty() && !job.entry) throw RefusedChange(objection);
-        job.entry = question.entry;
-      }
-    } catch (const RefusedChange& refusal) {
+      question.entry = question.is_on_seating ? draft_seating(now) : draft_job(now);
+} catch (const RefusedChange& refusal) {
       finish(now, {kRefused, refusal.what()});
+      return true;
+    }
+    if (!question.entry && question.is_on_seating) return false;
+    if (!question.entry) {
+      finish(now, {kDone});
       return true;
     }
   }

@@ -98,13 +98,17 @@ class Clerk {
     std::map<size_t, VoteAnswer> answers;
   };
 
-  void finish(LocalTime now, Outcome outcome);
+  void finish(LocalTime now, const Outcome& outcome);
   /// Returns whether the first job has come to its end.
   bool settle_job(LocalTime now);
   void begin_round(LocalTime now, bool is_on_seating);
   /// Each returns whether it did.
   bool ask_voters(LocalTime now);
   bool propose(LocalTime now);
+  /// Nothing while it waits for candidates.
+  std::optional<SignedEntry> draft_seating(LocalTime now);
+  /// Nothing if the job wants no entry. Throws RefusedChange.
+  std::optional<SignedEntry> draft_job(LocalTime now);
   void commit(LocalTime now);
   void ask_source_to_seat(LocalTime now);
   void review_storing(LocalTime now, bool is_log_stored);

@@ -101,7 +101,7 @@ void read_grants(const FactMap& facts, Rights& table) {
     for (const std::string& match : all.matches) of_matches[match].push_back(holder);
   });
   for (auto& [feed, holders] : of_feeds)
-    table.grants.push_back({feed.name, std::move(holders), feed.period});
+    table.grants.push_back({feed.name, std::move(holders), feed.period, feed.exceptions});
   for (auto& [match, holders] : of_matches)
     table.match_grants.push_back({match, std::move(holders)});
 }
@@ -131,7 +131,7 @@ FactMap facts_of(const Rights& table) {
   std::map<std::string_view, GrantsFact> by_holder;
   for (const Rights::Grant& held : table.grants) {
     for (const std::string& holder : held.holders)
-      by_holder[holder].feeds.push_back({held.feed, within_range(held.period)});
+      by_holder[holder].feeds.push_back({held.feed, within_range(held.period), held.exceptions});
   }
   for (const Rights::MatchGrant& held : table.match_grants) {
     for (const std::string& holder : held.holders) by_holder[holder].matches.push_back(held.match);

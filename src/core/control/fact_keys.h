@@ -100,9 +100,10 @@ struct GrantsFact {
   struct Feed {
     std::string name;
     Period period;
+ GrantExceptions exceptions;
 
-    auto operator<=>(const Feed&) const = default;
-    static auto fields(auto& self) { return std::tie(self.name, self.period); }
+ auto operator<=>(const Feed&) const = default;
+    static auto fields(auto& self) { return std::tie(self.name, self.period, self.exceptions); }
   };
 
   std::vector<Feed> feeds;

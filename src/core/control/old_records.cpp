@@ -1,7 +1,10 @@
 #include "core/control/old_records.h"
 
 #include <algorithm>
+#include <charconv>
 #include <utility>
+
+#include "core/base/host_name.h"
 
 namespace lockstep {
 namespace {
@@ -36,40 +39,47 @@ struct StoredHost {
 };
 
 /// A grant that was cut down in a merge names what it leaves out: "europe but paris and rome". What
-/// such an edge kept of a grant to everyone is "paris via *". This lists what is left by name. Of
-/// "everyone" or "every feed", that is only what the table knows of.
-std::vector<std::string> spelled_out(const std::string& name, const auto& all_of) {
-  std::vector<std::string> words;
-  for (const auto word : std::views::split(name, ' ')) words.emplace_back(word.begin(), word.end());
-  if (words.size() < 3 || words[1] != "but") return {name.substr(0, name.find(' '))};
-  std::vector<std::string> left = all_of(words.front());
-  for (size_t at = 2; at < words.size() && words[at - 1] != "via"; at += 2) {
-    const std::vector<std::string> out = all_of(words[at]);
-    std::erase_if(left, [&](const std::string& one) {
-      // Of some names only a hash was left.
-      const auto hash = static_cast<std::uint32_t>(stable_hash(one));
-      return std::ranges::count(out, one) > 0 || words[at] == "#" + std::to_string(hash);
-    });
+/// such an edge kept of a grant to everyone is "paris via *".
+struct CutName {
+  std::string name;
+  std::vector<std::string> left_out;
+
+  explicit CutName(const std::string& text) : name(text.substr(0, text.find(' '))) {
+    std::string_view last;
+    for (const auto letters : std::views::split(text, ' ')) {
+      const std::string_view word(letters.begin(), letters.end());
+      if (last == "but" || last == "and") left_out.emplace_back(word);
+      last = last == "but" || last == "and" ? "" : word;
+    }
   }
-  return left;
+};
+
+/// Of some names only the hash was left, as "#123".
+std::uint32_t hash_of(const std::string& name) {
+  auto hash = static_cast<std::uint32_t>(stable_hash(name));
+  if (name.starts_with('#')) std::from_chars(name.data() + 1, name.data() + name.size(), hash);
+  return hash;
+}
+
+Rights::Grant grant_for(const Rights& table, const CutName& feed, const CutName& holder, Period period) {
+  Rights::Grant grant{feed.name, {holder.name}, period};
+  std::ranges::transform(feed.left_out, std::back_inserter(grant.exceptions.feeds), hash_of);
+  for (const std::string& name : holder.left_out) {
+    std::vector<std::string> edges = table.edges_of(name);
+    // Only a grant to everyone leaves out whole sites, and an edge may bear its site's name.
+ if (holder.name != kEvery || std::ranges::count(edges, name) > 0) edges.clear();
+    edges.push_back(name);
+    for (const std::string& edge : edges) {
+      for (const std::string_view mark : kHostMarks) grant.exceptions.edges.push_back(hash_of(edge + std::string(mark)));
+    }
+  }
+  return grant;
 }
 
 void spell_out_grants(Rights& table) {
-  const auto edges = [&table](const std::string& name) {
-    if (name != kEvery) return table.edges_of(name);
-    std::vector<std::string> all;
-    for (const Rights::Host& host : table.hosts) all.push_back(host.name);
-    for (const Rights::Site& site : table.sites) std::ranges::copy(site.nodes, back_inserter(all));
-    return all;
-  };
-  const auto feeds = [&table](const std::string& name) {
-    return name == kEvery ? table.feeds : std::vector{name};
-  };
   for (const Rights::Grant& held : std::exchange(table.grants, {})) {
-    for (const std::string& feed : spelled_out(held.feed, feeds)) {
-      for (const std::string& holder : held.holders)
-        table.grants.push_back({feed, spelled_out(holder, edges), held.period});
-    }
+    for (const std::string& holder : held.holders)
+      table.grants.push_back(grant_for(table, CutName(held.feed), CutName(holder), held.period));
   }
 }
 
@@ -79,7 +89,11 @@ void recognize_matches(Rights& table) {
   std::set<Right> rights;
   std::set<std::string> holders;
   for (const Rights::Grant& held : std::exchange(table.grants, {})) {
-    for (const std::string& holder : held.holders) rights.emplace(held.feed, held.period, holder);
+    if (!held.exceptions.empty()) {
+ table.grants.push_back(held);
+ continue;
+ }
+ for (const std::string& holder : held.holders) rights.emplace(held.feed, held.period, holder);
     holders.insert(held.holders.begin(), held.holders.end());
   }
   std::set<Right> left = rights;

@@ -196,13 +196,26 @@ DeskAnswer Replica::answer_with_log(LocalTime now, const DeskRequest& request) c
   return answer;
 }
 
+void Replica::propose(LocalTime now, SignedEntry entry, Duration patience, const DeskReply& reply) {
+  const Position place = entry.position();
+  // The command gets its entry back with the votes, and so holds the log that it has made.
+  const auto report = [=, this](LocalTime at, const Outcome& outcome) {
+    DeskAnswer answer{.outcome = outcome};
+    if (place.index > 1 && log_.contains(place)) answer.entries = {log_.entries().at(place.index - 1)};
+    reply(at, std::move(answer));
+  };
+  const bool begins_generation = !entry.author && place.index == 1;
+  if (!begins_generation) return clerk_.submit(now, std::move(entry), patience, report);
+  take(now, {&entry, 1});
+  if (!log_.contains(place)) return report(now, {Outcome::Kind::kRefused, "the server has a later generation"});
+  clerk_.await_storing(now, place, patience, report);
+}
+
 void Replica::serve(LocalTime now, DeskRequest request, Duration patience, DeskReply reply) {
   const auto summary = std::make_shared<std::string>();
   const auto report = [reply, summary](LocalTime at, const Outcome& outcome) {
     reply(at, {.outcome = outcome, .summary = *summary});
   };
-  const bool begins_generation =
-      request.entry && !request.entry->author && request.entry->position().index == 1;
   if (request.kind == Asked::kRead) return reply(now, answer_with_log(now, request));
   if (request.kind == Asked::kSurvey) {
     if (surveys_.size() < 16) surveys_.push_back({std::move(request), std::move(reply), now});
@@ -211,22 +224,9 @@ void Replica::serve(LocalTime now, DeskRequest request, Duration patience, DeskR
       if (outcome.kind != Outcome::Kind::kDone) return report(at, outcome);
       reply(at, answer_with_log(at, request));
     });
-  } else if (request.kind == Asked::kPropose && begins_generation) {
-    take(now, {&*request.entry, 1});
-    if (!log_.contains(request.entry->position()))
-      return report(now, {Outcome::Kind::kRefused, "the server has a later generation"});
-    clerk_.await_storing(now, request.entry->position(), patience, report);
   } else if (request.kind == Asked::kPropose && request.entry) {
-    const Position place = request.entry->position();
-    // The command gets its entry back with the votes, and so holds the log that it has made.
-    clerk_.submit(now, *std::move(request.entry), patience,
-                  [=, this](LocalTime at, const Outcome& outcome) {
-                    DeskAnswer answer{.outcome = outcome};
-                    if (place.index > 0 && log_.contains(place))
-                      answer.entries = {log_.entries().at(place.index - 1)};
-                    reply(at, std::move(answer));
-                  });
-  } else if (request.kind == Asked::kFile || request.kind == Asked::kMoveEnd ||
+ propose(now, *std::move(request.entry), patience, reply);
+} else if (request.kind == Asked::kFile || request.kind == Asked::kMoveEnd ||
              (request.kind == Asked::kControl && request.records.size() == 1)) {
     const auto draft = [=, this](LocalTime at) -> std::optional<SignedEntry> {
       const bool is_file = request.kind == Asked::kFile;

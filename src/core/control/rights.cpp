@@ -55,6 +55,11 @@ std::string period_text(const Period& period) {
   return text;
 }
 
+bool GrantExceptions::leave_out(NodeId edge, std::string_view feed) const {
+  return std::ranges::count(edges, static_cast<std::uint32_t>(edge)) > 0 ||
+         (!feeds.empty() && std::ranges::count(feeds, static_cast<std::uint32_t>(stable_hash(feed))) > 0);
+}
+
 Rights Rights::open_to_all() { return {.grants = {{std::string(kEvery), {std::string(kEvery)}}}}; }
 
 void Rights::grant(const std::string& feed, const std::string& holder, Period period) {
@@ -159,8 +164,7 @@ std::string Rights::listing() const {
                          match.period.has_end() ? "" : " until `lockstep end`");
   }
   for (const Grant& held : grants) {
-    lines += fmt::format("the feed {} is granted to {}{}\n", held.feed,
-                         fmt::join(held.holders, ", "), period_text(held.period));
+    lines += fmt::format("the feed {} is granted to {}{}{}\n", held.feed, fmt::join(held.holders, ", "), period_text(held.period), held.exceptions.empty() ? "" : ", but for what was withdrawn at the same time");
   }
   for (const MatchGrant& held : match_grants) {
     lines +=
@@ -171,7 +175,7 @@ std::string Rights::listing() const {
 
 struct RightsIndex::Table {
   struct Holder {
-    std::vector<std::pair<std::string, Period>> feeds;
+    std::vector<std::tuple<std::string, Period, GrantExceptions>> feeds;
     /// By their places in the table.
     std::vector<bool> matches;
   };
@@ -204,7 +208,7 @@ RightsIndex::RightsIndex(const Rights& rights, Latencies latencies)
   }
   for (const Rights::Grant& held : rights.grants) {
     for (const std::string& name : held.holders)
-      table->holders[name].feeds.emplace_back(held.feed, held.period);
+      table->holders[name].feeds.emplace_back(held.feed, held.period, held.exceptions);
   }
   for (const Rights::MatchGrant& held : rights.match_grants) {
     const auto place = places.find(held.match);
@@ -242,8 +246,8 @@ bool RightsIndex::has_any(NodeId edge, std::string_view feed, bool with_tail,
                           const auto& suits) const {
   const Table::Edge& known = table_->find(edge);
   for (const Table::Holder* holder : known.holders) {
-    for (const auto& [name, period] : holder->feeds) {
-      if ((name == feed || name == kEvery) && suits(period)) return true;
+    for (const auto& [name, period, exceptions] : holder->feeds) {
+      if ((name == feed || name == kEvery) && !exceptions.leave_out(edge, feed) && suits(period)) return true;
     }
   }
   const auto matches = table_->matches.find(feed);
@@ -271,7 +275,7 @@ bool RightsIndex::allows_some(NodeId edge, std::string_view feed, Period period)
   if (feed != kEvery) return has_any(edge, feed, true, overlaps);
   std::set<std::string> feeds = timed_feeds(edge);
   for (const Table::Holder* holder : table_->find(edge).holders) {
-    for (const auto& [name, held] : holder->feeds) feeds.insert(name);
+    for (const auto& [name, held, exceptions] : holder->feeds) feeds.insert(name);
   }
   return std::ranges::any_of(
       feeds, [&](const std::string& name) { return has_any(edge, name, true, overlaps); });
@@ -284,7 +288,7 @@ bool RightsIndex::allows_all(NodeId edge, std::string_view feed, Period period) 
 std::set<std::string> RightsIndex::timed_feeds(NodeId edge) const {
   std::set<std::string> feeds;
   for (const Table::Holder* holder : table_->find(edge).holders) {
-    for (const auto& [name, period] : holder->feeds) {
+    for (const auto& [name, period, exceptions] : holder->feeds) {
       if (name != kEvery && period != Period{}) feeds.insert(name);
     }
     if (holder->matches.empty()) continue;

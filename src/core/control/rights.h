@@ -34,6 +34,18 @@ struct Period {
   static auto fields(auto& self) { return std::tie(self.from, self.until); }
 };
 
+/// Releases before the log cut a grant to everyone, or of every feed, down when it crossed a
+/// withdrawal. Such a grant keeps the lower halves of the hashes of the names that it leaves out.
+struct GrantExceptions {
+  std::vector<std::uint32_t> edges;
+  std::vector<std::uint32_t> feeds;
+
+  [[nodiscard]] bool empty() const { return edges.empty() && feeds.empty(); }
+  [[nodiscard]] bool leave_out(NodeId edge, std::string_view feed) const;
+  auto operator<=>(const GrantExceptions&) const = default;
+  static auto fields(auto& self) { return std::tie(self.edges, self.feeds); }
+};
+
 /// The table as the operator states it.
 struct Rights {
   /// A node's own file may name any site, so only this says which nodes belong to one.
@@ -56,8 +68,10 @@ struct Rights {
     /// Names of groups, sites or edges.
     std::vector<std::string> holders;
     Period period;
+ GrantExceptions exceptions;
 
-    bool operator==(const Grant&) const = default;
+ bool operator==(const Grant&) const = default;
+ /// As those releases stored it.
     static auto fields(auto& self) { return std::tie(self.feed, self.holders, self.period); }
   };
   /// It follows the match when that is moved or extended.

@@ -161,19 +161,20 @@ bool Seats::is_first_to_act(LocalTime now) const {
   return false;
 }
 
-std::optional<Seats::Proposal> Seats::review(LocalTime now) {
-  std::vector<Keeper> keepers = log_.keepers();
-  if (std::ranges::none_of(keepers, std::bind_front(&Seats::is_own, this))) {
-    heard_at_.clear();
-    // Of two servers the source keeps the log, since it can seat itself again if it loses its disk.
+std::optional<Seats::Proposal> Seats::relieve_lone_relay(LocalTime now) {
+const std::vector<Keeper>& keepers = log_.keepers();
+// Of two servers the source keeps the log, since it can seat itself again if it loses its disk.
     const std::vector<const Peer*> others = around_.live_servers(now);
     const bool relieves_relay = around_.own().role == Role::kSource && keepers.size() == 1 &&
                                 others.size() == 1 && others.front()->id == keepers.front().id() &&
                                 others.front()->role() == Role::kRelay;
     const std::optional<Candidacy> own = relieves_relay ? voter_.candidacy() : std::nullopt;
     return own ? std::optional(proposal_for({own->keeper()}, {*own})) : std::nullopt;
-  }
-  std::erase_if(heard_at_, [&](const auto& heard) {
+}
+
+void Seats::watch_keepers(LocalTime now) {
+const std::vector<Keeper>& keepers = log_.keepers();
+std::erase_if(heard_at_, [&](const auto& heard) {
     return std::ranges::count(keepers, heard.first, &Keeper::id) == 0;
   });
   for (const Keeper& keeper : keepers) {
@@ -183,7 +184,16 @@ std::optional<Seats::Proposal> Seats::review(LocalTime now) {
       heard = std::max(heard, peer->last_heard);
     if (is_own(keeper)) heard = now;
   }
-  gather(now);
+  }
+
+std::optional<Seats::Proposal> Seats::review(LocalTime now) {
+  std::vector<Keeper> keepers = log_.keepers();
+  if (std::ranges::none_of(keepers, std::bind_front(&Seats::is_own, this))) {
+    heard_at_.clear();
+    return relieve_lone_relay(now);
+  }
+  watch_keepers(now);
+gather(now);
   if (!is_first_to_act(now)) return std::nullopt;
   auto spare = candidates(now);
   if (spare.empty() || spare.front().first.name != around_.own().name) return std::nullopt;

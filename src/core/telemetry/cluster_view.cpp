@@ -79,15 +79,14 @@ bool takes_part(const Rights::Host& host, const std::string& feed) {
 // A right begins only where a grant does. It may outlast the grant, so its end has to be sought.
 std::vector<Period> Roll::rights_in(std::string_view edge, Period period) const {
   std::set<UtcTime> ends{period.until};
-  for (const Rights::Grant& grant : plan ? plan->grants : std::span<const Rights::Grant>{}) {
-    if (grant.period.from > period.from && grant.period.from < period.until)
-      ends.insert(grant.period.from);
+  const auto note = [&](UtcTime begins) {
+    if (begins > period.from && begins < period.until) ends.insert(begins);
+  };
+  if (plan) {
+    for (const Rights::Grant& grant : plan->grants) note(grant.period.from);
+    for (const Rights::Match& match : plan->matches) note(match.right().from);
   }
-  for (const Rights::Match& match : plan ? plan->matches : std::span<const Rights::Match>{}) {
-    if (match.right().from > period.from && match.right().from < period.until)
-      ends.insert(match.right().from);
-  }
-  std::vector<Period> parts;
+std::vector<Period> parts;
   for (const UtcTime end : ends) {
     const UtcTime from = std::exchange(period.from, end);
     if (!has_right(edge, from)) continue;
