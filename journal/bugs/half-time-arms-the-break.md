@@ -10,3 +10,4 @@ How often: 2 of 2. Control (no commands) passes.
 
 **Weighed since, and left.** An `on-air` could be marked as one that only undid an `off-air`, and then not count as a warning. But an operator who runs `off-air` at full time, and `on-air` for extra time just before the plan's `until`,
 gives the same two commands in the same order. That extra time would have no alerts, which is worse, and only a guess from the time of the command tells the two apart. Running `off-air` after the match quiets the break.
+- **Mended.** `on-air` no longer stands for extra time, which is now `lockstep extend`; see [the log of decisions](../log.md).

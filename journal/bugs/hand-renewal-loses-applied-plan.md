@@ -14,3 +14,4 @@ Meanwhile `apply --check` fails for a second, false reason: it shows each renewe
 **How often.** 2 of 2 runs, and 1 of 1 with the last release, which has it too. The control passed 1 of 1.
 
 **Not fixed.** Only a desk can seal a part to the new secret, and `keys admit` does not reach the set. The manual's steps now end with `apply`, which seals it again. The case leaves that step out, and still fails. The false "Differs (its settings)" until then is also left. No fix in the code was tried.
+- **Mended.** `keys admit` keeps a planned host's former key in the new file, and the host opens its part with that. To refuse such a host was the other way, but the manual's steps for a stolen key would then have failed.

@@ -97,11 +97,13 @@ void note_dates(const Arguments& arguments, const Known& known) {
   }
 }
 
-/// The key that the plan beside the admitting key has given that host, if it is still in its folder.
+/// The key that the plan beside the admitting key has given that host, if it is still in its
+/// folder.
 std::optional<Credentials> planned_key_of(const Arguments& arguments) {
   const auto list = Admissions::load(Admissions::file_beside(arguments.admitting_key));
   const Certificate* planned = list ? list->find(arguments.name) : nullptr;
-  const fs::path file = fs::path(arguments.admitting_key).replace_filename("hosts") / arguments.name / "node.key";
+  const fs::path file =
+      fs::path(arguments.admitting_key).replace_filename("hosts") / arguments.name / "node.key";
   if (planned == nullptr || !exists(file)) return std::nullopt;
   try {
     const Credentials key = load_credentials(file);
@@ -142,7 +144,8 @@ void admit(const Arguments& arguments) {
                                    random_seed(), issued, expires)
           : authority.admit(arguments.name, role, random_seed(), issued, expires);
   note_dates(arguments, {.issued = issued});
-  save_credentials(file, credentials, arguments.replace ? IfExists::kReplace : IfExists::kRefuse, planned_key_of(arguments));
+  save_credentials(file, credentials, arguments.replace ? IfExists::kReplace : IfExists::kRefuse,
+                   planned_key_of(arguments));
   fmt::print("Wrote {}: {}\n", file, describe(credentials));
 }
 

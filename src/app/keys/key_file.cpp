@@ -51,9 +51,12 @@ Credentials load_credentials(const std::filesystem::path& file) {
   return credentials;
 }
 
-void save_credentials(const std::filesystem::path& file, const Credentials& credentials, IfExists if_exists, const std::optional<Credentials>& former) {
+void save_credentials(const std::filesystem::path& file, const Credentials& credentials,
+                      IfExists if_exists, const std::optional<Credentials>& former) {
   write_wrapped(file, FileKind::kNodeKey, "Secret: " + describe(credentials.certificate),
-                former ? encode(credentials, credentials.feeds, *former) : encode(credentials, credentials.feeds), if_exists);
+                former ? encode(credentials, credentials.feeds, *former)
+                       : encode(credentials, credentials.feeds),
+                if_exists);
 }
 
 std::optional<Credentials> load_former_credentials(const std::filesystem::path& file) {

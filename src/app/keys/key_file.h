@@ -13,7 +13,8 @@ SecretSeed random_seed();
 
 Credentials load_credentials(const std::filesystem::path& file);
 void save_credentials(const std::filesystem::path& file, const Credentials& credentials,
-                      IfExists if_exists = IfExists::kReplace, const std::optional<Credentials>& former = {});
+                      IfExists if_exists = IfExists::kReplace,
+                      const std::optional<Credentials>& former = {});
 /// The key that this one has replaced by hand. The host's part of the plan is sealed to that, until
 /// the next `apply`.
 std::optional<Credentials> load_former_credentials(const std::filesystem::path& file);

@@ -164,7 +164,9 @@ bool Clerk::ask_voters(LocalTime now) {
 
 std::optional<SignedEntry> Clerk::draft_seating(LocalTime now) {
   const auto candidates = seats_.candidates(now);
-  const bool has_enough = seats_.gather(now) || (candidates.size() >= 3 && candidates[2].second.certificate.role == Role::kRelay);
+  const bool has_enough =
+      seats_.gather(now) ||
+      (candidates.size() >= 3 && candidates[2].second.certificate.role == Role::kRelay);
   if (!has_enough && now <= round_->began + kWaitForCandidates) return std::nullopt;
   const std::optional<Seats::Proposal> proposal = seats_.fill(now);
   if (!proposal) return std::nullopt;
@@ -194,7 +196,7 @@ bool Clerk::propose(LocalTime now) {
   } else {
     try {
       question.entry = question.is_on_seating ? draft_seating(now) : draft_job(now);
-} catch (const RefusedChange& refusal) {
+    } catch (const RefusedChange& refusal) {
       finish(now, {kRefused, refusal.what()});
       return true;
     }

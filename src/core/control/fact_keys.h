@@ -100,9 +100,9 @@ struct GrantsFact {
   struct Feed {
     std::string name;
     Period period;
- GrantExceptions exceptions;
+    GrantExceptions exceptions;
 
- auto operator<=>(const Feed&) const = default;
+    auto operator<=>(const Feed&) const = default;
     static auto fields(auto& self) { return std::tie(self.name, self.period, self.exceptions); }
   };
 

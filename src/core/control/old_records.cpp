@@ -61,16 +61,18 @@ std::uint32_t hash_of(const std::string& name) {
   return hash;
 }
 
-Rights::Grant grant_for(const Rights& table, const CutName& feed, const CutName& holder, Period period) {
+Rights::Grant grant_for(const Rights& table, const CutName& feed, const CutName& holder,
+                        Period period) {
   Rights::Grant grant{feed.name, {holder.name}, period};
   std::ranges::transform(feed.left_out, std::back_inserter(grant.exceptions.feeds), hash_of);
   for (const std::string& name : holder.left_out) {
     std::vector<std::string> edges = table.edges_of(name);
     // Only a grant to everyone leaves out whole sites, and an edge may bear its site's name.
- if (holder.name != kEvery || std::ranges::count(edges, name) > 0) edges.clear();
+    if (holder.name != kEvery || std::ranges::count(edges, name) > 0) edges.clear();
     edges.push_back(name);
     for (const std::string& edge : edges) {
-      for (const std::string_view mark : kHostMarks) grant.exceptions.edges.push_back(hash_of(edge + std::string(mark)));
+      for (const std::string_view mark : kHostMarks)
+        grant.exceptions.edges.push_back(hash_of(edge + std::string(mark)));
     }
   }
   return grant;
@@ -90,10 +92,10 @@ void recognize_matches(Rights& table) {
   std::set<std::string> holders;
   for (const Rights::Grant& held : std::exchange(table.grants, {})) {
     if (!held.exceptions.empty()) {
- table.grants.push_back(held);
- continue;
- }
- for (const std::string& holder : held.holders) rights.emplace(held.feed, held.period, holder);
+      table.grants.push_back(held);
+      continue;
+    }
+    for (const std::string& holder : held.holders) rights.emplace(held.feed, held.period, holder);
     holders.insert(held.holders.begin(), held.holders.end());
   }
   std::set<Right> left = rights;

@@ -201,13 +201,15 @@ void Replica::propose(LocalTime now, SignedEntry entry, Duration patience, const
   // The command gets its entry back with the votes, and so holds the log that it has made.
   const auto report = [=, this](LocalTime at, const Outcome& outcome) {
     DeskAnswer answer{.outcome = outcome};
-    if (place.index > 1 && log_.contains(place)) answer.entries = {log_.entries().at(place.index - 1)};
+    if (place.index > 1 && log_.contains(place))
+      answer.entries = {log_.entries().at(place.index - 1)};
     reply(at, std::move(answer));
   };
   const bool begins_generation = !entry.author && place.index == 1;
   if (!begins_generation) return clerk_.submit(now, std::move(entry), patience, report);
   take(now, {&entry, 1});
-  if (!log_.contains(place)) return report(now, {Outcome::Kind::kRefused, "the server has a later generation"});
+  if (!log_.contains(place))
+    return report(now, {Outcome::Kind::kRefused, "the server has a later generation"});
   clerk_.await_storing(now, place, patience, report);
 }
 
@@ -225,8 +227,8 @@ void Replica::serve(LocalTime now, DeskRequest request, Duration patience, DeskR
       reply(at, answer_with_log(at, request));
     });
   } else if (request.kind == Asked::kPropose && request.entry) {
- propose(now, *std::move(request.entry), patience, reply);
-} else if (request.kind == Asked::kFile || request.kind == Asked::kMoveEnd ||
+    propose(now, *std::move(request.entry), patience, reply);
+  } else if (request.kind == Asked::kFile || request.kind == Asked::kMoveEnd ||
              (request.kind == Asked::kControl && request.records.size() == 1)) {
     const auto draft = [=, this](LocalTime at) -> std::optional<SignedEntry> {
       const bool is_file = request.kind == Asked::kFile;

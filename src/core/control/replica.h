@@ -47,8 +47,8 @@ class Replica {
   [[nodiscard]] Change change_for(LocalTime now, const DeskRequest& request) const;
   [[nodiscard]] std::string doubt(LocalTime now) const;
   /// For an entry that a command has signed.
- void propose(LocalTime now, SignedEntry entry, Duration patience, const DeskReply& reply);
- void review_seats(LocalTime now);
+  void propose(LocalTime now, SignedEntry entry, Duration patience, const DeskReply& reply);
+  void review_seats(LocalTime now);
   void answer_surveys(LocalTime now);
   [[nodiscard]] DeskAnswer answer_with_log(LocalTime now, const DeskRequest& request) const;
 

@@ -57,7 +57,8 @@ std::string period_text(const Period& period) {
 
 bool GrantExceptions::leave_out(NodeId edge, std::string_view feed) const {
   return std::ranges::count(edges, static_cast<std::uint32_t>(edge)) > 0 ||
-         (!feeds.empty() && std::ranges::count(feeds, static_cast<std::uint32_t>(stable_hash(feed))) > 0);
+         (!feeds.empty() &&
+          std::ranges::count(feeds, static_cast<std::uint32_t>(stable_hash(feed))) > 0);
 }
 
 Rights Rights::open_to_all() { return {.grants = {{std::string(kEvery), {std::string(kEvery)}}}}; }
@@ -164,7 +165,10 @@ std::string Rights::listing() const {
                          match.period.has_end() ? "" : " until `lockstep end`");
   }
   for (const Grant& held : grants) {
-    lines += fmt::format("the feed {} is granted to {}{}{}\n", held.feed, fmt::join(held.holders, ", "), period_text(held.period), held.exceptions.empty() ? "" : ", but for what was withdrawn at the same time");
+    lines +=
+        fmt::format("the feed {} is granted to {}{}{}\n", held.feed, fmt::join(held.holders, ", "),
+                    period_text(held.period),
+                    held.exceptions.empty() ? "" : ", but for what was withdrawn at the same time");
   }
   for (const MatchGrant& held : match_grants) {
     lines +=
@@ -247,7 +251,8 @@ bool RightsIndex::has_any(NodeId edge, std::string_view feed, bool with_tail,
   const Table::Edge& known = table_->find(edge);
   for (const Table::Holder* holder : known.holders) {
     for (const auto& [name, period, exceptions] : holder->feeds) {
-      if ((name == feed || name == kEvery) && !exceptions.leave_out(edge, feed) && suits(period)) return true;
+      if ((name == feed || name == kEvery) && !exceptions.leave_out(edge, feed) && suits(period))
+        return true;
     }
   }
   const auto matches = table_->matches.find(feed);

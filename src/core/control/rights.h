@@ -68,10 +68,10 @@ struct Rights {
     /// Names of groups, sites or edges.
     std::vector<std::string> holders;
     Period period;
- GrantExceptions exceptions;
+    GrantExceptions exceptions;
 
- bool operator==(const Grant&) const = default;
- /// As those releases stored it.
+    bool operator==(const Grant&) const = default;
+    /// As those releases stored it.
     static auto fields(auto& self) { return std::tie(self.feed, self.holders, self.period); }
   };
   /// It follows the match when that is moved or extended.

@@ -103,7 +103,8 @@ std::string describe(std::span<const RightChange> changes) {
 std::string describe_changes(const Rights& from, const Rights& to) {
   std::string lines = describe(changes_between(from, to));
   for (const Rights::Grant& held : from.grants) {
-    if (!held.exceptions.empty() && std::ranges::count(to.grants, held.exceptions, &Rights::Grant::exceptions) == 0)
+    if (!held.exceptions.empty() &&
+        std::ranges::count(to.grants, held.exceptions, &Rights::Grant::exceptions) == 0)
       lines += fmt::format("  the exceptions from the grant of {} end\n", held.feed);
   }
   std::set<std::string_view> regions;

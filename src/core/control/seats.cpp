@@ -162,19 +162,19 @@ bool Seats::is_first_to_act(LocalTime now) const {
 }
 
 std::optional<Seats::Proposal> Seats::relieve_lone_relay(LocalTime now) {
-const std::vector<Keeper>& keepers = log_.keepers();
-// Of two servers the source keeps the log, since it can seat itself again if it loses its disk.
-    const std::vector<const Peer*> others = around_.live_servers(now);
-    const bool relieves_relay = around_.own().role == Role::kSource && keepers.size() == 1 &&
-                                others.size() == 1 && others.front()->id == keepers.front().id() &&
-                                others.front()->role() == Role::kRelay;
-    const std::optional<Candidacy> own = relieves_relay ? voter_.candidacy() : std::nullopt;
-    return own ? std::optional(proposal_for({own->keeper()}, {*own})) : std::nullopt;
+  const std::vector<Keeper>& keepers = log_.keepers();
+  // Of two servers the source keeps the log, since it can seat itself again if it loses its disk.
+  const std::vector<const Peer*> others = around_.live_servers(now);
+  const bool relieves_relay = around_.own().role == Role::kSource && keepers.size() == 1 &&
+                              others.size() == 1 && others.front()->id == keepers.front().id() &&
+                              others.front()->role() == Role::kRelay;
+  const std::optional<Candidacy> own = relieves_relay ? voter_.candidacy() : std::nullopt;
+  return own ? std::optional(proposal_for({own->keeper()}, {*own})) : std::nullopt;
 }
 
 void Seats::watch_keepers(LocalTime now) {
-const std::vector<Keeper>& keepers = log_.keepers();
-std::erase_if(heard_at_, [&](const auto& heard) {
+  const std::vector<Keeper>& keepers = log_.keepers();
+  std::erase_if(heard_at_, [&](const auto& heard) {
     return std::ranges::count(keepers, heard.first, &Keeper::id) == 0;
   });
   for (const Keeper& keeper : keepers) {
@@ -184,7 +184,7 @@ std::erase_if(heard_at_, [&](const auto& heard) {
       heard = std::max(heard, peer->last_heard);
     if (is_own(keeper)) heard = now;
   }
-  }
+}
 
 std::optional<Seats::Proposal> Seats::review(LocalTime now) {
   std::vector<Keeper> keepers = log_.keepers();
@@ -193,7 +193,7 @@ std::optional<Seats::Proposal> Seats::review(LocalTime now) {
     return relieve_lone_relay(now);
   }
   watch_keepers(now);
-gather(now);
+  gather(now);
   if (!is_first_to_act(now)) return std::nullopt;
   auto spare = candidates(now);
   if (spare.empty() || spare.front().first.name != around_.own().name) return std::nullopt;

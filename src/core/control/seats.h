@@ -47,8 +47,8 @@ class Seats {
   [[nodiscard]] bool is_own(const Keeper& keeper) const;
   [[nodiscard]] std::vector<ControlRecord> revocations_of_keepers() const;
   [[nodiscard]] bool is_first_to_act(LocalTime now) const;
- std::optional<Proposal> relieve_lone_relay(LocalTime now);
- void watch_keepers(LocalTime now);
+  std::optional<Proposal> relieve_lone_relay(LocalTime now);
+  void watch_keepers(LocalTime now);
 
   Neighbourhood& around_;
   const DecisionLog& log_;

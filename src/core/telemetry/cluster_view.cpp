@@ -86,7 +86,7 @@ std::vector<Period> Roll::rights_in(std::string_view edge, Period period) const 
     for (const Rights::Grant& grant : plan->grants) note(grant.period.from);
     for (const Rights::Match& match : plan->matches) note(match.right().from);
   }
-std::vector<Period> parts;
+  std::vector<Period> parts;
   for (const UtcTime end : ends) {
     const UtcTime from = std::exchange(period.from, end);
     if (!has_right(edge, from)) continue;

@@ -1,0 +1,61 @@
+# One log of decisions
+
+## The problem
+Any node took a change, dates ordered them, and they were merged afterwards. `src/core/control` had grown from 1,103 to 4,179 lines in trying, and six cases stayed open:
+controls came back after they were undone, and a failed `apply` undid a confirmed grant. Their notes show that no fix existed in that model. Every edge also held every
+site's contract, and 60 sites with 64 matches did not fit.
+
+## libraft or one vote
+Weighed by reading, and not built. Debian has libraft 0.15.
+
+| | libraft | one Paxos vote for each entry |
+| --- | --- | --- |
+| An edge or an empty relay must check what it is sent | Its commits are not signed, so the signed chain would be needed on top | The votes are the proof |
+| A member comes back with an empty disk | Raft assumes that it does not. Its id would have to be retired by hand | Its key is lost with its votes |
+| Idle cost | A leader, heartbeats and elections, between continents, for a few changes a day | None |
+| The simulator | It would need our own I/O layer for our links, disk and time | Pure functions |
+| What we must get right ourselves | That layer, snapshots, and the chain | About 40 lines, whose states can be listed |
+
+`vote_test.cpp` lists every state of three voters, with any message lost, repeated or late for ever, which includes partitions and killed proposers.
+
+| ballots | disks | states | two values chosen |
+| --- | --- | --- | --- |
+| 2 | sound | 3,136 | never |
+| 2 | one lost with its key | 6,272 | never |
+| 3 | the same | 351,232 (13 s; a disabled test) | never |
+| 2 | one lost, key kept; or one old | stops at the first fork | yes |
+
+So the voting key lives in the votes' file, and forks still need an ending. An old disk looks like any restart. A new key at every start would close that, and lose the majority in every power cut.
+
+## Where this departs from the first sketch
+- **Nobody names the keepers.** A voting key is made on its server, so no offline key can name it, and a set that was admitted by hand has no plan. The first command has a source seat
+  them, by the same vote among the plan's servers or the linked ones. Seating at the start was weighed: a set that never gives a command could then lose a majority for nothing.
+- **A reload still changes rights.** A file is a proposal that names what it was made from. Before there are keepers it needs no vote, or the first frame would have waited for one.
+- **No snapshots.** Each server holds the whole log, so nothing need be trusted but the chain, and there is a history. A new generation is the compaction.
+- **Forks are ranked by what operators have signed** before their length. By length alone, the source that was once the only keeper could outbid everything since.
+- **Revocations stay outside.** They only accumulate, and must bite when no vote can be had.
+- **A revoked operator's parts still end**, at the host, since a thief's outputs must not outlive the key.
+- **A keeper cannot refuse for ever.** An entry that one keeper accepted before its author's revocation binds every later ballot. So an earlier vote stands in for the check.
+
+## Views
+The facts are a map, and an entry's edits are its difference. An edge's view is a list of pieces by hash, shared by edges with the same grants, under one hash tree. A proof for each
+fact was the first idea, but any change moves the root, and an edge with 800 matches would have fetched 800 new proofs.
+
+Edges were the only copy that a lone source had. It now leaves them a sealed one. If every server loses its disk, an edge's proof makes them refuse all, not open all.
+
+## What went wrong on the way
+- The first seating took the first two servers that answered, and so the standby. `controls` kills both sources at once, and no later control took effect. Seating now waits for two relays.
+- A restarted source fetched a log of over 4 kB from one server. In 1 of 8 seeds of `controls` it led a second late, which cost 36 frames. Servers now send up to 24 kB unasked to an empty
+  one, and a letter's last slices are repeated sooner. With both, 12 of 12 seeds keep every promise; they were not measured apart.
+- `apply` could not replace an only source that was stopped already. It now begins a generation when its own plan removes the keepers.
+- `revoke` beside a relay said `Done` just after the source's line was cut, since its last beacon was still fresh.
+
+## Checks
+[decisions.md](../docs/decisions.md#how-fast) has the times and sizes. A plan for 1,000 hosts takes 6.6 s, where the parts' own gossip took 1.6 to 3.6 s with no vote: the entry goes whole to a keeper and then to each relay.
+On real processes, `concurrent-commands-form-one-log` gave 171 commands through three kills, an empty disk and two splits. 143 said `Done`, and all stood where they had said.
+
+## Left
+- Each server works out all views on the feed's thread, several times for each entry, and writes its whole log again. At 10,000 sites that should move to a helper.
+- A node's file lists every feed of the plan unless it has `takes`, and a header names one feed of the source that seated the keepers.
+- Two sets that were admitted by hand can each seat keepers if their servers have never met.
+- `off-air` with neither an end nor a next match still does not silence the sites' alerts under a slate, since nothing would end it.
