@@ -54,9 +54,9 @@ HostStanding Expectation::judge(const PlanReceipt& receipt) const {
   if (receipt.key_issued < expected.key_issued) return stands(State::kDiffers, "its key");
   if (receipt.settings != expected.settings) return stands(State::kDiffers, kSettingsDiffer);
   // Keepers that were seated a moment ago change no right.
- Position held = receipt.position;
- held.has_keepers = position_.has_keepers;
- if (!held.has_edition_of(position_)) return stands(State::kDiffers, "its rights");
+  Position held = receipt.position;
+  held.has_keepers = position_.has_keepers;
+  if (!held.has_edition_of(position_)) return stands(State::kDiffers, "its rights");
   return stands(receipt.for_restart.empty() ? State::kInForce : State::kRestart,
                 receipt.for_restart);
 }
