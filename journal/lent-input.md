@@ -98,3 +98,15 @@ losses of 16 packets. What is given up is sound that raw UDP loses in a pause wi
 The new worlds then found one more (`splits --two-muxers`, seeds 4 and 12, simulated). A sender reconnected through another muxer while a loan stood in for it. None of its
 packets were among those of the loan, which was taken for proof that they came later, so up to 13 pictures played twice. That proof holds only for one muxer. After a new sender
 the output now goes on from the first picture that the loan has not had, by its bytes, its stamp or its time of arrival.
+
+## What a standby costs with the ledger
+
+Real, on a busy machine. Each pair of runs was made back to back, without and then with a standby. The figure is the busier source's share of a core.
+
+| | alone, % | with a standby, % | added | missed |
+| --- | --- | --- | --- | --- |
+| 16 feeds of 8 Mbps | 53.4; 44.9; 46.8 | 66.2; 59.2; 56.9 | 24%; 32%; 22% | 0; 16; 0 of 14,400 |
+| one of 200 Mbps | 19.7; 17.7 | 25.2; 27.0 | 28%; 53% | 0; 0 of 720 |
+
+The 16 were one frame of each feed at one moment, in a run in which the machine stalled. At 200 Mbps the leader is the busier, and sends half as much again, since the standby
+is a third child beside two relays. The aim of 30% is not met there.

@@ -1,4 +1,4 @@
-# Two muxers with a sooner standby double the sound (open)
+# Two muxers with a sooner standby double the sound
 
 **Found** by an independent check, whose report follows. `tests/cases/sound/two-muxers-sooner-standby-doubles-sound.py` shows it.
 
@@ -47,3 +47,5 @@ With neither, `small` and `tables` passed too. With no loans alone, `tables` pas
 
 **Left to try.** Let a source tell the other that its transport hides no loss, as RTP does not, and apply the rule of fewer bytes only to a leader whose transport may. Accept a lender only once trails have agreed across
 pieces of every track, and drop it when an unbroken input of our own contradicts its loan. The first changes the wire, and the second delays mending for one muxer too. Neither was tried.
+
+**Closed.** Loans go [only into a proven hole](../lent-input.md#another-muxers-packets), and a takeover goes by the ledger of pictures. The case and its two variants then passed in every run, five in all.
