@@ -38,3 +38,19 @@ The price is that a second of delay takes over three minutes to gain, and is nev
 - That the beacon's list of pictures would fit. A signed epoch came to 891 bytes, and a routed message holds 826. It needs no certificate beside it, so it now goes without one.
 
 The beacon lists one picture a second and not keyframes, so that two encoders are told apart within a second whatever their groups.
+
+## Slates
+
+Two sources that have each fallen back to one slate have equal pictures, apart by the difference between the two failures. The line of time took that for a lag, and
+the match then played up to 2 s late for good (`splits` 1 with `--slate-legs --input-outages`). A source on a slate now measures nothing, and takes over as another encoder would.
+In seeds 1 to 30, 13 worlds had late frames before and 12 after. The four that were looked at now have under 20 such frames at an edge, which were not traced.
+
+## Left
+
+- `splits` 5200054 and 7410026 leave 8 and 2 pictures unlogged, and are among [the limits](../docs/limits.md#what-no-parted-source-can-know).
+- A source that restarts on a timeline of its own, and then rejoins the old one, does not move its positions on for the time between (`lonely-reboot`). Edges then go by the
+  pictures' stamps, which a scrambled feed does not show.
+- Legs gain time at 4% whether or not the other source answers, so two sources with legs can still part.
+- `splits --any-options` 1 to 80: 17 keep every promise, 5 repeat pictures and 22 have early frames, nearly all of those with legs. In 22, pictures that recur and bear no stamps are paired
+  2.2 s off, so the ledger takes a lagging input for a level one. In 9 and 52, a looped clip through two muxers is told apart from itself, and the edge does not place a run while the feed loops.
+  In 12 and 31 the input's own times stay early after a leg is held up.

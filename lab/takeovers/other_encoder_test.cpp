@@ -59,6 +59,28 @@ TEST(Takeover, AnotherEncoderTakesOverFromOneWhosePicturesHaveStoppedUnlessItsOw
   }
 }
 
+TEST(Takeover, TwoSlatesThatBeganApartDoNotDelayTheFeed) {
+  Site site;
+  const std::vector<Bytes> match = encode_frames(1, 10s, 800);
+  const std::vector<Bytes> slate = encode_frames(2, 11h, 800);
+  for (const auto& [machine, from] : {std::pair(&site.standby, 300), {&site.source, 330}}) {
+    machine->input = match;
+    std::copy_n(slate.begin(), 800 - from, machine->input.begin() + from);
+  }
+  for (Machine* machine : {&site.standby, &site.source}) {
+    site.run_until(machine == &site.standby ? 300 : 330, -1ms);
+    machine->node.feed()->input().handle_legs({{.receiving = true, .plays_slate = true}});
+  }
+  site.run_until(600);
+  site.isolate(site.source);
+  site.run_until(800, 3s);
+  const std::vector<FramePtr>& played = site.edge.played;
+  ASSERT_EQ(played.back()->bytes, site.standby.input.back());
+  const auto first = std::ranges::find(match, played.front()->bytes) - match.begin();
+  EXPECT_NEAR(to_ms(played.back()->capture - played.front()->capture),
+              to_ms((799 - first) * kFrameTime), 8);
+}
+
 TEST(Takeover, AnotherEncoderStartsAtAKeyframeAfterLongOutOfTouch) {
   Site site;
   site.standby.input = encode_frames(2);

@@ -28,6 +28,8 @@ constexpr FeedTime kFirstReading{std::chrono::microseconds(std::int64_t{1} << 32
 /// An input that lags by more goes on for long after the encoder has paused, so what it brings
 /// until it has caught up does not show that the leader has failed.
 constexpr Duration kFarBehind = 500ms;
+/// No picture comes sooner than the line of time says by more.
+constexpr Duration kMostStray = 1s;
 
 /// Whether as many numbers lie between two epochs of one run as their positions have room for. One
 /// is then ahead only because the other's input lags.
@@ -227,6 +229,8 @@ bool Source::advance(LocalTime now, bool may_lead) {
   // The framer would take a wait for a loan for the input's silence.
   if (!splicer_.has_own()) framer_.advance(now);
   placement_.take_input();
+  if (std::exchange(seen_until_, intake_.end_serial()) != intake_.end_serial())
+    is_on_slate_ = framer_.status(now).is_slate();
   if (!check_clock(now)) return std::exchange(changed_epoch_, false);
   if (clock_.locked(now)) first_locked_at_ = std::min(first_locked_at_, now);
   share_numbers(now);
@@ -303,11 +307,14 @@ std::vector<Placement::Sighting> Source::compare(LocalTime now, bool at_once) {
     if (beacon.landmark) line_.follow(beacon.landmark->base);
     if (beacon.lacks_keyframes) intake_.expect_no_keyframes();
   }
-  return placement_.compare(now, publisher_.input_zero(now), at_once);
+  std::vector<Placement::Sighting> found =
+      placement_.compare(now, publisher_.input_zero(now), at_once);
+  if (is_on_slate_) found.clear();
+  return found;
 }
 
 bool Source::is_catching_up(LocalTime now) const {
-  if (placement_.joint().verdict != Joint::Verdict::kWait) return false;
+  if (is_on_slate_ || placement_.joint().verdict != Joint::Verdict::kWait) return false;
   return placement_.is_placed() ? lag(now) > kFarBehind
                                 : !is_own_epoch() && !placement_.feed().entries().empty();
 }
@@ -411,7 +418,7 @@ bool Source::could_mend_leaders_loss(LocalTime now) const {
     return true;
   const Beacon& beacon = context_.feed.beacon();
   // An input that is far behind never goes back.
-  if (lag(now) > kFarBehind) return false;
+  if (is_on_slate_ || lag(now) > kFarBehind) return false;
   const FeedTime due_after = worth_going_back_after(clock_.to_feed(now), beacon);
   return placement_.before_loss(beacon.epoch, due_after) != placement_.frames().end();
 }
@@ -492,9 +499,13 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
 std::optional<Duration> Source::offset_to_keep(LocalTime now) const {
   const FeedTime own_zero = publisher_.input_zero(now);
   const Duration most = most_lag_in(publisher_.latency() - settings_.encoder_delay);
-  if (placement_.is_placed() || understudy_.is_ready()) {
-    const Duration offset =
-        line_.input_zero(now).value_or(placement_.feeds_zero().value_or(own_zero)) - own_zero;
+  if (is_on_slate_ && !line_.input_zero(now)) return std::nullopt;
+  if (is_on_slate_ || placement_.is_placed() || understudy_.is_ready()) {
+    const Duration by_pair = placement_.feeds_zero().value_or(own_zero) - own_zero;
+    Duration offset = line_.input_zero(now).value_or(own_zero + by_pair) - own_zero;
+    // In a clip that loops, the line may have been measured against another round.
+    if (placement_.is_placed() && offset > std::max<Duration>(by_pair, 0ms) + kMostStray)
+      offset = std::max<Duration>(by_pair, 0ms);
     return offset >= -most ? std::optional(offset) : std::nullopt;
   }
   // The other source may be playing on beyond a split. With no picture to measure by, the stamps
@@ -517,6 +528,7 @@ void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
     legacy_.beacon.input = InputState::kOffAir;
     legacy_.beacon.unseen_since.reset();
   }
+  if (is_on_slate_) placement_.forget();
   const std::optional<Duration> offset = offset_to_keep(now);
   std::optional<Start> start =
       find_start(intake_, placement_, legacy_, clock_.to_feed(now),
@@ -534,7 +546,8 @@ void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
 
 void Source::go_on(const Start& start, Epoch epoch, std::optional<Duration> offset) {
   offset ? line_.keep(*offset) : line_.start_afresh(epoch);
-  const bool leaves_line = !offset && legacy_.has_times && !placement_.has_another_encoder();
+  const bool leaves_line =
+      !offset && legacy_.has_times && !is_on_slate_ && !placement_.has_another_encoder();
   publisher_.go_on(start, epoch, legacy_.is_own ? legacy_.beacon.may_be_apart : leaves_line);
   numberer_.publish_from(start.first_serial, start.is_cut);
   // Our counts may have been worked back from the last source's later ones, which can be short.

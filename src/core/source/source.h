@@ -154,6 +154,10 @@ class Source : EventSink {
   LocalTime next_telling_ = kLongAgo;
   /// The last that another source has told.
   Bytes others_numbers_;
+  /// Each source plays its own slate from when its input failed. Equal pictures of those place
+  /// nothing, and their difference in time must not become the feed's.
+  bool is_on_slate_ = false;
+  Intake::Serial seen_until_ = 0;
   bool must_move_above_ = false;
   /// The source to move above has input, so that waits until this one has too.
   bool is_rival_better_ = false;
