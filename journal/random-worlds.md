@@ -152,3 +152,17 @@ So the takeover had no part in it. The partial frame of the 48 feeds lacked 224 
 lists as harm that leaves no mark. The number that did not rise was in a feed that had earlier lost a whole picture with no line in
 the log. The judge counts such a picture and the source does not, so we take that breach for its echo; no small world gave one.
 A real source would have known of both losses, since the kernel says when a socket overflows. The lab now says so too, and each feed has its own buffer.
+
+## After the ledger
+
+At `23667c1d`, 500 fresh worlds with `--any-options` gave the table in `docs/results.md`. 334 had no wrong, repeated, reordered or mistimed frame, no skew within the slack, no
+step back and no unlogged skip. Of the `splits` worlds, those failed most often that had sound alone (29 of 42), two muxers (47 of 87), legs (86 of 167) or few stamps (29 of 59),
+against 137 of all 400. The smallest are below. None was traced, so some may be the judge's.
+
+| breach | `splits` seeds, with `--any-options` |
+| --- | --- |
+| wrong or partial | 9200108 (few stamps), 9200161 (sound alone), 9200387 (scrambled) |
+| repeated | 9200204, 9200207 (two muxers and a lag) |
+| early, late or apart | 9200053 (sound alone), 9200216, 9200397 (legs) |
+| a number that steps back | 9200309 (slates) |
+| unlogged | 9200274 (an outage of 131 pictures) |
