@@ -36,6 +36,11 @@ datagrams get `ENOBUFS` and are sent again. So only the usual queueing disciplin
 | Share the allowance of 300 datagrams among all feeds, and leave the rest to each output's own thread ([the patch](trials/one-allowance-for-all-feeds.patch)) | No frame missed in one run with offload and one without, on a busy machine. But the edge counts a frame as played when it hands it over. In a stall one was then dropped by the output's thread, and the lab found it skipped with no `gap` line. Those threads also have no backup |
 | **Spare threads take whole cues, as the backup thread does** | Each frame is still judged and logged by the clock just before its own write. They sleep until a thread finds two feeds overdue, so an edge with one feed never wakes them |
 
+## Whose fault
+
+A frame that would have been in time but for the writes before it is now logged as `the edge had too much to write at once`. That goes by the thread's processor
+time and not by the clock, or a stall of the host in the middle of a write would count as ours.
+
 ## Left
 
 A frame that goes to an output's own thread, as with many outputs of one feed, may still start up to 7.5 ms late whatever the clock's error has left of the window.

@@ -73,7 +73,7 @@ BackupPlayout::Lane::Progress BackupPlayout::Lane::progress_between_writes() con
   return progress;
 }
 
-bool BackupPlayout::Lane::take_next(LocalTime time) {
+bool BackupPlayout::Lane::take_next(LocalTime time, Duration queued_for) {
   Progress progress = progress_;
   List& list = list_at(progress);
   if (progress.is_writing() || list.next_due.load() > time ||
@@ -81,7 +81,10 @@ bool BackupPlayout::Lane::take_next(LocalTime time) {
     return false;
   }
   TakenCue& taken = list.cues[progress.taken()];
+  const LocalTime began = local_now();
   taken.in_time = output_(taken.cue);
+  taken.was_queued =
+      !taken.in_time && began > taken.cue.latest && began - queued_for <= taken.cue.latest;
   const size_t next = progress.taken() + 1;
   list.next_due = next < list.cues.size() ? list.cues[next].cue.due : kNever;
   progress_ = {progress.lists, progress.steps + 2};
@@ -134,6 +137,8 @@ void BackupPlayout::keep_apart() const {
 void BackupPlayout::output_due() { output_overdue(0ns); }
 
 LocalTime BackupPlayout::output_overdue(Duration grace) {
+  // Processor time, so that a stall of the host in the middle of a write does not count as ours.
+  std::optional<Duration> writing_since;
   while (true) {
     // Oldest first, so that an early output has had a frame by the time that its deadline is told.
     const LocalTime now = local_now();
@@ -154,7 +159,9 @@ LocalTime BackupPlayout::output_overdue(Duration grace) {
       return is_any_writing ? std::min(next, now + kGrace) : next;
     }
     if (overdue > 1) wake_spare();
-    lane->take_next(now - grace);
+    const Duration used = lanes_.size() > 1 ? thread_time() : 0ns;
+    writing_since = writing_since.value_or(used);
+    lane->take_next(now - grace, used - *writing_since);
   }
 }
 

@@ -63,7 +63,8 @@ class BackupPlayout {
     List& list_at(Progress progress) { return lists_[progress.lists % 2]; }
     [[nodiscard]] Progress progress_between_writes() const;
     /// Outputs the next cue, unless it is due after `time` or the other thread has taken it.
-    bool take_next(LocalTime time);
+    /// `queued_for` is the processor time that this thread has just spent on other writes.
+    bool take_next(LocalTime time, Duration queued_for = {});
     std::vector<TakenCue> collect_taken();
     /// Nothing, while another thread is writing this lane's frame.
     std::optional<LocalTime> next_due();

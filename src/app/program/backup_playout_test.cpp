@@ -75,6 +75,29 @@ TEST(BackupPlayout, TheEdgeOutputsWhatIsDueInEveryLaneOldestFirst) {
   EXPECT_THAT(left, ElementsAre(1, 2, 3));
 }
 
+TEST(BackupPlayout, TellsAFrameThatWaitedForOtherWritesFromOneThatTheHostHeldUp) {
+  for (const bool is_work : {true, false}) {
+    BackupPlayout backup(false);
+    backup.dismiss();
+    Cue second = cue_of(2, local_now());
+    second.latest = second.due + 300ms;
+    // The first write lasts past the second frame's window, either working or not running at all.
+    BackupPlayout::Lane one(backup, [&](const Cue& /*cue*/) {
+      if (!is_work) sleep_until(second.latest + 100ms);
+      while (local_now() <= second.latest) {
+      }
+      return true;
+    });
+    BackupPlayout::Lane other(backup, [](const Cue& cue) { return local_now() <= cue.latest; });
+    one.play(kLongAgo, {cue_of(1, second.due - 1ms)});
+    other.play(kLongAgo, {second});
+    backup.output_due();
+    const std::vector<TakenCue> taken = other.play(local_now(), {});
+    ASSERT_THAT(taken, ElementsAre(is_taken(2, false)));
+    EXPECT_EQ(taken[0].was_queued, is_work);
+  }
+}
+
 TEST(BackupPlayout, WritesFramesThatFallTogetherSideBySide) {
   if (usable_cores() < 4) GTEST_SKIP() << "an edge has a spare thread for each processor over two";
   // No write ends until three are under way, which takes the backup and two spares.

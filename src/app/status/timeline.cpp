@@ -76,7 +76,8 @@ Span around(const Incident& cut) {
 
 /// A host's own late waking is no part of a cut, however near to it.
 bool is_hosts_own(const Entry& entry) {
-  return entry.kind == kGapEntry && entry.subject == to_string(Cause::kTooLate);
+  return entry.kind == kGapEntry && (entry.subject == to_string(Cause::kTooLate) ||
+                                     entry.subject == to_string(Cause::kWritesQueued));
 }
 
 /// Whether the node went on answering from `from` until the first of the others was back.

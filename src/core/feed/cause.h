@@ -22,12 +22,13 @@ enum class Cause : std::uint8_t {
   kJoining,
   kUnlocked,
   kTooLate,
+  kWritesQueued,
 };
 
 /// Whether it lies with this edge or its line, so that other edges may be playing.
 constexpr bool is_local(Cause cause) {
   return cause == Cause::kCutOff || cause == Cause::kNotReceived || cause == Cause::kJoining ||
-         cause == Cause::kUnlocked || cause == Cause::kTooLate;
+         cause == Cause::kUnlocked || cause == Cause::kTooLate || cause == Cause::kWritesQueued;
 }
 
 constexpr std::string_view to_string(Cause cause) {
@@ -56,6 +57,8 @@ constexpr std::string_view to_string(Cause cause) {
       return "the clock is not locked";
     case Cause::kTooLate:
       return "this host woke too late";
+    case Cause::kWritesQueued:
+      return "the edge had too much to write at once";
   }
   return {};
 }

@@ -27,6 +27,8 @@ struct TakenCue {
   /// By a reading of the clock just before the write. Otherwise only the outputs that are timed by
   /// a stamp got the frame.
   bool in_time = false;
+  /// It would have been in time, but for the work of writing the frames before it.
+  bool was_queued = false;
 };
 
 class FrameOutput {

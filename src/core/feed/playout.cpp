@@ -488,7 +488,8 @@ void Playout::note_released(LocalTime now, const TakenCue& taken) {
   if (taken.in_time) {
     note_played(taken.cue.due, frame);
   } else {
-    const Cause cause = follows_late_keyframe(*frame) ? kSourceChanged : kTooLate;
+    const Cause own = taken.was_queued ? kWritesQueued : kTooLate;
+    const Cause cause = follows_late_keyframe(*frame) ? kSourceChanged : own;
     gaps_.skip_to(now, frame->number + 1, cause, frame->epoch);
   }
   order_.note_released(frame, ready_);

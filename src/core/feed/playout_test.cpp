@@ -194,6 +194,15 @@ TEST_F(PlayoutTest, AnotherEpochsBookmarkCostsNoFrame) {
   EXPECT_THAT(played, ElementsAre(Name{7, 10}));
 }
 
+TEST_F(PlayoutTest, DoesNotBlameTheHostForAFrameThatWaitedForOtherWrites) {
+  for (FrameNumber number = 0; number < 3; ++number) add(number);
+  run_for(205ms);
+  played_on_cue.push_back({.cue = cues.at(0), .was_queued = true});
+  run_for(2s);
+  EXPECT_THAT(told("gap"),
+              ElementsAre("skipped frames 1 to 1: the edge had too much to write at once"));
+}
+
 TEST_F(PlayoutTest, AFreezeSkipsFramesRatherThanPlayingThemLate) {
   for (FrameNumber number = 0; number < 8; ++number) add(number);
   run_for(205ms);
