@@ -27,8 +27,9 @@ class NextMatch : public testing::Test, EventSink {
       destinations.play(now, 0s, {{std::make_shared<const Frame>(source.next()), now, now + 1h}});
     }
   }
-  auto get(const std::string& file) -> decltype(std::declval<TestClient>().get("")) {
-    return TestClient(server.address()).get("/" + token + "/feeds/final/" + file);
+  auto get(const std::string& file, const std::string& headers = "")
+      -> decltype(std::declval<TestClient>().get("")) {
+    return TestClient(server.address()).get("/" + token + "/feeds/final/" + file, headers);
   }
 
   const std::string token = "first-token-0123456789";
@@ -51,7 +52,10 @@ TEST_F(NextMatch, LeavesViewersTheirTimeToPlayTheLastToItsEnd) {
 TEST_F(NextMatch, AnEdgeThatGetsNoneOfItDoesNotSayThatItHasEnded) {
   destinations.tick(end + 4s);
   EXPECT_EQ(get("live.m3u8").status, 200);
-  EXPECT_EQ(get("live.m3u8?_HLS_msn=999999999999999").status, 503);
+  // HLS has an ended playlist ignore a blocking reload, but a proxy can still try another edge.
+  const std::string far_ahead = "live.m3u8?_HLS_msn=999999999999999";
+  EXPECT_TRUE(get(far_ahead).body.ends_with("#EXT-X-ENDLIST\n"));
+  EXPECT_EQ(get(far_ahead, "Lockstep-Gaps: refuse\r\n").status, 503);
   destinations.tick(local_now() + 5s);
   EXPECT_EQ(get("live.m3u8").status, 503);
   EXPECT_EQ(get(source.name(1)).status, 200);
