@@ -48,6 +48,8 @@ Edges were the only copy that a lone source had. It now leaves them a sealed one
 - A restarted source fetched a log of over 4 kB from one server. In 1 of 8 seeds of `controls` it led a second late, which cost 36 frames. Servers now send up to 24 kB unasked to an empty
   one, and a letter's last slices are repeated sooner. With both, 12 of 12 seeds keep every promise; they were not measured apart.
 - `apply` could not replace an only source that was stopped already. It now begins a generation when its own plan removes the keepers.
+- In a set with no plan, a source that was cut off with an empty disk took itself for a set of one, and two of its `Done`s were lost (random operators, seed 603). It now refuses while it calls
+  others in vain, or an edge shows keepers. With no `join` and no peer, it cannot know.
 - `revoke` beside a relay said `Done` just after the source's line was cut, since its last beacon was still fresh.
 
 ## Checks

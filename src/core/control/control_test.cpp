@@ -396,6 +396,19 @@ TEST_F(SmallSet, OfTwoServersTheSourceKeepsTheLogAndOfThreeAll) {
   EXPECT_TRUE(relay.allows("oslo") && relay.allows("lima"));
 }
 
+TEST_F(SmallSet, ASourceThatIsCutOffWithAnEmptyDiskBeginsNoLogOfItsOwn) {
+  Member& standby = add("standby", Role::kSource);
+  const Member& oslo = add("oslo", Role::kEdge);
+  run(source, for_all_feeds(kSlower));
+  network.run_for(1s);
+  for (const std::set<Address>& side :
+       {std::set{standby.address}, {standby.address, oslo.address}}) {
+    cut_off = side;
+    standby.restart({});
+    EXPECT_EQ(ask(standby, {.kind = Asked::kControl, .records = {kSlower}}).outcome.kind, kRefused);
+  }
+}
+
 TEST_F(SmallSet, TheSuccessorOfARevokedSourceGoesOnWithItsLog) {
   Member& relay = add("relay", Role::kRelay);
   run(source, granting("oslo"));

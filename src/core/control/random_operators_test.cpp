@@ -49,6 +49,7 @@ class World : public MemberSet {
     }
     for (const std::string& site : kSites) add(site, Role::kEdge);
     if (random_.chance(0.5)) plan_.hosts.clear();
+    story_ = plan_.hosts.empty() ? "\nno plan names the servers" : "";
     file_ = RightsFile::sign(plan_, test_authority(), kTestDate);
     for (size_t index = 0; index < kServers; ++index)
       members[index].control.file(network.now, file_);
@@ -96,7 +97,8 @@ class World : public MemberSet {
     if (one.outcome && one.outcome->kind == kDone && !is_in && has_old_keepers_) {
       EXPECT_THAT(alarms_, testing::Contains(testing::EndsWith(one.summary)));
     } else if (one.outcome && one.outcome->kind == kDone) {
-      ASSERT_TRUE(is_in) << one.summary << " is lost";
+      ASSERT_TRUE(is_in) << one.summary << " is lost; it was entry " << one.outcome->index
+                         << story_;
       EXPECT_EQ(places.at(one.summary), one.outcome->index);
     } else if (one.outcome && one.outcome->kind == kRefused) {
       EXPECT_FALSE(is_in) << one.summary << " was refused: " << one.outcome->reason;
@@ -198,6 +200,12 @@ class World : public MemberSet {
         disk = is_old ? old[random_.below(old.size())] : Control::Stored{};
         has_lost_disk_ |= member.control.log() != nullptr;
       }
+      story_ += fmt::format("\nafter {} commands, {} restarts with {} disk, {}", operations_.size(),
+                            member.name(),
+                            disk == member.disk ? "its"
+                            : disk[1].empty()   ? "an empty"
+                                                : "an old",
+                            cut_off.empty() ? "in no split" : "in a split");
       member.restart(std::move(disk));
       member.control.file(network.now, file_);
     }
@@ -211,6 +219,7 @@ class World : public MemberSet {
   std::deque<Operation> operations_;
   std::map<Address, std::vector<Control::Stored>> disks_;
   std::vector<std::string> alarms_;
+  std::string story_;
 };
 
 class RandomOperators : public testing::TestWithParam<int> {

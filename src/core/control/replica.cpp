@@ -17,6 +17,18 @@ constexpr Duration kLongestSurvey = 3s;
 std::optional<SignedEntry> no_entry(LocalTime /*now*/) { return std::nullopt; }
 void ignore(LocalTime /*now*/, const Outcome& /*outcome*/) {}
 
+/// A source that is cut off with an empty disk must not take itself for a set of one.
+bool may_have_missed_log(const Neighbourhood& around, const DecisionLog& log, LocalTime now) {
+  if (!around.live_servers(now).empty()) return false;
+  const std::vector<const Peer*> peers = around.links.peers();
+  // With a plan, the vote on the seating asks the other servers by name.
+  const bool calls_in_vain = peers.empty() && around.links.counters().packets_sent > 0 &&
+                             log.facts().under(fact::kHost).empty();
+  return calls_in_vain || std::ranges::any_of(peers, [&](const Peer* peer) {
+           return around.gossip.word_of(*peer).value_or(Gossip::Word{}).position.has_keepers;
+         });
+}
+
 }  // namespace
 
 Replica::Replica(Neighbourhood& around, Saving& saving, const SecretSeed& seed,
@@ -152,6 +164,10 @@ std::string Replica::doubt(LocalTime now) const {
   for (const Peer* peer : around_.live_servers(now)) {
     if (around_.gossip.word_of(*peer).value_or(Gossip::Word{}).position > log_.position())
       return peer->name() + " has a later log, which has yet to come";
+  }
+  if (log_.keepers().empty() && may_have_missed_log(around_, log_, now)) {
+    return "this source has no log, and hears none of the servers that may have one. If they are "
+           "lost for good, run `lockstep keepers --renew`";
   }
   if (!has_lost_rights()) return {};
   return "the edges know of rights that no server has any more. Reload a source with a rights "
