@@ -1,4 +1,4 @@
-# A healed cut skips sound that has pauses
+# A healed cut skips sound that has pauses (open)
 
 **Found** by an independent check, whose report follows. `tests/cases/sound/sound-with-pauses-heal-skips.py` shows it.
 
@@ -15,4 +15,5 @@ No fix has been tried.
 **A lead beside it,** in simulation only. With even lumps of 170 ms and a standby 2 s behind, a cut that healed 400 ms after the takeover lost 11 pieces and logged 15.
 The old leader gave way, and led again 190 ms later, while the standby still waited for its input. It is not traced further.
 
-**Mended** with [the move onto the ledger](../source-on-the-ledger.md). A leader that moves above another's numbers skips nothing, and edges drop the copies by position.
+**Mostly mended** with [the move onto the ledger](../source-on-the-ledger.md). A leader that moves above another's numbers skips nothing, and edges drop the copies by position.
+It then passed once, and once lost 1 piece of 156 and logged 2, on a busy machine. That was not traced.
