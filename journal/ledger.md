@@ -51,3 +51,13 @@ Real processes then found that a loop of five pictures never looks like a seam. 
 A program that goes back while the transport shows no break passes, as a loop does. That alone took the flawless program's loss from 92 pictures to 2: the picture
 at the splice was really broken, and its frame held the other program's packets too. Skipping it mends nothing in the first program and spoils the others until their next keyframes.
 So a frame passes if the transport counts its losses and has none, and no other program's counter has jumped.
+
+## What an independent check found
+
+- A stall of a scrambled or sparsely stamped feed cost 81 pictures. A picture without a stamp gets a clock that runs on with the time, so the next real stamp seemed to go back. It is now judged against the last real one.
+- A slower leg's pause was counted as 62 lost pictures, since without stamps only time can count. That now needs a loss that the transport or a counter has shown.
+- A burst after a stall went into a leg's mean lag, and keeping "its" times then played the feed 60 to 76 ms early for minutes. The lag is now a minimum that rises slowly.
+- A change of one sign in the test for a hole made a restart at the same first stamp lose its keyframe. It landed without the real-time tests having been run again, and those found it.
+
+Still open: a second muxer that stamps the pictures anew passes for another stream, since the stamps are part of a picture's name. A second sender that is ahead of a dead one
+has no picture in common with it, so what it leaps over is a cut of unknown size.

@@ -88,8 +88,7 @@ void LegChooser::add(LocalTime now, Leg& leg, Chunk chunk) {
   leg.is_joint_stale_ |= !datagram.starts.empty();
   merge_.add(leg.lane_, std::move(datagram));
   // A clip that starts again brings the same datagrams too, but the ledger lets that go on.
-  if (legs_.size() > 1 && merge_.can_tie(leg.lane_) && ask(leg).verdict == kWait)
-    merge_.tie(leg.lane_);
+  if (merge_.can_tie(leg.lane_) && ask(leg).verdict == kWait) merge_.tie(leg.lane_);
   trim(now, leg);
 }
 
@@ -296,6 +295,11 @@ LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> star
   for (Datagram& datagram : waiting)
     std::erase_if(datagram.starts, [&](const Start& any) { return any.position < position; });
 
+  // Without stamps, the pause before the next picture would be counted as a loss.
+  if (is_next && (!is_whole || joint.is_remuxed) && !leg.pictures_.is_stamped()) {
+    sender.is_same_stream = false;
+    return {.sender = sender};
+  }
   if (!is_same || joint.is_remuxed || !(is_next || &leg == on_air_)) return {.sender = sender};
   return {.lost_bytes = is_whole ? 0 : InputSink::kUnknownLoss};
 }

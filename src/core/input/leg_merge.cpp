@@ -45,7 +45,7 @@ void LegMerge::close(const Lane& lane) {
 bool LegMerge::is_trusted(const Lane& lane) { return lane.matches >= kMatchesToTrust; }
 
 void LegMerge::add(Lane& lane, Datagram datagram) {
-  if (lanes_.size() > 1) datagram.hash = ts::hash_of(datagram.chunk.bytes);
+  if (lanes_.size() > 1 || !known_.empty()) datagram.hash = ts::hash_of(datagram.chunk.bytes);
   if (datagram.chunk.join != Join::kFollows) lane.offset.reset();
   if (!lane.offset || !place(lane, datagram)) keep_waiting(lane, std::move(datagram), false);
   if (can_tie(lane) && numbers_.at(lane.waiting.back().hash) >= next_) tie(lane);

@@ -69,7 +69,9 @@ void LegPictures::choose_pid(const ts::Packet& packet) {
     is_listed_ = video.has_value();
     // The tables may not name the codec of a video that the PES headers have shown.
     if (video || !codec_ || picture_at_ == kLongAgo) {
-      pid_ = video.value_or(program->streams.front()).pid;
+      // Another program's pictures did not show where the leg is in this one's.
+      const ts::Pid former = std::exchange(pid_, video.value_or(program->streams.front()).pid);
+      if (former != pid_ && open_) link_ = std::max(link_, Link::kNewSender);
       codec_ = video ? video->video_codec() : std::nullopt;
     }
   }
@@ -147,6 +149,7 @@ void LegPictures::begin_picture(const ts::Packet& packet, std::uint64_t position
   const Ledger::Entry& added = ledger_.entries().back();
   if (added.link == Link::kFollows && !added.is_seam && added.step > 0s) period_ = *added.step;
   picture_at_ = datagram_->added;
+  if (packet.scrambled() || !added.id.stamp) unstamped_at_ = picture_at_;
   if (keyframe) keyframe_at_ = picture_at_;
 }
 

@@ -52,6 +52,8 @@ class LegPictures {
   }
   /// Between its last two pictures that had no loss between them.
   [[nodiscard]] Duration period() const { return period_; }
+  /// Whether each picture has lately shown a DTS, by which lost ones can be counted.
+  [[nodiscard]] bool is_stamped() const { return picture_at_ > unstamped_at_ + Ledger::kMostLag; }
   [[nodiscard]] bool has_several_programs() const;
   /// Whether the video's counter ran on into its newest picture.
   [[nodiscard]] bool counts_on() const { return counts_on_; }
@@ -91,6 +93,7 @@ class LegPictures {
   LocalTime sender_since_ = kNever;
   LocalTime picture_at_ = kLongAgo;
   LocalTime keyframe_at_ = kLongAgo;
+  LocalTime unstamped_at_ = kLongAgo;
   Duration period_{};
 };
 

@@ -400,7 +400,8 @@ class Reload : public TwoLegs, public testing::WithParamInterface<std::tuple<int
 };
 
 INSTANTIATE_TEST_SUITE_P(LeadAndDrop, Reload,
-                         testing::Combine(testing::Values(-1500, 0, 1500, 8000), testing::Bool()));
+                         testing::Combine(testing::Values(-1500, -300, 0, 1500, 8000),
+                                          testing::Bool()));
 
 TEST_P(Reload, ToALegOfTheSameStreamLosesNoPicture) {
   const auto [lead_ms, drops_old] = GetParam();

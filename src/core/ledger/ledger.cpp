@@ -78,13 +78,18 @@ void Ledger::relate(size_t index) {
   }
   const Entry& before = entries_[index - 1];
   const Duration elapsed = std::max<Duration>(entry.time - before.time, 0s);
-  if (!entry.clock && before.clock && !entry.has_new_sender())
+  entry.guessed = {};
+  if (!entry.clock && before.clock && !entry.has_new_sender()) {
     entry.clock = (*before.clock + (elapsed / 1us * 27)) % ts::kTickWrap;
+    entry.guessed = before.guessed + elapsed;
+  }
   entry.step.reset();
   if (entry.clock && before.clock)
     entry.step = ts::to_duration(ts::ticks_between(*before.clock, *entry.clock));
   const Duration step = entry.step.value_or(elapsed);
-  const bool goes_back = step < -kMostBack && (-step >= before.step || -step >= kMostAhead);
+  // Time that passed in a stall is no step of the stamps.
+  const bool goes_back =
+      step + before.guessed < -kMostBack && (-step >= before.step || -step >= kMostAhead);
   entry.is_seam = goes_back || entry.link == Link::kNewStream || step > elapsed + kMostAhead;
 
   // Raw UDP and gateways can lose whole pictures, and leave no sign but a longer step or a silence.

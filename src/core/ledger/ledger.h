@@ -48,6 +48,8 @@ class Ledger {
   struct Entry : Picture {
     /// Its stamp, or failing that the last stamp and the time since.
     std::optional<ts::Ticks> clock;
+    /// How far that has been run on from the last stamp.
+    Duration guessed{};
     /// By that clock, from the entry before.
     std::optional<Duration> step;
     /// The stamps begin afresh here.

@@ -357,6 +357,16 @@ class Framer::State {
     sink_.note_skipped(skipped > 0 ? skipped : lost_sound);
   }
 
+  /// Takes each frame's start. Where no stamps can say how many pictures are missing, only the time
+  /// does. A picture that a mere stall has broken must not make that stall a loss.
+  bool is_loss_counted(bool is_picture, const ts::CaptureClock::Stamps& stamps, bool after_loss) {
+    has_shown_loss_ |= after_loss;
+    if (!is_picture) return true;
+    const bool is_stamped = std::exchange(was_stamped_, stamps.dts.has_value()) && was_stamped_;
+    return std::exchange(has_shown_loss_, false) || is_stamped ||
+           cutter_.pictures().may_hide_loss();
+  }
+
   void begin_frame(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
                    const ts::Arrivals::Piece& piece, size_t packets_after) {
     // Tables that lead the first picture after a seam are no part of the new timeline yet.
@@ -394,9 +404,10 @@ class Framer::State {
     tell_of_missing(packet, verdict, piece.arrived);
     seam_ &= !afresh;
     started_ = true;
+    const bool follows_loss = is_loss_counted(is_picture, stamps, after_loss) && lost_video_;
     sink_.begin_frame(now_, capture,
                       afresh ? resumes_after_loss(piece.arrived, stamps.dts)
-                             : lost_video_ || verdict.after_lost_start);
+                             : follows_loss || verdict.after_lost_start);
     resumes_ = false;
     has_same_stream_ &= !is_picture;
     if (stamps.dts) last_picture_ = {piece.arrived, *stamps.dts};
@@ -433,6 +444,7 @@ class Framer::State {
                              .intra_refresh = frame_->finder && frame_->finder->is_intra_refresh()};
     has_dropped_rest_ = false;
     lost_video_ |= traits.damaged;
+    has_shown_loss_ |= traits.incomplete;
     sound_has_loss_ |= traits.incomplete;
     if (!traits.incomplete) sound_.note_whole_frame(frame_->bytes);
     monitor_.note_frame(now_, frame_->whole_after, frame_->damage);
@@ -482,6 +494,9 @@ class Framer::State {
   Duration span_ = 16ms;
   bool started_ = false;
   bool has_dropped_rest_ = false;
+  /// Since the last picture began, and whether that had a DTS.
+  bool has_shown_loss_ = false;
+  bool was_stamped_ = false;
   int frames_in_doubt_ = 0;
   /// Since the last picture began, or the last cut of a stream without pictures.
   bool lost_video_ = false;
