@@ -433,7 +433,9 @@ class Framer::State {
     if (harm != Harm::kNone && frame_->has_video && frame_->damage.empty()) {
       frame_->damage = harm == Harm::kLoss ? kLost : kBrokeOff;
     }
-    if (ending == Ending::kNextPicture && is_multiplex_whole()) frame_->damage = {};
+    // The rest of a picture that a stall has cut in two is no whole frame of the multiplexer's.
+    if (ending == Ending::kNextPicture && frame_->finder && is_multiplex_whole())
+      frame_->damage = {};
     frames_in_doubt_ = std::max(frames_in_doubt_ - 1, 0);
     if (!frame_->refused_for.empty()) frame_->damage = frame_->refused_for;
     const FrameTraits traits{.keyframe = keyframe(),
