@@ -56,6 +56,9 @@ Edges were the only copy that a lone source had. It now leaves them a sealed one
 [decisions.md](../docs/decisions.md#how-fast) has the times and sizes. A plan for 1,000 hosts takes 6.6 s, where the parts' own gossip took 1.6 to 3.6 s with no vote: the entry goes whole to a keeper and then to each relay.
 On real processes, `concurrent-commands-form-one-log` gave 171 commands through three kills, an empty disk and two splits. 143 said `Done`, and all stood where they had said.
 
+Of 256 further worlds of random operators, 254 kept every `Done`. Seeds 4403 and 5101 each lost a `Done` in a set with no plan, after the source that has no `join` was given an empty disk in a split.
+That looks like the limit above, but was not traced further. A list of the servers, signed when they are admitted, would close it.
+
 ## Left
 - Each server works out all views on the feed's thread, several times for each entry, and writes its whole log again. At 10,000 sites that should move to a helper.
 - A node's file lists every feed of the plan unless it has `takes`, and a header names one feed of the source that seated the keepers.

@@ -172,6 +172,8 @@ TEST_F(ControlTest, RevocationSurvivesARestartWithOrWithoutTheDisk) {
 }
 
 TEST_F(ControlTest, TwoFullSetsComeToHoldEachOthersRevocations) {
+  // Writing the whole list after each one would take most of the time.
+  for (Member& member : members) member.is_disk_full = true;
   cut_off = {north.address};
   for (size_t number = 0; number < RevocationSet::kCapacity; ++number) {
     source.control.issue(network.now, revocation_of(fmt::format("a{}", number)));
