@@ -61,3 +61,14 @@ So a frame passes if the transport counts its losses and has none, and no other 
 
 Still open: a second muxer that stamps the pictures anew passes for another stream, since the stamps are part of a picture's name. A second sender that is ahead of a dead one
 has no picture in common with it, so what it leaps over is a cut of unknown size.
+
+## What is left
+
+On seeds that had not been used for mending, all simulated:
+
+| test, with `--gtest_shuffle` | worlds | that fail |
+| --- | --- | --- |
+| `RandomLegs`, `--gtest_random_seed=50 --gtest_repeat=4` | 2,000 | 7: one wrong picture, at the same moment in three kinds of stream; two repeats or steps back when scrambled; two unmarked skips with few stamps |
+| `RandomCopies`, `--gtest_random_seed=500 --gtest_repeat=8` | 4,800 | 2: seeds 150639 and 151128 |
+
+None is traced. 94 to 96% of the pictures that some leg had were played.
