@@ -194,7 +194,8 @@ void Accountant::add_outputs(HostReport& report, const HostRecord& host, const P
                           {.gaps = outside(playback.frames.gaps, absent)}}),
                  outside(playback.stalls, absent)};
     Account account = settle(std::move(its), {debt.owed - absent, debt.joining - absent}, dates);
-    if (account.owed > 0s) report.outputs[name] = std::move(account);
+    if (account.owed + account.spoiled > 0s || account.frames_played + account.frames_missed > 0)
+      report.outputs[name] = std::move(account);
   }
 }
 
