@@ -38,7 +38,7 @@ export function groupBy(items, keyOf) {
 export const isExpected = ({ state }) => !["left", "revoked", "no_right"].includes(state);
 
 /** Whether the node's figures are current. */
-export const answers = (node) => isExpected(node) && !["silent", "absent", "stopped"].includes(node.state);
+export const answers = (node) => isExpected(node) && !["silent", "absent", "expected", "stopped"].includes(node.state);
 
 /** Of a node or a site. */
 export function stateOf({ state, role = "edge" }) {

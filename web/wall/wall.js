@@ -32,6 +32,8 @@ let allFeeds = null;
 let answeredAt = null;
 /** Why the page is out of date, or null while it is not. */
 let failure = null;
+/** The node answers, and says that it has no such feed. */
+let refusal = null;
 
 const showsAllFeeds = () => allFeeds !== null && chosenFeed === null;
 const opened = () => new URLSearchParams(`name=${location.hash.slice(1)}`).get("name");
@@ -49,21 +51,37 @@ async function ask(page, parameters = {}) {
   return answer;
 }
 
+/** The first alarm, unless that is a relay's and one as grave names the sites that the headline counts. */
+function causeAt({ alarms, nodes }) {
+  const grave = alarms.filter(({ severity }) => severity !== "info" && severity === alarms[0].severity);
+  const relays = new Set(nodes.filter(({ role }) => role === "relay").map(({ name }) => name));
+  return (grave.find((alarm) => !alarm.nodes.every((name) => relays.has(name)) || alarm.nodes.length === 0) ?? grave[0])?.text;
+}
+
+/** Once a match has begun, the page counts that match alone. */
+function ofMatch(fresh) {
+  if (!fresh.match) return fresh;
+  const counted = (row) => ({ ...row, ...row.in_match, frames_output: row.in_match?.frames_played ?? row.frames_output });
+  const counted_since = [fresh.counted_since ?? "", fresh.match.from].sort()[1];
+  return { ...fresh, counted_since, sites: fresh.sites.map(counted), nodes: fresh.nodes.map(counted) };
+}
+
 function banner() {
+  if (refusal) return ["warning", refusal[0].toUpperCase() + refusal.slice(1), ""];
   if (failure) {
     const silence = answeredAt ? ` for ${Math.round((Date.now() - answeredAt) / 1000)} s` : "";
     return ["error", `No answer from ${status?.node ?? "the node"}${silence}`, failure];
   }
   const causeIn = (alarms) => alarms.find((alarm) => alarm.severity !== "info")?.text;
   if (showsAllFeeds()) return [levelOfAll(allFeeds), allFeeds.headline, causeIn(alarmsOfAll(allFeeds)) ?? ""];
-  return [levelOfFeed(status), status.headline, causeIn(status.alarms) ?? alignmentOf(status)];
+  return [levelOfFeed(status), status.headline, causeAt(status) ?? alignmentOf(status)];
 }
 
 function drawBanner() {
   const [level, headline, subhead] = banner();
   byId("banner").className = level;
   show(byId("headline"), new Text(headline));
-  show(byId("subhead"), new Text(subhead));
+  show(byId("subhead"), refusal ? Object.assign(element("a", "Show its feeds"), { href: location.pathname }) : new Text(subhead));
   document.title = `${headline} · Lockstep`;
   document.body.classList.toggle("stale", failure !== null);
 }
@@ -139,7 +157,8 @@ function draw() {
 }
 
 function fail(error) {
-  failure = error?.cause === "refused" ? error.message : "This page is out of date";
+  refusal = error?.cause === "refused" ? error.message : null;
+  failure = "This page is out of date";
   drawBanner();
 }
 
@@ -148,7 +167,7 @@ async function refreshStatus() {
   try {
     const fresh = await ask("status.json");
     allFeeds = fresh.has_other_feeds ? await ask("feeds.json") : null;
-    [status, answeredAt, failure] = [fresh, Date.now(), null];
+    [status, answeredAt, failure, refusal] = [ofMatch(fresh), Date.now(), null, null];
     draw();
   } catch (error) {
     fail(error);

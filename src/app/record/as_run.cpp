@@ -123,7 +123,7 @@ std::vector<std::string> AsRun::remarks(const std::vector<SiteReport>& sites) co
     const Spans missing = (feed.source_runs.missing_in(span_) - axis.dates_of(air.expected)) |
                           (axis.dates_of(air.untold) & unrecorded) |
                           (axis.dates_of(air.expected & axis.between_timelines()) & span_);
-    for (const Span& span : missing) {
+    for (const Span& span : missing.closed(kSliver)) {
       if (span.to < span.from + 1s) continue;
       remarks.push_back(fmt::format(
           "{}: no source's record here covers {} to {}; name another source's, or the edges' own",

@@ -152,6 +152,7 @@ class AsRunTest : public testing::Test {
   std::uint8_t format_ = 3;
   std::uint64_t next_number_ = 0;
   AsRunReading reading_;
+  std::string printed_;
   Authority authority_{"final", digest_of(bytes_of("1"))};
   Credentials key_ =
       authority_.admit("main", Role::kSource, digest_of(bytes_of("2")), {}, kStart + 24h);
@@ -574,6 +575,34 @@ TEST_F(AsRunTest, OldRecordsOfTwoFeedsAreRefusedAndThoseOfOneAreMerged) {
   EXPECT_NO_THROW(merges(7));
   EXPECT_THAT([&] { merges(8); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("different feeds")));
+}
+
+TEST_F(AsRunTest, ARecordAloneGivesAMatchAsItWasLastExtended) {
+  std::vector entries = match();
+  for (const Duration until : {30s, 10s}) {
+    Entry& told = entries.emplace_back(claim(kMatchEntry, 0s, "semi")).entry;
+    told.to = kStart + until;
+    told.issued = kStart + until / 2;
+  }
+  write("one", entries);
+  const auto report_of = [&](std::string_view name) {
+    CLI::App app;
+    add_report_command(app);
+    testing::internal::CaptureStdout();
+    const std::shared_ptr<void> guard(
+        nullptr, [&](auto) { printed_ = testing::internal::GetCapturedStdout(); });
+    app.parse(fmt::format("report {}/one --match {}", root_.string(), name));
+  };
+  report_of("semi");
+  EXPECT_THAT(printed_,
+              HasSubstr(",final,unchecked,93.333,28.000,0.000,2.000,0.000,0.000,0.000\n"));
+  EXPECT_THAT([&] { report_of("other"); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("they have semi")));
+  NodeEntry forged = claim(kMatchEntry, 0s, "semi");
+  forged.entry.to = forged.entry.issued = kStart + 19s;
+  std::ofstream(root_ / "one/2027-01-01.v1.jsonl") << as_run_line(forged) << '\n';
+  EXPECT_THAT([&] { report_of("semi"); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("cannot be trusted")));
 }
 
 TEST_F(AsRunTest, ASourceOfNamedFeedsSealsToo) {
@@ -1427,6 +1456,24 @@ TEST(AsRunText, OnlyASiteThatWasOwedAMatchHasAShareOfIt) {
   EXPECT_THAT(sites_csv(report),
               testing::ContainsRegex("\nlima.*sealed,,0.000,.*\noslo.*sealed,0.000,0.000,"));
   EXPECT_TRUE(Json::parse(report_json(report))["sites"][0].at("availability_percent").is_null());
+}
+
+TEST(AsRunText, AShareFollowsFromItsOwnRowAndASlateIsNoPartOfIt) {
+  const Account account{.frames_played = 1500,
+                        .owed = 36s,
+                        .played = 30s,
+                        .missed = 1s,
+                        .unrecorded = 2s,
+                        .joining = 3s,
+                        .slate = 10s};
+  const Json row =
+      Json::parse(report_json({.sites = {{.account = account}}, .match_length = 40s}))["sites"][0];
+  EXPECT_EQ(row["availability_percent"], 50);
+  double seconds = 0;
+  for (const char* time :
+       {"played", "slate", "missed", "unrecorded", "joining", "down_by_dates", "not_owed"})
+    seconds += row.at(fmt::format("{}_seconds", time)).get<double>();
+  EXPECT_EQ(seconds, 40);
 }
 
 TEST(UtcText, ReadsWhatPeopleWriteAndRefusesTheRest) {

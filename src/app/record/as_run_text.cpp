@@ -78,6 +78,14 @@ std::string time_cells(const Report& report, const Account& account) {
   return text;
 }
 
+/// What is known of the frames that an output has as played. An SRT receiver acknowledges even what
+/// it has given up, and nothing is heard from a plain one.
+std::string_view played_means(std::string_view output) {
+  if (output.empty()) return "";
+  if (output.starts_with("srt://")) return "sent in time";
+  return output.starts_with("rist://") ? "sent to a receiver that hears" : "written";
+}
+
 /// Newer columns come last, so that what reads the others by their place keeps working.
 std::string row(const Report& report, const SiteReport& site, std::string_view cells,
                 std::string_view last_cells = {}) {
@@ -130,7 +138,8 @@ Json host_json(const Report& report, const HostReport& host) {
   row.update(supply_json(host.supply));
   Json& outputs = row["outputs"] = Json::array();
   for (const auto& [name, account] : host.outputs) {
-    outputs.push_back(with_account(report, {{"output", name}}, account));
+    outputs.push_back(
+        with_account(report, {{"output", name}, {"played_means", played_means(name)}}, account));
   }
   return row;
 }
@@ -153,15 +162,15 @@ std::string sites_csv(const Report& report) {
 }
 
 std::string outputs_csv(const Report& report) {
-  std::string csv =
-      fmt::format("site,host,output,{},feed,record{}\n", kAccountColumns, time_columns(report));
+  std::string csv = fmt::format("site,host,output,{},feed,record{},played_means\n", kAccountColumns,
+                                time_columns(report));
   for (const SiteReport& site : report.sites) {
     for (const HostReport& host : site.hosts) {
       const auto add = [&](std::string_view output, const Account& account) {
         csv += row(
             report, site,
             fmt::format("{},{},{}", csv_text(host.name), csv_text(output), account_cells(account)),
-            time_cells(report, account));
+            fmt::format("{},{}", time_cells(report, account), played_means(output)));
       };
       add("", host.account);
       for (const auto& [output, account] : host.outputs) add(output, account);

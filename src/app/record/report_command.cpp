@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <ranges>
 #include <set>
 
 #include "app/config/config.h"
@@ -10,6 +11,7 @@
 #include "app/record/as_run_file.h"
 #include "app/record/as_run_text.h"
 #include "app/record/print.h"
+#include "app/record/recorded_match.h"
 #include "app/record/stored_match.h"
 #include "core/base/utc_text.h"
 #include "os/net/os_clock.h"
@@ -159,13 +161,23 @@ void keep_only(std::vector<SiteReport>& sites, const std::vector<std::string>& n
   });
 }
 
+/// The plan's match of that name, or else the one on record, which is then `unproven`.
 std::optional<Rights::Match> match_option(const ReportOptions& options,
-                                          const std::vector<Folder>& folders) {
+                                          const std::vector<Folder>& folders, bool& unproven) {
   if (options.match.empty()) return std::nullopt;
+  std::vector<fs::path> paths;
   std::vector<fs::path> state_dirs;
-  state_dirs.reserve(folders.size());
-  for (const Folder& folder : folders) state_dirs.push_back(folder.path / "..");
-  Rights::Match match = stored_match(state_dirs, options.match);
+  for (const Folder& folder : folders) state_dirs.push_back(paths.emplace_back(folder.path) / "..");
+  std::map<std::string, Rights::Match> matches;
+  for (Rights::Match& match : stored_matches(state_dirs)) matches[match.name] = std::move(match);
+  unproven = !matches.contains(options.match);
+  if (unproven) matches.merge(recorded_matches(paths));
+  if (!matches.contains(options.match)) {
+    throw std::runtime_error(fmt::format(
+        "the stored plan and the record have no match named {}; they have {}", options.match,
+        matches.empty() ? "none" : fmt::to_string(fmt::join(std::views::keys(matches), ", "))));
+  }
+  const Rights::Match& match = matches.at(options.match);
   if (utc_now() < match.period.until + (2 * kEntryPeriod)) {
     fmt::print(stderr,
                "The match is not over, or not yet all recorded; the rest counts as not played.\n");
@@ -173,9 +185,28 @@ std::optional<Rights::Match> match_option(const ReportOptions& options,
   return match;
 }
 
+AsRunReading read_folders(const std::vector<Folder>& folders, const Span& span,
+                          const EntryVisitor& visit) {
+  AsRunReading all;
+  for (const Folder& folder : folders) {
+    AsRunReading reading = read_entries(folder.path, span.from, span.to, folder.trust,
+                                        [&](NodeEntry entry, bool first_hand) {
+                                          if (entry.feed.empty())
+                                            entry.feed = folder.feed.value_or("");
+                                          visit(std::move(entry), first_hand);
+                                        });
+    all.proof = std::max(all.proof, reading.proof);
+    std::ranges::move(reading.signers, std::back_inserter(all.signers));
+    std::ranges::move(reading.remarks, std::back_inserter(all.remarks));
+  }
+  for (const std::string& remark : all.remarks) fmt::print(stderr, "{}\n", remark);
+  return all;
+}
+
 void show_report(const ReportOptions& options) {
   const std::vector<Folder> folders = find_folders(options);
-  const std::optional<Rights::Match> match = match_option(options, folders);
+  bool is_match_unproven = false;
+  const std::optional<Rights::Match> match = match_option(options, folders, is_match_unproven);
   const UtcTime from = time_option("--from", options.from, match ? match->period.from : UtcTime{});
   const UtcTime to =
       time_option("--to", options.to, match ? match->period.until : UtcTime{3 * kForever});
@@ -183,17 +214,12 @@ void show_report(const ReportOptions& options) {
   AsRun as_run(from, to);
   Report report;
   refuse_mixed_feeds(folders, from, to);
-  for (const Folder& folder : folders) {
-    AsRunReading reading =
-        read_entries(folder.path, from, to, folder.trust, [&](NodeEntry entry, bool first_hand) {
-          if (entry.feed.empty()) entry.feed = folder.feed.value_or("");
-          as_run.add(entry, first_hand);
-        });
-    report.record.proof = std::max(report.record.proof, reading.proof);
-    std::ranges::move(reading.signers, std::back_inserter(report.record.signers));
-    std::ranges::move(reading.remarks, std::back_inserter(report.record.remarks));
-  }
-  for (const std::string& remark : report.record.remarks) fmt::print(stderr, "{}\n", remark);
+  report.record = read_folders(folders, {from, to}, [&](const NodeEntry& entry, bool first_hand) {
+    if (is_match_unproven && is_record_of(*match, entry)) is_match_unproven = false;
+    as_run.add(entry, first_hand);
+  });
+  if (is_match_unproven)
+    throw std::runtime_error("the times of that match are only in a file that cannot be trusted");
   for (const std::string& feed : match ? match->feeds : std::vector<std::string>{})
     as_run.expect_match(feed);
   report.sites = as_run.sites(utc_now());
@@ -229,7 +255,7 @@ void add_report_command(CLI::App& app) {
       ->required();
   report->add_option("--from", span->from, "The first capture time, as 2027-06-14T19:00:00Z");
   report->add_option("--to", span->to, "The capture time at which to stop");
-  report->add_option("--match", span->match, "A match of the plan, with each site's availability")
+  report->add_option("--match", span->match, "A match, with each site's availability")
       ->excludes("--from", "--to");
   report->add_option("--site", span->sites, "Only this site, or this edge's; may be repeated")
       ->allow_extra_args(false);

@@ -18,6 +18,8 @@ using enum Severity;
 /// More than this in a minute at 60 fps is under 99.9%.
 constexpr std::uint64_t kTolerableMisses = 3;
 constexpr Duration kFrozenAfter = 1s;
+/// For all of a region's nodes to be heard once its cut has healed, and to say that they are well.
+constexpr Duration kTimeToHeal = 5s;
 
 /// Something wrong at one node or site. Those with the same `of_many` share an alarm.
 struct Finding {
@@ -33,7 +35,9 @@ struct Finding {
 std::optional<Finding> judge_standing(const NodeView& node) {
   switch (node.standing) {
     case Standing::kAnswering:
-      return std::nullopt;
+      if (node.was_heard) return std::nullopt;
+      return Finding{kWarning, " is expected, and has yet to be heard from",
+                     " are expected, and have yet to be heard from"};
     case Standing::kSilent:
       return Finding{kError, " is not answering: dead, or cut off",
                      " are not answering: dead, or cut off"};
@@ -249,8 +253,9 @@ bool is_cut_off_source(const NodeStatus& own) {
 /// What regions' cuts account for, so that nothing else raises an alarm for it.
 struct Cuts {
   std::vector<Alarm> alarms;
-  /// Those that cannot be heard now, and their nodes.
+  /// Those that cannot be heard now.
   std::vector<std::string> regions;
+  /// Their nodes, and those that have only just been heard again, whose news is still of the cut.
   std::set<std::string> unheard;
   /// The nodes of those that were cut off in the last minute.
   std::set<std::string> back;
@@ -267,14 +272,17 @@ Cuts review_cuts(const Snapshot& snapshot) {
   for (const Incident& incident : cuts_of(snapshot.cluster)) {
     const bool goes_on =
         std::ranges::all_of(incident.members, [](auto& one) { return one.episode->ongoing; });
-    if (!goes_on && (incident.ongoing() || incident.end(date) < date - 1min)) continue;
-    const bool was_free = !goes_on && incident.cut->frames_missed == 0;
+    const bool is_healing = date < incident.first_end(date) + kTimeToHeal;
+    if (!is_healing && (incident.ongoing() || incident.end(date) < date - 1min)) continue;
+    const bool was_free =
+        !incident.ongoing() && incident.cut->frames_missed + incident.cut->frames_unrecorded == 0;
     Alarm& alarm =
         cuts.alarms.emplace_back(Alarm{was_free ? kWarning : kError, describe(incident, date)});
     alarm.region = incident.cut->region;
     for (const Incident::Member& member : incident.members) alarm.nodes.push_back(*member.name);
     std::ranges::sort(alarm.nodes);
-    for (const std::string& name : alarm.nodes) (goes_on ? cuts.unheard : cuts.back).insert(name);
+    for (const std::string& name : alarm.nodes)
+      (is_healing ? cuts.unheard : cuts.back).insert(name);
     if (goes_on) cuts.regions.push_back(incident.cut->region);
   }
   std::ranges::reverse(cuts.alarms);

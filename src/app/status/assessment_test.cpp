@@ -210,6 +210,79 @@ TEST(Timeline, ARegionThatIsCutOffIsToldOnceWithItsLengthAndItsCost) {
   EXPECT_EQ(timeline[0]["text"], "eu was cut off for 10.0 s: 12 sites missed 7200 frames in all");
 }
 
+TEST(Timeline, ARegionThatFrozeOrRestartedIsNotSaidToHaveBeenCutOff) {
+  for (const bool restarts : {false, true}) {
+    Snapshot snapshot = healthy_cluster(5, 60);
+    cut_off_europe(snapshot, 10s);
+    const UtcTime at = kTestDate - 1min;
+    for (SiteView& site : snapshot.cluster.sites) {
+      if (site.tally.losses.episodes()->empty()) continue;
+      Entry loss = site.tally.losses.episodes()->front()->entry;
+      loss.kind = restarts ? kUnrecordedEpisode : kGapEntry;
+      loss.subject = restarts ? "" : to_string(Cause::kTooLate);
+      site.tally.losses = {};
+      site.tally.losses.add(loss, 100);
+    }
+    for (NodeView& node : snapshot.cluster.nodes) {
+      if (restarts && node.summary->region == "eu")
+        node.history.add({std::string(kRestartedEpisode), at + 10s, at + 10s}, 100);
+    }
+    EXPECT_EQ(assess(snapshot).severity, Severity::kError);
+    EXPECT_THAT(
+        alarms_of(snapshot),
+        ElementsAre(restarts ? "eu was down for 10.0 s, and 13 nodes restarted: 12 sites "
+                               "missed up to 7200 frames in all"
+                             : "eu was frozen for 10.0 s: 12 sites missed 7200 frames in all"));
+  }
+}
+
+TEST(Timeline, ARegionThatIsComingBackRaisesNoOtherAlarm) {
+  Snapshot snapshot = healthy_cluster(5, 60);
+  cut_off_europe(snapshot, 58s);
+  change(snapshot, "edge-1", [](NodeSummary& edge) { edge.state = NodeState::kStalled; });
+  EXPECT_THAT(alarms_of(snapshot), ElementsAre(StartsWith("eu was cut off")));
+  snapshot.own.date = kTestDate + 5s;
+  EXPECT_THAT(alarms_of(snapshot), testing::Contains(StartsWith("edge-1 is stalled")));
+}
+
+TEST(Timeline, AFreezeIsOneLine) {
+  Snapshot snapshot = healthy_cluster(1, 4);
+  const UtcTime at = kTestDate - 20s;
+  NodeView& edge = change(snapshot, "edge-1");
+  for (const std::string_view kind : {kSilentEpisode, kStallEpisode})
+    edge.history.add({std::string(kind), at, at + 10s, Severity::kError}, 100);
+  Entry gap{std::string(kGapEntry), at - 1200ms, at + 8800ms, Severity::kWarning,
+            std::string(to_string(Cause::kTooLate))};
+  gap.frames = 251;
+  edge.tally.losses.add(gap, 100);
+  const Json timeline = status_json(snapshot)["timeline"];
+  ASSERT_EQ(timeline.size(), 1U) << timeline;
+  EXPECT_EQ(timeline[0]["text"], "edge-1 missed 251 frames (this host woke too late)");
+}
+
+TEST(Timeline, ANodeThatWasNeverHeardIsExpectedAndHasNeitherStartedNorStopped) {
+  Snapshot snapshot = healthy_cluster(1, 4);
+  NodeView& edge =
+      change(snapshot, "edge-1", [](NodeSummary& one) { one.state = NodeState::kStarting; });
+  edge.was_heard = false;
+  EXPECT_THAT(alarms_of(snapshot), ElementsAre("edge-1 is expected, and has yet to be heard from"));
+  EXPECT_EQ(state_name(edge), "expected");
+  edge.history.add({std::string(kSilentEpisode), kTestDate - 20s, kTestDate - 20s, Severity::kError,
+                    std::string(kNeverHeard)},
+                   100);
+  EXPECT_EQ(status_json(snapshot)["timeline"][0]["text"],
+            "edge-1 has been expected, and not heard from, for 20.0 s");
+}
+
+TEST(Assessment, EachCauseOfALossAtTheSourceHasItsOwnCount) {
+  Snapshot snapshot = healthy_cluster(1, 1);
+  snapshot.cluster.sites[0].tally.recently_lost_upstream = {{Cause::kDamaged, 1},
+                                                            {Cause::kSourceChanged, 201}};
+  EXPECT_THAT(alarms_of(snapshot),
+              ElementsAre("the feed has just lost 201 frames: the source restarted or changed; and "
+                          "1 frame: damaged before the source"));
+}
+
 TEST(Timeline, FramesThatAHostSleptThroughJustAfterACutAreNoPartOfIt) {
   Snapshot snapshot = healthy_cluster(5, 60);
   cut_off_europe(snapshot, 10s);

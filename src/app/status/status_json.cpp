@@ -70,21 +70,28 @@ Json legs_json(const std::vector<LegStatus>& legs) {
   return list;
 }
 
-Json with_tally(const FrameTally& tally, Json row) {
-  row.update({{"frames_missed", tally.frames_missed},
-              {"recently_missed", tally.recently_missed},
-              {"no_input_seconds", rounded(to_seconds(tally.without_input))},
-              {"no_input_frames", tally.frames_without_input},
-              {"unrecorded_seconds", rounded(to_seconds(tally.unrecorded))},
-              {"frames_unrecorded", tally.frames_unrecorded},
+Json counts_json(const FrameCounts& counts) {
+  return {{"frames_missed", counts.frames_missed},
+          {"no_input_seconds", rounded(to_seconds(counts.without_input))},
+          {"no_input_frames", counts.frames_without_input},
+          {"unrecorded_seconds", rounded(to_seconds(counts.unrecorded))},
+          {"frames_unrecorded", counts.frames_unrecorded}};
+}
+
+Json with_tally(const FrameTally& tally, bool has_match, Json row) {
+  row.update(counts_json(tally));
+  row.update({{"recently_missed", tally.recently_missed},
               {"recently_unrecorded", tally.recently_unrecorded}});
+  if (!has_match) return row;
+  row["in_match"] = counts_json(tally.in_match);
+  row["in_match"]["frames_played"] = tally.in_match.frames_played;
   return row;
 }
 
-Json node_json(const NodeView& node, Severity severity) {
+Json node_json(const NodeView& node, Severity severity, bool has_match) {
   const NodeSummary& summary = *node.summary;
   return with_tally(
-      node.tally,
+      node.tally, has_match && summary.role == Role::kEdge,
       {{"name", summary.name},
        {"role", to_string(summary.role)},
        {"region", summary.region},
@@ -138,7 +145,8 @@ struct Severities {
   std::unordered_map<std::string, Severity> sites;
 };
 
-Json nodes_json(std::vector<NodeView> nodes, Severities& worst) {
+Json nodes_json(const ClusterSnapshot& cluster, Severities& worst) {
+  std::vector<NodeView> nodes = cluster.nodes;
   // Shorter names first puts edge-2 before edge-10.
   std::ranges::sort(nodes, {}, [](const NodeView& node) {
     const NodeSummary& summary = *node.summary;
@@ -147,7 +155,7 @@ Json nodes_json(std::vector<NodeView> nodes, Severities& worst) {
   });
   Json list = Json::array();
   for (const NodeView& node : nodes)
-    list.push_back(node_json(node, worst.nodes[node.summary->name]));
+    list.push_back(node_json(node, worst.nodes[node.summary->name], cluster.match.has_value()));
   return list;
 }
 
@@ -161,15 +169,15 @@ Json sites_json(const ClusterSnapshot& cluster, Severities& worst) {
           std::max(severity, worst.nodes[hosts.emplace_back(cluster.nodes[host].summary->name)]);
     }
     std::ranges::sort(hosts);
-    list.push_back(
-        with_tally(site.tally, {{"name", site.name},
-                                {"region", cluster.nodes[site.hosts.front()].summary->region},
-                                {"state", state_name(site, cluster)},
-                                {"severity", severity_name(severity)},
-                                {"hosts", hosts},
-                                {"hosts_delivering", count_hosts(site, cluster).delivering},
-                                {"frames_played", site.tally.frames_played},
-                                {"outages", site.tally.losses.outages()}}));
+    list.push_back(with_tally(site.tally, cluster.match.has_value(),
+                              {{"name", site.name},
+                               {"region", cluster.nodes[site.hosts.front()].summary->region},
+                               {"state", state_name(site, cluster)},
+                               {"severity", severity_name(severity)},
+                               {"hosts", hosts},
+                               {"hosts_delivering", count_hosts(site, cluster).delivering},
+                               {"frames_played", site.tally.frames_played},
+                               {"outages", site.tally.losses.outages()}}));
   }
   return list;
 }
@@ -264,23 +272,26 @@ Json feed_json(const Snapshot& snapshot, const Assessment& assessment, Severitie
                       {"region", alarm.region.empty() ? Json() : Json(alarm.region)}});
   }
   const std::optional<UtcTime>& since = snapshot.cluster.counted_since;
-  return {{"version", 1},
-          {"feed", own.feed},
-          {"node", own.name},
-          {"role", to_string(own.role)},
-          {"state", state_name(own.state)},
-          {"date", own.date ? Json(utc_text(*own.date)) : Json()},
-          {"epoch", own.epoch},
-          {"latency_ms", ms(own.latency)},
-          {"feed_mbps", rounded(own.feed_bps / 1e6)},
-          {"input", input_json(own.input)},
-          {"severity", severity_name(assessment.severity)},
-          {"headline", assessment.headline},
-          {"seen_by_viewers", assessment.is_seen_by_viewers},
-          {"counted_since", since ? Json(utc_text(*since)) : Json()},
-          {"alignment", alignment_json(assessment.alignment)},
-          {"alarms", std::move(alarms)},
-          {"sites", sites_json(snapshot.cluster, worst)}};
+  const auto& match = snapshot.cluster.match;
+  return {
+      {"version", 1},
+      {"feed", own.feed},
+      {"node", own.name},
+      {"role", to_string(own.role)},
+      {"state", state_name(own.state)},
+      {"date", own.date ? Json(utc_text(*own.date)) : Json()},
+      {"epoch", own.epoch},
+      {"latency_ms", ms(own.latency)},
+      {"feed_mbps", rounded(own.feed_bps / 1e6)},
+      {"input", input_json(own.input)},
+      {"severity", severity_name(assessment.severity)},
+      {"headline", assessment.headline},
+      {"seen_by_viewers", assessment.is_seen_by_viewers},
+      {"counted_since", since ? Json(utc_text(*since)) : Json()},
+      {"match", match ? Json{{"name", match->first}, {"from", utc_text(match->second)}} : Json()},
+      {"alignment", alignment_json(assessment.alignment)},
+      {"alarms", std::move(alarms)},
+      {"sites", sites_json(snapshot.cluster, worst)}};
 }
 
 }  // namespace
@@ -295,7 +306,7 @@ Json status_json(const Snapshot& snapshot) {
   const Assessment assessment = assess(snapshot);
   Severities worst(snapshot, assessment);
   Json status = feed_json(snapshot, assessment, worst);
-  status["nodes"] = nodes_json(snapshot.cluster.nodes, worst);
+  status["nodes"] = nodes_json(snapshot.cluster, worst);
   status["timeline"] =
       timeline_json(timeline_of(snapshot.cluster), snapshot.own.date.value_or(UtcTime{}));
   return status;

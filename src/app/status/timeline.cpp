@@ -74,10 +74,34 @@ Span around(const Incident& cut) {
   return {cut.first().from - kAroundCut, cut.end(kAllTime.to) + kAroundCut};
 }
 
-/// A host's own late waking is no part of a cut, however near to it.
-bool is_hosts_own(const Entry& entry) {
-  return entry.kind == kGapEntry && (entry.subject == to_string(Cause::kTooLate) ||
-                                     entry.subject == to_string(Cause::kWritesQueued));
+bool is_late_waking(const Entry& entry) {
+  return entry.kind == kGapEntry && entry.subject == to_string(Cause::kTooLate);
+}
+
+/// Whether a host slept through most of `outage`, which is then no fault of its line.
+bool is_freeze(const Entry& entry, const Span& outage) {
+  const Span around{outage.from - kAroundCut, outage.to};
+  return is_late_waking(entry) && (entry.span() & Spans(around)).total() > outage.length() / 2;
+}
+
+/// Any other lateness of the host's is no part of a cut, however near to it.
+bool is_hosts_own(const Entry& entry, const Incident& cut) {
+  if (entry.kind == kGapEntry && entry.subject == to_string(Cause::kWritesQueued)) return true;
+  return is_late_waking(entry) && !is_freeze(entry, {cut.first().from, cut.end(kAllTime.to)});
+}
+
+/// A frozen host falls silent, stalls and misses frames, and the last of those tells it all.
+void add_node(const NodeView& node, size_t share, std::vector<Incident::Member>& all) {
+  std::vector<Incident::Member> own;
+  add_members(node.summary->name, node.history, share - (share / 2), own);
+  std::ranges::copy_if(own, std::back_inserter(all), [&](const Incident::Member& member) {
+    const Episode& outage = *member.episode;
+    return !is_outage(outage.entry) || outage.ongoing ||
+           std::ranges::none_of(*node.tally.losses.episodes(), [&](const auto& loss) {
+             return is_freeze(loss->entry, outage.entry.span());
+           });
+  });
+  add_members(node.summary->name, node.tally.losses, share / 2, all);
 }
 
 /// Whether the node went on answering from `from` until the first of the others was back.
@@ -96,12 +120,25 @@ Incident::Cut cost_of(const Incident& incident, const std::string& region,
                       const ClusterSnapshot& cluster) {
   Incident::Cut cut{region};
   const Span time = around(incident);
+  for (const NodeView& node : cluster.nodes) {
+    if (node.summary->region != region) continue;
+    cut.restarted += std::ranges::any_of(*node.history.episodes(),
+                                         [&](const auto& episode) {
+                                           const Entry& entry = episode->entry;
+                                           return entry.kind == kRestartedEpisode &&
+                                                  entry.from > incident.first().from &&
+                                                  entry.from <= time.to;
+                                         })
+                         ? 1
+                         : 0;
+  }
   for (const SiteView& site : cluster.sites) {
     const NodeView& host = cluster.nodes[site.hosts.front()];
     if (host.summary->region != region || !is_expected_to_play(host.standing)) continue;
     ++cut.sites;
     for (const auto& loss : *site.tally.losses.episodes()) {
-      if (is_hosts_own(loss->entry)) continue;
+      if (is_hosts_own(loss->entry, incident)) continue;
+      cut.was_frozen = cut.was_frozen || is_late_waking(loss->entry);
       const std::uint64_t frames = lockstep::cut(run_of(loss->entry), time).frames;
       (loss->entry.kind == kGapEntry ? cut.frames_missed : cut.frames_unrecorded) += frames;
     }
@@ -119,7 +156,8 @@ void leave_to(const Incident& cut, std::vector<Incident::Member>& members) {
     const Entry& entry = member.episode->entry;
     const bool outlasts_it = member.episode->ongoing && !is_ongoing;
     return entry.from >= time.from && entry.from <= time.to && !outlasts_it &&
-           !is_hosts_own(entry) && (names.contains(*member.name) || names.contains(entry.subject));
+           !is_hosts_own(entry, cut) && entry.kind != kRestartedEpisode &&
+           (names.contains(*member.name) || names.contains(entry.subject));
   });
 }
 
@@ -146,6 +184,11 @@ UtcTime Incident::end(UtcTime date) const {
   UtcTime end = ongoing() ? date : first().from;
   for (const Member& member : members) end = std::max(end, member.episode->entry.to);
   return end;
+}
+
+UtcTime Incident::first_end(UtcTime date) const {
+  for (const Member& member : members) date = std::min(date, span_of(*member.episode).to);
+  return date;
 }
 
 Severity Incident::severity() const {
@@ -202,10 +245,8 @@ std::vector<Incident> cuts_of(const ClusterSnapshot& cluster) {
 std::vector<Incident> timeline_of(const ClusterSnapshot& cluster) {
   std::vector<Incident::Member> all;
   for (const NodeView& node : cluster.nodes) {
-    const size_t share =
-        std::clamp<size_t>(kEpisodesLookedAt / cluster.nodes.size(), 2, kMostPerNode);
-    add_members(node.summary->name, node.history, share - share / 2, all);
-    add_members(node.summary->name, node.tally.losses, share / 2, all);
+    add_node(node, std::clamp<size_t>(kEpisodesLookedAt / cluster.nodes.size(), 2, kMostPerNode),
+             all);
   }
   std::vector<Incident> incidents = cuts_of(cluster);
   for (const Incident& cut : incidents) leave_to(cut, all);

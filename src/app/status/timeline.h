@@ -20,6 +20,9 @@ struct Incident {
     std::uint64_t frames_missed = 0;
     /// Owed to sites that have yet to say what they played.
     std::uint64_t frames_unrecorded = 0;
+    // Once they are back, its nodes may tell that their lines were not to blame.
+    size_t restarted = 0;
+    bool was_frozen = false;
   };
 
   /// In order of beginning; never empty. Of a cut, the nodes' silences.
@@ -30,6 +33,8 @@ struct Incident {
   [[nodiscard]] bool ongoing() const;
   /// When the last member's episode ended, or `date` if one goes on.
   [[nodiscard]] UtcTime end(UtcTime date) const;
+  /// When the first one ended, or `date` if none has.
+  [[nodiscard]] UtcTime first_end(UtcTime date) const;
   [[nodiscard]] Severity severity() const;
   [[nodiscard]] std::uint64_t frames() const;
 };

@@ -31,15 +31,28 @@ std::string moves_text(const Incident& incident) {
 std::string cut_text(const Incident& incident, UtcTime date) {
   const Incident::Cut& cut = *incident.cut;
   const std::string length = length_text(incident.end(date) - incident.first().from);
+  const bool most_restarted = 2 * cut.restarted > incident.members.size();
+  const std::string_view trouble = most_restarted ? "down" : cut.was_frozen ? "frozen" : "cut off";
   std::string text = incident.ongoing()
                          ? fmt::format("{} is cut off, for {} so far", cut.region, length)
-                         : fmt::format("{} was cut off for {}", cut.region, length);
+                         : fmt::format("{} was {} for {}", cut.region, trouble, length);
+  if (cut.restarted > 0 && !incident.ongoing())
+    text += fmt::format(", and {} restarted", counted(cut.restarted, "node"));
   if (cut.sites == 0) return text;
   text += ": " + counted(cut.sites, "site");
   if (cut.frames_unrecorded == 0 && incident.ongoing()) return text + " cannot be heard";
   return fmt::format("{} missed {}{}{}", text, cut.frames_unrecorded > 0 ? "up to " : "",
                      counted(cut.frames_missed + cut.frames_unrecorded, "frame"),
                      cut.sites > 1 ? " in all" : "");
+}
+
+std::string absence_text(const Incident& incident, const std::string& who, UtcTime date) {
+  const bool alone = incident.members.size() == 1;
+  const std::string_view ongoing = alone ? "has been" : "have been";
+  const std::string_view over = alone ? "was" : "were";
+  return fmt::format("{} {} expected, and not heard from, for {}{}", who,
+                     incident.ongoing() ? ongoing : over, alone ? "" : "up to ",
+                     length_text(incident.end(date) - incident.first().from));
 }
 
 }  // namespace
@@ -56,6 +69,7 @@ std::string_view state_name(NodeState state) {
 
 std::string_view state_name(const NodeView& node) {
   if (!node.answers()) return standing_name(node.standing);
+  if (!node.was_heard) return "expected";
   const NodeSummary& summary = *node.summary;
   return summary.state == NodeState::kLive && summary.delivers_nothing ? "no_output"
                                                                        : state_name(summary.state);
@@ -91,7 +105,7 @@ std::string describe(const Incident& incident, UtcTime date) {
       {kStallEpisode, "stalled"},
       {kDarkEpisode, "went dark"},
       {"line", "changed line"},
-      {"restarted", "restarted"},
+      {kRestartedEpisode, "restarted"},
       {kStartedEpisode,
        "started. Of earlier times it shows only what another source has told it; the rest is in "
        "`lockstep report`"},
@@ -121,6 +135,8 @@ std::string describe(const Incident& incident, UtcTime date) {
   if (entry.kind == kInputFaultEntry) {
     return fmt::format("the stream was damaged before {} ({})", who, entry.message);
   }
+  if (entry.kind == kSilentEpisode && entry.subject == kNeverHeard)
+    return absence_text(incident, who, date);
   if (is_outage(entry)) {
     cause = fmt::format(" for {}{}{}{}", alone ? "" : "up to ",
                         length_text(incident.end(date) - entry.from),

@@ -32,6 +32,14 @@ const Snapshot* feed_for(const HttpRequest& request, const Snapshots& feeds) {
   return named ? nullptr : feeds.front().get();
 }
 
+/// A feed's own page shows no other feed's picture. A URL that names no feed is made to name it.
+std::optional<std::string> url_for_feed(std::string url, const std::string& feed) {
+  const std::string part = "/feeds/" + feed;
+  if (url.find("/feeds/") == std::string::npos)
+    url.insert(std::min(url.rfind('/', url.find('?')), url.size()), part);
+  return url.find(part + '/') != std::string::npos ? std::optional(url) : std::nullopt;
+}
+
 HttpResponse not_found(const std::string& what) {
   return {404, "application/json", json_text({{"error", "this node knows no " + what}})};
 }
@@ -108,13 +116,17 @@ HttpResponse StatusSite::feed_page(const HttpRequest& request, const Snapshots& 
   }
   if (request.path != "/status.json") return file(request.path);
   const bool with_tokens = may_see_tokens(request);
-  return serve(request, feed.own.feed + (with_tokens ? " tokens" : ""), now, [&] {
+  const bool is_chosen = request.parameter("feed").has_value();
+  const std::string key =
+      feed.own.feed + (with_tokens ? " tokens" : "") + (is_chosen ? " chosen" : "");
+  return serve(request, key, now, [&] {
     Json status = status_json(feed);
     Json& monitors = status["monitors"] = Json::array();
     for (const Monitor& monitor : with_tokens ? settings_.monitors : std::vector<Monitor>{}) {
-      monitors.push_back({{"name", monitor.name}, {"url", monitor.url}});
+      const auto url = is_chosen ? url_for_feed(monitor.url, feed.own.feed) : monitor.url;
+      if (url) monitors.push_back({{"name", monitor.name}, {"url", *url}});
     }
-    status["monitors_withheld"] = monitors.size() < settings_.monitors.size();
+    status["monitors_withheld"] = !with_tokens && !settings_.monitors.empty();
     status["has_other_feeds"] = feeds.size() > 1 || !settings_.others.empty();
     return json_text(status);
   });

@@ -52,6 +52,18 @@ TEST(StatusSite, GivesMonitorsTokensOnlyUnderANameOfTheOperators) {
   }
 }
 
+TEST(StatusSite, AFeedsOwnPageShowsNoOtherFeedsPicture) {
+  StatusSite site({.monitors = {{"lima", "http://lima/T/live.ts"},
+                                {"oslo", "http://oslo/T/feeds/other/live.ts"}}});
+  const Snapshot snapshot = healthy_cluster(1, 1);
+  HttpRequest request{.method = "GET", .path = "/status.json", .headers = {{"host", "localhost"}}};
+  EXPECT_EQ(Json::parse(site.answer(request, only(snapshot), {}).body)["monitors"].size(), 2U);
+  request.query = "feed=" + snapshot.own.feed;
+  const Json monitors = Json::parse(site.answer(request, only(snapshot), {}).body)["monitors"];
+  ASSERT_EQ(monitors.size(), 1U);
+  EXPECT_EQ(monitors[0]["url"], "http://lima/T/feeds/" + snapshot.own.feed + "/live.ts");
+}
+
 TEST(StatusSite, ShowsEachFeedAndOneFeedsTroubleTurnsNoBalancerFromAnother) {
   Snapshot other = troubled_cluster(2, 3);
   other.own.feed = "semi";

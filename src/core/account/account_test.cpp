@@ -189,6 +189,19 @@ TEST(Account, TheTimeBetweenTwoTimelinesIsOnlyByTheDates) {
   EXPECT_EQ(account.unrecorded, 5s);
 }
 
+TEST(Account, TheRestOfAMatchIsOwedIfItsSourceDiesForGood) {
+  for (const bool was_called_off : {false, true}) {
+    Record record;
+    Entry last = entry_of(kOnAirEntry, 0s, 10s);
+    last.untold = was_called_off ? 0s : kEntryPeriod;
+    record.add("main", "", last);
+    record.add("main", "", entry_of(kMatchEntry, 0s, 90s, "semi"));
+    record.add("main", "", entry_of(kMatchEntry, 1h, 2h, "final"));
+    record.add("b", "oslo", entry_of(kPlayedEntry, 0s, 10s));
+    EXPECT_EQ(record.report().account.unrecorded, was_called_off ? 0s : 80s);
+  }
+}
+
 TEST(Account, ASlateIsPlayedAndIsToldApart) {
   Record record;
   record.add("main", "", entry_of(kOnAirEntry, 0s, 8s));

@@ -31,6 +31,20 @@ Spans broken_off(const Spells& spells, const Axis& axis, const Spans& told,
   return Spans(std::move(spans)).longer_than(kUnseenPause);
 }
 
+/// If no source is heard of after the last has died on air, the rest of its match was still owed.
+Spans rest_of_match(const FeedRecord& feed, const Axis& axis, UtcTime last_word, UtcTime now) {
+  const bool died_on_air = std::ranges::any_of(feed.on_air, [&](const Spell& spell) {
+    return spell.goes_on && axis.place(spell.span, spell.dating).to == last_word;
+  });
+  Spans rest;
+  for (const auto& [name, match] : feed.matches) {
+    const Spans time = axis.when({match.from, std::min(match.to, now)});
+    if (died_on_air && time.meets({last_word, last_word + 1ns}))
+      rest = rest | (time & Span{last_word, kAllTime.to});
+  }
+  return rest;
+}
+
 }  // namespace
 
 Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
@@ -60,6 +74,11 @@ Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
   expected = due | axis.when(feed.owed_throughout) |
              broken_off(feed.on_air, axis, led | pauses, leads) |
              silences.where(was_resumed(published));
+
+  if (leads.empty() || *leads.rbegin() <= led.hull().to) {
+    const UtcTime now = unsettled.empty() ? kAllTime.to : unsettled_dates.from;
+    expected = expected | rest_of_match(feed, axis, (led | pauses).hull().to, now);
+  }
 
   const Runs played = axis.place(feed.played.played);
   const Spans known = (published | spans_of(played)).closed(kSliver);

@@ -64,6 +64,8 @@ void FeedRecord::add_from_source(const Entry& entry) {
   if (entry.kind == kOffAirEntry) add_piece(off_air, spell);
   if (entry.kind == kRestedEntry) add_piece(rested, spell);
   if (entry.kind == kDueEntry) due.push_back(spell);
+  if (entry.kind == kMatchEntry && entry.issued >= matches[entry.subject].issued)
+    matches[entry.subject] = entry;
 }
 
 void FeedRecord::add_from_edge(const Entry& entry, bool is_trusted) {

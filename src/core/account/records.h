@@ -33,6 +33,8 @@ struct FeedRecord {
   Spells off_air;
   Spells rested;
   Spells due;
+  /// By name, each as it was last stated.
+  std::map<std::string, Entry> matches;
   /// The moments at which a leader made new claims, as it does on taking the lead.
   Spells led;
   /// For each edge, the entries that say from when it was owed the feed, or was not. Those for

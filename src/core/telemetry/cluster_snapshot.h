@@ -59,6 +59,8 @@ struct NodeView {
   History history;
   /// Of an edge.
   FrameTally tally;
+  /// Otherwise only the plan or another node has named it.
+  bool was_heard = true;
 
   [[nodiscard]] bool answers() const { return standing == Standing::kAnswering; }
   /// Whether it is an edge whose frames reach an output.
@@ -82,6 +84,8 @@ struct ClusterSnapshot {
   std::vector<SiteView> sites;
   /// The tallies hold nothing earlier.
   std::optional<UtcTime> counted_since;
+  /// The name and the start of the newest match that has begun.
+  std::optional<std::pair<std::string, UtcTime>> match;
   /// Of nodes that run without this feed, such as an edge whose right has yet to begin.
   std::map<std::string, UtcTime> other_expiring_keys;
 };

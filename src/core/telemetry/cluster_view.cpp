@@ -158,6 +158,7 @@ void ClusterView::begin_turn(Viewpoint viewpoint) {
 
 void ClusterView::take_lead(std::optional<NodeId> former) {
   claim_at_ = kLongAgo;
+  recorded_matches_.clear();
   for (auto& [id, known] : nodes_) {
     known.claimed.reset();
     if (known.standing != Standing::kAnswering) continue;
@@ -346,7 +347,7 @@ ClusterView::Boot& ClusterView::boot_of(Known& known, std::uint32_t boot) {
   known.history.end(kStallEpisode, here_.date);
   const bool had_left = known.standing == Standing::kLeft || known.was_excluded;
   known.was_excluded = false;
-  mark(known, here_.date, had_left ? "rejoined" : "restarted", Severity::kInfo);
+  mark(known, here_.date, had_left ? "rejoined" : kRestartedEpisode, Severity::kInfo);
   return known.boot;
 }
 
@@ -389,7 +390,9 @@ void ClusterView::set_standing(UtcTime date, Known& known, Standing standing) {
   known.was_excluded = known.was_excluded || is_excluded(standing);
   known.history.end(kSilentEpisode, date);
   if (is_unheard(standing)) {
-    mark(known, date, kSilentEpisode, Severity::kError);
+    known.history.add({std::string(kSilentEpisode), date, date, Severity::kError,
+                       std::string(standing == Standing::kAbsent ? kNeverHeard : "")},
+                      history_limit());
   } else if (standing != Standing::kAnswering && known.was_heard) {
     known.history.end(kStallEpisode, date);
     mark(known, date, standing_name(standing), Severity::kInfo);
@@ -722,6 +725,30 @@ void ClusterView::call_roll() {
                               .dating = here_.dating});
 }
 
+// A match goes on record once it has begun, so that its report needs no plan.
+void ClusterView::follow_matches() {
+  if (!here_.roll.plan || here_.date <= UtcTime{}) return;
+  const Rights::Match* newest = nullptr;
+  for (const Rights::Match& match : here_.roll.plan->matches) {
+    const auto [from, until] = match.period;
+    if (from > here_.date || std::ranges::count(match.feeds, here_.feed) == 0) continue;
+    if (newest == nullptr || from > newest->period.from) newest = &match;
+    if (!here_.leads() || until < here_.date - kWeek || until > from + kLongestEntry ||
+        std::exchange(recorded_matches_[match.name], match.period) == match.period) {
+      continue;
+    }
+    findings_.claims.push_back({.kind = std::string(kMatchEntry),
+                                .from = from,
+                                .to = until,
+                                .subject = match.name,
+                                .dating = here_.dating,
+                                .issued = here_.date});
+  }
+  if (newest == nullptr) match_.reset();
+  if (newest != nullptr && match_ != *newest) match_ = *newest;
+  account_.set_match_start(match_ ? match_->period.from : UtcTime{});
+}
+
 // Frame numbers pass over the time until the feed is opened again, as if its source had died.
 void ClusterView::tell_if_dropped() {
   const auto carries_on = [](const auto& node) {
@@ -794,6 +821,7 @@ ClusterView::Findings ClusterView::end_turn() {
   std::erase_if(expiring_,
                 [now](const auto& key) { return now > key.second.second + kExpiryToldFor; });
   if (claims_all) call_roll();
+  follow_matches();
   tell_if_dropped();
   return std::exchange(findings_, {});
 }
@@ -801,6 +829,7 @@ ClusterView::Findings ClusterView::end_turn() {
 ClusterSnapshot ClusterView::snapshot() {
   account_.add_up();
   ClusterSnapshot snapshot{.counted_since = account_.since()};
+  if (match_) snapshot.match = {match_->name, match_->period.from};
   std::vector<NodeId> ids;
   snapshot.nodes.reserve(nodes_.size());
   for (const auto& [id, known] : nodes_) {
@@ -809,7 +838,8 @@ ClusterSnapshot ClusterView::snapshot() {
     snapshot.nodes.push_back(
         {known.summary, known.standing, here_.now - known.heard_at,
          node.key_shared || here_.now < known.key_shared_until, known.history,
-         node.role == Role::kEdge ? account_.of_host(node.site(), node.name) : FrameTally{}});
+         node.role == Role::kEdge ? account_.of_host(node.site(), node.name) : FrameTally{},
+         known.was_heard});
   }
   for (const auto& [name, key] : expiring_) {
     const auto known = nodes_.find(node_id(name));

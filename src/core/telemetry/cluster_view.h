@@ -218,6 +218,7 @@ class ClusterView {
   void claim(Known& known, bool is_owed, UtcTime since, bool even_if_repeated);
   void tell_silence(const Known& known, bool even_if_old);
   void call_roll();
+  void follow_matches();
   void tell_if_dropped();
   void watch_spare_relays();
   void mark(Known& known, UtcTime date, std::string_view kind, Severity severity);
@@ -239,6 +240,10 @@ class ClusterView {
   LocalTime thawed_at_ = kLongAgo;
   std::optional<Unwatched> unwatched_;
   LiveAccount account_;
+  /// The newest of the plan's matches to have begun.
+  std::optional<Rights::Match> match_;
+  /// As this source has put them on record since it took the lead.
+  std::map<std::string, Period> recorded_matches_;
   Findings findings_;
   bool has_started_ = false;
   /// When the leader next says again who is owed the feed, and who is silent.

@@ -13,7 +13,10 @@ namespace lockstep {
 
 /// The node has stopped answering the source.
 inline constexpr std::string_view kSilentEpisode = "silent";
+/// The subject of such an episode, if the node has not answered since it came to be expected.
+inline constexpr std::string_view kNeverHeard = "never heard";
 inline constexpr std::string_view kStallEpisode = "stall";
+inline constexpr std::string_view kRestartedEpisode = "restarted";
 /// None of a site's hosts delivers.
 inline constexpr std::string_view kDarkEpisode = "dark";
 /// Nobody has accounted for these frames.

@@ -91,6 +91,21 @@ TEST(LiveAccount, CountsNothingThatAHostPlayedForItsFormerSite) {
   EXPECT_EQ(site.tally().frames_played, 100U);
 }
 
+TEST(LiveAccount, ALossKeepsItsFigureForAMinuteAndIsNoPartOfTheNextMatch) {
+  Twins site;
+  site.live.forget("oslo", "b");
+  site.add("a", kGapEntry, 1, 0, 500, {kStart, kStart + 10s});
+  site.add("a", kPlayedEntry, 1, 500, 4000, {kStart + 10s, kStart + 80s});
+  site.live.set_match_start(kStart + 30s);
+  for (const Duration at : {20s, 69s, 71s}) {
+    site.live.advance(kStart + at, {1}, 100);
+    EXPECT_EQ(site.tally().recently_missed, at < 70s ? 500U : 0U);
+  }
+  EXPECT_EQ(site.tally().frames_missed, 500U);
+  EXPECT_EQ(site.tally().in_match.frames_missed, 0U);
+  EXPECT_EQ(site.tally().in_match.frames_played, 2500U);
+}
+
 TEST(LiveAccount, GivesTheReportsFiguresHoweverOftenItFolds) {
   for (std::uint64_t seed = 1; seed <= 30; ++seed) {
     Random random(seed);
