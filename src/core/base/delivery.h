@@ -2,6 +2,7 @@
 // so it goes by these, and not by what playout handed over.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,8 @@ struct OutputDeliveries {
   bool is_unwatched = false;
   /// A reload has taken it away, so it is given no more.
   bool is_closing = false;
+  /// A receiver has this frame and those before it, whose fates are known once it has played them.
+  std::optional<FrameNumber> handed_over;
 };
 
 /// An output that nobody asks stops noting deliveries at this many.

@@ -12,22 +12,48 @@ constexpr Duration kLongestWait = 5s;
 
 }  // namespace
 
-void Confirmations::add(LocalTime now, const FrameLabel& frame, Duration holds_for) {
+void Confirmations::add(LocalTime now, const FrameLabel& frame, Duration holds_for,
+                        LocalTime played_at) {
   if (sent_.size() == kMaxUnreadDeliveries) return;
   // A receiver that calls later is not sent this one.
   const LocalTime lost_at =
       heard_at_ ? now + std::min(holds_for + kTimeToAnswer, kLongestWait) : kLongAgo;
-  sent_.push_back({frame, now, lost_at});
+  sent_.push_back({frame, now, lost_at, played_at});
+  // A group need not answer.
+  if (heard_at_ == kNever) mark_answered(now);
+}
+
+void Confirmations::mark_answered(LocalTime until) {
+  auto sent = sent_.end();
+  while (sent != sent_.begin() && !std::prev(sent)->is_answered) --sent;
+  for (; sent != sent_.end() && sent->at <= until; ++sent) {
+    if (sent->lost_at == kLongAgo) continue;
+    sent->is_answered = true;
+    newest_answered_ = sent->frame.number;
+  }
+}
+
+void Confirmations::note_receiver(LocalTime now, std::optional<LocalTime> heard_at) {
+  if (heard_at) {
+    mark_answered(*heard_at);
+  } else if (heard_at_) {
+    for (Sent& sent : sent_) {
+      if (sent.played_at > now) sent = {sent.frame, sent.at, kLongAgo, kLongAgo};
+    }
+  }
+  heard_at_ = heard_at;
+}
+
+void Confirmations::stop_listening() {
+  if (heard_at_ && *heard_at_ != kNever) mark_answered(*heard_at_ + kTimeToAnswer);
 }
 
 void Confirmations::settle(LocalTime now, bool has_ended, std::vector<FrameFate>& fates) {
-  const LocalTime heard_at = heard_at_.value_or(kLongAgo);
+  if (has_ended) stop_listening();
   for (; !sent_.empty(); sent_.pop_front()) {
     const Sent& sent = sent_.front();
-    const bool is_answered =
-        heard_at >= sent.at || (has_ended && heard_at > sent.at - kTimeToAnswer);
-    if (!is_answered && !has_ended && now < sent.lost_at) return;
-    fates.push_back({sent.frame, is_answered && sent.lost_at != kLongAgo});
+    if (!has_ended && now < (sent.is_answered ? sent.played_at : sent.lost_at)) return;
+    fates.push_back({sent.frame, sent.is_answered && now >= sent.played_at});
   }
 }
 

@@ -1,6 +1,7 @@
 // An SRT or RIST output takes whatever it is given, even if its receiver has gone. So a frame
 // counts as delivered only once a receiver is heard from after it left, while repair could still
-// bring it.
+// bring it. An SRT receiver also throws away what it holds when the connection ends, so the frame
+// counts only once its time to be played has passed on a live connection.
 #pragma once
 
 #include <deque>
@@ -13,21 +14,31 @@ namespace lockstep {
 class Confirmations {
  public:
   /// `heard_at` is when a receiver last answered. Without it, none is there.
-  void note_receiver(std::optional<LocalTime> heard_at) { heard_at_ = heard_at; }
-  /// The frame has left, and is of use to a receiver for `holds_for`.
-  void add(LocalTime now, const FrameLabel& frame, Duration holds_for);
+  void note_receiver(LocalTime now, std::optional<LocalTime> heard_at);
+  /// The frame has left, and is of use to a receiver for `holds_for`. Until `played_at`, hanging up
+  /// would take it back.
+  void add(LocalTime now, const FrameLabel& frame, Duration holds_for, LocalTime played_at);
+  /// No answer is read from here on, so the last frames count as answered if a receiver still was.
+  void stop_listening();
   /// Moves the frames whose fate is known to `fates`, in order. Once the output `has_ended`, that
-  /// is all: its last frames count if a receiver was still answering.
+  /// is all.
   void settle(LocalTime now, bool has_ended, std::vector<FrameFate>& fates);
+  /// The newest frame that a receiver has answered for, though it may have yet to play it.
+  [[nodiscard]] std::optional<FrameNumber> newest_answered() const { return newest_answered_; }
 
  private:
   struct Sent {
     FrameLabel frame;
     LocalTime at;
     LocalTime lost_at;
+    LocalTime played_at;
+    bool is_answered = false;
   };
 
+  void mark_answered(LocalTime until);
+
   std::optional<LocalTime> heard_at_;
+  std::optional<FrameNumber> newest_answered_;
   std::deque<Sent> sent_;
 };
 

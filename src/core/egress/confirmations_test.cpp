@@ -12,9 +12,9 @@ class ConfirmationsTest : public testing::Test {
 
   void send(int frames, Receiver receiver) {
     for (; frames > 0; --frames, now_ += 100ms) {
-      if (receiver == Receiver::kAnswers) confirmations_.note_receiver(now_ - 10ms);
-      if (receiver == Receiver::kIsAbsent) confirmations_.note_receiver(std::nullopt);
-      confirmations_.add(now_, {.number = next_++}, 1s);
+      if (receiver == Receiver::kAnswers) confirmations_.note_receiver(now_, now_ - 10ms);
+      if (receiver == Receiver::kIsAbsent) confirmations_.note_receiver(now_, std::nullopt);
+      confirmations_.add(now_, {.number = next_++}, 1s, now_ + held_);
       confirmations_.settle(now_, false, fates_);
     }
   }
@@ -25,8 +25,11 @@ class ConfirmationsTest : public testing::Test {
     return std::ranges::count(fates_, true, &FrameFate::taken);
   }
 
- private:
+  /// How long the receiver holds a frame that a hang-up would take from it.
+  Duration held_{};
   Confirmations confirmations_;
+
+ private:
   std::vector<FrameFate> fates_;
   LocalTime now_{1h};
   FrameNumber next_ = 0;
@@ -50,6 +53,20 @@ TEST_F(ConfirmationsTest, AReceiverThatCallsLateHasOnlyWhatCameAfter) {
   send(50, Receiver::kIsAbsent);
   send(10, Receiver::kAnswers);
   EXPECT_EQ(taken(), 10);
+}
+
+TEST_F(ConfirmationsTest, WhatAReceiverStillHoldsWhenTheOutputEndsIsNotDelivered) {
+  held_ = 2s;
+  send(50, Receiver::kAnswers);
+  EXPECT_EQ(confirmations_.newest_answered(), 48U) << "so the edge is known to be healthy";
+  EXPECT_EQ(taken(), 31);
+}
+
+TEST_F(ConfirmationsTest, NorIsWhatItHoldsWhenTheConnectionBreaks) {
+  held_ = 2s;
+  send(50, Receiver::kAnswers);
+  send(50, Receiver::kIsAbsent);
+  EXPECT_EQ(taken(), 31);
 }
 
 }  // namespace

@@ -189,7 +189,8 @@ void OwnEntries::take_gaps() {
 void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
   open_outputs_ = std::ranges::count(outputs, false, &OutputDeliveries::is_closing);
   if (std::ranges::none_of(outputs, &OutputDeliveries::is_unwatched)) watched_at_ = now_;
-  for (const auto& [name, deliveries, is_unwatched, is_closing] : outputs) {
+  for (const auto& [name, deliveries, is_unwatched, is_closing, handed_over] : outputs) {
+    handed_over_ = std::max(handed_over_, handed_over);
     // Frames that are only on offer must not hide that the site's decoder gets none.
     const bool speaks_for_edge =
         !is_unwatched || open_outputs_ == 1 || now_ < watched_at_ + kWatchedFor;
@@ -262,12 +263,24 @@ void OwnEntries::settle() {
       edge_.add_played(now_, waiting->frame, clock_error_);
       untaken_since_.reset();
     } else {
-      untaken_since_ = untaken_since_.value_or(waiting->since);
       const size_t outputs = std::min(std::max<size_t>(waiting->outputs, 1), outputs_.size());
+      if (answers.drops < outputs && waiting->frame.number <= handed_over_) return await_receiver();
+      untaken_since_ = untaken_since_.value_or(waiting->since);
       if (answers.drops < outputs && now_ < waiting->since + kLongestWait) return;
       edge_.add_gap(now_, gap_of(waiting->frame, kNoOutputTookIt));
     }
     answers_.erase(answers_.begin(), answers_.upper_bound(waiting->frame.number));
+  }
+}
+
+// Health goes by the hand-over, and does not wait for a receiver to play what it holds.
+void OwnEntries::await_receiver() {
+  untaken_since_.reset();
+  for (const auto& item : waiting_) {
+    const auto* waiting = std::get_if<Waiting>(&item);
+    if (waiting == nullptr || waiting->frame.number <= handed_over_) continue;
+    untaken_since_ = waiting->since;
+    return;
   }
 }
 

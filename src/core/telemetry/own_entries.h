@@ -78,6 +78,7 @@ class OwnEntries {
   void tell_of_outputs(std::span<const OutputDeliveries> outputs);
   void tell(std::string_view kind, std::string_view output, UtcTime at);
   void settle();
+  void await_receiver();
   void note(const Event& event);
   [[nodiscard]] bool is_playing() const { return gaps_.has_played() && !gaps_.is_stalled(); }
   void name_timeline(Entry& entry) const;
@@ -105,6 +106,8 @@ class OwnEntries {
   std::deque<std::variant<Waiting, Entry>> waiting_;
   /// An output may have its say before playout has told of the frame.
   std::map<FrameNumber, Answers> answers_;
+  /// The newest frame that any receiver holds.
+  std::optional<FrameNumber> handed_over_;
   /// When playout released the first of the frames that no output has taken since.
   std::optional<LocalTime> untaken_since_;
 

@@ -473,6 +473,19 @@ TEST_F(OwnEntriesTest, AFrameIsPlayedOnlyIfAnOutputTookIt) {
   EXPECT_TRUE(entries(kPlayedEntry, "bad").empty());
 }
 
+TEST_F(OwnEntriesTest, AFrameThatAReceiverStillHoldsIsNotYetPlayedAndIsNoFault) {
+  outputs_ = {{.output = "srt", .is_closing = true}};
+  own_entries_.set_needs_output(true);
+  for (int frame = 0; frame < 500; ++frame) {
+    outputs_[0].handed_over = next_;
+    play(1);
+    EXPECT_FALSE(own_entries_.delivers_nothing());
+  }
+  play(60);
+  EXPECT_TRUE(own_entries_.delivers_nothing());
+  EXPECT_EQ(report().account.owed, 0s);
+}
+
 TEST_F(OwnEntriesTest, FramesThatNobodyWatchesDoNotHideADeadDecoder) {
   outputs_ = {{.output = "good", .is_unwatched = true}};
   play(100);
