@@ -143,15 +143,17 @@ TEST(Account, NumbersThatAnEdgeSkippedAreDatedWhereTheSourceHadInput) {
 }
 
 TEST(Account, AnEdgeThatNeverComesBackMissedAllThatWasPublishedWhileItRan) {
-  Record record;
-  record.add("main", "", entry_of(kOnAirEntry, 0s, 15s));
-  record.add("main", "", entry_of(kNoInputEntry, 15s, 20s));
-  record.add("main", "", entry_of(kOnAirEntry, 20s, 50s));
-  record.add("b", "oslo", entry_of(kPlayedEntry, 0s, 10s));
-  record.add("b", "oslo", entry_of(kStalledEntry, 10s, 40s, to_string(Cause::kCutOff)));
-  const Account account = record.report().account;
-  EXPECT_EQ(account.frames_missed, 1250U);
-  EXPECT_EQ(account.unrecorded, 10s);
+  for (const Cause cause : {Cause::kCutOff, Cause::kTooLate, Cause::kNotReceived}) {
+    Record record;
+    record.add("main", "", entry_of(kOnAirEntry, 0s, 15s));
+    record.add("main", "", entry_of(kNoInputEntry, 15s, 20s));
+    record.add("main", "", entry_of(kOnAirEntry, 20s, 50s));
+    record.add("b", "oslo", entry_of(kPlayedEntry, 0s, 10s));
+    record.add("b", "oslo", entry_of(kStalledEntry, 10s, 40s, to_string(cause)));
+    const Account account = record.report().account;
+    EXPECT_EQ(account.frames_missed, 1250U);
+    EXPECT_EQ(account.unrecorded, 10s);
+  }
 }
 
 TEST(Account, AnEdgeThatIsCutOffInAPauseDoesNotAccountForWhatFollowsIt) {

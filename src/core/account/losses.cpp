@@ -32,6 +32,25 @@ Spans first_of(const Spans& time, Duration length) {
   return time;
 }
 
+/// Whether frames may have been `made` in these stalls whose numbers the edge has not logged.
+bool may_be_unnumbered(Stalls stalls, const Spans& made, const Run* next, const Air& air) {
+  const auto has = [&](const auto& test) {
+    return std::ranges::any_of(stalls,
+                               [&](const Stall& one) { return !one.is_pause && test(one.run); });
+  };
+  // Without any source's record there is only the edge's word. One that hears the source gets a
+  // number for every frame, and learns late that the input has stopped.
+  const bool is_alone = air.published.empty();
+  if (next == nullptr)
+    return has([&](const Run& run) { return !is_alone || !run.has_cause(Cause::kNotReceived); });
+  const Spans sourceless =
+      is_alone ? time_of(stalls,
+                         [](const Stall& one) { return one.run.has_cause(Cause::kSourceSilent); })
+               : made - air.published;
+  return has([](const Run& run) { return is_unheard(run.cause); }) &&
+         (made & sourceless).total() > kLongestUsualPause;
+}
+
 /// What one unbroken stall cost. `numbers` are those that the edge skipped in it, and `next` is the
 /// run that it played afterwards, if any. A longer latency stalls an edge too, but the frames of
 /// that time are then `played` later.
@@ -60,16 +79,7 @@ Runs cost_of(Stalls stalls, const Runs& numbers, const Run* next, const Spans& p
   }
   const double spare = to_seconds(made.total()) - numbered;
   const double doubt = numbers.empty() ? frame / 2 : to_seconds(kDoubt + (made.total() / 100));
-  const Spans blind = time_of(stalls, [](const Stall& one) { return is_unheard(one.run.cause); });
-  // Without any source's record, only the edge can say that a source was away.
-  const Spans sourceless =
-      air.published.empty()
-          ? time_of(stalls,
-                    [](const Stall& one) { return one.run.has_cause(Cause::kSourceSilent); })
-          : made - air.published;
-  const bool may_lack_numbers =
-      has_new_source || (!(blind - pauses).empty() &&
-                         (next == nullptr || (made & sourceless).total() > kLongestUsualPause));
+  const bool may_lack_numbers = has_new_source || may_be_unnumbered(stalls, made, next, air);
   const bool has_too_many = has_new_source && !were_all_seen_lost && spare < -doubt;
   // A silence that has only just begun may be the end of the match.
   const Spans counted = next == nullptr ? made - pauses - air.unsettled : made - pauses;
