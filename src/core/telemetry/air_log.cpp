@@ -92,6 +92,11 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
   if (open_ && (!leads(status) || has_jumped(open_->dating, dating))) close(finished);
   if (open_ && now - last.at > kLongestBriefFreeze) skip_freeze(status, is_off_air, finished);
 
+  // A tick's frames may be of both kinds, and none of a slate is to pass for the match.
+  const bool is_slate = std::exchange(was_slate_, status.input->is_slate()) || was_slate_;
+  if (open_ && open_->kind == kOnAirEntry && has_frames && is_slate != (open_->subject == kSlate))
+    begin_next(finished);
+
   if (!open_) {
     if (has_frames)
       open_ = Entry{.kind = std::string(kOnAirEntry), .from = date, .to = date, .dating = dating};
@@ -108,6 +113,7 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
     extend(silence, date, finished);
   }
   if (has_frames) frames_at_ = date;
+  if (has_frames && open_->kind == kOnAirEntry) open_->subject = is_slate ? kSlate : "";
   if (open_) note_untold(is_off_air, finished);
 }
 
@@ -115,11 +121,17 @@ void AirLog::note_untold(bool is_off_air, std::vector<Entry>& finished) {
   open_->untold = open_->kind != kOffAirEntry && !is_off_air ? kEntryPeriod : 0s;
   // The power may go before the entry would end, and the last that is stored then says whether the
   // whole outage is owed.
-  if (told_that_it_goes_on_ != (open_->untold > 0s)) {
-    Entry next{.kind = open_->kind, .from = open_->to, .to = open_->to, .dating = open_->dating};
-    close(finished);
-    open_ = std::move(next);
-  }
+  if (told_that_it_goes_on_ != (open_->untold > 0s)) begin_next(finished);
+}
+
+void AirLog::begin_next(std::vector<Entry>& finished) {
+  Entry next{.kind = open_->kind,
+             .from = open_->to,
+             .to = open_->to,
+             .subject = open_->subject,
+             .dating = open_->dating};
+  close(finished);
+  open_ = std::move(next);
 }
 
 // A source that was frozen saw nothing, and leaves the same hole in its record as a dead one.

@@ -718,6 +718,21 @@ TEST_F(OwnEntriesTest, ASourceStoresAtOnceThatItsTimeOnAirIsToGoOn) {
   EXPECT_EQ(taken_.size(), stored);
 }
 
+TEST_F(OwnEntriesTest, ASourceSaysWhenWhatItPublishedWasASlate) {
+  status_.input = InputStatus{.legs = {{}}};
+  for (int tick = 0; tick < 300; ++tick) {
+    status_.input->legs[0].plays_slate = tick >= 80 && tick < 250;
+    status_.input->frames += 5;
+    pass(100ms);
+  }
+  FeedRecord feed;
+  for (const Entry& entry : entries(kOnAirEntry)) feed.add_from_source(entry);
+  const Accountant accountant(feed);
+  EXPECT_NEAR(to_seconds(accountant.air().slate.total()), 17, 0.25);
+  EXPECT_NEAR(to_seconds(accountant.air().slate.hull().from - kKickOff - kLatency), 8, 0.25);
+  EXPECT_NEAR(to_seconds(accountant.air().published.total()), 30, 0.25);
+}
+
 TEST_F(OwnEntriesTest, ASourceIsOnAirOnlyWhileFramesCome) {
   status_.input = InputStatus{};
   own_entries_.set_encoder_delay(1s);
