@@ -1,4 +1,4 @@
-# An early output is charged for the time just before it was added (open)
+# An early output is charged for the time just before it was added
 
 **Found** by an independent check, whose report follows. `tests/cases/account/added-early-output-charged.py` shows it.
 
@@ -13,3 +13,5 @@ An output that leaves early is charged, as unrecorded, for frames that were due 
 **How often.** 3 of 3, one of them a return. The last release has it too (2.42 s), so 96048f4 did not bring it in.
 
 No fix has been tried.
+
+**Mended.** An output opens at its first frame and closes at its last (`OwnEntriesTest.AnOutputIsOwedFromItsFirstFrameToItsLast`).

@@ -1,4 +1,4 @@
-# A date that is corrected while all hosts are down is billed as an outage (open)
+# A date that is corrected while all hosts are down is billed as an outage
 
 **Found** by an independent check, whose report follows. `tests/cases/account/corrected-date-billed-as-outage.py` shows it.
 
@@ -27,3 +27,7 @@ The encoder's stamps were weighed as a witness. An encoder that restarts in the 
 
 That cost was a worse bug: [paused-source-hides-outage](paused-source-hides-outage.md). A source cannot tell a date that has gained from an oscillator that has lost, so the
 fix hid real outages of a set whose dates were all right. It is undone, with its two tests. The case fails again, with `reboot` and without.
+
+## Mended by a column of its own
+
+The time between two timelines is `down_by_dates_seconds`, and is never added to `unrecorded_seconds`. That hides no outage and bills no step of the date as measured time.

@@ -20,3 +20,5 @@ that could bill a lossy path which repairs its losses. For RIST, `parse_report` 
 
 **Mended for RIST**, by echoes as large as the feed's packets ([rist.md](../rist.md#does-the-feed-arrive)). The report has 404 of the 452 frames that the decoder
 lacks as missed, and 408 of 447 with `rist`. The rest left within a buffer and 0.6 s of the next proof. `srt` is still open.
+
+**For SRT the column is named for what is known.** An output's row has `played_means`, which is `sent in time`. Its requests for repair are not yet beside it.

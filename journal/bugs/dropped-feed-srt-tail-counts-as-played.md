@@ -1,4 +1,4 @@
-# A feed's removal bills an SRT decoder's lost tail as played (open)
+# A feed's removal bills an SRT decoder's lost tail as played
 
 **Found** by an independent check, whose report follows. `tests/cases/account/dropped-feed-srt-tail-counts-as-played.py` shows it.
 
@@ -13,3 +13,5 @@ When a reload takes a whole feed away from an edge, its SRT decoders still lose 
 **How often.** 3 of 3. The last release has it too: 528e1a1 did not bring it in, but misses this way of taking an output away.
 
 No fix has been tried.
+
+**The count is mended**, as in [srt-tail-counts-as-played](srt-tail-counts-as-played.md): the tail is unrecorded. The decoder still loses it, as at a stop.

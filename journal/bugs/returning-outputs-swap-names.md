@@ -1,4 +1,4 @@
-# Outputs that are taken away and put back can swap names (open)
+# Outputs that are taken away and put back can swap names
 
 **Found** by an independent check, whose report follows. `tests/cases/account/returning-outputs-swap-names.py` shows it.
 
@@ -13,3 +13,5 @@ Two outputs that differ only in their options still swap names if one reload tak
 **How often.** 2 of 2. The last release has it too: 528e1a1 did not bring it in, but added the promise.
 
 No fix has been tried.
+
+**Mended.** An output takes the name of the likest one that any reload took away. A restart in between still forgets the names of absent outputs.

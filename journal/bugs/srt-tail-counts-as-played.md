@@ -1,4 +1,4 @@
-# The tail that an SRT decoder throws away counts as played (open at a stop)
+# The tail that an SRT decoder throws away counts as played
 
 **Found** by an independent check, whose report follows. `tests/cases/account/srt-tail-counts-as-played.py` shows it.
 
@@ -22,3 +22,5 @@ journal/bugs/srt-output-reload-loses-tail.md admits the loss at a stop, but not 
 
 **Open, for a stop** (`restart`). Two ways were weighed, and neither was built. Waiting keeps all the edge's outputs dark for one SRT latency more, and a stop allows them 2 s to close.
 Counting a frame only once its receiver has played it would be right for a kill too. But it delays every entry by that latency, and `/health` fails when no frame is taken for 1 s.
+
+**Mended for a stop too.** A frame counts only once its receiver's time to play it has passed on a live connection, and `/health` goes by the hand-over. The tail at a stop is unrecorded.
