@@ -93,6 +93,8 @@ async function worksAtAnEdgeToo(page) {
   await waitForText(page, "#banner.idle", "This edge has no right to this feed now");
   await page.goto(`${url}?feed=nonesuch`);
   await waitForText(page, "#subhead", "no feed named nonesuch");
+  await waitForText(page, "#headline", "No such feed");
+  await waitForText(page, "#subhead a", "Show its feeds");
   // This edge names the source among its others, and so leads to the source's wall.
   await page.goto(`http://${host}:7181/`);
   await page.click('#sites a.tile.idle[title="lima, cup: no right"]');

@@ -67,7 +67,7 @@ function ofMatch(fresh) {
 }
 
 function banner() {
-  if (refusal) return ["warning", refusal[0].toUpperCase() + refusal.slice(1), ""];
+  if (refusal) return ["warning", "No such feed", refusal];
   if (failure) {
     const silence = answeredAt ? ` for ${Math.round((Date.now() - answeredAt) / 1000)} s` : "";
     return ["error", `No answer from ${status?.node ?? "the node"}${silence}`, failure];
@@ -81,7 +81,8 @@ function drawBanner() {
   const [level, headline, subhead] = banner();
   byId("banner").className = level;
   show(byId("headline"), new Text(headline));
-  show(byId("subhead"), refusal ? Object.assign(element("a", "Show its feeds"), { href: location.pathname }) : new Text(subhead));
+  show(byId("subhead"), new Text(subhead),
+    refusal && [new Text(". "), Object.assign(element("a", "Show its feeds"), { href: location.pathname })]);
   document.title = `${headline} · Lockstep`;
   document.body.classList.toggle("stale", failure !== null);
 }
