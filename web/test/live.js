@@ -120,7 +120,7 @@ async function showsAFreezeAndKeepsStill(page) {
   rome.kill("SIGCONT");
 
   await page.mouse.move(0, 0);
-  await waitForText(page, "#timeline", /rome stopped answering for/);
+  await waitForText(page, "#timeline", /rome missed \d{2,} frames/);
   await page.focus('#tree [data-node="rome"]');
   await page.keyboard.press("Enter");
   await waitForText(page, "#detail-timeline", /rome missed \d{2,} frames/);

@@ -597,7 +597,7 @@ TEST_F(AsRunTest, ARecordAloneGivesAMatchAsItWasLastExtended) {
   EXPECT_THAT(printed_,
               HasSubstr(",final,unchecked,93.333,28.000,0.000,2.000,0.000,0.000,0.000\n"));
   EXPECT_THAT([&] { report_of("other"); },
-              testing::ThrowsMessage<std::runtime_error>(HasSubstr("they have semi")));
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("it has semi")));
   NodeEntry forged = claim(kMatchEntry, 0s, "semi");
   forged.entry.to = forged.entry.issued = kStart + 19s;
   std::ofstream(root_ / "one/2027-01-01.v1.jsonl") << as_run_line(forged) << '\n';

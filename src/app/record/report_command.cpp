@@ -174,7 +174,7 @@ std::optional<Rights::Match> match_option(const ReportOptions& options,
   if (unproven) matches.merge(recorded_matches(paths));
   if (!matches.contains(options.match)) {
     throw std::runtime_error(fmt::format(
-        "the stored plan and the record have no match named {}; they have {}", options.match,
+        "the record, with its stored plan, has no match named {}; it has {}", options.match,
         matches.empty() ? "none" : fmt::to_string(fmt::join(std::views::keys(matches), ", "))));
   }
   const Rights::Match& match = matches.at(options.match);
