@@ -92,10 +92,7 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
   if (open_ && (!leads(status) || has_jumped(open_->dating, dating))) close(finished);
   if (open_ && now - last.at > kLongestBriefFreeze) skip_freeze(status, is_off_air, finished);
 
-  // A tick's frames may be of both kinds, and none of a slate is to pass for the match.
-  const bool is_slate = std::exchange(was_slate_, status.input->is_slate()) || was_slate_;
-  if (open_ && open_->kind == kOnAirEntry && has_frames && is_slate != (open_->subject == kSlate))
-    begin_next(finished);
+  if (has_frames) note_slate(status.input->is_slate(), finished);
 
   if (!open_) {
     if (has_frames)
@@ -113,11 +110,19 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
     extend(silence, date, finished);
   }
   if (has_frames) frames_at_ = date;
-  if (has_frames && open_->kind == kOnAirEntry) open_->subject = is_slate ? kSlate : "";
   if (open_) note_untold(is_off_air, finished);
 }
 
+// A tick's frames may be of both kinds, and none of a slate is to pass for the match.
+void AirLog::note_slate(bool is_slate, std::vector<Entry>& finished) {
+  const bool was_slate = std::exchange(was_slate_, is_slate);
+  const std::string_view subject = is_slate || was_slate ? kSlate : "";
+  if (subject != subject_ && open_ && open_->kind == kOnAirEntry) begin_next(finished);
+  subject_ = subject;
+}
+
 void AirLog::note_untold(bool is_off_air, std::vector<Entry>& finished) {
+  open_->subject = open_->kind == kOnAirEntry ? subject_ : "";
   open_->untold = open_->kind != kOffAirEntry && !is_off_air ? kEntryPeriod : 0s;
   // The power may go before the entry would end, and the last that is stored then says whether the
   // whole outage is owed.

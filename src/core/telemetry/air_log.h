@@ -36,6 +36,7 @@ class AirLog {
                      std::vector<Entry>& finished) const;
   void note_rest(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void note_untold(bool is_off_air, std::vector<Entry>& finished);
+  void note_slate(bool is_slate, std::vector<Entry>& finished);
   void begin_next(std::vector<Entry>& finished);
   void skip_freeze(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void extend(std::string_view kind, UtcTime to, std::vector<Entry>& finished);
@@ -52,6 +53,8 @@ class AirLog {
   decltype(NodeStatus::led_until) led_until_;
   bool has_led_ = false;
   bool was_slate_ = false;
+  /// Of the entries of time on air.
+  std::string_view subject_;
   /// The last entry that was finished lets the feed be owed after it.
   bool told_that_it_goes_on_ = false;
   std::optional<UtcTime> unled_since_;
