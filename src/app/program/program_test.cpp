@@ -129,8 +129,9 @@ TEST_F(ProgramTest, AnEdgeWhoseOnlyOutputFailsIsUnhealthyAndIsCreditedNothing) {
   }));
   edge.signal(SIGTERM);
   EXPECT_EQ(edge.exit_code(), 0);
-  EXPECT_TRUE(succeeds(fmt::format("'{}/lockstep' report '{}' | grep '^edge,0,.*,cup,sealed$'",
-                                   LOCKSTEP_BINARY_DIR, file.string())));
+  EXPECT_TRUE(
+      succeeds(fmt::format("'{}/lockstep' report '{}' | grep '^edge,0,.*,cup,sealed,0.000,'",
+                           LOCKSTEP_BINARY_DIR, file.string())));
 }
 
 TEST_F(ProgramTest, PlaysReloadsAndStops) {
