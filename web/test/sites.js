@@ -40,7 +40,7 @@ async function showsSitesHostsAndLines(page) {
   assert.match(await page.textContent(".figure.idle"), /Within \d+ ms if paths are evenno trusted clock is in force/);
   assert.equal(await countInSight(page, "#sites .host"), 120);
   assert.equal(await countInSight(page, "#sites .bar"), 240);
-  assert.equal(await countInSight(page, "#tree [data-node]"), 128);
+  assert.equal(await countInSight(page, "#tree [data-node]"), 129, "every node, and the source's input");
   assert.equal(await page.textContent(`${row("as-edge-2")}.error small`), "dark");
   assert.equal(await page.textContent(`${row("as-edge-2")} td:nth-child(3)`), "2×", "times dark");
   assert.equal(await page.textContent(`${row("af-edge-3")}.warning small`), "1 of 2 hosts");
@@ -60,7 +60,9 @@ async function tellsOutagesApart(page) {
   const silences = lines.filter((line) => line.includes("stopped answering"));
   assert.equal(silences.length, 2, lines.join("\n"));
   assert.match(silences[0], /as-edge-2 stopped answering for \d\.\d s so far/);
-  assert.match(silences[1], /as-edge-2 \([23]\.\d s\)/, "its own length, among nodes that are still silent");
+  assert.match(silences[1], /^[^(]*as-twin-2 \(10\.\d s\)/, "its twin comes first, with its own length");
+  assert.doesNotMatch(silences[1], /as-edge-2/);
+  assert.equal(lines.filter((line) => line.includes("this host woke too late")).length, 1, "its first freeze is one line");
   assert.ok(!lines.some((line) => line.includes("sa-edge-1:")), "Find leaves out other sites");
   await page.fill("#find", "");
 }
