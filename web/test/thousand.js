@@ -12,7 +12,7 @@ const url = await simulate(build, "thousand", 3,
 await withWall(url, async (page) => {
   await page.screenshot({ path: `${build}/wall-thousand.png` });
   await waitForText(page, "#headline", "1 of 950 edges is not playing");
-  assert.equal(await countInSight(page, "#tree [data-node]"), 1000);
+  assert.equal(await countInSight(page, "#tree [data-node]"), 1001, "every node, and the source's input");
   assert.equal(await page.getAttribute("#tree .tile.error", "data-node"), "eu-edge-123");
   assert.match(await page.textContent("#watch-list tr[data-node]"), /^eu-edge-123.*silent/);
 
