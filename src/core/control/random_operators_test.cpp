@@ -225,9 +225,11 @@ class World : public MemberSet {
 class RandomOperators : public testing::TestWithParam<int> {
  protected:
   static void play(bool has_old_keepers) {
-    const auto seed =
-        GetParam() +
-        (GTEST_FLAG_GET(shuffle) ? 100 * testing::UnitTest::GetInstance()->random_seed() : 0);
+    const int more = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
+    play_seed(GetParam() + (100 * more), has_old_keepers);
+  }
+
+  static void play_seed(int seed, bool has_old_keepers) {
     SCOPED_TRACE(seed);
     World world(seed, has_old_keepers);
     for (int round = 0; round < 5 && !HasFailure(); ++round) {
@@ -245,6 +247,12 @@ class RandomOperators : public testing::TestWithParam<int> {
 
 TEST_P(RandomOperators, EveryDoneHoldsInOrder) { play(false); }
 TEST_P(RandomOperators, AForkByAKeepersOldDiskEndsAndNamesWhatItLost) { play(true); }
+
+// An open bug: tests/cases/open.txt runs this as an expected failure.
+using RandomOperatorsWithNoPlan = RandomOperators;
+TEST_F(RandomOperatorsWithNoPlan, DISABLED_LoseNoDoneToASourceWithAnEmptyDiskInASplit) {
+  for (const int seed : {4403, 5101}) play_seed(seed, false);
+}
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomOperators, testing::Range(0, 8));
 
