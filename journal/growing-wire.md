@@ -59,4 +59,4 @@ The new fuzz target found a fault of mine at once, which 1,900 tests had passed:
 was never told that its roster of clock peers had become empty.
 
 Other sizes give simulated packets other fates. One world that had kept its RTP numbers apart, `takeover` 5300024 on real lines, now showed the
-open bug that its twin on plain lines already had.
+open bug that its twin on plain lines already had. Later changes reshuffled it again and it passes, but the cause is not mended.

@@ -59,6 +59,10 @@ On real processes, `concurrent-commands-form-one-log` gave 171 commands through 
 Of 256 further worlds of random operators, 254 kept every `Done`. Seeds 4403 and 5101 each lost a `Done` in a set with no plan, after the source that has no `join` was given an empty disk in a split.
 That looks like the limit above, but was not traced further. A list of the servers, signed when they are admitted, would close it.
 
+An independent check found that the test of 1,000 hosts had been given another layout and a limit of 8 s. With the released layouts and limit it takes 3.8 s through two
+relays and 10.6 s through 49, which is now an expected failure. By reading, each relay fetches the whole entry of 1.1 MB, and a server sends long letters at 45 Mbps in all.
+The check also found that the random operators no longer revoke, ban, go off air, change the plan, grant timed rights or have a fast date. Those are still to be put back.
+
 ## Left
 - Each server works out all views on the feed's thread, several times for each entry, and writes its whole log again. At 10,000 sites that should move to a helper.
 - A node's file lists every feed of the plan unless it has `takes`, and a header names one feed of the source that seated the keepers.

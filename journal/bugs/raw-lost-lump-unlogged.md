@@ -7,3 +7,5 @@
 **Not tried.** The cut could wait for the next tables, as a picture does. Blaming the step afterwards was rejected by reading, since any small loss just after the sound falls quiet would log a false gap.
 
 **A limit.** Two worlds give the source the same bytes at the same times, so [docs/limits.md](../../docs/limits.md#what-an-input-cannot-show) states it, and the script is gone.
+
+**Open again.** An independent check found the argument unsound for this script, since a table's counter shows the loss.

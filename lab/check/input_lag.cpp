@@ -10,6 +10,8 @@ constexpr NodeIndex kSource = 0;
 constexpr NodeIndex kStandby = 1;
 /// What a frame needs of the latency to reach the farthest edges. The rest is slack.
 constexpr Duration kWayToEdges = 400ms;
+/// The manual promises one line of time to inputs that are no further apart, at any latency.
+constexpr Duration kLevelWithin = 200ms;
 /// The manual promises that edges make up for a lag by playing 4% faster.
 constexpr double kFastestCatchingUp = 0.045;
 
@@ -99,7 +101,7 @@ std::vector<Duration> capture_leads_with_lag(const Record& record, const NodeRec
 
 bool is_from_parted_sources(const Record& record, size_t slot) {
   if (most_lag(record, slot) + record.world->scenario().source.input.longest_delay() <=
-      record.latency() - kWayToEdges)
+      std::max<Duration>(record.latency() - kWayToEdges, kLevelWithin))
     return false;
   std::set<std::uint64_t> epochs;
   for (const NodeRecord& node : record.nodes) {

@@ -45,11 +45,11 @@ TEST(Numbers, AreNotSharedWhenASourceDiesInASplitJustAfterItsCountMoved) {
   expect_no_shared_number("splits", 5100108, Lines::kPlain);
 }
 
-// An open bug: tests/cases/open.txt runs these two as expected failures.
-TEST(Numbers, DISABLED_AreNotSharedWhenASourceGoesBackToMendTheOthersLoss) {
+TEST(Numbers, AreNotSharedWhenASourceGoesBackToMendTheOthersLoss) {
   expect_no_shared_number("takeover", 5300024, Lines::kReal);
 }
 
+// An open bug, which this world shows only now and then. tests/cases/open.txt runs it.
 TEST(Numbers, DISABLED_AreNotSharedWhenTheLeadPassesBackAndForthAfterASplit) {
   expect_no_shared_number("takeover", 5300024, Lines::kPlain);
 }

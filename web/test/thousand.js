@@ -13,7 +13,10 @@ await withWall(url, async (page) => {
   await page.screenshot({ path: `${build}/wall-thousand.png` });
   await waitForText(page, "#headline", "1 of 950 edges is not playing");
   assert.equal(await countInSight(page, "#tree [data-node]"), 1001, "every node, and the source's input");
-  assert.equal(await page.getAttribute("#tree .tile.error", "data-node"), "eu-edge-123");
+  // An edge that has missed a frame as the feed began is red too, and the wall must then say so.
+  const text = await page.textContent("body");
+  const red = await page.locator("#tree .tile.error").evaluateAll((tiles) => tiles.map((tile) => tile.dataset.node));
+  assert.deepEqual(red.filter((name) => name === "eu-edge-123" || !text.includes(`${name} has just missed`)), ["eu-edge-123"]);
   assert.match(await page.textContent("#watch-list tr[data-node]"), /^eu-edge-123.*silent/);
 
   await page.fill("#find", "sa-edge-109");

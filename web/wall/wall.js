@@ -97,7 +97,9 @@ function legend(shade) {
 /** Where edges are only tiles, the figures of those that matter most. */
 function drawWatchList(edges, view) {
   const reading = view.shade ?? readings.spare;
-  const troubled = view.shade ? [] : edges.filter((edge) => levelOf(edge) === "error");
+  // An edge that is dark matters more than one that has missed frames and plays on.
+  const troubled = view.shade ? [] : edges.filter((edge) => levelOf(edge) === "error")
+    .toSorted((a, b) => Number(a.state === "live") - Number(b.state === "live"));
   const listed = [...new Set([...troubled, ...ranked(reading, edges), ...edges])].filter(matches).slice(0, WATCHED_EDGES);
   const halves = [listed.slice(0, WATCHED_EDGES / 2), listed.slice(WATCHED_EDGES / 2)];
   byId("watch-title").textContent = `Worst edges by ${reading.label.toLowerCase()}`;

@@ -171,6 +171,35 @@ TEST_F(ControlTest, RevocationSurvivesARestartWithOrWithoutTheDisk) {
   EXPECT_TRUE(south.links.is_revoked(rome.links.credentials().certificate));
 }
 
+TEST_F(ControlTest, ANoticeBringsNothingButWhatTheAdmittingKeySaysOfThisNode) {
+  ControlRecord forged = revocation_of("oslo");
+  forged.version += 1s;
+  const ControlRecord of_operator =
+      seal_part(bytes_of("hers"), oslo.links.credentials().certificate, seed_of("oslo"),
+                test_credentials("@alice", Role::kEdge), kTestDate)
+          .at(0);
+  const Control::Stored before = oslo.disk;
+  for (const ControlRecord& record : {forged, revocation_of("north"), of_operator})
+    oslo.control.handle_notice(network.now, encode(record));
+  oslo.control.handle_notice(network.now, Bytes(40, 0xff));
+  network.run_for(1s);
+  EXPECT_EQ(oslo.disk, before);
+  EXPECT_TRUE(oslo.control.revocations()->empty());
+  EXPECT_FALSE(oslo.control.own_part());
+}
+
+TEST_F(ControlTest, AFullSetAndAnotherComeToHoldEachOthersRevocationsWithinHalfAMinute) {
+  for (Member& member : members) member.is_disk_full = true;
+  cut_off = {north.address};
+  for (size_t number = 0; number < RevocationSet::kCapacity; ++number)
+    source.control.issue(network.now, revocation_of(std::to_string(number)));
+  north.control.issue(network.now, revocation_of("thief"));
+  cut_off.clear();
+  network.run_for(30s);
+  EXPECT_EQ(*north.control.revocations(), *source.control.revocations());
+  EXPECT_TRUE(oslo.links.is_revoked(test_credentials("thief", Role::kEdge).certificate));
+}
+
 TEST_F(ControlTest, TwoFullSetsComeToHoldEachOthersRevocations) {
   // Writing the whole list after each one would take most of the time.
   for (Member& member : members) member.is_disk_full = true;

@@ -254,7 +254,7 @@ TEST_F(RandomOperatorsWithNoPlan, DISABLED_LoseNoDoneToASourceWithAnEmptyDiskInA
   for (const int seed : {4403, 5101}) play_seed(seed, false);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomOperators, testing::Range(0, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomOperators, testing::Range(0, 20));
 
 }  // namespace
 }  // namespace lockstep::test

@@ -98,42 +98,96 @@ TEST_P(OneKeeperDead, AGrantIsInForceAtEveryNodeWithinFiveSeconds) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OneKeeperDead, testing::Range(0, 6));
 
-TEST(LogAtScale, EachOfAThousandHostsHasItsPartAndARevocationWithinSeconds) {
+/// How long it takes until `holds` is true of every member, up to a minute.
+Duration time_until(MemberSet& set, const auto& holds) {
+  const LocalTime began = set.network.now;
+  while (!std::ranges::all_of(set.members, holds) && set.network.now < began + 60s)
+    set.network.run_for(100ms);
+  testing::Test::RecordProperty("ms", static_cast<int>(to_ms(set.network.now - began)));
+  return set.network.now - began;
+}
+
+/// The parameter is the number of relays.
+class PlanAtScale : public testing::TestWithParam<size_t> {};
+
+TEST_P(PlanAtScale, EachOfAThousandHostsHasItsPartWithinSeconds) {
+  const size_t relays = GetParam();
   MemberSet set;
   set.network.one_way = 100ms;
   set.network.loss = 0.05;
   Member& source = set.add("source", Role::kSource);
-  for (size_t number = 0; number < 14; ++number)
-    set.add(fmt::format("relay-{}", number), Role::kRelay);
-  Change plan{.edits = edits_for_table({}, facts_of(Rights::open_to_all()), {kTestDate})};
-  for (size_t number = 0; number < 1000; ++number) {
-    Member& edge = set.add(site(number), Role::kEdge);
-    edge.dialling = {set.members[1 + (number % 14)].address,
-                     set.members[1 + ((number + 1) % 14)].address};
-    const auto pages = seal_part(Bytes(900), edge.links.credentials().certificate,
-                                 seed_of(edge.name()), test_authority(), kTestDate);
-    std::ranges::move(edits_for_part(edge.name(), pages), std::back_inserter(plan.edits));
+  for (size_t number = 1; number < 1000; ++number) {
+    const bool is_relay = number <= relays;
+    Member& host = set.add(site(number), is_relay ? Role::kRelay : Role::kEdge);
+    host.dialling.clear();
+    if (is_relay) host.dialling = {source.address};
+    for (size_t other = 1; other <= std::min<size_t>(6, is_relay ? number - 1 : relays); ++other) {
+      host.dialling.push_back(
+          set.members[is_relay ? number - other : 1 + ((number + other) % relays)].address);
+    }
   }
-  set.network.run_for(4s);
+  Change plan{.edits = edits_for_table({}, facts_of(Rights::open_to_all()), {kTestDate})};
+  for (const Member& host : set.members) {
+    const auto pages = seal_part(Bytes(900), host.links.credentials().certificate,
+                                 seed_of(host.name()), test_authority(), kTestDate);
+    std::ranges::move(edits_for_part(host.name(), pages), std::back_inserter(plan.edits));
+  }
+  set.network.run_for(5s);
   set.run(source, editing([](Rights&) {}));
-  const auto time_until = [&](const char* name, const auto& holds) {
-    const LocalTime began = set.network.now;
-    while (!std::ranges::all_of(set.members, holds) && set.network.now < began + 20s)
-      set.network.run_for(100ms);
-    RecordProperty(name, static_cast<int>(to_ms(set.network.now - began)));
-    return set.network.now - began;
+  Command::give(set.network.now, set.members[1].control, [&](const FactMap&) { return plan; });
+  EXPECT_LE(time_until(set, [](const Member& one) { return one.control.own_part().has_value(); }),
+            5s);
+}
+
+INSTANTIATE_TEST_SUITE_P(FewRelays, PlanAtScale, testing::Values(2));
+// An open bug: tests/cases/open.txt runs this as an expected failure.
+INSTANTIATE_TEST_SUITE_P(DISABLED_ManyRelays, PlanAtScale, testing::Values(49));
+
+TEST(LogAtScale, ALargeTableReachesAThousandEdgesBelowTwoRelaysWithinSeconds) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "sanitizers make it take many minutes, and change no outcome";
+#endif
+  MemberSet set;
+  set.network.one_way = 50ms;
+  set.network.loss = 0.03;
+  Member& source = set.add("source", Role::kSource);
+  const std::vector relays{set.add("north", Role::kRelay).address,
+                           set.add("south", Role::kRelay).address};
+  set.members.back().dialling = {source.address};
+  for (size_t number = 0; number < 1000; ++number)
+    set.add(site(number), Role::kEdge).dialling = relays;
+  set.network.run_for(5s);
+  set.run(source, editing([](Rights&) {}));
+  Command::give(set.network.now, source.control, editing([](Rights& table) {
+                  for (size_t number = 0; number < 1000; ++number) {
+                    for (size_t feed = 0; feed < 5; ++feed)
+                      table.grant(fmt::format("feed-{}", (number + feed) % 64), site(number), {});
+                  }
+                }));
+  const auto has_it = [](const Member& one) {
+    const bool is_edge = one.control.log() == nullptr;
+    const size_t number = is_edge ? std::stoul(one.name().substr(5)) : 0;
+    return one.allows(site(number), fmt::format("feed-{}", number % 64)) &&
+           !one.allows(site(number), "cup");
   };
-  Command::give(set.network.now, source.control, [&](const FactMap&) { return plan; });
-  EXPECT_LT(time_until("plan_ms",
-                       [](const Member& one) {
-                         return one.control.log() != nullptr || one.control.own_part();
-                       }),
-            8s);
+  EXPECT_LE(time_until(set, has_it), 5s);
+}
+
+TEST(LogAtScale, ARevocationReachesAThousandNodesWithinSecondsOverBadPaths) {
+  MemberSet set;
+  set.network.one_way = 190ms;
+  set.network.loss = 0.1;
+  Member& source = set.add("source", Role::kSource);
+  for (size_t number = 1; number < 1000; ++number) {
+    const bool is_relay = number <= 20;
+    Member& host = set.add(site(number), is_relay ? Role::kRelay : Role::kEdge);
+    host.dialling = {set.members[is_relay ? (number - 1) / 4 : 1 + (number % 20)].address};
+  }
+  set.network.run_for(2s);
   source.control.issue(set.network.now,
                        ControlRecord::revocation(test_authority(), "thief", kTestDate));
-  EXPECT_LT(time_until("revocation_ms",
-                       [](const Member& one) { return !one.control.revocations()->empty(); }),
-            4s);
+  const Certificate thief = test_credentials("thief", Role::kEdge).certificate;
+  EXPECT_LE(time_until(set, [&](const Member& one) { return one.links.is_revoked(thief); }), 4s);
 }
 
 }  // namespace
