@@ -232,7 +232,8 @@ const Ledger::Entry* Placement::find_twin(const Ledger::Entry& entry) const {
 
 bool Placement::contradicts(const PictureSample& sample) const {
   const Ledger::Entries& own = input_.entries();
-  for (auto at = own.rbegin(); at != own.rend() && !at->is_seam; ++at) {
+  // The oldest entry need not be a seam, once the ledger has let go of what came before it.
+  for (auto at = own.rbegin(); own.rend() - at > 1 && !at->is_seam; ++at) {
     const Ledger::Entry& before = at[1];
     if (!at->id.stamp || !before.id.stamp) continue;
     const StreamTime past = stamps_apart(sample.stamp, low_stamp(*at->id.stamp));
