@@ -144,9 +144,6 @@ INSTANTIATE_TEST_SUITE_P(FewRelays, PlanAtScale, testing::Values(2));
 INSTANTIATE_TEST_SUITE_P(DISABLED_ManyRelays, PlanAtScale, testing::Values(49));
 
 TEST(LogAtScale, ALargeTableReachesAThousandEdgesBelowTwoRelaysWithinSeconds) {
-#ifdef __SANITIZE_ADDRESS__
-  GTEST_SKIP() << "sanitizers make it take many minutes, and change no outcome";
-#endif
   MemberSet set;
   set.network.one_way = 50ms;
   set.network.loss = 0.03;
