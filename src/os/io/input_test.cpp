@@ -55,8 +55,14 @@ TEST(UdpInput, HandsOverNothingThatArrivedAfterTheTimeThatItGives) {
     const Bytes stream = joined(small_frames(5));
     while (!stop.stop_requested()) socket.send(address, stream);
   });
+  // Under a sanitizer the sender outruns the reading, and each turn takes a whole full backlog.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  constexpr int kTurns = 5;
+#else
+  constexpr int kTurns = 1000;
+#endif
   EXPECT_TRUE(eventually([&] {
-    for (int turn = 0; turn < 1000; ++turn) input.drain(sink);
+    for (int turn = 0; turn < kTurns; ++turn) input.drain(sink);
     return sink.received > 200'000;
   }));
 }
