@@ -54,3 +54,16 @@ In seeds 1 to 30, 13 worlds had late frames before and 12 after. The four that w
 - `splits --any-options` 1 to 80: 17 keep every promise, 5 repeat pictures and 22 have early frames, nearly all of those with legs. In 22, pictures that recur and bear no stamps are paired
   2.2 s off, so the ledger takes a lagging input for a level one. In 9 and 52, a looped clip through two muxers is told apart from itself, and the edge does not place a run while the feed loops.
   In 12 and 31 the input's own times stay early after a leg is held up.
+
+## After all three redesigns
+
+Worlds 8100001 to 8100200, simulated, as released and at ba643805. Messages have other sizes, so each world's packets meet other fates.
+
+| kind | kept every promise, of 200 | missed per million |
+| --- | --- | --- |
+| `mixed` | 191, then 188 | 185, then 138 |
+| `splits` | 193, then 194 | 575, then 112 |
+| `splits` with lagging inputs | 47, then 65 | 18,350, then 14,447 |
+
+In the last kind, skew during the split went from 108 worlds to 64, and stray bytes as a frame from 3 to none. A shared RTP number went from 3 to 7, and a segment
+with two numbers from 8 to 10. The `takeover` worlds were not run again.
