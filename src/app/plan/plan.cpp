@@ -102,7 +102,10 @@ class PlanReader {
     read_hosts();
     read_feeds();
     priority_ = top_.find("priority", R"(["match-a", "match-b"])");
-    if (priority_) read_names(*priority_, "feed", plan_.feeds);
+    if (priority_) order_ = read_names(*priority_, "feed", plan_.feeds);
+    for (const std::string& feed : plan_.feeds) {
+      if (!contains(order_, feed)) order_.push_back(feed);
+    }
     if (const auto setting = top_.find("groups", R"({ nordic = ["oslo", "bergen"] })")) {
       plan_.groups = read_groups(*setting, plan_);
     }
@@ -386,6 +389,19 @@ class PlanReader {
     }
   }
 
+  /// A host's file lists the set's own feed and then the others by name, so any other order has to
+  /// be spelled out.
+  void add_order(const PlannedHost& host, Draft& draft) const {
+    std::vector<std::string> order = order_;
+    if (host.role != Role::kRelay)
+      std::erase_if(order, [&](const std::string& feed) { return !contains(host.feeds, feed); });
+    const auto as_listed = [&](std::string_view feed) {
+      return std::pair(feed != plan_.name, feed);
+    };
+    if (priority_ || !std::ranges::is_sorted(order, {}, as_listed))
+      draft.set({"priority"}, to_array(order), priority_ ? line_of(*priority_) : 0);
+  }
+
   void write_file(size_t index) {
     PlannedHost& host = plan_.hosts[index];
     const HostTables& tables = tables_[index];
@@ -398,7 +414,7 @@ class PlanReader {
     if (host.role != Role::kEdge) {
       draft.set({"listen"}, toml::value(fmt::format(":{}", host.addresses.front().port)), line);
     }
-    if (priority_) draft.set({"priority"}, priority_->node());
+    add_order(host, draft);
     add_feeds(host, draft);
     if (tables.shared) add_table(host, *tables.shared, false, draft);
     add_table(host, tables.own, true, draft);
@@ -433,6 +449,8 @@ class PlanReader {
   std::map<HostPort, std::string> servers_;
   std::optional<Setting> latency_;
   std::optional<Setting> priority_;
+  /// Every feed, in the order in which they get a short line.
+  std::vector<std::string> order_;
   /// False if a feed's list of sources has a mistake, which may be why a source seems idle.
   bool sources_are_known_ = true;
 };

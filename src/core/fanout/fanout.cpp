@@ -58,7 +58,8 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
               .narrowest_kbps = static_cast<std::uint32_t>(std::min<double>(
                   supply_.narrowest_kbps, uplinks_.at(path.line).bps_each() / 1e3)),
               .path = supply_.path,
-              .directory_version = directory_.version()};
+              .directory_version = directory_.version(),
+              .gives_way = supply_.gives_way};
   watchers_.describe_rivals(path, watcher, offer.room);
   if (context_.clock.has_mapping()) offer.sent = context_.clock.to_feed(now);
 

@@ -23,12 +23,15 @@ enum class Cause : std::uint8_t {
   kUnlocked,
   kTooLate,
   kWritesQueued,
+  /// A line on its way has room only for feeds that come before it in the operator's order.
+  kGaveWay,
 };
 
 /// Whether it lies with this edge or its line, so that other edges may be playing.
 constexpr bool is_local(Cause cause) {
   return cause == Cause::kCutOff || cause == Cause::kNotReceived || cause == Cause::kJoining ||
-         cause == Cause::kUnlocked || cause == Cause::kTooLate || cause == Cause::kWritesQueued;
+         cause == Cause::kUnlocked || cause == Cause::kTooLate || cause == Cause::kWritesQueued ||
+         cause == Cause::kGaveWay;
 }
 
 constexpr std::string_view to_string(Cause cause) {
@@ -59,6 +62,8 @@ constexpr std::string_view to_string(Cause cause) {
       return "this host woke too late";
     case Cause::kWritesQueued:
       return "the edge had too much to write at once";
+    case Cause::kGaveWay:
+      return "gave way to other feeds";
   }
   return {};
 }

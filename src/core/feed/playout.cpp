@@ -546,6 +546,7 @@ void Playout::skip_missing(LocalTime now, FrameNumber end, Epoch epoch) {
 Cause Playout::why_missing(LocalTime now) const {
   if (is_thawing(now)) return kTooLate;
   if (!in_contact_) return kCutOff;
+  if (now < gave_way_at_ + kTimeToJoin) return kGaveWay;
   if (now > feed_.beacon_rose_at() + kSourceUnheard) return kSourceSilent;
   if (has_played() && last_released_->epoch != feed_.beacon().epoch) return kSourceChanged;
   // What went missing in an outage is only accounted for once it is over.

@@ -41,6 +41,8 @@ class Playout {
   std::optional<FeedTime> add(LocalTime now, LocalTime arrived, const FramePtr& frame);
   /// `in_contact`: some relay or source is being heard.
   void advance(LocalTime now, bool in_contact);
+  /// For as long as the feed gives way to others.
+  void note_giving_way(LocalTime now) { gave_way_at_ = now; }
   [[nodiscard]] LocalTime next_wake() const { return next_wake_; }
   /// Whether the next frame is on its way, and so may need playing as soon as it comes.
   [[nodiscard]] bool awaits_next_frame() const;
@@ -173,6 +175,7 @@ class Playout {
   /// Logged while it was waiting. The frames that it then finds past are still no loss.
   std::optional<Cause> first_stall_;
   bool in_contact_ = false;
+  LocalTime gave_way_at_ = kLongAgo;
   LocalTime next_wake_ = kNever;
   std::uint64_t frames_output_ = 0;
   std::uint64_t stalls_ = 0;

@@ -62,6 +62,11 @@ void Playouts::advance(LocalTime now, bool in_contact) {
   std::for_each(later, shifted_.end(), advance_one);
 }
 
+void Playouts::note_giving_way(LocalTime now) {
+  at_deadline_.note_giving_way(now);
+  for (auto& [shift, playout] : shifted_) playout.note_giving_way(now);
+}
+
 void Playouts::follow_shifts(LocalTime now) {
   const std::span<const Duration> shifts = output_.shifts();
   std::erase_if(shifted_,

@@ -19,6 +19,7 @@ class Playouts {
   // As in Playout.
   std::optional<FeedTime> add(LocalTime now, LocalTime arrived, const FramePtr& frame);
   void advance(LocalTime now, bool in_contact);
+  void note_giving_way(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const;
   [[nodiscard]] bool awaits_next_frame() const;
 

@@ -43,6 +43,20 @@ OpenFeed* Host::State::foremost() const {
   return feeds_.empty() ? nullptr : feeds_.begin()->second.get();
 }
 
+std::vector<OpenFeed*> Host::State::ranked() const {
+  std::vector<OpenFeed*> order;
+  std::vector<bool> is_placed(schedule_.size());
+  const auto place = [&](OpenFeed* feed) {
+    if (feed == nullptr || is_placed[feed->place]) return;
+    is_placed[feed->place] = true;
+    order.push_back(feed);
+  };
+  for (const std::string& name : priority_) place(find(name));
+  for (const FeedSettings& listed : listed_) place(find(listed.name));
+  for (const Scheduled& entry : schedule_) place(entry.feed);
+  return order;
+}
+
 bool Host::State::is_listed(const std::string& name) const {
   return std::ranges::count(listed_, name, &FeedSettings::name) > 0;
 }

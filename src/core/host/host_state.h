@@ -58,6 +58,8 @@ class Host::State final : LinkListener, EventSink {
 
   [[nodiscard]] OpenFeed* find(std::string_view name) const;
   [[nodiscard]] OpenFeed* foremost() const;
+  /// The open feeds in the operator's order: those of `priority`, then as listed, then by name.
+  [[nodiscard]] std::vector<OpenFeed*> ranked() const;
   [[nodiscard]] bool is_listed(const std::string& name) const;
   /// At a relay, opens the feed if it is not open and there is room.
   OpenFeed* find_or_open(LocalTime now, const std::string& name);

@@ -64,6 +64,11 @@ void find_upstream_troubles(LocalTime now, const NodeParts& parts,
   }
   const Supplier* main = parts.puller.main();
   if (main == nullptr || !main->offer.ready) return;
+  if (main->offer.gives_way) {
+    found.push_back(
+        fmt::format("the feed has given way to others, on a line at or above {}", main->name));
+    return;
+  }
 
   const Situation situation = parts.puller.situation(now);
   if (main->offer.room.spare == 0) {
@@ -132,6 +137,10 @@ void find_input_troubles(LocalTime now, const NodeParts& parts, std::vector<std:
 
 std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
   std::vector<std::string> found = link_troubles(now, parts.context.links);
+  if (parts.context.rates.gives_way) {
+    found.emplace_back(
+        "the feed has given way to others: this host's downlink is too thin for all");
+  }
   if (parts.context.duty == Duty::kIdle) return found;
   if (!parts.context.leading) find_upstream_troubles(now, parts, found);
   if (!parts.context.feed.has_epoch()) return found;

@@ -339,6 +339,7 @@ Supply Puller::supply(LocalTime now) const {
   supply.path.push_back(context_.self);
   supply.capture_lag = claim_lag_;
   supply.narrowest_kbps = offer.narrowest_kbps;
+  supply.gives_way = gives_way();
   return supply;
 }
 

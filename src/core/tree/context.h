@@ -78,6 +78,8 @@ struct Supply {
   Duration capture_lag{};
   /// The least uplink that a server above has for each child.
   std::uint32_t narrowest_kbps = UINT32_MAX;
+  /// The feed has given way to others, here or above.
+  bool gives_way = false;
 };
 
 /// How long before its deadline a symbol should be at a node, for all the edges that depend on it.

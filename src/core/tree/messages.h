@@ -136,12 +136,14 @@ struct Offer {
   /// Whichever of the two the asker lacks.
   std::optional<Signed<EpochStart>> epoch_start;
   std::optional<Signed<Beacon>> beacon;
+  /// The asker would get nothing, since the feed has given way to others, here or above.
+  bool gives_way = false;
 
   static auto fields(auto& self) {
     return std::tie(self.echo, self.sent, self.frontier, self.ready, self.draining, self.room,
                     self.age, self.usual_age, self.repaired_age, self.capture_lag,
                     self.narrowest_kbps, self.path, self.directory_version, self.epoch_start,
-                    self.beacon);
+                    self.beacon, self.gives_way);
   }
 };
 

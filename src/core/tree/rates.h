@@ -29,6 +29,8 @@ struct FeedRates {
   /// The ceiling comes from the host's processor, and not from a stated rate.
   bool is_bound_by_processor = false;
   std::array<LineRates, kMaxLines> lines;
+  /// The host's incoming lines have room only for feeds that come before this one.
+  bool gives_way = false;
 };
 
 inline std::optional<double> tighter(std::optional<double> one, std::optional<double> other) {
