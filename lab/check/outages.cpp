@@ -29,12 +29,20 @@ bool stops_source(const Fault& fault) {
 
 bool is_total(const Fault& fault) { return stops_source(fault) || fault.kind == FaultKind::kCut; }
 
+bool has_room(double line_mbps, double feeds_mbps) {
+  // Scenarios write 1.4 feeds with a few digits, which must not round to too little.
+  return line_mbps * 1.000001 >= kLeastFeeds * feeds_mbps;
+}
+
+/// For the world's feed, on top of those that come before it.
 bool is_too_thin(const World& world, const Fault& throttle) {
   const Line lines = world.nodes()[throttle.target].lines;
   if (throttle.line && lines > 1) return false;
-  // Scenarios write 1.4 feeds with a few digits, which must not round to too little.
-  return throttle.limit.mbps.low * lines * 1.000001 <
-         kLeastFeeds * world.nodes()[throttle.target].feeds_mbps;
+  double feeds_mbps = 0;
+  for (size_t feed = 0; feed <= world.feed(); ++feed) {
+    if (world.may_have(throttle.target, feed)) feeds_mbps += world.feed_spec(feed).mbps;
+  }
+  return !has_room(throttle.limit.mbps.low * lines, feeds_mbps);
 }
 
 bool may_excuse(const Fault& fault) {

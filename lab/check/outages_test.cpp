@@ -45,6 +45,27 @@ TEST(Outages, StallsDropoutsAndLinesOfEnoughRoomExcuseNothing) {
   EXPECT_EQ(throttled("11.1"), 1);
 }
 
+TEST(Outages, AThinLineOwesTheFirstOfItsOwnFeedsForAsLongAsTheyFit) {
+  const auto owed_on = [](const std::string& mbps) {
+    const World whole(load_scenario(
+        LOCKSTEP_SOURCE_DIR "/scenarios/one-path.toml",
+        {"extra_feed=[{name='theirs', regions=['na']}, {name='z', regions=['af'], mbps=2},"
+         "{name='a', regions=['af'], mbps=1}]",
+         "fault=[{at_s=1, do='throttle', node='af-edge-0', mbps=" + mbps + "}]"}));
+    std::string owed;
+    for (const size_t feed : {0, 2, 3}) {
+      const World world = whole.of_feed(feed);
+      if (find_outages({.world = &world, .faults = world.faults()}).back().empty())
+        owed += world.feed_name(feed).front();
+    }
+    return owed;
+  };
+  EXPECT_EQ(owed_on("11.1"), "");
+  EXPECT_EQ(owed_on("13.9"), "m");
+  EXPECT_EQ(owed_on("14"), "mz");
+  EXPECT_EQ(owed_on("15.4"), "mza");
+}
+
 TEST(Outages, AnEdgeMayWaitForTheTimeOnlyIfBothWaysAreFullAndItSaysSo) {
   const auto excused_until = [](const std::string& upload, std::vector<TrueTime> complaints) {
     const World world(

@@ -171,6 +171,8 @@ void audit_leaders(const Record& record, Report& report, Breaches& breaches);
 void audit_controls(const Record& record, Report& report, Breaches& breaches);
 /// That no edge went from one encoder to the other between keyframes.
 void audit_cut_overs(const Record& record, Breaches& breaches);
+/// That no line was offered much more than it carries.
+void audit_floods(const Record& record, Report& report, Breaches& breaches);
 /// What throttled lines were offered and played, and how fast the downloads ran. It judges nothing.
 void add_line_figures(const Record& record, Measured measured, Report& report);
 /// That each edge logged exactly the frames that it skipped.

@@ -44,9 +44,9 @@ LOCKSTEP_TO_JSON(Report, scenario, seed, seconds, latency_ms, feed, feed_mbps, f
                  skew_max_ms, least_delay_ms, greatest_delay_ms, delay_trend_ms, within_1ms,
                  first_frame_s, lost_contact_ms, stall_ms, recovery_ms, two_leaders_ms,
                  parent_changes_a_minute, most_parent_changes_a_minute, download_mbps, most_offered,
-                 wire, account, floor, source_feeds, most_received_feeds, clock_traffic, breaches,
-                 edges, sites, feeds, faults, outages, lines, downloads, roles, warnings, troubles,
-                 extras)
+                 most_offered_in_5s, wire, account, floor, source_feeds, most_received_feeds,
+                 clock_traffic, breaches, edges, sites, feeds, faults, outages, lines, downloads,
+                 roles, warnings, troubles, extras)
 
 std::string to_json(const Report& report) {
   nlohmann::json json = report;

@@ -86,10 +86,21 @@ std::string describe_edge(const EdgeReport& edge) {
 }
 
 std::string describe_feed(const Report& feed) {
-  return fmt::format(
+  std::string text = fmt::format(
       "{}, {:.1f} Mbps to {} edges: {} missed at the worst, {} in all; skew at most {:.2f} ms",
       feed.feed, feed.feed_mbps, feed.edges.size(), feed.missed_at_worst_edge, feed.missed,
       feed.skew_max_ms);
+  const size_t sites = (feed.sites.empty() ? feed.edges : feed.sites).size();
+  if (const std::uint64_t not_owed = (feed.frames * sites) - feed.due; not_owed > 0) {
+    text += fmt::format("; {} played of {} not owed", not_owed - (feed.not_played - feed.missed),
+                        not_owed);
+  }
+  std::optional<double> least;
+  for (const LineReport& line : feed.lines) {
+    if (line.decodable) least = std::min(least.value_or(1), *line.decodable);
+  }
+  if (least) text += fmt::format("; {} decodable behind the worst throttle", percent(least));
+  return text;
 }
 
 std::string describe_breach(const Breach& breach) {
@@ -192,6 +203,10 @@ std::string to_text(const Report& report) {
   }
   text += listing("faults", faults, describe_fault);
   text += listing("lines", report.lines, describe_line);
+  if (report.most_offered_in_5s > 0) {
+    text += fmt::format("pressure the fullest line was offered {:.2f} of its rate for 5 s\n",
+                        report.most_offered_in_5s);
+  }
   text += listing("download", report.downloads, describe_download);
   if (report.download_mbps)
     text += fmt::format("         their rates add up to {:.1f} Mbps\n", *report.download_mbps);

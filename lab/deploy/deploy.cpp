@@ -143,6 +143,7 @@ toml::table plan_of(const World& world, const std::vector<Places>& places) {
                    {"relays", hosts[Role::kRelay]},
                    {"edges", hosts[Role::kEdge]}};
   if (world.feeds() > 1) plan.insert("rights", rights);
+  add_list(plan, "priority", world.priority());
   return plan;
 }
 

@@ -99,6 +99,7 @@ TEST_F(DeployTest, GivesEachEdgeItsOwnFeedsAndEachTwinItsSite) {
   const Config twin = read_config(folder.path() / "a-twin-0.toml");
   EXPECT_EQ(twin.node.site, "a-edge-0");
   EXPECT_EQ(twin.feeds.size(), 2);
+  EXPECT_THAT(source.priority, ElementsAre("main", "one", "two"));
   std::ostringstream text;
   text << std::ifstream(folder.path() / "a-twin-0.toml").rdbuf();
   EXPECT_THAT(text.str(), HasSubstr("udp://127.0.0.1:6002"));

@@ -27,9 +27,8 @@ void add_rates(const auto& settings, toml::table& table) {
 toml::table to_table(const NodeFile& file) {
   toml::table table = host_table(file);
   table.insert("key", file.name + ".key");
-  toml::array join;
-  for (const std::string& place : file.join) join.push_back(place);
-  if (!join.empty()) table.insert("join", join);
+  add_list(table, "join", file.join);
+  add_list(table, "priority", file.priority);
   if (!file.rights.empty()) table.insert("rights", file.name + ".rights");
   toml::table extra_feeds;
   for (const auto& [name, url] : file.feeds) {
@@ -56,6 +55,12 @@ toml::table to_table(const NodeFile& file) {
 
 }  // namespace
 
+void add_list(toml::table& table, std::string_view key, const std::vector<std::string>& list) {
+  toml::array items;
+  for (const std::string& item : list) items.push_back(item);
+  if (!items.empty()) table.insert(key, items);
+}
+
 toml::table host_table(const NodeFile& file) {
   const NodeSettings& settings = file.settings;
   toml::table table{{"region", settings.region}, {"listen", file.listen}};
@@ -81,7 +86,8 @@ NodeFile describe_node(const World& world, NodeIndex node,
   NodeFile file{.name = spec.name,
                 .role = spec.role,
                 .settings = world.settings(node, [](NodeLine) { return Address{}; }),
-                .feed = world.feed_settings(node).front()};
+                .feed = world.feed_settings(node).front(),
+                .priority = world.priority()};
   for (const NodeLine contact : world.contacts(node)) {
     if (contact.line == 0) std::ranges::move(places_of(contact.node), back_inserter(file.join));
   }

@@ -23,6 +23,7 @@ struct NodeFile {
   std::vector<std::pair<std::string, std::string>> lines;
   /// A source's inputs, or an edge's outputs, by the feed's name. The main feed comes first.
   std::vector<std::pair<std::string, std::string>> feeds;
+  std::vector<std::string> priority;
   /// For a source: the table of rights, if there is one.
   RightsFile rights;
   StatusSettings status;
@@ -38,6 +39,9 @@ NodeFile describe_node(const World& world, NodeIndex node,
 
 /// The keys that concern the host alone, and no other node or feed.
 toml::table host_table(const NodeFile& file);
+
+/// Adds nothing if the list is empty.
+void add_list(toml::table& table, std::string_view key, const std::vector<std::string>& list);
 
 /// Writes NAME.toml, NAME.key and any NAME.rights, over any that are there.
 void write_node(const std::filesystem::path& folder, const NodeFile& file,

@@ -72,6 +72,7 @@ void SimulatedMachine::start_program(TrueTime now) {
                                       .seed = world_.secret("start", index_, starts_++),
                                       .feeds = world_.feed_settings(index_)},
                    disk_, *this);
+  program_->host().set_priority(world_.priority());
   if (world_.nodes()[index_].role != Role::kSource) return;
   program_->host().control().file(this->now(), world_.rights(world_.authority(), kSimulatedDate));
 }

@@ -28,14 +28,15 @@ double LineRate::bps_at(TrueTime now) {
 void LineQueue::set_limit(const LineLimit& limit, const LineRate& rate) {
   limit_ = limit;
   rate_ = rate;
+  bucket_ = from_seconds(limit.bucket_bytes * 8 / (limit.mbps.low * 1e6));
 }
 
 std::optional<TrueTime> LineQueue::pass(TrueTime now, size_t ip_bytes) {
   if (!rate_) return now;
-  if (free_at_ - now > limit_.queue) return std::nullopt;
+  if (free_at_ - now > bucket_ + limit_.queue) return std::nullopt;
   const TrueTime start = std::max(free_at_, now);
   free_at_ = start + from_seconds(static_cast<double>(ip_bytes) * 8 / rate_->bps_at(start));
-  return limit_.policer ? now : free_at_;
+  return limit_.policer ? now : std::max(now, free_at_ - bucket_);
 }
 
 void Offered::add(TrueTime now, size_t ip_bytes, bool dropped) {

@@ -27,7 +27,8 @@ class LineRate {
   double bps_ = 0;
 };
 
-/// A queue that drops at its tail; or a policer, which drops the same packets and delays none.
+/// A token bucket behind a queue that drops at its tail; or a policer, which drops the same packets
+/// and delays none.
 class LineQueue {
  public:
   /// Packets that are queued already keep their places.
@@ -40,6 +41,9 @@ class LineQueue {
  private:
   LineLimit limit_;
   std::optional<LineRate> rate_;
+  /// How long the bucket takes to fill, at the lowest rate.
+  Duration bucket_{};
+  /// When the queue will be empty and the bucket full.
   TrueTime free_at_ = kNodesStart;
 };
 

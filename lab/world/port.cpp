@@ -1,6 +1,7 @@
 #include "lab/world/port.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace lockstep::lab {
 namespace {
@@ -121,18 +122,27 @@ void Port::limit(Line line, bool inward, const Fault* throttle) {
   Direction& direction = inward ? lines_[line].in : lines_[line].out;
   const NodeSpec& node = world_->nodes()[node_];
   const std::optional<double> cap = inward ? node.downlink_bps : node.uplink_bps;
-  if (throttle != nullptr && (!cap || throttle->limit.mbps.low * 1e6 <= *cap)) {
-    if (direction.throttle == throttle->id) return;
-    const Random walk = world_->random("rate", throttle->id, (line * 2U) + (inward ? 1 : 0));
-    direction.queue.set_limit(throttle->limit, LineRate(throttle->limit, throttle->begin, walk));
-    direction.throttle = throttle->id;
-    return;
+  const bool throttled = throttle != nullptr && (!cap || throttle->limit.mbps.low * 1e6 <= *cap);
+  const auto id = throttled ? std::optional(throttle->id) : std::nullopt;
+  if (std::exchange(direction.throttle, id) == id && direction.flood) return;
+  if (direction.flood) {
+    direction.flood->add(faults_applied_at_, 0,
+                         (inward ? counters_.pressure_in : counters_.pressure_out).at(line));
   }
-  direction.throttle.reset();
-  direction.queue.lift_limit();
-  if (!cap) return;
-  const LineLimit stated{.mbps = {*cap / 1e6, *cap / 1e6}};
-  direction.queue.set_limit(stated, LineRate(stated, kNodesStart, Random(0)));
+  const auto set = [&](const LineLimit& limit, TrueTime begin, Random walk) {
+    const LineRate rate(limit, begin, walk);
+    direction.queue.set_limit(limit, rate);
+    direction.flood.emplace(rate, faults_applied_at_, measured_end_);
+  };
+  if (throttled) {
+    set(throttle->limit, throttle->begin,
+        world_->random("rate", throttle->id, (line * 2U) + (inward ? 1 : 0)));
+  } else if (cap) {
+    set({.mbps = {*cap / 1e6, *cap / 1e6}}, kNodesStart, Random(0));
+  } else {
+    direction.queue.lift_limit();
+    direction.flood.reset();
+  }
 }
 
 void Port::apply_faults(Route& route) const {
@@ -164,6 +174,8 @@ Passage Port::send(TrueTime now, NodeIndex to, size_t size, Faces faces) {
   const size_t ip_bytes = size + header_bytes_;
   LineState& line = lines_[faces.from_line];
   const std::optional<TrueTime> departure = line.out.queue.pass(now, ip_bytes);
+  if (line.out.flood)
+    line.out.flood->add(now, ip_bytes, counters_.pressure_out.at(faces.from_line));
   counters_.bytes_sent += ip_bytes;
   if (is_measured(now)) {
     counters_.measured_bytes_sent += ip_bytes;
@@ -222,6 +234,7 @@ std::optional<TrueTime> Port::receive(TrueTime now, NodeIndex from, size_t size,
   }
   const size_t ip_bytes = size + header_bytes_;
   const std::optional<TrueTime> through = line.in.queue.pass(now, ip_bytes);
+  if (line.in.flood) line.in.flood->add(now, ip_bytes, counters_.pressure_in.at(faces.to_line));
   if (is_measured(now)) {
     if (through) counters_.measured_bytes_received.at(faces.to_line) += ip_bytes;
     if (through && from >= world_->first_edge()) counters_.measured_bytes_from_edges += ip_bytes;

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "lab/world/line_queue.h"
+#include "lab/world/flood_meter.h"
 #include "lab/world/world.h"
 
 namespace lockstep::lab {
@@ -43,6 +43,9 @@ struct PortCounters {
   /// Of those, on all lines, from edges.
   std::uint64_t measured_bytes_from_edges = 0;
   std::vector<ThrottleLoad> throttles;
+  /// By line, under throttles and stated caps alike.
+  std::array<Pressure, kMostLines> pressure_in;
+  std::array<Pressure, kMostLines> pressure_out;
 };
 
 /// Which of their addresses the two ends of a packet use.
@@ -116,6 +119,8 @@ class Port {
     LineQueue queue;
     /// The fault whose limit the queue has.
     std::optional<std::uint32_t> throttle;
+    /// There is one while the queue has a limit.
+    std::optional<FloodMeter> flood;
   };
   struct LineState {
     Direction out;

@@ -281,6 +281,19 @@ PathSpec read_path(Section& section, const Scenario& scenario) {
 
 Line read_line(Section& section) { return section.whole("line", {0, kMostLines - 1}); }
 
+LineLimit read_limit(Section& section) {
+  LineLimit limit{.mbps = section.range("mbps", kMbps),
+                  .vary_every = from_ms(section.number("vary_ms", {1, 1e6}, 200)),
+                  .queue = from_ms(section.number("queue_ms", {0, 1e4}, 50)),
+                  .policer = section.flag("policer"),
+                  .bucket_bytes = 1000 * section.number("bucket_kb", {0, 1e5}, 0)};
+  if (limit.policer && limit.bucket_bytes > 0) {
+    if (section.has("queue_ms")) section.fail("queue_ms", "cannot go with a policer's bucket_kb");
+    limit.queue = 0ms;
+  }
+  return limit;
+}
+
 void read_fault_details(Section& section, FaultSpec& fault) {
   switch (fault.kind) {
     case FaultKind::kCut:
@@ -306,10 +319,7 @@ void read_fault_details(Section& section, FaultSpec& fault) {
       fault.drift_ppm = section.number("drift_ppm", kPpm);
       break;
     case FaultKind::kThrottle:
-      fault.limit = {.mbps = section.range("mbps", kMbps),
-                     .vary_every = from_ms(section.number("vary_ms", {1, 1e6}, 200)),
-                     .queue = from_ms(section.number("queue_ms", {0, 1e4}, 50)),
-                     .policer = section.flag("policer")};
+      fault.limit = read_limit(section);
       if (section.has("line")) fault.line = read_line(section);
       break;
     case FaultKind::kDownload:

@@ -132,9 +132,11 @@ struct LineLimit {
   /// It wanders within a range, as a mobile link's rate does.
   Range mbps;
   Duration vary_every = 200ms;
-  /// For a policer, the size of its bucket.
+  /// For a policer, this adds to its bucket.
   Duration queue = 50ms;
   bool policer = false;
+  /// After a rest, so much passes at once.
+  double bucket_bytes = 0;
 };
 
 /// One of a node's public addresses on a line.

@@ -125,13 +125,7 @@ void World::add_nodes() {
     nodes_[edge].twin = size();
     nodes_.push_back(std::move(twin));
   }
-  for (NodeIndex node = 0; node < size(); ++node) {
-    nodes_[node].origin = node;
-    nodes_[node].feeds_mbps = scenario_.feed.mbps;
-    for (size_t feed = 1; feed < feeds(); ++feed) {
-      if (may_have(node, feed)) nodes_[node].feeds_mbps += scenario_.extra_feeds[feed - 1].mbps;
-    }
-  }
+  for (NodeIndex node = 0; node < size(); ++node) nodes_[node].origin = node;
 }
 
 std::optional<NodeIndex> World::find(std::string_view name) const {
@@ -257,6 +251,12 @@ bool World::may_have(NodeIndex node, size_t feed) const {
   return feed == 0 || node < first_edge_ ||
          std::ranges::count(scenario_.extra_feeds[feed - 1].regions,
                             scenario_.regions[nodes_[node].region].name) > 0;
+}
+
+std::vector<std::string> World::priority() const {
+  std::vector<std::string> names;
+  for (size_t feed = 0; feeds() > 1 && feed < feeds(); ++feed) names.emplace_back(feed_name(feed));
+  return names;
 }
 
 World World::of_feed(size_t feed) const {

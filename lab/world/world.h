@@ -33,8 +33,6 @@ struct NodeSpec {
   std::uint64_t viewers = 0;
   /// For a source: 0, or 1 for a standby with an encoder of its own.
   std::uint32_t encoder = 0;
-  /// The rates of all the feeds that it may have to carry.
-  double feeds_mbps = 0;
   /// Its index in the whole world, which differs in the world of one feed.
   NodeIndex origin = 0;
   /// The other edge at its site.
@@ -105,12 +103,14 @@ class World {
   [[nodiscard]] size_t feeds() const { return 1 + scenario_.extra_feeds.size(); }
   [[nodiscard]] std::string_view feed_name(size_t feed) const;
   [[nodiscard]] const FeedSpec& feed_spec(size_t feed) const {
-    return feed == 0 ? scenario_.feed : scenario_.extra_feeds[feed - 1];
+    return feed == 0 ? main_feed_ : scenario_.extra_feeds[feed - 1];
   }
   /// The main feed, for a name that no other has.
   [[nodiscard]] size_t feed_named(std::string_view name) const;
   /// Whether `node` has a right to it, as every source and relay has.
   [[nodiscard]] bool may_have(NodeIndex node, size_t feed) const;
+  /// The order in which feeds get a short line: the file's. It is empty if there is only one.
+  [[nodiscard]] std::vector<std::string> priority() const;
   /// The world as one feed sees it: its Scenario::feed is that feed, and it lacks the edges that
   /// have no right. The operator's controls, but for revocations, are the main feed's alone.
   [[nodiscard]] World of_feed(size_t feed) const;
@@ -171,6 +171,8 @@ class World {
   [[nodiscard]] std::vector<bool> nodes_named(const std::string& name, bool allow_region) const;
 
   Scenario scenario_;
+  /// The world of one feed has that feed in its scenario instead.
+  FeedSpec main_feed_ = scenario_.feed;
   std::vector<NodeSpec> nodes_;
   NodeIndex first_edge_ = 0;
   size_t feed_ = 0;

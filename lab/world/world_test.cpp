@@ -226,6 +226,42 @@ TEST(Port, AThrottleQueuesAndAPolicerOnlyDrops) {
   }
 }
 
+TEST(Port, ABucketPassesItsSizeAtOnceAndThenItsRate) {
+  for (const bool policer : {false, true}) {
+    CleanPath path(
+        std::string("{at_s=0, do='throttle', node='af-edge-0', mbps=4, bucket_kb=600, ") +
+        (policer ? "policer=true}" : "queue_ms=20}"));
+    EXPECT_THAT(path.offer(0), testing::Pair(testing::DoubleNear(1, 1e-9), 0));
+    EXPECT_NEAR(path.offer(1).first, policer ? 0.6 : 0.61, 0.003);
+    const auto [share, wait_ms] = path.offer(2);
+    EXPECT_NEAR(share, 0.5, 0.003);
+    EXPECT_NEAR(wait_ms, policer ? 0 : 20, 3);
+  }
+}
+
+/// A line of `mbps` from the start is offered 8 Mbps in each of `seconds`.
+Pressure pressure_on(const std::string& mbps, std::initializer_list<int> seconds) {
+  CleanPath path("{at_s=0, for_s=20, do='throttle', node='af-edge-0', mbps=" + mbps + "}");
+  path.edge.receive(at_second(0), 0, 0);
+  for (const int second : seconds) path.offer(second);
+  path.offer(30);
+  return path.edge.counters().pressure_in[0];
+}
+
+TEST(Port, ALineIsFloodedByATenthTooMuchForFiveSeconds) {
+  EXPECT_EQ(pressure_on("7.3", {0, 1, 2, 3, 4, 5, 6, 7}).flooded_spells, 0);
+  EXPECT_EQ(pressure_on("7.2", {0, 1, 2, 3, 4}).flooded_spells, 1);
+  EXPECT_EQ(pressure_on("7.2", {5, 6, 7, 8}).flooded_spells, 0);
+  const Pressure in_fits = pressure_on("4", {5, 7, 9});
+  EXPECT_NEAR(in_fits.most_offered, 1.2, 1e-6);
+  EXPECT_EQ(in_fits.first_flooded, at_second(5));
+}
+
+TEST(Port, WhatIsSentBeforeAnyoneCanKnowOfAThrottleIsNoFlood) {
+  EXPECT_EQ(pressure_on("0.5", {0, 1}).flooded_spells, 0);
+  EXPECT_EQ(pressure_on("0.5", {0, 1, 2}).flooded_spells, 1);
+}
+
 TEST(Port, AVaryingRateRoamsItsRange) {
   CleanPath path("{at_s=0, do='throttle', node='af-edge-0', mbps=[2, 8], queue_ms=5}");
   std::set<double> shares;
