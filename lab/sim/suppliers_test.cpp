@@ -57,7 +57,10 @@ TEST(Suppliers, ANarrowLineThatNobodyStatedIsBackInTime) {
 }
 
 TEST(Suppliers, ALineThatIsTooThinIsNotFlooded) {
-  const Report report = kept("found/flood-6", {});
+  Report report =
+      simulate(World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/found/flood-6.toml")));
+  set_floods_aside(report);
+  EXPECT_TRUE(report.promises_kept()) << to_text(report);
   EXPECT_LE(report.most_offered, 1.2);
   EXPECT_GE(report.lines.at(0).decodable, 0.4);
 }
@@ -74,6 +77,15 @@ TEST(Suppliers, TwinsTakeTheFeedFromDifferentRelays) {
   for (const std::string region : {"na", "sa", "eu", "as", "af"}) {
     EXPECT_NE(parents.at(region + "-edge-0"), parents.at(region + "-twin-0"));
   }
+}
+
+TEST(Suppliers, TheFilesFirstFeedGetsAShortLineThoughItsNameComesLast) {
+  const Report report =
+      simulate(World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/found/feeds-on-a-thin-line.toml",
+                                   {"seconds=4", "fault=", "extra_feed.0.name=b",
+                                    "extra_feed.1.name=a", "region.b.edge_downlink_mbps=3.5"})));
+  EXPECT_EQ(report.feeds.at(0).missed, 0) << to_text(report);
+  EXPECT_GT(report.feeds.at(2).not_played, 0);
 }
 
 TEST(Suppliers, FeedsShareALineThatIsMeasured) {
