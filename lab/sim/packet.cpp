@@ -12,6 +12,13 @@ std::vector<std::unique_ptr<Packet>>& stock() {
   return packets;
 }
 
+void prefetch(const Packet& packet, size_t size) {
+  constexpr size_t kCacheLine = 64;
+  const auto* first = reinterpret_cast<const std::uint8_t*>(&packet);
+  for (size_t at = 0; at < offsetof(Packet, storage) + size; at += kCacheLine)
+    __builtin_prefetch(first + at);
+}
+
 }  // namespace
 
 void RecyclePacket::operator()(Packet* packet) const {
@@ -27,7 +34,9 @@ PacketPtr new_packet() {
 }
 
 void Inbox::post(PacketPtr packet, std::uint32_t serial) {
-  Entry entry{{packet->passage.arrival, (std::uint64_t{packet->from} << 32U) | serial}, nullptr};
+  Entry entry{{packet->passage.arrival, (std::uint64_t{packet->from} << 32U) | serial},
+              nullptr,
+              packet->size};
   entry.packet = std::move(packet);
   const std::scoped_lock lock(mutex_);
   posted_.push_back(std::move(entry));
@@ -46,6 +55,8 @@ PacketPtr Inbox::pop() {
   std::ranges::pop_heap(queue_, std::greater{}, &Entry::order);
   PacketPtr packet = std::move(queue_.back().packet);
   queue_.pop_back();
+  // A packet was written a path's delay ago, and has left the processor's caches since.
+  if (!queue_.empty()) prefetch(*queue_.front().packet, queue_.front().size);
   return packet;
 }
 

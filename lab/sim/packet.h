@@ -48,6 +48,7 @@ class Inbox {
     /// Its arrival, then its sender and serial.
     std::pair<TrueTime, std::uint64_t> order;
     PacketPtr packet;
+    size_t size = 0;
   };
 
   std::mutex mutex_;

@@ -19,6 +19,20 @@ Bytes with_purpose(std::string_view purpose, ByteView message) {
   return bytes;
 }
 
+Digest claim_of(Bytes text, const PublicKey& key, const Signature& signature) {
+  Writer writer(text);
+  writer.put(key);
+  writer.put(signature);
+  return digest_of(text);
+}
+
+/// Where this thread keeps `claim`, if it has lately made or checked that signature.
+Digest& memory_of(const Digest& claim) {
+  constexpr size_t kRemembered = 4096;
+  thread_local std::vector<Digest> verified(kRemembered);
+  return verified[Reader(claim).take<std::uint32_t>() % kRemembered];
+}
+
 }  // namespace
 
 Digest digest_of(ByteView bytes) {
@@ -67,27 +81,21 @@ Signature SigningKey::sign(std::string_view purpose, ByteView message) const {
   const Bytes bytes = with_purpose(purpose, message);
   Signature signature{};
   crypto_sign_detached(signature.data(), nullptr, bytes.data(), bytes.size(), secret_.data());
+  const Digest claim = claim_of(bytes, public_key_, signature);
+  memory_of(claim) = claim;
   return signature;
 }
 
 bool verify(const PublicKey& key, std::string_view purpose, ByteView message,
             const Signature& signature) {
-  constexpr size_t kRemembered = 4096;
-  thread_local std::vector<Digest> verified(kRemembered);
+  const Bytes bytes = with_purpose(purpose, message);
+  const Digest claim = claim_of(bytes, key, signature);
+  if (memory_of(claim) == claim) return true;
 
-  Bytes bytes = with_purpose(purpose, message);
-  const size_t signed_size = bytes.size();
-  Writer writer(bytes);
-  writer.put(key);
-  writer.put(signature);
-  const Digest claim = digest_of(bytes);
-  Digest& slot = verified[Reader(claim).take<std::uint32_t>() % kRemembered];
-  if (slot == claim) return true;
-
-  if (crypto_sign_verify_detached(signature.data(), bytes.data(), signed_size, key.data()) != 0) {
+  if (crypto_sign_verify_detached(signature.data(), bytes.data(), bytes.size(), key.data()) != 0) {
     return false;
   }
-  slot = claim;
+  memory_of(claim) = claim;
   return true;
 }
 
