@@ -45,6 +45,35 @@ bool is_too_thin(const World& world, const Fault& throttle) {
   return !has_room(throttle.limit.mbps.low * lines, feeds_mbps);
 }
 
+/// What all sources and relays together can send under `faults`.
+double servers_mbps(const World& world, const std::vector<const Fault*>& faults) {
+  double sum = 0;
+  for (NodeIndex node = 0; node < world.first_edge(); ++node) {
+    for (Line line = 0; line < world.nodes()[node].lines; ++line) {
+      double mbps = world.nodes()[node].uplink_bps.value_or(INFINITY) / 1e6;
+      for (const Fault* fault : faults) {
+        if (!fault->hits({node, line})) continue;
+        if (fault->kind == FaultKind::kThrottle) mbps = std::min(mbps, fault->limit.mbps.low);
+        if (stops_node(*fault)) mbps = 0;
+      }
+      sum += mbps;
+    }
+  }
+  return sum;
+}
+
+/// Servers must send a feed once for each edge, and once to a relay. This says whether throttles
+/// leave them no room for that, after the feeds before. The first feed gives way to none.
+bool is_crowded_out(const World& world, std::vector<const Fault*> faults) {
+  if (world.feed() == 0) return false;
+  double copies_mbps = 0;
+  for (size_t feed = 0; feed <= world.feed(); ++feed)
+    copies_mbps += world.feed_spec(feed).mbps * static_cast<double>(world.takers(feed) + 1);
+  if (has_room(servers_mbps(world, faults), copies_mbps)) return false;
+  std::erase_if(faults, [](const Fault* fault) { return fault->kind == FaultKind::kThrottle; });
+  return has_room(servers_mbps(world, faults), copies_mbps);
+}
+
 bool may_excuse(const Fault& fault) {
   return is_total(fault) || fault.kind == FaultKind::kDegrade ||
          fault.kind == FaultKind::kDropLarge || fault.kind == FaultKind::kThrottle;
@@ -52,6 +81,7 @@ bool may_excuse(const Fault& fault) {
 
 std::vector<bool> connected_nodes(const World& world, const std::vector<const Fault*>& faults) {
   std::vector<bool> connected(world.size());
+  if (is_crowded_out(world, faults)) return connected;
   std::vector<NodeIndex> feeders;
   for (NodeIndex node = 0; world.nodes()[node].role == Role::kSource; ++node) {
     connected[node] = std::ranges::none_of(

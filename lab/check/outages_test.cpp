@@ -66,6 +66,23 @@ TEST(Outages, AThinLineOwesTheFirstOfItsOwnFeedsForAsLongAsTheyFit) {
   EXPECT_EQ(owed_on("15.4"), "mza");
 }
 
+TEST(Outages, ThrottledServersOweTheFeedsWhoseCopiesTheyCanSendTogether) {
+  const auto feeds_owed = [](const std::vector<std::string>& overrides) {
+    const World whole(
+        load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/cliffs/feeds-uplinks-sag.toml", overrides));
+    int owed = 0;
+    for (size_t feed = 0; feed < whole.feeds(); ++feed) {
+      const World world = whole.of_feed(feed);
+      owed += find_outages({.world = &world, .faults = world.faults()}).back().empty() ? 1 : 0;
+    }
+    return owed;
+  };
+  EXPECT_EQ(feeds_owed({"fault.0.mbps=91"}), 4);
+  EXPECT_EQ(feeds_owed({}), 3);
+  EXPECT_EQ(feeds_owed({"fault.0.mbps=1"}), 1);
+  EXPECT_EQ(feeds_owed({"region.*.relay_uplink_mbps=70"}), 4);
+}
+
 TEST(Outages, AnEdgeMayWaitForTheTimeOnlyIfBothWaysAreFullAndItSaysSo) {
   const auto excused_until = [](const std::string& upload, std::vector<TrueTime> complaints) {
     const World world(

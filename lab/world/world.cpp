@@ -253,6 +253,15 @@ bool World::may_have(NodeIndex node, size_t feed) const {
                             scenario_.regions[nodes_[node].region].name) > 0;
 }
 
+size_t World::takers(size_t feed) const {
+  size_t edges = 0;
+  for (const RegionSpec& region : scenario_.regions) {
+    if (feed == 0 || std::ranges::count(scenario_.extra_feeds[feed - 1].regions, region.name) > 0)
+      edges += size_t{region.edges} * (region.twins ? 2 : 1);
+  }
+  return edges;
+}
+
 std::vector<std::string> World::priority() const {
   std::vector<std::string> names;
   for (size_t feed = 0; feeds() > 1 && feed < feeds(); ++feed) names.emplace_back(feed_name(feed));
