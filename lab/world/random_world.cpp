@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "lab/world/line_troubles.h"
+#include "lab/world/random_feeds.h"
 #include "lab/world/random_map.h"
 #include "lab/world/random_split.h"
 #include "lab/world/scenario_text.h"
@@ -331,6 +332,7 @@ class WorldWriter : ScenarioText {
 }  // namespace
 
 std::string random_world(std::string_view kind, std::uint64_t seed, Lines lines, Rate rate) {
+  if (kind == "feeds") return random_feeds(seed);
   if (kind == "maps") return random_map(seed);
   if (kind == "splits") return random_split(seed);
   if (kind == "hiccups") return random_hiccups(seed);

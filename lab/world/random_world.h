@@ -14,8 +14,9 @@ namespace lockstep::lab {
 /// maps: sound lines on a random map, where each relay dies in turn; for judging latency and wire.
 /// splits: two sources are parted and lose different input; for judging RTP and HLS numbers.
 /// hiccups: the encoder does not keep time while two sources fail in turn; for judging deadlines.
-inline constexpr std::array<std::string_view, 7> kWorldKinds{
-    "mixed", "takeover", "ailing", "beyond", "maps", "splits", "hiccups"};
+/// feeds: 4 to 64 uneven feeds share scarce lines, while failures pile up and are not mended.
+inline constexpr std::array<std::string_view, 8> kWorldKinds{
+    "mixed", "takeover", "ailing", "beyond", "maps", "splits", "hiccups", "feeds"};
 
 enum class Lines : std::uint8_t {
   /// With queues, downloads, heavy jitter, dropouts and second lines, where the kind can bear them.

@@ -326,6 +326,28 @@ TEST(RandomWorld, HasEveryTroubleOfRealLinesAndLoads) {
   }
 }
 
+TEST(RandomWorld, RelaysThatLastHaveRoomForEveryCopyOfManyFeeds) {
+  std::set<size_t> counts;
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    const World world(parse_scenario(random_world("feeds", seed), "feeds"));
+    counts.insert(world.feeds());
+    double spare_mbps = 0;
+    for (NodeIndex node = 0; node < world.first_edge(); ++node) {
+      if (world.nodes()[node].role != Role::kRelay) continue;
+      std::optional<double> bps = world.nodes()[node].uplink_bps;
+      for (const Fault& fault : world.faults()) {
+        if (fault.nodes[node]) bps = bps ? 0 : fault.limit.mbps.low * 1e6;
+      }
+      spare_mbps += bps.value() / 1e6;
+    }
+    for (size_t feed = 0; feed < world.feeds(); ++feed)
+      spare_mbps -= 1.49 * world.feed_spec(feed).mbps * static_cast<double>(world.takers(feed) + 1);
+    EXPECT_GT(spare_mbps, 0) << seed;
+  }
+  EXPECT_EQ(*counts.begin(), 4);
+  EXPECT_GT(*counts.rbegin(), 48);
+}
+
 TEST(Encoder, KeepsToItsRateInWholePackets) {
   for (const char* paced : {"feed.paced=false", "feed.paced=true"}) {
     const World world = world_of("one-path", {paced});
