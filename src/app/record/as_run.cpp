@@ -53,11 +53,11 @@ void AsRun::add(const NodeEntry& named, bool first_hand) {
   if (!feed.seen[{named.node, named.boot}].add(named.number)) return;
   if (named.role == Role::kEdge) add_from_edge(feed, named);
   if (named.role != Role::kSource || entry.from >= span_.to) return;
-  // A site that was owed the feed has a row, even if it never came.
   if (entry.kind == kOwedEntry) {
     feed.hosts.try_emplace(entry.subject);
     feed.sites[entry.message].try_emplace(entry.subject);
   }
+  if (!entry.periods.empty()) feed.named_in_terms.emplace(entry.message, entry.subject);
   if (entry.kind == kInputFaultEntry && entry.to >= span_.from) feed.input_faults.push_back(named);
 }
 
@@ -74,23 +74,33 @@ void AsRun::add_from_edge(Feed& feed, const NodeEntry& named) const {
   supply.add({cut(bytes, span_).frames, entry.least_spare});
 }
 
+void AsRun::settle_rows(Feed& feed, const Accountant& accountant, UtcTime until) {
+  // A site that was owed the feed has a row, even if it never came.
+  for (const auto& [site, host] : feed.named_in_terms) {
+    if (!accountant.was_owed(site, host, until)) continue;
+    feed.hosts.try_emplace(host);
+    feed.sites[site].try_emplace(host);
+  }
+  for (const auto& [site, hosts] : feed.sites) {
+    for (const auto& [name, supply] : hosts) {
+      const auto own = feed.sites.find(name);
+      HostRecord& host = feed.hosts.at(name);
+      if (name == site || own == feed.sites.end() || own->second.size() > 1 ||
+          !own->second.contains(name)) {
+        continue;
+      }
+      host.own_name_is_no_site = !accountant.has_entries_at(name, name, host);
+    }
+  }
+}
+
 std::vector<SiteReport> AsRun::sites(UtcTime now) {
   std::vector<SiteReport> reports;
   for (auto& [feed_name, feed] : feeds_) {
     const FeedRecord record = record_of(feed, now);
     const Accountant accountant(record, all_of(feed.hosts),
                                 {now - kStillOnItsWay, now + kStillOnItsWay});
-    for (const auto& [site, hosts] : feed.sites) {
-      for (const auto& [name, supply] : hosts) {
-        const auto own = feed.sites.find(name);
-        HostRecord& host = feed.hosts.at(name);
-        if (name == site || own == feed.sites.end() || own->second.size() > 1 ||
-            !own->second.contains(name)) {
-          continue;
-        }
-        host.own_name_is_no_site = !accountant.has_entries_at(name, name, host);
-      }
-    }
+    settle_rows(feed, accountant, std::min(now, span_.to));
     for (const auto& [site, supplies] : feed.sites) {
       if (supplies.contains(site) && feed.hosts.at(site).own_name_is_no_site) continue;
       Accountant::Hosts hosts;

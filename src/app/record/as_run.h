@@ -47,6 +47,8 @@ class AsRun {
     std::map<std::string, HostRecord> hosts;
     /// By site: the hosts that it had, or should have had, before the span's end.
     std::map<std::string, std::map<std::string, SupplyFigures>> sites;
+    /// Each is a site, and a host of it that had or was to have a right.
+    std::set<std::pair<std::string, std::string>> named_in_terms;
     /// By node and boot.
     std::map<std::pair<std::string, std::uint32_t>, Seen> seen;
     std::vector<NodeEntry> input_faults;
@@ -54,6 +56,7 @@ class AsRun {
   };
 
   void add_from_edge(Feed& feed, const NodeEntry& named) const;
+  static void settle_rows(Feed& feed, const Accountant& accountant, UtcTime until);
   [[nodiscard]] FeedRecord record_of(const Feed& feed, UtcTime now) const;
 
   Span span_;

@@ -55,7 +55,14 @@ NodeEntry entry_of(const Json& line) {
           .is_pause = line.value("pause", false),
           .frame_time =
               std::clamp<Duration>(line.value("frame_ns", std::int64_t{0}) * 1ns, 0s, 24h),
-          .issued = UtcTime{line.value("issued_ns", std::int64_t{0}) * 1ns}}};
+          .issued = UtcTime{line.value("issued_ns", std::int64_t{0}) * 1ns},
+          .decided = {line.value("generation", std::uint32_t{0}),
+                      line.value("decision", std::uint64_t{0})},
+          .may_be_apart = line.value("apart", false)}};
+  for (const Json& period : line.value("periods", Json::array())) {
+    named.entry.periods.push_back(
+        {UtcTime{microseconds_at(period, "from_us")}, UtcTime{microseconds_at(period, "to_us")}});
+  }
   // Format 3 kept the date of an edge's key in the place of a frame number.
   if (Entry& entry = named.entry; entry.says_who_is_owed() && entry.first != 0)
     entry.issued = UtcTime{static_cast<Duration::rep>(entry.first) * 1ns};
@@ -95,6 +102,13 @@ std::string as_run_line(const NodeEntry& named) {
   add("pause", entry.is_pause);
   add("frame_ns", entry.frame_time / 1ns);
   add("issued_ns", entry.issued.time_since_epoch() / 1ns);
+  for (const auto& [from, to] : entry.periods) {
+    line["periods"].push_back(
+        {{"from_us", from.time_since_epoch() / 1us}, {"to_us", to.time_since_epoch() / 1us}});
+  }
+  add("generation", entry.decided.generation);
+  add("decision", entry.decided.index);
+  add("apart", entry.may_be_apart);
   // Sources pass on entries that an earlier release stored, so a file can hold several formats.
   line["v"] = entry.format;
   add("subject", entry.subject);

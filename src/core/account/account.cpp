@@ -143,6 +143,11 @@ bool Accountant::has_entries_at(const std::string& site, const std::string& name
               .empty();
 }
 
+bool Accountant::was_owed(const std::string& site, const std::string& name, UtcTime date) const {
+  const std::vector<UtcTime> starts = entitlement(feed_, axis_, air_, site, name, {}).starts;
+  return !starts.empty() && starts.front() < axis_.when({kAllTime.from, date}).hull().to;
+}
+
 // A source that is back with an old disk has a hole in its record, and so in each site's. The
 // site's own numbers show whether the feed ran on meanwhile, and that can harm no other site.
 Spans Accountant::on_air_for(const Hosts& hosts) const {
@@ -225,6 +230,7 @@ Account Accountant::settle(Playback playback, const Debt& debt, const Span& date
                   .joining = (joining & asked).total(),
                   .down_by_dates = (absent & axis_.between_timelines() & asked).total(),
                   .slate = (played & air_.slate & asked).total(),
+                  .apart = (played & air_.apart & asked).total(),
                   .unrecorded_spans = axis_.dates_of(unrecorded)};
   count_played(account, frames.played, dates);
   count_missed(account, frames.gaps, dates);

@@ -35,6 +35,9 @@ struct Account {
 
   /// The part of `played` that was a slate or a looped file.
   Duration slate{};
+  /// The part of `played` in which two sources may have led at different times, so that their sites
+  /// were not in step.
+  Duration apart{};
   /// The part of `missed` in which the source had no input, and saw no sign that frames were made.
   Duration without_input{};
   /// The gaps, and after each the time until a keyframe.
@@ -90,6 +93,8 @@ class Accountant {
   /// Whether any of a host's entries belong to this site.
   [[nodiscard]] bool has_entries_at(const std::string& site, const std::string& name,
                                     const HostRecord& host) const;
+  /// Whether the decisions gave a host of this site anything before `date`.
+  [[nodiscard]] bool was_owed(const std::string& site, const std::string& name, UtcTime date) const;
   [[nodiscard]] const Axis& axis() const { return axis_; }
   [[nodiscard]] const Air& air() const { return air_; }
 

@@ -23,6 +23,7 @@ struct Air {
   /// By a source's own word.
   Spans published;
   Spans slate;
+  Spans apart;
   /// A source led, and had input or should have had.
   Spans watched;
   /// The same, or off air.

@@ -63,25 +63,27 @@ inline constexpr std::string_view kDateStepEntry = "date_stepped";
 /// The stream that it was given had the faults in `message`, which need not have cost a frame.
 inline constexpr std::string_view kInputFaultEntry = "input_fault";
 
-// A leader makes these claims at `to`. An earlier `from` is exact: it is from the table of rights,
-// or that of a revocation.
-
-/// From this moment the edge named by `subject` was revoked, had no right to the feed, or had
-/// given it up.
-inline constexpr std::string_view kExcludedEntry = "excluded";
-/// From this moment it was owed the feed, as a host of the site named by `message`.
-inline constexpr std::string_view kOwedEntry = "owed";
+/// From `to` on, the decisions in force made the edge named by `subject` a host of the site named
+/// by `message`, and gave it the frames of `periods`. No entry marks when such a period begins or
+/// ends.
+inline constexpr std::string_view kTermsEntry = "terms";
+/// The leader has just given the terms of every edge that the plan has.
+inline constexpr std::string_view kRollCallEntry = "roll_call";
 /// The feed's last source was told to close it, so from this moment no edge was owed it.
 inline constexpr std::string_view kDroppedEntry = "dropped";
-/// The leader has just named every edge that the plan has.
-inline constexpr std::string_view kRollCallEntry = "roll_call";
-/// As kOwedEntry in older records, without the site.
+
+// Up to format 3 a leader claimed, at `to`, that an edge had come to be owed the feed or had ceased
+// to be. An earlier `from` is exact.
+inline constexpr std::string_view kOwedEntry = "owed";
+inline constexpr std::string_view kExcludedEntry = "excluded";
+/// As kOwedEntry, without the site.
 inline constexpr std::string_view kReadmittedEntry = "readmitted";
 
 /// No entry of played frames crosses a multiple of this in UTC.
 inline constexpr Duration kEntryPeriod = 10s;
 inline constexpr Duration kLongestEntry = 14 * 24h;
 inline constexpr size_t kMaxHoles = 64;
+inline constexpr size_t kMaxPeriods = 24;
 
 /// With these causes an edge cannot tell whether there is anything to play.
 inline bool is_unheard(std::string_view cause) {
@@ -102,8 +104,20 @@ struct Dating {
   [[nodiscard]] Duration step_to(const Dating& other) const {
     return timeline == other.timeline ? other.offset - offset : 0s;
   }
+  [[nodiscard]] bool has_jumped_to(const Dating& other) const {
+    return timeline != other.timeline || std::chrono::abs(step_to(other)) > 100ms;
+  }
 
   static auto fields(auto& self) { return std::tie(self.timeline, self.offset); }
+};
+
+/// The newest entry that a source had of the log of decisions.
+struct LogPlace {
+  std::uint32_t generation = 0;
+  std::uint64_t index = 0;
+
+  auto operator<=>(const LogPlace&) const = default;
+  static auto fields(auto& self) { return std::tie(self.generation, self.index); }
 };
 
 /// Times are on the source's date.
@@ -128,8 +142,8 @@ struct Entry {
   std::uint64_t frames = 0;
   /// The numbers between `first` and `last` that are not among the frames, less `first`, rising.
   std::vector<std::uint16_t> holes;
-  /// Up to format 3: its frames were counted by the time that passed. Of a claim: it goes back to
-  /// when its source last knew of a leader, and one may have led for longer.
+  /// Up to format 3: its frames were counted by the time that passed. Or it is a claim that goes
+  /// back to when its source last knew of a leader, and one may have led for longer.
   bool timed = false;
   /// Time without a sound picture: missed frames, and those after them until a keyframe.
   Duration spoiled{};
@@ -140,10 +154,10 @@ struct Entry {
   std::optional<std::uint64_t> bytes;
   /// From a frame's being whole until its deadline.
   std::optional<Duration> least_spare;
-  /// If this is a node's last word, it may have gone on so much longer before it was killed. Of a
-  /// claim: the frames of so long before it were still to be played.
+  /// If this is a node's last word, it may have gone on so much longer before it was killed. Of
+  /// terms: the frames of so long before it were still to be played.
   Duration untold{};
-  // Of a claim that an edge is owed the feed: the plan has it, and this source has said so before.
+  // Of terms: the plan lists the edge, and this source has given the same before.
   bool is_planned = false;
   bool is_repeated = false;
   std::uint8_t format = kRecordFormat;
@@ -151,9 +165,14 @@ struct Entry {
   bool is_pause = false;
   /// Of a stall: the mean length of the frames that the edge had played.
   Duration frame_time{};
-  /// Of a claim about an edge that no plan lists: when its key was issued, or zero if that is not
+  /// Of the terms of an edge that no plan lists: when its key was issued, or zero if that is not
   /// known. Of a match: when the source said so.
   UtcTime issued{};
+  /// Of terms: capture times, in order and apart.
+  std::vector<Span> periods;
+  LogPlace decided;
+  /// Of time on air: sites that followed another source may not have been in step with this one's.
+  bool may_be_apart = false;
 
   [[nodiscard]] Span span() const { return {from, to}; }
   /// Stays within the dates that sums can take, whatever a node has claimed.
@@ -161,6 +180,7 @@ struct Entry {
     step = std::max(UtcTime{} - from, std::min(step, UtcTime{3 * kForever} - to));
     from += step;
     to += step;
+    for (Span& period : periods) period = period.moved(step);
   }
 
   [[nodiscard]] bool counts_frames() const { return kind == kPlayedEntry || kind == kGapEntry; }
@@ -176,10 +196,10 @@ struct Entry {
            kind == kOutputsEntry;
   }
   [[nodiscard]] bool says_who_is_owed() const {
-    return kind == kExcludedEntry || kind == kOwedEntry || kind == kReadmittedEntry ||
-           kind == kRollCallEntry || kind == kDroppedEntry;
+    return kind == kTermsEntry || kind == kExcludedEntry || kind == kOwedEntry ||
+           kind == kReadmittedEntry || kind == kRollCallEntry || kind == kDroppedEntry;
   }
-  /// Of the feed, when a claim was made. Older records do not say what it was.
+  /// Of the feed, when terms were given. Older records do not say what it was.
   [[nodiscard]] Duration latency() const { return untold > 0s ? untold : 1200ms; }
   /// Only a source can say these.
   [[nodiscard]] bool describes_feed() const {
@@ -198,7 +218,8 @@ struct Entry {
                     self.moved_to, self.output, self.epoch, self.first, self.last, self.frames,
                     self.holes, self.timed, self.spoiled, self.clock_error, self.dating, self.bytes,
                     self.least_spare, self.untold, self.is_planned, self.is_repeated, self.format,
-                    self.is_pause, self.frame_time, self.issued);
+                    self.is_pause, self.frame_time, self.issued, self.periods, self.decided,
+                    self.may_be_apart);
   }
 };
 

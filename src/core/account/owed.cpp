@@ -8,82 +8,131 @@ namespace {
 /// From an edge's letting go of the feed until a source notes that its right has ended.
 constexpr Duration kNotedWithin = 800ms;
 
-/// By the moment from which each holds.
-using Claims = std::map<UtcTime, const Entry*>;
+/// What one entry says of a host, on the Axis. A claim of format 3 gives all time, or none.
+struct Terms {
+  const Entry* entry = nullptr;
+  Spans right;
 
-/// A claim that goes back by hearsay never goes back over what a leader has watched.
-UtcTime start_of(const Entry& claim, const Axis& axis, const Air& air) {
-  const Span span = axis.place(claim.span(), claim.dating);
-  if (!claim.timed) return span.from;
+  [[nodiscard]] bool is_exact() const { return entry->to > entry->from; }
+};
+
+/// By the moment from which each was in force.
+using Succession = std::map<UtcTime, Terms>;
+
+Span onwards(UtcTime from) { return {from, kAllTime.to}; }
+bool holds(const Spans& spans, UtcTime at) { return spans.meets({at, at + 1ns}); }
+
+/// Since when no leader had watched the feed before this entry, but not before `earliest`.
+UtcTime unwatched_since(UtcTime earliest, UtcTime at, const Entry& entry, const Air& air) {
   // Its own source's first frames were captured before it took the lead.
-  const auto later =
-      std::ranges::lower_bound(air.watched, span.to - claim.latency(), {}, &Span::from);
-  return later == air.watched.begin() ? span.from
-                                      : std::clamp(std::prev(later)->to, span.from, span.to);
+  const auto later = std::ranges::lower_bound(air.watched, at - entry.latency(), {}, &Span::from);
+  return later == air.watched.begin() ? earliest : std::clamp(std::prev(later)->to, earliest, at);
 }
 
-Claims claims_about(const std::string& name, const FeedRecord& feed, const Axis& axis,
+Spans right_by(const Entry& entry, const Axis& axis) {
+  if (entry.kind == kOwedEntry || entry.kind == kReadmittedEntry) return kAllTime;
+  const Duration step = axis.place(entry.span(), entry.dating).to - entry.to;
+  std::vector<Span> periods = entry.periods;
+  for (Span& period : periods) period = period.moved(step);
+  return Spans(std::move(periods));
+}
+
+/// A source that leads while it is cut off may lack decisions that were in force before and after.
+void drop_stale(Succession& all) {
+  const auto is_behind = [](const Entry& one, const Entry& other) {
+    return one.dating.timeline == other.dating.timeline && one.decided < other.decided;
+  };
+  for (auto held = all.begin(); held != all.end(); ++held) {
+    const Entry& entry = *held->second.entry;
+    const auto next = std::find_if_not(std::next(held), all.end(), [&](const auto& later) {
+      return is_behind(*later.second.entry, entry);
+    });
+    if (next != all.end() && next->second.entry->dating.timeline == entry.dating.timeline)
+      all.erase(std::next(held), next);
+  }
+}
+
+Succession terms_of(const std::string& name, const FeedRecord& feed, const Axis& axis,
                     const Air& air) {
-  Claims claims;
-  // A roll call has the date of the claims that it follows, and gives way to them.
+  Succession all;
+  // A roll call has the date of the terms that it follows, and gives way to them.
   for (const std::string& subject : {std::string(), name}) {
-    const auto found = feed.claims.find(subject);
-    if (found == feed.claims.end()) continue;
-    for (const Entry& claim : found->second) {
-      const Entry*& held = claims[start_of(claim, axis, air)];
+    const auto found = feed.terms.find(subject);
+    if (found == feed.terms.end()) continue;
+    for (const Entry& entry : found->second) {
+      const auto [from, to] = axis.place(entry.span(), entry.dating);
+      Terms& held = all[entry.timed ? unwatched_since(from, to, entry, air) : from];
       // A drop is the last thing that a source says in its turn.
-      if (held == nullptr || held->kind != kDroppedEntry) held = &claim;
+      if (held.entry == nullptr || held.entry->kind != kDroppedEntry)
+        held = {&entry, right_by(entry, axis)};
     }
   }
-  return claims;
+  drop_stale(all);
+  bool is_planned = false;
+  for (auto terms = all.begin(); terms != all.end();) {
+    const Entry& entry = *terms->second.entry;
+    const bool was_planned = std::exchange(is_planned, entry.is_planned);
+    terms = entry.kind == kRollCallEntry && !was_planned ? all.erase(terms) : std::next(terms);
+  }
+  return all;
 }
 
-/// From which moments a host was owed the feed at this site, and from which it was not.
-std::map<UtcTime, bool> changes_in(const Claims& claims, const auto& is_elsewhere) {
-  std::map<UtcTime, bool> changes;
-  bool is_planned = false;
-  for (const auto& [at, claim] : claims) {
-    if (claim->kind == kRollCallEntry && !is_planned) continue;
-    is_planned = claim->is_planned;
-    const bool is_owed = (claim->kind == kOwedEntry || claim->kind == kReadmittedEntry) &&
-                         !is_elsewhere(claim->message);
-    if (!changes.empty() && changes.rbegin()->second == is_owed) continue;
-    if (is_owed) {
-      changes[changes.empty() && claim->is_repeated ? kAllTime.from : at] = true;
-      continue;
+/// When a host was owed the feed at one site.
+struct Owed {
+  Spans time;
+  /// No terms speak of any earlier moment.
+  UtcTime known_from{};
+};
+
+Owed owed_by(const Succession& all, const Air& air, const auto& is_elsewhere) {
+  Owed owed;
+  const Succession::value_type* last = nullptr;
+  for (const auto& next : all) {
+    const auto& [at, terms] = next;
+    const Entry& entry = *terms.entry;
+    const Spans right = is_elsewhere(entry.message) ? Spans() : terms.right;
+    UtcTime since = last == nullptr && entry.is_repeated && !right.empty() ? kAllTime.from : at;
+    // Nobody saw when a change was made in the sources' absence, so its own dates decide.
+    if (last != nullptr && last->second.entry->kind != kDroppedEntry) {
+      const Span absence{unwatched_since(last->first, at, entry, air), at};
+      if (right.meets(absence) && !(absence - right).empty()) since = absence.from;
     }
-    // The end of a right costs the frames that were still to play. Unless the source knows the
-    // date, the feed stops a moment before it notes that.
-    const UtcTime from = at - claim->latency() - (claim->to > claim->from ? 0s : kNotedWithin);
-    changes[changes.empty() ? from : std::max(from, changes.rbegin()->first)] = false;
+    // The end of a right costs the frames that were still to play, and the feed stops a moment
+    // before a source notes that.
+    const bool ends = !holds(right, at) && (last == nullptr || holds(owed.time, at));
+    const Duration lost = entry.latency() + (terms.is_exact() ? 0s : kNotedWithin);
+    const UtcTime cut = ends ? std::min(since, at - lost) : since;
+    owed.time = (owed.time - (onwards(cut) - right)) | (onwards(since) & right);
+    if (std::exchange(last, &next) == nullptr) owed.known_from = cut;
   }
-  return changes;
+  return owed;
 }
 
 /// An entry bears the site that its host was of when a source took it, which may be hours after
-/// the frames were played. So the claims decide, as far as the sources' record reaches.
-Spans time_away(const Claims& claims, const Axis& axis, const Air& air, const HostRecord& host,
+/// the frames were played. So the terms decide, as far as the sources' record reaches.
+Spans time_away(const Succession& all, const Axis& axis, const Air& air, const HostRecord& host,
                 const auto& is_elsewhere, const auto& is_site) {
-  const auto names_another = [&](const auto& claim) { return is_elsewhere(claim.second->message); };
-  if (std::ranges::none_of(claims, names_another) &&
+  const auto names_another = [&](const auto& one) {
+    return is_elsewhere(one.second.entry->message);
+  };
+  if (std::ranges::none_of(all, names_another) &&
       std::ranges::none_of(std::views::keys(host.sites), is_elsewhere)) {
     return {};
   }
   Spans here;
   Spans away;
-  std::string_view posted_at;
   UtcTime reached{};
-  for (const auto& [at, claim] : claims) {
-    if (claim->kind == kRollCallEntry || std::exchange(posted_at, claim->message) == claim->message)
-      continue;
+  for (const auto& [at, terms] : all) {
+    const Entry& entry = *terms.entry;
+    if (entry.kind == kRollCallEntry) continue;
     // The frames that a host plays just after it has come to a site were captured before.
-    reached = std::max(reached, claim->kind == kOwedEntry ? at - claim->latency() : at);
-    const Span onwards{reached, kAllTime.to};
-    here = here - onwards;
-    away = away - onwards;
-    if (!is_site(claim->message)) continue;
-    Spans& posting = is_elsewhere(claim->message) ? away : here;
-    posting = posting | onwards;
+    const UtcTime from = std::max(reached, holds(terms.right, at) ? at - entry.latency() : at);
+    const Spans posted = is_site(entry.message) ? onwards(from) & terms.right : Spans();
+    std::pair next{here - onwards(from), away - onwards(from)};
+    Spans& posting = is_elsewhere(entry.message) ? next.second : next.first;
+    posting = posting | posted;
+    if (next.first != here || next.second != away) reached = from;
+    std::tie(here, away) = std::move(next);
   }
   std::vector<Span> reach;
   for (const Span& span : air.led)
@@ -101,16 +150,15 @@ Spans time_away(const Claims& claims, const Axis& axis, const Air& air, const Ho
 
 /// Unless the table of rights dates it, a source that is back cannot say when, in its absence, a
 /// right began. All of that absence is then in doubt.
-Spans absence_before(UtcTime start, const Claims& claims, const Air& air) {
-  const auto claim = claims.find(start);
+Spans absence_before(UtcTime start, const Succession& all, const Air& air) {
+  const auto terms = all.find(start);
+  const bool is_dated = terms != all.end() ? terms->second.is_exact() : start > all.begin()->first;
   const auto absence = air.untold.after(start - kUnseenPause);
-  if ((claim != claims.end() && claim->second->to > claim->second->from) ||
-      absence == air.untold.end() || absence->from >= start) {
-    return {};
-  }
-  const bool follows_drop = std::ranges::any_of(claims, [&](const auto& one) {
-    return one.second->kind == kDroppedEntry &&
-           std::chrono::abs(one.first - absence->from) < one.second->latency() + kUnseenPause;
+  if (is_dated || absence == air.untold.end() || absence->from >= start) return {};
+  const bool follows_drop = std::ranges::any_of(all, [&](const auto& one) {
+    const Entry& entry = *one.second.entry;
+    return entry.kind == kDroppedEntry &&
+           std::chrono::abs(one.first - absence->from) < entry.latency() + kUnseenPause;
   });
   return follows_drop ? Spans() : *absence;
 }
@@ -123,32 +171,25 @@ Entitlement entitlement(const FeedRecord& feed, const Axis& axis, const Air& air
     return !one.empty() && !(one == name && host.own_name_is_no_site);
   };
   const auto is_elsewhere = [&](const std::string& one) { return is_site(one) && one != site; };
-  const Claims claims = claims_about(name, feed, axis, air);
-  Entitlement entitlement{.away = time_away(claims, axis, air, host, is_elsewhere, is_site)};
+  const Succession all = terms_of(name, feed, axis, air);
+  Entitlement entitlement{.away = time_away(all, axis, air, host, is_elsewhere, is_site)};
 
   // Nothing is owed to an edge that no source knows of, and that has yet to play. But a source
-  // whose record is lost may have known of it, and with no claim at all it is owed everything.
-  std::map<UtcTime, bool> changes = changes_in(claims, is_elsewhere);
-  if (changes.empty()) return entitlement;
+  // whose record is lost may have known of it, and with no terms at all it is owed everything.
+  if (all.empty()) return entitlement;
+  auto [owed, known_from] = owed_by(all, air, is_elsewhere);
   Spans told;
   for (const auto& [label, spells] : host.sites) told = told | axis.place(spells);
   told = told - entitlement.away;
-  if (!told.empty() && told.hull().from < changes.begin()->first) changes[told.hull().from] = true;
-  Spans doubted = air.untold & Span{kAllTime.from, changes.begin()->first};
-
-  std::vector<Span> excused{kAllTime};
-  for (const auto& [from, is_owed] : changes) {
-    const bool was_excused = excused.back().to == kAllTime.to;
-    if (is_owed && was_excused) {
-      excused.back().to = from;
-      entitlement.starts.push_back(from);
-      doubted = doubted | absence_before(from, claims, air);
-    } else if (!is_owed && !was_excused) {
-      excused.push_back({from, kAllTime.to});
-    }
+  const UtcTime first = told.empty() ? known_from : std::min(told.hull().from, known_from);
+  owed = owed | Span{first, known_from};
+  Spans doubted = air.untold & Span{kAllTime.from, first};
+  for (const Span& span : owed) {
+    entitlement.starts.push_back(span.from);
+    doubted = doubted | absence_before(span.from, all, air);
   }
-  entitlement.withheld = Spans(excused) & air.published;
-  entitlement.excused = Spans(std::move(excused)) - doubted;
+  entitlement.withheld = air.published - owed;
+  entitlement.excused = kAllTime - owed - doubted;
   return entitlement;
 }
 

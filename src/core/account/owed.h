@@ -1,6 +1,7 @@
 // Which edge was owed a feed, when, and as a host of which site. This is all that the account asks
-// of the operator's decisions. It goes by the claims in which each leader put on record what the
-// decisions in force meant for each edge.
+// of the operator's decisions. Each time the log of decisions changes an edge's terms, the leader
+// records them whole, with their dates. So a right begins and ends on time whether or not a source
+// is there to see it.
 #pragma once
 
 #include "core/account/air.h"

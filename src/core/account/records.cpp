@@ -53,13 +53,14 @@ void add_stall(std::vector<Stall>& stalls, const Entry& entry) {
 
 void FeedRecord::add_from_source(const Entry& entry) {
   if (entry.says_who_is_owed()) {
-    claims[entry.subject].push_back(entry);
+    terms[entry.subject].push_back(entry);
     if (!entry.is_repeated)
       add_piece(led, {{entry.to, entry.to}, entry.dating, false, entry.format});
   }
   const Spell spell = spell_of(entry);
   if (entry.kind == kOnAirEntry) add_piece(on_air, spell);
   if (entry.kind == kOnAirEntry && entry.subject == kSlate) add_piece(slate, spell);
+  if (entry.kind == kOnAirEntry && entry.may_be_apart) add_piece(apart, spell);
   if (entry.kind == kNoInputEntry) add_piece(no_input, spell);
   if (entry.kind == kOffAirEntry) add_piece(off_air, spell);
   if (entry.kind == kRestedEntry) add_piece(rested, spell);

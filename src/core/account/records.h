@@ -29,17 +29,17 @@ struct FeedRecord {
 
   Spells on_air;
   Spells slate;
+  Spells apart;
   Spells no_input;
   Spells off_air;
   Spells rested;
   Spells due;
   /// By name, each as it was last stated.
   std::map<std::string, Entry> matches;
-  /// The moments at which a leader made new claims, as it does on taking the lead.
+  /// The moments at which a leader gave new terms, as it does on taking the lead.
   Spells led;
-  /// For each edge, the entries that say from when it was owed the feed, or was not. Those for
-  /// all edges have no name.
-  std::map<std::string, std::vector<Entry>> claims;
+  /// For each edge, the entries that say what it was owed. Those for all edges have no name.
+  std::map<std::string, std::vector<Entry>> terms;
 
   Spells played_by_any;
   // By the word of trusted edges.

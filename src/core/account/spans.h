@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <tuple>
 #include <vector>
 
 #include "core/base/time.h"
@@ -23,6 +24,7 @@ struct Span {
   }
 
   auto operator<=>(const Span&) const = default;
+  static auto fields(auto& self) { return std::tie(self.from, self.to); }
 };
 
 /// Every date that an entry can bear.

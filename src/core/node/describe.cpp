@@ -90,6 +90,7 @@ NodeStatus describe(LocalTime now, const NodeParts& parts) {
     const Beacon& beacon = context.feed.beacon();
     status.epoch = beacon.epoch;
     status.latency = beacon.latency;
+    status.may_be_apart = beacon.may_be_apart;
     status.led_until = {beacon.time, context.feed.signed_epoch().timeline()};
     status.leads = context.leading;
     status.packet_bytes =

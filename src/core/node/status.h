@@ -72,6 +72,8 @@ struct NodeStatus {
   std::optional<std::pair<FeedTime, TimelineId>> led_until;
   /// The date of the last leader's word that a restarted source has on its disk.
   std::optional<UtcTime> recalled_until;
+  /// As in the leader's Beacon.
+  bool may_be_apart = false;
   UtcTime key_issued{};
   UtcTime key_expires{};
   Epoch epoch = 0;

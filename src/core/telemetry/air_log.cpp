@@ -8,7 +8,6 @@ constexpr Duration kLongestPause = 1500ms;
 /// In a shorter freeze of this process, its socket holds the input, or the stream shows what is
 /// lost.
 constexpr Duration kLongestBriefFreeze = 2500ms;
-constexpr Duration kDateJump = 100ms;
 
 bool leads(const NodeStatus& status) {
   return status.state == NodeState::kLive || status.state == NodeState::kNoInput ||
@@ -17,20 +16,6 @@ bool leads(const NodeStatus& status) {
 
 std::string_view silence_of(const NodeStatus& status) {
   return status.state == NodeState::kOffAir ? kOffAirEntry : kNoInputEntry;
-}
-
-bool has_jumped(const Dating& from, const Dating& to) {
-  return from.timeline != to.timeline || std::chrono::abs(from.step_to(to)) > kDateJump;
-}
-
-std::vector<Span> matches_of(const Rights* plan, const std::string& feed) {
-  std::vector<Span> spans;
-  if (plan == nullptr) return spans;
-  for (const Rights::Match& match : plan->matches) {
-    if (std::ranges::count(match.feeds, feed) > 0)
-      spans.push_back({match.period.from, match.period.until});
-  }
-  return spans;
 }
 
 }  // namespace
@@ -42,41 +27,40 @@ void AirLog::note_rest(const NodeStatus& status, bool is_off_air, std::vector<En
   const auto until = std::exchange(led_until_, {});
   const bool is_first_lead = !std::exchange(has_led_, true);
   if (until && until->second == status.timeline) {
-    unled_since_ = UtcTime{until->first.time_since_epoch() + status.date_offset};
-    tell_unled(*unled_since_, status, is_off_air, finished);
+    tell_unled(UtcTime{until->first.time_since_epoch() + status.date_offset}, status, is_off_air,
+               finished);
   } else if (is_first_lead && status.recalled_until) {
-    unled_since_ = status.recalled_until;
-    tell_unled(*unled_since_, status, is_off_air, finished);
+    tell_unled(*status.recalled_until, status, is_off_air, finished);
     // A new timeline's numbers pass over nothing.
     if (!finished.empty() && finished.back().kind == kRestedEntry) finished.pop_back();
   }
 }
 
-UtcTime AirLog::tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,
-                           std::vector<Entry>& finished) const {
-  if (*status.date <= from + kLongestPause) return from;
+void AirLog::tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,
+                        std::vector<Entry>& finished) const {
+  if (*status.date <= from + kLongestPause) return;
   const auto tell = [&](std::string_view kind, UtcTime since, UtcTime to) {
     finished.push_back({.kind = std::string(kind),
                         .from = std::max(since, to - kLongestEntry),
                         .to = to,
                         .dating = dating_of(status)});
   };
-  const std::vector<Span> matches = matches_of(plan_.get(), status.feed);
-  UtcTime first_due = *status.date;
-  for (const auto& [begins, ends] : matches) {
+  const Decisions& decisions = decisions_ ? *decisions_ : Decisions();
+  bool has_rested = is_off_air;
+  for (const Rights::Match* match : decisions.matches_on(status.feed)) {
+    const auto [begins, ends] = match->period;
     if (begins <= from || begins >= *status.date) continue;
     tell(kDueEntry, begins, std::min(ends, *status.date));
-    first_due = std::min(first_due, begins);
+    has_rested = true;
   }
-  // The operator may have overruled the plan in the break that had begun, or that still lasts.
-  for (const auto& [begins, ends] : Span{from, *status.date} - Spans(matches)) {
-    const bool held = begins > from ? ends < *status.date || is_off_air
-                                    : !matches.empty() && stayed_off_air_ && stayed_off_air_(from);
-    if (held) tell(kOffAirEntry, begins, ends);
+  // Only the last `off-air` or `on-air` is known, and an earlier one may have held at `from`.
+  const auto air = decisions.control(status.feed, RecordKind::kOffAir);
+  const UtcTime known_from = air ? std::max(from, air->period.from) : from;
+  for (const auto& [begins, ends] : decisions.off_air_periods(status.feed)) {
+    const Span span{begins > from ? begins : known_from, std::min(ends, *status.date)};
+    if (span.from < span.to) tell(kOffAirEntry, span.from, span.to);
   }
-  if (!is_off_air && first_due == *status.date) return from;
-  tell(kRestedEntry, from, *status.date);
-  return first_due;
+  if (has_rested) tell(kRestedEntry, from, *status.date);
 }
 
 void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
@@ -89,10 +73,10 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
   const bool has_frames = status.state == NodeState::kLive && status.input->frames != last.frames;
   const Dating dating = dating_of(status);
   const std::string_view silence = silence_of(status);
-  if (open_ && (!leads(status) || has_jumped(open_->dating, dating))) close(finished);
+  if (open_ && (!leads(status) || open_->dating.has_jumped_to(dating))) close(finished);
   if (open_ && now - last.at > kLongestBriefFreeze) skip_freeze(status, is_off_air, finished);
 
-  if (has_frames) note_slate(status.input->is_slate(), finished);
+  if (has_frames) note_quality(status, finished);
 
   if (!open_) {
     if (has_frames)
@@ -114,15 +98,19 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
 }
 
 // A tick's frames may be of both kinds, and none of a slate is to pass for the match.
-void AirLog::note_slate(bool is_slate, std::vector<Entry>& finished) {
+void AirLog::note_quality(const NodeStatus& status, std::vector<Entry>& finished) {
+  const bool is_slate = status.input.value().is_slate();
   const bool was_slate = std::exchange(was_slate_, is_slate);
   const std::string_view subject = is_slate || was_slate ? kSlate : "";
-  if (subject != subject_ && open_ && open_->kind == kOnAirEntry) begin_next(finished);
+  const bool is_same = subject == subject_ && status.may_be_apart == may_be_apart_;
+  if (!is_same && open_ && open_->kind == kOnAirEntry) begin_next(finished);
   subject_ = subject;
+  may_be_apart_ = status.may_be_apart;
 }
 
 void AirLog::note_untold(bool is_off_air, std::vector<Entry>& finished) {
   open_->subject = open_->kind == kOnAirEntry ? subject_ : "";
+  open_->may_be_apart = may_be_apart_;
   open_->untold = open_->kind != kOffAirEntry && !is_off_air ? kEntryPeriod : 0s;
   // The power may go before the entry would end, and the last that is stored then says whether the
   // whole outage is owed.
@@ -141,11 +129,11 @@ void AirLog::begin_next(std::vector<Entry>& finished) {
 
 // A source that was frozen saw nothing, and leaves the same hole in its record as a dead one.
 void AirLog::skip_freeze(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished) {
-  const UtcTime rested_until = tell_unled(open_->to, status, is_off_air, finished);
-  if (open_->kind == kOffAirEntry) open_->to = rested_until;
+  const UtcTime frozen_at = open_->to;
   frames_at_ = *status.date - encoder_delay_;
   Entry next{.kind = open_->kind, .from = frames_at_, .to = frames_at_, .dating = open_->dating};
   close(finished);
+  tell_unled(frozen_at, status, is_off_air, finished);
   open_ = std::move(next);
 }
 

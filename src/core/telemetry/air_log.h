@@ -2,12 +2,11 @@
 // source's account of when there was something to play.
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <vector>
 
 #include "core/account/entry.h"
-#include "core/control/rights.h"
+#include "core/control/decisions.h"
 #include "core/node/status.h"
 
 namespace lockstep {
@@ -21,22 +20,20 @@ class AirLog {
  public:
   /// The record goes by capture times, which lie this much before the input comes.
   void set_encoder_delay(Duration delay) { encoder_delay_ = delay; }
-  void set_plan(std::shared_ptr<const Rights> plan) { plan_ = std::move(plan); }
-  /// Whether the feed was off air at a date, and the operator has said nothing since.
-  using StayedOffAir = std::function<bool(UtcTime since)>;
-  void set_stayed_off_air(StayedOffAir ask) { stayed_off_air_ = std::move(ask); }
+  void set_decisions(std::shared_ptr<const Decisions> decisions) {
+    decisions_ = std::move(decisions);
+  }
   void tick(LocalTime now, const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void close(std::vector<Entry>& finished);
-  std::optional<UtcTime> take_unled_since() { return std::exchange(unled_since_, {}); }
   [[nodiscard]] const std::optional<Entry>& growing() const { return open_; }
 
  private:
-  /// Of the time since `from`. Returns when the feed was due back, or `from` if that is not known.
-  UtcTime tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,
-                     std::vector<Entry>& finished) const;
+  /// What the decisions say of the time since `from`.
+  void tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,
+                  std::vector<Entry>& finished) const;
   void note_rest(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void note_untold(bool is_off_air, std::vector<Entry>& finished);
-  void note_slate(bool is_slate, std::vector<Entry>& finished);
+  void note_quality(const NodeStatus& status, std::vector<Entry>& finished);
   void begin_next(std::vector<Entry>& finished);
   void skip_freeze(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void extend(std::string_view kind, UtcTime to, std::vector<Entry>& finished);
@@ -46,18 +43,17 @@ class AirLog {
     std::uint64_t frames = 0;
   };
   Duration encoder_delay_{};
-  std::shared_ptr<const Rights> plan_;
-  StayedOffAir stayed_off_air_;
+  std::shared_ptr<const Decisions> decisions_;
   std::optional<Tick> last_tick_;
   /// As this source last knew it before it came to lead.
   decltype(NodeStatus::led_until) led_until_;
   bool has_led_ = false;
   bool was_slate_ = false;
-  /// Of the entries of time on air.
+  // Of the entries of time on air.
   std::string_view subject_;
+  bool may_be_apart_ = false;
   /// The last entry that was finished lets the feed be owed after it.
   bool told_that_it_goes_on_ = false;
-  std::optional<UtcTime> unled_since_;
   /// The last tick that found new frames.
   UtcTime frames_at_{};
   std::optional<Entry> open_;

@@ -43,8 +43,8 @@ constexpr Duration kDisorder = 1s;
 constexpr Duration kLongestLag = 30s;
 /// Twins may date a frame this differently.
 constexpr Duration kDoubt = 200ms;
-/// In case a record lacks the first claim.
-constexpr Duration kClaimEvery = 1h;
+/// In case a record lacks the first, and since an entry has room for only the next periods.
+constexpr Duration kRepeatTermsEvery = 1h;
 /// It must fit in a page of the log, beside the longest names.
 constexpr size_t kMaxEntryBytes = kRoutedMessageBytes - 160;
 constexpr size_t kMaxEpisodesInAll = 200'000;
@@ -62,7 +62,7 @@ bool is_plausible(const Entry& entry) {
          entry.frame_time >= 0s && entry.frame_time <= kWeek && entry.untold >= 0s &&
          entry.untold <= 2 * kEntryPeriod && entry.severity <= Severity::kError &&
          entry.dating.offset >= -kForever && entry.dating.offset <= 2 * kForever &&
-         listed_bytes(entry) <= kMaxEntryBytes;
+         entry.periods.size() <= kMaxPeriods && listed_bytes(entry) <= kMaxEntryBytes;
 }
 
 Standing standing_by_own_word(const NodeSummary& summary) {
@@ -75,31 +75,6 @@ bool takes_part(const Rights::Host& host, const std::string& feed) {
 }
 
 }  // namespace
-
-// A right begins only where a grant does. It may outlast the grant, so its end has to be sought.
-std::vector<Period> Roll::rights_in(std::string_view edge, Period period) const {
-  std::set<UtcTime> ends{period.until};
-  const auto note = [&](UtcTime begins) {
-    if (begins > period.from && begins < period.until) ends.insert(begins);
-  };
-  if (plan) {
-    for (const Rights::Grant& grant : plan->grants) note(grant.period.from);
-    for (const Rights::Match& match : plan->matches) note(match.right().from);
-  }
-  std::vector<Period> parts;
-  for (const UtcTime end : ends) {
-    const UtcTime from = std::exchange(period.from, end);
-    if (!has_right(edge, from)) continue;
-    UtcTime until = end;
-    for (UtcTime held = has_right(edge, end - 1ns) ? end : from; until > held + 1ms;) {
-      const UtcTime middle = held + (until - held) / 2;
-      (has_right(edge, middle) ? held : until) = middle;
-    }
-    if (parts.empty() || parts.back().until < from) parts.push_back({from});
-    parts.back().until = until;
-  }
-  return parts;
-}
 
 bool is_out_of_plan(const Rights* plan, const std::string& feed) {
   return plan != nullptr && !plan->hosts.empty() &&
@@ -133,22 +108,26 @@ void ClusterView::begin_turn(Viewpoint viewpoint) {
   }
   // Each day's record must say who is owed the feed, as the day before may be removed.
   if (here_.date.time_since_epoch() / 24h != before.date.time_since_epoch() / 24h)
-    claim_at_ = kLongAgo;
+    repeat_terms_at_ = kLongAgo;
   if (here_.dating.timeline != before.dating.timeline) {
-    claim_at_ = kLongAgo;
     for (auto& [id, known] : nodes_) known.told_until.reset();
   }
+  // Rights go by the date, so a step of it moves them in feed time.
+  if ((here_.leads() && !before.leads()) || terms_dating_.has_jumped_to(here_.dating)) {
+    terms_dating_ = here_.dating;
+    repeat_terms_at_ = kLongAgo;
+    for (auto& [id, known] : nodes_) known.terms.reset();
+  }
+  has_new_rights_ = here_.roll.rights != before.roll.rights || here_.latency != before.latency;
   // While this process was not running it heard nobody, which says nothing about them.
   if (before.now == kNever) thawed_at_ = here_.now;
   if (here_.now > before.now + kOwnFreeze) {
     thawed_at_ = here_.now;
-    if (before.leads() && !unwatched_) unwatched_ = {here_.date - (here_.now - before.now), false};
     for (auto& [id, known] : nodes_) {
       if (known.standing == Standing::kAnswering) known.heard_at = here_.now;
       known.suspicion.reset();
     }
   }
-  if (here_.unled_since) unwatched_ = {*here_.unled_since, true};
   if (here_.leads() && !before.leads()) take_lead(before.leader);
   if (here_.role == Role::kSource && (here_.leader || here_.is_leaving) &&
       here_.roll.plan != followed_plan_) {
@@ -157,10 +136,8 @@ void ClusterView::begin_turn(Viewpoint viewpoint) {
 }
 
 void ClusterView::take_lead(std::optional<NodeId> former) {
-  claim_at_ = kLongAgo;
   recorded_matches_.clear();
   for (auto& [id, known] : nodes_) {
-    known.claimed.reset();
     if (known.standing != Standing::kAnswering) continue;
     known.heard_at = std::max(known.heard_at, here_.now - known.period);
     // A leader has no parent to miss it, so losing the lead is the first sign of its death.
@@ -173,7 +150,7 @@ void ClusterView::take_lead(std::optional<NodeId> former) {
 void ClusterView::follow_plan() {
   followed_plan_ = here_.roll.plan;
   if (!followed_plan_ || followed_plan_->hosts.empty()) return;
-  claim_at_ = kLongAgo;
+  repeat_terms_at_ = kLongAgo;
   for (auto& [id, known] : nodes_) {
     known.is_retired = std::exchange(known.is_planned, false) || known.is_retired;
     if (known.is_silent_spare && known.standing == Standing::kAbsent) {
@@ -202,39 +179,32 @@ bool ClusterView::needs_record() const {
          (!here_.roll.plan || here_.roll.plan->hosts.empty());
 }
 
-// A claim stands until the next, and a source makes claims only for the edges in its view.
+// Terms stand until the next, and a source gives them only for the edges in its view.
 void ClusterView::recall(const std::vector<NodeEntry>& stored) {
   if (!needs_record()) return;
-  std::map<std::string, const Entry*> claims;
-  std::map<std::string, std::string> sites;
+  std::map<std::string, const Entry*> newest;
   std::map<std::string, UtcTime> keys;
   for (const NodeEntry& named : stored) {
     const Entry& entry = named.entry;
-    if (named.role == Role::kEdge) sites[named.node] = named.site;
-    if (named.role != Role::kSource || (entry.kind != kOwedEntry && entry.kind != kExcludedEntry))
-      continue;
+    if (named.role != Role::kSource || !entry.says_who_is_owed() || entry.subject.empty()) continue;
     keys[entry.subject] = std::max(keys[entry.subject], entry.issued);
-    const Entry*& last = claims[entry.subject];
-    if (last != nullptr && last->to > entry.to) continue;
-    last = &entry;
-    if (entry.kind == kOwedEntry) sites[entry.subject] = entry.message;
+    const Entry*& last = newest[entry.subject];
+    if (last == nullptr || last->to <= entry.to) last = &entry;
   }
   const Roll& roll = here_.roll;
-  for (const auto& [name, claim] : claims) {
-    NodeSummary edge{.name = name, .given_site = sites[name], .key_issued = keys[name]};
+  for (const auto& [name, terms] : newest) {
+    NodeSummary edge{.name = name, .given_site = terms->message, .key_issued = keys[name]};
     learn_key(name, edge.key_issued);
-    if (nodes_.contains(node_id(name)) || claim->is_planned ||
-        claim->to < here_.date - kForgetAfter) {
+    // Format 3 names no site for an edge that only lacks the right, and may not say which key it
+    // had.
+    const bool lacked_right =
+        terms->kind == kExcludedEntry && !roll.allows(name, here_.feed, terms->to);
+    const bool may_be_revoked = edge.key_issued == UtcTime{} && roll.exclusion &&
+                                roll.exclusion(edge, false) == Standing::kRevoked;
+    if ((terms->message.empty() && !lacked_right) || may_be_revoked || terms->is_planned ||
+        terms->to < here_.date - kForgetAfter) {
       continue;
     }
-    // An older record does not say which key it had, so a revocation may be of an earlier one.
-    if (roll.exclusion && roll.exclusion(edge, false) == Standing::kRevoked &&
-        (edge.key_issued == UtcTime{} || claim->kind == kExcludedEntry)) {
-      continue;
-    }
-    // One that was owed nothing while it had the right has left.
-    if (claim->kind == kExcludedEntry && (!roll.has_right || roll.has_right(name, claim->to)))
-      continue;
     place(edge);
     find_or_add(edge);
   }
@@ -416,14 +386,14 @@ bool ClusterView::take_entry(NodeEntry& named) {
       !known->far_days.admit(here_.now, here_.date, entry.to)) {
     return false;
   }
-  if (entry.kind == kOwedEntry && is_valid_name(entry.subject) && is_valid_name(entry.message)) {
+  if (entry.kind == kTermsEntry && is_valid_name(entry.subject) && is_valid_name(entry.message)) {
     find_or_add({.name = entry.subject, .given_site = entry.message});
   }
   if (entry.says_who_is_owed()) learn_key(entry.subject, entry.issued);
-  // The latest claim stands, and a source that led in a cut may have made one by an old table.
+  // A source that led in a cut may have lacked a decision or a revocation.
   if (entry.says_who_is_owed() && node_id(named.node) != here_.self) {
-    const auto edge = nodes_.find(node_id(entry.subject));
-    if (edge != nodes_.end() && edge->second.claimed != entry.message) edge->second.claimed.reset();
+    if (const auto edge = nodes_.find(node_id(entry.subject)); edge != nodes_.end())
+      edge->second.terms.reset();
   }
   account_.add(named, node_id(named.node) == here_.self);
   if (entry.tells_of_play()) {
@@ -649,59 +619,52 @@ void ClusterView::review_standing(Known& known) {
   }
 }
 
-// A right begins and ends by the date, also while the leader is down or frozen.
-void ClusterView::claim_unwatched(Known& known, UtcTime since) {
-  const Period unwatched{std::max({since, here_.date - kLongestEntry, UtcTime{1s}}), here_.date};
-  const bool goes_by_right =
-      is_expected_to_play(known.standing) || known.standing == Standing::kNoRight;
-  if (!here_.roll.has_right || !goes_by_right || known.is_retired ||
-      unwatched.from >= unwatched.until) {
-    return;
-  }
-  for (const Period& right : here_.roll.rights_in(known.summary->name, unwatched)) {
-    if (right == unwatched) return;
-    // A restarted source makes its first claims before it knows how long nobody has led.
-    known.claimed.reset();
-    claim(known, true, right.from, false);
-    if (right.until < here_.date) claim(known, false, right.until, false);
-  }
+Entry& ClusterView::record(std::string_view kind) {
+  const Position head = here_.roll.decisions ? here_.roll.decisions->position() : Position{};
+  return findings_.decided.emplace_back(Entry{.kind = std::string(kind),
+                                              .from = here_.date,
+                                              .to = here_.date,
+                                              .dating = here_.dating,
+                                              .untold = here_.latency,
+                                              .decided = {head.generation, head.index}});
 }
 
-// The record takes an end that is dated before its claim as exact. An edge lets go of the feed at
-// the date in the table, and a revoked one is cut off now.
-UtcTime ClusterView::standing_since(const Known& known) const {
-  if (!is_excluded(known.standing) || known.claimed.value_or("").empty()) return here_.date;
-  const UtcTime just_now = here_.date - 1us;
-  if (known.standing == Standing::kRevoked) return just_now;
-  if (!here_.roll.has_right) return here_.date;
-  const std::vector<Period> rights =
-      here_.roll.rights_in(known.summary->name, {here_.date - kOwnFreeze, here_.date});
-  return rights.empty() ? here_.date : std::min(rights.back().until, just_now);
+std::vector<Span> ClusterView::periods_of(const std::string& edge) const {
+  const Roll& roll = here_.roll;
+  if (!roll.rights) return {{Period{}.from, Period{}.until}};
+  std::vector<Span> periods;
+  for (const auto& [from, until] : roll.rights->periods(node_id(key_name(edge)), here_.feed)) {
+    // Only the right to a match lasts until its last frame has been played.
+    const UtcTime to = roll.allows(edge, here_.feed, until) ? until : until - here_.latency;
+    if (to < here_.date && periods.size() == kMaxPeriods / 3) periods.erase(periods.begin());
+    if (to > from && periods.size() < kMaxPeriods) periods.push_back({from, to});
+  }
+  return periods;
 }
 
-void ClusterView::claim(Known& known, bool is_owed, UtcTime since, bool even_if_repeated) {
+void ClusterView::record_terms(Known& known, bool even_if_repeated) {
   const NodeSummary& node = *known.summary;
   if (node.role != Role::kEdge || here_.date <= UtcTime{}) return;
-  const std::string site = is_owed ? node.site() : "";
-  const bool is_repeated = std::exchange(known.claimed, site) == site;
-  const UtcTime key = known.is_planned ? UtcTime{} : node.key_issued;
-  if (is_repeated && !even_if_repeated && key <= known.claimed_key) return;
-  known.claimed_key = std::max(known.claimed_key, key);
-  // Only the end of its right makes an edge drop the frames that it holds. Zero would be "not
-  // known".
-  const bool plays_out = known.standing == Standing::kRevoked &&
-                         (!here_.roll.has_right || here_.roll.has_right(node.name, here_.date));
-  findings_.claims.push_back({.kind = std::string(site.empty() ? kExcludedEntry : kOwedEntry),
-                              .from = since,
-                              .to = here_.date,
-                              .subject = node.name,
-                              .message = site,
-                              .timed = since < here_.date && unwatched_ && unwatched_->is_hearsay,
-                              .dating = here_.dating,
-                              .untold = plays_out ? 1us : here_.latency,
-                              .is_planned = known.is_planned,
-                              .is_repeated = is_repeated,
-                              .issued = key});
+  const bool is_revoked = known.standing == Standing::kRevoked;
+  const bool has_left = known.is_retired ? known.standing != Standing::kAnswering
+                                         : !known.is_planned && known.standing == Standing::kLeft;
+  Terms terms{is_revoked || has_left ? "" : node.site(),
+              known.is_planned ? UtcTime{} : node.key_issued};
+  const bool is_same_edge =
+      known.terms && known.terms->site == terms.site && known.terms->key == terms.key;
+  if (is_same_edge && !has_new_rights_ && !even_if_repeated) return;
+  if (!terms.site.empty()) terms.periods = periods_of(node.name);
+  const std::optional<Terms> before = std::exchange(known.terms, terms);
+  if (before == terms && !even_if_repeated) return;
+  Entry& entry = record(kTermsEntry);
+  entry.subject = node.name;
+  entry.is_planned = known.is_planned;
+  entry.is_repeated = before == terms;
+  std::tie(entry.message, entry.issued, entry.periods) =
+      std::tie(terms.site, terms.key, terms.periods);
+  // A revoked edge is cut off just now, and plays the frames that it holds. Zero is "not known".
+  if (is_revoked && before) entry.from -= 1us;
+  if (is_revoked && here_.roll.allows(node.name, here_.feed, here_.date)) entry.untold = 1us;
 }
 
 // A goodbye is said once, and another source may have been out of touch just then.
@@ -713,16 +676,6 @@ void ClusterView::tell_silence(const Known& known, bool even_if_old) {
     findings_.silences.push_back({node_id(known.summary->name), known.boot.id, known.boot.sequence,
                                   known.silent_since, farewell});
   }
-}
-
-// A source that has restarted cannot name those whom the plan dropped while it was down.
-void ClusterView::call_roll() {
-  if (!here_.leads() || here_.date <= UtcTime{} || !followed_plan_ || followed_plan_->hosts.empty())
-    return;
-  findings_.claims.push_back({.kind = std::string(kRollCallEntry),
-                              .from = here_.date,
-                              .to = here_.date,
-                              .dating = here_.dating});
 }
 
 // A match goes on record once it has begun, so that its report needs no plan.
@@ -737,12 +690,12 @@ void ClusterView::follow_matches() {
         std::exchange(recorded_matches_[match.name], match.period) == match.period) {
       continue;
     }
-    findings_.claims.push_back({.kind = std::string(kMatchEntry),
-                                .from = from,
-                                .to = until,
-                                .subject = match.name,
-                                .dating = here_.dating,
-                                .issued = here_.date});
+    findings_.decided.push_back({.kind = std::string(kMatchEntry),
+                                 .from = from,
+                                 .to = until,
+                                 .subject = match.name,
+                                 .dating = here_.dating,
+                                 .issued = here_.date});
   }
   if (newest == nullptr) match_.reset();
   if (newest != nullptr && match_ != *newest) match_ = *newest;
@@ -759,14 +712,8 @@ void ClusterView::tell_if_dropped() {
   if (!here_.is_leaving || here_.role != Role::kSource) return;
   // The leader's word comes too late for a standby's record, and the leader may have been revoked.
   const bool knows = here_.leads() || is_out_of_plan(here_.roll.plan.get(), here_.feed);
-  if (!knows || here_.date <= UtcTime{} || std::ranges::any_of(nodes_, carries_on)) {
-    return;
-  }
-  findings_.claims.push_back({.kind = std::string(kDroppedEntry),
-                              .from = here_.date,
-                              .to = here_.date,
-                              .dating = here_.dating,
-                              .untold = here_.latency});
+  if (knows && here_.date > UtcTime{} && std::ranges::none_of(nodes_, carries_on))
+    record(kDroppedEntry);
 }
 
 // A relay that draws nothing has no way to report, but it greets every source each second.
@@ -797,8 +744,8 @@ ClusterView::Findings ClusterView::end_turn() {
   if (here_.role == Role::kSource && here_.date > UtcTime{} && !std::exchange(has_started_, true)) {
     mark(nodes_.at(here_.self), here_.date, kStartedEpisode, Severity::kInfo);
   }
-  const bool claims_all = now >= claim_at_;
-  if (claims_all) claim_at_ = now + kClaimEvery;
+  const bool repeats_terms = now >= repeat_terms_at_;
+  if (repeats_terms) repeat_terms_at_ = now + kRepeatTermsEvery;
   const bool tells_all = now >= tell_silences_at_;
   if (tells_all) tell_silences_at_ = now + kReportPeriod;
   std::erase_if(nodes_, [&](const auto& node) {
@@ -809,18 +756,18 @@ ClusterView::Findings ClusterView::end_turn() {
   for (auto& [id, known] : nodes_) {
     review_standing(known);
     if (!here_.leads()) continue;
-    if (unwatched_) claim_unwatched(known, unwatched_->since);
-    claim(known, is_expected_to_play(known.standing), standing_since(known), claims_all);
+    record_terms(known, repeats_terms);
     tell_silence(known, tells_all);
     if (findings_.requests.size() < kMaxAsksAtOnce) {
       if (const auto request = known.ask(now)) findings_.requests.push_back(*request);
     }
   }
-  if (!here_.unled_since || here_.leads()) unwatched_.reset();
   watch_spare_relays();
   std::erase_if(expiring_,
                 [now](const auto& key) { return now > key.second.second + kExpiryToldFor; });
-  if (claims_all) call_roll();
+  // A source that has restarted cannot name those whom the plan dropped while it was down.
+  if (repeats_terms && here_.leads() && here_.date > UtcTime{} && !needs_record())
+    record(kRollCallEntry);
   follow_matches();
   tell_if_dropped();
   return std::exchange(findings_, {});

@@ -12,8 +12,9 @@
 #include <map>
 #include <set>
 
+#include "core/base/host_name.h"
 #include "core/base/rate_limit.h"
-#include "core/control/rights.h"
+#include "core/control/decisions.h"
 #include "core/telemetry/cluster_snapshot.h"
 #include "core/telemetry/messages.h"
 
@@ -26,16 +27,19 @@ inline constexpr size_t kMaxViewedNodes = 10'000;
 struct Roll {
   /// Whether a node is revoked, or has no right to the feed.
   std::function<std::optional<Standing>(const NodeSummary&, bool is_planned)> exclusion;
-  std::function<bool(std::string_view edge, UtcTime)> has_right;
+  /// With the feeds' latencies.
+  std::shared_ptr<const RightsIndex> rights;
   /// Whether an edge may be of the site that it names.
   std::function<bool(std::string_view edge, std::string_view site)> allows_site;
   /// Its hosts are those that should run.
   std::shared_ptr<const Rights> plan;
   bool is_off_air = false;
   Duration encoder_delay{};
+  std::shared_ptr<const Decisions> decisions;
 
-  /// The parts of `period` in which an edge has the right to the feed, in order and apart.
-  [[nodiscard]] std::vector<Period> rights_in(std::string_view edge, Period period) const;
+  [[nodiscard]] bool allows(std::string_view edge, const std::string& feed, UtcTime date) const {
+    return !rights || rights->allows(node_id(key_name(edge)), feed, date);
+  }
 };
 
 /// A relay that a source has a link to, whether or not it has the feed, or that the plan lists.
@@ -58,8 +62,6 @@ struct Viewpoint {
   std::optional<NodeId> leader;
   /// How many feeds the host has open.
   size_t feeds = 1;
-  /// Once, as this source takes the lead: when the last leader was last heard.
-  std::optional<UtcTime> unled_since;
   /// This is its last turn, as the host runs on without the feed.
   bool is_leaving = false;
   Roll roll;
@@ -83,8 +85,8 @@ class ClusterView {
     std::vector<Receipt> requests;
     /// For the other sources.
     std::vector<Silence> silences;
-    /// For the record: who is owed the feed and who is not, in this source's name.
-    std::vector<Entry> claims;
+    /// For the record: what the decisions in force say, in this source's name.
+    std::vector<Entry> decided;
     /// For the record: the growing entries of nodes that did not get to end them.
     std::vector<NodeEntry> last_words;
   };
@@ -104,7 +106,7 @@ class ClusterView {
   bool take_entry(NodeEntry& named);
   /// Whether it leads a set whose edges no plan lists, so that only its record can name them.
   [[nodiscard]] bool needs_record() const;
-  /// Takes in the edges for which the last claim in `stored` may have to be changed.
+  /// Takes in the edges whose last terms in `stored` may have to be changed.
   void recall(const std::vector<NodeEntry>& stored);
   void suspect(const QuietChildren& quiet);
   /// A server has a link to the holder of this key, which is genuine and expires soon.
@@ -143,6 +145,14 @@ class ClusterView {
     std::vector<std::int64_t> days_;
     RateLimit new_days_{1h, kAtOnce};
   };
+  /// As in a kTermsEntry. An edge that is revoked or has left has no site.
+  struct Terms {
+    std::string site;
+    UtcTime key{};
+    std::vector<Span> periods;
+
+    bool operator==(const Terms&) const = default;
+  };
   struct Known {
     std::shared_ptr<const NodeSummary> summary;
     Standing standing = Standing::kAnswering;
@@ -170,10 +180,8 @@ class ClusterView {
     std::optional<Entry> growing;
     /// Its site has a gap that this host has yet to account for.
     bool owes_entries = false;
-    /// What this source last put on record: the site for which it is owed the feed, or "".
-    std::optional<std::string> claimed;
-    /// The newest key that those claims have named.
-    UtcTime claimed_key{};
+    /// What this source last put on record.
+    std::optional<Terms> terms;
     History history;
     /// Several times what the worst flood of gaps needs. The node repeats what is refused.
     RateLimit entries{20ms, 8192};
@@ -183,12 +191,6 @@ class ClusterView {
     /// A request for a report, if one is due.
     std::optional<Receipt> ask(LocalTime now);
   };
-  /// From then until now, no leader said who was owed the feed.
-  struct Unwatched {
-    UtcTime since;
-    /// By a beacon, which need not have been the last. Otherwise this leader was frozen.
-    bool is_hearsay = false;
-  };
   struct Site {
     std::set<NodeId> hosts;
     FeedTime newest_gap{};
@@ -197,7 +199,7 @@ class ClusterView {
 
   /// Adds a node that has not been heard from. Null if there is no room.
   Known* find_or_add(const NodeSummary& hearsay);
-  /// From a claim, which may know of a newer key than this source has heard the edge use.
+  /// From terms, which may know of a newer key than this source has heard the edge use.
   void learn_key(const std::string& edge, UtcTime issued);
   /// Puts an edge in the site that it may be of.
   void place(NodeSummary& node) const;
@@ -213,11 +215,10 @@ class ClusterView {
   void set_standing(UtcTime date, Known& known, Standing standing);
   void fall_silent(Known& known, UtcTime since, bool was_heard);
   void review_standing(Known& known);
-  void claim_unwatched(Known& known, UtcTime since);
-  [[nodiscard]] UtcTime standing_since(const Known& known) const;
-  void claim(Known& known, bool is_owed, UtcTime since, bool even_if_repeated);
+  Entry& record(std::string_view kind);
+  [[nodiscard]] std::vector<Span> periods_of(const std::string& edge) const;
+  void record_terms(Known& known, bool even_if_repeated);
   void tell_silence(const Known& known, bool even_if_old);
-  void call_roll();
   void follow_matches();
   void tell_if_dropped();
   void watch_spare_relays();
@@ -238,7 +239,10 @@ class ClusterView {
   std::map<std::string, std::pair<UtcTime, LocalTime>> expiring_;
   /// When this process started, or last ran again after a freeze.
   LocalTime thawed_at_ = kLongAgo;
-  std::optional<Unwatched> unwatched_;
+  /// Since the last turn.
+  bool has_new_rights_ = false;
+  /// That of the terms on record.
+  Dating terms_dating_;
   LiveAccount account_;
   /// The newest of the plan's matches to have begun.
   std::optional<Rights::Match> match_;
@@ -247,7 +251,7 @@ class ClusterView {
   Findings findings_;
   bool has_started_ = false;
   /// When the leader next says again who is owed the feed, and who is silent.
-  LocalTime claim_at_ = kLongAgo;
+  LocalTime repeat_terms_at_ = kLongAgo;
   LocalTime tell_silences_at_ = kLongAgo;
 };
 

@@ -250,12 +250,12 @@ void Collector::act_on(ClusterView::Findings findings, const std::string& name) 
     send(request.node, encode_message(TelemetryMessage::kReceipt, request));
   }
   for (NodeEntry& named : findings.last_words) keep(std::move(named), log_.id());
-  for (Entry& claim : findings.claims) {
+  for (Entry& entry : findings.decided) {
     keep({.node = name,
           .role = Role::kSource,
           .boot = log_.id(),
-          .number = claims_made_++,
-          .entry = std::move(claim)},
+          .number = entries_made_++,
+          .entry = std::move(entry)},
          log_.id());
   }
 }

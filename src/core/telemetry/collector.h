@@ -105,7 +105,7 @@ class Collector {
   bool has_past_ = false;
   bool has_asked_for_edges_ = false;
   /// The entries that the collector makes count as those of a boot that has the log's id.
-  std::uint64_t claims_made_ = 0;
+  std::uint64_t entries_made_ = 0;
 
   std::optional<Credentials> credentials_;
   /// The signatures of the certificates for which keys have been made.

@@ -67,9 +67,9 @@ void drop_before(HostRecord& host, UtcTime until, bool too_many) {
 
 // The leader's entry is taken to last until now, so that a dead site is counted as time passes.
 void LiveAccount::with_accountant(const auto& use) {
-  auto claims = std::exchange(feed_.claims, {});
+  auto terms = std::exchange(feed_.terms, {});
   FeedRecord feed = feed_;
-  feed.claims = std::move(claims);
+  feed.terms = std::move(terms);
   if (air_) {
     Entry air = *air_;
     air.shift(air.dating.step_to(steady_));
@@ -78,7 +78,7 @@ void LiveAccount::with_accountant(const auto& use) {
     feed.add_from_source(air);
   }
   use(Accountant(feed, {}, {due_, kAllTime.to}));
-  feed_.claims = std::move(feed.claims);
+  feed_.terms = std::move(feed.terms);
 }
 
 void LiveAccount::for_each_page(Sites::value_type& site, const Accountant& accountant,
@@ -145,20 +145,15 @@ void LiveAccount::add(NodeEntry named, bool is_own) {
 void LiveAccount::add_from_source(const Entry& entry) {
   if (entry.kind == kMatchEntry) return;
   feed_.add_from_source(entry);
-  for (Spells* spells : {&feed_.on_air, &feed_.slate, &feed_.no_input, &feed_.off_air,
+  for (Spells* spells : {&feed_.on_air, &feed_.slate, &feed_.apart, &feed_.no_input, &feed_.off_air,
                          &feed_.rested, &feed_.due, &feed_.led}) {
     keep_newest(*spells);
   }
   if (entry.says_who_is_owed()) {
-    // The leader says it again every hour, and the view itself excludes whom the plan drops.
-    std::vector<Entry>& claims = feed_.claims[entry.subject];
-    const Entry* last = claims.size() > 1 ? &claims[claims.size() - 2] : nullptr;
-    if (entry.kind == kRollCallEntry ||
-        (last != nullptr && last->kind == entry.kind && last->message == entry.message &&
-         last->from <= entry.from)) {
-      claims.pop_back();
-    }
-    keep_newest(claims);
+    // The leader gives them again every hour, and itself ends those of an edge that the plan drops.
+    std::vector<Entry>& terms = feed_.terms[entry.subject];
+    if (entry.kind == kRollCallEntry || (entry.is_repeated && terms.size() > 1)) terms.pop_back();
+    keep_newest(terms);
     if (const auto site = sites_.find(entry.message); site != sites_.end())
       site->second.stale_at = {};
     return;
@@ -267,7 +262,7 @@ void LiveAccount::add_to(Sums& sums, const Account& account, bool is_site) const
     if (is_site && span.length() >= kDark)
       losses.push_back({std::string(kDarkEpisode), span.from, span.to, Severity::kError});
   }
-  std::ranges::stable_sort(losses, {}, &Entry::from);
+  std::ranges::sort(losses, {}, [](const Entry& one) { return std::pair(one.from, one.severity); });
   for (Entry& loss : losses) loss.shift(steady_.step_to(dating_));
   sums.tally.losses.add_all(losses, history_limit_);
 }

@@ -32,8 +32,7 @@ class OwnEntries {
   void set_off_air(bool is_off_air) { is_off_air_ = is_off_air; }
   /// Otherwise an edge without outputs is judged by its playout alone, as a simulated one must be.
   void set_needs_output(bool needs_output) { needs_output_ = needs_output; }
-  void set_plan(std::shared_ptr<const Rights> plan) { air_.set_plan(std::move(plan)); }
-  void set_stayed_off_air(AirLog::StayedOffAir ask) { air_.set_stayed_off_air(std::move(ask)); }
+  void set_decisions(std::shared_ptr<const Decisions> all) { air_.set_decisions(std::move(all)); }
   void set_encoder_delay(Duration delay) { air_.set_encoder_delay(delay); }
   /// Ends the edge's run of played frames early.
   void finish_played() { edge_.finish_played(); }
@@ -42,8 +41,6 @@ class OwnEntries {
 
   /// The entries finished since the last call.
   std::vector<Entry> take();
-  /// Once, when this source has taken the lead: when the last leader was last heard.
-  std::optional<UtcTime> take_unled_since() { return air_.take_unled_since(); }
   /// Every entry about the edge's frames before this capture time is finished.
   [[nodiscard]] FeedTime complete_until() const { return edge_.complete_until(); }
   /// The entry of played frames, or of time on air, that has not ended yet.

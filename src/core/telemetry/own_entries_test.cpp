@@ -600,9 +600,18 @@ TEST_F(OwnEntriesTest, AFreezeJustAfterAFrameIsDatedFromThatFrame) {
   EXPECT_EQ(losses().at(0).span, (Span{kKickOff + 103 * kSpan, kKickOff + 603 * kSpan}));
 }
 
+std::shared_ptr<Decisions> decisions_of(const Rights& plan, std::optional<UtcTime> on_air = {}) {
+  FactMap facts = facts_of(plan);
+  if (on_air) {
+    facts.set(fact::control(kEvery, RecordKind::kOffAir),
+              ControlFact{.in_force = false, .period = {*on_air}});
+  }
+  return std::make_shared<Decisions>(Position{}, std::move(facts));
+}
+
 TEST_F(OwnEntriesTest, ASourceThatIsFrozenOffAirSaysThatAMatchWasDueMeanwhile) {
   const UtcTime begins = kKickOff + 20s;
-  own_entries_.set_plan(std::make_shared<Rights>(Rights{.matches = {{"final", {""}, {begins}}}}));
+  own_entries_.set_decisions(decisions_of(Rights{.matches = {{"final", {""}, {begins}}}}));
   for (const std::uint64_t frames : {1, 2, 3}) {
     status_.input = InputStatus{.frames = frames};
     pass(100ms);
@@ -621,8 +630,8 @@ TEST_F(OwnEntriesTest, ASourceThatIsFrozenOffAirSaysThatAMatchWasDueMeanwhile) {
 TEST_F(OwnEntriesTest, ASourceThatIsFrozenOnAirIsOwedOnlyUntilTheMatchEnds) {
   const UtcTime ends = kKickOff + 10s;
   const UtcTime next = kKickOff + 20s;
-  own_entries_.set_plan(std::make_shared<Rights>(
-      Rights{.matches = {{"semi", {""}, {kKickOff, ends}}, {"final", {""}, {next}}}}));
+  own_entries_.set_decisions(
+      decisions_of(Rights{.matches = {{"semi", {""}, {kKickOff, ends}}, {"final", {""}, {next}}}}));
   for (const std::uint64_t frames : {1, 2, 3, 50}) {
     if (frames == 50) elapsed_ += 30s;
     status_.input = InputStatus{.frames = frames};
@@ -641,10 +650,10 @@ TEST_F(OwnEntriesTest, ASourceThatIsFrozenOnAirIsOwedOnlyUntilTheMatchEnds) {
 
 TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhichMatchesBeganWithoutOne) {
   const Period missed{kKickOff - 30min, kKickOff - 10min};
-  own_entries_.set_plan(std::make_shared<Rights>(
-      Rights{.matches = {{"earlier", {""}, {kKickOff - 2h, kKickOff - 50min}},
-                         {"missed", {""}, missed},
-                         {"other", {"other"}, missed}}}));
+  own_entries_.set_decisions(
+      decisions_of(Rights{.matches = {{"earlier", {""}, {kKickOff - 2h, kKickOff - 50min}},
+                                      {"missed", {""}, missed},
+                                      {"other", {"other"}, missed}}}));
   status_.input.emplace();
   status_.date_offset = kKickOff.time_since_epoch();
   status_.led_until = {FeedTime{-1h}, TimelineId{}};
@@ -655,27 +664,39 @@ TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhichMatchesBeganWithoutOne) {
 }
 
 TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhichBreaksBeganWithoutOne) {
-  own_entries_.set_plan(std::make_shared<Rights>(
-      Rights{.matches = {{"first", {""}, {kKickOff - 2h, kKickOff - 50min}},
-                         {"next", {""}, {kKickOff - 9min, kKickOff - 1min}}}}));
+  own_entries_.set_decisions(
+      decisions_of(Rights{.matches = {{"first", {""}, {kKickOff - 2h, kKickOff - 50min}},
+                                      {"next", {""}, {kKickOff - 9min, kKickOff - 1min}}}},
+                   kKickOff - 1min + 1ns));
   status_.input.emplace();
   status_.date_offset = kKickOff.time_since_epoch();
   status_.led_until = {FeedTime{-1h}, TimelineId{}};
   pass(1s);
   status_.leads = true;
   const std::vector<Entry> breaks = entries(kOffAirEntry);
-  ASSERT_EQ(breaks.size(), 1U) << "the operator keeps it on air after the last match";
+  ASSERT_EQ(breaks.size(), 2U);
+  EXPECT_EQ(breaks[1].span().length(), 1ns) << "the operator keeps it on air after the last match";
   EXPECT_EQ((Period{breaks[0].from, breaks[0].to}), (Period{kKickOff - 50min, kKickOff - 9min}));
 }
 
-TEST_F(OwnEntriesTest, ASourceThatFindsNobodyRunningGoesByItsDiskForTheMatchesThatItMissed) {
-  const Period missed{kKickOff - 30min, kKickOff - 10min};
-  own_entries_.set_plan(std::make_shared<Rights>(Rights{.matches = {{"missed", {""}, missed}}}));
+TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhenTheFeedWasTakenOffAirWithoutOne) {
+  FactMap facts;
+  facts.set(fact::control(kEvery, RecordKind::kOffAir), ControlFact{.period = {kKickOff - 59min}});
+  own_entries_.set_decisions(std::make_shared<Decisions>(Position{}, std::move(facts)));
   status_.input.emplace();
   status_.recalled_until = kKickOff - 1h;
   status_.leads = true;
   pass(1s);
-  EXPECT_EQ(own_entries_.take_unled_since(), kKickOff - 1h);
+  EXPECT_EQ(whole_gap(kOffAirEntry).from, kKickOff - 59min);
+}
+
+TEST_F(OwnEntriesTest, ASourceThatFindsNobodyRunningGoesByItsDiskForTheMatchesThatItMissed) {
+  const Period missed{kKickOff - 30min, kKickOff - 10min};
+  own_entries_.set_decisions(decisions_of(Rights{.matches = {{"missed", {""}, missed}}}));
+  status_.input.emplace();
+  status_.recalled_until = kKickOff - 1h;
+  status_.leads = true;
+  pass(1s);
   const Entry due = whole_gap(kDueEntry);
   EXPECT_EQ((Period{due.from, due.to}), missed);
   EXPECT_TRUE(entries(kRestedEntry).empty());

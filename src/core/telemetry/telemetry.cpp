@@ -59,15 +59,13 @@ Roll roll_of(Host& host, const std::string& feed, UtcTime today) {
                                                                         std::string_view site) {
     return membership->allows_site(node, site_id(site));
   };
-  auto has_right = [feed, rights = control.rights_index()](std::string_view edge, UtcTime date) {
-    return rights->allows(node_id(key_name(edge)), feed, date);
-  };
   return {std::move(exclusion),
-          std::move(has_right),
+          control.rights_index(),
           std::move(allows_site),
           control.table(),
           control.policy_for(feed, today).off_air,
-          host.encoder_delay(feed)};
+          host.encoder_delay(feed),
+          control.decisions()};
 }
 
 Lookups lookups_in(Host& host, Node& node) {
@@ -80,11 +78,6 @@ Lookups lookups_in(Host& host, Node& node) {
   const auto roll = [&host, &node](LocalTime now, std::optional<UtcTime> date) {
     return roll_of(host, node.feed(), date.value_or(host.rights_date(now, node.feed())));
   };
-  const auto stayed_off_air = [&host, &node](UtcTime since) {
-    const Decisions& decisions = *host.control().decisions();
-    const auto air = decisions.control(node.feed(), RecordKind::kOffAir);
-    return decisions.is_off_air(node.feed(), since) && (!air || air->period.from < since);
-  };
   return {last_heard,
           roll,
           &node.routes(),
@@ -93,8 +86,7 @@ Lookups lookups_in(Host& host, Node& node) {
           [&host, &node] { return host.take_parcels(node.feed()); },
           [&host](LocalTime now, const Parcel& parcel) {
             host.links().send(now, parcel.via, encode_message(HostMessage::kParcel, parcel));
-          },
-          stayed_off_air};
+          }};
 }
 
 Telemetry::Telemetry(Router& router, StatusReader read_status, std::uint64_t seed,
@@ -106,7 +98,6 @@ Telemetry::Telemetry(Router& router, StatusReader read_status, std::uint64_t see
       random_(seed),
       boot_(static_cast<std::uint32_t>(random_.next())) {
   own_entries_.set_needs_output(lookups_.take_deliveries != nullptr);
-  own_entries_.set_stayed_off_air(lookups_.stayed_off_air);
 }
 
 void Telemetry::tick(LocalTime now) {
@@ -133,7 +124,7 @@ void Telemetry::read_node(LocalTime now) {
   // A source that is told to drop a feed has not died on air.
   own_entries_.set_off_air(roll_.is_off_air ||
                            (status_.role == Role::kSource && farewell_ == Farewell::kLeft));
-  own_entries_.set_plan(roll_.plan);
+  own_entries_.set_decisions(roll_.decisions);
   own_entries_.set_encoder_delay(roll_.encoder_delay);
   const bool delivered_nothing = own_entries_.delivers_nothing();
   own_entries_.tick(
@@ -219,7 +210,6 @@ void Telemetry::hand_over(LocalTime now) {
                       .self = self(),
                       .role = status_.role,
                       .leader = leader != nullptr ? std::optional(leader->id()) : std::nullopt,
-                      .unled_since = own_entries_.take_unled_since(),
                       .is_leaving = farewell_ == Farewell::kLeft,
                       .roll = std::exchange(roll_, {}),
                       .relays = std::exchange(relays_, {})};

@@ -31,7 +31,6 @@ struct Lookups {
   /// At a source.
   std::function<std::vector<Parcel>()> take_parcels;
   std::function<void(LocalTime, const Parcel&)> send_parcel;
-  AirLog::StayedOffAir stayed_off_air;
 };
 
 Roll roll_of(Host& host, const std::string& feed, UtcTime today);

@@ -104,16 +104,14 @@ class Cluster {
     };
     if (!grants.empty()) {
       const auto table = std::make_shared<Rights>(Rights{.grants = grants});
-      const auto has_right = [index = RightsIndex(*table)](std::string_view edge, UtcTime date) {
-        return index.allows(node_id(edge), "final", date);
-      };
+      const auto rights = std::make_shared<RightsIndex>(*table);
       const UtcTime date{1'800'000'000s + now.time_since_epoch()};
       const auto lacks_right = [=](const NodeSummary& node, bool /*is_planned*/) {
-        return node.role != Role::kEdge || has_right(node.name, date)
+        return node.role != Role::kEdge || rights->allows(node_id(node.name), "", date)
                    ? std::nullopt
                    : std::optional(Standing::kNoRight);
       };
-      return {.exclusion = lacks_right, .has_right = has_right, .plan = table};
+      return {.exclusion = lacks_right, .rights = rights, .plan = table};
     }
     return {.exclusion = exclusion, .allows_site = allows_site, .plan = plan};
   }
@@ -209,6 +207,20 @@ class TelemetryTest : public testing::Test {
       }
       cluster_.run(kTick);
     }
+  }
+
+  /// When the leader's record has the edge as owed the feed.
+  [[nodiscard]] Spans owed(const std::string& site = "edge") const {
+    FeedRecord feed;
+    for (const NodeEntry& named : main_.record) {
+      if (named.role == Role::kSource) feed.add_from_source(named.entry);
+    }
+    const Accountant accountant(feed);
+    return kAllTime -
+           entitlement(feed, accountant.axis(), accountant.air(), site, "edge", {}).excused;
+  }
+  [[nodiscard]] bool is_owed(const std::string& site = "edge") const {
+    return owed(site).meets({*main_.status.date, *main_.status.date + 1ns});
   }
 
   FrameNumber next_frame_ = 0;
@@ -473,7 +485,7 @@ TEST_F(TelemetryTest, ARevokedEdgeIsShownAsThatAndGoesIntoTheRecord) {
   cluster_.run(20s);
   EXPECT_EQ(view(main_, "edge").standing, Standing::kRevoked);
   EXPECT_EQ(main_.snapshot().sites.at(0).tally.losses.outages(), 0U);
-  EXPECT_EQ(main_.record.back().entry.kind, kExcludedEntry);
+  EXPECT_FALSE(is_owed());
 }
 
 TEST_F(TelemetryTest, WhatARevokedEdgeWasLastHeardToPlayIsOnRecord) {
@@ -531,30 +543,15 @@ TEST(ClusterView, AHostThatNamesNoSiteIsOfTheOneThatThePlanGivesIt) {
   EXPECT_EQ(view.take_report({.summary = {.name = "lima"}})->site(), "lima");
 }
 
-TEST(ClusterView, ARightEndsAtItsDateAndNotAtTheNextTurn) {
-  ClusterView view;
-  const UtcTime ends{1'800'000'000s};
-  std::vector<Entry> claims;
-  for (const UtcTime date : {ends - 30ms, ends + 70ms}) {
-    view.begin_turn(
-        {.date = date,
-         .self = node_id("main"),
-         .role = Role::kSource,
-         .leader = node_id("main"),
-         .roll = {.exclusion =
-                      [&](const NodeSummary& node, bool /*is_planned*/) {
-                        return node.name == "edge" && date >= ends
-                                   ? std::optional(Standing::kNoRight)
-                                   : std::nullopt;
-                      },
-                  .has_right = [&](std::string_view /*edge*/, UtcTime at) { return at < ends; }}});
-    view.take_report({.summary = {.name = "main", .role = Role::kSource}});
-    view.take_report({.summary = {.name = "edge"}});
-    claims = view.end_turn().claims;
-  }
-  ASSERT_EQ(claims.size(), 1U);
-  EXPECT_EQ(claims[0].kind, kExcludedEntry);
-  EXPECT_LE(std::chrono::abs(claims[0].from - ends), 1ms);
+TEST_F(TelemetryTest, ARightEndsAtItsDateAndNotAtTheNextTurn) {
+  main_.status.latency = 1200ms;
+  cluster_.run(kTick);
+  const UtcTime ends = *main_.status.date + 10030ms;
+  cluster_.grants = {{"", {"*"}, {.until = ends}}};
+  cluster_.run(5s);
+  EXPECT_EQ(owed().hull().to, ends - 1200ms) << "even if no source is left to see it";
+  cluster_.run(10s);
+  EXPECT_EQ(owed().hull().to, ends - 1200ms);
 }
 
 TEST_F(TelemetryTest, ASourceThatDropsAFeedSaysThatItsTimeOnAirIsOver) {
@@ -574,58 +571,44 @@ TEST(ClusterView, TheLeaderOverrulesAFormerLeadersClaim) {
   view.begin_turn(here);
   view.take_report({.summary = {.name = "main", .role = Role::kSource}});
   view.take_report({.summary = {.name = "edge"}});
-  ASSERT_EQ(view.end_turn().claims.size(), 1U);
+  ASSERT_EQ(view.end_turn().decided.size(), 1U);
   view.begin_turn(here);
   NodeEntry stale{
       .node = "spare",
       .role = Role::kSource,
-      .entry = {.kind = std::string(kExcludedEntry), .from = date, .to = date, .subject = "edge"}};
+      .entry = {.kind = std::string(kTermsEntry), .from = date, .to = date, .subject = "edge"}};
   ASSERT_TRUE(view.take_entry(stale));
-  const std::vector<Entry> claims = view.end_turn().claims;
+  const std::vector<Entry> claims = view.end_turn().decided;
   ASSERT_EQ(claims.size(), 1U);
-  EXPECT_EQ(claims[0].kind, kOwedEntry);
+  EXPECT_TRUE(Spans(claims[0].periods).meets({date, date + 1ns}));
 }
 
 TEST_F(TelemetryTest, ARestartedLeaderSaysThatAnEdgeIsOwedTheFeedAgain) {
   cluster_.revoked = "edge";
   cluster_.run(3s);
-  ASSERT_EQ(main_.record.back().entry.kind, kExcludedEntry);
+  ASSERT_FALSE(is_owed());
   main_.restart();
   cluster_.revoked.clear();
   cluster_.run(5s);
-  EXPECT_EQ(main_.record.back().entry.kind, kOwedEntry);
+  EXPECT_TRUE(is_owed());
 }
 
 TEST_F(TelemetryTest, ARestartedLeaderWithoutAPlanStillSaysWhatADeadEdgeIsOwed) {
-  const auto last_claim = [this] {
-    std::string kind;
-    for (const NodeEntry& named : main_.record) {
-      if (named.entry.says_who_is_owed()) kind = named.entry.kind;
-    }
-    return kind;
-  };
   cluster_.run(kTick);
   const UtcTime start = *main_.status.date;
-  cluster_.grants = {{"final", {"*"}, {start + 20s, start + 50s}}};
+  cluster_.grants = {{"", {"*"}, {start + 20s, start + 50s}}};
   cluster_.run(5s);
   edge_.cut_off = true;
   cluster_.run(5s);
-  for (const std::string_view next : {kOwedEntry, kExcludedEntry}) {
-    ASSERT_NE(last_claim(), next);
+  for (const bool next : {true, false}) {
+    ASSERT_NE(is_owed(), next);
     main_.restart();
     cluster_.run(30s);
-    EXPECT_EQ(last_claim(), next);
+    EXPECT_EQ(is_owed(), next);
   }
 }
 
 TEST_F(TelemetryTest, ARestartedLeaderKnowsWhichKeyADeadEdgeHad) {
-  const auto last_claim = [this] {
-    std::string kind;
-    for (const NodeEntry& named : main_.record) {
-      if (named.entry.says_who_is_owed()) kind = named.entry.kind;
-    }
-    return kind;
-  };
   const UtcTime first_key{1'700'000'000s};
   for (const UtcTime key : {first_key, first_key + 1h}) {
     edge_.status.key_issued = key;
@@ -637,18 +620,18 @@ TEST_F(TelemetryTest, ARestartedLeaderKnowsWhichKeyADeadEdgeHad) {
   cluster_.revoked = edge_.status.name;
   cluster_.revoked_up_to = first_key;
   cluster_.run(5s);
-  EXPECT_EQ(last_claim(), kOwedEntry);
+  EXPECT_TRUE(is_owed());
   main_.restart();
   cluster_.run(15s);
   EXPECT_EQ(view(main_, edge_.status.name).standing, Standing::kAbsent);
   main_.restart();
   cluster_.revoked_up_to = first_key + 1h;
   cluster_.run(5s);
-  EXPECT_EQ(last_claim(), kExcludedEntry);
+  EXPECT_FALSE(is_owed());
 }
 
 TEST_F(TelemetryTest, ARestartedLeaderDoesNotExpectAnEdgeThatHasLeft) {
-  cluster_.grants = {{"final", {"*"}, {}}};
+  cluster_.grants = {{"", {"*"}, {}}};
   cluster_.run(3s);
   edge_.telemetry->stop(cluster_.now, Farewell::kLeft);
   edge_.cut_off = true;
@@ -1001,11 +984,8 @@ TEST_F(TelemetryTest, AHostThatIsCutOffIsOwedTheFeedAtTheSiteThatThePlanMovesItT
     return site == "rome";
   };
   cluster_.run(kTick);
-  std::string claimed;
-  for (const NodeEntry& named : main_.record) {
-    if (named.entry.kind == kOwedEntry) claimed = named.entry.message;
-  }
-  EXPECT_EQ(claimed, "rome");
+  EXPECT_TRUE(is_owed("rome"));
+  EXPECT_FALSE(is_owed("oslo"));
   EXPECT_EQ(view(main_, "edge").standing, Standing::kSilent);
 }
 
@@ -1097,37 +1077,34 @@ TEST_F(TelemetryTest, AStandbyThatMissedAGoodbyeIsToldAgainButNotOnceTheEdgeIsBa
 TEST_F(TelemetryTest, ARightThatBeginsWhileTheSourceIsFrozenIsOwedFromThen) {
   cluster_.run(kTick);
   const UtcTime begins = *main_.status.date + 10s;
-  cluster_.grants = {{"final", {"*"}, {begins}}};
+  cluster_.grants = {{"", {"*"}, {begins}}};
   cluster_.run(3s);
   cluster_.now += 20s;
   cluster_.run(kTick);
-  const auto claim = std::ranges::find(main_.record.rbegin(), main_.record.rend(), kOwedEntry,
-                                       [](const NodeEntry& named) { return named.entry.kind; });
-  ASSERT_NE(claim, main_.record.rend());
-  EXPECT_NEAR(to_seconds(claim->entry.from - begins), 0, 0.02);
+  EXPECT_EQ(owed().hull().from, begins);
 }
 
 TEST_F(TelemetryTest, RightsThatCameAndWentWhileTheSourceWasFrozenAreOnRecord) {
   cluster_.run(kTick);
   const UtcTime start = *main_.status.date;
-  cluster_.grants = {{"final", {"*"}, {start + 10s, start + 20s}},
-                     {"final", {"*"}, {start + 15s, start + 25s}},
-                     {"final", {"other"}, {start + 28s, start + 30s}},
-                     {"final", {"*"}, {start + 40s, start + 50s}}};
+  cluster_.grants = {{"", {"*"}, {start + 10s, start + 20s}},
+                     {"", {"*"}, {start + 15s, start + 25s}},
+                     {"", {"other"}, {start + 28s, start + 30s}},
+                     {"", {"*"}, {start + 40s, start + 50s}}};
   cluster_.run(3s);
-  main_.record.clear();
   cluster_.now += 60s;
   cluster_.run(kTick);
-  std::vector<std::pair<std::string_view, Duration>> turns;
-  for (const NodeEntry& named : main_.record) {
-    const Entry& claim = named.entry;
-    if (claim.subject == edge_.status.name && claim.says_who_is_owed() && !claim.is_repeated)
-      turns.emplace_back(claim.kind, std::chrono::round<std::chrono::seconds>(claim.from - start));
-  }
-  EXPECT_EQ(
-      turns,
-      (decltype(turns){
-          {kOwedEntry, 10s}, {kExcludedEntry, 25s}, {kOwedEntry, 40s}, {kExcludedEntry, 50s}}));
+  EXPECT_EQ(owed(), Spans({{start + 10s, start + 25s}, {start + 40s, start + 50s}}, 0s));
+}
+
+TEST_F(TelemetryTest, ARightThatIsGrantedWhileTheSourceIsFrozenIsOwedByItsDates) {
+  cluster_.grants = {{"", {"other"}, {}}};
+  cluster_.run(3s);
+  const Span right{*main_.status.date + 10s, *main_.status.date + 20s};
+  cluster_.grants.push_back({"", {"edge"}, {right.from, right.to}});
+  cluster_.now += 60s;
+  cluster_.run(kTick);
+  EXPECT_EQ(owed(), Spans(right));
 }
 
 TEST_F(TelemetryTest, AKilledEdgeIsBlamedForItsTimeDownAndAtMostOneReportMore) {

@@ -1,0 +1,82 @@
+#include "core/account/owed.h"
+
+#include <gtest/gtest.h>
+
+namespace lockstep {
+namespace {
+
+constexpr UtcTime kZero{1'800'000'000s};
+
+Span span(Duration from, Duration to) { return {kZero + from, kZero + to}; }
+
+class OwedTest : public testing::Test {
+ protected:
+  void on_air(Duration from, Duration to) {
+    feed_.add_from_source(
+        {.kind = std::string(kOnAirEntry), .from = kZero + from, .to = kZero + to, .dating = {1}});
+  }
+  void terms(Duration at, std::uint64_t index, std::vector<Span> periods,
+             std::string_view kind = kTermsEntry) {
+    feed_.add_from_source({.kind = std::string(kind),
+                           .from = kZero + at,
+                           .to = kZero + at,
+                           .subject = "box",
+                           .message = "oslo",
+                           .dating = {1},
+                           .untold = 1200ms,
+                           .periods = std::move(periods),
+                           .decided = {.index = index}});
+  }
+  [[nodiscard]] Spans owed() const {
+    const Axis axis(feed_);
+    return kAllTime - entitlement(feed_, axis, Air(feed_, axis, {}), "oslo", "box", {}).excused;
+  }
+
+  FeedRecord feed_;
+};
+
+TEST_F(OwedTest, RightsBeginAndEndByTheirDatesThoughNoSourceIsLeft) {
+  terms(0s, 1, {span(100s, 200s), span(300s, 400s)});
+  on_air(0s, 10s);
+  EXPECT_EQ(owed(), Spans(span(100s, 200s)) | span(300s, 400s));
+}
+
+TEST_F(OwedTest, AGrantGivesNothingThatWasCapturedBeforeItCame) {
+  terms(0s, 1, {});
+  terms(50s, 2, {span(20s, 80s)});
+  on_air(0s, 100s);
+  EXPECT_EQ(owed(), Spans(span(50s, 80s)));
+}
+
+TEST_F(OwedTest, AWithdrawalTakesTheFramesThatWereStillToPlayAndTheEndOfAMatchDoesNot) {
+  terms(0s, 1, {span(0s, 90s)});
+  terms(30100ms, 2, {span(0s, 30s), span(40s, 90s)});
+  terms(60s, 3, {});
+  on_air(0s, 100s);
+  EXPECT_EQ(owed(), Spans(span(0s, 30s)) | span(40s, 58s));
+}
+
+TEST_F(OwedTest, ASourceThatLedInACutWithAnOlderLogOwesNothingByIt) {
+  terms(0s, 2, {});
+  terms(20s, 1, {span(0s, 90s)});
+  terms(40s, 2, {});
+  on_air(0s, 100s);
+  EXPECT_TRUE(owed().empty());
+}
+
+TEST_F(OwedTest, ALogThatHasGoneBackForGoodIsWhatIsInForce) {
+  terms(0s, 2, {});
+  terms(20s, 1, {span(0s, 90s)});
+  on_air(0s, 100s);
+  EXPECT_EQ(owed(), Spans(span(20s, 90s)));
+}
+
+TEST_F(OwedTest, TermsGoOnFromTheClaimsOfAnEarlierRelease) {
+  terms(0s, 0, {}, kOwedEntry);
+  terms(20s, 1, {span(-1h, 90s)});
+  on_air(0s, 100s);
+  EXPECT_EQ(owed(), Spans(span(0s, 90s)));
+}
+
+}  // namespace
+}  // namespace lockstep
