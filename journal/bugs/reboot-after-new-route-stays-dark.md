@@ -49,3 +49,14 @@ It must not have gained as much as the higher one, to within 6 ms, since that qu
 **Still left.** Routes that the two conditions shut out. `scenarios/found/route-as-long-as-queue.toml` shows one. The other worlds that stay dark were not traced; their rises are uneven, or at most about 30 ms.
 
 **Undone.** An independent check made that wrong lock happen on real processes: [resting-queue-passes-for-gone-route](resting-queue-passes-for-gone-route.md). A wrong time is worse than a wait, so the fix of this last section and its two tests are gone, and the figures under *before* hold.
+
+## No wait for a delay at rest is endless
+
+A queue ends and a route does not, so an edge that waits for certainty can be dark for good. A delay that has stood still is now taken for an even route after a minute,
+whatever the peers remember. That is what an edge with no memory does at once, and it [states all that the guess could hide](../stated-error.md).
+
+In seeds 60 to 90 of `route-as-long-as-queue`, run for 110 s, 7 edges were dark for over 70 s, six of them to the end. Now each is back after 61 s, within 0.6 ms. The other 24 seeds are unchanged (simulated).
+
+**Cost.** An edge that reboots behind a queue which rests for over a minute now plays off by half of that queue, with a warning, where it used to stay dark.
+
+**Test.** `Restart.AnEdgeOnARouteAsLongAsItsOldQueueIsNotDarkForGood`.
