@@ -44,3 +44,4 @@ time and not by the clock, or a stall of the host in the middle of a write would
 ## Left
 
 A frame that goes to an output's own thread, as with many outputs of one feed, may still start up to 7.5 ms late whatever the clock's error has left of the window.
+That was mended with [the window](late-wakings.md#winning-back-the-window).

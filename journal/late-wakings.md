@@ -88,3 +88,28 @@ Reading the second thread found more, all mended in the same commit:
 
 The counts under `hold_up.py` are small. What is left is about what stops inside the write should cost, but I did not trace them. An edge's
 CPU stayed at 2.9% of a core.
+
+## Winning back the window
+An independent check found that 250 of 263 skipped frames were under 7.5 ms late. By then a frame's window was 8.35 ms less the clock's stated error *E*, and at least 4.
+
+**Why a small set states so much.** *E* is three standard deviations, and a path is taken to be uneven by 3% of its round trip. Loops in the mesh show how uneven
+the paths really are, but a set of six nodes has few of them, so the guess prevails. Three edges 100 ms apart state about 3.5 ms where they are 0.3 ms apart. No packet
+could show them otherwise, so the stated error stays.
+
+What was too cautious was the sum. It gave each edge half of the gate, but no edge is ever early, so of any two only one's lateness counts. Every edge was stalled
+for 4 to 9 ms ten times a second (simulated):
+
+| window, at most 7.5 ms and at least 4 | `firewalled`, 72 seeds: missed; worst skew, ms | three edges, 40 seeds: missed | `tournament`, 4 seeds |
+| --- | --- | --- | --- |
+| 8.35 - *E* | 33,732; 15.5 | 417 | 480 |
+| 16.7 - hypot(*E*, 8.35), as for independent errors | 3,854 against 18,743 on 40 seeds; **17.2** | 63 | |
+| the less of that and 16.7 - 2*E* | 11,356; **17.4** | | |
+| **16.7 - 3*E*** | 23,111; 15.6 | 188 | 264 |
+
+I had expected the second to hold, but among thousands of edges some are off by more than three of their deviations. The gate comes first, so we took the last. The factor was chosen on these seeds.
+
+A frame was also charged 2 ns a byte for its write, where it takes about 0.5 with offload and 3.6 without. Each output now measures that, and the host takes it off the cue.
+
+## A decoder that would rather have it late
+`late=40ms` lets one UDP or RTP output take a frame that the host woke too late for. The edge's own gap stands, since the site was not on time, and the output's
+delivery is recorded as not taken. We did not add a third fate to the record: every sum in the report would then have needed a column that is neither played nor missed.

@@ -10,6 +10,8 @@ namespace {
 
 /// A player stays three segments behind, and those last 10 s at most.
 constexpr Duration kServedAfterEnd = 30s;
+/// A frame too large for its window is still begun, since no other would ever fit either.
+constexpr Duration kLeastWindow = 2ms;
 
 void add_figure(HostStatus& status, std::string_view name, std::string_view help,
                 std::uint64_t value) {
@@ -19,9 +21,11 @@ void add_figure(HostStatus& status, std::string_view name, std::string_view help
 void add_outputs(HostStatus& status, const std::vector<OutputStatus>& outputs) {
   if (outputs.empty()) return;
   std::uint64_t dropped = 0;
+  std::uint64_t late = 0;
   std::uint64_t failing = 0;
   for (const OutputStatus& output : outputs) {
     dropped += output.dropped_frames;
+    late += output.late_frames;
     if (output.working) continue;
     ++failing;
     status.troubles.push_back("output " + output.name + ": " + output.detail);
@@ -29,6 +33,8 @@ void add_outputs(HostStatus& status, const std::vector<OutputStatus>& outputs) {
   add_figure(status, "outputs_failing", "Outputs that do not work now.", failing);
   add_figure(status, "output_dropped_frames_total",
              "Frames that a blocked or broken output missed.", dropped);
+  add_figure(status, "output_late_frames_total",
+             "Frames that an output took late, as its URL allows.", late);
 }
 
 void add_viewers(HostStatus& status, const ViewerCounters& viewers, const ViewerFeedStatus& feed) {
@@ -112,6 +118,10 @@ void Destinations::tick(LocalTime now) {
 }
 
 std::vector<TakenCue> Destinations::play(LocalTime now, Duration shift, std::vector<Cue> cues) {
+  for (Cue& cue : cues) {
+    if (cue.latest > cue.due + kLeastWindow)
+      cue.latest = std::max(cue.latest - outputs_.write_time(*cue.frame), cue.due + kLeastWindow);
+  }
   const auto output_cue = [this](const Cue& cue) { return output(cue); };
   if (backup_ == nullptr) return play_due(now, cues, output_cue);
   return lanes_.try_emplace(shift, *backup_, output_cue).first->second.play(now, std::move(cues));
@@ -125,7 +135,7 @@ bool Destinations::output(const Cue& cue) {
   const auto& [frame, due, latest, shift] = cue;
   const std::scoped_lock lock(writing_);
   const bool is_late = local_now() > latest;
-  outputs_.write({frame, due, shift, is_late});
+  outputs_.write({frame, due, shift, is_late, latest});
   if (viewers_feed_ && shift == 0s) {
     viewers_feed_->publish(frame, due);
     note_delivery(given_to_viewers_, *frame, true);

@@ -5,14 +5,11 @@
 namespace lockstep {
 namespace {
 
-/// Half of the 16.7 ms by which two edges may differ.
-constexpr Duration kShareOfSkew = 8350us;
+constexpr Duration kSkewGate = 16700us;
 /// What the gate leaves where edges can measure only their relays, and are up to 12 ms apart.
 constexpr Duration kLeastRoom = 4ms;
-constexpr Duration kLeastSafeLateness = 2ms;
 /// A frame that has just come needs the rest of its window to reach the write.
 constexpr Duration kMostSafeLateness = kLatestWriteStart - 500us;
-constexpr Duration kWriteTimePerByte = 2ns;
 /// Several times the longest that a host has been seen to take one processor away.
 constexpr Duration kCueAhead = 200ms;
 /// Half of a long queue. A frame that is due by a clock so far ahead can be played once it locks.
@@ -33,11 +30,6 @@ constexpr Duration kWindow = 8ms;
 constexpr Duration kMergeRemembers = 500ms;
 
 using enum Cause;
-
-/// What is left of `window` for starting the write of `frame`, which itself takes time.
-Duration window_for(const Frame& frame, Duration window) {
-  return std::max(window - (kWriteTimePerByte * std::ssize(frame.bytes)), kLeastSafeLateness);
-}
 
 /// Frames whose deadlines are no further apart show the same moment.
 Duration one_moment(const Frame& frame) { return std::min<Duration>(frame.traits.span / 2, 4ms); }
@@ -184,7 +176,7 @@ std::optional<FeedTime> Playout::add(LocalTime now, LocalTime arrived, const Fra
   if (frame->number < gaps_.next() || leaps_waiting_leader(*frame)) return std::nullopt;
   // One that came in time is kept however late it is read: the host is then the cause of its gap.
   if (clock_.has_mapping() && arrived > due_of(*frame) &&
-      now > due_of(*frame) + safe_lateness(now, *frame)) {
+      now > due_of(*frame) + safe_lateness(now)) {
     return std::nullopt;
   }
   newest_held_[frame->epoch] = std::max(newest_held_[frame->epoch], frame->number);
@@ -272,12 +264,14 @@ LocalTime Playout::due_of(const Frame& frame) const {
   return clock_.to_local(frame.deadline() + shift_);
 }
 
+// No edge is ever early, so of any two only one's lateness adds to their skew. The other's clock
+// may be twice as far off, the opposite way (journal/late-wakings.md).
 Duration Playout::room_for_lateness(LocalTime now) const {
-  return std::max(kShareOfSkew - clock_.estimated_error(now), kLeastRoom);
+  return std::max(kSkewGate - (3 * clock_.estimated_error(now)), kLeastRoom);
 }
 
-Duration Playout::safe_lateness(LocalTime now, const Frame& frame) const {
-  return window_for(frame, std::min(kMostSafeLateness, room_for_lateness(now)));
+Duration Playout::safe_lateness(LocalTime now) const {
+  return std::min(kMostSafeLateness, room_for_lateness(now));
 }
 
 bool Playout::awaits_next_frame() const {
@@ -383,7 +377,7 @@ std::vector<Cue> Playout::next_cues(LocalTime now) const {
 
     const bool follows_on =
         previous != nullptr && number == previous->number + 1 && is_previous_in_time;
-    const Duration window = follows_on ? window_for(*frame, in_a_run) : safe_lateness(now, *frame);
+    const Duration window = follows_on ? in_a_run : safe_lateness(now);
     // The other source's copy of the frame before may be due a little later.
     last_due = std::max(last_due + 1us, due);
     cues.push_back(

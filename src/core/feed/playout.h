@@ -93,10 +93,10 @@ class Playout {
   [[nodiscard]] std::optional<FeedTime> covered_until(const Frame& frame) const;
   void note_time_to_spare(LocalTime now, const Frame& frame);
   [[nodiscard]] LocalTime due_of(const Frame& frame) const;
-  /// What the clock's error leaves of this edge's half of the skew gate.
+  /// What the clock's error leaves of the skew gate.
   [[nodiscard]] Duration room_for_lateness(LocalTime now) const;
-  /// How late `frame` may be, and yet not add too much to the clock's own error.
-  [[nodiscard]] Duration safe_lateness(LocalTime now, const Frame& frame) const;
+  /// How late a frame that has just come may be.
+  [[nodiscard]] Duration safe_lateness(LocalTime now) const;
   /// An earlier epoch's frames stand in for their successor's, but never follow or hold up one.
   /// Here and below, `previous` is the frame that is released before it, if any.
   [[nodiscard]] bool is_superseded(const Frame& frame, const Frame* previous) const;

@@ -839,9 +839,9 @@ TEST_F(PlayoutTest, APoorClockLeavesLessRoomForLatenessDownToAFloor) {
     run_for(kFrameTime);
     return to_ms(window);
   };
-  hold_over_until(3ms);
-  EXPECT_NEAR(window_of_next(), 8.35 - 3, 0.05);
-  EXPECT_NEAR(window_of_next(), 8.35 - 3, 0.05);
+  hold_over_until(3500us);
+  EXPECT_NEAR(window_of_next(), 16.7 - (3 * 3.5), 0.05);
+  EXPECT_NEAR(window_of_next(), 16.7 - (3 * 3.5), 0.05);
   hold_over_until(6ms);
   EXPECT_NEAR(window_of_next(), 4, 0.01);
   EXPECT_NEAR(window_of_next(), 4, 0.01);

@@ -24,6 +24,8 @@ struct OutputStatus {
   std::uint64_t bytes = 0;
   /// Frames that this output missed because it was blocked or broken.
   std::uint64_t dropped_frames = 0;
+  /// Frames that it took after their window, as its URL allows.
+  std::uint64_t late_frames = 0;
 };
 
 /// A frame whose time has come, for the outputs that have this shift.
@@ -33,6 +35,9 @@ struct Release {
   Duration shift{};
   /// The host woke after the frame's window, so outputs that are timed by the write skip it.
   bool is_late = false;
+  /// When that window ends, if sooner than usual. It is kLongAgo for a frame that is of no use
+  /// without a keyframe that was late.
+  LocalTime latest = kNever;
 };
 
 /// For a frame whose write ended so long after its time.
@@ -60,6 +65,9 @@ class Outputs {
   /// Sends the frame to unpaced UDP and RTP outputs, in one system call each, and queues it for the
   /// rest, and for any that would keep the caller long.
   void write(const Release& release);
+  /// How long the slowest output that is timed by the write would take over that frame. This alone
+  /// may be called during a write.
+  [[nodiscard]] Duration write_time(const Frame& frame) const;
 
   /// Call it now and then, as it also starts the threads that the host refused before, and finds
   /// those that are stuck.

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "os/io/test_lossy_path.h"
+#include "os/io/write_cost.h"
 
 namespace lockstep::io {
 namespace {
@@ -189,6 +190,57 @@ TEST(LateWaking, CostsAFrameOnlyWhereTheWriteTimesIt) {
   EXPECT_TRUE(eventually([&] { return bytes_in_file(folder / "match.ts") == joined(frames); }));
   // The edge logs it as a gap, and once is enough.
   EXPECT_EQ(test.events.count("output_gap"), 0);
+}
+
+TEST(LateWaking, AnOutputThatAsksForLateFramesGetsThemAndNoneCountsAsOnTime) {
+  TestSocket patient;
+  TestSocket strict;
+  TestOutputs test({"udp://" + patient.address() + "?late=1s", "udp://" + strict.address()});
+  const std::vector<Bytes> frames = ts::TestStream().frames(4);
+  test.play({frames[0]}, 0s, 2s);
+  ASSERT_TRUE(eventually([&] { return joined(patient.received()) == frames[0]; }));
+  test.outputs.write({test.next_frame(frames[1], 16ms), local_now() - 1100ms, 0s, true});
+  test.outputs.write({test.next_frame(frames[2], 16ms), local_now() - 20ms, 0s, true});
+  test.play({frames[3]}, 0s, 2s);
+  EXPECT_TRUE(eventually(
+      [&] { return joined(patient.received()) == joined({frames[0], frames[2], frames[3]}); }));
+  EXPECT_TRUE(
+      eventually([&] { return joined(strict.received()) == joined({frames[0], frames[3]}); }));
+  ASSERT_TRUE(eventually([&] { return test.outputs.status()[0].frames == 3; }));
+  EXPECT_EQ(test.outputs.status()[0].late_frames, 1);
+  EXPECT_EQ(test.events.count("a frame left late"), 1);
+  const auto taken = [](bool is_taken) { return testing::Field(&FrameFate::taken, is_taken); };
+  EXPECT_THAT(test.outputs.take_deliveries()[0].frames,
+              testing::ElementsAre(taken(true), taken(false), taken(true)));
+}
+
+TEST(LateWaking, ButNoPictureOfAnotherEncoderWhoseKeyframeWasTooLateEvenForIt) {
+  TestSocket decoder;
+  TestOutputs test({"udp://" + decoder.address() + "?late=1s"});
+  const std::vector<Bytes> frames = ts::TestStream().frames(3);
+  test.outputs.write({test.next_frame(frames[0], 16ms), local_now() - 1100ms, 0s, true});
+  test.outputs.write({test.next_frame(frames[1], 16ms), local_now(), 0s, true, kLongAgo});
+  test.play({frames[2]}, 0s, 2s);
+  EXPECT_TRUE(eventually([&] { return joined(decoder.received()) == frames[2]; }));
+}
+
+TEST(LateWaking, AnOutputsOwnThreadKeepsToTheWindowThatTheClockLeaves) {
+  TestSocket decoder;
+  TestOutputs test({"udp://" + decoder.address() + "?pace=1"});
+  ASSERT_TRUE(eventually([&] { return test.outputs.status()[0].working; }));
+  const FramePtr frame = test.next_frame(ts::TestStream().next_frame(), 16ms);
+  const LocalTime due = local_now() - 5ms;
+  test.outputs.write({frame, due, 0s, false, due + 4ms});
+  EXPECT_EQ(test.outputs.status()[0].dropped_frames, 1);
+}
+
+TEST(WriteCost, GoesByTheLargeFrames) {
+  WriteCost cost;
+  for (int frame = 0; frame < 600; ++frame) {
+    const size_t bytes = frame % 60 == 0 ? 1'000'000 : 10'000;
+    cost.add(bytes, 20us + (bytes * 1ns / 2));
+  }
+  EXPECT_NEAR(to_ms(cost.of(1'000'000)), 0.52, 0.02);
 }
 
 TEST(Offset, ALateOutputNamesTheFramesThatWereWaitingForItAtAStop) {

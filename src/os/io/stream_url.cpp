@@ -212,6 +212,9 @@ class Parser {
       url_.fills = option.flag();
     } else if (option.key == "offset") {
       url_.offset = option.offset();
+    } else if (option.key == "late") {
+      if (!url_.is_timed_by_write()) fail("remove late: this output takes late frames anyway");
+      url_.takes_late = option.lateness();
     } else if (option.key == "ahead") {
       if (url_.is_udp())
         fail("UDP and RTP do not know their receiver's buffer; write offset=-50ms");

@@ -38,6 +38,10 @@ struct StreamUrl {
   bool is_merged = false;
   /// Moves an output's deadline, later if it is positive.
   Duration offset{};
+  /// A UDP or RTP output still takes a frame that the host wakes so late for, which saves
+  /// the rest of its group of pictures. It is off because such a frame breaks the promises of the
+  /// window and of skew. Turn it on for a decoder whose buffer is longer (journal/late-wakings.md).
+  Duration takes_late{};
   /// An SRT or RIST output is sent early by its receiver's buffer, to come out at the deadline.
   bool ahead = false;
 
@@ -102,6 +106,10 @@ struct StreamUrl {
 
   [[nodiscard]] bool is_udp() const {
     return transport == Transport::kUdp || transport == Transport::kRtp;
+  }
+  /// Its receiver shows a frame when it comes, and not by a stamp.
+  [[nodiscard]] bool is_timed_by_write() const {
+    return is_udp() || transport == Transport::kStandardStream;
   }
   [[nodiscard]] bool has_connection() const {
     return transport == Transport::kSrt || transport == Transport::kRist;

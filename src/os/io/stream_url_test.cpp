@@ -122,6 +122,15 @@ TEST(StreamUrl, AnOutputIsShiftedByItsOffsetAndAheadByItsBuffer) {
   EXPECT_THAT(parse_output_url("udp://:6000?ahead=1").error(), HasSubstr("offset=-50ms"));
 }
 
+TEST(StreamUrl, OnlyAnOutputThatIsTimedByTheWriteAsksForLateFrames) {
+  EXPECT_EQ(output("udp://:6000").takes_late, 0s);
+  EXPECT_EQ(output("rtp://:6000?late=40ms").takes_late, 40ms);
+  for (const std::string late : {"-1ms", "2s", "nan", "yes", ""})
+    EXPECT_THAT(parse_output_url("udp://:6000?late=" + late).error(), HasSubstr("late=40ms"));
+  EXPECT_THAT(parse_output_url("srt://:6000?late=40ms").error(), HasSubstr("anyway"));
+  EXPECT_FALSE(parse_input_url("udp://127.0.0.1:5000?late=40ms"));
+}
+
 TEST(StreamUrl, ReadsSrtAndKeepsItsSecretsOutOfTheName) {
   const StreamUrl url =
       output("srt://cdn.example:9000?passphrase=open%26sesame&streamid=#!::r=a,m=publish");

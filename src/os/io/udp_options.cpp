@@ -103,7 +103,7 @@ void check_fixed_option(const StreamUrl& url, const Option& option) {
     fail_unknown(url, key,
                  url.is_input
                      ? "interface, source, fec or open"
-                     : "pace, fill, offset, fec, offload, pkt_size, ttl, tos, interface or "
+                     : "pace, fill, offset, late, fec, offload, pkt_size, ttl, tos, interface or "
                        "localport");
   }
 }

@@ -132,6 +132,15 @@ struct Option {
     }
     return from_ms(*ms);
   }
+
+  [[nodiscard]] Duration lateness() const {
+    const std::optional<double> ms = milliseconds();
+    // Less would change nothing, and late=1 is more likely meant as a switch.
+    if (!ms || !(*ms == 0 || (*ms >= 8 && *ms <= 1000))) {
+      fail("late must be a time from 8ms to 1s, as in late=40ms");
+    }
+    return from_ms(*ms);
+  }
 };
 
 /// `known` lists what the URL could have instead.
