@@ -46,7 +46,7 @@ LOCKSTEP_TO_JSON(Report, scenario, seed, seconds, latency_ms, feed, feed_mbps, f
                  parent_changes_a_minute, most_parent_changes_a_minute, download_mbps, most_offered,
                  most_offered_in_5s, wire, account, floor, source_feeds, most_received_feeds,
                  clock_traffic, breaches, edges, sites, feeds, faults, outages, lines, downloads,
-                 roles, warnings, troubles, extras)
+                 roles, warnings, troubles, extras, lab_fell_behind)
 
 std::string to_json(const Report& report) {
   nlohmann::json json = report;

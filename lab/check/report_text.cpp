@@ -231,6 +231,10 @@ std::string to_text(const Report& report) {
     text += fmt::format("also     {} {:.6g}\n", name, value);
   }
   text += listing("BROKEN", by_novelty(report.breaches), describe_breach);
+  if (!report.lab_fell_behind.empty()) {
+    text +=
+        fmt::format("The lab itself fell behind: {}.\n", fmt::join(report.lab_fell_behind, "; "));
+  }
   return text + (report.promises_kept() ? "Every promise was kept.\n" : "A promise was broken.\n");
 }
 

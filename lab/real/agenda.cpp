@@ -32,6 +32,7 @@ bool Agenda::run_until(TrueTime end) {
     if (now >= end) return true;
     if (now >= next) tasks_.extract(tasks_.begin()).mapped()();
     pipes_.visit_ready(std::min<Duration>(next - now, 100ms), [](LinePipe& pipe) { pipe.drain(); });
+    if (now >= kMeasuredStart) longest_turn_ = std::max(longest_turn_, clock_.now() - now);
   }
   return false;
 }

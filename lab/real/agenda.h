@@ -22,9 +22,12 @@ class Agenda {
 
   /// Returns false if a signal came first.
   bool run_until(TrueTime end);
+  /// In measured time. An idle turn takes up to 100 ms.
+  [[nodiscard]] Duration longest_turn() const { return longest_turn_; }
 
  private:
   TrueClock clock_;
+  Duration longest_turn_{};
   std::multimap<TrueTime, Task> tasks_;
   Poller<LinePipe> pipes_;
 };

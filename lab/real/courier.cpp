@@ -1,6 +1,8 @@
 #include "lab/real/courier.h"
 
 #include <algorithm>
+#include <numeric>
+#include <utility>
 
 #include "lab/real/priority.h"
 
@@ -10,8 +12,16 @@ namespace {
 /// Waking for every packet would cost more than sending it. This is the emulator's own jitter.
 constexpr Duration kTick = 100us;
 
-bool due_later(const Parcel& one, const Parcel& other) {
-  return std::tie(one.due, one.serial) > std::tie(other.due, other.serial);
+TrueTime end_of_tick(TrueTime time) {
+  return kNodesStart + ((((time - kNodesStart) / kTick) + 1) * kTick);
+}
+
+/// Parcels are large, so they stay where they are.
+std::vector<Parcel*> in_order(std::vector<Parcel>& parcels, const auto& key) {
+  std::vector<Parcel*> order(parcels.size());
+  std::iota(order.begin(), order.end(), parcels.data());
+  std::ranges::sort(order, {}, key);
+  return order;
 }
 
 }  // namespace
@@ -28,7 +38,7 @@ Courier::Courier(const TrueClock& clock, Admit admit)
 
 void Courier::take(std::vector<Parcel>& parcels) {
   if (parcels.empty()) return;
-  const TrueTime earliest = std::ranges::min_element(parcels, {}, &Parcel::due)->due;
+  const TrueTime earliest = end_of_tick(std::ranges::min_element(parcels, {}, &Parcel::due)->due);
   const std::scoped_lock lock(mutex_);
   std::ranges::move(parcels, std::back_inserter(inbox_));
   parcels.clear();
@@ -60,7 +70,7 @@ void Courier::await_parcels(const std::stop_token& stop) {
   };
   empty_inbox();
   const TrueTime now = clock_.now();
-  const TrueTime next = heap_.empty() ? now + 1s : heap_.front().due;
+  const TrueTime next = held_.empty() ? now + 1s : held_.begin()->first;
   if (next <= now) return;
   const TrueTime planned = waking_at_ = std::max(next, now + kTick);
   const Duration nap = planned - now;
@@ -69,30 +79,30 @@ void Courier::await_parcels(const std::stop_token& stop) {
   empty_inbox();
 }
 
-void Courier::hold(Parcel parcel) {
-  heap_.push_back(std::move(parcel));
-  std::ranges::push_heap(heap_, due_later);
-}
+void Courier::hold(Parcel&& parcel) { held_[end_of_tick(parcel.due)].push_back(std::move(parcel)); }
 
 void Courier::pick_due(TrueTime now) {
-  while (!heap_.empty() && heap_.front().due <= now) {
-    std::ranges::pop_heap(heap_, due_later);
-    Parcel parcel = std::move(heap_.back());
-    heap_.pop_back();
-    if (parcel.admitted) {
-      due_.push_back(std::move(parcel));
-    } else if (const std::optional<TrueTime> through = admit_(parcel)) {
-      parcel.admitted = true;
-      parcel.due = *through;
-      hold(std::move(parcel));
+  while (!held_.empty() && held_.begin()->first <= now) {
+    auto tick = held_.extract(held_.begin());
+    const auto by_time = [](const Parcel* p) { return std::pair{p->due, p->serial}; };
+    for (Parcel* parcel : in_order(tick.mapped(), by_time)) {
+      if (!std::exchange(parcel->admitted, true)) {
+        const std::optional<TrueTime> through = admit_(*parcel);
+        if (!through) continue;
+        parcel->due = *through;
+      }
+      parcel->due < tick.key() ? due_.push_back(std::move(*parcel)) : hold(std::move(*parcel));
     }
   }
 }
 
 void Courier::send_due() {
   // Packets between the same two nodes can then cross the kernel as one.
-  std::ranges::stable_sort(due_, {}, [](const Parcel& p) { return std::pair{p.to, p.from}; });
-  for (const Parcel& parcel : due_) {
+  const auto by_pair = [](const Parcel* p) {
+    return std::tuple{p->to, p->from, p->due, p->serial};
+  };
+  for (const Parcel* next : in_order(due_, by_pair)) {
+    const Parcel& parcel = *next;
     UdpSender& sender = senders_.try_emplace(parcel.source.port, *parcel.via).first->second;
     std::ranges::copy(parcel.bytes,
                       sender.add(parcel.destination, parcel.bytes.size(), {parcel.source}).begin());

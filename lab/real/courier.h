@@ -54,7 +54,7 @@ class Courier {
  private:
   void work(const std::stop_token& stop);
   void await_parcels(const std::stop_token& stop);
-  void hold(Parcel parcel);
+  void hold(Parcel&& parcel);
   void pick_due(TrueTime now);
   void send_due();
 
@@ -68,7 +68,8 @@ class Courier {
   Lateness lateness_;
 
   // The thread's own.
-  std::vector<Parcel> heap_;
+  /// By the end of the tick in which they are due.
+  std::map<TrueTime, std::vector<Parcel>> held_;
   std::vector<Parcel> due_;
   /// By port: one socket can send from any loopback host.
   std::map<std::uint16_t, UdpSender> senders_;

@@ -14,6 +14,16 @@ namespace {
 /// Two of these are the shortest one-way delay that is kept exactly.
 constexpr Duration kSweepGap = 200us;
 constexpr NodeIndex kNodesForEachCourier = 24;
+constexpr double kMbpsForEachCourier = 3000;
+
+size_t couriers_for(const World& world) {
+  double mbps = 0;
+  for (size_t feed = 0; feed < world.feeds(); ++feed)
+    mbps +=
+        world.feed_spec(feed).mbps * static_cast<double>(world.takers(feed) + world.first_edge());
+  return 1 + std::max<size_t>(world.size() / kNodesForEachCourier,
+                              static_cast<size_t>(mbps / kMbpsForEachCourier));
+}
 
 }  // namespace
 
@@ -37,7 +47,7 @@ Emulator::Emulator(const World& world, const TrueClock& clock, Loopback& loopbac
       show_face({node, line}, fresh_address());
     }
   }
-  outboxes_.resize(1 + (world.size() / kNodesForEachCourier));
+  outboxes_.resize(couriers_for(world));
   while (couriers_.size() < outboxes_.size()) {
     couriers_.emplace_back(clock, std::bind_front(&Emulator::admit, this));
   }

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include "app/keys/key_file.h"
+#include "lab/real/lab_lag.h"
 #include "os/net/socket_address.h"
 
 namespace lockstep::lab {
@@ -185,6 +186,7 @@ void Rig::start_feeder(size_t feed, std::uint32_t encoder) {
       options_.on_frame_sent(clock_.date(frame.first_byte));
     checker_.tell([=, this](Checker& checker) {
       checker.frame_sent(frame, slack, encoder, feed);
+      if (frame.first_byte >= kMeasuredStart) encoder_lag_ = std::max(encoder_lag_, slack);
       if (feed == 0 && !frames_sent_.empty()) frames_sent_[encoder].push_back(frame);
     });
   };
@@ -353,8 +355,10 @@ void Rig::add_lab_figures(Report& report) {
   report.extras["emulator_worst_late_ms"] = to_ms(lateness.worst);
   report.extras["emulator_percent_1ms_late"] =
       100 * static_cast<double>(lateness.over_1ms) / packets;
-  report.extras["lab_packets_overflowed"] =
-      static_cast<double>(emulator_.overflows() + taps_->overflows());
+  const LabLag lag{lateness, emulator_.overflows() + taps_->overflows(), encoder_lag_,
+                   agenda_.longest_turn()};
+  report.lab_fell_behind = lag.failings();
+  report.extras["lab_packets_overflowed"] = static_cast<double>(lag.overflowed);
   rusage own{};
   getrusage(RUSAGE_SELF, &own);
   report.extras["lab_peak_memory_mb"] = static_cast<double>(own.ru_maxrss) / 1000;

@@ -113,6 +113,8 @@ class Rig {
   /// By encoder, of the main feed, if there are viewers to check against them.
   std::vector<std::vector<Sighting>> frames_sent_;
   std::vector<std::string> last_lines_;
+  /// Kept by the checker's thread.
+  Duration encoder_lag_{};
   LiveChecker checker_;
 
   std::deque<Machine> machines_;
