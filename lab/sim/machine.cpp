@@ -10,19 +10,6 @@ namespace {
 /// About what a socket buffer of 8 MB holds.
 constexpr size_t kSocketPackets = 3500;
 
-// What real processors take, in packets of the feed: to hear a message, and to begin a run of
-// packets to one peer.
-constexpr int kWorkOfHearing = 4;
-constexpr int kWorkOfARun = 8;
-
-/// The time to send a full packet, or zero where turns take no time.
-Duration packet_cost_of(const World& world, NodeIndex index) {
-  const NodeSpec& node = world.nodes()[index];
-  const std::optional<double> mbps = world.scenario().regions[node.region].relay_core_mbps;
-  if (node.role != Role::kRelay || !mbps) return 0ns;
-  return from_seconds(8 * kDefaultPacketBytes / (*mbps * 1e6));
-}
-
 TrueTime next_in(const std::deque<PacketPtr>& socket) {
   return socket.empty() ? kEndOfTime : socket.front()->passage.arrival;
 }
@@ -48,7 +35,7 @@ SimulatedMachine::SimulatedMachine(const World& world, NodeIndex index, Network&
       cutter_(
           [this](const Sighting& frame) { checker_.frame_output(index_, frame, feed_being_cut_); }),
       oscillator_(kNodesStart, world.clock(index, 0)),
-      packet_cost_(packet_cost_of(world, index)),
+      processor_(world, index),
       input_(world, index, *this) {
   if (std::ranges::count(world.scenario().source.input.legs, index, &LegSpec::source) > 0) {
     for (size_t feed = 0; feed < world.feeds(); ++feed)
@@ -166,10 +153,10 @@ void SimulatedMachine::take_turn() {
   written_in_turn_.clear();
   timer_ = oscillator_.when(program_->take_turn([this](Host& host) { read_sockets(host); }));
   listen_at_ = std::min(listen_at_, now_ + program_->host().patience());
-  if (packet_cost_ > 0ns) {
-    const Duration busy = packet_cost_ * std::exchange(work_, 0);
+  if (processor_.takes_time()) {
+    const Duration busy = processor_.end_turn();
     busy_until_ = now_ + busy;
-    program_->host().note_busy(now(), busy);
+    if (index_ < world_.first_edge()) program_->host().note_busy(now(), busy);
   }
   if (program_->has_exited()) stop_program();
 }
@@ -182,7 +169,7 @@ void SimulatedMachine::read_sockets(Host& host) {
   if (next_readable() <= now_) listen_at_ = now_ + host.patience();
   for (; next_in(socket_) <= now_; socket_.pop_front()) {
     Packet& packet = *socket_.front();
-    work_ += kWorkOfHearing;
+    processor_.hear();
     if (world_.nodes()[index_].attachment != Attachment::kOneAddress) {
       replies_.note(local, packet.from_address, packet.to_address);
     }
@@ -195,7 +182,7 @@ void SimulatedMachine::read_sockets(Host& host) {
 }
 
 MutableBytes SimulatedMachine::add_datagram(LineIndex line, const Address& to, size_t size) {
-  work_ += std::exchange(last_to_, to) == to ? 1 : kWorkOfARun;
+  processor_.send(to);
   const std::optional<NodeLine> owner = network_.owner_of(to);
   const Faces faces{face_towards(to), Network::face_of(to), line, owner ? owner->line : Line{}};
   if (faces.from == lost_face_) replies_ = {};
@@ -224,8 +211,8 @@ void SimulatedMachine::report(Event event) {
   const LogLine line = LogLine::from(event);
   const auto written = std::ranges::find(written_in_turn_, line.first);
   const bool tells_of_write = line.event == "playing" && written != written_in_turn_.end();
-  checker_.logged(index_, now_ + (tells_of_write ? written - written_in_turn_.begin() : 0) * 1us,
-                  line);
+  checker_.logged(
+      index_, present() + (tells_of_write ? written - written_in_turn_.begin() : 0) * 1us, line);
   log_.push_back({now_, index_, std::move(event)});
 }
 
@@ -233,7 +220,8 @@ void SimulatedMachine::play(const std::string& feed, const FramePtr& frame) {
   feed_being_cut_ = world_.feed_named(feed);
   cutter_.cut_at(main_pid_of(world_.feed_spec(feed_being_cut_)));
   // A microsecond apart, so that the checker can tell which frame of a burst a log line means.
-  cutter_.add(now_ + std::ssize(written_in_turn_) * 1us, frame->bytes);
+  cutter_.add(present() + std::ssize(written_in_turn_) * 1us, frame->bytes);
+  processor_.write_frame(frame->bytes.size());
   written_in_turn_.push_back(frame->number);
   cutter_.flush();
   played_.emplace_back(feed_being_cut_, outputs_[feed_being_cut_].add(now_, *frame));
@@ -242,6 +230,10 @@ void SimulatedMachine::play(const std::string& feed, const FramePtr& frame) {
 void SimulatedMachine::add_input(TrueTime when, size_t feed, ByteView bytes) {
   if (!program_) return;
   input_cuts_ > 0 ? input_.lose(feed) : input_.add(when, feed, bytes);
+}
+
+void SimulatedMachine::pay_for_frame(size_t bytes) {
+  if (program_ && input_cuts_ == 0) processor_.take_in_frame(bytes);
 }
 
 void SimulatedMachine::begin_fault(TrueTime now, const Fault& fault) {

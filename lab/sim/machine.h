@@ -8,6 +8,7 @@
 #include "lab/sim/input_path.h"
 #include "lab/sim/network.h"
 #include "lab/sim/oscillator.h"
+#include "lab/sim/processor.h"
 #include "lab/virtual/virtual_host.h"
 #include "lab/world/download.h"
 #include "os/net/reply_addresses.h"
@@ -36,6 +37,8 @@ class SimulatedMachine final : public VirtualMachine {
   /// A source with legs takes its input by these instead.
   [[nodiscard]] bool has_legs() const { return !legs_.empty(); }
   void add_input(size_t feed, const MuxedFrame& frame) { legs_[feed].add(frame); }
+  /// Charges a source's processor for a frame that its encoder has begun to send.
+  void pay_for_frame(size_t bytes);
   void begin_fault(TrueTime now, const Fault& fault);
   void end_fault(TrueTime now, const Fault& fault);
   /// As an operator's command does; like that, it fails unless the program is running.
@@ -65,10 +68,11 @@ class SimulatedMachine final : public VirtualMachine {
 
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;
   void report(Event event) override;
-  [[nodiscard]] LocalTime now() const override { return oscillator_.read(now_); }
+  [[nodiscard]] LocalTime now() const override { return oscillator_.read(present()); }
   [[nodiscard]] UtcTime date() const override { return oscillator_.date(now_); }
   void play(const std::string& feed, const FramePtr& frame) override;
 
+  [[nodiscard]] TrueTime present() const { return now_ + processor_.writing(); }
   void start_program(TrueTime now);
   [[nodiscard]] NodeSettings settings() const;
   [[nodiscard]] TrueTime next_readable() const;
@@ -91,10 +95,7 @@ class SimulatedMachine final : public VirtualMachine {
   std::vector<FrameNumber> written_in_turn_;
   std::uint32_t boots_ = 0;
   Oscillator oscillator_;
-  Duration packet_cost_;
-  /// Of this turn, in packets.
-  std::int64_t work_ = 0;
-  Address last_to_;
+  SimulatedProcessor processor_;
   /// The rate to go back to when a clock_drift ends.
   double sound_drift_ppm_ = 0;
 

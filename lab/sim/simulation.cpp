@@ -113,7 +113,7 @@ class Simulation {
       if (when == now_) break;
       Encoder& encoder = feeds_[feed].encoders[index];
       FrameCutter& cutter = feeds_[feed].cutters[index];
-      if (encoder.between_frames()) send_to_legs(feed, index);
+      if (encoder.between_frames()) begin_frame(feed, index);
       const Duration lateness = encoder.lateness();
       const ByteView datagram = encoder.take();
       cutter.add(when, datagram);
@@ -129,6 +129,14 @@ class Simulation {
       const auto& [source, arrives, feed, bytes] = lagging_.front();
       machines_[source].add_input(arrives, feed, bytes);
     }
+  }
+
+  void begin_frame(size_t feed, std::uint32_t index) {
+    for (NodeIndex node = 0; world_.nodes()[node].role == Role::kSource; ++node) {
+      if (world_.nodes()[node].encoder == index)
+        machines_[node].pay_for_frame(feeds_[feed].encoders[index].frame().size());
+    }
+    send_to_legs(feed, index);
   }
 
   /// Takes the frame that the encoder is about to send.

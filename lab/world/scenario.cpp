@@ -28,6 +28,7 @@ constexpr Range kShare{0, 1};
 constexpr Range kSeconds{0, 1e7};
 constexpr Range kLatencyMs{10, 60'000};
 constexpr Range kMbps{0.01, 1e6};
+constexpr Range kCoreSpeed{0.001, 64};
 constexpr Range kPpm{-1e4, 1e4};
 constexpr Range kOffsetMs{-1e11, 1e11};
 constexpr std::uint32_t kMostNodes = 20'000;
@@ -211,6 +212,7 @@ RegionSpec read_region(Section& section, const Scenario& scenario) {
   region.relay_uplink_mbps = section.optional_number("relay_uplink_mbps", kMbps);
   region.relay_core_mbps = section.optional_number("relay_core_mbps", kMbps);
   region.edge_downlink_mbps = section.optional_number("edge_downlink_mbps", kMbps);
+  region.edge_core_speed = section.optional_number("edge_core_speed", kCoreSpeed);
   region.trusted_clocks = section.whole("trusted_clocks", {0, 1.0 * region.edges}, 0);
   region.viewers = section.whole("viewers", {0, 1e10}, 0);
   region.nat = section.flag("nat");
@@ -227,6 +229,8 @@ RegionSpec read_region(Section& section, const Scenario& scenario) {
 SourceSpec read_source(Section section, const Scenario& scenario) {
   SourceSpec source{.region = section.text("region"),
                     .uplink_mbps = section.optional_number("uplink_mbps", kMbps),
+                    .downlink_mbps = section.optional_number("downlink_mbps", kMbps),
+                    .core_speed = section.optional_number("core_speed", kCoreSpeed),
                     .trusted_clock = section.flag("trusted_clock"),
                     .standby = section.flag("standby"),
                     .second_encoder = section.flag("second_encoder"),

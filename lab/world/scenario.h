@@ -196,6 +196,9 @@ struct InputSpec {
 struct SourceSpec {
   std::string region;
   std::optional<double> uplink_mbps;
+  std::optional<double> downlink_mbps;
+  /// Of its processor, where 1 is one core of a fast server. Only the simulator heeds it.
+  std::optional<double> core_speed;
   bool trusted_clock = false;
   bool standby = false;
   /// The standby has an encoder of its own.
@@ -226,6 +229,8 @@ struct RegionSpec {
   /// What a relay's processor could send if it did nothing else. Only the simulator heeds it.
   std::optional<double> relay_core_mbps;
   std::optional<double> edge_downlink_mbps;
+  /// As SourceSpec::core_speed.
+  std::optional<double> edge_core_speed;
   std::uint32_t trusted_clocks = 0;
   std::uint64_t viewers = 0;
   Line edge_lines = 1;

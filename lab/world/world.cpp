@@ -84,6 +84,7 @@ void World::add_nodes() {
                   .region = region_index(scenario_, spec.region),
                   .lines = spec.lines,
                   .uplink_bps = bps_of(spec.uplink_mbps),
+                  .downlink_bps = bps_of(spec.downlink_mbps),
                   .trusted_clock = spec.trusted_clock,
                   .attachment = spec.attachment};
   nodes_.push_back(source);
