@@ -26,7 +26,9 @@ struct Parcel {
   Address source;
   Address destination;
   bool admitted = false;
-  Bytes bytes;
+  MutableBytes bytes;
+  /// Holds those, and the bytes of the packets read with it.
+  std::shared_ptr<const void> slab;
 };
 
 /// How late the emulator delivered packets in measured time.

@@ -154,8 +154,18 @@ void Emulator::collect(Face& face) {
                           .to = face.owner.node,
                           .faces = {.from_line = sender->second.line, .to_line = face.owner.line},
                           .destination = private_address(face.owner.node, face.owner.line),
-                          .bytes = {datagram->bytes.begin(), datagram->bytes.end()}});
+                          .bytes = copy_to_slab(datagram->bytes),
+                          .slab = slab_});
   }
+}
+
+MutableBytes Emulator::copy_to_slab(ByteView bytes) {
+  if (slab_room_.size() < bytes.size()) {
+    slab_ = std::make_shared_for_overwrite<Slab>();
+    slab_room_ = *slab_;
+  }
+  std::ranges::copy(bytes, slab_room_.begin());
+  return std::exchange(slab_room_, slab_room_.subspan(bytes.size())).first(bytes.size());
 }
 
 void Emulator::route(Parcel parcel) {

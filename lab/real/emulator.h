@@ -71,6 +71,7 @@ class Emulator {
   void show_face(NodeLine end, const Address& address);
   void work(const std::stop_token& stop);
   void collect(Face& face);
+  MutableBytes copy_to_slab(ByteView bytes);
   void route(Parcel parcel);
   void run_downloads(TrueTime end);
   std::optional<TrueTime> admit(const Parcel& parcel);
@@ -93,6 +94,10 @@ class Emulator {
   // The thread's own. Until it is routed, a parcel's `due` is when it was sent.
   std::vector<Parcel> collected_;
   std::vector<std::vector<Parcel>> outboxes_;
+  /// An allocation for each packet would take a quarter of the thread's time.
+  using Slab = std::array<std::uint8_t, 65'536>;
+  std::shared_ptr<Slab> slab_;
+  MutableBytes slab_room_;
   std::uint64_t serial_ = 0;
   /// No download has work before this. It is found afresh in each sweep.
   TrueTime next_download_ = kEndOfTime;
