@@ -15,7 +15,8 @@ constexpr double kPacket = 0.45e-6;
 constexpr double kFrameAtSource = 235e-6;
 constexpr double kByteAtSource = 4.2e-9;
 constexpr double kFrameAtEdge = 220e-6;
-constexpr double kByteWritten = 4e-9;
+/// To a UDP output with offload.
+constexpr double kByteWritten = 0.5e-9;
 
 }  // namespace
 
