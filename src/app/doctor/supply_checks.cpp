@@ -1,7 +1,7 @@
 // Whether the feed gets here in time, also after a relay's death.
 
 #include "app/doctor/examination.h"
-#include "core/fanout/uplink.h"
+#include "core/fanout/seating.h"
 #include "core/pull/plan.h"
 
 namespace lockstep {

@@ -12,6 +12,7 @@ constexpr Duration kFillLasts = 60ms;
 /// With no order for this long, its line has probably dropped out.
 constexpr Duration kFewOrders = 120ms;
 constexpr Duration kOutOfReach = 250ms;
+constexpr Duration kLossIsStale = 1500ms;
 /// One turn in a keyframe may pass over a guest that is served in full.
 constexpr Duration kWaitsAfter = 300ms;
 /// An ordinary frame leaves in one piece.
@@ -29,10 +30,11 @@ constexpr Duration kLateness = 20ms;
 Child::Child(Path path, Role role, const Order& first)
     : path_(path), role_(role), last_number_(unwrap(first.settled, kFirstCount)) {}
 
-void Child::handle_order(LocalTime now, FeedTime arrived, const std::optional<Address>& address,
-                         Feed& feed, const Order& order) {
+std::optional<PathDelivery> Child::handle_order(LocalTime now, FeedTime arrived,
+                                                const std::optional<Address>& address, Feed& feed,
+                                                const Order& order) {
   const bool is_newer = static_cast<std::int16_t>(order.count - order_count_) > 0;
-  if (!is_newer && now < ordered_at_ + 500ms) return;
+  if (!is_newer && now < ordered_at_ + 500ms) return std::nullopt;
   // What went to an earlier address is lost. So, perhaps, is what went out while the child was
   // unheard, and where the line has room nobody waits a round to find that out.
   const bool has_moved = std::exchange(address_, address) != address;
@@ -49,12 +51,11 @@ void Child::handle_order(LocalTime now, FeedTime arrived, const std::optional<Ad
   order_count_ = order.count;
   ordered_at_ = now;
   service_.terms = order.terms;
-  reading_ = {order.received_kbps * 1e3, order.queue, order.terms.loss_percent / 100.0};
 
   const Settled settled{
       unwrap(order.settled, last_number_),
       order.quiet ? arrived - order.terms.round_trip - kLateness : FeedTime{-kForever},
-      reading_.loss, arrived + order.terms.useless_lead};
+      order.terms.loss_percent / 100.0, arrived + order.terms.useless_lead};
   last_number_ = std::max(last_number_, settled.up_to);
   if (std::exchange(settled_, settled.up_to) != settled.up_to || settled_ == last_number_ ||
       !was_subscribed)
@@ -68,6 +69,10 @@ void Child::handle_order(LocalTime now, FeedTime arrived, const std::optional<Ad
   // A new epoch starts flowing unasked, which saves a round trip in a takeover.
   sender_for(feed.streams().back());
   next_wake_ = std::min(next_wake_, std::max(now, rests_until_));
+  std::optional<PathDelivery> delivery = receipts_.read(now, arrived, path_.peer, order);
+  if (delivery) delivery->is_server = role_ != Role::kEdge;
+  // The edges that ask a backup are mostly those with thin lines of their own.
+  return is_subscribed() || role_ != Role::kEdge ? delivery : std::nullopt;
 }
 
 bool Child::is_unheard(LocalTime now) const {
@@ -77,6 +82,10 @@ bool Child::is_unheard(LocalTime now) const {
 bool Child::is_out_of_reach(LocalTime now) const {
   const Duration patience = kOutOfReach + terms().gathering;
   return now > std::min(ordered_at_, reached_at_ + terms().round_trip) + patience;
+}
+
+double Child::loss(LocalTime now) const {
+  return now < receipts_.reported_until() + kLossIsStale ? terms().loss_percent / 100.0 : 0;
 }
 
 bool Child::is_waiting(LocalTime now) const {
@@ -97,10 +106,10 @@ StreamSender& Child::sender_for(const Stream& stream) {
   return *senders_.emplace(sender, stream);
 }
 
-double Child::urgent_bytes(LocalTime now, double steady_bps) {
+double Child::steady_bytes(LocalTime now, double steady_bps) {
   steady_.refill(now, steady_bps * (is_subscribed() ? terms().stripe.share() : 1),
                  kLongestGathering);
-  return pressed_ ? HUGE_VAL : steady_.bytes();
+  return steady_.bytes();
 }
 
 double Child::send(const SendTurn& turn, const Feed& feed, double allowance) {
@@ -109,6 +118,7 @@ double Child::send(const SendTurn& turn, const Feed& feed, double allowance) {
   Service service = service_;
   // Parity for what was sent goes on, but nothing new is started from a stale list.
   if (turn.now > ordered_at_ + kFillLasts) service.terms.fill_lead = {};
+  if (is(Place::kMember) && !is_subscribed()) service.terms.stripe = kWholeFeed;
   service.is_unheard = is_unheard(turn.now);
 
   const double pace_bps = std::clamp(terms().kbps * 1e3, 1e3, full_pace_bps(turn.peak.bps));

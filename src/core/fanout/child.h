@@ -3,9 +3,9 @@
 // A child says in each order all that it wants, and an order lapses unless it is renewed. So a
 // supplier needs no goodbye, and a lost order costs only time.
 
+#include "core/fanout/receipts.h"
 #include "core/fanout/stream_sender.h"
 #include "core/fanout/token_bucket.h"
-#include "core/fanout/uplink_gauge.h"
 #include "core/feed/feed.h"
 
 namespace lockstep {
@@ -15,14 +15,15 @@ class Child {
  public:
   Child(Path path, Role role, const Order& first);
 
-  /// `address` is where its packets now go.
-  void handle_order(LocalTime now, FeedTime arrived, const std::optional<Address>& address,
-                    Feed& feed, const Order& order);
+  /// `address` is where its packets now go. Returns what the order tells of their delivery.
+  std::optional<PathDelivery> handle_order(LocalTime now, FeedTime arrived,
+                                           const std::optional<Address>& address, Feed& feed,
+                                           const Order& order);
   /// Drops an order that has not been renewed in time.
   void lapse(LocalTime now);
   /// The rate that the uplink can spare it when all children are busy.
   void set_share(double bits_per_second) { share_bps_ = bits_per_second; }
-  /// Its place on the uplink; see uplink.h.
+  /// Its place on the uplink; see seating.h.
   enum class Place : std::uint8_t { kMember, kGuest, kTurnedAway };
   void set_place(Place place) { place_ = place; }
   [[nodiscard]] bool is(Place place) const { return place_ == place && has_order(); }
@@ -31,9 +32,10 @@ class Child {
   double send(const SendTurn& turn, const Feed& feed, double allowance);
   /// Whether more is due, and only the allowance held it back.
   [[nodiscard]] bool wants_more() const { return backlogged_ && pace_.bytes() > 0; }
-  /// What it cannot do without just now: enough to keep up, or all that it can get if it is pressed
-  /// for time. Catching up with time in hand can wait.
-  double urgent_bytes(LocalTime now, double steady_bps);
+  /// Enough to keep up. Catching up with time in hand can wait.
+  double steady_bytes(LocalTime now, double steady_bps);
+  /// Whether something is waiting that can hardly be repaired if it waits longer.
+  [[nodiscard]] bool is_pressed() const { return pressed_; }
   [[nodiscard]] LocalTime next_wake() const { return next_wake_; }
   /// Until then it gathers, and send() does nothing.
   [[nodiscard]] LocalTime rests_until() const { return rests_until_; }
@@ -41,13 +43,14 @@ class Child {
   [[nodiscard]] Path path() const { return path_; }
   [[nodiscard]] Role role() const { return role_; }
   [[nodiscard]] const Terms& terms() const { return service_.terms; }
-  [[nodiscard]] const UplinkGauge::Reading& reading() const { return reading_; }
   [[nodiscard]] bool has_order() const { return !senders_.empty(); }
   /// Whether it takes a part of the feed all the time, and not only what others fail to bring.
   [[nodiscard]] bool is_subscribed() const { return has_order() && !terms().stripe.empty(); }
   [[nodiscard]] LocalTime ordered_at() const { return ordered_at_; }
   /// Whether its orders have stopped, or show that nothing has reached it for a while.
   [[nodiscard]] bool is_out_of_reach(LocalTime now) const;
+  /// As it reports, unless nothing has reached it for so long that the figure is stale.
+  [[nodiscard]] double loss(LocalTime now) const;
   /// Whether it has no seat, and gets less than it asks for.
   [[nodiscard]] bool is_waiting(LocalTime now) const;
   /// Since when it has taken the feed without a break, and in good health.
@@ -72,7 +75,7 @@ class Child {
   LocalTime reached_at_ = kLongAgo;
   LocalTime senior_since_ = kLongAgo;
   Service service_;
-  UplinkGauge::Reading reading_;
+  Receipts receipts_;
   Epoch newest_reported_ = 0;
   boost::container::small_vector<StreamSender, 1> senders_;
   TokenBucket pace_;

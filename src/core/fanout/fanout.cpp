@@ -26,11 +26,9 @@ constexpr Duration kLeastSlack = 50ms;
 }  // namespace
 
 Fanout::Fanout(TreeContext& context, const Directory& directory)
-    : context_(context), directory_(directory) {
-  for (size_t line = 0; line < context.links.lines().size(); ++line) {
-    uplinks_.emplace_back(context, static_cast<LineIndex>(line));
-  }
-}
+    : context_(context),
+      directory_(directory),
+      seats_(context.links.lines().size(), Seating(context)) {}
 
 void Fanout::handle_probe(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                           const Probe& probe, bool may_feed) {
@@ -50,16 +48,17 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
               .frontier = context_.feed.frontier(),
               .ready = supply_.ready && watcher.may_feed,
               .draining = draining_,
-              .room = uplinks_.at(path.line).room_for(watcher.role, child),
+              .room = seats_.at(path.line).room_for(watcher.role, child),
               .age = to_millis16(supply_.age),
               .usual_age = to_millis16(supply_.usual_age),
               .repaired_age = to_millis16(supply_.repaired_age),
               .capture_lag = to_millis16(supply_.capture_lag),
-              .narrowest_kbps = static_cast<std::uint32_t>(std::min<double>(
-                  supply_.narrowest_kbps, uplinks_.at(path.line).bps_each() / 1e3)),
+              .narrowest_kbps = static_cast<std::uint32_t>(
+                  std::min<double>(supply_.narrowest_kbps, seats_.at(path.line).bps_each() / 1e3)),
               .path = supply_.path,
               .directory_version = directory_.version(),
-              .gives_way = supply_.gives_way};
+              .gives_way = supply_.gives_way ||
+                           (child != nullptr && seats_.at(path.line).gives_way(now, *child))};
   watchers_.describe_rivals(path, watcher, offer.room);
   if (context_.clock.has_mapping()) offer.sent = context_.clock.to_feed(now);
 
@@ -88,8 +87,8 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
 bool Fanout::can_afford_offer(LocalTime now, Path path, size_t bytes) {
   // Edges without a feed ask often, and answering them all could starve the feed that they wait
   // for. But where time is what is short, a probe that is not answered only brings more.
-  const std::optional<double> bps = uplinks_.at(path.line).bits_per_second();
-  if (!bps || context_.rates.is_bound_by_processor) return true;
+  const std::optional<double> bps = seats_.at(path.line).bits_per_second();
+  if (!bps || seats_.at(path.line).is_bound_by_processor()) return true;
   courtesy_.refill(now, kCourtesyShare * *bps, 200ms);
   if (courtesy_.bytes() <= 0) return false;
   courtesy_.spend(static_cast<double>(bytes));
@@ -109,8 +108,9 @@ void Fanout::handle_order(LocalTime now, LocalTime arrived, const Peer& from, Pa
   Child& child = *place;
   prefetch(child);
   const auto before = std::pair(child.has_order(), child.is_subscribed());
-  child.handle_order(now, context_.clock.to_feed(arrived), context_.links.address_of(path),
-                     context_.feed, order);
+  const std::optional<PathDelivery> delivery = child.handle_order(
+      now, context_.clock.to_feed(arrived), context_.links.address_of(path), context_.feed, order);
+  if (delivery) seats_.at(path.line).deliveries().push_back(*delivery);
   if (before != std::pair(child.has_order(), child.is_subscribed())) next_seating_ = kLongAgo;
   if (known_to_all_ && !child.knows(*known_to_all_)) known_to_all_.reset();
   next_wake_ = std::min(next_wake_, turn_for(child.next_wake(), arrived));
@@ -135,7 +135,7 @@ void Fanout::tick(LocalTime now, Supply supply) {
     routed_bytes_ = context_.routed_bytes;
     routed_bps_ = std::max(kRoutedFading * routed_bps_,
                            8 * static_cast<double>(routed) / to_seconds(kStocktakingEvery));
-    for (Uplink& uplink : uplinks_) uplink.set_routed_bps(routed_bps_);
+    for (Seating& seats : seats_) seats.set_routed_bps(routed_bps_);
     watchers_.take_stock(now);
     gather_demand();
   }
@@ -159,18 +159,21 @@ void Fanout::seat_children(LocalTime now) {
   next_seating_ = now + 100ms;
   erase_if(children_,
            [now](const auto& entry) { return now > entry.second->ordered_at() + kForgetAfter; });
-  std::vector<std::vector<Child*>> by_line(uplinks_.size());
+  std::vector<std::vector<Child*>> by_line(seats_.size());
   Duration least_gathering = kForever;
   int count = 0;
+  bool lacks_way_out = context_.leading;
   for (auto& [path, child] : children_) {
     child->lapse(now);
     if (!child->has_order()) continue;
     by_line.at(path.line).push_back(child.get());
     least_gathering = std::min<Duration>(least_gathering, child->terms().gathering);
     ++count;
+    if (child->role() == Role::kRelay && child->is_subscribed() && !child->is_out_of_reach(now))
+      lacks_way_out = false;
   }
-  for (size_t line = 0; line < uplinks_.size(); ++line) {
-    uplinks_[line].seat(now, by_line[line]);
+  for (size_t line = 0; line < seats_.size(); ++line) {
+    seats_[line].seat(now, by_line[line], lacks_way_out);
   }
   patience_ = std::min<Duration>(count * kPatiencePerChild, kPatienceWithoutSlack);
   for (const Duration longer : kPatiencesWithSlack) {
@@ -184,27 +187,27 @@ LocalTime Fanout::turn_for(LocalTime due, LocalTime known) const {
   return next_on_grid(std::max(due - 1ns, known), patience_);
 }
 
-void Fanout::send(LocalTime now) {
-  // A source's input comes in batches already.
-  if (now < next_wake_ && context_.role != Role::kSource) return;
+void Fanout::set_ceilings(LocalTime now, LineIndex line, const std::optional<Ceilings>& ceilings) {
+  if (seats_[line].set_ceilings(ceilings)) seat_children(now);
+  if (line == 0)
+    context_.uplink_bps = ceilings ? std::optional(std::max(ceilings->needed, 0.0)) : std::nullopt;
+}
+
+std::optional<SendTurn> Fanout::begin_turn(LocalTime now) {
   next_wake_ = kNever;
   if (now >= next_seating_) seat_children(now);
-  if (children_.empty() || !context_.clock.has_mapping()) return;
+  if (children_.empty() || !context_.clock.has_mapping()) return std::nullopt;
 
   const FeedTime feed_now = context_.clock.to_feed(now);
   const Duration slack = context_.feed.beacon().latency - supply_.age - demand_.last;
   const Peak peak =
       peak_rate_.measure(feed_now, context_.feed.streams().back(), std::max(slack, kLeastSlack));
-  const SendTurn turn{context_.links, counters_, now, feed_now, supply_.age, peak};
-  const std::uint64_t sent = context_.links.wire_bytes_sent();
-  Allowance allowance{cap_.allowance(now, context_.rates.uplink_bps, sent),
-                      processor_cap_.allowance(now, context_.rates.processor_bps, sent)};
-  for (Uplink& uplink : uplinks_) {
-    const double bytes = uplink.send(turn, allowance);
-    allowance = {allowance.line - bytes, allowance.processor - bytes};
-  }
+  return SendTurn{context_.links, counters_, now, feed_now, supply_.age, peak};
+}
+
+void Fanout::end_turn(LocalTime now) {
   next_wake_ = next_seating_;
-  for (const Uplink& uplink : uplinks_) next_wake_ = std::min(next_wake_, uplink.next_wake(now));
+  for (const Seating& seats : seats_) next_wake_ = std::min(next_wake_, seats.next_wake(now));
   next_wake_ = turn_for(next_wake_, now);
 }
 
@@ -217,16 +220,15 @@ std::vector<const Child*> Fanout::subscribers() const {
 }
 
 bool Fanout::leaves_out(LocalTime now, Path path) const {
-  if (!context_.rates.is_bound_by_processor || !uplinks_.at(path.line).is_overloaded())
+  if (!seats_.at(path.line).is_bound_by_processor() || !seats_.at(path.line).is_overloaded())
     return false;
   const auto found = children_.find(path);
   return found == children_.end() || found->second->is_waiting(now);
 }
 
-double Fanout::comfortable_bps() const {
-  double bps = 0;
-  for (const Uplink& uplink : uplinks_) bps += uplink.comfortable_bps();
-  return bps;
+bool Fanout::is_serving() const {
+  return is_flowing_ &&
+         std::ranges::any_of(seats_, [](const Seating& seats) { return seats.load().all > 0; });
 }
 
 bool Fanout::is_wanted() const {

@@ -2,7 +2,7 @@
 
 // A relay's or source's side of the feed: it answers probes with offers, and fills orders.
 
-#include "core/fanout/uplink.h"
+#include "core/fanout/seating.h"
 #include "core/fanout/watchers.h"
 #include "core/tree/directory.h"
 
@@ -24,22 +24,37 @@ class Fanout {
 
   /// Called about every 10 ms.
   void tick(LocalTime now, Supply supply);
+  /// A feed that is not flowing takes no room from others.
+  void set_flowing(bool is_flowing) { is_flowing_ = is_flowing; }
   /// Something that children may want reached this machine at `arrived`.
   void note_news(LocalTime arrived) {
     next_wake_ = std::min(next_wake_, turn_for(arrived, arrived));
   }
   /// How long news may wait for more, since each turn of sending has a fixed cost.
   [[nodiscard]] Duration patience() const { return patience_; }
-  void send(LocalTime now);
+
+  // For the host's Uplinks, which serves the seats between the beginning and the end of a turn.
+  void set_ceilings(LocalTime now, LineIndex line, const std::optional<Ceilings>& ceilings);
+  [[nodiscard]] Load load_on(LineIndex line) const {
+    return is_flowing_ ? seats_[line].load() : Load{};
+  }
+  /// A source's input comes in batches already, so it never waits.
+  [[nodiscard]] bool is_due(LocalTime now) const {
+    return now >= next_wake_ || context_.role == Role::kSource;
+  }
+  /// Nothing if there is nobody to serve.
+  std::optional<SendTurn> begin_turn(LocalTime now);
+  void end_turn(LocalTime now);
+  std::span<Seating> seats() { return seats_; }
   [[nodiscard]] LocalTime next_wake() const { return next_wake_; }
 
   [[nodiscard]] const Demand& demand() const { return demand_; }
   [[nodiscard]] std::vector<const Child*> subscribers() const;
   /// Whether this server is past its processor, and has no time to serve that path.
   [[nodiscard]] bool leaves_out(LocalTime now, Path path) const;
-  [[nodiscard]] const std::vector<Uplink>& uplinks() const { return uplinks_; }
-  /// What the subscribers would take in comfort.
-  [[nodiscard]] double comfortable_bps() const;
+  [[nodiscard]] std::span<const Seating> seats() const { return seats_; }
+  /// Whether it sends the feed to anyone.
+  [[nodiscard]] bool is_serving() const;
   /// Whether some node takes the feed from here, or some edge counts on it as a backup.
   [[nodiscard]] bool is_wanted() const;
   [[nodiscard]] bool backs_a_server() const;
@@ -63,16 +78,14 @@ class Fanout {
   /// Every subscriber has shown that it has the start of this epoch.
   std::optional<Epoch> known_to_all_;
   /// One for each line.
-  std::vector<Uplink> uplinks_;
-  /// For this feed's share of the whole host's uplink.
-  RateCap cap_;
-  RateCap processor_cap_;
+  std::vector<Seating> seats_;
   PeakRate peak_rate_;
   Watchers watchers_;
   Demand demand_;
   SendCounters counters_;
   std::uint64_t routed_bytes_ = 0;
   double routed_bps_ = 0;
+  bool is_flowing_ = false;
   bool draining_ = false;
   Duration patience_{};
   LocalTime next_wake_ = kNever;

@@ -124,12 +124,29 @@ struct Terms {
   Millis16 gathering{};
   std::uint8_t loss_percent = 0;
   std::uint32_t kbps = 0;
+  /// The main supplier is failing, so what this backup sends is no spare copy.
+  bool stands_in = false;
 
   static auto fields(auto& self) {
     return std::tie(self.stripe, self.fill_lead, self.reserve_lead, self.reserve_is_firm,
                     self.last_lead, self.useless_lead, self.round_trip, self.gathering,
-                    self.loss_percent, self.kbps);
+                    self.loss_percent, self.kbps, self.stands_in);
   }
+};
+
+/// What has come over one path, by which the supplier measures its own line.
+struct PathReceipt {
+  /// The low bits of a running count.
+  std::uint16_t packets = 0;
+  /// Of the last to arrive.
+  SendStamp sent{};
+  Millis16 transit{};
+
+  void add(SendStamp its_stamp, Duration its_transit) {
+    *this = {static_cast<std::uint16_t>(packets + 1), its_stamp, to_millis16(its_transit)};
+  }
+
+  static auto fields(auto& self) { return std::tie(self.packets, self.sent, self.transit); }
 };
 
 /// The one message by which a node gets the feed. It is complete each time, so a lost one costs
@@ -140,16 +157,12 @@ struct Order {
   std::uint32_t settled = 0;
   /// Nothing has come lately, so no packet that had time to arrive is merely held up in a queue.
   bool quiet = false;
-  /// How much longer than usual this supplier's packets have lately taken.
-  Millis16 queue{};
-  /// How much of them has lately arrived.
-  std::uint32_t received_kbps = 0;
+  PathReceipt receipt;
   Terms terms;
   std::vector<LossReport> reports;
 
   static auto fields(auto& self) {
-    return std::tie(self.count, self.settled, self.quiet, self.queue, self.received_kbps,
-                    self.terms, self.reports);
+    return std::tie(self.count, self.settled, self.quiet, self.receipt, self.terms, self.reports);
   }
 };
 

@@ -116,6 +116,13 @@ void Host::State::reschedule() {
     feed->place = schedule_.size();
     schedule_.push_back({feed.get()});
   }
+  if (role() != Role::kEdge) rank_uplinks();
+}
+
+void Host::State::rank_uplinks() {
+  std::vector<Fanout*> fanouts;
+  for (OpenFeed* feed : ranked()) fanouts.push_back(&feed->node.fanout());
+  uplinks_.set_feeds(std::move(fanouts));
 }
 
 void Host::State::obey_controls() {
@@ -191,6 +198,7 @@ void Host::State::advance(LocalTime now) {
     node.advance(now);
     entry = {entry.feed, node.next_wake(), node.patience()};
   }
+  uplinks_.send(now);
   if (now >= next_tick_) tick(now);
   links_.advance(now);
 }
@@ -301,19 +309,17 @@ void Host::State::share_rates(LocalTime now) {
     std::ranges::transform(divide(*whole_bps, claims), parts.begin(), part);
     return parts;
   };
-  has_children_ = std::ranges::any_of(
-      feeds_, [](const auto& entry) { return entry.second->node.uplink_need() > 0; });
-  const std::optional<double> stated = settings_.uplink_bps;
-  const std::optional<double> capacity = tighter(stated, processor_.capacity_bps());
-  const auto up = parts_of(stated, &Node::uplink_need, &RateShare::bps);
-  const auto work = parts_of(processor_.limit_bps(), &Node::uplink_need, &RateShare::bps);
-  const auto ceilings = parts_of(capacity, &Node::uplink_need, &RateShare::ceiling_bps);
+  if (role() != Role::kEdge) {
+    rank_uplinks();
+    uplinks_.share(now, {settings_.uplink_bps, processor_.capacity_bps(), processor_.limit_bps()});
+    has_children_ = uplinks_.has_children();
+  }
   const auto down = parts_of(settings_.downlink_bps, &Node::downlink_need, &RateShare::bps);
   std::vector<std::vector<LineRates>> by_line;
   for (const LineSettings& line : links_.lines())
     by_line.push_back(share_line(role(), static_cast<LineIndex>(by_line.size()), line, ranked));
   for (size_t index = 0; const auto& [name, feed] : feeds_) {
-    FeedRates rates{up[index], ceilings[index], down[index], work[index], capacity != stated};
+    FeedRates rates{down[index]};
     for (size_t line = 0; line < by_line.size(); ++line)
       rates.lines.at(line) = by_line[line][index];
     feed->node.set_rates(rates);

@@ -3,6 +3,7 @@
 // What a Host holds. host_messages.cpp takes what its peers say, and host_feeds.cpp opens, drives
 // and closes its feeds.
 
+#include "core/fanout/uplinks.h"
 #include "core/host/hellos.h"
 #include "core/host/host.h"
 #include "core/host/memory.h"
@@ -67,6 +68,7 @@ class Host::State final : LinkListener, EventSink {
   void close_if(LocalTime now, const std::function<bool(const OpenFeed&)>& is_done);
 
   void reschedule();
+  void rank_uplinks();
   void advance(LocalTime now);
   void tick(LocalTime now);
   void review_air(LocalTime now, OpenFeed& feed);
@@ -105,6 +107,7 @@ class Host::State final : LinkListener, EventSink {
   FeedDates dates_;
   SourceDate source_date_{platform_};
   ProcessorLoad processor_;
+  Uplinks uplinks_{links_};
   bool has_children_ = false;
   OwnRights own_rights_{links_, control_, dates_, platform_};
 

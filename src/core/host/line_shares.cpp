@@ -38,21 +38,14 @@ std::optional<double> rate_to_share(Role role, std::span<const Claim> claims,
 
 std::vector<LineRates> share_line(Role role, LineIndex index, const LineSettings& line,
                                   std::span<const RankedFeed> feeds) {
-  std::vector<Claim> sends;
   std::vector<Claim> takes;
   for (const auto& [node, rank] : feeds) {
-    sends.push_back({rank, node->uplink_need_on(index)});
     takes.push_back({rank, node->downlink_need_on(index)});
   }
-  const std::vector<RateShare> up = shares_of(line.uplink_bps, sends);
   const std::vector<RateShare> down = shares_of(line.downlink_bps, takes);
   const std::vector<RateShare> measured =
       shares_of(rate_to_share(role, takes, [&] { return widest_gauged(index, feeds); }), takes);
   std::vector<LineRates> rates(feeds.size());
-  for (size_t feed = 0; feed < up.size(); ++feed) {
-    rates[feed].uplink_bps = up[feed].bps;
-    rates[feed].uplink_ceiling_bps = up[feed].ceiling_bps;
-  }
   for (size_t feed = 0; feed < down.size(); ++feed) rates[feed].downlink_bps = down[feed].bps;
   for (size_t feed = 0; feed < measured.size(); ++feed)
     rates[feed].measured_downlink_bps = measured[feed].bps;

@@ -55,8 +55,8 @@ void describe_children(const NodeParts& parts, NodeStatus& status) {
                                static_cast<float>(child->terms().loss_percent) / 100});
   }
   std::ranges::sort(status.children, {}, &PathStatus::name);
-  for (const Uplink& uplink : parts.fanout.uplinks()) {
-    const std::optional<std::uint32_t> room = uplink.room_for_orphans();
+  for (const Seating& seats : parts.fanout.seats()) {
+    const std::optional<std::uint32_t> room = seats.room_for_orphans();
     if (parts.context.is_server() && room) {
       status.spare_children = status.spare_children.value_or(0) + *room;
     }

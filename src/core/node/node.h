@@ -22,6 +22,7 @@
 
 namespace lockstep {
 
+class Fanout;
 class Routes;
 
 /// What a node asks of the host that it is part of.
@@ -91,9 +92,7 @@ class Node final : public LinkListener {
   void list_relay(LocalTime now, const Peer& relay, const Announcement& announcement);
   // In bits a second, with room for keyframes, bursts and catching up. Nothing while no input
   // flows.
-  [[nodiscard]] double uplink_need() const;
   [[nodiscard]] double downlink_need() const;
-  [[nodiscard]] double uplink_need_on(LineIndex line) const;
   [[nodiscard]] double downlink_need_on(LineIndex line) const;
   /// What that line carries, by the gaps between this feed's packets.
   [[nodiscard]] std::optional<LineCapacity::Limit> gauged(LineIndex line) const;
@@ -122,6 +121,8 @@ class Node final : public LinkListener {
   void attach(Channel channel, NodeService& service);
   Router& router();
   Routes& routes();
+  /// The host sends for it, since all feeds share its lines.
+  Fanout& fanout();
 
  private:
   class State;

@@ -147,10 +147,10 @@ std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
   const Beacon& beacon = parts.context.feed.beacon();
 
   find_unsigned_claims(parts.context, found);
-  if (std::ranges::any_of(parts.fanout.uplinks(), &Uplink::is_overloaded)) {
-    found.emplace_back(parts.context.rates.is_bound_by_processor
+  if (std::ranges::any_of(parts.fanout.seats(), &Seating::is_overloaded)) {
+    found.emplace_back(parts.fanout.seats().front().is_bound_by_processor()
                            ? "the processor has no time for the newest children"
-                           : "the stated uplink leaves too little room for keyframes and repairs");
+                           : "the uplink leaves too little room for keyframes and repairs");
   }
   if (parts.source != nullptr && beacon.input != InputState::kOffAir) {
     find_input_troubles(now, parts, found);

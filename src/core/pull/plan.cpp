@@ -251,6 +251,7 @@ void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft)
 
     draft.take(backup->path.line, std::min(bps, full_pace_bps(situation.beacon)));
     Rung rung{backup, terms_for(situation, *backup, bps)};
+    rung.terms.stands_in = has_taken_over;
     const Duration round = round_of(situation, *backup);
     // Those above it may have died with the main supplier.
     const int tries = ladder.main_state == MainState::kSilent ? 2 : 1;

@@ -226,8 +226,7 @@ void Puller::send_order(LocalTime now, FeedTime feed_now, Supplier& supplier, Te
       to_millis16(std::max(starts_at_ - feed_now - way_there, lead_after_break(feed_now))));
   Order order{.settled = static_cast<std::uint32_t>(supplier.arrivals.settled(now)),
               .quiet = now > supplier.arrivals.last_at() + terms.gathering + 30ms,
-              .queue = to_millis16(supplier.arrivals.queue()),
-              .received_kbps = static_cast<std::uint32_t>(supplier.arrivals.rate().bps(now) / 1e3),
+              .receipt = supplier.receipt,
               .terms = terms};
   const auto flush = [&] {
     order.count = ++supplier.order_count;

@@ -46,6 +46,7 @@ void Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, B
   if (was_dark && from.arrivals.last_outage_at() == arrived) from.returned_at = now;
   from.gauge.add(arrived, head, wire_bytes(message.size()));
   ++from.symbols_brought;
+  from.receipt.add(head.sent, transit);
 
   Stream* stream = context_.feed.find(head.stream);
   if (stream == nullptr || (from.distrust.holds(now) && from.id() != context_.parent)) return;

@@ -57,6 +57,7 @@ struct Supplier {
 
   PathMeter meter;
   Arrivals arrivals;
+  PathReceipt receipt;
   /// Parity and copies included. A packet can hold many.
   std::uint64_t symbols_brought = 0;
   LineGauge gauge;

@@ -224,7 +224,7 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
 
 bool Source::advance(LocalTime now, bool may_lead) {
   if (context_.feed.has_epoch())
-    loans_.set_uplink(context_.rates.uplink_ceiling_bps, context_.feed.beacon().full_bps());
+    loans_.set_uplink(context_.uplink_bps, context_.feed.beacon().full_bps());
   loans_.advance(now, publisher_.latency(), context_.leading);
   // The framer would take a wait for a loan for the input's silence.
   if (!splicer_.has_own()) framer_.advance(now);

@@ -36,6 +36,8 @@ struct TreeContext {
   std::optional<std::string> site;
   bool trusted_clock = false;
   FeedRates rates;
+  /// What the feeds that come before this one leave of a limited uplink.
+  std::optional<double> uplink_bps;
   Duty duty = Duty::kServing;
   Policy policy;
   /// This node is the source that makes the feed.

@@ -1,4 +1,4 @@
-#include "core/fanout/uplink.h"
+#include "core/fanout/rate_cap.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,189 @@
+#include "core/fanout/uplink_meter.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lockstep {
+namespace {
+
+/// What is judged at once. A trial lasts as long.
+constexpr Duration kSpan = 4 * Deliveries::kStep;
+constexpr Duration kQueue = 10ms;
+/// A line with a queue is full when it loses or holds back this much of what it is offered.
+constexpr double kShortfall = 0.05;
+// Loss with no queue is taken for a policer's when it is this heavy or goes on for this long.
+constexpr double kWorseThanABurst = 0.37;
+constexpr Duration kLongerThanABurst = 750ms;
+/// Less is no flood, and not worth the risk of a wrong limit.
+constexpr double kLossOfAFlood = 0.08;
+/// Of the loss before a cut. If this much remains, it does not come of the rate.
+constexpr double kLossUnmoved = 0.7;
+constexpr Duration kTimeToDrain = 400ms;
+constexpr double kLeastDraining = 0.9;
+constexpr double kMostDraining = 0.4;
+/// The first reports are of the children that are served first, and flatter the line.
+constexpr double kGainInACut = 0.85;
+/// A token bucket may have saved up enough for the first, so only the second raises the limit.
+constexpr std::array kGains{1.3, 1.8, 2.0};
+/// Children's figures of loss lag by this much.
+constexpr Duration kLossLingers = 1500ms;
+constexpr Duration kTrialEvery = 900ms;
+/// Longer than a keyframe waits.
+constexpr Duration kHeldBeforeTrial = 100ms;
+/// A limit grows by a tenth in eight seconds, and doubles in twenty.
+constexpr double kFirstGrowth = 0.004;
+constexpr double kFurtherGrowth = 0.25;
+/// A limit of this many times what the line carried, and is offered now, says nothing any more.
+constexpr double kIdleLimit = 3;
+constexpr Duration kForgetAfter = 2s;
+
+}  // namespace
+
+void UplinkMeter::add(LocalTime now, const PathDelivery& delivery) {
+  deliveries_.add(now, delivery);
+  if (delivery.is_server) in_use_at_ = now;
+}
+
+void UplinkMeter::note_turn(LocalTime now, std::uint64_t bytes_sent, bool is_held) {
+  deliveries_.note_sent(now, bytes_sent);
+  (is_held ? in_use_at_ : unheld_at_) = now;
+  if (!limit_ || trial_ || cut_ ||
+      now < std::max({next_trial_, unheld_at_ + kHeldBeforeTrial, drain_.until()}))
+    return;
+  trial_ = {next_on_grid(now, Deliveries::kStep),
+            kGains.at(std::min<size_t>(trials_passed_, kGains.size() - 1))};
+  tried_until_ = trial_->from + kSpan;
+}
+
+std::optional<double> UplinkMeter::pace_bps(LocalTime now) const {
+  if (!limit_) return std::nullopt;
+  if (trial_ && now >= trial_->from && now < trial_->from + kSpan)
+    return trial_->gain * limit_->bps;
+  return gain_at(now) * limit_->bps;
+}
+
+double UplinkMeter::gain_at(LocalTime time) const {
+  return std::min(time >= drain_.from && time < drain_.until() ? drain_.gain() : 1,
+                  cut_ && time >= cut_->at ? kGainInACut : 1);
+}
+
+bool UplinkMeter::has_overflowed(LocalTime now) const {
+  return limit_ && now < overflowed_at_ + kLossLingers;
+}
+
+double UplinkMeter::Drain::gain() const {
+  return std::clamp(1 - (to_seconds(queue) / to_seconds(kTimeToDrain)), kMostDraining,
+                    kLeastDraining);
+}
+
+void UplinkMeter::drain(LocalTime now, Duration queue) {
+  if (known_until_ <= drain_.from) {
+    drain_.queue = std::max(drain_.queue, queue);
+  } else if (known_until_ >= drain_.until()) {
+    drain_ = {now, queue};
+  }
+}
+
+void UplinkMeter::review(LocalTime now) {
+  if (limit_ && now > in_use_at_ + kForgetAfter) {
+    limit_.reset();
+    cut_.reset();
+  }
+  const std::optional<LocalTime> known = deliveries_.known_until(now);
+  if (!known || *known <= known_until_) return;
+  const Duration elapsed = std::min(*known - std::exchange(known_until_, *known), kSpan);
+  if (trial_ && known_until_ >= trial_->from + kSpan) judge_trial(now);
+  std::optional<Passage> passage = deliveries_.between(known_until_ - kSpan, known_until_);
+  if (!passage || passage->common_loss < kLossOfAFlood) lossless_at_ = known_until_;
+  if (!passage) return;
+  if (passage->is_borne_out) in_use_at_ = now;
+  // A deep queue holds up the news of itself, so there is no time to wait for a whole span.
+  if (passage->queue > kSpan && !limit_)
+    passage = deliveries_.between(known_until_ - (kSpan / 2), known_until_).value_or(*passage);
+  judge(now, *passage);
+  if (limit_) fade(elapsed, passage->offered_bps);
+}
+
+void UplinkMeter::judge(LocalTime now, const Passage& passage) {
+  const LocalTime from = known_until_ - kSpan;
+  if (cut_ && from >= cut_->at) {
+    const Cut cut = *std::exchange(cut_, std::nullopt);
+    if (passage.queue <= kQueue &&
+        passage.common_loss > std::max(kLossUnmoved * cut.loss, kShortfall)) {
+      limit_ = cut.before;
+      lossless_at_ = known_until_;
+      return deliveries_.learn_loss(from, known_until_, 1, 1);
+    }
+  }
+  if (is_full(passage) && (passage.is_borne_out || limit_)) return note_full(now, passage);
+  full_steps_ = 0;
+  // Near a limit, further loss may be the line's own.
+  const bool may_rise = !limit_ && passage.common_loss < kLossOfAFlood;
+  deliveries_.learn_loss(from, known_until_, 0.04, may_rise ? 0.002 : 0.0005);
+}
+
+bool UplinkMeter::is_full(const Passage& passage) const {
+  if (passage.queue > kQueue) {
+    // Keyframes that fall together fill a queue for a moment on a line that has room.
+    const bool is_swelling = passage.swelling > kShortfall && passage.queue > kSpan / 2;
+    if (is_swelling || passage.common_loss > kShortfall) return true;
+  }
+  const Duration lossy_for = known_until_ - lossless_at_;
+  const bool is_past_limit = limit_ && passage.offered_bps > (1 + kShortfall) * limit_->full_bps;
+  if (is_past_limit && passage.common_loss > kLossOfAFlood) return true;
+  return (passage.common_loss > kWorseThanABurst && lossy_for > kSpan) ||
+         lossy_for > kLongerThanABurst;
+}
+
+void UplinkMeter::note_full(LocalTime now, const Passage& passage) {
+  // A few can take back what a limit has gained since, and no more.
+  const double carried =
+      std::max(passage.carried_bps(), passage.is_borne_out ? 0 : limit_->full_bps);
+  ++full_steps_;
+  trials_passed_ = 0;
+  const double gain = std::min(gain_at(known_until_), gain_at(known_until_ - (kSpan / 2)));
+  if (passage.is_borne_out) {
+    overflowed_at_ = now;
+    drain(now, passage.queue);
+  }
+  // The line was left idle for part of the span, so it could have carried more.
+  if (limit_ && gain < 1 && carried > (1 - kShortfall) * gain * limit_->bps) return;
+  // A trial's losses fall unevenly, and one span of a few children's reports may be far out.
+  const bool is_sure = cut_ || (full_steps_ > 1 && known_until_ > tried_until_ + kSpan);
+  const double most_step = limit_ ? 2 * kShortfall * limit_->bps : 0;
+  const bool is_cut = !limit_ || (carried < limit_->bps - most_step &&
+                                  (is_sure || limit_->bps > limit_->full_bps + most_step));
+  if (is_cut && !cut_) {
+    cut_ = {.at = now, .before = limit_};
+    trial_.reset();
+    next_trial_ = now + kTrialEvery;
+  }
+  if (cut_) cut_->loss = std::max(cut_->loss, 1 - (passage.carried_bps() / passage.offered_bps));
+  const double bps =
+      is_cut ? carried
+             : limit_->bps + (std::clamp(carried - limit_->bps, -most_step, most_step) / 5);
+  limit_ = {bps, bps};
+}
+
+void UplinkMeter::judge_trial(LocalTime now) {
+  const Trial trial = *std::exchange(trial_, std::nullopt);
+  const std::optional<Passage> passage = deliveries_.between(trial.from, trial.from + kSpan);
+  if (!passage || !limit_) return;
+  if (passage->common_loss > kLossOfAFlood || passage->rise > kQueue) {
+    next_trial_ = trial.from + kTrialEvery;
+    trials_passed_ = 0;
+    drain(now, passage->rise);
+  } else if (passage->carried_bps() > (1 + (2 * kShortfall)) * limit_->bps &&
+             ++trials_passed_ > 1) {
+    limit_->bps = passage->carried_bps();
+  }
+}
+
+void UplinkMeter::fade(Duration elapsed, double offered_bps) {
+  Limit& limit = *limit_;
+  limit.bps += to_seconds(elapsed) *
+               ((kFirstGrowth * limit.bps) + (kFurtherGrowth * (limit.bps - limit.full_bps)));
+  if (limit.bps > kIdleLimit * std::max(limit.full_bps, offered_bps)) limit_.reset();
+}
+
+}  // namespace lockstep

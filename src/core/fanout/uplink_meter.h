@@ -1,0 +1,95 @@
+#pragma once
+
+// Finds out that one of a host's lines sends less than was stated, or than it did.
+//
+// No child can tell that from trouble on its own path. But when nearly all at once meet a queue
+// that grows or overflows, the trouble is at this end, and the line's rate is what got through. A
+// policer keeps no queue, so loss alone counts too if it is worse or longer than a burst. Such a
+// limit is withdrawn if sending less does not lessen the loss. The word of a few sets no limit:
+// their trouble may be their own, and each keeps within what it receives by itself.
+//
+// While a limit holds something back, the host tries a higher rate for a moment, and waits to hear
+// what came of it. A trial that fails costs a few hundredths of the line. One that passes is
+// followed at once by a bolder one. A limit that holds nothing back fades, and one that all but
+// a few edges have left is forgotten.
+
+#include "core/fanout/deliveries.h"
+
+namespace lockstep {
+
+class UplinkMeter {
+ public:
+  void add(LocalTime now, const PathDelivery& delivery);
+  /// After each turn of sending. `bytes_sent` is the line's running total. `is_held`: more would
+  /// have left but for pace_bps().
+  void note_turn(LocalTime now, std::uint64_t bytes_sent, bool is_held);
+  /// Weighs what has been reported.
+  void review(LocalTime now);
+
+  /// What the line carries, if it has shown a limit.
+  [[nodiscard]] std::optional<double> bps() const {
+    return limit_ ? std::optional(limit_->bps) : std::nullopt;
+  }
+  /// Whether the losses that children report may still be of the line's last overflow.
+  [[nodiscard]] bool has_overflowed(LocalTime now) const;
+  /// What to send at just now: more in a trial, and less while a queue drains.
+  [[nodiscard]] std::optional<double> pace_bps(LocalTime now) const;
+
+ private:
+  using Passage = Deliveries::Passage;
+
+  struct Limit {
+    double bps = 0;
+    /// What it was when the line was last full.
+    double full_bps = 0;
+  };
+  struct Trial {
+    LocalTime from;
+    double gain = 1;
+  };
+  /// A spell of sending less, by as much as a queue holds. A queue that outlasts it is another
+  /// flow's, and the feeds have to compete.
+  struct Drain {
+    LocalTime from = kLongAgo;
+    Duration queue{};
+
+    [[nodiscard]] double gain() const;
+    [[nodiscard]] LocalTime until() const {
+      return from + from_seconds(to_seconds(queue) / (1 - gain()));
+    }
+  };
+  /// A lowering of the limit, until the packets that left after it have been reported on.
+  struct Cut {
+    LocalTime at;
+    double loss = 0;
+    std::optional<Limit> before;
+  };
+
+  void judge(LocalTime now, const Passage& passage);
+  [[nodiscard]] bool is_full(const Passage& passage) const;
+  void note_full(LocalTime now, const Passage& passage);
+  /// The share of the limit that is used outside trials.
+  [[nodiscard]] double gain_at(LocalTime time) const;
+  void drain(LocalTime now, Duration queue);
+  void judge_trial(LocalTime now);
+  void fade(Duration elapsed, double offered_bps);
+
+  Deliveries deliveries_;
+  std::optional<Limit> limit_;
+  std::optional<Trial> trial_;
+  std::optional<Cut> cut_;
+  Drain drain_;
+  int trials_passed_ = 0;
+  int full_steps_ = 0;
+  LocalTime overflowed_at_ = kLongAgo;
+  /// When the limit last held something back, or the line had children to show that it is wrong.
+  LocalTime in_use_at_ = kLongAgo;
+  // In times of sending.
+  LocalTime known_until_ = kLongAgo;
+  LocalTime lossless_at_ = kLongAgo;
+  LocalTime tried_until_ = kLongAgo;
+  LocalTime next_trial_ = kLongAgo;
+  LocalTime unheld_at_ = kLongAgo;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,148 @@
+#include "core/fanout/uplinks.h"
+
+namespace lockstep {
+namespace {
+
+/// Well within what a budget may save up, so that none of it is lost.
+constexpr Duration kPacingStep = 3ms;
+
+/// Hands out one limit's room, to each feed in turn.
+class Division {
+ public:
+  Division() = default;
+  explicit Division(std::optional<double> bps) : bps_(bps) {}
+
+  /// For every feed, before the first next().
+  void expect(const Load& load) { behind_ += load; }
+  /// `load` is what was expected of that feed.
+  std::optional<Ceilings> next(const Load& load) {
+    behind_ -= load;
+    if (!bps_) return std::nullopt;
+    return Ceilings{.whole = *bps_,
+                    .needed = *bps_ - (ahead_.least / kMostLoad),
+                    .further = *bps_ - ahead_.all - behind_.needed,
+                    .unclaimed = *bps_ - ahead_.all - behind_.all};
+  }
+  /// What that feed has seated within them.
+  void take(const Load& load) { ahead_ += load; }
+
+ private:
+  std::optional<double> bps_;
+  Load ahead_;
+  Load behind_;
+};
+
+std::optional<Ceilings> lower(const std::optional<Ceilings>& one,
+                              const std::optional<Ceilings>& other) {
+  if (!one || !other) return one ? one : other;
+  return Ceilings{std::min(one->whole, other->whole), std::min(one->needed, other->needed),
+                  std::min(one->further, other->further),
+                  std::min(one->unclaimed, other->unclaimed)};
+}
+
+}  // namespace
+
+std::uint64_t Uplinks::bytes_sent(LineIndex line) const {
+  const LineCounters& counters = links_.counters().lines.at(line);
+  return counters.bytes_sent + (counters.packets_sent * kIpUdpBytes);
+}
+
+void Uplinks::measure(LocalTime now, LineIndex line) {
+  UplinkMeter& meter = lines_[line].meter;
+  for (Fanout* feed : feeds_) {
+    Seating& seats = feed->seats()[line];
+    for (const PathDelivery& delivery : seats.deliveries()) meter.add(now, delivery);
+    seats.deliveries().clear();
+  }
+  meter.review(now);
+}
+
+void Uplinks::share(LocalTime now, const Limits& limits) {
+  limits_ = limits;
+  const std::optional<double> host_bps = tighter(limits.stated, limits.processor_capacity);
+  Division host(host_bps);
+  std::array<Division, kMaxLines> lines;
+  for (LineIndex line = 0; line < line_count(); ++line) {
+    measure(now, line);
+    lines.at(line) = Division(tighter(links_.lines()[line].uplink_bps, lines_[line].meter.bps()));
+    for (const Fanout* feed : feeds_) {
+      lines.at(line).expect(feed->load_on(line));
+      host.expect(feed->load_on(line));
+    }
+  }
+  for (Fanout* feed : feeds_) {
+    std::array<Load, kMaxLines> expected;
+    for (LineIndex line = 0; line < line_count(); ++line) expected.at(line) = feed->load_on(line);
+    for (LineIndex line = 0; line < line_count(); ++line) {
+      std::optional<Ceilings> ceilings =
+          lower(lines.at(line).next(expected.at(line)), host.next(expected.at(line)));
+      if (ceilings) {
+        ceilings->is_processors = ceilings->whole == limits.processor_capacity;
+        ceilings->has_overflowed = lines_[line].meter.has_overflowed(now);
+      }
+      feed->set_ceilings(now, line, ceilings);
+      lines.at(line).take(feed->load_on(line));
+      host.take(feed->load_on(line));
+    }
+  }
+}
+
+void Uplinks::send(LocalTime now) {
+  const auto is_due = [now](const Fanout* feed) { return feed->is_due(now); };
+  if (now < resume_at_ && std::ranges::none_of(feeds_, is_due)) return;
+  const bool is_short = std::exchange(resume_at_, kNever) != kNever;
+  turns_.clear();
+  for (Fanout* feed : feeds_) {
+    if (!is_short && !is_due(feed)) continue;
+    if (const std::optional<SendTurn> turn = feed->begin_turn(now))
+      turns_.emplace_back(feed, *turn);
+  }
+
+  const std::uint64_t sent = links_.wire_bytes_sent();
+  Allowance host{host_cap_.allowance(now, limits_.stated, sent),
+                 processor_cap_.allowance(now, limits_.processor_limit, sent)};
+  for (LineIndex index = 0; index < line_count(); ++index) {
+    Line& line = lines_[index];
+    line.bytes_left =
+        line.cap.allowance(now, tighter(links_.lines()[index].uplink_bps, line.meter.pace_bps(now)),
+                           bytes_sent(index));
+  }
+  for (const Round round : {Round::kSeats, Round::kNeeded, Round::kPressed}) serve(round, host);
+  for (Line& line : lines_) line.holds_back_members = line.bytes_left <= 0;
+  for (const Round round : {Round::kGuests, Round::kRest}) serve(round, host);
+
+  for (const auto& [feed, turn] : turns_) feed->end_turn(now);
+  for (LineIndex index = 0; index < line_count(); ++index) {
+    Line& line = lines_[index];
+    // Guests that can go elsewhere are no reason to put the line to the test.
+    const auto lacks_room = [index](const Fanout* feed) {
+      return feed->seats()[index].lacks_room();
+    };
+    const bool is_held = line.bytes_left <= 0 &&
+                         (line.holds_back_members || std::ranges::any_of(feeds_, lacks_room));
+    line.meter.note_turn(now, bytes_sent(index), is_held);
+    if (std::min(line.bytes_left, host.line) <= 0) resume_at_ = now + kPacingStep;
+  }
+}
+
+void Uplinks::serve(Round round, Allowance& host) {
+  for (const auto& [feed, turn] : turns_) {
+    for (LineIndex index = 0; index < line_count(); ++index) {
+      double& left = lines_[index].bytes_left;
+      const double bytes =
+          feed->seats()[index].serve(turn, round, {std::min(left, host.line), host.processor});
+      left -= bytes;
+      host = {host.line - bytes, host.processor - bytes};
+    }
+  }
+}
+
+LocalTime Uplinks::next_wake() const {
+  LocalTime wake = resume_at_;
+  for (const Fanout* feed : feeds_) wake = std::min(wake, feed->next_wake());
+  return wake;
+}
+
+bool Uplinks::has_children() const { return std::ranges::any_of(feeds_, &Fanout::is_serving); }
+
+}  // namespace lockstep

@@ -1,0 +1,61 @@
+#pragma once
+
+// A server's outgoing lines. Each has one rate, stated or measured, and one budget, which all feeds
+// draw on in the operator's order. So have the host as a whole and its processor.
+//
+// Seats go first to the copies that nobody else can make, feed by feed, and then to further copies
+// for relays; see seating.h. Each turn of sending goes round the feeds once for each Round. So a
+// feed that fits never waits for one that does not, and what it leaves is not wasted.
+
+#include "core/fanout/fanout.h"
+#include "core/fanout/uplink_meter.h"
+
+namespace lockstep {
+
+class Uplinks {
+ public:
+  /// Those of the whole host, in bits a second.
+  struct Limits {
+    std::optional<double> stated;
+    /// As ProcessorLoad gives them.
+    std::optional<double> processor_capacity;
+    std::optional<double> processor_limit;
+  };
+
+  explicit Uplinks(const FeedLinks& links) : links_(links), lines_(links.lines().size()) {}
+
+  /// In the operator's order. Call it again as soon as one has ended.
+  void set_feeds(std::vector<Fanout*> feeds) { feeds_ = std::move(feeds); }
+  /// Measures the lines, and tells each feed what room it has. Call it about every 20 ms.
+  void share(LocalTime now, const Limits& limits);
+  void send(LocalTime now);
+  [[nodiscard]] LocalTime next_wake() const;
+  [[nodiscard]] bool has_children() const;
+
+ private:
+  struct Line {
+    UplinkMeter meter;
+    RateCap cap;
+    /// In this turn.
+    double bytes_left = 0;
+    bool holds_back_members = false;
+  };
+
+  void measure(LocalTime now, LineIndex line);
+  /// `host` is what is left for all lines together.
+  void serve(Round round, Allowance& host);
+  [[nodiscard]] std::uint64_t bytes_sent(LineIndex line) const;
+  [[nodiscard]] LineIndex line_count() const { return static_cast<LineIndex>(lines_.size()); }
+
+  const FeedLinks& links_;
+  std::vector<Line> lines_;
+  std::vector<Fanout*> feeds_;
+  Limits limits_;
+  RateCap host_cap_;
+  RateCap processor_cap_;
+  /// Set while the last turn has used up a budget, so that any feed may have more to send.
+  LocalTime resume_at_ = kNever;
+  std::vector<std::pair<Fanout*, SendTurn>> turns_;
+};
+
+}  // namespace lockstep
