@@ -129,6 +129,19 @@ std::vector<std::string> AsRun::remarks(const std::vector<SiteReport>& sites) co
     const FeedRecord record = record_of(feed, kAllTime.to);
     const Axis axis(record, all_of(feed.hosts));
     const Air air(record, axis, {});
+    for (const Span& span : axis.dates_of(air.apart.closed(kSliver)) & span_) {
+      remarks.push_back(fmt::format(
+          "{}: from {} to {} sites may not have been in step, as a source led that could not keep "
+          "the last one's times",
+          name, utc_text(span.from), utc_text(span.to)));
+    }
+    for (const Span& seam : axis.between_timelines()) {
+      if (!axis.when(span_).meets(seam)) continue;
+      const auto date_of = [&](UtcTime at) { return axis.dates_of(Span{at, at + 1ns}).hull(); };
+      remarks.push_back(fmt::format(
+          "{}: feed time began afresh between {} and {}; no clock measured that time", name,
+          utc_text(date_of(seam.from - 1ns).to), utc_text(date_of(seam.to).from)));
+    }
     // What is owed all the same is in the figures, and needs a remark only where it is unrecorded.
     const Spans missing = (feed.source_runs.missing_in(span_) - axis.dates_of(air.expected)) |
                           (axis.dates_of(air.untold) & unrecorded) |

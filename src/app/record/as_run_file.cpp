@@ -131,6 +131,37 @@ void AsRunFiles::point_to(const File& file) {
   write_seal(path, *seal, sealer);
 }
 
+// A file that has been removed stays in it, unless its whole day has gone and a later one is left.
+void AsRunFiles::renew_head(const std::string& new_file) {
+  const std::optional<RecordHead> stored = read_head(folder_);
+  bool is_genuine = stored && stored->authority == signer_.authority &&
+                    stored->signer.name == signer_.certificate.name;
+  std::set<std::string> files(head_.files.begin(), head_.files.end());
+  std::set<std::string> days;
+  std::string needed_until;
+  for (const fs::path& path : as_run_files_in(folder_)) {
+    if (path != folder_ / path.filename()) continue;
+    days.insert(AsRunName(path).day);
+    const std::optional<AsRunSeal> seal = is_genuine ? std::nullopt : read_seal(path);
+    if (!seal || !is_own(path, *seal)) continue;
+    is_genuine = stored && stored->signer == seal->signer;
+    if (needs_head(path, *seal)) needed_until = std::max(needed_until, AsRunName(path).day);
+  }
+  if (is_genuine) {
+    files.insert(stored.value().files.begin(), stored.value().files.end());
+    head_.broken_until = std::max(head_.broken_until, stored.value().broken_until);
+  } else if (head_.files.empty()) {
+    head_.broken_until = needed_until;
+  }
+  if (!new_file.empty()) files.insert(new_file);
+  std::erase_if(files, [&](const std::string& name) {
+    const std::string day = AsRunName(name).day;
+    return !days.contains(day) && days.upper_bound(day) != days.end();
+  });
+  head_.files.assign(files.begin(), files.end());
+  if (!files.empty()) write_head(folder_, head_, signer_);
+}
+
 void AsRunFiles::write(File& file, const std::vector<const NodeEntry*>& entries) {
   AsRunSeal seal = file.seal;
   seal.intended = seal.written;
@@ -148,7 +179,10 @@ void AsRunFiles::write(File& file, const std::vector<const NodeEntry*>& entries)
   if (size_of(file.path) > seal.written.length) write_durably(file.path, seal.written.length, {});
   write_seal(file.path, seal, signer_);
   file.seal = seal;
-  if (seal.written.length == 0) point_to(file);
+  if (seal.written.length == 0) {
+    point_to(file);
+    renew_head(file.path.filename());
+  }
   write_durably(file.path, seal.written.length, text);
   file.seal.written = seal.intended;
   write_seal(file.path, file.seal, signer_);
@@ -165,7 +199,10 @@ void AsRunFiles::append(std::span<const NodeEntry> entries) {
     }
   }
   fs::create_directories(folder_);
-  if (!inherited_) inherit();
+  if (!inherited_) {
+    inherit();
+    renew_head();
+  }
   for (const auto& [day, its_entries] : days) write(file_for(day), its_entries);
   days_to_follow_.clear();
 }
@@ -205,6 +242,7 @@ void AsRunFiles::change_key(const Credentials& signer) {
   AsRunFiles next(folder_, signer);
   // A key that has sealed nothing has no file to point from.
   next.former_signer_ = days_.empty() && former_signer_ ? *former_signer_ : signer_;
+  next.head_ = head_;
   next.days_to_follow_ = days_to_follow_;
   for (const auto& [day, file] : days_) next.days_to_follow_.insert(day);
   close();

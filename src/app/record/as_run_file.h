@@ -1,4 +1,4 @@
-// The as-run record on disk: a folder of files named DAY.N.TAG.v3.jsonl, with a line for each entry
+// The as-run record on disk: a folder of files named DAY.N.TAG.v4.jsonl, with a line for each entry
 // and a seal beside each file. A process never adds to a file that another began, since it could
 // not vouch for what had been done to it in between; it takes the day's next N. The TAG is random,
 // so that no file that is copied or restored into the folder can meet another of its name.
@@ -46,6 +46,8 @@ class AsRunFiles {
   File& file_for(const std::string& day);
   File begin_file(const std::string& day);
   void point_to(const File& file);
+  /// Signs the folder's head with this key, and with `new_file` in it if that is given.
+  void renew_head(const std::string& new_file = {});
   void write(File& file, const std::vector<const NodeEntry*>& entries);
 
   std::filesystem::path folder_;
@@ -56,6 +58,8 @@ class AsRunFiles {
   std::set<std::string> days_to_follow_;
   /// Set once the folder has been looked through.
   std::optional<Inheritance> inherited_;
+  /// As this process last wrote it, in case an older one is copied over that.
+  RecordHead head_;
   std::map<std::string, File> days_;
 };
 

@@ -67,12 +67,23 @@ Agreement read_lines(const fs::path& path, const AsRunSeal& seal,
   return Agreement::kNone;
 }
 
+/// The day before names the sites that were expected, even those that then recorded nothing. The
+/// day after shows whether the feed came back.
+bool bears_on(const AsRunName& name, const Span& span) {
+  const auto day = parse_utc(name.day);
+  return day && *day + 48h > span.from && *day - 24h < span.to;
+}
+
 class FolderReader {
  public:
   FolderReader(const fs::path& folder, Span span, const Trust& trust, const EntryVisitor& visit)
-      : span_(span), trust_(trust), visit_(visit), inheritances_(read_inheritances(folder)) {}
+      : folder_(folder),
+        span_(span),
+        trust_(trust),
+        visit_(visit),
+        inheritances_(read_inheritances(folder)) {}
 
-  AsRunReading read(const std::vector<fs::path>& files) {
+  AsRunReading read(const std::vector<fs::path>& files, const std::string& newest_day) {
     std::vector<File> all;
     if (trust_.node) known_keys_.push_back(*trust_.node);
     for (const Inheritance& one : inheritances_) note_key(one.signer, one.authority);
@@ -87,6 +98,12 @@ class FolderReader {
     for (auto file = all.begin(); file != doubtful.begin(); ++file) read_sealed(*file);
     covered_ = Spans(std::move(sealed_times_), 1s);
     for (const File& file : doubtful) read_doubtful(file);
+    std::map<fs::path, std::vector<const File*>> by_folder{{head_path(folder_).parent_path(), {}}};
+    for (auto file = all.begin(); file != doubtful.begin(); ++file) {
+      if (const auto& seal = file->seal; seal && needs_head(file->path, *seal))
+        by_folder[file->path.parent_path()].push_back(&*file);
+    }
+    for (const auto& [folder, its_files] : by_folder) check_head(folder, its_files, newest_day);
     // With nothing better, the rows come from these.
     if (!has_proven_file_) reading_.proof = std::max(reading_.proof, outside_span_);
     return std::move(reading_);
@@ -272,6 +289,35 @@ class FolderReader {
     }
   }
 
+  /// `files` are those that need it.
+  void check_head(const fs::path& folder, const std::vector<const File*>& files,
+                  const std::string& newest_day) {
+    const std::optional<RecordHead> head = read_head(folder);
+    const auto is_its_file = [&](const File* file) {
+      const Certificate& sealer = file->seal.value().signer;
+      const Certificate& signer = head.value().signer;
+      return sealer == signer || ((trust_.node ? is_own(signer) : sealer.name == signer.name) &&
+                                  trusts(head.value().authority) && !is_given_up(signer));
+    };
+    const auto is_before_break = [&](const File* file) {
+      return AsRunName(file->path).day <= head.value().broken_until;
+    };
+    if (!files.empty() && (!head || std::ranges::none_of(files, is_its_file) ||
+                           std::ranges::any_of(files, is_before_break))) {
+      reading_.proof = std::max(reading_.proof, Proof::kUnchecked);
+      remark(head_path(folder), "it is or was missing or altered, so other files may be gone too");
+    }
+    for (const std::string& name : head ? head->files : std::vector<std::string>{}) {
+      const std::string day = AsRunName(name).day;
+      const auto first = copies_.lower_bound(day);
+      const bool day_is_left = first != copies_.end() && first->first.starts_with(day);
+      if (bears_on(AsRunName(name), span_) && !copies_.contains(name) &&
+          (day_is_left || day > newest_day)) {
+        edited(folder / name, "it has been removed");
+      }
+    }
+  }
+
   /// A file that has nothing in the span does not lower the proof of those that have.
   bool weaken(Proof proof, bool reaches_span) {
     Proof& worst = reaches_span ? reading_.proof : outside_span_;
@@ -280,7 +326,8 @@ class FolderReader {
   }
 
   void remark(const fs::path& path, std::string_view text) {
-    reading_.remarks.push_back(fmt::format("{}: {}", path.string(), text));
+    const std::string line = fmt::format("{}: {}", path.string(), text);
+    if (std::ranges::count(reading_.remarks, line) == 0) reading_.remarks.push_back(line);
   }
 
   void edited(const fs::path& path, const std::string& how) {
@@ -288,6 +335,7 @@ class FolderReader {
     remark(path, "edited: " + how);
   }
 
+  fs::path folder_;
   Span span_;
   const Trust& trust_;
   const EntryVisitor& visit_;
@@ -313,18 +361,17 @@ std::string_view proof_name(Proof proof) {
 AsRunReading read_entries(const fs::path& folder, UtcTime from, UtcTime to, const Trust& trust,
                           const EntryVisitor& visit) {
   std::vector<fs::path> files;
+  std::string newest_day;
   for (const fs::path& path : as_run_files_in(folder)) {
     const AsRunName name(path);
-    const auto day = parse_utc(name.day);
-    // The day before names the sites that were expected, even those that then recorded nothing.
-    // The day after shows whether the feed came back.
-    if (!day || *day + 48h <= from || *day - 24h >= to) continue;
+    if (parse_utc(name.day)) newest_day = std::max(newest_day, name.day);
+    if (!bears_on(name, {from, to})) continue;
     if (name.version == 0) {
       throw std::runtime_error(path.string() + " was written by a newer lockstep; use that one");
     }
     files.push_back(path);
   }
-  return FolderReader(folder, {from, to}, trust, visit).read(files);
+  return FolderReader(folder, {from, to}, trust, visit).read(files, newest_day);
 }
 
 std::optional<std::string> feed_of_folder(const fs::path& folder) {

@@ -20,6 +20,7 @@ constexpr std::string_view kVersion2Purpose = "lockstep as-run seal";
 constexpr std::string_view kSealPurpose = "lockstep as-run seal 3";
 constexpr std::string_view kStampPurpose = "lockstep as-run stamp";
 constexpr std::string_view kInheritancePurpose = "lockstep as-run inheritance";
+constexpr std::string_view kHeadPurpose = "lockstep as-run head";
 constexpr std::string_view kInheritanceSuffix = ".inherited";
 constexpr std::string_view kStampStart = R"({"kind":"stamp","signature":")";
 constexpr size_t kDayLetters = std::string_view("2027-06-14").size();
@@ -225,6 +226,20 @@ std::vector<Inheritance> read_inheritances(const fs::path& folder) {
     }
   }
   return all;
+}
+
+fs::path head_path(const fs::path& folder) { return folder / "head"; }
+
+void write_head(const fs::path& folder, const RecordHead& head, const Credentials& signer) {
+  write_signed(head_path(folder), head_path(folder), kHeadPurpose, head, signer);
+}
+
+std::optional<RecordHead> read_head(const fs::path& folder) {
+  return read_signed<RecordHead>(head_path(folder), head_path(folder), kHeadPurpose);
+}
+
+bool needs_head(const fs::path& file, const AsRunSeal& seal) {
+  return AsRunName(file).version >= 4 && seal.written.length > 0;
 }
 
 std::uint64_t size_of(const fs::path& file) { return fs::exists(file) ? fs::file_size(file) : 0; }

@@ -121,6 +121,30 @@ void write_inheritance(const std::filesystem::path& folder, const Inheritance& i
 /// Also from the folders below. Leaves out any that was altered.
 std::vector<Inheritance> read_inheritances(const std::filesystem::path& folder);
 
+/// The head of a folder's chain of files. A seal names the file after it only if the same key began
+/// that on the same day, so nothing else would miss the newest. Each head replaces the last,
+/// whatever key signed that, and a folder with files of format 4 must have one.
+struct RecordHead {
+  std::vector<std::string> files;
+  /// The last head was gone when this one was begun, so files up to this day may be gone too.
+  std::string broken_until;
+
+  // Set by read_head().
+  Certificate signer;
+  PublicKey authority{};
+
+  static auto fields(auto& self) { return std::tie(self.files, self.broken_until); }
+};
+
+std::filesystem::path head_path(const std::filesystem::path& folder);
+/// Returns and throws like write_seal().
+void write_head(const std::filesystem::path& folder, const RecordHead& head,
+                const Credentials& signer);
+/// Nothing if it is missing or was altered.
+std::optional<RecordHead> read_head(const std::filesystem::path& folder);
+/// Whether a head was written before this file's first line.
+bool needs_head(const std::filesystem::path& file, const AsRunSeal& seal);
+
 /// 0 if there is no such file.
 std::uint64_t size_of(const std::filesystem::path& file);
 /// Writes `bytes` at `offset`, as the file's end. Returns and throws like write_seal().

@@ -257,10 +257,9 @@ TEST_F(AsRunTest, EveryKindOfEditShows) {
             "main", Role::kSource, digest_of(bytes_of("2")), {}, kStart));
       },
       [&] { reseal(authority_.admit("lima", Role::kEdge, digest_of(bytes_of("3")), {}, kStart)); }};
-  // A file that nothing follows has only its own seal to go by, and cannot be missed.
   for (const bool is_followed : {true, false}) {
     for (size_t index = 0; index < edits.size(); ++index) {
-      if (!is_followed && index >= 8 && index <= 10) continue;
+      if (!is_followed && index >= 8 && index <= 10) continue;  // That removes an old day whole.
       fs::remove_all(root_);
       write("one", match());
       if (is_followed) write("one", match());
@@ -270,6 +269,55 @@ TEST_F(AsRunTest, EveryKindOfEditShows) {
       EXPECT_EQ(proof(), Proof::kEdited) << index << is_followed;
     }
   }
+}
+
+TEST_F(AsRunTest, TheNewestFileIsMissedWhateverItsKeyOrDayAndARestartDoesNotMendThat) {
+  for (const bool is_of_next_day : {false, true}) {
+    for (const bool head_goes_too : {false, true}) {
+      SCOPED_TRACE(testing::Message() << is_of_next_day << head_goes_too);
+      fs::remove_all(root_);
+      key_ = key_of("main", Role::kSource, 1s);
+      write("one", std::vector{entry("lima", kPlayedEntry, 0s, 5s)});
+      if (!is_of_next_day) key_ = key_of("main", Role::kSource, 2s);
+      const Duration at = is_of_next_day ? 25s : 5s;
+      write("one", std::vector{entry("lima", kGapEntry, at, at + 1s)});
+      ASSERT_EQ(proof(), Proof::kSealed);
+      const fs::path newest = file_of("one", is_of_next_day ? "2027-06-15.1" : "2027-06-14.2");
+      ASSERT_TRUE(fs::remove(newest) && fs::remove(seal_path(newest)));
+      if (head_goes_too) fs::remove(head_path(root_ / "one"));
+      for (int start = 0; start < 2; ++start) {
+        EXPECT_EQ(proof(), head_goes_too ? Proof::kUnchecked : Proof::kEdited);
+        write("one", std::vector{entry("lima", kPlayedEntry, at + 1s, at + 2s)});
+      }
+    }
+  }
+}
+
+TEST_F(AsRunTest, AnOldDayMayBeRemovedWhole) {
+  write("one", match());
+  const fs::path old = file_of("one", "2027-06-14.1");
+  ASSERT_TRUE(fs::remove(old) && fs::remove(seal_path(old)));
+  EXPECT_EQ(proof(), Proof::kSealed);
+  write("one", std::vector{entry("lima", kPlayedEntry, 30s, 35s)});
+  EXPECT_EQ(proof(), Proof::kSealed);
+  EXPECT_EQ(read_head(root_ / "one").value().files.size(), 2U);
+}
+
+TEST_F(AsRunTest, SaysWhenSitesMayHaveBeenApartAndWhereFeedTimeBeganAfresh) {
+  format_ = kRecordFormat;
+  std::vector entries{entry("main", kOnAirEntry, 0s, 4s), entry("main", kOnAirEntry, 4s, 10s),
+                      entry("lima", kPlayedEntry, 0s, 8s), entry("main", kOnAirEntry, 15s, 18s)};
+  for (NodeEntry& named : entries) named.entry.dating.timeline = 1;
+  entries[1].entry.may_be_apart = true;
+  entries[3].entry.dating.timeline = 2;
+  AsRun as_run(kStart, kStart + 1min);
+  for (const NodeEntry& named : entries) as_run.add(parse_as_run_line(as_run_line(named)).value());
+  const std::vector<SiteReport> sites = as_run.sites(now_);
+  EXPECT_EQ(Json::parse(report_json({sites}))["sites"][0]["may_be_apart_seconds"], 4);
+  EXPECT_THAT(as_run.remarks(sites),
+              testing::ElementsAre(
+                  HasSubstr("23:59:44.000Z to 2027-06-14T23:59:50.000Z sites may not have been"),
+                  HasSubstr("afresh between 2027-06-14T23:59:50.000Z and 2027-06-14T23:59:55")));
 }
 
 TEST_F(AsRunTest, ARecordThatIsRestoredBesideARunningNodeStaysWholeAndSoDoesItsOwn) {

@@ -50,8 +50,8 @@ std::optional<double> availability_percent(const Report& report, const Account& 
   return is_whole ? 100 : std::min(std::floor(share * 1e5) / 1e3, 99.999);
 }
 
-/// The times that a row has beside `unrecorded_seconds`. In the report of a match they add up to
-/// its length, so that each share follows from its own row.
+/// The times that a row has beside `unrecorded_seconds`. In the report of a match all but the last
+/// add up to its length, so that each share follows from its own row.
 std::vector<std::pair<std::string_view, double>> times_of(const Report& report,
                                                           const Account& account) {
   std::vector<std::pair<std::string_view, double>> times{
@@ -62,6 +62,7 @@ std::vector<std::pair<std::string_view, double>> times_of(const Report& report,
       {"down_by_dates_seconds", to_seconds(account.down_by_dates)}};
   if (const auto length = report.match_length)
     times.emplace_back("not_owed_seconds", to_seconds(*length - std::min(*length, account.owed)));
+  times.emplace_back("may_be_apart_seconds", to_seconds(account.apart));
   return times;
 }
 
