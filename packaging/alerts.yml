@@ -1,5 +1,5 @@
 # Prometheus alert rules. They need only the sources to be scraped, by a job named "lockstep":
-# a source reports on every node. While a feed is off air, only LockstepKeyExpiring fires for it.
+# a source reports on every node. While a feed is off air, only the last two fire for it.
 #
 # A node's own figures have a feed label on every feed but its default one, whose name is in
 # lockstep_info. A host of a site has a host_of label; its faults are warnings, and the site's are not.
@@ -17,10 +17,7 @@ groups:
             lockstep_delivery_hosts_delivering > 0
             and on (instance, feed) lockstep_delivery_on_air == 1
             and on (instance, feed) lockstep_delivery_between_matches == 0)
-
-      # While `off-air` is in force, a source needs no input even if another still plays a slate.
-      - record: feed:lockstep:needs_no_input
-        expr: feed:lockstep:off_air or on (feed) min by (feed) (lockstep_delivery_off_air) == 1
+          or on (feed) min by (feed) (lockstep_delivery_off_air) == 1
 
       # What happened off air raises nothing in the next match, so the alerts that look back two
       # minutes count from these if the break ended later.
@@ -72,7 +69,7 @@ groups:
           max by (feed, node) (
             (lockstep_input_receiving{feed!=""} == 0) * on (instance) group_left (node) lockstep_info
             or (lockstep_info and on (instance) lockstep_input_receiving{feed=""} == 0))
-          unless on (feed) feed:lockstep:needs_no_input
+          unless on (feed) feed:lockstep:off_air
         for: 10s
         labels: {severity: critical}
         annotations:
@@ -96,7 +93,7 @@ groups:
             (lockstep_leg_trouble{feed!=""} == 1) * on (instance) group_left (node) lockstep_info
             or (lockstep_leg_trouble{feed=""} == 1)
               * on (instance) group_left (feed, node) lockstep_info)
-          unless on (feed) feed:lockstep:needs_no_input
+          unless on (feed) feed:lockstep:off_air
         for: 30s
         labels: {severity: warning}
         annotations:
@@ -226,6 +223,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} reports trouble; the wall says what"
+
+      # If the encoder never stops, nothing ends such an `off-air`, and a match would have no alerts.
+      - alert: LockstepPlayingOffAir
+        expr: >-
+          min by (feed) (lockstep_delivery_off_air_without_end) == 1
+          and max by (feed) (lockstep_delivery_hosts_delivering) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.feed }} plays off air, so it raises no other alert: run on-air, or give off-air an end"
 
       - alert: LockstepKeyExpiring
         expr: max by (feed, site) (lockstep_site_key_expiry_timestamp_seconds) - time() < 14 * 86400

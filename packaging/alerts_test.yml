@@ -137,6 +137,34 @@ tests:
           - {labels: '{alertname="LockstepNoInput"}', value: 1}
           - {labels: '{alertname="LockstepInputLeg"}', value: 1}
 
+  - name: a site that is shut down under off-air raises nothing, but a feed that plays on with no end to it does
+    interval: 1m
+    input_series:
+      - series: 'lockstep_delivery_off_air{instance="a",feed="final"}'
+        values: 1x6 0x2
+      - series: 'lockstep_delivery_off_air_without_end{instance="a",feed="final"}'
+        values: 1x6 0x2
+      - series: 'lockstep_delivery_on_air{instance="a",feed="final"}'
+        values: 1x9
+      - series: 'lockstep_delivery_between_matches{instance="a",feed="final"}'
+        values: 0x9
+      - series: 'lockstep_delivery_hosts_delivering{instance="a",feed="final",site="oslo"}'
+        values: 1x9
+      - series: 'lockstep_site_up{instance="a",feed="final",site="rome"}'
+        values: 0x9
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="LockstepPlayingOffAir"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="LockstepNodeSilent"}', value: 1}
+
   - name: a site loses one host, and then the other
     interval: 1m
     input_series:

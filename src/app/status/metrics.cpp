@@ -217,6 +217,8 @@ void add_sites(Exposition& out, const Snapshot& snapshot) {
           snapshot.is_between_matches);
   out.add("off_air", "1 while a command or the plan has the feed off air, even if its input runs.",
           snapshot.is_off_air);
+  out.add("off_air_without_end", "1 while `off-air` holds, and no date or match will end it.",
+          snapshot.is_off_air_without_end);
   out.add("on_air", "1 while the leading source has frames for the sites.", has_input(snapshot));
   for (const SiteView& site : cluster.sites) {
     const HostCount hosts = count_hosts(site, cluster);

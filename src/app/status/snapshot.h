@@ -43,6 +43,8 @@ struct Snapshot {
   bool is_between_matches = false;
   /// By the plan or by a command, and likewise.
   bool is_off_air = false;
+  /// A command has, and no date or match will end it.
+  bool is_off_air_without_end = false;
   ClusterSnapshot cluster;
   std::shared_ptr<const Charts> charts;
 

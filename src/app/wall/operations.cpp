@@ -106,9 +106,12 @@ class Operations::State {
     const auto add = [&](Desk desk, Snapshot snapshot) {
       snapshot.default_feed = host_.links().credentials().certificate.feed;
       const UtcTime date = host_.rights_date(now, snapshot.own.feed);
-      snapshot.is_between_matches =
-          host_.control().decisions()->is_between_matches(snapshot.own.feed, date);
-      snapshot.is_off_air = host_.control().policy_for(snapshot.own.feed, date).off_air;
+      const Decisions& decisions = *host_.control().decisions();
+      snapshot.is_between_matches = decisions.is_between_matches(snapshot.own.feed, date);
+      snapshot.is_off_air = decisions.is_off_air(snapshot.own.feed, date);
+      snapshot.is_off_air_without_end =
+          snapshot.is_off_air && decisions.matches_on(snapshot.own.feed).empty() &&
+          decisions.is_off_air(snapshot.own.feed, Period{}.until - 1ns);
       fresh.emplace_back(desk, std::move(snapshot));
     };
     for (const Node* node : host_.feeds()) {
