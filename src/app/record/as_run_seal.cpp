@@ -162,6 +162,7 @@ AsRunName::AsRunName(const fs::path& file) {
 std::set<fs::path> as_run_files_in(const fs::path& folder) {
   std::set<fs::path> files;
   for (fs::path path : paths_below(folder)) {
+    if (path == head_path(path.parent_path())) continue;
     if (path.extension() == ".seal") path.replace_extension(".jsonl");
     if (path.extension() == ".jsonl") files.insert(path);
   }
@@ -228,7 +229,7 @@ std::vector<Inheritance> read_inheritances(const fs::path& folder) {
   return all;
 }
 
-fs::path head_path(const fs::path& folder) { return folder / "head"; }
+fs::path head_path(const fs::path& folder) { return folder / "head.seal"; }
 
 void write_head(const fs::path& folder, const RecordHead& head, const Credentials& signer) {
   write_signed(head_path(folder), head_path(folder), kHeadPurpose, head, signer);
