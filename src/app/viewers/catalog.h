@@ -12,6 +12,10 @@
 
 namespace lockstep {
 
+inline constexpr int kTargetsToHold = 3;
+/// An edge that plays again needs a keyframe, a whole segment and a part before it has a playlist.
+inline constexpr int kTargetsToStartAgain = 2;
+
 /// Whether a playlist reaches as far back as other edges' players may be.
 enum class PlaylistReach : std::uint8_t { kNotYet, kFull, kNotAgainYet };
 
@@ -36,6 +40,12 @@ struct Catalog {
   PlaylistResponses newest;
   PlaylistResponses reloaded;
   std::map<MediaName, Media> media;
+
+  /// After this, an edge that is making its playlist anew refuses to serve this one.
+  [[nodiscard]] LocalTime outrun_at() const {
+    if (reach == PlaylistReach::kFull) return kNever;
+    return made_at + ((kTargetsToHold + kTargetsToStartAgain) * playlist.target);
+  }
 };
 
 /// A frame as continuous streams get it.
@@ -61,6 +71,9 @@ class Cataloguer {
   Prepared finish();
 
   [[nodiscard]] bool has_playlist() const { return newest_->reach != PlaylistReach::kNotYet; }
+  [[nodiscard]] LocalTime serves_playlist_until() const {
+    return has_playlist() ? newest_->outrun_at() : kLongAgo;
+  }
   [[nodiscard]] size_t kept_bytes() const { return part_bytes_; }
 
  private:

@@ -7,9 +7,6 @@
 namespace lockstep {
 namespace {
 
-constexpr int kTargetsToHold = 3;
-/// An edge that plays again needs a keyframe, a whole segment and a part before it has a playlist.
-constexpr int kTargetsToStartAgain = 2;
 constexpr Duration kExpiryCheck = 250ms;
 
 /// Returns false if the parameter is there but is no number.
@@ -168,8 +165,7 @@ bool FeedService::has_fallen_behind(std::uint64_t segment,
 
 bool FeedService::may_be_outrun() const {
   if (served_->is_cut_off) return stands_still(kTargetsToHold);
-  return known_.catalog->reach != PlaylistReach::kFull &&
-         stands_still(kTargetsToHold + kTargetsToStartAgain);
+  return now_ > known_.catalog->outrun_at();
 }
 
 bool FeedService::stands_still(int targets) const {

@@ -49,7 +49,7 @@ struct QueuedFeed {
   Cataloguer cataloguer;
   std::shared_ptr<ServedFeed> served;
   std::atomic<std::uint64_t> frames_dropped = 0;
-  std::atomic<bool> has_playlist = false;
+  std::atomic<LocalTime> has_playlist_until = kLongAgo;
 
   void prepare_frames() {
     queue.consume_all([this](const FramePtr& frame) {
@@ -60,7 +60,7 @@ struct QueuedFeed {
         ++frames_dropped;
       }
     });
-    has_playlist = cataloguer.has_playlist();
+    has_playlist_until = cataloguer.serves_playlist_until();
   }
 };
 
@@ -216,7 +216,7 @@ ViewerFeedStatus ViewerFeed::status() const {
   return {.viewers = feed_->served->viewers.get(),
           .streams = feed_->served->streams.get(),
           .frames_dropped = feed_->frames_dropped,
-          .has_playlist = feed_->has_playlist};
+          .has_playlist = local_now() <= feed_->has_playlist_until.load()};
 }
 
 }  // namespace lockstep

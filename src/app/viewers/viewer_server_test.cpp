@@ -253,6 +253,18 @@ TEST_F(ViewerServerTest, WithoutAPlaylistItSaysSoAtOnceAndLeavesViewersToAnother
   EXPECT_TRUE(eventually([&] { return feed->status().has_playlist; }));
 }
 
+TEST_F(ViewerServerTest, AnEdgeThatPlaysAgainHasNoPlaylistOnceItRefusesItsOldOne) {
+  start_feed();
+  for (int missed = 0; missed < 5 * 60; ++missed) source.next();
+  play(60);
+  std::this_thread::sleep_for(5s);
+  ASSERT_TRUE(eventually([&] { return status_of(kPath + "live.m3u8") == 503; }));
+  EXPECT_FALSE(feed->status().has_playlist);
+  play(3 * 60);
+  EXPECT_TRUE(eventually([&] { return feed->status().has_playlist; }));
+  EXPECT_TRUE(eventually([&] { return status_of(kPath + "live.m3u8") == 200; }));
+}
+
 TEST_F(ViewerServerTest, AnEdgeThatHasFallenBehindDoesNotBlameThePlayer) {
   start_feed();
   EXPECT_EQ(status_of(kPath + "5-3.0.ts"), 404);
