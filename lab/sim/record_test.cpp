@@ -62,6 +62,54 @@ void expect_true(const Tournament& world, const std::vector<SiteReport>& reports
   }
 }
 
+/// A site's frames, by where its row must have them.
+struct Truth {
+  std::int64_t got = 0;
+  std::int64_t lacked = 0;
+  /// A slate is owed if a source published it, and a pause that none saw is taken for frames.
+  std::int64_t may_be_owed = 0;
+  std::int64_t unrecorded_and_not_owed = 0;
+
+  Truth(const Tournament& world, const SiteReport& report) {
+    for (const Tournament::Fate& frame : world.fates(report.site)) {
+      const UtcTime middle = frame.capture + (Tournament::kFrameTime / 2);
+      if (report.account.unrecorded_spans.meets({middle, middle + 1ns})) {
+        if (!frame.has_right || !(frame.is_on_air || frame.is_made)) ++unrecorded_and_not_owed;
+      } else {
+        add_recorded(frame);
+      }
+    }
+  }
+  void add_recorded(const Tournament::Fate& frame) {
+    if (frame.is_got) ++got;
+    if (frame.is_got || !frame.has_right) return;
+    if (frame.is_made) ++(frame.is_on_air ? lacked : may_be_owed);
+    if (!frame.is_made && frame.is_on_air && frame.is_unseen) ++may_be_owed;
+  }
+};
+
+/// Outside the times that a row gives as unrecorded, it has the decoder's own counts.
+void expect_exact(const Tournament& world) {
+  for (const SiteReport& report : report_of(world, {{Role::kSource, Role::kEdge}})) {
+    const Account& account = report.account;
+    const Truth truth(world, report);
+    const std::int64_t lost =
+        static_cast<std::int64_t>(account.frames_missed) + std::llround(frames_in(account.joining));
+    const std::int64_t off =
+        lost - std::clamp(lost, truth.lacked, truth.lacked + truth.may_be_owed);
+    // A time holds a whole number of frames only to within one. And a source notes that it is on
+    // air at its next tick, 100 ms at most after its first frame has ended.
+    const auto times =
+        std::ranges::count(account.gaps, true, &Run::is_estimate) + (account.joining > 0s ? 1 : 0);
+    const auto absences = std::ranges::distance(account.unrecorded_spans);
+    SCOPED_TRACE(report.site);
+    EXPECT_EQ(account.frames_played, truth.got);
+    EXPECT_LE(off, times) << "overcharged";
+    EXPECT_GE(off, -times - (4 * absences)) << "hidden loss";
+    EXPECT_LE(truth.unrecorded_and_not_owed, absences) << "overowed";
+  }
+}
+
 void expect_true_colours(const Tournament& world) {
   for (const auto& [at, source, assessment] : world.looks()) {
     SCOPED_TRACE(fmt::format("wall by {} at {:.0f} s: {}; {}", source, to_seconds(at),
@@ -104,6 +152,7 @@ void expect_true(int seed) {
   const Tournament world(seed);
   SCOPED_TRACE(fmt::format("seed {}: {}", seed, world.story()));
   expect_true(world, report_of(world, {{Role::kSource, Role::kEdge}}), "all");
+  expect_exact(world);
   expect_true_colours(world);
   for (const Tournament::Machine& source : world.machines()) {
     if (source.role != Role::kSource) continue;
@@ -116,6 +165,7 @@ void expect_true(int seed) {
 void expect_true_of_each_match(int seed) {
   const Tournament world(seed, Tournament::Kind::kSourcesAway);
   SCOPED_TRACE(fmt::format("seed {}: {}", seed, world.story()));
+  expect_exact(world);
   const auto& breaks = world.breaks();
   const std::array turns{0s + Duration{}, breaks[0].from, breaks[0].to,
                          breaks[1].from,  breaks[1].to,   Tournament::whole().to};

@@ -226,7 +226,36 @@ class Tournament {
     return count;
   }
 
+  /// What became of the frame of one moment at one site.
+  struct Fate {
+    UtcTime capture;
+    bool is_made = false;
+    bool is_got = false;
+    /// The site's right lasted until it had been played.
+    bool has_right = false;
+    bool is_on_air = false;
+    /// No source could see whether it was made.
+    bool is_unseen = false;
+  };
+
+  [[nodiscard]] std::vector<Fate> fates(const std::string& site) const {
+    std::vector<Fate> fates;
+    for (Duration at = kFrameTime / 2; at < kEnd; at += kFrameTime) {
+      const auto frame = std::ranges::lower_bound(frames_, kZero + at, {}, &Made::at);
+      const bool is_made = frame->at == kZero + at;
+      const auto is_away = [at](const Machine& one) {
+        return one.role != Role::kSource || one.troubles.holds(at, kNotice);
+      };
+      fates.push_back({date_at(at), is_made, is_made && decoded_.at(site).contains(frame->digest),
+                       site != "rome" || !withdrawn_.meets({at, at + kUntilPlayed}),
+                       !off_air_.holds(at), std::ranges::all_of(machines_, is_away)});
+    }
+    return fates;
+  }
+
  private:
+  /// The latency, and the time by which an edge lets go of a feed before its right ends.
+  static constexpr Duration kUntilPlayed = 1200ms + 150ms;
   /// The nodes have found each other by then.
   static constexpr Duration kWarmUp = 15s;
   static constexpr LocalTime kZero{1000s + kWarmUp};

@@ -5,9 +5,6 @@
 namespace lockstep {
 namespace {
 
-/// An edge lets go of a feed before its suppliers fall silent, which it would take for a fault. Its
-/// host reviews the rights every 100 ms.
-constexpr Duration kLeavesEarly = 150ms;
 constexpr Duration kAskEvery = 1s;
 
 }  // namespace

@@ -11,6 +11,10 @@
 
 namespace lockstep {
 
+/// An edge lets go of a feed before its suppliers fall silent, which it would take for a fault. Its
+/// host reviews the rights every 100 ms.
+inline constexpr Duration kLeavesEarly = 150ms;
+
 class OwnRights {
  public:
   OwnRights(Links& links, const Control& control, FeedDates& dates, EventSink& events)

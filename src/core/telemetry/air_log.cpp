@@ -14,10 +14,6 @@ bool leads(const NodeStatus& status) {
          status.state == NodeState::kOffAir;
 }
 
-std::string_view silence_of(const NodeStatus& status) {
-  return status.state == NodeState::kOffAir ? kOffAirEntry : kNoInputEntry;
-}
-
 }  // namespace
 
 // The running nodes know best when the last leader fell silent. This source's disk may be older.
@@ -63,6 +59,15 @@ void AirLog::tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,
   if (has_rested) tell(kRestedEntry, from, *status.date);
 }
 
+UtcTime AirLog::last_turn(const std::string& feed, UtcTime date) const {
+  UtcTime turn = date;
+  if (!decisions_) return turn;
+  for (const auto& [begins, ends] : decisions_->off_air_periods(feed)) {
+    if (begins <= date) turn = ends <= date ? ends : begins;
+  }
+  return turn;
+}
+
 void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
                   std::vector<Entry>& finished) {
   if (!status.input) return;
@@ -72,15 +77,18 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
   const Tick last = std::exchange(last_tick_, Tick{now, status.input->frames}).value_or(Tick{now});
   const bool has_frames = status.state == NodeState::kLive && status.input->frames != last.frames;
   const Dating dating = dating_of(status);
-  const std::string_view silence = silence_of(status);
+  // After a freeze the state may lag behind the decisions.
+  const std::string_view silence =
+      is_off_air || status.state == NodeState::kOffAir ? kOffAirEntry : kNoInputEntry;
   if (open_ && (!leads(status) || open_->dating.has_jumped_to(dating))) close(finished);
   if (open_ && now - last.at > kLongestBriefFreeze) skip_freeze(status, is_off_air, finished);
 
   if (has_frames) note_quality(status, finished);
 
   if (!open_) {
-    if (has_frames)
-      open_ = Entry{.kind = std::string(kOnAirEntry), .from = date, .to = date, .dating = dating};
+    const std::string kind(has_frames ? kOnAirEntry : silence);
+    if (leads(status) && kind != kNoInputEntry)
+      open_ = {.kind = kind, .from = date, .to = date, .dating = dating};
   } else if (open_->kind != kOnAirEntry) {
     extend(has_frames ? open_->kind : silence, date, finished);
     if (has_frames) extend(kOnAirEntry, date, finished);

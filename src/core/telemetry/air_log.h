@@ -15,7 +15,8 @@ inline Dating dating_of(const NodeStatus& status) {
   return {static_cast<std::uint32_t>(status.timeline), status.date_offset};
 }
 
-/// Divides a source's time in the lead, from its first frame, into on air, no input and off air.
+/// Divides a source's time in the lead, from its first frame or break, into on air, no input and
+/// off air.
 class AirLog {
  public:
   /// The record goes by capture times, which lie this much before the input comes.
@@ -25,6 +26,8 @@ class AirLog {
   }
   void tick(LocalTime now, const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void close(std::vector<Entry>& finished);
+  /// When the feed last went off air or on, or `date` if the decisions do not say.
+  [[nodiscard]] UtcTime last_turn(const std::string& feed, UtcTime date) const;
   [[nodiscard]] const std::optional<Entry>& growing() const { return open_; }
 
  private:

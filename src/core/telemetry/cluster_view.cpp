@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/codec.h"
+#include "core/host/own_rights.h"
 #include "core/link/router.h"
 
 namespace lockstep {
@@ -35,6 +36,8 @@ constexpr Duration kKeySharedFor = 10s;
 constexpr Duration kForgetAfter = 12h;
 /// For a node that should run to find a supplier and be heard.
 constexpr Duration kTimeToAppear = 10s;
+/// `apply` hands in a plan's revocations as soon as the plan is in the log.
+constexpr Duration kRevocationsFollowIn = 30s;
 /// News of a node is not repeated to the other sources, so they let this many reports go by.
 constexpr int kLostNews = 12;
 /// An edge's entries overtake each other by no more than this.
@@ -48,7 +51,6 @@ constexpr Duration kRepeatTermsEvery = 1h;
 /// It must fit in a page of the log, beside the longest names.
 constexpr size_t kMaxEntryBytes = kRoutedMessageBytes - 160;
 constexpr size_t kMaxEpisodesInAll = 200'000;
-constexpr int kMaxDepth = 16;
 constexpr Duration kWeek = 7 * 24h;
 /// For a source that has lost the lead to find a supplier, by which it can be asked.
 constexpr Duration kTimeToFollow = 1500ms;
@@ -118,6 +120,8 @@ void ClusterView::begin_turn(Viewpoint viewpoint) {
     repeat_terms_at_ = kLongAgo;
     for (auto& [id, known] : nodes_) known.terms.reset();
   }
+  if (before.now != kNever && here_.roll.plan_stamp() != before.roll.plan_stamp())
+    plan_came_at_ = here_.now;
   has_new_rights_ = here_.roll.rights != before.roll.rights || here_.latency != before.latency;
   // While this process was not running it heard nobody, which says nothing about them.
   if (before.now == kNever) thawed_at_ = here_.now;
@@ -263,6 +267,8 @@ const NodeSummary* ClusterView::take_report(const NodeReport& report) {
   if (summary.role == Role::kSource && node_id(summary.name) == here_.leader) {
     account_.set_air(report.growing ? known->growing : std::nullopt);
   }
+  if (here_.now > plan_came_at_ + kRevocationsFollowIn && !is_excluded(known->standing))
+    known->kept_key_under = here_.roll.plan_stamp();
   known->period = as_report_period(report.period_s);
   take_summary(*known, std::move(summary));
   return known->summary.get();
@@ -513,7 +519,7 @@ void ClusterView::suspect_below(std::set<std::string> parents) {
 
 Duration ClusterView::round_trip_from_leader(NodeId node) const {
   Duration total{};
-  for (int depth = 0; depth < kMaxDepth; ++depth) {
+  for (size_t depth = 0; depth <= kMaxDepth; ++depth) {
     const auto found = nodes_.find(node);
     if (found == nodes_.end() || !found->second.summary->parent) break;
     const PathStatus& parent = *found->second.summary->parent;
@@ -594,8 +600,8 @@ std::optional<Receipt> ClusterView::Known::ask(LocalTime now) {
 
 void ClusterView::review_standing(Known& known) {
   const auto& exclusion = here_.roll.exclusion;
-  if (const auto excluded =
-          exclusion ? exclusion(*known.summary, known.is_planned) : std::nullopt) {
+  const bool may_rekey = known.is_planned && known.kept_key_under != here_.roll.plan_stamp();
+  if (const auto excluded = exclusion ? exclusion(*known.summary, may_rekey) : std::nullopt) {
     // It will never be heard again.
     if (excluded == Standing::kRevoked) keep_last_words(known);
     set_standing(here_.date, known, *excluded);
@@ -635,7 +641,8 @@ std::vector<Span> ClusterView::periods_of(const std::string& edge) const {
   std::vector<Span> periods;
   for (const auto& [from, until] : roll.rights->periods(node_id(key_name(edge)), here_.feed)) {
     // Only the right to a match lasts until its last frame has been played.
-    const UtcTime to = roll.allows(edge, here_.feed, until) ? until : until - here_.latency;
+    const UtcTime to =
+        roll.allows(edge, here_.feed, until) ? until : until - here_.latency - kLeavesEarly;
     if (to < here_.date && periods.size() == kMaxPeriods / 3) periods.erase(periods.begin());
     if (to > from && periods.size() < kMaxPeriods) periods.push_back({from, to});
   }

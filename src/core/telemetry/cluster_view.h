@@ -25,8 +25,9 @@ inline constexpr size_t kMaxViewedNodes = 10'000;
 /// What the operator has decided, as of one moment. It shares nothing that changes with the host,
 /// so another thread may use it. Any part may be left empty.
 struct Roll {
-  /// Whether a node is revoked, or has no right to the feed.
-  std::function<std::optional<Standing>(const NodeSummary&, bool is_planned)> exclusion;
+  /// Whether a node is revoked, or has no right to the feed. A plan that `may_rekey` the node
+  /// revokes its old key, and expects it back.
+  std::function<std::optional<Standing>(const NodeSummary&, bool may_rekey)> exclusion;
   /// With the feeds' latencies.
   std::shared_ptr<const RightsIndex> rights;
   /// Whether an edge may be of the site that it names.
@@ -37,6 +38,9 @@ struct Roll {
   Duration encoder_delay{};
   std::shared_ptr<const Decisions> decisions;
 
+  [[nodiscard]] UtcTime plan_stamp() const {
+    return plan ? std::max(plan->planned_at, plan->applied_at) : UtcTime{};
+  }
   [[nodiscard]] bool allows(std::string_view edge, const std::string& feed, UtcTime date) const {
     return !rights || rights->allows(node_id(key_name(edge)), feed, date);
   }
@@ -160,6 +164,8 @@ class ClusterView {
     bool was_heard = false;
     bool is_planned = false;
     std::string planned_site;
+    /// The stamp of the last plan that left its key alone.
+    std::optional<UtcTime> kept_key_under;
     /// An earlier plan had it, and this one has not.
     bool is_retired = false;
     /// At some time during `boot`.
@@ -233,6 +239,7 @@ class ClusterView {
 
   Viewpoint here_{.now = kNever};
   std::shared_ptr<const Rights> followed_plan_;
+  LocalTime plan_came_at_ = kLongAgo;
   std::map<NodeId, Known> nodes_;
   std::map<std::string, Site> sites_;
   /// By name: when the key expires, and when that was last told.

@@ -101,6 +101,8 @@ void OwnEntries::tick(LocalTime now, const NodeStatus& status,
     timelines_[status.epoch] = dating_.timeline;
     if (timelines_.size() > kMaxEpochs) timelines_.erase(timelines_.begin());
   }
+  if (date_ && std::exchange(was_off_air_, is_off_air_) != is_off_air_)
+    air_turned_at_ = air_.last_turn(status.feed, *date_);
   sort_in(now, status.latency);
   note_waiting(status);
   now_ = now;
@@ -143,19 +145,24 @@ void OwnEntries::sort_in(LocalTime now, Duration latency) {
       gaps_.note_missed(std::move(entry));
     } else {
       stall_cause_ = std::move(entry.subject);
-      note_stall(now, latency);
+      stall_is_off_air_ = false;
+      gaps_.note_stall(now, latency, stall_cause_);
+      follow_air(now, latency);
     }
   }
-  if (gaps_.is_stalled() && is_unheard(stall_cause_) && stall_is_off_air_ != is_off_air_)
-    note_stall(now, latency);
+  follow_air(now, latency);
   gaps_.advance(now, due_);
   take_gaps();
 }
 
-void OwnEntries::note_stall(LocalTime now, Duration latency) {
-  stall_is_off_air_ = is_off_air_ && is_unheard(stall_cause_);
-  gaps_.note_stall(now, latency,
-                   stall_is_off_air_ ? std::string(to_string(Cause::kOffAir)) : stall_cause_);
+// An edge that hears no source goes by the decisions, and by their dates rather than by its ticks.
+void OwnEntries::follow_air(LocalTime now, Duration latency) {
+  if (!gaps_.is_stalled() || !is_unheard(stall_cause_) ||
+      std::exchange(stall_is_off_air_, is_off_air_) == is_off_air_) {
+    return;
+  }
+  gaps_.note_turn(now, latency - (date_.value_or(air_turned_at_) - air_turned_at_),
+                  is_off_air_ ? std::string(to_string(Cause::kOffAir)) : stall_cause_);
 }
 
 // An edge that opens the feed for a late match has no frame to count a stall from.

@@ -67,7 +67,7 @@ class OwnEntries {
   };
 
   void sort_in(LocalTime now, Duration latency);
-  void note_stall(LocalTime now, Duration latency);
+  void follow_air(LocalTime now, Duration latency);
   void note_waiting(const NodeStatus& status);
   void take_gaps();
   void take_deliveries(std::span<const OutputDeliveries> outputs);
@@ -94,6 +94,8 @@ class OwnEntries {
   std::vector<std::variant<FrameLabel, Entry>> unsorted_;
   StallLog gaps_;
   bool is_off_air_ = false;
+  bool was_off_air_ = false;
+  UtcTime air_turned_at_{};
   bool needs_output_ = false;
   /// Of the last stall: its cause as playout gave it, and whether it was taken as time off air.
   std::string stall_cause_;

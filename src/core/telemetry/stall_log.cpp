@@ -21,6 +21,15 @@ double frames_in(const std::vector<Entry>& gaps) {
 
 }  // namespace
 
+void StallLog::note_turn(LocalTime now, Duration ahead, std::string cause) {
+  Entry next = stalls_.back();
+  next.from = std::max(next.from, due_at(now) - length_of(last_->frame) + ahead);
+  next.is_pause = cause == to_string(Cause::kOffAir);
+  next.subject = std::move(cause);
+  if (next.from == stalls_.back().from) stalls_.pop_back();
+  stalls_.push_back(std::move(next));
+}
+
 void StallLog::note_stall(LocalTime now, Duration latency, std::string cause) {
   if (!last_) return;
   // An input that had stopped is not taken to be back because the source falls silent.
@@ -77,7 +86,9 @@ void StallLog::advance(LocalTime now, UtcTime due) {
 }
 
 void StallLog::close(LocalTime now) {
-  if (last_) tell(due_at(now) - (undated_.empty() ? kLag : 0s));
+  if (!last_) return;
+  const bool knows_cause = !undated_.empty() || told_until_ > gap_start();
+  tell(due_at(now) - (knows_cause ? 0s : kLag));
 }
 
 void StallLog::tell(UtcTime until) {

@@ -20,6 +20,8 @@ class StallLog {
   void note_missed(Entry gap) { undated_.push_back(std::move(gap)); }
   /// Playout has nothing to play.
   void note_stall(LocalTime now, Duration latency, std::string cause);
+  /// In a stall, the feed went off air or on, `ahead` of the capture time that is due.
+  void note_turn(LocalTime now, Duration ahead, std::string cause);
   /// `frame` was played between `not_before` and `now`.
   void note_played(LocalTime not_before, LocalTime now, const FrameLabel& frame);
   /// `due` is the capture time that should be playing. It counts only until a frame has been

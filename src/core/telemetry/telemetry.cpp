@@ -42,12 +42,12 @@ Roll roll_of(Host& host, const std::string& feed, UtcTime today) {
   const Control& control = host.control();
   auto exclusion = [feed, today, rights = control.rights_index(), revoked = control.revocations(),
                     plan = control.table()](const NodeSummary& node,
-                                            bool is_planned) -> std::optional<Standing> {
+                                            bool may_rekey) -> std::optional<Standing> {
     const NodeId id = node_id(key_name(node.name));
     if (const auto key = revoked->find(id);
         key != revoked->end() && node.key_issued <= key->second) {
       // Its last key here need not be its newest, and a plan that lists it later expects it back.
-      const bool may_have_another = is_planned && plan &&
+      const bool may_have_another = may_rekey && plan &&
                                     (node.key_issued == UtcTime{} ||
                                      key->second <= std::max(plan->planned_at, plan->applied_at));
       if (!may_have_another) return Standing::kRevoked;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "core/base/codec.h"
+#include "core/host/own_rights.h"
 #include "core/link/test_network.h"
 
 namespace lockstep {
@@ -97,10 +98,12 @@ class Cluster {
   }
 
   [[nodiscard]] Roll roll() const {
-    const auto exclusion = [name = revoked, up_to = revoked_up_to](const NodeSummary& node,
-                                                                   bool /*is_planned*/) {
-      return node.name == name && node.key_issued <= up_to ? std::optional(Standing::kRevoked)
-                                                           : std::nullopt;
+    const auto exclusion = [name = revoked, up_to = revoked_up_to,
+                            is_before_plan = plan && revoked_up_to <= plan->applied_at](
+                               const NodeSummary& node, bool may_rekey) {
+      return !(may_rekey && is_before_plan) && node.name == name && node.key_issued <= up_to
+                 ? std::optional(Standing::kRevoked)
+                 : std::nullopt;
     };
     if (!grants.empty()) {
       const auto table = std::make_shared<Rights>(Rights{.grants = grants});
@@ -488,6 +491,23 @@ TEST_F(TelemetryTest, ARevokedEdgeIsShownAsThatAndGoesIntoTheRecord) {
   EXPECT_FALSE(is_owed());
 }
 
+TEST_F(TelemetryTest, ARevocationFromBeforeThePlanIsAChangeOfKeyOnlyIfItComesWithThePlan) {
+  cluster_.revoked_up_to = UtcTime{1s};
+  for (const Duration later : {2s, 60s}) {
+    cluster_.revoked.clear();
+    edge_.cut_off = false;
+    cluster_.run(40s);
+    cluster_.plan = std::make_shared<Rights>(Rights{
+        .hosts = {{"edge", Role::kEdge, "eu", "edge", {""}}}, .applied_at = *main_.status.date});
+    cluster_.run(later);
+    cluster_.revoked = "edge";
+    edge_.cut_off = true;
+    cluster_.run(20s);
+    EXPECT_EQ(view(main_, "edge").standing, later == 2s ? Standing::kSilent : Standing::kRevoked);
+    EXPECT_EQ(is_owed(), later == 2s);
+  }
+}
+
 TEST_F(TelemetryTest, WhatARevokedEdgeWasLastHeardToPlayIsOnRecord) {
   broadcast(8s, {&edge_});
   const auto played = [this] {
@@ -549,9 +569,10 @@ TEST_F(TelemetryTest, ARightEndsAtItsDateAndNotAtTheNextTurn) {
   const UtcTime ends = *main_.status.date + 10030ms;
   cluster_.grants = {{"", {"*"}, {.until = ends}}};
   cluster_.run(5s);
-  EXPECT_EQ(owed().hull().to, ends - 1200ms) << "even if no source is left to see it";
+  EXPECT_EQ(owed().hull().to, ends - 1200ms - kLeavesEarly)
+      << "even if no source is left to see it";
   cluster_.run(10s);
-  EXPECT_EQ(owed().hull().to, ends - 1200ms);
+  EXPECT_EQ(owed().hull().to, ends - 1200ms - kLeavesEarly);
 }
 
 TEST_F(TelemetryTest, ASourceThatDropsAFeedSaysThatItsTimeOnAirIsOver) {
@@ -1094,14 +1115,16 @@ TEST_F(TelemetryTest, RightsThatCameAndWentWhileTheSourceWasFrozenAreOnRecord) {
   cluster_.run(3s);
   cluster_.now += 60s;
   cluster_.run(kTick);
-  EXPECT_EQ(owed(), Spans({{start + 10s, start + 25s}, {start + 40s, start + 50s}}, 0s));
+  EXPECT_EQ(owed(), Spans({{start + 10s, start + 25s - kLeavesEarly},
+                           {start + 40s, start + 50s - kLeavesEarly}},
+                          0s));
 }
 
 TEST_F(TelemetryTest, ARightThatIsGrantedWhileTheSourceIsFrozenIsOwedByItsDates) {
   cluster_.grants = {{"", {"other"}, {}}};
   cluster_.run(3s);
   const Span right{*main_.status.date + 10s, *main_.status.date + 20s};
-  cluster_.grants.push_back({"", {"edge"}, {right.from, right.to}});
+  cluster_.grants.push_back({"", {"edge"}, {right.from, right.to + kLeavesEarly}});
   cluster_.now += 60s;
   cluster_.run(kTick);
   EXPECT_EQ(owed(), Spans(right));
