@@ -263,7 +263,7 @@ TEST_F(OwnEntriesTest, ASourceThatIsDownWhileTheFeedIsOffAirSpoilsNothing) {
   const Runs gaps = report().account.gaps;
   ASSERT_EQ(gaps.size(), 1U);
   EXPECT_EQ(gaps[0].cause, "cut off from the feed");
-  EXPECT_NEAR(to_seconds(gaps[0].span.length()), 8, 0.5) << "but for the time on air";
+  EXPECT_NEAR(to_seconds(gaps[0].span.length()), 8.8, 0.1) << "but for the time on air";
 }
 
 TEST_F(OwnEntriesTest, ASourceThatStaysDownMissesEachMatchAndNoBreak) {
