@@ -354,8 +354,13 @@ FrameNumber Playout::unlogged_before(const Frame& frame) const {
 
 void Playout::account_until(LocalTime now, const Frame& frame) {
   // Two epochs may count differently, and the numbers for which there is no picture are no gap.
-  if (is_first_of(frame.epoch))
-    gaps_.start_from(frame.number - std::min(frame.number, unlogged_before(frame)));
+  if (is_first_of(frame.epoch)) {
+    FrameNumber unlogged = unlogged_before(frame);
+    // Feed time outruns this host's only on another timeline, whose times say nothing of the gap.
+    if (frame.capture - last_released_->deadline() > (now - last_due_) + frame.latency)
+      unlogged = std::min(unlogged, end_of_due(now) - gaps_.next());
+    gaps_.start_from(frame.number - std::min(frame.number, unlogged));
+  }
   skip_missing(now, frame.first_lost(), frame.epoch);
   const bool is_cut = has_played() && order_.step(*last_released_, frame) == Step::kCut;
   gaps_.skip_to(now, frame.number, is_cut ? kSourceChanged : kDamaged, frame.epoch);

@@ -912,6 +912,28 @@ TEST_F(PlayoutTest, OnANewTimelineOnlyThePicturesOfTheTimeBetweenAreAGap) {
   EXPECT_NEAR(static_cast<double>(playout.counters().missed), 29, 1);
 }
 
+TEST_F(PlayoutTest, AnOldFirstBeaconOfANewTimelineMakesTheGapNoLonger) {
+  add(0);
+  run_for(600ms);
+  SignedEpoch other = test::TestFeed(8).signed_epoch;
+  other.epoch_start.body.timeline = TimelineId{2};
+  Beacon& beacon = other.beacon.body;
+  beacon.time = beacon.newest_capture = clock.to_feed(now);
+  beacon.latency = Millis16{200};
+  beacon.frames_per_second = 50;
+  feed.open(now, other);
+  clock.found(now, TimelineId{2}, beacon.time + 25s);
+  add({.epoch = 8,
+       .number = 1280,
+       .capture = clock.to_feed(now),
+       .latency = 200ms,
+       .traits = {.span = kFrameTime},
+       .digest = digest_of(encode(1))});
+  run_for(300ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}, Name{8, 1280}));
+  EXPECT_NEAR(static_cast<double>(playout.counters().missed), 29, 1);
+}
+
 TEST_F(PlayoutTest, NoEpochOrNumberOfARevokedSourceKeepsAnEdgeDark) {
   for (const FrameNumber number : {0, 5000}) {
     add({.epoch = 7, .number = number, .capture = clock.to_feed(now), .latency = 10ms});
