@@ -66,3 +66,48 @@ By the edges' records alone, 14 old rows and 15 new ones hide a loss, and 2 old 
   There it now needs the edge to have heard that the source was silent.
 - A moment of no length cannot be in a set of half-open spans. A new leader's first claim was made 1 ns long, and then ended the outage that it followed.
 - The first real run crashed at once: two classes were named `GapLog`.
+
+## Owed from the log of decisions
+**Problem.** A leader claimed each start and end of a right as it saw it pass. So a right that turned while no source ran had to be reconstructed by the next
+leader, by a binary search of the table and a guess at when the last one had died, and a leader that was cut off made claims by an old table.
+
+**Now** the leader records an edge's *terms* whenever the log changes them: its site, all its periods, and the log's place. The account folds them by one rule,
+`owed = (owed − (onwards(cut) − right)) | (onwards(since) & right)`. A claim of format 3 is terms of all time or of none, so one function reads both. Terms from an older log, between two
+of a newer one, are void. The stored records of the tests give the same CSV, and the 82 scripts of `tests/cases/account` passed on this step alone.
+
+| option | why not |
+| --- | --- |
+| Record the log's entries, and replay them in the report | A backup would hold every site's rights, the stored format would be the log's, and revocations and edges that no plan lists are outside the log in any case |
+| Drop `roll_call` and `dropped` too | They say that a list is whole, and that a source closed the feed. Both are things that a source did, and neither is a guess |
+| Record the off-air periods ahead, like the rights | The account cannot tell a time with no leader from one whose record is lost. So the next leader still records those that fell in the time that it knows to have had none, now from `off_air_periods`. That also ends an outage at an `off-air` that was given meanwhile |
+
+## The head of a record
+A seal names the next file only if one key began both on one day. So the newest file could go unnoticed after a change of key, and so could the newest day. Each folder now has
+`head.seal`, a signed list of its files, which each key replaces. Without it a record of format 4 is `unchecked`, and a node that finds it gone says so in the next.
+Hashes between files would add nothing: each file's lines are a hash chain already, and its seal holds only under its own random name. An older copy of a whole folder, head and all, still passes.
+
+A seam between timelines needs no entry, since the axis has it. The report remarks on each, and on each span in which `Beacon::may_be_apart` was set.
+
+## Rows against decoders, exactly
+"Missed equals all that the decoder lacked", above, counted unowed and unrecorded frames too. `expect_exact` in `lab/sim/record_test.cpp` goes frame by frame: outside the times that a row gives as unrecorded,
+played must be what the decoder got, and missed and joining what it lacked and was owed. Simulated, by all records, every fifth world with its sources away:
+
+| | rows | exact | one frame off | worse | played differs |
+| --- | --- | --- | --- | --- | --- |
+| seeds 1 to 200, before | 600 | 508 | 38 | 54 | 0 |
+| the same, after | 600 | 577 | 22 | 1 | 0 |
+| fresh seeds from 1001, before seed 1150 was mended | 900 | 862 | 25 | 13 | 0 |
+
+| kind of difference | worst | what was done |
+| --- | --- | --- |
+| A source that started in a break recorded nothing until its first frame, so the break was unrecorded time | 156 frames | It records the break |
+| An edge that heard no source dated a match's start by its next tick, and a frame late | 5 frames hidden | It takes the decisions' date |
+| A break that began within a second of a stall became the cause of all of it | 11 hidden | A break splits a stall |
+| An edge that closed the feed in a stall left out its last second | 5 hidden, or 1 s unrecorded | It does that only while the cause is in doubt |
+| A source that thawed in a break had "no input" for a second | 8 unrecorded | The record goes by the decisions |
+| Frames that no source numbered are counted by time | 1 in each gap | Left: they have no capture times |
+| A source takes a pause of under 1.5 s for time on air, also between the frames that it reads on thawing and a match | 43 in a break (seed 1165) | Left |
+| A source notes that it is on air at its next tick | 3 in no column, at a site that is down | Left |
+
+Wrong guesses: we blamed the thaw on frames that the socket had held, and ignoring those made 8 frames 19. And a starting source's own state is no guide to a break, as it may go by an old beacon's date:
+that hid 10 frames in seed 1150.

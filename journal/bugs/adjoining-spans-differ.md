@@ -1,4 +1,4 @@
-# Adjoining spans of a report did not always add up (open for a removed file)
+# Adjoining spans of a report did not always add up
 
 **Found** by an independent check, which cut the records of runs with random edits of the plan at 425 places. 15 sums were off. It looked at two:
 
@@ -11,3 +11,5 @@ by reading, had changed while it was stopped, so the file before could not name 
 These are leads: there is no script, no cause was traced, and no fix has been tried.
 
 **The spans are mended.** The account cut to the span before it reasoned. It now classifies every moment first ([difference-of-sets](../difference-of-sets.md)), and `Account.AnyTwoAdjoiningSpansOfAnyRecordAddUpToTheWhole` holds it to that. The removed file is still open. It cannot be seen from that folder alone; another node's record could show a start that this one lacks.
+
+**The removed file is mended too,** and from that folder alone, by [a signed head](../difference-of-sets.md#the-head-of-a-record).

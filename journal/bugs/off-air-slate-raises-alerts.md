@@ -1,4 +1,4 @@
-# Alerts fire off air while a slate runs (open)
+# Alerts fire off air while a slate runs
 
 **Found** by an independent check, whose report follows. **No fix has been tried.** `tests/cases/alerts/off-air-slate-raises-alerts.py` shows it, as an expected failure.
 
@@ -16,3 +16,8 @@ How often: 2 of 2 now, 2 of 2 before. Control (both encoders stop) passes.
 
 **Still open** for the sites' alerts, so the case still fails. The same metric would silence them, and that was weighed and left. A feed that plays under `off-air` is time on air in the record, so a site that is down then is billed.
 And if the encoder never stops, nothing ends a forgotten `off-air`, so a whole match would have no alert. A missed outage is worse than an alert for a slate.
+
+## Mended since, for the sites' alerts too
+
+`off-air` now ends at a date, a match or a restarted input, so the metric silences all alerts, as the manual says. For the one that nothing will end, `LockstepPlayingOffAir` fires once sites have played under it for five minutes.
+The price is those five minutes without alerts, if a match begins at once under a forgotten `off-air`.

@@ -11,6 +11,7 @@ for (const url of urls) {
   await withWall(url, async (page) => {
     await page.screenshot({ path: `${folder}/wall-${nodes.length}.png` });
     assert.match(await page.textContent("#headline"), /^1 of \d+ edges is not playing$/);
+    assert.match(await page.textContent("#subhead"), /^edge-1 is stalled/);
     assert.match(await page.textContent("#alarms li"), /^relay-1 is not answering/);
     assert.match(await page.textContent("#alarms"), /<img src=x>/);
     assert.equal(await page.locator("img").count(), 0);

@@ -14,6 +14,11 @@ bool leads(const NodeStatus& status) {
          status.state == NodeState::kOffAir;
 }
 
+/// After a freeze the state may lag behind the decisions.
+std::string_view silence_of(const NodeStatus& status, bool is_off_air) {
+  return is_off_air || status.state == NodeState::kOffAir ? kOffAirEntry : kNoInputEntry;
+}
+
 }  // namespace
 
 // The running nodes know best when the last leader fell silent. This source's disk may be older.
@@ -77,19 +82,16 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
   const Tick last = std::exchange(last_tick_, Tick{now, status.input->frames}).value_or(Tick{now});
   const bool has_frames = status.state == NodeState::kLive && status.input->frames != last.frames;
   const Dating dating = dating_of(status);
-  // After a freeze the state may lag behind the decisions.
-  const std::string_view silence =
-      is_off_air || status.state == NodeState::kOffAir ? kOffAirEntry : kNoInputEntry;
+  const std::string_view silence = silence_of(status, is_off_air);
   if (open_ && (!leads(status) || open_->dating.has_jumped_to(dating))) close(finished);
   if (open_ && now - last.at > kLongestBriefFreeze) skip_freeze(status, is_off_air, finished);
 
   if (has_frames) note_quality(status, finished);
 
-  if (!open_) {
-    const std::string kind(has_frames ? kOnAirEntry : silence);
-    if (leads(status) && kind != kNoInputEntry)
-      open_ = {.kind = kind, .from = date, .to = date, .dating = dating};
-  } else if (open_->kind != kOnAirEntry) {
+  if (!open_ && leads(status) && (has_frames || is_off_air))
+    open_ = {.kind = std::string(kOffAirEntry), .from = date, .to = date, .dating = dating};
+  if (!open_) return;
+  if (open_->kind != kOnAirEntry) {
     extend(has_frames ? open_->kind : silence, date, finished);
     if (has_frames) extend(kOnAirEntry, date, finished);
   } else if (has_frames || now - last.at > kLongestPause) {
@@ -102,7 +104,7 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
     extend(silence, date, finished);
   }
   if (has_frames) frames_at_ = date;
-  if (open_) note_untold(is_off_air, finished);
+  note_untold(is_off_air, finished);
 }
 
 // A tick's frames may be of both kinds, and none of a slate is to pass for the match.

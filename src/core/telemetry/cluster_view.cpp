@@ -120,8 +120,6 @@ void ClusterView::begin_turn(Viewpoint viewpoint) {
     repeat_terms_at_ = kLongAgo;
     for (auto& [id, known] : nodes_) known.terms.reset();
   }
-  if (before.now != kNever && here_.roll.plan_stamp() != before.roll.plan_stamp())
-    plan_came_at_ = here_.now;
   has_new_rights_ = here_.roll.rights != before.roll.rights || here_.latency != before.latency;
   // While this process was not running it heard nobody, which says nothing about them.
   if (before.now == kNever) thawed_at_ = here_.now;
@@ -152,6 +150,8 @@ void ClusterView::take_lead(std::optional<NodeId> former) {
 }
 
 void ClusterView::follow_plan() {
+  // The plan that a source starts with is no news.
+  if (followed_plan_ || here_.now > thawed_at_ + kTimeToAppear) plan_came_at_ = here_.now;
   followed_plan_ = here_.roll.plan;
   if (!followed_plan_ || followed_plan_->hosts.empty()) return;
   repeat_terms_at_ = kLongAgo;
