@@ -86,9 +86,7 @@ void StallLog::advance(LocalTime now, UtcTime due) {
 }
 
 void StallLog::close(LocalTime now) {
-  if (!last_) return;
-  const bool knows_cause = !undated_.empty() || told_until_ > gap_start();
-  tell(due_at(now) - (knows_cause ? 0s : kLag));
+  if (last_ && (!undated_.empty() || due_at(now) >= gap_start() + kLag)) tell(due_at(now));
 }
 
 void StallLog::tell(UtcTime until) {
