@@ -161,6 +161,17 @@ TEST_P(RandomWorld, BeyondTheLimitsStaysExactAndSaysWhy) {
   EXPECT_TRUE(report.promises_kept() || std::ranges::any_of(report.troubles, explains));
 }
 
+TEST(Scenarios, ManyFeedsOnScarceLinesStayExact) {
+  for (const int seed : {1, 8, 9}) {
+    const Report report = simulate(World(parse_scenario(random_world("feeds", seed), "feeds")));
+    EXPECT_LT(report.missed, report.due);
+    for (const Breach& breach : report.breaches) {
+      EXPECT_THAT(breach.kind, testing::AnyOf("missed", "slow_recovery", "flooded"))
+          << to_text(report);
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomWorld, testing::Range(1, 7));
 
 }  // namespace
