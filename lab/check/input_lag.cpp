@@ -34,6 +34,14 @@ Duration most_lag(const Record& record, size_t slot) {
   return std::max(record.world->scenario().source.input.most_lag(), held_for(record, slot));
 }
 
+/// Whether the encoder of a feed with one source has begun a new run in that span.
+bool restarts_alone(const Record& record, TrueTime from, TrueTime to) {
+  return !record.world->scenario().source.standby &&
+         std::ranges::any_of(record.faults, [&](const Fault& fault) {
+           return fault.kind == FaultKind::kStopEncoder && fault.end > from && fault.end <= to;
+         });
+}
+
 /// By the edge's own log.
 std::uint64_t epoch_at(const NodeRecord& edge, TrueTime time) {
   const auto after = std::ranges::upper_bound(edge.playings, time + 1us, {}, &NumberedLine::when);
@@ -86,8 +94,9 @@ std::vector<Duration> capture_leads_with_lag(const Record& record, const NodeRec
   for (size_t slot = 0; slot < leads.size(); ++slot) {
     const Slot::Sent& sent = record.slots[slot].any();
     const Duration step = std::max<Duration>(sent.time - std::exchange(last_due, sent.time), 0ms);
-    // A gap may make up for as much as it is long.
-    least -= edge.has(slot) ? from_seconds(kFastestCatchingUp * to_seconds(step)) : step;
+    // A gap may make up for as much as it is long, and so may the pause before a new run.
+    const bool runs_on = edge.has(slot) && !restarts_alone(record, sent.time - step, sent.time);
+    least -= runs_on ? from_seconds(kFastestCatchingUp * to_seconds(step)) : step;
     least = std::max<Duration>(least, 0ms);
     if (!edge.has(slot)) continue;
     const Duration lag = std::clamp(edge.outputs[slot].delay() - record.latency(),
