@@ -126,7 +126,11 @@ TEST(Identify, KnowsAPictureFromAnyMuxerAndScrambled) {
 
   Bytes scrambled = frame_of(0x100);
   scrambled[3] |= 0x80U;
-  EXPECT_EQ(identify(scrambled, {}).head, one.head);
+  Bytes others = frame_of(0x30);
+  others[3] |= 0x80U;
+  EXPECT_EQ(identify(scrambled, {}).head, identify(others, {}).head);
+  ++others[100];
+  EXPECT_NE(identify(scrambled, {}).head, identify(others, {}).head);
   EXPECT_EQ(identify(scrambled, {}).stamp, ts::Packet(scrambled).pcr());
   Bytes padding(ts::kPacketBytes, 0x1f);
   padding[2] = 0xff;
