@@ -14,6 +14,11 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kMostQueuedBytes = 4 * kMaxFrameBytes;
+/// A queue that has waited this much longer than the slack is overdue, and is thrown away unless it
+/// is small. Otherwise an overloaded host would fill the queue of every feed, and spend its time on
+/// frames that nobody can play.
+constexpr Duration kOverdueBy = 1s;
+constexpr size_t kSmallQueueBytes = size_t{1} << 20U;
 
 void read(const StreamUrl& url, io::Worker& worker, const io::ChunkHandler& deliver) {
   switch (url.transport) {
@@ -72,11 +77,12 @@ class Input::State {
       if (!queue_.empty()) doorbell_.clear();
       draining_.swap(queue_);
       queued_bytes_ = 0;
+      if (slack) longest_wait_ = *slack + kOverdueBy;
     }
     // Read only now, since the sink takes no chunk to have arrived after it.
     const LocalTime now = local_now();
     if (slack) legs_.set_slack(*slack);
-    for (auto& [id, chunk] : draining_) legs_.add(now, id, std::move(chunk));
+    for (auto& [leg, chunk] : draining_) legs_.add(now, leg->id, std::move(chunk));
     draining_.clear();
     legs_.advance(now, sink);
     close_unneeded(now);
@@ -112,7 +118,7 @@ class Input::State {
     const std::lock_guard lock(mutex_);
     leg.is_closed = true;
     leg.worker.request_stop();
-    std::erase_if(queue_, [&leg](const auto& queued) { return queued.first == leg.id; });
+    std::erase_if(queue_, [&leg](const auto& queued) { return queued.first == &leg; });
     if (queue_.empty()) doorbell_.clear();
   }
 
@@ -136,24 +142,32 @@ class Input::State {
     return leg.id;
   }
 
+  static void note_dropped(Leg& leg, const io::Chunk& chunk) {
+    const bool is_new = chunk.join == io::Join::kNewSender || leg.dropped == io::Join::kNewSender;
+    leg.dropped = is_new ? io::Join::kNewSender : io::Join::kAfterLoss;
+  }
+
   void push(Leg& leg, io::Chunk chunk) {
     const size_t cost = chunk.bytes.size() + sizeof chunk;
     const std::lock_guard lock(mutex_);
     if (leg.is_closed) return;
     io::Join& dropped = leg.dropped;
-    if (queued_bytes_ + cost > kMostQueuedBytes) {
-      const bool is_new = chunk.join == io::Join::kNewSender || dropped == io::Join::kNewSender;
-      dropped = is_new ? io::Join::kNewSender : io::Join::kAfterLoss;
-      return;
+    if (queued_bytes_ > kSmallQueueBytes && local_now() - queued_since_ > longest_wait_) {
+      for (const auto& [its_leg, old] : std::exchange(queue_, {})) note_dropped(*its_leg, old);
+      queued_bytes_ = 0;
     }
+    if (queued_bytes_ + cost > kMostQueuedBytes) return note_dropped(leg, chunk);
     if (dropped != io::Join::kFollows && chunk.join != io::Join::kNewSender) {
       chunk.join = dropped;
       chunk.under_way = true;
     }
     dropped = io::Join::kFollows;
-    if (queue_.empty()) doorbell_.ring();
+    if (queue_.empty()) {
+      doorbell_.ring();
+      queued_since_ = local_now();
+    }
     queued_bytes_ += cost;
-    queue_.emplace_back(leg.id, std::move(chunk));
+    queue_.emplace_back(&leg, std::move(chunk));
   }
 
   EventSink& events_;
@@ -161,9 +175,11 @@ class Input::State {
   io::Legs legs_;
   Doorbell doorbell_;
   InheritingMutex mutex_;
-  std::vector<std::pair<io::Legs::Id, io::Chunk>> queue_;
+  std::vector<std::pair<Leg*, io::Chunk>> queue_;
+  LocalTime queued_since_{};
+  Duration longest_wait_ = kForever;
   size_t queued_bytes_ = 0;
-  std::vector<std::pair<io::Legs::Id, io::Chunk>> draining_;
+  std::vector<std::pair<Leg*, io::Chunk>> draining_;
   /// With those that are still closing. Last, so that their threads end before the rest goes.
   std::list<Leg> open_;
 };
