@@ -31,6 +31,42 @@ bool breaks(const Entry& entry) { return entry.is_seam || entry.has_new_sender()
 
 bool are_whole(const Entry& one, const Entry& other) { return one.id.whole && other.id.whole; }
 
+/// The newest entry that is whole and stamped, or null.
+const Entry* newest_named(const Ledger& ledger) {
+  const auto all = std::views::reverse(ledger.entries());
+  const auto found = std::ranges::find_if(
+      all, [](const Entry& any) { return any.id.whole && any.id.stamp && any.id.has_content; });
+  return found == all.end() ? nullptr : &*found;
+}
+
+/// The entry with that picture under any stamp, if there is exactly one.
+const Entry* only_one_like(const Ledger& ledger, const PictureId& id) {
+  const Entry* found = nullptr;
+  for (const Entry& entry : ledger.entries()) {
+    if (entry.id.stamp && entry.id.picture - *entry.id.stamp == id.picture - id.stamp.value() &&
+        std::exchange(found, &entry) != nullptr)
+      return nullptr;
+  }
+  return found;
+}
+
+/// For Joint::restamp, by the newest picture of either that the other has had too. One that recurs,
+/// as in a still or a loop, has only its stamp to name it, and so shows no difference in stamps.
+std::optional<ts::Ticks> find_restamp(const Ledger& feed, const Ledger& copy) {
+  const Entry* const entry = newest_named(feed);
+  const Entry* const picture = newest_named(copy);
+  if (entry == nullptr || picture == nullptr) return std::nullopt;
+  if (feed.has(picture->id.head) || copy.has(entry->id.head)) return 0;
+  for (const Entry* newest : {entry, picture}) {
+    const Entry* const in_feed = only_one_like(feed, newest->id);
+    const Entry* const in_copy = only_one_like(copy, newest->id);
+    if (in_feed != nullptr && in_copy != nullptr &&
+        std::chrono::abs(in_copy->time - in_feed->time) < Ledger::kMostLag)
+      return ts::ticks_between(in_copy->id.stamp.value(), in_feed->id.stamp.value());
+  }
+  return std::nullopt;
+}
+
 class Comparison {
  public:
   Comparison(const Ledger& feed, const Ledger& copy, const Joint& last)
@@ -158,7 +194,8 @@ class Comparison {
     while (!opening->is_seam && opening != feed_.entries().begin()) --opening;
     if (!opening->is_seam) return true;
     if (opening->number == entry.number)
-      return !picture.recurs || (step == 0s && picture.link != Link::kNewStream);
+      return !picture.recurs ||
+             ((step == 0s || &entry == &tip_) && picture.link != Link::kNewStream);
     // A clip that has looped before may lose the start of a round.
     const auto at = copy_.from(picture.number);
     const Duration silence = at == copy_.entries().begin() ? 0s : at->time - std::prev(at)->time;
@@ -340,7 +377,11 @@ Joint join(const Ledger& feed, const Ledger& copy, const Joint& last) {
     return {.verdict = Joint::Verdict::kCut, .first = copy.entries().front().number};
   // The feed has been cut back to before the pair, whose number will stand for another picture.
   if (joint.pair && joint.pair->feed > feed.entries().back().number) joint.pair.reset();
-  return Comparison(feed, copy, joint).result();
+  const ts::Ticks restamp = find_restamp(feed, copy).value_or(joint.pair ? joint.restamp : 0);
+  if (restamp != joint.restamp) joint = {.restamp = restamp};
+  if (restamp == 0) return Comparison(feed, copy, joint).result();
+  const Ledger restamped = copy.restamped(joint.pair ? joint.pair->copy : 0, restamp);
+  return Comparison(feed, restamped, joint).result();
 }
 
 }  // namespace lockstep

@@ -47,12 +47,15 @@ struct Joint {
   bool is_group_remuxed = false;
   /// It has had other pictures at the feed's own time stamps, so no lag can explain it.
   bool is_told_apart = false;
+  /// What to add to its time stamps to get the feed's, where its muxer has stamped them anew.
+  ts::Ticks restamp = 0;
 
   /// The copy's picture has gone on air under that number.
   void note_admitted(Ledger::Number in_feed, Ledger::Number in_copy, Duration lag = {}) {
     pair = {in_feed, in_copy, lag};
     is_proven = true;
     is_told_apart = false;
+    restamp = 0;
   }
 };
 

@@ -68,6 +68,17 @@ void Ledger::forget_from(Number first) {
     heads_.erase({entries_.back().id.head, entries_.back().number});
 }
 
+Ledger Ledger::restamped(Number first, ts::Ticks later) const {
+  Ledger ledger;
+  ledger.entries_.assign(from(first), entries_.end());
+  for (Entry& entry : ledger.entries_) {
+    entry.id = entry.id.restamped(later);
+    if (entry.clock) entry.clock = ts::wrapped(*entry.clock + later);
+    if (entry.id.has_content) ledger.heads_.emplace(entry.id.head, entry.number);
+  }
+  return ledger;
+}
+
 void Ledger::relate(size_t index) {
   Entry& entry = entries_[index];
   entry.clock = entry.id.stamp;

@@ -72,6 +72,9 @@ class Ledger {
   /// Those numbers are given afresh.
   void forget_from(Number first);
 
+  /// Its entries from that number on, as a muxer would have them whose stamps are so much later.
+  [[nodiscard]] Ledger restamped(Number first, ts::Ticks later) const;
+
   /// By number.
   [[nodiscard]] const Entries& entries() const { return entries_; }
   /// The first entry with that number or a higher one.

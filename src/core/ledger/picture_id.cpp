@@ -3,14 +3,15 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "core/ts/picture_stamp.h"
 
 namespace lockstep {
 namespace {
 
-/// A packet's payload beside a PCR.
-constexpr size_t kHeadBytes = 176;
+/// What a packet holds beside a PCR and a long PES header.
+constexpr size_t kHeadBytes = 128;
 
 std::uint64_t hash(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
@@ -22,18 +23,30 @@ PictureHasher::PictureHasher()
 }
 
 void PictureHasher::add(const ts::Packet& packet) {
-  const ByteView payload = packet.payload();
-  XXH3_64bits_update(state_.get(), payload.data(), payload.size());
+  const std::optional<ts::PesStart> start = ts::pes_start(packet);
+  if (start) stamp_ = start->dts.value_or(0);
+  const ByteView data = start ? start->data : packet.payload();
+  XXH3_64bits_update(state_.get(), data.data(), data.size());
 }
 
 std::uint64_t PictureHasher::take() {
   const std::uint64_t digest = XXH3_64bits_digest(state_.get());
   XXH3_64bits_reset(state_.get());
-  return digest;
+  return digest + std::exchange(stamp_, 0);
 }
 
 std::uint64_t head_hash(const ts::Packet& start) {
-  return hash(start.payload().first(std::min(kHeadBytes, start.payload().size())));
+  const ts::PesStart pes = ts::pes_start(start).value_or(ts::PesStart{.data = start.payload()});
+  return hash(pes.data.first(std::min(kHeadBytes, pes.data.size()))) + pes.dts.value_or(0);
+}
+
+PictureId PictureId::restamped(ts::Ticks later) const {
+  PictureId id = *this;
+  if (!stamp) return id;
+  id.stamp = ts::wrapped(*stamp + later);
+  id.head += *id.stamp - *stamp;
+  id.picture += *id.stamp - *stamp;
+  return id;
 }
 
 PictureId identify(ByteView frame, const FrameTraits& traits) {
@@ -49,7 +62,8 @@ PictureId identify(ByteView frame, const FrameTraits& traits) {
 
   const ts::Packet first(frame);
   const std::optional<ts::PesStart> start = ts::pes_start(first);
-  if (!(start ? start->is_video() : first.starts_unit() && first.scrambled())) {
+  if (!(start ? start->is_video() || (traits.keyframe && start->dts)
+              : first.starts_unit() && first.scrambled())) {
     ts::for_each_packet(frame, [&id](const ts::Packet& packet) {
       id.has_content |= packet.pcr() || packet.scrambled() || ts::pes_start(packet);
     });

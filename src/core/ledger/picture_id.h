@@ -15,10 +15,11 @@ struct XXH3_state_s;
 namespace lockstep {
 
 struct PictureId {
-  /// Of the first bytes of its PES packet, as many as any muxer has room for in one packet. By this
-  /// it is known while it is still arriving, or damaged. Two encoders may have it in common.
+  /// Of the picture's first bytes, as many as any muxer has room for in one packet, plus its DTS.
+  /// By this it is known while it is still arriving, or damaged. Two encoders may have it in
+  /// common.
   std::uint64_t head = 0;
-  /// Of its whole PES packet, whichever muxer has packed it.
+  /// Of the whole picture, whichever muxer has packed it, plus its DTS.
   std::uint64_t picture = 0;
   /// Equal only where the muxer is the same too.
   std::uint64_t bytes = 0;
@@ -30,9 +31,13 @@ struct PictureId {
   bool whole = false;
   /// It is more than padding and tables, which any two streams may have in common.
   bool has_content = true;
+
+  /// The same picture from a muxer whose stamps are so much later.
+  [[nodiscard]] PictureId restamped(ts::Ticks later) const;
 };
 
-/// Names a frame that has ended. One that does not start with a picture goes by all its bytes.
+/// Names a frame that has ended. In a stream without video, sound stands for the picture. A frame
+/// that starts with neither goes by all its bytes.
 PictureId identify(ByteView frame, const FrameTraits& traits);
 
 /// The `head` of the picture that starts in the packet.
@@ -44,11 +49,12 @@ class PictureHasher {
   PictureHasher();
 
   void add(const ts::Packet& packet);
-  /// Returns the hash of the payloads since the last call.
+  /// Of the packets since the last call.
   std::uint64_t take();
 
  private:
   std::unique_ptr<XXH3_state_s, void (*)(XXH3_state_s*)> state_;
+  ts::Ticks stamp_ = 0;
 };
 
 }  // namespace lockstep

@@ -1,1 +1,1 @@
-lockstep_module(ts lockstep_base)
+lockstep_module(ts lockstep_base PkgConfig::xxhash)

@@ -1,5 +1,7 @@
 #include "core/ts/packet.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 namespace lockstep::ts {
@@ -25,6 +27,8 @@ Ticks read_stamp(ByteView bytes) {
 }
 
 }  // namespace
+
+size_t hash_of(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
 bool Packet::padded() const {
   if (!has_adaptation()) return false;

@@ -23,9 +23,10 @@ using Ticks = std::int64_t;
 inline constexpr Ticks kTicksPerSecond = 27'000'000;
 inline constexpr Ticks kTickWrap = (Ticks{1} << 33U) * 300;
 
+constexpr Ticks wrapped(Ticks ticks) { return ((ticks % kTickWrap) + kTickWrap) % kTickWrap; }
 /// The shorter way from one stamp to another, across the wrap.
 constexpr Ticks ticks_between(Ticks from, Ticks to) {
-  const Ticks ahead = (((to - from) % kTickWrap) + kTickWrap) % kTickWrap;
+  const Ticks ahead = wrapped(to - from);
   return ahead < kTickWrap / 2 ? ahead : ahead - kTickWrap;
 }
 
@@ -39,7 +40,7 @@ constexpr std::uint64_t big_endian(ByteView bytes) {
 }
 
 /// For telling whether bytes have come before, within one process.
-inline size_t hash_of(ByteView bytes) { return std::hash<std::string_view>{}(text_of(bytes)); }
+size_t hash_of(ByteView bytes);
 
 /// A view of one packet. Safe on any 188 bytes.
 class Packet {

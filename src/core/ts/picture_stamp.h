@@ -55,17 +55,17 @@ inline bool has_content(ByteView frame) {
   return false;
 }
 
-/// Names a frame whichever muxer has packed it: by its picture's PES packet, stamps and all, with
+/// Names a frame whichever muxer has packed it: by its picture and that one's DTS, with
 /// no regard to counters, PCRs or the other tracks. A frame without a picture goes by its bytes.
 inline size_t content_hash(ByteView frame) {
   if (!picture_stamp(frame)) return hash_of(frame);
   Bytes coded;
   coded.reserve(frame.size());
   for_each_packet(frame, [&, pid = Packet(frame).pid()](const Packet& packet) {
-    const ByteView payload = packet.payload();
+    const ByteView payload = pes_start(packet).value_or(PesStart{.data = packet.payload()}).data;
     if (packet.pid() == pid) coded.insert(coded.end(), payload.begin(), payload.end());
   });
-  return hash_of(coded);
+  return hash_of(coded) + *picture_stamp(frame);
 }
 
 inline bool is_same_picture(ByteView one, ByteView other) {
