@@ -54,6 +54,16 @@ Preceding what_precedes(const std::deque<Datagram>& waiting, std::uint64_t posit
   return found;
 }
 
+/// How long before its newest picture the ledger last had the same one.
+Duration round_of(const Ledger& ledger) {
+  Duration round = kForever;
+  const Ledger::Entry& newest = ledger.entries().back();
+  ledger.for_each_with(newest.id.head, [&](const Ledger::Entry& entry) {
+    if (&entry != &newest && newest.id.stamp) round = newest.time - entry.time;
+  });
+  return round;
+}
+
 }  // namespace
 
 void LegChooser::close(const Leg& leg) {
@@ -67,8 +77,7 @@ void LegChooser::close(const Leg& leg) {
 
 void LegChooser::set_slack(Duration slack) {
   slack_ = slack;
-  // The other half is left for repair, which a slower leg must not starve for as long as it lasts.
-  merge_.set_most_kept_lag(slack / 2);
+  merge_.times().set_slack(slack);
 }
 
 Duration LegChooser::silence_of(const Leg& leg) {
@@ -80,16 +89,43 @@ void LegChooser::add(LocalTime now, Leg& leg, Chunk chunk) {
   // Junk must not keep a working leg waiting.
   if (legs_.size() == 1 || chunk.bytes[0] == ts::kSyncByte ||
       ts::could_be_transport_stream(chunk.bytes)) {
-    if (now > leg.heard_ + silence_of(leg)) leg.heard_since_ = chunk.arrived;
+    const bool was_silent = now > leg.heard_ + silence_of(leg);
+    if (was_silent) leg.heard_since_ = chunk.arrived;
+    if (was_silent || chunk.join == Join::kNewSender) leg.lane_.time->note_away();
     leg.heard_ = now;
     leg.lane_.works_until = now + silence_of(leg);
   }
   Datagram datagram = leg.pictures_.add(now, std::move(chunk));
   leg.is_joint_stale_ |= !datagram.starts.empty();
+  if (!datagram.starts.empty()) measure(leg, leg.pictures_.ledger().entries().back());
   merge_.add(leg.lane_, std::move(datagram));
   // A clip that starts again brings the same datagrams too, but the ledger lets that go on.
   if (merge_.can_tie(leg.lane_) && ask(leg).verdict == kWait) merge_.tie(leg.lane_);
   trim(now, leg);
+}
+
+void LegChooser::measure(Leg& leg, const Ledger::Entry& picture) {
+  LegTimes& times = merge_.times();
+  for (Leg& other : legs_) {
+    const bool is_reference = leg.lane_.time == times.reference();
+    if (!picture.id.stamp || is_reference == (other.lane_.time == times.reference())) continue;
+    const Ledger& others = other.pictures_.ledger();
+    std::optional<LocalTime> earlier;
+    others.for_each_with(picture.id.restamped(leg.joint_.restamp - other.joint_.restamp).head,
+                         [&](const Ledger::Entry& entry) { earlier = entry.time; });
+    // In a loop, a leg that is behind has had the picture in the round before.
+    const LegTimes::Leg& own = *leg.lane_.time;
+    const Duration expected =
+        own.stream == other.lane_.time->stream ? other.lane_.time->shift - own.shift : 0s;
+    if (!earlier || picture.time - *earlier > Ledger::kMostLag ||
+        std::chrono::abs(picture.time - *earlier - expected) >
+            std::min(round_of(others), round_of(leg.pictures_.ledger())) / 2)
+      continue;
+    const LegMerge::Lane& lane = (is_reference ? other : leg).lane_;
+    times.measure(*lane.time, is_reference ? *earlier : picture.time,
+                  is_reference ? picture.time : *earlier,
+                  lane.offset && LegMerge::is_trusted(lane));
+  }
 }
 
 void LegChooser::trim(LocalTime now, Leg& leg) {
@@ -145,6 +181,7 @@ std::vector<LegChooser::Leg*> LegChooser::by_rank() {
 }
 
 void LegChooser::advance(LocalTime now, InputSink& sink) {
+  merge_.times().set_company(sink.company());
   for (bool has_passed_on = true; std::exchange(has_passed_on, false);) {
     if (!merge_.works(now)) replace_silent(now);
     while (const LegMerge::Lane* lane = merge_.next(now)) {
@@ -153,6 +190,8 @@ void LegChooser::advance(LocalTime now, InputSink& sink) {
       has_passed_on = true;
     }
   }
+  if (const Duration lag = merge_.longest_kept_lag(now); lag > 0s)
+    sink.expect_more(handed_over_at_ + lag);
 }
 
 void LegChooser::replace_silent(LocalTime now) {
@@ -183,7 +222,7 @@ bool LegChooser::go_on_with_same_sender(Leg& leg) {
   const size_t datagrams = first.chunk.lost + (first.chunk.join == Join::kRenumbered ? 1 : 0);
   handover_ = {.lost_bytes = first.chunk.join == Join::kAfterLoss ? InputSink::kUnknownLoss
                                                                   : datagrams * largest_datagram_};
-  merge_.lead_with(leg.lane_, leg.lane_.shift.value_or(0s), false);
+  merge_.lead_with(leg.lane_, false);
   return true;
 }
 
@@ -203,8 +242,21 @@ bool LegChooser::take_over_in_silence(LocalTime now, Leg& leg) {
   const Start* start =
       joint.verdict == kWait ? nullptr : first_start(leg, is_own ? kLongAgo : recent, false);
   if (start == nullptr) return take_over_without_pictures(now, leg);
-  lead_with(leg, *start, now - kSilence - kMostOverlap);
+  if (awaits_slower_leg(now, leg)) return false;
+  const Duration longest_ago = std::max(kSilence + kMostOverlap, merge_.times().most_kept_lag());
+  lead_with(leg, *start, std::max(now - longest_ago, is_own ? kLongAgo : picture_time_));
   return true;
+}
+
+// Across a restart nothing says how much a leg has lost, but a slower one may yet bring it.
+bool LegChooser::awaits_slower_leg(LocalTime now, Leg& leg) {
+  const Joint& joint = ask(leg);
+  const Ledger::Entry* first = leg.pictures_.ledger().find(joint.first);
+  if (joint.verdict != kCut || leg.home_ != stream_ || first == nullptr || first->id.keyframe)
+    return false;
+  return std::ranges::any_of(legs_, [&](Leg& other) {
+    return now < other.lane_.works_until && ask(other).verdict == kWait && other.home_ == stream_;
+  });
 }
 
 // There is nothing to place it by, and the framer can say what it is.
@@ -239,7 +291,7 @@ std::optional<LegChooser::Successor> LegChooser::successor(LocalTime now) {
 
 const Start* LegChooser::start_beside_working(LocalTime now, Leg& leg) {
   const Joint& joint = ask(leg);
-  const bool is_steady = now >= leg.heard_since_ + LegMerge::kSteadyFor || !on_air_->rank;
+  const bool is_steady = now >= leg.heard_since_ + LegTimes::kSteadyFor || !on_air_->rank;
   // Another stream has only filled the pause before a slow leg came to where its own had ended.
   const bool resumes = leg.home_ != stream_;
   if (joint.verdict == kNext && (resumes || is_steady)) {
@@ -268,11 +320,15 @@ LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> star
   std::deque<Datagram>& waiting = leg.lane_.waiting;
   const Joint& joint = leg.joint_;
   const bool is_same = start && leg.home_ == stream_ && joint.verdict != kCut;
-  InputSender sender{.under_way = true,
-                     .may_hide_loss = waiting.back().chunk.may_hide_loss,
-                     .is_same_stream = is_same,
-                     .comes_sooner = std::exchange(leg.comes_sooner, {}),
-                     .slack = slack_};
+  InputSender sender{
+      .under_way = true,
+      .may_hide_loss = waiting.back().chunk.may_hide_loss,
+      .is_same_stream = is_same,
+      .stamps_later = leg.home_ == stream_ && streams_.contains(stream_)
+                          ? ts::to_duration(streams_.at(stream_).restamp - joint.restamp)
+                          : 0s,
+      .comes_sooner = std::exchange(leg.comes_sooner, {}),
+      .slack = slack_};
   const std::uint64_t position = start ? start->position : waiting.front().position;
   const Ledger::Number number = start ? start->number : 0;
 
@@ -288,6 +344,7 @@ LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> star
   Datagram& first = waiting.front();
   if (opening) {
     sender.under_way = first.chunk.under_way;
+    sender.is_same_stream |= first.chunk.is_same_stream && &leg == on_air_;
     sender.skipped_frames = first.chunk.skipped_frames;
     return {.sender = sender};
   }
@@ -308,17 +365,18 @@ void LegChooser::lead_with(Leg& leg, std::optional<Start> start, LocalTime not_b
   merge_.untie_all();
   if (start) leg.cleared_ = start->number;
   handover_ = handover_to(leg, start);
+  has_new_leader_ = true;
   if (leg.home_ || &leg != on_air_) stream_ = leg.home_ ? *leg.home_ : ++last_stream_;
 
   const Datagram& first = leg.lane_.waiting.front();
-  const Duration shift = std::max<Duration>(not_before - first.added, 0s);
+  merge_.times().lead_with(first.added, *leg.lane_.time, stream_, not_before - first.added);
   const bool opens = first.chunk.join != Join::kFollows && handover_->sender && !leg.is_slate;
   on_air_ = &leg;
-  merge_.lead_with(leg.lane_, shift, opens);
+  merge_.lead_with(leg.lane_, opens);
 }
 
 // What a leg brings next with no break in it always passes, so loops and restarts need no rule.
-bool LegChooser::has_passed(Leg& leg, const Start& start) {
+bool LegChooser::has_passed(LocalTime now, Leg& leg, const Start& start) {
   const Ledger::Entry* picture = leg.pictures_.ledger().find(start.number);
   if (picture == nullptr || leg.cleared_ >= start.number) return false;
   if (picture->opens_round && legs_.size() == 1) return false;
@@ -327,7 +385,8 @@ bool LegChooser::has_passed(Leg& leg, const Start& start) {
   if (!picture->is_seam && !picture->has_new_sender()) {
     const auto stream = streams_.find(stream_);
     if (stream == streams_.end()) return false;
-    const bool is_known = stream->second.ledger.has(picture->id.head);
+    const bool is_known =
+        stream->second.ledger.has(picture->id.restamped(stream->second.restamp).head);
     // Counts that were tied may have slipped, as between legs whose datagrams differ in size.
     if (is_known && !picture->recurs && picture->id.stamp && legs_.size() > 1 &&
         !stream->second.ledger.entries().back().recurs)
@@ -335,7 +394,8 @@ bool LegChooser::has_passed(Leg& leg, const Start& start) {
     if (!is_known || picture->step > 0s) return false;
   }
   const Joint& joint = ask(leg);
-  return joint.verdict == kWait || joint.first > start.number;
+  return joint.verdict == kWait || joint.first > start.number ||
+         (picture->hole > 0s && awaits_slower_leg(now, leg));
 }
 
 void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
@@ -345,7 +405,7 @@ void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
   if (datagram.chunk.lost > 0 || (handover_ && handover_->lost_bytes > 0))
     link_ = std::max(link_, Link::kAfterLoss);
   for (const Start& start : datagram.starts) {
-    const bool goes_back = has_passed(leg, start);
+    const bool goes_back = has_passed(now, leg, start);
     const std::optional<Successor> next = goes_back || handover_ ? std::nullopt : successor(now);
     if (!goes_back && !next) {
       admit(leg, start.number, datagram.chunk.arrived);
@@ -361,7 +421,9 @@ void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
       sink.handle_restart(now, {.may_hide_loss = rest.chunk.may_hide_loss, .spoils_picture = true});
     leg.last_count_.reset();
     merge_.put_back(leg.lane_, std::move(rest));
-    if (next) lead_with(*next->leg, next->start, next->leg->home_ == stream_ ? now : picture_time_);
+    if (!next) return;
+    const bool is_on_line = next->leg->home_ != stream_ || next->leg->lane_.time->is_timed();
+    lead_with(*next->leg, next->start, is_on_line ? picture_time_ : now);
     return;
   }
   hand_over(now, datagram.chunk, sink);
@@ -393,12 +455,18 @@ void LegChooser::admit(Leg& leg, Ledger::Number number, LocalTime time) {
   // A gateway that numbers afresh may have become another sender.
   const bool is_new = link_ != Link::kFollows && picture->has_new_sender();
   const Link link = std::exchange(link_, Link::kFollows);
-  stream.ledger.add(
-      {.number = next, .time = time, .id = picture->id, .link = is_new ? picture->link : link});
+  Joint& own = leg.joints_[stream_];
+  // A leg that is merged with the last has its muxer.
+  if (std::exchange(has_new_leader_, false)) stream.restamp = own.restamp;
+  stream.ledger.add({.number = next,
+                     .time = time,
+                     .id = picture->id.restamped(stream.restamp),
+                     .link = is_new ? picture->link : link});
   stream.is_slate = leg.is_slate;
   stream.leg = &leg;
   stream.number_in_leg = number;
-  leg.joints_[stream_].note_admitted(next, number, picture->time - time);
+  own.note_admitted(next, number, picture->time - time);
+  own.restamp = stream.restamp;
   leg.home_ = stream_;
   for (const auto& [id, joint] : leg.joints_) {
     if (joint.is_told_apart) stream.strangers.insert(id);
@@ -415,7 +483,7 @@ void LegChooser::complete_last(Stream& stream) {
   const Ledger::Entry* picture = stream.leg->pictures_.ledger().find(stream.number_in_leg);
   if (picture == nullptr || picture->is_open) return;
   Ledger::Picture last = stream.ledger.entries().back();
-  last.id = picture->id;
+  last.id = picture->id.restamped(stream.restamp);
   stream.ledger.add(last);
   stream.leg = nullptr;
 }

@@ -67,6 +67,8 @@ class LegChooser {
   [[nodiscard]] const Leg* on_air() const { return on_air_; }
   /// Whether it has been found in the stream on air.
   [[nodiscard]] bool is_placed(const Leg& leg) const;
+  /// Whether it could keep the stream's times.
+  [[nodiscard]] static bool is_timed(const Leg& leg) { return leg.lane_.time->is_timed(); }
   /// Whether what it brings is not the stream on air, and cannot be just ahead of it or behind.
   [[nodiscard]] bool is_fallback(const Leg& leg) const;
 
@@ -74,6 +76,8 @@ class LegChooser {
   struct Stream {
     Ledger ledger;
     bool is_slate = false;
+    /// Of the leg that brought its last picture. The ledger keeps to the first muxer's stamps.
+    ts::Ticks restamp = 0;
     /// The streams from which a leg of this one has been told apart.
     std::set<StreamId> strangers;
     /// Where its last picture came from, which will have more to say when that has ended.
@@ -92,6 +96,8 @@ class LegChooser {
   };
 
   const Joint& ask(Leg& leg);
+  /// Measures the leg against the reference, or the others against it, at a picture that it begins.
+  void measure(Leg& leg, const Ledger::Entry& picture);
   void trim(LocalTime now, Leg& leg);
   [[nodiscard]] static Duration silence_of(const Leg& leg);
   [[nodiscard]] std::vector<Leg*> by_rank();
@@ -100,6 +106,7 @@ class LegChooser {
   void replace_silent(LocalTime now);
   bool go_on_with_same_sender(Leg& leg);
   bool take_over_in_silence(LocalTime now, Leg& leg);
+  [[nodiscard]] bool awaits_slower_leg(LocalTime now, Leg& leg);
   bool take_over_without_pictures(LocalTime now, Leg& leg);
   /// An earlier leg in the list that takes over before the next picture.
   std::optional<Successor> successor(LocalTime now);
@@ -113,7 +120,7 @@ class LegChooser {
   [[nodiscard]] Handover handover_to(Leg& leg, std::optional<Datagram::Start> start);
 
   void pass_on(LocalTime now, Leg& leg, InputSink& sink);
-  [[nodiscard]] bool has_passed(Leg& leg, const Datagram::Start& start);
+  [[nodiscard]] bool has_passed(LocalTime now, Leg& leg, const Datagram::Start& start);
   void hand_over(LocalTime now, const Chunk& chunk, InputSink& sink);
   void admit(Leg& leg, Ledger::Number number, LocalTime time);
   static void complete_last(Stream& stream);
@@ -127,6 +134,8 @@ class LegChooser {
   StreamId last_stream_ = 0;
   Leg* on_air_ = nullptr;
   std::optional<Handover> handover_;
+  /// Until its first picture.
+  bool has_new_leader_ = false;
   /// Since the last picture began on air.
   Ledger::Link link_ = Ledger::Link::kNewSender;
   /// How many bytes have gone on air, and how many had when the last picture began.

@@ -14,20 +14,8 @@ constexpr size_t kMostRemembered = 32'768;
 constexpr std::int64_t kRoomBeforeFirst = 64;
 /// Two encoders of one make may open with the same datagram, whatever they show.
 constexpr int kMatchesToTrust = 3;
-/// Legs that are closer together than this are level.
-constexpr Duration kLevel = 20ms;
-/// A leg that is held gains 4% of the time that passes, which decoders follow. One whose lag comes
-/// out of the time for repair gives that back too slowly for another source to notice.
-constexpr int kGain = 25;
-constexpr int kGiveBack = 1000;
-/// What a stalled leg brings in a burst says nothing of its lag, so that may rise only by a quarter
-/// of the time that passes, and counts only once the leg has been tied for a while.
-constexpr int kLagRise = 4;
-constexpr Duration kLagSettles = 100ms;
-
-LocalTime time_of(const LegMerge::Lane& lane) {
-  return lane.ready.front().second.chunk.arrived + lane.shift.value();
-}
+/// A leg's lag varies by less.
+constexpr Duration kJitter = 20ms;
 
 void keep_waiting(LegMerge::Lane& lane, Datagram datagram, bool at_front) {
   if (!datagram.starts.empty()) lane.starts[datagram.hash] = datagram.count;
@@ -46,7 +34,13 @@ bool LegMerge::is_trusted(const Lane& lane) { return lane.matches >= kMatchesToT
 
 void LegMerge::add(Lane& lane, Datagram datagram) {
   if (lanes_.size() > 1 || !known_.empty()) datagram.hash = ts::hash_of(datagram.chunk.bytes);
-  if (datagram.chunk.join != Join::kFollows) lane.offset.reset();
+  const auto can_mend = [&](const Lane& other) {
+    return &other != &lane && works(datagram.added, other) &&
+           other.time->shift >= -std::max(kPatience, times_.most_kept_lag());
+  };
+  datagram.has_slipped =
+      datagram.has_slipped && datagram.chunk.may_hide_loss && std::ranges::any_of(lanes_, can_mend);
+  if (!datagram.counts_on()) lane.offset.reset();
   if (!lane.offset || !place(lane, datagram)) keep_waiting(lane, std::move(datagram), false);
   if (can_tie(lane) && numbers_.at(lane.waiting.back().hash) >= next_) tie(lane);
   tie_waiting_lanes();
@@ -60,6 +54,14 @@ bool LegMerge::place(Lane& lane, Datagram& datagram) {
       std::cmp_less(number - next_, datagram.chunk.lost))
     lane.matches = std::min(lane.matches, kMatchesToTrust - 1);
   auto known = known_.find(number);
+  // A picture has one number. If it has another already, a loss has made one of the counts slip.
+  // But the leg on air may bring a picture again, since a clip may loop.
+  if (const auto same = datagram.starts.empty() ? numbers_.end() : numbers_.find(datagram.hash);
+      same != numbers_.end() && (known == known_.end() || known->second.hash != datagram.hash) &&
+      (&lane != pace_ || same->second > number)) {
+    untie(lane, &lane == pace_ ? number : lane.matched_at);
+    return false;
+  }
   if (known != known_.end() && known->second.hash != datagram.hash && &lane == pace_ &&
       number >= next_) {
     // The leg that the stream follows is believed before one that is ahead.
@@ -75,25 +77,18 @@ bool LegMerge::place(Lane& lane, Datagram& datagram) {
     return false;
   }
   if (known != known_.end()) {
-    const Duration lag = datagram.chunk.arrived - known->second.time;
-    lane.lag =
-        lane.matches == 0
-            ? lag
-            : std::min(lag, lane.lag + (std::min(lane.arrived - before, 2 * kLevel) / kLagRise));
     lane.matches = std::min(lane.matches + 1, kMatchesToTrust);
     lane.matched_at = number;
-    if (lane.shift && lag > 0s) lane.shift = 0s;
   } else if (number >= next_ && lanes_.size() > 1 && is_trusted(lane)) {
-    remember(lane, number, datagram);
+    remember(number, datagram);
   }
   if (number >= next_) lane.ready.emplace_back(number, std::move(datagram));
   return true;
 }
 
-void LegMerge::remember(const Lane& lane, std::int64_t number, const Datagram& datagram) {
+void LegMerge::remember(std::int64_t number, const Datagram& datagram) {
   const bool begins_picture = !datagram.starts.empty();
-  known_[number] = {datagram.hash, datagram.chunk.arrived + lane.shift.value_or(0s),
-                    begins_picture};
+  known_[number] = {datagram.hash, datagram.chunk.arrived, begins_picture};
   if (begins_picture) {
     numbers_[datagram.hash] = number;
     new_starts_.push_back(datagram.hash);
@@ -127,23 +122,18 @@ void LegMerge::tie_waiting_lanes() {
 void LegMerge::tie(Lane& lane, std::int64_t count, std::int64_t number) {
   std::deque<Datagram> waiting = std::exchange(lane.waiting, {});
   auto first = std::ranges::lower_bound(waiting, count, {}, &Datagram::count);
-  const Duration lead = known_.at(number).time - first->chunk.arrived;
-  lane = {.offset = number - count,
-          .tied_at = first->chunk.arrived,
-          .shift = std::max<Duration>(lead, 0s),
-          .shifted_at = first->chunk.arrived + kSteadyFor,
-          .works_until = lane.works_until};
+  lane = {.time = lane.time, .offset = number - count, .works_until = lane.works_until};
   // Before that datagram, legs may differ by a loss or by their datagrams' size, and it says
   // nothing of what lies beyond such a difference. A raw leg's count holds only between two that
   // are equal.
-  for (auto at = first; at != waiting.begin() && at->chunk.join == Join::kFollows;) {
+  for (auto at = first; at != waiting.begin() && at->counts_on();) {
     const auto known = known_.find((--at)->count + *lane.offset);
     if (known == known_.end() ? at->count + *lane.offset < next_ : known->second.hash != at->hash)
       break;
     if (known != known_.end() || !at->chunk.may_hide_loss) first = at;
   }
   for (auto at = first; at != waiting.end(); ++at) {
-    if (at != first && at->chunk.join != Join::kFollows) lane.offset.reset();
+    if (at != first && !at->counts_on()) lane.offset.reset();
     if (!lane.offset || !place(lane, *at)) keep_waiting(lane, std::move(*at), false);
   }
 }
@@ -182,23 +172,23 @@ void LegMerge::drop_first_waiting(Lane& lane) {
   lane.waiting.pop_front();
 }
 
-void LegMerge::lead_with(Lane& lane, Duration shift, bool may_lack_start) {
+void LegMerge::lead_with(Lane& lane, bool may_lack_start) {
   untie_all();
   known_.clear();
   numbers_.clear();
   std::deque<Datagram> waiting = std::exchange(lane.waiting, {});
   const std::int64_t room = may_lack_start && lanes_.size() > 1 ? kRoomBeforeFirst : 0;
-  lane = {.offset = next_ + room - waiting.front().count,
+  lane = {.time = lane.time,
+          .offset = next_ + room - waiting.front().count,
           .matches = kMatchesToTrust,
           .matched_at = std::numeric_limits<std::int64_t>::min(),
-          .shift = shift,
-          .shifted_at = waiting.front().chunk.arrived,
           .works_until = lane.works_until};
   pace_ = &lane;
   is_at_start_ = true;
   waiting.front().chunk.join = Join::kFollows;
+  waiting.front().has_slipped = false;
   for (Datagram& datagram : waiting) {
-    if (datagram.chunk.join != Join::kFollows) lane.offset.reset();
+    if (!datagram.counts_on()) lane.offset.reset();
     if (!lane.offset || !place(lane, datagram)) keep_waiting(lane, std::move(datagram), false);
   }
   tie_waiting_lanes();
@@ -209,8 +199,16 @@ bool LegMerge::works(LocalTime now) const {
 }
 
 bool LegMerge::works(LocalTime now, const Lane& lane) {
-  return is_trusted(lane) &&
-         (!lane.ready.empty() || (lane.offset && lane.lag < kMemory && now < lane.works_until));
+  return is_trusted(lane) && (!lane.ready.empty() || (lane.offset && lane.time->shift > -kMemory &&
+                                                      now < lane.works_until));
+}
+
+Duration LegMerge::longest_kept_lag(LocalTime now) const {
+  Duration longest{};
+  for (const Lane& lane : lanes_) {
+    if (now < lane.works_until) longest = std::max(longest, -times_.shift_of(*lane.time));
+  }
+  return longest;
 }
 
 void LegMerge::untie_untrusted() {
@@ -220,12 +218,12 @@ void LegMerge::untie_untrusted() {
 }
 
 LegMerge::Lane* LegMerge::beyond_hole() {
-  const auto order = [](const Lane& lane) {
+  const auto order = [this](const Lane& lane) {
     return std::pair(lane.ready.front().first, time_of(lane));
   };
   Lane* beyond = nullptr;
   for (Lane& lane : lanes_) {
-    if (lane.ready.empty() || !is_trusted(lane) || !lane.shift) continue;
+    if (lane.ready.empty() || !is_trusted(lane) || !lane.time->is_timed()) continue;
     if (lane.ready.front().first > next_ && (beyond == nullptr || order(lane) < order(*beyond)))
       beyond = &lane;
   }
@@ -238,23 +236,24 @@ Duration LegMerge::patience(const Lane& beyond) const {
   for (const Lane& lane : lanes_) {
     if (!lane.ready.empty() && lane.ready.front().first >= beyond.ready.front().first) continue;
     longest = std::max(longest, kPatience);
-    if (lane.offset && lane.lag <= most_kept_lag_) longest = std::max(longest, lane.lag + kLevel);
+    if (lane.offset) longest = std::max(longest, kJitter - times_.shift_of(*lane.time));
   }
   return longest;
 }
 
-// A leg that is ahead by an unknown amount is needed when no other can go on.
+// A leg that has not been measured since it came back is needed when no other can go on.
 void LegMerge::settle_shifts(LocalTime now) {
   const bool has_line = std::ranges::any_of(
-      lanes_, [now](const Lane& lane) { return lane.shift && works(now, lane); });
+      lanes_, [now](const Lane& lane) { return lane.time->is_timed() && works(now, lane); });
   for (Lane& lane : lanes_) {
-    if (lane.shift || lane.ready.empty()) continue;
-    const auto& [number, datagram] = lane.ready.front();
-    const bool fills_hole = number == next_ && beyond_hole() != nullptr;
-    if (has_line && !fills_hole) continue;
-    lane.shift = std::max<Duration>((fills_hole ? last_time_ : now) - datagram.chunk.arrived, 0s);
-    lane.shifted_at = datagram.chunk.arrived;
+    if (lane.time->is_timed() || lane.ready.empty()) continue;
+    if (!has_line || (lane.ready.front().first == next_ && beyond_hole() != nullptr))
+      lane.time->timed_since = now;
   }
+}
+
+LocalTime LegMerge::time_of(const Lane& lane) const {
+  return lane.ready.front().second.chunk.arrived + times_.shift_of(*lane.time);
 }
 
 LegMerge::Lane* LegMerge::next(LocalTime now) {
@@ -262,7 +261,7 @@ LegMerge::Lane* LegMerge::next(LocalTime now) {
   Lane* const beyond = beyond_hole();
   Lane* first = nullptr;
   for (Lane& lane : lanes_) {
-    if (lane.ready.empty() || !is_trusted(lane) || !lane.shift) continue;
+    if (lane.ready.empty() || !is_trusted(lane) || !lane.time->is_timed()) continue;
     // A raw leg's count slips at each loss, so it must be confirmed at a hole's other end too.
     const bool may_have_slipped = beyond != nullptr && &lane != pace_ && lane.matched_at < next_ &&
                                   lane.ready.front().second.chunk.may_hide_loss;
@@ -272,37 +271,26 @@ LegMerge::Lane* LegMerge::next(LocalTime now) {
   }
   wake_ = kNever;
   if (first != nullptr) {
-    wake_ = first->shift > 0s ? time_of(*first) : now;
+    wake_ = first->time->shift > 0s ? time_of(*first) : now;
   } else if (beyond != nullptr) {
     first = beyond;
     const LocalTime added = beyond->ready.front().second.added;
-    wake_ = std::max(beyond->shift > 0s ? time_of(*beyond) : added, added) + patience(*beyond);
+    wake_ =
+        std::max(beyond->time->shift > 0s ? time_of(*beyond) : added, added) + patience(*beyond);
   }
   return now >= wake_ ? first : nullptr;
 }
 
-void LegMerge::pop_ready(Lane& lane) {
-  const LocalTime arrived = lane.ready.front().second.chunk.arrived;
-  const Duration passed = std::max<Duration>(arrived - lane.shifted_at, 0s);
-  lane.shifted_at += passed;
-  if (lane.shift) *lane.shift -= std::clamp(*lane.shift, -passed / kGiveBack, passed / kGain);
-  lane.ready.pop_front();
-}
-
-void LegMerge::change_pace(Lane& lane) {
-  if (std::exchange(pace_, &lane) == &lane || lane.lag < kLevel || lane.shift != 0s) return;
-  if (lane.ready.front().second.chunk.arrived < lane.tied_at + kLagSettles) return;
-  if (lane.lag <= most_kept_lag_) {
-    lane.shift = -lane.lag;
-    lane.shifted_at = lane.ready.front().second.chunk.arrived;
-    return;
+void LegMerge::keep_time(Lane& lane, LocalTime now) {
+  const LegTimes::Leg* fastest = lane.time;
+  bool has_reference = false;
+  for (const Lane& any : lanes_) {
+    if (!any.time->is_timed() || !works(now, any)) continue;
+    has_reference |= any.time == times_.reference();
+    if (any.time->shift > fastest->shift) fastest = any.time;
   }
-  // The stream pauses, and the faster legs are ahead of it from now on.
-  const Duration pause = lane.lag;
-  for (Lane& any : lanes_) {
-    if (any.lag < pause - kLevel) any.shift.reset();
-    any.lag -= std::min(any.lag, pause);
-  }
+  times_.follow(*lane.time, !has_reference);
+  times_.creep(now, std::clamp<Duration>(time_of(lane) - last_time_, 0s, kSilence), *fastest);
 }
 
 void LegMerge::compare(Lane& lane, const Datagram& taken) {
@@ -310,30 +298,30 @@ void LegMerge::compare(Lane& lane, const Datagram& taken) {
   if (own.hash != taken.hash) return untie(lane, number - 1);
   lane.matches = std::min(lane.matches + 1, kMatchesToTrust);
   lane.matched_at = std::max(lane.matched_at, number);
-  if (!lane.shift) {
-    lane.shift = std::max<Duration>(taken.chunk.arrived - own.chunk.arrived, 0s);
-    lane.shifted_at = own.chunk.arrived;
-  }
-  pop_ready(lane);
+  lane.ready.pop_front();
 }
 
 Datagram LegMerge::take(Lane& lane) {
   // The stream had got this far when the next one came, so a repair does not move its times.
   const Lane* const beyond = beyond_hole();
-  if (beyond == nullptr || beyond == &lane) change_pace(lane);
+  if (beyond == nullptr || beyond == &lane) {
+    pace_ = &lane;
+    keep_time(lane, lane.ready.front().second.added);
+  }
   LocalTime time = time_of(lane);
-  if (beyond != nullptr) time = std::min(time, time_of(*beyond));
-  if (lane.shift != 0s) time = std::max(time, last_time_);
+  if (beyond != nullptr &&
+      (lane.time->samples.empty() || lane.time->shift < -times_.most_kept_lag()))
+    time = std::min(time, time_of(*beyond));
   last_time_ = time;
 
   const std::int64_t number = lane.ready.front().first;
   Datagram datagram = std::move(lane.ready.front().second);
-  pop_ready(lane);
+  lane.ready.pop_front();
   datagram.chunk.arrived = time;
   datagram.chunk.lost = std::exchange(is_at_start_, false) ? 0 : number - next_;
   next_ = number + 1;
   for (Lane& other : lanes_) {
-    while (!other.ready.empty() && other.ready.front().first < number) pop_ready(other);
+    while (!other.ready.empty() && other.ready.front().first < number) other.ready.pop_front();
     if (!other.ready.empty() && other.ready.front().first == number) compare(other, datagram);
   }
   if (lanes_.size() > 1) {

@@ -6,11 +6,7 @@
 // tied together, until they differ under one number. From then on each datagram has one number
 // whichever leg brings it, and the first copy goes on at once. That covers RTP legs that number
 // differently, SRT and RIST alike. A hole that one leg reports is held open for the others. Raw UDP
-// reports none, so a second leg covers its outages but not its stray losses.
-//
-// The merged stream has one line of time. A slower leg that takes over keeps the faster one's times
-// if the latency has room for that, and otherwise the stream pauses. A leg that is ahead of the
-// line is held, and gains its lead back slowly.
+// reports none, so a leg whose stream shows a loss is untied, and the others go on.
 //
 // A leg that is not tied waits here. Whether it may take over is for LegChooser to say.
 
@@ -20,6 +16,7 @@
 #include <unordered_map>
 
 #include "core/input/leg_pictures.h"
+#include "core/input/leg_times.h"
 
 namespace lockstep::io {
 
@@ -30,10 +27,9 @@ class LegMerge {
   static constexpr Duration kPatience = 170ms;
   /// A leg that has been silent for so long no longer works, unless its pictures are further apart.
   static constexpr Duration kSilence = 300ms;
-  /// A leg must have worked this long before the stream moves to it or towards its times.
-  static constexpr Duration kSteadyFor = 2s;
 
   struct Lane {
+    LegTimes::Leg* time = nullptr;
     /// What it has brought while it was not tied, and the counts of those that begin a picture.
     std::deque<Datagram> waiting;
     std::unordered_map<size_t, std::int64_t> starts;
@@ -42,15 +38,9 @@ class LegMerge {
     std::deque<std::pair<std::int64_t, Datagram>> ready;
     /// What turns its count into the common number, while it is tied.
     std::optional<std::int64_t> offset;
-    LocalTime tied_at = kLongAgo;
     /// How many of its datagrams have been equal to another leg's since then, and the last of them.
     int matches = 0;
     std::int64_t matched_at = 0;
-    /// How long after the stream it brings the same datagrams, lately.
-    Duration lag{};
-    /// What is added to its arrivals. Nothing while it is ahead by an amount that has yet to show.
-    std::optional<Duration> shift{0s};
-    LocalTime shifted_at{};
     /// Of the last datagram that was given a number.
     LocalTime arrived = kLongAgo;
     /// It counts as working until then.
@@ -58,19 +48,18 @@ class LegMerge {
   };
 
   /// A lane stays where it is until it is closed.
-  Lane& open() { return lanes_.emplace_back(); }
+  Lane& open() { return lanes_.emplace_back(Lane{.time = &times_.open()}); }
   void close(const Lane& lane);
-  /// How much of a leg's lag may come out of the time for repair.
-  void set_most_kept_lag(Duration lag) { most_kept_lag_ = lag; }
+  LegTimes& times() { return times_; }
 
   /// Takes each leg's datagrams in that leg's order.
   void add(Lane& lane, Datagram datagram);
   /// Whether the last datagram that waits begins a picture, and is one that the stream has had.
   [[nodiscard]] bool can_tie(const Lane& lane) const;
   void tie(Lane& lane);
-  /// The stream goes on with what waits in that lane, so much later than it came. `may_lack_start`:
-  /// another leg may have datagrams from just before.
-  void lead_with(Lane& lane, Duration shift, bool may_lack_start);
+  /// The stream goes on with what waits in that lane. `may_lack_start`: another leg may have
+  /// datagrams from just before.
+  void lead_with(Lane& lane, bool may_lack_start);
   /// Every lane waits again, with all that has not gone on.
   void untie_all();
   /// The same, and the rest of the datagram that was last taken from that lane waits too.
@@ -88,10 +77,13 @@ class LegMerge {
   /// Whether it has had enough datagrams in common with the stream to supply some.
   [[nodiscard]] static bool is_trusted(const Lane& lane);
   void untie_untrusted();
+  /// How much later than the stream's times the slowest leg is that works and would keep them.
+  [[nodiscard]] Duration longest_kept_lag(LocalTime now) const;
 
  private:
   struct Known {
     size_t hash = 0;
+    /// When it went on.
     LocalTime time{};
     bool begins_picture = false;
   };
@@ -99,23 +91,23 @@ class LegMerge {
   [[nodiscard]] static bool works(LocalTime now, const Lane& lane);
   /// Gives the datagram its number. Returns false if that belongs to something else.
   bool place(Lane& lane, Datagram& datagram);
-  void remember(const Lane& lane, std::int64_t number, const Datagram& datagram);
+  void remember(std::int64_t number, const Datagram& datagram);
   void tie(Lane& lane, std::int64_t count, std::int64_t number);
   void tie_waiting_lanes();
   /// Takes back the numbers of the lane's datagrams after that one.
   void untie(Lane& lane, std::int64_t after);
-  static void pop_ready(Lane& lane);
+  [[nodiscard]] LocalTime time_of(const Lane& lane) const;
   void settle_shifts(LocalTime now);
   /// The lane with the first datagram beyond a hole, or null.
   [[nodiscard]] Lane* beyond_hole();
   [[nodiscard]] Duration patience(const Lane& beyond) const;
   /// The lane has its own copy of the datagram that has just gone on.
   void compare(Lane& lane, const Datagram& taken);
-  void change_pace(Lane& lane);
+  void keep_time(Lane& lane, LocalTime now);
   void forget();
 
+  LegTimes times_;
   std::list<Lane> lanes_;
-  Duration most_kept_lag_{};
   /// The number that goes on next, and the lane that last set the stream's time.
   std::int64_t next_ = 0;
   const Lane* pace_ = nullptr;

@@ -97,6 +97,7 @@ void LegPictures::take_packet(const ts::Packet& packet, std::uint64_t position) 
   if (packet.pid() != pid_ || !packet.has_payload()) return;
 
   const std::optional<unsigned> before = std::exchange(counter_, packet.counter());
+  datagram_->has_slipped |= before && (*before + 1) % 16 != counter_ && before != counter_;
   if (packet.starts_unit()) {
     // A muxer may send a packet twice.
     if (before == counter_ && link_ == Link::kFollows && open_ &&
@@ -147,7 +148,15 @@ void LegPictures::begin_picture(const ts::Packet& packet, std::uint64_t position
   datagram_->starts.push_back({open_->number, position});
 
   const Ledger::Entry& added = ledger_.entries().back();
+  if (const Ledger::Entry* before = ledger_.find(added.number - 1);
+      before != nullptr && before->id.whole && added.hole > 0s && !added.is_seam) {
+    // It may have lost a multiple of 16 packets, and would then pass for another encoder's.
+    Ledger::Picture doubted = *before;
+    doubted.id.whole = false;
+    ledger_.add(doubted);
+  }
   if (added.link == Link::kFollows && !added.is_seam && added.step > 0s) period_ = *added.step;
+  datagram_->has_slipped |= added.hole > 0s && added.hole < Ledger::kMostLag;
   picture_at_ = datagram_->added;
   if (packet.scrambled() || !added.id.stamp) unstamped_at_ = picture_at_;
   if (keyframe) keyframe_at_ = picture_at_;

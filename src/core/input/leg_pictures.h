@@ -31,6 +31,10 @@ struct Datagram {
   std::vector<Start> starts;
   /// Of its bytes, where there are other legs to compare it with.
   size_t hash = 0;
+  /// The stream shows a loss just before it, which its transport has not counted.
+  bool has_slipped = false;
+
+  [[nodiscard]] bool counts_on() const { return chunk.join == Join::kFollows && !has_slipped; }
 };
 
 class LegPictures {

@@ -51,7 +51,8 @@ bool Legs::is_needed(LocalTime now, Id id) const {
   const Leg& leg = legs_.at(id);
   const auto is_slate = [this](Id any) { return legs_.at(any).copy->is_slate; };
   const auto is_placed = [&](Id any) {
-    return chooser_.is_placed(*legs_.at(any).copy) && now < legs_.at(any).heard + kStoppedAfter;
+    return chooser_.is_placed(*legs_.at(any).copy) && LegChooser::is_timed(*legs_.at(any).copy) &&
+           now < legs_.at(any).heard + kStoppedAfter;
   };
   return chooser_.is_placed(*leg.copy) && now < leg.heard + kStoppedAfter &&
          now - Ledger::kMostLag < leg.dropped_at && !is_slate(id) &&

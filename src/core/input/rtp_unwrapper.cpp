@@ -39,7 +39,8 @@ void RtpUnwrapper::add(Chunk datagram) {
                   {.arrived = datagram.arrived,
                    .doubt = datagram.doubt,
                    .bytes{packet->payload.begin(), packet->payload.end()},
-                   .under_way = datagram.under_way}});
+                   .under_way = datagram.under_way,
+                   .is_same_stream = datagram.is_same_stream}});
     advance(datagram.arrived);
   }
 }

@@ -4,6 +4,7 @@
 // first has been silent for a while, so a newcomer's bytes are held that long and none is lost.
 // One whose stream goes on from the first's is that sender, behind a NAT that has changed its port.
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -43,6 +44,8 @@ class SenderLock {
   bool follow(const Chunk& chunk);
   /// Whether what is held goes on from the sender's last chunk.
   [[nodiscard]] bool is_sender_moved() const;
+  /// The sender has spoken, so what is held is thrown away, but for how its pictures begin.
+  void drop_held();
   void ignore(const Address& sender);
   void hand_over();
 
@@ -63,6 +66,12 @@ class SenderLock {
   bool is_stranger_ = false;
   std::optional<Address> ignored_;
   bool warning_due_ = false;
+  /// The last second sender, the first packets of its recent PES packets, and whether the sender
+  /// has since brought one of those. The ledger sees neither, and could not place it when it takes
+  /// over.
+  Address rival_;
+  std::deque<size_t> rivals_starts_;
+  bool is_rival_ahead_ = false;
 };
 
 }  // namespace lockstep::io

@@ -30,6 +30,7 @@ static_assert((kPacketsInMessage * ts::kPacketBytes) + 76 <= kSafeMessageBytes);
 }  // namespace
 
 void InputLoans::handle_message(LocalTime now, NodeId from, ByteView message) {
+  if (has_other_muxer_) return;
   if (shares_stream_with(from)) lender_->heard_at = now;
   switch (static_cast<SourceMessage>(message[0])) {
     case SourceMessage::kAskForInput:

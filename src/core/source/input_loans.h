@@ -37,6 +37,10 @@ class InputLoans {
     feed_bps_ = feed_bps;
   }
 
+  /// Whether the ledger has found the other source's pictures in other bytes. Two muxers may pack
+  /// the video alike, but put the sound elsewhere, so nothing is lent either way.
+  void set_other_muxer(bool is_other) { has_other_muxer_ = is_other; }
+
   [[nodiscard]] bool shares_stream_with(NodeId source) const {
     return lender_ && lender_->id == source;
   }
@@ -133,6 +137,7 @@ class InputLoans {
   std::map<NodeId, Lending> lending_;
   std::optional<Lender> lender_;
   bool has_other_source_ = false;
+  bool has_other_muxer_ = false;
   LocalTime next_request_ = kLongAgo;
   LocalTime next_look_ = kLongAgo;
 

@@ -1,7 +1,6 @@
 #include "core/source/intake.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "core/base/codec.h"
@@ -11,21 +10,9 @@
 namespace lockstep {
 namespace {
 
-constexpr size_t kStepsKept = 64;
 constexpr Duration kPause = 250ms;
 /// Encoders repeat their tables every 100 ms.
 constexpr Duration kTablesWithin = 120ms;
-
-std::optional<ts::Ticks> period_of(const std::deque<ts::Ticks>& all) {
-  std::vector<ts::Ticks> steps(all.begin(), all.end());
-  if (steps.empty()) return std::nullopt;
-  std::ranges::sort(steps);
-  // An encoder may drop a picture now and then, and round its stamps to a millisecond.
-  const ts::Ticks median = steps[steps.size() / 2];
-  std::erase_if(steps, [median](ts::Ticks step) { return 4 * std::abs(step - median) >= median; });
-  if (4 * steps.size() < 3 * all.size()) return std::nullopt;
-  return std::reduce(steps.begin(), steps.end()) / std::ssize(steps);
-}
 
 }  // namespace
 
@@ -42,10 +29,10 @@ void Intake::add_bytes(LocalTime /*now*/, ByteView bytes, bool keyframe) {
     if (const auto cut = ts::stamped(bytes, keyframe).stamp; cut && !stamp) time_sound(*cut);
     const bool is_picture = pace_.is_picture(ts::Packet(bytes), keyframe);
     const bool starts_frame = is_picture || skipped_ > 0;
-    is_picture ? count_picture(ts::Packet(bytes), stamp) : leave_places(skipped_);
-    skipped_ = 0;
+    is_picture ? count_picture(ts::Packet(bytes)) : leave_places(skipped_.value_or(0));
+    skipped_.reset();
     // Otherwise it may be the rest of the picture that broke off, which only its end will show.
-    if (starts_frame || !last_was_damaged_ || !picture_period()) place_open_piece();
+    if (starts_frame || !last_was_damaged_ || !pace_.has_pace()) place_open_piece();
   }
   Piece& piece = open_ ? *open_ : frames_.back();
   Writer(piece.bytes).raw(bytes);
@@ -77,40 +64,35 @@ void Intake::expect_no_keyframes() {
 
 void Intake::place_open_piece() { frames_.push_back(*std::exchange(open_, std::nullopt)); }
 
-void Intake::count_picture(const ts::Packet& first, std::optional<ts::Ticks> stamp) {
+void Intake::count_picture(const ts::Packet& first) {
   sound_steps_.clear();
-  const std::optional<std::int64_t> by_pace = pace_.add(first, open_->capture, open_->follows_loss);
-  if (last_picture_) {
-    const ts::Ticks step =
-        stamp && last_picture_->stamp ? ts::ticks_between(*last_picture_->stamp, *stamp) : 0;
-    const auto placed = static_cast<std::int64_t>(end_serial() - last_picture_->serial - 1);
-    if (skipped_ > 0 || by_pace) {
-      leave_places((skipped_ > 0 ? skipped_ : *by_pace) - placed);
-    } else if (!open_->follows_loss) {
-      const std::optional<ts::Ticks> period = picture_period();
-      if (period && step > 0 && ts::to_duration(step) <= ts::kLongestLoss) {
-        open_->skipped =
-            std::clamp<std::int64_t>(ts::pictures_between(step, *period), 0, UINT16_MAX);
-        open_->follows_pause = open_->skipped > 0;
-      }
-      steps_.push_back(step);
-      if (steps_.size() > kStepsKept) steps_.pop_front();
-    } else if (const auto period = picture_period();
-               period && ts::to_duration(step) <= ts::kLongestLoss) {
-      leave_places(ts::pictures_between(step, *period) - placed);
-    }
+  const Serial place = end_serial();
+  const std::int64_t room =
+      pace_.add(first, open_->capture, static_cast<std::int64_t>(place), open_->follows_loss);
+  if (!open_->follows_loss) {
+    open_->skipped = std::min<std::int64_t>(room, UINT16_MAX);
+    if (room > 0 || pace_.has_stepped_as_usual()) open_->follows_pause = room > 0;
+  } else if (last_picture_) {
+    const auto placed = static_cast<std::int64_t>(place - *last_picture_ - 1);
+    leave_places(skipped_ > 0 ? *skipped_ - placed : room);
   }
-  last_picture_ = {end_serial(), stamp};
+  last_picture_ = end_serial();
+  pace_.move_last(static_cast<std::int64_t>(end_serial() - place));
 }
 
 void Intake::time_sound(ts::Ticks stamp) {
   const ts::Ticks step =
       ts::ticks_between(std::exchange(last_sound_, stamp).value_or(stamp), stamp);
-  sound_steps_.push_back(step);
-  if (sound_steps_.size() > kStepsKept) sound_steps_.pop_front();
+  const ts::Ticks before = std::exchange(sound_step_, step);
   // Muxers send sound in lumps. The silence between two is no pause if no other fits into it.
-  const bool is_usual = ts::is_one_picture(step, std::exchange(sound_step_, step));
-  if (is_usual && ts::to_duration(step) <= kLongestUsualPause) open_->follows_pause = false;
+  if (ts::is_one_picture(step, before)) {
+    if (ts::to_duration(step) <= kLongestUsualPause) open_->follows_pause = false;
+  } else if (const std::optional<ts::Ticks> period = sound_period();
+             skipped_ == 0 && !last_was_damaged_ && ts::is_one_picture(before, period) &&
+             step > 0 && ts::to_duration(step) <= ts::kLongestLoss) {
+    open_->skipped = std::clamp<std::int64_t>(ts::pictures_between(step, *period), 0, UINT16_MAX);
+  }
+  sound_steps_.add(step);
 }
 
 void Intake::leave_places(std::int64_t lost) {
@@ -136,10 +118,6 @@ std::uint64_t Intake::previous_of(Serial serial) const {
   return !before.traits.damaged && ts::has_content(before.bytes) ? short_digest(digest(serial - 1))
                                                                  : 0;
 }
-
-std::optional<ts::Ticks> Intake::picture_period() const { return period_of(steps_); }
-
-std::optional<ts::Ticks> Intake::sound_period() const { return period_of(sound_steps_); }
 
 std::optional<bool> Intake::shows_loss_from(Serial serial, LocalTime now) const {
   const LocalTime tables_due = (*this)[serial].capture + kTablesWithin;

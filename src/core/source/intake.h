@@ -49,6 +49,7 @@ class Intake final : public FrameSink {
 
   void begin_frame(LocalTime now, LocalTime capture, bool follows_loss) override;
   void note_skipped(size_t frames) override { skipped_ = static_cast<std::int64_t>(frames); }
+  void note_restamp(ts::Ticks later) override { pace_.restamp(later); }
   void add_bytes(LocalTime now, ByteView bytes, bool keyframe) override;
   void end_frame(LocalTime now, const FrameTraits& traits) override;
 
@@ -72,9 +73,9 @@ class Intake final : public FrameSink {
   [[nodiscard]] std::uint64_t previous_of(Serial serial) const;
 
   /// The usual step between the pictures' time stamps, if they have one.
-  [[nodiscard]] std::optional<ts::Ticks> picture_period() const;
+  [[nodiscard]] std::optional<ts::Ticks> picture_period() const { return pace_.period(); }
   /// The same for the frames of a stream without pictures.
-  [[nodiscard]] std::optional<ts::Ticks> sound_period() const;
+  [[nodiscard]] std::optional<ts::Ticks> sound_period() const { return sound_steps_.period(); }
   /// Whether the pictures that the stamps skip before `serial` were lost, or never made. The
   /// video's counter misses one loss in 16, which those of the tables and the sound then show.
   /// Nothing if it is too soon to say.
@@ -84,14 +85,9 @@ class Intake final : public FrameSink {
   [[nodiscard]] LocalTime damaged_at() const { return damaged_at_; }
 
  private:
-  struct Picture {
-    Serial serial;
-    std::optional<ts::Ticks> stamp;
-  };
-
   void place_open_piece();
-  /// The open piece starts with a picture, whose DTS is `stamp`.
-  void count_picture(const ts::Packet& first, std::optional<ts::Ticks> stamp);
+  /// The open piece starts with that picture.
+  void count_picture(const ts::Packet& first);
   /// It is of a stream without video, and was cut at `stamp`.
   void time_sound(ts::Ticks stamp);
   void leave_places(std::int64_t lost);
@@ -101,13 +97,11 @@ class Intake final : public FrameSink {
   std::optional<Piece> open_;
   Openings openings_;
   Serial begin_ = 0;
-  std::optional<Picture> last_picture_;
+  std::optional<Serial> last_picture_;
   ts::PicturePace pace_;
-  /// Before the open frame, as the framer has told.
-  std::int64_t skipped_ = 0;
-  /// Between the last few pictures that had no loss between them.
-  std::deque<ts::Ticks> steps_;
-  std::deque<ts::Ticks> sound_steps_;
+  /// Before the open frame, as the framer has told. It does for each picture and each cut of sound.
+  std::optional<std::int64_t> skipped_;
+  ts::Steps sound_steps_;
   /// The last stamp of a stream without video, and the step that led to it.
   std::optional<ts::Ticks> last_sound_;
   ts::Ticks sound_step_ = 0;

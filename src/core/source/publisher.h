@@ -58,6 +58,8 @@ class Publisher {
   [[nodiscard]] Duration latency() const;
   /// How long frames wait here, since the last source's input was behind ours.
   [[nodiscard]] Duration delay_of_input() const { return std::max<Duration>(line_.offset(), 0ms); }
+  /// Whether another source may be playing on by the times that we shared, unheard.
+  [[nodiscard]] bool is_parted(LocalTime now) const;
 
  private:
   /// The frame whose symbols are going out.
@@ -74,8 +76,6 @@ class Publisher {
   /// The same as input_zero(), by the feed's times. Sources know each other's numbers by the frame
   /// and its time, since a clip may loop.
   [[nodiscard]] FeedTime feeds_zero(LocalTime now) const;
-  /// Whether another source may be playing on by the times that we shared, unheard.
-  [[nodiscard]] bool is_parted(LocalTime now) const;
   [[nodiscard]] bool may_clash_with_spares() const;
   bool find_usable_frame(LocalTime now);
   /// Leaves numbers for pictures that the stamps skip before the next frame, if other counters show

@@ -6,6 +6,7 @@
 #include "core/base/codec.h"
 #include "core/base/ensure.h"
 #include "core/base/frame.h"
+#include "core/ledger/ledger.h"
 
 namespace lockstep {
 namespace {
@@ -24,6 +25,10 @@ constexpr size_t kFullByHabit = 100;
 
 bool goes_straight_on(const PacketLog& input, CopyPlace place) {
   return place.lacked == 0 && input[place.next].break_before == nullptr;
+}
+
+bool begins_picture(const PacketLog::Entry& entry) {
+  return entry.is_anchored && entry.packet().starts_unit();
 }
 
 PacketLog::Break break_before(const PacketLog::Entry& entry) {
@@ -157,6 +162,24 @@ void Splicer::find_own_place(LocalTime now) {
   const CopyPlace found = find_place(own_, passed_, own_place_).value();
   if (own_place_.lacked > found.lacked + (found.next - own_place_.next)) mended_at_ = now;
   own_place_ = found;
+  if (own_place_.lacked > 0) skip_lent_pictures();
+}
+
+void Splicer::skip_lent_pictures() {
+  for (Serial serial = own_place_.next; serial < own_.end(); ++serial) {
+    if (!begins_picture(own_[serial])) continue;
+    const auto lent =
+        std::ranges::find(lent_, head_hash(own_[serial].packet()), &LentPicture::head);
+    if (lent == lent_.end()) continue;
+    for (; own_place_.next <= serial; ++own_place_.next) {
+      if (const auto sender = break_before(own_[own_place_.next]).new_sender)
+        skipped_sender_ = sender;
+    }
+    // It may be another muxer's, so its next packet is not known to follow.
+    own_place_.lacked = std::max<size_t>(passed_.end() - lent->serial - 1, 1);
+    own_reached_ = lent->arrived;
+    lent_.erase(lent_.begin(), lent + 1);
+  }
 }
 
 void Splicer::find_borrowed_place() {
@@ -220,7 +243,8 @@ std::optional<Splicer::Serial> Splicer::own_start() const {
 }
 
 bool Splicer::has_unplaced_sender() const {
-  return own_place_.lacked > 0 && has_own() && break_before(own_[own_place_.next]).new_sender;
+  return own_place_.lacked > 0 && has_own() &&
+         (skipped_sender_ || break_before(own_[own_place_.next]).new_sender);
 }
 
 const PacketLog::Entry* Splicer::own_picture() const {
@@ -254,12 +278,16 @@ void Splicer::pass_own_run(LocalTime now) {
   const bool falls_short =
       own_place_.lacked > 0 && now >= own_[next].arrived + patience_.value_or(0ms);
   const size_t told = break_before(own_[next]).lost_bytes;
+  if (skipped_sender_) output_.handle_restart(now, *skipped_sender_);
   cross_break(now, own_, own_place_, first,
               falls_short && told < own_place_.lacked * ts::kPacketBytes);
   pass_own_packets(now);
 }
 
 void Splicer::pass_own_packets(LocalTime now) {
+  lent_.clear();
+  own_reached_ = kNever;
+  skipped_sender_.reset();
   Serial& next = own_place_.next;
   do {
     pass(now, own_[next], own_[next].arrived);
@@ -293,6 +321,11 @@ void Splicer::pass_borrowed_run(LocalTime now) {
     const PacketLog::Entry& entry = borrowed_[next++];
     pass(now, entry, std::min(arrived, latest));
     ++own_place_.lacked;
+    if (begins_picture(entry)) {
+      lent_.push_back({head_hash(entry.packet()), passed_.end() - 1, passed_arrival_});
+      if (lent_.size() > Ledger::kMostEntries || lent_.front().arrived < now - Ledger::kMemory)
+        lent_.pop_front();
+    }
     const bool has_met_own = own_.find_trail(entry.trail) >= own_place_.next ||
                              own_.find_packet(entry) >= own_place_.next;
     if (next == borrowed_.end() || borrowed_[next].break_before != nullptr || has_met_own) break;

@@ -26,11 +26,14 @@ class Splicer final : public InputSink {
   void handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt = {}) override;
   void handle_loss(LocalTime now, size_t most_bytes = kUnknownLoss) override;
   void handle_restart(LocalTime now, InputSender sender = {}) override;
+  void expect_more(LocalTime by) override { output_.expect_more(by); }
   void handle_legs(std::vector<LegStatus> legs) override { output_.handle_legs(std::move(legs)); }
 
   /// How long packets after a break may wait for those before it. With nothing, as when there is
   /// no other source, the input is not even logged.
   void set_patience(LocalTime now, std::optional<Duration> patience);
+  void set_company(Company company) { company_ = company; }
+  [[nodiscard]] Company company() const override { return company_; }
   /// Passes on all that need not wait.
   void advance(LocalTime now);
 
@@ -48,7 +51,9 @@ class Splicer final : public InputSink {
   /// Whether packets have come that the output has yet to see.
   [[nodiscard]] bool has_own() const { return own_place_.next < own_.end(); }
   /// How far the output has gone on since its own input's last packet.
-  [[nodiscard]] Duration borrowed_for() const { return passed_arrival_ - last_arrival_; }
+  [[nodiscard]] Duration borrowed_for() const {
+    return passed_arrival_ - std::min(last_arrival_, own_reached_);
+  }
   /// When the output last went on after a break without the loan that it had waited for.
   [[nodiscard]] LocalTime gave_up_at() const { return gave_up_at_; }
   [[nodiscard]] bool may_hide_loss() const { return may_hide_loss_; }
@@ -88,6 +93,8 @@ class Splicer final : public InputSink {
   /// `follows_break`: one has shown just after them, so it may lie before any of them.
   void log_unvouched(bool follows_break);
   void find_own_place(LocalTime now);
+  /// A slower leg or sender may bring pictures that a loan has passed on, even seconds later.
+  void skip_lent_pictures();
   void find_borrowed_place();
   /// Nothing if it is too soon to say.
   [[nodiscard]] std::optional<Leg> next_leg(LocalTime now) const;
@@ -129,6 +136,7 @@ class Splicer final : public InputSink {
 
   InputSink& output_;
   std::optional<Duration> patience_;
+  Company company_ = Company::kAlone;
 
   ts::Anchors anchors_;
   PacketLog own_{anchors_};
@@ -136,6 +144,17 @@ class Splicer final : public InputSink {
   PacketLog passed_{anchors_};
   CopyPlace own_place_;
   std::optional<CopyPlace> borrowed_place_;
+  struct LentPicture {
+    std::uint64_t head = 0;
+    /// Where and when it was passed on.
+    Serial serial = 0;
+    LocalTime arrived{};
+  };
+  /// Those since our own input last went on, which it has yet to reach.
+  std::deque<LentPicture> lent_;
+  /// When the last that it did reach was passed on, and any new sender that it had on the way.
+  LocalTime own_reached_ = kNever;
+  std::optional<InputSender> skipped_sender_;
   /// Raw datagrams without video, which wait for the video's counter to show that no hole is before
   /// them. Once passed on, they would be in the way of a loan.
   std::vector<Datagram> unvouched_;

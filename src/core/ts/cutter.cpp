@@ -120,11 +120,6 @@ void Cutter::guess_video(LocalTime arrived, const Packet& packet) {
 
 void Cutter::read_picture_start(LocalTime arrived, const Packet& packet, Verdict& verdict) {
   if (const std::optional<PesStart> start = pes_start(packet)) dts_ = start->dts;
-  if (const std::optional<Ticks> pcr = packet.pcr(); pcr && dts_) {
-    const Ticks lead = ticks_between(*pcr, *dts_);
-    const bool equal = std::abs(lead - std::exchange(lead_, lead)) <= kTicksPerSecond / 90'000;
-    equal_leads_ = equal ? std::min(equal_leads_ + 1, kLeadsToLock) : 0;
-  }
   ++program_pictures_;
   if (!dts_) return;
   const bool jumped = std::exchange(jump_announced_, false) && !pictures_.follows_as_usual(packet);
@@ -144,6 +139,11 @@ void Cutter::read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict)
     pcr_clock_ = {};
   }
   pcr_arrived_ = arrived;
+  if (const std::optional<Ticks> dts = pes_start(packet).value_or(PesStart{}).dts) {
+    const Ticks lead = ticks_between(*pcr, *dts);
+    const bool equal = std::abs(lead - std::exchange(lead_, lead)) <= kTicksPerSecond / 90'000;
+    equal_leads_ = equal ? std::min(equal_leads_ + 1, kLeadsToLock) : 0;
+  }
 
   const std::optional<Ticks> previous = pcr_clock_.last();
   const Duration step = to_duration(ticks_between(previous.value_or(*pcr), *pcr));
@@ -173,6 +173,9 @@ void Cutter::read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict)
   const bool in_picture = packet.pid() == video_pid_ && packet.has_payload();
   if (video_silent && !in_picture && previous) {
     verdict.starts_frame = to_duration(*previous) / kTimedCut != to_duration(*pcr) / kTimedCut;
+  } else if (lacks_video() && packet.starts_unit() && packet.counter() <= 1) {
+    // The tables that open a stream are a frame of their own, as they are before a picture.
+    verdict.starts_frame = true;
   }
 }
 

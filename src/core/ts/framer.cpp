@@ -12,6 +12,7 @@
 #include "core/ts/lead_in.h"
 #include "core/ts/picture_stamp.h"
 #include "core/ts/seam_wait.h"
+#include "core/ts/sound_check.h"
 #include "core/ts/sound_count.h"
 #include "core/ts/stamp_leap.h"
 
@@ -33,6 +34,8 @@ constexpr Duration kOverslept = 20ms;
 constexpr Duration kGrace = 50ms;
 /// A transport that has counted so much as lost has not just numbered one datagram afresh.
 constexpr size_t kLeastCountedLoss = 4096;
+/// In pictures. A longer clip's next round passes for a restart of the encoder.
+constexpr size_t kLongestLoop = 16'384;
 constexpr double kBurstBytes = 4.0 * kMaxFrameBytes;
 
 constexpr std::string_view kLost = "packets were lost or corrupted on the way from the encoder";
@@ -56,7 +59,8 @@ enum class Ending : std::uint8_t { kNextPicture, kTime, kSilence };
 struct Picture {
   /// Or would have, by the present sender's way.
   LocalTime arrived;
-  ts::Ticks dts;
+  std::optional<ts::Ticks> dts;
+  std::optional<ts::Ticks> pcr;
 };
 
 struct OpenFrame {
@@ -102,21 +106,27 @@ class Framer::State {
     cutter_.pictures().note_hole(most_bytes);
     doubt_multiplex();
     sound_.note_hole(most_bytes);
+    if (cutter_.lacks_video()) sound_check_.note_hole(most_bytes);
   }
 
   void handle_restart(LocalTime now, InputSender sender) {
     now_ = now;
     end_wait();
     if (sender.spoils_picture) cutter_.pictures().note_splice();
-    if (sender.under_way) cutter_.pictures().note_cut_off();
+    if (sender.under_way) {
+      cutter_.pictures().note_cut_off();
+      sound_check_.note_hole(kUnknownLoss);
+    }
     end_frame(Ending::kSilence);
     aligner_.reset();
+    sound_check_ = {};
     if (cutter_.has_tables()) former_codec_ = cutter_.codec().value_or(ts::VideoCodec::kOther);
     cutter_ = ts::Cutter(sender.may_hide_loss, cutter_.video_pid());
     lead_in_.emplace(sender.under_way);
     counters_broke_ = false;
     skipped_frames_ += sender.skipped_frames;
     if (last_picture_) last_picture_->arrived -= sender.comes_sooner;
+    if (sender.stamps_later != 0s) restamp(sender.stamps_later / 1us * 27);
     has_same_stream_ = sender.is_same_stream;
     slack_ = sender.slack;
     first_arrival_ = kNever;
@@ -128,6 +138,7 @@ class Framer::State {
 
   void handle_legs(std::vector<LegStatus> legs) { monitor_.note_legs(std::move(legs)); }
 
+  void expect_more(LocalTime by) { idle_at_ = std::max(idle_at_, by + kGrace); }
   void forget_arrivals() { clock_.restart(); }
 
   void advance(LocalTime now) {
@@ -170,10 +181,16 @@ class Framer::State {
       return false;
     bool skips = false;
     ts::for_each_packet(bytes, [&](const ts::Packet& packet) {
-      const std::optional<ts::Ticks> dts = ts::picture_stamp(packet.bytes());
-      skips |= step_to(dts) > span_ * 3 / 2 && fills_silence(arrived, step_to(dts));
+      const Duration step = step_to({.dts = ts::picture_stamp(packet.bytes())}).value_or(0s);
+      skips |= step > span_ * 3 / 2 && fills_silence(arrived, step);
     });
     return skips;
+  }
+
+  void restamp(ts::Ticks later) {
+    sink_.note_restamp(later);
+    if (last_picture_ && last_picture_->dts) *last_picture_->dts += later;
+    if (last_picture_ && last_picture_->pcr) *last_picture_->pcr += later;
   }
 
   void end_wait() {
@@ -223,10 +240,16 @@ class Framer::State {
     if (packet.has_error() ||
         (cutter_.is_of_other_program(packet.pid()) && !counters_.is_followed_by(packet)))
       doubt_multiplex();
+    // Sound is waited for longer, but not into the tables of a muxer that has begun again.
+    if (cutter_.lacks_video() && packet.pid() == ts::kPatPid && !counters_.is_followed_by(packet) &&
+        piece.earliest() > last_arrival_ + kIdle)
+      end_frame(Ending::kSilence);
     if (!packet.has_error()) counters_.note(packet);
     if (cutter_.lacks_video()) {
       sound_.add(packet, verdict.starts_frame);
       sound_has_loss_ |= verdict.follows_shortfall;
+      if (verdict.follows_shortfall) sound_check_.note_hole(kUnknownLoss);
+      sound_check_.note_counter(packet);
     }
     // Borrowed packets may come after silence has ended the frame before their hole.
     const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
@@ -243,6 +266,7 @@ class Framer::State {
       begin_frame(packet, verdict, piece, packets_after);
     }
     OpenFrame& frame = *frame_;
+    if (cutter_.lacks_video()) sound_check_.add(packet);
     if (in_tail) frame.damage = kJoinedLate;
     if (verdict.video && cutter_.pictures().is_broken() && frame.damage.empty()) {
       frame.damage = kLost;
@@ -311,17 +335,40 @@ class Framer::State {
     return is_held && runs_on ? earlier : std::nullopt;
   }
 
-  /// Whether a seam goes on with the last stream, after pictures that
-  /// it did not send. Unless that is known, their stamps must account for the silence, or it may be
-  /// another encoder.
-  [[nodiscard]] bool resumes_after_loss(LocalTime arrived, std::optional<ts::Ticks> dts) const {
-    const Duration step = step_to(dts);
-    return step > 0s && (has_same_stream_ || (resumes_ && fills_silence(arrived, step)));
+  /// Whether the picture at a seam goes on with the last stream, after others that did not come.
+  /// Unless that is known, its stamp must account for the silence, or it may be another encoder's.
+  /// Where the stamps go back, only a clip that loops is known to have run on meanwhile.
+  [[nodiscard]] bool resumes_after_loss(const ts::Packet& packet, LocalTime arrived,
+                                        const ts::CaptureClock::Stamps& stamps) const {
+    if (!last_picture_) return false;
+    const std::optional<Duration> step = step_to(stamps);
+    if (!step) return has_same_stream_ || (resumes_ && !stamps.dts);
+    if (*step > 0s) return has_same_stream_ || (resumes_ && fills_silence(arrived, *step));
+    const bool may_open = may_start_keyframe(cutter_.codec().value_or(former_codec_), packet) &&
+                          may_start_keyframe(former_codec_, packet) &&
+                          (!packet.scrambled() || packet.random_access());
+    return (has_same_stream_ || !may_open) && arrived > last_picture_->arrived + (span_ * 3 / 2) &&
+           has_had(packet);
   }
 
-  /// From the last picture; 0 unless both have stamps.
-  [[nodiscard]] Duration step_to(std::optional<ts::Ticks> dts) const {
-    return dts && last_picture_ ? ts::to_duration(ts::ticks_between(last_picture_->dts, *dts)) : 0s;
+  [[nodiscard]] bool has_had(const ts::Packet& start) const {
+    return std::ranges::count(starts_, ts::hash_of(start.payload())) > 0;
+  }
+
+  /// From the last picture, if both show the same clock.
+  [[nodiscard]] std::optional<Duration> step_to(const ts::CaptureClock::Stamps& stamps) const {
+    if (last_picture_ && last_picture_->dts && stamps.dts)
+      return ts::to_duration(ts::ticks_between(*last_picture_->dts, *stamps.dts));
+    if (last_picture_ && last_picture_->pcr && stamps.pcr)
+      return ts::to_duration(ts::ticks_between(*last_picture_->pcr, *stamps.pcr));
+    return std::nullopt;
+  }
+
+  void note_picture(const ts::Packet& packet, const Picture& picture, bool afresh) {
+    last_picture_ = picture;
+    if (afresh && !has_had(packet)) starts_.clear();
+    starts_.push_back(ts::hash_of(packet.payload()));
+    if (starts_.size() > kLongestLoop) starts_.pop_front();
   }
 
   [[nodiscard]] bool fills_silence(LocalTime arrived, Duration step) const {
@@ -405,12 +452,16 @@ class Framer::State {
     seam_ &= !afresh;
     started_ = true;
     const bool follows_loss = is_loss_counted(is_picture, stamps, after_loss) && lost_video_;
-    sink_.begin_frame(now_, capture,
-                      afresh ? resumes_after_loss(piece.arrived, stamps.dts)
-                             : follows_loss || verdict.after_lost_start);
+    const bool resumes = afresh && is_picture && resumes_after_loss(packet, piece.arrived, stamps);
+    // Nothing says how much a loss took where the encoder has restarted in it, but it took some.
+    if (afresh && is_picture && has_same_stream_ && after_loss && !resumes &&
+        !may_start_keyframe(cutter_.codec().value(), packet))
+      sink_.note_skipped(1);
+    sink_.begin_frame(now_, capture, afresh ? resumes : follows_loss || verdict.after_lost_start);
     resumes_ = false;
     has_same_stream_ &= !is_picture;
-    if (stamps.dts) last_picture_ = {piece.arrived, *stamps.dts};
+    if (is_picture) note_picture(packet, {piece.arrived, stamps.dts, stamps.pcr}, afresh);
+    if (verdict.starts_frame) sound_check_.begin_frame();
     lost_video_ &= !is_picture && !(verdict.starts_frame && cutter_.lacks_video());
   }
 
@@ -433,6 +484,10 @@ class Framer::State {
     if (harm != Harm::kNone && frame_->has_video && frame_->damage.empty()) {
       frame_->damage = harm == Harm::kLoss ? kLost : kBrokeOff;
     }
+    if (cutter_.lacks_video() && sound_check_.is_harmed() && frame_->damage.empty())
+      frame_->damage = kLost;
+    // What follows a silence may be the rest of this frame, or of a lost one.
+    if (ending != Ending::kSilence) sound_check_.begin_frame();
     // The rest of a picture that a stall has cut in two is no whole frame of the multiplexer's.
     if (ending == Ending::kNextPicture && frame_->finder && is_multiplex_whole())
       frame_->damage = {};
@@ -503,11 +558,14 @@ class Framer::State {
   /// Since the last picture began, or the last cut of a stream without pictures.
   bool lost_video_ = false;
   std::optional<Picture> last_picture_;
+  /// Of this stream's recent pictures: the hashes of their first packets.
+  std::deque<size_t> starts_;
   /// The transport knows that the next picture is of the last one's stream, however far it leaps.
   bool has_same_stream_ = false;
   ts::VideoCodec former_codec_ = ts::VideoCodec::kOther;
   /// As the sender has told, until its first frame.
   size_t skipped_frames_ = 0;
+  ts::SoundCheck sound_check_;
   ts::SoundCount sound_;
   /// Since its last cut.
   bool sound_has_loss_ = false;
@@ -535,6 +593,7 @@ void Framer::handle_restart(LocalTime now, InputSender sender) {
   state_->handle_restart(now, sender);
 }
 void Framer::handle_legs(std::vector<LegStatus> legs) { state_->handle_legs(std::move(legs)); }
+void Framer::expect_more(LocalTime by) { state_->expect_more(by); }
 void Framer::forget_arrivals() { state_->forget_arrivals(); }
 void Framer::advance(LocalTime now) { state_->advance(now); }
 LocalTime Framer::next_wake() const { return state_->next_wake(); }

@@ -12,6 +12,7 @@
 #include "core/base/event.h"
 #include "core/base/frame.h"
 #include "core/ts/input_sink.h"
+#include "core/ts/packet.h"
 
 namespace lockstep {
 
@@ -23,10 +24,12 @@ class FrameSink {
  public:
   virtual ~FrameSink() = default;
   /// `capture` rises from frame to frame. `follows_loss`: video has been lost since the last
-  /// picture began, and the time stamps run on across it.
+  /// picture began, and the stream has run on meanwhile.
   virtual void begin_frame(LocalTime now, LocalTime capture, bool follows_loss) = 0;
   /// So many frames are missing before the one that begins next, whatever pictures' stamps say.
   virtual void note_skipped(size_t /*frames*/) {}
+  /// The same stream goes on from a muxer whose time stamps are so much later.
+  virtual void note_restamp(ts::Ticks /*later*/) {}
   /// Whole 188-byte packets, kMaxFrameBytes at most in all. `keyframe` is what is known so far.
   virtual void add_bytes(LocalTime now, ByteView bytes, bool keyframe) = 0;
   virtual void end_frame(LocalTime now, const FrameTraits& traits) = 0;
@@ -65,6 +68,7 @@ class Framer final : public InputSink {
   void handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt = {}) override;
   void handle_loss(LocalTime now, size_t most_bytes = kUnknownLoss) override;
   void handle_restart(LocalTime now, InputSender sender = {}) override;
+  void expect_more(LocalTime by) override;
   void handle_legs(std::vector<LegStatus> legs) override;
 
   /// The oscillator has jumped, so earlier arrivals say nothing of when the next are due.

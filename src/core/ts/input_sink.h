@@ -19,6 +19,8 @@ struct InputSender {
   bool may_hide_loss = true;
   /// An equal picture has shown that it has the last one's stream, so what it leaps over is lost.
   bool is_same_stream = false;
+  /// It has shown that its muxer's time stamps are so much later.
+  Duration stamps_later{};
   /// The last sender's open picture has taken in the tail of another.
   bool spoils_picture = false;
   /// How many were left out before its first, if the transport has counted them.
@@ -34,7 +36,11 @@ class InputSink {
  public:
   static constexpr size_t kUnknownLoss = std::numeric_limits<std::uint32_t>::max();
 
+  /// Whether another source has to keep to the times that this one gives its pictures.
+  enum class Company : std::uint8_t { kAlone, kInTouch, kParted };
+
   virtual ~InputSink() = default;
+  [[nodiscard]] virtual Company company() const { return Company::kAlone; }
 
   /// The stream's next bytes, cut anywhere. If nothing noted when they reached this machine, they
   /// may have waited for up to `doubt` before `arrived`.
@@ -44,6 +50,8 @@ class InputSink {
   virtual void handle_loss(LocalTime now, size_t most_bytes = kUnknownLoss) = 0;
   /// What follows comes from a new connection or sender.
   virtual void handle_restart(LocalTime now, InputSender sender = {}) = 0;
+  /// If the stream has paused, a slower leg will have gone on with it by then.
+  virtual void expect_more(LocalTime /*by*/) {}
   /// The state of the legs that the stream comes by, for the node's status.
   virtual void handle_legs(std::vector<LegStatus> legs) = 0;
 };

@@ -139,7 +139,10 @@ PictureCheck::Place PictureCheck::cross(Break gap, const Packet& packet, bool ke
   const std::optional<Duration> step = step_to(packet);
   const bool counts_afresh = gap == Break::kJump && packet.counter() == 0 &&
                              (!skips(step) || (keyframe && has_first_tables_));
-  const bool follows = counts_afresh || (step && !skips(step) && !goes_back(step));
+  // Two fields may share a stamp, and a PCR steps unevenly, so a usual step may hide a picture.
+  const bool has_room = (habits_.shortest_step == 0s || !open_.has_own_dts) &&
+                        step.value_or(0s) / 2 >= habits_.shortest_step;
+  const bool follows = counts_afresh || (step && !skips(step) && !goes_back(step) && !has_room);
   if (starts && follows) return Place::kInSequence;
 
   // What came between the loss and this packet is in the whole picture's frame already, and may
@@ -210,9 +213,10 @@ void PictureCheck::distrust_the_past() {
 PictureCheck::Harm PictureCheck::take_harm() { return std::exchange(harm_, Harm::kNone); }
 
 void PictureCheck::begin_picture(const Packet& packet) {
-  Picture next{.is_begun = true, .first_packet_hash = hash_of(packet.bytes())};
+  Picture next{.is_begun = true, .pcr = packet.pcr(), .first_packet_hash = hash_of(packet.bytes())};
   if (const std::optional<PesStart> start = pes_start(packet)) {
     next.dts = start->dts;
+    next.has_own_dts = start->dts.has_value();
     next.bytes_due = start->size;
   }
   if (open_.is_begun && !open_.ends_at_seam) {
@@ -285,6 +289,9 @@ bool PictureCheck::goes_back(std::optional<Duration> step) const {
 
 std::optional<Duration> PictureCheck::step_to(const Packet& packet) const {
   const std::optional<Ticks> dts = pes_start(packet).value_or(PesStart{}).dts;
+  if (const std::optional<Ticks> pcr = packet.pcr();
+      pcr && open_.pcr && !(dts && open_.has_own_dts))
+    return to_duration(ticks_between(*open_.pcr, *pcr));
   if (!dts || !open_.dts) return std::nullopt;
   return to_duration(ticks_between(*open_.dts, *dts));
 }

@@ -94,6 +94,9 @@ class PictureCheck {
     /// Junk follows its last packet.
     bool ends_in_doubt = false;
     std::optional<Ticks> dts;
+    /// Of its first packet. It stands in where this picture or the next has no DTS of its own.
+    std::optional<Ticks> pcr;
+    bool has_own_dts = false;
     /// To the next picture's.
     std::optional<Duration> step;
     size_t first_packet_hash = 0;

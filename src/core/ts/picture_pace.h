@@ -1,60 +1,74 @@
 #pragma once
 
-// Counts the pictures that a loss took, where their decoding time stamps cannot: in a scrambled
-// stream, in one that stamps only some pictures, and in one that sends each as two PES packets.
-// It goes by the PCR, or failing that by capture times, and by the recent pictures' mean pace.
+// Counts the pictures that are missing before each one: as many as the stream has room for, at its
+// recent pace, since the last picture that shows the same clock. That is the DTS or the PCR,
+// whichever was shown more lately. A picture that shows neither, as where they are scrambled or
+// few, or whose clock has begun again, goes by its capture time.
 
-#include <algorithm>
+#include <array>
+#include <cstdint>
 #include <deque>
-#include <numeric>
-#include <utility>
+#include <optional>
 
-#include "core/base/frame.h"
-#include "core/ts/picture_stamp.h"
-#include "core/ts/stamp_leap.h"
+#include "core/ts/packet.h"
 
 namespace lockstep::ts {
+
+/// The recent steps from one frame to the next.
+class Steps {
+ public:
+  void add(Ticks step);
+  void clear() { all_.clear(); }
+  /// The usual step, if most are within one part in `strictness` of it.
+  [[nodiscard]] std::optional<Ticks> period(int strictness = 4) const;
+  /// 0 if there are none.
+  [[nodiscard]] Ticks mean() const;
+  [[nodiscard]] Ticks longest() const;
+
+ private:
+  std::deque<Ticks> all_;
+};
 
 class PicturePace {
  public:
   /// Whether a frame that begins with this packet begins with a picture. A stream without video has
   /// only keyframes, and a scrambled packet does not show what it holds.
-  [[nodiscard]] bool is_picture(const Packet& first, bool keyframe) const {
-    if (const std::optional<PesStart> start = pes_start(first)) return start->is_video();
-    return first.scrambled() && first.starts_unit() && (!keyframe || last_);
-  }
+  [[nodiscard]] bool is_picture(const Packet& first, bool keyframe) const;
 
-  /// Takes each picture's first packet. If the stamps cannot say how many pictures are missing
-  /// before it, this does: 0 unless it `follows_loss`.
-  std::optional<std::int64_t> add(const Packet& first, LocalTime capture, bool follows_loss) {
-    const Picture picture{capture, first.pcr(), picture_stamp(first.bytes())};
-    const std::optional<Picture> last = std::exchange(last_, picture);
-    if (!last) return std::nullopt;
-    const bool is_stamped = picture.dts && picture.dts != last->dts;
-    stamped_in_a_row_ = is_stamped ? std::min(stamped_in_a_row_ + 1, kKept) : 0;
-    const Duration step = picture.pcr && last->pcr
-                              ? to_duration(ticks_between(*last->pcr, *picture.pcr))
-                              : capture - last->capture;
-    if (!follows_loss && step >= 0s && step <= kLongestUsualPause) steps_.push_back(step);
-    if (steps_.size() > kKept) steps_.pop_front();
-    if (stamped_in_a_row_ == kKept) return std::nullopt;
-    if (!follows_loss || step <= 0s || step > kLongestLoss) return 0;
-    const Duration sum = std::reduce(steps_.begin(), steps_.end());
-    return sum > 0s ? pictures_between(step.count(), sum.count() / std::ssize(steps_)) : 0;
-  }
+  /// Takes each picture's first packet, with the place that it has if none is missing. Returns how
+  /// many have room before it. Unless it `follows_loss`, only a clock that keeps a period is
+  /// believed.
+  std::int64_t add(const Packet& first, LocalTime capture, std::int64_t place, bool follows_loss);
+  /// The last picture has been given a place so much later.
+  void move_last(std::int64_t places);
+  /// The stream goes on with stamps that are so much later.
+  void restamp(Ticks later);
+
+  /// Whether the last picture's DTS showed that none is missing before it.
+  [[nodiscard]] bool has_stepped_as_usual() const { return has_stepped_as_usual_; }
+  [[nodiscard]] bool has_pace() const { return clocks_[kCapture].steps.mean() > 0; }
+  /// The usual step between the pictures' DTS, if each has its own and they keep to one.
+  [[nodiscard]] std::optional<Ticks> period() const;
 
  private:
-  static constexpr size_t kKept = 64;
-
-  struct Picture {
-    LocalTime capture{};
-    std::optional<Ticks> pcr;
-    std::optional<Ticks> dts;
+  enum Kind : std::uint8_t { kDts, kPcr, kCapture, kKinds };
+  struct Reading {
+    std::int64_t place = 0;
+    Ticks ticks = 0;
+    Ticks capture = 0;
+  };
+  struct Clock {
+    std::optional<Reading> last;
+    /// For one picture, where none was lost.
+    Steps steps;
+    /// Since the last that showed it, and whether there were any before that one.
+    std::int64_t pictures_without = 0;
+    bool is_sparse = false;
+    bool has_leapt = false;
   };
 
-  std::optional<Picture> last_;
-  std::deque<Duration> steps_;
-  size_t stamped_in_a_row_ = kKept;
+  std::array<Clock, kKinds> clocks_;
+  bool has_stepped_as_usual_ = false;
 };
 
 }  // namespace lockstep::ts

@@ -1,0 +1,82 @@
+#include "core/input/leg_times.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace lockstep::io {
+namespace {
+
+using enum InputSink::Company;
+
+/// On both legs, so that the burst after a stall gives one sample, which the median leaves out.
+constexpr Duration kSampleEvery = 100ms;
+constexpr size_t kLeastSamples = 3;
+constexpr size_t kSamples = 7;
+/// The only source gains 4% of the time that passes, which decoders follow. Another source measures
+/// the feed's times over seconds, and must be within a few milliseconds whenever the two are
+/// parted.
+constexpr int kGainAlone = 25;
+constexpr int kGainInTouch = 500;
+/// A lag that comes out of the time for repair is given back more gently still.
+constexpr int kGiveBack = 1000;
+
+}  // namespace
+
+void LegTimes::close(const Leg& leg) {
+  if (reference_ == &leg) reference_ = nullptr;
+  legs_.remove_if([&leg](const Leg& any) { return &any == &leg; });
+}
+
+void LegTimes::measure(Leg& leg, LocalTime own, LocalTime others, bool is_merged) {
+  const bool is_new = leg.stream != reference_->stream;
+  if (is_new) leg = {.stream = reference_->stream};
+  if (own < leg.sampled.first + kSampleEvery || others < leg.sampled.second + kSampleEvery) return;
+  leg.sampled = {own, others};
+  leg.samples.push_back(others + reference_->shift - own);
+  if (leg.samples.size() < kLeastSamples && !is_new) return;
+  leg.timed_since = std::min(leg.timed_since, own);
+  const bool is_settled = leg.samples.size() > kSamples;
+  if (is_settled) leg.samples.pop_front();
+  std::vector<Duration> sorted(leg.samples.begin(), leg.samples.end());
+  std::ranges::sort(sorted);
+  const Duration median = sorted[sorted.size() / 2];
+  if (!is_merged || !is_settled || median <= reference_->shift) {
+    leg.shift = median;
+    return;
+  }
+  // The faster leg is the better reference, and a queue on the slower must not delay the line.
+  leg.shift = std::max(leg.shift, reference_->shift);
+  reference_->shift -= median - leg.shift;
+  reference_->samples.assign(kSamples, reference_->shift);
+  reference_ = &leg;
+}
+
+void LegTimes::follow(Leg& leg, bool replaces_reference) {
+  move_line(leg.stream, shift_of(leg) - leg.shift);
+  if (replaces_reference) reference_ = &leg;
+}
+
+void LegTimes::lead_with(LocalTime now, Leg& leg, std::uint64_t stream, Duration least) {
+  if (leg.stream != stream) leg = {.stream = stream};
+  // A leg that has just come back is held only where another source may be keeping to that line.
+  if (!leg.is_timed() && company_ == kAlone && leg.shift > 0s) move_line(stream, -leg.shift);
+  leg.timed_since = std::min(leg.timed_since, now - kSteadyFor);
+  move_line(stream, std::max(shift_of(leg), least) - leg.shift);
+  reference_ = &leg;
+}
+
+void LegTimes::creep(LocalTime now, Duration passed, const Leg& fastest) {
+  if (company_ == kParted || now - kSteadyFor < fastest.timed_since) return;
+  const Duration most_gain = passed / (company_ == kAlone ? kGainAlone : kGainInTouch);
+  move_line(fastest.stream, std::clamp(-fastest.shift, -most_gain, passed / kGiveBack));
+}
+
+void LegTimes::move_line(std::uint64_t stream, Duration later) {
+  for (Leg& leg : legs_) {
+    if (later == 0s || leg.stream != stream) continue;
+    leg.shift += later;
+    for (Duration& sample : leg.samples) sample += later;
+  }
+}
+
+}  // namespace lockstep::io

@@ -1,0 +1,124 @@
+#include "core/ts/picture_pace.h"
+
+#include <algorithm>
+#include <numeric>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "core/base/frame.h"
+#include "core/ts/picture_stamp.h"
+#include "core/ts/stamp_leap.h"
+
+namespace lockstep::ts {
+namespace {
+
+constexpr size_t kStepsKept = 64;
+/// An encoder may round its stamps to a millisecond. A PCR keeps a period only if it is made from
+/// the DTS, since otherwise it shows when a picture was sent.
+constexpr int kStrictnessOfDts = 4;
+constexpr int kStrictnessOfPcr = 1000;
+
+}  // namespace
+
+void Steps::add(Ticks step) {
+  all_.push_back(step);
+  if (all_.size() > kStepsKept) all_.pop_front();
+}
+
+std::optional<Ticks> Steps::period(int strictness) const {
+  if (all_.empty()) return std::nullopt;
+  std::vector<Ticks> steps(all_.begin(), all_.end());
+  const auto middle = steps.begin() + (std::ssize(steps) / 2);
+  std::ranges::nth_element(steps, middle);
+  std::erase_if(steps, [strictness, median = *middle](Ticks step) {
+    return strictness * std::abs(step - median) >= median;
+  });
+  // An encoder may drop a picture now and then.
+  if (4 * steps.size() < 3 * all_.size()) return std::nullopt;
+  return std::reduce(steps.begin(), steps.end()) / std::ssize(steps);
+}
+
+Ticks Steps::mean() const {
+  return all_.empty() ? 0 : std::reduce(all_.begin(), all_.end()) / std::ssize(all_);
+}
+
+Ticks Steps::longest() const { return all_.empty() ? 0 : std::ranges::max(all_); }
+
+bool PicturePace::is_picture(const Packet& first, bool keyframe) const {
+  if (const std::optional<PesStart> start = pes_start(first)) return start->is_video();
+  return first.scrambled() && first.starts_unit() && (!keyframe || clocks_[kCapture].last);
+}
+
+std::int64_t PicturePace::add(const Packet& first, LocalTime capture, std::int64_t place,
+                              bool follows_loss) {
+  const Ticks now = capture.time_since_epoch() / 1us * (kTicksPerSecond / 1'000'000);
+  std::array<std::optional<Ticks>, kKinds> shown{picture_stamp(first.bytes()), first.pcr(), now};
+  // A second field may bear the stamp of the first.
+  if (const auto& last = clocks_[kDts].last; last && shown[kDts] == last->ticks)
+    shown[kDts].reset();
+
+  // The clock that was shown most lately, and at best one that this picture shows too.
+  const auto rank = [&](Kind kind) {
+    const std::optional<Reading>& last = clocks_.at(kind).last;
+    const bool is_of_use = last && clocks_.at(kind).steps.mean() > 0 &&
+                           clocks_[kCapture].last.value().capture - last->capture < kTicksPerSecond;
+    return std::tuple(is_of_use, kind != kCapture, shown.at(kind).has_value(),
+                      last ? last->place : 0);
+  };
+  const Kind kind = std::ranges::max({kDts, kPcr, kCapture}, {}, rank);
+  std::int64_t room = 0;
+  has_stepped_as_usual_ = false;
+  if (const Clock& clock = clocks_.at(kind); std::get<0>(rank(kind))) {
+    const Reading& last = clock.last.value();
+    const Ticks stamped = shown.at(kind) ? ticks_between(last.ticks, *shown.at(kind)) : 0;
+    const Ticks step = stamped > 0 ? stamped : now - last.capture;
+    const auto period = clock.steps.period(kind == kDts ? kStrictnessOfDts : kStrictnessOfPcr);
+    const bool counts = follows_loss ? period || kind == kCapture || step > clock.steps.longest()
+                                     : period && stamped > 0 && kind != kCapture;
+    if (counts && to_duration(step) <= kLongestLoss) {
+      room = pictures_between(step, period.value_or(clock.steps.mean())) - (place - last.place - 1);
+      has_stepped_as_usual_ = kind == kDts && room <= 0;
+    }
+  }
+
+  for (const Kind any : {kDts, kPcr, kCapture}) {
+    Clock& clock = clocks_.at(any);
+    // The first picture after a loss may be a second field, which the stamp does not show.
+    if (follows_loss) clock.last.reset();
+    const std::int64_t pictures = ++clock.pictures_without;
+    if (shown.at(any)) clock.pictures_without = 0;
+    if (!shown.at(any) || (follows_loss && clock.is_sparse && any == kDts)) continue;
+    const auto last = std::exchange(clock.last, Reading{place, *shown.at(any), now});
+    if (!last) continue;
+    clock.is_sparse = pictures > 1;
+    const Ticks step = ticks_between(last->ticks, *shown.at(any));
+    // After a leap the stream may be another, with another rate.
+    if (std::exchange(clock.has_leapt, std::chrono::abs(to_duration(step)) > kLongestLoss))
+      clock.steps.clear();
+    if (std::chrono::abs(to_duration(step)) <= (any == kDts ? kLongestLoss : kLongestUsualPause) &&
+        to_duration(step) > -kLongestUsualPause)
+      clock.steps.add(step / pictures);
+  }
+  return std::max<std::int64_t>(room, 0);
+}
+
+void PicturePace::move_last(std::int64_t places) {
+  const std::int64_t place = clocks_[kCapture].last.value().place;
+  for (Clock& clock : clocks_) {
+    if (clock.last && clock.last->place == place) clock.last->place += places;
+  }
+}
+
+void PicturePace::restamp(Ticks later) {
+  for (const Kind kind : {kDts, kPcr}) {
+    if (std::optional<Reading>& last = clocks_.at(kind).last) last->ticks += later;
+  }
+}
+
+std::optional<Ticks> PicturePace::period() const {
+  const Clock& clock = clocks_[kDts];
+  return clock.is_sparse ? std::nullopt : clock.steps.period(kStrictnessOfDts);
+}
+
+}  // namespace lockstep::ts

@@ -1,0 +1,57 @@
+#include "core/ts/sound_check.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace lockstep::ts {
+namespace {
+
+/// A smaller hole has taken no sound if the counter runs on.
+constexpr size_t kCounterWrapBytes = 16 * kPacketBytes;
+constexpr int kLumpsToEarnTrust = 8;
+
+}  // namespace
+
+void SoundCheck::note_counter(const Packet& packet) {
+  if (packet.has_error() ||
+      (!tracks_.contains(packet.pid()) && !packet.scrambled() && !pes_start(packet)))
+    return;
+  Track& track = tracks_[packet.pid()];
+  const Counter::Step step = track.counter.add(packet);
+  track.is_duplicate = step == Counter::Step::kDuplicate;
+  if (step == Counter::Step::kJump && track.counter.is_believed() && track.is_in_frame)
+    note_hole(kCounterWrapBytes);
+}
+
+void SoundCheck::add(const Packet& packet) {
+  const auto found = tracks_.find(packet.pid());
+  if (found == tracks_.end() || !packet.has_payload() || found->second.is_duplicate) return;
+  Track& track = found->second;
+  is_spliced_ |= hole_bytes_ >= kCounterWrapBytes;
+  track.opens_frame |= !std::exchange(has_packets_, true) && packet.starts_unit() && packet.pcr();
+  track.is_in_frame = true;
+  track.ends_padded = packet.padded();
+  if (packet.starts_unit()) track.bytes_due = pes_start(packet).value_or(PesStart{}).size;
+  if (track.bytes_due) *track.bytes_due -= std::ssize(packet.payload());
+}
+
+void SoundCheck::begin_frame() {
+  for (Track& track : tracks_ | std::views::values) {
+    const bool is_lump = std::exchange(track.opens_frame, false) && !track.is_open();
+    if (std::exchange(track.is_in_frame, false) && hole_bytes_ == 0)
+      track.whole_lumps = is_lump ? std::min(track.whole_lumps + 1, kLumpsToEarnTrust) : 0;
+  }
+  hole_bytes_ = 0;
+  is_spliced_ = has_packets_ = false;
+}
+
+bool SoundCheck::is_harmed() const {
+  return is_spliced_ || std::ranges::any_of(tracks_ | std::views::values, [&](const Track& track) {
+           // Where each frame is one PES packet, a length shows a loss that no counter does.
+           const bool comes_in_lumps = track.bytes_due && track.whole_lumps == kLumpsToEarnTrust;
+           return track.is_in_frame && track.is_open() && (hole_bytes_ > 0 || comes_in_lumps);
+         });
+}
+
+}  // namespace lockstep::ts

@@ -1,0 +1,48 @@
+#pragma once
+
+// Decides whether a frame of a stream without pictures is whole. It is not if sound follows a hole
+// in it. One that ends in a hole is whole only if its sound had come to the end of a PES packet.
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "core/ts/counter.h"
+
+namespace lockstep::ts {
+
+class SoundCheck {
+ public:
+  /// Up to that many bytes are missing here, of any PID.
+  void note_hole(size_t bytes) { hole_bytes_ += bytes; }
+  /// Takes each packet before the frame that it may end, since a jump speaks of what came earlier.
+  void note_counter(const Packet& packet);
+  /// Then takes it as part of the open frame.
+  void add(const Packet& packet);
+  void begin_frame();
+  /// If the open frame ends here.
+  [[nodiscard]] bool is_harmed() const;
+
+ private:
+  struct Track {
+    Counter counter;
+    /// Of its open PES packet, if the header gave a length.
+    std::optional<std::int64_t> bytes_due;
+    bool ends_padded = false;
+    bool is_in_frame = false;
+    bool opens_frame = false;
+    bool is_duplicate = false;
+    /// How many frames in a row have opened with a PES packet of its own, and held all of it.
+    int whole_lumps = 0;
+
+    [[nodiscard]] bool is_open() const { return bytes_due ? *bytes_due != 0 : !ends_padded; }
+  };
+
+  std::map<Pid, Track> tracks_;
+  /// Since the frame began.
+  size_t hole_bytes_ = 0;
+  bool has_packets_ = false;
+  bool is_spliced_ = false;
+};
+
+}  // namespace lockstep::ts
