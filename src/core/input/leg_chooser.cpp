@@ -54,16 +54,6 @@ Preceding what_precedes(const std::deque<Datagram>& waiting, std::uint64_t posit
   return found;
 }
 
-/// How long before its newest picture the ledger last had the same one.
-Duration round_of(const Ledger& ledger) {
-  Duration round = kForever;
-  const Ledger::Entry& newest = ledger.entries().back();
-  ledger.for_each_with(newest.id.head, [&](const Ledger::Entry& entry) {
-    if (&entry != &newest && newest.id.stamp) round = newest.time - entry.time;
-  });
-  return round;
-}
-
 }  // namespace
 
 void LegChooser::close(const Leg& leg) {
@@ -105,10 +95,19 @@ void LegChooser::add(LocalTime now, Leg& leg, Chunk chunk) {
 }
 
 void LegChooser::measure(Leg& leg, const Ledger::Entry& picture) {
+  if (legs_.size() == 1 || !picture.id.stamp) return;
+  leg.pictures_.ledger().for_each_with(picture.id.head, [&](const Ledger::Entry& entry) {
+    if (&entry == &picture) return;
+    leg.recurred_at_ = picture.time;
+    leg.round_ = picture.time - entry.time;
+  });
+  const auto round_of = [&picture](const Leg& any) {
+    return any.recurred_at_ > picture.time - Ledger::kMemory ? any.round_ : kForever;
+  };
   LegTimes& times = merge_.times();
   for (Leg& other : legs_) {
     const bool is_reference = leg.lane_.time == times.reference();
-    if (!picture.id.stamp || is_reference == (other.lane_.time == times.reference())) continue;
+    if (is_reference == (other.lane_.time == times.reference())) continue;
     const Ledger& others = other.pictures_.ledger();
     std::optional<LocalTime> earlier;
     others.for_each_with(picture.id.restamped(leg.joint_.restamp - other.joint_.restamp).head,
@@ -119,7 +118,7 @@ void LegChooser::measure(Leg& leg, const Ledger::Entry& picture) {
         own.stream == other.lane_.time->stream ? other.lane_.time->shift - own.shift : 0s;
     if (!earlier || picture.time - *earlier > Ledger::kMostLag ||
         std::chrono::abs(picture.time - *earlier - expected) >
-            std::min(round_of(others), round_of(leg.pictures_.ledger())) / 2)
+            std::min(round_of(other), round_of(leg)) / 2)
       continue;
     const LegMerge::Lane& lane = (is_reference ? other : leg).lane_;
     times.measure(*lane.time, is_reference ? *earlier : picture.time,
@@ -332,6 +331,9 @@ LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> star
   const std::uint64_t position = start ? start->position : waiting.front().position;
   const Ledger::Number number = start ? start->number : 0;
 
+  // The leg itself may show that one sender ran on across a loss, though its stamps began again.
+  if (const Ledger::Entry* picture = start ? leg.pictures_.ledger().find(number) : nullptr)
+    sender.is_same_stream |= leg.home_ == stream_ && picture->link == Link::kAfterLoss;
   // A sender that is taken from its first picture keeps the tables that it opens with.
   const auto [opening, previous] = what_precedes(waiting, position);
   const bool is_next = is_same && joint.verdict == kNext && number == joint.first;

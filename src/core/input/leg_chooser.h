@@ -46,6 +46,9 @@ class LegChooser {
     LocalTime heard_ = kLongAgo;
     LocalTime heard_since_ = kLongAgo;
     LocalTime trimmed_at_ = kLongAgo;
+    /// When it last had a picture again, and after how long.
+    LocalTime recurred_at_ = kLongAgo;
+    Duration round_{};
     /// The last of its datagrams that went on air, and the last picture that the ledger has let by.
     std::optional<std::int64_t> last_count_;
     std::optional<Ledger::Number> cleared_;

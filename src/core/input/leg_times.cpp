@@ -67,7 +67,7 @@ void LegTimes::lead_with(LocalTime now, Leg& leg, std::uint64_t stream, Duration
 
 void LegTimes::creep(LocalTime now, Duration passed, const Leg& fastest) {
   if (company_ == kParted || now - kSteadyFor < fastest.timed_since) return;
-  const Duration most_gain = passed / (company_ == kAlone ? kGainAlone : kGainInTouch);
+  const Duration most_gain = passed / (company_ == kInTouch ? kGainInTouch : kGainAlone);
   move_line(fastest.stream, std::clamp(-fastest.shift, -most_gain, passed / kGiveBack));
 }
 

@@ -42,7 +42,7 @@ class LegTimes {
   /// How much of a leg's lag may come out of the time for repair. The only source leaves half of
   /// the slack for that. With two, a pause on one side of a split would be skew, which is worse.
   [[nodiscard]] Duration most_kept_lag() const {
-    return std::max(company_ == InputSink::Company::kAlone ? slack_ / 2 : slack_, kLevel);
+    return std::max(company_ < InputSink::Company::kInTouch ? slack_ / 2 : slack_, kLevel);
   }
   void set_company(InputSink::Company company) { company_ = company; }
 

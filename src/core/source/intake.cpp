@@ -27,7 +27,8 @@ void Intake::add_bytes(LocalTime /*now*/, ByteView bytes, bool keyframe) {
   if (open_ && open_->bytes.empty()) {
     const std::optional<ts::Ticks> stamp = ts::picture_stamp(bytes);
     if (const auto cut = ts::stamped(bytes, keyframe).stamp; cut && !stamp) time_sound(*cut);
-    const bool is_picture = pace_.is_picture(ts::Packet(bytes), keyframe);
+    const bool is_picture = pace_.is_picture(ts::Packet(bytes), keyframe) &&
+                            (skipped_ || !ts::Packet(bytes).scrambled());
     const bool starts_frame = is_picture || skipped_ > 0;
     is_picture ? count_picture(ts::Packet(bytes)) : leave_places(skipped_.value_or(0));
     skipped_.reset();

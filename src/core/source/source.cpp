@@ -226,8 +226,11 @@ bool Source::advance(LocalTime now, bool may_lead) {
   if (context_.feed.has_epoch())
     loans_.set_uplink(context_.uplink_bps, context_.feed.beacon().full_bps());
   using enum InputSink::Company;
-  if (settings_.standby || last_leader_ || other_source_heard_at_ != kLongAgo)
+  if (settings_.standby || last_leader_ || other_source_heard_at_ != kLongAgo) {
     splicer_.set_company(publisher_.is_parted(now) ? kParted : kInTouch);
+  } else {
+    splicer_.set_company(line_.offset() < -kSameMoment ? kOwnPast : kAlone);
+  }
   loans_.set_other_muxer(placement_.joint().is_remuxed && !context_.leading);
   loans_.advance(now, publisher_.latency(), context_.leading);
   // The framer would take a wait for a loan for the input's silence.

@@ -158,7 +158,11 @@ void Splicer::advance(LocalTime now) {
 }
 
 void Splicer::find_own_place(LocalTime now) {
-  if (own_place_.lacked == 0 || !has_own()) return;
+  if (!has_own()) return;
+  if (own_place_.lacked == 0) {
+    if (break_before(own_[own_place_.next]).new_sender) skip_lent_pictures();
+    return;
+  }
   const CopyPlace found = find_place(own_, passed_, own_place_).value();
   if (own_place_.lacked > found.lacked + (found.next - own_place_.next)) mended_at_ = now;
   own_place_ = found;
@@ -278,6 +282,7 @@ void Splicer::pass_own_run(LocalTime now) {
   const bool falls_short =
       own_place_.lacked > 0 && now >= own_[next].arrived + patience_.value_or(0ms);
   const size_t told = break_before(own_[next]).lost_bytes;
+  if (has_unplaced_sender()) left_loan_at_ = now;
   if (skipped_sender_) output_.handle_restart(now, *skipped_sender_);
   cross_break(now, own_, own_place_, first,
               falls_short && told < own_place_.lacked * ts::kPacketBytes);
@@ -285,7 +290,7 @@ void Splicer::pass_own_run(LocalTime now) {
 }
 
 void Splicer::pass_own_packets(LocalTime now) {
-  lent_.clear();
+  if (left_loan_at_ < now - Ledger::kMemory) lent_.clear();
   own_reached_ = kNever;
   skipped_sender_.reset();
   Serial& next = own_place_.next;

@@ -150,8 +150,10 @@ class Splicer final : public InputSink {
     Serial serial = 0;
     LocalTime arrived{};
   };
-  /// Those since our own input last went on, which it has yet to reach.
+  /// Those that our own input has yet to reach.
   std::deque<LentPicture> lent_;
+  /// It went on with another sender then, such as a slate, and so may still come to them.
+  LocalTime left_loan_at_ = kLongAgo;
   /// When the last that it did reach was passed on, and any new sender that it had on the way.
   LocalTime own_reached_ = kNever;
   std::optional<InputSender> skipped_sender_;

@@ -173,7 +173,7 @@ void Cutter::read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict)
   const bool in_picture = packet.pid() == video_pid_ && packet.has_payload();
   if (video_silent && !in_picture && previous) {
     verdict.starts_frame = to_duration(*previous) / kTimedCut != to_duration(*pcr) / kTimedCut;
-  } else if (lacks_video() && packet.starts_unit() && packet.counter() <= 1) {
+  } else if (lacks_video() && packet.starts_unit() && (packet.counter() <= 1 || lacked_video_)) {
     // The tables that open a stream are a frame of their own, as they are before a picture.
     verdict.starts_frame = true;
   }

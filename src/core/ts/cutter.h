@@ -31,8 +31,9 @@ class Cutter {
 
   /// `may_hide_loss`: the transport would not tell of one, so weaker signs count too.
   /// `former_video`: the last sender's, by which a scrambled stream is cut until its tables come.
-  explicit Cutter(bool may_hide_loss, Pid former_video = kNullPid)
-      : pictures_(may_hide_loss), former_video_(former_video) {}
+  /// `lacked_video`: that sender had none, so neither has this one until it shows some.
+  explicit Cutter(bool may_hide_loss, Pid former_video = kNullPid, bool lacked_video = false)
+      : pictures_(may_hide_loss), former_video_(former_video), lacked_video_(lacked_video) {}
 
   Verdict add(LocalTime arrived, const Packet& packet);
   /// Of the last packet, which arrived together with `packets_after` more.
@@ -48,7 +49,9 @@ class Cutter {
   /// the PID is of such a program.
   [[nodiscard]] bool has_other_programs() const { return other_pids_.any(); }
   [[nodiscard]] bool is_of_other_program(Pid pid) const { return other_pids_[pid]; }
-  [[nodiscard]] bool lacks_video() const { return video_pid_ == kNullPid && has_tables(); }
+  [[nodiscard]] bool lacks_video() const {
+    return video_pid_ == kNullPid && (has_tables() || lacked_video_);
+  }
   /// How long the rest of a picture is waited for. A pipe's writer pauses anywhere, and a sender of
   /// full datagrams holds the last packets until the next picture.
   [[nodiscard]] Duration longest_picture() const;
@@ -69,6 +72,7 @@ class Cutter {
   Tables tables_;
   PictureCheck pictures_;
   Pid former_video_;
+  bool lacked_video_;
   bool has_null_packets_ = false;
   std::uint16_t program_number_ = 0;
   /// Since that program was chosen.

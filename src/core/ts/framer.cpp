@@ -121,7 +121,7 @@ class Framer::State {
     aligner_.reset();
     sound_check_ = {};
     if (cutter_.has_tables()) former_codec_ = cutter_.codec().value_or(ts::VideoCodec::kOther);
-    cutter_ = ts::Cutter(sender.may_hide_loss, cutter_.video_pid());
+    cutter_ = ts::Cutter(sender.may_hide_loss, cutter_.video_pid(), cutter_.lacks_video());
     lead_in_.emplace(sender.under_way);
     counters_broke_ = false;
     skipped_frames_ += sender.skipped_frames;
@@ -298,7 +298,8 @@ class Framer::State {
     if (verdict.video && !may_start_keyframe(codec, packet)) lead_in_->note_plain_picture();
     if (frame_ && lead_in_->is_tail()) frame_->damage = kJoinedLate;
     // Before the tables come, only the last sender's codec can show a plain picture.
-    const bool is_plain = !cutter_.has_tables() && !may_start_keyframe(former_codec_, packet);
+    const bool is_plain = !cutter_.has_tables() &&
+                          (cutter_.lacks_video() || !may_start_keyframe(former_codec_, packet));
     resumes_ = (lead_in_->is_mid_stream() || is_plain) && counters_broke_;
     lead_in_.reset();
     return false;
@@ -344,11 +345,15 @@ class Framer::State {
     const std::optional<Duration> step = step_to(stamps);
     if (!step) return has_same_stream_ || (resumes_ && !stamps.dts);
     if (*step > 0s) return has_same_stream_ || (resumes_ && fills_silence(arrived, *step));
-    const bool may_open = may_start_keyframe(cutter_.codec().value_or(former_codec_), packet) &&
-                          may_start_keyframe(former_codec_, packet) &&
-                          (!packet.scrambled() || packet.random_access());
-    return (has_same_stream_ || !may_open) && arrived > last_picture_->arrived + (span_ * 3 / 2) &&
-           has_had(packet);
+    return (has_same_stream_ || !may_open_stream(packet)) &&
+           arrived > last_picture_->arrived + (span_ * 3 / 2) && has_had(packet);
+  }
+
+  /// Before the tables come, only the last sender's codec can show a plain picture.
+  [[nodiscard]] bool may_open_stream(const ts::Packet& start) const {
+    if (start.scrambled()) return start.random_access();
+    return may_start_keyframe(cutter_.has_tables() ? cutter_.codec().value() : former_codec_,
+                              start);
   }
 
   [[nodiscard]] bool has_had(const ts::Packet& start) const {
@@ -454,8 +459,8 @@ class Framer::State {
     const bool follows_loss = is_loss_counted(is_picture, stamps, after_loss) && lost_video_;
     const bool resumes = afresh && is_picture && resumes_after_loss(packet, piece.arrived, stamps);
     // Nothing says how much a loss took where the encoder has restarted in it, but it took some.
-    if (afresh && is_picture && has_same_stream_ && after_loss && !resumes &&
-        !may_start_keyframe(cutter_.codec().value(), packet))
+    if (afresh && is_picture && has_same_stream_ && !resumes && last_picture_ &&
+        piece.arrived > last_picture_->arrived + (span_ * 3 / 2) && !may_open_stream(packet))
       sink_.note_skipped(1);
     sink_.begin_frame(now_, capture, afresh ? resumes : follows_loss || verdict.after_lost_start);
     resumes_ = false;

@@ -37,7 +37,13 @@ class InputSink {
   static constexpr size_t kUnknownLoss = std::numeric_limits<std::uint32_t>::max();
 
   /// Whether another source has to keep to the times that this one gives its pictures.
-  enum class Company : std::uint8_t { kAlone, kInTouch, kParted };
+  enum class Company : std::uint8_t {
+    kAlone,
+    /// It is alone, but makes up for its input's lag to keep the times from before its restart.
+    kOwnPast,
+    kInTouch,
+    kParted,
+  };
 
   virtual ~InputSink() = default;
   [[nodiscard]] virtual Company company() const { return Company::kAlone; }

@@ -63,7 +63,7 @@ PictureCheck::Place PictureCheck::add(const Packet& packet, bool keyframe) {
   const Counter::Step step = counter_.add(packet);
   if (!packet.has_payload() || step == Counter::Step::kDuplicate) return Place::kNowhere;
 
-  const Place place = cross(judge_step(step), packet, keyframe);
+  const Place place = cross(judge_step(step), step == Counter::Step::kNext, packet, keyframe);
   has_first_tables_ = has_loss_since_video_ = false;
   packets_since_loss_ = 0;
   const Duration silence = std::exchange(silence_, {});
@@ -121,11 +121,13 @@ PictureCheck::Break PictureCheck::judge_step(Counter::Step step) {
   return vouches ? Break::kNone : Break::kHole;
 }
 
-PictureCheck::Place PictureCheck::cross(Break gap, const Packet& packet, bool keyframe) {
+PictureCheck::Place PictureCheck::cross(Break gap, bool counts_on, const Packet& packet,
+                                        bool keyframe) {
   const bool starts = packet.starts_unit();
   if (gap == Break::kNone || (starts && (open_.ends_at_seam || !open_.is_begun))) {
     return Place::kInSequence;
   }
+  if (starts) open_.step = step_to(packet);
   const bool ends_here = open_.ends_padded && (starts || (is_settled() && !habits_.pads_inside));
   const bool is_whole =
       (ends_here || open_.bytes_due == 0) && !open_.is_broken && !open_.ends_in_doubt && !is_odd();
@@ -140,7 +142,7 @@ PictureCheck::Place PictureCheck::cross(Break gap, const Packet& packet, bool ke
   const bool counts_afresh = gap == Break::kJump && packet.counter() == 0 &&
                              (!skips(step) || (keyframe && has_first_tables_));
   // Two fields may share a stamp, and a PCR steps unevenly, so a usual step may hide a picture.
-  const bool has_room = (habits_.shortest_step == 0s || !open_.has_own_dts) &&
+  const bool has_room = !counts_on && (habits_.shortest_step == 0s || !open_.has_own_dts) &&
                         step.value_or(0s) / 2 >= habits_.shortest_step;
   const bool follows = counts_afresh || (step && !skips(step) && !goes_back(step) && !has_room);
   if (starts && follows) return Place::kInSequence;

@@ -155,7 +155,7 @@ class PictureCheck {
   enum class Break : std::uint8_t { kNone, kJump, kHole };
 
   Break judge_step(Counter::Step step);
-  Place cross(Break gap, const Packet& packet, bool keyframe);
+  Place cross(Break gap, bool counts_on, const Packet& packet, bool keyframe);
   void begin_picture(const Packet& packet);
   /// `counts_on`: the counter runs from the open picture into the one that starts in `start`.
   void cross_seam(const Packet& start, bool counts_on, bool keyframe);

@@ -55,8 +55,7 @@ std::int64_t PicturePace::add(const Packet& first, LocalTime capture, std::int64
   const Ticks now = capture.time_since_epoch() / 1us * (kTicksPerSecond / 1'000'000);
   std::array<std::optional<Ticks>, kKinds> shown{picture_stamp(first.bytes()), first.pcr(), now};
   // A second field may bear the stamp of the first.
-  if (const auto& last = clocks_[kDts].last; last && shown[kDts] == last->ticks)
-    shown[kDts].reset();
+  if (shown[kDts] && std::exchange(last_dts_, shown[kDts]) == shown[kDts]) shown[kDts].reset();
 
   // The clock that was shown most lately, and at best one that this picture shows too.
   const auto rank = [&](Kind kind) {

@@ -68,6 +68,7 @@ class PicturePace {
   };
 
   std::array<Clock, kKinds> clocks_;
+  std::optional<Ticks> last_dts_;
   bool has_stepped_as_usual_ = false;
 };
 
