@@ -622,6 +622,27 @@ TEST_F(TwoLegs, TheSlowerKeepsTheFastersTimesIfTheLatencyHasRoom) {
     ASSERT_NEAR(to_ms(test_.cuts[at].capture - start_), to_ms(kFrameTime * at), 4) << at;
 }
 
+TEST_F(TwoLegs, ARawLegsLossIsMendedFromTheOtherAndMovesNoCaptureTime) {
+  legs_.set_slack(800ms);
+  const auto loses = [](size_t place, Duration at) {
+    return place % 500 == 499 || (at > 3s && at < 3130ms);
+  };
+  send(0, frames_, {.is_rtp = false, .loses = loses});
+  send(1, frames_, {.delay = 190ms});
+  ASSERT_THAT(missed(), IsEmpty());
+  for (size_t at = 20; at < 600; ++at)
+    ASSERT_NEAR(to_ms(test_.cuts[at].capture - start_), to_ms(kFrameTime * at), 2) << at;
+}
+
+TEST_F(TwoLegs, OneWhoseMuxerStampsAnewGoesOnWithTheNextPicture) {
+  const std::vector<Bytes> restamped =
+      ts::TestStream({.first_dts = 13 * ts::kTicksPerSecond}).frames(600);
+  send(0, frames_, {.loses = [](size_t, Duration at) { return at >= 300 * kFrameTime; }});
+  send(1, restamped, {.delay = 1s});
+  std::copy(restamped.begin() + 300, restamped.end(), frames_.begin() + 300);
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
 TEST_F(TwoLegs, MissOnlyTheFrameThatBothLack) {
   const auto loses = [](size_t, Duration sent) { return sent == kFrameTime * 100; };
   send(0, frames_, {.loses = loses});

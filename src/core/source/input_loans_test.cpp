@@ -136,6 +136,20 @@ TEST_P(InputLoansTest, LossesOfDifferentPacketsCostNothing) {
   EXPECT_GT(one.splicer.mended_at(), one.starts_at);
 }
 
+TEST_P(InputLoansTest, NothingIsLentBetweenTwoMuxers) {
+  lose_three_percent_on_each_leg();
+  other.loans.set_other_muxer(true);
+  run();
+  for (const SourceHost* source : {&one, &other})
+    EXPECT_TRUE(source->output == source->what_came());
+}
+
+TEST_P(InputLoansTest, AnInputThatGoesOnSecondsLaterRepeatsNothingThatWasLent) {
+  network.run_for(3s);
+  one.starts_at += 1500ms;
+  expect_both_whole();
+}
+
 TEST_P(InputLoansTest, ALoanOverALongPathIsLittleMoreThanTheFeed) {
   network.one_way = 90ms;
   size_t bytes = 0;

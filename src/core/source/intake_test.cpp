@@ -234,6 +234,31 @@ TEST_P(Radio, NeitherAPauseNorAnotherEncoderIsALoss) {
   }
 }
 
+TEST_P(Radio, AFrameWithAHoleInItsSoundIsDamaged) {
+  for (const size_t lost : {1, 2}) {
+    Input input(shape_);
+    Bytes frame = input.next_picture();
+    size_t at = 0;
+    while (!ts::pes_start(ts::Packet(ByteView(frame).subspan(at)))) at += ts::kPacketBytes;
+    input.send(ByteView(frame).first(at + ts::kPacketBytes));
+    const Intake::Serial serial = input.intake.end_serial() - 1;
+    input.lose();
+    input.send(ByteView(frame).subspan(at + ((1 + lost) * ts::kPacketBytes)));
+    for (int index = 0; index < 5; ++index) input.send(input.next_picture());
+    for (Intake::Serial any = serial - 3; any < serial + 4; ++any)
+      EXPECT_EQ(input.intake[any].traits.damaged, any == serial) << lost;
+  }
+}
+
+TEST(Intake, PicturesThatAreLostAcrossTheStartOfALoopHavePlaces) {
+  Input input;
+  for (int index = 0; index < 6; ++index) input.next_picture();
+  input.stream = ts::TestStream(input.stream.shape);
+  for (int index = 0; index < 9; ++index) input.next_picture();
+  input.lose();
+  EXPECT_EQ(input.surplus_places(), 0);
+}
+
 TEST(Intake, APictureThatIsLeftForAnotherSenderPlaysOnlyIfItShowsItsEnd) {
   for (const bool states_length : {false, true}) {
     for (const bool is_whole : {false, true}) {
