@@ -139,6 +139,7 @@ void Cutter::read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict)
     pcr_clock_ = {};
   }
   pcr_arrived_ = arrived;
+  has_lumps_ |= packet.starts_unit();
   if (const std::optional<Ticks> dts = pes_start(packet).value_or(PesStart{}).dts) {
     const Ticks lead = ticks_between(*pcr, *dts);
     const bool equal = std::abs(lead - std::exchange(lead_, lead)) <= kTicksPerSecond / 90'000;

@@ -31,7 +31,7 @@ class Cutter {
 
   /// `may_hide_loss`: the transport would not tell of one, so weaker signs count too.
   /// `former_video`: the last sender's, by which a scrambled stream is cut until its tables come.
-  /// `lacked_video`: that sender had none, so neither has this one until it shows some.
+  /// `lacked_video`: that sender had none, so lumps of sound are cut before the tables come.
   explicit Cutter(bool may_hide_loss, Pid former_video = kNullPid, bool lacked_video = false)
       : pictures_(may_hide_loss), former_video_(former_video), lacked_video_(lacked_video) {}
 
@@ -50,7 +50,7 @@ class Cutter {
   [[nodiscard]] bool has_other_programs() const { return other_pids_.any(); }
   [[nodiscard]] bool is_of_other_program(Pid pid) const { return other_pids_[pid]; }
   [[nodiscard]] bool lacks_video() const {
-    return video_pid_ == kNullPid && (has_tables() || lacked_video_);
+    return video_pid_ == kNullPid && (has_tables() || (lacked_video_ && has_lumps_));
   }
   /// How long the rest of a picture is waited for. A pipe's writer pauses anywhere, and a sender of
   /// full datagrams holds the last packets until the next picture.
@@ -73,6 +73,8 @@ class Cutter {
   PictureCheck pictures_;
   Pid former_video_;
   bool lacked_video_;
+  /// A PES packet has begun with a PCR.
+  bool has_lumps_ = false;
   bool has_null_packets_ = false;
   std::uint16_t program_number_ = 0;
   /// Since that program was chosen.

@@ -127,10 +127,12 @@ PictureCheck::Place PictureCheck::cross(Break gap, bool counts_on, const Packet&
   if (gap == Break::kNone || (starts && (open_.ends_at_seam || !open_.is_begun))) {
     return Place::kInSequence;
   }
+  // The step may show that it ends in a later picture's tail, but is no habit to be learnt.
   if (starts) open_.step = step_to(packet);
   const bool ends_here = open_.ends_padded && (starts || (is_settled() && !habits_.pads_inside));
   const bool is_whole =
       (ends_here || open_.bytes_due == 0) && !open_.is_broken && !open_.ends_in_doubt && !is_odd();
+  open_.step.reset();
   if (!is_whole || is_stray()) {
     blame(Harm::kLoss);
     return Place::kInSequence;
