@@ -46,6 +46,16 @@ void LegMerge::add(Lane& lane, Datagram datagram) {
   tie_waiting_lanes();
 }
 
+// A picture has one number, so a loss has then made one of the counts slip. But the leg on air may
+// bring a picture again, since a clip may loop.
+bool LegMerge::has_other_number(const Lane& lane, const Datagram& datagram,
+                                std::int64_t number) const {
+  const auto same = datagram.starts.empty() ? numbers_.end() : numbers_.find(datagram.hash);
+  if (same == numbers_.end() || (&lane == pace_ && same->second < number)) return false;
+  const auto known = known_.find(number);
+  return known == known_.end() || known->second.hash != datagram.hash;
+}
+
 bool LegMerge::place(Lane& lane, Datagram& datagram) {
   const std::int64_t number = datagram.count + lane.offset.value();
   // The common count may have slipped while this leg was away, by a raw leg's loss.
@@ -53,15 +63,11 @@ bool LegMerge::place(Lane& lane, Datagram& datagram) {
   if (lane.arrived > before + kPatience && &lane != pace_ && datagram.chunk.lost > 0 &&
       std::cmp_less(number - next_, datagram.chunk.lost))
     lane.matches = std::min(lane.matches, kMatchesToTrust - 1);
-  auto known = known_.find(number);
-  // A picture has one number. If it has another already, a loss has made one of the counts slip.
-  // But the leg on air may bring a picture again, since a clip may loop.
-  if (const auto same = datagram.starts.empty() ? numbers_.end() : numbers_.find(datagram.hash);
-      same != numbers_.end() && (known == known_.end() || known->second.hash != datagram.hash) &&
-      (&lane != pace_ || same->second > number)) {
+  if (has_other_number(lane, datagram, number)) {
     untie(lane, &lane == pace_ ? number : lane.matched_at);
     return false;
   }
+  auto known = known_.find(number);
   if (known != known_.end() && known->second.hash != datagram.hash && &lane == pace_ &&
       number >= next_) {
     // The leg that the stream follows is believed before one that is ahead.

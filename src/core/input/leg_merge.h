@@ -89,6 +89,8 @@ class LegMerge {
   };
 
   [[nodiscard]] static bool works(LocalTime now, const Lane& lane);
+  [[nodiscard]] bool has_other_number(const Lane& lane, const Datagram& datagram,
+                                      std::int64_t number) const;
   /// Gives the datagram its number. Returns false if that belongs to something else.
   bool place(Lane& lane, Datagram& datagram);
   void remember(std::int64_t number, const Datagram& datagram);

@@ -222,7 +222,7 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
   }
 }
 
-bool Source::advance(LocalTime now, bool may_lead) {
+void Source::advance_loans(LocalTime now) {
   if (context_.feed.has_epoch())
     loans_.set_uplink(context_.uplink_bps, context_.feed.beacon().full_bps());
   using enum InputSink::Company;
@@ -233,6 +233,10 @@ bool Source::advance(LocalTime now, bool may_lead) {
   }
   loans_.set_other_muxer(placement_.joint().is_remuxed && !context_.leading);
   loans_.advance(now, publisher_.latency(), context_.leading);
+}
+
+bool Source::advance(LocalTime now, bool may_lead) {
+  advance_loans(now);
   // The framer would take a wait for a loan for the input's silence.
   if (!splicer_.has_own()) framer_.advance(now);
   placement_.take_input();

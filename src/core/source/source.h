@@ -71,6 +71,8 @@ class Source : EventSink {
 
   /// Takes the framer's events, which speak as if this source led.
   void report(Event event) override;
+  /// Also tells the input whether another source has to keep to its times.
+  void advance_loans(LocalTime now);
   /// Hears the leader's numbers, and tells other sources ours.
   void share_numbers(LocalTime now);
   /// While following: measures the feed's times at the landmarks, and signs any spares that are

@@ -129,6 +129,15 @@ void Cutter::read_picture_start(LocalTime arrived, const Packet& packet, Verdict
   }
 }
 
+void Cutter::read_lead(const Packet& packet, Ticks pcr) {
+  has_lumps_ |= packet.starts_unit();
+  if (const std::optional<Ticks> dts = pes_start(packet).value_or(PesStart{}).dts) {
+    const Ticks lead = ticks_between(pcr, *dts);
+    const bool equal = std::abs(lead - std::exchange(lead_, lead)) <= kTicksPerSecond / 90'000;
+    equal_leads_ = equal ? std::min(equal_leads_ + 1, kLeadsToLock) : 0;
+  }
+}
+
 void Cutter::read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict) {
   const std::optional<Ticks> pcr = packet.pcr();
   if (!pcr) return;
@@ -139,12 +148,7 @@ void Cutter::read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict)
     pcr_clock_ = {};
   }
   pcr_arrived_ = arrived;
-  has_lumps_ |= packet.starts_unit();
-  if (const std::optional<Ticks> dts = pes_start(packet).value_or(PesStart{}).dts) {
-    const Ticks lead = ticks_between(*pcr, *dts);
-    const bool equal = std::abs(lead - std::exchange(lead_, lead)) <= kTicksPerSecond / 90'000;
-    equal_leads_ = equal ? std::min(equal_leads_ + 1, kLeadsToLock) : 0;
-  }
+  read_lead(packet, *pcr);
 
   const std::optional<Ticks> previous = pcr_clock_.last();
   const Duration step = to_duration(ticks_between(previous.value_or(*pcr), *pcr));

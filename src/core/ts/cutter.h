@@ -66,6 +66,7 @@ class Cutter {
   void choose_video(Pid pid, bool has_ended);
   void guess_video(LocalTime arrived, const Packet& packet);
   void read_picture_start(LocalTime arrived, const Packet& packet, Verdict& verdict);
+  void read_lead(const Packet& packet, Ticks pcr);
   void read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict);
   void start_afresh(Verdict& verdict);
 

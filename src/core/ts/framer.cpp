@@ -232,6 +232,19 @@ class Framer::State {
     pass_on();
   }
 
+  /// Takes each packet of a stream without pictures, before the frame that it may begin.
+  void follow_sound(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
+                    LocalTime arrived) {
+    // Sound is waited for longer, but not into the tables of a muxer that has begun again.
+    if (packet.pid() == ts::kPatPid && !counters_.is_followed_by(packet) &&
+        arrived > last_arrival_ + kIdle)
+      end_frame(Ending::kSilence);
+    sound_.add(packet, verdict.starts_frame);
+    sound_has_loss_ |= verdict.follows_shortfall;
+    if (verdict.follows_shortfall) sound_check_.note_hole(kUnknownLoss);
+    sound_check_.note_counter(packet);
+  }
+
   void take_packet(const ts::Packet& packet, const ts::Arrivals::Piece& piece,
                    size_t packets_after) {
     const ts::Cutter::Verdict verdict = cutter_.add(piece.arrived, packet);
@@ -240,17 +253,8 @@ class Framer::State {
     if (packet.has_error() ||
         (cutter_.is_of_other_program(packet.pid()) && !counters_.is_followed_by(packet)))
       doubt_multiplex();
-    // Sound is waited for longer, but not into the tables of a muxer that has begun again.
-    if (cutter_.lacks_video() && packet.pid() == ts::kPatPid && !counters_.is_followed_by(packet) &&
-        piece.earliest() > last_arrival_ + kIdle)
-      end_frame(Ending::kSilence);
+    if (cutter_.lacks_video()) follow_sound(packet, verdict, piece.earliest());
     if (!packet.has_error()) counters_.note(packet);
-    if (cutter_.lacks_video()) {
-      sound_.add(packet, verdict.starts_frame);
-      sound_has_loss_ |= verdict.follows_shortfall;
-      if (verdict.follows_shortfall) sound_check_.note_hole(kUnknownLoss);
-      sound_check_.note_counter(packet);
-    }
     // Borrowed packets may come after silence has ended the frame before their hole.
     const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
     if (verdict.after_lost_start && was_flowing && !is_multiplex_whole())
@@ -266,7 +270,7 @@ class Framer::State {
       begin_frame(packet, verdict, piece, packets_after);
     }
     OpenFrame& frame = *frame_;
-    if (cutter_.lacks_video()) sound_check_.add(packet);
+    if (cutter_.lacks_video()) sound_check_.add(packet, verdict.starts_frame);
     if (in_tail) frame.damage = kJoinedLate;
     if (verdict.video && cutter_.pictures().is_broken() && frame.damage.empty()) {
       frame.damage = kLost;
@@ -336,17 +340,24 @@ class Framer::State {
     return is_held && runs_on ? earlier : std::nullopt;
   }
 
-  /// Whether the picture at a seam goes on with the last stream, after others that did not come.
-  /// Unless that is known, its stamp must account for the silence, or it may be another encoder's.
-  /// Where the stamps go back, only a clip that loops is known to have run on meanwhile.
-  [[nodiscard]] bool resumes_after_loss(const ts::Packet& packet, LocalTime arrived,
-                                        const ts::CaptureClock::Stamps& stamps) const {
+  /// Returns whether the picture at a seam goes on with the last stream, after others that did not
+  /// come. Unless that is known, its stamp must account for the silence, or it may be another
+  /// encoder's. Where the stamps go back, only a clip that loops is known to have run on meanwhile.
+  bool cross_seam(const ts::Packet& packet, LocalTime arrived,
+                  const ts::CaptureClock::Stamps& stamps) {
     if (!last_picture_) return false;
     const std::optional<Duration> step = step_to(stamps);
     if (!step) return has_same_stream_ || (resumes_ && !stamps.dts);
-    if (*step > 0s) return has_same_stream_ || (resumes_ && fills_silence(arrived, *step));
-    return (has_same_stream_ || !may_open_stream(packet)) &&
-           arrived > last_picture_->arrived + (span_ * 3 / 2) && has_had(packet);
+    const bool runs_on =
+        *step > 0s && (has_same_stream_ || (resumes_ && fills_silence(arrived, *step)));
+    if (*step > 0s && *step <= ts::kLongestLoss) return runs_on;
+    if (arrived <= last_picture_->arrived + (span_ * 3 / 2)) return runs_on;
+    const bool is_mid_stream = !may_open_stream(packet);
+    if (has_had(packet)) return has_same_stream_ || is_mid_stream;
+    // Nothing says how much a loss took where the encoder has restarted in it, but it took some.
+    if (has_same_stream_ && is_mid_stream && arrived < last_picture_->arrived + ts::kLongestLoss)
+      sink_.note_skipped(1);
+    return runs_on;
   }
 
   /// Before the tables come, only the last sender's codec can show a plain picture.
@@ -456,17 +467,13 @@ class Framer::State {
     tell_of_missing(packet, verdict, piece.arrived);
     seam_ &= !afresh;
     started_ = true;
-    const bool follows_loss = is_loss_counted(is_picture, stamps, after_loss) && lost_video_;
-    const bool resumes = afresh && is_picture && resumes_after_loss(packet, piece.arrived, stamps);
-    // Nothing says how much a loss took where the encoder has restarted in it, but it took some.
-    if (afresh && is_picture && has_same_stream_ && !resumes && last_picture_ &&
-        piece.arrived > last_picture_->arrived + (span_ * 3 / 2) && !may_open_stream(packet))
-      sink_.note_skipped(1);
-    sink_.begin_frame(now_, capture, afresh ? resumes : follows_loss || verdict.after_lost_start);
+    bool follows_loss = (is_loss_counted(is_picture, stamps, after_loss) && lost_video_) ||
+                        verdict.after_lost_start;
+    if (afresh) follows_loss = is_picture && cross_seam(packet, piece.arrived, stamps);
+    sink_.begin_frame(now_, capture, follows_loss);
     resumes_ = false;
     has_same_stream_ &= !is_picture;
     if (is_picture) note_picture(packet, {piece.arrived, stamps.dts, stamps.pcr}, afresh);
-    if (verdict.starts_frame) sound_check_.begin_frame();
     lost_video_ &= !is_picture && !(verdict.starts_frame && cutter_.lacks_video());
   }
 

@@ -66,40 +66,47 @@ std::int64_t PicturePace::add(const Packet& first, LocalTime capture, std::int64
                       last ? last->place : 0);
   };
   const Kind kind = std::ranges::max({kDts, kPcr, kCapture}, {}, rank);
-  std::int64_t room = 0;
-  has_stepped_as_usual_ = false;
-  if (const Clock& clock = clocks_.at(kind); std::get<0>(rank(kind))) {
-    const Reading& last = clock.last.value();
-    const Ticks stamped = shown.at(kind) ? ticks_between(last.ticks, *shown.at(kind)) : 0;
-    const Ticks step = stamped > 0 ? stamped : now - last.capture;
-    const auto period = clock.steps.period(kind == kDts ? kStrictnessOfDts : kStrictnessOfPcr);
-    const bool counts = follows_loss ? period || kind == kCapture || step > clock.steps.longest()
-                                     : period && stamped > 0 && kind != kCapture;
-    if (counts && to_duration(step) <= kLongestLoss) {
-      room = pictures_between(step, period.value_or(clock.steps.mean())) - (place - last.place - 1);
-      has_stepped_as_usual_ = kind == kDts && room <= 0;
-    }
-  }
+  std::optional<std::int64_t> room;
+  if (std::get<0>(rank(kind))) room = room_by(kind, shown.at(kind), {place, 0, now}, follows_loss);
+  has_stepped_as_usual_ = kind == kDts && room == 0;
+  for (const Kind any : {kDts, kPcr, kCapture})
+    read(any, shown.at(any), {place, 0, now}, follows_loss);
+  return room.value_or(0);
+}
 
-  for (const Kind any : {kDts, kPcr, kCapture}) {
-    Clock& clock = clocks_.at(any);
-    // The first picture after a loss may be a second field, which the stamp does not show.
-    if (follows_loss) clock.last.reset();
-    const std::int64_t pictures = ++clock.pictures_without;
-    if (shown.at(any)) clock.pictures_without = 0;
-    if (!shown.at(any) || (follows_loss && clock.is_sparse && any == kDts)) continue;
-    const auto last = std::exchange(clock.last, Reading{place, *shown.at(any), now});
-    if (!last) continue;
-    clock.is_sparse = pictures > 1;
-    const Ticks step = ticks_between(last->ticks, *shown.at(any));
-    // After a leap the stream may be another, with another rate.
-    if (std::exchange(clock.has_leapt, std::chrono::abs(to_duration(step)) > kLongestLoss))
-      clock.steps.clear();
-    if (std::chrono::abs(to_duration(step)) <= (any == kDts ? kLongestLoss : kLongestUsualPause) &&
-        to_duration(step) > -kLongestUsualPause)
-      clock.steps.add(step / pictures);
-  }
-  return std::max<std::int64_t>(room, 0);
+std::optional<std::int64_t> PicturePace::room_by(Kind kind, std::optional<Ticks> shown,
+                                                 Reading next, bool follows_loss) const {
+  const Clock& clock = clocks_.at(kind);
+  const Reading& last = clock.last.value();
+  const Ticks stamped = shown ? ticks_between(last.ticks, *shown) : 0;
+  const Ticks step = stamped > 0 ? stamped : next.capture - last.capture;
+  const auto period = clock.steps.period(kind == kDts ? kStrictnessOfDts : kStrictnessOfPcr);
+  const bool counts = follows_loss ? period || kind == kCapture || step > clock.steps.longest()
+                                   : period && stamped > 0 && kind != kCapture;
+  if (!counts || to_duration(step) > kLongestLoss) return std::nullopt;
+  const std::int64_t placed = next.place - last.place - 1;
+  return std::max(pictures_between(step, period.value_or(clock.steps.mean())), placed) - placed;
+}
+
+void PicturePace::read(Kind kind, std::optional<Ticks> shown, Reading next, bool follows_loss) {
+  Clock& clock = clocks_.at(kind);
+  if (follows_loss) clock.last.reset();
+  ++clock.pictures_without;
+  if (!shown) return;
+  const std::int64_t pictures = std::exchange(clock.pictures_without, 0);
+  // The first picture after a loss may be a second field, which its stamp does not show.
+  if (follows_loss && clock.is_sparse && kind == kDts) return;
+  next.ticks = *shown;
+  const std::optional<Reading> last = std::exchange(clock.last, next);
+  if (!last) return;
+  clock.is_sparse = pictures > 1;
+  const Ticks step = ticks_between(last->ticks, *shown);
+  // After a leap the stream may be another, with another rate.
+  if (std::exchange(clock.has_leapt, std::chrono::abs(to_duration(step)) > kLongestLoss))
+    clock.steps.clear();
+  if (to_duration(step) > -kLongestUsualPause &&
+      to_duration(step) <= (kind == kDts ? kLongestLoss : kLongestUsualPause))
+    clock.steps.add(step / pictures);
 }
 
 void PicturePace::move_last(std::int64_t places) {

@@ -46,7 +46,7 @@ class PicturePace {
 
   /// Whether the last picture's DTS showed that none is missing before it.
   [[nodiscard]] bool has_stepped_as_usual() const { return has_stepped_as_usual_; }
-  [[nodiscard]] bool has_pace() const { return clocks_[kCapture].steps.mean() > 0; }
+  [[nodiscard]] bool has_pace() const { return clocks_[kCapture].steps.mean() > 0 || period(); }
   /// The usual step between the pictures' DTS, if each has its own and they keep to one.
   [[nodiscard]] std::optional<Ticks> period() const;
 
@@ -66,6 +66,11 @@ class PicturePace {
     bool is_sparse = false;
     bool has_leapt = false;
   };
+
+  /// Nothing if that clock cannot say.
+  [[nodiscard]] std::optional<std::int64_t> room_by(Kind kind, std::optional<Ticks> shown,
+                                                    Reading next, bool follows_loss) const;
+  void read(Kind kind, std::optional<Ticks> shown, Reading next, bool follows_loss);
 
   std::array<Clock, kKinds> clocks_;
   std::optional<Ticks> last_dts_;

@@ -24,7 +24,8 @@ void SoundCheck::note_counter(const Packet& packet) {
     note_hole(kCounterWrapBytes);
 }
 
-void SoundCheck::add(const Packet& packet) {
+void SoundCheck::add(const Packet& packet, bool is_cut) {
+  if (is_cut) begin_frame();
   const auto found = tracks_.find(packet.pid());
   if (found == tracks_.end() || !packet.has_payload() || found->second.is_duplicate) return;
   Track& track = found->second;

@@ -17,8 +17,8 @@ class SoundCheck {
   void note_hole(size_t bytes) { hole_bytes_ += bytes; }
   /// Takes each packet before the frame that it may end, since a jump speaks of what came earlier.
   void note_counter(const Packet& packet);
-  /// Then takes it as part of the open frame.
-  void add(const Packet& packet);
+  /// Then takes it as part of a frame. `is_cut`: one starts with it.
+  void add(const Packet& packet, bool is_cut);
   void begin_frame();
   /// If the open frame ends here.
   [[nodiscard]] bool is_harmed() const;
