@@ -254,7 +254,11 @@ bool LegChooser::awaits_slower_leg(LocalTime now, Leg& leg) {
   if (joint.verdict != kCut || leg.home_ != stream_ || first == nullptr || first->id.keyframe)
     return false;
   return std::ranges::any_of(legs_, [&](Leg& other) {
-    return now < other.lane_.works_until && ask(other).verdict == kWait && other.home_ == stream_;
+    // It falls silent itself when it comes to the restart.
+    const bool may_bring_it =
+        now < other.lane_.works_until ||
+        (other.heard_ > first->time && now < first->time + leg.lane_.time->shift);
+    return may_bring_it && ask(other).verdict == kWait && other.home_ == stream_;
   });
 }
 

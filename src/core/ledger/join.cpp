@@ -119,8 +119,8 @@ class Comparison {
         is_astray_ = equal == nullptr && joint_.pair && may_be_behind(picture, picture, 0s);
       if (equal == nullptr) {
         const Entry* next = follows_pair(picture) ? feed_.find(joint_.pair->feed + 1) : nullptr;
-        if (next != nullptr && next->hole == 0s && are_whole(*next, picture) &&
-            next->id.has_content && picture.id.has_content)
+        if (next != nullptr && next->hole == 0s && picture.hole == 0s &&
+            are_whole(*next, picture) && next->id.has_content && picture.id.has_content)
           joint_.is_proven = false;
       } else if (picture.is_open) {
         has_open_equal_ = true;

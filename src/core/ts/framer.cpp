@@ -345,7 +345,8 @@ class Framer::State {
   /// encoder's. Where the stamps go back, only a clip that loops is known to have run on meanwhile.
   bool cross_seam(const ts::Packet& packet, LocalTime arrived,
                   const ts::CaptureClock::Stamps& stamps) {
-    if (!last_picture_) return false;
+    if (!last_picture_ || packet.pid() != cutter_.video_pid() || !packet.starts_unit())
+      return false;
     const std::optional<Duration> step = step_to(stamps);
     if (!step) return has_same_stream_ || (resumes_ && !stamps.dts);
     const bool runs_on =
@@ -469,7 +470,7 @@ class Framer::State {
     started_ = true;
     bool follows_loss = (is_loss_counted(is_picture, stamps, after_loss) && lost_video_) ||
                         verdict.after_lost_start;
-    if (afresh) follows_loss = is_picture && cross_seam(packet, piece.arrived, stamps);
+    if (afresh) follows_loss = cross_seam(packet, piece.arrived, stamps);
     sink_.begin_frame(now_, capture, follows_loss);
     resumes_ = false;
     has_same_stream_ &= !is_picture;
