@@ -188,6 +188,7 @@ Config AppliedPlan::config_over(const Config& own) const {
     config.file = own.file;
     config.key_file = own.key_file;
     config.state_dir = own.state_dir;
+    config.servers = own.servers;
     config.rights = own.rights;
     config.revocations = own.revocations;
   }

@@ -91,6 +91,7 @@ class ConfigReader {
     try {
       config_.key_file = *path;
       config_.credentials = remote_key_ != nullptr ? *remote_key_ : load_credentials(*path);
+      if (remote_key_ == nullptr) config_.servers = load_key_notes(*path).servers;
       role_ = config_.role();
     } catch (const std::runtime_error& error) {
       setting->complain(error.what());

@@ -62,6 +62,8 @@ struct Config {
   std::vector<FeedConfig> feeds;
   /// Names of feeds, the most important first.
   std::vector<std::string> priority;
+  /// From its key file.
+  std::vector<AdmittedServer> servers;
   /// Empty unless it names one.
   RightsFile rights;
   std::vector<ControlRecord> revocations;

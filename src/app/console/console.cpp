@@ -175,6 +175,7 @@ std::string Console::take_signed_files(LocalTime now, const Config& config) {
       refusals += message + '\n';
     }
   }
+  control_.note_admitted(config.servers);
   const std::string refusal = control_.file(now, config.rights);
   return refusal.empty() ? refusals : refusals + refusal + '\n';
 }

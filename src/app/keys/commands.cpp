@@ -8,6 +8,7 @@
 #include "app/keys/admissions.h"
 #include "app/keys/key_dates.h"
 #include "app/keys/key_file.h"
+#include "app/keys/server_list.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -107,7 +108,7 @@ std::optional<Credentials> planned_key_of(const Arguments& arguments) {
   if (planned == nullptr || !exists(file)) return std::nullopt;
   try {
     const Credentials key = load_credentials(file);
-    return key.certificate.link_key == planned->link_key ? key : load_former_credentials(file);
+    return key.certificate.link_key == planned->link_key ? key : load_key_notes(file).former;
   } catch (const std::runtime_error&) {
     // A damaged key is a reason to replace it.
     return std::nullopt;
@@ -145,8 +146,16 @@ void admit(const Arguments& arguments) {
           : authority.admit(arguments.name, role, random_seed(), issued, expires);
   note_dates(arguments, {.issued = issued});
   save_credentials(file, credentials, arguments.replace ? IfExists::kReplace : IfExists::kRefuse,
-                   planned_key_of(arguments));
+                   {planned_key_of(arguments)});
   fmt::print("Wrote {}: {}\n", file, describe(credentials));
+  try {
+    for (const fs::path& other : list_server(arguments.admitting_key, credentials, file)) {
+      fmt::print("{} now lists this server. If its host has a copy, replace that too.\n",
+                 fs::proximate(other).string());
+    }
+  } catch (const std::runtime_error& error) {
+    fmt::print("Warning: {}; so the sources' keys do not list this server\n", error.what());
+  }
 }
 
 /// The plan names an operator as it would a node, but their key bears a mark.
@@ -239,7 +248,7 @@ void add_key_commands(CLI::App& app) {
   add_name(add("new", "Make the key that admits a feed's nodes", make_feed), "FEED",
            ".admitting-key");
 
-  CLI::App* admitting = add("admit", "Make a node's key; no other node needs to be told", admit);
+  CLI::App* admitting = add("admit", "Make a node's key", admit);
   add_admitting_key(admitting);
   admitting->add_option("ROLE", arguments->role)
       ->required()

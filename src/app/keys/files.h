@@ -28,7 +28,8 @@ enum class FileKind : std::uint8_t {
   kKeyDates,
   kRights,
   kLog,
-  kVotes
+  kVotes,
+  kServers
 };
 
 enum class IfExists : std::uint8_t { kRefuse, kReplace };

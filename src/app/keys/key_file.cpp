@@ -52,19 +52,17 @@ Credentials load_credentials(const std::filesystem::path& file) {
 }
 
 void save_credentials(const std::filesystem::path& file, const Credentials& credentials,
-                      IfExists if_exists, const std::optional<Credentials>& former) {
+                      IfExists if_exists, const KeyNotes& notes) {
   write_wrapped(file, FileKind::kNodeKey, "Secret: " + describe(credentials.certificate),
-                former ? encode(credentials, credentials.feeds, *former)
-                       : encode(credentials, credentials.feeds),
-                if_exists);
+                encode(credentials, credentials.feeds, notes), if_exists);
 }
 
-std::optional<Credentials> load_former_credentials(const std::filesystem::path& file) {
+KeyNotes load_key_notes(const std::filesystem::path& file) {
   const Bytes content = read_wrapped(file, FileKind::kNodeKey);
   Reader reader(content);
   reader.take<Credentials>();
   reader.take<std::vector<Certificate>>();
-  return decode<Credentials>(reader.rest());
+  return decode<KeyNotes>(reader.rest()).value_or(KeyNotes{});
 }
 
 Authority load_authority(const std::filesystem::path& file) {

@@ -11,13 +11,21 @@ namespace lockstep {
 /// From the operating system.
 SecretSeed random_seed();
 
+/// What `keys admit` adds to a node's key file.
+struct KeyNotes {
+  /// The key that this one has replaced. The host's part of the plan is sealed to that, until the
+  /// next `apply`.
+  std::optional<Credentials> former;
+  /// In a source's. With an empty disk, it could not otherwise know that it is no set of one.
+  std::vector<AdmittedServer> servers;
+
+  static auto fields(auto& self) { return std::tie(self.former, self.servers); }
+};
+
 Credentials load_credentials(const std::filesystem::path& file);
+KeyNotes load_key_notes(const std::filesystem::path& file);
 void save_credentials(const std::filesystem::path& file, const Credentials& credentials,
-                      IfExists if_exists = IfExists::kReplace,
-                      const std::optional<Credentials>& former = {});
-/// The key that this one has replaced by hand. The host's part of the plan is sealed to that, until
-/// the next `apply`.
-std::optional<Credentials> load_former_credentials(const std::filesystem::path& file);
+                      IfExists if_exists = IfExists::kReplace, const KeyNotes& notes = {});
 
 Authority load_authority(const std::filesystem::path& file);
 void save_authority(const std::filesystem::path& file, const Authority& authority,

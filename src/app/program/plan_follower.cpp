@@ -69,7 +69,7 @@ PlanFollower::Reading PlanFollower::read(const std::filesystem::path& file, Appl
   std::optional<HostPart> content;
   if (part && part->version > own.planned_at) {
     std::optional<Bytes> opened = part->open(own.credentials);
-    if (const auto former = opened ? std::nullopt : load_former_credentials(own.key_file))
+    if (const auto former = opened ? std::nullopt : load_key_notes(own.key_file).former)
       opened = part->open(*former);
     content = decode<HostPart>(opened.value_or(Bytes{}));
     if (!content) throw std::runtime_error("it is for another key; give this host its new folder");

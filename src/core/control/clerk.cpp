@@ -57,6 +57,15 @@ void Clerk::finish(LocalTime now, const Outcome& outcome) {
 std::string Clerk::hindrance() const {
   if (!jobs_.front().objection.empty()) return jobs_.front().objection;
   if (!round_) return doubt_;
+  for (const auto& [voter, answer] : round_->answers) {
+    if (!round_->proposer.awaits(voter) ||
+        round_->answers.size() < majority_of(round_->voters.size()))
+      continue;
+    return fmt::format(
+        "{} has not heard from {} since it started, and may lack a change that was confirmed. If "
+        "that server is gone for good, run `lockstep keepers --renew`",
+        round_->voters[voter].name, names_of(unheard_by(voter)));
+  }
   std::vector<std::string> silent;
   for (size_t index = 0; const Keeper& voter : round_->voters) {
     if (round_->proposer.awaits(index++)) silent.push_back(voter.name);
@@ -135,14 +144,29 @@ void Clerk::ask_source_to_seat(LocalTime now) {
 }
 
 void Clerk::begin_round(LocalTime now, bool is_on_seating) {
-  std::vector<Keeper> voters = log_.keepers();
-  if (is_on_seating) {
-    voters.clear();
-    for (std::string& name : seats_.electorate()) voters.push_back({std::move(name)});
-  }
+  std::vector<Keeper> witnesses = seats_.witnesses(now);
+  std::vector<Keeper> voters = is_on_seating ? witnesses : log_.keepers();
+  if (is_on_seating && voters.size() < 3)
+    voters = {log_.keepers().empty() ? witnesses.front() : Keeper{around_.own().name}};
   const Ballot ballot{++highest_round_, secrets_.next_number()};
   const Proposer proposer(ballot, voters.size());
-  round_ = {{log_.position(), is_on_seating, ballot}, std::move(voters), proposer, now};
+  round_ = {{log_.position(), is_on_seating, ballot},
+            std::move(voters),
+            std::move(witnesses),
+            proposer,
+            now};
+}
+
+std::vector<Keeper> Clerk::unheard_by(size_t voter) const {
+  const std::vector<NodeId>& heard = round_->answers.at(voter).caught_up_with;
+  std::vector<Keeper> unheard = round_->witnesses;
+  std::erase_if(unheard, [&](const Keeper& witness) {
+    const auto is_it = [&](size_t one) { return round_->voters[one].name == witness.name; };
+    return std::ranges::count(heard, witness.id()) > 0 ||
+           std::ranges::any_of(std::views::keys(round_->answers), is_it);
+  });
+  if (1 + unheard.size() < majority_of(round_->witnesses.size())) unheard.clear();
+  return unheard;
 }
 
 bool Clerk::ask_voters(LocalTime now) {
@@ -247,8 +271,13 @@ void Clerk::handle_answer(LocalTime now, NodeId from, VoteAnswer answer) {
       return;
     }
   }
-  round.proposer.hear(index, answer.box);
-  if (!round.proposer.awaits(index)) round.answers[index] = std::move(answer);
+  if (question.entry ? accepted != round.proposer.proposal()
+                     : answer.box.promised != question.ballot)
+    return;
+  round.answers[index] = std::move(answer);
+  for (const auto& [one, given] : round.answers) {
+    if (question.entry || unheard_by(one).empty()) round.proposer.hear(one, given.box);
+  }
 }
 
 void Clerk::commit(LocalTime now) {
@@ -274,7 +303,8 @@ void Clerk::review_storing(LocalTime now, bool is_log_stored) {
       return word && word->is_stored && word->position >= waiting.entry &&
              log_.contains(word->position);
     };
-    const std::vector<Keeper>& keepers = log_.keepers();
+    std::vector<Keeper> keepers = seats_.witnesses(now);
+    if (keepers.size() < 3) keepers = log_.keepers();
     const auto stored = static_cast<size_t>(std::ranges::count_if(keepers, has_stored));
     if (log_.contains(waiting.entry) && stored >= majority_of(keepers.size())) {
       waiting.report(now, {kDone, "", waiting.entry.index});

@@ -90,11 +90,13 @@ class Clerk {
     VoteQuestion question;
     /// In a vote on seating, their keys are empty.
     std::vector<Keeper> voters;
+    std::vector<Keeper> witnesses;
     Proposer proposer;
     LocalTime began;
     LocalTime asked_at = kLongAgo;
     /// Set once a voter has promised a higher ballot.
     LocalTime retry_at = kNever;
+    /// Those that agree to the present question.
     std::map<size_t, VoteAnswer> answers;
   };
 
@@ -102,6 +104,9 @@ class Clerk {
   /// Returns whether the first job has come to its end.
   bool settle_job(LocalTime now);
   void begin_round(LocalTime now, bool is_on_seating);
+  /// A voter may have lost what it once stored. These servers could then hold a confirmed entry
+  /// that nobody in this round knows of, so its promise counts only if there are none.
+  [[nodiscard]] std::vector<Keeper> unheard_by(size_t voter) const;
   /// Each returns whether it did.
   bool ask_voters(LocalTime now);
   bool propose(LocalTime now);

@@ -152,7 +152,12 @@ void Control::put_into_force(LocalTime now, const Position& position, const Fact
   if (table() != before->table() || has_lost_rights_) index_rights();
   log_changes(now, *before);
   hooks_.obey();
-  gossip_.set_word(now, {position, log_saving_.is_stored() || !replica_});
+  tell_peers(now);
+}
+
+void Control::tell_peers(LocalTime now) {
+  gossip_.set_word(now, {decisions_->position(), !replica_ || log_saving_.is_stored(),
+                         replica_ && replica_->voter().has_open_vote()});
 }
 
 void Control::index_rights() {
@@ -272,7 +277,7 @@ void Control::advance(LocalTime now) {
   }
   if (replica_) {
     replica_->advance(now);
-    gossip_.set_word(now, {log()->position(), log_saving_.is_stored()});
+    tell_peers(now);
     if (replica_->has_lost_rights() != has_lost_rights_) index_rights();
   }
   answer_revokers(now);

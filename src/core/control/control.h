@@ -42,6 +42,8 @@ class Control {
   /// The rights that this node's own file names. It proposes them for as long as they are news and
   /// undo nothing. Returns why they are refused, if they are, which it has logged too.
   std::string file(LocalTime now, RightsFile file);
+  /// The servers that this node's key file lists. They stand in for a plan's.
+  void note_admitted(std::vector<AdmittedServer> servers) { around_.admitted = std::move(servers); }
 
   /// Never null. A change makes a new one, here and below, so other threads may keep these.
   [[nodiscard]] const std::shared_ptr<const Decisions>& decisions() const { return decisions_; }
@@ -112,6 +114,7 @@ class Control {
   void answer_revokers(LocalTime now);
 
   void put_into_force(LocalTime now, const Position& position, const FactMap& facts);
+  void tell_peers(LocalTime now);
   void note_fork(LocalTime now, std::span<const SignedEntry> lost);
   void log_changes(LocalTime now, const Decisions& before);
   void index_rights();

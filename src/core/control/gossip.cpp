@@ -16,9 +16,11 @@ struct SumsMessage {
   bool is_established = false;
   Position position;
   bool is_unstored = false;
+  bool has_open_vote = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.buckets, self.sums, self.is_established, self.position, self.is_unstored);
+    return std::tie(self.buckets, self.sums, self.is_established, self.position, self.is_unstored,
+                    self.has_open_vote);
   }
 };
 
@@ -58,7 +60,8 @@ bool Gossip::agrees(LocalTime now, const Peer& peer) {
   const bool has_log_in_common = role() != Role::kEdge || peer.role() != Role::kEdge;
   return known.sums == revocations_.sums() &&
          (!has_log_in_common || known.word.position == word_.position) &&
-         (!is_between_servers(peer) || known.word.is_stored);
+         (!is_between_servers(peer) ||
+          (known.word.is_stored && !known.word.has_open_vote && !word_.has_open_vote));
 }
 
 void Gossip::spread(LocalTime now, const ControlRecord& revocation) {
@@ -88,6 +91,8 @@ void Gossip::peer_up(LocalTime now, const Peer& peer) {
   first_link_at_ = std::min(first_link_at_, now);
   look_at_ = now;
   neighbours_.erase(peer.id);
+  if (is_between_servers(peer) && !caught_up_with_.contains(peer.id))
+    catching_up_with_.insert(peer.id);
   const bool is_awaited = role() == Role::kSource && now < first_link_at_ + kFirstLinks;
   if (is_awaited || !agrees(now, peer)) {
     ask(now, peer, 0ns);
@@ -151,8 +156,24 @@ void Gossip::review_awaited(LocalTime now) {
               established_servers_agreed_ >= 2;
 }
 
+void Gossip::review_catching_up() {
+  std::erase_if(catching_up_with_, [this](NodeId id) {
+    const Peer* peer = links_.find(id);
+    const auto found = neighbours_.find(id);
+    if (peer == nullptr || found == neighbours_.end()) return peer == nullptr;
+    const Neighbour& known = found->second;
+    // A server that holds anything says so from the first moment of a link, until it is answered.
+    const bool is_known = known.has_told_sums || peer->last_heard > known.met_at + kFirstLinks;
+    if (is_known && known.sums == revocations_.sums() && known.word.position <= word_.position &&
+        !known.word.has_open_vote)
+      caught_up_with_.insert(id);
+    return caught_up_with_.contains(id);
+  });
+}
+
 void Gossip::tick(LocalTime now) {
   review_awaited(now);
+  review_catching_up();
   if (now < look_at_) return;
   look_at_ = now + kSlowAsk;
   std::erase_if(neighbours_, [this](const auto& known) { return !links_.find(known.first); });
@@ -201,7 +222,7 @@ void Gossip::handle_sums(LocalTime now, const Peer& from, ByteView body, bool is
   for (size_t bucket = 0, next = 0; bucket < RevocationSet::kBuckets; ++bucket) {
     if (((told->buckets >> bucket) & 1U) != 0) sums.at(bucket) = told->sums[next++];
   }
-  const Word word{told->position, !told->is_unstored};
+  const Word word{told->position, !told->is_unstored, told->has_open_vote};
   Neighbour& known = neighbour(now, from);
   if (known.sums != sums || known.word != word) known.stirred = look_at_ = now;
   known.sums = sums;
@@ -219,7 +240,8 @@ void Gossip::handle_sums(LocalTime now, const Peer& from, ByteView body, bool is
 void Gossip::send_sums(LocalTime now, const Peer& to, bool is_answer) {
   SumsMessage told{.is_established = now - kEstablishedAfter > first_link_at_,
                    .position = word_.position,
-                   .is_unstored = !word_.is_stored};
+                   .is_unstored = !word_.is_stored,
+                   .has_open_vote = word_.has_open_vote};
   for (size_t bucket = 0; const std::uint32_t sum : revocations_.sums()) {
     if (sum != 0) told.sums.push_back(sum);
     told.buckets |= std::uint64_t{sum != 0 ? 1U : 0U} << bucket++;

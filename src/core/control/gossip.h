@@ -13,6 +13,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "core/base/rate_limit.h"
 #include "core/control/messages.h"
@@ -29,6 +30,8 @@ class Gossip {
     Position position;
     /// Whether its disk has the log up to there.
     bool is_stored = true;
+    /// It has voted for a next entry, which may be chosen already.
+    bool has_open_vote = false;
 
     bool operator==(const Word&) const = default;
   };
@@ -50,6 +53,9 @@ class Gossip {
   [[nodiscard]] bool may_lead() const { return may_lead_; }
   /// Nothing until the peer has said. Two nodes with nothing to tell say nothing unless asked.
   [[nodiscard]] std::optional<Word> word_of(const Peer& peer) const;
+  /// The servers whose whole log this node has held at some time since it started. What it stored
+  /// or promised before then may be lost, since an old or empty disk looks like any other.
+  [[nodiscard]] const std::set<NodeId>& caught_up_with() const { return caught_up_with_; }
   /// Whether `peer` has yet to say that its revocations equal ours.
   [[nodiscard]] bool differs_in_revocations(const Peer& peer) const;
   /// Starts a comparison, unless the last began less than `pause` ago.
@@ -83,6 +89,7 @@ class Gossip {
     return role() != Role::kEdge && peer.role() != Role::kEdge;
   }
   void review_awaited(LocalTime now);
+  void review_catching_up();
   void send_sums(LocalTime now, const Peer& to, bool is_answer);
   void send_inventory(LocalTime now, const Peer& to, const RevocationSet::Sums& theirs);
   void send_record(LocalTime now, const Peer& to, const ControlRecord& record);
@@ -94,6 +101,9 @@ class Gossip {
   std::function<void(LocalTime, const ControlRecord&)> offer_;
   Word word_;
   std::map<NodeId, Neighbour> neighbours_;
+  std::set<NodeId> caught_up_with_;
+  /// The other linked servers.
+  std::set<NodeId> catching_up_with_;
   /// For all peers together, beyond their own shares, so that gossip never crowds out the feed.
   RateLimit records_out_{500us, 512};
   LocalTime changed_ = kLongAgo;

@@ -5,6 +5,7 @@
 #include "core/base/host_name.h"
 #include "core/control/courier.h"
 #include "core/control/gossip.h"
+#include "core/control/rights_file.h"
 #include "core/link/router.h"
 
 namespace lockstep {
@@ -39,6 +40,7 @@ struct Neighbourhood {
   /// This host's own, at `date_at`.
   UtcTime host_date{};
   LocalTime date_at{};
+  std::vector<AdmittedServer> admitted;
 
   [[nodiscard]] const Certificate& own() const { return links.credentials().certificate; }
   /// The linked servers that have been heard lately. A second host with one key is left out.

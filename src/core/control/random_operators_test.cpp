@@ -48,11 +48,11 @@ class World : public MemberSet {
       plan_.hosts.push_back({add(fmt::format("server-{}", index), role).name(), role});
     }
     for (const std::string& site : kSites) add(site, Role::kEdge);
+    for (const Rights::Host& host : plan_.hosts) admitted_.push_back({host.role, host.name});
     if (random_.chance(0.5)) plan_.hosts.clear();
     story_ = plan_.hosts.empty() ? "\nno plan names the servers" : "";
     file_ = RightsFile::sign(plan_, test_authority(), kTestDate);
-    for (size_t index = 0; index < kServers; ++index)
-      members[index].control.file(network.now, file_);
+    for (Member& member : members) read_files(member);
     network.run_for(4s);
   }
 
@@ -92,6 +92,12 @@ class World : public MemberSet {
   }
 
  private:
+  void read_files(Member& member) {
+    if (member.links.credentials().certificate.role == Role::kSource && plan_.hosts.empty())
+      member.control.note_admitted(admitted_);
+    member.control.file(network.now, file_);
+  }
+
   void check_place(const Operation& one, const std::map<std::string, std::uint64_t>& places) {
     const bool is_in = places.contains(one.summary);
     if (one.outcome && one.outcome->kind == kDone && !is_in && has_old_keepers_) {
@@ -207,7 +213,7 @@ class World : public MemberSet {
                                                 : "an old",
                             cut_off.empty() ? "in no split" : "in a split");
       member.restart(std::move(disk));
-      member.control.file(network.now, file_);
+      read_files(member);
     }
   }
 
@@ -216,6 +222,7 @@ class World : public MemberSet {
   bool has_lost_disk_ = false;
   Rights plan_;
   RightsFile file_;
+  std::vector<AdmittedServer> admitted_;
   std::deque<Operation> operations_;
   std::map<Address, std::vector<Control::Stored>> disks_;
   std::vector<std::string> alarms_;
@@ -248,9 +255,8 @@ class RandomOperators : public testing::TestWithParam<int> {
 TEST_P(RandomOperators, EveryDoneHoldsInOrder) { play(false); }
 TEST_P(RandomOperators, AForkByAKeepersOldDiskEndsAndNamesWhatItLost) { play(true); }
 
-// An open bug: tests/cases/open.txt runs this as an expected failure.
 using RandomOperatorsWithNoPlan = RandomOperators;
-TEST_F(RandomOperatorsWithNoPlan, DISABLED_LoseNoDoneToASourceWithAnEmptyDiskInASplit) {
+TEST_F(RandomOperatorsWithNoPlan, LoseNoDoneToASourceWithAnEmptyDiskInASplit) {
   for (const int seed : {4403, 5101}) play_seed(seed, false);
 }
 

@@ -17,7 +17,8 @@ constexpr Duration kLongestSurvey = 3s;
 std::optional<SignedEntry> no_entry(LocalTime /*now*/) { return std::nullopt; }
 void ignore(LocalTime /*now*/, const Outcome& /*outcome*/) {}
 
-/// A source that is cut off with an empty disk must not take itself for a set of one.
+/// A source that is cut off with an empty disk must not take itself for a set of one, even if its
+/// key file lists no other server.
 bool may_have_missed_log(const Neighbourhood& around, const DecisionLog& log, LocalTime now) {
   if (!around.live_servers(now).empty()) return false;
   const std::vector<const Peer*> peers = around.links.peers();
@@ -358,7 +359,7 @@ void Replica::tick(LocalTime now) {
   if (!log_.keepers().empty() && saving_.is_stored()) old_records_.clear();
   exchange_.tick(now);
   propose_file(now);
-  if (!log_.keepers().empty()) review_seats(now);
+  review_seats(now);
 }
 
 }  // namespace lockstep

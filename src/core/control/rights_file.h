@@ -8,6 +8,15 @@
 
 namespace lockstep {
 
+/// A relay or source that was admitted by hand.
+struct AdmittedServer {
+  Role role = Role::kRelay;
+  std::string name;
+
+  auto operator<=>(const AdmittedServer&) const = default;
+  static auto fields(auto& self) { return std::tie(self.role, self.name); }
+};
+
 /// What a rights file says.
 struct FiledTable {
   TableStamp stamp;

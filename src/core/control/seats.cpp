@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kAskAgain = 2s;
 /// Longer than a restart, so that seats do not wander.
 constexpr Duration kLongSilence = 30s;
+constexpr Duration kFirstLinks = 10s;
 
 Seats::Proposal proposal_for(std::vector<Keeper> keepers, std::vector<Candidacy> candidacies) {
   return {
@@ -109,35 +110,50 @@ bool Seats::are_vacant(LocalTime now) const {
          std::cmp_less(std::ranges::count_if(keepers, is_here), majority_of(keepers.size()));
 }
 
-std::vector<std::string> Seats::electorate() const {
-  // By role, sources first.
-  std::set<std::pair<Role, std::string>> servers;
+std::vector<Keeper> Seats::witnesses(LocalTime now) const {
+  // With a new generation, the admitting key has said that no other server is left.
+  if (!are_vacant(now) && (log_.keepers().size() > 1 || log_.position().generation > 0))
+    return log_.keepers();
+  std::set<AdmittedServer> servers;
   for (const auto& [key, value] : log_.facts().under(fact::kHost)) {
-    const std::string name(fact::word(key, 2));
     const Role role = unpack<HostFact>(*value).value_or(HostFact{}).role;
-    const Peer* peer = around_.links.find(node_id(name));
-    const bool is_shut_out =
-        around_.revocations.find(name) != nullptr && peer == nullptr && name != around_.own().name;
-    if (role != Role::kEdge && !is_shut_out) servers.emplace(role, name);
+    if (role != Role::kEdge) servers.insert({role, std::string(fact::word(key, 2))});
   }
   const bool is_planned = !servers.empty();
   if (!is_planned) {
-    servers.emplace(around_.own().role, around_.own().name);
-    for (const Peer* peer : around_.links.peers()) {
-      if (peer->role() != Role::kEdge && key_name(peer->name()) == peer->name())
-        servers.emplace(peer->role(), peer->name());
+    std::map<std::string, Role> roles;
+    for (const AdmittedServer& server : around_.admitted) roles[server.name] = server.role;
+    for (const Peer* peer : around_.links.peers())
+      roles[std::string(key_name(peer->name()))] = peer->role();
+    roles[std::string(key_name(around_.own().name))] = around_.own().role;
+    for (const auto& [name, role] : roles) {
+      if (role != Role::kEdge) servers.insert({role, name});
     }
   }
-  std::vector<std::string> names;
-  for (const auto& [role, name] : servers) names.push_back(name);
-  if (names.size() < 3) return {log_.keepers().empty() ? names.front() : around_.own().name};
-  if (!is_planned) return names;
+  std::erase_if(servers, [this](const AdmittedServer& server) {
+    return around_.revocations.find(server.name) != nullptr &&
+           around_.links.find(node_id(server.name)) == nullptr && server.name != around_.own().name;
+  });
+  // Sources come first.
+  std::vector<Keeper> all;
+  for (const AdmittedServer& server : servers) all.push_back({server.name});
+  if (all.empty()) all.push_back({around_.own().name});
+  if (!is_planned || all.size() < 3) return all;
   // Relays run all through a tournament, and a source may not.
-  const auto relays =
-      std::ranges::count(servers, Role::kRelay, &std::pair<Role, std::string>::first);
-  const auto second =
-      std::clamp(std::ssize(names) - relays, std::ptrdiff_t{1}, std::ssize(names) - 2);
-  return {names.front(), names[second], names[second + 1]};
+  const auto sources = std::ranges::count(servers, Role::kSource, &AdmittedServer::role);
+  const auto second = std::clamp(sources, std::ptrdiff_t{1}, std::ssize(all) - 2);
+  return {all.front(), all[second], all[second + 1]};
+}
+
+/// Two relays of a large set may have no other reason for a link.
+void Seats::meet_witnesses(LocalTime now) {
+  if (now < meet_at_ || std::exchange(meet_at_, now + kFirstLinks) == kLongAgo) return;
+  const std::vector<Keeper> all = witnesses(now);
+  const auto is_unmet = [this](const Keeper& one) {
+    return one.id() != around_.own().id() && !around_.gossip.caught_up_with().contains(one.id());
+  };
+  if (std::ranges::count(all, around_.own().id(), &Keeper::id) == 0) return;
+  for (const Keeper& other : all | std::views::filter(is_unmet)) around_.reach(now, other.id());
 }
 
 std::optional<Seats::Proposal> Seats::fill(LocalTime now) {
@@ -188,6 +204,7 @@ void Seats::watch_keepers(LocalTime now) {
 
 std::optional<Seats::Proposal> Seats::review(LocalTime now) {
   std::vector<Keeper> keepers = log_.keepers();
+  if (keepers.empty()) meet_witnesses(now);
   if (std::ranges::none_of(keepers, std::bind_front(&Seats::is_own, this))) {
     heard_at_.clear();
     return relieve_lone_relay(now);

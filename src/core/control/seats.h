@@ -29,8 +29,9 @@ class Seats {
 
   /// Whether there are no keepers, or they can never vote again and a source may replace them.
   [[nodiscard]] bool are_vacant(LocalTime now) const;
-  /// The servers of which a majority must agree to that, so that no two sources do it at once.
-  [[nodiscard]] std::vector<std::string> electorate() const;
+  /// The servers among which whatever was confirmed is held by a majority, or by the first of two.
+  /// Those are three keepers, or else the servers that vote on a seating, with no keys.
+  [[nodiscard]] std::vector<Keeper> witnesses(LocalTime now) const;
   /// At a source. Nothing while its voting key is not on disk.
   std::optional<Proposal> fill(LocalTime now);
 
@@ -49,6 +50,7 @@ class Seats {
   [[nodiscard]] bool is_first_to_act(LocalTime now) const;
   std::optional<Proposal> relieve_lone_relay(LocalTime now);
   void watch_keepers(LocalTime now);
+  void meet_witnesses(LocalTime now);
 
   Neighbourhood& around_;
   const DecisionLog& log_;
@@ -56,6 +58,7 @@ class Seats {
   std::map<NodeId, Known> known_;
   /// When each keeper was last heard, or else first missed.
   std::map<NodeId, LocalTime> heard_at_;
+  LocalTime meet_at_ = kLongAgo;
 };
 
 /// The first of `candidates`, and two more if there are, with their candidacies.

@@ -47,6 +47,12 @@ std::optional<Candidacy> Voter::candidacy() {
   return Candidacy::of(around_.links.credentials(), voting_key);
 }
 
+bool Voter::has_open_vote() const {
+  const bool is_keeper = std::ranges::count(log_.keepers(), voting_key(), &Keeper::voting_key) > 0;
+  return stored_.head == log_.position() &&
+         (stored_.on_seating.entry || (stored_.on_entry.entry && is_keeper));
+}
+
 void Voter::ask(LocalTime now, NodeId proposer, VoteQuestion question) {
   asked_[proposer] = {std::move(question), now};
 }
@@ -75,6 +81,7 @@ VoteAnswer Voter::consider(LocalTime now, const VoteQuestion& question) {
   const BallotBox before = box.votes;
   if (!question.entry) {
     if (box.votes.promise(question.ballot)) answer.entry = box.entry;
+    std::ranges::copy(around_.gossip.caught_up_with(), std::back_inserter(answer.caught_up_with));
   } else if (answer.objection = objection_to(now, question); answer.objection.empty()) {
     if (box.votes.accept({question.ballot, question.entry->hash()})) box.entry = question.entry;
   }

@@ -41,10 +41,12 @@ struct VoteAnswer {
   /// That entry, with a promise.
   std::optional<SignedEntry> entry;
   std::string objection;
+  /// With a promise. See Gossip::caught_up_with().
+  std::vector<NodeId> caught_up_with;
 
   static auto fields(auto& self) {
     return std::tie(self.head, self.is_on_seating, self.ballot, self.box, self.voting_key,
-                    self.vote, self.entry, self.objection);
+                    self.vote, self.entry, self.objection, self.caught_up_with);
   }
 };
 
@@ -63,6 +65,9 @@ class Voter {
   std::optional<Candidacy> candidacy();
   /// Nothing if it has never needed one.
   [[nodiscard]] std::optional<PublicKey> voting_key() const;
+
+  /// Whether it has accepted an entry to follow its head, in a vote in which it counts.
+  [[nodiscard]] bool has_open_vote() const;
 
   /// It replaces the last question of that proposer, which may be this node.
   void ask(LocalTime now, NodeId proposer, VoteQuestion question);

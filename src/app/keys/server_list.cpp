@@ -1,0 +1,58 @@
+#include "app/keys/server_list.h"
+
+#include "app/keys/key_file.h"
+
+namespace lockstep {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Listed {
+  AdmittedServer server;
+  /// From the admitting key's folder.
+  std::string key_file;
+
+  static auto fields(auto& self) { return std::tie(self.server, self.key_file); }
+};
+
+std::vector<Listed> load_list(const fs::path& file) {
+  if (!exists(file)) return {};
+  auto list = unpack<std::vector<Listed>>(read_wrapped(file, FileKind::kServers));
+  if (!list) throw std::runtime_error(file.string() + " is damaged");
+  return *std::move(list);
+}
+
+}  // namespace
+
+std::vector<fs::path> list_server(fs::path admitting_key, const Credentials& key,
+                                  const fs::path& file) {
+  const fs::path list_file = absolute(admitting_key.replace_extension(".servers"));
+  const fs::path folder = list_file.parent_path();
+  const FileDescriptor lock = lock_folder(folder);
+  const AdmittedServer own{key.certificate.role, key.certificate.name};
+  std::vector<Listed> list = load_list(list_file);
+  const auto is_own = [&](const Listed& one) { return one.server.name == own.name; };
+  if (std::erase_if(list, is_own) == 0 && own.role == Role::kEdge) return {};
+  if (own.role != Role::kEdge) list.push_back({own, fs::proximate(file, folder)});
+  std::ranges::sort(list, {}, &Listed::server);
+  write_wrapped(list_file, FileKind::kServers,
+                "Keep it with the admitting key. It holds no secret.", pack(list),
+                IfExists::kReplace);
+
+  std::vector<AdmittedServer> servers;
+  std::ranges::transform(list, std::back_inserter(servers), &Listed::server);
+  std::vector<fs::path> changed;
+  for (const Listed& one : list) {
+    const fs::path path = folder / one.key_file;
+    if (one.server.role != Role::kSource || !exists(path)) continue;
+    const Credentials held = load_credentials(path);
+    KeyNotes notes = load_key_notes(path);
+    if (held.authority != key.authority || std::exchange(notes.servers, servers) == servers)
+      continue;
+    save_credentials(path, held, IfExists::kReplace, notes);
+    if (!is_own(one)) changed.push_back(path);
+  }
+  return changed;
+}
+
+}  // namespace lockstep

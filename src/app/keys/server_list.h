@@ -1,0 +1,20 @@
+#pragma once
+
+// The relays and sources that were admitted by hand are listed beside the admitting key, and in
+// each source's key file. The list needs no signature, since it only makes its own reader wait for
+// them.
+
+#include <filesystem>
+
+#include "core/crypto/credentials.h"
+
+namespace lockstep {
+
+/// Notes the key that was just saved to `file`, in whatever role. Returns the other sources' key
+/// files that have changed, of those that are still where they were written. Throws
+/// std::runtime_error.
+std::vector<std::filesystem::path> list_server(std::filesystem::path admitting_key,
+                                               const Credentials& key,
+                                               const std::filesystem::path& file);
+
+}  // namespace lockstep
