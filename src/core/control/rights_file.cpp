@@ -1,6 +1,7 @@
 #include "core/control/rights_file.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "core/base/random.h"
 #include "core/control/old_records.h"
@@ -12,6 +13,20 @@ namespace {
 constexpr std::string_view kPurpose = "lockstep rights";
 /// A file that is older than these is not known as an ancestor, and is refused all the same.
 constexpr size_t kMostAncestors = 1000;
+
+/// The table without the grants that `other` states too.
+Rights own_grants(FactMap facts, const FactMap& other) {
+  for (const auto& [key, value] : other.under(fact::kGrants)) {
+    const GrantsFact common = unpack<GrantsFact>(*value).value_or(GrantsFact{});
+    GrantsFact own = facts.get<GrantsFact>(key).value_or(GrantsFact{});
+    std::erase_if(own.feeds,
+                  [&](const auto& one) { return std::ranges::binary_search(common.feeds, one); });
+    std::erase_if(own.matches,
+                  [&](const auto& one) { return std::ranges::binary_search(common.matches, one); });
+    facts.set(key, own);
+  }
+  return table_in(facts).value_or(Rights{});
+}
 
 }  // namespace
 
@@ -94,6 +109,13 @@ FileStanding FileStanding::of(const FiledTable& file, const FactMap& in_force) {
     return {changes.empty() ? Kind::kNothingNew : Kind::kOvertaken, std::move(changes)};
   }
   std::string changes = describe_replacement(running, filed);
+  if (changes.empty()) {
+    // A grant that a wider one covers today would be missed once that is withdrawn.
+    const FactMap facts = file.facts();
+    auto lost = changes_between(own_grants(in_force, facts), own_grants(facts, in_force));
+    std::erase_if(lost, std::mem_fn(&RightChange::is_gain));
+    changes = describe(lost);
+  }
   return {changes.empty() ? Kind::kSuccessor : Kind::kUnforeseen, std::move(changes)};
 }
 
