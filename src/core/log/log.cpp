@@ -100,8 +100,10 @@ Digest DecisionLog::views_after(std::span<const Edit> edits) const {
 }
 
 void DecisionLog::check_proposal(const SignedEntry& entry) const {
-  require(views_after(checked_step(entry).edits) == entry.read_header().views,
+  const Step step = checked_step(entry);
+  require(entry.header == true_header_ || views_after(step.edits) == entry.read_header().views,
           "it misstates what the edges are to be told");
+  true_header_ = entry.header;
 }
 
 SignedEntry DecisionLog::complete(EntryHeader header, const Change& change,
@@ -113,7 +115,7 @@ SignedEntry DecisionLog::complete(EntryHeader header, const Change& change,
   header.place = step.place;
   header.change = digest_of(entry.change);
   header.views = views_after(step.edits);
-  entry.header = pack(header);
+  entry.header = true_header_ = pack(header);
   entry.sign(signer);
   return entry;
 }

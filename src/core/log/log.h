@@ -112,6 +112,9 @@ class DecisionLog {
   Position position_;
   std::vector<Keeper> keepers_;
   FactMap facts_;
+  /// The last whose views were found right. They are costly, and one vote checks them several
+  /// times.
+  mutable Bytes true_header_;
 };
 
 }  // namespace lockstep
