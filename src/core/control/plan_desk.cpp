@@ -1,7 +1,6 @@
 #include "core/control/plan_desk.h"
 
 #include "core/base/codec.h"
-#include "core/link/wire.h"
 
 namespace lockstep {
 namespace {
@@ -40,7 +39,6 @@ PlanReceipt PlanDesk::receipt_for(const Certificate& visitor) const {
   receipt.host = own.certificate.id();
   receipt.key_issued = own.certificate.issued;
   receipt.position = position_();
-  receipt.wire_level = wire::Levels{}.newest;
   receipt.settings = settings_proof(own, visitor, settings_);
   return receipt;
 }
