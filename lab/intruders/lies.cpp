@@ -229,6 +229,9 @@ class Catalogue {
                                                                          control(1));
     add<std::uint64_t, std::vector<RevocationSet::Fingerprint>>("inventory", control(2));
     add<ControlRecord>("record", control(3));
+    add<Digest, Bytes, std::vector<std::uint32_t>, std::uint32_t, std::uint32_t>(
+        "stock", ControlMessage::kStock);
+    add<Digest, std::uint32_t, Bytes>("slice-of-change", ControlMessage::kSliceOfChange);
     add<Letter, std::uint64_t, std::uint32_t, std::uint32_t, Bytes>("slice",
                                                                     ControlMessage::kSlice);
     add<Letter, std::uint64_t, std::uint32_t, std::uint32_t>("slice-received",

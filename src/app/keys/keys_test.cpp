@@ -50,6 +50,18 @@ class KeysTest : public testing::Test {
   fs::path folder_;
 };
 
+TEST_F(KeysTest, ASourcesKeyFileListsEveryServer) {
+  run("admit cup.admitting-key source venue");
+  const Credentials key = load_credentials("venue.key");
+  EXPECT_THAT(run("admit cup.admitting-key relay north"), HasSubstr("venue.key now lists"));
+  EXPECT_EQ(load_credentials("venue.key").secret, key.secret);
+  run("admit cup.admitting-key relay south");
+  run("admit cup.admitting-key edge south --replace");
+  run("admit cup.admitting-key source venue --replace");
+  const std::vector<AdmittedServer> both{{Role::kSource, "venue"}, {Role::kRelay, "north"}};
+  EXPECT_EQ(load_key_notes("venue.key").servers, both);
+}
+
 TEST_F(KeysTest, AdmitsANodeInAPrivateFile) {
   const Certificate certificate = load_credentials("oslo.key").certificate;
   EXPECT_EQ(certificate.feed, "cup");

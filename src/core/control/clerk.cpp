@@ -113,8 +113,8 @@ bool Clerk::advance(LocalTime now, bool is_log_stored) {
   if (jobs_.empty()) return false;
 
   const bool is_on_seating = seats_.are_vacant(now);
+  if (is_on_seating || log_.keepers().size() == 1) seats_.gather(now);
   if (is_on_seating && around_.own().role == Role::kSource) {
-    seats_.gather(now);
     doubt_ = hooks_.doubt(now);
   } else if (is_on_seating) {
     doubt_ = "no source answers this node, and one is needed to seat the log's keepers";
@@ -162,7 +162,7 @@ std::vector<Keeper> Clerk::unheard_by(size_t voter) const {
   std::vector<Keeper> unheard = round_->witnesses;
   std::erase_if(unheard, [&](const Keeper& witness) {
     const auto is_it = [&](size_t one) { return round_->voters[one].name == witness.name; };
-    return std::ranges::count(heard, witness.id()) > 0 ||
+    return std::ranges::count(heard, witness.id()) > 0 || seats_.has_never_run(witness.name) ||
            std::ranges::any_of(std::views::keys(round_->answers), is_it);
   });
   if (1 + unheard.size() < majority_of(round_->witnesses.size())) unheard.clear();
@@ -303,8 +303,7 @@ void Clerk::review_storing(LocalTime now, bool is_log_stored) {
       return word && word->is_stored && word->position >= waiting.entry &&
              log_.contains(word->position);
     };
-    std::vector<Keeper> keepers = seats_.witnesses(now);
-    if (keepers.size() < 3) keepers = log_.keepers();
+    const std::vector<Keeper> keepers = seats_.holders(now);
     const auto stored = static_cast<size_t>(std::ranges::count_if(keepers, has_stored));
     if (log_.contains(waiting.entry) && stored >= majority_of(keepers.size())) {
       waiting.report(now, {kDone, "", waiting.entry.index});

@@ -60,6 +60,8 @@ class Clerk {
   void submit(LocalTime now, SignedEntry entry, Duration patience, Report report);
   /// Reports once a majority has stored an entry that needed no vote.
   void await_storing(LocalTime now, const Position& entry, Duration patience, Report report);
+  /// In a new ballot.
+  void begin_again() { round_.reset(); }
   [[nodiscard]] bool is_idle() const { return jobs_.empty(); }
 
   /// The next entry, signed by this server.

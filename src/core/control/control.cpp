@@ -287,13 +287,15 @@ void Control::handle_message(LocalTime now, const Peer& from, ByteView message) 
   const ControlMessage type{message[0]};
   if (type <= ControlMessage::kRevocation) {
     gossip_.handle_message(now, from, message);
-    if (replica_) replica_->handle_word(now, from);
+    if (replica_) replica_->exchange().review(now, from);
     if (view_) view_->review(now, from);
   } else if (type == ControlMessage::kSlice || type == ControlMessage::kSliceReceived) {
     const std::optional<Courier::Delivery> letter = courier_.handle_message(now, from, message);
     if (!letter) return;
     if (replica_) replica_->handle_letter(now, from, letter->kind, letter->body);
     if (view_) view_->handle_letter(now, from, letter->kind, letter->body);
+  } else if (type == ControlMessage::kStock || type == ControlMessage::kSliceOfChange) {
+    if (!replica_ || !replica_->exchange().handle_message(now, from, message)) return;
   } else {
     return desk_.handle_message(now, from, message);
   }
@@ -324,7 +326,7 @@ void Control::handle_date(LocalTime now, UtcTime date) {
 
 void Control::peer_up(LocalTime now, const Peer& peer) {
   gossip_.peer_up(now, peer);
-  if (replica_) replica_->handle_word(now, peer);
+  if (replica_) replica_->exchange().review(now, peer);
 }
 
 void Control::peer_down(NodeId peer) {

@@ -99,7 +99,7 @@ std::string Control::shortfall_of(LocalTime now, const Revoking& revoking) const
     return "no source has confirmed it, so sites may go on as before. It is passed on once one can "
            "be reached; to be sure, run this again beside a source";
   }
-  if (!revoking.is_of_operator || !replica_ || log()->keepers().empty()) return {};
+  if (!revoking.is_of_operator || !replica_) return {};
   const auto lacks_it = [&](const Keeper& keeper) {
     around_.reach(now, keeper.id(), keeper.address);
     const Peer* peer = around_.links.find(keeper.id());
@@ -107,7 +107,7 @@ std::string Control::shortfall_of(LocalTime now, const Revoking& revoking) const
            (peer == nullptr ? !revoked_.covers(keeper.name, keeper.issued)
                             : gossip_.differs_in_revocations(*peer));
   };
-  const std::vector<Keeper>& keepers = log()->keepers();
+  const std::vector<Keeper> keepers = replica_->seats().holders(now);
   if (std::cmp_less(std::ranges::count_if(keepers, lacks_it), majority_of(keepers.size())))
     return {};
   return "most of the log's keepers have not confirmed it, so the key may still make changes";

@@ -122,6 +122,50 @@ TEST_F(ControlTest, KeepersReplaceOneThatLosesItsDiskOrStaysAway) {
   EXPECT_EQ(run(west, granting("oslo")).kind, kDone);
 }
 
+TEST_F(ControlTest, AKeeperWithAnOldDiskVotesOnlyOnceItHasCaughtUp) {
+  give(source, kSlower);
+  network.run_for(1s);
+  const Control::Stored old = north.disk;
+  cut_off = {south.address};
+  ASSERT_EQ(run(source, granting("oslo")).kind, kDone);
+  cut_off = {source.address};
+  north.restart(old);
+  EXPECT_THAT(run(south, granting("rome")).reason, HasSubstr("north has not heard from source"));
+  cut_off.clear();
+  network.run_for(5s);
+  cut_off = {source.address};
+  EXPECT_EQ(run(south, granting("rome")).kind, kDone);
+  EXPECT_TRUE(south.allows("oslo"));
+}
+
+TEST_F(ControlTest, AForkByTwoOldDisksEndsAndNamesWhatItLost) {
+  give(source, kSlower);
+  network.run_for(1s);
+  const std::array old{north.disk, south.disk};
+  run(source, editing([](Rights&) {}, "the lost one"));
+  const Control::Stored kept = source.disk;
+  north.restart(old[0]);
+  south.restart(old[1]);
+  source.restart({});
+  network.run_for(3s);
+  for (const char* site : {"oslo", "rome"}) ASSERT_EQ(run(north, granting(site)).kind, kDone);
+  source.restart(kept);
+  network.run_for(15s);
+  for (const Member& member : members)
+    EXPECT_EQ(member.control.decisions()->position(), north.control.log()->position());
+  EXPECT_THAT(source.control.troubles(network.now), testing::Contains(HasSubstr("the lost one")));
+}
+
+TEST_F(ControlTest, ASourceThatCallsNobodyKnowsFromItsKeyFileThatItIsNoSetOfOne) {
+  run(source, granting("oslo"));
+  cut_off = {source.address};
+  source.restart({});
+  source.control.note_admitted({{Role::kRelay, "north"}, {Role::kRelay, "south"}});
+  EXPECT_EQ(give(source, kSlower).kind, kRefused);
+  source.control.note_admitted({{Role::kRelay, "north"}});
+  EXPECT_THAT(give(source, kSlower).reason, HasSubstr("source has not heard from north"));
+}
+
 TEST_F(ControlTest, IfMostKeepersAreLostOnlyTheAdmittingKeyGoesOn) {
   run(source, granting("oslo"));
   north.restart({});
@@ -257,6 +301,17 @@ TEST_F(ControlTest, AFileNeedsNoVoteUntilThereAreKeepersAndNeverUndoesACommand) 
   EXPECT_TRUE(source.allows("rome") && !source.allows("oslo"));
 }
 
+TEST_F(ControlTest, AFileDropsNoGrantThatAWiderOneCovers) {
+  run(source, editing([](Rights& table) { table.grants = {{"cup", {"*", "oslo"}}}; }));
+  const auto file_for = [&](std::vector<std::string> holders) {
+    const Rights table{.grants = {{"cup", std::move(holders)}}, .groups = {{"nordic", {"oslo"}}}};
+    return source.control.file(network.now,
+                               RightsFile::sign(table, test_authority(), kTestDate + 1h));
+  };
+  EXPECT_THAT(file_for({"*"}), HasSubstr("cup is withdrawn from oslo"));
+  EXPECT_EQ(file_for({"*", "nordic"}), "");
+}
+
 TEST_F(ControlTest, IfEveryServerLosesItsDiskNoEdgeGainsARight) {
   run(source, granting("oslo"));
   network.run_for(1s);
@@ -312,6 +367,24 @@ TEST_F(ControlTest, AnEdgeTakesNoViewThatIsAlteredOrAnothers) {
   lies[2].proof.back().votes.pop_back();
   lies[3].proof.erase(lies[3].proof.begin());
   for (const View& lie : lies) EXPECT_FALSE(opens(lie));
+}
+
+TEST_F(ControlTest, ALongChangeReachesEachServerOnceAndComesEvenIfItsSlicesAreFalse) {
+  give(source, kSlower);
+  Member& west = add("west", Role::kRelay);
+  Member& east = add("east", Role::kRelay);
+  network.run_for(3s);
+  const auto spread = [&](std::uint8_t filling) {
+    run(source,
+        [&](const FactMap&) { return Change{.edits = {{"long", Bytes(2'000'000, filling)}}}; });
+    network.run_for(8s);
+    for (const Member& member : members)
+      EXPECT_EQ(member.control.decisions()->position(), source.control.log()->position());
+  };
+  spread(1);
+  EXPECT_LT(std::max(west.control_bytes, east.control_bytes), 2'600'000);
+  east.falsified = ControlMessage::kSliceOfChange;
+  spread(2);
 }
 
 TEST_F(ControlTest, AnOperatorsPartEndsWithTheirKeyAndTheOwnersLastHoldsAgain) {
@@ -438,6 +511,12 @@ TEST_F(SmallSet, ASourceThatIsCutOffWithAnEmptyDiskBeginsNoLogOfItsOwn) {
     standby.restart({});
     EXPECT_EQ(ask(standby, {.kind = Asked::kControl, .records = {kSlower}}).outcome.kind, kRefused);
   }
+}
+
+TEST_F(SmallSet, NoCommandWaitsForSparesThatHaveNeverRun) {
+  source.control.note_admitted(
+      {{Role::kSource, "studio"}, {Role::kRelay, "relay"}, {Role::kRelay, "spare"}});
+  EXPECT_EQ(run(add("relay", Role::kRelay), granting("oslo")).kind, kDone);
 }
 
 TEST_F(SmallSet, TheSuccessorOfARevokedSourceGoesOnWithItsLog) {

@@ -20,7 +20,6 @@ struct Slice {
   }
 };
 
-constexpr size_t kSliceBytes = kSafeMessageBytes - 48;
 /// A letter of so few slices is not paced. A letter's last few are repeated before their receipts
 /// can be due.
 constexpr size_t kShort = 4;
@@ -55,7 +54,7 @@ void Courier::send_slices(LocalTime now, const Key& key, Outgoing& letter, size_
     while (!sent.empty() && letter.is_received[sent.front().second]) sent.pop_front();
     const bool is_repeat = !sent.empty() && now >= sent.front().first + repeat;
     if (!is_repeat && (letter.next == count || letter.next - letter.received >= kMostOut)) return;
-    if (count > kShort && !slices_.allow(now)) return;
+    if (count > kShort && !take_room_for_slice(now)) return;
     const size_t index = is_repeat ? sent.front().second : letter.next++;
     if (is_repeat) sent.pop_front();
     sent.emplace_back(now, index);

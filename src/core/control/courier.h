@@ -16,6 +16,8 @@ namespace lockstep {
 
 class Courier {
  public:
+  static constexpr size_t kSliceBytes = kSafeMessageBytes - 48;
+
   explicit Courier(Links& links) : links_(links) {}
 
   template <class... Parts>
@@ -34,6 +36,8 @@ class Courier {
   std::optional<Delivery> handle_message(LocalTime now, const Peer& from, ByteView message);
   void tick(LocalTime now);
   void forget(NodeId peer);
+  /// Whether the pace of long letters allows another now.
+  bool take_room_for_slice(LocalTime now) { return slices_.allow(now); }
 
  private:
   using Key = std::pair<NodeId, Letter>;

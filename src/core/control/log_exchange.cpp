@@ -17,14 +17,68 @@ constexpr Duration kLongestAnswer = 20s;
 constexpr size_t kCopies = 3;
 constexpr size_t kLongestCopy = 1'900'000;
 
-bool fits(std::span<const SignedEntry> entries, size_t room) {
-  size_t bytes = 0;
-  return std::ranges::all_of(entries, [&](const SignedEntry& entry) {
-    return (bytes += entry.header.size() + entry.change.size()) <= room;
-  });
-}
+struct Entries {
+  std::vector<SignedEntry> entries;
+  /// The length of the last one's change, if that is left to the Swarm.
+  std::uint32_t left_out = 0;
+
+  static auto fields(auto& self) { return std::tie(self.entries, self.left_out); }
+};
 
 }  // namespace
+
+bool LogExchange::send_entries(LocalTime now, NodeId to, const Position& theirs, size_t room,
+                               bool is_whole) {
+  const std::span<const SignedEntry> lacking = log_.entries_after(theirs);
+  const bool may_leave_out = !is_whole && lacking.size() < log_.entries().size();
+  Entries letter;
+  size_t bytes = 0;
+  for (const SignedEntry& entry : lacking) {
+    if (may_leave_out && entry.change.size() > kMostPushed) {
+      const Digest change = entry.read_header().change;
+      if (&entry == &lacking.back() && !swarm_.holds(change) && !swarm_.is_fetching(now))
+        swarm_.hold(entry.change, change);
+      if (swarm_.holds(change)) {
+        letter.entries.push_back(
+            {entry.header, {}, entry.author, entry.signature, entry.ballot, entry.votes});
+        letter.left_out = static_cast<std::uint32_t>(entry.change.size());
+        break;
+      }
+    }
+    bytes += entry.header.size() + entry.change.size();
+    if (bytes > room) return false;
+    letter.entries.push_back(entry);
+  }
+  around_.courier.send(now, to, Letter::kEntries, letter);
+  return true;
+}
+
+void LogExchange::take_entries(LocalTime now, NodeId from, ByteView body) {
+  auto [entries, left_out] = decode_body<Entries>(body).value_or(Entries{});
+  if (entries.empty()) return;
+  SignedEntry& last = entries.back();
+  if (const auto& voted_for = voter_.accepted(); voted_for && voted_for->header == last.header)
+    last.change = voted_for->change;
+  take_(now, entries);
+  const EntryHeader header = last.read_header();
+  if (left_out == 0 || left_out > DecisionLog::kMostBytes || last.header == awaited_.header ||
+      header.place.hash != log_.position().hash ||
+      !last.is_certified(log_.keepers(), around_.links.credentials())) {
+    return;
+  }
+  awaited_ = std::move(last);
+  swarm_.fetch(now, header.change, left_out, from);
+}
+
+bool LogExchange::handle_message(LocalTime now, const Peer& from, ByteView message) {
+  const Bytes* change =
+      from.role() == Role::kEdge ? nullptr : swarm_.handle_message(now, from.id, message);
+  if (change == nullptr) return false;
+  SignedEntry entry = awaited_;
+  entry.change = *change;
+  take_(now, {&entry, 1});
+  return true;
+}
 
 void LogExchange::review(LocalTime now, const Peer& peer) {
   const std::optional<Gossip::Word> word = around_.gossip.word_of(peer);
@@ -32,37 +86,37 @@ void LogExchange::review(LocalTime now, const Peer& peer) {
   const Position theirs = word.value_or(Gossip::Word{}).position;
   Contact& contact = peers_[peer.id];
   if (theirs < log_.position()) {
-    const std::span<const SignedEntry> lacking = log_.entries_after(theirs);
     const bool is_empty = theirs.index == 0 && (word || peer.role() == Role::kSource);
-    if (fits(lacking, is_empty ? kMostPushedToEmpty : kMostPushed) &&
-        std::exchange(contact.pushed, log_.position()) != log_.position())
-      around_.courier.send(now, peer.id, Letter::kEntries,
-                           std::vector(lacking.begin(), lacking.end()));
+    if (contact.pushed != log_.position() &&
+        send_entries(now, peer.id, theirs, is_empty ? kMostPushedToEmpty : kMostPushed, false)) {
+      contact.pushed = log_.position();
+    }
     return;
   }
   const bool is_being_answered = around_.courier.is_receiving(now, asked_, Letter::kEntries);
-  if (theirs == log_.position() || now < contact.asked_at + kAskAgain ||
+  if (theirs == log_.position() || swarm_.is_fetching(now) || now < contact.asked_at + kAskAgain ||
       now < asked_at_ + (is_being_answered ? kLongestAnswer : kAskAnother) ||
       around_.courier.is_receiving(now, peer.id, Letter::kEntries)) {
     return;
   }
   asked_ = peer.id;
   asked_at_ = contact.asked_at = now;
-  around_.courier.send(now, peer.id, Letter::kAskEntries, log_.position());
+  // One false slice spoils a Swarm's work, and then one server is asked for the whole.
+  const bool has_swarm_failed = awaited_.read_header().place.hash == log_.position().hash;
+  around_.courier.send(now, peer.id, Letter::kAskEntries, log_.position(), has_swarm_failed);
 }
 
 void LogExchange::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteView body) {
   if (!peers_[from.id].letters.allow(now)) return;
   const bool is_from_edge = from.role() == Role::kEdge;
   if (kind == Letter::kAskEntries && !is_from_edge) {
-    const std::optional<Position> theirs = decode_body<Position>(body);
-    if (!theirs || around_.courier.is_sending(from.id, Letter::kEntries)) return;
-    const std::span<const SignedEntry> lacking = log_.entries_after(*theirs);
-    around_.courier.send(now, from.id, Letter::kEntries,
-                         std::vector(lacking.begin(), lacking.end()));
+    const auto asked = decode_body<std::tuple<Position, bool>>(body);
+    if (!asked || around_.courier.is_sending(from.id, Letter::kEntries)) return;
+    const auto& [theirs, is_whole] = *asked;
+    send_entries(now, from.id, theirs, DecisionLog::kMostBytes, is_whole);
   } else if (kind == Letter::kEntries && !is_from_edge) {
     const Position before = log_.position();
-    if (const auto entries = decode_body<std::vector<SignedEntry>>(body)) take_(now, *entries);
+    take_entries(now, from.id, body);
     if (log_.position() != before) asked_at_ = peers_[from.id].asked_at = kLongAgo;
   } else if (kind == Letter::kAskView && is_from_edge) {
     if (const auto question = decode_body<ViewQuestion>(body)) send_view(now, from, *question);
@@ -128,6 +182,7 @@ void LogExchange::leave_copies(LocalTime now) {
 }
 
 void LogExchange::tick(LocalTime now) {
+  swarm_.tick(now);
   std::vector<const Peer*> servers = around_.live_servers(now);
   // The one that was asked longest ago comes first, so that none can keep the others from being
   // asked.

@@ -10,6 +10,9 @@ enum class ControlMessage : std::uint8_t {
   kSumsInAnswer,
   kInventory,
   kRevocation,
+  /// Of a Swarm.
+  kStock,
+  kSliceOfChange,
   /// Of a Courier's letter.
   kSlice = static_cast<std::uint8_t>(Channel::kControl) + 11,
   kSliceReceived,

@@ -38,8 +38,8 @@ Replica::Replica(Neighbourhood& around, Saving& saving, const SecretSeed& seed,
       saving_(saving),
       note_change_(std::move(note_change)),
       log_(around.links.credentials(), rules_of_decisions()),
-      exchange_(around, log_, std::bind_front(&Replica::take, this)),
       voter_(around, log_, saving, keyed_digest(seed, bytes_of("voting key"))),
+      exchange_(around, log_, voter_, std::bind_front(&Replica::take, this)),
       seats_(around, log_, voter_),
       clerk_(around, log_, voter_, seats_,
              {[this](LocalTime now, const SignedEntry& entry) { take(now, {&entry, 1}); },
@@ -325,7 +325,7 @@ void Replica::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteVi
     if (auto answer = decode_body<VoteAnswer>(body))
       clerk_.handle_answer(now, from.id, *std::move(answer));
   } else if (kind == Letter::kAskCandidacy || kind == Letter::kCandidacy) {
-    seats_.handle_letter(now, from, kind, body);
+    if (seats_.handle_letter(from, kind, body)) clerk_.begin_again();
   } else if (kind == Letter::kAskSeating && around_.own().role == Role::kSource &&
              seats_.are_vacant(now) && clerk_.is_idle()) {
     clerk_.submit(now, no_entry, 5s, ignore);

@@ -14,7 +14,9 @@ class Replica {
           std::function<void(LocalTime, std::span<const SignedEntry>)> note_change);
 
   [[nodiscard]] const DecisionLog& log() const { return log_; }
+  LogExchange& exchange() { return exchange_; }
   Voter& voter() { return voter_; }
+  [[nodiscard]] const Seats& seats() const { return seats_; }
   /// Whether edges show that rights were stated, which no server that this one hears has.
   [[nodiscard]] bool has_lost_rights() const;
 
@@ -30,7 +32,6 @@ class Replica {
   /// A control that this source gives by itself. It is dropped if another entry comes first.
   void amend(LocalTime now, const ControlRecord& control, const std::string& feed);
 
-  void handle_word(LocalTime now, const Peer& from) { exchange_.review(now, from); }
   void handle_letter(LocalTime now, const Peer& from, Letter kind, ByteView body);
   void forget(NodeId peer);
   void tick(LocalTime now);
@@ -62,8 +63,8 @@ class Replica {
   Saving& saving_;
   std::function<void(LocalTime, std::span<const SignedEntry>)> note_change_;
   DecisionLog log_;
-  LogExchange exchange_;
   Voter voter_;
+  LogExchange exchange_;
   Seats seats_;
   Clerk clerk_;
   std::vector<ControlRecord> old_records_;

@@ -140,8 +140,7 @@ TEST_P(PlanAtScale, EachOfAThousandHostsHasItsPartWithinSeconds) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FewRelays, PlanAtScale, testing::Values(2));
-// An open bug: tests/cases/open.txt runs this as an expected failure.
-INSTANTIATE_TEST_SUITE_P(DISABLED_ManyRelays, PlanAtScale, testing::Values(49));
+INSTANTIATE_TEST_SUITE_P(ManyRelays, PlanAtScale, testing::Values(49));
 
 TEST(LogAtScale, ALargeTableReachesAThousandEdgesBelowTwoRelaysWithinSeconds) {
   MemberSet set;

@@ -28,16 +28,28 @@ Seats::Proposal seat_first_of(std::span<const std::pair<Keeper, Candidacy>> cand
   return proposal_for(std::move(keepers), std::move(candidacies));
 }
 
-void Seats::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteView body) {
+bool Seats::handle_letter(const Peer& from, Letter kind, ByteView body) {
   if (kind == Letter::kAskCandidacy) {
     known_[from.id].wants_ours = true;
-    return advance(now);
+    return false;
   }
-  const std::optional<Candidacy> candidacy = decode_body<Candidacy>(body);
-  if (candidacy && candidacy->certificate.name == from.name() &&
-      candidacy->is_genuine(around_.links.credentials().authority)) {
-    known_[from.id].candidacy = candidacy;
+  const auto read = decode_body<std::tuple<Candidacy, std::vector<AdmittedServer>>>(body);
+  if (!read) return false;
+  const auto& [candidacy, servers] = *read;
+  if (candidacy.certificate.name != from.name() ||
+      !candidacy.is_genuine(around_.links.credentials().authority)) {
+    return false;
   }
+  known_[from.id].candidacy = candidacy;
+  bool is_news = voter_.note_server({from.role(), from.name()});
+  for (const AdmittedServer& server : servers)
+    is_news |= is_valid_name(server.name) && voter_.note_server(server);
+  return !std::exchange(is_informed_, true) || is_news;
+}
+
+bool Seats::has_never_run(const std::string& server) const {
+  return is_informed_ && std::ranges::count(voter_.servers(), server, &AdmittedServer::name) == 0 &&
+         std::ranges::count(log_.keepers(), server, &Keeper::name) == 0;
 }
 
 void Seats::advance(LocalTime now) {
@@ -45,7 +57,7 @@ void Seats::advance(LocalTime now) {
     const auto own = known.wants_ours ? voter_.candidacy() : std::nullopt;
     if (!own) continue;
     known.wants_ours = false;
-    around_.courier.send(now, peer, Letter::kCandidacy, *own);
+    around_.courier.send(now, peer, Letter::kCandidacy, *own, voter_.servers());
   }
 }
 
@@ -122,7 +134,11 @@ std::vector<Keeper> Seats::witnesses(LocalTime now) const {
   const bool is_planned = !servers.empty();
   if (!is_planned) {
     std::map<std::string, Role> roles;
-    for (const AdmittedServer& server : around_.admitted) roles[server.name] = server.role;
+    for (const auto* list : {&voter_.servers(), &std::as_const(around_.admitted)}) {
+      for (const AdmittedServer& server : *list) {
+        if (!has_never_run(server.name)) roles[server.name] = server.role;
+      }
+    }
     for (const Peer* peer : around_.links.peers())
       roles[std::string(key_name(peer->name()))] = peer->role();
     roles[std::string(key_name(around_.own().name))] = around_.own().role;
@@ -143,6 +159,11 @@ std::vector<Keeper> Seats::witnesses(LocalTime now) const {
   const auto sources = std::ranges::count(servers, Role::kSource, &AdmittedServer::role);
   const auto second = std::clamp(sources, std::ptrdiff_t{1}, std::ssize(all) - 2);
   return {all.front(), all[second], all[second + 1]};
+}
+
+std::vector<Keeper> Seats::holders(LocalTime now) const {
+  const std::vector<Keeper> all = witnesses(now);
+  return all.size() >= 3 ? all : log_.keepers().empty() ? std::vector{all.front()} : log_.keepers();
 }
 
 /// Two relays of a large set may have no other reason for a link.
@@ -204,6 +225,8 @@ void Seats::watch_keepers(LocalTime now) {
 
 std::optional<Seats::Proposal> Seats::review(LocalTime now) {
   std::vector<Keeper> keepers = log_.keepers();
+  for (const Peer* peer : around_.live_servers(now))
+    voter_.note_server({peer->role(), peer->name()});
   if (keepers.empty()) meet_witnesses(now);
   if (std::ranges::none_of(keepers, std::bind_front(&Seats::is_own, this))) {
     heard_at_.clear();

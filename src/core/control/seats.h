@@ -18,7 +18,8 @@ class Seats {
   Seats(Neighbourhood& around, const DecisionLog& log, Voter& voter)
       : around_(around), log_(log), voter_(voter) {}
 
-  void handle_letter(LocalTime now, const Peer& from, Letter kind, ByteView body);
+  /// Returns whether the witnesses may have changed.
+  bool handle_letter(const Peer& from, Letter kind, ByteView body);
   void forget(NodeId peer) { known_.erase(peer); }
   /// Answers the servers that have asked for this one's candidacy.
   void advance(LocalTime now);
@@ -32,6 +33,11 @@ class Seats {
   /// The servers among which whatever was confirmed is held by a majority, or by the first of two.
   /// Those are three keepers, or else the servers that vote on a seating, with no keys.
   [[nodiscard]] std::vector<Keeper> witnesses(LocalTime now) const;
+  /// Whether neither this server nor another has ever met it, as with a spare. It then holds no
+  /// log, unless two disks are lost.
+  [[nodiscard]] bool has_never_run(const std::string& server) const;
+  /// Those of which most must store a change before it is confirmed.
+  [[nodiscard]] std::vector<Keeper> holders(LocalTime now) const;
   /// At a source. Nothing while its voting key is not on disk.
   std::optional<Proposal> fill(LocalTime now);
 
@@ -59,6 +65,8 @@ class Seats {
   /// When each keeper was last heard, or else first missed.
   std::map<NodeId, LocalTime> heard_at_;
   LocalTime meet_at_ = kLongAgo;
+  /// Another server has said which it knows of.
+  bool is_informed_ = false;
 };
 
 /// The first of `candidates`, and two more if there are, with their candidacies.

@@ -22,7 +22,9 @@ class Member final : public LinkHost {
                       ByteView message) override {
     if (channel_of(message[0]) != Channel::kControl) return;
     control_bytes += message.size();
-    control.handle_message(now, from, message);
+    Bytes heard(message.begin(), message.end());
+    if (ControlMessage{heard[0]} == falsified) heard.back() ^= 1U;
+    control.handle_message(now, from, heard);
   }
   [[nodiscard]] std::vector<Bytes> notices_for(const Certificate& refused) const override {
     return control.notices_for(refused);
@@ -58,6 +60,8 @@ class Member final : public LinkHost {
 
   Control::Stored disk;
   bool is_disk_full = false;
+  /// Its peers lie in each message of this type.
+  std::optional<ControlMessage> falsified;
   Control control{links, *this, digest_of(encode(network.random.next()))};
   size_t control_bytes = 0;
 

@@ -9,6 +9,7 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kQuestionLasts = 10s;
+constexpr size_t kMostServers = 2000;
 
 }  // namespace
 
@@ -19,15 +20,16 @@ bool has_left(const Keeper& keeper, const RevocationSet& revocations, const Fact
 }
 
 void Voter::restore(ByteView saved) {
-  std::optional<Stored> stored = unpack<Stored>(saved);
+  Stored other = unpack<Stored>(saved).value_or(Stored{});
   if (key_) {
     // What this run has promised outranks a disk that has turned up since.
     saving.note_change();
-  } else if (stored && stored->secret && stored->head <= log_.position()) {
+  } else if (other.head <= log_.position()) {
     // Otherwise the log has gone back, and with it the votes that made it.
-    stored_ = *std::move(stored);
-    key_.emplace(*stored_.secret);
+    std::swap(stored_, other);
+    if (stored_.secret) key_.emplace(*stored_.secret);
   }
+  for (const AdmittedServer& server : other.servers) note_server(server);
 }
 
 const SigningKey& Voter::key() {
@@ -45,6 +47,15 @@ std::optional<Candidacy> Voter::candidacy() {
   const PublicKey& voting_key = key().public_key();
   if (!saving.is_stored()) return std::nullopt;
   return Candidacy::of(around_.links.credentials(), voting_key);
+}
+
+bool Voter::note_server(const AdmittedServer& server) {
+  std::vector<AdmittedServer>& known = stored_.servers;
+  const auto place = std::ranges::lower_bound(known, server);
+  if (known.size() == kMostServers || (place != known.end() && *place == server)) return false;
+  known.insert(place, server);
+  saving.note_change();
+  return true;
 }
 
 bool Voter::has_open_vote() const {
@@ -76,7 +87,8 @@ VoteAnswer Voter::consider(LocalTime now, const VoteQuestion& question) {
   VoteAnswer answer{question.head, question.is_on_seating, question.ballot};
   answer.voting_key = key().public_key();
   ensure(stored_.head <= question.head, "a voter never returns to a place that it has forgotten");
-  if (stored_.head != question.head) stored_ = {stored_.secret, question.head};
+  if (stored_.head != question.head)
+    stored_ = {stored_.secret, question.head, {}, {}, std::move(stored_.servers)};
   Box& box = question.is_on_seating ? stored_.on_seating : stored_.on_entry;
   const BallotBox before = box.votes;
   if (!question.entry) {

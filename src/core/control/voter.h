@@ -66,6 +66,14 @@ class Voter {
   /// Nothing if it has never needed one.
   [[nodiscard]] std::optional<PublicKey> voting_key() const;
 
+  /// Those that are known to have run. They are stored with the votes.
+  [[nodiscard]] const std::vector<AdmittedServer>& servers() const { return stored_.servers; }
+  /// Returns whether that is news.
+  bool note_server(const AdmittedServer& server);
+  /// The last that it has accepted as a keeper.
+  [[nodiscard]] const std::optional<SignedEntry>& accepted() const {
+    return stored_.on_entry.entry;
+  }
   /// Whether it has accepted an entry to follow its head, in a vote in which it counts.
   [[nodiscard]] bool has_open_vote() const;
 
@@ -90,9 +98,10 @@ class Voter {
     Position head;
     Box on_entry;
     Box on_seating;
+    std::vector<AdmittedServer> servers;
 
     static auto fields(auto& self) {
-      return std::tie(self.secret, self.head, self.on_entry, self.on_seating);
+      return std::tie(self.secret, self.head, self.on_entry, self.on_seating, self.servers);
     }
   };
   struct Asked {
