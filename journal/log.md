@@ -57,14 +57,40 @@ Edges were the only copy that a lone source had. It now leaves them a sealed one
 On real processes, `concurrent-commands-form-one-log` gave 171 commands through three kills, an empty disk and two splits. 143 said `Done`, and all stood where they had said.
 
 Of 256 further worlds of random operators, 254 kept every `Done`. Seeds 4403 and 5101 each lost a `Done` in a set with no plan, after the source that has no `join` was given an empty disk in a split.
-That looks like the limit above, but was not traced further. A list of the servers, signed when they are admitted, would close it.
+[Catching up](#catching-up) has closed that.
 
 An independent check found that the test of 1,000 hosts had been given another layout and a limit of 8 s. With the released layouts and limit it takes 3.8 s through two
-relays and 10.6 s through 49, which is now an expected failure. By reading, each relay fetches the whole entry of 1.1 MB, and a server sends long letters at 45 Mbps in all.
-The check also found that the random operators no longer revoke, ban, go off air, change the plan, grant timed rights or have a fast date. Those are still to be put back.
+relays and 10.6 s through 49. By reading, each relay fetches the whole entry of 1.1 MB, and a server sends long letters at 45 Mbps in all.
+The check also found that the random operators no longer revoke, ban, go off air, change the plan, grant timed rights or have a fast date. Those are back.
+
+## Catching up
+An old or empty disk looks like any restart, so a majority that includes a restarted voter may share no memory with the last one. The rule: a promise counts only if its voter has,
+since its start, held the log of each server that does not answer in the same round. That covers the first seating, a lone keeper and a keeper's old disk.
+
+| option | outcome |
+| --- | --- |
+| Quorums that share two servers | Not built. Of three that is all, so the first command after a relay's death would fail |
+| Put a lost branch's entries on top of the winner | Not built. They were made from other rights, and would come after later ones |
+| Store that a voter has caught up | Not built. An old disk would have that too |
+| Wait for every admitted server | Built. Three cases on real processes failed, since they admit spares that have not started |
+| Wait only for servers that this one or another has met | Kept. Those cases pass |
+
+The list in the key file then only says that there is another server to ask. It needs no signature. The price is that a keeper that restarts while another is dead cannot vote.
+
+- A keeper with a new key accepts entries in which its vote does not count. At first that was an open vote, nobody could catch up with it, and seeds 17 and 5101 stuck.
+- The restored test found a lost `Done` at seed 114. A stale file passed as changing no right, though it dropped a grant that a wider one covered, which was later withdrawn. Such a file is now refused.
+- After that, 240 fresh worlds kept every `Done`, with keepers' old disks too (seeds 500 to 539, and so on to 1039).
+
+## Long changes
+A tree that passes whole copies on was worked out on paper at 4.8 s at best, and one that passes slices on at 4.5 s. Neither was built, since both need parents to be matched.
+In the swarm, the voted header goes to every server at once, and each pulls different slices from each peer. A keeper takes the change from its own vote.
+Through 49 relays the plan takes 4.8 s where it took 10.6, and through two 2.6 s where it took 3.8 (simulated, one seed each). With two relays all servers are keepers,
+so that gain should be the vote's copy alone. The margin is thin. A false slice shows only in the hash of the whole, and the change is then fetched from one server as before.
 
 ## Left
-- Each server works out all views on the feed's thread, several times for each entry, and writes its whole log again. At 10,000 sites that should move to a helper.
+- Each server works out all views on the feed's thread, once for each entry and a keeper twice, and writes its whole log again. At 10,000 sites that should move to a helper.
 - A node's file lists every feed of the plan unless it has `takes`, and a header names one feed of the source that seated the keepers.
+- Every server gets every host's part. At 10,000 hosts that is 11 MB, or 4 s to two keepers before the vote ends, so parts should leave the entry and be fetched by hash.
+- A keeper that votes twice can fork the log. To outvote a liar takes four keepers.
 - Two sets that were admitted by hand can each seat keepers if their servers have never met.
 - `off-air` with neither an end nor a next match still does not silence the sites' alerts under a slate, since nothing would end it.

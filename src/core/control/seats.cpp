@@ -122,6 +122,23 @@ bool Seats::are_vacant(LocalTime now) const {
          std::cmp_less(std::ranges::count_if(keepers, is_here), majority_of(keepers.size()));
 }
 
+std::set<AdmittedServer> Seats::unplanned_servers() const {
+  std::set<AdmittedServer> servers;
+  std::map<std::string, Role> roles;
+  for (const auto* list : {&voter_.servers(), &std::as_const(around_.admitted)}) {
+    for (const AdmittedServer& server : *list) {
+      if (!has_never_run(server.name)) roles[server.name] = server.role;
+    }
+  }
+  for (const Peer* peer : around_.links.peers())
+    roles[std::string(key_name(peer->name()))] = peer->role();
+  roles[std::string(key_name(around_.own().name))] = around_.own().role;
+  for (const auto& [name, role] : roles) {
+    if (role != Role::kEdge) servers.insert({role, name});
+  }
+  return servers;
+}
+
 std::vector<Keeper> Seats::witnesses(LocalTime now) const {
   // With a new generation, the admitting key has said that no other server is left.
   if (!are_vacant(now) && (log_.keepers().size() > 1 || log_.position().generation > 0))
@@ -132,20 +149,7 @@ std::vector<Keeper> Seats::witnesses(LocalTime now) const {
     if (role != Role::kEdge) servers.insert({role, std::string(fact::word(key, 2))});
   }
   const bool is_planned = !servers.empty();
-  if (!is_planned) {
-    std::map<std::string, Role> roles;
-    for (const auto* list : {&voter_.servers(), &std::as_const(around_.admitted)}) {
-      for (const AdmittedServer& server : *list) {
-        if (!has_never_run(server.name)) roles[server.name] = server.role;
-      }
-    }
-    for (const Peer* peer : around_.links.peers())
-      roles[std::string(key_name(peer->name()))] = peer->role();
-    roles[std::string(key_name(around_.own().name))] = around_.own().role;
-    for (const auto& [name, role] : roles) {
-      if (role != Role::kEdge) servers.insert({role, name});
-    }
-  }
+  if (!is_planned) servers = unplanned_servers();
   std::erase_if(servers, [this](const AdmittedServer& server) {
     return around_.revocations.find(server.name) != nullptr &&
            around_.links.find(node_id(server.name)) == nullptr && server.name != around_.own().name;

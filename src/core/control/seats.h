@@ -51,6 +51,7 @@ class Seats {
     bool wants_ours = false;
   };
 
+  [[nodiscard]] std::set<AdmittedServer> unplanned_servers() const;
   [[nodiscard]] bool is_own(const Keeper& keeper) const;
   [[nodiscard]] std::vector<ControlRecord> revocations_of_keepers() const;
   [[nodiscard]] bool is_first_to_act(LocalTime now) const;
