@@ -97,6 +97,9 @@ played must be what the decoder got, and missed and joining what it lacked and w
 | seeds 1 to 200, before | 600 | 508 | 38 | 54 | 0 |
 | the same, after | 600 | 577 | 22 | 1 | 0 |
 | fresh seeds from 1001, before seed 1150 was mended | 900 | 862 | 25 | 13 | 0 |
+| fresh seeds 2001 to 2400, before seed 2186 was mended | 1,200 | 1,147 | 40 | 13 | 0 |
+
+`LOCKSTEP_SEEDS=FIRST-LAST build/tests/sim_test --gtest_filter='Record.Equals*:Record.Bills*'` sweeps it.
 
 | kind of difference | worst | what was done |
 | --- | --- | --- |
@@ -105,9 +108,11 @@ played must be what the decoder got, and missed and joining what it lacked and w
 | A break that began within a second of a stall became the cause of all of it | 11 hidden | A break splits a stall |
 | An edge that closed the feed in a stall left out its last second | 5 hidden, or 1 s unrecorded | It does that only while the cause is in doubt |
 | A source that thawed in a break had "no input" for a second | 8 unrecorded | The record goes by the decisions |
+| A source died early in a break, before it had stored that | 94 overcharged | The next leader records the break from its start |
+| A loss of under 0.25 s beside a turn of the air, of a right or of the input passes for a sliver | 6 in no column (seeds 2030, 2267, 2358) | Left |
 | Frames that no source numbered are counted by time | 1 in each gap | Left: they have no capture times |
 | A source takes a pause of under 1.5 s for time on air, also between the frames that it reads on thawing and a match | 43 in a break (seed 1165) | Left |
-| A source notes that it is on air at its next tick | 3 in no column, at a site that is down | Left |
+| A source notes that it is on air at its next tick | 4 in no column, at a site that is down | Left |
 
 Wrong guesses: we blamed the thaw on frames that the socket had held, and ignoring those made 8 frames 19. And a starting source's own state is no guide to a break, as it may go by an old beacon's date:
 that hid 10 frames in seed 1150.

@@ -207,7 +207,7 @@ TEST(Record, BillsEachMatchAndNoBreakWhileTheSourcesAreAway) {
 }
 
 TEST(Record, IsTrueInTheWorldsWhereItOnceWasNot) {
-  constexpr std::array kSeeds{28, 43, 66, 160, 237, 441, 821, 1256, 1298};
+  constexpr std::array kSeeds{28, 43, 66, 160, 237, 441, 821, 1256, 1298, 2186};
   for (const int seed : std::span(kSeeds).first(seeds_to_run(kSeeds.size()))) expect_true(seed);
   for (const int seed : {31, 33, 94, 105, 111, 120, 150, 1150}) expect_true_of_each_match(seed);
 }

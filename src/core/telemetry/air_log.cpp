@@ -8,6 +8,8 @@ constexpr Duration kLongestPause = 1500ms;
 /// In a shorter freeze of this process, its socket holds the input, or the stream shows what is
 /// lost.
 constexpr Duration kLongestBriefFreeze = 2500ms;
+/// A leader's last entry may die with it.
+constexpr Duration kLostAtDeath = kEntryPeriod + kLongestPause;
 
 bool leads(const NodeStatus& status) {
   return status.state == NodeState::kLive || status.state == NodeState::kNoInput ||
@@ -28,16 +30,16 @@ void AirLog::note_rest(const NodeStatus& status, bool is_off_air, std::vector<En
   const auto until = std::exchange(led_until_, {});
   const bool is_first_lead = !std::exchange(has_led_, true);
   if (until && until->second == status.timeline) {
-    tell_unled(UtcTime{until->first.time_since_epoch() + status.date_offset}, status, is_off_air,
-               finished);
+    tell_unled(UtcTime{until->first.time_since_epoch() + status.date_offset}, kLostAtDeath, status,
+               is_off_air, finished);
   } else if (is_first_lead && status.recalled_until) {
-    tell_unled(*status.recalled_until, status, is_off_air, finished);
+    tell_unled(*status.recalled_until, kLostAtDeath, status, is_off_air, finished);
     // A new timeline's numbers pass over nothing.
     if (!finished.empty() && finished.back().kind == kRestedEntry) finished.pop_back();
   }
 }
 
-void AirLog::tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,
+void AirLog::tell_unled(UtcTime from, Duration untold, const NodeStatus& status, bool is_off_air,
                         std::vector<Entry>& finished) const {
   if (*status.date <= from + kLongestPause) return;
   const auto tell = [&](std::string_view kind, UtcTime since, UtcTime to) {
@@ -54,12 +56,13 @@ void AirLog::tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,
     tell(kDueEntry, begins, std::min(ends, *status.date));
     has_rested = true;
   }
-  // Only the last `off-air` or `on-air` is known, and an earlier one may have held at `from`.
+  // Only the last `off-air` or `on-air` is known, and an earlier one may have held before it.
   const auto air = decisions.control(status.feed, RecordKind::kOffAir);
-  const UtcTime known_from = air ? std::max(from, air->period.from) : from;
+  const UtcTime known_from = air ? std::max(from - untold, air->period.from) : from - untold;
   for (const auto& [begins, ends] : decisions.off_air_periods(status.feed)) {
-    const Span span{begins > from ? begins : known_from, std::min(ends, *status.date)};
-    if (span.from < span.to) tell(kOffAirEntry, span.from, span.to);
+    const Span span{begins > from ? begins : std::max(begins, known_from),
+                    std::min(ends, *status.date)};
+    if (ends > from && span.from < span.to) tell(kOffAirEntry, span.from, span.to);
   }
   if (has_rested) tell(kRestedEntry, from, *status.date);
 }
@@ -143,7 +146,7 @@ void AirLog::skip_freeze(const NodeStatus& status, bool is_off_air, std::vector<
   frames_at_ = *status.date - encoder_delay_;
   Entry next{.kind = open_->kind, .from = frames_at_, .to = frames_at_, .dating = open_->dating};
   close(finished);
-  tell_unled(frozen_at, status, is_off_air, finished);
+  tell_unled(frozen_at, 0s, status, is_off_air, finished);
   open_ = std::move(next);
 }
 

@@ -31,8 +31,8 @@ class AirLog {
   [[nodiscard]] const std::optional<Entry>& growing() const { return open_; }
 
  private:
-  /// What the decisions say of the time since `from`.
-  void tell_unled(UtcTime from, const NodeStatus& status, bool is_off_air,
+  /// What the decisions say of the time since `from`, and of a break up to `untold` before that.
+  void tell_unled(UtcTime from, Duration untold, const NodeStatus& status, bool is_off_air,
                   std::vector<Entry>& finished) const;
   void note_rest(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void note_untold(bool is_off_air, std::vector<Entry>& finished);
