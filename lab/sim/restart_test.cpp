@@ -133,8 +133,7 @@ TEST(Restart, AnEdgeIsBackInTimeAfterItsLineHasBeenSlow) {
         "input-outages.toml",
         {"path.*.rtt_ms=60", "seconds=12",
          "fault=[{at_s=1, do='throttle', node='af-edge-0', queue_ms=200, for_s=6, mbps=" + mbps +
-             "}]"},
-        Flood::kKnown);
+             "}]"});
   }
 }
 

@@ -57,9 +57,8 @@ TEST(Suppliers, ANarrowLineThatNobodyStatedIsBackInTime) {
 }
 
 TEST(Suppliers, ALineThatIsTooThinIsNotFlooded) {
-  Report report =
+  const Report report =
       simulate(World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/found/flood-6.toml")));
-  set_floods_aside(report);
   EXPECT_TRUE(report.promises_kept()) << to_text(report);
   EXPECT_LE(report.most_offered, 1.2);
   EXPECT_GE(report.lines.at(0).decodable, 0.4);

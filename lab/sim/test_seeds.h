@@ -19,25 +19,16 @@ constexpr int seeds_to_run([[maybe_unused]] int seeds) {
 #endif
 }
 
-/// Whether a test's world has a flood that tests/cases/open.txt lists, and so judges by itself.
-enum class Flood : std::uint8_t { kNone, kKnown };
-
-inline void set_floods_aside(Report& report) {
-  std::erase_if(report.breaches, [](const Breach& breach) { return breach.kind == "flooded"; });
-}
-
 /// Of eight seeds, at most two may lose a few frames or be a little slow to recover, and none may
 /// break any other promise. A world that breaks in 5% of seeds fails this once in 170 changes, and
 /// one that breaks in half of them fails it six times in seven.
-inline void expect_kept_in_most_seeds(const std::string& file, std::vector<std::string> overrides,
-                                      Flood flood = Flood::kNone) {
+inline void expect_kept_in_most_seeds(const std::string& file, std::vector<std::string> overrides) {
   std::vector<Report> reports;
   overrides.emplace_back();
   for (int seed = 1; seed <= seeds_to_run(8); ++seed) {
     overrides.back() = "seed=" + std::to_string(seed);
     reports.push_back(
         simulate(World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/" + file, overrides))));
-    if (flood == Flood::kKnown) set_floods_aside(reports.back());
     EXPECT_LE(reports.back().missed_at_worst_edge, 12) << to_text(reports.back());
     EXPECT_LE(reports.back().recovery_ms.value_or(0), 4000) << to_text(reports.back());
     for (const Breach& breach : reports.back().breaches) {

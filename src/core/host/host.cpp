@@ -98,6 +98,8 @@ void Host::set_priority(std::vector<std::string> feeds) { state_->priority_ = st
 
 void Host::handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
                            MutableBytes datagram) {
+  if (const std::span meters = state_->downlinks_.meters(); line < meters.size())
+    meters[line].add_datagram(arrived, datagram.size() + kIpUdpBytes);
   state_->links_.handle_datagram(now, arrived, line, from, datagram);
 }
 

@@ -2,8 +2,6 @@
 
 #include "core/base/host_name.h"
 #include "core/host/host_state.h"
-#include "core/host/line_shares.h"
-#include "core/host/shares.h"
 
 namespace lockstep {
 namespace {
@@ -87,7 +85,7 @@ OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
   }
   FrameOutput* output = role() == Role::kEdge ? &platform_.output_for(settings.name) : nullptr;
   auto opened = std::make_unique<OpenFeed>(
-      OpenFeed::Shared{settings_, links_, peer_feeds_, control_, dates_, platform_}, settings, tag,
+      OpenFeed::Shared{settings_, links_, peer_feeds_, control_, dates_, platform_, downlinks_}, settings, tag,
       secrets_.next(), output, now);
   OpenFeed& feed = *(feeds_[settings.name] = std::move(opened));
   feed.wanted_at = next_sharing_ = now;
@@ -294,37 +292,23 @@ void Host::State::drop_presumed_feed(LocalTime now) {
   close_if(now, [&](const OpenFeed& feed) { return &feed == open_feed; });
 }
 
+void Host::State::share_downlinks(LocalTime now) {
+  std::vector<Downlinks::Taker*> takers;
+  for (OpenFeed* feed : ranked()) {
+    feed->taker.appetite = feed->node.appetite(now);
+    takers.push_back(&feed->taker);
+  }
+  downlinks_.share(now, takers, links_.lines(), settings_.downlink_bps);
+  for (const auto& [name, feed] : feeds_) feed->node.set_ration(feed->taker.ration);
+}
+
 void Host::State::share_rates(LocalTime now) {
   next_sharing_ = next_on_grid(now, kShareEvery);
-  std::vector<RankedFeed> ranked;
-  for (const auto& [name, feed] : feeds_) {
-    const auto rank = std::ranges::find(priority_, name) - priority_.begin();
-    ranked.push_back({&feed->node, static_cast<size_t>(rank)});
-  }
-  const auto parts_of = [&](std::optional<double> whole_bps, auto need_of, auto part) {
-    std::vector<std::optional<double>> parts(feeds_.size());
-    if (!whole_bps) return parts;
-    std::vector<Claim> claims;
-    for (const auto& [node, rank] : ranked) claims.push_back({rank, std::invoke(need_of, node)});
-    std::ranges::transform(divide(*whole_bps, claims), parts.begin(), part);
-    return parts;
-  };
-  if (role() != Role::kEdge) {
-    rank_uplinks();
-    uplinks_.share(now, {settings_.uplink_bps, processor_.capacity_bps(), processor_.limit_bps()});
-    has_children_ = uplinks_.has_children();
-  }
-  const auto down = parts_of(settings_.downlink_bps, &Node::downlink_need, &RateShare::bps);
-  std::vector<std::vector<LineRates>> by_line;
-  for (const LineSettings& line : links_.lines())
-    by_line.push_back(share_line(role(), static_cast<LineIndex>(by_line.size()), line, ranked));
-  for (size_t index = 0; const auto& [name, feed] : feeds_) {
-    FeedRates rates{down[index]};
-    for (size_t line = 0; line < by_line.size(); ++line)
-      rates.lines.at(line) = by_line[line][index];
-    feed->node.set_rates(rates);
-    ++index;
-  }
+  share_downlinks(now);
+  if (role() == Role::kEdge) return;
+  rank_uplinks();
+  uplinks_.share(now, {settings_.uplink_bps, processor_.capacity_bps(), processor_.limit_bps()});
+  has_children_ = uplinks_.has_children();
 }
 
 NodeStatus Host::State::status(LocalTime now, std::string_view name) const {

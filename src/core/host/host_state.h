@@ -75,6 +75,7 @@ class Host::State final : LinkListener, EventSink {
   void give_up_name_if_taken(LocalTime now);
   void drop_presumed_feed(LocalTime now);
   void share_rates(LocalTime now);
+  void share_downlinks(LocalTime now);
   ControlHooks hooks_for_control();
   [[nodiscard]] std::span<const Router::Server> known_servers() const;
   void obey_controls();
@@ -99,6 +100,7 @@ class Host::State final : LinkListener, EventSink {
   PeerFeeds peer_feeds_{links_};
   Control control_;
   Reception reception_;
+  Downlinks downlinks_{links_.lines().size()};
   OpenFeeds feeds_;
   std::vector<Scheduled> schedule_;
   Memory memory_;

@@ -3,6 +3,7 @@
 // A feed that a host has open: its Node, and what joins that to the host.
 
 #include "core/control/control.h"
+#include "core/host/downlinks.h"
 #include "core/host/feed_dates.h"
 #include "core/host/feed_view.h"
 #include "core/host/host.h"
@@ -11,6 +12,9 @@
 namespace lockstep {
 
 class OpenFeed final : NodeHost {
+  /// Before the node, which asks for them as it is made.
+  std::span<LineMeter> meters_;
+
  public:
   /// What all of a host's feeds have in common.
   struct Shared {
@@ -20,11 +24,13 @@ class OpenFeed final : NodeHost {
     Control& control;
     const FeedDates& dates;
     Platform& platform;
+    Downlinks& downlinks;
   };
 
   OpenFeed(const Shared& shared, const FeedSettings& feed, FeedTag tag, const SecretSeed& seed,
            FrameOutput* output, LocalTime now)
-      : view(shared.links, shared.peer_feeds, std::bind_front(&OpenFeed::has_right, this),
+      : meters_(shared.downlinks.meters()),
+        view(shared.links, shared.peer_feeds, std::bind_front(&OpenFeed::has_right, this),
              feed.name, tag),
         node(shared.settings, feed, view, seed, *this, output, now),
         control_(shared.control),
@@ -34,6 +40,7 @@ class OpenFeed final : NodeHost {
 
   FeedView view;
   Node node;
+  Downlinks::Taker taker;
   /// When an edge last asked for it, here or at a relay that looks to this one.
   LocalTime wanted_at = kLongAgo;
   /// By a source, which answers a relay only once that holds all revocations and rights.
@@ -61,6 +68,7 @@ class OpenFeed final : NodeHost {
   bool may_feed(LocalTime now, const Peer& peer) override { return control_.may_feed(now, peer); }
   [[nodiscard]] bool may_lead() const override { return control_.may_lead(); }
   bool may_begin(LocalTime now) override { return platform_.are_outputs_current(now); }
+  std::span<LineMeter> line_meters() override { return meters_; }
 
   Control& control_;
   const FeedDates& dates_;

@@ -16,13 +16,13 @@
 #include "core/link/router.h"
 #include "core/node/settings.h"
 #include "core/node/status.h"
-#include "core/pull/line_capacity.h"
+#include "core/tree/ration.h"
 #include "core/tree/messages.h"
-#include "core/tree/rates.h"
 
 namespace lockstep {
 
 class Fanout;
+class LineMeter;
 class Routes;
 
 /// What a node asks of the host that it is part of.
@@ -34,6 +34,8 @@ class NodeHost : public EventSink {
   [[nodiscard]] virtual bool may_lead() const = 0;
   /// While it says no, an edge does not begin to play.
   virtual bool may_begin(LocalTime now) = 0;
+  /// One for each of the host's lines, which all its feeds tell of their packets.
+  virtual std::span<LineMeter> line_meters() = 0;
 };
 
 /// A part that rides on a node's links without carrying the feed, such as telemetry.
@@ -90,13 +92,8 @@ class Node final : public LinkListener {
   void set_policy(const Policy& policy);
   /// Tells a source of a relay, which may not have the feed open.
   void list_relay(LocalTime now, const Peer& relay, const Announcement& announcement);
-  // In bits a second, with room for keyframes, bursts and catching up. Nothing while no input
-  // flows.
-  [[nodiscard]] double downlink_need() const;
-  [[nodiscard]] double downlink_need_on(LineIndex line) const;
-  /// What that line carries, by the gaps between this feed's packets.
-  [[nodiscard]] std::optional<LineCapacity::Limit> gauged(LineIndex line) const;
-  void set_rates(const FeedRates& rates);
+  [[nodiscard]] Appetite appetite(LocalTime now) const;
+  void set_ration(const Ration& ration);
   /// Hands a relay's children over to others.
   void drain(LocalTime now);
   [[nodiscard]] bool drained() const;

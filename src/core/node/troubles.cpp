@@ -20,8 +20,7 @@ void find_thin_lines(const Situation& situation, const NodeParts& parts,
   bool is_stated = true;
   for (const Rung& rung : parts.puller.plan()) {
     if (rung.terms.stripe.empty()) continue;
-    const std::optional<double> found_bps = parts.puller.found_bps(rung.supplier->path.line);
-    is_stated = is_stated && (!found_bps || *found_bps > 1.01 * rung.terms.kbps * 1e3);
+    is_stated = is_stated && !parts.context.ration.lines.at(rung.supplier->path.line).is_measured;
     bps += rung.terms.kbps * 1e3;
   }
   if (bps >= 1.15 * wire_bps(situation.beacon) / (1 - std::min(main.loss(), 0.1))) return;
@@ -137,7 +136,7 @@ void find_input_troubles(LocalTime now, const NodeParts& parts, std::vector<std:
 
 std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
   std::vector<std::string> found = link_troubles(now, parts.context.links);
-  if (parts.context.rates.gives_way) {
+  if (parts.context.ration.gives_way) {
     found.emplace_back(
         "the feed has given way to others: this host's downlink is too thin for all");
   }

@@ -20,10 +20,13 @@ constexpr Duration kForgetAfter = 700ms;
 
 }  // namespace
 
-void Arrivals::add(LocalTime arrived, Low24 link_number, size_t message_bytes, Duration transit) {
+Arrivals::Packet Arrivals::add(LocalTime arrived, Low24 link_number, size_t message_bytes, Duration transit) {
   while (!gaps_.empty() && gaps_.front().noticed + kLongestReordering < arrived) gaps_.pop_front();
   if (arrived > last_at_ + kForgetAfter) packets_measured_ = 0;
 
+  Packet packet{.wire_bytes = wire_bytes(message_bytes),
+                .previous_at = last_at_,
+                .queue = transit - usual_transit_.get(arrived).value_or(transit)};
   const LinkNumber number = link_number.nearest_to(highest_);
   if (number > highest_) {
     const LinkNumber lost = number - highest_ - 1;
@@ -32,7 +35,7 @@ void Arrivals::add(LocalTime arrived, Low24 link_number, size_t message_bytes, D
       last_gap_at_ = arrived;
     }
     const bool was_out = arrived > last_at_ + (lost > kLongRun ? kShortOutage : kOutage);
-    step_.sent += static_cast<double>(was_out ? 1 : lost + 1);
+    packet.sent = static_cast<int>(was_out ? 1 : lost + 1);
     if (was_out && lost >= kLeastOutage && arrived < last_at_ + kLongestDropout)
       last_outage_at_ = arrived;
     highest_ = number;
@@ -42,37 +45,33 @@ void Arrivals::add(LocalTime arrived, Low24 link_number, size_t message_bytes, D
   }
   last_at_ = arrived;
   ++step_.received;
-  step_.wire_bytes += static_cast<double>(wire_bytes(message_bytes));
-  rate_.add(arrived, static_cast<double>(wire_bytes(message_bytes)));
-  transit_sum_ += transit;
-  longest_in_step_ = std::max(longest_in_step_, transit);
+  step_.sent += packet.sent;
+  step_.transit_sum += transit;
+  rate_.add(arrived, static_cast<double>(packet.wire_bytes));
   longest_transit_.add(arrived, transit);
+  return packet;
 }
 
-Arrivals::Step Arrivals::take_step(LocalTime now, Duration probe_transit) {
+void Arrivals::take_step(LocalTime now, Duration probe_transit) {
   usual_transit_.add(now, probe_transit);
-  Step step = std::exchange(step_, {});
-  const Duration sum = std::exchange(transit_sum_, {});
-  const Duration longest = std::exchange(longest_in_step_, {});
-  if (step.sent == 0) return step;
+  const Step step = std::exchange(step_, {});
+  if (step.sent == 0) return;
 
-  const Duration mean = sum / static_cast<int>(step.received);
+  const Duration mean = step.transit_sum / static_cast<int>(step.received);
   usual_transit_.add(now, mean);
-  queue_ = step.queue = mean - *usual_transit_.get(now);
-  step.longest_queue = longest - *usual_transit_.get(now);
+  queue_ = mean - *usual_transit_.get(now);
   // Until a figure's memory is full, it is the plain mean. A slow feed cannot wait for as many.
   packets_measured_ += step.sent;
   const double recent = std::clamp(3 * step.sent, kRecentPackets / 3, kRecentPackets);
   const auto follow = [&](double& figure, double memory) {
     const double weight =
         step.sent / std::min(packets_measured_ + kPriorPackets, memory + step.sent);
-    figure += (step.loss() - figure) * weight;
+    figure += (std::max(0.0, 1 - (step.received / step.sent)) - figure) * weight;
   };
   follow(recent_loss_, recent);
   follow(steady_loss_, kSteadyPackets);
   // Halves in about a minute.
   reordering_ -= reordering_ / 1000;
-  return step;
 }
 
 LinkNumber Arrivals::settled(LocalTime now) const {

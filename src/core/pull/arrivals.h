@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "core/feed/symbol.h"
+#include "core/pull/line_gauge.h"
 #include "core/pull/rate_meter.h"
 #include "core/pull/recent_extreme.h"
 
@@ -12,22 +13,24 @@ namespace lockstep {
 /// long they take.
 class Arrivals {
  public:
-  /// What has come since the last step was taken.
-  struct Step {
-    double sent = 0;
-    double received = 0;
-    double wire_bytes = 0;
-    /// How much longer than usual its packets took: on average, and at most.
+  /// What one packet tells of the line that it came by.
+  struct Packet {
+    size_t wire_bytes = 0;
+    /// It and those that were lost just before it, or none if it was overtaken.
+    int sent = 0;
+    /// When the one before those came.
+    LocalTime previous_at = kLongAgo;
+    /// How much longer than usual it took.
     Duration queue{};
-    Duration longest_queue{};
-
-    [[nodiscard]] double loss() const { return std::max(0.0, 1 - (received / sent)); }
+    /// If it left right behind another: how long after that it came.
+    std::optional<Duration> pair_gap;
   };
 
-  void add(LocalTime arrived, Low24 link_number, size_t message_bytes, Duration transit);
+  Packet add(LocalTime arrived, Low24 link_number, size_t message_bytes, Duration transit);
   [[nodiscard]] double sent_in_step() const { return step_.sent; }
-  /// `probe_transit` stands for the usual one until the feed's own packets have shown it.
-  Step take_step(LocalTime now, Duration probe_transit);
+  /// Brings the figures below up to date. `probe_transit` stands for the usual one until the feed's
+  /// own packets have shown it.
+  void take_step(LocalTime now, Duration probe_transit);
 
   /// Every packet up to this one has arrived, or is later than reordering on this path explains.
   [[nodiscard]] LinkNumber settled(LocalTime now) const;
@@ -51,6 +54,12 @@ class Arrivals {
   [[nodiscard]] const RateMeter& rate() const { return rate_; }
 
  private:
+  /// What has come since the last step was taken.
+  struct Step {
+    double sent = 0;
+    double received = 0;
+    Duration transit_sum{};
+  };
   struct Gap {
     LinkNumber first;
     LinkNumber end;
@@ -66,8 +75,6 @@ class Arrivals {
   Duration queue_{};
   RateMeter rate_;
   Step step_;
-  Duration transit_sum_{};
-  Duration longest_in_step_{};
   RecentMost<Duration> longest_transit_{1s};
   /// Of whole steps' means, so that jitter is not taken for a queue.
   RecentLeast<Duration> usual_transit_{20s};

@@ -5,32 +5,49 @@
 // Other flows can only part them further, so the closest pairs give that place's rate.
 
 #include <algorithm>
+#include <array>
 #include <deque>
 #include <optional>
+#include <span>
 
 #include "core/feed/messages.h"
 
 namespace lockstep {
 
+/// Picks out those of one supplier's packets that left right behind another.
+class PairFinder {
+ public:
+  /// The time between the two.
+  std::optional<Duration> add(LocalTime arrived, SendStamp sent) {
+    const bool is_pair = std::exchange(last_sent_, sent) == sent;
+    const Duration gap = arrived - std::exchange(last_at_, arrived);
+    return is_pair && gap >= 0ns ? std::optional(gap) : std::nullopt;
+  }
+
+ private:
+  std::optional<SendStamp> last_sent_;
+  LocalTime last_at_ = kLongAgo;
+};
+
 class LineGauge {
  public:
-  /// For each of the feed's packets. `bytes` are those on the wire.
-  void add(LocalTime arrived, const DataHead& head, size_t bytes) {
-    const DataHead before = std::exchange(last_head_, head);
-    const Duration gap = arrived - std::exchange(last_at_, arrived);
-    if (head.sent != before.sent || head.link_number != before.link_number.next()) return;
-    if (bytes < kLeastBytes || gap < 0ns) return;
-    pairs_.push_back({arrived, gap / static_cast<double>(8 * bytes)});
+  /// `bytes` are those of the pair's second packet, on the wire.
+  void add(LocalTime arrived, Duration gap, size_t bytes) {
+    if (bytes < kLeastBytes) return;
+    pairs_.push_back({arrived, to_seconds(gap) / static_cast<double>(8 * bytes)});
     while (pairs_.size() > kMostPairs || pairs_.front().at + kMemory < arrived) pairs_.pop_front();
   }
 
   /// Infinite if packets arrive with no time between them.
   [[nodiscard]] std::optional<double> bps() const {
     if (pairs_.size() < kPairsForEachClose) return std::nullopt;
-    std::array<Pair, kMostPairs / kPairsForEachClose> closest{};
-    std::ranges::partial_sort_copy(pairs_, closest, {}, &Pair::time_a_bit, &Pair::time_a_bit);
-    return 1 / closest.at((pairs_.size() - (kPairsForEachClose / 2)) / kPairsForEachClose)
-                   .time_a_bit.count();
+    std::array<double, kMostPairs> room{};
+    const std::span times = std::span(room).first(pairs_.size());
+    std::ranges::transform(pairs_, times.begin(), &Pair::seconds_a_bit);
+    std::ranges::sort(times);
+    const double close = times[(times.size() - (kPairsForEachClose / 2)) / kPairsForEachClose];
+    const auto first = std::ranges::lower_bound(times, close / kAlike);
+    return 1 / first[(std::ranges::upper_bound(times, close * kAlike) - first - 1) / 2];
   }
   [[nodiscard]] LocalTime measured_at() const {
     return pairs_.empty() ? kLongAgo : pairs_.back().at;
@@ -44,17 +61,17 @@ class LineGauge {
   /// closest of many are passed over, since a late stamp on its first packet shortens a pair.
   static constexpr size_t kPairsForEachClose = 8;
   static constexpr size_t kMostPairs = 32;
+  /// Stamps err both ways, so the median counts of the pairs that no other packet has come between.
+  static constexpr double kAlike = 1.7;
   /// A smaller packet's time is mostly that of framing which cannot be seen from here.
   static constexpr size_t kLeastBytes = 550;
 
   struct Pair {
     LocalTime at;
-    std::chrono::duration<double> time_a_bit{};
+    double seconds_a_bit = 0;
   };
 
   std::deque<Pair> pairs_;
-  DataHead last_head_;
-  LocalTime last_at_ = kLongAgo;
 };
 
 }  // namespace lockstep

@@ -12,13 +12,14 @@ class LineGaugeTest : public testing::Test {
     for (int pair = 0; pair < count; ++pair) {
       now += 20ms;
       const FeedTime sent{now.time_since_epoch()};
-      gauge.add(now, {++number, stamp_of(sent)}, 1250);
-      gauge.add(now + gap, {++number, stamp_of(sent + sent_apart)}, 1250);
+      finder.add(now, stamp_of(sent));
+      if (const auto found = finder.add(now + gap, stamp_of(sent + sent_apart)))
+        gauge.add(now + gap, *found, 1250);
     }
   }
 
   LocalTime now{};
-  std::uint32_t number = 0;
+  PairFinder finder;
   LineGauge gauge;
 };
 

@@ -29,6 +29,10 @@ class PathMeter {
   [[nodiscard]] Duration slow_transit() const { return slow_transit_; }
   [[nodiscard]] Duration usual_transit() const { return usual_transit_; }
   [[nodiscard]] Duration fast_transit() const { return fast_transit_; }
+  /// How much longer the last answer took than the fastest.
+  [[nodiscard]] Duration queue() const {
+    return samples_.at((answers_ + samples_.size() - 1) % samples_.size()).transit - fast_transit_;
+  }
   /// One way, if both ways are alike.
   [[nodiscard]] double loss() const;
   /// Small packets cross, and those of the feed's size do not.

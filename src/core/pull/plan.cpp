@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "core/base/ensure.h"
-#include "core/tree/rates.h"
 
 namespace lockstep {
 namespace {

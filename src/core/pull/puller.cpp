@@ -26,10 +26,10 @@ Duration quick_probe_interval(const Supplier& supplier) {
 
 }  // namespace
 
-Puller::Puller(TreeContext& context, Scout& scout, const Directory& directory)
+Puller::Puller(TreeContext& context, Scout& scout, const Directory& directory, std::span<LineMeter> meters)
     : context_(context),
       scout_(scout),
-      receiver_(context, scout.suppliers()),
+      receiver_(context, scout.suppliers(), meters),
       choice_(context, scout.suppliers(), directory),
       contact_(context) {}
 
@@ -64,11 +64,12 @@ void Puller::tick(LocalTime now, const Demand& children) {
     choice_.clear();
     plan_.clear();
   } else {
-    receiver_.measure_lines(now);
+    receiver_.measure_paths(now);
     if (has_explored || searching || now >= next_plan_) replan(now);
     if (const auto feed_now = main() != nullptr ? feed_time(now) : std::nullopt) {
       stand_by(now, *feed_now);
       if (context_.duty != Duty::kIdle) place_orders(now, *feed_now);
+      if (context_.ration.gives_way) hold_orders(now, *feed_now);
     }
   }
   for (auto& [path, supplier] : scout_.suppliers()) {
@@ -193,6 +194,8 @@ void Puller::place_orders(LocalTime now, FeedTime feed_now) {
       rung.terms.fill_lead = {};
     }
     if (choice_.is_handing_over(now, path)) rung.terms = supplier.last_terms;
+    if (planned != plan_.end() && !planned->terms.stripe.empty())
+      rung.terms.kbps += static_cast<std::uint32_t>(context_.ration.lines.at(path.line).trial_bps / 1e3);
     const bool may_fill = planned != plan_.end() && whole_for < rung.asked_from &&
                           supplier.starved_for(context_) < latency;
     if (may_fill || !rung.terms.stripe.empty()) supplier.needed_until = now + kFarewell;
@@ -200,6 +203,22 @@ void Puller::place_orders(LocalTime now, FeedTime feed_now) {
     if (now < supplier.needed_until && now >= supplier.ordered_at + interval) {
       send_order(now, feed_now, supplier, rung.terms);
     }
+  }
+}
+
+void Puller::hold_orders(LocalTime now, FeedTime feed_now) {
+  for (auto& [path, supplier] : scout_.suppliers()) {
+    const Ration::Line& line = context_.ration.lines.at(path.line);
+    // A limit that may be the main supplier's own is tried through another.
+    const bool is_mains = line.path_bps && line.path_bps->first == main()->path;
+    const bool is_tried = line.trial_bps > 0 && supplier.use == (is_mains ? Use::kFirstBackup : Use::kMain);
+    if (is_tried) supplier.needed_until = now;
+    if (now > supplier.needed_until + kFarewell) continue;
+    // An order with no stripe lapses at once, so a lost farewell cannot draw a trial out.
+    send_order(now, feed_now, supplier,
+               {.fill_lead = to_millis16(is_tried ? kMaxLatency : 0ms),
+                .round_trip = to_millis16(supplier.round_trip(now)),
+                .kbps = static_cast<std::uint32_t>(is_tried ? line.trial_bps / 1e3 : 0)});
   }
 }
 
@@ -221,9 +240,11 @@ Duration Puller::order_interval(LocalTime now, const Rung& rung) const {
 void Puller::send_order(LocalTime now, FeedTime feed_now, Supplier& supplier, Terms terms) {
   supplier.last_terms = terms;
   const Duration way_there = supplier.round_trip(now) - supplier.transit(now);
+  if (!context_.ration.gives_way) {
   terms.useless_lead = std::max(
       terms.useless_lead,
       to_millis16(std::max(starts_at_ - feed_now - way_there, lead_after_break(feed_now))));
+  }
   Order order{.settled = static_cast<std::uint32_t>(supplier.arrivals.settled(now)),
               .quiet = now > supplier.arrivals.last_at() + terms.gathering + 30ms,
               .receipt = supplier.receipt,
@@ -298,12 +319,22 @@ void Puller::send_probe(LocalTime now, Supplier& supplier) {
   context_.send(now, supplier.path, TreeMessage::kProbe, probe);
 }
 
-bool Puller::needs(LineIndex line) const {
-  const bool is_silent = choice_.ladder().main_state == MainState::kSilent;
-  return std::ranges::any_of(scout_.suppliers(), [&](const auto& entry) {
-    const Use use = entry.second.use;
-    return entry.first.line == line && (is_silent ? use != Use::kCandidate : use == Use::kMain);
-  });
+Appetite Puller::appetite(LocalTime now) const {
+  const Beacon& beacon = context_.feed.beacon();
+  Appetite appetite{.feed_bps = beacon.full_bps()};
+  if (main() == nullptr) return appetite;
+  const MainState state = choice_.ladder().main_state;
+  const Duration backlog = main()->offer.frontier.capture - main()->delivered;
+  appetite.is_pressed = state >= MainState::kBehind ||
+                        backlog > (beacon.latency - main()->offer.age - main()->round_trip(now)) / 2;
+  for (const auto& [path, supplier] : scout_.suppliers()) {
+    if (state == MainState::kSilent ? supplier.use != Use::kCandidate : supplier.use == Use::kMain)
+      appetite.uses.set(path.line);
+    if (supplier.fitness(now, context_) < Fitness::kResting) continue;
+    appetite.reaches.set(path.line);
+    if (path.peer != main()->id()) appetite.has_choice.set(path.line);
+  }
+  return appetite;
 }
 
 const Supplier* Puller::backup() const {

@@ -10,8 +10,9 @@ constexpr Duration kLongestAnswer = 2s;
 constexpr Duration kStep = 100ms;
 constexpr Duration kLongestStep = 500ms;
 constexpr double kLeastPackets = 25;
-/// A path with less of a step's packets tells too little of the line.
-constexpr double kBusyShare = 0.15;
+/// In a shared queue each flow gets a part in proportion to what it sends, and TCP then yields.
+/// That costs much loss, so it is only for catching up.
+constexpr double kPushInCrowd = 1.6;
 
 /// Whether a backup has sent a symbol long before it was to. That is mostly a plan that has just
 /// changed. But if such symbols were taken, a lying backup could put one into every frame.
@@ -29,8 +30,8 @@ bool is_unasked(const Supplier& from, const Stream& stream, Seq seq, FeedTime no
 
 }  // namespace
 
-Receiver::Receiver(TreeContext& context, Suppliers& suppliers)
-    : context_(context), suppliers_(suppliers), lines_(context.links.lines().size()) {}
+Receiver::Receiver(TreeContext& context, Suppliers& suppliers, std::span<LineMeter> meters)
+    : context_(context), suppliers_(suppliers), meters_(meters) {}
 
 void Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, ByteView message) {
   Reader reader(message);
@@ -42,12 +43,15 @@ void Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, B
                                ? time_since(head.sent, context_.clock.to_feed(arrived))
                                : from.meter.usual_transit();
   const bool was_dark = arrived > from.heard_at() + kStep;
-  from.arrivals.add(arrived, head.link_number, message.size(), transit);
+  Arrivals::Packet packet = from.arrivals.add(arrived, head.link_number, message.size(), transit);
   if (was_dark && from.arrivals.last_outage_at() == arrived) from.returned_at = now;
-  from.gauge.add(arrived, head, wire_bytes(message.size()));
+  packet.pair_gap = from.pairs.add(arrived, head.sent);
+  meters_[from.path.line].add_packet(arrived, from.path, packet);
   ++from.symbols_brought;
   from.receipt.add(head.sent, transit);
 
+  // What a trial of the line brings would play as scraps.
+  if (context_.ration.gives_way) return;
   Stream* stream = context_.feed.find(head.stream);
   if (stream == nullptr || (from.distrust.holds(now) && from.id() != context_.parent)) return;
   if (type != FeedMessage::kPacked) return store(now, from, *stream, type, head.seq, reader.rest());
@@ -99,84 +103,25 @@ void Receiver::frame_rejected(LocalTime now, NodeId supplier) {
 
 void Receiver::frame_spoiled(LocalTime now) { in_doubt_until_ = now + kDoubt; }
 
-void Receiver::measure_lines(LocalTime now) {
-  for (size_t line = 0; line < lines_.size(); ++line) {
-    if (now >= lines_[line].step_began + kStep) take_step(now, static_cast<LineIndex>(line));
-  }
-}
-
-std::optional<LineCapacity::Limit> Receiver::gauged(LineIndex line) const {
-  std::optional<LineCapacity::Limit> widest;
-  for (const auto& [path, supplier] : suppliers_) {
-    const bool is_fresh =
-        supplier.gauge.measured_at() + LineGauge::kMemory > lines_[line].step_began;
-    const std::optional<double> bps = supplier.gauge.bps();
-    if (path.line != line || !is_fresh || !bps) continue;
-    widest =
-        widest ? LineCapacity::Limit{std::max(*bps, widest->bps)} : LineCapacity::Limit{*bps, path};
-  }
-  return widest;
-}
-
-void Receiver::take_step(LocalTime now, LineIndex index) {
-  Line& line = lines_[index];
+void Receiver::measure_paths(LocalTime now) {
+  if (now < step_began_ + kStep) return;
   double sent = 0;
-  for (const auto& [path, supplier] : suppliers_) {
-    if (path.line == index) sent += supplier.arrivals.sent_in_step();
-  }
-  if (sent < kLeastPackets && now < line.step_began + kLongestStep) return;
-
-  LineCapacity::Step step{.traffic = {.sent = sent, .queue = kForever, .longest_queue = kForever},
-                          .length = now - std::exchange(line.step_began, now)};
-  int busy_paths = 0;
+  for (const auto& [path, supplier] : suppliers_) sent += supplier.arrivals.sent_in_step();
+  if (sent < kLeastPackets && now < step_began_ + kLongestStep) return;
+  step_began_ = now;
   for (auto& [path, supplier] : suppliers_) {
-    if (path.line != index || supplier.meter.answers() == 0) continue;
-    const Arrivals::Step one = supplier.arrivals.take_step(now, supplier.meter.usual_transit());
-    Arrivals::Step& all = step.traffic;
-    all.wire_bytes += one.wire_bytes;
-    if (one.sent <= kBusyShare * sent) continue;
-    all.received = std::max(all.received, sent * (1 - one.loss()));
-    all.queue = std::min(all.queue, one.queue);
-    all.longest_queue = std::min(all.longest_queue, one.longest_queue);
-    step.round_trip = std::max(step.round_trip, supplier.round_trip(now));
-    step.only_path = path;
-    ++busy_paths;
-  }
-  step.gauged = gauged(index);
-  const auto is_elsewhere = [&](const auto& entry) {
-    return entry.first.line == index && entry.first.peer != step.only_path->peer;
-  };
-  if (busy_paths != 1 || std::ranges::none_of(suppliers_, is_elsewhere)) step.only_path.reset();
-  if (step.length >= 2 * kLongestStep) return;
-  const double feed_bps = wire_bps(context_.feed.beacon().full_bps());
-  if (busy_paths > 0 && sent >= kLeastPackets) {
-    line.capacity.observe(now, step, feed_bps);
-  } else {
-    line.capacity.observe_trickle(now, step, feed_bps);
+    if (supplier.meter.answers() > 0) supplier.arrivals.take_step(now, supplier.meter.usual_transit());
   }
 }
 
 void Receiver::describe_lines(Situation& situation, bool is_catching_up) const {
-  const auto usable = [](std::optional<double> stated) {
-    return stated ? std::max(*stated / 2, (0.99 * *stated) - kOtherTrafficBps) : stated;
-  };
-  situation.host_bps = usable(context_.rates.downlink_bps);
-  for (size_t index = 0; index < lines_.size(); ++index) {
-    const std::optional<double> stated = tighter(context_.links.lines()[index].downlink_bps,
-                                                 context_.rates.lines.at(index).downlink_bps);
-    std::optional<double> bps = tighter(tighter(usable(stated), situation.host_bps),
-                                        context_.rates.lines.at(index).measured_downlink_bps);
-    const std::optional<double> found =
-        lines_[index].capacity.limit(wire_bps(situation.beacon.full_bps()), is_catching_up);
-    if (const std::optional<Path> path = lines_[index].capacity.only_seen_on()) {
-      situation.path_bps[*path] = *found;
-    } else {
-      bps = tighter(bps, found);
-    }
-    situation.line_bps.push_back(bps);
-    if (lines_[index].capacity.is_crowded()) {
-      situation.crowded_lines.insert(static_cast<LineIndex>(index));
-    }
+  situation.host_bps = context_.ration.host_bps;
+  for (size_t index = 0; index < meters_.size(); ++index) {
+    Ration::Line line = context_.ration.lines.at(index);
+    if (line.is_crowded) situation.crowded_lines.insert(static_cast<LineIndex>(index));
+    if (line.bps && line.is_crowded && line.is_measured && is_catching_up) *line.bps *= kPushInCrowd;
+    situation.line_bps.push_back(tighter(line.bps, situation.host_bps));
+    if (line.path_bps) situation.path_bps.insert(*line.path_bps);
   }
 }
 

@@ -1,16 +1,16 @@
 #pragma once
 
 // Takes in the feed's packets from all suppliers: into the streams, and into the figures for each
-// path and each line.
+// path and for the host's lines.
 
-#include "core/pull/line_capacity.h"
+#include "core/pull/line_meter.h"
 #include "core/pull/plan.h"
 
 namespace lockstep {
 
 class Receiver {
  public:
-  Receiver(TreeContext& context, Suppliers& suppliers);
+  Receiver(TreeContext& context, Suppliers& suppliers, std::span<LineMeter> meters);
 
   /// Data or parity.
   void handle_packet(LocalTime now, LocalTime arrived, Supplier& from, ByteView message);
@@ -18,34 +18,23 @@ class Receiver {
   void frame_spoiled(LocalTime now);
 
   /// Called about every 10 ms.
-  void measure_lines(LocalTime now);
+  void measure_paths(LocalTime now);
   /// `is_catching_up`: the node has to make up for a supplier that has failed.
   void describe_lines(Situation& situation, bool is_catching_up) const;
-  [[nodiscard]] std::optional<double> found_bps(LineIndex line) const {
-    return tighter(lines_.at(line).capacity.limit(wire_bps(context_.feed.beacon())),
-                   context_.rates.lines.at(line).measured_downlink_bps);
-  }
-  /// The widest way in that has lately been measured.
-  [[nodiscard]] std::optional<LineCapacity::Limit> gauged(LineIndex line) const;
   [[nodiscard]] double largest_frame_bytes(LocalTime now) const {
     return static_cast<double>(largest_frame_bytes_.get(now).value_or(0));
   }
 
  private:
-  struct Line {
-    LineCapacity capacity;
-    LocalTime step_began = kLongAgo;
-  };
-
   [[nodiscard]] bool is_asking_a_backup(LocalTime now) const;
   /// `body` is a symbol, or what follows the head of a parity message.
   void store(LocalTime now, Supplier& from, Stream& stream, FeedMessage type, Low24 low_seq,
              ByteView body);
-  void take_step(LocalTime now, LineIndex index);
 
   TreeContext& context_;
   Suppliers& suppliers_;
-  std::vector<Line> lines_;
+  std::span<LineMeter> meters_;
+  LocalTime step_began_ = kLongAgo;
   RecentMost<size_t> largest_frame_bytes_{20s};
   /// After a forgery with several suspects, the suppliers take turns, so that the frame either
   /// verifies or has just one: the main supplier while there is time, and then the backups.

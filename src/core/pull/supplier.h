@@ -60,7 +60,7 @@ struct Supplier {
   PathReceipt receipt;
   /// Parity and copies included. A packet can hold many.
   std::uint64_t symbols_brought = 0;
-  LineGauge gauge;
+  PairFinder pairs;
   Unpacker unpacker;
   Offer offer;
   LocalTime probed_at = kLongAgo;

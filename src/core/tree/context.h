@@ -7,7 +7,7 @@
 #include "core/base/freeze_watch.h"
 #include "core/control/policy.h"
 #include "core/feed/feed.h"
-#include "core/tree/rates.h"
+#include "core/tree/ration.h"
 
 namespace lockstep {
 
@@ -35,7 +35,7 @@ struct TreeContext {
   /// Only if the operator named one.
   std::optional<std::string> site;
   bool trusted_clock = false;
-  FeedRates rates;
+  Ration ration;
   /// What the feeds that come before this one leave of a limited uplink.
   std::optional<double> uplink_bps;
   Duty duty = Duty::kServing;

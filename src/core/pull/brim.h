@@ -1,0 +1,44 @@
+#pragma once
+
+// Finds the rate of a line that is losing packets because it is full.
+//
+// A queue, a token bucket and a policer all pass at most some burst plus their rate times the time,
+// and drop only when that is used up. So on a chart of bytes received against time, their losses lie
+// on one straight line that nothing rises above: the brim. Its slope is the rate. Random losses,
+// however heavy, lie anywhere under it.
+
+#include <deque>
+#include <optional>
+
+#include "core/base/time.h"
+
+namespace lockstep {
+
+class Brim {
+ public:
+  struct Sighting {
+    double bps = 0;
+    /// From the first loss on it to the last.
+    Duration length{};
+  };
+
+  /// For all that the line brings.
+  void add(LocalTime arrived, size_t wire_bytes);
+  /// So many packets were lost right behind the one that arrived at `after`.
+  void note_lost(LocalTime after, int count);
+
+  /// In the last tenth of a second, or as much more as a slow line needs.
+  [[nodiscard]] std::optional<Sighting> find() const;
+
+ private:
+  struct Point {
+    LocalTime at;
+    /// All so far.
+    double bits = 0;
+    int lost = 0;
+  };
+
+  std::deque<Point> points_;
+};
+
+}  // namespace lockstep

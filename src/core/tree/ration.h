@@ -1,0 +1,52 @@
+#pragma once
+
+// What a feed asks of its host's incoming lines, and what it is given (host/downlinks.h). Rates are
+// in bits a second on the wire, and one that is absent has no known limit.
+
+#include <algorithm>
+#include <array>
+#include <bitset>
+#include <optional>
+
+#include "core/link/line.h"
+
+namespace lockstep {
+
+struct Appetite {
+  /// The rate that the feed can return to, without headers. Zero unless it flows and is wanted.
+  double feed_bps = 0;
+  /// The lines that lead to a server that has it, and those that lead to several.
+  std::bitset<kMaxLines> reaches;
+  std::bitset<kMaxLines> has_choice;
+  /// The lines by which it comes, or has to now that its main supplier is silent.
+  std::bitset<kMaxLines> uses;
+  /// It has fallen behind, and has to catch up.
+  bool is_pressed = false;
+};
+
+struct Ration {
+  struct Line {
+    std::optional<double> bps;
+    /// A limit that has been seen on one path alone.
+    std::optional<std::pair<Path, double>> path_bps;
+    /// Whether the limit is one that was measured, and not the operator's.
+    bool is_measured = false;
+    /// Other traffic keeps a queue on it.
+    bool is_crowded = false;
+    /// What to order beyond that, even if the feed gives way, to see whether there is more room.
+    double trial_bps = 0;
+  };
+
+  /// Of all lines together.
+  std::optional<double> host_bps;
+  std::array<Line, kMaxLines> lines;
+  /// The lines have room only for feeds that come before this one.
+  bool gives_way = false;
+};
+
+inline std::optional<double> tighter(std::optional<double> one, std::optional<double> other) {
+  if (one && other) return std::min(*one, *other);
+  return one ? one : other;
+}
+
+}  // namespace lockstep
