@@ -103,6 +103,17 @@ TEST_F(DoctorTest, HeavyLossIsNotTakenForAPacketSizeLimit) {
   EXPECT_EQ(examine(kBroken), "");
 }
 
+TEST_F(DoctorTest, PassesOnTheNodesVerdictOnAThinLineAndDoesNotBlameTheMtu) {
+  cluster.tamper = [this](Datagram& datagram) {
+    return datagram.to != here || datagram.bytes.size() < 1100;
+  };
+  const VirtualNode& thin =
+      cluster.add("thin", Role::kEdge, {.join = {cluster.north.address}, .downlink_bps = 500e3});
+  cluster.network.run_for(6s);
+  facts.running = Description::of(thin.status());
+  EXPECT_EQ(examine(kBroken), "node: the stated downlink is too thin for the feed and its repairs\n");
+}
+
 TEST_F(DoctorTest, NamesARelayBehindAFirewall) {
   cluster.tamper = [this](Datagram& datagram) {
     return datagram.from != here || datagram.to != cluster.south.address;

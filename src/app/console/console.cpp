@@ -201,9 +201,12 @@ void Console::handle(LocalTime now, const NodeCommand& command, const Reply& rep
     case Verb::kList:
       reply(true, control_.listing(std::bind_front(&Host::rights_date, &host_, now)));
       return;
-    case Verb::kDescribe:
-      reply(true, text_of(encode_body(Description::of(host_.status(now)))));
+    case Verb::kDescribe: {
+      Description description = Description::of(host_.status(now));
+      description.troubles = host_.troubles(now);
+      reply(true, text_of(encode_body(description)));
       return;
+    }
     case Verb::kReload:
       hooks_.reload(reply);
       return;

@@ -1,4 +1,5 @@
 #include "app/doctor/examination.h"
+#include "core/node/line_verdict.h"
 
 namespace lockstep {
 namespace {
@@ -34,7 +35,7 @@ std::vector<Finding> Examination::run() && {
   check_downlink();
   check_capacity();
   if (facts_.running) {
-    for (const std::string& trouble : facts_.running->troubles) say(kRisk, "node", "{}", trouble);
+    for (const std::string& trouble : facts_.running->troubles) say(tells_of_thin_line(trouble) ? kBroken : kRisk, "node", "{}", trouble);
   }
   return std::move(findings_);
 }

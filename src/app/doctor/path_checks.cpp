@@ -1,6 +1,7 @@
 // What the doctor says of the path to each relay and source.
 
 #include "app/doctor/examination.h"
+#include "core/node/line_verdict.h"
 
 namespace lockstep {
 namespace {
@@ -60,6 +61,9 @@ void Examination::explain_silence(const Visit& visit) {
 }
 
 void Examination::check_packet_size() {
+  if (facts_.running && std::ranges::any_of(facts_.running->troubles, tells_of_thin_line)) {
+    return say(kUnknown, "size", "A full line drops large packets first, so sizes cannot be tried now.");
+  }
   bool all_pass = true;
   bool largest_pass = true;
   for (const Visit* visit : others_) {

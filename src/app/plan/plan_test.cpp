@@ -107,6 +107,16 @@ TEST_F(PlanTest, WritesFilesThatNodesRead) {
   EXPECT_FALSE(may_have("oslo-b", "match-b", "2027-06-14T20:00"));
 }
 
+TEST_F(PlanTest, EveryHostLearnsThePlansOrderOfItsOwnFeeds) {
+  edit("[feeds.match-a]", "[feeds.world]\nsources = 'north'\ninput = 'udp://127.0.0.1:5020'\n[feeds.match-a]");
+  run();
+  EXPECT_THAT(node("relay-1").priority, ElementsAre("world", "match-a", "match-b"));
+  EXPECT_THAT(node("north").priority, ElementsAre("world", "match-a"));
+  edit("[feeds.world]", "priority = 'match-b'\n[feeds.world]");
+  run();
+  EXPECT_THAT(node("relay-1").priority, ElementsAre("match-b", "world", "match-a"));
+}
+
 TEST_F(PlanTest, KeepsKeysAndNamesOnlyTheHostsThatAnEditConcerns) {
   run();
   const Certificate key = node("lima").credentials.certificate;

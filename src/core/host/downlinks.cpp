@@ -29,16 +29,18 @@ double need_of(std::span<Taker* const> takers, auto counts) {
 
 bool runs(const Taker& taker) { return !taker.ration.gives_way; }
 
-double running_on(LineIndex line, std::span<Taker* const> takers) {
-  return need_of(takers, [&](const Taker& taker) { return runs(taker) && taker.appetite.uses[line]; });
+double weight_of(std::span<Taker* const> takers, auto counts) {
+  double weight = 0;
+  for (const Taker* taker : takers) weight += counts(*taker) ? taker->weight : 0;
+  return weight;
 }
 
-/// A feed that is not among those that need `all_bps` is told what it would get by joining them.
-/// One whose input has yet to start is taken for as large as they are together.
-std::optional<double> part_of(double bps, double own_bps, double all_bps, bool is_among) {
+/// A feed that is not among those that weigh `all` is told what it would get by joining them. One
+/// whose input has yet to start is taken for as large as they are together.
+std::optional<double> part_of(double bps, const Taker& taker, double all, bool is_among) {
   if (std::isinf(bps)) return std::nullopt;
-  if (own_bps == 0) return all_bps > 0 ? bps / 2 : bps;
-  return bps * own_bps / (all_bps + (is_among ? 0 : own_bps));
+  if (taker.weight == 0) return all > 0 ? bps / 2 : bps;
+  return bps * taker.weight / (all + (is_among ? 0 : taker.weight));
 }
 
 }  // namespace
@@ -64,10 +66,10 @@ void Downlinks::share(LocalTime now, std::span<Taker* const> takers,
   const Budget host = stated_budget(host_bps, other_bps);
   admit(now, takers, std::ranges::min(all, host, {}, &Budget::bps), overflows);
 
-  const double running_bps = need_of(takers, runs);
-  is_starved_ = all.bps < kLeastToStay * running_bps;
+  is_starved_ = all.bps < kLeastToStay * need_of(takers, runs);
+  const double weight = weight_of(takers, runs);
   for (Taker* taker : takers)
-    taker->ration.host_bps = part_of(host.bps, need_of(taker), running_bps, runs(*taker));
+    taker->ration.host_bps = part_of(host.bps, *taker, weight, runs(*taker));
   for (LineIndex line = 0; line < static_cast<LineIndex>(lines.size()); ++line) {
     budgets.at(line).is_measured &= budgets.at(line).bps < host.bps;
     share_line(now, line, takers, budgets.at(line));
@@ -103,22 +105,27 @@ Downlinks::Budget Downlinks::measure(LocalTime now, LineIndex line, std::span<Ta
 void Downlinks::admit(LocalTime now, std::span<Taker* const> takers, const Budget& all, bool overflows) {
   double feeds_bps = 0;
   double need_bps = 0;
+  double left_bps = all.bps;
   bool is_pressed = overflows;
   for (Taker* taker : takers) {
     const Appetite& appetite = taker->appetite;
     const bool ran = runs(*taker);
-    const double with_it = need_bps + need_of(taker);
-    const bool fits = need_bps == 0 || appetite.feed_bps == 0 ||
-                      all.line_bps >= kFits * (feeds_bps + appetite.feed_bps);
+    taker->lasting_bps.add(now, appetite.feed_bps);
+    const double own_bps = is_pressed || appetite.is_pressed ? appetite.feed_bps : *taker->lasting_bps.get(now);
+    const double with_it = need_bps + (own_bps > 0 ? wire_bps(own_bps) : 0);
+    const bool fits = need_bps == 0 || own_bps == 0 || all.line_bps >= kFits * (feeds_bps + own_bps);
     const bool just_fits = ran ? all.bps >= kLeastToStay * with_it && !appetite.is_pressed
                                : all.bps >= kLeastToReturn * with_it && !taker->rest.holds(now);
     taker->ration.gives_way = !fits && (!just_fits || is_pressed);
     if (ran != runs(*taker)) DBG("A t=%.2f feed %d runs=%d line=%.2f bps=%.2f feeds=%.2f pressed=%d/%d\n", dbg_t(now), (int)(std::ranges::find(takers, taker)-takers.begin()), (int)!ran, all.line_bps/1e6, all.bps/1e6, (feeds_bps+appetite.feed_bps)/1e6, (int)is_pressed, (int)appetite.is_pressed);  // DBGX
     if (taker->ration.gives_way) {
+      taker->weight = need_of(taker);
       if (ran) taker->rest.start(now, 4s);
       continue;
     }
-    feeds_bps += appetite.feed_bps;
+    taker->weight = std::clamp(left_bps / kLeastToCarry, need_of(taker) / 100, need_of(taker));
+    left_bps -= kLeastToCarry * taker->weight;
+    feeds_bps += own_bps;
     need_bps = with_it;
     is_pressed |= ran && appetite.is_pressed;
   }
@@ -128,7 +135,7 @@ void Downlinks::share_line(LocalTime now, LineIndex line, std::span<Taker* const
                            const Budget& budget) const {
   const LineMeter& meter = meters_[line];
   const std::optional<LineMeter::Limit>& limit = meter.limit();
-  const double running_bps = running_on(line, takers);
+  const double weight = weight_of(takers, [&](const Taker& taker) { return runs(taker) && taker.appetite.uses[line]; });
   const auto is_tried = [&](const Taker& taker) { return is_starved_ || !runs(taker); };
   const double tried_bps = need_of(takers, is_tried);
   const bool is_in_doubt = limit && meter.budget_bps() < budget.bps;
@@ -139,7 +146,7 @@ void Downlinks::share_line(LocalTime now, LineIndex line, std::span<Taker* const
     const double need_bps = need_of(taker);
     const bool is_on_it = runs(*taker) && taker->appetite.uses[line] && need_bps > 0;
     Ration::Line& share = taker->ration.lines.at(line);
-    share = {.bps = part_of(budget.bps, need_bps, running_bps, is_on_it),
+    share = {.bps = part_of(budget.bps, *taker, weight, is_on_it),
              .is_measured = budget.is_measured || is_in_doubt,
              .is_crowded = meter.is_crowded()};
     if (budget.is_measured) {
@@ -161,7 +168,7 @@ void Downlinks::share_line(LocalTime now, LineIndex line, std::span<Taker* const
     }
     // That path goes to the first feeds. The rest look to other servers for no more than they need,
     // in case it is the line after all.
-    const double fair_bps = *part_of(meter.budget_bps(), need_bps, running_bps, is_on_it);
+    const double fair_bps = *part_of(meter.budget_bps(), *taker, weight, is_on_it);
     const double path_bps = std::min(left_bps, std::max(fair_bps, kLeastToCarry * need_bps));
     share.path_bps = {*limit->only_path, limit->was_full ? path_bps : meter.budget_bps()};
     if (!is_on_it) continue;

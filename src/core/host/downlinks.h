@@ -25,6 +25,10 @@ class Downlinks {
     Ration ration;
     /// Keeps it from coming back to a line on which it only just fits.
     Backoff rest;
+    /// A feed that starts, or leaves a slate, states too high a rate for a moment.
+    RecentLeast<double> lasting_bps{500ms};
+    /// Its part in every line. Less than it needs only if those before it have left no more.
+    double weight = 0;
   };
 
   explicit Downlinks(size_t lines) : meters_(lines), doubted_since_(lines, kNever) {}

@@ -115,6 +115,15 @@ void Host::handle_date(LocalTime now, UtcTime date) {
   for (const auto& [name, feed] : state_->feeds_) feed->node.handle_date(now, date, chosen);
 }
 
+std::vector<std::string> Host::troubles(LocalTime now) const {
+  std::vector<std::string> all;
+  for (const OpenFeed* feed : state_->ranked()) {
+    const std::string name = state_->feeds_.size() > 1 ? feed->view.feed() + ": " : "";
+    for (const std::string& trouble : feed->node.status(now).troubles) all.push_back(name + trouble);
+  }
+  return all;
+}
+
 void Host::advance(LocalTime now) { state_->advance(now); }
 
 void Host::note_busy(LocalTime now, Duration busy, Duration preempted) {

@@ -90,6 +90,8 @@ class Host {
   /// open, it says why.
   [[nodiscard]] NodeStatus status(LocalTime now, std::string_view feed = {}) const;
 
+  /// Those of all its feeds, each with its feed's name if there are several.
+  [[nodiscard]] std::vector<std::string> troubles(LocalTime now) const;
   /// The names given to set_feeds(), open or not.
   [[nodiscard]] std::vector<std::string> listed_feeds() const;
   /// The shortest that this source's encoder leaves room for. Zero at other hosts.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/link/line_status.h"
+#include "core/node/line_verdict.h"
 
 namespace lockstep {
 namespace {
@@ -24,8 +25,8 @@ void find_thin_lines(const Situation& situation, const NodeParts& parts,
     bps += rung.terms.kbps * 1e3;
   }
   if (bps >= 1.15 * wire_bps(situation.beacon) / (1 - std::min(main.loss(), 0.1))) return;
-  found.push_back(is_stated ? "the stated downlink is too thin for the feed and its repairs"
-                            : fmt::format("the path from {} is too thin for the feed", main.name));
+  const std::string what = is_stated ? "the stated downlink" : situation.path_bps.contains(main.path) || parts.scout.suppliers().size() == 1 ? "the path from " + main.name : "this host's line";
+  found.push_back(fmt::format("{} {} the feed and its repairs", what, kTooThinFor));
 }
 
 /// Empty if the node would lose no frame.
@@ -65,7 +66,7 @@ void find_upstream_troubles(LocalTime now, const NodeParts& parts,
   if (main == nullptr || !main->offer.ready) return;
   if (main->offer.gives_way) {
     found.push_back(
-        fmt::format("the feed has given way to others, on a line at or above {}", main->name));
+        fmt::format("{}, on a line at or above {}", kHasGivenWay, main->name));
     return;
   }
 
@@ -137,8 +138,7 @@ void find_input_troubles(LocalTime now, const NodeParts& parts, std::vector<std:
 std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
   std::vector<std::string> found = link_troubles(now, parts.context.links);
   if (parts.context.ration.gives_way) {
-    found.emplace_back(
-        "the feed has given way to others: this host's downlink is too thin for all");
+    found.push_back(fmt::format("{}: this host's line {} all", kHasGivenWay, kTooThinFor));
   }
   if (parts.context.duty == Duty::kIdle) return found;
   if (!parts.context.leading) find_upstream_troubles(now, parts, found);

@@ -35,7 +35,10 @@ Arrivals::Packet Arrivals::add(LocalTime arrived, Low24 link_number, size_t mess
       last_gap_at_ = arrived;
     }
     const bool was_out = arrived > last_at_ + (lost > kLongRun ? kShortOutage : kOutage);
-    packet.sent = static_cast<int>(was_out ? 1 : lost + 1);
+    step_.sent += static_cast<double>(was_out ? 1 : lost + 1);
+    // What seems to be one outage after another is a line that lets hardly anything through.
+    const bool is_lone = was_out && arrived > last_outage_at_ + kForgetAfter;
+    packet.sent = 1 + static_cast<int>(is_lone ? 0 : std::min(lost, 4 * kLongRun));
     if (was_out && lost >= kLeastOutage && arrived < last_at_ + kLongestDropout)
       last_outage_at_ = arrived;
     highest_ = number;
@@ -45,7 +48,6 @@ Arrivals::Packet Arrivals::add(LocalTime arrived, Low24 link_number, size_t mess
   }
   last_at_ = arrived;
   ++step_.received;
-  step_.sent += packet.sent;
   step_.transit_sum += transit;
   rate_.add(arrived, static_cast<double>(packet.wire_bytes));
   longest_transit_.add(arrived, transit);

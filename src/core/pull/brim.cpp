@@ -20,6 +20,9 @@ constexpr Duration kTolerance = 500us;
 constexpr double kShareOnBrim = 0.7;
 constexpr int kLeastOnBrim = 6;
 constexpr double kLeastBitsOnBrim = 12 * kPacketBits;
+constexpr Duration kClearLength = 70ms;
+/// With two more for each loss that lies under it.
+constexpr int kClearWeight = 18;
 
 }  // namespace
 
@@ -69,7 +72,7 @@ std::optional<Brim::Sighting> Brim::find() const {
       losses.back().bits < losses.front().bits + kLeastBitsOnBrim) {
     return std::nullopt;
   }
-  return Sighting{bps, losses.back().at - losses.front().at};
+  return Sighting{bps, losses.back().at >= losses.front().at + kClearLength && weight() >= kClearWeight + (2 * (all - weight()))};
 }
 
 }  // namespace lockstep

@@ -18,8 +18,8 @@ class Brim {
  public:
   struct Sighting {
     double bps = 0;
-    /// From the first loss on it to the last.
-    Duration length{};
+    /// So many losses lie on it, for so long, that chance hardly explains them.
+    bool is_clear = false;
   };
 
   /// For all that the line brings.

@@ -19,7 +19,6 @@ constexpr Duration kGaugeProven = 1s;
 /// Longer than a burst of loss, and shorter than the time between two.
 constexpr Duration kRecursAfter = 750ms;
 constexpr Duration kRecursWithin = 4s;
-constexpr Duration kClearBrim = 70ms;
 /// A limit that only fullness shows is kept clear of, since it leaves no queue to warn.
 constexpr double kEase = 0.97;
 constexpr double kGrowthASecond = 0.02;
@@ -30,6 +29,7 @@ constexpr double kMostSpared = 0.3;
 constexpr Duration kTrialEvery = 500ms;
 constexpr Duration kTrialOfGaugeEvery = 10s;
 constexpr Duration kLongestTrial = 600ms;
+constexpr double kLeastTrialBps = 1e6;
 constexpr Duration kLargestBucket = 2s;
 /// A limit is taken to be right within this much, and a bucket within the two margins together.
 constexpr double kErrorOfLimit = 1.05;
@@ -153,7 +153,9 @@ void LineMeter::observe(LocalTime now, const Step& step, const Load& load) {
   } else {
     if (!has_swelled && !brim && now > trial_.ends + kLongestStep)
       usual_loss_ += (step.loss - usual_loss_) / 20;
-    if (limit_ && !is_gauged) {
+    if (limit_ && now < trial_.next && trial_.bits > 0 && (is_lossy || is_queued)) {
+      limit_->bps = measured_bps_;
+    } else if (limit_ && !is_gauged) {
       // The longer a limit has gone unmet, the less likely it is still there.
       const double gained = limit_->was_full && load.trial_bps > 0 ? 0 : (limit_->bps / measured_bps_) - 1;
       limit_->bps *= 1 + (std::max(kGrowthASecond, gained / 5) * to_seconds(step.length));
@@ -165,7 +167,7 @@ void LineMeter::observe(LocalTime now, const Step& step, const Load& load) {
       overdrawn_ + from_seconds(to_seconds(step.length) * ((offered_bps / limit_->bps) - kErrorOfLimit)), 0ms,
       from_seconds(kMostSpared * to_seconds(kTimeToRepay)));
   own_queue_ = is_queued && step.bps > 0.85 * limit_->bps && !is_crowded() ? step.queue - real_queue() : 0ms;
-  DBG("M %p t=%.2f bps=%.2f loss=%.2f(%.2f) q=%.0f/%.0f one=%d g=%.2f brim=%.2f/%.0f lim=%.2f path=%d full=%d gauged=%d/%.1f crowd=%.2f bucket=%.0f passed=%.0f other=%.2f\n", (void*)this, dbg_t(now), step.bps/1e6, step.loss, usual_loss_, to_ms(step.queue), to_ms(real_queue()), (int)step.only_path.has_value(), gauged?gauged->bps/1e6:0, brim?brim->bps/1e6:0, brim?to_ms(brim->length):0, limit_?limit_->bps/1e6:0, limit_&&limit_->only_path, limit_&&limit_->was_full, (int)is_gauged, to_seconds(gauged_for_), crowded_, to_ms(bucket_), limit_?1e3*trial_.passed_bits/limit_->bps:0, other_bps_/1e6);  // DBGX
+  DBG("M %p t=%.2f bps=%.2f loss=%.2f(%.2f) q=%.0f/%.0f one=%d g=%.2f brim=%.2f/%.0f lim=%.2f path=%d full=%d gauged=%d/%.1f crowd=%.2f bucket=%.0f passed=%.0f other=%.2f\n", (void*)this, dbg_t(now), step.bps/1e6, step.loss, usual_loss_, to_ms(step.queue), to_ms(real_queue()), (int)step.only_path.has_value(), gauged?gauged->bps/1e6:0, brim?brim->bps/1e6:0, brim?1.0*brim->is_clear:0, limit_?limit_->bps/1e6:0, limit_&&limit_->only_path, limit_&&limit_->was_full, (int)is_gauged, to_seconds(gauged_for_), crowded_, to_ms(bucket_), limit_?1e3*trial_.passed_bits/limit_->bps:0, other_bps_/1e6);  // DBGX
 }
 
 void LineMeter::follow_gauge(LocalTime now, const Step& step, const Limit& gauged, bool is_queued) {
@@ -191,14 +193,13 @@ void LineMeter::follow_gauge(LocalTime now, const Step& step, const Limit& gauge
 bool LineMeter::believes(LocalTime now, const Brim::Sighting& brim, bool is_queued, const Load& load) {
   const bool may_be_pace = limit_ && are_within(2, brim.bps, limit_->bps);
   if (limit_ && now < gauged_at_ + kGaugeLasts && (may_be_pace || is_queued)) return false;
-  const bool is_clear = brim.length >= kClearBrim;
   if ((may_be_pace && brim.bps > measured_bps_ / kErrorOfLimit) ||
       (now < lifted_at_ + kRecursWithin && are_within(kErrorOfLimit, brim.bps, lifted_bps_)) ||
-      (is_clear && brim.bps < kFarApart * load.bps && (is_queued || !may_be_pace))) {
+      (brim.is_clear && brim.bps < kFarApart * load.bps && (is_queued || !may_be_pace))) {
     doubted_at_ = kLongAgo;
     return true;
   }
-  if (!is_clear && (may_be_pace || brim.bps < kFarApart * load.bps)) return false;
+  if (!brim.is_clear && (may_be_pace || brim.bps < 2 * std::max(load.bps, mean_bps_))) return false;
   if (now > doubted_at_ + kRecursWithin || !are_within(kAlike, brim.bps, doubted_bps_)) {
     doubted_bps_ = brim.bps;
     doubted_at_ = now;
@@ -244,7 +245,7 @@ void LineMeter::try_limit(LocalTime now, const Load& load) {
   const bool is_due = now >= trial_.next && overdrawn_ < kMargin &&
                       (now >= gauged_at_ + kGaugeLasts || now >= trial_.next + kTrialOfGaugeEvery);
   const double used_bps = load.fills_budget ? kEase * bps : mean_bps_;
-  const double added_bps = std::min(load.trial_bps, (2 * bps) - used_bps);
+  const double added_bps = std::min(load.trial_bps, bps + std::max(bps, kLeastTrialBps) - used_bps);
   const double excess_bps = used_bps + added_bps - (kErrorOfLimit * bps);
   if ((!is_due && !has_all_passed) || added_bps <= 0 || excess_bps <= 0 || own_queue_ > 0ms) return;
 

@@ -152,9 +152,9 @@ TEST_F(LineMeterTest, ALimitThatLetsHardlyAnythingThroughGoesWhenTheLineWidens) 
     line = {mbps, 200ms};
     send(2s, 9);
     ASSERT_LT(limit_mbps(), 1.2 * mbps);
-    send(2s, mbps);
+    send(2s, 0.8 * mbps);
     line = kWide;
-    send(2s, mbps);
+    send(2s, 0.8 * mbps);
     EXPECT_GT(limit_mbps(), 8) << mbps;
     send(5s, 9);
   }
