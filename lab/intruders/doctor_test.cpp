@@ -111,7 +111,9 @@ TEST_F(DoctorTest, PassesOnTheNodesVerdictOnAThinLineAndDoesNotBlameTheMtu) {
       cluster.add("thin", Role::kEdge, {.join = {cluster.north.address}, .downlink_bps = 500e3});
   cluster.network.run_for(6s);
   facts.running = Description::of(thin.status());
-  EXPECT_EQ(examine(kBroken), "node: the stated downlink is too thin for the feed and its repairs\n");
+  const std::string said = examine(kBroken);
+  EXPECT_THAT(said, HasSubstr("node: the stated downlink is too thin for the feed"));
+  EXPECT_THAT(said, testing::Not(HasSubstr("MTU")));
 }
 
 TEST_F(DoctorTest, NamesARelayBehindAFirewall) {

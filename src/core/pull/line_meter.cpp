@@ -54,7 +54,7 @@ void LineMeter::add_datagram(LocalTime arrived, size_t wire_bytes) {
 
 void LineMeter::add_packet(LocalTime arrived, Path from, const Arrivals::Packet& packet) {
   Server& server = servers_[from];
-  server.heard_at = arrived;
+  fed_at_ = server.heard_at = arrived;
   if (packet.pair_gap) server.gauge.add(arrived, *packet.pair_gap, packet.wire_bytes);
   if (packet.sent > 1) brim_.note_lost(packet.previous_at, packet.sent - 1);
   Traffic& traffic = server.in_step;
@@ -241,20 +241,29 @@ void LineMeter::try_limit(LocalTime now, const Load& load) {
     trial_ = {};
     return set_limit({2 * std::max(bps, load.bps)});
   }
-  const bool has_all_passed = trial_.bits > 0 && trial_.passed_bits > trial_.bits - (margin_bits * 3 / 4);
-  const bool is_due = now >= trial_.next && overdrawn_ < kMargin &&
-                      (now >= gauged_at_ + kGaugeLasts || now >= trial_.next + kTrialOfGaugeEvery);
+  // A supplier that leaves out a group of pictures has nothing to send until the next.
+  if (load.fills_budget && now < trial_.ends && now > fed_at_ + kStep) {
+    trial_.ends = now + trial_.length;
+    trial_.next = trial_.ends + kTrialEvery;
+  }
+  const bool is_gauged = now < gauged_at_ + kGaugeLasts;
+  const bool is_promising = (trial_.bits > 0 && trial_.passed_bits > trial_.bits - (margin_bits * 3 / 4)) || (!is_gauged && !overflows(now) && trial_.passed_bits > 2 * trial_.passed_before);
+  const bool is_due = now >= trial_.next && overdrawn_ < kMargin && own_queue_ == 0ms &&
+                      (!is_gauged || now >= trial_.next + kTrialOfGaugeEvery);
   const double used_bps = load.fills_budget ? kEase * bps : mean_bps_;
   const double added_bps = std::min(load.trial_bps, bps + std::max(bps, kLeastTrialBps) - used_bps);
   const double excess_bps = used_bps + added_bps - (kErrorOfLimit * bps);
-  if ((!is_due && !has_all_passed) || added_bps <= 0 || excess_bps <= 0 || own_queue_ > 0ms) return;
+  if ((!is_due && !is_promising) || added_bps <= 0 || excess_bps <= 0) return;
 
-  const double bits = has_all_passed ? proof_bits + (2 * margin_bits) : trial_.passed_bits + (1.5 * margin_bits);
-  const Duration length = std::min(from_seconds(bits / excess_bps), kLongestTrial + bucket_);
+  const double bits = is_promising ? proof_bits + (2 * margin_bits) : trial_.passed_bits + (1.5 * margin_bits);
+  // On a very thin line, a supplier rests long between sends.
+  const Duration length = std::min(from_seconds(bits / excess_bps), kLongestTrial + bucket_) + (is_promising && load.fills_budget ? from_seconds(kMarginBits / bps) : 0ms);
   trial_ = {.bps = added_bps / (1 - std::min(usual_loss_, kMostLossAllowedFor)),
+            .length = length,
             .ends = now + length,
             .next = now + length + kTrialEvery,
-            .bits = bits};
+            .bits = bits,
+ .passed_before = std::max(trial_.passed_before, trial_.passed_bits)};
   DBG("M %p t=%.2f trial %.2f for %.0f\n", (void*)this, dbg_t(now), added_bps/1e6, to_ms(length));  // DBGX
 }
 

@@ -99,11 +99,14 @@ class LineMeter {
   };
   struct Trial {
     double bps = 0;
+    Duration length{};
     LocalTime ends = kLongAgo;
     LocalTime next = kLongAgo;
     /// How much it asks for beyond the limit, and the most that has come.
     double bits = 0;
     double passed_bits = 0;
+    /// The same before this trial. Any line passes one packet.
+    double passed_before = 8.0 * kMaxPacketBytes;
   };
 
   /// The least that is more than jitter.
@@ -121,6 +124,7 @@ class LineMeter {
 
   std::map<Path, Server> servers_;
   Brim brim_;
+  LocalTime fed_at_ = kLongAgo;
   LocalTime step_began_ = kLongAgo;
   double sent_in_step_ = 0;
   double bits_in_step_ = 0;

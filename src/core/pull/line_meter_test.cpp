@@ -115,10 +115,10 @@ TEST_F(LineMeterTest, APolicerIsFoundWithoutAQueue) {
 }
 
 TEST_F(LineMeterTest, ABucketThatOnlyKeyframesEmptyIsFoundToo) {
-  line = {26, 2ms, 5ms};
+  line = {26, 10ms, 20ms};
   for (int keyframe = 0; keyframe < 3; ++keyframe) {
     send(900ms, 9);
-    send(100ms, 50);
+    send(150ms, 50);
   }
   EXPECT_LT(limit_mbps(), 27);
   EXPECT_GT(limit_mbps(), 2 * kFeedBps / 1e6);
