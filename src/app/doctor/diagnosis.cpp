@@ -35,7 +35,8 @@ std::vector<Finding> Examination::run() && {
   check_downlink();
   check_capacity();
   if (facts_.running) {
-    for (const std::string& trouble : facts_.running->troubles) say(tells_of_thin_line(trouble) ? kBroken : kRisk, "node", "{}", trouble);
+    for (const std::string& trouble : facts_.running->troubles)
+      say(tells_of_thin_line(trouble) ? kBroken : kRisk, "node", "{}", trouble);
   }
   return std::move(findings_);
 }

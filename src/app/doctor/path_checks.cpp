@@ -62,7 +62,8 @@ void Examination::explain_silence(const Visit& visit) {
 
 void Examination::check_packet_size() {
   if (facts_.running && std::ranges::any_of(facts_.running->troubles, tells_of_thin_line)) {
-    return say(kUnknown, "size", "A full line drops large packets first, so sizes cannot be tried now.");
+    return say(kUnknown, "size",
+               "A full line drops large packets first, so sizes cannot be tried now.");
   }
   bool all_pass = true;
   bool largest_pass = true;

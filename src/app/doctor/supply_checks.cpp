@@ -139,7 +139,8 @@ void Examination::check_backup(const std::vector<const Visit*>& parents) {
 void Examination::check_downlink() {
   const auto& downlink = facts_.settings.downlink_bps;
   if (!downlink && !facts_.running && role() == Role::kEdge) {
-    say(kUnknown, "capacity", "The line's rate is known only while the node runs, or if `downlink` states it.");
+    say(kUnknown, "capacity",
+        "The line's rate is known only while the node runs, or if `downlink` states it.");
   }
   if (!downlink) return;
   std::map<std::string, double> rates;

@@ -108,7 +108,8 @@ TEST_F(PlanTest, WritesFilesThatNodesRead) {
 }
 
 TEST_F(PlanTest, EveryHostLearnsThePlansOrderOfItsOwnFeeds) {
-  edit("[feeds.match-a]", "[feeds.world]\nsources = 'north'\ninput = 'udp://127.0.0.1:5020'\n[feeds.match-a]");
+  edit("[feeds.match-a]",
+       "[feeds.world]\nsources = 'north'\ninput = 'udp://127.0.0.1:5020'\n[feeds.match-a]");
   run();
   EXPECT_THAT(node("relay-1").priority, ElementsAre("world", "match-a", "match-b"));
   EXPECT_THAT(node("north").priority, ElementsAre("world", "match-a"));

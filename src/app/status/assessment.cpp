@@ -66,7 +66,8 @@ std::optional<Finding> judge_state(const NodeSummary& summary) {
   switch (summary.state) {
     case NodeState::kStalled:
       if (std::ranges::any_of(summary.troubles, tells_of_giving_way)) {
-        return Finding{kError, " is stalled: the feed has given way to others", " are stalled: the feed has given way to others"};
+        return Finding{kError, " is stalled: the feed has given way to others",
+                       " are stalled: the feed has given way to others"};
       }
       return Finding{kError, " is stalled: the feed is not reaching it",
                      " are stalled: the feed is not reaching them"};

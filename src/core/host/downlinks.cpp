@@ -1,5 +1,4 @@
 #include "core/host/downlinks.h"
-#include "/tmp/downlink/dbg.h"  // DBGX
 
 namespace lockstep {
 namespace {
@@ -80,7 +79,8 @@ Downlinks::Budget Downlinks::stated_budget(std::optional<double> bps, double oth
   return bps ? Budget{*bps, std::max(*bps / 2, (0.99 * *bps) - other_bps)} : Budget{};
 }
 
-Downlinks::Budget Downlinks::measure(LocalTime now, LineIndex line, std::span<Taker* const> takers) {
+Downlinks::Budget Downlinks::measure(LocalTime now, LineIndex line,
+                                     std::span<Taker* const> takers) {
   LineMeter& meter = meters_[line];
   const double all_bps = need_of(takers, [](const Taker& /*taker*/) { return true; });
   const bool is_pressed = std::ranges::any_of(
@@ -88,21 +88,26 @@ Downlinks::Budget Downlinks::measure(LocalTime now, LineIndex line, std::span<Ta
   // A trial must not hold up a feed that can still catch up.
   const bool must_wait = is_pressed && now < calm_at_ + kLongestDoubt;
   if (!is_pressed) calm_at_ = now;
-  const double short_bps = is_starved_ ? all_bps : must_wait ? 0 : need_of(takers, std::not_fn(runs));
+  const double short_bps = is_starved_ ? all_bps
+                           : must_wait ? 0
+                                       : need_of(takers, std::not_fn(runs));
   meter.advance(now, {all_bps, kTrialPace * short_bps, is_starved_});
 
   const std::optional<LineMeter::Limit>& limit = meter.limit();
   const bool is_short = limit && meter.budget_bps() < kLeastToCarry * all_bps;
   const bool has_choice = std::ranges::any_of(
       takers, [&](const Taker* taker) { return taker->appetite.has_choice[line]; });
-  const bool may_be_servers = limit && limit->only_path && has_choice && (is_short || limit->is_rough);
+  const bool may_be_servers =
+      limit && limit->only_path && has_choice && (is_short || limit->is_rough);
   doubted_since_[line] = may_be_servers ? std::min(doubted_since_[line], now) : kNever;
-  const bool is_in_doubt = (is_short && !limit->was_full) ||
-                           (may_be_servers && (limit->is_rough || now < doubted_since_[line] + kLongestDoubt));
+  const bool is_in_doubt =
+      (is_short && !limit->was_full) ||
+      (may_be_servers && (limit->is_rough || now < doubted_since_[line] + kLongestDoubt));
   return limit && !is_in_doubt ? Budget{limit->bps, meter.budget_bps(), true} : Budget{};
 }
 
-void Downlinks::admit(LocalTime now, std::span<Taker* const> takers, const Budget& all, bool overflows) {
+void Downlinks::admit(LocalTime now, std::span<Taker* const> takers, const Budget& all,
+                      bool overflows) {
   double feeds_bps = 0;
   double need_bps = 0;
   double left_bps = all.bps;
@@ -111,13 +116,14 @@ void Downlinks::admit(LocalTime now, std::span<Taker* const> takers, const Budge
     const Appetite& appetite = taker->appetite;
     const bool ran = runs(*taker);
     taker->lasting_bps.add(now, appetite.feed_bps);
-    const double own_bps = is_pressed || appetite.is_pressed ? appetite.feed_bps : *taker->lasting_bps.get(now);
+    const double own_bps =
+        is_pressed || appetite.is_pressed ? appetite.feed_bps : *taker->lasting_bps.get(now);
     const double with_it = need_bps + (own_bps > 0 ? wire_bps(own_bps) : 0);
-    const bool fits = need_bps == 0 || own_bps == 0 || all.line_bps >= kFits * (feeds_bps + own_bps);
+    const bool fits =
+        need_bps == 0 || own_bps == 0 || all.line_bps >= kFits * (feeds_bps + own_bps);
     const bool just_fits = ran ? all.bps >= kLeastToStay * with_it && !appetite.is_pressed
                                : all.bps >= kLeastToReturn * with_it && !taker->rest.holds(now);
     taker->ration.gives_way = !fits && (!just_fits || is_pressed);
-    if (ran != runs(*taker)) DBG("A t=%.2f feed %d runs=%d line=%.2f bps=%.2f feeds=%.2f pressed=%d/%d\n", dbg_t(now), (int)(std::ranges::find(takers, taker)-takers.begin()), (int)!ran, all.line_bps/1e6, all.bps/1e6, (feeds_bps+appetite.feed_bps)/1e6, (int)is_pressed, (int)appetite.is_pressed);  // DBGX
     if (taker->ration.gives_way) {
       taker->weight = need_of(taker);
       if (ran) taker->rest.start(now, 4s);
@@ -135,7 +141,8 @@ void Downlinks::share_line(LocalTime now, LineIndex line, std::span<Taker* const
                            const Budget& budget) const {
   const LineMeter& meter = meters_[line];
   const std::optional<LineMeter::Limit>& limit = meter.limit();
-  const double weight = weight_of(takers, [&](const Taker& taker) { return runs(taker) && taker.appetite.uses[line]; });
+  const double weight = weight_of(
+      takers, [&](const Taker& taker) { return runs(taker) && taker.appetite.uses[line]; });
   const auto is_tried = [&](const Taker& taker) { return is_starved_ || !runs(taker); };
   const double tried_bps = need_of(takers, is_tried);
   const bool is_in_doubt = limit && meter.budget_bps() < budget.bps;
@@ -148,11 +155,12 @@ void Downlinks::share_line(LocalTime now, LineIndex line, std::span<Taker* const
     Ration::Line& share = taker->ration.lines.at(line);
     share = {.bps = part_of(budget.bps, *taker, weight, is_on_it),
              .is_measured = budget.is_measured || is_in_doubt,
-             .is_crowded = meter.is_crowded()};
+             .is_crowded = meter.is_crowded(),
+             .is_clogged = is_starved_ && meter.other_bps() > budget.line_bps / 4};
     if (budget.is_measured) {
       // A supplier that is given less than its feed needs would leave pictures out.
       const double least_bps = is_starved_ ? 0 : std::min(*share.bps, kLeastToKeep * need_bps);
-      share.bps = std::max(least_bps, *share.bps * (1 - KN("SPARE", 1) * meter.part_to_spare()));
+      share.bps = std::max(least_bps, *share.bps * (1 - meter.part_to_spare()));
     }
     if (budget.is_measured && is_tried(*taker) && need_bps > 0) {
       share.trial_bps = meter.trial_bps(now) * need_bps / tried_bps;

@@ -51,8 +51,10 @@ class Downlinks {
 
   [[nodiscard]] static Budget stated_budget(std::optional<double> bps, double other_bps);
   Budget measure(LocalTime now, LineIndex line, std::span<Taker* const> takers);
-  static void admit(LocalTime now, std::span<Taker* const> takers, const Budget& all, bool overflows);
-  void share_line(LocalTime now, LineIndex line, std::span<Taker* const> takers, const Budget& budget) const;
+  static void admit(LocalTime now, std::span<Taker* const> takers, const Budget& all,
+                    bool overflows);
+  void share_line(LocalTime now, LineIndex line, std::span<Taker* const> takers,
+                  const Budget& budget) const;
 
   std::vector<LineMeter> meters_;
   /// By line: since when one path alone has been too thin for the feeds.

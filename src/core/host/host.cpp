@@ -119,7 +119,8 @@ std::vector<std::string> Host::troubles(LocalTime now) const {
   std::vector<std::string> all;
   for (const OpenFeed* feed : state_->ranked()) {
     const std::string name = state_->feeds_.size() > 1 ? feed->view.feed() + ": " : "";
-    for (const std::string& trouble : feed->node.status(now).troubles) all.push_back(name + trouble);
+    for (const std::string& trouble : feed->node.status(now).troubles)
+      all.push_back(name + trouble);
   }
   return all;
 }

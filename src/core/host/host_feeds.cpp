@@ -85,8 +85,8 @@ OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
   }
   FrameOutput* output = role() == Role::kEdge ? &platform_.output_for(settings.name) : nullptr;
   auto opened = std::make_unique<OpenFeed>(
-      OpenFeed::Shared{settings_, links_, peer_feeds_, control_, dates_, platform_, downlinks_}, settings, tag,
-      secrets_.next(), output, now);
+      OpenFeed::Shared{settings_, links_, peer_feeds_, control_, dates_, platform_, downlinks_},
+      settings, tag, secrets_.next(), output, now);
   OpenFeed& feed = *(feeds_[settings.name] = std::move(opened));
   feed.wanted_at = next_sharing_ = now;
   reschedule();

@@ -16,8 +16,8 @@
 #include "core/link/router.h"
 #include "core/node/settings.h"
 #include "core/node/status.h"
-#include "core/tree/ration.h"
 #include "core/tree/messages.h"
+#include "core/tree/ration.h"
 
 namespace lockstep {
 

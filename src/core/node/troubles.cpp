@@ -25,7 +25,11 @@ void find_thin_lines(const Situation& situation, const NodeParts& parts,
     bps += rung.terms.kbps * 1e3;
   }
   if (bps >= 1.15 * wire_bps(situation.beacon) / (1 - std::min(main.loss(), 0.1))) return;
-  const std::string what = is_stated ? "the stated downlink" : situation.path_bps.contains(main.path) || parts.scout.suppliers().size() == 1 ? "the path from " + main.name : "this host's line";
+  const std::string what =
+      is_stated ? "the stated downlink"
+      : situation.path_bps.contains(main.path) || parts.scout.suppliers().size() == 1
+          ? "the path from " + main.name
+          : "this host's line";
   found.push_back(fmt::format("{} {} the feed and its repairs", what, kTooThinFor));
 }
 
@@ -65,8 +69,7 @@ void find_upstream_troubles(LocalTime now, const NodeParts& parts,
   const Supplier* main = parts.puller.main();
   if (main == nullptr || !main->offer.ready) return;
   if (main->offer.gives_way) {
-    found.push_back(
-        fmt::format("{}, on a line at or above {}", kHasGivenWay, main->name));
+    found.push_back(fmt::format("{}, on a line at or above {}", kHasGivenWay, main->name));
     return;
   }
 

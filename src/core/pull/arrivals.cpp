@@ -20,7 +20,8 @@ constexpr Duration kForgetAfter = 700ms;
 
 }  // namespace
 
-Arrivals::Packet Arrivals::add(LocalTime arrived, Low24 link_number, size_t message_bytes, Duration transit) {
+Arrivals::Packet Arrivals::add(LocalTime arrived, Low24 link_number, size_t message_bytes,
+                               Duration transit) {
   while (!gaps_.empty() && gaps_.front().noticed + kLongestReordering < arrived) gaps_.pop_front();
   if (arrived > last_at_ + kForgetAfter) packets_measured_ = 0;
 

@@ -31,7 +31,8 @@ void Brim::add(LocalTime arrived, size_t wire_bytes) {
   if (arrived > last.at) points_.push_back({arrived, last.bits});
   const double bits = points_.back().bits += 8 * static_cast<double>(wire_bytes);
   const auto is_old = [&](const Point& point) {
-    return arrived > point.at + (bits > point.bits + kLeastWindowBits ? kLeastWindow : kLongestWindow);
+    return arrived >
+           point.at + (bits > point.bits + kLeastWindowBits ? kLeastWindow : kLongestWindow);
   };
   while (points_.size() > kMostPoints || is_old(points_.front())) points_.pop_front();
 }
@@ -66,13 +67,15 @@ std::optional<Brim::Sighting> Brim::find() const {
   };
   const int all = weight();
   std::erase_if(losses, [&](const Point& loss) {
-    return loss.bits + kToleranceBits < end->bits + (bps * to_seconds(loss.at - end->at - kTolerance));
+    return loss.bits + kToleranceBits <
+           end->bits + (bps * to_seconds(loss.at - end->at - kTolerance));
   });
   if (std::ssize(losses) < kLeastOnBrim || weight() < kShareOnBrim * all ||
       losses.back().bits < losses.front().bits + kLeastBitsOnBrim) {
     return std::nullopt;
   }
-  return Sighting{bps, losses.back().at >= losses.front().at + kClearLength && weight() >= kClearWeight + (2 * (all - weight()))};
+  return Sighting{bps, losses.back().at >= losses.front().at + kClearLength &&
+                           weight() >= kClearWeight + (2 * (all - weight()))};
 }
 
 }  // namespace lockstep

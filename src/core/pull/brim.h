@@ -3,9 +3,9 @@
 // Finds the rate of a line that is losing packets because it is full.
 //
 // A queue, a token bucket and a policer all pass at most some burst plus their rate times the time,
-// and drop only when that is used up. So on a chart of bytes received against time, their losses lie
-// on one straight line that nothing rises above: the brim. Its slope is the rate. Random losses,
-// however heavy, lie anywhere under it.
+// and drop only when that is used up. So on a chart of bytes received against time, their losses
+// lie on one straight line that nothing rises above: the brim. Its slope is the rate. Random
+// losses, however heavy, lie anywhere under it.
 
 #include <deque>
 #include <optional>

@@ -1,5 +1,4 @@
 #include "core/pull/line_meter.h"
-#include "/tmp/downlink/dbg.h"  // DBGX
 
 namespace lockstep {
 namespace {
@@ -48,7 +47,8 @@ void LineMeter::add_datagram(LocalTime arrived, size_t wire_bytes) {
   brim_.add(arrived, wire_bytes);
   if (!limit_) return;
   const Duration passed = std::max<Duration>(arrived - std::exchange(excess_at_, arrived), 0ns);
-  excess_bits_ = std::max(0.0, excess_bits_ - (kErrorOfLimit * limit_->bps * to_seconds(passed))) + bits;
+  excess_bits_ =
+      std::max(0.0, excess_bits_ - (kErrorOfLimit * limit_->bps * to_seconds(passed))) + bits;
   trial_.passed_bits = std::max(trial_.passed_bits, excess_bits_);
 }
 
@@ -82,13 +82,16 @@ void LineMeter::advance(LocalTime now, const Load& load) {
 }
 
 LineMeter::Step LineMeter::take_step(LocalTime now) {
-  Step step{.length = now - std::exchange(step_began_, now), .sent = std::exchange(sent_in_step_, 0)};
+  Step step{.length = now - std::exchange(step_began_, now),
+            .sent = std::exchange(sent_in_step_, 0)};
   const double seconds = to_seconds(step.length);
   const double weight = std::min(1.0, seconds);
   step.bps = std::exchange(bits_in_step_, 0) / seconds;
   mean_bps_ += (step.bps - mean_bps_) * weight;
   other_bps_ += (step.bps - (std::exchange(feed_bits_in_step_, 0) / seconds) - other_bps_) * weight;
-  std::erase_if(servers_, [&](const auto& entry) { return now > entry.second.heard_at + LineGauge::kMemory; });
+  std::erase_if(servers_, [&](const auto& entry) {
+    return now > entry.second.heard_at + LineGauge::kMemory;
+  });
   int busy_paths = 0;
   for (auto& [path, server] : servers_) {
     const Traffic traffic = std::exchange(server.in_step, {});
@@ -113,7 +116,8 @@ std::optional<LineMeter::Limit> LineMeter::read_gauges(LocalTime now) {
     // If it is the line that has narrowed, what the other servers' packets showed is out of date.
     if (server.gauged_bps > kFarApart * narrow_bps) server = {.heard_at = server.heard_at};
     if (server.gauged_bps == 0) continue;
-    widest = widest ? Limit{std::max(server.gauged_bps, widest->bps)} : Limit{server.gauged_bps, path};
+    widest =
+        widest ? Limit{std::max(server.gauged_bps, widest->bps)} : Limit{server.gauged_bps, path};
   }
   return widest;
 }
@@ -134,7 +138,8 @@ void LineMeter::observe(LocalTime now, const Step& step, const Load& load) {
   const bool is_gauged = limit_ && now < gauged_at_ + kGaugeLasts;
 
   // Without a gauge, a queue that comes with loss may be the feeds' own doing.
-  const bool leaves_room = step.bps < 0.85 * (is_gauged ? limit_->bps : std::ranges::max(delivered_));
+  const bool leaves_room =
+      step.bps < 0.85 * (is_gauged ? limit_->bps : std::ranges::max(delivered_));
   const bool is_others = step.queue > 2 * real_queue() && leaves_room && (is_gauged || !is_lossy);
   crowded_ += ((is_others ? 1 : 0) - crowded_) / 30;
 
@@ -149,7 +154,9 @@ void LineMeter::observe(LocalTime now, const Step& step, const Load& load) {
   } else if (!is_gauged && is_lossy && is_queued) {
     const double most_bps = std::ranges::max(delivered_);
     const bool is_known = limit_ && limit_->bps < most_bps && step.bps < kAlike * limit_->bps;
-    note_full(now, {.bps = is_known ? measured_bps_ : most_bps, .only_path = step.only_path, .is_rough = true});
+    note_full(now, {.bps = is_known ? measured_bps_ : most_bps,
+                    .only_path = step.only_path,
+                    .is_rough = true});
   } else {
     if (!has_swelled && !brim && now > trial_.ends + kLongestStep)
       usual_loss_ += (step.loss - usual_loss_) / 20;
@@ -157,17 +164,19 @@ void LineMeter::observe(LocalTime now, const Step& step, const Load& load) {
       limit_->bps = measured_bps_;
     } else if (limit_ && !is_gauged) {
       // The longer a limit has gone unmet, the less likely it is still there.
-      const double gained = limit_->was_full && load.trial_bps > 0 ? 0 : (limit_->bps / measured_bps_) - 1;
+      const double gained =
+          limit_->was_full && load.trial_bps > 0 ? 0 : (limit_->bps / measured_bps_) - 1;
       limit_->bps *= 1 + (std::max(kGrowthASecond, gained / 5) * to_seconds(step.length));
     }
   }
   if (!limit_) return;
   const double offered_bps = step.bps * std::max(1.0, (1 - usual_loss_) / (1 - step.loss));
   overdrawn_ = std::clamp<Duration>(
-      overdrawn_ + from_seconds(to_seconds(step.length) * ((offered_bps / limit_->bps) - kErrorOfLimit)), 0ms,
-      from_seconds(kMostSpared * to_seconds(kTimeToRepay)));
-  own_queue_ = is_queued && step.bps > 0.85 * limit_->bps && !is_crowded() ? step.queue - real_queue() : 0ms;
-  DBG("M %p t=%.2f bps=%.2f loss=%.2f(%.2f) q=%.0f/%.0f one=%d g=%.2f brim=%.2f/%.0f lim=%.2f path=%d full=%d gauged=%d/%.1f crowd=%.2f bucket=%.0f passed=%.0f other=%.2f\n", (void*)this, dbg_t(now), step.bps/1e6, step.loss, usual_loss_, to_ms(step.queue), to_ms(real_queue()), (int)step.only_path.has_value(), gauged?gauged->bps/1e6:0, brim?brim->bps/1e6:0, brim?1.0*brim->is_clear:0, limit_?limit_->bps/1e6:0, limit_&&limit_->only_path, limit_&&limit_->was_full, (int)is_gauged, to_seconds(gauged_for_), crowded_, to_ms(bucket_), limit_?1e3*trial_.passed_bits/limit_->bps:0, other_bps_/1e6);  // DBGX
+      overdrawn_ +
+          from_seconds(to_seconds(step.length) * ((offered_bps / limit_->bps) - kErrorOfLimit)),
+      0ms, from_seconds(kMostSpared * to_seconds(kTimeToRepay)));
+  own_queue_ =
+      is_queued && step.bps > 0.85 * limit_->bps && !is_crowded() ? step.queue - real_queue() : 0ms;
 }
 
 void LineMeter::follow_gauge(LocalTime now, const Step& step, const Limit& gauged, bool is_queued) {
@@ -190,7 +199,8 @@ void LineMeter::follow_gauge(LocalTime now, const Step& step, const Limit& gauge
 
 // Packets that are paced evenly and lost at random can look like a brim for a moment. So one is
 // believed at once only if it is clear, if the feeds cannot wait, and if no pace explains it.
-bool LineMeter::believes(LocalTime now, const Brim::Sighting& brim, bool is_queued, const Load& load) {
+bool LineMeter::believes(LocalTime now, const Brim::Sighting& brim, bool is_queued,
+                         const Load& load) {
   const bool may_be_pace = limit_ && are_within(2, brim.bps, limit_->bps);
   if (limit_ && now < gauged_at_ + kGaugeLasts && (may_be_pace || is_queued)) return false;
   if ((may_be_pace && brim.bps > measured_bps_ / kErrorOfLimit) ||
@@ -235,7 +245,6 @@ void LineMeter::try_limit(LocalTime now, const Load& load) {
   const double margin_bits = kMarginBits + (bps * to_seconds(kMargin));
   const double proof_bits = (bps * to_seconds(bucket_)) + margin_bits;
   if (trial_.passed_bits > proof_bits) {
-    DBG("M %p t=%.2f lifted\n", (void*)this, dbg_t(now));  // DBGX
     lifted_bps_ = measured_bps_;
     lifted_at_ = now;
     trial_ = {};
@@ -247,7 +256,9 @@ void LineMeter::try_limit(LocalTime now, const Load& load) {
     trial_.next = trial_.ends + kTrialEvery;
   }
   const bool is_gauged = now < gauged_at_ + kGaugeLasts;
-  const bool is_promising = (trial_.bits > 0 && trial_.passed_bits > trial_.bits - (margin_bits * 3 / 4)) || (!is_gauged && !overflows(now) && trial_.passed_bits > 2 * trial_.passed_before);
+  const bool is_promising =
+      (trial_.bits > 0 && trial_.passed_bits > trial_.bits - (margin_bits * 3 / 4)) ||
+      (!is_gauged && !overflows(now) && trial_.passed_bits > 2 * trial_.passed_before);
   const bool is_due = now >= trial_.next && overdrawn_ < kMargin && own_queue_ == 0ms &&
                       (!is_gauged || now >= trial_.next + kTrialOfGaugeEvery);
   const double used_bps = load.fills_budget ? kEase * bps : mean_bps_;
@@ -255,26 +266,29 @@ void LineMeter::try_limit(LocalTime now, const Load& load) {
   const double excess_bps = used_bps + added_bps - (kErrorOfLimit * bps);
   if ((!is_due && !is_promising) || added_bps <= 0 || excess_bps <= 0) return;
 
-  const double bits = is_promising ? proof_bits + (2 * margin_bits) : trial_.passed_bits + (1.5 * margin_bits);
+  const double bits =
+      is_promising ? proof_bits + (2 * margin_bits) : trial_.passed_bits + (1.5 * margin_bits);
   // On a very thin line, a supplier rests long between sends.
-  const Duration length = std::min(from_seconds(bits / excess_bps), kLongestTrial + bucket_) + (is_promising && load.fills_budget ? from_seconds(kMarginBits / bps) : 0ms);
+  const Duration length =
+      std::min(from_seconds(bits / excess_bps), kLongestTrial + bucket_) +
+      (is_promising && load.fills_budget ? from_seconds(kMarginBits / bps) : 0ms);
   trial_ = {.bps = added_bps / (1 - std::min(usual_loss_, kMostLossAllowedFor)),
             .length = length,
             .ends = now + length,
             .next = now + length + kTrialEvery,
             .bits = bits,
- .passed_before = std::max(trial_.passed_before, trial_.passed_bits)};
-  DBG("M %p t=%.2f trial %.2f for %.0f\n", (void*)this, dbg_t(now), added_bps/1e6, to_ms(length));  // DBGX
+            .passed_before = std::max(trial_.passed_before, trial_.passed_bits)};
 }
 
 double LineMeter::part_to_spare() const {
-  return std::min(kMostSpared, std::max(1.0 * own_queue_ / kTimeToDrain, 1.0 * overdrawn_ / kTimeToRepay));
+  return std::min(kMostSpared,
+                  std::max(1.0 * own_queue_ / kTimeToDrain, 1.0 * overdrawn_ / kTimeToRepay));
 }
 
 double LineMeter::budget_bps() const {
   const double bps = (gauged_at_ + kGaugeLasts > step_began_ ? 1 : kEase) * limit_->bps;
   // What is lost on the way takes nothing of the line.
-  return std::max(bps / 2, bps - other_bps_) / (1 - std::min(usual_loss_, kMostLossAllowedFor));
+  return std::max(bps / 8, bps - other_bps_) / (1 - std::min(usual_loss_, kMostLossAllowedFor));
 }
 
 }  // namespace lockstep

@@ -46,7 +46,9 @@ class LineMeterTest : public testing::Test {
                       {kPacketBytes, std::exchange(sent, 0), std::exchange(last_at, at), at - now,
                        pairs.add(at, stamp_of(FeedTime{now.time_since_epoch()}))}});
   }
-  [[nodiscard]] double limit_mbps() const { return meter.limit() ? meter.limit()->bps / 1e6 : kNone; }
+  [[nodiscard]] double limit_mbps() const {
+    return meter.limit() ? meter.limit()->bps / 1e6 : kNone;
+  }
 
   static constexpr double kNone = HUGE_VAL;
   static constexpr Line kWide{1e5, 1s, 0s};

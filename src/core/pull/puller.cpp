@@ -26,7 +26,8 @@ Duration quick_probe_interval(const Supplier& supplier) {
 
 }  // namespace
 
-Puller::Puller(TreeContext& context, Scout& scout, const Directory& directory, std::span<LineMeter> meters)
+Puller::Puller(TreeContext& context, Scout& scout, const Directory& directory,
+               std::span<LineMeter> meters)
     : context_(context),
       scout_(scout),
       receiver_(context, scout.suppliers(), meters),
@@ -195,7 +196,8 @@ void Puller::place_orders(LocalTime now, FeedTime feed_now) {
     }
     if (choice_.is_handing_over(now, path)) rung.terms = supplier.last_terms;
     if (planned != plan_.end() && !planned->terms.stripe.empty())
-      rung.terms.kbps += static_cast<std::uint32_t>(context_.ration.lines.at(path.line).trial_bps / 1e3);
+      rung.terms.kbps +=
+          static_cast<std::uint32_t>(context_.ration.lines.at(path.line).trial_bps / 1e3);
     const bool may_fill = planned != plan_.end() && whole_for < rung.asked_from &&
                           supplier.starved_for(context_) < latency;
     if (may_fill || !rung.terms.stripe.empty()) supplier.needed_until = now + kFarewell;
@@ -211,7 +213,8 @@ void Puller::hold_orders(LocalTime now, FeedTime feed_now) {
     const Ration::Line& line = context_.ration.lines.at(path.line);
     // A limit that may be the main supplier's own is tried through another.
     const bool is_mains = line.path_bps && line.path_bps->first == main()->path;
-    const bool is_tried = line.trial_bps > 0 && supplier.use == (is_mains ? Use::kFirstBackup : Use::kMain);
+    const bool is_tried =
+        line.trial_bps > 0 && supplier.use == (is_mains ? Use::kFirstBackup : Use::kMain);
     if (is_tried) supplier.needed_until = now;
     if (now > supplier.needed_until + kFarewell) continue;
     // An order with no stripe lapses at once, so a lost farewell cannot draw a trial out.
@@ -241,9 +244,9 @@ void Puller::send_order(LocalTime now, FeedTime feed_now, Supplier& supplier, Te
   supplier.last_terms = terms;
   const Duration way_there = supplier.round_trip(now) - supplier.transit(now);
   if (!context_.ration.gives_way) {
-  terms.useless_lead = std::max(
-      terms.useless_lead,
-      to_millis16(std::max(starts_at_ - feed_now - way_there, lead_after_break(feed_now))));
+    terms.useless_lead = std::max(
+        terms.useless_lead,
+        to_millis16(std::max(starts_at_ - feed_now - way_there, lead_after_break(feed_now))));
   }
   Order order{.settled = static_cast<std::uint32_t>(supplier.arrivals.settled(now)),
               .quiet = now > supplier.arrivals.last_at() + terms.gathering + 30ms,
@@ -276,6 +279,8 @@ void Puller::send_order(LocalTime now, FeedTime feed_now, Supplier& supplier, Te
 Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool searching) const {
   const bool is_in_use = supplier.use != Use::kCandidate;
   if (supplier.offer.room.turns_away && !supplier.meter.has_missed(now, 1)) return 1s;
+  // Quick probes and their answers would fill such a line by themselves.
+  if (context_.ration.lines.at(supplier.path.line).is_clogged) return is_in_use ? 200ms : 1s;
   if (searching) return now > *quiet_since_ + 2s ? 100ms : is_in_use ? 18ms : 48ms;
   // A new supplier is measured quickly, and a doubt about an old one is settled quickly.
   const bool is_open_question =
@@ -325,8 +330,9 @@ Appetite Puller::appetite(LocalTime now) const {
   if (main() == nullptr) return appetite;
   const MainState state = choice_.ladder().main_state;
   const Duration backlog = main()->offer.frontier.capture - main()->delivered;
-  appetite.is_pressed = state >= MainState::kBehind ||
-                        backlog > (beacon.latency - main()->offer.age - main()->round_trip(now)) / 2;
+  appetite.is_pressed =
+      state >= MainState::kBehind ||
+      backlog > (beacon.latency - main()->offer.age - main()->round_trip(now)) / 2;
   for (const auto& [path, supplier] : scout_.suppliers()) {
     if (state == MainState::kSilent ? supplier.use != Use::kCandidate : supplier.use == Use::kMain)
       appetite.uses.set(path.line);

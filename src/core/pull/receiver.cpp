@@ -110,7 +110,8 @@ void Receiver::measure_paths(LocalTime now) {
   if (sent < kLeastPackets && now < step_began_ + kLongestStep) return;
   step_began_ = now;
   for (auto& [path, supplier] : suppliers_) {
-    if (supplier.meter.answers() > 0) supplier.arrivals.take_step(now, supplier.meter.usual_transit());
+    if (supplier.meter.answers() > 0)
+      supplier.arrivals.take_step(now, supplier.meter.usual_transit());
   }
 }
 
@@ -119,7 +120,8 @@ void Receiver::describe_lines(Situation& situation, bool is_catching_up) const {
   for (size_t index = 0; index < meters_.size(); ++index) {
     Ration::Line line = context_.ration.lines.at(index);
     if (line.is_crowded) situation.crowded_lines.insert(static_cast<LineIndex>(index));
-    if (line.bps && line.is_crowded && line.is_measured && is_catching_up) *line.bps *= kPushInCrowd;
+    if (line.bps && line.is_crowded && line.is_measured && is_catching_up)
+      *line.bps *= kPushInCrowd;
     situation.line_bps.push_back(tighter(line.bps, situation.host_bps));
     if (line.path_bps) situation.path_bps.insert(*line.path_bps);
   }
