@@ -28,6 +28,10 @@ double need_of(std::span<Taker* const> takers, auto counts) {
 
 bool runs(const Taker& taker) { return !taker.ration.gives_way; }
 
+bool runs_on(LineIndex line, const Taker& taker) {
+  return runs(taker) && taker.appetite.uses[line] && taker.weight > 0;
+}
+
 double weight_of(std::span<Taker* const> takers, auto counts) {
   double weight = 0;
   for (const Taker* taker : takers) weight += counts(*taker) ? taker->weight : 0;
@@ -141,19 +145,14 @@ void Downlinks::share_line(LocalTime now, LineIndex line, std::span<Taker* const
                            const Budget& budget) const {
   const LineMeter& meter = meters_[line];
   const std::optional<LineMeter::Limit>& limit = meter.limit();
-  const double weight = weight_of(
-      takers, [&](const Taker& taker) { return runs(taker) && taker.appetite.uses[line]; });
+  const double weight = weight_of(takers, std::bind_front(runs_on, line));
   const auto is_tried = [&](const Taker& taker) { return is_starved_ || !runs(taker); };
   const double tried_bps = need_of(takers, is_tried);
   const bool is_in_doubt = limit && meter.budget_bps() < budget.bps;
-  const bool may_be_servers = doubted_since_[line] != kNever;
-  double left_bps = limit ? meter.budget_bps() : 0;
-  bool is_first = true;
   for (Taker* taker : takers) {
     const double need_bps = need_of(taker);
-    const bool is_on_it = runs(*taker) && taker->appetite.uses[line] && need_bps > 0;
     Ration::Line& share = taker->ration.lines.at(line);
-    share = {.bps = part_of(budget.bps, *taker, weight, is_on_it),
+    share = {.bps = part_of(budget.bps, *taker, weight, runs_on(line, *taker)),
              .is_measured = budget.is_measured || is_in_doubt,
              .is_crowded = meter.is_crowded(),
              .is_clogged = is_starved_ && meter.other_bps() > budget.line_bps / 4};
@@ -165,23 +164,33 @@ void Downlinks::share_line(LocalTime now, LineIndex line, std::span<Taker* const
     if (budget.is_measured && is_tried(*taker) && need_bps > 0) {
       share.trial_bps = meter.trial_bps(now) * need_bps / tried_bps;
     }
-    if (!is_in_doubt) {
-      if (may_be_servers) share.path_bps = {*limit->only_path, *share.bps};
-      continue;
-    }
-    if (!may_be_servers) {
+    if (doubted_since_[line] != kNever && share.bps)
+      share.path_bps = {*limit->only_path, *share.bps};
+  }
+  if (is_in_doubt) share_in_doubt(line, takers);
+}
+
+void Downlinks::share_in_doubt(LineIndex line, std::span<Taker* const> takers) const {
+  const LineMeter::Limit& limit = *meters_[line].limit();
+  const double bps = meters_[line].budget_bps();
+  const double weight = weight_of(takers, std::bind_front(runs_on, line));
+  double left_bps = bps;
+  bool is_first = true;
+  for (Taker* taker : takers) {
+    Ration::Line& share = taker->ration.lines.at(line);
+    if (doubted_since_[line] == kNever) {
       // Until the line has been full, each feed may take all of it, and so prove it wider.
-      share.bps = tighter(share.bps, meter.budget_bps());
+      share.bps = tighter(share.bps, bps);
       continue;
     }
     // That path goes to the first feeds. The rest look to other servers for no more than they need,
     // in case it is the line after all.
-    const double fair_bps = *part_of(meter.budget_bps(), *taker, weight, is_on_it);
-    const double path_bps = std::min(left_bps, std::max(fair_bps, kLeastToCarry * need_bps));
-    share.path_bps = {*limit->only_path, limit->was_full ? path_bps : meter.budget_bps()};
-    if (!is_on_it) continue;
+    const double fair_bps = *part_of(bps, *taker, weight, runs_on(line, *taker));
+    const double path_bps = std::min(left_bps, std::max(fair_bps, kLeastToCarry * need_of(taker)));
+    share.path_bps = {*limit.only_path, limit.was_full ? path_bps : bps};
+    if (!runs_on(line, *taker)) continue;
     left_bps -= path_bps;
-    if (!std::exchange(is_first, false)) share.bps = tighter(share.bps, kFits * need_bps);
+    if (!std::exchange(is_first, false)) share.bps = tighter(share.bps, kFits * need_of(taker));
   }
 }
 

@@ -56,6 +56,9 @@ class Downlinks {
   void share_line(LocalTime now, LineIndex line, std::span<Taker* const> takers,
                   const Budget& budget) const;
 
+  /// While the measured limit may not be that of the line.
+  void share_in_doubt(LineIndex line, std::span<Taker* const> takers) const;
+
   std::vector<LineMeter> meters_;
   /// By line: since when one path alone has been too thin for the feeds.
   std::vector<LocalTime> doubted_since_;

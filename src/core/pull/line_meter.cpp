@@ -39,6 +39,11 @@ bool are_within(double factor, double one, double other) {
   return one < factor * other && other < factor * one;
 }
 
+/// Whether two suppliers at their full pace would not fill it.
+bool is_ample(double bps, const LineMeter::Load& load) {
+  return bps >= (load.bps > 0 ? 2 * kFullPace * load.bps : HUGE_VAL);
+}
+
 }  // namespace
 
 void LineMeter::add_datagram(LocalTime arrived, size_t wire_bytes) {
@@ -124,24 +129,20 @@ std::optional<LineMeter::Limit> LineMeter::read_gauges(LocalTime now) {
 
 void LineMeter::observe(LocalTime now, const Step& step, const Load& load) {
   delivered_[steps_++ % delivered_.size()] = step.bps;
-  const Duration rise = step.queue - std::exchange(last_queue_, step.queue);
-  noise_ += (std::chrono::abs(rise) > noise_ ? 1 : -1) * ((noise_ / 16) + 100us);
+  follow_noise(step.queue);
   const bool is_queued = step.queue > real_queue();
-  const bool has_swelled = step.longest_queue > 2 * real_queue();
   const double chance = 3.5 * std::sqrt(usual_loss_ * (1 - usual_loss_) / step.sent);
   const bool is_lossy = step.loss > usual_loss_ + std::max(0.08, chance);
 
-  const std::optional<Limit> gauged = read_gauges(now);
-  if (gauged) follow_gauge(now, step, *gauged, is_queued);
-  // Two suppliers at their full pace would not fill it.
-  if (limit_ && limit_->bps >= (load.bps > 0 ? 2 * kFullPace * load.bps : HUGE_VAL)) limit_.reset();
+  if (const auto gauged = read_gauges(now)) follow_gauge(now, step, *gauged, is_queued);
+  if (limit_ && is_ample(limit_->bps, load)) limit_.reset();
   const bool is_gauged = limit_ && now < gauged_at_ + kGaugeLasts;
 
   // Without a gauge, a queue that comes with loss may be the feeds' own doing.
   const bool leaves_room =
       step.bps < 0.85 * (is_gauged ? limit_->bps : std::ranges::max(delivered_));
   const bool is_others = step.queue > 2 * real_queue() && leaves_room && (is_gauged || !is_lossy);
-  crowded_ += ((is_others ? 1 : 0) - crowded_) / 30;
+  crowded_ += (static_cast<double>(is_others) - crowded_) / 30;
 
   const bool may_overflow = step.loss > std::min(usual_loss_, kMostLossAllowedFor) + 0.05;
   const std::optional<Brim::Sighting> brim = may_overflow ? brim_.find() : std::nullopt;
@@ -152,23 +153,45 @@ void LineMeter::observe(LocalTime now, const Step& step, const Load& load) {
     note_full(now, {brim->bps, step.only_path});
     overflowed_at_ = now;
   } else if (!is_gauged && is_lossy && is_queued) {
-    const double most_bps = std::ranges::max(delivered_);
-    const bool is_known = limit_ && limit_->bps < most_bps && step.bps < kAlike * limit_->bps;
-    note_full(now, {.bps = is_known ? measured_bps_ : most_bps,
-                    .only_path = step.only_path,
-                    .is_rough = true});
+    note_full(now, rough_limit(step));
   } else {
-    if (!has_swelled && !brim && now > trial_.ends + kLongestStep)
-      usual_loss_ += (step.loss - usual_loss_) / 20;
-    if (limit_ && now < trial_.next && trial_.bits > 0 && (is_lossy || is_queued)) {
-      limit_->bps = measured_bps_;
-    } else if (limit_ && !is_gauged) {
-      // The longer a limit has gone unmet, the less likely it is still there.
-      const double gained =
-          limit_->was_full && load.trial_bps > 0 ? 0 : (limit_->bps / measured_bps_) - 1;
-      limit_->bps *= 1 + (std::max(kGrowthASecond, gained / 5) * to_seconds(step.length));
-    }
+    if (!brim) follow_loss(now, step);
+    age_limit(now, step, load, is_lossy || is_queued);
   }
+  count_debts(step, is_queued);
+}
+
+void LineMeter::follow_noise(Duration queue) {
+  const Duration rise = queue - std::exchange(last_queue_, queue);
+  noise_ += (std::chrono::abs(rise) > noise_ ? 1 : -1) * ((noise_ / 16) + 100us);
+}
+
+void LineMeter::follow_loss(LocalTime now, const Step& step) {
+  const bool may_be_own =
+      step.longest_queue > 2 * real_queue() || now <= trial_.ends + kLongestStep;
+  if (!may_be_own) usual_loss_ += (step.loss - usual_loss_) / 20;
+}
+
+LineMeter::Limit LineMeter::rough_limit(const Step& step) const {
+  const double most_bps = std::ranges::max(delivered_);
+  const bool is_known = limit_ && limit_->bps < most_bps && step.bps < kAlike * limit_->bps;
+  return {
+      .bps = is_known ? measured_bps_ : most_bps, .only_path = step.only_path, .is_rough = true};
+}
+
+void LineMeter::age_limit(LocalTime now, const Step& step, const Load& load, bool is_strained) {
+  if (!limit_) return;
+  if (now < trial_.next && trial_.bits > 0 && is_strained) {
+    limit_->bps = measured_bps_;
+  } else if (now >= gauged_at_ + kGaugeLasts) {
+    // The longer a limit has gone unmet, the less likely it is still there.
+    const bool is_tried = limit_->was_full && load.trial_bps > 0;
+    const double gained = is_tried ? 0 : (limit_->bps / measured_bps_) - 1;
+    limit_->bps *= 1 + (std::max(kGrowthASecond, gained / 5) * to_seconds(step.length));
+  }
+}
+
+void LineMeter::count_debts(const Step& step, bool is_queued) {
   if (!limit_) return;
   const double offered_bps = step.bps * std::max(1.0, (1 - usual_loss_) / (1 - step.loss));
   overdrawn_ = std::clamp<Duration>(

@@ -115,6 +115,11 @@ class LineMeter {
   /// The widest way in that has lately been measured.
   std::optional<Limit> read_gauges(LocalTime now);
   void observe(LocalTime now, const Step& step, const Load& load);
+  void follow_noise(Duration queue);
+  void follow_loss(LocalTime now, const Step& step);
+  [[nodiscard]] Limit rough_limit(const Step& step) const;
+  void age_limit(LocalTime now, const Step& step, const Load& load, bool is_strained);
+  void count_debts(const Step& step, bool is_queued);
   void follow_gauge(LocalTime now, const Step& step, const Limit& gauged, bool is_queued);
   [[nodiscard]] bool believes(LocalTime now, const Brim::Sighting& brim, bool is_queued,
                               const Load& load);
