@@ -87,9 +87,13 @@ In the swarm, the voted header goes to every server at once, and each pulls diff
 Through 49 relays the plan takes 4.8 s where it took 10.6, and through two 2.6 s where it took 3.8 (simulated, one seed each). With two relays all servers are keepers,
 so that gain should be the vote's copy alone. The margin is thin. A false slice shows only in the hash of the whole, and the change is then fetched from one server as before.
 
+## Feeds' names
+To leave other sites' feeds out of an edge's file would have made `grant` say `Done` and play nothing until the next `apply`. So their settings are sealed with their names.
+A random key for each feed, sent with the grant, would stop guessing too. It needs a secret that operators' folders share and the log holds, and is not built.
+
 ## Left
 - Each server works out all views on the feed's thread, once for each entry and a keeper twice, and writes its whole log again. At 10,000 sites that should move to a helper.
-- A node's file lists every feed of the plan unless it has `takes`, and a header names one feed of the source that seated the keepers.
+- A site can test guesses against its sealed feeds, and a header names one feed of the source that seated the keepers.
 - Every server gets every host's part. At 10,000 hosts that is 11 MB, or 4 s to two keepers before the vote ends, so parts should leave the entry and be fetched by hash.
 - A keeper that votes twice can fork the log. To outvote a liar takes four keepers.
 - Two sets that were admitted by hand can each seat keepers if their servers have never met.

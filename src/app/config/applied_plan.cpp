@@ -106,8 +106,8 @@ AppliedPlan AppliedPlan::load(const Config& own) {
   AppliedPlan applied;
   try {
     Bytes stored = read_wrapped(file_in(own.state_dir), FileKind::kApplied);
-    // An older release's file ends before the last field.
-    Writer(stored).raw(encode(applied.given_up_join));
+    // An older release's file ends before the last fields.
+    Writer(stored).raw(encode(applied.given_up_join, applied.granted));
     applied = decode<AppliedPlan>(stored).value_or(AppliedPlan{});
   } catch (const std::runtime_error&) {
     applied = {};
@@ -179,12 +179,13 @@ std::vector<std::string> AppliedPlan::leave_out_lost_feeds(Config& own) const {
 
 Config AppliedPlan::config_over(const Config& own) const {
   const Credentials key = renewed(own.credentials, part);
-  Config config = own;
+  const Config opened = own.has_sealed_feeds ? read_config(own.file, granted) : own;
+  Config config = opened;
   if (part.settings && meaning_of(*part.settings) != own.settings) {
     Document document(own.file.parent_path() / "its part", "key = 'its key'\n" + *part.settings);
-    config = read_config_for(key, document);
+    config = read_config_for(key, document, granted);
     document.throw_complaints();
-    check_paths(config, own);
+    check_paths(config, opened);
     config.file = own.file;
     config.key_file = own.key_file;
     config.state_dir = own.state_dir;

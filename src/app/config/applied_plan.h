@@ -38,6 +38,8 @@ struct AppliedPlan {
   Digest own_file{};
   /// The `join` of the part that it went back from for that, as text.
   std::vector<std::string> given_up_join;
+  /// The feeds that this edge has been told of, whose names open their sealed settings.
+  std::vector<std::string> granted;
   /// By review(), for a file that is no later run of the plan. It is not stored.
   bool is_just_set_aside = false;
 
@@ -63,7 +65,7 @@ struct AppliedPlan {
   static auto fields(auto& self) {
     return std::tie(self.version, self.signed_by, self.signer_issued, self.failure, self.part,
                     self.fallback, self.may_cut_off, self.has_lost_set, self.owners_settings,
-                    self.own_file, self.given_up_join);
+                    self.own_file, self.given_up_join, self.granted);
   }
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "app/config/sealed_feed.h"
 #include "app/config/values.h"
 #include "app/keys/key_file.h"
 #include "core/host/messages.h"
@@ -49,7 +50,7 @@ class ConfigReader {
     config_.file = std::move(file);
   }
 
-  Config read() {
+  Config read(std::span<const std::string> granted) {
     config_.settings = meaning_of(document_.text());
     read_key();
     read_plan_terms();
@@ -57,6 +58,7 @@ class ConfigReader {
     read_network();
     read_feeds();
     read_priority();
+    open_sealed_feeds(granted);
     config_.rights = read_signed<RightsFile>("rights", R"("cup.rights")", load_rights);
     config_.revocations = read_signed<std::vector<ControlRecord>>(
         "revocations", R"("cup.revocations")", load_revocations);
@@ -306,6 +308,25 @@ class ConfigReader {
     }
   }
 
+  void open_sealed_feeds(std::span<const std::string> granted) {
+    const auto setting = find_for({Role::kEdge}, "sealed_feeds", "[]");
+    config_.has_sealed_feeds = setting.has_value();
+    for (const Setting& item : setting ? setting->items() : std::vector<Setting>{}) {
+      const std::string sealed = item.text().value_or("");
+      for (const std::string& name : granted) {
+        const std::optional<SealedFeed> feed = SealedFeed::open(sealed, name);
+        if (!feed) continue;
+        if (feed->rank > 0 && feed->rank <= config_.priority.size())
+          config_.priority[feed->rank - 1] = name;
+        if (config_.find_feed(name) != nullptr) continue;
+        Document table(document_.folder() / ("the sealed feed " + name), feed->settings);
+        Section section(table);
+        add_feed(read_feed(section, name, true, {}), item);
+        table.throw_complaints();
+      }
+    }
+  }
+
   template <class Content>
   Content read_signed(std::string_view key, std::string_view example,
                       Content (*load)(const std::filesystem::path&, const Credentials&)) {
@@ -453,15 +474,16 @@ Digest meaning_of(std::string_view text) {
   }
 }
 
-Config read_config(const std::filesystem::path& file) {
+Config read_config(const std::filesystem::path& file, std::span<const std::string> granted) {
   Document document(file);
-  Config config = ConfigReader(document, std::filesystem::absolute(file), nullptr).read();
+  Config config = ConfigReader(document, std::filesystem::absolute(file), nullptr).read(granted);
   document.throw_complaints();
   return config;
 }
 
-Config read_config_for(const Credentials& key, Document& document) {
-  return ConfigReader(document, {}, &key).read();
+Config read_config_for(const Credentials& key, Document& document,
+                       std::span<const std::string> granted) {
+  return ConfigReader(document, {}, &key).read(granted);
 }
 
 std::vector<std::string> keys_needing_restart(const Config& running, const Config& fresh) {

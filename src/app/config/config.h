@@ -60,6 +60,8 @@ struct Config {
   bool realtime = true;
 
   std::vector<FeedConfig> feeds;
+  /// See sealed_feed.h. Those that were opened are among `feeds`.
+  bool has_sealed_feeds = false;
   /// Names of feeds, the most important first.
   std::vector<std::string> priority;
   /// From its key file.
@@ -85,11 +87,13 @@ std::string settings_in(std::string_view text);
 Digest meaning_of(std::string_view text);
 
 /// Throws std::runtime_error, with a line for each mistake that gives its place and its cure.
-Config read_config(const std::filesystem::path& file);
+/// `granted` has the names with which to open sealed feeds.
+Config read_config(const std::filesystem::path& file, std::span<const std::string> granted = {});
 
 /// Reads a file that is meant for another host, which will have `key`. It opens no file that this
 /// one names, and leaves its complaints in `document`.
-Config read_config_for(const Credentials& key, Document& document);
+Config read_config_for(const Credentials& key, Document& document,
+                       std::span<const std::string> granted = {});
 
 /// The keys whose values differ, of those that a running node cannot take up.
 std::vector<std::string> keys_needing_restart(const Config& running, const Config& fresh);

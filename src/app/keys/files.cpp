@@ -70,30 +70,6 @@ Contents read_file(const fs::path& file) {
   refuse(file, "was not written by `lockstep keys`");
 }
 
-std::string to_base64_lines(ByteView bytes) {
-  std::string text;
-  for (size_t at = 0; at < bytes.size(); at += kLineBytes) {
-    std::array<char, 2 * kLineBytes> line{};
-    text += sodium_bin2base64(line.data(), line.size(), &bytes[at],
-                              std::min(kLineBytes, bytes.size() - at), kBase64);
-    text += '\n';
-  }
-  return text;
-}
-
-/// Empty if it is not base64.
-Bytes from_base64_lines(std::string_view text) {
-  while (text.starts_with('#') || text.find_first_of(kBlanks) == 0) {
-    text.remove_prefix(text.front() == '#' ? std::min(text.find('\n'), text.size()) : 1);
-  }
-  Bytes bytes(text.size() + 1);
-  size_t size = 0;
-  const int result = sodium_base642bin(bytes.data(), bytes.size(), text.data(), text.size(),
-                                       kBlanks, &size, nullptr, kBase64);
-  bytes.resize(result == 0 ? size : 0);
-  return bytes;
-}
-
 std::string wrapped(FileKind kind, std::string_view remark, ByteView content) {
   Bytes summed = encode(digest_of(content));
   Writer(summed).raw(content);
@@ -122,6 +98,29 @@ bool swap_in(const fs::path& spare, const fs::path& file, std::string text) {
 }
 
 }  // namespace
+
+std::string to_base64_lines(ByteView bytes) {
+  std::string text;
+  for (size_t at = 0; at < bytes.size(); at += kLineBytes) {
+    std::array<char, 2 * kLineBytes> line{};
+    text += sodium_bin2base64(line.data(), line.size(), &bytes[at],
+                              std::min(kLineBytes, bytes.size() - at), kBase64);
+    text += '\n';
+  }
+  return text;
+}
+
+Bytes from_base64_lines(std::string_view text) {
+  while (text.starts_with('#') || text.find_first_of(kBlanks) == 0) {
+    text.remove_prefix(text.front() == '#' ? std::min(text.find('\n'), text.size()) : 1);
+  }
+  Bytes bytes(text.size() + 1);
+  size_t size = 0;
+  const int result = sodium_base642bin(bytes.data(), bytes.size(), text.data(), text.size(),
+                                       kBlanks, &size, nullptr, kBase64);
+  bytes.resize(result == 0 ? size : 0);
+  return bytes;
+}
 
 void write_whole(const fs::path& file, std::string_view text, IfExists if_exists) {
   const std::string what = "cannot write " + file.string();

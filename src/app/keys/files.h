@@ -32,6 +32,10 @@ enum class FileKind : std::uint8_t {
   kServers
 };
 
+std::string to_base64_lines(ByteView bytes);
+/// Empty if it is not base64.
+Bytes from_base64_lines(std::string_view text);
+
 enum class IfExists : std::uint8_t { kRefuse, kReplace };
 
 /// Writes a file that only its owner may read: all of it or, even in a power cut, none. Throws

@@ -4,7 +4,10 @@
 
 #include <algorithm>
 #include <fstream>
+#include <set>
 #include <sstream>
+
+#include "app/config/sealed_feed.h"
 
 namespace lockstep {
 namespace {
@@ -80,6 +83,30 @@ void Draft::insert_secrets(Document& plan) {
       at += quoted.size() - 2;
     }
   }
+}
+
+void Draft::seal_feeds(std::span<const std::string> feeds, std::vector<std::string> priority) {
+  const auto set_list = [this](const std::string& key, const auto& texts) {
+    if (!texts.empty()) values_[{key}] = {fmt::format(R"(["{}"])", fmt::join(texts, R"(", ")"))};
+  };
+  std::set<std::string> sealed;
+  for (const std::string& feed : feeds) {
+    Draft table;
+    const Key start{"feeds", feed};
+    for (auto held = values_.lower_bound(start);
+         held != values_.end() && starts_with(held->first, start); held = values_.erase(held)) {
+      table.values_[Key(held->first.begin() + 2, held->first.end())] = held->second;
+    }
+    SealedFeed content{table.text()};
+    if (const auto place = std::ranges::find(priority, feed); place != priority.end())
+      content.rank = static_cast<std::uint32_t>(place - priority.begin()) + 1;
+    std::ranges::replace(priority, feed, std::string("sealed"));
+    sealed.insert(content.seal(feed));
+  }
+  if (!sealed.empty()) set({"feeds"}, toml::table{}, 0);
+  set_list("sealed_feeds", sealed);
+  values_.erase(Key{"priority"});
+  set_list("priority", priority);
 }
 
 std::string Draft::text() const {

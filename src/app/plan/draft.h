@@ -22,6 +22,9 @@ class Draft {
   /// need hold no secret.
   void insert_secrets(Document& plan);
 
+  /// Moves these feeds' tables to `sealed_feeds`, and takes their names out of `priority`.
+  void seal_feeds(std::span<const std::string> feeds, std::vector<std::string> priority);
+
   [[nodiscard]] std::string text() const;
 
   /// Reads it as the host with `key` will, and files the complaints under the lines of `plan`.

@@ -27,7 +27,8 @@ constexpr std::array kRoles{
 
 /// Why a key of a node's file cannot be given in a host's table, or nothing.
 std::string_view objection_to(std::string_view key) {
-  if (key == "key" || key == "rights" || key == "revocations" || key == "planned_at") {
+  if (key == "key" || key == "rights" || key == "revocations" || key == "planned_at" ||
+      key == "sealed_feeds") {
     return "the plan writes this itself; remove it";
   }
   if (key == "standby") return "a feed's first source leads, and the others stand by; remove it";
@@ -120,7 +121,7 @@ class PlanReader {
     if (plan_.rights) plan_.warnings = warn_of_unused(*plan_.rights, plan_);
     check_stray_regions();
     top_.reject_unknown_keys();
-    for (size_t host = 0; host < plan_.hosts.size(); ++host) write_file(host);
+    for (size_t host = 0; host < plan_.hosts.size(); ++host) write_file(host, rights);
     document_.throw_complaints();
     return std::move(plan_);
   }
@@ -308,7 +309,7 @@ class PlanReader {
     return feed;
   }
 
-  /// An edge lists even the feeds that it has no right to, so that a new right needs no reload,
+  /// An edge takes even the feeds that it has no right to, so that a new right needs no new file,
   /// unless the plan has more than one host can list.
   void choose_feeds(size_t index, const RightsIndex& rights) {
     PlannedHost& host = plan_.hosts[index];
@@ -402,7 +403,22 @@ class PlanReader {
       draft.set({"priority"}, to_array(order), priority_ ? line_of(*priority_) : 0);
   }
 
-  void write_file(size_t index) {
+  /// An edge's file names only the feeds that the plan grants it, or that its own table names.
+  void hide_others_feeds(size_t index, const RightsIndex& rights, std::vector<std::string> priority,
+                         Draft& draft) const {
+    const PlannedHost& host = plan_.hosts[index];
+    const HostTables& tables = tables_[index];
+    std::vector<std::string> hidden = host.feeds;
+    if (tables.find("takes", "")) hidden.clear();
+    std::erase_if(hidden, [&](const std::string& feed) {
+      return feed == plan_.name || toml::node_view(tables.own.node())["feeds"][feed] ||
+             rights.allows(node_id(host.name), feed, std::nullopt);
+    });
+    std::erase_if(priority, [&](const std::string& feed) { return !contains(host.feeds, feed); });
+    draft.seal_feeds(hidden, std::move(priority));
+  }
+
+  void write_file(size_t index, const RightsIndex& rights) {
     PlannedHost& host = plan_.hosts[index];
     const HostTables& tables = tables_[index];
     const size_t line = line_of(tables.own);
@@ -419,7 +435,6 @@ class PlanReader {
     if (tables.shared) add_table(host, *tables.shared, false, draft);
     add_table(host, tables.own, true, draft);
     draft.insert_secrets(document_);
-    host.text = draft.text();
 
     const Authority stand_in{.feed = plan_.name};
     const bool publishes = host.role == Role::kSource && !host.feeds.empty();
@@ -427,6 +442,8 @@ class PlanReader {
         draft.check(publishes ? stand_in.admit_source(host.name, host.feeds, {}, {}, {})
                               : stand_in.admit(host.name, host.role, {}, {}, {}),
                     document_, line);
+    if (host.role == Role::kEdge) hide_others_feeds(index, rights, config.priority, draft);
+    host.text = draft.text();
     for (const FeedConfig& feed : config.feeds) {
       for (const StreamUrl& url : feed.outputs) host.lag = std::max(host.lag, url.shift());
       for (const auto* urls : {&feed.inputs, &feed.outputs}) {

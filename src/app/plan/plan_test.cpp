@@ -128,7 +128,7 @@ TEST_F(PlanTest, KeepsKeysAndNamesOnlyTheHostsThatAnEditConcerns) {
   EXPECT_EQ(run(Writing::kNothing), steps);
   EXPECT_EQ(run(), steps);
   edit(R"(to = "europe")", R"(to = ["oslo", "lima"])");
-  EXPECT_EQ(run(), "Reload (rights): north south relay-1 relay-2\n");
+  EXPECT_EQ(run(), "Reload (its file): lima\nReload (rights): north south relay-1 relay-2\n");
   EXPECT_TRUE(may_have("lima", "match-b"));
   EXPECT_EQ(node("lima").credentials.certificate, key);
 }
@@ -270,6 +270,24 @@ TEST_F(PlanTest, RefusesOrPointsOutEverySlipInARegionThatHasRights) {
     Document document("cup.toml", text);
     EXPECT_THAT(read_plan(document).warnings, ElementsAre(HasSubstr(other + "\" of lima")));
   }
+}
+
+TEST_F(PlanTest, AnEdgesFileNamesNoFeedOfOthersAndAGrantOpensIt) {
+  edit("[feeds.match-a]", "priority = ['match-b', 'match-a']\n[feeds.match-a]");
+  edit("latency =", "outputs = 'udp://127.0.0.1:6543'\nlatency =");
+  edit("oslo = {", "oslo = { takes = 'match-a',");
+  run();
+  for (const char* edge : {"lima", "oslo"}) {
+    EXPECT_THAT(Document(hosts / edge / "node.toml").text(),
+                testing::Not(testing::ContainsRegex("match-b|:6543")));
+  }
+  const Config own = node("lima");
+  EXPECT_EQ(read_config(own.file, std::vector<std::string>{"match-c"}).feeds.size(), 1);
+  const Config granted = read_config(own.file, std::vector<std::string>{"match-a", "match-b"});
+  ASSERT_EQ(granted.feeds.size(), 2);
+  EXPECT_EQ(granted.find_feed("match-b")->outputs.at(0).port, 6543);
+  EXPECT_THAT(granted.priority, ElementsAre("match-b", "match-a"));
+  EXPECT_EQ(granted.settings, own.settings);
 }
 
 TEST_F(PlanTest, TellsTheRunningSetItsHostsAndFeeds) {

@@ -52,6 +52,7 @@ PlanFollower::PlanFollower(AppliedPlan& applied, const Config& config, Host& hos
       file_(helpers, AppliedPlan::file_in(config.state_dir), FileKind::kApplied,
             "Secret: what `lockstep apply` gave this host. It overrides the host's own file."),
       settings_(config.settings),
+      has_sealed_feeds_(config.has_sealed_feeds),
       join_(config.join),
       file_stamp_(config.planned_at),
       started_at_(local_now()),
@@ -108,6 +109,21 @@ std::optional<SealedPart> PlanFollower::new_part() const {
   return part.value_or(SealedPart{});
 }
 
+bool PlanFollower::learn_feeds(const Config& running) {
+  const std::shared_ptr<const Rights>& table = host_.control().table();
+  if (!table || table == learned_from_ || running.role() != Role::kEdge) return false;
+  learned_from_ = table;
+  std::set<std::string> names(table->feeds.begin(), table->feeds.end());
+  for (const Rights::Grant& grant : table->grants) names.insert(grant.feed);
+  for (const Rights::Match& match : table->matches)
+    names.insert(match.feeds.begin(), match.feeds.end());
+  for (const std::string& known : applied_.granted) names.erase(known);
+  applied_.granted.insert(applied_.granted.end(), names.begin(), names.end());
+  return has_sealed_feeds_ && std::ranges::any_of(names, [&](const std::string& name) {
+           return running.find_feed(name) == nullptr;
+         });
+}
+
 bool PlanFollower::has_caught_up(LocalTime now) {
   const std::optional<SealedPart> part = new_part();
   return host_.control().has_caught_up(now) && !(part && part->version > file_stamp_) &&
@@ -131,6 +147,7 @@ std::string PlanFollower::note_reload(const Reading& reading, const std::optiona
   must_start_again_ = part && !for_restart.empty() && part->version < started_on_ &&
                       now - kLostAfter < first_heard_at_;
   file_stamp_ = reading.config.planned_at;
+  has_sealed_feeds_ = reading.config.has_sealed_feeds;
   if (part && is_change && !part->box.empty()) {
     events_.report(
         {.name = "plan_applied",
@@ -139,7 +156,7 @@ std::string PlanFollower::note_reload(const Reading& reading, const std::optiona
   }
   for_restart_ = fmt::to_string(fmt::join(for_restart, ", "));
   update_receipt();
-  save(now, part || applied_.version != UtcTime{});
+  save(now, part || has_sealed_feeds_ || applied_.version != UtcTime{});
   return tell_if_set_aside();
 }
 

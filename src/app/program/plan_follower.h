@@ -32,6 +32,8 @@ class PlanFollower {
   /// One that the host has not yet taken or refused. An empty one takes back what a revoked
   /// operator has applied.
   [[nodiscard]] std::optional<SealedPart> new_part() const;
+  /// Notes the feeds that the edge is told of. Returns whether a reload may open a sealed one.
+  bool learn_feeds(const Config& running);
   /// Whether an edge runs with the last part that the set has for it. It asks the servers.
   bool has_caught_up(LocalTime now);
   /// The host now runs with `reading`, but for the settings in `for_restart`.
@@ -63,6 +65,8 @@ class PlanFollower {
   EventSink& events_;
   StateFile file_;
   Digest settings_;
+  bool has_sealed_feeds_;
+  std::shared_ptr<const Rights> learned_from_;
   std::string for_restart_;
   std::vector<HostPort> join_;
   UtcTime file_stamp_;

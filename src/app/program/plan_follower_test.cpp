@@ -122,7 +122,7 @@ TEST_F(PlanFollowerTest, APlanThatWasStoredWithoutAGivenUpJoinOpens) {
   AppliedPlan applied = AppliedPlan::load(own);
   applied.take({.settings = "join = '192.0.2.2:7000'\n"});
   Bytes stored = encode(applied);
-  stored.resize(stored.size() - encode(applied.given_up_join).size());
+  stored.resize(stored.size() - encode(applied.given_up_join, applied.granted).size());
   std::filesystem::create_directories(own.state_dir);
   write_wrapped(AppliedPlan::file_in(own.state_dir), FileKind::kApplied, "", stored,
                 IfExists::kReplace);

@@ -26,7 +26,8 @@ void Runtime::follow_plan(LocalTime now) {
 }
 
 void Runtime::take_new_part() {
-  if (!reloading_ && plan_.new_part()) reload([](bool /*done*/, std::string_view /*text*/) {});
+  if (!reloading_ && (plan_.learn_feeds(config_) || plan_.new_part()))
+    reload([](bool /*done*/, std::string_view /*text*/) {});
 }
 
 bool Runtime::are_outputs_current(LocalTime now) {

@@ -158,6 +158,7 @@ class Views::Builder {
     }
     for (const std::string& feed : share.feeds)
       select_controls(selected, feed == kEvery ? "" : feed);
+    if (share.feeds.contains(kEvery)) select(selected, fact::kFeed);
     share.pieces = cut(selected);
     return share;
   }
