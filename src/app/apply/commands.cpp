@@ -405,6 +405,12 @@ class Application {
     return edits;
   }
 
+  /// The level that every planned host speaks. It is zero unless all of them have answered.
+  [[nodiscard]] std::uint16_t common_wire_level() const {
+    if (receipts_.size() < plan_.hosts.size()) return 0;
+    return std::ranges::min(std::views::values(receipts_), {}, &PlanReceipt::wire_level).wire_level;
+  }
+
   /// Later than every part, and than every host's file, since a host takes no older part.
   [[nodiscard]] UtcTime next_version(std::span<const FiledTable> previous) const {
     UtcTime date = admitted_.after_stamps(
@@ -452,6 +458,9 @@ class Application {
       Change change{.summary = "the plan is applied",
                     .edits = edits_for_table(facts, filed.facts(), filed.stamp, filed.made_from)};
       change.edits.insert(change.edits.end(), parts.begin(), parts.end());
+      if (const std::uint16_t level = common_wire_level();
+          level > facts.get<std::uint16_t>(fact::kWireLevel).value_or(0))
+        change.edits.push_back({std::string(fact::kWireLevel), pack(level)});
       return change;
     };
     require_done(renews_ ? client_.renew(std::get<Authority>(signer_), draft)

@@ -24,6 +24,9 @@ class Decisions {
   [[nodiscard]] const std::shared_ptr<const Rights>& table() const { return table_->rights; }
   /// It knows no feed's latency, so a right to a match ends with the match.
   [[nodiscard]] const RightsIndex& rights() const { return table_->index; }
+  [[nodiscard]] std::uint16_t wire_level() const {
+    return facts_.get<std::uint16_t>(fact::kWireLevel).value_or(0);
+  }
 
   [[nodiscard]] Policy policy_for(std::string_view node, const std::string& feed,
                                   UtcTime date) const;

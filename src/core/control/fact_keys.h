@@ -43,6 +43,8 @@ inline constexpr std::string_view kEnd = "end/";
 inline constexpr std::string_view kControl = "control/";
 inline constexpr std::string_view kForHost = "host/";
 inline constexpr std::string_view kForAll = "all/";
+/// A 16-bit number: the lowest level of the wire that every host has.
+inline constexpr std::string_view kWireLevel = "all/wire-level";
 inline constexpr std::string_view kSalt = "salt";
 
 inline std::string key(std::string_view prefix, std::string_view name) {

@@ -1,6 +1,7 @@
 #include "core/control/plan_desk.h"
 
 #include "core/base/codec.h"
+#include "core/link/wire.h"
 
 namespace lockstep {
 namespace {
@@ -39,6 +40,7 @@ PlanReceipt PlanDesk::receipt_for(const Certificate& visitor) const {
   receipt.host = own.certificate.id();
   receipt.key_issued = own.certificate.issued;
   receipt.position = position_();
+  receipt.wire_level = wire::Levels{}.newest;
   receipt.settings = settings_proof(own, visitor, settings_);
   return receipt;
 }

@@ -30,10 +30,12 @@ struct PlanReceipt {
   std::string for_restart;
   /// Why that part is not in force.
   std::string failure;
+  /// The newest level of the wire that its program speaks.
+  std::uint16_t wire_level = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.host, self.key_issued, self.position, self.part_version, self.file_stamp,
-                    self.settings, self.program, self.for_restart, self.failure);
+                    self.settings, self.program, self.for_restart, self.failure, self.wire_level);
   }
 };
 
