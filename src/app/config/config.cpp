@@ -308,6 +308,10 @@ class ConfigReader {
     }
   }
 
+  [[nodiscard]] std::pair<bool, std::string> place_of(const FeedConfig& feed) const {
+    return {feed.settings.name != config_.credentials.certificate.feed, feed.settings.name};
+  }
+
   void open_sealed_feeds(std::span<const std::string> granted) {
     const auto setting = find_for({Role::kEdge}, "sealed_feeds", "[]");
     config_.has_sealed_feeds = setting.has_value();
@@ -323,6 +327,8 @@ class ConfigReader {
         Section section(table);
         add_feed(read_feed(section, name, true, {}), item);
         table.throw_complaints();
+        // As a plan lists them, since that is their order on a short line.
+        std::ranges::sort(config_.feeds, {}, std::bind_front(&ConfigReader::place_of, this));
       }
     }
   }
