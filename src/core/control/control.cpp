@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/link/wire.h"
+
 namespace lockstep {
 namespace {
 
@@ -262,6 +264,8 @@ std::string Control::listing(const Decisions::DateOfFeed& date_of) const {
 std::vector<std::string> Control::troubles(LocalTime now) const {
   std::vector<std::string> found;
   if (now < change_lost_at_ + 10min) found.push_back(lost_change_);
+  if (decisions_->wire_level() > wire::Levels{}.newest)
+    found.emplace_back("the set has gone on to a later level of the wire; upgrade this host");
   if (has_lost_rights_) {
     found.emplace_back(
         "the edges know of rights that no server has any more, so none is given a feed: reload a "

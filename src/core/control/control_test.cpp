@@ -199,6 +199,19 @@ TEST_F(ControlTest, ARevocationStopsLaterChangesAndVoidsNoEarlierOne) {
   EXPECT_FALSE(source.allows("rome"));
 }
 
+TEST_F(ControlTest, EveryHostLearnsTheSetsLevelAndSaysIfItIsTooOld) {
+  for (const std::uint16_t level : {1, 1000}) {
+    run(source, [level](const FactMap&) {
+      return Change{.edits = {{std::string(fact::kWireLevel), pack(level)}}};
+    });
+    network.run_for(1s);
+    for (const Member& member : members) {
+      EXPECT_EQ(member.control.decisions()->wire_level(), level);
+      EXPECT_EQ(member.control.troubles(network.now).empty(), level == 1);
+    }
+  }
+}
+
 TEST_F(ControlTest, AnExpiredOperatorChangesNothing) {
   const Credentials anna = test_credentials("@anna", Role::kEdge, kTestDate - (24h * 400));
   EXPECT_THAT(run(north, granting("oslo"), anna).reason, HasSubstr("expired"));
