@@ -200,9 +200,14 @@ std::vector<double> Mesh::variances(const LeastSquares& solved,
 // A node's paths within its region may share one uneven route, and so may those that leave it. If
 // each kind agrees on a time of its own, nothing shows which is right. The middle halves the harm.
 Work Mesh::split_disagreements() {
+  // All links count alike here, so poor ones are left out. They may agree by sharing one queue.
+  const auto has_say = [this](size_t index) {
+    return links[index].report.fresh && noises_[index] < kLeastDisagreement;
+  };
   // What most paths between two regions are off by is those regions' matter, and no one node's.
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<double>> between;
   for (size_t index = 0; index < links.size(); ++index) {
+    if (!has_say(index)) continue;
     const auto [from, to] =
         std::pair(nodes[links[index].from].region, nodes[links[index].to].region);
     between[{from, to}].push_back(offsets_.residual(offsets_.links[index]));
@@ -213,7 +218,7 @@ Work Mesh::split_disagreements() {
   std::vector<std::array<std::vector<double>, 2>> pulls(nodes.size());
   for (size_t index = 0; index < links.size(); ++index) {
     const auto& [from, to, reported_at, report] = links[index];
-    if (!report.fresh) continue;
+    if (!has_say(index)) continue;
     const size_t kind = nodes[from].region == nodes[to].region ? 0 : 1;
     const double shared = between.at({nodes[from].region, nodes[to].region}).front();
     pulls[from].at(kind).push_back(offsets_.residual(offsets_.links[index]) - shared);
