@@ -113,3 +113,18 @@ A frame was also charged 2 ns a byte for its write, where it takes about 0.5 wit
 ## A decoder that would rather have it late
 `late=40ms` lets one UDP or RTP output take a frame that the host woke too late for. The edge's own gap stands, since the site was not on time, and the output's
 delivery is recorded as not taken. We did not add a third fate to the record: every sum in the report would then have needed a column that is neither played nor missed.
+
+## Against the floor
+`bench/playout/lateness.py`, real, on ten cores of a quiet machine. Three runs of each, alternately; one of the older build's met a stall of the machine.
+
+| | e880e01 | e1db26dd | target |
+| --- | --- | --- | --- |
+| two edges: a write's start over the thread's waking, at p99 | 4.6, 4.3, 5.0 | 1.07, 1.59, 1.05 | 1.3 |
+| two edges: written, over bare writers, at p99.9 | 4.0, 2.4, 3.6 | 1.07, 1.86, 1.31 | |
+| `tournament`: the same | 4.8, 5.2, 5.4 | 2.0, 1.9, 3.0 | 1.5 |
+| two edges, with all cores taken for up to 9 ms about 15 times a second: frames skipped / over 7.5 ms late | 52/7, 44/6, 56/6 | 59/10, 50/7, 37/2 | 1.2 |
+| wake-ups a second | 311 to 323 | 316 to 327 | 130 |
+
+In `tournament` the write starts within 6% of the waking, so what is left is 60 whole turns queueing for ten cores, which edges on hosts of their own do not share.
+The new window did nothing for the two edges, so their stated error must be over 4.2 ms. Both are in one region, whose error against the source's cannot part them.
+An error that is stated against the other edges alone has not been tried. Nor have fewer wake-ups: the tick is 100 of them, and the two playout threads need 120.
