@@ -211,7 +211,7 @@ void FeedClock::handle_solution(LocalTime now, const Solution& solution) {
     choice_.set_roster(*solution.roster);
     choose_peers(now);
   }
-  if (!solution.settled) return;
+  if (!solution.settled || (!locked(now) && !solver_ && neighbours_.is_route_disputed(now))) return;
   Measurement measured = solution.settled->measured;
   // New paths may hide a queue that the remembered ones show.
   if (bracket_ && !locked(now) && !solver_)
@@ -344,6 +344,8 @@ void FeedClock::consult_neighbours(LocalTime now) {
       measured.error = doubt + kErrorOfPeers;
     }
   }
+  const bool has_clear_direction = bracket_ && bracket_->fix.doubt < bracket_->gap.doubt;
+  if (!locked(now) && !has_clear_direction && neighbours_.is_route_disputed(now)) return;
   // Only paths that a solution has calibrated state an unevenness apart from their error.
   if (estimate_.weigh(now, measured, "its neighbours") && measured.unevenness > Duration{})
     has_joined_running_set_ = true;

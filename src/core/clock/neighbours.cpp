@@ -338,6 +338,19 @@ bool Neighbours::do_most_have_heavy_jitter(LocalTime now) const {
   return 2 * heavy > std::ssize(paths);
 }
 
+bool Neighbours::is_route_disputed(LocalTime now) const {
+  size_t guessed = 0;
+  size_t searching = 0;
+  for (const auto& [path, neighbour] : neighbours_) {
+    const PeerClock& clock = neighbour.clock;
+    if (!clock.bias() || now - neighbour.last_exchange > kUnheardAfter) continue;
+    // A path that has found the time without a guess shows that the line has no queue.
+    if (clock.is_tracking() && !clock.has_guessed_route()) return false;
+    ++(clock.has_guessed_route() ? guessed : searching);
+  }
+  return guessed > 0 && guessed < searching;
+}
+
 bool Neighbours::misses(LocalTime now, NodeId peer) const {
   return std::ranges::any_of(paths_to(neighbours_, peer), [now](const Entry& entry) {
     return now - entry.second.chose_us < kFadeFor &&

@@ -65,6 +65,9 @@ class Neighbours {
   [[nodiscard]] std::optional<Bracket::Fix> possible_offsets() const { return widest_.gap(); }
   [[nodiscard]] bool has_heavy_jitter(NodeId peer) const;
   [[nodiscard]] bool do_most_have_heavy_jitter(LocalTime now) const;
+  /// Whether some paths have taken a rise for a route, while most still see a queue in it. They
+  /// share one line, and of many paths a few will take its queue for a route by chance.
+  [[nodiscard]] bool is_route_disputed(LocalTime now) const;
   /// Whether `peer` chose this node not long ago, and has since fallen silent.
   [[nodiscard]] bool misses(LocalTime now, NodeId peer) const;
   [[nodiscard]] std::vector<LinkReport> reports(LocalTime now) const;

@@ -107,9 +107,10 @@ bool PeerClock::find_route(std::optional<Duration> expected) {
   const bool stands_still = route->unrest <= to_seconds(kLargestStep);
   const bool has_gone = path_.queues.has_swung && stands_still;
   const bool remembers_queue = path_.queues.longest > kShortestQueue && !has_gone;
-  // A queue's rise and fall is lost in heavy jitter. But no queue brings such jitter to both ways.
+  // A queue's rise and fall is lost in heavy jitter. New jitter both ways speaks for a new route,
+  // but a delay that moves as far as a queue does may still hold one.
   const bool may_hide_queue = route->jitter > std::max(kShortestQueue, rise * kSwingOfQueue) &&
-                              route->jitter < 2 * path_.jitter;
+                              (route->jitter < 2 * path_.jitter || !stands_still);
   // Only a clock can say how queues divide between the directions.
   const bool has_waited = stands_still && last_exchange_ >= waits_since_ + kLongestWait;
   if ((remembers_queue || may_hide_queue) && !is_tracking() && !expected && !has_waited)
@@ -120,6 +121,7 @@ bool PeerClock::find_route(std::optional<Duration> expected) {
   double error = is_tracking() ? 0 : (risen.outward - risen.back) / 2;
   if (expected && !is_tracking()) error = lack_of_line(*expected);
   path_.detour = {route->floors.outward - error, route->floors.back + error};
+  has_guessed_route_ = !is_tracking() && !expected;
   path_.jitter = route->jitter;
   path_.was_busy = is_busy_;
   path_.queues = {};
@@ -378,7 +380,7 @@ void PeerClock::forget_clock() {
   trend_.reset();
   route_ = {};
   queue_ = {};
-  has_tracked_ = false;
+  has_tracked_ = has_guessed_route_ = false;
   last_clear_ = kLongAgo;
   unsettled_ = 0;
   calm_batches_ = 0;

@@ -63,6 +63,8 @@ class PeerClock {
   [[nodiscard]] bool has_heavy_jitter() const;
   [[nodiscard]] bool is_stepping() const { return path_.steps != PathMemory::Steps::kNone; }
   [[nodiscard]] bool is_tracking() const { return state_ != State::kSearching; }
+  /// Whether it has taken a rise for an even route, with no clock to say how that divides.
+  [[nodiscard]] bool has_guessed_route() const { return has_guessed_route_; }
   /// Whether a packet arrived before it was sent. Only a jump does that.
   [[nodiscard]] bool is_impossible(LocalTime sent_by_peer, LocalTime arrived) const;
   /// Both are nothing until a solution has shown how uneven this path is.
@@ -169,6 +171,7 @@ class PeerClock {
   bool has_floors_ = false;
   /// In this era of both oscillators.
   bool has_tracked_ = false;
+  bool has_guessed_route_ = false;
   bool is_vouched_ = false;
   bool is_inherited_ = false;
   /// The round trip has stayed at this level since then.
