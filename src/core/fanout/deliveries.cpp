@@ -18,6 +18,7 @@ constexpr Duration kForgetAfter = 2s;
 constexpr double kLeastPackets = 5;
 /// In standard deviations.
 constexpr double kBeyondChance = 3;
+constexpr double kLossByChance = 0.05;
 
 /// The least, but for one in five. A few peers can then neither fake a full line nor hide one.
 template <class Value>
@@ -47,6 +48,7 @@ void Deliveries::add(LocalTime now, const PathDelivery& delivery) {
                 .emplace(delivery.peer, Witness{.first = delivery.from,
                                                 .last = delivery.from,
                                                 .usual_loss = typical_loss_,
+                                                .jitter = typical_jitter_,
                                                 .is_server = delivery.is_server})
                 .first;
     found->second.steps.fill({.queue = delivery.queue});
@@ -54,6 +56,13 @@ void Deliveries::add(LocalTime now, const PathDelivery& delivery) {
   Witness& witness = found->second;
   const StepNumber first = step_of(delivery.from);
   const StepNumber last = step_of(delivery.to);
+  if (const StepNumber newest = step_of(witness.last); newest < last) {
+    const bool is_more =
+        std::chrono::abs(delivery.queue - witness.at(newest).queue) > witness.jitter;
+    witness.jitter =
+        std::max<Duration>(witness.jitter + ((is_more ? 1 : -1) * witness.jitter / 12), 500us);
+    typical_jitter_ += (witness.jitter - typical_jitter_) / 50;
+  }
   for (StepNumber step = step_of(witness.last); step < last;)
     witness.steps.at(place_of(++step)) = {.queue = delivery.queue};
   witness.last = std::max(witness.last, delivery.to);
@@ -109,13 +118,13 @@ std::optional<Deliveries::Passage> Deliveries::between(LocalTime from, LocalTime
     expected += usual;
     received += tally->received;
     variance += (usual * witness.usual_loss) + 1;
-    losses.push_back(1 - (tally->received / usual));
-    queues.push_back(tally->queue);
+    losses.push_back(1 - (tally->received / usual) - std::sqrt(witness.usual_loss / usual));
+    queues.push_back(tally->queue - (3 * witness.jitter));
     // A longer route adds its delay in one step, and a queue in each.
     const Duration before = witness.at(last - (2 * half)).queue;
     const Duration halfway = witness.at(last - half).queue;
     least_rises.push_back(std::min(tally->queue - halfway, halfway - before));
-    rises.push_back(tally->queue - before);
+    rises.push_back(tally->queue - before - (2 * witness.jitter));
   }
   if (losses.empty() || first <= step_ - kSteps) return std::nullopt;
 
@@ -129,6 +138,8 @@ std::optional<Deliveries::Passage> Deliveries::between(LocalTime from, LocalTime
   // A full line drops the ends of batches, so some paths lose far less than others.
   if (expected - received > kBeyondChance * std::sqrt(variance))
     passage.common_loss = std::clamp(2 * of_nearly_all(losses), 0.0, passage.loss);
+  // The rest is the trouble of a few paths.
+  passage.loss = std::min(passage.loss, (2 * passage.common_loss) + kLossByChance);
   const Duration rise = std::min(passage.rise, 4 * of_nearly_all(least_rises));
   passage.swelling = std::max(to_seconds(rise) / to_seconds(2 * half * kStep), 0.0);
   return passage;

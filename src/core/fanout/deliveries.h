@@ -38,7 +38,7 @@ class Deliveries {
     double loss = 0;
     /// The same, but only as far as nearly every path had it and chance does not explain it.
     double common_loss = 0;
-    /// That nearly every path had at the end.
+    /// That nearly every path had at the end, beyond what its jitter explains.
     Duration queue{};
     /// How much of that was new.
     Duration rise{};
@@ -75,6 +75,8 @@ class Deliveries {
     LocalTime last;
     LocalTime heard_at;
     double usual_loss = 0;
+    /// The median change of its queue from step to step.
+    Duration jitter{};
     bool is_server = false;
 
     [[nodiscard]] const Tally& at(StepNumber step) const { return steps.at(place_of(step)); }
@@ -88,8 +90,9 @@ class Deliveries {
   static size_t place_of(StepNumber step) { return static_cast<size_t>(step) % kSteps; }
 
   std::map<NodeId, Witness> witnesses_;
-  /// What a new witness is taken to lose.
-  double typical_loss_ = 0.05;
+  // What a new witness is taken to have. The first are taken to be on poor paths.
+  double typical_loss_ = 0.08;
+  Duration typical_jitter_ = 25ms;
   std::array<std::uint64_t, kSteps> bytes_{};
   StepNumber step_ = step_of(kLongAgo);
   std::uint64_t bytes_sent_ = 0;

@@ -35,6 +35,8 @@ constexpr double kFirstGrowth = 0.004;
 constexpr double kFurtherGrowth = 0.25;
 /// A limit of this many times what the line carried, and is offered now, says nothing any more.
 constexpr double kIdleLimit = 3;
+/// Time for a trial, and for word of it from the far side of the world.
+constexpr Duration kStaleAfter = 1500ms;
 constexpr Duration kForgetAfter = 2s;
 
 }  // namespace
@@ -44,10 +46,12 @@ void UplinkMeter::add(LocalTime now, const PathDelivery& delivery) {
   if (delivery.is_server) in_use_at_ = now;
 }
 
-void UplinkMeter::note_turn(LocalTime now, std::uint64_t bytes_sent, bool is_held) {
+void UplinkMeter::note_turn(LocalTime now, std::uint64_t bytes_sent, Held held) {
+  const bool is_held =
+      held == Held::kThoseInNeed || (held != Held::kNobody && now > confirmed_at_ + kTrialEvery);
   deliveries_.note_sent(now, bytes_sent);
   (is_held ? in_use_at_ : unheld_at_) = now;
-  if (!limit_ || trial_ || cut_ ||
+  if (!limit_ || trial_ || cut_ || is_stale(now) ||
       now < std::max({next_trial_, unheld_at_ + kHeldBeforeTrial, drain_.until()}))
     return;
   trial_ = {next_on_grid(now, Deliveries::kStep),
@@ -56,10 +60,14 @@ void UplinkMeter::note_turn(LocalTime now, std::uint64_t bytes_sent, bool is_hel
 }
 
 std::optional<double> UplinkMeter::pace_bps(LocalTime now) const {
-  if (!limit_) return std::nullopt;
+  if (!limit_ || (is_stale(now) && !trial_)) return std::nullopt;
   if (trial_ && now >= trial_->from && now < trial_->from + kSpan)
     return trial_->gain * limit_->bps;
   return gain_at(now) * limit_->bps;
+}
+
+bool UplinkMeter::is_stale(LocalTime now) const {
+  return now > std::max(confirmed_at_, drain_.until()) + kStaleAfter;
 }
 
 double UplinkMeter::gain_at(LocalTime time) const {
@@ -89,6 +97,7 @@ void UplinkMeter::review(LocalTime now) {
     limit_.reset();
     cut_.reset();
   }
+  if (trial_ && now > tried_until_ + kTrialEvery) trial_.reset();
   const std::optional<LocalTime> known = deliveries_.known_until(now);
   if (!known || *known <= known_until_) return;
   const Duration elapsed = std::min(*known - std::exchange(known_until_, *known), kSpan);
@@ -117,9 +126,17 @@ void UplinkMeter::judge(LocalTime now, const Passage& passage) {
   }
   if (is_full(passage) && (passage.is_borne_out || limit_)) return note_full(now, passage);
   full_steps_ = 0;
+  if (limit_ && is_stale(now)) {
+    // A policer with a small bucket drops keyframes long before the mean rate fills it.
+    if (passage.common_loss > kLossOfAFlood && passage.offered_bps > limit_->bps / 2) {
+      confirmed_at_ = now;
+    } else if (passage.rise <= kQueue) {
+      limit_->bps = std::max(limit_->bps, passage.carried_bps() / kGains.front());
+    }
+  }
   // Near a limit, further loss may be the line's own.
   const bool may_rise = !limit_ && passage.common_loss < kLossOfAFlood;
-  deliveries_.learn_loss(from, known_until_, 0.04, may_rise ? 0.002 : 0.0005);
+  deliveries_.learn_loss(from, known_until_, 0.04, may_rise ? 0.004 : 0.001);
 }
 
 bool UplinkMeter::is_full(const Passage& passage) const {
@@ -139,6 +156,7 @@ void UplinkMeter::note_full(LocalTime now, const Passage& passage) {
   // A few can take back what a limit has gained since, and no more.
   const double carried =
       std::max(passage.carried_bps(), passage.is_borne_out ? 0 : limit_->full_bps);
+  confirmed_at_ = now;
   ++full_steps_;
   trials_passed_ = 0;
   const double gain = std::min(gain_at(known_until_), gain_at(known_until_ - (kSpan / 2)));
@@ -156,7 +174,8 @@ void UplinkMeter::note_full(LocalTime now, const Passage& passage) {
   if (is_cut && !cut_) {
     cut_ = {.at = now, .before = limit_};
     trial_.reset();
-    next_trial_ = now + kTrialEvery;
+    // Loss alone may end by itself, and leave a limit that is false.
+    next_trial_ = passage.queue > kQueue ? now + kTrialEvery : now;
   }
   if (cut_) cut_->loss = std::max(cut_->loss, 1 - (passage.carried_bps() / passage.offered_bps));
   const double bps =
@@ -170,6 +189,7 @@ void UplinkMeter::judge_trial(LocalTime now) {
   const std::optional<Passage> passage = deliveries_.between(trial.from, trial.from + kSpan);
   if (!passage || !limit_) return;
   if (passage->common_loss > kLossOfAFlood || passage->rise > kQueue) {
+    confirmed_at_ = now;
     next_trial_ = trial.from + kTrialEvery;
     trials_passed_ = 0;
     drain(now, passage->rise);

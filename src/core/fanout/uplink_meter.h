@@ -20,9 +20,10 @@ namespace lockstep {
 class UplinkMeter {
  public:
   void add(LocalTime now, const PathDelivery& delivery);
-  /// After each turn of sending. `bytes_sent` is the line's running total. `is_held`: more would
-  /// have left but for pace_bps().
-  void note_turn(LocalTime now, std::uint64_t bytes_sent, bool is_held);
+  /// Who would have been sent more in a turn, but for pace_bps().
+  enum class Held : std::uint8_t { kNobody, kThoseWhoCanGoElsewhere, kThoseInNeed };
+  /// After each turn of sending. `bytes_sent` is the line's running total.
+  void note_turn(LocalTime now, std::uint64_t bytes_sent, Held held);
   /// Weighs what has been reported.
   void review(LocalTime now);
 
@@ -32,7 +33,8 @@ class UplinkMeter {
   }
   /// Whether the losses that children report may still be of the line's last overflow.
   [[nodiscard]] bool has_overflowed(LocalTime now) const;
-  /// What to send at just now: more in a trial, and less while a queue drains.
+  /// What to send at just now: more in a trial, and less while a queue drains. Nothing if the
+  /// limit has not shown itself lately, since a takeover or a failover cannot wait for trials.
   [[nodiscard]] std::optional<double> pace_bps(LocalTime now) const;
 
  private:
@@ -70,6 +72,7 @@ class UplinkMeter {
   void note_full(LocalTime now, const Passage& passage);
   /// The share of the limit that is used outside trials.
   [[nodiscard]] double gain_at(LocalTime time) const;
+  [[nodiscard]] bool is_stale(LocalTime now) const;
   void drain(LocalTime now, Duration queue);
   void judge_trial(LocalTime now);
   void fade(Duration elapsed, double offered_bps);
@@ -84,6 +87,8 @@ class UplinkMeter {
   LocalTime overflowed_at_ = kLongAgo;
   /// When the limit last held something back, or the line had children to show that it is wrong.
   LocalTime in_use_at_ = kLongAgo;
+  /// When the line last showed that it has a limit.
+  LocalTime confirmed_at_ = kLongAgo;
   // In times of sending.
   LocalTime known_until_ = kLongAgo;
   LocalTime lossless_at_ = kLongAgo;

@@ -38,7 +38,9 @@ class UplinkMeterTest : public testing::Test {
             {static_cast<NodeId>(child), now - kTick, now, packets, packets * passed, queue});
       }
       bytes += static_cast<std::uint64_t>(bps * to_seconds(kTick) / 8);
-      meter.note_turn(now, bytes, pace < wanted_bps);
+      meter.note_turn(
+          now, bytes,
+          pace < wanted_bps ? UplinkMeter::Held::kThoseInNeed : UplinkMeter::Held::kNobody);
       for (; on_the_way.front().to + on_the_way.front().queue + 80ms <= now; on_the_way.pop_front())
         meter.add(now, on_the_way.front());
       meter.review(now);
@@ -90,7 +92,7 @@ TEST_P(BehindABottleneck, RoomThatReturnsIsFoundWithinTwoSeconds) {
   run(10s);
   line_bps = 1000e6;
   run(2s);
-  EXPECT_GE(meter.bps().value_or(kUnlimited), 0.95 * wanted_bps);
+  EXPECT_GE(meter.pace_bps(now).value_or(kUnlimited), 0.95 * wanted_bps);
   run(20s);
   EXPECT_FALSE(meter.bps());
 }
@@ -123,6 +125,15 @@ TEST_F(UplinkMeterTest, ARelayThatItsEdgesHaveLeftIsReadyToTakeThemBack) {
   wanted_bps = 10e6;
   run(3s);
   EXPECT_FALSE(meter.bps());
+}
+
+TEST_F(UplinkMeterTest, ALimitThatHasNotShownItselfLatelyHoldsUpNoTakeover) {
+  line_bps = 20e6;
+  run(2s);
+  wanted_bps = 5e6;
+  run(3s);
+  EXPECT_TRUE(meter.bps());
+  EXPECT_FALSE(meter.pace_bps(now));
 }
 
 TEST_F(UplinkMeterTest, ABurstOnEveryPathIsNoLimit) {

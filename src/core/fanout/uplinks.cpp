@@ -114,13 +114,16 @@ void Uplinks::send(LocalTime now) {
   for (const auto& [feed, turn] : turns_) feed->end_turn(now);
   for (LineIndex index = 0; index < line_count(); ++index) {
     Line& line = lines_[index];
-    // Guests that can go elsewhere are no reason to put the line to the test.
     const auto lacks_room = [index](const Fanout* feed) {
       return feed->seats()[index].lacks_room();
     };
-    const bool is_held = line.bytes_left <= 0 &&
-                         (line.holds_back_members || std::ranges::any_of(feeds_, lacks_room));
-    line.meter.note_turn(now, bytes_sent(index), is_held);
+    using Held = UplinkMeter::Held;
+    Held held = Held::kNobody;
+    if (line.bytes_left <= 0) {
+      const bool is_needed = line.holds_back_members || std::ranges::any_of(feeds_, lacks_room);
+      held = is_needed ? Held::kThoseInNeed : Held::kThoseWhoCanGoElsewhere;
+    }
+    line.meter.note_turn(now, bytes_sent(index), held);
     if (std::min(line.bytes_left, host.line) <= 0) resume_at_ = now + kPacingStep;
   }
 }
