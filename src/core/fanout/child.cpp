@@ -22,6 +22,8 @@ constexpr Duration kPacingStep = 3ms;
 constexpr Duration kLongestGathering = 100ms;
 /// In feeds: a line with this much has room for symbols that may not have been lost after all.
 constexpr double kRoomToResend = 3;
+/// For each symbol of a large group.
+constexpr double kRowsForABurst = 0.6;
 /// For jitter beyond the round trip that the child measured.
 constexpr Duration kLateness = 20ms;
 
@@ -112,6 +114,20 @@ double Child::steady_bytes(LocalTime now, double steady_bps) {
   return steady_.bytes();
 }
 
+// The last round's parity starts sooner when there is more of it than kGuardTime allows for.
+Duration Child::time_for_parity(const SendTurn& turn, Duration latency, double pace_bps) const {
+  const double full_bps = full_pace_bps(turn.peak.bps);
+  const Duration for_keyframe =
+      to_millis16(from_seconds(8 * turn.peak.extra_bytes / full_bps) - kGuardTime);
+  const Duration slack = latency - turn.age - terms().last_lead;
+  if (!is_subscribed() || slack <= 0ms || slack >= 2 * service_.round()) return for_keyframe;
+  // With no time for repairs, a whole round's symbols are guarded at once, and a narrow line takes
+  // longer over that.
+  const double bits =
+      kRowsForABurst * turn.peak.bps * to_seconds(std::min(slack, service_.round()));
+  return for_keyframe + std::min(from_seconds((bits / pace_bps) - (bits / full_bps)), slack / 3);
+}
+
 double Child::send(const SendTurn& turn, const Feed& feed, double allowance) {
   if (!has_order() || turn.now < rests_until_) return 0;
   if (is_subscribed()) sender_for(feed.streams().back());
@@ -122,9 +138,7 @@ double Child::send(const SendTurn& turn, const Feed& feed, double allowance) {
   service.is_unheard = is_unheard(turn.now);
 
   const double pace_bps = std::clamp(terms().kbps * 1e3, 1e3, full_pace_bps(turn.peak.bps));
-  // The last round's parity starts sooner when there is more of it than kGuardTime allows for.
-  const double parity_seconds = 8 * turn.peak.extra_bytes / full_pace_bps(turn.peak.bps);
-  service.terms.last_lead += to_millis16(from_seconds(parity_seconds) - kGuardTime);
+  service.terms.last_lead += to_millis16(time_for_parity(turn, feed.beacon().latency, pace_bps));
   const double stripe_share = is_subscribed() ? terms().stripe.share() : 1;
   const double bps = std::min(pace_bps, share_bps_);
   service.byte_time = 8s / bps;

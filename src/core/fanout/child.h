@@ -62,6 +62,8 @@ class Child {
  private:
   /// Whether it takes the feed all the time, but its orders have stopped.
   [[nodiscard]] bool is_unheard(LocalTime now) const;
+  [[nodiscard]] Duration time_for_parity(const SendTurn& turn, Duration latency,
+                                         double pace_bps) const;
   StreamSender& sender_for(const Stream& stream);
 
   Path path_;

@@ -20,6 +20,8 @@ constexpr double kLeastShare = 0.5;
 /// The children's margins cover messages up to this share. Only those to a very large set take
 /// more.
 constexpr double kShareForMessages = 0.1;
+/// Of a thin line. The rest is for offers and the clock.
+constexpr double kShareForOneChild = 0.93;
 /// Enough guests to use what the members leave of a processor.
 constexpr size_t kMembersForEachGuest = 5;
 constexpr size_t kFewGuests = 4;
@@ -203,6 +205,7 @@ Room Seating::room_for(Role asker, const Child* child) const {
       !is_member && fits < 1 &&
       (is_bound_by_processor() || (asker == Role::kEdge && most.needed < most.whole));
   const double load = (most.whole - most.unclaimed + others + bps_for(asker)) / whole;
+  const bool is_thin = context_.links.lines().size() > 1 && most.whole < bps_for(Role::kEdge);
   const Duration spacing = (std::ssize(members_) + std::ssize(guests_)) * kSpacingPerChild;
   return {.spare = std::max<std::uint16_t>(static_cast<std::uint16_t>(fits),
                                            is_member || has_first_seat ? 1 : 0),
@@ -212,7 +215,9 @@ Room Seating::room_for(Role asker, const Child* child) const {
                                              : std::min(spacing, kLongestSpacingOfMember)),
           .turns_away = asker == Role::kEdge &&
                         (child != nullptr && child->has_order() ? child->is(Place::kTurnedAway)
-                                                                : is_crowded())};
+                                                                : is_crowded()),
+          .thin_line_kbps =
+              static_cast<std::uint32_t>(is_thin ? kShareForOneChild * most.whole / 1e3 : 0)};
 }
 
 bool Seating::gives_way(LocalTime now, const Child& child) const {

@@ -281,7 +281,11 @@ void Choice::add_carriers(const Situation& situation) {
   for (double total = capacity_of(*main()); total < most;) {
     Supplier* next = cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
       const bool line_is_used = std::ranges::any_of(ladder_.carriers, [&](const Supplier* carrier) {
-        return carrier->path.line == supplier.path.line;
+        // Where the narrow place is the server's line, its other lines add to it.
+        const bool is_thin_at_server =
+            capacity_of(*carrier) < situation.line_bps[carrier->path.line].value_or(wanted);
+        return carrier->path.line == supplier.path.line &&
+               (carrier->path.peer_line == supplier.path.peer_line || !is_thin_at_server);
       });
       if (line_is_used || supplier.id() != main()->id() ||
           supplier.fitness(situation.now, context_) < Fitness::kResting) {

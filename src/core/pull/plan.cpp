@@ -53,6 +53,13 @@ Duration last_chance(const Situation& situation, const Supplier& backup) {
   return last_chance(situation.demand.last, backup.round_trip(situation.now));
 }
 
+/// How much later than other frames a keyframe is whole, for the time that it takes on a narrow
+/// line.
+Duration keyframe_time(const Situation& situation, const Supplier& supplier) {
+  const double bps = situation.capacity_of(supplier.path).value_or(kNoLimit);
+  return from_seconds(8 * situation.largest_frame_bytes / std::max(bps, 1e3));
+}
+
 Terms terms_for(const Situation& situation, const Supplier& supplier, double bps) {
   const Duration transit = supplier.transit(situation.now);
   const Duration available = situation.beacon.latency - Duration(supplier.offer.age);
@@ -96,14 +103,18 @@ void spend_slack(const Situation& situation, const Supplier& carrier, bool is_al
   terms.gathering = to_millis16(std::min((latency - wanted - repaired) / 5, worthwhile));
 }
 
-/// What each carrier may send: what its path carries, within what those before it leave of the
-/// host's rate.
+/// What each carrier may send: what its path carries, within what those before it leave of its
+/// line's rate and the host's.
 std::vector<double> rates_of(const Situation& situation, const std::vector<Supplier*>& carriers) {
   std::vector<double> rates;
   std::optional<double> left = situation.host_bps;
+  std::vector<std::optional<double>> left_on_lines = situation.line_bps;
   for (const Supplier* carrier : carriers) {
-    rates.push_back(tighter(situation.capacity_of(carrier->path), left).value_or(kNoLimit));
+    std::optional<double>& left_on_line = left_on_lines.at(carrier->path.line);
+    rates.push_back(tighter(situation.capacity_of(carrier->path), tighter(left, left_on_line))
+                        .value_or(kNoLimit));
     if (left) *left -= rates.back();
+    if (left_on_line) *left_on_line -= rates.back();
   }
   return rates;
 }
@@ -303,7 +314,7 @@ Duration lack_of_slack(const Situation& situation, const Supplier& supplier) {
 }
 
 Cover cover_of(const Situation& situation, const Supplier& backup, const Supplier& main) {
-  return cover_of({.main_lead = usual_lead(situation, main),
+  return cover_of({.main_lead = usual_lead(situation, main) - keyframe_time(situation, main),
                    .backup_lead = usual_lead(situation, backup),
                    .backup_round_trip = backup.round_trip(situation.now),
                    .needed_lead = situation.demand.last});
@@ -313,7 +324,7 @@ bool could_be_asked(const Situation& situation, const Supplier& backup, const Su
   // This goes by the probes, since the worst transit wavers. A move needs more time to spare than
   // staying does.
   const Duration margin = main.use == Use::kMain ? kOrderMargin / 2 : kReportDelay;
-  return cover_of({.main_lead = usual_lead(situation, main),
+  return cover_of({.main_lead = usual_lead(situation, main) - keyframe_time(situation, main),
                    .backup_lead = usual_lead(situation, backup),
                    .backup_round_trip = backup.meter.round_trip() + margin,
                    .needed_lead = situation.demand.last}) == Cover::kOnRequest;

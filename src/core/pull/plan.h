@@ -39,6 +39,8 @@ struct Situation {
   std::map<Path, double> path_bps;
   /// What all lines together may bring, where that is stated.
   std::optional<double> host_bps;
+  /// Of late.
+  double largest_frame_bytes = 0;
 
   [[nodiscard]] std::optional<double> capacity_of(Path path) const;
 };

@@ -86,6 +86,11 @@ Situation Puller::situation(LocalTime now) const {
   Situation situation{now, context_.feed.beacon(), demand_, !context_.is_server()};
   const bool is_catching_up = quiet_since_ || now < choice_.main_since() + situation.beacon.latency;
   receiver_.describe_lines(situation, is_catching_up);
+  for (const auto& [path, supplier] : scout_.suppliers()) {
+    if (const double bps = supplier.offer.room.thin_line_kbps * 1e3; bps > 0)
+      situation.path_bps[path] = std::min(bps, situation.capacity_of(path).value_or(bps));
+  }
+  situation.largest_frame_bytes = receiver_.largest_frame_bytes(now);
   return situation;
 }
 

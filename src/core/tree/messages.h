@@ -99,10 +99,12 @@ struct Room {
   /// So many wait already that the asker would get nothing, and hearing it would cost those that
   /// are served. It should order nothing, and probe seldom.
   bool turns_away = false;
+  /// What the line carries, if that is too little for one child and the server has other lines.
+  std::uint32_t thin_line_kbps = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.spare, self.load_percent, self.children, self.claims_ahead,
-                    self.serves_twin, self.spacing, self.turns_away);
+                    self.serves_twin, self.spacing, self.turns_away, self.thin_line_kbps);
   }
 };
 
