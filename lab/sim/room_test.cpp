@@ -43,5 +43,30 @@ TEST(Room, ASickRelayGivesUpTheOnlySeat) {
   EXPECT_GE(clean_runs(10, "found/sick-relay-keeps-seat", {"seconds=18"}), 7);
 }
 
+TEST(Room, EveryFeedStaysWholeWhenTheSourceHasRoomForLittleMoreThanOneCopy) {
+  EXPECT_EQ(clean_runs(2, "cliffs/feeds-source-sags", {"seconds=8", "region.*.edges=1"}), 2);
+}
+
+TEST(Room, APolicerAtTheSourceIsNotFloodedAndCostsNoFrame) {
+  EXPECT_EQ(
+      clean_runs(
+          2, "cliffs/feeds-source-sags",
+          {"seconds=8", "region.*.edges=1",
+           "fault=[{at_s=1, do='throttle', node='source', mbps=40, policer=true, bucket_kb=64}]"}),
+      2);
+}
+
+TEST(Room, AShortUplinkGivesTheStandbyNoFeed) {
+  const Report report =
+      simulate(World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/cliffs/feeds-source-sags.toml",
+                                   {"seconds=8", "region.*.edges=1", "source.standby=true"})));
+  EXPECT_EQ(report.missed, 0);
+  EXPECT_FALSE(report.warnings.contains("epoch")) << to_text(report);
+}
+
+TEST(Room, ASourcesTwoThinLinesAddUp) {
+  EXPECT_EQ(clean_runs(3, "found/stated-server-lines", {"seconds=20"}), 3);
+}
+
 }  // namespace
 }  // namespace lockstep::lab

@@ -71,10 +71,7 @@ std::optional<PathDelivery> Child::handle_order(LocalTime now, FeedTime arrived,
   // A new epoch starts flowing unasked, which saves a round trip in a takeover.
   sender_for(feed.streams().back());
   next_wake_ = std::min(next_wake_, std::max(now, rests_until_));
-  std::optional<PathDelivery> delivery = receipts_.read(now, arrived, path_.peer, order);
-  if (delivery) delivery->is_server = role_ != Role::kEdge;
-  // The edges that ask a backup are mostly those with thin lines of their own.
-  return is_subscribed() || role_ != Role::kEdge ? delivery : std::nullopt;
+  return receipts_.read(now, arrived, path_.peer, order);
 }
 
 bool Child::is_unheard(LocalTime now) const {

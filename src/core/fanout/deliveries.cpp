@@ -10,8 +10,6 @@ namespace {
 
 /// More would tell nothing new of the line.
 constexpr size_t kMostWitnesses = 32;
-/// A server counts twice, since its own line is seldom thin.
-constexpr int kLeastVoices = 4;
 /// A few orders.
 constexpr Duration kBusyFor = 250ms;
 constexpr Duration kForgetAfter = 2s;
@@ -49,7 +47,7 @@ void Deliveries::add(LocalTime now, const PathDelivery& delivery) {
                                                 .last = delivery.from,
                                                 .usual_loss = typical_loss_,
                                                 .jitter = typical_jitter_,
-                                                .is_server = delivery.is_server})
+                                                .voices = delivery.voices})
                 .first;
     found->second.steps.fill({.queue = delivery.queue});
   }
@@ -114,7 +112,7 @@ std::optional<Deliveries::Passage> Deliveries::between(LocalTime from, LocalTime
     const std::optional<Tally> tally = witness.between(from, to);
     if (!tally) continue;
     const double usual = tally->sent * (1 - witness.usual_loss);
-    voices += witness.is_server ? 2 : 1;
+    voices += witness.voices;
     expected += usual;
     received += tally->received;
     variance += (usual * witness.usual_loss) + 1;
@@ -128,7 +126,7 @@ std::optional<Deliveries::Passage> Deliveries::between(LocalTime from, LocalTime
   }
   if (losses.empty() || first <= step_ - kSteps) return std::nullopt;
 
-  Passage passage{.is_borne_out = voices >= kLeastVoices,
+  Passage passage{.is_borne_out = voices >= kVoicesForALimit,
                   .loss = 1 - (received / expected),
                   .queue = of_nearly_all(queues),
                   .rise = of_nearly_all(rises)};

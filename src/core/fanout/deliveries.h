@@ -22,8 +22,11 @@ struct PathDelivery {
   double received = 0;
   /// How much longer than usual the last of them took.
   Duration queue{};
-  bool is_server = false;
+  /// How far its trouble speaks for the line, where kVoicesForALimit bear a limit out.
+  int voices = 1;
 };
+
+inline constexpr int kVoicesForALimit = 4;
 
 class Deliveries {
  public:
@@ -77,7 +80,7 @@ class Deliveries {
     double usual_loss = 0;
     /// The median change of its queue from step to step.
     Duration jitter{};
-    bool is_server = false;
+    int voices = 1;
 
     [[nodiscard]] const Tally& at(StepNumber step) const { return steps.at(place_of(step)); }
     /// Nothing unless it has reported on the whole span, and on more than a few packets.

@@ -108,12 +108,21 @@ void Fanout::handle_order(LocalTime now, LocalTime arrived, const Peer& from, Pa
   Child& child = *place;
   prefetch(child);
   const auto before = std::pair(child.has_order(), child.is_subscribed());
-  const std::optional<PathDelivery> delivery = child.handle_order(
+  std::optional<PathDelivery> delivery = child.handle_order(
       now, context_.clock.to_feed(arrived), context_.links.address_of(path), context_.feed, order);
-  if (delivery) seats_.at(path.line).deliveries().push_back(*delivery);
+  if (delivery) delivery->voices = voices_of(child);
+  if (delivery && delivery->voices > 0) seats_.at(path.line).deliveries().push_back(*delivery);
   if (before != std::pair(child.has_order(), child.is_subscribed())) next_seating_ = kLongAgo;
   if (known_to_all_ && !child.knows(*known_to_all_)) known_to_all_.reset();
   next_wake_ = std::min(next_wake_, turn_for(child.next_wake(), arrived));
+}
+
+int Fanout::voices_of(const Child& child) const {
+  // The edges that ask a relay as a backup are mostly those with thin lines of their own. At a
+  // source, its relays would gainsay them.
+  if (child.role() == Role::kEdge) return child.is_subscribed() || context_.leading ? 1 : 0;
+  // A server's own line is seldom thin. It can add up several of ours only if it is told of them.
+  return seats_.size() > 1 ? kVoicesForALimit : kVoicesForALimit - 1;
 }
 
 void Fanout::peer_down(LocalTime now, NodeId peer) {

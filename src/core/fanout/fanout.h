@@ -67,6 +67,7 @@ class Fanout {
   void send_offer(LocalTime now, Path path, const Watchers::Watcher& watcher,
                   std::optional<Offer::Echo> echo);
   [[nodiscard]] bool can_afford_offer(LocalTime now, Path path, size_t bytes);
+  [[nodiscard]] int voices_of(const Child& child) const;
   void seat_children(LocalTime now);
   void gather_demand();
   void repeat_announcement(LocalTime now);

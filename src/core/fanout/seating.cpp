@@ -103,17 +103,12 @@ void Seating::seat(LocalTime now, std::span<Child* const> children, bool lacks_w
   load_ = {};
   is_overloaded_ = lacks_room_ = false;
   subscribers_ = waiting_ = 0;
-  relay_bps_ = edge_bps_ = sick_bps_ = stand_in_bps_ = 0;
+  relay_bps_ = edge_bps_ = yielding_bps_ = stand_in_bps_ = 0;
   double asking_bps = 0;
   for (const auto& [rank, child] : queue) {
-    const double child_bps = bps_for(child->role()) * child->terms().stripe.share();
     const bool counts = child->is_subscribed() && !child->is_out_of_reach(now);
     if (!child->is_subscribed() && !is_sick(*child)) asking_bps += bps_for(child->role());
-    if (counts) {
-      ++subscribers_;
-      (child->role() == Role::kEdge ? edge_bps_ : relay_bps_) += child_bps;
-      if (is_sick(*child)) sick_bps_ += child_bps;
-    }
+    if (counts) count_subscriber(*child);
     const bool is_way_out = lacks_way_out && given_ && !first_copy_ &&
                             child->role() == Role::kRelay && !child->is_out_of_reach(now);
     place(now, *child,
@@ -122,6 +117,13 @@ void Seating::seat(LocalTime now, std::span<Child* const> children, bool lacks_w
   }
   if (now > queued_at_ + kRush) queued_since_ = queued_at_;
   set_shares();
+}
+
+void Seating::count_subscriber(const Child& child) {
+  const double bps = bps_for(child.role()) * child.terms().stripe.share();
+  ++subscribers_;
+  (child.role() == Role::kEdge ? edge_bps_ : relay_bps_) += bps;
+  if (is_sick(child) || child.role() == Role::kSource) yielding_bps_ += bps;
 }
 
 bool Seating::admit(const Child& child, bool is_needed, double kept_bps) {
@@ -185,10 +187,11 @@ void Seating::set_shares() {
 Room Seating::room_for(Role asker, const Child* child) const {
   const bool is_member = child != nullptr && child->is(Place::kMember);
   const bool is_counted = child != nullptr && child->is_subscribed();
-  // Relays do not wait for edges, which can go elsewhere, nor sound relays for sick ones.
-  const double yielding = asker == Role::kEdge                  ? 0
-                          : child != nullptr && is_sick(*child) ? edge_bps_
-                                                                : edge_bps_ + sick_bps_;
+  // Relays do not wait for edges, which can go elsewhere, nor sound relays for sick ones or for a
+  // standby, whose uplink may be as short as this one.
+  const bool is_sound_relay = asker == Role::kRelay && (child == nullptr || !is_sick(*child));
+  const double yielding =
+      (asker == Role::kEdge ? 0 : edge_bps_) + (is_sound_relay ? yielding_bps_ : 0);
   const double others =
       wanted_bps() - yielding - (is_counted ? bps_for(asker) * child->terms().stripe.share() : 0);
   const Ceilings most = ceilings();

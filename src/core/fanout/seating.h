@@ -132,6 +132,7 @@ class Seating {
 
   /// Less what the source's messages take.
   [[nodiscard]] Ceilings ceilings() const;
+  void count_subscriber(const Child& child);
   /// Takes the child's room, if there is that and `kept_bps` more.
   bool admit(const Child& child, bool is_needed, double kept_bps);
   /// Behind those that have been placed so far.
@@ -178,8 +179,8 @@ class Seating {
   LocalTime queued_at_ = kLongAgo;
   double relay_bps_ = 0;
   double edge_bps_ = 0;
-  /// The part of `relay_bps_` that sick relays take.
-  double sick_bps_ = 0;
+  /// The part of `relay_bps_` that sick relays and other sources take.
+  double yielding_bps_ = 0;
   double routed_bps_ = 0;
   std::vector<PathDelivery> deliveries_;
   /// How many members the last turn had anything for.

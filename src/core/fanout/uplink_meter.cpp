@@ -43,7 +43,7 @@ constexpr Duration kForgetAfter = 2s;
 
 void UplinkMeter::add(LocalTime now, const PathDelivery& delivery) {
   deliveries_.add(now, delivery);
-  if (delivery.is_server) in_use_at_ = now;
+  if (delivery.voices > 1) in_use_at_ = now;
 }
 
 void UplinkMeter::note_turn(LocalTime now, std::uint64_t bytes_sent, Held held) {

@@ -56,6 +56,7 @@ Duration last_chance(const Situation& situation, const Supplier& backup) {
 /// How much later than other frames a keyframe is whole, for the time that it takes on a narrow
 /// line.
 Duration keyframe_time(const Situation& situation, const Supplier& supplier) {
+  if (situation.largest_frame_bytes == 0) return {};
   const double bps = situation.capacity_of(supplier.path).value_or(kNoLimit);
   return from_seconds(8 * situation.largest_frame_bytes / std::max(bps, 1e3));
 }

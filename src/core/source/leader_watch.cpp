@@ -13,6 +13,7 @@ constexpr Duration kLongSilence = 680ms;
 constexpr Duration kBeaconsStopped = 1500ms;
 /// A new leader that waits for longer may be stuck, and this source may need no keyframe.
 constexpr Duration kUsualWaitForKeyframe = 5s;
+constexpr Duration kUplinkSettles = 3s;
 constexpr Duration kLongestProbation = 5s;
 
 }  // namespace
@@ -91,8 +92,11 @@ std::optional<std::string_view> LeaderWatch::reason_to_lead(LocalTime now,
   if (situation.is_locked && situation.alone_has_pictures && peers_.is_heard(now))
     return "the last source's input has no pictures";
   const bool can_judge = now >= on_probation_until_;
+  // A short uplink soon settles on one relay, which passes the feed on. Spares bridge the wait.
+  const bool may_get_through =
+      situation.signs_spares && now < peers_.relay_was_fed_at() + kUplinkSettles;
   // A new leader starts with a backlog, which every node lacks for a while.
-  if (can_judge && situation.is_locked && situation.is_falling_behind &&
+  if (can_judge && situation.is_locked && situation.is_falling_behind && !may_get_through &&
       now < input_at_ + kNewsInterval &&
       peers_.do_most_lack_much(now, awake_since() + kLongSilence)) {
     return "too little of the last source's feed gets through";

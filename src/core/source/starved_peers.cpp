@@ -23,6 +23,8 @@ void StarvedPeers::hear(LocalTime now, const PeerNews& news, FeedTime known) {
   // Spares that come before the leader's frames show a lack too, and that this source can mend it.
   const auto& [epoch, beacon, capture, holes, spared] = news.frontier;
   progress.lacks_much = holes ? std::optional(holes >= kSilence || spared > capture) : std::nullopt;
+  if (news.role == Role::kRelay && progress.lacks_much == false && progress.rose_at == now)
+    relay_was_fed_at_ = now;
   progress.heard_at = now;
   progress.heard_us_at = std::max(progress.heard_us_at, news.heard_us_at);
   const bool is_stuck = now >= progress.rose_at + kNewsInterval;

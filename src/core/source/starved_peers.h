@@ -41,6 +41,8 @@ class StarvedPeers {
   /// Whether most relays, or without any most edges, have said since `moment` that they lack much
   /// of the leader's stream. A leader on a thin line goes on sending, so this is all that shows it.
   [[nodiscard]] bool do_most_lack_much(LocalTime now, LocalTime moment) const;
+  /// When a relay last said that it has the leader's stream nearly whole.
+  [[nodiscard]] LocalTime relay_was_fed_at() const { return relay_was_fed_at_; }
   /// Whether any node has heard it just now, starved or not.
   [[nodiscard]] bool is_heard(LocalTime now) const { return now < anyone_heard_us_at_ + kSilence; }
   /// Whether `node` has long heard nothing from this source, though others have. It takes no orders
@@ -74,6 +76,7 @@ class StarvedPeers {
   std::optional<LocalTime> first_heard_at_;
   std::optional<Contact> contact_;
   LocalTime heard_us_at_ = kLongAgo;
+  LocalTime relay_was_fed_at_ = kLongAgo;
   LocalTime anyone_heard_us_at_ = kLongAgo;
   /// Before this, nobody had heard this source for a while, so the fault may have been its own.
   LocalTime heard_again_at_ = kLongAgo;
