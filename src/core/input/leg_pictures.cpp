@@ -21,6 +21,7 @@ Datagram LegPictures::add(LocalTime now, Chunk chunk) {
   if (chunk.join == Join::kNewSender) {
     // The PID stays until another shows, since a second sender of one stream begins anywhere.
     tables_ = {};
+    if (codec_) tables_.assume_on_air(pid_);
     is_listed_ = false;
     picture_at_ = kLongAgo;
     sender_since_ = kNever;

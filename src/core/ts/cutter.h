@@ -33,7 +33,9 @@ class Cutter {
   /// `former_video`: the last sender's, by which a scrambled stream is cut until its tables come.
   /// `lacked_video`: that sender had none, so lumps of sound are cut before the tables come.
   explicit Cutter(bool may_hide_loss, Pid former_video = kNullPid, bool lacked_video = false)
-      : pictures_(may_hide_loss), former_video_(former_video), lacked_video_(lacked_video) {}
+      : pictures_(may_hide_loss), former_video_(former_video), lacked_video_(lacked_video) {
+    if (former_video != kNullPid) tables_.assume_on_air(former_video);
+  }
 
   Verdict add(LocalTime arrived, const Packet& packet);
   /// Of the last packet, which arrived together with `packets_after` more.

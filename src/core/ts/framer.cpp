@@ -121,7 +121,9 @@ class Framer::State {
     aligner_.reset();
     sound_check_ = {};
     if (cutter_.has_tables()) former_codec_ = cutter_.codec().value_or(ts::VideoCodec::kOther);
+    const bool trusts_counter = sender.is_same_stream && cutter_.pictures().believes_counter();
     cutter_ = ts::Cutter(sender.may_hide_loss, cutter_.video_pid(), cutter_.lacks_video());
+    if (trusts_counter) cutter_.pictures().trust_counter();
     lead_in_.emplace(sender.under_way);
     counters_broke_ = false;
     skipped_frames_ += sender.skipped_frames;

@@ -81,7 +81,11 @@ PictureCheck::Place PictureCheck::add(const Packet& packet, bool keyframe) {
   open_.has_tables_inside = open_.tables > 0;
   open_.ends_in_doubt = false;
   last_packet_was_video_ = true;
-  open_.padded_inside |= std::exchange(open_.ends_padded, packet.padded());
+  const bool is_padded_start = packet.starts_unit() && packet.padded();
+  pads_starts_ |= std::exchange(follows_padded_start_, is_padded_start) && !packet.starts_unit() &&
+                  step == Counter::Step::kNext;
+  open_.padded_inside |=
+      std::exchange(open_.ends_padded, packet.padded() && !(is_padded_start && pads_starts_));
   if (open_.bytes_due) *open_.bytes_due -= std::ssize(packet.payload());
   return place;
 }
@@ -194,7 +198,8 @@ void PictureCheck::note_splice() {
 void PictureCheck::change_video(Pid pid, bool has_ended) {
   const Harm harm = has_ended && is_settled() && unfinished() ? Harm::kCutShort : harm_;
   // The end of a picture may have come before its PID was known to be the video.
-  const Counter counter = other_counters_[pid];
+  Counter counter = other_counters_[pid];
+  if (trusts_counter_) counter.trust();
   *this = PictureCheck(may_hide_loss_);
   counter_ = counter;
   harm_ = harm;

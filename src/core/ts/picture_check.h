@@ -72,6 +72,10 @@ class PictureCheck {
   /// further.
   void change_video(Pid pid, bool has_ended);
 
+  /// The same stream has come from another sender, whose counter could be believed.
+  void trust_counter() { trusts_counter_ = true; }
+
+  [[nodiscard]] bool believes_counter() const { return counter_.is_believed(); }
   [[nodiscard]] bool may_hide_loss() const { return may_hide_loss_; }
   [[nodiscard]] bool has_harm() const { return harm_ != Harm::kNone; }
   /// What has shown since the last call. A picture's start speaks of the picture before it.
@@ -189,6 +193,10 @@ class PictureCheck {
   void learn();
 
   bool may_hide_loss_;
+  bool trusts_counter_ = false;
+  /// A picture's first packet has been padded though more of it followed, so that shows no end.
+  bool pads_starts_ = false;
+  bool follows_padded_start_ = false;
   bool has_any_loss_ = false;
   bool has_loss_since_video_ = false;
   /// Of any PID since that loss, with the one at hand.

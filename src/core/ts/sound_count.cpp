@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "core/ts/input_sink.h"
 #include "core/ts/stamp_leap.h"
 
 namespace lockstep::ts {
@@ -52,6 +53,8 @@ size_t SoundCount::add_cut(LocalTime arrived, Ticks pcr, Way way) {
   // A datagram that comes twice or out of turn spoils a lump as a loss does, but takes no time.
   if (hole_bytes == 0 && starts == kSomeLost && lumps_.counts_on() && !has_room_for_two(step))
     return 0;
+  // Nor does a change to another muxer, which counts otherwise.
+  if (hole_bytes >= InputSink::kUnknownLoss && !has_room_for_two(step)) return 0;
   const std::int64_t by_time = latest_within(steps_, step) - 1;
   const std::int64_t cuts = is_same_stream ? fit_to_hole(by_time, hole_bytes) : by_time;
   const std::int64_t least = starts == kSomeLost ? 1 : 0;

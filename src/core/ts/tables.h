@@ -118,6 +118,8 @@ class Tables {
  public:
   /// Takes any packet. Returns whether a table or the main program changed.
   bool add(const Packet& packet);
+  /// That video was on air just now, so another that shows first does not take its place.
+  void assume_on_air(Pid video) { last_picture_[video] = pictures_; }
 
   /// The section of the PAT that lists `program`, which is one of programs().
   [[nodiscard]] const Bytes& pat_of(const Program& program) const {
