@@ -59,7 +59,7 @@ So a frame passes if the transport counts its losses and has none, and no other 
 - A burst after a stall went into a leg's mean lag, and keeping "its" times then played the feed 60 to 76 ms early for minutes. The lag is now a minimum that rises slowly.
 - A change of one sign in the test for a hole made a restart at the same first stamp lose its keyframe. It landed without the real-time tests having been run again, and those found it.
 
-Still open: a second muxer that stamps the pictures anew passes for another stream, since the stamps are part of a picture's name. A second sender that is ahead of a dead one
+[Since mended](inputs-on-one-line.md): a second muxer that stamps the pictures anew passes for another stream, since the stamps are part of a picture's name. A second sender that is ahead of a dead one
 has no picture in common with it, so what it leaps over is a cut of unknown size.
 
 ## What is left

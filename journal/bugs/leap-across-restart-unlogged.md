@@ -1,4 +1,4 @@
-# A leg's leap across an encoder's restart is in no gap (open)
+# A leg's leap across an encoder's restart is in no gap
 
 **Found** by an independent check, whose report follows. `tests/cases/sources/leap-across-restart-unlogged.py` shows it.
 
@@ -13,3 +13,5 @@ When a faster leg returns after a restart of the encoder that it missed, the sou
 **How often.** 3 of 3 (one run logged 3 frames, on a busy machine). The control passes. Not brought in by d6591ff: the last release has it too.
 
 No fix has been tried.
+
+**Mended** by [waiting for the slower leg](../inputs-on-one-line.md#counting-what-is-lost), so the frames now play.

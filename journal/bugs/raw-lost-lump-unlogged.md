@@ -9,3 +9,5 @@
 **A limit.** Two worlds give the source the same bytes at the same times, so [docs/limits.md](../../docs/limits.md#what-an-input-cannot-show) states it, and the script is gone.
 
 **Open again.** An independent check found the argument unsound for this script, since a table's counter shows the loss.
+
+**Mended.** The cut now waits for the next tables, as a picture does ([the journal](../inputs-on-one-line.md#counting-what-is-lost)).
