@@ -38,6 +38,7 @@ A raw leg whose video counter jumps is now untied if another leg can mend it, so
 
 A picture's hashes are of its data, plus its DTS. So a muxer's difference in stamps can be taken off again, once one picture that is unique in both ledgers has shown it.
 At first that was looked for at every call. A loop whose stamps run on then passed for a restamped copy after an outage (seed 167), so a copy keeps its muxer until it breaks.
+Only legs are placed so. A standby that was, but compared its frames by their own stamps, took the lead for nothing and repeated pictures (`splits` 9300074).
 A second sender on one port is thrown away before the ledger sees it. The sender lock now keeps how its pictures begin, which places it when it takes over.
 
 ## Counting what is lost
@@ -47,6 +48,11 @@ Sound waits for the tables' counters, as pictures did.
 
 Across a restart, time overcounts by the encoder's pause and bytes by its opening keyframe, and either is a false gap. So only a clip that is seen to loop is counted by time.
 Otherwise one frame is logged, and a slower leg is waited for.
+
+## Loans
+
+A follower whose ledger shows another muxer neither lends nor borrows. The splicer remembers ten seconds of lent pictures, since a slow leg, or one that returns after a slate, brought them again
+long after its 700 ms of packets had gone.
 
 ## Result
 

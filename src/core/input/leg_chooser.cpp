@@ -150,7 +150,7 @@ const Joint& LegChooser::ask(Leg& leg) {
     complete_last(stream);
     Joint& joint = leg.joints_[id];
     joint.is_told_apart |= !joint.pair && home && stream.strangers.contains(*home);
-    joint = join(stream.ledger, own, joint);
+    joint = join_any_muxer(stream.ledger, own, joint);
     waits |= joint.verdict == kWait;
     first = std::max(first, joint.first);
     if (joint.pair && leg.home_ != stream_) leg.home_ = id;

@@ -377,14 +377,17 @@ Joint join(const Ledger& feed, const Ledger& copy, const Joint& last) {
     return {.verdict = Joint::Verdict::kCut, .first = copy.entries().front().number};
   // The feed has been cut back to before the pair, whose number will stand for another picture.
   if (joint.pair && joint.pair->feed > feed.entries().back().number) joint.pair.reset();
-  ts::Ticks restamp = joint.pair ? joint.restamp : 0;
-  if (!joint.pair || std::ranges::any_of(after(copy, joint.pair->copy), breaks) ||
-      std::ranges::any_of(after(feed, joint.pair->feed), &Entry::is_seam))
+  return Comparison(feed, copy, joint).result();
+}
+
+Joint join_any_muxer(const Ledger& feed, const Ledger& copy, Joint last) {
+  ts::Ticks restamp = last.pair ? last.restamp : 0;
+  if (!last.pair || std::ranges::any_of(after(copy, last.pair->copy), breaks) ||
+      std::ranges::any_of(after(feed, last.pair->feed), &Entry::is_seam))
     restamp = find_restamp(feed, copy).value_or(restamp);
-  if (restamp != joint.restamp) joint = {.restamp = restamp};
-  if (restamp == 0) return Comparison(feed, copy, joint).result();
-  const Ledger restamped = copy.restamped(joint.pair ? joint.pair->copy : 0, restamp);
-  return Comparison(feed, restamped, joint).result();
+  if (restamp != last.restamp) last = {.restamp = restamp};
+  if (restamp == 0) return join(feed, copy, last);
+  return join(feed, copy.restamped(last.pair ? last.pair->copy : 0, restamp), last);
 }
 
 }  // namespace lockstep

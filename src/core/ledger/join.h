@@ -62,5 +62,8 @@ struct Joint {
 /// `last` is what the last call returned for this copy and this feed. The work goes with the number
 /// of pictures that the copy has had since its last equal one.
 [[nodiscard]] Joint join(const Ledger& feed, const Ledger& copy, const Joint& last = {});
+/// The same for a copy whose muxer may have stamped the pictures anew. The caller must then go by
+/// Joint::restamp wherever it compares the two.
+[[nodiscard]] Joint join_any_muxer(const Ledger& feed, const Ledger& copy, Joint last);
 
 }  // namespace lockstep

@@ -60,22 +60,6 @@ std::optional<ts::Ticks> stamp_of(const PacketLog::Entry& entry) {
   return ts::pes_start(entry.packet()).value_or(ts::PesStart{}).dts;
 }
 
-/// Whether that picture lies among those that were passed on, or in a hole between them.
-bool is_among(const PacketLog& passed, const PacketLog::Entry& anchor) {
-  const std::optional<ts::Ticks> stamp = stamp_of(anchor);
-  bool has_earlier = false;
-  for (Serial serial = passed.begin(); serial < passed.end(); ++serial) {
-    const PacketLog::Entry& other = passed[serial];
-    if (!other.is_anchor || other.packet().pid() != anchor.packet().pid()) continue;
-    if (other.bytes == anchor.bytes) return true;
-    const std::optional<ts::Ticks> others = stamp_of(other);
-    if (!stamp || !others) continue;
-    if (*stamp == *others || (has_earlier && ts::ticks_between(*stamp, *others) > 0)) return true;
-    has_earlier |= ts::ticks_between(*others, *stamp) > 0;
-  }
-  return false;
-}
-
 /// Whether the picture that begins there comes soon after the one that begins at `earlier`.
 bool follows(const PacketLog::Entry& earlier, const PacketLog::Entry& later) {
   const std::optional<ts::Ticks> step = ts::stamp_step(earlier.bytes, later.bytes);
@@ -99,6 +83,21 @@ Serial next_of_picture(const PacketLog& log, Serial from) {
 }
 
 }  // namespace
+
+bool is_among(const PacketLog& passed, const PacketLog::Entry& anchor) {
+  const std::optional<ts::Ticks> stamp = stamp_of(anchor);
+  bool has_earlier = false;
+  for (Serial serial = passed.begin(); serial < passed.end(); ++serial) {
+    const PacketLog::Entry& other = passed[serial];
+    if (!other.is_anchor || other.packet().pid() != anchor.packet().pid()) continue;
+    if (other.bytes == anchor.bytes) return true;
+    const std::optional<ts::Ticks> others = stamp_of(other);
+    if (!stamp || !others) continue;
+    if (*stamp == *others || (has_earlier && ts::ticks_between(*stamp, *others) > 0)) return true;
+    has_earlier |= ts::ticks_between(*others, *stamp) > 0;
+  }
+  return false;
+}
 
 const PacketLog::Entry* next_picture(const PacketLog& log, Serial from) {
   while (from < log.end() && !log[from].is_anchor) ++from;

@@ -15,6 +15,9 @@ struct CopyPlace {
   size_t lacked = 0;
 };
 
+/// Whether that picture lies among those that were passed on, or in a hole between them.
+bool is_among(const PacketLog& passed, const PacketLog::Entry& anchor);
+
 /// The first anchor from `from` on, or null.
 const PacketLog::Entry* next_picture(const PacketLog& log, PacketLog::Serial from);
 

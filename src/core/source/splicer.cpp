@@ -174,11 +174,14 @@ void Splicer::skip_lent_pictures() {
     if (!begins_picture(own_[serial])) continue;
     const auto lent =
         std::ranges::find(lent_, head_hash(own_[serial].packet()), &LentPicture::head);
-    if (lent == lent_.end()) continue;
+    // It may also lie in a hole that the loan has leapt over.
+    if (lent == lent_.end() && !(own_place_.lacked > 0 && is_among(passed_, own_[serial])))
+      continue;
     for (; own_place_.next <= serial; ++own_place_.next) {
       if (const auto sender = break_before(own_[own_place_.next]).new_sender)
         skipped_sender_ = sender;
     }
+    if (lent == lent_.end()) continue;
     // It may be another muxer's, so its next packet is not known to follow.
     own_place_.lacked = std::max<size_t>(passed_.end() - lent->serial - 1, 1);
     own_reached_ = lent->arrived;
