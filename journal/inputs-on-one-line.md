@@ -38,7 +38,7 @@ A raw leg whose video counter jumps is now untied if another leg can mend it, so
 
 A picture's hashes are of its data, plus its DTS. So a muxer's difference in stamps can be taken off again, once one picture that is unique in both ledgers has shown it.
 At first that was looked for at every call. A loop whose stamps run on then passed for a restamped copy after an outage (seed 167), so a copy keeps its muxer until it breaks.
-Only legs are placed so. A standby that was, but compared its frames by their own stamps, took the lead for nothing and repeated pictures (`splits` 9300074).
+Only legs are placed so. A standby compares its frames with the feed's by their own stamps in several places, so a restamped one still counts as another encoder.
 A second sender on one port is thrown away before the ledger sees it. The sender lock now keeps how its pictures begin, which places it when it takes over.
 
 ## Counting what is lost

@@ -90,7 +90,7 @@ bool Cutter::follow_tables() {
   if (std::exchange(program_number_, program->number) != program->number) program_pictures_ = 0;
   streams_ = program->streams;
   if (program->pcr_pid != pcr_pid_) pcr_clock_ = {};
-  pcr_pid_ = program->pcr_pid;
+  pcr_pid_ = listed_pcr_pid_ = program->pcr_pid;
   pcr_arrived_ = kNever;
 
   listed_video_ = video;
@@ -129,6 +129,12 @@ void Cutter::read_picture_start(LocalTime arrived, const Packet& packet, Verdict
   }
 }
 
+// After an outage another program's PCR may be the first to come, so the listed PID takes the role
+// back.
+bool Cutter::may_bear_pcr(Pid pid, LocalTime arrived) const {
+  return pcr_pid_ == kNullPid || arrived - pcr_arrived_ >= kPidSilence || pid == listed_pcr_pid_;
+}
+
 void Cutter::read_lead(const Packet& packet, Ticks pcr) {
   has_lumps_ |= packet.starts_unit();
   if (const std::optional<Ticks> dts = pes_start(packet).value_or(PesStart{}).dts) {
@@ -143,7 +149,7 @@ void Cutter::read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict)
   if (!pcr) return;
   if (packet.pid() != pcr_pid_) {
     pcr_arrived_ = std::min(pcr_arrived_, arrived);
-    if (pcr_pid_ != kNullPid && arrived - pcr_arrived_ < kPidSilence) return;
+    if (!may_bear_pcr(packet.pid(), arrived)) return;
     pcr_pid_ = packet.pid();
     pcr_clock_ = {};
   }

@@ -68,6 +68,7 @@ class Cutter {
   void choose_video(Pid pid, bool has_ended);
   void guess_video(LocalTime arrived, const Packet& packet);
   void read_picture_start(LocalTime arrived, const Packet& packet, Verdict& verdict);
+  [[nodiscard]] bool may_bear_pcr(Pid pid, LocalTime arrived) const;
   void read_lead(const Packet& packet, Ticks pcr);
   void read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict);
   void start_afresh(Verdict& verdict);
@@ -90,6 +91,7 @@ class Cutter {
   LocalTime video_arrived_ = kLongAgo;
   /// The last PCR before the last video packet.
   std::optional<Ticks> video_pcr_;
+  Pid listed_pcr_pid_ = kNullPid;
   Pid pcr_pid_ = kNullPid;
   LocalTime pcr_arrived_ = kLongAgo;
   /// The muxer has announced a new time base since the last picture. Some do so without cause.
