@@ -130,7 +130,12 @@ void FrameOrder::place_by_repeat(const Frame& frame, const Picture& picture) {
     place.loops = true;
     return;
   }
-  if (!place.first_repeat && !is_as_signed &&
+  // The lead may pass again before a lagging run has come to where this edge is.
+  const bool is_run_behind = std::ranges::any_of(places_, [&](const auto& other) {
+    return other.first > last_->epoch && other.second.run == frame.run &&
+           other.second.first_repeat && !other.second.may_be_replay;
+  });
+  if (!place.first_repeat && !is_as_signed && !is_run_behind &&
       picture.since_restart < frame.capture - last_->capture + kMostStray) {
     // Just after a restart, an input that lags may be going through that same restart late.
     if (has_same_run || !has_seen_restart_ || since_restart_ >= kMostInputLag) return;

@@ -67,6 +67,11 @@ std::optional<ts::Ticks> find_restamp(const Ledger& feed, const Ledger& copy) {
   return std::nullopt;
 }
 
+/// Where nothing moves, only a stamp tells a picture from the equal ones around it.
+bool may_be_neighbours(const Entry& one, const Entry& other) {
+  return (one.recurs || other.recurs) && (!one.id.stamp || one.id.stamp != other.id.stamp);
+}
+
 class Comparison {
  public:
   Comparison(const Ledger& feed, const Ledger& copy, const Joint& last)
@@ -170,7 +175,8 @@ class Comparison {
       if (distance(entry) >= Ledger::kMemory || !are_equal(entry, picture, is_unbroken)) return;
       if (joint_.pair && entry.number <= joint_.pair->feed) {
         behind = &entry;
-      } else if (ahead == nullptr || (!follows && distance(entry) < distance(*ahead))) {
+      } else if (!may_be_neighbours(entry, picture) &&
+                 (ahead == nullptr || (!follows && distance(entry) < distance(*ahead)))) {
         ahead = &entry;
       }
     });
@@ -203,11 +209,12 @@ class Comparison {
              past(entry, *opening) < silence + kLongestUsualPause);
   }
 
-  /// In a loop, a copy that is a little ahead is first found in the round before.
+  /// In a loop, a copy may first be found a round behind or ahead of where it is.
   void prefer_nearer_round() {
-    if (!tip_.recurs || !joint_.pair || joint_.pair->feed == tip_.number) return;
+    if (!joint_.pair) return;
     copy_.for_each_with(tip_.id.head, [&](const Entry& picture) {
-      if (!picture.is_open && are_equal(tip_, picture, false) &&
+      if (!picture.is_open && (tip_.recurs || picture.recurs) &&
+          !may_be_neighbours(tip_, picture) && are_equal(tip_, picture, false) &&
           std::chrono::abs(picture.time - tip_.time) < std::chrono::abs(joint_.pair->lag) / 2)
         pair(tip_, picture);
     });

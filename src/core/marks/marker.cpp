@@ -18,6 +18,7 @@ constexpr StreamTime kMostStampHeld = 50ms;
 /// A receiver takes a jump of half the 16-bit sequence for a step back, so margins stay well below.
 constexpr std::uint64_t kWidestMargin = 4000;
 constexpr std::uint64_t kLongestJump = 30'000;
+constexpr StreamTime kHeadStart = 10s;
 
 /// Whether the frame holds the PAT and the PMT with which its opening starts.
 bool repeats_tables(const Frame& frame) {
@@ -74,6 +75,9 @@ void Marker::add(const Frame& frame, Break follows, bool is_unchecked) {
     entry.numbers = unmatched_.back().leap_to(entry.facts);
     may_lack_tables_ = entry.numbers.shortfall.has_value();
   }
+  // A source that plays the match on counts faster, and must not soon catch up.
+  if (follows == Break::kSeam && entry.numbers.shortfall)
+    entry.numbers.shortfall->time = std::max(entry.numbers.shortfall->time, kHeadStart);
   entry.may_lack_tables = last_heard_ && (may_lack_tables_ || frame.opening.empty());
   may_lack_tables_ = frame.traits.is_flawed() || (may_lack_tables_ && !repeats_tables(frame));
 
@@ -111,8 +115,9 @@ void Marker::hear(ByteView news, bool is_another_source) {
   last_news_.assign(news.begin(), news.end());
   const std::optional<Numbering> theirs = decode_body<Numbering>(news);
   if (!theirs || !theirs->is_sound()) return;
+  // An old beacon that is still going round says nothing of how far its source is now.
+  has_news_ |= is_another_source && (!last_heard_ || theirs->time_since(*last_heard_) > 0s);
   if (!last_heard_ || theirs->clock.capture >= last_heard_->clock.capture) last_heard_ = theirs;
-  has_news_ |= is_another_source;
   for (size_t index = recent_.size(); index-- > 0;) {
     if (count_from(*theirs, index)) return forget_unmatched_until(*theirs, recent_[index].numbers);
   }
@@ -199,7 +204,8 @@ void Marker::commit(FrameNumber first, double bits_per_second, bool is_alone) {
   }
 }
 
-void Marker::go_on_from(const Frame* frame, bool is_of_other_muxer) {
+void Marker::go_on_from(const Frame* frame, bool is_of_other_muxer, bool is_sure) {
+  is_sure_of_muxer_ = is_sure;
   last_of_other_muxer_.reset();
   if (frame != nullptr && is_of_other_muxer) last_of_other_muxer_ = *frame;
   copies_.clear();
@@ -235,16 +241,20 @@ Numbering::Counts Marker::least_beside_copies(size_t index) const {
 
 void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
   Numbering& own = recent_[index].numbers;
-  const std::optional<Frame> last = std::exchange(last_of_other_muxer_, std::nullopt);
-  if (std::exchange(is_cutting_in_, false) && last_heard_) {
+  std::optional<Frame> last = std::exchange(last_of_other_muxer_, std::nullopt);
+  if (last && !is_sure_of_muxer_ &&
+      (index == 0 || is_counted_alike(*last, recent_[index - 1].numbers)))
+    last.reset();
+  const bool is_cut = std::exchange(is_cutting_in_, false);
+  if (const auto next =
+          last && !is_cut ? own.after_other_muxer(*last, recent_[index].facts) : std::nullopt) {
+    start_anew(index, *next);
+  } else if ((is_cut || last) && last_heard_) {
     take_over_from(*last_heard_, index, /*were_ours_played=*/false);
     const Duration elapsed =
         std::max(own.time_since(*last_heard_), own.clock.capture - last_heard_->clock.capture);
     own.counts = beyond(last_heard_->counts, elapsed, bits_per_second);
     unmatched_.clear();
-  } else if (last && index > 0 && !is_counted_alike(*last, recent_[index - 1].numbers)) {
-    if (const auto next = own.after_other_muxer(*last, recent_[index].facts))
-      start_anew(index, *next);
   }
   own.is_guess = false;
   own.counts.raise_to(least_counts_);

@@ -22,6 +22,7 @@ class Marker {
   explicit Marker(bool is_standby = false) : is_standby_(is_standby) {}
 
   /// For each frame of the source's input, sent or not, in order, with all its other fields set.
+  /// It `follows` a seam if it begins a stream that no other source has, such as a slate.
   /// `is_unchecked` if its input can hide a loss, and no other source is there to show one.
   void add(const Frame& frame, Break follows = Break::kNothing, bool is_unchecked = false);
   /// The frames from `first` on are about to go to edges, so their numbers may never come down.
@@ -31,7 +32,8 @@ class Marker {
   /// another encoder's.
   void cut_in(bool is_another_encoder = true) { is_cutting_in_ = is_another_encoder; }
   /// At a takeover: edges may play `frame`, unless it is null, before the next to be committed.
-  void go_on_from(const Frame* frame, bool is_of_other_muxer = false);
+  /// Unless it `is_sure`, a loss may be all that has made its muxer seem to be another.
+  void go_on_from(const Frame* frame, bool is_of_other_muxer = false, bool is_sure = false);
   /// After that: the frame `number` is about to be signed again, and edges may play `theirs` for
   /// it.
   void sign_again(FrameNumber number, const Frame& theirs);
@@ -102,6 +104,7 @@ class Marker {
   Numbering::Counts least_counts_;
   /// That frame, until our first is committed, if its pictures are ours but its bytes are not.
   std::optional<Frame> last_of_other_muxer_;
+  bool is_sure_of_muxer_ = false;
   /// The last source's copies of the frames that we have gone back for.
   std::map<FrameNumber, Copy> copies_;
   /// The input has lost something since it last brought the tables.

@@ -91,6 +91,9 @@ bool Numbering::advance(const FrameFacts& frame) {
 
   bool has_lost = false;
   const std::optional<Step> step = step_to(frame);
+  // Every source sees an encoder restart, but a sender that changes within a run is ours alone.
+  if (!shortfall && pending == Break::kSeam && step && is_next_picture(step->length, last_step))
+    shortfall = {last_step};
   if (!step) {
     marks.step_by({});
   } else if (!runs_on(frame, *step)) {

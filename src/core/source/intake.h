@@ -30,6 +30,8 @@ class Intake final : public FrameSink {
     /// The encoder made those while this host stood still.
     bool skip_is_loss = false;
     bool ended = false;
+    /// Each source plays its own slate in its own time, so such a picture places nothing.
+    bool is_slate = false;
     /// None for a picture that never came.
     Bytes bytes;
     /// As in a Frame, once it has ended.

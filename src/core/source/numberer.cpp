@@ -41,7 +41,9 @@ void Numberer::add_next(const Conditions& conditions) {
   const Break skip = skips ? Break::kSkip : Break::kNothing;
   // A leader borrows whatever a source in touch has had, but a follower does not.
   const bool is_checked = conditions.is_leading && !is_alone_;
-  marker_.add(frame, piece.follows_loss ? Break::kLoss : skip,
+  const bool goes_own_way = !std::exchange(is_on_slate_, piece.is_slate) && piece.is_slate;
+  const Break loss = piece.follows_loss ? Break::kLoss : skip;
+  marker_.add(frame, goes_own_way ? Break::kSeam : loss,
               conditions.input_may_hide_loss && !is_checked);
   piece.bytes = std::exchange(frame.bytes, {});
   piece.numbered = std::move(frame);

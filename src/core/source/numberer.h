@@ -31,8 +31,8 @@ class Numberer {
     marker_.cut_in(replaces_encoder);
     uncommitted_ = first;
   }
-  void go_on_from(const Frame* frame, bool is_of_other_muxer) {
-    marker_.go_on_from(frame, is_of_other_muxer);
+  void go_on_from(const Frame* frame, bool is_of_other_muxer, bool is_sure) {
+    marker_.go_on_from(frame, is_of_other_muxer, is_sure);
   }
   void sign_again(Intake::Serial serial, const Frame& theirs) {
     marker_.sign_again(serial, theirs);
@@ -58,6 +58,7 @@ class Numberer {
   /// The capture time of the last frame that was not damaged.
   LocalTime last_whole_ = kLongAgo;
   bool is_alone_ = true;
+  bool is_on_slate_ = false;
 };
 
 }  // namespace lockstep

@@ -15,6 +15,7 @@ constexpr Duration kLeastClockStep = 100ms;
 /// One encoder's pictures stray by less from their usual lag. Further off is a loop's other round.
 constexpr Duration kMostStray = 1s;
 constexpr Duration kSampleEvery = 1s;
+constexpr int kMostUnexplained = 100;
 
 std::uint32_t low_stamp(ts::Ticks stamp) {
   return static_cast<std::uint32_t>(stamp / (ts::kTicksPerSecond / StreamTime::period::den));
@@ -45,6 +46,8 @@ void Placement::take_input() {
   for (; intake_.holds(next_serial_) && intake_[next_serial_].ended; ++next_serial_) {
     const Intake::Piece& piece = intake_[next_serial_];
     if (piece.bytes.empty()) continue;
+    if (piece.is_slate) continue;
+    note_flaws(piece.traits);
     input_.add({.number = next_serial_,
                 .time = piece.capture,
                 .id = identify(piece.bytes, piece.traits),
@@ -56,6 +59,7 @@ void Placement::take_input() {
 void Placement::add(const FramePtr& frame) {
   if (frames_.contains(frame->number)) return;
   keep(frame, std::nullopt);
+  note_flaws(frame->traits);
   enter(frame->epoch, frame->run,
         {.number = frame->number,
          .time = local(frame->capture),
@@ -205,8 +209,10 @@ std::vector<Placement::Sighting> Placement::compare(LocalTime now, FeedTime inpu
 const Ledger::Entry* Placement::pair_up(FrameNumber number) {
   const Ledger::Entry* entry = feed_.find(number);
   const Ledger::Entry* twin = entry != nullptr ? find_twin(*entry) : nullptr;
-  if (twin != nullptr)
-    relation_ = joint_.is_remuxed ? Relation::kSamePictures : Relation::kSameBytes;
+  if (twin == nullptr) return nullptr;
+  relation_ = joint_.is_remuxed ? Relation::kSamePictures : Relation::kSameBytes;
+  unexplained_ = std::min(unexplained_ + (twin->id.bytes == entry->id.bytes ? 0 : 1),
+                          joint_.is_remuxed ? kMostUnexplained : 0);
   return twin;
 }
 

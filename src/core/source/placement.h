@@ -63,6 +63,8 @@ class Placement {
   [[nodiscard]] bool has_another_encoder() const { return relation_ == Relation::kOther; }
   /// The same, for equal pictures in equal bytes.
   [[nodiscard]] bool has_same_bytes() const { return relation_ == Relation::kSameBytes; }
+  /// Whether more of its frames have differed from their twins than losses can explain.
+  [[nodiscard]] bool has_another_muxer() const { return joint_.is_remuxed && unexplained_ > 1; }
   /// The run that our input was last seen to be, which need not be the feed's now.
   [[nodiscard]] std::optional<RunId> own_run() const { return own_run_; }
   /// What the feed's times would make of a frame that we captured at LocalTime{}, by the newest
@@ -93,6 +95,10 @@ class Placement {
   void enter(Epoch epoch, RunId run, const Ledger::Picture& picture);
   void keep(const FramePtr& frame, std::optional<Intake::Serial> twin);
   void restart_ledger();
+  /// A loss of sound or tables shows only in a later frame than the one that it has changed.
+  void note_flaws(const FrameTraits& traits) {
+    if (traits.is_flawed()) unexplained_ = std::max(unexplained_ - 2, -2);
+  }
   /// Keeps the two ledgers on one clock when this node's view of feed time steps.
   void follow_clock(FeedTime input_zero);
   [[nodiscard]] LocalTime local(FeedTime capture) const { return LocalTime{capture - zero_}; }
@@ -119,6 +125,7 @@ class Placement {
   RunId run_{};
   std::optional<RunId> own_run_;
   Relation relation_ = Relation::kUnknown;
+  int unexplained_ = 0;
   /// Those that our input has yet to reach.
   std::deque<Landmark> landmarks_;
   std::vector<PictureSample> samples_;

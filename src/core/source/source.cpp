@@ -239,9 +239,8 @@ bool Source::advance(LocalTime now, bool may_lead) {
   advance_loans(now);
   // The framer would take a wait for a loan for the input's silence.
   if (!splicer_.has_own()) framer_.advance(now);
+  note_slate(now);
   placement_.take_input();
-  if (std::exchange(seen_until_, intake_.end_serial()) != intake_.end_serial())
-    is_on_slate_ = framer_.status(now).is_slate();
   if (!check_clock(now)) return std::exchange(changed_epoch_, false);
   if (clock_.locked(now)) first_locked_at_ = std::min(first_locked_at_, now);
   share_numbers(now);
@@ -270,6 +269,16 @@ bool Source::advance(LocalTime now, bool may_lead) {
   }
   drop_old_input(now);
   return std::exchange(changed_epoch_, false);
+}
+
+void Source::note_slate(LocalTime now) {
+  if (seen_until_ == intake_.end_serial()) return;
+  const bool plays_slate = framer_.status(now).is_slate();
+  for (; seen_until_ < intake_.end_serial(); ++seen_until_) {
+    // The legs are ahead of the frames, so a slate lasts until its last frame has been followed.
+    const bool may_end = !intake_[seen_until_].ended || intake_[seen_until_].traits.discontinuity;
+    intake_[seen_until_].is_slate = is_on_slate_ = plays_slate || (is_on_slate_ && !may_end);
+  }
 }
 
 void Source::stand_in(LocalTime now, std::span<const Placement::Sighting> sightings,
@@ -320,7 +329,6 @@ std::vector<Placement::Sighting> Source::compare(LocalTime now, bool at_once) {
   }
   std::vector<Placement::Sighting> found =
       placement_.compare(now, publisher_.input_zero(now), at_once);
-  if (is_on_slate_) found.clear();
   return found;
 }
 
@@ -562,7 +570,8 @@ void Source::go_on(const Start& start, Epoch epoch, std::optional<Duration> offs
   publisher_.go_on(start, epoch, legacy_.is_own ? legacy_.beacon.may_be_apart : leaves_line);
   numberer_.publish_from(start.first_serial, start.is_cut);
   // Our counts may have been worked back from the last source's later ones, which can be short.
-  numberer_.go_on_from(placement_.whole_before(start.first_number), placement_.joint().is_remuxed);
+  numberer_.go_on_from(placement_.whole_before(start.first_number), placement_.joint().is_remuxed,
+                       placement_.has_another_muxer());
   for (const auto& [number, entry] : placement_.frames()) {
     if (entry.twin >= start.first_serial) numberer_.sign_again(*entry.twin, *entry.frame);
   }

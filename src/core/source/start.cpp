@@ -192,6 +192,10 @@ class Finder {
 
   /// How many pictures our own input has had after the last numbered one, and before `first`.
   [[nodiscard]] FrameNumber frames_passed_over(Intake::Serial first) const {
+    if (placement_.is_placed()) {
+      const EqualPair& pair = placement_.joint().pair.value();
+      return std::max(pair.feed + (first - pair.copy), reached_.next_number) - reached_.next_number;
+    }
     FrameNumber count = 0;
     for (Intake::Serial serial = intake_.begin_serial(); serial < first; ++serial) {
       const std::optional<ts::Ticks> stamp = ts::stamped(intake_[serial]).stamp;

@@ -19,9 +19,11 @@ constexpr Duration kStep = 5ms;
 /// Between these lengths a pause becomes a stop.
 constexpr Duration kLongestPause = 200ms;
 constexpr Duration kShortestStop = 300ms;
-/// After a stop, stamps that seem to carry on may be a restarted encoder's, by chance. Smoothing
-/// waits until a new delay could have shown.
+/// After a stop, stamps that seem to carry on may be a restarted encoder's, by chance. Until a new
+/// delay could have shown, smoothing goes no further than is usual for the stream. So much it must,
+/// since the stop may be a loss that the other source has not had.
 constexpr Duration kLongestRest = 2 * kSteadyTime;
+constexpr int kMisfitsInUsual = 3;
 constexpr Duration kPerfectFit = 300us;
 /// Between these delays smoothing is given up: it would spend its whole allowance and hide nothing.
 constexpr Duration kLate = 75ms;
@@ -90,6 +92,8 @@ void TimelineFit::follow_step(Sample sample) {
 }
 
 LocalTime CaptureClock::capture(LocalTime arrived, const Stamps& stamps) {
+  if (arrived > rests_until_)
+    usual_ = kMisfitsInUsual * (follows_pcr_ || !by_dts_.settled() ? by_pcr_ : by_dts_).misfit();
   const LocalTime on_dts = stamps.dts ? by_dts_.add(arrived, *stamps.dts) : arrived;
   // A datagram leaves when it is full, so its last packet is the one that keeps time.
   const Ticks rest = stamps.rest_of_datagram;
@@ -103,10 +107,13 @@ LocalTime CaptureClock::capture(LocalTime arrived, const Stamps& stamps) {
   rests_until_ =
       std::max(rests_until_,
                arrived + part_of(kLongestRest, share_of_way(pause, kLongestPause, kShortestStop)));
-  const double share = (use_pcr ? by_pcr_ : by_dts_).settled()
-                           ? std::min(share_of_way(arrived - undelayed, kHopelesslyLate, kLate),
-                                      share_of_way(rests_until_ - arrived, kLongestPause, 0s))
-                           : 0;
+  const double awake =
+      std::max(share_of_way(rests_until_ - arrived, kLongestPause, 0s),
+               share_of_way(usual_ + (use_pcr ? to_duration(rest) : 0s), 0s, kMostSmoothing));
+  const double share =
+      (use_pcr ? by_pcr_ : by_dts_).settled()
+          ? std::min(share_of_way(arrived - undelayed, kHopelesslyLate, kLate), awake)
+          : 0;
   last_ = std::max({undelayed, arrived - part_of(kMostSmoothing, share), last_ + 1us});
   return last_;
 }

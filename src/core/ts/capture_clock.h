@@ -83,6 +83,8 @@ class CaptureClock {
   LocalTime last_ = kLongAgo;
   LocalTime last_arrival_ = kNever;
   LocalTime rests_until_ = kLongAgo;
+  /// How far frames were being smoothed before that rest.
+  Duration usual_{};
 };
 
 }  // namespace lockstep::ts

@@ -1,0 +1,95 @@
+// Each of these worlds is what was left of a random one once every needless fault had been removed.
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "lab/sim/simulation.h"
+
+namespace lockstep::lab {
+namespace {
+
+using testing::IsEmpty;
+using Lines = std::vector<std::string>;
+
+constexpr std::string_view kTwoSides = R"(
+latency_ms = 1200
+feed = {mbps=1, fps=50, keyframe_every=25, keyframe_weight=6, size_spread=0.3, paced=false}
+clocks = {offset_ms=[-2000, 2000], drift_ppm=[-50, 50]}
+source = {region='s', standby=true}
+region = [{name='s', relays=0, edges=0}, {name='a', relays=1, edges=1}, {name='b', relays=1, edges=1}]
+path = [{between=['s', 's'], rtt_ms=10, loss=0.01}, {between=['a', 'a'], rtt_ms=20, loss=0.01},
+        {between=['b', 'b'], rtt_ms=20, loss=0.01}, {between=['s', 'a'], rtt_ms=80, loss=0.01},
+        {between=['s', 'b'], rtt_ms=60, loss=0.01}, {between=['a', 'b'], rtt_ms=120, loss=0.01}]
+)";
+
+constexpr const char* kTwoMuxers = "source.leg=[{at='source'}, {at='standby', second_muxer=true}]";
+constexpr const char* kSlates =
+    "source.leg=[{at='source'}, {at='standby'}, {at='source', slate=true}, "
+    "{at='standby', slate=true}]";
+
+std::string fault(double at, std::string_view action, std::string_view node, double seconds) {
+  return fmt::format("{{at_s={}, do='{}', node='{}', for_s={}}}", at, action, node, seconds);
+}
+
+/// The source and region a on one side, and the standby and region b on the other.
+std::string split(double at, double seconds) {
+  Lines cuts;
+  for (const char* one : {"source", "a"}) {
+    for (const char* other : {"standby", "b"}) {
+      cuts.push_back(fmt::format("{{at_s={}, do='cut', node='{}', peer='{}', for_s={}}}", at, one,
+                                 other, seconds));
+    }
+  }
+  return fmt::format("{}", fmt::join(cuts, ", "));
+}
+
+Report run(int seconds, Lines settings, const Lines& faults) {
+  settings.push_back(fmt::format("seconds={}", seconds));
+  settings.push_back(fmt::format("fault=[{}]", fmt::join(faults, ", ")));
+  return simulate(World(parse_scenario(kTwoSides, "two sides", settings)));
+}
+
+/// Every breach but for frames that were lost, or late in coming back.
+Lines wrong_answers(const Report& report) {
+  Lines found;
+  for (const Breach& breach : report.breaches) {
+    if (breach.kind != "missed" && breach.kind != "slow_recovery")
+      found.push_back(fmt::format("{} at {}: {}", breach.kind, breach.node, breach.detail));
+  }
+  return found;
+}
+
+TEST(TwoSources, WithTwoMuxersShareNoNumberOrNameInASplit) {
+  for (const char* stream : {"feed.tone=false", "feed.tone=true"})
+    EXPECT_THAT(wrong_answers(run(7, {kTwoMuxers, stream}, {split(1.03, 3)})), IsEmpty()) << stream;
+}
+
+TEST(TwoSources, FindEachOtherInTheSameRoundOfALoopAfterASplit) {
+  const Report report = run(24, {"feed.loop={groups=15, stamps_run_on=false}"},
+                            {split(2.148, 9.415), fault(14.5, "mute", "standby", 1)});
+  EXPECT_THAT(wrong_answers(report), IsEmpty());
+  EXPECT_EQ(report.missed, 0);
+}
+
+TEST(TwoSources, TimeSoundAlikeAfterALossThatOnlyOneHasHad) {
+  const Lines sound{"feed.sound_alone=true", "feed.keyframe_weight=1", "feed.fps=46.875",
+                    "feed.mbps=0.352",       "feed.size_spread=0",     "source.input.rtp=true"};
+  EXPECT_THAT(
+      wrong_answers(run(5, sound, {split(1, 9), fault(2.825, "cut_input", "standby", 0.4)})),
+      IsEmpty());
+}
+
+TEST(TwoSources, LeaveNumbersForAnOutageOfBothInputsAcrossWhichTheLeadPasses) {
+  const Report report =
+      run(11, {"source.input.lag_ms=-2000", "source.input.rtp=true"},
+          {fault(-10.5, "kill", "standby", 5), fault(1, "cut_input", "standby", 4.6),
+           fault(3, "cut_input", "source", 4.6)});
+  EXPECT_THAT(wrong_answers(report), IsEmpty());
+}
+
+TEST(TwoSources, AreNotPlacedByTheirSlates) {
+  EXPECT_THAT(wrong_answers(run(1, {"source.input.lag_ms=-2942", kSlates}, {})), IsEmpty());
+}
+
+}  // namespace
+}  // namespace lockstep::lab
