@@ -17,9 +17,9 @@ feed = {mbps=1, fps=50, keyframe_every=25, keyframe_weight=6, size_spread=0.3, p
 clocks = {offset_ms=[-2000, 2000], drift_ppm=[-50, 50]}
 source = {region='s', standby=true}
 region = [{name='s', relays=0, edges=0}, {name='a', relays=1, edges=1}, {name='b', relays=1, edges=1}]
-path = [{between=['s', 's'], rtt_ms=10, loss=0.01}, {between=['a', 'a'], rtt_ms=20, loss=0.01},
-        {between=['b', 'b'], rtt_ms=20, loss=0.01}, {between=['s', 'a'], rtt_ms=80, loss=0.01},
-        {between=['s', 'b'], rtt_ms=60, loss=0.01}, {between=['a', 'b'], rtt_ms=120, loss=0.01}]
+path = [{between=['s', 's'], rtt_ms=10, loss=0.01, jitter_ms=2}, {between=['a', 'a'], rtt_ms=20, loss=0.01, jitter_ms=2},
+        {between=['b', 'b'], rtt_ms=20, loss=0.01, jitter_ms=2}, {between=['s', 'a'], rtt_ms=80, loss=0.01, jitter_ms=2},
+        {between=['s', 'b'], rtt_ms=60, loss=0.01, jitter_ms=2}, {between=['a', 'b'], rtt_ms=120, loss=0.01, jitter_ms=2}]
 )";
 
 constexpr const char* kTwoMuxers = "source.leg=[{at='source'}, {at='standby', second_muxer=true}]";

@@ -171,6 +171,34 @@ TEST_F(TwoSources, ANewLeaderCountsOnFromAboveTheLastFrameThatEdgesHave) {
   EXPECT_EQ(standbys(239).first_datagram, frames[239].first_datagram + 7);
 }
 
+TEST_F(TwoSources, ASourceThatGoesBackOverFramesThatItHasNotSeenLeavesTheirNumbersAlone) {
+  add(200, 240);
+  Numbering moved = decode_body<Numbering>(news[230]).value();
+  moved.counts = moved.counts.plus(10);
+  standby.hear(encode_body(moved), true);
+  standby.go_on_from(&frames[199]);
+  standby.commit(200, kRate);
+  EXPECT_GT(standbys(200).first_datagram, frames[239].first_datagram + 10 + kMergeWindow);
+}
+
+TEST_F(TwoSources, WhatStandsForALostFrameIsNotTakenForAnotherLoss) {
+  const auto loses = [&](Marker& source, size_t index) {
+    Frame lost = frames[index];
+    lost.traits = {.damaged = true};
+    lost.bytes = {0x47, 0x1f, 0xff, 0x10};
+    lost.bytes.resize(ts::kPacketBytes, 0xff);
+    source.add(lost, Break::kLoss);
+  };
+  Marker other = standby;
+  for (size_t index = 200; index < 220; ++index) other.add(frames[index]);
+  loses(other, 220);
+  other.commit(200, kRate);
+  loses(standby, 200);
+  standby.hear(other.news(), true);
+  EXPECT_EQ(standbys(200).first_datagram, frames[200].first_datagram);
+  EXPECT_EQ(standbys(200).stamp, frames[199].stamp);
+}
+
 TEST_F(TwoSources, FramesThatAreSignedAgainKeepTheNumbersOfTheLastSourcesCopies) {
   add(200, 240);
   standby.go_on_from(&frames[199]);

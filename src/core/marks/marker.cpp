@@ -42,6 +42,8 @@ Numbering::Counts after(const Numbering::Counts& counts, size_t bytes) {
 }
 
 bool is_same_frame(const Numbering& theirs, const FrameFacts& frame, const Numbering& own) {
+  // What stands for a lost frame is the same null packet at every loss.
+  if (frame.traits.damaged && !frame.has_time()) return false;
   // A frame without a time stamp leaves the clock at an earlier frame, perhaps before a silence.
   const Duration lag = frame.capture - theirs.clock.capture;
   const bool is_near =
@@ -209,6 +211,7 @@ void Marker::go_on_from(const Frame* frame, bool is_of_other_muxer, bool is_sure
   last_of_other_muxer_.reset();
   if (frame != nullptr && is_of_other_muxer) last_of_other_muxer_ = *frame;
   copies_.clear();
+  is_taking_over_ = true;
   last_word_.reset();
   may_be_outrun_ = false;
   least_counts_ = frame == nullptr
@@ -239,6 +242,22 @@ Numbering::Counts Marker::least_beside_copies(size_t index) const {
   return {};
 }
 
+/// Whether the last source's count has moved among frames of which we hold no copy. Edges may play
+/// those under any of the numbers in between.
+bool Marker::has_moved_unseen(size_t index) const {
+  Numbering::Counts reached = recent_[index].numbers.counts;
+  for (; index < recent_.size(); ++index) {
+    const Entry& entry = recent_[index];
+    if (const auto copy = copies_.find(entry.number); copy != copies_.end()) {
+      reached.raise_to(copy->second.first);
+    } else if (entry.numbers.counts.datagrams > reached.datagrams) {
+      return true;
+    }
+    reached = after(reached, entry.facts.bytes);
+  }
+  return false;
+}
+
 void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
   Numbering& own = recent_[index].numbers;
   std::optional<Frame> last = std::exchange(last_of_other_muxer_, std::nullopt);
@@ -259,6 +278,11 @@ void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
   own.is_guess = false;
   own.counts.raise_to(least_counts_);
   own.counts.raise_to(least_beside_copies(index));
+  if (std::exchange(is_taking_over_, false) && has_moved_unseen(index)) {
+    own.counts.raise_to(recent_.back().numbers.counts);
+    if (!copies_.empty()) own.counts.raise_to(copies_.rbegin()->second.end);
+    own.counts = beyond(own.counts, others_lead_, bits_per_second);
+  }
   // No edge plays a damaged frame, and only the next will show how much was lost.
   if (const FrameFacts& facts = recent_[index].facts; !facts.traits.damaged) {
     move_above_others(index, bits_per_second, is_alone);

@@ -78,6 +78,7 @@ class Marker {
   void forget_unmatched_until(const Numbering& matched, const Numbering& own);
   void commit_entry(size_t index, double bits_per_second, bool is_alone);
   [[nodiscard]] Numbering::Counts least_beside_copies(size_t index) const;
+  [[nodiscard]] bool has_moved_unseen(size_t index) const;
   void move_above_others(size_t index, double bits_per_second, bool is_alone);
   [[nodiscard]] bool has_had_picture_of(const Numbering& theirs) const;
   void start_anew(size_t index, const Numbering& numbers);
@@ -107,6 +108,7 @@ class Marker {
   bool is_sure_of_muxer_ = false;
   /// The last source's copies of the frames that we have gone back for.
   std::map<FrameNumber, Copy> copies_;
+  bool is_taking_over_ = false;
   /// The input has lost something since it last brought the tables.
   bool may_lack_tables_ = false;
   bool has_peer_ = false;
