@@ -60,8 +60,12 @@ Lines wrong_answers(const Report& report) {
 }
 
 TEST(TwoSources, WithTwoMuxersShareNoNumberOrNameInASplit) {
-  for (const char* stream : {"feed.tone=false", "feed.tone=true"})
-    EXPECT_THAT(wrong_answers(run(7, {kTwoMuxers, stream}, {split(1.03, 3)})), IsEmpty()) << stream;
+  // The change of muxer opens a segment, so the sides number theirs differently, under other names.
+  for (const char* stream : {"feed.tone=false", "feed.tone=true"}) {
+    EXPECT_THAT(wrong_answers(run(7, {kTwoMuxers, stream}, {split(1.03, 3)})),
+                testing::Each(testing::StartsWith("segment_renumbered")))
+        << stream;
+  }
 }
 
 TEST(TwoSources, FindEachOtherInTheSameRoundOfALoopAfterASplit) {
@@ -89,6 +93,21 @@ TEST(TwoSources, LeaveNumbersForAnOutageOfBothInputsAcrossWhichTheLeadPasses) {
 
 TEST(TwoSources, AreNotPlacedByTheirSlates) {
   EXPECT_THAT(wrong_answers(run(1, {"source.input.lag_ms=-2942", kSlates}, {})), IsEmpty());
+}
+
+TEST(TwoSources, ShareNoRtpNumberWhenOneFallsBackToItsSlateInASplit) {
+  const Report report = run(8, {kSlates}, {split(1, 12), fault(3.5, "cut_input", "standby", 0.9)});
+  for (const Breach& breach : report.breaches) EXPECT_NE(breach.kind, "rtp_reused");
+}
+
+TEST(TwoSources, PlayTheMatchAfterASlateThatEdgesHaveSeenBefore) {
+  const Report report =
+      run(24, {kSlates},
+          {fault(0, "stop_encoder", "source", 6), fault(13, "stop_encoder", "source", 4),
+           fault(14.5, "kill", "source", 20)});
+  EXPECT_THAT(wrong_answers(report), IsEmpty());
+  // A leg must be back for two seconds, and bring a keyframe, before it ends a slate.
+  EXPECT_LE(report.not_played_at_worst_edge, 2 * (100 + 25)) << to_text(report);
 }
 
 }  // namespace

@@ -331,7 +331,8 @@ LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> star
                           ? ts::to_duration(streams_.at(stream_).restamp - joint.restamp)
                           : 0s,
       .comes_sooner = std::exchange(leg.comes_sooner, {}),
-      .slack = slack_};
+      .slack = slack_,
+      .is_slate = leg.is_slate};
   const std::uint64_t position = start ? start->position : waiting.front().position;
   const Ledger::Number number = start ? start->number : 0;
 

@@ -377,7 +377,7 @@ Numbering::Counts Marker::beyond(const Numbering::Counts& counts, Duration time,
   return counts.plus(std::min(most_datagrams(bits_per_second, time) + margin, kLongestJump));
 }
 
-void Marker::mark(Frame& frame) const {
+void Marker::mark(Frame& frame, bool is_slate) const {
   const auto entry = std::ranges::lower_bound(recent_, frame.number, {}, &Entry::number);
   if (entry == recent_.end() || entry->number != frame.number) return;
   frame.first_datagram = entry->numbers.counts.datagrams;
@@ -386,6 +386,7 @@ void Marker::mark(Frame& frame) const {
   Marks marks = entry->numbers.marks;
   marks.opening_may_differ = entry->may_lack_tables;
   marks.skip = entry->skip;
+  marks.is_slate = is_slate;
   frame.marks = encode_body(marks);
   if (!marks.opens_segment() && !entry->begins_group) frame.opening.clear();
 }

@@ -40,7 +40,7 @@ class Marker {
 
   /// Sets the numbers of a frame that was added, and clears its opening unless a viewer may start
   /// there.
-  void mark(Frame& frame) const;
+  void mark(Frame& frame, bool is_slate = false) const;
   /// The first frame whose numbers have changed since the last call.
   FrameNumber take_changed() { return std::exchange(changed_from_, UINT64_MAX); }
 

@@ -109,6 +109,8 @@ struct Marks {
   bool opening_may_differ = false;
   Skip skip = Skip::kNone;
   std::optional<Pace> pace;
+  /// Its source plays it from a file in a loop, so it may be shown any number of times.
+  bool is_slate = false;
 
   [[nodiscard]] bool in_segment() const { return start != Start::kAwaited; }
   [[nodiscard]] size_t part() const { return (position + kStampRounding) / part_length; }
@@ -123,7 +125,7 @@ struct Marks {
   static auto fields(auto& self) {
     return std::tie(self.segment, self.tag, self.start, self.discontinuities, self.target_seconds,
                     self.position, self.part_length, self.frame_in_part, self.date_offset_ms,
-                    self.previous, self.opening_may_differ, self.skip, self.pace);
+                    self.previous, self.opening_may_differ, self.skip, self.pace, self.is_slate);
   }
 };
 

@@ -51,6 +51,7 @@ void Intake::end_frame(LocalTime now, const FrameTraits& traits) {
   piece.traits.lacks_keyframes = without_keyframe_ > kLongestWaitForKeyframe;
   piece.opening = openings_.add(piece.bytes, traits.keyframe);
   piece.ended = true;
+  piece.is_slate = is_on_slate_;
   last_capture_ = piece.capture;
   last_was_damaged_ = traits.damaged;
   if (open_ && !traits.damaged) place_open_piece();

@@ -52,6 +52,7 @@ class Intake final : public FrameSink {
   void begin_frame(LocalTime now, LocalTime capture, bool follows_loss) override;
   void note_skipped(size_t frames) override { skipped_ = static_cast<std::int64_t>(frames); }
   void note_restamp(ts::Ticks later) override { pace_.restamp(later); }
+  void note_slate(bool is_slate) override { is_on_slate_ = is_slate; }
   void add_bytes(LocalTime now, ByteView bytes, bool keyframe) override;
   void end_frame(LocalTime now, const FrameTraits& traits) override;
 
@@ -82,6 +83,7 @@ class Intake final : public FrameSink {
   /// video's counter misses one loss in 16, which those of the tables and the sound then show.
   /// Nothing if it is too soon to say.
   [[nodiscard]] std::optional<bool> shows_loss_from(Serial serial, LocalTime now) const;
+  [[nodiscard]] bool is_on_slate() const { return is_on_slate_; }
   [[nodiscard]] LocalTime newest_at() const { return newest_at_; }
   /// When the input last lost something.
   [[nodiscard]] LocalTime damaged_at() const { return damaged_at_; }
@@ -112,6 +114,7 @@ class Intake final : public FrameSink {
   /// Pauses aside.
   Duration without_keyframe_{};
   bool has_had_keyframe_ = false;
+  bool is_on_slate_ = false;
   bool last_was_damaged_ = false;
   LocalTime newest_at_ = kLongAgo;
   LocalTime damaged_at_ = kLongAgo;

@@ -22,7 +22,7 @@ void Numberer::catch_up(const Conditions& conditions) {
     Intake::Piece& piece = intake_[serial];
     piece.numbered.number = serial;
     piece.numbered.opening = piece.opening;
-    marker_.mark(piece.numbered);
+    marker_.mark(piece.numbered, piece.is_slate);
   }
 }
 

@@ -239,7 +239,6 @@ bool Source::advance(LocalTime now, bool may_lead) {
   advance_loans(now);
   // The framer would take a wait for a loan for the input's silence.
   if (!splicer_.has_own()) framer_.advance(now);
-  note_slate(now);
   placement_.take_input();
   if (!check_clock(now)) return std::exchange(changed_epoch_, false);
   if (clock_.locked(now)) first_locked_at_ = std::min(first_locked_at_, now);
@@ -269,16 +268,6 @@ bool Source::advance(LocalTime now, bool may_lead) {
   }
   drop_old_input(now);
   return std::exchange(changed_epoch_, false);
-}
-
-void Source::note_slate(LocalTime now) {
-  if (seen_until_ == intake_.end_serial()) return;
-  const bool plays_slate = framer_.status(now).is_slate();
-  for (; seen_until_ < intake_.end_serial(); ++seen_until_) {
-    // The legs are ahead of the frames, so a slate lasts until its last frame has been followed.
-    const bool may_end = !intake_[seen_until_].ended || intake_[seen_until_].traits.discontinuity;
-    intake_[seen_until_].is_slate = is_on_slate_ = plays_slate || (is_on_slate_ && !may_end);
-  }
 }
 
 void Source::stand_in(LocalTime now, std::span<const Placement::Sighting> sightings,
@@ -327,13 +316,11 @@ std::vector<Placement::Sighting> Source::compare(LocalTime now, bool at_once) {
     if (beacon.landmark) line_.follow(beacon.landmark->base);
     if (beacon.lacks_keyframes) intake_.expect_no_keyframes();
   }
-  std::vector<Placement::Sighting> found =
-      placement_.compare(now, publisher_.input_zero(now), at_once);
-  return found;
+  return placement_.compare(now, publisher_.input_zero(now), at_once);
 }
 
 bool Source::is_catching_up(LocalTime now) const {
-  if (is_on_slate_ || placement_.joint().verdict != Joint::Verdict::kWait) return false;
+  if (intake_.is_on_slate() || placement_.joint().verdict != Joint::Verdict::kWait) return false;
   return placement_.is_placed() ? lag(now) > kFarBehind
                                 : !is_own_epoch() && !placement_.feed().entries().empty();
 }
@@ -437,7 +424,7 @@ bool Source::could_mend_leaders_loss(LocalTime now) const {
     return true;
   const Beacon& beacon = context_.feed.beacon();
   // An input that is far behind never goes back.
-  if (is_on_slate_ || lag(now) > kFarBehind) return false;
+  if (intake_.is_on_slate() || lag(now) > kFarBehind) return false;
   const FeedTime due_after = worth_going_back_after(clock_.to_feed(now), beacon);
   return placement_.before_loss(beacon.epoch, due_after) != placement_.frames().end();
 }
@@ -518,8 +505,8 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
 std::optional<Duration> Source::offset_to_keep(LocalTime now) const {
   const FeedTime own_zero = publisher_.input_zero(now);
   const Duration most = most_lag_in(publisher_.latency() - settings_.encoder_delay);
-  if (is_on_slate_ && !line_.input_zero(now)) return std::nullopt;
-  if (is_on_slate_ || placement_.is_placed() || understudy_.is_ready()) {
+  if (intake_.is_on_slate() && !line_.input_zero(now)) return std::nullopt;
+  if (intake_.is_on_slate() || placement_.is_placed() || understudy_.is_ready()) {
     const Duration by_pair = placement_.feeds_zero().value_or(own_zero) - own_zero;
     Duration offset = line_.input_zero(now).value_or(own_zero + by_pair) - own_zero;
     // In a clip that loops, the line may have been measured against another round.
@@ -547,7 +534,7 @@ void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
     legacy_.beacon.input = InputState::kOffAir;
     legacy_.beacon.unseen_since.reset();
   }
-  if (is_on_slate_) placement_.forget();
+  if (intake_.is_on_slate()) placement_.forget();
   const std::optional<Duration> offset = offset_to_keep(now);
   std::optional<Start> start =
       find_start(intake_, placement_, legacy_, clock_.to_feed(now),
@@ -566,7 +553,7 @@ void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
 void Source::go_on(const Start& start, Epoch epoch, std::optional<Duration> offset) {
   offset ? line_.keep(*offset) : line_.start_afresh(epoch);
   const bool leaves_line =
-      !offset && legacy_.has_times && !is_on_slate_ && !placement_.has_another_encoder();
+      !offset && legacy_.has_times && !intake_.is_on_slate() && !placement_.has_another_encoder();
   publisher_.go_on(start, epoch, legacy_.is_own ? legacy_.beacon.may_be_apart : leaves_line);
   numberer_.publish_from(start.first_serial, start.is_cut);
   // Our counts may have been worked back from the last source's later ones, which can be short.

@@ -73,7 +73,6 @@ class Source : EventSink {
   void report(Event event) override;
   /// Also tells the input whether another source has to keep to its times.
   void advance_loans(LocalTime now);
-  void note_slate(LocalTime now);
   /// Hears the leader's numbers, and tells other sources ours.
   void share_numbers(LocalTime now);
   /// While following: measures the feed's times at the landmarks, and signs any spares that are
@@ -157,8 +156,6 @@ class Source : EventSink {
   LocalTime next_telling_ = kLongAgo;
   /// The last that another source has told.
   Bytes others_numbers_;
-  bool is_on_slate_ = false;
-  Intake::Serial seen_until_ = 0;
   bool must_move_above_ = false;
   /// The source to move above has input, so that waits until this one has too.
   bool is_rival_better_ = false;

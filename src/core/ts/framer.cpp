@@ -131,6 +131,7 @@ class Framer::State {
     if (sender.stamps_later != 0s) restamp(sender.stamps_later / 1us * 27);
     has_same_stream_ = sender.is_same_stream;
     slack_ = sender.slack;
+    sink_.note_slate(sender.is_slate);
     first_arrival_ = kNever;
     broke_off_at_ = sender.under_way ? last_arrival_ : kNever;
     seam_ = started_;
@@ -138,7 +139,10 @@ class Framer::State {
     sound_.note_hole(kUnknownLoss);
   }
 
-  void handle_legs(std::vector<LegStatus> legs) { monitor_.note_legs(std::move(legs)); }
+  void handle_legs(std::vector<LegStatus> legs) {
+    sink_.note_slate(std::ranges::any_of(legs, &LegStatus::plays_slate));
+    monitor_.note_legs(std::move(legs));
+  }
 
   void expect_more(LocalTime by) { idle_at_ = std::max(idle_at_, by + kGrace); }
   void forget_arrivals() { clock_.restart(); }

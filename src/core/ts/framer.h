@@ -30,6 +30,8 @@ class FrameSink {
   virtual void note_skipped(size_t /*frames*/) {}
   /// The same stream goes on from a muxer whose time stamps are so much later.
   virtual void note_restamp(ts::Ticks /*later*/) {}
+  /// Whether the frames that begin from now on are a slate's.
+  virtual void note_slate(bool /*is_slate*/) {}
   /// Whole 188-byte packets, kMaxFrameBytes at most in all. `keyframe` is what is known so far.
   virtual void add_bytes(LocalTime now, ByteView bytes, bool keyframe) = 0;
   virtual void end_frame(LocalTime now, const FrameTraits& traits) = 0;

@@ -29,6 +29,8 @@ struct InputSender {
   Duration comes_sooner{};
   /// How long its first picture can wait and still be in time.
   Duration slack = kForever;
+  /// It plays a file in a loop.
+  bool is_slate = false;
 };
 
 /// Takes one transport stream in order, and what its transport knows about breaks in it.
