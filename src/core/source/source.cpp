@@ -36,11 +36,16 @@ constexpr Duration kMostStray = 1s;
 bool count_alike(const Beacon& one, const Beacon& other, const Intake& intake) {
   const std::optional<ts::Ticks> sound = intake.sound_period();
   const std::optional<ts::Ticks> period = sound ? sound : intake.picture_period();
-  if (one.newest_run != other.newest_run || !period || !one.landmark || !other.landmark ||
-      !one.landmark->stamp || !other.landmark->stamp)
-    return false;
-  const ts::Ticks step = ts::ticks_between(*one.landmark->stamp, *other.landmark->stamp);
+  if (one.newest_run != other.newest_run || !one.landmark || !other.landmark) return false;
   const auto numbers = static_cast<std::int64_t>(other.landmark->number - one.landmark->number);
+  if (!period || !one.landmark->stamp || !other.landmark->stamp) {
+    // On one line of time, capture times are positions too.
+    const double room =
+        to_seconds(other.landmark->capture - one.landmark->capture) * other.frames_per_second;
+    return one.landmark->base.set_in == other.landmark->base.set_in &&
+           std::llround(room) == numbers;
+  }
+  const ts::Ticks step = ts::ticks_between(*one.landmark->stamp, *other.landmark->stamp);
   return 2 * std::abs(step - (numbers * *period)) < *period;
 }
 
