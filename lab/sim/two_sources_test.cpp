@@ -100,6 +100,16 @@ TEST(TwoSources, ShareNoRtpNumberWhenOneFallsBackToItsSlateInASplit) {
   for (const Breach& breach : report.breaches) EXPECT_NE(breach.kind, "rtp_reused");
 }
 
+TEST(TwoSources, ShowNoSlateWhileEitherHasTheMatch) {
+  for (const int lag : {0, 100, -300}) {
+    const Report report =
+        run(8, {kSlates, fmt::format("source.input.lag_ms={}", lag)},
+            {fault(-10.5, "kill", "standby", 5), fault(1, "cut_input", "source", 5)});
+    EXPECT_THAT(wrong_answers(report), IsEmpty()) << lag;
+    EXPECT_EQ(report.not_played, 0) << lag;
+  }
+}
+
 TEST(TwoSources, PlayTheMatchAfterASlateThatEdgesHaveSeenBefore) {
   const Report report =
       run(24, {kSlates},

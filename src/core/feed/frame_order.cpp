@@ -19,8 +19,6 @@ constexpr Duration kMostStray = 1s;
 /// Where pictures have no stamps, positions move only with the PCR.
 constexpr Duration kLongestPcrStep = 100ms;
 
-bool is_slate(const Frame& frame) { return marks_of(frame).value_or(Marks{}).is_slate; }
-
 /// A keyframe is known whichever muxer has packed it. Any other picture may be the same from two
 /// encoders, if nothing moves in it, so it goes by all its bytes.
 std::optional<std::uint64_t> hash_of(const Frame& frame) {

@@ -147,4 +147,6 @@ inline Milliseconds date_of(const Frame& frame) {
   return std::chrono::floor<Milliseconds>(frame.capture_utc.time_since_epoch());
 }
 
+inline bool is_slate(const Frame& frame) { return marks_of(frame).value_or(Marks{}).is_slate; }
+
 }  // namespace lockstep

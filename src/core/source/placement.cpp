@@ -59,6 +59,7 @@ void Placement::take_input() {
 void Placement::add(const FramePtr& frame) {
   if (frames_.contains(frame->number)) return;
   keep(frame, std::nullopt);
+  if (is_slate(*frame)) return;
   note_flaws(frame->traits);
   enter(frame->epoch, frame->run,
         {.number = frame->number,

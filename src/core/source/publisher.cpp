@@ -169,8 +169,8 @@ bool Publisher::advance(LocalTime now) {
 // ours lacks may have signed the next names already, unless it was in touch and could lend it.
 bool Publisher::may_clash_with_spares() const {
   const Intake::Piece& piece = intake_[next_.first_serial];
-  const bool is_within_slate = piece.is_slate && marks_of(newest_).value_or(Marks{}).is_slate &&
-                               newest_.epoch == beacon_.epoch;
+  const bool is_within_slate =
+      piece.is_slate && is_slate(newest_) && newest_.epoch == beacon_.epoch;
   if (!numberer_.is_alone() || is_within_slate) return false;
   if (context_.feed.spares() != nullptr) return piece.may_differ();
   // A follower's spares may be unheard of, and only a hidden loss would shift their names.

@@ -422,12 +422,31 @@ std::optional<FeedTime> Source::time_by_encoder(LocalTime now) const {
   return lead && clock_.allows(now, reading) ? std::optional(reading) : std::nullopt;
 }
 
+bool Source::has_match_beside_slate(LocalTime now) const {
+  const Joint& joint = placement_.joint();
+  const auto newest = placement_.frames().rbegin();
+  if (intake_.is_on_slate() || joint.verdict == Joint::Verdict::kWait ||
+      now > intake_.newest_at() + kSilence || newest == placement_.frames().rend() ||
+      !is_slate(*newest->second.frame) ||
+      newest->second.frame->epoch != context_.feed.beacon().epoch)
+    return false;
+  // If the encoder has stopped or has come back, the leader's input does the same within its lag.
+  const Ledger::Entries& own = placement_.input().entries();
+  auto first = own.rbegin();
+  while (first->number > joint.first && first + 1 != own.rend() &&
+         first[1].time > first->time - kSilence)
+    ++first;
+  const bool runs_on = joint.verdict == Joint::Verdict::kNext && first->number == joint.first;
+  return own.back().time - first->time > (runs_on ? kSilence : Ledger::kMemory);
+}
+
 bool Source::could_mend_leaders_loss(LocalTime now) const {
   if (!context_.feed.has_epoch() || !clock_.has_mapping() || now < intake_.damaged_at() + kCleanFor)
     return false;
   if (loans_.has_lost_its_input(context_.feed.signed_epoch().epoch_start.body.source.id()))
     return true;
   const Beacon& beacon = context_.feed.beacon();
+  if (has_match_beside_slate(now)) return true;
   // An input that is far behind never goes back.
   if (intake_.is_on_slate() || lag(now) > kFarBehind) return false;
   const FeedTime due_after = worth_going_back_after(clock_.to_feed(now), beacon);

@@ -98,6 +98,8 @@ class Source : EventSink {
   /// After a restart, the feed's time by the encoder's time stamps, which have run on meanwhile.
   /// Nothing if the neighbours' clocks rule that out, as when the encoder has restarted too.
   [[nodiscard]] std::optional<FeedTime> time_by_encoder(LocalTime now) const;
+  /// Whether the leader shows its slate while our input brings pictures that the feed has not had.
+  [[nodiscard]] bool has_match_beside_slate(LocalTime now) const;
   [[nodiscard]] bool could_mend_leaders_loss(LocalTime now) const;
   /// Where feed time starts, when no running node can tell it.
   [[nodiscard]] FeedTime first_reading(LocalTime now) const;
