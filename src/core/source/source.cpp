@@ -96,7 +96,8 @@ void Source::share_numbers(LocalTime now) {
       context_.links.send(now, peer->id, encode_message(SourceMessage::kNumbers, numbers));
     };
     if (now < parted_at_ + kTellPartingFor) tell(parting_numbers_);
-    // A follower's numbers for another encoder's frames, or another muxer's, mean nothing.
+    // A follower's numbers for its slate, or another encoder's or muxer's frames, mean nothing.
+    if (intake_.is_on_slate()) continue;
     if (placement_.has_same_bytes() || loans_.shares_stream_with(peer->id)) tell(numberer_.news());
   }
 }
