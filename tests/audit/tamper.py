@@ -174,6 +174,16 @@ def _mislead_doctor(forger: Forger, line: str) -> None:
         visit[3:] = [int(bool(line)), line]
 
 
+def _tell_of_a_pin(forger: Forger) -> None:
+    pins = [f.words[1] for f in forger.plan.faults if f.do == "command" and f.words[0] == "pin"]
+    _needs(pins)
+    others = [edge for edge in forger.plan.edges if edge != pins[0]]
+    controls = [e for e in forger.entries("log", others) if e[2]["event"] == "control"]
+    _needs(controls)
+    for control in controls:
+        control[2]["message"] = f"{pins[0]} chooses its own relay"
+
+
 def _hush_controls(forger: Forger) -> None:
     controls = [e for e in forger.entries("log", forger.plan.edges) if e[2]["event"] == "control"]
     _needs(controls)
@@ -325,6 +335,7 @@ _FORGERIES: list[tuple[str, str, Callable[[Forger], None]]] = [
     ("hls names", "a whole segment has two contents", _two_segments_of_one_name),
     ("viewers", "HLS lacks a part", lambda f: _erase(f.entries("hls", [f.edge])[99:111])),
     ("controls", "no control is logged", _hush_controls),
+    ("controls", "an edge logs another's pin", _tell_of_a_pin),
     ("revoked", "a revoked edge plays on", _play_on_revoked),
     ("revoked", "a revoked edge is sent 0.1 s of the feed", _feed_revoked),
     ("one leader", "both sources lead", _crown_both),

@@ -35,6 +35,13 @@ def _check_revoked(evidence: Evidence, edge: str, revoked_s: float, verdict: Ver
             verdict.breach("revoked", edge, before[1], f"was sent {size} bytes in a second")
 
 
+def _check_pin_is_private(evidence: Evidence, edge: str, pinned: str, verdict: Verdict) -> None:
+    for life in evidence.lives[edge]:
+        for at_s, event in life.events("control"):
+            if pinned in event["message"].split():
+                verdict.breach("controls", edge, at_s, f"has logged the pin of {pinned}")
+
+
 def _check_effect(evidence: Evidence, command: Command, verdict: Verdict) -> None:
     verb, *words = command.words
     at_s = command.at_s + (3.5 if verb == "drain" else CONTROL_S)
@@ -51,7 +58,9 @@ def _check_effect(evidence: Evidence, command: Command, verdict: Verdict) -> Non
             )
         is_signed = verb in ("pin", "unpin", "ban", "unban", "latency", "off-air", "on-air")
         logged = [when for life in lives for when, _ in life.events("control")]
-        if is_signed and not any(command.at_s < when < at_s for when in logged):
+        if verb in ("pin", "unpin") and node in evidence.plan.edges and node != words[0]:
+            _check_pin_is_private(evidence, node, words[0], verdict)
+        elif is_signed and not any(command.at_s < when < at_s for when in logged):
             verdict.breach("controls", node, at_s, f"has not logged `{' '.join(command.words)}`")
 
 
