@@ -199,6 +199,20 @@ TEST_F(ControlTest, ARevocationStopsLaterChangesAndVoidsNoEarlierOne) {
   EXPECT_FALSE(source.allows("rome"));
 }
 
+TEST_F(ControlTest, ALaterGrantToASiteShieldsNoneOfItsOthersFromAnUndoing) {
+  const Credentials anna = test_credentials("@anna", Role::kEdge);
+  run(north, granting("oslo"));
+  run(north, editing([](Rights& table) { table.grants = {{"clips", {"oslo"}}}; }), anna);
+  run(north, editing([](Rights& table) { table.grant("studio", "oslo", {}); }));
+  network.run_for(1s);
+  ASSERT_TRUE(source.allows("oslo", "clips") && !source.allows("oslo"));
+  run(source, [&](const FactMap&) {
+    return change_to_undo(*source.control.log(), anna, "@anna", 1, kTestDate);
+  });
+  EXPECT_TRUE(source.allows("oslo") && source.allows("oslo", "studio"));
+  EXPECT_FALSE(source.allows("oslo", "clips"));
+}
+
 TEST_F(ControlTest, EveryHostLearnsTheSetsLevelAndSaysIfItIsTooOld) {
   for (const std::uint16_t level : {1, 1000}) {
     run(source, [level](const FactMap&) {

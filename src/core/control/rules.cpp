@@ -112,6 +112,35 @@ LogRules::Effect effect_of(const Change& change, const Context& context) {
   return effect;
 }
 
+/// One fact has all of a holder's grants, so another author's change to some of them must not
+/// shield the rest from being undone.
+void carry_over_grants(const FactMap& before, const FactMap& after, Edit& undoing) {
+  const auto read = [&](const FactMap& facts) {
+    return facts.get<GrantsFact>(undoing.key).value_or(GrantsFact{});
+  };
+  FactMap undone;
+  undone.apply({&undoing, 1});
+  GrantsFact wanted = read(undone);
+  const GrantsFact from = read(before);
+  const GrantsFact to = read(after);
+  const auto carry_over = [&](auto list) {
+    const auto lacks = [](const auto& all, const auto& one) {
+      return std::ranges::count(all, one) == 0;
+    };
+    for (const auto& one : from.*list) {
+      if (lacks(to.*list, one)) std::erase(wanted.*list, one);
+    }
+    for (const auto& one : to.*list) {
+      if (lacks(from.*list, one) && lacks(wanted.*list, one)) (wanted.*list).push_back(one);
+    }
+    std::ranges::sort(wanted.*list);
+  };
+  carry_over(&GrantsFact::feeds);
+  carry_over(&GrantsFact::matches);
+  const bool has_none = wanted.feeds.empty() && wanted.matches.empty();
+  undoing = has_none ? Edit{undoing.key} : Edit{undoing.key, pack(wanted)};
+}
+
 }  // namespace
 
 const LogRules& rules_of_decisions() {
@@ -144,6 +173,8 @@ Change change_to_undo(const DecisionLog& log, const Credentials& ours, const std
     for (Edit& back : replayed.facts().edits_towards(before)) {
       if (signer && signer->name == author) {
         undoings.try_emplace(back.key, back);
+      } else if (back.key.starts_with(fact::kGrants) && undoings.contains(back.key)) {
+        carry_over_grants(before, replayed.facts(), undoings.at(back.key));
       } else {
         undoings.erase(back.key);
       }
