@@ -146,6 +146,7 @@ std::optional<PlanReceipt> choose_server(const std::map<NodeId, UtcTime>& revoke
 
 std::string describe_plan_changes(const Rights& running, const Rights& wanted) {
   std::string lines = describe_changes(running, wanted);
+  if (lines.empty()) lines = describe_hidden_losses(running, wanted);
   const auto list_lacking = [&](const Rights& from, const Rights& other, std::string_view verb) {
     for (const std::string& feed : from.feeds) {
       if (!contains(other.feeds, feed)) lines += fmt::format("  the feed {} is {}\n", feed, verb);

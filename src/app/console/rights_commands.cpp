@@ -56,7 +56,10 @@ void refuse_unless_forced(const RightsArguments& given, std::string_view why,
 void check_name(const RightsArguments& given, std::string_view what, const std::string& name,
                 const std::vector<std::string>& known) {
   if (known.empty() || name == kEvery || contains(known, name)) return;
-  const auto nearest = nearest_word(name, {known.begin(), known.end()});
+  std::set<std::string_view> names(known.begin(), known.end());
+  // A host need have no region.
+  names.erase("");
+  const auto nearest = nearest_word(name, names);
   refuse_unless_forced(given, "a name matches nothing",
                        fmt::format("  the plan has no {} named {}{}\n", what, name,
                                    nearest ? fmt::format("; did you mean {}?", *nearest) : ""));
@@ -92,9 +95,6 @@ void resolve_holder(const RightsArguments& given, Rights& rights, const std::str
   check_name(given, "site, edge or region of edges", holder, known);
 }
 
-/// It returns what it has done, in words.
-using RightsEdit = std::function<std::string(Rights&)>;
-
 Rights edit_file(const RightsArguments& given, const Signer& signer, const RightsEdit& edit) {
   const std::filesystem::path target = given.target;
   const RightsFile present =
@@ -105,7 +105,7 @@ Rights edit_file(const RightsArguments& given, const Signer& signer, const Right
   const std::vector<FiledTable> previous = present.as_previous();
   // Starting from nothing would cut every other site off.
   Rights rights = previous.empty() ? Rights::open_to_all() : previous.front().rights();
-  edit(rights);
+  edit_by_present_times({}, rights, edit);
   save_rights(target, RightsFile::sign(rights, signer, utc_now(), previous));
   fmt::print(
       "Wrote {0}. It takes effect once you run, beside any running source or relay: lockstep "
@@ -126,7 +126,7 @@ Rights edit_running(const RightsArguments& given, const Signer& signer, const Ri
                                                 : planned_rights(given.admitting_key).as_previous();
     rights = table_in(facts).value_or(planned.empty() ? Rights::open_to_all()
                                                       : planned.front().rights());
-    Change change{.summary = edit(rights)};
+    Change change{.summary = edit_by_present_times(facts, rights, edit)};
     std::vector<UtcTime> made_from;
     if (!planned.empty()) made_from = {planned.front().stamp.serial};
     change.edits = edits_for_table(facts, facts_of(rights),
@@ -192,7 +192,27 @@ void withdraw_match(const RightsArguments& given, const Rights::Match& match, Ri
   }
 }
 
+/// A holder keeps a match's other feeds by grants of their own, which `lockstep end` does not end.
+void mind_endless_matches(const RightsArguments& given, const std::string& feed,
+                          const Rights& rights) {
+  const std::vector<std::string> named = split_at_commas(given.name);
+  std::string lines;
+  for (const Rights::MatchGrant& held : rights.match_grants) {
+    const Rights::Match* match = rights.find_match(held.match);
+    if (match == nullptr || match->period.has_end() || !contains(match->feeds, feed)) continue;
+    std::vector<std::string> others = match->feeds;
+    std::erase_if(others, [&](const std::string& other) { return contains(named, other); });
+    for (const std::string& holder : given.members) {
+      if (others.empty() || !contains(held.holders, holder)) continue;
+      lines += fmt::format("  {} keeps {} for good, unless {} is withdrawn instead\n", holder,
+                           fmt::join(others, ", "), match->name);
+    }
+  }
+  refuse_unless_forced(given, "a match on that feed has no end yet", lines);
+}
+
 void withdraw_feed(const RightsArguments& given, const std::string& feed, Rights& rights) {
+  mind_endless_matches(given, feed, rights);
   std::vector<std::string> unknown;
   for (const std::string& holder : given.members) {
     if (!rights.withdraw(feed, holder)) unknown.push_back(holder);

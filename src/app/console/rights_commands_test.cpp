@@ -60,6 +60,15 @@ TEST_F(RightsCommands, WithdrawingAMatchTakesNoFeedOfAnotherAtTheSameTime) {
   EXPECT_FALSE(may_have("rome"));
 }
 
+TEST_F(RightsCommands, WithdrawingAFeedOfAMatchWithNoEndGivesNoOtherForGood) {
+  const Rights table{.matches = {{"a", {"one", "final"}, {kTestDate}}}};
+  save_rights(folder.path() / "rights", RightsFile::sign(table, test_authority(), kTestDate));
+  run("grant", "a oslo");
+  refuses("withdraw", "one oslo", "oslo keeps final for good");
+  run("withdraw", "one,final oslo");
+  EXPECT_FALSE(may_have("oslo"));
+}
+
 TEST_F(RightsCommands, AGroupsMembersHaveItsRightsForAsLongAsTheyAreInIt) {
   run("site", "oslo oslo-1 oslo-2");
   run("group", "nordic oslo bergen");

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "core/control/fact_keys.h"
 
@@ -54,6 +55,20 @@ bool covers(const Periods& held, std::string_view feed, const Period& wanted) {
     return periods != held.end() &&
            (periods->second.contains(wanted) || std::ranges::any_of(periods->second, is_enough));
   });
+}
+
+/// The table without the grants that `other` states too.
+Rights own_grants(FactMap facts, const FactMap& other) {
+  for (const auto& [key, value] : other.under(fact::kGrants)) {
+    const GrantsFact common = unpack<GrantsFact>(*value).value_or(GrantsFact{});
+    GrantsFact own = facts.get<GrantsFact>(key).value_or(GrantsFact{});
+    std::erase_if(own.feeds,
+                  [&](const auto& one) { return std::ranges::binary_search(common.feeds, one); });
+    std::erase_if(own.matches,
+                  [&](const auto& one) { return std::ranges::binary_search(common.matches, one); });
+    facts.set(key, own);
+  }
+  return table_in(facts).value_or(Rights{});
 }
 
 }  // namespace
@@ -139,6 +154,29 @@ std::string describe_replacement(const Rights& from, const Rights& to) {
     lines += fmt::format("  {} leaves the plan; revoke its key, if that is not done\n", host.name);
   }
   return lines;
+}
+
+std::string describe_hidden_losses(const Rights& from, const Rights& to) {
+  const FactMap before = facts_of(from);
+  const FactMap after = facts_of(to);
+  auto lost = changes_between(own_grants(before, after), own_grants(after, before));
+  std::erase_if(lost, std::mem_fn(&RightChange::is_gain));
+  std::string lines = describe(lost);
+  for (const auto& [key, value] : before.under(fact::kGroup)) {
+    const std::string_view member = fact::word(key, 3);
+    if (!member.empty() && !after.contains(key))
+      lines += fmt::format("  {} is no longer in the group {}\n", member, fact::word(key, 2));
+  }
+  return lines;
+}
+
+std::string edit_by_present_times(const FactMap& facts, Rights& table, const RightsEdit& edit) {
+  std::vector<Rights::Match> present =
+      matches_in_force(facts.contains(fact::kPlan) ? facts : facts_of(table));
+  std::vector<Rights::Match> planned = std::exchange(table.matches, std::move(present));
+  std::string summary = edit(table);
+  table.matches = std::move(planned);
+  return summary;
 }
 
 bool is_same_plan(Rights one, const Rights& other) {

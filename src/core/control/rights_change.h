@@ -3,7 +3,10 @@
 // Whoever replaces a table of rights can change more than they meant to. This says what a new table
 // would do to each edge, whichever way the two tables put it.
 
+#include <functional>
+
 #include "core/control/rights.h"
+#include "core/log/facts.h"
 
 namespace lockstep {
 
@@ -25,6 +28,15 @@ std::string describe_changes(const Rights& from, const Rights& to);
 
 /// The same, with the hosts that leave the plan.
 std::string describe_replacement(const Rights& from, const Rights& to);
+/// The grants and members of groups that `to` drops. One that a wider grant covers today would be
+/// missed once that is withdrawn, a match is extended, or the group is granted more.
+std::string describe_hidden_losses(const Rights& from, const Rights& to);
+
+/// It changes no match, and returns what it has done, in words.
+using RightsEdit = std::function<std::string(Rights&)>;
+/// Shows `edit` each match with the end that is in force by `facts`, which are empty for a file.
+/// The table keeps the planned ends, since a table that changed them would undo `extend` and `end`.
+std::string edit_by_present_times(const FactMap& facts, Rights& table, const RightsEdit& edit);
 
 /// Whether the two say the same, however they came about.
 bool is_same_plan(Rights one, const Rights& other);

@@ -85,5 +85,37 @@ TEST(RightsChange, APlanIsUnforeseenAlsoAfterAGrantWithAFastDate) {
   EXPECT_EQ(standing_of(first, running).kind, FileStanding::Kind::kNothingNew);
 }
 
+TEST(RightsChange, AWithdrawalLeavesTheOtherFeedsUntilTheEndThatIsInForce) {
+  const Rights planned{.matches = {{"final", {"a", "b"}, {kTestDate, kTestDate + 2h}}},
+                       .match_grants = {{"final", {"oslo"}}}};
+  for (const UtcTime end : {kTestDate + 1h, kTestDate + 3h}) {
+    FactMap facts = facts_of(planned);
+    facts.set(fact::key(fact::kEnd, "final"), end);
+    Rights table = planned;
+    edit_by_present_times(facts, table, [](Rights& rights) {
+      rights.withdraw("a", "oslo");
+      return "";
+    });
+    const RightsIndex index(table);
+    EXPECT_FALSE(index.allows_some(node_id("oslo"), "a"));
+    EXPECT_TRUE(index.allows(node_id("oslo"), "b", end - 1min));
+    EXPECT_FALSE(index.allows(node_id("oslo"), "b", end + 1min));
+    EXPECT_EQ(table.matches, planned.matches);
+  }
+}
+
+TEST(RightsChange, NamesLossesThatChangeNoRightToday) {
+  const Rights planned{.grants = {{"a", {"oslo"}, {.until = kTestDate + 2h}}},
+                       .matches = {{"final", {"a"}, {kTestDate, kTestDate + 2h}}}};
+  Rights running = planned;
+  running.match_grants.push_back({"final", {"oslo"}});
+  running.groups.push_back({"south", {"rome"}});
+  EXPECT_EQ(describe_changes(running, planned), "");
+  EXPECT_THAT(
+      describe_hidden_losses(running, planned),
+      testing::EndsWith("is withdrawn from oslo\n  rome is no longer in the group south\n"));
+  EXPECT_EQ(describe_hidden_losses(planned, running), "");
+}
+
 }  // namespace
 }  // namespace lockstep::test

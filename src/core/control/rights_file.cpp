@@ -14,20 +14,6 @@ constexpr std::string_view kPurpose = "lockstep rights";
 /// A file that is older than these is not known as an ancestor, and is refused all the same.
 constexpr size_t kMostAncestors = 1000;
 
-/// The table without the grants that `other` states too.
-Rights own_grants(FactMap facts, const FactMap& other) {
-  for (const auto& [key, value] : other.under(fact::kGrants)) {
-    const GrantsFact common = unpack<GrantsFact>(*value).value_or(GrantsFact{});
-    GrantsFact own = facts.get<GrantsFact>(key).value_or(GrantsFact{});
-    std::erase_if(own.feeds,
-                  [&](const auto& one) { return std::ranges::binary_search(common.feeds, one); });
-    std::erase_if(own.matches,
-                  [&](const auto& one) { return std::ranges::binary_search(common.matches, one); });
-    facts.set(key, own);
-  }
-  return table_in(facts).value_or(Rights{});
-}
-
 }  // namespace
 
 FactMap FiledTable::facts() const {
@@ -109,13 +95,7 @@ FileStanding FileStanding::of(const FiledTable& file, const FactMap& in_force) {
     return {changes.empty() ? Kind::kNothingNew : Kind::kOvertaken, std::move(changes)};
   }
   std::string changes = describe_replacement(running, filed);
-  if (changes.empty()) {
-    // A grant that a wider one covers today would be missed once that is withdrawn.
-    const FactMap facts = file.facts();
-    auto lost = changes_between(own_grants(in_force, facts), own_grants(facts, in_force));
-    std::erase_if(lost, std::mem_fn(&RightChange::is_gain));
-    changes = describe(lost);
-  }
+  if (changes.empty()) changes = describe_hidden_losses(running, filed);
   return {changes.empty() ? Kind::kSuccessor : Kind::kUnforeseen, std::move(changes)};
 }
 

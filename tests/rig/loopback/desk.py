@@ -95,6 +95,15 @@ def start(*hosts: str) -> None:
         nodes[name] = spawn_node(name, file(name))
 
 
+def await_start() -> None:
+    """Waits until every host has logged its first start, which is slow on a busy machine."""
+    ends = time.time() + PATIENCE_S
+    while not all(log(name, "started") for name in nodes):
+        if time.time() > ends:
+            verdict(False, "could not judge: the hosts did not start")
+        time.sleep(0.1)
+
+
 def stop(*hosts: str) -> None:
     for name in hosts:
         nodes[name].terminate()
