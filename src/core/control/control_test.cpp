@@ -154,6 +154,7 @@ TEST_F(ControlTest, AForkByTwoOldDisksEndsAndNamesWhatItLost) {
   for (const Member& member : members)
     EXPECT_EQ(member.control.decisions()->position(), north.control.log()->position());
   EXPECT_THAT(source.control.troubles(network.now), testing::Contains(HasSubstr("the lost one")));
+  EXPECT_EQ(source.count_events("change_lost"), 1);
 }
 
 TEST_F(ControlTest, ASourceThatCallsNobodyKnowsFromItsKeyFileThatItIsNoSetOfOne) {
