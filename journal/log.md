@@ -91,10 +91,27 @@ so that gain should be the vote's copy alone. The margin is thin. A false slice 
 To leave other sites' feeds out of an edge's file would have made `grant` say `Done` and play nothing until the next `apply`. So their settings are sealed with their names.
 A random key for each feed, sent with the grant, would stop guessing too. It needs a secret that operators' folders share and the log holds, and is not built.
 
+## An independent check
+It worked from the manual, on real processes. Four operators gave commands at once, some with 1,500 names, while three or five servers were paused, cut off and given old or empty
+disks, one at a time. In three runs every `Done` held, in order. What was wrong lay in what commands make of the log.
+
+| find | cause | rule |
+| --- | --- | --- |
+| Withdrawing one feed of a match ended the others in extra time, or gave them back after `end` | The table has the planned ends | An edit sees the ends that are in force |
+| For a match with no end, it gave the others for good | They become grants of their own | It needs `--force` |
+| `apply` dropped a confirmed grant of extra time without a word | It compared only what edges may have, by the planned times | It also compares the grants and groups as they are stated |
+| `--undo-since` said `Done`, and left a thief's change to a site that had a later grant | One fact has all of a holder's grants | Others' changes are carried over grant by grant |
+
+The audit's seed 901 broke `rights` because it states a right by the feed's date, which was then the leader's wrong one. About 18 s after the start, and 2 s after the grant,
+other hosts overruled that date, which moved it back by 13.6 days. The edge, which had not yet heard, logged `right` for 2 s. Why the overruling took 18 s is not traced.
+
 ## Left
 - Each server works out all views on the feed's thread, once for each entry and a keeper twice, and writes its whole log again. At 10,000 sites that should move to a helper.
 - A site can test guesses against its sealed feeds, and a header names one feed of the source that seated the keepers.
 - Every server gets every host's part. At 10,000 hosts that is 11 MB, or 4 s to two keepers before the vote ends, so parts should leave the entry and be fetched by hash.
+- In a set of two, `Done` needs only the source's disk. To need the relay's too would stop changes while that is down.
+- After `keepers --renew`, a lone keeper waits for no other server when it starts, even one that has the new generation (`Seats::witnesses`).
+- An edge takes a longer branch without an alarm, though it had a view of another.
 - A keeper that votes twice can fork the log. To outvote a liar takes four keepers.
 - Two sets that were admitted by hand can each seat keepers if their servers have never met.
 - `off-air` with neither an end nor a next match still does not silence the sites' alerts under a slate, since nothing would end it.
