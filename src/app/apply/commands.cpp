@@ -271,8 +271,7 @@ class Application {
     if (!stamp_ || is_known(stamp_->serial)) return false;
     // Only rights have changed, and the plan has come to say the same.
     return !is_known(running_.applied_at) || !is_known(running_.planned_at) ||
-           !describe_changes(running_, wanted_).empty() ||
-           !describe_hidden_losses(running_, wanted_).empty();
+           !describe_rights_changes(running_, wanted_).empty();
   }
 
   /// Makes, renews and revokes keys, if it can do so without shutting a running host out. Returns

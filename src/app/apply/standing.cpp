@@ -144,9 +144,13 @@ std::optional<PlanReceipt> choose_server(const std::map<NodeId, UtcTime>& revoke
   return best;
 }
 
+std::string describe_rights_changes(const Rights& running, const Rights& wanted) {
+  const std::string lines = describe_changes(running, wanted);
+  return lines.empty() ? describe_hidden_losses(running, wanted) : lines;
+}
+
 std::string describe_plan_changes(const Rights& running, const Rights& wanted) {
-  std::string lines = describe_changes(running, wanted);
-  if (lines.empty()) lines = describe_hidden_losses(running, wanted);
+  std::string lines = describe_rights_changes(running, wanted);
   const auto list_lacking = [&](const Rights& from, const Rights& other, std::string_view verb) {
     for (const std::string& feed : from.feeds) {
       if (!contains(other.feeds, feed)) lines += fmt::format("  the feed {} is {}\n", feed, verb);
