@@ -66,6 +66,7 @@ TEST(Room, AShortUplinkGivesTheStandbyNoFeed) {
 
 TEST(Room, ASourcesTwoThinLinesAddUp) {
   EXPECT_EQ(clean_runs(3, "found/stated-server-lines", {"seconds=20"}), 3);
+  EXPECT_EQ(clean_runs(3, "found/thin-server-lines", {}), 3);
 }
 
 }  // namespace

@@ -118,9 +118,10 @@ void Fanout::handle_order(LocalTime now, LocalTime arrived, const Peer& from, Pa
 }
 
 int Fanout::voices_of(const Child& child) const {
-  // The edges that ask a relay as a backup are mostly those with thin lines of their own. At a
-  // source, its relays would gainsay them.
-  if (child.role() == Role::kEdge) return child.is_subscribed() || context_.leading ? 1 : 0;
+  // The edges that ask a relay for a few symbols are mostly those with thin lines of their own. At
+  // a source, its relays would gainsay them.
+  if (child.role() == Role::kEdge)
+    return child.is_subscribed() || child.terms().stands_in || context_.leading ? 1 : 0;
   // A server's own line is seldom thin. It can add up several of ours only if it is told of them.
   return seats_.size() > 1 ? kVoicesForALimit : kVoicesForALimit - 1;
 }

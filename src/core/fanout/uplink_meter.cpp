@@ -110,7 +110,7 @@ void UplinkMeter::review(LocalTime now) {
   if (passage->queue > kSpan && !limit_)
     passage = deliveries_.between(known_until_ - (kSpan / 2), known_until_).value_or(*passage);
   judge(now, *passage);
-  if (limit_) fade(elapsed, passage->offered_bps);
+  if (limit_ && is_stale(now)) fade(elapsed, passage->offered_bps);
 }
 
 void UplinkMeter::judge(LocalTime now, const Passage& passage) {
