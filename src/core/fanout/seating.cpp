@@ -220,7 +220,13 @@ Room Seating::room_for(Role asker, const Child* child) const {
                         (child != nullptr && child->has_order() ? child->is(Place::kTurnedAway)
                                                                 : is_crowded()),
           .thin_line_kbps =
-              static_cast<std::uint32_t>(is_thin ? kShareForOneChild * most.whole / 1e3 : 0)};
+              static_cast<std::uint32_t>(is_thin ? kShareForOneChild * most.whole / 1e3 : 0),
+          .is_narrow_place = is_narrow_place(asker)};
+}
+
+bool Seating::is_narrow_place(Role asker) const {
+  // An edge's own line may well be narrower still, so it stops measuring only for a moment.
+  return given_ && (asker == Role::kEdge ? given_->has_overflowed : given_->is_measured);
 }
 
 bool Seating::gives_way(LocalTime now, const Child& child) const {

@@ -59,6 +59,8 @@ struct Ceilings {
   double unclaimed = 0;
   /// They come from the host's processor, and not from a line.
   bool is_processors = false;
+  /// The line has shown a limit that nobody stated.
+  bool is_measured = false;
   /// The line itself has lately dropped packets, which is no child's fault.
   bool has_overflowed = false;
 };
@@ -139,6 +141,7 @@ class Seating {
   void place(LocalTime now, Child& child, bool fits);
   /// Whether a further guest would be turned away.
   [[nodiscard]] bool is_crowded() const;
+  [[nodiscard]] bool is_narrow_place(Role asker) const;
   void set_shares();
   double serve(Seat& seat, const SendTurn& turn, double allowance) const;
   double serve_guests(const SendTurn& turn, Round round, Allowance given);

@@ -78,6 +78,7 @@ void Uplinks::share(LocalTime now, const Limits& limits) {
           lower(lines.at(line).next(expected.at(line)), host.next(expected.at(line)));
       if (ceilings) {
         ceilings->is_processors = ceilings->whole == limits.processor_capacity;
+        ceilings->is_measured = lines_[line].meter.bps().has_value();
         ceilings->has_overflowed = lines_[line].meter.has_overflowed(now);
       }
       feed->set_ceilings(now, line, ceilings);

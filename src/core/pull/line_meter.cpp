@@ -71,6 +71,11 @@ void LineMeter::add_packet(LocalTime arrived, Path from, const Arrivals::Packet&
   feed_bits_in_step_ += 8 * static_cast<double>(packet.wire_bytes);
 }
 
+void LineMeter::leave_out(Path from) {
+  const bool was_counted = servers_.erase(from) > 0;
+  if (limit_ && (limit_->only_path == from || (was_counted && limit_->is_rough))) limit_.reset();
+}
+
 void LineMeter::add_answer(Path from, Duration queue) {
   if (!limit_ || !limit_->only_path || limit_->only_path->peer == from.peer) return;
   const bool has_met_it = std::min(queue, last_queue_) > std::max(real_queue(), last_queue_ / 2);

@@ -46,7 +46,11 @@ void Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, B
   Arrivals::Packet packet = from.arrivals.add(arrived, head.link_number, message.size(), transit);
   if (was_dark && from.arrivals.last_outage_at() == arrived) from.returned_at = now;
   packet.pair_gap = from.pairs.add(arrived, head.sent);
-  meters_[from.path.line].add_packet(arrived, from.path, packet);
+  if (from.offer.room.is_narrow_place) {
+    meters_[from.path.line].leave_out(from.path);
+  } else {
+    meters_[from.path.line].add_packet(arrived, from.path, packet);
+  }
   ++from.symbols_brought;
   from.receipt.add(head.sent, transit);
 

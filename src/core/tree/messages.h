@@ -101,10 +101,14 @@ struct Room {
   bool turns_away = false;
   /// What the line carries, if that is too little for one child and the server has other lines.
   std::uint32_t thin_line_kbps = 0;
+  /// The server has found its own line full, and shares it out. The gaps and losses of its packets
+  /// say nothing of the asker's line.
+  bool is_narrow_place = false;
 
   static auto fields(auto& self) {
     return std::tie(self.spare, self.load_percent, self.children, self.claims_ahead,
-                    self.serves_twin, self.spacing, self.turns_away, self.thin_line_kbps);
+                    self.serves_twin, self.spacing, self.turns_away, self.thin_line_kbps,
+                    self.is_narrow_place);
   }
 };
 
