@@ -302,7 +302,10 @@ const Start* LegChooser::start_beside_working(LocalTime now, Leg& leg) {
     if (start != nullptr && start->number == joint.first) return start;
   }
   if (joint.verdict == kWait || joint.may_be_ahead || !is_steady) return nullptr;
-  return first_start(leg, now - on_air_->pictures_.period(), leg.pictures_.has_keyframes(now));
+  // A picture on air that comes a little late must not hide a keyframe from just after the last.
+  const Duration period = on_air_->pictures_.period();
+  return first_start(leg, std::clamp(picture_passed_at_, now - (2 * period), now - period),
+                     leg.pictures_.has_keyframes(now));
 }
 
 const Start* LegChooser::first_start(const Leg& leg, LocalTime since, bool keyframe) {
@@ -417,6 +420,7 @@ void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
     if (!goes_back && !next) {
       admit(leg, start.number, datagram.chunk.arrived);
       picture_time_ = datagram.chunk.arrived;
+      picture_passed_at_ = now;
       picture_position_ = position_ + start.position - datagram.position;
       continue;
     }

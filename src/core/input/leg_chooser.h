@@ -145,6 +145,8 @@ class LegChooser {
   std::uint64_t position_ = 0;
   std::uint64_t picture_position_ = 0;
   LocalTime picture_time_ = kLongAgo;
+  /// When that picture went on air, and so when other legs were last asked to take over.
+  LocalTime picture_passed_at_ = kLongAgo;
   size_t largest_datagram_ = 0;
   /// Of the last bytes on air: their time, and when they were handed over.
   LocalTime last_time_ = kLongAgo;
