@@ -62,6 +62,7 @@ long after its 700 ms of packets had gone.
 | names, counts, sound, and the first line of time | 1 to 200 | 44 |
 | three samples, untying a raw leg, and two corrections to the judge | 1 to 200 | 16 |
 | fixes for those 16 | 201 to 400, fresh | 13 |
+| the same code, `worlds splits` | 9300001 to 9300100, fresh | 7, from 33 |
 
 The steps within a row were not measured apart. By breach, the second row took `unlogged` from 31 worlds to 9, `repeated` from 8 to 1, and wrong or partial frames from 7 to 1.
 
@@ -69,3 +70,20 @@ The steps within a row were not measured apart. By breach, the second row took `
 
 Real, on one core for both sources, with 16 feeds of 20 Mbps for 45 s, once each. Each feed's queue could hold 32 MiB, which is 1.5 GB for 48 feeds, and all of it was then framed though it was overdue.
 A queue is now thrown away once it has waited a second longer than the slack. The busier source's peak went from 1,726 to 1,251 MB. Both runs had levelled off, and both missed nine frames in ten or more.
+
+## Left
+
+| seeds of `mixed` | what |
+| --- | --- |
+| 55 | A paced raw leg loses 16 packets inside a keyframe, and a leg 7 ms behind it has them |
+| 101, 320 | One or two whole pictures are lost on raw UDP, and no counter shows it. That is among the limits |
+| 84 | The same for 12 pictures, just after a change of muxer, when no table's counter has a past |
+| 260 | A still picture without a stamp has the same name every time, so a slow leg is not placed |
+| 198, 216 | A leg that is held and then stalls is late by both |
+| 243, 282, 358 | Frames 20 to 35 ms off. Not traced |
+
+`RandomLegs`, with the seeds of [the ledger's journal](ledger.md#what-is-left), failed in 6 of 2,000 after the first step, where it had failed in 7.
+Three are one world, whose input stops just after a padded packet that is not its picture's last. One is a second sender first heard at the first picture, which is among the limits.
+
+The code did not shrink. The new line of time and the check of sound are larger than what they replaced, and the framer still judges a new sender's loss by its stamps,
+since after a hole there is no equal picture for the ledger to go by.
