@@ -72,5 +72,18 @@ TEST_F(UsedNumbers, EachMustStillStandForOneSkippedPicture) {
   EXPECT_THAT(breaches(), ElementsAre("false_gap"));
 }
 
+using SlateNumbers = UsedNumbers;
+
+TEST_F(SlateNumbers, MayLieInAnEdgesGapAsFarAsAnotherPlayedThem) {
+  edge.outputs.assign(kSlots, {0, 0, 1});
+  for (size_t hole = 10; hole < 16; ++hole) edge.outputs[hole].present = 0;
+  edge.playings = {{time_of(0), 7, 0}};
+  record.nodes[world.first_edge() + 1].slate_outputs = {time_of(9) + 40ms, time_of(9) + 80ms};
+  edge.gaps = {{time_of(16), 7, 10, 17}};
+  EXPECT_THAT(breaches(), IsEmpty());
+  edge.gaps = {{time_of(16), 7, 10, 18}};
+  EXPECT_THAT(breaches(), testing::Contains("false_gap"));
+}
+
 }  // namespace
 }  // namespace lockstep::lab
