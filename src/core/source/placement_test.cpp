@@ -172,7 +172,8 @@ TEST_P(PlacementAcrossLag, AHoleTellsNoEncodersApart) {
 }
 
 TEST_P(PlacementAcrossLag, NorDoFramesThatLackTheirEndsUnnoticed) {
-  for (const int at : {20, 21, 40, 60}) changed[at].resize(changed[at].size() - ts::kPacketBytes);
+  for (const int at : {20, 21, 40, 60})
+    changed[at].erase(changed[at].end() - ts::kPacketBytes, changed[at].end());
   compare(changed, one, /*is_damaged=*/false);
   EXPECT_FALSE(was_told_apart);
 }
