@@ -63,6 +63,7 @@ long after its 700 ms of packets had gone.
 | three samples, untying a raw leg, and two corrections to the judge | 1 to 200 | 16 |
 | fixes for those 16 | 201 to 400, fresh | 13 |
 | the same code, `worlds splits` | 9300001 to 9300100, fresh | 7, from 33 |
+| fixes for some of those | 401 to 500, fresh | 11 of 100, which is no better |
 
 The steps within a row were not measured apart. By breach, the second row took `unlogged` from 31 worlds to 9, `repeated` from 8 to 1, and wrong or partial frames from 7 to 1.
 
@@ -81,6 +82,9 @@ A queue is now thrown away once it has waited a second longer than the slack. Th
 | 260 | A still picture without a stamp has the same name every time, so a slow leg is not placed |
 | 198, 216 | A leg that is held and then stalls is late by both |
 | 243, 282, 358 | Frames 20 to 35 ms off. Not traced |
+| 420, 483 | Wrong bytes as a frame of sound alone. Not traced |
+| 489 | 143 scrambled pictures unlogged at a reconnection. Not traced |
+| 411, 412, 413, 415, 429, 490; 467, 491 | One to five frames unlogged; frames up to 28 ms off. Not traced |
 
 `RandomLegs`, with the seeds of [the ledger's journal](ledger.md#what-is-left), failed in 6 of 2,000 after the first step, where it had failed in 7.
 Three are one world, whose input stops just after a padded packet that is not its picture's last. One is a second sender first heard at the first picture, which is among the limits.
