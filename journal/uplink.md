@@ -98,6 +98,6 @@ then kept 6 of 6 seeds, and `found/thin-server-lines`, where the rate has to be 
 | **that, by 0.6 rows a symbol** | **52** | yes |
 | controls, with no change: wide lines; keyframes of 6; a source of 1,000 Mbps | 0; 30; 165 | |
 
-Only one seed of six keeps every promise, so this is not solved. We had guessed that backups were short of rate, but more rate mostly buys copies of what is on its way.
+Only one seed of six keeps every promise, and none of six fresh seeds of the whole `tight`, which missed 50 to 115 of 432,000 frames. So this is not solved. We had guessed that backups were short of rate, but more rate mostly buys copies of what is on its way.
 A keyframe takes 62 ms of the line, and 95 with the parity for a burst. A far edge has about 190 ms, so two suppliers that both send it leave nothing. Most of what is still missed
 is a keyframe at an edge 340 ms from its supplier, or just after a change of supplier. That is an estimate, and no proof of a floor.
