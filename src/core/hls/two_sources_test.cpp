@@ -199,6 +199,15 @@ TEST_F(TwoSources, WhatStandsForALostFrameIsNotTakenForAnotherLoss) {
   EXPECT_EQ(standbys(200).stamp, frames[199].stamp);
 }
 
+TEST_F(TwoSources, EachLossMovesTheCountByAMarginWhileTheOtherSourceIsHeard) {
+  add(203, 240);
+  standby.commit(203, kRate);
+  standby.hear(news[220], true);
+  add(241, 250);
+  standby.commit(241, kRate);
+  EXPECT_GT(standbys(241).first_datagram, standbys(239).first_datagram + kMergeWindow);
+}
+
 TEST_F(TwoSources, FramesThatAreSignedAgainKeepTheNumbersOfTheLastSourcesCopies) {
   add(200, 240);
   standby.go_on_from(&frames[199]);

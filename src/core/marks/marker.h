@@ -112,7 +112,7 @@ class Marker {
   /// The input has lost something since it last brought the tables.
   bool may_lack_tables_ = false;
   bool has_peer_ = false;
-  /// Our count has moved by a margin, and no other source is known to have followed.
+  /// Our count has moved by a margin, and no other source can have followed.
   bool is_apart_ = false;
   bool is_cutting_in_ = false;
 };
