@@ -68,6 +68,12 @@ TEST(TwoSources, WithTwoMuxersShareNoNumberOrNameInASplit) {
   }
 }
 
+// An open bug, which tests/cases/open.txt runs.
+TEST(TwoSources, DISABLED_WithTwoMuxersNumberTheirSegmentsAlikeInASplit) {
+  for (const char* stream : {"feed.tone=false", "feed.tone=true"})
+    EXPECT_THAT(wrong_answers(run(7, {kTwoMuxers, stream}, {split(1.03, 3)})), IsEmpty()) << stream;
+}
+
 TEST(TwoSources, FindEachOtherInTheSameRoundOfALoopAfterASplit) {
   const Report report = run(24, {"feed.loop={groups=15, stamps_run_on=false}"},
                             {split(2.148, 9.415), fault(14.5, "mute", "standby", 1)});

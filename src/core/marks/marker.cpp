@@ -244,13 +244,17 @@ Numbering::Counts Marker::least_beside_copies(size_t index) const {
   return {};
 }
 
-/// Whether the last source's count has moved among frames of which we hold no copy. Edges may play
-/// those under any of the numbers in between.
-bool Marker::has_moved_unseen(size_t index) const {
+/// Whether the last source's count may have moved among frames of which we hold no copy. Edges may
+/// play those under any of the numbers in between. One that has just moved by a margin is apart,
+/// and moves by less at each further loss.
+bool Marker::may_have_moved_unseen(size_t index, double bits_per_second) const {
+  const std::uint64_t margin = std::min(most_datagrams(bits_per_second, 1s), kWidestMargin) / 2;
   Numbering::Counts reached = recent_[index].numbers.counts;
+  if (least_counts_.datagrams > reached.datagrams + margin) return true;
   for (; index < recent_.size(); ++index) {
     const Entry& entry = recent_[index];
     if (const auto copy = copies_.find(entry.number); copy != copies_.end()) {
+      if (copy->second.first.datagrams > reached.datagrams + margin) return true;
       reached.raise_to(copy->second.first);
     } else if (entry.numbers.counts.datagrams > reached.datagrams) {
       return true;
@@ -278,9 +282,11 @@ void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
     unmatched_.clear();
   }
   own.is_guess = false;
+  const bool may_clash =
+      std::exchange(is_taking_over_, false) && may_have_moved_unseen(index, bits_per_second);
   own.counts.raise_to(least_counts_);
   own.counts.raise_to(least_beside_copies(index));
-  if (std::exchange(is_taking_over_, false) && has_moved_unseen(index)) {
+  if (may_clash) {
     own.counts.raise_to(recent_.back().numbers.counts);
     if (!copies_.empty()) own.counts.raise_to(copies_.rbegin()->second.end);
     own.counts = beyond(own.counts, others_lead_, bits_per_second);

@@ -78,7 +78,7 @@ class Marker {
   void forget_unmatched_until(const Numbering& matched, const Numbering& own);
   void commit_entry(size_t index, double bits_per_second, bool is_alone);
   [[nodiscard]] Numbering::Counts least_beside_copies(size_t index) const;
-  [[nodiscard]] bool has_moved_unseen(size_t index) const;
+  [[nodiscard]] bool may_have_moved_unseen(size_t index, double bits_per_second) const;
   void move_above_others(size_t index, double bits_per_second, bool is_alone);
   [[nodiscard]] bool has_had_picture_of(const Numbering& theirs) const;
   void start_anew(size_t index, const Numbering& numbers);
