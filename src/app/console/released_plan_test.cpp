@@ -6,6 +6,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "app/keys/key_file.h"
 #include "app/plan/rollout.h"
 #include "core/control/rights_change.h"
@@ -80,7 +82,19 @@ TEST_F(ReleasedPlan, ARightsFileOfSeveralPagesOpensWhole) {
 
 TEST_F(ReleasedPlan, ThePlanRunsAgainWithTheSameKeysRevocationsAndRights) {
   const Config before = node("main");
-  EXPECT_EQ(run_plan(), "Reload (rights): main north\n") << "only the list of hosts is new";
+  // The edge quito has no right in the plan, so its file also has its feeds sealed.
+  std::map<std::string, Digest> settings;
+  for (const char* host : {"main", "north", "oslo", "oslo-b"}) settings[host] = node(host).settings;
+  EXPECT_EQ(run_plan(),
+            "Reload (its file): oslo oslo-b quito\nReload (rights, its file): main north\n");
+  for (const auto& [host, old_settings] : settings) {
+    EXPECT_THAT(node(host).priority, testing::ElementsAre("final", "clips"));
+    std::ifstream file(path("hosts") / host / "node.toml");
+    std::string others;
+    for (std::string line; std::getline(file, line);)
+      others += line.starts_with("priority") ? "" : line + "\n";
+    EXPECT_EQ(meaning_of(others), old_settings) << "only the feeds' order is new for " << host;
+  }
   const Config after = node("main");
   EXPECT_EQ(after.credentials.certificate, before.credentials.certificate);
   EXPECT_EQ(after.revocations, before.revocations);
