@@ -42,5 +42,16 @@ INSTANTIATE_TEST_SUITE_P(Kinds, ThinLine,
                                          std::pair("Bucket", "bucket_kb=16, queue_ms=15")),
                          [](const auto& test) { return test.param.first; });
 
+TEST(TwoThinLines, AddUpAtALowLatencyAndCoverForEachOther) {
+  const Report report = simulate(World(load_scenario(
+      LOCKSTEP_SOURCE_DIR "/scenarios/found/feeds-on-a-thin-line.toml",
+      {"seconds=8", "latency_ms=500", "extra_feed=", "feed.mbps=4", "feed.keyframe_weight=6",
+       "path.*.rtt_ms=60", "path.*.loss=0.02", "region.b.edge_lines=2",
+       "fault=[{at_s=-11, do='throttle', node='b-edge-0', line=0, mbps=3.5, queue_ms=100},"
+       "{at_s=-11, do='throttle', node='b-edge-0', line=1, mbps=3.5, queue_ms=100},"
+       "{at_s=4, for_s=0.2, do='line_down', node='b-edge-0', line=1}]"})));
+  EXPECT_TRUE(report.promises_kept()) << to_text(report);
+}
+
 }  // namespace
 }  // namespace lockstep::lab

@@ -1,6 +1,7 @@
 #include "core/pull/brim.h"
 
 #include <algorithm>
+#include <ranges>
 #include <vector>
 
 namespace lockstep {
@@ -8,7 +9,7 @@ namespace {
 
 constexpr double kPacketBits = 10'000;
 constexpr Duration kLeastWindow = 120ms;
-constexpr Duration kLongestWindow = 1s;
+constexpr Duration kLongestWindow = 2s;
 constexpr double kLeastWindowBits = 64 * kPacketBits;
 constexpr size_t kMostPoints = 8192;
 /// A run of losses is seldom random, but one dropout must not outweigh all else.
@@ -17,6 +18,8 @@ constexpr int kMostWeight = 4;
 /// and arrivals are not stamped exactly.
 constexpr double kToleranceBits = 1.5 * kPacketBits;
 constexpr Duration kTolerance = 500us;
+constexpr int kLeastRun = 3;
+constexpr int kRunsInWindow = 7;
 constexpr double kShareOnBrim = 0.7;
 constexpr int kLeastOnBrim = 6;
 constexpr double kLeastBitsOnBrim = 12 * kPacketBits;
@@ -29,12 +32,9 @@ constexpr int kClearWeight = 18;
 void Brim::add(LocalTime arrived, size_t wire_bytes) {
   const Point last = points_.empty() ? Point{kLongAgo} : points_.back();
   if (arrived > last.at) points_.push_back({arrived, last.bits});
-  const double bits = points_.back().bits += 8 * static_cast<double>(wire_bytes);
-  const auto is_old = [&](const Point& point) {
-    return arrived >
-           point.at + (bits > point.bits + kLeastWindowBits ? kLeastWindow : kLongestWindow);
-  };
-  while (points_.size() > kMostPoints || is_old(points_.front())) points_.pop_front();
+  points_.back().bits += 8 * static_cast<double>(wire_bytes);
+  while (points_.size() > kMostPoints || arrived > points_.front().at + kLongestWindow)
+    points_.pop_front();
 }
 
 void Brim::note_lost(LocalTime after, int count) {
@@ -44,13 +44,28 @@ void Brim::note_lost(LocalTime after, int count) {
 }
 
 std::optional<Brim::Sighting> Brim::find() const {
+  const auto recent = std::ranges::partition_point(points_, [&](const Point& point) {
+    const bool are_enough = points_.back().bits > point.bits + kLeastWindowBits;
+    return points_.back().at > point.at + (are_enough ? kLeastWindow : kLongestWindow / 2);
+  });
+  const std::optional<Sighting> sighting = find_from(recent, 1);
+  if (sighting) return sighting;
+  // Where packets come in clumps, a bucket drops one run at the end of each.
+  auto first = points_.end();
+  for (int runs = 0; first != points_.begin() && runs < kRunsInWindow;)
+    runs += (--first)->lost >= kLeastRun ? 1 : 0;
+  return find_from(first, kLeastRun);
+}
+
+std::optional<Brim::Sighting> Brim::find_from(const std::deque<Point>::const_iterator& first,
+                                              int least_run) const {
   const auto slope = [](const Point& from, const Point& to) {
     return (to.bits - from.bits) / to_seconds(to.at - from.at);
   };
   std::vector<Point> losses;
   std::vector<Point> hull;
-  for (const Point& point : points_) {
-    if (point.lost > 0) losses.push_back(point);
+  for (const Point& point : std::ranges::subrange(first, points_.end())) {
+    if (point.lost >= least_run) losses.push_back(point);
     while (hull.size() > 1 && slope(hull.end()[-2], hull.back()) <= slope(hull.back(), point))
       hull.pop_back();
     hull.push_back(point);

@@ -27,7 +27,7 @@ class Brim {
   /// So many packets were lost right behind the one that arrived at `after`.
   void note_lost(LocalTime after, int count);
 
-  /// In the last tenth of a second, or as much more as a slow line needs.
+  /// In the last tenth of a second, or as much more as a slow or jittery line needs.
   [[nodiscard]] std::optional<Sighting> find() const;
 
  private:
@@ -37,6 +37,10 @@ class Brim {
     double bits = 0;
     int lost = 0;
   };
+
+  /// Shorter runs of losses are left out.
+  [[nodiscard]] std::optional<Sighting> find_from(const std::deque<Point>::const_iterator& first,
+                                                  int least_run) const;
 
   std::deque<Point> points_;
 };

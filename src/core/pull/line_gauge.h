@@ -8,6 +8,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <ranges>
 #include <span>
 
 #include "core/feed/messages.h"
@@ -38,19 +39,18 @@ class LineGauge {
     while (pairs_.size() > kMostPairs || pairs_.front().at + kMemory < arrived) pairs_.pop_front();
   }
 
-  /// Infinite if packets arrive with no time between them.
-  [[nodiscard]] std::optional<double> bps() const {
-    if (pairs_.size() < kPairsForEachClose) return std::nullopt;
+  /// By the pairs that have come `since`. Infinite if they have no time between them.
+  [[nodiscard]] std::optional<double> bps(LocalTime since = kLongAgo) const {
+    const std::ranges::subrange pairs(std::ranges::lower_bound(pairs_, since, {}, &Pair::at),
+                                      pairs_.end());
+    if (pairs.size() < kPairsForEachClose) return std::nullopt;
     std::array<double, kMostPairs> room{};
-    const std::span times = std::span(room).first(pairs_.size());
-    std::ranges::transform(pairs_, times.begin(), &Pair::seconds_a_bit);
+    const std::span times = std::span(room).first(pairs.size());
+    std::ranges::transform(pairs, times.begin(), &Pair::seconds_a_bit);
     std::ranges::sort(times);
     const double close = times[(times.size() - (kPairsForEachClose / 2)) / kPairsForEachClose];
     const auto first = std::ranges::lower_bound(times, close / kAlike);
     return 1 / first[(std::ranges::upper_bound(times, close * kAlike) - first - 1) / 2];
-  }
-  [[nodiscard]] LocalTime measured_at() const {
-    return pairs_.empty() ? kLongAgo : pairs_.back().at;
   }
 
   /// What a line carried before this says nothing of it now.

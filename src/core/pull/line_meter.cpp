@@ -12,6 +12,7 @@ constexpr double kMostLossAllowedFor = 0.1;
 /// Rates that are further apart are not those of one narrow place.
 constexpr double kAlike = 1.15;
 constexpr double kFarApart = 1.5;
+constexpr double kMostVariation = 3;
 /// A wider reading has to last this long, since a host that wakes late sees packets in clumps.
 constexpr Duration kGaugeLasts = 250ms;
 constexpr Duration kGaugeProven = 1s;
@@ -117,18 +118,21 @@ LineMeter::Step LineMeter::take_step(LocalTime now) {
 std::optional<LineMeter::Limit> LineMeter::read_gauges(LocalTime now) {
   double narrow_bps = HUGE_VAL;
   for (auto& [path, server] : servers_) {
-    const bool is_fresh = now < server.gauge.measured_at() + LineGauge::kMemory;
-    const double bps = is_fresh ? server.gauge.bps().value_or(0) : 0;
+    const double bps = server.gauge.bps(now - LineGauge::kMemory).value_or(0);
     if (std::exchange(server.gauged_bps, bps) > kFarApart * bps && bps > 0) narrow_bps = bps;
   }
   std::optional<Limit> widest;
+  double latest_bps = 0;
   for (auto& [path, server] : servers_) {
     // If it is the line that has narrowed, what the other servers' packets showed is out of date.
     if (server.gauged_bps > kFarApart * narrow_bps) server = {.heard_at = server.heard_at};
     if (server.gauged_bps == 0) continue;
+    latest_bps = std::max(latest_bps, server.gauge.bps(now - kGaugeLasts).value_or(0));
     widest =
         widest ? Limit{std::max(server.gauged_bps, widest->bps)} : Limit{server.gauged_bps, path};
   }
+  // A radio's rate varies, so an older reading counts only if it shows quite another way in.
+  if (widest && widest->bps < kMostVariation * latest_bps) widest->bps = latest_bps;
   return widest;
 }
 
@@ -168,7 +172,10 @@ void LineMeter::observe(LocalTime now, const Step& step, const Load& load) {
 
 void LineMeter::follow_noise(Duration queue) {
   const Duration rise = queue - std::exchange(last_queue_, queue);
-  noise_ += (std::chrono::abs(rise) > noise_ ? 1 : -1) * ((noise_ / 16) + 100us);
+  // A queue that grows or drains steadily is no jitter. Two rises of jitter differ by 1.7 times
+  // one.
+  const Duration change = (rise - std::exchange(last_rise_, rise)) * 3 / 5;
+  noise_ += (std::chrono::abs(change) > noise_ ? 1 : -1) * ((noise_ / 16) + 100us);
 }
 
 void LineMeter::follow_loss(LocalTime now, const Step& step) {
@@ -209,20 +216,26 @@ void LineMeter::count_debts(const Step& step, bool is_queued) {
 
 void LineMeter::follow_gauge(LocalTime now, const Step& step, const Limit& gauged, bool is_queued) {
   // More has come than that, so the gaps are those of several servers' own lines.
-  const bool is_refuted = step.bps > kAlike * gauged.bps;
-  const bool is_wider = is_refuted || (limit_ && gauged.bps > kAlike * limit_->bps);
-  // A trial may have mistaken a large bucket for a wider line, so the feeds return gently.
-  if (is_wider && now < lifted_at_ + kLongestStep) return;
-  if (is_wider && limit_ && limit_->was_full) {
-    const bool is_another_servers = limit_->only_path && gauged.only_path != limit_->only_path &&
-                                    now < gauged_at_ + kGaugeLasts && !is_queued;
-    if (!is_another_servers && now < gauged_at_ + kGaugeLasts) return;
-    if (!is_another_servers && std::exchange(gauged_for_, {}) < kGaugeProven) return;
-  }
+  const bool is_refuted = step.bps > kFarApart * gauged.bps;
+  const double bps = step.bps > kAlike * gauged.bps ? step.bps : gauged.bps;
+  const bool is_wider = is_refuted || (limit_ && bps > kAlike * limit_->bps);
+  if (is_wider && !has_widened(now, gauged, is_queued)) return;
   if (is_refuted) return limit_.reset();
-  set_limit(gauged);
+  set_limit({bps, gauged.only_path});
   gauged_at_ = now;
-  if (!is_queued && step.bps < 0.85 * gauged.bps) gauged_for_ += step.length;
+  if (!is_queued && step.bps < 0.85 * bps) gauged_for_ += step.length;
+}
+
+bool LineMeter::has_widened(LocalTime now, const Limit& gauged, bool is_queued) const {
+  // A trial may have mistaken a large bucket for a wider line, so the feeds return gently.
+  if (now < lifted_at_ + kLongestStep) return false;
+  if (!limit_ || !limit_->was_full) return true;
+  const bool is_near = gauged.bps < kFarApart * limit_->bps;
+  const bool has_lasted = now >= gauged_at_ + kGaugeLasts;
+  if (gauged_for_ >= kGaugeProven && (is_near || has_lasted)) return true;
+  if (has_lasted) return false;
+  // No bucket lends while packets wait for it.
+  return is_queued ? is_near : limit_->only_path && gauged.only_path != limit_->only_path;
 }
 
 // Packets that are paced evenly and lost at random can look like a brim for a moment. So one is
@@ -230,7 +243,8 @@ void LineMeter::follow_gauge(LocalTime now, const Step& step, const Limit& gauge
 bool LineMeter::believes(LocalTime now, const Brim::Sighting& brim, bool is_queued,
                          const Load& load) {
   const bool may_be_pace = limit_ && are_within(2, brim.bps, limit_->bps);
-  if (limit_ && now < gauged_at_ + kGaugeLasts && (may_be_pace || is_queued)) return false;
+  const bool may_be_share = is_queued && (is_crowded() || !brim.is_clear);
+  if (limit_ && now < gauged_at_ + kGaugeLasts && (may_be_pace || may_be_share)) return false;
   if ((may_be_pace && brim.bps > measured_bps_ / kErrorOfLimit) ||
       (now < lifted_at_ + kRecursWithin && are_within(kErrorOfLimit, brim.bps, lifted_bps_)) ||
       (brim.is_clear && brim.bps < kFarApart * load.bps && (is_queued || !may_be_pace))) {

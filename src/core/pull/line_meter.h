@@ -123,6 +123,8 @@ class LineMeter {
   void age_limit(LocalTime now, const Step& step, const Load& load, bool is_strained);
   void count_debts(const Step& step, bool is_queued);
   void follow_gauge(LocalTime now, const Step& step, const Limit& gauged, bool is_queued);
+  /// Whether gaps that show more than the limit are to be believed.
+  [[nodiscard]] bool has_widened(LocalTime now, const Limit& gauged, bool is_queued) const;
   [[nodiscard]] bool believes(LocalTime now, const Brim::Sighting& brim, bool is_queued,
                               const Load& load);
   void set_limit(Limit limit);
@@ -171,6 +173,7 @@ class LineMeter {
   double other_bps_ = 120e3;
   double usual_loss_ = 0.07;
   Duration last_queue_{};
+  Duration last_rise_{};
   /// The median change of the queue from step to step, which is the path's jitter.
   Duration noise_ = 10ms;
   /// About the share of recent steps in which a queue stood that the feeds had not made.

@@ -120,13 +120,17 @@ std::vector<double> rates_of(const Situation& situation, const std::vector<Suppl
   return rates;
 }
 
-/// Fills the carriers' lines in turn. If even all together are tight, each takes its proportion.
-std::vector<Stripe> split_feed(const Situation& situation, const std::vector<double>& rates) {
+/// Fills the carriers' lines in turn. But if all are thin and none is costly, each takes its
+/// proportion, so that a keyframe is through all of them at the same time.
+std::vector<Stripe> split_feed(const Situation& situation, const std::vector<Supplier*>& carriers,
+                               const std::vector<double>& rates) {
+  const bool is_even = std::ranges::none_of(carriers, &Supplier::costly) &&
+                       std::ranges::max(rates) < comfortable_bps(situation.beacon);
   std::vector<double> parts;
   double left = comfortable_bps(situation.beacon);
   for (const double bps : rates) {
     parts.push_back(std::min(left, std::max(1.0, bps)));
-    left -= parts.back();
+    if (!is_even) left -= parts.back();
   }
   const double total = std::reduce(parts.begin(), parts.end());
   std::vector<Stripe> stripes;
@@ -178,14 +182,29 @@ double claim_on_line(const Situation& situation, const Rung& rung, MainState mai
   return main_state < MainState::kBehind || may_be_skipping ? std::max(used, least) : used;
 }
 
+/// Whether another carrier has stopped while this one goes on. Until then what the node lacks of
+/// that one's stripe is on its way, and a copy would only fill a line that is thin already.
+bool has_to_cover(const Situation& situation, const Ladder& ladder, const Supplier& carrier) {
+  const Duration pause =
+      kReportDelay + from_seconds(2 / std::max(situation.beacon.frames_per_second, 10.0F));
+  return std::ranges::any_of(ladder.carriers, [&](const Supplier* other) {
+    return other->arrivals.last_at() + pause < carrier.arrivals.last_at() ||
+           other->delivered + 2 * kLag < carrier.delivered ||
+           other->arrivals.recent_loss() > kMostLossOnLine;
+  });
+}
+
 void add_carriers(const Situation& situation, const Ladder& ladder, Draft& draft) {
   const std::vector<double> rates = rates_of(situation, ladder.carriers);
-  const std::vector<Stripe> stripes = split_feed(situation, rates);
+  const std::vector<Stripe> stripes = split_feed(situation, ladder.carriers, rates);
   for (Supplier* carrier : ladder.carriers) {
     Rung rung{carrier, terms_for(situation, *carrier, rates[draft.rungs.size()])};
     rung.terms.stripe = stripes[draft.rungs.size()];
     spend_slack(situation, *carrier, situation.is_edge && ladder.backups.empty(), rung.terms);
     ask_from(situation, rung, last_chance(situation, *carrier) + round_of(situation, *carrier));
+    const bool is_thin = rates[draft.rungs.size()] < comfortable_bps(situation.beacon);
+    if (ladder.carriers.size() > 1 && is_thin && !has_to_cover(situation, ladder, *carrier))
+      rung.terms.fill_lead = {};
     draft.take(carrier->path.line, claim_on_line(situation, rung, ladder.main_state));
     draft.rungs.push_back(rung);
   }
