@@ -287,9 +287,12 @@ void LineMeter::try_limit(LocalTime now, const Load& load) {
   const double margin_bits = kMarginBits + (bps * to_seconds(kMargin));
   const double proof_bits = (bps * to_seconds(bucket_)) + margin_bits;
   if (trial_.passed_bits > proof_bits) {
+    trial_ = {};
+    // Another server's packets have passed it, or the line is known to have no bucket.
+    if ((limit_->only_path && servers_.size() > 1) || gauged_for_ >= kGaugeProven)
+      return limit_.reset();
     lifted_bps_ = measured_bps_;
     lifted_at_ = now;
-    trial_ = {};
     return set_limit({2 * std::max(bps, load.bps)});
   }
   // A supplier that leaves out a group of pictures has nothing to send until the next.
