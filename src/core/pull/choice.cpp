@@ -20,6 +20,7 @@ constexpr Duration kRest = 3s;
 /// When everything starts at once, the source has the feed a moment before its relays.
 constexpr Duration kWaitForRelays = 1200ms;
 constexpr Duration kWorthMoving = 35ms;
+constexpr Duration kWorthLosingFrames = 2s;
 constexpr Duration kWorthChangingBackup = 80ms;
 /// A gain that calls for a move within a second, and not some time in the next ten.
 constexpr Duration kPressingGain = 350ms;
@@ -36,6 +37,15 @@ Supplier* cheapest(Suppliers& suppliers, auto cost_of) {
     }
   }
   return best;
+}
+
+/// In a move both suppliers send for a while. That overfills a narrow line, and at a low latency
+/// there is no time to repair it.
+bool is_risky(const Situation& situation, const Supplier& from, const Supplier& to) {
+  return situation.line_bps[from.path.line].value_or(HUGE_VAL) <
+             4 * comfortable_bps(situation.beacon) &&
+         std::max(shortfall_of(situation, from, to), shortfall_of(situation, to, from)) > 0ms &&
+         !from.offer.room.serves_twin;
 }
 
 std::string_view reason_for_move(const Policy& policy, const Supplier& from, const Supplier& to) {
@@ -204,6 +214,9 @@ void Choice::consider_better(const Situation& situation) {
   });
   Duration gain{};
   if (best != nullptr) gain = current.offer.draining ? kForever : cost_of(current) - cost_of(*best);
+  if (best != nullptr && gain < kWorthLosingFrames && is_risky(situation, current, *best) &&
+      now > *first_offer_at_ + 5s)
+    gain = {};
   if (gain < kWorthMoving + (current.meter.distance() / 5)) {
     move_at_.reset();
     return;

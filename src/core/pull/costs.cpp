@@ -132,7 +132,9 @@ Duration cost_as_backup(const TreeContext& context, const Situation& situation,
 
 Duration cost_of_cover(const TreeContext& context, const Situation& situation,
                        const Suppliers& suppliers, const Supplier& main) {
-  if (!situation.is_edge) return {};
+  // A far main supplier needs parity, for which a narrow line has no room.
+  const double line_bps = situation.line_bps.at(main.path.line).value_or(HUGE_VAL);
+  if (!situation.is_edge || line_bps < 2 * comfortable_bps(situation.beacon)) return {};
   const int most_load = main.use == Use::kMain ? kLoadForFarChildren : kLoadForNewFarChildren;
   if (main.offer.room.load_percent > most_load && !could_be_asked(situation, main, main)) {
     return 2 * kFlowsAlways;
