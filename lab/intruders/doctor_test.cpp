@@ -111,9 +111,8 @@ TEST_F(DoctorTest, PassesOnTheNodesVerdictOnAThinLineAndDoesNotBlameTheMtu) {
       cluster.add("thin", Role::kEdge, {.join = {cluster.north.address}, .downlink_bps = 500e3});
   cluster.network.run_for(6s);
   facts.running = Description::of(thin.status());
-  const std::string said = examine(kBroken);
-  EXPECT_THAT(said, HasSubstr("node: the stated downlink is too thin for the feed"));
-  EXPECT_THAT(said, testing::Not(HasSubstr("MTU")));
+  EXPECT_EQ(examine(kBroken),
+            "node: the stated downlink is too thin for the feed and its repairs\n");
 }
 
 TEST_F(DoctorTest, NamesARelayBehindAFirewall) {

@@ -43,13 +43,14 @@ INSTANTIATE_TEST_SUITE_P(Kinds, ThinLine,
                          [](const auto& test) { return test.param.first; });
 
 TEST(TwoThinLines, AddUpAtALowLatencyAndCoverForEachOther) {
+  const std::string faults =
+      "fault=[{at_s=-11, do='throttle', node='b-edge-0', line=0, mbps=3.5, queue_ms=100},"
+      "{at_s=-11, do='throttle', node='b-edge-0', line=1, mbps=3.5, queue_ms=100},"
+      "{at_s=4, for_s=0.2, do='line_down', node='b-edge-0', line=1}]";
   const Report report = simulate(World(load_scenario(
       LOCKSTEP_SOURCE_DIR "/scenarios/found/feeds-on-a-thin-line.toml",
       {"seconds=8", "latency_ms=500", "extra_feed=", "feed.mbps=4", "feed.keyframe_weight=6",
-       "path.*.rtt_ms=60", "path.*.loss=0.02", "region.b.edge_lines=2",
-       "fault=[{at_s=-11, do='throttle', node='b-edge-0', line=0, mbps=3.5, queue_ms=100},"
-       "{at_s=-11, do='throttle', node='b-edge-0', line=1, mbps=3.5, queue_ms=100},"
-       "{at_s=4, for_s=0.2, do='line_down', node='b-edge-0', line=1}]"})));
+       "path.*.rtt_ms=60", "path.*.loss=0.02", "region.b.edge_lines=2", faults})));
   EXPECT_TRUE(report.promises_kept()) << to_text(report);
 }
 

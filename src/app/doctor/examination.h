@@ -54,6 +54,8 @@ class Examination {
   [[nodiscard]] bool is_self(const Visit& visit) const {
     return visit.name() == facts_.certificate.name;
   }
+  /// By the running node's verdict. Such a line drops large probes, whatever its MTU.
+  [[nodiscard]] bool is_line_full() const;
   /// The nearest node that knows the source's date.
   [[nodiscard]] const Visit* date_reference() const;
 

@@ -60,8 +60,12 @@ void Examination::explain_silence(const Visit& visit) {
       visit.address.port, visit.listed ? " Behind a NAT, it needs `public_address`." : "");
 }
 
+bool Examination::is_line_full() const {
+  return facts_.running && std::ranges::any_of(facts_.running->troubles, tells_of_thin_line);
+}
+
 void Examination::check_packet_size() {
-  if (facts_.running && std::ranges::any_of(facts_.running->troubles, tells_of_thin_line)) {
+  if (is_line_full()) {
     return say(kUnknown, "size",
                "A full line drops large packets first, so sizes cannot be tried now.");
   }

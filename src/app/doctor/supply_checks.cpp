@@ -27,7 +27,7 @@ std::vector<const Visit*> Examination::possible_parents() const {
   std::vector<const Visit*> parents;
   for (const Visit* visit : others_) {
     const auto& its_parent = visit->description->parent;
-    if (carries_feed(visit) && !visit->is_blocked(Visit::kFullBack) &&
+    if (carries_feed(visit) && (is_line_full() || !visit->is_blocked(Visit::kFullBack)) &&
         !(its_parent && its_parent->name == facts_.certificate.name)) {
       parents.push_back(visit);
     }
@@ -47,10 +47,10 @@ std::vector<const Visit*> Examination::possible_parents() const {
 }
 
 bool Examination::has_spare_relay() const {
-  return std::ranges::any_of(others_, [](const Visit* visit) {
+  return std::ranges::any_of(others_, [this](const Visit* visit) {
     const Description& its = *visit->description;
     return visit->certificate->role == Role::kRelay && its.state == NodeState::kIdle &&
-           its.knows_source && !visit->is_blocked(Visit::kFullBack);
+           its.knows_source && (is_line_full() || !visit->is_blocked(Visit::kFullBack));
   });
 }
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "core/base/random.h"
+
 namespace lockstep {
 namespace {
 
@@ -34,6 +36,30 @@ TEST_F(DownlinksTest, TheFeedsThatFitShareAllOfTheLineAndNoMore) {
   EXPECT_NEAR(bps_of(0) + bps_of(1) + bps_of(3), 13.8e6, 0.2e6);
   EXPECT_NEAR(bps_of(0) / bps_of(1), 2, 0.05);
   EXPECT_EQ(share(26e6), "++++");
+}
+
+TEST_F(DownlinksTest, TheSharesAddUpToTheBudgetInAnyMix) {
+  Random random(1);
+  for (int mix = 0; mix < 200; ++mix) {
+    order.clear();
+    takers.clear();
+    add_feeds({random.between(0.3, 60)});
+    for (auto count = random.below(64); count > 0; --count)
+      add_feeds({random.chance(0.2) ? 0 : random.between(0.3, 60)});
+    const double line_bps = random.between(1e6, 1e9);
+    const std::string signs = share(line_bps);
+    double sum = 0;
+    for (size_t feed = 0; feed < takers.size(); ++feed)
+      sum += signs[feed] == '+' && takers[feed].appetite.feed_bps > 0 ? bps_of(feed) : 0;
+    EXPECT_NEAR(sum + downlinks.meters()[0].other_bps(), 0.99 * line_bps, 1);
+  }
+}
+
+TEST_F(DownlinksTest, AFeedWithNoInputTakesNothingButHasRoomToStart) {
+  add_feeds({0, 8});
+  EXPECT_EQ(share(100e6), "++");
+  EXPECT_GT(bps_of(0), 40e6);
+  EXPECT_GT(bps_of(1), 98e6);
 }
 
 TEST_F(DownlinksTest, TheFirstFeedThatFlowsNeverGivesWay) {

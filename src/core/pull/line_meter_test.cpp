@@ -36,6 +36,11 @@ class LineMeterTest : public testing::Test {
       least_mbps = std::min(least_mbps, limit_mbps());
     }
   }
+  /// It sends the feed, or as much of it as the meter allows.
+  void obey(Duration span) {
+    for (const LocalTime end = now + span; now < end;)
+      send(10ms, std::min(9.0, limit_mbps() * (1 - meter.part_to_spare())));
+  }
   void send_packet(Path from) {
     ++sent;
     if (random.chance(loss) || free_at > reached + line.queue + line.bucket) return;
@@ -126,6 +131,16 @@ TEST_F(LineMeterTest, ABucketThatOnlyKeyframesEmptyIsFoundToo) {
   EXPECT_GT(limit_mbps(), 2 * kFeedBps / 1e6);
 }
 
+TEST_F(LineMeterTest, DISABLED_ABucketThatIsSmallerThanOneSendIsFoundToo) {
+  line = {26, 2ms, 5ms};
+  for (int keyframe = 0; keyframe < 3; ++keyframe) {
+    send(900ms, 9);
+    send(100ms, 50);
+  }
+  EXPECT_LT(limit_mbps(), 27);
+  EXPECT_GT(limit_mbps(), 2 * kFeedBps / 1e6);
+}
+
 TEST_F(LineMeterTest, TrialsKeepTheLimitOfAPolicerUntilItWidens) {
   line = {6, 0ms, 80ms};
   send(500ms, 10);
@@ -154,10 +169,10 @@ TEST_F(LineMeterTest, ALimitThatLetsHardlyAnythingThroughGoesWhenTheLineWidens) 
     line = {mbps, 200ms};
     send(2s, 9);
     ASSERT_LT(limit_mbps(), 1.2 * mbps);
-    send(2s, 0.8 * mbps);
+    obey(2s);
     line = kWide;
-    send(2s, 0.8 * mbps);
-    EXPECT_GT(limit_mbps(), 8) << mbps;
+    obey(2s);
+    EXPECT_EQ(limit_mbps(), kNone) << mbps;
     send(5s, 9);
   }
 }
