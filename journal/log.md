@@ -99,7 +99,7 @@ disks, one at a time. In three runs every `Done` held, in order. What was wrong 
 | --- | --- | --- |
 | Withdrawing one feed of a match ended the others in extra time, or gave them back after `end` | The table has the planned ends | An edit sees the ends that are in force |
 | For a match with no end, it gave the others for good | They become grants of their own | It needs `--force` |
-| `apply` dropped a confirmed grant of extra time without a word | It compared only what edges may have, by the planned times | It also compares the grants and groups as they are stated |
+| `apply` dropped a confirmed grant of extra time without a word, and undid `group --remove` in a group with no rights yet | It compared only what edges may have, by the planned times | It also compares the grants and groups as they are stated |
 | `--undo-since` said `Done`, and left a thief's change to a site that had a later grant | One fact has all of a holder's grants | Others' changes are carried over grant by grant |
 
 The audit's seed 901 broke `rights` because it states a right by the feed's date, which was then the leader's wrong one. About 18 s after the start, and 2 s after the grant,

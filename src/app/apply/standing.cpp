@@ -146,7 +146,7 @@ std::optional<PlanReceipt> choose_server(const std::map<NodeId, UtcTime>& revoke
 
 std::string describe_rights_changes(const Rights& running, const Rights& wanted) {
   const std::string lines = describe_changes(running, wanted);
-  return lines.empty() ? describe_hidden_losses(running, wanted) : lines;
+  return lines.empty() ? describe_hidden_changes(running, wanted) : lines;
 }
 
 std::string describe_plan_changes(const Rights& running, const Rights& wanted) {

@@ -156,7 +156,7 @@ std::string describe_replacement(const Rights& from, const Rights& to) {
   return lines;
 }
 
-std::string describe_hidden_losses(const Rights& from, const Rights& to) {
+std::string describe_hidden_changes(const Rights& from, const Rights& to) {
   const FactMap before = facts_of(from);
   const FactMap after = facts_of(to);
   auto lost = changes_between(own_grants(before, after), own_grants(after, before));
@@ -166,6 +166,12 @@ std::string describe_hidden_losses(const Rights& from, const Rights& to) {
     const std::string_view member = fact::word(key, 3);
     if (!member.empty() && !after.contains(key))
       lines += fmt::format("  {} is no longer in the group {}\n", member, fact::word(key, 2));
+  }
+  for (const auto& [key, value] : after.under(fact::kGroup)) {
+    const std::string_view group = fact::word(key, 2);
+    // A group that is new can have had no member taken out.
+    if (!before.contains(key) && before.contains(fact::key(fact::kGroup, group, "")))
+      lines += fmt::format("  {} joins the group {}\n", fact::word(key, 3), group);
   }
   return lines;
 }

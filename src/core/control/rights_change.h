@@ -28,9 +28,9 @@ std::string describe_changes(const Rights& from, const Rights& to);
 
 /// The same, with the hosts that leave the plan.
 std::string describe_replacement(const Rights& from, const Rights& to);
-/// The grants and members of groups that `to` drops. One that a wider grant covers today would be
-/// missed once that is withdrawn, a match is extended, or the group is granted more.
-std::string describe_hidden_losses(const Rights& from, const Rights& to);
+/// The grants that `to` drops, and its changes to groups. One that changes no right today would
+/// once a wider grant is withdrawn, a match is extended, or the group is granted more.
+std::string describe_hidden_changes(const Rights& from, const Rights& to);
 
 /// It changes no match, and returns what it has done, in words.
 using RightsEdit = std::function<std::string(Rights&)>;

@@ -104,7 +104,7 @@ TEST(RightsChange, AWithdrawalLeavesTheOtherFeedsUntilTheEndThatIsInForce) {
   }
 }
 
-TEST(RightsChange, NamesLossesThatChangeNoRightToday) {
+TEST(RightsChange, NamesWhatChangesNoRightToday) {
   const Rights planned{.grants = {{"a", {"oslo"}, {.until = kTestDate + 2h}}},
                        .matches = {{"final", {"a"}, {kTestDate, kTestDate + 2h}}}};
   Rights running = planned;
@@ -112,9 +112,12 @@ TEST(RightsChange, NamesLossesThatChangeNoRightToday) {
   running.groups.push_back({"south", {"rome"}});
   EXPECT_EQ(describe_changes(running, planned), "");
   EXPECT_THAT(
-      describe_hidden_losses(running, planned),
+      describe_hidden_changes(running, planned),
       testing::EndsWith("is withdrawn from oslo\n  rome is no longer in the group south\n"));
-  EXPECT_EQ(describe_hidden_losses(planned, running), "");
+  EXPECT_EQ(describe_hidden_changes(planned, running), "");
+  Rights emptied = running;
+  emptied.groups.front().members.clear();
+  EXPECT_EQ(describe_hidden_changes(emptied, running), "  rome joins the group south\n");
 }
 
 }  // namespace

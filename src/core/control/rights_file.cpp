@@ -95,7 +95,7 @@ FileStanding FileStanding::of(const FiledTable& file, const FactMap& in_force) {
     return {changes.empty() ? Kind::kNothingNew : Kind::kOvertaken, std::move(changes)};
   }
   std::string changes = describe_replacement(running, filed);
-  if (changes.empty()) changes = describe_hidden_losses(running, filed);
+  if (changes.empty()) changes = describe_hidden_changes(running, filed);
   return {changes.empty() ? Kind::kSuccessor : Kind::kUnforeseen, std::move(changes)};
 }
 
