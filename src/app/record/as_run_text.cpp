@@ -105,12 +105,6 @@ Json gap_json(const Run& gap) {
 }
 
 /// At the rate of the frames that were played.
-std::int64_t frames_without_input(const Account& account) {
-  if (account.played <= 0s) return 0;
-  return std::llround(to_seconds(account.without_input) / to_seconds(account.played) *
-                      static_cast<double>(account.frames_played));
-}
-
 Json with_account(const Report& report, Json row, const Account& account) {
   Json gaps = Json::array();
   std::ranges::transform(account.gaps, std::back_inserter(gaps), gap_json);
@@ -119,7 +113,7 @@ Json with_account(const Report& report, Json row, const Account& account) {
               {"spoiled_seconds", rounded(to_seconds(account.spoiled))},
               {"unrecorded_seconds", rounded(to_seconds(account.unrecorded))},
               {"no_input_seconds", rounded(to_seconds(account.without_input))},
-              {"no_input_frames", frames_without_input(account)},
+              {"no_input_frames", account.frames_without_input},
               {"worst_clock_error_ms", rounded(to_ms(account.worst_clock_error))},
               {"missed_by_cause", missed_by_cause(account)},
               {"gaps", std::move(gaps)}});

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kDoubt = 200ms;
 /// Longer than an edge takes to find a supplier and lock its clock.
 constexpr Duration kTimeToJoin = 10s;
+constexpr double kMostFramesPerSecond = 1000;
 
 void append(Runs& runs, const Runs& more) { runs.insert(runs.end(), more.begin(), more.end()); }
 
@@ -75,13 +76,31 @@ void count_played(Account& account, const Runs& played, const Span& dates) {
   }
 }
 
+void count_without_input(Account& account, const Coverage& frames, const Span& dates) {
+  double seconds = 0;
+  double played = 0;
+  for (const Run& run : frames.played) {
+    seconds += to_seconds(run.span.length());
+    played += static_cast<double>(run.frames);
+  }
+  const double pace = seconds > 0 ? std::min(played / seconds, kMostFramesPerSecond) : 0;
+  for (const Run& gap : frames.gaps) {
+    if (!gap.has_cause(Cause::kNoInput)) continue;
+    const auto unmade =
+        static_cast<std::uint64_t>(std::llround(pace * to_seconds(gap.span.length())));
+    const Run piece =
+        cut({.span = gap.span, .frames = unmade, .is_estimate = true}, dates.moved(-gap.to_date));
+    account.without_input += piece.span.length();
+    account.frames_without_input += piece.frames;
+  }
+}
+
 /// A long gap is recorded in pieces, and listed as one.
 void count_missed(Account& account, const Runs& gaps, const Span& dates) {
   for (const Run& whole : gaps) {
     Run piece = cut(whole, dates.moved(-whole.to_date));
     account.frames_missed += piece.frames;
     account.spoiled += piece.spoiled;
-    if (piece.has_cause(Cause::kNoInput)) account.without_input += piece.span.length();
     if (piece.frames == 0 && (whole.frames > 0 || piece.span.length() == 0s)) continue;
     if (account.gaps.empty() || !is_rest_of(account.gaps.back(), piece)) {
       account.gaps.push_back(std::move(piece));
@@ -234,6 +253,7 @@ Account Accountant::settle(Playback playback, const Debt& debt, const Span& date
                   .unrecorded_spans = axis_.dates_of(unrecorded)};
   count_played(account, frames.played, dates);
   count_missed(account, frames.gaps, dates);
+  count_without_input(account, frames, dates);
   ensure(account.played + account.missed + account.unrecorded + account.joining +
                  account.down_by_dates ==
              account.owed,

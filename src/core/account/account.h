@@ -40,6 +40,8 @@ struct Account {
   Duration apart{};
   /// The part of `missed` in which the source had no input, and saw no sign that frames were made.
   Duration without_input{};
+  /// That time at the pace of all the frames that were played, in this span or not.
+  std::uint64_t frames_without_input = 0;
   /// The gaps, and after each the time until a keyframe.
   Duration spoiled{};
   Duration worst_clock_error{};

@@ -94,6 +94,7 @@ Record random_record(Random& random) {
 void expect_sum(const Account& first, const Account& second, const Account& whole) {
   EXPECT_EQ(first.frames_played + second.frames_played, whole.frames_played);
   EXPECT_EQ(first.frames_missed + second.frames_missed, whole.frames_missed);
+  EXPECT_EQ(first.frames_without_input + second.frames_without_input, whole.frames_without_input);
   for (const auto time :
        {&Account::owed, &Account::played, &Account::missed, &Account::unrecorded, &Account::joining,
         &Account::down_by_dates, &Account::slate, &Account::without_input}) {
@@ -202,6 +203,24 @@ TEST(Account, TheRestOfAMatchIsOwedIfItsSourceDiesForGood) {
     record.add("b", "oslo", entry_of(kPlayedEntry, 0s, 10s));
     EXPECT_EQ(record.report().account.unrecorded, was_called_off ? 0s : 80s);
   }
+}
+
+TEST(Account, AFeedThatGoesOnAirWithNoInputIsMissedFromThenThoughTheEdgeHearsOfItLater) {
+  Record record;
+  record.add("main", "", entry_of(kOnAirEntry, 0s, 10s));
+  record.add("main", "", entry_of(kOffAirEntry, 10s, 20s));
+  record.add("main", "", entry_of(kNoInputEntry, 20s, 28s));
+  record.add("main", "", entry_of(kOnAirEntry, 28s, 40s));
+  for (Entry entry : {entry_of(kPlayedEntry, 0s, 10s),
+                      entry_of(kStalledEntry, 10s, 20400ms, to_string(Cause::kOffAir)),
+                      entry_of(kStalledEntry, 20400ms, 28s, to_string(Cause::kNoInput)),
+                      entry_of(kPlayedEntry, 28s, 40s)}) {
+    entry.is_pause = entry.kind == kStalledEntry;
+    record.add("b", "oslo", entry);
+  }
+  EXPECT_EQ(record.report().account.unrecorded, 0s);
+  EXPECT_EQ(record.report().account.without_input, 8s);
+  EXPECT_EQ(record.report({kStart + 22s, kStart + 24s}).account.frames_without_input, 100U);
 }
 
 TEST(Account, ASlateIsPlayedAndIsToldApart) {

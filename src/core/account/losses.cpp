@@ -170,11 +170,14 @@ Spans unheard_in(Stalls stalls, const Air& air) {
 Runs as_gaps(Stalls stalls, const Air& air, const Spans& left_out) {
   Runs gaps;
   for (const Stall& stall : stalls) {
-    if (stall.run.has_cause(Cause::kOffAir)) continue;
     Run gap = stall.run;
     gap.frames = 0;
     gap.spoiled = gap.span.length();
+    // An edge learns a moment after the source that a break is over.
+    const bool is_break = gap.has_cause(Cause::kOffAir);
+    if (is_break) gap.cause = to_string(Cause::kNoInput);
     Runs pieces = outside({gap}, left_out);
+    if (is_break) pieces = outside(pieces, gap.span - (gap.span & air.no_input & air.owed));
     if (stall.is_before_first_frame) pieces = outside(pieces, gap.span - air.owed);
     append(gaps, std::move(pieces));
   }
