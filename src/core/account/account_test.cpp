@@ -223,6 +223,18 @@ TEST(Account, AFeedThatGoesOnAirWithNoInputIsMissedFromThenThoughTheEdgeHearsOfI
   EXPECT_EQ(record.report({kStart + 22s, kStart + 24s}).account.frames_without_input, 100U);
 }
 
+TEST(Account, AStallAfterOneFrameOfNoLengthIsCountedByItsNumbers) {
+  Record record;
+  record.add("main", "", entry_of(kOnAirEntry, 0s, 10s));
+  Entry opening = entry_of(kPlayedEntry, 0s, kFrame);
+  opening.from = opening.to - 1us;
+  Entry stall = entry_of(kStalledEntry, kFrame, 10s, to_string(Cause::kNotReceived));
+  stall.frame_time = 1us;
+  for (const Entry& entry : {opening, stall, entry_of(kGapEntry, kFrame, 10s, stall.subject)})
+    record.add("b", "oslo", entry);
+  EXPECT_EQ(record.report().account.frames_missed, 499U);
+}
+
 TEST(Account, ASlateIsPlayedAndIsToldApart) {
   Record record;
   record.add("main", "", entry_of(kOnAirEntry, 0s, 8s));

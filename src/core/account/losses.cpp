@@ -61,13 +61,15 @@ bool may_be_unnumbered(Stalls stalls, const Spans& made, const Run* next, const 
 /// were made, or else that time is the count.
 Runs cost_of(Stalls stalls, const Runs& numbers, const Run* next, const Spans& played,
              const Air& air) {
+  // The frame that opens a stream may have no length, and gives no pace to count by.
+  if (stalls.front().frame_time < kShortestFrame) return numbers;
   const Run& first = stalls.front().run;
   const Spans whole = (spans_of(numbers) | Span{first.span.from, stalls.back().run.span.to}).hull();
   const Spans pauses = time_of(stalls, &Stall::is_pause);
   // Numbers for a pause whose end the edge did not hear come only once it plays again.
   const Spans idle = next != nullptr ? pauses - air.disproved(pauses) : pauses;
   const Spans made = whole - idle - air.no_input - air.off_air - air.unknown - played;
-  const double frame = to_seconds(std::max(stalls.front().frame_time, kShortestFrame));
+  const double frame = to_seconds(stalls.front().frame_time);
   double numbered = 0;
   bool has_new_source = next != nullptr && next->epoch != first.epoch;
   bool were_all_seen_lost = true;
