@@ -14,6 +14,14 @@ constexpr double kMostFramesPerSecond = 1000;
 
 void append(Runs& runs, const Runs& more) { runs.insert(runs.end(), more.begin(), more.end()); }
 
+/// In a split one host of a site may play a slate while another plays the match.
+Spans slate_in(const Runs& played) {
+  std::vector<Span> slate;
+  std::vector<Span> match;
+  for (const Run& run : played) (run.cause == kSlate ? slate : match).push_back(run.span);
+  return Spans(std::move(slate)) - Spans(std::move(match));
+}
+
 /// The slivers in which numbers show that frames are lacking, with no gap to tell of them.
 Spans skips_in(const Coverage& coverage) {
   const Spans gaps = spans_of(coverage.gaps);
@@ -122,6 +130,7 @@ SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const S
   const Spans on_air = on_air_for(hosts);
   std::vector<Coverage> parts;
   Playback whole;
+  Runs played_by_any;
   Debt site_debt;
   Spans unknown;
   UtcTime slowest = kAllTime.to;
@@ -130,7 +139,8 @@ SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const S
     const Entitlement terms = entitlement(feed_, axis_, air_, name, host_name, *host);
     Playback playback = playback_of(host->boots, axis_, air_, terms);
     const Debt debt = debt_of(*host, playback, terms, on_air);
-    site.hosts.push_back({host_name, settle(playback, debt, dates)});
+    site.hosts.push_back(
+        {host_name, settle(playback, slate_in(playback.frames.played), debt, dates)});
     add_outputs(site.hosts.back(), *host, playback, terms, debt, dates);
     if (hosts.size() == 1) {
       site.account = site.hosts.back().account;
@@ -139,6 +149,7 @@ SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const S
     site_debt = {site_debt.owed | debt.owed, site_debt.joining | debt.joining};
     unknown = unknown | (may_have_played(*host, playback) - terms.away);
     append(whole.stalls, playback.stalls);
+    append(played_by_any, playback.frames.played);
     parts.push_back(std::move(playback.frames));
     slowest = std::min(slowest, host->told_until);
     furthest = std::max(furthest, host->told_until);
@@ -149,7 +160,7 @@ SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const S
   whole.frames = overlay(std::move(parts));
   whole.frames.gaps = outside(whole.frames.gaps, unknown);
   whole.stalls = outside(whole.stalls, unknown);
-  site.account = settle(std::move(whole),
+  site.account = settle(std::move(whole), slate_in(played_by_any),
                         {site_debt.owed - untold, site_debt.joining - site_debt.owed}, dates);
   return site;
 }
@@ -211,19 +222,22 @@ Spans Accountant::may_have_played(const HostRecord& host, const Playback& playba
 void Accountant::add_outputs(HostReport& report, const HostRecord& host, const Playback& playback,
                              const Entitlement& entitlement, const Debt& debt,
                              const Span& dates) const {
+  const Spans slate = slate_in(playback.frames.played);
   for (const auto& [name, boots] : host.outputs) {
     const Spans absent = times_without(host, name, axis_);
     // What the edge never had, its output lacks too.
     Playback its{overlay({playback_of(boots, axis_, air_, entitlement).frames,
                           {.gaps = outside(playback.frames.gaps, absent)}}),
                  outside(playback.stalls, absent)};
-    Account account = settle(std::move(its), {debt.owed - absent, debt.joining - absent}, dates);
+    Account account =
+        settle(std::move(its), slate, {debt.owed - absent, debt.joining - absent}, dates);
     if (account.owed + account.spoiled > 0s || account.frames_played + account.frames_missed > 0)
       report.outputs[name] = std::move(account);
   }
 }
 
-Account Accountant::settle(Playback playback, const Debt& debt, const Span& dates) const {
+Account Accountant::settle(Playback playback, const Spans& slate, const Debt& debt,
+                           const Span& dates) const {
   Coverage& frames = playback.frames;
   sort_by_time(frames.gaps);
   add_stalls(frames, std::move(playback.stalls));
@@ -248,7 +262,7 @@ Account Accountant::settle(Playback playback, const Debt& debt, const Span& date
                   .unrecorded = unrecorded.total(),
                   .joining = (joining & asked).total(),
                   .down_by_dates = (absent & axis_.between_timelines() & asked).total(),
-                  .slate = (played & air_.slate & asked).total(),
+                  .slate = (played & slate & asked).total(),
                   .apart = (played & air_.apart & asked).total(),
                   .unrecorded_spans = axis_.dates_of(unrecorded)};
   count_played(account, frames.played, dates);

@@ -113,7 +113,8 @@ class Accountant {
   [[nodiscard]] Spans may_have_played(const HostRecord& host, const Playback& playback) const;
   void add_outputs(HostReport& report, const HostRecord& host, const Playback& playback,
                    const Entitlement& entitlement, const Debt& debt, const Span& dates) const;
-  [[nodiscard]] Account settle(Playback playback, const Debt& debt, const Span& dates) const;
+  [[nodiscard]] Account settle(Playback playback, const Spans& slate, const Debt& debt,
+                               const Span& dates) const;
 
   const FeedRecord& feed_;
   Axis axis_;

@@ -81,12 +81,12 @@ Record random_record(Random& random) {
       record.add(node, node == "main" ? "" : site, entry, boot);
     }
   };
-  tell("main", {kOnAirEntry, kOnAirEntry, kNoInputEntry, kOffAirEntry, kDueEntry}, {"", kSlate});
+  tell("main", {kOnAirEntry, kOnAirEntry, kNoInputEntry, kOffAirEntry, kDueEntry}, {""});
   tell("main", {kOwedEntry, kOwedEntry, kOwedEntry, kExcludedEntry}, {"a", "b"});
   for (const char* host : {"a", "b"}) {
     tell(host, {kPlayedEntry, kPlayedEntry, kGapEntry, kStalledEntry},
          {to_string(Cause::kCutOff), to_string(Cause::kNoInput), to_string(Cause::kDamaged),
-          to_string(Cause::kSourceChanged)});
+          to_string(Cause::kSourceChanged), kSlate});
   }
   return record;
 }
@@ -238,11 +238,24 @@ TEST(Account, AStallAfterOneFrameOfNoLengthIsCountedByItsNumbers) {
 TEST(Account, ASlateIsPlayedAndIsToldApart) {
   Record record;
   record.add("main", "", entry_of(kOnAirEntry, 0s, 8s));
-  record.add("main", "", entry_of(kOnAirEntry, 8s, 30s, kSlate));
-  record.add("b", "oslo", entry_of(kPlayedEntry, 0s, 25s));
+  record.add("b", "oslo", entry_of(kPlayedEntry, 0s, 8s));
+  record.add("b", "oslo", entry_of(kPlayedEntry, 8s, 25s, kSlate));
   const Account account = record.report().account;
   EXPECT_EQ(account.played, 25s);
   EXPECT_EQ(account.slate, 17s);
+}
+
+TEST(Account, ASiteHasPlayedTheMatchIfOneOfItsHostsDidWhileTheOtherHadASlate) {
+  Record record;
+  record.add("main", "", entry_of(kOnAirEntry, 0s, 20s));
+  record.add("a", "oslo", entry_of(kPlayedEntry, 0s, 20s, kSlate));
+  Entry match = entry_of(kPlayedEntry, 0s, 15s);
+  match.epoch = 2;
+  record.add("b", "oslo", match);
+  const SiteReport site = record.report();
+  EXPECT_EQ(site.hosts.at(0).account.slate, 20s);
+  EXPECT_EQ(site.hosts.at(1).account.slate, 0s);
+  EXPECT_EQ(site.account.slate, 5s);
 }
 
 TEST(Account, AnOutputThatARestartedHostNoLongerHasIsOwedUntilThatStart) {

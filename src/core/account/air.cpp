@@ -50,7 +50,6 @@ Spans rest_of_match(const FeedRecord& feed, const Axis& axis, UtcTime last_word,
 Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
     : unsettled(axis.when(unsettled_dates)),
       published(axis.place(feed.on_air).closed(kSliver)),
-      slate(axis.place(feed.slate)),
       apart(axis.place(feed.apart)),
       watched(axis.place(feed.on_air) | axis.place(feed.no_input)),
       led(watched | axis.place(feed.off_air)),

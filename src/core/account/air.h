@@ -22,7 +22,6 @@ struct Air {
   Spans unsettled;
   /// By a source's own word.
   Spans published;
-  Spans slate;
   Spans apart;
   /// A source led, and had input or should have had.
   Spans watched;

@@ -23,6 +23,8 @@ inline constexpr std::uint8_t kRecordFormat = 4;
 
 /// An edge delivered `frames` frames that were captured between `from` and `to`.
 inline constexpr std::string_view kPlayedEntry = "played";
+/// The subject of such an entry, if its source signed those frames as a slate's or a looped file's.
+inline constexpr std::string_view kSlate = "slate";
 /// An edge skipped `frames` frames, which were captured somewhere between `from` and `to`.
 inline constexpr std::string_view kGapEntry = "gap";
 /// An edge ran, and had nothing to play from `from` until `to`.
@@ -38,10 +40,8 @@ inline constexpr std::string_view kFeedOpenedEntry = "feed_opened";
 inline constexpr std::string_view kOutputOpenedEntry = "output_opened";
 /// Its last frame ended at `from`.
 inline constexpr std::string_view kOutputClosedEntry = "output_closed";
-/// The leading source had input from `from` until `to`. Its subject may be kSlate.
+/// The leading source had input from `from` until `to`.
 inline constexpr std::string_view kOnAirEntry = "on_air";
-/// The input was a slate or a looped file.
-inline constexpr std::string_view kSlate = "slate";
 /// It had none, and should have.
 inline constexpr std::string_view kNoInputEntry = "no_input";
 /// It had none, as the operator had announced. Or a match had ended, and no source led.

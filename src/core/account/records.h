@@ -28,7 +28,6 @@ struct FeedRecord {
   void add_from_edge(const Entry& entry, bool is_trusted);
 
   Spells on_air;
-  Spells slate;
   Spells apart;
   Spells no_input;
   Spells off_air;

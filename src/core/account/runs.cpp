@@ -34,8 +34,9 @@ Span time_of(const Span& span, std::uint64_t begin, std::uint64_t end, std::uint
 bool runs_on(const Run& run, const Run& next) {
   const Duration step = next.dating.step_to(run.dating);
   return run.is_numbered() && next.is_numbered() && next.epoch == run.epoch &&
-         next.first == run.last + 1 && next.spoiled == 0s && run.spoiled == 0s &&
-         next.dating.timeline == run.dating.timeline && std::chrono::abs(step) < 2ms &&
+         next.cause == run.cause && next.first == run.last + 1 && next.spoiled == 0s &&
+         run.spoiled == 0s && next.dating.timeline == run.dating.timeline &&
+         std::chrono::abs(step) < 2ms &&
          std::chrono::abs(next.span.from + step - run.span.to) < 10us;
 }
 

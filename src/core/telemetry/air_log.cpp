@@ -89,7 +89,7 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
   if (open_ && (!leads(status) || open_->dating.has_jumped_to(dating))) close(finished);
   if (open_ && now - last.at > kLongestBriefFreeze) skip_freeze(status, is_off_air, finished);
 
-  if (has_frames) note_quality(status, finished);
+  if (has_frames) note_apart(status, finished);
 
   if (!open_ && leads(status) && (has_frames || is_off_air))
     open_ = {.kind = std::string(kOffAirEntry), .from = date, .to = date, .dating = dating};
@@ -110,19 +110,12 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
   note_untold(is_off_air, finished);
 }
 
-// A tick's frames may be of both kinds, and none of a slate is to pass for the match.
-void AirLog::note_quality(const NodeStatus& status, std::vector<Entry>& finished) {
-  const bool is_slate = status.input.value().is_slate();
-  const bool was_slate = std::exchange(was_slate_, is_slate);
-  const std::string_view subject = is_slate || was_slate ? kSlate : "";
-  const bool is_same = subject == subject_ && status.may_be_apart == may_be_apart_;
+void AirLog::note_apart(const NodeStatus& status, std::vector<Entry>& finished) {
+  const bool is_same = std::exchange(may_be_apart_, status.may_be_apart) == status.may_be_apart;
   if (!is_same && open_ && open_->kind == kOnAirEntry) begin_next(finished);
-  subject_ = subject;
-  may_be_apart_ = status.may_be_apart;
 }
 
 void AirLog::note_untold(bool is_off_air, std::vector<Entry>& finished) {
-  open_->subject = open_->kind == kOnAirEntry ? subject_ : "";
   open_->may_be_apart = may_be_apart_;
   open_->untold = open_->kind != kOffAirEntry && !is_off_air ? kEntryPeriod : 0s;
   // The power may go before the entry would end, and the last that is stored then says whether the
@@ -131,11 +124,7 @@ void AirLog::note_untold(bool is_off_air, std::vector<Entry>& finished) {
 }
 
 void AirLog::begin_next(std::vector<Entry>& finished) {
-  Entry next{.kind = open_->kind,
-             .from = open_->to,
-             .to = open_->to,
-             .subject = open_->subject,
-             .dating = open_->dating};
+  Entry next{.kind = open_->kind, .from = open_->to, .to = open_->to, .dating = open_->dating};
   close(finished);
   open_ = std::move(next);
 }

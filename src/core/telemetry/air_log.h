@@ -36,7 +36,7 @@ class AirLog {
                   std::vector<Entry>& finished) const;
   void note_rest(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void note_untold(bool is_off_air, std::vector<Entry>& finished);
-  void note_quality(const NodeStatus& status, std::vector<Entry>& finished);
+  void note_apart(const NodeStatus& status, std::vector<Entry>& finished);
   void begin_next(std::vector<Entry>& finished);
   void skip_freeze(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
   void extend(std::string_view kind, UtcTime to, std::vector<Entry>& finished);
@@ -51,9 +51,7 @@ class AirLog {
   /// As this source last knew it before it came to lead.
   decltype(NodeStatus::led_until) led_until_;
   bool has_led_ = false;
-  bool was_slate_ = false;
-  // Of the entries of time on air.
-  std::string_view subject_;
+  /// Of the entries of time on air.
   bool may_be_apart_ = false;
   /// The last entry that was finished lets the feed be owed after it.
   bool told_that_it_goes_on_ = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "core/marks/marks.h"
 #include "core/telemetry/summary.h"
 
 namespace lockstep {
@@ -67,7 +68,9 @@ Entry note_of(const Event& event, UtcTime at, Dating dating) {
 
 }  // namespace
 
-void OwnEntries::observe_frame(const Frame& frame) { unsorted_.emplace_back(label_of(frame)); }
+void OwnEntries::observe_frame(const Frame& frame) {
+  unsorted_.emplace_back(Waiting{.frame = label_of(frame), .is_slate = is_slate(frame)});
+}
 
 void OwnEntries::observe(const Event& event) {
   if (event.name != kGapEntry) {
@@ -81,8 +84,8 @@ void OwnEntries::observe(const Event& event) {
   Entry gap = gap_of(event);
   auto place = unsorted_.end();
   for (; place != unsorted_.begin(); --place) {
-    const auto* frame = std::get_if<FrameLabel>(&*std::prev(place));
-    if (frame == nullptr || frame->number < gap.first) break;
+    const auto* played = std::get_if<Waiting>(&*std::prev(place));
+    if (played == nullptr || played->frame.number < gap.first) break;
   }
   unsorted_.insert(place, std::move(gap));
 }
@@ -134,12 +137,12 @@ void OwnEntries::name_timeline(Entry& entry) const {
 
 void OwnEntries::sort_in(LocalTime now, Duration latency) {
   for (auto& item : std::exchange(unsorted_, {})) {
-    if (const auto* frame = std::get_if<FrameLabel>(&item)) {
+    if (const auto* played = std::get_if<Waiting>(&item)) {
       // The host may have been frozen since, so this tick's time says little of when it played.
-      const Duration ago = date_ ? *date_ - frame->capture_utc - latency : 0s;
-      gaps_.note_played(now_, now - std::clamp<Duration>(ago, 0s, now - now_), *frame);
+      const Duration ago = date_ ? *date_ - played->frame.capture_utc - latency : 0s;
+      gaps_.note_played(now_, now - std::clamp<Duration>(ago, 0s, now - now_), played->frame);
       take_gaps();
-      waiting_.emplace_back(Waiting{*frame, now, open_outputs_});
+      waiting_.emplace_back(Waiting{played->frame, now, open_outputs_, played->is_slate});
     } else if (auto& entry = std::get<Entry>(item); entry.kind == kGapEntry) {
       entry.dating = dating_;
       gaps_.note_missed(std::move(entry));
@@ -267,7 +270,7 @@ void OwnEntries::settle() {
     }
     const Answers answers = answers_[waiting->frame.number];
     if (answers.taken || (open_outputs_ == 0 && !needs_output_)) {
-      edge_.add_played(now_, waiting->frame, clock_error_);
+      edge_.add_played(now_, waiting->frame, clock_error_, waiting->is_slate);
       untaken_since_.reset();
     } else {
       const size_t outputs = std::min(std::max<size_t>(waiting->outputs, 1), outputs_.size());

@@ -55,6 +55,7 @@ class OwnEntries {
     LocalTime since;
     /// How many outputs it was given to.
     size_t outputs = 0;
+    bool is_slate = false;
   };
   struct Output {
     RunLog runs;
@@ -91,7 +92,7 @@ class OwnEntries {
   RateLimit notes_{1s, 12};
 
   /// Since the last tick: frames played, gaps, and stalls.
-  std::vector<std::variant<FrameLabel, Entry>> unsorted_;
+  std::vector<std::variant<Waiting, Entry>> unsorted_;
   StallLog gaps_;
   bool is_off_air_ = false;
   bool was_off_air_ = false;

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "core/account/account.h"
+#include "core/base/message.h"
+#include "core/marks/marks.h"
 
 namespace lockstep {
 namespace {
@@ -30,7 +32,8 @@ class OwnEntriesTest : public testing::Test {
                         .number = next_,
                         .capture = FeedTime{elapsed_},
                         .capture_utc = kKickOff + elapsed_ + date_step_,
-                        .traits = {.keyframe = next_ % 50 == 0, .span = span_}};
+                        .traits = {.keyframe = next_ % 50 == 0, .span = span_},
+                        .marks = marks_};
       own_entries_.observe_frame(frame);
       for (OutputDeliveries& one : outputs_) {
         if (!one.is_closing) one.frames.push_back({label_of(frame), one.output == "good"});
@@ -110,6 +113,7 @@ class OwnEntriesTest : public testing::Test {
   Duration date_step_{};
   /// What a source says of the same time.
   FeedRecord feed_;
+  Bytes marks_;
   std::vector<OutputDeliveries> outputs_;
   bool is_closed_ = false;
   FrameNumber next_ = 0;
@@ -739,19 +743,18 @@ TEST_F(OwnEntriesTest, ASourceStoresAtOnceThatItsTimeOnAirIsToGoOn) {
   EXPECT_EQ(taken_.size(), stored);
 }
 
-TEST_F(OwnEntriesTest, ASourceSaysWhenWhatItPublishedWasASlate) {
-  status_.input = InputStatus{.legs = {{}}};
-  for (int tick = 0; tick < 300; ++tick) {
-    status_.input->legs[0].plays_slate = tick >= 80 && tick < 250;
-    status_.input->frames += 5;
-    pass(100ms);
-  }
-  FeedRecord feed;
-  for (const Entry& entry : entries(kOnAirEntry)) feed.add_from_source(entry);
-  const Accountant accountant(feed);
-  EXPECT_NEAR(to_seconds(accountant.air().slate.total()), 17, 0.25);
-  EXPECT_NEAR(to_seconds(accountant.air().slate.hull().from - kKickOff - kLatency), 8, 0.25);
-  EXPECT_NEAR(to_seconds(accountant.air().published.total()), 30, 0.25);
+TEST_F(OwnEntriesTest, AnEdgeSaysWhichFramesWereASlateAndNeedsNoSourcesRecordForIt) {
+  outputs_ = {{.output = "good"}};
+  play(400);
+  marks_ = encode_body(Marks{.is_slate = true});
+  play(850);
+  marks_ = {};
+  play(250);
+  const HostReport host = report();
+  EXPECT_EQ(host.account.played, 30s);
+  EXPECT_EQ(host.account.slate, 17s);
+  EXPECT_EQ(host.outputs.at("good").slate, 17s);
+  EXPECT_EQ(report({kKickOff + 8s, kKickOff + 25s}).account.slate, 17s);
 }
 
 TEST_F(OwnEntriesTest, ASourceIsOnAirOnlyWhileFramesCome) {

@@ -70,9 +70,12 @@ Entry gap_of(const FrameLabel& frame, std::string_view cause) {
           .dating = {.offset = date_offset_of(frame)}};
 }
 
-void RunLog::add_played(LocalTime now, const FrameLabel& frame, Duration clock_error) {
+void RunLog::add_played(LocalTime now, const FrameLabel& frame, Duration clock_error,
+                        bool is_slate) {
+  const std::string_view subject = is_slate ? kSlate : "";
   if (played_) last_until(played_->entry, frame);
-  if (played_ && (period_of(frame.capture_utc) != period_of(played_->entry.from) ||
+  if (played_ && (played_->entry.subject != subject ||
+                  period_of(frame.capture_utc) != period_of(played_->entry.from) ||
                   !can_reach(played_->entry, frame.epoch, frame.number, frame.capture_utc))) {
     finish_played();
   }
@@ -81,6 +84,7 @@ void RunLog::add_played(LocalTime now, const FrameLabel& frame, Duration clock_e
   } else {
     played_ = Growing{{.kind = std::string(kPlayedEntry),
                        .from = frame.capture_utc,
+                       .subject = std::string(subject),
                        .output = output_,
                        .epoch = frame.epoch,
                        .first = frame.number,

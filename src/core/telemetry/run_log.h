@@ -28,7 +28,8 @@ class RunLog {
   /// `output` is empty for the edge as a whole.
   explicit RunLog(std::string output = {}) : output_(std::move(output)) {}
 
-  void add_played(LocalTime now, const FrameLabel& frame, Duration clock_error);
+  void add_played(LocalTime now, const FrameLabel& frame, Duration clock_error,
+                  bool is_slate = false);
   void add_gap(LocalTime now, Entry gap);
   /// Ends the run of played frames early.
   void finish_played();
