@@ -116,3 +116,20 @@ played must be what the decoder got, and missed and joining what it lacked and w
 
 Wrong guesses: we blamed the thaw on frames that the socket had held, and ignoring those made 8 frames 19. And a starting source's own state is no guide to a break, as it may go by an old beacon's date:
 that hid 10 frames in seed 1150.
+
+## A check on real processes
+An independent check ran nine hosts and two feeds through about 30 scripted and random tournaments, and held each row to what its decoder got.
+
+| what was false | before | after | rule |
+| --- | --- | --- | --- |
+| A slate passed for the match where the source's entries were lost, with an empty disk | 100% for 4 s of 28 | 14.3% | Each edge records the mark that the source signs into a slate's frames |
+| The same, with the only source killed twice | 89% for 8 s of 28 | 28.6% | The same |
+| In a split, one side's slate was charged to the other's sites | 57% for every frame | 100% | The same |
+| A feed that gave way after three frames was counted by their pace | 4,636 missed of 4,100 | 4,098 | Numbers that were logged all through a stall are its count |
+| `on-air` with no input left running sites unrecorded | up to 0.4 s | 0 | The source's record says when the break ended |
+| `no_input_frames` was 0 in a span with nothing played | 16 spans had 50, and the whole 373 | equal | The pace is that of all played frames |
+
+Not built for the slate: taking any time without a source's entry for a slate if one adjoins it. That needs no mark, but mends neither the empty disk nor the split.
+
+Left: an edge records no stall before its first frame, so a feed that never fits its line is unrecorded, though the edge runs and is heard.
+With two sources the played time was still 0.3 s too long for each change to a slate, which was not traced. A site with a host on each side of a split had 0.16 s as not owed, though it got every frame.

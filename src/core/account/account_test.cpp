@@ -235,6 +235,20 @@ TEST(Account, AStallAfterOneFrameOfNoLengthIsCountedByItsNumbers) {
   EXPECT_EQ(record.report().account.frames_missed, 499U);
 }
 
+TEST(Account, AnEdgeThatLoggedNumbersAllThroughAStallIsNotCountedByItsGuessOfThePace) {
+  for (const Cause cause : {Cause::kGaveWay, Cause::kNotReceived}) {
+    Record record;
+    record.add("main", "", entry_of(kOnAirEntry, 0s, 80s));
+    Entry stall = entry_of(kStalledEntry, 60ms, 80s, to_string(cause));
+    stall.frame_time = 17ms;
+    for (const Entry& entry :
+         {entry_of(kPlayedEntry, 0s, 60ms), stall, entry_of(kGapEntry, 60ms, 80s, stall.subject)}) {
+      record.add("b", "oslo", entry);
+    }
+    EXPECT_EQ(record.report().account.frames_missed, 3997U);
+  }
+}
+
 TEST(Account, ASlateIsPlayedAndIsToldApart) {
   Record record;
   record.add("main", "", entry_of(kOnAirEntry, 0s, 8s));

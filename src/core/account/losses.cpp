@@ -33,7 +33,8 @@ Spans first_of(const Spans& time, Duration length) {
 }
 
 /// Whether frames may have been `made` in these stalls whose numbers the edge has not logged.
-bool may_be_unnumbered(Stalls stalls, const Spans& made, const Run* next, const Air& air) {
+bool may_be_unnumbered(Stalls stalls, const Runs& numbers, const Spans& made, const Run* next,
+                       const Air& air) {
   const auto has = [&](const auto& test) {
     return std::ranges::any_of(stalls,
                                [&](const Stall& one) { return !one.is_pause && test(one.run); });
@@ -41,8 +42,13 @@ bool may_be_unnumbered(Stalls stalls, const Spans& made, const Run* next, const 
   // Without any source's record there is only the edge's word. One that hears the source gets a
   // number for every frame, and learns late that the input has stopped.
   const bool is_alone = air.published.empty();
-  if (next == nullptr)
-    return has([&](const Run& run) { return !is_alone || !run.has_cause(Cause::kNotReceived); });
+  if (next == nullptr) {
+    const bool kept_count = (made - spans_of(numbers)).total() <= kLongestUsualPause;
+    return has([&](const Run& run) {
+      if (run.has_cause(Cause::kNotReceived)) return !kept_count && !is_alone;
+      return !kept_count || !run.has_cause(Cause::kGaveWay);
+    });
+  }
   const Spans sourceless =
       is_alone ? time_of(stalls,
                          [](const Stall& one) { return one.run.has_cause(Cause::kSourceSilent); })
@@ -81,7 +87,8 @@ Runs cost_of(Stalls stalls, const Runs& numbers, const Run* next, const Spans& p
   }
   const double spare = to_seconds(made.total()) - numbered;
   const double doubt = numbers.empty() ? frame / 2 : to_seconds(kDoubt + (made.total() / 100));
-  const bool may_lack_numbers = has_new_source || may_be_unnumbered(stalls, made, next, air);
+  const bool may_lack_numbers =
+      has_new_source || may_be_unnumbered(stalls, numbers, made, next, air);
   const bool has_too_many = has_new_source && !were_all_seen_lost && spare < -doubt;
   // A silence that has only just begun may be the end of the match.
   const Spans counted = next == nullptr ? made - pauses - air.unsettled : made - pauses;
