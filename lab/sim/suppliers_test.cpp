@@ -31,6 +31,16 @@ TEST(Suppliers, DarkPathsAndTwoDeathsCostNothing) {
   EXPECT_EQ(kept("blackouts", {kFewEdges, "seconds=15", "fault.*.at_s=8"}).missed, 0);
 }
 
+TEST(Suppliers, ARegionsRelaysDieOrLoseTheSourceUnseenAtALowLatency) {
+  for (const std::string name : {"cliffs/region-outage", "cliffs/region-loses-source"}) {
+    EXPECT_EQ(kept(name, {"region.*.edges=0", "region.as.edges=8", "feed.mbps=1", "latency_ms=500",
+                          "seconds=4", "fault.0.at_s=2"})
+                  .missed,
+              0)
+        << name;
+  }
+}
+
 TEST(Suppliers, DropoutsOfAnOnlyLineCostNothing) {
   EXPECT_EQ(kept("dropouts", {kFewEdges, "seconds=27"}).missed, 0);
 }

@@ -60,6 +60,7 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
               .gives_way = supply_.gives_way ||
                            (child != nullptr && seats_.at(path.line).gives_way(now, *child))};
   watchers_.describe_rivals(path, watcher, offer.room);
+  if (context_.on_demand) offer.room.takers = watchers_.takers_with(watcher);
   if (context_.clock.has_mapping()) offer.sent = context_.clock.to_feed(now);
 
   const Probe& probe = watcher.probe;
@@ -239,20 +240,6 @@ bool Fanout::leaves_out(LocalTime now, Path path) const {
 bool Fanout::is_serving() const {
   return is_flowing_ &&
          std::ranges::any_of(seats_, [](const Seating& seats) { return seats.load().all > 0; });
-}
-
-bool Fanout::is_wanted() const {
-  return std::ranges::any_of(watchers_.all(), [](const auto& entry) {
-    const Watchers::Watcher& watcher = entry.second;
-    return watcher.probe.use == Use::kMain ||
-           (watcher.probe.use != Use::kCandidate && watcher.role == Role::kEdge);
-  });
-}
-
-bool Fanout::backs_a_server() const {
-  return std::ranges::any_of(watchers_.all(), [](const auto& entry) {
-    return entry.second.probe.use == Use::kFirstBackup && entry.second.role != Role::kEdge;
-  });
 }
 
 void Fanout::gather_demand() {

@@ -56,8 +56,7 @@ class Fanout {
   /// Whether it sends the feed to anyone.
   [[nodiscard]] bool is_serving() const;
   /// Whether some node takes the feed from here, or some edge counts on it as a backup.
-  [[nodiscard]] bool is_wanted() const;
-  [[nodiscard]] bool backs_a_server() const;
+  [[nodiscard]] bool is_wanted() const { return watchers_.has_takers(); }
   [[nodiscard]] bool draining() const { return draining_; }
   [[nodiscard]] const SendCounters& counters() const { return counters_; }
 

@@ -5,6 +5,12 @@ namespace {
 
 constexpr Duration kForgetAfter = 3s;
 
+/// Only an edge keeps a relay drawing the feed as its backup. Relays that woke backups of their own
+/// would soon have woken all.
+bool is_taker(const Watchers::Watcher& watcher) {
+  return watcher.probe.use >= (watcher.role == Role::kEdge ? Use::kBackup : Use::kMain);
+}
+
 }  // namespace
 
 Watchers::Watcher* Watchers::handle_probe(LocalTime arrived, Path path, Role role,
@@ -12,6 +18,7 @@ Watchers::Watcher* Watchers::handle_probe(LocalTime arrived, Path path, Role rol
   Watcher& watcher = watchers_[path];
   if (arrived < watcher.probed_at + 2ms) return nullptr;
   const bool has_changed = probe.use != watcher.probe.use || probe.main != watcher.probe.main;
+  if (has_changed && is_taker(watcher)) --takers_;
   watcher.role = role;
   watcher.probe = probe;
   watcher.probed_at = arrived;
@@ -24,6 +31,7 @@ Watchers::Watcher* Watchers::handle_probe(LocalTime arrived, Path path, Role rol
 
 void Watchers::rank(NodeId id, Watcher& watcher) {
   const Probe& probe = watcher.probe;
+  if (is_taker(watcher)) ++takers_;
   if (probe.use == Use::kFirstBackup) watcher.claims_ahead = claims_[probe.main]++;
   if (probe.use == Use::kMain && probe.site != SiteId::kNone)
     first_of_site_.try_emplace(probe.site, id);
@@ -39,9 +47,15 @@ void Watchers::take_stock(LocalTime now) {
   std::vector<std::pair<LocalTime, Path>> by_seniority;
   for (const auto& [path, watcher] : watchers_) by_seniority.emplace_back(watcher.since, path);
   std::ranges::sort(by_seniority);
+  takers_ = 0;
   claims_.clear();
   first_of_site_.clear();
   for (const auto& [since, path] : by_seniority) rank(path.peer, watchers_.at(path));
+}
+
+std::uint16_t Watchers::takers_with(const Watcher& watcher) const {
+  return static_cast<std::uint16_t>(
+      std::min<size_t>(takers_ + (is_taker(watcher) ? 0 : 1), UINT16_MAX));
 }
 
 void Watchers::describe_rivals(Path path, const Watcher& watcher, Room& room) const {

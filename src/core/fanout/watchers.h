@@ -30,12 +30,16 @@ class Watchers {
   void take_stock(LocalTime now);
 
   void describe_rivals(Path path, const Watcher& watcher, Room& room) const;
+  [[nodiscard]] bool has_takers() const { return takers_ > 0; }
+  /// How many would depend on this server for the feed, if `watcher` did.
+  [[nodiscard]] std::uint16_t takers_with(const Watcher& watcher) const;
   [[nodiscard]] const FlatMap<Path, Watcher>& all() const { return watchers_; }
 
  private:
   void rank(NodeId id, Watcher& watcher);
 
   FlatMap<Path, Watcher> watchers_;
+  size_t takers_ = 0;
   /// By main supplier, how many would turn to this server first.
   std::map<NodeId, std::uint16_t> claims_;
   /// By site, the edge that first made this server its main supplier.

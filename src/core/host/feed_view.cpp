@@ -4,9 +4,10 @@
 
 namespace lockstep {
 
-FeedView::FeedView(Links& links, const PeerFeeds& peer_feeds, RightCheck has_right,
+FeedView::FeedView(Links& links, Outbox& outbox, const PeerFeeds& peer_feeds, RightCheck has_right,
                    std::string feed, FeedTag tag)
     : links_(links),
+      outbox_(outbox),
       peer_feeds_(peer_feeds),
       has_right_(std::move(has_right)),
       feed_(std::move(feed)),
@@ -77,17 +78,24 @@ bool FeedView::count_sent(bool was_sent, size_t message_bytes, size_t count) {
 bool FeedView::send(LocalTime now, NodeId to, ByteView head, ByteView body) {
   if (!prepare_to_send(now, to)) return false;
   head = tagged(head);
-  return count_sent(links_.send(now, to, head, body), head.size() + body.size());
+  return count_sent(outbox_.send(now, to, head, body), head.size() + body.size());
 }
 
 bool FeedView::send(LocalTime now, Path path, ByteView head, ByteView body) {
   if (!prepare_to_send(now, path.peer)) return false;
+  // The gaps between the feed's own packets measure lines, so each has a datagram to itself.
+  const bool is_symbol = channel_of(head[0]) == Channel::kFeed &&
+                         static_cast<FeedMessage>(head[0]) != FeedMessage::kOrder;
   head = tagged(head);
-  return count_sent(links_.send(now, path, head, body), head.size() + body.size());
+  if (is_symbol) outbox_.flush(now, path);
+  return count_sent(
+      is_symbol ? links_.send(now, path, head, body) : outbox_.send(now, path, head, body),
+      head.size() + body.size());
 }
 
 bool FeedView::send_run(LocalTime now, Path path, const MessageRun& run) {
   if (!prepare_to_send(now, path.peer)) return false;
+  outbox_.flush(now, path);
   const MessageRun whole{tagged({}), run.heads, run.bodies};
   return count_sent(links_.send_run(now, path, whole), whole.message_bytes(), run.bodies.size());
 }

@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "core/base/flat_map.h"
+#include "core/host/outbox.h"
 #include "core/host/peer_feeds.h"
 
 namespace lockstep {
@@ -16,8 +17,8 @@ class FeedView final : public FeedLinks {
   /// Whether an edge has a right to the feed.
   using RightCheck = std::function<bool(LocalTime, NodeId)>;
 
-  FeedView(Links& links, const PeerFeeds& peer_feeds, RightCheck has_right, std::string feed,
-           FeedTag tag);
+  FeedView(Links& links, Outbox& outbox, const PeerFeeds& peer_feeds, RightCheck has_right,
+           std::string feed, FeedTag tag);
 
   void dial(LocalTime now, const Address& address, Urgency urgency) override;
   bool send(LocalTime now, NodeId to, ByteView head, ByteView body = {}) override;
@@ -94,6 +95,7 @@ class FeedView final : public FeedLinks {
   bool count_sent(bool was_sent, size_t message_bytes, size_t count = 1);
 
   Links& links_;
+  Outbox& outbox_;
   const PeerFeeds& peer_feeds_;
   RightCheck has_right_;
   std::string feed_;

@@ -84,9 +84,10 @@ OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
     tag = static_cast<FeedTag>(++feeds_opened_ & static_cast<unsigned>(FeedTag::kLast));
   }
   FrameOutput* output = role() == Role::kEdge ? &platform_.output_for(settings.name) : nullptr;
-  auto opened = std::make_unique<OpenFeed>(
-      OpenFeed::Shared{settings_, links_, peer_feeds_, control_, dates_, platform_, downlinks_},
-      settings, tag, secrets_.next(), output, now);
+  auto opened =
+      std::make_unique<OpenFeed>(OpenFeed::Shared{settings_, links_, outbox_, peer_feeds_, control_,
+                                                  dates_, platform_, downlinks_},
+                                 settings, tag, secrets_.next(), output, now);
   OpenFeed& feed = *(feeds_[settings.name] = std::move(opened));
   feed.wanted_at = next_sharing_ = now;
   reschedule();
@@ -112,6 +113,7 @@ void Host::State::reschedule() {
   schedule_.clear();
   for (const auto& [name, feed] : feeds_) {
     feed->place = schedule_.size();
+    feed->node.set_shares_datagrams(feeds_.size() > 1);
     schedule_.push_back({feed.get()});
   }
   if (role() != Role::kEdge) rank_uplinks();
@@ -189,6 +191,17 @@ void Host::State::remind(Node& node) {
 
 void Host::State::advance(LocalTime now) {
   if (now >= next_sharing_) share_rates(now);
+  if (feeds_.size() > 1) {
+    outbox_.gather(now, [&] { advance_feeds(now); });
+  } else {
+    advance_feeds(now);
+  }
+  uplinks_.send(now);
+  if (now >= next_tick_) tick(now);
+  links_.advance(now);
+}
+
+void Host::State::advance_feeds(LocalTime now) {
   for (Scheduled& entry : schedule_) {
     // A source's input goes straight to its nodes.
     if (now < entry.wake && role() != Role::kSource) continue;
@@ -196,9 +209,6 @@ void Host::State::advance(LocalTime now) {
     node.advance(now);
     entry = {entry.feed, node.next_wake(), node.patience()};
   }
-  uplinks_.send(now);
-  if (now >= next_tick_) tick(now);
-  links_.advance(now);
 }
 
 void Host::State::tick(LocalTime now) {

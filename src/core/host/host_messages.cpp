@@ -42,8 +42,18 @@ void Host::State::handle_message(LocalTime now, LocalTime arrived, const Peer& f
   if (channel_of(message[0]) == Channel::kControl) {
     return control_.handle_message(now, from, message);
   }
+  if (static_cast<HostMessage>(message[0]) == HostMessage::kBundle) {
+    return outbox_.gather(now, [&, body = message.subspan(1)]() mutable {
+      for (ByteView one = take_bundled(body); !one.empty(); one = take_bundled(body))
+        handle_feed_message(now, arrived, from, path, one);
+    });
+  }
   if (channel_of(message[0]) == Channel::kHost) return handle_host_message(now, from, message);
+  handle_feed_message(now, arrived, from, path, message);
+}
 
+void Host::State::handle_feed_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                                      ByteView message) {
   const FeedTag tag = take_tag(message);
   const std::string* name = message.empty() ? nullptr : peer_feeds_.name_of(now, from.id, tag);
   OpenFeed* feed = name != nullptr ? find(*name) : nullptr;
@@ -101,6 +111,8 @@ void Host::State::handle_host_message(LocalTime now, const Peer& from, ByteView 
       return;
     case HostMessage::kParcel:
       if (auto read = decode_body<Parcel>(body)) handle_parcel(now, from, *std::move(read));
+      return;
+    case HostMessage::kBundle:
       return;
   }
 }

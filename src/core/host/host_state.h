@@ -46,6 +46,8 @@ class Host::State final : LinkListener, EventSink {
                       ByteView message) override;
   void report(Event event) override;
 
+  void handle_feed_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
+                           ByteView message);
   void handle_host_message(LocalTime now, const Peer& from, ByteView message);
   void handle_introduction(LocalTime now, const Peer& from, const Introduction& introduction);
   void handle_hello(LocalTime now, const Peer& from, const Hello& hello);
@@ -70,6 +72,7 @@ class Host::State final : LinkListener, EventSink {
   void reschedule();
   void rank_uplinks();
   void advance(LocalTime now);
+  void advance_feeds(LocalTime now);
   void tick(LocalTime now);
   void review_air(LocalTime now, OpenFeed& feed);
   void give_up_name_if_taken(LocalTime now);
@@ -97,6 +100,7 @@ class Host::State final : LinkListener, EventSink {
   Platform& platform_;
   SecretSource secrets_;
   Links links_;
+  Outbox outbox_{links_};
   PeerFeeds peer_feeds_{links_};
   Control control_;
   Reception reception_;

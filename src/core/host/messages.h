@@ -45,6 +45,8 @@ enum class HostMessage : std::uint8_t {
   /// A list of Hello::Reach, which goes between relays with each Hello. It is only hearsay, for a
   /// relay that has no link to a feed's source.
   kReach,
+  /// Messages of feeds, each after its length in two bytes; see outbox.h.
+  kBundle,
 };
 
 /// A feed's name in eight bytes.

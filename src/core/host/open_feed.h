@@ -20,6 +20,7 @@ class OpenFeed final : NodeHost {
   struct Shared {
     const NodeSettings& settings;
     Links& links;
+    Outbox& outbox;
     const PeerFeeds& peer_feeds;
     Control& control;
     const FeedDates& dates;
@@ -30,8 +31,8 @@ class OpenFeed final : NodeHost {
   OpenFeed(const Shared& shared, const FeedSettings& feed, FeedTag tag, const SecretSeed& seed,
            FrameOutput* output, LocalTime now)
       : meters_(shared.downlinks.meters()),
-        view(shared.links, shared.peer_feeds, std::bind_front(&OpenFeed::has_right, this),
-             feed.name, tag),
+        view(shared.links, shared.outbox, shared.peer_feeds,
+             std::bind_front(&OpenFeed::has_right, this), feed.name, tag),
         node(shared.settings, feed, view, seed, *this, output, now),
         control_(shared.control),
         dates_(shared.dates),

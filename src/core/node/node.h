@@ -94,6 +94,8 @@ class Node final : public LinkListener {
   void list_relay(LocalTime now, const Peer& relay, const Announcement& announcement);
   [[nodiscard]] Appetite appetite(LocalTime now) const;
   void set_ration(const Ration& ration);
+  /// Whether the host has other feeds, whose messages go in the same datagrams.
+  void set_shares_datagrams(bool shares);
   /// Hands a relay's children over to others.
   void drain(LocalTime now);
   [[nodiscard]] bool drained() const;

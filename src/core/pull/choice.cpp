@@ -223,7 +223,11 @@ void Choice::consider_better(const Situation& situation) {
   }
   // Each node waits its own time, so that load drifts and does not stampede.
   const bool is_pressing = gain > kPressingGain || now < *first_offer_at_ + 5s;
-  const Duration longest_wait = is_pressing ? 1s : 10s;
+  // One without a seat has only what others leave, and cannot afford to wait. But nobody rushes to
+  // a source.
+  const bool is_unseated = (current.offer.room.spare == 0 || current.offer.gives_way) &&
+                           best->offer.room.spare > 0 && best->role == Role::kRelay;
+  const Duration longest_wait = is_unseated ? 100ms : is_pressing ? 1s : 10s;
   if (!move_at_ || *move_at_ > now + longest_wait) {
     move_at_ = now + from_seconds(context_.random.between(0.2, 1) * to_seconds(longest_wait));
   }
@@ -266,11 +270,15 @@ void Choice::choose_rest_of_ladder(const Situation& situation) {
   ladder_.carriers.resize(1);
   ladder_.backups.clear();
   add_carriers(situation);
-  // On a narrow line a second backup would mostly send what the first does.
+  // On a narrow line a second backup would mostly send what the first does, unless that one can
+  // fail with its region.
   const bool is_narrow =
       situation.line_bps.size() == 1 &&
       situation.line_bps[0].value_or(HUGE_VAL) < 2 * comfortable_bps(situation.beacon);
-  while (ladder_.backups.size() < (is_narrow ? 1 : kBackups) && add_backup(situation, false)) {
+  while (ladder_.backups.size() < kBackups && add_backup(situation, false)) {
+    if (is_narrow &&
+        (main()->role == Role::kSource || !is_all_in_region_of(ladder_, *ladder_.backups.front())))
+      break;
   }
   // The source is the last rung, in case every relay dies.
   if (!main()->leads() && std::ranges::none_of(ladder_.backups, &Supplier::leads)) {
@@ -318,7 +326,10 @@ bool Choice::add_backup(const Situation& situation, bool must_lead) {
   Supplier* best = cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
     const bool is_taken = std::ranges::count(ladder_.carriers, &supplier) > 0 ||
                           std::ranges::count(ladder_.backups, &supplier) > 0;
-    if (is_taken || (must_lead && !supplier.leads()) ||
+    // Nobody else keeps it drawing the feed, and a server does not for a backup's sake.
+    const bool would_be_idle =
+        !situation.is_edge && supplier.offer.room.takers == 1 && supplier.id() != main()->id();
+    if (is_taken || would_be_idle || (must_lead && !supplier.leads()) ||
         supplier.fitness(situation.now, context_) < Fitness::kResting) {
       return std::nullopt;
     }

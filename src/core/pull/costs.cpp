@@ -8,17 +8,24 @@ namespace {
 // In rising order.
 constexpr Duration kEdgeTier = 10ms;
 constexpr Duration kOtherRegion = 30ms;
+/// Less than a busy relay's load costs, so that a popular feed still spreads over a region.
+constexpr Duration kCopyAsMain = 60ms;
 constexpr Duration kRelayTier = 150ms;
+constexpr Duration kCopyAsBackup = 400ms;
 /// A relay that the source has room for belongs there: every tier is another way to fail.
 constexpr Duration kFirstTierBonus = 400ms;
 constexpr Duration kCrowded = 500ms;
 constexpr Duration kFlowsAlways = 800ms;
+constexpr Duration kCopyForRelay = 800ms;
 constexpr Duration kSharedWithTwin = 900ms;
 constexpr Duration kFailsTogether = 2s;
 constexpr Duration kThinPath = 2s;
 constexpr Duration kCostlyLine = 4s;
+/// More than a relay in common with each of the others, since a relay outlives the one above it.
+constexpr Duration kOneRegion = 4500ms;
 /// The source's uplink is for relays.
 constexpr Duration kEdgeAtSource = 5s;
+constexpr Duration kSameHost = 5s;
 constexpr Duration kNoRoom = 6s;
 constexpr Duration kTooLate = 12s;
 constexpr Duration kOperatorsWord = 15s;
@@ -68,34 +75,43 @@ Duration cost_in_any_use(const TreeContext& context, const Situation& situation,
     cost += kThinPath;
   }
   cost += cost_of_lateness(situation, supplier);
-  if (offer.room.turns_away) cost += kNoRoom;
+  if (offer.room.turns_away || offer.gives_way) cost += kNoRoom;
   if (context.policy.bans(supplier.id())) cost += kOperatorsWord;
   return cost;
 }
 
-/// Nothing outlives the source that leads, but the other source and its other lines.
-bool fail_together(const Supplier& one, const Supplier& other) {
-  return (!one.leads() && other.runs_through(one.id())) ||
-         (!other.leads() && one.runs_through(other.id()));
+/// A relay that draws the feed only for its takers costs the set one more copy. They share that
+/// cost, so they gather at a few relays, and the rest stay idle.
+Duration share_of_copy(const Situation& situation, const Supplier& supplier, Duration at_edge) {
+  const int takers = supplier.offer.room.takers;
+  return takers == 0 ? 0ms : (situation.is_edge ? at_edge : kCopyForRelay) / takers;
 }
 
 /// What `supplier` shares with one that is above it on the ladder.
 Duration cost_of_sharing(const Supplier& supplier, const Supplier& above) {
   Duration cost{};
-  if (fail_together(supplier, above)) cost += kFailsTogether;
-  if (supplier.id() == above.id()) {
-    if (supplier.path.peer_line == above.path.peer_line) cost += kFailsTogether;
-    if (above.role == Role::kRelay) cost += kEdgeAtSource;
-  }
+  if (supplier.shares_relay_with(above)) cost += kFailsTogether;
+  if (supplier.id() == above.id() && supplier.path.peer_line == above.path.peer_line)
+    cost += kFailsTogether;
+  if (above.role == Role::kRelay && supplier.shares_host_with(above)) cost += kSameHost;
   if (above.leads() && supplier.role != Role::kSource) cost += kFailsTogether;
   return cost;
 }
 
 }  // namespace
 
+bool is_all_in_region_of(const Ladder& ladder, const Supplier& relay) {
+  const auto is_beside = [&](const Supplier* other) {
+    return other->role == Role::kSource || other->shares_region_with(relay);
+  };
+  return relay.role == Role::kRelay && std::ranges::all_of(ladder.carriers, is_beside) &&
+         std::ranges::all_of(ladder.backups, is_beside);
+}
+
 Duration cost_as_main(const TreeContext& context, const Situation& situation,
                       const Supplier& supplier) {
-  Duration cost = cost_in_any_use(context, situation, supplier);
+  Duration cost = cost_in_any_use(context, situation, supplier) +
+                  share_of_copy(situation, supplier, kCopyAsMain);
   if (supplier.offer.room.spare == 0) cost += kNoRoom;
   if (supplier.offer.room.serves_twin) cost += kSharedWithTwin;
   if (supplier.costly) cost += kCostlyLine;
@@ -109,6 +125,8 @@ Duration cost_as_backup(const TreeContext& context, const Situation& situation,
   Duration cost = cost_in_any_use(context, situation, supplier) +
                   cost_of_starving(context, supplier) + cost_of_sharing(supplier, main);
   for (const Supplier* above : ladder.backups) cost += cost_of_sharing(supplier, *above);
+  if (!ladder.backups.empty() && is_all_in_region_of(ladder, supplier)) cost += kOneRegion;
+  cost += share_of_copy(situation, supplier, kCopyAsBackup);
   if (supplier.costly) cost += kOtherRegion;
   // Backups take turns among this node's lines.
   const Supplier& last = ladder.backups.empty() ? main : *ladder.backups.back();
@@ -140,7 +158,7 @@ Duration cost_of_cover(const TreeContext& context, const Situation& situation,
     return 2 * kFlowsAlways;
   }
   const auto covers = [&](const Supplier& backup) {
-    return backup.role == Role::kRelay && !fail_together(backup, main) &&
+    return backup.role == Role::kRelay && !backup.shares_relay_with(main) &&
            backup.fitness(situation.now, context) >= Fitness::kResting &&
            could_be_asked(situation, backup, main);
   };

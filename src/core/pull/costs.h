@@ -6,6 +6,9 @@
 
 namespace lockstep {
 
+/// Whether `relay` is a relay, and those on `ladder` are all in its region.
+[[nodiscard]] bool is_all_in_region_of(const Ladder& ladder, const Supplier& relay);
+
 [[nodiscard]] Duration cost_as_main(const TreeContext& context, const Situation& situation,
                                     const Supplier& supplier);
 /// As the next backup on `ladder`. It is best if it fails apart from those already there.

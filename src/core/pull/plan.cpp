@@ -227,6 +227,17 @@ bool is_needed_as_second(const Situation& situation, const Draft& draft, const S
          });
 }
 
+/// Whether one failure could take the main supplier and every backup so far, and leave this one.
+bool is_first_apart(const Draft& draft, const Supplier& backup) {
+  const Supplier& main = *draft.rungs.front().supplier;
+  const auto fails_with_main = [&](const Supplier* other) {
+    return other->role == Role::kRelay &&
+           (other->shares_region_with(main) || other->shares_relay_with(main));
+  };
+  return !fails_with_main(&backup) &&
+         std::ranges::all_of(draft.rungs, fails_with_main, &Rung::supplier);
+}
+
 /// All of a relay's edges depend on it, so it does not leave a change of source to a single try.
 bool is_far_standby(const Situation& situation, const Supplier& backup, const Supplier& main) {
   return !situation.is_edge && backup.role == Role::kSource && main.leads() &&
@@ -274,9 +285,11 @@ void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft)
     const double left = draft.left_on(backup->path.line);
     const bool has_taken_over = is_first && ladder.main_state != MainState::kSending;
     const double bps = has_taken_over ? left : left * kBackupsShare;
-    const bool is_worth_it = is_first ? is_worth_it_as_first(situation, *backup, cover, bps)
-                                      : latest < std::max(main_is_done, above_is_done) ||
-                                            is_needed_as_second(situation, draft, *backup, cover);
+    const bool is_worth_it =
+        is_first ? is_worth_it_as_first(situation, *backup, cover, bps)
+                 : latest < std::max(main_is_done, above_is_done) ||
+                       (cover == Cover::kOnRequest && is_first_apart(draft, *backup)) ||
+                       is_needed_as_second(situation, draft, *backup, cover);
     if (!is_worth_it || bps < kLeastWorthAsking * wire_bps(situation.beacon)) continue;
 
     draft.take(backup->path.line, std::min(bps, full_pace_bps(situation.beacon)));

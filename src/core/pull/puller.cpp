@@ -17,6 +17,13 @@ constexpr Duration kDropoutsRecurFor = 5min;
 constexpr Duration kFarewell = 30ms;
 constexpr size_t kMaxReportBytes = 1000;
 
+/// With several feeds, messages fall due on a grid of the host's clock, so that all feeds ask a
+/// server in the same tick.
+bool is_due(const TreeContext& context, LocalTime now, LocalTime last, Duration interval) {
+  const Duration in_ticks = kPullTick * ((interval + kPullTick - 1ns) / kPullTick);
+  return now >= (context.shares_datagrams ? next_on_grid(last, in_ticks) : last + interval);
+}
+
 Duration quick_probe_interval(const Supplier& supplier) {
   if (supplier.use == Use::kMain) return 18ms;
   // A doubt about the size takes some fifty probes to settle.
@@ -74,8 +81,8 @@ void Puller::tick(LocalTime now, const Demand& children) {
     }
   }
   for (auto& [path, supplier] : scout_.suppliers()) {
-    if (now >= supplier.probed_at +
-                   std::max(probe_interval(now, supplier, searching), 2 * supplier.spacing())) {
+    if (is_due(context_, now, supplier.probed_at,
+               std::max(probe_interval(now, supplier, searching), 2 * supplier.spacing()))) {
       send_probe(now, supplier);
     }
   }
@@ -207,7 +214,7 @@ void Puller::place_orders(LocalTime now, FeedTime feed_now) {
                           supplier.starved_for(context_) < latency;
     if (may_fill || !rung.terms.stripe.empty()) supplier.needed_until = now + kFarewell;
     const Duration interval = order_interval(now, rung);
-    if (now < supplier.needed_until && now >= supplier.ordered_at + interval) {
+    if (now < supplier.needed_until && is_due(context_, now, supplier.ordered_at, interval)) {
       send_order(now, feed_now, supplier, rung.terms);
     }
   }
@@ -305,10 +312,11 @@ Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool se
 void Puller::send_probe(LocalTime now, Supplier& supplier) {
   if (context_.links.find(supplier.id()) == nullptr) return;
   const Frontier frontier = context_.feed.frontier();
-  // An edge is idle only until its clock locks, and keeps its place meanwhile.
-  const bool depends_on_it =
-      !context_.is_server() ||
-      context_.duty >= (supplier.use == Use::kMain ? Duty::kBacking : Duty::kServing);
+  has_drawn_ = has_drawn_ || (main() != nullptr && main()->offer.frontier.holes);
+  // An edge is idle only until its clock locks, and keeps its place meanwhile. It wakes its backups
+  // last, so that a scarce seat at the source goes to its main supplier.
+  const bool depends_on_it = context_.is_server() ? context_.duty != Duty::kIdle
+                                                  : supplier.use == Use::kMain || has_drawn_;
   Probe probe{.use = depends_on_it ? supplier.use : Use::kCandidate,
               .epoch = frontier.epoch,
               .beacon = frontier.beacon,

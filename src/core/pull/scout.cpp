@@ -1,6 +1,7 @@
 #include "core/pull/scout.h"
 
 #include <ranges>
+#include <set>
 
 namespace lockstep {
 namespace {
@@ -77,6 +78,7 @@ void Scout::add_paths(NodeId id) {
     supplier.role = peer->role();
     supplier.name = peer->name();
     supplier.region = peer->region;
+    supplier.address = peer->address;
     supplier.costly =
         context_.links.lines().at(path.line).costly || peer->is_costly(path.peer_line);
   }
@@ -92,6 +94,8 @@ const Supplier* Scout::handle_offer(LocalTime now, LocalTime arrived, Path path,
       transit = context_.clock.to_feed(arrived) - *offer.sent;
     }
     supplier->meter.answer(arrived, *offer.echo, transit);
+    // It answers a probe from an earlier spell in the sample, so the path has no length yet.
+    if (supplier->meter.answers() == 0) return nullptr;
     answered_at_ = supplier->answered_at = now;
     context_.note_heard(arrived - offer.echo->held - supplier->meter.round_trip());
   }
@@ -139,17 +143,27 @@ void Scout::add_from_directory(LocalTime now, bool wants_sources) {
   if (servers.empty()) return;
   auto near = static_cast<size_t>(std::ranges::count(
       watched_, context_.region, [](const auto& entry) { return entry.second.region; }));
+  // A backup must be at hand in another region than the main supplier's, whichever that is.
+  std::set<std::string> regions;
+  for (const auto& [id, server] : watched_) {
+    if (server.role == Role::kRelay) regions.insert(server.region);
+  }
   const size_t start = context_.random.below(servers.size());
   for (size_t step = 0; step < servers.size(); ++step) {
     const Router::Server& server = servers[(start + step) % servers.size()];
     if (server.id == context_.self || watched_.contains(server.id)) continue;
+    // Its last answers are still on their way, and would pass for quick ones to new probes.
+    if (server.id == dropped_.first && now < dropped_.second + kTimeToAnswer) continue;
     const bool is_near = server.region == context_.region;
-    const bool is_wanted = server.role == Role::kRelay
-                               ? watched_.size() < room() || (is_near && near < kNearServers)
-                               : wants_sources;
+    const bool is_elsewhere = regions.size() < 2 && !regions.contains(server.region);
+    const bool is_wanted =
+        server.role == Role::kRelay
+            ? watched_.size() < room() || (is_near && near < kNearServers) || is_elsewhere
+            : wants_sources;
     if (is_wanted || is_essential(server.id, server.role)) {
       watched_[server.id] = {server.role, server.region, now};
       near += is_near ? 1 : 0;
+      if (server.role == Role::kRelay) regions.insert(server.region);
     }
   }
   if (watched_.size() > room() + 2) drop_worst(now);
@@ -181,7 +195,9 @@ void Scout::drop_worst(LocalTime now) {
       worst_distance = distance;
     }
   }
-  if (worst) drop(*worst);
+  if (!worst) return;
+  drop(*worst);
+  dropped_ = {*worst, now};
 }
 
 void Scout::dial_join_addresses(LocalTime now) {

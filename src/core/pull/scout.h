@@ -50,6 +50,8 @@ class Scout {
   std::vector<Address> join_;
   size_t join_offset_;
   std::map<NodeId, Watched> watched_;
+  /// The last that was dropped as the worst, and when.
+  std::pair<NodeId, LocalTime> dropped_{{}, kLongAgo};
   Suppliers suppliers_;
   LocalTime started_at_;
   LocalTime answered_at_ = kLongAgo;

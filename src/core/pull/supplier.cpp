@@ -1,5 +1,7 @@
 #include "core/pull/supplier.h"
 
+#include <ranges>
+
 namespace lockstep {
 namespace {
 
@@ -8,6 +10,8 @@ constexpr unsigned kProbesForSilence = 8;
 constexpr double kBusyBps = 200e3;
 /// A probe's interval at each of a few idle relays in a row.
 constexpr Duration kLongestCaptureLag = 500ms;
+/// Two servers whose round trips from here differ by this are at least so far apart.
+constexpr Duration kWidthOfRegion = 60ms;
 
 }  // namespace
 
@@ -20,6 +24,17 @@ Fitness Supplier::fitness(LocalTime now, const TreeContext& context) const {
   }
   if (distrust.holds(now)) return Fitness::kDistrusted;
   return rest.holds(now) ? Fitness::kResting : Fitness::kFit;
+}
+
+bool Supplier::shares_region_with(const Supplier& other) const {
+  if (!region.empty() && !other.region.empty()) return region == other.region;
+  return abs(meter.distance() - other.meter.distance()) < kWidthOfRegion;
+}
+
+bool Supplier::shares_relay_with(const Supplier& other) const {
+  // Every path begins at the source that leads.
+  return std::ranges::any_of(offer.path | std::views::drop(1),
+                             [&](NodeId relay) { return other.runs_through(relay); });
 }
 
 Duration Supplier::starved_for(const TreeContext& context) const {

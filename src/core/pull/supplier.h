@@ -51,6 +51,8 @@ struct Supplier {
   Role role = Role::kRelay;
   std::string name;
   std::string region;
+  /// Of its main path.
+  Address address;
   /// A line at either end is paid for by the byte.
   bool costly = false;
   Use use = Use::kCandidate;
@@ -83,6 +85,14 @@ struct Supplier {
   [[nodiscard]] bool runs_through(NodeId node) const {
     return std::ranges::find(offer.path, node) != offer.path.end();
   }
+  /// Whether the two are on one machine, or behind one router.
+  [[nodiscard]] bool shares_host_with(const Supplier& other) const {
+    return id() == other.id() || address.ip == other.address.ip;
+  }
+  /// Whether one outage of a data centre or a cable could take both.
+  [[nodiscard]] bool shares_region_with(const Supplier& other) const;
+  /// Whether both have the feed through one relay, which may be either of them.
+  [[nodiscard]] bool shares_relay_with(const Supplier& other) const;
   [[nodiscard]] LocalTime heard_at() const { return std::max(answered_at, arrivals.last_at()); }
   /// Whether it has answered a probe that was sent after `time`.
   [[nodiscard]] bool has_answered_since(LocalTime time) const {

@@ -11,13 +11,11 @@
 
 namespace lockstep {
 
-/// How much of the feed a node is there for. It is less than serving at a relay that was merely
-/// asked for it, and at an edge whose clock needs an idle line.
+/// Whether a node draws the feed. A relay is idle while nobody depends on it, and an edge while its
+/// clock needs an idle line.
 enum class Duty : std::uint8_t {
   /// It follows the beacons, keeps its clock and chooses suppliers, but orders nothing.
   kIdle,
-  /// It draws the feed as another server's backup, and wakes no backup of its own.
-  kBacking,
   kServing,
 };
 
@@ -38,6 +36,10 @@ struct TreeContext {
   Ration ration;
   /// What the feeds that come before this one leave of a limited uplink.
   std::optional<double> uplink_bps;
+  /// A relay that draws the feed only while some node depends on it.
+  bool on_demand = false;
+  /// The host has other feeds, whose messages go in the same datagrams.
+  bool shares_datagrams = false;
   Duty duty = Duty::kServing;
   Policy policy;
   /// This node is the source that makes the feed.

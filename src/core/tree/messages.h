@@ -104,11 +104,14 @@ struct Room {
   /// The server has found its own line full, and shares it out. The gaps and losses of its packets
   /// say nothing of the asker's line.
   bool is_narrow_place = false;
+  /// Among how many nodes, the asker counted, a relay's own copy of the feed would be shared. Zero
+  /// if it has the feed whether or not anybody asks.
+  std::uint16_t takers = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.spare, self.load_percent, self.children, self.claims_ahead,
                     self.serves_twin, self.spacing, self.turns_away, self.thin_line_kbps,
-                    self.is_narrow_place);
+                    self.is_narrow_place, self.takers);
   }
 };
 
