@@ -100,7 +100,7 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
   // When this node's own line returns, the main supplier gets time to answer like the rest.
   const bool is_left_behind = is_quiet && next != nullptr && is_further_on(*next) &&
                               now > cut_off_at_ + current.meter.round_trip() + kTimeToAnswer;
-  const bool is_starved = cost_of_starving(context_, current) > 0ms;
+  const bool is_starved = cost_of_starving(context_, suppliers_, current) > 0ms;
   ladder_.main_state = judge_flow(situation, is_quiet, is_left_behind);
   const bool is_silent =
       current.answered_at == kLongAgo || current.meter.has_missed(now, kProbesForDeath);
@@ -111,7 +111,7 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
   }
   // While nobody has the feed, any move would only close another loop.
   if (current.runs_through(context_.self) && next != nullptr &&
-      cost_of_starving(context_, *next) == 0ms) {
+      cost_of_starving(context_, suppliers_, *next) == 0ms) {
     return "its path runs through this node";
   }
   if (current.meter.drops_large()) return "the path drops large packets";
@@ -174,7 +174,8 @@ Supplier* Choice::best_replacement(const Situation& situation) const {
     }
     // The first backup is preferred. It was chosen so that a dead relay's children do not all turn
     // to one survivor.
-    return cost_as_main(context_, situation, supplier) + cost_of_starving(context_, supplier) -
+    return cost_as_main(context_, situation, supplier) +
+           cost_of_starving(context_, suppliers_, supplier) -
            (supplier.use == Use::kFirstBackup ? 1s : 0s) + (supplier.rest.holds(now) ? 1s : 0s) +
            (supplier.meter.has_missed(now, kProbesForDoubt) ? 10s : 0s) +
            (100 * supplier.distrust.left(now));
@@ -207,7 +208,8 @@ void Choice::consider_better(const Situation& situation) {
   Supplier* best = cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
     if (&supplier == &current || supplier.fitness(now, context_) != Fitness::kFit ||
         supplier.meter.answers() < 3 ||
-        cost_of_starving(context_, supplier) > cost_of_starving(context_, current)) {
+        cost_of_starving(context_, suppliers_, supplier) >
+            cost_of_starving(context_, suppliers_, current)) {
       return std::nullopt;
     }
     return cost_of(supplier);
@@ -333,7 +335,8 @@ bool Choice::add_backup(const Situation& situation, bool must_lead) {
         supplier.fitness(situation.now, context_) < Fitness::kResting) {
       return std::nullopt;
     }
-    return cost_as_backup(context_, situation, supplier, ladder_) -
+    return cost_as_backup(context_, situation, supplier, ladder_) +
+           cost_of_starving(context_, suppliers_, supplier) -
            (supplier.use == use ? kWorthChangingBackup : 0ms);
   });
   if (best != nullptr) ladder_.backups.push_back(best);

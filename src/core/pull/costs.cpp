@@ -122,8 +122,7 @@ Duration cost_as_main(const TreeContext& context, const Situation& situation,
 Duration cost_as_backup(const TreeContext& context, const Situation& situation,
                         const Supplier& supplier, const Ladder& ladder) {
   const Supplier& main = *ladder.carriers.front();
-  Duration cost = cost_in_any_use(context, situation, supplier) +
-                  cost_of_starving(context, supplier) + cost_of_sharing(supplier, main);
+  Duration cost = cost_in_any_use(context, situation, supplier) + cost_of_sharing(supplier, main);
   for (const Supplier* above : ladder.backups) cost += cost_of_sharing(supplier, *above);
   if (!ladder.backups.empty() && is_all_in_region_of(ladder, supplier)) cost += kOneRegion;
   cost += share_of_copy(situation, supplier, kCopyAsBackup);
@@ -165,8 +164,23 @@ Duration cost_of_cover(const TreeContext& context, const Situation& situation,
   return std::ranges::any_of(suppliers | std::views::values, covers) ? 0ms : kFlowsAlways;
 }
 
-Duration cost_of_starving(const TreeContext& context, const Supplier& supplier) {
-  return supplier.starved_for(context) > kStarvedAfter ? kStarved : 0ms;
+Duration cost_of_starving(const TreeContext& context, const Suppliers& suppliers,
+                          const Supplier& supplier) {
+  const auto is_starved = [&](const Supplier& one) {
+    return one.starved_for(context) > kStarvedAfter;
+  };
+  Duration cost = is_starved(supplier) ? kStarved : 0ms;
+  if (supplier.offer.room.takers == 0) return cost;
+  // Relays that draw on demand often hang below one, and starve together. Those that were asked
+  // longest ago would then look best, so none is better than a starved one until it shows more.
+  const Frontier& own = supplier.offer.frontier;
+  for (const auto& [path, other] : suppliers) {
+    const Duration behind = other.offer.frontier.newest() - own.newest();
+    if (other.use != Use::kCandidate && other.offer.frontier.epoch == own.epoch &&
+        behind > -kReportDelay && is_starved(other))
+      cost = std::max(cost, kStarved + std::clamp<Duration>(behind, 0ms, kFailsTogether));
+  }
+  return cost;
 }
 
 }  // namespace lockstep

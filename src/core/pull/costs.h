@@ -20,6 +20,7 @@ namespace lockstep {
 [[nodiscard]] Duration cost_of_cover(const TreeContext& context, const Situation& situation,
                                      const Suppliers& suppliers, const Supplier& main);
 /// A supplier that has no new frames is no use in a failure, however near it is.
-[[nodiscard]] Duration cost_of_starving(const TreeContext& context, const Supplier& supplier);
+[[nodiscard]] Duration cost_of_starving(const TreeContext& context, const Suppliers& suppliers,
+                                        const Supplier& supplier);
 
 }  // namespace lockstep
