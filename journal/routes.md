@@ -38,7 +38,8 @@ failover, and would all wake whenever the source pauses.
 
 The 68 frames were lost when the one relay with a seat at the source died. All below it starved together, but a node had fresh word only from
 those on its ladder. So it left them for idle relays whose last offer, up to a second old, showed no trouble yet. A relay now counts as starved
-until it shows a newer frame than a starved one has.
+until it shows a newer frame than a starved one has. Four seeds then missed 47, all in that same seed, so we have not shown
+what this gains by itself. With a source of 1.3 times the sum, and before this rule, the last feeds missed 558 frames after the death.
 
 ## Many feeds in one datagram
 
@@ -49,7 +50,7 @@ missed 38% at 700 Mbps. Messages of one turn now share a datagram, so asking fas
 | --- | --- | --- |
 | before, by an independent check | 38% | 89% |
 | bundles, with orders and probes on a grid | 0, in 2 s | 21% |
-| and clock probes on one beat, and the host's one uplink budget | | 0.55% |
+| and clock probes on one beat, and the host's one uplink budget | 0 | 0.55%, and 1.4% in a later build |
 
 A relay of 700 Mbps has 68,000 of the simulator's units of work a second. With no overload it spends, in thousands:
 

@@ -21,6 +21,14 @@ auto paths_to(auto& suppliers, NodeId id) {
          std::views::values;
 }
 
+std::set<std::string> regions_of_relays(const auto& watched) {
+  std::set<std::string> regions;
+  for (const auto& [id, server] : watched) {
+    if (server.role == Role::kRelay) regions.insert(server.region);
+  }
+  return regions;
+}
+
 }  // namespace
 
 Scout::Scout(TreeContext& context, const Directory& directory, std::vector<Address> join,
@@ -144,10 +152,7 @@ void Scout::add_from_directory(LocalTime now, bool wants_sources) {
   auto near = static_cast<size_t>(std::ranges::count(
       watched_, context_.region, [](const auto& entry) { return entry.second.region; }));
   // A backup must be at hand in another region than the main supplier's, whichever that is.
-  std::set<std::string> regions;
-  for (const auto& [id, server] : watched_) {
-    if (server.role == Role::kRelay) regions.insert(server.region);
-  }
+  std::set<std::string> regions = regions_of_relays(watched_);
   const size_t start = context_.random.below(servers.size());
   for (size_t step = 0; step < servers.size(); ++step) {
     const Router::Server& server = servers[(start + step) % servers.size()];
