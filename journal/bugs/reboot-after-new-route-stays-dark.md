@@ -60,3 +60,6 @@ In seeds 60 to 90 of `route-as-long-as-queue`, run for 110 s, 7 edges were dark 
 **Cost.** An edge that reboots behind a queue which rests for over a minute now plays off by half of that queue, with a warning, where it used to stay dark.
 
 **Test.** `Restart.AnEdgeOnARouteAsLongAsItsOldQueueIsNotDarkForGood`.
+
+**Undone.** An independent check pointed out that this is [resting-queue-passes-for-gone-route](resting-queue-passes-for-gone-route.md) again, only later than its case looks. Whatever ends the wait in one world plays
+at a wrong time in its twin, and a restart may cost time but never a right answer. The edge waits and says why. The rule is kept as [a patch](../trials/a-minute-then-a-route.patch).

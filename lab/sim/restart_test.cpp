@@ -66,13 +66,15 @@ TEST(Restart, EdgesWithOneLongUnevenPathStateNoLessErrorThanTheyHave) {
 }
 
 // In some seeds the delay that is left could be the old queue, at rest. Nothing will ever show that
-// it is a route, so the edge says that it waits, and after a minute it plays.
-TEST(Restart, AnEdgeOnARouteAsLongAsItsOldQueueIsNotDarkForGood) {
+// it is a route, so the edge says that it waits, and never plays by a guess.
+TEST(Restart, AnEdgeOnARouteAsLongAsItsOldQueuePlaysInStepOrSaysThatItWaits) {
   constexpr size_t kFramesInSecond = 25;
   for (int seed = 60; seed < 60 + seeds_to_run(20); ++seed) {
     const Report report =
         run("found/route-as-long-as-queue.toml", {"seconds=100", "seed=" + std::to_string(seed)});
-    EXPECT_LE(report.missed, 62 * kFramesInSecond) << to_text(report);
+    for (const Breach& breach : report.breaches) {
+      EXPECT_THAT(breach.kind, testing::AnyOf("missed", "slow_recovery")) << to_text(report);
+    }
     EXPECT_TRUE(report.missed < 6 * kFramesInSecond || report.warnings.contains("clock_waiting"))
         << seed;
     EXPECT_LT(report.skew_max_ms, 16.7) << seed;

@@ -37,8 +37,6 @@ constexpr double kLongestRest = 100;
 /// A queue typically strays from its mean by this share of its length.
 constexpr double kSwingOfQueue = 0.1;
 constexpr Duration kQuickestRoute = 1500ms;
-/// A route never ends, so the wait for a delay at rest to end needs a limit.
-constexpr Duration kLongestWait = 60s;
 /// A link's report counts as a measurement for this long after a direction was last clear.
 constexpr Duration kFreshFor = 3 * kBatchEvery;
 
@@ -57,7 +55,6 @@ bool PeerClock::add(const Exchange& exchange, std::optional<Duration> expected) 
   last_exchange_ = exchange.arrived;
   ++exchanges_;
   if (!filter_) stepped_at_ = last_exchange_;
-  if (!filter_ || is_tracking() || expected) waits_since_ = last_exchange_;
   // In heavy jitter the feed makes a path look longer than it is.
   if (std::exchange(is_busy_, exchange.is_busy) != exchange.is_busy || is_crowded()) route_ = {};
   unsettled_ = state_ == State::kTracking && is_vouched() ? 0 : unsettled_ + 1;
@@ -112,9 +109,7 @@ bool PeerClock::find_route(std::optional<Duration> expected) {
   const bool may_hide_queue = route->jitter > std::max(kShortestQueue, rise * kSwingOfQueue) &&
                               (route->jitter < 2 * path_.jitter || !stands_still);
   // Only a clock can say how queues divide between the directions.
-  const bool has_waited = stands_still && last_exchange_ >= waits_since_ + kLongestWait;
-  if ((remembers_queue || may_hide_queue) && !is_tracking() && !expected && !has_waited)
-    return false;
+  if ((remembers_queue || may_hide_queue) && !is_tracking() && !expected) return false;
 
   // What the line's offset lacks.
   const Delays risen = route->floors - floors();

@@ -11,7 +11,7 @@
 //   both calm, and as far above       the route is longer, and both still give the time
 //   both calm at other heights        the oscillator says what the new route's floors are
 //   steady for long, in any jitter    a new route; with no time to go by, it is taken to be even,
-//                                     but only after a minute if a queue at rest is remembered
+//                                     unless a queue at rest is remembered
 //   otherwise                         the oscillator runs on alone
 //
 // A round trip does not depend on either clock, so the floors' sum is known exactly, and is what
@@ -158,8 +158,6 @@ class PeerClock {
   LocalTime last_exchange_ = kLongAgo;
   LocalTime last_clear_ = kLongAgo;
   LocalTime stepped_at_ = kLongAgo;
-  /// Since then no clock has said how the delay divides between the directions.
-  LocalTime waits_since_ = kLongAgo;
   std::optional<Trend> trend_;
   /// Since a direction was last clear.
   RouteWatch route_;
