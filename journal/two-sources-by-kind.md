@@ -17,10 +17,27 @@ About half were of one source's input. These are the rest.
 | Two muxers were told apart by one frame's first packet | Sent other bytes under the same RTP numbers and HLS names in a split | More frames have differed than losses explain |
 | Every lost frame is the same null packet, and so has one fingerprint | A source took the count of another loss, and then left no margin at that one | What stands for a lost frame matches nothing |
 | A source that went back kept only to the copies that it held | Shared RTP numbers with frames that were still on their way | It starts above a count that has moved, or may have |
+| Two leaders without stamps could not see that they count alike | Had a gap in HLS at a healing (real processes) | On one line of time, capture times are positions |
 | Smoothing rested after a loss that only one source had | Played sound 17 to 20 ms apart in a split | The rest allows as much as is usual for the stream |
 | Lost places have no stamps, and were not counted at a takeover | Skipped 230 pictures with no gap | A placed input counts by its places |
 
 Each was checked by itself only on its own shrunk worlds, most of which are in `lab/sim/two_sources_test.cpp`.
+
+## Together
+
+Worlds with each breach, of 200. *Before* is 6d78f7b3. *After* is c99c96b2, which also has the mends of one source's input, so much of the gain is theirs.
+Two later rules for RTP margins were not swept. The lagging splits, which have no legs, slates or muxers, gained nothing that can be told from chance.
+
+| | `splits --any-options`, fresh seeds 9400001 on | lagging `splits`, 8100001 on |
+| --- | --- | --- |
+| repeated or reordered | 14, then 1 | 0, then 0 |
+| early or late | 36, then 17 | 0, then 0 |
+| `skew` | 22, then 6 | 3, then 3 |
+| unlogged or false gap | 28, then 8 | 3, then 2 |
+| an RTP number or HLS name shared, or RTP unlike | 19, then 14 | 10, then 9 |
+| a segment with two numbers | 10, then 10 | 10, then 11 |
+| kept every promise | 63, then 96 | 65, then 68 |
+| frames missed | 22,506, then 13,353 | 13,923, then 14,441 |
 
 ## What failed
 
