@@ -39,7 +39,8 @@ failover, and would all wake whenever the source pauses.
 The 68 frames were lost when the one relay with a seat at the source died. All below it starved together, but a node had fresh word only from
 those on its ladder. So it left them for idle relays whose last offer, up to a second old, showed no trouble yet. A relay now counts as starved
 until it shows a newer frame than a starved one has. Four seeds then missed 47, all in that same seed, so we have not shown
-what this gains by itself. With a source of 1.3 times the sum, and before this rule, the last feeds missed 558 frames after the death.
+what this gains by itself. With a source of 1.3 times the sum, and before this rule, the last feeds missed 558 frames after the death;
+at `9e5e5548`, 75.
 
 ## Many feeds in one datagram
 
@@ -50,7 +51,7 @@ missed 38% at 700 Mbps. Messages of one turn now share a datagram, so asking fas
 | --- | --- | --- |
 | before, by an independent check | 38% | 89% |
 | bundles, with orders and probes on a grid | 0, in 2 s | 21% |
-| and clock probes on one beat, and the host's one uplink budget | 0 | 0.55%, and 1.4% in a later build |
+| and clock probes on one beat, and the host's one uplink budget | 0 | 0.55%; 1.4% and 0.14% in later builds |
 
 A relay of 700 Mbps has 68,000 of the simulator's units of work a second. With no overload it spends, in thousands:
 
@@ -67,7 +68,7 @@ back in time, where the test asks for 169.
 
 ## Behind a geostationary satellite
 
-`geo` is not mended. Its round trips of 630 to 900 ms leave no round of repair, so a far main supplier guards each symbol twice, for the reserve and
+`geo` is not mended: at `9e5e5548`, six seeds missed 0, 3, 0, 50, 0 and 20 frames. Its round trips of 630 to 900 ms leave no round of repair, so a far main supplier guards each symbol twice, for the reserve and
 at the last chance, and takes 13 to 18 Mbps of a line of 20. The backup gets the rest until the main supplier is known to be silent, which takes over 100 ms.
 It has about 60 ms to spare. Two whole flows would take 17.2 Mbps before any parity. One early guard, and the whole line for a backup at its
 last chance, are the next things to try.
