@@ -116,7 +116,8 @@ export function tree(status, view) {
       element("div.card.idle", edgeList(members, status, view),
         suppliers.length > 0 && element("div.foot", `from ${suppliers.join(", ")}`)));
   };
-  const levelOfAll = (members) => worstOf(members.flatMap((node) => [node, ...(edgesOf.get(node.name) ?? [])]).map(levelOf));
+  const withEdges = (members) => members.flatMap((node) => [node, ...(edgesOf.get(node.name) ?? [])]);
+  const levelOfAll = (members) => worstOf(withEdges(members).map(levelOf));
   const all = [...columns.values()].map((members) => ({ members, column: regionColumn(members) }));
   // Such a region goes below one that feeds it, where its edges would have taken the same room.
   for (const group of groupBy(edges.filter(standsApart), (edge) => edge.region)) {
@@ -125,6 +126,8 @@ export function tree(status, view) {
     if (!above) all.push({ members: group[1], column: apartBlock(group) });
     else Object.assign(above, { members: [...above.members, ...group[1]] }).column.append(apartBlock(group));
   }
+  // A region with more nodes gets more width, so that it does not run off the screen before the others.
+  for (const { members, column } of all) column.style.flexGrow = withEdges(members).length;
 
   return [
     sources.length > 0 && sourceRow(sources, cardOf, status),
