@@ -48,8 +48,6 @@ struct InputStatus {
   Duration budget_eaten{};
   std::vector<LegStatus> legs;
 
-  /// What is on air comes from a slate or a file that loops.
-  [[nodiscard]] bool is_slate() const { return std::ranges::any_of(legs, &LegStatus::plays_slate); }
   /// Bytes come, but the pictures have stopped on every leg.
   [[nodiscard]] bool lacks_pictures() const {
     return std::ranges::any_of(legs, &LegStatus::lacks_pictures) &&
