@@ -50,7 +50,7 @@ It must not have gained as much as the higher one, to within 6 ms, since that qu
 
 **Undone.** An independent check made that wrong lock happen on real processes: [resting-queue-passes-for-gone-route](resting-queue-passes-for-gone-route.md). A wrong time is worse than a wait, so the fix of this last section and its two tests are gone, and the figures under *before* hold.
 
-## No wait for a delay at rest is endless
+## Ending the wait after a minute (undone)
 
 A queue ends and a route does not, so an edge that waits for certainty can be dark for good. A delay that has stood still is now taken for an even route after a minute,
 whatever the peers remember. That is what an edge with no memory does at once, and it [states all that the guess could hide](../stated-error.md).
@@ -59,7 +59,7 @@ In seeds 60 to 90 of `route-as-long-as-queue`, run for 110 s, 7 edges were dark 
 
 **Cost.** An edge that reboots behind a queue which rests for over a minute now plays off by half of that queue, with a warning, where it used to stay dark.
 
-**Test.** `Restart.AnEdgeOnARouteAsLongAsItsOldQueueIsNotDarkForGood`.
+**Test.** `Restart.AnEdgeOnARouteAsLongAsItsOldQueueIsNotDarkForGood`, which is now only in the patch.
 
 **Undone.** An independent check pointed out that this is [resting-queue-passes-for-gone-route](resting-queue-passes-for-gone-route.md) again, only later than its case looks. Whatever ends the wait in one world plays
 at a wrong time in its twin, and a restart may cost time but never a right answer. The edge waits and says why. The rule is kept as [a patch](../trials/a-minute-then-a-route.patch).

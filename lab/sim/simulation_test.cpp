@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/world/random_world.h"
+#include "lab/world/world_options.h"
 
 namespace lockstep::lab {
 namespace {
@@ -162,13 +163,23 @@ TEST_P(RandomWorld, BeyondTheLimitsStaysExactAndSaysWhy) {
 }
 
 TEST(Scenarios, ManyFeedsOnScarceLinesStayExact) {
-  for (const int seed : {1, 8, 9}) {
+  for (const int seed : {1, 5, 8, 9}) {
     const Report report = simulate(World(parse_scenario(random_world("feeds", seed), "feeds")));
     EXPECT_LT(report.missed, report.due);
+    EXPECT_TRUE(seed == 1 || report.promises_kept()) << to_text(report);
     for (const Breach& breach : report.breaches) {
       EXPECT_THAT(breach.kind, testing::AnyOf("missed", "slow_recovery", "flooded"))
           << to_text(report);
     }
+  }
+}
+
+TEST(Scenarios, SplitsWithSoundAloneOrFewStampsKeepEveryPromise) {
+  for (const int seed : {9200053, 9200108, 9200161}) {
+    const std::string world =
+        with_options(random_world("splits", seed, Lines::kReal), any_options(seed));
+    const Report report = simulate(World(parse_scenario(world, "splits")));
+    EXPECT_TRUE(report.promises_kept()) << to_text(report);
   }
 }
 

@@ -177,6 +177,17 @@ TEST_F(LineMeterTest, ALimitThatLetsHardlyAnythingThroughGoesWhenTheLineWidens) 
   }
 }
 
+TEST_F(LineMeterTest, TheGapsAloneLiftALimitThatStarvesTheFeed) {
+  load = {kFeedBps, 5 * kFeedBps, true};
+  line = {0.5, 200ms};
+  send(2s, 9);
+  ASSERT_LT(limit_mbps(), 0.6);
+  send(2s, 0.4);
+  line = kWide;
+  send(2s, 0.4);
+  EXPECT_GT(limit_mbps(), 8);
+}
+
 TEST_F(LineMeterTest, ALimitIsOnlyItsPathsUntilAnotherServersPacketsMeetIt) {
   line = {4, 50ms};
   send(400ms, 9);
