@@ -249,6 +249,21 @@ TEST(Account, AnEdgeThatLoggedNumbersAllThroughAStallIsNotCountedByItsGuessOfThe
   }
 }
 
+TEST(Account, AStallThatEndsInWordOfNoInputIsCountedByItsNumbers) {
+  // On a full line the edge hears late that the input has stopped.
+  Record record;
+  record.add("main", "", entry_of(kOnAirEntry, 0s, 80s));
+  Entry stall = entry_of(kStalledEntry, 8s, 10500ms, to_string(Cause::kNotReceived));
+  Entry pause = entry_of(kStalledEntry, 10500ms, 80s, to_string(Cause::kNoInput));
+  stall.frame_time = pause.frame_time = 20ms;
+  pause.is_pause = true;
+  for (const Entry& entry :
+       {entry_of(kPlayedEntry, 0s, 8s), stall, entry_of(kGapEntry, 8s, 9s, stall.subject), pause}) {
+    record.add("b", "oslo", entry);
+  }
+  EXPECT_EQ(record.report().account.frames_missed, 50U);
+}
+
 TEST(Account, ASlateIsPlayedAndIsToldApart) {
   Record record;
   record.add("main", "", entry_of(kOnAirEntry, 0s, 8s));

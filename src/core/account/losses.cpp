@@ -43,7 +43,9 @@ bool may_be_unnumbered(Stalls stalls, const Runs& numbers, const Spans& made, co
   // number for every frame, and learns late that the input has stopped.
   const bool is_alone = air.published.empty();
   if (next == nullptr) {
-    const bool kept_count = (made - spans_of(numbers)).total() <= kLongestUsualPause;
+    // A source that tells of no input tells its last number too.
+    const bool kept_count = stalls.back().run.has_cause(Cause::kNoInput) ||
+                            (made - spans_of(numbers)).total() <= kLongestUsualPause;
     return has([&](const Run& run) {
       if (run.has_cause(Cause::kNotReceived)) return !kept_count && !is_alone;
       return !kept_count || !run.has_cause(Cause::kGaveWay);
