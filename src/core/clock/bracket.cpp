@@ -32,6 +32,8 @@ constexpr Duration kQueueShowsWithin = 1s;
 constexpr Duration kQueueRestsFor = 8s;
 /// Paths that can take up a new route by themselves go first.
 constexpr Duration kRestAfterMove = kRouteAfter + 1s;
+/// No queue is so long, but a lying peer can make one seem long enough to overflow a sum.
+constexpr Duration kLongestWait = 1h;
 constexpr Duration kStampNoise = 500us;
 /// By how many standard deviations a direction's packets must wait more than the other's.
 constexpr double kRestless = 4;
@@ -97,14 +99,14 @@ struct Bracket::End {
   [[nodiscard]] Duration latest() const { return by_slot.rbegin()->second; }
   [[nodiscard]] Duration mean_wait() const {
     Duration sum{};
-    for (const auto& [slot, level] : by_slot) sum += level - tightest[0];
+    for (const auto& [slot, level] : by_slot) sum += std::min(level - tightest[0], kLongestWait);
     return sum / std::ssize(by_slot);
   }
   /// Whether it moves as a queue does: far, and by small steps.
   [[nodiscard]] bool wanders_beside(const End& calm) const {
     std::vector<Duration> steps;
     for (auto slot = by_slot.begin(); std::next(slot) != by_slot.end(); ++slot)
-      steps.push_back(abs(std::next(slot)->second - slot->second));
+      steps.push_back(std::min(abs(std::next(slot)->second - slot->second), kLongestWait));
     return !steps.empty() &&
            mean_wait() >= kWandering * std::max(median_of(std::move(steps)), calm.mean_wait());
   }
