@@ -166,3 +166,16 @@ against 137 of all 400. The smallest are below. None was traced, so some may be 
 | early, late or apart | 9200053 (sound alone), 9200216, 9200397 (legs) |
 | a number that steps back | 9200309 (slates) |
 | unlogged | 9200274 (an outage of 131 pictures) |
+
+That table was, for 400 `splits`, 50 `takeover` and 50 `hiccups`: kept 146, 21, 14; wrong or partial 17, 2, 3; repeated or reordered 39, 5, 9; early or late 63, 8, 5; skew 43, 2, 2; unlogged 58, 6, 9; false gap 45, 6, 7.
+
+## After hosts came to own their lines
+
+The named scenarios of scarce capacity got better, and the random worlds got worse. Each build ran with its own judge, and the newer one also calls a flood a breach.
+
+| seeds | e880e01: kept; frames missed | ec583051 |
+| --- | --- | --- |
+| `mixed` 9500001 to 9500600 | 560; 1,311 | 542; **4,346** |
+| `takeover` 9500201 to 9500600 | 352; 3,765 | 347; **5,466** |
+
+`either-source`, seed 9003, missed 173 frames, where `ba643805` missed none. None of this is traced. The meters of uplinks and downlinks and the new choice of backups were each judged on 60 to 100 worlds, and never all together.
