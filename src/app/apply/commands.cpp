@@ -109,7 +109,7 @@ class Application {
   /// Returns whether every host that answers has taken it.
   bool apply() {
     if (const Standing standing = survey(); !given_.force && !standing.matches()) {
-      if (const std::string change = unknown_change(standing); !change.empty()) {
+      if (const std::string change = unknown_change(); !change.empty()) {
         print(standing, false,
               fmt::format("Nothing was changed, since this folder does not know of {}. Put it in "
                           "the plan, or add --force to make these changes:",
@@ -134,6 +134,11 @@ class Application {
     if (!given_.json && standing.has_any(State::kSilent)) {
       fmt::print("A host that is down gets its part when it returns. A new one needs {}.\n",
                  layout_.stem_of("NAME").parent_path().string());
+    }
+    if (!given_.json && standing.has_any(State::kOwnFile)) {
+      fmt::print(
+          "A host whose file was changed elsewhere keeps it, and has only the plan's rights. Once "
+          "that change is in its local.toml or in the plan, apply with --force.\n");
     }
     if (revoked.kind != Outcome::Kind::kDone) {
       fmt::print(stderr, "The plan's revocations may not hold everywhere yet: {}.\n",
@@ -244,23 +249,20 @@ class Application {
     const std::vector<HostStanding> hosts = expectation.judge(receipts_);
     for (const HostStanding& host : hosts) {
       if (host.state == State::kInForce) unchanged_.insert(node_id(host.name));
+      if (host.state == State::kOwnFile && !given_.force) with_own_file_.insert(node_id(host.name));
     }
     return {changes(), hosts};
   }
 
   /// What applying the plan would undo unawares, or nothing.
-  [[nodiscard]] std::string unknown_change(const Standing& standing) const {
+  [[nodiscard]] std::string unknown_change() const {
     if (has_changed_since()) {
       return fmt::format("the change by {} at {}", stamp_->signed_by, date_text(stamp_->serial));
     }
-    for (const HostStanding& host : standing.hosts) {
-      if (host.state != State::kDiffers || host.detail != kSettingsDiffer) continue;
-      const PlanReceipt& receipt = receipts_.at(node_id(host.name));
-      if (!receipt.file_stamp) continue;
-      const UtcTime stamp = *receipt.file_stamp;
-      const bool is_own = stamp == UtcTime{} || std::ranges::binary_search(admitted_.stamps, stamp);
-      // A file that has set a later part aside has been edited.
-      if (!is_own || stamp < receipt.part_version) return "a change to the file of " + host.name;
+    // An edge is left as it is, but the rest of a plan may depend on a server's part.
+    for (const PlannedHost& host : plan_.hosts) {
+      if (host.role != Role::kEdge && with_own_file_.contains(node_id(host.name)))
+        return "a change to the file of " + host.name;
     }
     return {};
   }
@@ -396,8 +398,16 @@ class Application {
     }
     for (const PlannedHost& host : plan_.hosts) {
       if (has_its_part(running, host)) continue;
-      unchanged_.erase(node_id(host.name));
-      const HostPart part = part_of(host);
+      const NodeId id = node_id(host.name);
+      unchanged_.erase(id);
+      HostPart part = part_of(host);
+      if (with_own_file_.contains(id)) {
+        part.settings.reset();
+        if (receipts_.at(id).key_issued >= part.certificate.issued) {
+          unchanged_.insert(id);
+          continue;
+        }
+      }
       std::ranges::move(edits_for_part(host.name, seal_part(encode(part), part.certificate,
                                                             random_seed(), signer_, version)),
                         std::back_inserter(edits));
@@ -496,8 +506,10 @@ class Application {
   std::optional<TableStamp> stamp_;
   Rights running_;
   RevocationSet revoked_;
-  /// The hosts that run by the plan already, and get no new part.
+  /// The hosts that get no new part.
   std::set<NodeId> unchanged_;
+  /// Those that keep their own files, and get at most a renewed key.
+  std::set<NodeId> with_own_file_;
   /// From the last survey().
   DeskVisit::Receipts receipts_;
   /// The plan begins a new generation of the log, since no vote can be had.

@@ -14,10 +14,10 @@ namespace {
 using State = HostStanding::State;
 
 /// In the order of State.
-constexpr std::array<std::string_view, 5> kLabels{"In force", "Restart", "Refused", "Differs",
-                                                  "No answer"};
-constexpr std::array<std::string_view, 5> kJsonNames{"in_force", "restart", "refused", "differs",
-                                                     "no_answer"};
+constexpr std::array<std::string_view, 6> kLabels{"In force", "Restart",  "Refused",
+                                                  "Differs",  "Own file", "No answer"};
+constexpr std::array<std::string_view, 6> kJsonNames{"in_force", "restart",  "refused",
+                                                     "differs",  "own_file", "no_answer"};
 
 /// A host's words must not steer the operator's terminal.
 std::string printable(std::string text) {
@@ -30,7 +30,7 @@ std::string printable(std::string text) {
 
 Expectation::Expectation(const Plan& plan, const Admissions& admitted, const Credentials& visitor,
                          const Position& position)
-    : position_(position) {
+    : stamps_(admitted.stamps), position_(position) {
   for (const PlannedHost& host : plan.hosts) {
     Expected& expected = expected_[order_.emplace_back(node_id(host.name))];
     expected.name = host.name;
@@ -43,16 +43,29 @@ Expectation::Expectation(const Plan& plan, const Admissions& admitted, const Cre
 
 std::vector<NodeId> Expectation::hosts() const { return order_; }
 
+bool Expectation::has_unknown_file(const PlanReceipt& receipt) const {
+  if (!receipt.file_stamp) return false;
+  const UtcTime stamp = *receipt.file_stamp;
+  // A file that has set a later part aside has been edited.
+  return stamp < receipt.part_version ||
+         (stamp != UtcTime{} && !std::ranges::binary_search(stamps_, stamp));
+}
+
 HostStanding Expectation::judge(const PlanReceipt& receipt) const {
   const Expected& expected = expected_.at(receipt.host);
   const auto stands = [&](State state, const std::string& detail) {
-    return HostStanding{expected.name, state, printable(detail), printable(receipt.program)};
+    return HostStanding{expected.name, state, printable(detail), printable(receipt.program),
+                        printable(receipt.local)};
   };
   if (receipt.settings != expected.settings && !receipt.failure.empty()) {
     return stands(State::kRefused, receipt.failure);
   }
-  if (receipt.key_issued < expected.key_issued) return stands(State::kDiffers, "its key");
-  if (receipt.settings != expected.settings) return stands(State::kDiffers, kSettingsDiffer);
+  const bool has_old_key = receipt.key_issued < expected.key_issued;
+  if (receipt.settings != expected.settings && has_unknown_file(receipt)) {
+    return stands(State::kOwnFile, has_old_key ? "and an old key" : "");
+  }
+  if (has_old_key) return stands(State::kDiffers, "its key");
+  if (receipt.settings != expected.settings) return stands(State::kDiffers, "its settings");
   // Keepers that were seated a moment ago change no right.
   Position held = receipt.position;
   held.has_keepers = position_.has_keepers;
@@ -82,7 +95,9 @@ bool Standing::matches() const {
 
 std::string Standing::text() const {
   std::map<std::tuple<State, std::string, std::string>, std::vector<std::string>> groups;
+  std::map<std::string, std::vector<std::string>> with_local;
   for (const HostStanding& host : hosts) {
+    if (!host.local.empty()) with_local[host.local].push_back(host.name);
     groups[{host.state, host.detail, host.program}].push_back(host.name);
   }
   std::string text = changes;
@@ -92,6 +107,8 @@ std::string Standing::text() const {
                         detail.empty() ? "" : " (" + detail + ")",
                         program.empty() ? "" : ", version " + program, fmt::join(names, " "));
   }
+  for (const auto& [effect, names] : with_local)
+    text += fmt::format("With a local.toml ({}): {}\n", effect, fmt::join(names, " "));
   return text;
 }
 
@@ -109,6 +126,7 @@ std::string Standing::json(bool was_applied) const {
     all["hosts"].push_back({{"name", host.name},
                             {"state", kJsonNames.at(static_cast<size_t>(host.state))},
                             {"detail", host.detail},
+                            {"local", host.local},
                             {"version", host.program.empty() ? Json() : Json(host.program)}});
   }
   return all.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";

@@ -8,16 +8,17 @@
 
 namespace lockstep {
 
-inline constexpr const char* kSettingsDiffer = "its settings";
-
 struct HostStanding {
-  enum class State : std::uint8_t { kInForce, kRestart, kRefused, kDiffers, kSilent };
+  /// kOwnFile: it runs by a file that someone has edited, or that another copy of the plan wrote.
+  enum class State : std::uint8_t { kInForce, kRestart, kRefused, kDiffers, kOwnFile, kSilent };
 
   std::string name;
   State state = State::kSilent;
   /// What needs the restart, or why it refused or differs.
   std::string detail;
   std::string program;
+  /// What its local.toml does.
+  std::string local;
 };
 
 /// Judges the hosts' receipts.
@@ -39,8 +40,11 @@ class Expectation {
     std::uint64_t settings = 0;
   };
 
+  [[nodiscard]] bool has_unknown_file(const PlanReceipt& receipt) const;
+
   std::vector<NodeId> order_;
   std::map<NodeId, Expected> expected_;
+  std::vector<UtcTime> stamps_;
   Position position_;
 };
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "app/config/document.h"
+#include "app/config/local_file.h"
+#include "app/config/secrets.h"
 #include "app/keys/files.h"
 #include "core/base/codec.h"
 
@@ -24,6 +26,7 @@ struct PathUse {
 std::vector<PathUse> paths_used(const Config& config) {
   std::vector<PathUse> uses;
   for (const FeedConfig& feed : config.feeds) {
+    if (feed.has_local_outputs) continue;
     for (const auto* urls : {&feed.inputs, &feed.outputs}) {
       for (const StreamUrl& url : *urls) {
         if (url.transport == Transport::kFile || url.transport == Transport::kStandardStream) {
@@ -53,7 +56,9 @@ bool is_nodes_own(const fs::path& path, const Config& own) {
   const auto is_at_stake = [&](const fs::path& kept) {
     return is_within(path, kept) || is_within(kept, path);
   };
-  if (is_at_stake(own.key_file) || is_at_stake(own.file)) return true;
+  if (is_at_stake(own.key_file) || is_at_stake(own.file) ||
+      is_at_stake(local_file_beside(own.file)))
+    return true;
   const auto opens_it = [&](const fs::path& folder) {
     return is_within(folder, own.state_dir) && is_within(path, folder);
   };
@@ -100,6 +105,35 @@ Credentials renewed(const Credentials& own, const HostPart& part) {
   return {own.authority, fresh, own.secret, part.feeds};
 }
 
+Config combine(const Config& own, const AppliedPlan& applied, const std::string& local_text) {
+  const HostPart& part = applied.part;
+  const Credentials key = renewed(own.credentials, part);
+  const Config opened = own.has_sealed_feeds ? read_config(own.file, applied.granted) : own;
+  Config config = opened;
+  if (part.settings && meaning_of(*part.settings) != own.settings) {
+    Document document(own.file.parent_path() / "its part", "key = 'its key'\n" + *part.settings);
+    config = read_config_for(key, document, applied.granted);
+    document.throw_complaints();
+    config.file = own.file;
+    config.key_file = own.key_file;
+    config.state_dir = own.state_dir;
+    config.servers = own.servers;
+    config.rights = own.rights;
+    config.revocations = own.revocations;
+  }
+  config.credentials = key;
+  lay_local_text_over(config, local_text,
+                      {.may_add_feeds = own.planned_at == UtcTime{} && !part.settings,
+                       .is_new = local_text != applied.local_text});
+  check_paths(config, opened);
+  for (const FeedConfig& feed : config.feeds) {
+    if (!key.for_feed(feed.settings.name)) {
+      throw std::runtime_error(no_key_for(feed.settings.name));
+    }
+  }
+  return config;
+}
+
 }  // namespace
 
 AppliedPlan AppliedPlan::load(const Config& own) {
@@ -107,7 +141,7 @@ AppliedPlan AppliedPlan::load(const Config& own) {
   try {
     Bytes stored = read_wrapped(file_in(own.state_dir), FileKind::kApplied);
     // An older release's file ends before the last fields.
-    Writer(stored).raw(encode(applied.given_up_join, applied.granted));
+    Writer(stored).raw(encode(applied.given_up_join, applied.granted, applied.local_text));
     applied = decode<AppliedPlan>(stored).value_or(AppliedPlan{});
   } catch (const std::runtime_error&) {
     applied = {};
@@ -178,33 +212,40 @@ std::vector<std::string> AppliedPlan::leave_out_lost_feeds(Config& own) const {
 }
 
 Config AppliedPlan::config_over(const Config& own) const {
-  const Credentials key = renewed(own.credentials, part);
-  const Config opened = own.has_sealed_feeds ? read_config(own.file, granted) : own;
-  Config config = opened;
-  if (part.settings && meaning_of(*part.settings) != own.settings) {
-    Document document(own.file.parent_path() / "its part", "key = 'its key'\n" + *part.settings);
-    config = read_config_for(key, document, granted);
-    document.throw_complaints();
-    check_paths(config, opened);
-    config.file = own.file;
-    config.key_file = own.key_file;
-    config.state_dir = own.state_dir;
-    config.servers = own.servers;
-    config.rights = own.rights;
-    config.revocations = own.revocations;
+  return combine(own, *this, local_text.value_or(""));
+}
+
+Config AppliedPlan::take_local_file(const Config& own) {
+  local_failure.clear();
+  try {
+    std::string text = read_local_text(own.file);
+    Config config = combine(own, *this, text);
+    has_new_local_text |= text != local_text.value_or("");
+    local_text = std::move(text);
+    return config;
+  } catch (const BadLocalFile& error) {
+    local_failure = error.what();
+    if (!local_text) throw;
+    return config_over(own);
   }
-  config.credentials = key;
-  for (const FeedConfig& feed : config.feeds) {
-    if (!key.for_feed(feed.settings.name)) {
-      throw std::runtime_error(no_key_for(feed.settings.name));
-    }
+}
+
+void AppliedPlan::require_good_local_file() const {
+  if (!local_failure.empty()) throw BadLocalFile(local_failure);
+}
+
+std::optional<Event> AppliedPlan::keep_local_file_private(const fs::path& node_file) const {
+  if (!local_failure.empty()) return std::nullopt;
+  try {
+    return keep_secrets_private(local_file_beside(node_file));
+  } catch (const std::runtime_error& error) {
+    return Event{Severity::kError, "local_file", error.what()};
   }
-  return config;
 }
 
 Config read_running_config(const fs::path& file) {
   const Config own = read_config(file);
-  Config config = AppliedPlan::load(own).config_over(own);
+  Config config = AppliedPlan::load(own).take_local_file(own);
   config.look_up_listen_names();
   return config;
 }

@@ -2,9 +2,10 @@
 
 // What `lockstep apply` has given this host. It is kept in the state folder, and overrides the
 // host's own file until that file changes. The own file always gives the key and the state folder,
-// and says which other files the host may use.
+// and says which other files the host may use. The site's local.toml overrides both.
 
 #include "app/config/config.h"
+#include "core/base/event.h"
 
 namespace lockstep {
 
@@ -40,6 +41,11 @@ struct AppliedPlan {
   std::vector<std::string> given_up_join;
   /// The feeds that this edge has been told of, whose names open their sealed settings.
   std::vector<std::string> granted;
+  /// The last local.toml that the host could run with.
+  std::optional<std::string> local_text;
+  /// Why the present one is not in force, and whether the text has changed. These are not stored.
+  std::string local_failure;
+  bool has_new_local_text = false;
   /// By review(), for a file that is no later run of the plan. It is not stored.
   bool is_just_set_aside = false;
 
@@ -48,6 +54,8 @@ struct AppliedPlan {
   }
   /// As if nothing was ever applied, if the file is missing or unusable: the set sends it again.
   static AppliedPlan load(const Config& own);
+
+  [[nodiscard]] bool is_worth_storing() const { return version != UtcTime{} || has_new_local_text; }
 
   /// Gives way to the own file if that has changed.
   void review(const Config& own);
@@ -61,11 +69,20 @@ struct AppliedPlan {
   std::vector<std::string> leave_out_lost_feeds(Config& own) const;
   /// Throws std::runtime_error if this host cannot, or may not, run with the part.
   [[nodiscard]] Config config_over(const Config& own) const;
+  /// The same, with local.toml as it is now. If that is bad, the last good one holds, so that a
+  /// slip costs the site no restart and no new feed. Throws BadLocalFile if there is none.
+  Config take_local_file(const Config& own);
+  /// Throws BadLocalFile if take_local_file() had to do without it.
+  void require_good_local_file() const;
+  /// As keep_secrets_private(), but what it may not mend is only told, as an error: to stop the
+  /// feed would hide nothing.
+  [[nodiscard]] std::optional<Event> keep_local_file_private(
+      const std::filesystem::path& node_file) const;
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.signed_by, self.signer_issued, self.failure, self.part,
                     self.fallback, self.may_cut_off, self.has_lost_set, self.owners_settings,
-                    self.own_file, self.given_up_join, self.granted);
+                    self.own_file, self.given_up_join, self.granted, self.local_text);
   }
 };
 

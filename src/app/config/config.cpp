@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 #include <sstream>
 
 #include "app/config/sealed_feed.h"
@@ -32,7 +33,7 @@ void assign(Field& field, std::optional<Value> value) {
 /// A name goes to `name`, and only its port into the address.
 Address take_listen(const std::optional<HostPort>& place, std::optional<HostPort>& name) {
   if (!place) return {};
-  if (!place->numeric()) name = place;
+  name = place->numeric() ? std::nullopt : place;
   return place->numeric().value_or(Address{.port = place->port});
 }
 
@@ -62,15 +63,49 @@ class ConfigReader {
     config_.rights = read_signed<RightsFile>("rights", R"("cup.rights")", load_rights);
     config_.revocations = read_signed<std::vector<ControlRecord>>(
         "revocations", R"("cup.revocations")", load_revocations);
-    const auto viewers = find_for({Role::kEdge}, "viewers", R"({ listen = ":8080" })");
-    const auto status = top_.find("status", R"({ listen = "127.0.0.1:7080" })");
-    if (viewers) read_viewers(*viewers);
-    if (status) read_status(*status);
+    read_services();
     top_.reject_unknown_keys();
     return std::move(config_);
   }
 
+  LocalOutputs read_over(Config& config) {
+    config_ = std::move(config);
+    role_ = config_.role();
+    LocalOutputs local;
+    if (const auto setting = top_.find("allow_plan_outputs", "false")) {
+      assign(local.allows_others, setting->flag());
+    }
+    if (!local.allows_others) {
+      // These open ports too, and call others.
+      config_.viewers.reset();
+      config_.status = {};
+      config_.listen_names = {.node = config_.listen_names.node};
+    }
+    std::swap(local.feeds, config_.feeds);
+    read_local_feeds();
+    std::swap(local.feeds, config_.feeds);
+    take_lines();
+    read_services();
+    top_.reject_unknown_keys();
+
+    const toml::table& top = document_.root();
+    std::vector<std::string>& keys = config_.local.keys;
+    if (!local.allows_others || !local.feeds.empty()) keys.emplace_back("outputs");
+    if (!local.allows_others || top.contains("viewers")) keys.emplace_back("[viewers]");
+    if (!local.allows_others || top.contains("status")) keys.emplace_back("[status]");
+    if (top.contains("lines")) keys.emplace_back("lines");
+    config = std::move(config_);
+    return local;
+  }
+
  private:
+  void read_services() {
+    const auto viewers = find_for({Role::kEdge}, "viewers", R"({ listen = ":8080" })");
+    const auto status = top_.find("status", R"({ listen = "127.0.0.1:7080" })");
+    if (viewers) read_viewers(*viewers);
+    if (status) read_status(*status);
+  }
+
   /// A key that only some roles take.
   std::optional<Setting> find_for(std::initializer_list<Role> roles, std::string_view key,
                                   std::string_view example) {
@@ -149,20 +184,22 @@ class ConfigReader {
     if (const auto setting = top_.find("downlink", R"("50 Mbps")")) {
       config_.node.downlink_bps = read_bit_rate(*setting);
     }
-    if (const auto setting = top_.find("lines", R"(["eth0", "192.0.2.7"])")) take_lines(*setting);
+    take_lines();
     read_join();
   }
 
-  void take_lines(const Setting& setting) {
-    config_.lines = read_lines(setting);
+  void take_lines() {
+    const auto setting = top_.find("lines", R"(["eth0", "192.0.2.7"])");
+    if (!setting) return;
+    config_.lines = read_lines(*setting);
     config_.node.lines.clear();
     for (const LineConfig& line : config_.lines) config_.node.lines.push_back(line.settings);
     if (config_.listen_names.node ||
         (config_.listen.ip != Address{}.ip && config_.listen.ip != Address::v4(0, 0).ip)) {
-      setting.complain(R"(they need listen to be a port alone, such as ":7000")");
+      setting->complain(R"(they need listen to be a port alone, such as ":7000")");
     }
     if (config_.public_name) {
-      setting.complain("each takes a public_address of its own; move that setting into its line");
+      setting->complain("each takes a public_address of its own; move that setting into its line");
     }
   }
 
@@ -182,15 +219,33 @@ class ConfigReader {
 
   /// Keys at the top of the file are for the feed that bears the set's name.
   void read_feeds() {
-    const auto tables =
-        top_.find("feeds", R"({ match-a = { outputs = ["udp://127.0.0.1:6001"] } })");
     const toml::table& top = document_.root();
-    const bool has_own = !tables || top.contains("input") || top.contains("outputs");
+    const bool has_own = !top.contains("feeds") || top.contains("input") || top.contains("outputs");
     FeedConfig own = read_feed(top_, config_.credentials.certificate.feed, has_own, {});
     // Without an input of their own, they are the defaults of the named feeds.
     const FeedSettings defaults = has_own ? FeedSettings{} : own.settings;
     own.settings.presumed = role_ == Role::kRelay;
     if (has_own) add_feed(std::move(own), top_.find("key", ""));
+    read_feed_tables([&](Section& section, const std::string& name, const Setting& table) {
+      add_feed(read_feed(section, name, true, defaults), table);
+    });
+  }
+
+  void read_local_feeds() {
+    const auto read_one = [this](Section& section, const std::string& name, const auto&...) {
+      FeedConfig feed;
+      feed.settings.name = name;
+      if (!read_outputs(section, feed)) return;
+      add_feed(std::move(feed), section.find("outputs", ""));
+    };
+    read_one(top_, config_.credentials.certificate.feed);
+    read_feed_tables(read_one);
+  }
+
+  void read_feed_tables(
+      const std::function<void(Section&, const std::string&, const Setting&)>& read_one) {
+    const auto tables =
+        top_.find("feeds", R"({ match-a = { outputs = ["udp://127.0.0.1:6001"] } })");
     if (!tables) return;
     for (const auto& [name, table] : tables->entries()) {
       if (!is_valid_name(name)) {
@@ -198,7 +253,7 @@ class ConfigReader {
         continue;
       }
       Section section(table);
-      add_feed(read_feed(section, name, true, defaults), table);
+      read_one(section, name, table);
       section.reject_unknown_keys(&top_);
     }
     if (config_.feeds.size() > kMaxFeeds)
@@ -259,14 +314,19 @@ class ConfigReader {
     }
     if (const auto setting = of_source("standby", "true"))
       assign(settings.standby, setting->flag());
-    if (const auto setting =
-            find_for(section, {Role::kEdge}, "outputs", R"(["udp://127.0.0.1:6000"])")) {
-      feed.outputs = read_urls(*setting, parse_output_url, &FeedConfig::outputs);
-      if (config_.node.site) warn_of_filler(feed.outputs);
-      if (feed.outputs.size() > kMostOutputs)
-        setting->reject(fmt::format("a list of at most {}", kMostOutputs));
-    }
+    read_outputs(section, feed);
     return feed;
+  }
+
+  /// Returns whether the section has that key.
+  bool read_outputs(Section& section, FeedConfig& feed) {
+    const auto setting = find_for(section, {Role::kEdge}, "outputs", R"(["udp://127.0.0.1:6000"])");
+    if (!setting) return false;
+    feed.outputs = read_urls(*setting, parse_output_url, &FeedConfig::outputs);
+    if (config_.node.site) warn_of_filler(feed.outputs);
+    if (feed.outputs.size() > kMostOutputs)
+      setting->reject(fmt::format("a list of at most {}", kMostOutputs));
+    return true;
   }
 
   static void warn_of_filler(std::vector<StreamUrl>& outputs) {
@@ -356,11 +416,19 @@ class ConfigReader {
     return std::nullopt;
   }
 
+  /// Here and in [status], a key replaces what `config_` has from another file.
   void read_viewers(const Setting& table) {
     Section section(table);
-    ViewerSettings& viewers = config_.viewers.emplace();
-    if (const auto setting = section.require("listen", R"(":8080")")) {
+    if (!config_.viewers) section.require("listen", R"(":8080")");
+    ViewerSettings& viewers = config_.viewers ? *config_.viewers : config_.viewers.emplace();
+    if (const auto setting = section.find("listen", R"(":8080")")) {
       viewers.listen = take_listen(read_listen(*setting), config_.listen_names.viewers);
+    }
+    // A file that says who may watch says all of it.
+    if (section.find("tokens", "") || section.find("signing_keys", "")) {
+      viewers.access.tokens.clear();
+      viewers.access.signing_keys.clear();
+      viewers.access.open = false;
     }
     const auto tokens = section.find("tokens", R"(["16-or-more-random-letters"])");
     for (const Setting& item : tokens ? tokens->items() : std::vector<Setting>{}) {
@@ -397,6 +465,7 @@ class ConfigReader {
     for (const auto& [name, feeds] : table.entries()) {
       if (!is_valid_name(name)) feeds.complain(fmt::format("a programme's name has {}", kNameRule));
       std::vector<std::string>& renditions = config_.viewers->access.programmes[name];
+      renditions.clear();
       for (const Setting& item : feeds.items()) {
         const auto feed = item.text();
         if (feed && !is_valid_name(*feed)) item.reject("a list of feeds' names");
@@ -415,10 +484,12 @@ class ConfigReader {
     // The player is built in now, but older files name a folder for it.
     std::ignore = section.find("players", R"("node_modules")");
     const auto names = section.find("names", R"(["wall.example.net"])");
+    if (names) config_.status.names.clear();
     for (const Setting& item : names ? names->items() : std::vector<Setting>{}) {
       if (const auto name = item.text()) config_.status.names.push_back(*name);
     }
     const auto others = section.find("others", R"(["stadium-2.example.net:7080"])");
+    if (others) config_.status.others.clear();
     for (const Setting& item : others ? others->items() : std::vector<Setting>{}) {
       if (const auto port = read_peer(item)) config_.status.others.push_back(*port);
     }
@@ -426,6 +497,7 @@ class ConfigReader {
       others->reject(fmt::format("a list of at most {}", kMostOtherPorts));
     }
     if (const auto setting = section.find("monitors", R"({ oslo = "http://oslo:8080/live.ts" })")) {
+      config_.status.monitors.clear();
       for (const auto& [name, url] : setting->entries()) {
         config_.status.monitors.push_back({name, url.text("a URL in quotes").value_or("")});
       }
@@ -490,6 +562,10 @@ Config read_config(const std::filesystem::path& file, std::span<const std::strin
 Config read_config_for(const Credentials& key, Document& document,
                        std::span<const std::string> granted) {
   return ConfigReader(document, {}, &key).read(granted);
+}
+
+LocalOutputs read_local_keys(Document& document, Config& config) {
+  return ConfigReader(document, {}, nullptr).read_over(config);
 }
 
 std::vector<std::string> keys_needing_restart(const Config& running, const Config& fresh) {

@@ -29,6 +29,19 @@ struct FeedConfig {
   /// A source's legs of one stream.
   std::vector<StreamUrl> inputs;
   std::vector<StreamUrl> outputs;
+  /// They are from local.toml.
+  bool has_local_outputs = false;
+};
+
+/// What local.toml has done to a node's settings. See local_file.h.
+struct LocalEffect {
+  /// Such as "outputs" and "[viewers]".
+  std::vector<std::string> keys;
+  /// What may leave a decoder dark. Each completes "local.toml ...", as text() does.
+  std::vector<std::string> cautions;
+
+  /// Empty if it does nothing. It holds no address and no secret.
+  [[nodiscard]] std::string text() const;
 };
 
 /// A node's file, and the key file that it names.
@@ -71,6 +84,7 @@ struct Config {
   std::vector<ControlRecord> revocations;
   std::optional<ViewerSettings> viewers;
   StatusSettings status;
+  LocalEffect local;
 
   /// May block. Throws std::runtime_error if a name is unknown.
   void look_up_listen_names();
@@ -94,6 +108,16 @@ Config read_config(const std::filesystem::path& file, std::span<const std::strin
 /// one names, and leaves its complaints in `document`.
 Config read_config_for(const Credentials& key, Document& document,
                        std::span<const std::string> granted = {});
+
+struct LocalOutputs {
+  std::vector<FeedConfig> feeds;
+  /// Whether other feeds keep the outputs that they have.
+  bool allows_others = true;
+};
+
+/// Reads a local.toml: its outputs into the result, and all else over `config`. It leaves its
+/// complaints in `document`.
+LocalOutputs read_local_keys(Document& document, Config& config);
 
 /// The keys whose values differ, of those that a running node cannot take up.
 std::vector<std::string> keys_needing_restart(const Config& running, const Config& fresh);

@@ -297,16 +297,36 @@ TEST_F(ApplyTest, APlanFromAFolderThatMissedANewFeedAndARevocationUndoesOnlyTheF
   EXPECT_THAT(log("rome"), HasSubstr("revoked"));
 }
 
-TEST_F(ApplyTest, RefusesToUndoAPushedFileOrToKeepAnOperatorWhoHasLeft) {
+TEST_F(ApplyTest, UndoesNoPushedFileAndRefusesToKeepAnOperatorWhoHasLeft) {
   open_second_desk();
   const std::string earlier = plan;
   edit("file:final.ts", "file:pushed.ts");
   command("plan cup.toml");
   push("oslo");
   plan = earlier;
-  EXPECT_THAT(command("apply cup.toml", 1, "second"), HasSubstr("a change to the file of oslo"));
+  EXPECT_THAT(command("apply cup.toml", 0, "second"), ContainsRegex("Own file[^\n]*: oslo\n"));
+  EXPECT_TRUE(grows("oslo/pushed.ts"));
+  std::ofstream(path("north/node.toml"), std::ios::app) << "priority = 'final'\n";
+  command("reload ../north/node.toml");
+  EXPECT_THAT(command("apply cup.toml", 1, "second"), HasSubstr("a change to the file of north"));
   edit(R"(["alice"])", "[]");
   EXPECT_THAT(command("apply cup.toml --force", 1, "second"), HasSubstr("alice has left the plan"));
+}
+
+TEST_F(ApplyTest, ASitesLocalFileOutlastsAPlanAMistakeAndARestart) {
+  std::ofstream(path("oslo/local.toml")) << "feeds.final.outputs = 'file:own.ts'\n";
+  command("reload ../oslo/node.toml");
+  EXPECT_THAT(command("apply cup.toml --check"), HasSubstr("local.toml (sets outputs): oslo\n"));
+  std::ofstream(path("oslo/local.toml")) << "feeds.final.ouputs = 'file:other.ts'\n";
+  EXPECT_THAT(command("reload ../oslo/node.toml", 1), HasSubstr("local.toml:1: unknown key"));
+  edit("file:final.ts", "file:moved.ts");
+  EXPECT_THAT(command("apply cup.toml"), HasSubstr(": main north oslo rome\n"));
+  EXPECT_TRUE(grows("oslo/own.ts") && grows("rome/moved.ts"));
+  hosts.at("oslo").signal(SIGTERM);
+  hosts.at("oslo").wait();
+  start("oslo");
+  EXPECT_TRUE(grows("oslo/own.ts"));
+  EXPECT_FALSE(exists(path("oslo/moved.ts")));
 }
 
 TEST_F(ApplyTest, WhatARevokedOperatorHasAppliedEnds) {

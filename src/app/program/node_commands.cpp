@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "app/config/local_file.h"
 #include "app/config/secrets.h"
 #include "app/config/values.h"
 #include "app/keys/key_file.h"
@@ -45,7 +46,8 @@ bool run_once(const std::string& file, AppliedPlan& applied, const Signals& sign
     log.end_process(was_told_to_stop ? 0 : 1);
   });
   try {
-    config = applied.config_over(own);
+    config = applied.take_local_file(own);
+    if (const auto warning = applied.keep_local_file_private(own.file)) log.report(*warning);
     config->look_up_listen_names();
     if (!config->realtime) forgo_realtime();
     Runtime runtime(*config, applied, signals, exit_timer, log);
@@ -53,6 +55,8 @@ bool run_once(const std::string& file, AppliedPlan& applied, const Signals& sign
     if (runtime.must_start_again()) return true;
     was_told_to_stop = !runtime.has_lost_set();
     if (was_told_to_stop) return false;
+  } catch (const BadLocalFile&) {
+    throw;
   } catch (const std::exception& error) {
     // With settings that have worked before, the fault is the host's.
     if (config && !applied.fallback) throw;
@@ -79,10 +83,9 @@ void run_node(const std::string& file) {
 
 void check_node(const std::string& file) {
   Config config = read_config(file);
-  config.look_up_listen_names();
   if (config.public_name) look_up("public_address", *config.public_name);
   const Certificate& own = config.credentials.certificate;
-  const AppliedPlan applied = AppliedPlan::load(config);
+  AppliedPlan applied = AppliedPlan::load(config);
   for (const FeedConfig& feed : config.feeds) {
     // It throws unless the part makes up for that.
     if (!config.credentials.for_feed(feed.settings.name)) std::ignore = applied.config_over(config);
@@ -96,7 +99,13 @@ void check_node(const std::string& file) {
         "admit --replace`",
         config.key_file.string(), date_text(expires)));
   }
+  if (!read_local_text(config.file).empty()) {
+    config = applied.take_local_file(config);
+    applied.require_good_local_file();
+  }
+  config.look_up_listen_names();
   fmt::print("{} is valid: {}\n", file, describe(own));
+  if (!config.local.keys.empty()) fmt::print("local.toml {}\n", config.local.text());
   for (const FeedConfig& feed : config.feeds) {
     for (const auto* urls : {&feed.inputs, &feed.outputs}) {
       for (const StreamUrl& url : *urls) {

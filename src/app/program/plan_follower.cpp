@@ -53,14 +53,17 @@ PlanFollower::PlanFollower(AppliedPlan& applied, const Config& config, Host& hos
             "Secret: what `lockstep apply` gave this host. It overrides the host's own file."),
       settings_(config.settings),
       has_sealed_feeds_(config.has_sealed_feeds),
+      first_local_text_(applied.local_text),
+      first_local_keys_(config.local.keys),
       join_(config.join),
       file_stamp_(config.planned_at),
       started_at_(local_now()),
       started_on_(utc_now()),
       trial_began_(applied.may_cut_off ? started_at_ : kLongAgo) {
   tell_if_set_aside();
+  tell_of_local_file(config.local);
   update_receipt();
-  save(started_at_, applied_.version != UtcTime{});
+  save(started_at_, applied_.is_worth_storing());
 }
 
 PlanFollower::Reading PlanFollower::read(const std::filesystem::path& file, AppliedPlan applied,
@@ -88,7 +91,7 @@ PlanFollower::Reading PlanFollower::read(const std::filesystem::path& file, Appl
     if (!goes_back || !part->is_outdated) applied.failure.clear();
   }
   if (content) applied.take(*std::move(content));
-  Config config = applied.config_over(own);
+  Config config = applied.take_local_file(own);
   keep_renewed_key(own, config.credentials);
   return {std::move(config), std::move(applied)};
 }
@@ -119,9 +122,12 @@ bool PlanFollower::learn_feeds(const Config& running) {
     names.insert(match.feeds.begin(), match.feeds.end());
   for (const std::string& known : applied_.granted) names.erase(known);
   applied_.granted.insert(applied_.granted.end(), names.begin(), names.end());
-  return has_sealed_feeds_ && std::ranges::any_of(names, [&](const std::string& name) {
-           return running.find_feed(name) == nullptr;
-         });
+  const auto is_closed = [&](const std::string& name) {
+    return running.find_feed(name) == nullptr;
+  };
+  if (!has_sealed_feeds_ || std::ranges::none_of(names, is_closed)) return false;
+  has_feeds_to_open_ = true;
+  return true;
 }
 
 bool PlanFollower::has_caught_up(LocalTime now) {
@@ -131,8 +137,16 @@ bool PlanFollower::has_caught_up(LocalTime now) {
 }
 
 std::string PlanFollower::note_reload(const Reading& reading, const std::optional<SealedPart>& part,
-                                      const std::vector<std::string>& for_restart) {
+                                      std::vector<std::string> for_restart) {
   const LocalTime now = local_now();
+  // When to restart for an edit of local.toml is the site's affair.
+  std::erase_if(for_restart, [&](const std::string& key) {
+    const auto is_it = [&](const std::string& local) { return key.starts_with(local); };
+    return reading.applied.local_text != first_local_text_ &&
+           (std::ranges::any_of(reading.config.local.keys, is_it) ||
+            std::ranges::any_of(first_local_keys_, is_it));
+  });
+  has_feeds_to_open_ = false;
   const Digest& settings = reading.config.settings;
   const bool is_change = std::exchange(settings_, settings) != settings;
   const bool was_on_trial = applied_.fallback.has_value();
@@ -155,18 +169,31 @@ std::string PlanFollower::note_reload(const Reading& reading, const std::optiona
          .fields = {{"signed_by", part->signed_by}, {"signed_at", date_text(part->version)}}});
   }
   for_restart_ = fmt::to_string(fmt::join(for_restart, ", "));
+  tell_of_local_file(reading.config.local);
   update_receipt();
-  save(now, part || has_sealed_feeds_ || applied_.version != UtcTime{});
+  save(now, part || has_sealed_feeds_ || applied_.is_worth_storing());
   return tell_if_set_aside();
 }
 
 std::string PlanFollower::tell_if_set_aside() {
   if (!std::exchange(applied_.is_just_set_aside, false) || applied_.part.settings) return {};
   const std::string message = fmt::format(
-      "this host's own file has changed, so it holds in place of the plan that was applied at {}",
+      "this host's own file has changed, so it holds in place of the plan that was applied at {}. "
+      "A site's own settings belong in local.toml, which leaves the rest of the plan in force",
       date_text(applied_.version));
   events_.report({Severity::kWarning, "plan_set_aside", message});
   return message;
+}
+
+void PlanFollower::tell_of_local_file(const LocalEffect& effect) {
+  if (!applied_.local_failure.empty()) {
+    events_.report({Severity::kError, "local_file",
+                    "the last good local.toml holds: " + applied_.local_failure});
+  }
+  const std::string text = effect.text();
+  if (std::exchange(local_effect_, text) == text || text.empty()) return;
+  events_.report({effect.cautions.empty() ? Severity::kInfo : Severity::kWarning, "local_file",
+                  "local.toml " + text});
 }
 
 void PlanFollower::note_refusal(const SealedPart& part, const std::string& why) {
@@ -227,6 +254,8 @@ std::vector<std::string> PlanFollower::troubles(LocalTime now) const {
   std::vector<std::string> found;
   if (!applied_.failure.empty())
     found.push_back("the plan is not in force here: " + applied_.failure);
+  if (!applied_.local_failure.empty())
+    found.emplace_back("local.toml has a mistake, so the last good one holds");
   if (applied_.part.settings && !for_restart_.empty())
     found.push_back("the plan needs a restart here, for " + for_restart_);
   std::ranges::move(host_.control().troubles(now), std::back_inserter(found));
@@ -239,7 +268,8 @@ void PlanFollower::update_receipt() {
        .file_stamp = applied_.part.settings ? std::nullopt : std::optional(file_stamp_),
        .program = LOCKSTEP_VERSION,
        .for_restart = for_restart_,
-       .failure = applied_.failure},
+       .failure = applied_.failure,
+       .local = local_effect_},
       settings_);
 }
 

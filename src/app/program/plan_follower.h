@@ -34,12 +34,14 @@ class PlanFollower {
   [[nodiscard]] std::optional<SealedPart> new_part() const;
   /// Notes the feeds that the edge is told of. Returns whether a reload may open a sealed one.
   bool learn_feeds(const Config& running);
+  /// Whether no reload has succeeded since it did.
+  [[nodiscard]] bool has_feeds_to_open() const { return has_feeds_to_open_; }
   /// Whether an edge runs with the last part that the set has for it. It asks the servers.
   bool has_caught_up(LocalTime now);
   /// The host now runs with `reading`, but for the settings in `for_restart`.
   /// Returns what to tell the operator, if anything.
   std::string note_reload(const Reading& reading, const std::optional<SealedPart>& part,
-                          const std::vector<std::string>& for_restart);
+                          std::vector<std::string> for_restart);
   void note_refusal(const SealedPart& part, const std::string& why);
 
   /// Call it a few times a second.
@@ -57,6 +59,7 @@ class PlanFollower {
   /// Returns whether `applied_` has changed.
   bool note_first_contact(LocalTime now);
   std::string tell_if_set_aside();
+  void tell_of_local_file(const LocalEffect& effect);
   void update_receipt();
   void save(LocalTime now, bool has_changed);
 
@@ -66,6 +69,11 @@ class PlanFollower {
   StateFile file_;
   Digest settings_;
   bool has_sealed_feeds_;
+  bool has_feeds_to_open_ = false;
+  /// Of local.toml: its text and keys at the start, and what it does now.
+  std::optional<std::string> first_local_text_;
+  std::vector<std::string> first_local_keys_;
+  std::string local_effect_;
   std::shared_ptr<const Rights> learned_from_;
   std::string for_restart_;
   std::vector<HostPort> join_;

@@ -52,9 +52,13 @@ void Runtime::reload(const Reply& reply) {
   const auto read = [this, file = config_.file, applied = plan_.applied(),
                      part = reloading_->part]() -> std::function<void(const Reloading&)> {
     try {
-      return [this, fresh = PlanFollower::read(file, applied, part),
-              warning = keep_secrets_private(file)](const Reloading& asked) {
-        if (warning) report(*warning);
+      const PlanFollower::Reading fresh = PlanFollower::read(file, applied, part);
+      const std::array warnings{keep_secrets_private(file),
+                                fresh.applied.keep_local_file_private(file)};
+      return [this, fresh, warnings](const Reloading& asked) {
+        for (const std::optional<Event>& warning : warnings) {
+          if (warning) report(*warning);
+        }
         apply(fresh, asked.part, asked.reply);
       };
     } catch (const std::exception& error) {
@@ -83,6 +87,11 @@ void Runtime::give_up_slow_reload(LocalTime now) {
 void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<SealedPart>& part,
                     const Reply& reply) {
   const Config& fresh = reading.config;
+  const std::string& local_failure = reading.applied.local_failure;
+  if (!local_failure.empty() && !part && !plan_.has_feeds_to_open()) {
+    refuse_reload(local_failure, part, reply);
+    return;
+  }
   try {
     ends_.prepare(fresh);
     host_.replace_credentials(local_now(), fresh.credentials);
@@ -94,7 +103,7 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
     return;
   }
   ends_.add(fresh);
-  const std::string refusals = console_.take_signed_files(local_now(), fresh);
+  const std::string refusals = console_.take_signed_files(local_now(), fresh) + local_failure;
   instruct_host(fresh);
   ends_.remove_all_but(fresh);
   if (!part) report({.name = "reloaded", .message = "read " + config_.file.string() + " again"});
@@ -109,6 +118,10 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
   }
   if (!plans_remark.empty()) {
     remark += fmt::format("{} {}.\n", remark.empty() ? "Reloaded, and" : "Also,", plans_remark);
+  }
+  if (!fresh.local.cautions.empty()) {
+    remark += fmt::format("{} local.toml {}.\n", remark.empty() ? "Reloaded, but" : "Also,",
+                          fmt::join(fresh.local.cautions, "; "));
   }
   // What only a restart changes stays as the feed was opened with.
   std::vector<FeedConfig> running = fresh.feeds;

@@ -28,7 +28,7 @@ std::uint64_t settings_proof(const Credentials& own, const Certificate& other,
 
 void PlanDesk::set_receipt(PlanReceipt receipt, const Digest& settings) {
   receipt_ = std::move(receipt);
-  for (std::string* text : {&receipt_.for_restart, &receipt_.failure}) {
+  for (std::string* text : {&receipt_.for_restart, &receipt_.failure, &receipt_.local}) {
     text->resize(std::min(text->size(), kLongestText));
   }
   settings_ = settings;

@@ -32,10 +32,13 @@ struct PlanReceipt {
   std::string failure;
   /// The newest level of the wire that its program speaks.
   std::uint16_t wire_level = 0;
+  /// What the site's local.toml does, in a few words.
+  std::string local;
 
   static auto fields(auto& self) {
     return std::tie(self.host, self.key_issued, self.position, self.part_version, self.file_stamp,
-                    self.settings, self.program, self.for_restart, self.failure, self.wire_level);
+                    self.settings, self.program, self.for_restart, self.failure, self.wire_level,
+                    self.local);
   }
 };
 

@@ -1,0 +1,90 @@
+#include "app/config/local_file.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/host/messages.h"
+
+namespace lockstep {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Two feeds must not be mixed on one address, and there too the site's choice wins.
+bool is_in_the_way(const StreamUrl& planned, const std::vector<FeedConfig>& local) {
+  return std::ranges::any_of(local, [&](const FeedConfig& feed) {
+    return std::ranges::any_of(feed.outputs, [&](const StreamUrl& own) {
+      return own == planned || own.mixes_with(planned) ||
+             (own.listener && planned.listener && own.may_collide(planned));
+    });
+  });
+}
+
+void take_outputs(Config& config, const LocalOutputs& local) {
+  for (FeedConfig& feed : config.feeds) {
+    const std::string& name = feed.settings.name;
+    const auto own = std::ranges::find(local.feeds, name,
+                                       [](const FeedConfig& one) { return one.settings.name; });
+    feed.has_local_outputs = own != local.feeds.end();
+    if (feed.has_local_outputs) {
+      feed.outputs = own->outputs;
+      continue;
+    }
+    const size_t dropped = std::erase_if(feed.outputs, [&](const StreamUrl& url) {
+      return !local.allows_others || is_in_the_way(url, local.feeds);
+    });
+    if (dropped > 0) {
+      config.local.cautions.push_back(
+          feed.outputs.empty() ? fmt::format("leaves {} with no output", name)
+                               : fmt::format("takes the address of an output of {}", name));
+    }
+  }
+}
+
+}  // namespace
+
+fs::path local_file_beside(fs::path node_file) { return node_file.replace_filename("local.toml"); }
+
+std::string read_local_text(const fs::path& node_file) {
+  const fs::path file = local_file_beside(node_file);
+  try {
+    // A link that leads nowhere is an error, since the file may forbid something.
+    return file == node_file || !exists(symlink_status(file)) ? "" : Document(file).text();
+  } catch (const std::runtime_error& error) {
+    throw BadLocalFile(error.what());
+  }
+}
+
+void lay_local_text_over(Config& config, const std::string& text, LocalTerms terms) {
+  try {
+    Document document(local_file_beside(config.file), text);
+    const LocalOutputs local = read_local_keys(document, config);
+    for (const FeedConfig& feed : local.feeds) {
+      const std::string& name = feed.settings.name;
+      if (config.find_feed(name) != nullptr) continue;
+      const auto at_top = Section(document).find("outputs", "");
+      if (at_top && terms.is_new && name == config.credentials.certificate.feed) {
+        at_top->complain(
+            fmt::format("say which feed they are for, by a line such as [feeds.{}] above them",
+                        config.feeds.empty() ? "NAME" : config.feeds.front().settings.name));
+      } else if (terms.may_add_feeds && config.feeds.size() < kMaxFeeds) {
+        config.feeds.push_back(feed);
+      } else {
+        config.local.cautions.push_back(fmt::format("names {}, which is no feed here yet", name));
+      }
+    }
+    document.throw_complaints();
+    take_outputs(config, local);
+  } catch (const std::runtime_error& error) {
+    throw BadLocalFile(error.what());
+  }
+}
+
+std::string LocalEffect::text() const {
+  std::vector<std::string> clauses = cautions;
+  if (!keys.empty()) clauses.insert(clauses.begin(), fmt::format("sets {}", fmt::join(keys, ", ")));
+  return fmt::to_string(fmt::join(clauses, "; "));
+}
+
+}  // namespace lockstep
