@@ -148,3 +148,11 @@ stall of 10 ms excused a freeze of 200. Frames now move only later, and only if 
 the run had done, and a joining edge's frames are bounded. Freezing the edge alone failed in its trials, at 30 to 1,000 ms.
 The stricter rule then failed two tests on a machine that was both stalled and busy: an encoder of normal priority is held up for longer than any processor. The tests
 now tell the judge when their own encoder was late.
+
+## A small MTU that passed for a thin line
+
+`APathThatSilentlyDropsLargePackets...` failed once in CI: the doctor would not try sizes, since the node called its line too thin. It looked
+like a stall of the machine, but the verdict was simply false, and the test usually asked before it came. A path that passes only the short
+last symbols of frames measures as a narrow one. In the simulator, an edge with one such path said "too thin" in 56 of 60 runs (three rates, two
+jitters, ten seeds), and named the real cause in 38. The verdict now needs a full-sized packet to have crossed, and a path that seems narrow is asked for one
+at once. That gave 0 and 60.

@@ -81,6 +81,19 @@ TEST(Failover, ALossyPathThatDropsLargePacketsIsNamedWithinFiveSeconds) {
   }
 }
 
+TEST(Failover, AnOnlyPathThatDropsLargePacketsIsNotCalledThin) {
+  using testing::Contains, testing::HasSubstr, testing::Key;
+  for (const char* rate : {"feed.mbps=0.5", "feed.mbps=2", "feed.mbps=8"}) {
+    for (const char* jitter : {"path.2.jitter_ms=0", "path.2.jitter_ms=20"}) {
+      const Report report = far_edges(
+          {rate, jitter, "seconds=7", "path.2.rtt_ms=2", "path.2.loss=0.03",
+           R"(fault=[{at_s=1,do="drop_large",node="source",peer="af-edge-0",bytes=1000,for_s=60}])"});
+      EXPECT_THAT(report.troubles, Contains(Key(HasSubstr("drops large")))) << rate << jitter;
+      EXPECT_THAT(report.troubles, Not(Contains(Key(HasSubstr("too thin"))))) << rate << jitter;
+    }
+  }
+}
+
 /// The checker knows of a change of encoder only from the sources' logs.
 TEST(Failover, TheWaitForASecondEncodersKeyframeIsNotCountedAsMissed) {
   const Report report =

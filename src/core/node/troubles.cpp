@@ -17,6 +17,7 @@ constexpr Duration kOverOnceReported = 3s;
 void find_thin_lines(const Situation& situation, const NodeParts& parts,
                      std::vector<std::string>& found) {
   const Supplier& main = *parts.puller.main();
+  if (main.meter.brings_only_small(situation.now)) return;
   double bps = 0;
   bool is_stated = true;
   for (const Rung& rung : parts.puller.plan()) {

@@ -11,6 +11,8 @@ constexpr Duration kSizeTestEvery = 5s;
 /// So many small answers with no large one between them do not happen by chance, even in a burst.
 constexpr unsigned kSmallAnswersForProof = 24;
 constexpr unsigned kSmallAnswersForDoubt = 2;
+constexpr int kLossesForDoubt = 12;
+constexpr Duration kLongestBurst = 600ms;
 constexpr int kOutageProbes = 6;
 constexpr Duration kLateness = 30ms;
 
@@ -34,6 +36,7 @@ void PathMeter::answer(LocalTime arrived, const Offer::Echo& echo,
   distance_ = least_round_trip_.get(arrived).value_or(round_trip);
 
   if (probe.full_size) {
+    note_packet(arrived, /*is_full_size=*/true, 0);
     next_size_test_ = arrived + kSizeTestEvery;
     small_answers_in_test_ = 0;
   } else if (probe.sent >= next_size_test_ && transit) {
@@ -53,6 +56,11 @@ void PathMeter::answer(LocalTime arrived, const Offer::Echo& echo,
       std::clamp(transit.value_or(round_trip / 2), round_trip / 4, round_trip + 10ms);
   samples_[answers_++ % samples_.size()] = {round_trip, one_way};
   summarize();
+}
+
+void PathMeter::note_packet(LocalTime now, bool is_full_size, int lost) {
+  if (is_full_size) passed_large_at_ = now;
+  lost_since_large_ = is_full_size ? 0 : lost_since_large_ + lost;
 }
 
 void PathMeter::summarize() {
@@ -76,6 +84,10 @@ bool PathMeter::has_missed(LocalTime now, unsigned count) const {
 double PathMeter::loss() const { return 1 - std::sqrt(1 - unanswered_share_); }
 
 bool PathMeter::drops_large() const { return small_answers_in_test_ >= kSmallAnswersForProof; }
+
+bool PathMeter::brings_only_small(LocalTime now) const {
+  return lost_since_large_ >= kLossesForDoubt && now > passed_large_at_ + kLongestBurst;
+}
 
 bool PathMeter::doubts_large() const {
   return small_answers_in_test_ >= kSmallAnswersForDoubt && !drops_large();

@@ -17,6 +17,8 @@ class PathMeter {
   void send(LocalTime now, Probe& probe);
   /// `transit` is from the server's feed time at sending to ours at arrival.
   void answer(LocalTime arrived, const Offer::Echo& echo, std::optional<Duration> transit);
+  /// A packet of the feed has come, after `lost` that have not.
+  void note_packet(LocalTime now, bool is_full_size, int lost);
 
   [[nodiscard]] std::uint64_t answers() const { return answers_; }
   /// Whether the last `count` probes that have had time to be answered have not been.
@@ -37,6 +39,9 @@ class PathMeter {
   [[nodiscard]] double loss() const;
   /// Small packets cross, and those of the feed's size do not.
   [[nodiscard]] bool drops_large() const;
+  /// Whether the feed's own packets suggest that. A full line drops large ones first too, but never
+  /// all of them.
+  [[nodiscard]] bool brings_only_small(LocalTime now) const;
   /// Whether large probes have begun to go missing, so that more should be sent to find out.
   [[nodiscard]] bool doubts_large() const;
   /// The server has gone. If it comes back, the path will be about as long as it was.
@@ -73,6 +78,8 @@ class PathMeter {
   Duration fast_transit_{};
   double unanswered_share_ = 0;
   LocalTime next_size_test_ = kLongAgo;
+  LocalTime passed_large_at_ = kLongAgo;
+  Count lost_since_large_ = 0;
   unsigned small_answers_in_test_ = 0;
 };
 

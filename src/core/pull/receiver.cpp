@@ -54,9 +54,11 @@ void Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, B
   ++from.symbols_brought;
   from.receipt.add(head.sent, transit);
 
+  Stream* stream = context_.feed.find(head.stream);
+  from.meter.note_packet(now, stream != nullptr && message.size() >= stream->symbol_bytes(),
+                         std::max(packet.sent - 1, 0));
   // What a trial of the line brings would play as scraps.
   if (context_.ration.gives_way) return;
-  Stream* stream = context_.feed.find(head.stream);
   if (stream == nullptr || (from.distrust.holds(now) && from.id() != context_.parent)) return;
   if (type != FeedMessage::kPacked) return store(now, from, *stream, type, head.seq, reader.rest());
   bool is_first = true;
