@@ -40,6 +40,7 @@ struct Arguments {
   fs::path out;
   fs::path key;
   std::vector<std::string> via;
+  std::string remark;
   bool check = false;
   bool force = false;
   bool json = false;
@@ -465,7 +466,7 @@ class Application {
         throw std::runtime_error(
             "the plan is not applied, since someone has changed the rights meanwhile; try again");
       }
-      Change change{.summary = "the plan is applied",
+      Change change{.summary = with_remark("the plan is applied", given_.remark),
                     .edits = edits_for_table(facts, filed.facts(), filed.stamp, filed.made_from)};
       change.edits.insert(change.edits.end(), parts.begin(), parts.end());
       if (const std::uint16_t level = common_wire_level();
@@ -540,6 +541,7 @@ void add_apply_command(CLI::App& app) {
   command->add_flag("--check", given->check, "Change nothing, and fail unless the hosts match it");
   command->add_flag("--force", given->force, "Even if that undoes someone else's change");
   command->add_flag("--json", given->json, "Print JSON");
+  command->add_option("--remark", given->remark, "For its entry in the log");
   command->add_option("--key", given->key,
                       "An operator's key, if not the admitting key or the one beside the plan");
   command->add_option("--via", given->via, "A running source or relay that the plan does not list")

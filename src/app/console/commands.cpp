@@ -5,15 +5,12 @@
 #include <CLI/CLI.hpp>
 
 #include "app/config/config.h"
-#include "app/config/units.h"
-#include "app/console/log_client.h"
 #include "app/console/log_commands.h"
+#include "app/console/orders.h"
 #include "app/console/rights_commands.h"
 #include "app/keys/key_file.h"
 #include "core/base/utc_text.h"
 #include "core/control/decisions.h"
-#include "core/control/rules.h"
-#include "os/net/os_clock.h"
 
 namespace lockstep {
 namespace {
@@ -32,71 +29,48 @@ struct Arguments {
   [[nodiscard]] std::filesystem::path state_dir() const { return read_config(node_file).state_dir; }
 };
 
-constexpr Duration kWaitForEffect = 10s;
+class CommandLine final : public OrderChannel {
+ public:
+  explicit CommandLine(const Arguments& given) : given_(given) {}
 
-/// "30m" is how a match's extra time is usually written.
-Duration length_of(const std::string& text) {
-  const std::optional<Duration> length = parse_duration(text.ends_with('m') ? text + "in" : text);
-  if (!length || *length <= 0ns || *length > 24h * 366)
-    throw std::runtime_error("write a length of time with its unit, such as 30m or 2h");
-  return *length;
-}
+  std::string ask_beside(Verb verb, const DeskRequest& request) override {
+    return is_node_file(given_.node_file) ? ask_node(given_.state_dir(), {verb, request}) : "";
+  }
 
-/// Only a node on this machine is asked.
-std::string ask_beside(const Arguments& given, Verb verb, const DeskRequest& request) {
-  return is_node_file(given.node_file) ? ask_node(given.state_dir(), {verb, request}) : "";
-}
+  /// Without a key the source signs it. With one, this command does.
+  DeskAnswer decide(const DeskRequest& request, const Drafter& draft) override {
+    if (given_.admitting_key.empty())
+      return desk_at(given_.node_file, given_.admitting_key)->ask(request);
+    const Signer signer = load_signer(given_.admitting_key);
+    const std::unique_ptr<ServerDesk> desk = desk_at(given_.node_file, signer);
+    LogClient client(*desk, checker_for(signer));
+    return client.decide(signer, [&] { return draft(client, name_of(signer)); });
+  }
 
-/// Without a key the source signs it. With one, this command does.
-DeskAnswer decide(const Arguments& given, const DeskRequest& request,
-                  const std::function<Change(const LogClient&, const Signer&)>& draft) {
-  if (given.admitting_key.empty())
-    return desk_at(given.node_file, given.admitting_key)->ask(request);
-  const Signer signer = load_signer(given.admitting_key);
-  const std::unique_ptr<ServerDesk> desk = desk_at(given.node_file, signer);
-  LogClient client(*desk, checker_for(signer));
-  return client.decide(signer, [&] { return draft(client, signer); });
-}
+ private:
+  const Arguments& given_;
+};
 
 void issue_control(const Arguments& given, const ControlRecord& control) {
   DeskRequest request{
       .kind = DeskRequest::Kind::kControl, .records = {control}, .name = given.feed};
   if (!given.length.empty()) request.length = length_of(given.length);
   if (!given.until.empty()) request.until = parse_utc(given.until);
-  const std::string advice = ask_beside(given, Verb::kAdvise, request);
-  const DeskAnswer answer =
-      decide(given, request, [&](const LogClient& client, const Signer& signer) {
-        const Period period = request.period(client.date());
-        return Change{.summary = describe(control) + period_text({.until = period.until}),
-                      .edits = edits_for_control(client.log().facts(), control,
-                                                 given.feed.empty() ? kEvery : given.feed, period,
-                                                 name_of(signer))};
-      });
-  // Only its source knows how little latency a feed can have.
-  const bool sets_latency = control.kind == RecordKind::kLatency && control.in_force;
-  for (const LocalTime end = local_now() + kWaitForEffect;
-       sets_latency && answer.outcome.kind == Outcome::Kind::kDone;) {
-    const std::string failure = ask_beside(given, Verb::kCheck, request);
-    if (failure.empty()) break;
-    if (local_now() > end)
-      throw std::runtime_error(fmt::format("not done: {}.\n{}", answer.summary, failure));
-  }
+  const auto [answer, advice] = CommandLine(given).give_control(request);
   tell(answer);
   fmt::print("{}", advice);
 }
 
 void move_end(const Arguments& given) {
-  DeskRequest request{.kind = DeskRequest::Kind::kMoveEnd, .name = given.subject};
-  if (!given.length.empty()) request.length = length_of(given.length);
-  tell(decide(given, request, [&](const LogClient& client, const Signer& /*signer*/) {
-    return change_of_end(client.log().facts(), request.name, request.length, client.date());
-  }));
+  const auto more = given.length.empty() ? std::nullopt : std::optional(length_of(given.length));
+  tell(CommandLine(given).move_end(given.subject, more));
 }
 
 void revoke(const Arguments& given) {
   const DeskRequest request{.kind = DeskRequest::Kind::kRevoke,
                             .records = {load_revocation(given.value)}};
-  const std::string advice = ask_beside(given, Verb::kAdvise, request);
+  CommandLine line(given);
+  const std::string advice = line.ask_beside(Verb::kAdvise, request);
   // An edge takes a revocation too.
   DeskAnswer answer = is_node_file(given.node_file)
                           ? LocalDesk(given.state_dir()).ask(request)
@@ -105,14 +79,12 @@ void revoke(const Arguments& given) {
   tell(answer);
   fmt::print("{}", advice);
   if (given.undo_since == 0) return;
-  tell(decide(given, {}, [&](const LogClient& client, const Signer& signer) {
-    return change_to_undo(client.log(), checker_for(signer), request.records.front().subject,
-                          given.undo_since, client.date());
-  }));
+  tell(line.undo(checker_for(load_signer(given.admitting_key)), request.records.front().subject,
+                 given.undo_since));
 }
 
 void list_controls(const Arguments& given) {
-  std::string lines = ask_beside(given, Verb::kList, {});
+  std::string lines = CommandLine(given).ask_beside(Verb::kList, {});
   if (!is_node_file(given.node_file)) {
     const std::unique_ptr<ServerDesk> desk = desk_at(given.node_file, given.admitting_key);
     LogClient client(*desk, checker_for(load_signer(given.admitting_key)));
@@ -122,18 +94,6 @@ void list_controls(const Arguments& given) {
                  .listing([&](const std::string& /*feed*/) { return client.date(); });
   }
   fmt::print("{}", lines.empty() ? "No control or revocation is in force.\n" : lines);
-}
-
-ControlRecord latency_record(const std::string& text) {
-  if (text == "default") return {.kind = RecordKind::kLatency, .in_force = false};
-  const std::optional<Duration> latency = parse_duration(text);
-  if (!latency || *latency < kMinLatency || *latency > kMaxLatency) {
-    throw std::runtime_error(
-        fmt::format("the latency needs a unit, as in 1500ms, and lies between {} ms and {} s; "
-                    "`default` returns to the source's file",
-                    to_ms(kMinLatency), to_seconds(kMaxLatency)));
-  }
-  return {.kind = RecordKind::kLatency, .latency = *latency};
 }
 
 class CommandSet {

@@ -158,7 +158,7 @@ std::string ask_node(const std::filesystem::path& state_dir, const NodeCommand& 
   if (receive_whole(node, answer) <= 0) {
     throw std::runtime_error("the node gave no answer, so what it did is unknown; see its log");
   }
-  if (answer.front() != '+') throw std::runtime_error(answer.substr(1));
+  if (answer.front() != '+') throw NodeRefusal(answer.substr(1));
   return answer.substr(1);
 }
 

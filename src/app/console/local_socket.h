@@ -64,7 +64,12 @@ struct NotRunning : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// The node's answer. Throws NotRunning, or std::runtime_error with the node's reason.
+/// With the node's reason.
+struct NodeRefusal : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// The node's answer. Throws one of those, or std::runtime_error if there is no answer.
 std::string ask_node(const std::filesystem::path& state_dir, const NodeCommand& request);
 
 template <class Answer>

@@ -49,6 +49,9 @@ std::string name_of(const Signer& signer) {
 DeskAnswer LogClient::read(DeskRequest::Kind how) {
   DeskAnswer answer = desk_.ask({.kind = how, .have = log_.position()});
   require_done(answer);
+  // A client that lives long can outlast a set that has begun again with empty disks.
+  if (answer.head && *answer.head < log_.position())
+    log_ = DecisionLog(ours_, rules_of_decisions());
   log_.merge(answer.entries);
   if (!answer.entries.empty() && log_.position() < answer.entries.back().position()) {
     throw std::runtime_error(

@@ -22,12 +22,16 @@ std::unique_ptr<ServerDesk> desk_at(const std::string& where, const Signer& sign
 std::unique_ptr<ServerDesk> desk_at(const std::string& where, const std::string& key_file);
 
 std::string name_of(const Signer& signer);
+/// An entry's summary. The remark may be empty.
+inline std::string with_remark(const std::string& summary, const std::string& remark) {
+  return remark.empty() ? summary : summary + " (" + remark + ")";
+}
 
 class LogClient {
  public:
   /// `ours` is any key of the set.
   LogClient(ServerDesk& desk, const Credentials& ours)
-      : desk_(desk), log_(ours, rules_of_decisions()) {}
+      : desk_(desk), ours_(ours), log_(ours, rules_of_decisions()) {}
 
   /// Brings log() up to the server's. Throws std::runtime_error if that fails.
   DeskAnswer read(DeskRequest::Kind how);
@@ -44,6 +48,7 @@ class LogClient {
 
  private:
   ServerDesk& desk_;
+  Credentials ours_;
   DecisionLog log_;
   UtcTime date_{};
 };

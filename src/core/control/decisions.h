@@ -54,6 +54,8 @@ class Decisions {
   using DateOfFeed = std::function<UtcTime(const std::string&)>;
   /// The controls and the table, a line each. By `date_of`, an `off-air` may have ended.
   [[nodiscard]] std::string listing(const DateOfFeed& date_of = {}) const;
+  /// That of the control under `key`. Empty unless it is in force.
+  [[nodiscard]] std::string line_for(const std::string& key, const DateOfFeed& date_of) const;
 
  private:
   struct Table {
@@ -68,7 +70,6 @@ class Decisions {
   [[nodiscard]] bool is_in_match(const std::string& feed, UtcTime date) const;
   /// Whether `off-air` or `on-air` still holds.
   [[nodiscard]] bool lasts(const ControlFact& air, const std::string& feed, UtcTime date) const;
-  [[nodiscard]] std::string line_for(const std::string& key, const DateOfFeed& date_of) const;
 
   Position position_;
   FactMap facts_;

@@ -69,11 +69,13 @@ struct DeskAnswer {
   std::vector<Candidacy> candidacies;
   std::uint32_t generation = 0;
   bool has_lost_rights = false;
+  /// Of the server's log, beside its entries.
+  std::optional<Position> head;
 
   static auto fields(auto& self) {
     return std::tie(self.number, self.outcome, self.date, self.entries, self.revocations,
                     self.summary, self.keepers, self.candidacies, self.generation,
-                    self.has_lost_rights);
+                    self.has_lost_rights, self.head);
   }
 };
 

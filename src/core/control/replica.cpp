@@ -207,7 +207,8 @@ DeskAnswer Replica::answer_with_log(LocalTime now, const DeskRequest& request) c
   const std::span<const SignedEntry> lacking = log_.entries_after(request.have);
   DeskAnswer answer{.outcome = {Outcome::Kind::kDone},
                     .date = around_.date(now),
-                    .entries = {lacking.begin(), lacking.end()}};
+                    .entries = {lacking.begin(), lacking.end()},
+                    .head = log_.position()};
   for (const auto& [name, held] : around_.revocations.all())
     answer.revocations.push_back(held.record);
   return answer;

@@ -1,0 +1,85 @@
+#include "app/console/orders.h"
+
+#include <fmt/format.h>
+
+#include "app/config/config.h"
+#include "app/config/units.h"
+#include "os/net/os_clock.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kWaitForEffect = 10s;
+
+}  // namespace
+
+/// "30m" is how a match's extra time is usually written.
+Duration length_of(const std::string& text) {
+  const std::optional<Duration> length = parse_duration(text.ends_with('m') ? text + "in" : text);
+  if (!length || *length <= 0ns || *length > 24h * 366)
+    throw std::runtime_error("write a length of time with its unit, such as 30m or 2h");
+  return *length;
+}
+
+ControlRecord latency_record(const std::string& text) {
+  if (text == "default") return {.kind = RecordKind::kLatency, .in_force = false};
+  const std::optional<Duration> latency = parse_duration(text);
+  if (!latency || *latency < kMinLatency || *latency > kMaxLatency) {
+    throw std::runtime_error(
+        fmt::format("the latency needs a unit, as in 1500ms, and lies between {} ms and {} s; "
+                    "`default` returns to the source's file",
+                    to_ms(kMinLatency), to_seconds(kMaxLatency)));
+  }
+  return {.kind = RecordKind::kLatency, .latency = *latency};
+}
+
+OrderChannel::Advised OrderChannel::give_control(const DeskRequest& request) {
+  const ControlRecord& control = request.records.front();
+  std::string advice = ask_beside(Verb::kAdvise, request);
+  DeskAnswer answer = decide(request, [&](const LogClient& client, const std::string& author) {
+    const Period period = request.period(client.date());
+    return Change{
+        .summary = describe(control) + period_text({.until = period.until}),
+        .edits = edits_for_control(client.log().facts(), control,
+                                   request.name.empty() ? kEvery : request.name, period, author)};
+  });
+  // Only its source knows how little latency a feed can have.
+  const bool sets_latency = control.kind == RecordKind::kLatency && control.in_force;
+  for (const LocalTime end = local_now() + kWaitForEffect;
+       sets_latency && answer.outcome.kind == Outcome::Kind::kDone;) {
+    const std::string failure = ask_beside(Verb::kCheck, request);
+    if (failure.empty()) break;
+    if (local_now() > end)
+      throw Disobeyed(fmt::format("not done: {}.\n{}", answer.summary, failure));
+  }
+  return {std::move(answer), std::move(advice)};
+}
+
+DeskAnswer OrderChannel::move_end(const std::string& match, std::optional<Duration> more) {
+  return decide({.kind = DeskRequest::Kind::kMoveEnd, .name = match, .length = more},
+                [&](const LogClient& client, const std::string& /*author*/) {
+                  return change_of_end(client.log().facts(), match, more, client.date());
+                });
+}
+
+DeskAnswer OrderChannel::undo(const Credentials& ours, const std::string& author,
+                              std::uint64_t since) {
+  return decide({}, [&](const LogClient& client, const std::string& /*undoer*/) {
+    return change_to_undo(client.log(), ours, author, since, client.date());
+  });
+}
+
+Change change_of_rights(const LogClient& client, const std::string& author, const RightsEdit& edit,
+                        std::span<const FiledTable> planned, Rights& rights) {
+  const FactMap& facts = client.log().facts();
+  rights =
+      table_in(facts).value_or(planned.empty() ? Rights::open_to_all() : planned.front().rights());
+  Change change{.summary = edit_by_present_times(facts, rights, edit)};
+  std::vector<UtcTime> made_from;
+  if (!planned.empty()) made_from = {planned.front().stamp.serial};
+  change.edits = edits_for_table(facts, facts_of(rights),
+                                 {next_serial(facts, client.date()), author}, made_from);
+  return change;
+}
+
+}  // namespace lockstep
