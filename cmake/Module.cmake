@@ -19,3 +19,16 @@ function(lockstep_module name)
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST TEST_PREFIX ${name}.)
   endif()
 endfunction()
+
+# Builds the text files in the further arguments into lockstep_NAME. The function, which the header
+# declares, finds each by its name.
+function(lockstep_embed name header function)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${ARGN})
+  foreach(path IN LISTS ARGN)
+    cmake_path(GET path FILENAME file)
+    file(READ ${path} text)
+    string(APPEND cases "  if (name == \"${file}\") return R\"text(${text})text\";\n")
+  endforeach()
+  configure_file(${PROJECT_SOURCE_DIR}/cmake/embedded.cpp.in embedded.cpp @ONLY)
+  target_sources(lockstep_${name} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/embedded.cpp)
+endfunction()

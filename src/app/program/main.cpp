@@ -1,12 +1,15 @@
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 
+#include "app/api/commands.h"
 #include "app/apply/commands.h"
 #include "app/console/commands.h"
 #include "app/doctor/commands.h"
 #include "app/keys/commands.h"
 #include "app/plan/commands.h"
+#include "app/program/log.h"
 #include "app/program/node_commands.h"
 #include "app/record/report_command.h"
 #include "app/status/status_command.h"
@@ -25,6 +28,7 @@ int main(int argc, char** argv) {
   lockstep::add_report_command(app);
   lockstep::add_control_commands(app);
   lockstep::add_doctor_command(app);
+  lockstep::add_api_commands(app, [] { return std::make_unique<lockstep::Log>(STDERR_FILENO); });
   try {
     app.parse(argc, argv);
     return 0;

@@ -26,6 +26,7 @@ struct ReportOptions {
   std::string from;
   std::string to;
   std::vector<std::string> sites;
+  std::string for_site;
   std::vector<std::string> feeds;
   std::string match;
   std::vector<std::string> keys;
@@ -233,6 +234,12 @@ void show_report(const ReportOptions& options) {
   keep_only(report.sites, options.feeds, "feed",
             [](const SiteReport& site, const std::string& name) { return site.feed == name; });
   keep_only(report.sites, options.sites, "site or edge", is_named);
+  if (!options.for_site.empty()) {
+    keep_only(report.sites, {options.for_site}, "site",
+              [](const SiteReport& site, const std::string& name) { return site.site == name; });
+    // The sealers and the remarks on files may name other sites.
+    report.record = {report.record.proof};
+  }
   for (std::string& remark : as_run.remarks(report.sites)) {
     fmt::print(stderr, "{}\n", remark);
     report.record.remarks.push_back(std::move(remark));
@@ -259,6 +266,7 @@ void add_report_command(CLI::App& app) {
       ->excludes("--from", "--to");
   report->add_option("--site", span->sites, "Only this site, or this edge's; may be repeated")
       ->allow_extra_args(false);
+  report->add_option("--for-site", span->for_site, "A copy for this site, which names no other");
   report->add_option("--feed", span->feeds, "Only this feed; may be repeated")
       ->allow_extra_args(false);
   report->add_option("--key", span->keys, "Any node's key file, to check seals by; may be repeated")

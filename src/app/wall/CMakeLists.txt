@@ -2,14 +2,7 @@ lockstep_module(wall lockstep_status lockstep_viewers)
 
 # The wall is built into the program.
 file(GLOB wall_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/wall/*)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${wall_files})
-foreach(path IN LISTS wall_files)
-  cmake_path(GET path FILENAME name)
-  file(READ ${path} text)
-  string(APPEND web_cases "  if (name == \"${name}\") return R\"wall(${text})wall\";\n")
-endforeach()
-configure_file(web_files.cpp.in web_files.cpp @ONLY)
-target_sources(lockstep_wall PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/web_files.cpp)
+lockstep_embed(wall app/wall/web_files.h web_file ${wall_files})
 
 if(BUILD_TESTING AND NOT CMAKE_BUILD_TYPE STREQUAL Sanitized)
   add_test(NAME wall.Guide COMMAND ${PROJECT_SOURCE_DIR}/packaging/test/guide ${CMAKE_BINARY_DIR})

@@ -18,11 +18,6 @@ constexpr Duration kFreshFor = 200ms;
 constexpr std::string_view kContentPolicy =
     "default-src 'self'; connect-src *; media-src * blob:; worker-src blob:; img-src 'self' data:";
 
-std::string content_type(std::string_view name) {
-  if (name.ends_with(".js")) return "text/javascript; charset=utf-8";
-  return name.ends_with(".css") ? "text/css; charset=utf-8" : "text/html; charset=utf-8";
-}
-
 /// Null if the request names a feed that is not here.
 const Snapshot* feed_for(const HttpRequest& request, const Snapshots& feeds) {
   const std::optional<std::string> named = request.parameter("feed");
@@ -158,7 +153,7 @@ HttpResponse StatusSite::file(std::string_view path) {
   if (!text && name.ends_with(".js") && watch_files().contains(name)) text = watch_files().at(name);
   if (!text)
     return {.status = 404, .body = "try /, /status.json, /feeds.json, /metrics or /health\n"};
-  return {.content_type = content_type(name),
+  return {.content_type = content_type_of_page(name),
           .body = std::string(*text),
           .headers = {{"Content-Security-Policy", std::string(kContentPolicy)}}};
 }

@@ -68,6 +68,11 @@ std::string HttpResponse::head(std::optional<size_t> length) const {
   return text + "\r\n";
 }
 
+std::string content_type_of_page(std::string_view name) {
+  if (name.ends_with(".js")) return "text/javascript; charset=utf-8";
+  return name.ends_with(".css") ? "text/css; charset=utf-8" : "text/html; charset=utf-8";
+}
+
 bool same_secret(std::string_view offered, std::string_view secret) {
   return offered.size() == secret.size() &&
          sodium_memcmp(offered.data(), secret.data(), secret.size()) == 0;

@@ -41,6 +41,9 @@ struct HttpResponse {
   [[nodiscard]] std::string head(std::optional<size_t> length) const;
 };
 
+/// By the name of a script, a style sheet or a page.
+std::string content_type_of_page(std::string_view name);
+
 /// Takes no less time when an early character differs.
 bool same_secret(std::string_view offered, std::string_view secret);
 

@@ -1,0 +1,210 @@
+#include "app/api/changes.h"
+
+#include <fmt/format.h>
+
+#include "app/api/own_command.h"
+#include "app/api/scope.h"
+#include "app/keys/key_file.h"
+
+namespace lockstep::api {
+namespace {
+
+using enum ApiFailure::Status;
+
+class TokensChannel final : public OrderChannel {
+ public:
+  explicit TokensChannel(const ApiCall& call) : call_(call) {}
+
+  /// The API goes on through other servers while the node beside it is down.
+  std::string ask_beside(Verb verb, const DeskRequest& request) override {
+    const ApiSettings& settings = call_.backend.settings;
+    try {
+      return settings.node.empty() ? "" : ask_node(settings.node_state_dir, {verb, request});
+    } catch (const NodeRefusal& refusal) {
+      throw ApiFailure(kRefused, refusal.what());
+    } catch (const std::runtime_error&) {
+      return "";
+    }
+  }
+
+  DeskAnswer decide(const DeskRequest& /*request*/, const Drafter& draft) override {
+    const ApiToken& token = call_.token;
+    return call_.backend.log.decide([&](const LogClient& client, const std::string& key) {
+      Change change = draft(client, fmt::format("{} through {}", token.name, key));
+      require_own_edits(token, client.log().facts(), change.edits);
+      change.summary = with_remark(change.summary, std::string(kTokenRemark) + token.name);
+      return change;
+    });
+  }
+
+ private:
+  const ApiCall& call_;
+};
+
+HttpResponse done(const std::string& summary, std::uint64_t entry = 0, std::string notes = {}) {
+  if (notes.ends_with('\n')) notes.pop_back();
+  return json_response({{"outcome", "done"},
+                        {"summary", summary},
+                        {"entry", entry > 0 ? Json(entry) : Json()},
+                        {"notes", notes.empty() ? Json() : Json(notes)}});
+}
+
+HttpResponse done(const DeskAnswer& answer, const std::string& notes = {}) {
+  const Outcome::Kind kind = answer.outcome.kind;
+  failing_as(kind == Outcome::Kind::kUnknown   ? kUnknown
+             : kind == Outcome::Kind::kRefused ? kRefused
+                                               : kUnavailable,
+             [&] { require_done(answer); });
+  return done(answer.summary, answer.outcome.index, notes);
+}
+
+template <class T>
+T file_in(const ApiCall& call, const char* name, T (*load)(const std::filesystem::path&)) {
+  try {
+    return load(MemoryFile(call.text(name)).path());
+  } catch (const std::runtime_error&) {
+    throw ApiFailure(kBadRequest,
+                     fmt::format("{} is damaged, or the text of another kind of file", name));
+  }
+}
+
+}  // namespace
+
+HttpResponse give_control(const ApiCall& call, const ControlRecord& control) {
+  call.refuse_both("until", "for");
+  require_feed(call.token, call.text("feed"));
+  const DeskRequest request{.kind = DeskRequest::Kind::kControl,
+                            .records = {control},
+                            .name = call.text("feed"),
+                            .length = call.length("for"),
+                            .until = call.date("until")};
+  try {
+    const auto [answer, advice] = TokensChannel(call).give_control(request);
+    return done(answer, advice);
+  } catch (const Disobeyed& failure) {
+    throw ApiFailure(kPartial, failure.what());
+  }
+}
+
+HttpResponse set_latency(const ApiCall& call) {
+  return give_control(
+      call, failing_as(kBadRequest, [&] { return latency_record(call.text("latency")); }));
+}
+
+HttpResponse extend_match(const ApiCall& call) {
+  call.refuse_both("by", "until");
+  const std::optional<Duration> more = call.length("by");
+  const std::optional<UtcTime> until = call.date("until");
+  if (!more && !until) throw ApiFailure(kBadRequest, "give by or until");
+  const std::string name = call.text("match");
+  return done(
+      TokensChannel(call).decide({}, [&](const LogClient& client, const std::string& /*author*/) {
+        const FactMap& facts = client.log().facts();
+        require_match(call.token, facts, name);
+        Duration step = more.value_or(0ns);
+        for (const Rights::Match& match : matches_in_force(facts)) {
+          if (until && match.name == name) step = *until - match.period.until;
+        }
+        if (step < 0ns) throw RefusedChange(name + " ends later than that already");
+        return change_of_end(facts, name, step, client.date());
+      }));
+}
+
+HttpResponse end_match(const ApiCall& call) {
+  const std::string name = call.text("match");
+  return done(
+      TokensChannel(call).decide({}, [&](const LogClient& client, const std::string& /*author*/) {
+        require_match(call.token, client.log().facts(), name);
+        return change_of_end(client.log().facts(), name, std::nullopt, client.date());
+      }));
+}
+
+HttpResponse edit_rights(RightsEditor editor, const char* name, const char* members,
+                         const ApiCall& call) {
+  const std::vector<std::string> names =
+      call.given[name].is_array() ? call.names(name) : std::vector{call.text(name)};
+  std::string notes;
+  const RightsOrder order{.name = fmt::to_string(fmt::join(names, ",")),
+                          .members = call.names(members),
+                          .period = {call.date("from").value_or(Period{}.from),
+                                     call.date("until").value_or(Period{}.until)},
+                          .is_forced = call.flag("force"),
+                          .removes = call.flag("remove"),
+                          .lists_others = false,
+                          .note = [&notes](const std::string& lines) { notes += lines; }};
+  if (order.period.until <= order.period.from)
+    throw ApiFailure(kBadRequest, "until must be after from");
+  const DeskAnswer answer =
+      TokensChannel(call).decide({}, [&](const LogClient& client, const std::string& author) {
+        for (const std::string& one : names)
+          require_feed_or_match(call.token, client.log().facts(), one);
+        notes.clear();
+        Rights rights;
+        Change change =
+            change_of_rights(client, author, std::bind_front(editor, order), {}, rights);
+        notes += warning_of_open_rights(rights);
+        return change;
+      });
+  return done(answer, notes);
+}
+
+HttpResponse file_rights(const ApiCall& call) {
+  const FiledDocument document{file_in<RightsFile>(call, "file", load_rights), call.flag("force")};
+  return done(TokensChannel(call).decide(
+      {}, [&](const LogClient& /*client*/, const std::string& /*author*/) {
+        return Change{.summary = "the rights of a file are in force", .document = pack(document)};
+      }));
+}
+
+HttpResponse revoke_key(const ApiCall& call) {
+  const ControlRecord revocation = file_in(call, "revocation", load_revocation);
+  DeskAnswer answer = call.backend.log.revoke(revocation);
+  answer.summary = describe(revocation);
+  if (call.number("undo_since") == 0 || answer.outcome.kind != Outcome::Kind::kDone)
+    return done(answer);
+  try {
+    return done(TokensChannel(call).undo(call.backend.settings.load_key(), revocation.subject,
+                                         call.number("undo_since")),
+                answer.summary);
+  } catch (const ApiFailure& failure) {
+    throw ApiFailure(failure.status == kUnknown ? kUnknown : kPartial,
+                     fmt::format("{}. As for the undoing, {}", answer.summary, failure.what()));
+  }
+}
+
+HttpResponse order_node(Verb verb, const ApiCall& call) {
+  const ApiSettings& settings = call.backend.settings;
+  require_setting(settings.node, "node");
+  try {
+    return done(verb == Verb::kReload ? "the node is reloaded" : "the relay is draining", 0,
+                ask_node(settings.node_state_dir, {verb}));
+  } catch (const NotRunning& failure) {
+    throw ApiFailure(kUnavailable, failure.what());
+  } catch (const NodeRefusal& refusal) {
+    throw ApiFailure(kRefused, refusal.what());
+  } catch (const std::runtime_error& silence) {
+    throw ApiFailure(kUnknown, silence.what());
+  }
+}
+
+HttpResponse make_token(const ApiCall& call) {
+  call.refuse_both("until", "for");
+  const UtcTime now = utc_now();
+  const ApiToken token{
+      .name = call.text("name"),
+      .role = role_named(call.text("role")),
+      .feeds = call.names("feeds"),
+      .site = call.text("site"),
+      .until = call.date("until").value_or(now + call.length("for").value_or(ApiToken::kUsualLife)),
+      .made_by = call.token.name};
+  Json made = token.json();
+  made["token"] = call.backend.tokens.add(token, now);
+  return json_response(made);
+}
+
+HttpResponse revoke_token(const ApiCall& call) {
+  call.backend.tokens.revoke(call.text("name"));
+  return done(fmt::format("the token {} is revoked", call.text("name")));
+}
+
+}  // namespace lockstep::api

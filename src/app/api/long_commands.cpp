@@ -1,0 +1,148 @@
+#include "app/api/long_commands.h"
+
+#include <fmt/format.h>
+
+#include <sstream>
+
+#include "app/api/own_command.h"
+#include "app/api/readings.h"
+#include "app/api/scope.h"
+#include "app/config/document.h"
+#include "app/keys/files.h"
+#include "app/plan/plan.h"
+#include "core/base/utc_text.h"
+
+namespace lockstep::api {
+namespace {
+
+namespace fs = std::filesystem;
+using enum ApiFailure::Status;
+using Words = std::vector<std::string>;
+
+CommandResult run_in_turn(const ApiCall& call, Words words) {
+  auto& places = call.token.role == TokenRole::kSite ? call.backend.sites_processes
+                                                     : call.backend.operators_processes;
+  if (!places.try_acquire_for(30s))
+    throw ApiFailure(kUnavailable, "the API is busy with other reports");
+  const auto give_back = [](std::counting_semaphore<>* held) { held->release(); };
+  const std::unique_ptr<std::counting_semaphore<>, decltype(give_back)> place(&places);
+  return run_own_command(std::move(words));
+}
+
+Words report_words(const ApiCall& call) {
+  const ApiSettings& settings = call.backend.settings;
+  require_setting(settings.records, "records");
+  Words words{"report", "--key=" + settings.key.string()};
+  words.insert(words.end(), settings.records.begin(), settings.records.end());
+  for (const char* name : {"from", "to"}) {
+    call.refuse_both("match", name);
+    if (const auto date = call.date(name))
+      words.push_back(fmt::format("--{}={}", name, utc_text(*date)));
+  }
+  if (call.date("to") && call.date("from") >= call.date("to"))
+    throw ApiFailure(kBadRequest, "from must be before to");
+  for (const char* name : {"match", "feed"}) {
+    if (call.given.contains(name)) words.push_back(fmt::format("--{}={}", name, call.text(name)));
+  }
+  if (const std::string site = site_in(call); !site.empty())
+    words.push_back((call.token.role == TokenRole::kSite ? "--for-site=" : "--site=") + site);
+  const std::string format = call.given.value("format", "json");
+  if (format != "csv") words.push_back("--" + format.substr(0, format.find('-')));
+  return words;
+}
+
+/// With one way to write each text, whatever escapes the file used.
+std::string plain_text_of(const Document& plan) {
+  std::ostringstream text;
+  text << toml::json_formatter(plan.root());
+  return text.str();
+}
+
+/// A plan could otherwise send any file of this machine to an output.
+void refuse_new_secrets(const std::string& stored, const std::string& sent) {
+  for (size_t at = 0; (at = sent.find("{file:", at)) != std::string::npos; ++at) {
+    if (stored.find(sent.substr(at, sent.find('}', at) + 1 - at)) == std::string::npos)
+      throw ApiFailure(
+          kForbidden,
+          "a plan that is sent here may name no {file:...} that the stored one does not");
+  }
+}
+
+/// Beside the plan, where the list of admitted hosts and the secrets are.
+fs::path write_draft(const fs::path& plan, const std::string& text) {
+  fs::path draft = fs::path(plan).replace_extension(".draft.toml");
+  failing_as(kBadRequest, [&] {
+    Document sent(plan, text);
+    refuse_new_secrets(plain_text_of(Document(plan)), plain_text_of(sent));
+    read_plan(sent);
+  });
+  write_whole(draft, text, IfExists::kReplace);
+  return draft;
+}
+
+HttpResponse apply_in_turn(const ApiCall& call) {
+  const ApiSettings& settings = call.backend.settings;
+  const std::string text = call.text("plan");
+  const fs::path file = text.empty() ? settings.plan : write_draft(settings.plan, text);
+  Words words{"apply", file, "--json", "--key=" + settings.key.string(),
+              fmt::format("--remark={}{}", kTokenRemark, call.token.name)};
+  for (const char* flag : {"check", "force"}) {
+    if (call.flag(flag)) words.push_back(fmt::format("--{}", flag));
+  }
+  const CommandResult result = run_own_command(std::move(words));
+  if (file != settings.plan) fs::remove(file);
+  const Json standing = Json::parse(result.output, nullptr, false);
+  if (!standing.is_object())
+    throw ApiFailure(result.complaint.starts_with("nothing was changed") ? kRefused : kUnknown,
+                     result.complaint);
+  const bool is_applied = standing.value("applied", false);
+  if (is_applied && !text.empty()) write_whole(settings.plan, text, IfExists::kReplace);
+  if (result.code == 0 || call.flag("check")) return json_response(standing);
+  Json failure = failure_json(is_applied ? kPartial : kRefused, result.complaint);
+  failure["standing"] = standing;
+  return json_response(failure, is_applied ? kPartial : kRefused);
+}
+
+}  // namespace
+
+HttpResponse show_report(const ApiCall& call) {
+  if (call.token.is_limited() && call.given.contains("match") && !call.given.contains("feed")) {
+    require_match(call.token, call.backend.log.in_force()->decisions->facts(), call.text("match"));
+  } else {
+    require_feed(call.token, call.text("feed"));
+  }
+  CommandResult result = run_in_turn(call, report_words(call));
+  if (result.code == 0) {
+    const bool is_json = call.given.value("format", "json") == "json";
+    return {200, is_json ? "application/json" : "text/csv; charset=utf-8",
+            std::move(result.output)};
+  }
+  // The command's own words name other matches, and other sites' files.
+  const bool sees_all = call.token.role != TokenRole::kSite && !call.token.is_limited();
+  if (result.output.empty())
+    throw ApiFailure(
+        kNotFound, sees_all ? result.complaint : "the record holds no such report for this token");
+  throw ApiFailure(kRefused, sees_all
+                                 ? result.complaint
+                                 : "the record has been edited, so a report would prove nothing");
+}
+
+HttpResponse examine_node(const char* command, const ApiCall& call) {
+  require_setting(call.backend.settings.node, "node");
+  const CommandResult result = run_in_turn(call, {command, call.backend.settings.node});
+  return json_response({{"passed", result.code == 0}, {"text", result.output + result.complaint}});
+}
+
+HttpResponse show_plan(const ApiCall& call) {
+  require_setting(call.backend.settings.plan, "plan");
+  return json_response({{"plan", text_in(call.backend.settings.plan)}});
+}
+
+HttpResponse apply_plan(const ApiCall& call) {
+  require_setting(call.backend.settings.plan, "plan");
+  HttpResponse response;
+  call.backend.log.change([&](const RemoteLog::Turn& /*turn*/) { response = apply_in_turn(call); });
+  return response;
+}
+
+}  // namespace lockstep::api

@@ -1,0 +1,105 @@
+#include "app/api/remote_log.h"
+
+#include "app/api/failure.h"
+#include "app/console/visit.h"
+
+namespace lockstep {
+namespace {
+
+using enum ApiFailure::Status;
+
+constexpr Duration kWaitForTurn = 20s;
+constexpr Duration kReadersWait = 100ms;
+/// No further server is tried after this.
+constexpr Duration kSearch = 10s;
+
+}  // namespace
+
+const Rights& InForce::table() const {
+  static const Rights kOpen = Rights::open_to_all();
+  return decisions->table() ? *decisions->table() : kOpen;
+}
+
+RemoteLog::Turn RemoteLog::take_turn() {
+  Turn turn(turns_, kWaitForTurn);
+  if (!turn)
+    throw ApiFailure(kUnavailable,
+                     "nothing was changed, since earlier requests still wait for the servers");
+  return turn;
+}
+
+DeskAnswer RemoteLog::visit(const Turn& /*turn*/,
+                            const std::function<DeskAnswer(const Signer&)>& work) {
+  const LocalTime end = local_now() + kSearch;
+  const std::span<const HostPort> servers = settings_.servers;
+  for (size_t tried = 1;; ++tried) {
+    try {
+      const Signer key = settings_.load_key();
+      visit_ = std::make_unique<DeskVisit>(key, servers.subspan(failures_ % servers.size(), 1));
+      return work(key);
+    } catch (const ApiFailure&) {
+      throw;
+    } catch (const RefusedChange& refusal) {
+      throw ApiFailure(kRefused, refusal.what());
+    } catch (const std::runtime_error& error) {
+      ++failures_;
+      if (tried == servers.size() || local_now() > end)
+        throw ApiFailure(kUnavailable, error.what());
+    }
+  }
+}
+
+std::shared_ptr<const InForce> RemoteLog::in_force() {
+  return recent_.get(
+      [this] {
+        // A vote can take seconds, and what was last read says how old it is.
+        const Turn turn =
+            last_read_.decisions && !has_changed_ ? Turn(turns_, kReadersWait) : take_turn();
+        if (!turn) return last_read_;
+        DeskAnswer answer = visit(
+            turn, [this](const Signer& /*key*/) { return client_.read(DeskRequest::Kind::kRead); });
+        has_changed_ = false;
+        const DecisionLog& log = client_.log();
+        std::shared_ptr<const Decisions> decisions = last_read_.decisions;
+        if (!decisions || decisions->position() != log.position())
+          decisions = std::make_shared<Decisions>(log.position(), log.facts(), decisions.get());
+        last_read_ = {std::move(decisions), std::move(answer.revocations), answer.date};
+        return last_read_;
+      },
+      has_changed_);
+}
+
+void RemoteLog::read(DeskRequest::Kind how, const std::function<void(const DecisionLog&)>& use) {
+  const Turn turn = take_turn();
+  visit(turn, [&](const Signer& /*key*/) { return client_.read(how); });
+  use(client_.log());
+}
+
+DeskAnswer RemoteLog::decide(const OrderChannel::Drafter& draft) {
+  DeskAnswer answer;
+  change([&](const Turn& turn) {
+    answer = visit(turn, [&](const Signer& key) {
+      return client_.decide(
+          key, [&] { return failing_as(kRefused, [&] { return draft(client_, name_of(key)); }); });
+    });
+  });
+  return answer;
+}
+
+DeskAnswer RemoteLog::revoke(const ControlRecord& revocation) {
+  DeskAnswer answer;
+  change([&](const Turn& turn) {
+    answer = visit(turn, [&](const Signer& /*key*/) {
+      return ask({.kind = DeskRequest::Kind::kRevoke, .records = {revocation}});
+    });
+  });
+  return answer;
+}
+
+void RemoteLog::change(const std::function<void(const Turn&)>& work) {
+  const Turn turn = take_turn();
+  work(turn);
+  has_changed_ = true;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,59 @@
+#pragma once
+
+// The API's copy of the log of decisions, which any thread may use. It fetches only what it lacks.
+// A server takes one visit at a time from each key, so requests take turns.
+
+#include <atomic>
+
+#include "app/api/recent.h"
+#include "app/api/settings.h"
+#include "app/console/orders.h"
+#include "core/control/decisions.h"
+
+namespace lockstep {
+
+struct InForce {
+  std::shared_ptr<const Decisions> decisions;
+  std::vector<ControlRecord> revocations;
+  /// The set's, when this was read.
+  UtcTime date{};
+
+  [[nodiscard]] const Rights& table() const;
+};
+
+/// Each call throws ApiFailure, and has then changed nothing.
+class RemoteLog final : ServerDesk {
+ public:
+  using Turn = std::unique_lock<std::timed_mutex>;
+
+  explicit RemoteLog(const ApiSettings& settings)
+      : settings_(settings), client_(*this, settings.load_key()) {}
+
+  std::shared_ptr<const InForce> in_force();
+  void read(DeskRequest::Kind how, const std::function<void(const DecisionLog&)>& use);
+  DeskAnswer decide(const OrderChannel::Drafter& draft);
+  DeskAnswer revoke(const ControlRecord& revocation);
+  /// Runs `work`, which may change the log, while nothing else visits a server with this key.
+  void change(const std::function<void(const Turn&)>& work);
+
+ private:
+  Turn take_turn();
+  /// Stays with one server while that works, and otherwise tries the next.
+  DeskAnswer visit(const Turn& turn, const std::function<DeskAnswer(const Signer&)>& work);
+  DeskAnswer ask(DeskRequest request) override { return visit_->ask(std::move(request)); }
+
+  const ApiSettings& settings_;
+  Recent<InForce> recent_;
+  /// Only `recent_` fetches use it.
+  InForce last_read_;
+  /// Since that was read. Whoever has made a change must see it.
+  std::atomic<bool> has_changed_ = false;
+
+  /// Guards the rest.
+  std::timed_mutex turns_;
+  std::unique_ptr<ServerDesk> visit_;
+  size_t failures_ = 0;
+  LogClient client_;
+};
+
+}  // namespace lockstep

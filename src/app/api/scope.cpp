@@ -1,0 +1,64 @@
+#include "app/api/scope.h"
+
+#include <fmt/format.h>
+
+#include "app/api/failure.h"
+#include "core/control/fact_keys.h"
+
+namespace lockstep {
+namespace {
+
+/// The lists of a fact are in order.
+template <class T>
+std::vector<T> in_only_one(const std::vector<T>& one, const std::vector<T>& other) {
+  std::vector<T> difference;
+  std::ranges::set_symmetric_difference(one, other, std::back_inserter(difference));
+  return difference;
+}
+
+void require_own_grants(const ApiToken& token, const FactMap& facts, const Edit& edit) {
+  const GrantsFact before = facts.get<GrantsFact>(edit.key).value_or(GrantsFact{});
+  const GrantsFact after = edit.value ? unpack<GrantsFact>(*edit.value).value() : GrantsFact{};
+  for (const GrantsFact::Feed& feed : in_only_one(before.feeds, after.feeds))
+    require_feed(token, feed.name);
+  for (const std::string& match : in_only_one(before.matches, after.matches))
+    require_match(token, facts, match);
+}
+
+}  // namespace
+
+void require_feed(const ApiToken& token, std::string_view feed) {
+  if (token.covers(feed)) return;
+  throw ApiFailure(ApiFailure::kForbidden,
+                   fmt::format("this token is only for {}, and that request reaches further; name "
+                               "a feed or match of its own",
+                               fmt::join(token.feeds, ", ")));
+}
+
+void require_match(const ApiToken& token, const FactMap& facts, std::string_view match) {
+  const auto planned = facts.get<MatchFact>(fact::key(fact::kMatch, match));
+  if (!planned) return require_feed(token, kEvery);
+  for (const std::string& feed : planned->feeds) require_feed(token, feed);
+}
+
+void require_feed_or_match(const ApiToken& token, const FactMap& facts, std::string_view name) {
+  if (facts.contains(fact::key(fact::kMatch, name))) return require_match(token, facts, name);
+  require_feed(token, name);
+}
+
+void require_own_edits(const ApiToken& token, const FactMap& facts, std::span<const Edit> edits) {
+  if (!token.is_limited()) return;
+  for (const Edit& edit : edits) {
+    if (edit.key.starts_with(fact::kControl)) {
+      require_feed(token, fact::word(edit.key, 1));
+    } else if (edit.key.starts_with(fact::kEnd)) {
+      require_match(token, facts, fact::word(edit.key, 1));
+    } else if (edit.key.starts_with(fact::kGrants)) {
+      require_own_grants(token, facts, edit);
+    } else if (edit.key != fact::kStamp && fact::word(edit.key, 0) != "seen") {
+      require_feed(token, kEvery);
+    }
+  }
+}
+
+}  // namespace lockstep
