@@ -5,7 +5,7 @@ build_packages=(
   cmake g++ ninja-build pkgconf
   libbitstream-dev libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libgmock-dev
   libgtest-dev libisal-dev libprotozero-dev libsodium-dev libsrt-openssl-dev libssl-dev
-  libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev zlib1g-dev
+  libsystemd-dev libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev zlib1g-dev
 )
 [[ $(uname -m) != x86_64 ]] || build_packages+=(libipsec-mb-dev)
 test_packages=(curl ffmpeg gstreamer1.0-plugins-good gstreamer1.0-tools

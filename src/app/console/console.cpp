@@ -213,6 +213,9 @@ void Console::handle(LocalTime now, const NodeCommand& command, const Reply& rep
     case Verb::kDrain:
       hooks_.drain(reply);
       return;
+    case Verb::kUpgrade:
+      hooks_.upgrade(command.request.name, reply);
+      return;
   }
   reply(false, "the node's release does not know this command");
 }
@@ -234,6 +237,12 @@ LocalTime Console::next_wake(LocalTime now) const {
   return listener_ && std::ranges::any_of(decision_files_, &StateFile::is_writing)
              ? now + kLookAtWrite
              : kNever;
+}
+
+bool Console::is_at_rest() const {
+  const std::array others{&memory_file_, &clocks_file_, &receivers_file_, &senders_file_};
+  return !look_.valid() && std::ranges::none_of(decision_files_, &StateFile::is_writing) &&
+         std::ranges::none_of(others, &StateFile::is_writing);
 }
 
 void Console::save(LocalTime now) {

@@ -18,6 +18,7 @@ class Console {
   struct Hooks {
     std::function<void(Reply)> reload;
     std::function<void(Reply)> drain;
+    std::function<void(const std::filesystem::path&, Reply)> upgrade;
     std::function<void(ByteView)> restore_receivers;
     std::function<std::optional<Bytes>()> take_unsaved_receivers;
     std::function<void(ByteView)> restore_senders;
@@ -35,6 +36,10 @@ class Console {
   /// Call it on every turn, since votes wait for the disk. It never blocks.
   void store_decisions(LocalTime now);
   [[nodiscard]] LocalTime next_wake(LocalTime now) const;
+  /// Whether nothing is at work in the folder.
+  [[nodiscard]] bool is_at_rest() const;
+  /// While it is at rest: frees the folder for another process. Call nothing else afterwards.
+  void leave_folder() { listener_.reset(); }
 
   /// Hands in the revocations and rights that the node's file names. Returns what was refused and
   /// why, which it has logged too.

@@ -25,6 +25,8 @@ enum class Verb : std::uint8_t {
   kDrain,
   /// After it: why a feed here does not obey it, if one does not.
   kCheck,
+  /// To the program whose path is the request's name.
+  kUpgrade,
 };
 
 struct NodeCommand {

@@ -1,5 +1,6 @@
 #include "app/program/feed_ends.h"
 
+#include "os/net/os_clock.h"
 #include "os/net/scheduling.h"
 
 namespace lockstep {
@@ -102,6 +103,18 @@ void FeedEnds::tick(LocalTime now) {
 void FeedEnds::drain_inputs(Host& host) {
   for (const auto& [name, ends] : feeds_) {
     if (ends->input) ends->input->drain(host.feed(name)->input(), host.feed(name)->input_slack());
+  }
+}
+
+void FeedEnds::close_inputs() {
+  for (const auto& [name, ends] : feeds_) {
+    if (ends->input) ends->input->request_stop();
+  }
+  // A leg that takes longer is waiting for a name, and so has no socket.
+  const LocalTime limit = local_now() + 100ms;
+  for (const auto& [name, ends] : feeds_) {
+    while (ends->input && ends->input->reads_udp() && local_now() < limit)
+      std::this_thread::sleep_for(100us);
   }
 }
 

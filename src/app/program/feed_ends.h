@@ -41,6 +41,8 @@ class FeedEnds {
   /// Only of an edge's feed.
   Destinations& destinations(const std::string& feed) { return *feeds_.at(feed)->destinations; }
   void drain_inputs(Host& host);
+  /// Returns once their UDP sockets are free for another process to read.
+  void close_inputs();
   /// Appends a descriptor for each input.
   void watch_inputs(std::vector<pollfd>& watched) const;
   /// Moves the host's own thread off the processor of the one that plays when it is held up.

@@ -18,7 +18,7 @@ constexpr int kEnoughBufferBytes = 1 << 20;
 Port::Port(const Address& listen, Role role, const std::vector<LinePlace>& lines, EventSink& events)
     : events_(events),
       listen_(listen),
-      first_(stations_.try_emplace(0, listen).first->second),
+      first_(stations_.try_emplace(0, listen, "port " + listen.to_string()).first->second),
       lines_(lines) {
   if (role == Role::kEdge) rotation_.emplace(listen.port != 0);
   if (first_.socket.buffer_bytes() >= kEnoughBufferBytes) return;
@@ -46,7 +46,7 @@ size_t Port::receive(PortRotation::Turn turn, Station& station, Host& host, Loca
     const auto line = static_cast<LineIndex>(lines_.line_of(datagram->to));
     replies_[line].note(now, datagram->from, datagram->to);
     if (rotation_) rotation_->note_heard({line, datagram->from}, turn);
-    drops_ += datagram->drops - std::exchange(station.drops, datagram->drops);
+    drops_ += datagram->drops - std::exchange(station.drops, datagram->drops).value_or(datagram->drops);
     last_to_.reset();
     host.handle_datagram(now, datagram->arrived, line, datagram->from, datagram->bytes);
     if (now >= until) {
@@ -64,7 +64,7 @@ MutableBytes Port::add_datagrams(LineIndex line, const Address& to, size_t size,
     last_from_ = origin_for(line, to);
     last_sender_ = &station_for(line, to).sender;
   }
-  if (last_from_) return last_sender_->add(to, size, *last_from_, count);
+  if (last_from_ && !has_left_) return last_sender_->add(to, size, *last_from_, count);
   discarded_.resize(size);
   return discarded_;
 }
@@ -108,6 +108,11 @@ void Port::flush() {
     station.sender.flush();
     report(station.sender.take_failures());
   }
+}
+
+void Port::leave() {
+  flush();
+  has_left_ = true;
 }
 
 void Port::report(const SendFailures& failures) {

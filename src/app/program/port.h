@@ -31,6 +31,8 @@ class Port {
   void end_run();
   bool is_full(LineIndex line, const Address& to);
   void flush();
+  /// Sends what is waiting, and from then on nothing, since another process has the port.
+  void leave();
 
   /// Call it a few times a second.
   void review(LocalTime now);
@@ -47,13 +49,14 @@ class Port {
 
  private:
   struct Station {
-    explicit Station(const Address& listen) : socket(listen) {}
+    explicit Station(const Address& listen, const std::string& lasting_name = {})
+        : socket(listen, /*shared=*/false, /*interface=*/0, lasting_name) {}
 
     UdpSocket socket;
     UdpReceiver receiver{socket};
     UdpSender sender{socket};
-    /// The kernel's count of the arrivals that it had no room for.
-    std::uint32_t drops = 0;
+    /// The kernel's count of the arrivals that it had no room for, which an upgrade does not reset.
+    std::optional<std::uint32_t> drops;
   };
 
   size_t receive(PortRotation::Turn turn, Station& station, Host& host, LocalTime until);
@@ -72,6 +75,7 @@ class Port {
   /// Takes a datagram for a line that is missing.
   Bytes discarded_;
   bool behind_ = false;
+  bool has_left_ = false;
   Duration patience_{};
   LocalTime reviewed_at_ = kLongAgo;
   size_t received_since_review_ = 0;

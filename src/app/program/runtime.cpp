@@ -29,9 +29,11 @@ constexpr Duration kLongestClosing = 2s;
 }  // namespace
 
 Runtime::Runtime(Config config, AppliedPlan& applied, const Signals& signals, ExitTimer& exit_timer,
-                 EventSink& log)
+                 const Upgrades& upgrades, EventSink& log)
     : config_(std::move(config)),
       signals_(signals),
+      handover_(upgrades.handover),
+      takeover_(upgrades.takeover),
       log_(log),
       port_(config_.listen, config_.role(), places_of(config_.lines), log),
       ends_(config_, helpers_, log),
@@ -44,12 +46,14 @@ Runtime::Runtime(Config config, AppliedPlan& applied, const Signals& signals, Ex
           config_.state_dir, host_, helpers_, log,
           {.reload = std::bind_front(&Runtime::reload, this),
            .drain = std::bind_front(&Runtime::drain, this),
+           .upgrade = std::bind_front(&Runtime::upgrade, this),
            .restore_receivers = std::bind_front(&FeedEnds::restore_receivers, &ends_),
            .take_unsaved_receivers = std::bind_front(&FeedEnds::take_unsaved_receivers, &ends_),
            .restore_senders = io::restore_srt_peers,
            .take_unsaved_senders = io::take_unsaved_srt_peers}),
       plan_(applied, config_, host_, helpers_, log),
       saving_state_(exit_timer, kLongestSaving, "the disk of its state folder") {
+  if (!upgrades.state.empty()) host_.take_over(local_now(), utc_now(), upgrades.state);
   host_.handle_date(local_now(), utc_now());
   console_.take_signed_files(local_now(), config_);
   instruct_host(config_);
@@ -95,6 +99,8 @@ void Runtime::run() {
   start();
   while (stop_at_ == kNever || (local_now() < stop_at_ && !host_.drained())) {
     take_turn();
+    follow_upgrade(local_now());
+    if (handover_.has_gone()) return play_out();
     wait();
   }
   // The as-run record must have what it played last.
@@ -121,6 +127,7 @@ void Runtime::start() {
                                  config_.credentials.certificate.feed),
           .fields = {{"listen", port_.address().to_string()},
                      {"version", LOCKSTEP_VERSION},
+                     {"pid", std::int64_t{getpid()}},
                      {"priority", realtime ? "real-time" : "normal"},
                      {"memory", locked ? "locked" : "unlocked"}}});
 }

@@ -17,20 +17,32 @@
 #include "app/program/plan_follower.h"
 #include "app/program/port.h"
 #include "app/program/signals.h"
+#include "app/upgrade/handover.h"
+#include "app/upgrade/takeover.h"
 #include "app/wall/operations.h"
 
 namespace lockstep {
 
 class Runtime final : private Platform {
  public:
+  /// All that concerns upgrades, which outlasts a Runtime.
+  struct Upgrades {
+    Handover& handover;
+    Takeover& takeover;
+    /// What the old program's host handed over, if there was one.
+    Bytes state;
+  };
+
   /// Throws std::runtime_error if a port is taken. Its destruction starts `exit_timer`.
   Runtime(Config config, AppliedPlan& applied, const Signals& signals, ExitTimer& exit_timer,
-          EventSink& log);
+          const Upgrades& upgrades, EventSink& log);
 
-  /// Returns when a signal has stopped the node, or a plan has lost it the set.
+  /// Returns when a signal has stopped the node, a plan has lost it the set, or it has handed over.
   void run();
   [[nodiscard]] bool has_lost_set() const { return plan_.has_lost_set(); }
   [[nodiscard]] bool must_start_again() const { return plan_.must_start_again(); }
+  /// After it has handed over.
+  [[nodiscard]] const Bytes& last_entries() const { return last_entries_; }
 
  private:
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;
@@ -55,6 +67,13 @@ class Runtime final : private Platform {
   void handle_signal(int number);
   void drain(const Reply& reply);
 
+  void upgrade(const std::filesystem::path& program, const Reply& reply);
+  /// Hands over when the new program is ready and the moment is good, and reports to an old one.
+  void follow_upgrade(LocalTime now);
+  void leave_network();
+  /// Plays the frames in hand, and closes the record.
+  void play_out();
+
   void follow_plan(LocalTime now);
   void take_new_part();
   /// Reads the node's files again, and any new part of the plan, off this thread.
@@ -78,6 +97,8 @@ class Runtime final : private Platform {
 
   Config config_;
   const Signals& signals_;
+  Handover& handover_;
+  Takeover& takeover_;
   EventSink& log_;
   HelperThreads helpers_;
   Mailbox mailbox_{helpers_};
@@ -111,6 +132,7 @@ class Runtime final : private Platform {
   /// Who waits for the reload after this one.
   Reply next_reload_;
   std::vector<pollfd> watched_;
+  Bytes last_entries_;
 };
 
 }  // namespace lockstep

@@ -2,6 +2,8 @@
 
 #include <vector>
 
+#include "os/net/inheritance.h"
+
 namespace lockstep {
 namespace {
 
@@ -77,6 +79,8 @@ void AsRunWriter::run(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     sleeper.wait_for(lock, stop, kWriteEvery, [] { return false; });
     last = stop.stop_requested();
+    // In an upgrade, the old process first finishes its files and the folder's head.
+    if (!last && *is_predecessor_running()) continue;
     if (batch.empty() || last) taken.swap(waiting_);
     const std::optional<Credentials> key = std::exchange(next_key_, {});
     lock.unlock();

@@ -39,6 +39,10 @@ class Operations {
   /// Closes the record and tells the sources that this host stops on purpose. Send the host's
   /// datagrams once more afterwards.
   void stop(LocalTime now);
+  /// After stop(): an edge's entries that no source has said it has stored.
+  [[nodiscard]] Bytes unconfirmed_entries() const;
+  /// Delivers those of the process that this one has taken over from.
+  void send_on(LocalTime now, ByteView unconfirmed);
 
  private:
   class State;

@@ -11,7 +11,12 @@ struct Bookmark {
   /// The first frame that was neither played nor logged.
   FrameNumber next = 0;
   FeedTime time{};
+  /// In an upgrade, the deadline of the last frame that the old process plays. It is not stored.
+  std::optional<FeedTime> plays_until;
 
+  static auto fields(auto& self) {
+    return std::tie(self.epoch, self.next, self.time, self.plays_until);
+  }
   bool operator==(const Bookmark&) const = default;
 };
 

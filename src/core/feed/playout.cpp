@@ -95,6 +95,26 @@ std::optional<Bookmark> Playout::bookmark() const {
   return Bookmark{*epoch_, gaps_.first_unlogged(), feed_.beacon().time};
 }
 
+const Frame* Playout::last_in_hand() const {
+  if (!has_played() || stalled()) return nullptr;
+  const Frame* last = last_released_.get();
+  for (const auto& [number, frame] : ready_) {
+    if (frame->first_lost() > last->number + 1) break;
+    last = frame.get();
+  }
+  return last;
+}
+
+void Playout::end_before(FrameNumber end) {
+  is_ending_ = true;
+  ready_.erase(ready_.lower_bound(end), ready_.end());
+}
+
+bool Playout::has_played_out(LocalTime now) const {
+  if (!ready_.empty()) return false;
+  return !has_played() || now > last_due_ + std::min(last_released_->traits.span, kLongestUsualPause);
+}
+
 FrameNumber Playout::first_to_log() const {
   const bool goes_on = recalled_ && feed_.beacon().time < recalled_->time + kBookmarkLasts &&
                        std::ranges::count(feed_.streams(), recalled_->epoch, &Stream::epoch) > 0;
@@ -313,6 +333,9 @@ void Playout::advance(LocalTime now, bool in_contact) {
     }
     pass_over_first(now);
   }
+  // A gap that is still open in a stall is the next run's to log.
+  if (is_ending_ && last_in_hand() != nullptr) gaps_.start_from(gaps_.next());
+  if (is_ending_) return;
 
   // The beacon vouches that these frames are past, unless an earlier epoch's are still to play.
   const Beacon& beacon = feed_.beacon();
@@ -575,6 +598,10 @@ std::optional<Cause> Playout::why_stalled(LocalTime now) const {
 }
 
 bool Playout::is_dry(LocalTime now) {
+  // The old process is still playing.
+  if (!has_played() && recalled_ && clock_.locked(now) &&
+      clock_.to_feed(now) - shift_ - kLongestUsualPause < recalled_->plays_until)
+    return false;
   if (const auto* starting = std::get_if<Starting>(&state_)) return now > starting->since + 1s;
   if (stalled()) return !has_played() || !ready_.contains(last_released_->number + 1);
   const LocalTime output_at = std::get<Playing>(state_).output_at;

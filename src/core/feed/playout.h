@@ -51,6 +51,12 @@ class Playout {
   [[nodiscard]] std::optional<Bookmark> bookmark() const;
   /// Before the feed is heard of: what bookmark() gave before a restart.
   void recall(const Bookmark& bookmark) { recalled_ = bookmark; }
+  /// The last frame that it can play without a break if no more come. Null unless it is playing.
+  [[nodiscard]] const Frame* last_in_hand() const;
+  /// From now on it plays only the frames before `end`, and leaves the rest for another to log.
+  void end_before(FrameNumber end);
+  /// Whether the last of those has had its turn.
+  [[nodiscard]] bool has_played_out(LocalTime now) const;
 
   [[nodiscard]] const std::map<FrameNumber, FramePtr>& waiting() const { return ready_; }
   [[nodiscard]] bool has_played() const { return last_released_ != nullptr; }
@@ -175,6 +181,7 @@ class Playout {
   /// Logged while it was waiting. The frames that it then finds past are still no loss.
   std::optional<Cause> first_stall_;
   bool in_contact_ = false;
+  bool is_ending_ = false;
   LocalTime gave_way_at_ = kLongAgo;
   LocalTime next_wake_ = kNever;
   std::uint64_t frames_output_ = 0;

@@ -19,6 +19,11 @@ Playouts::Playouts(const Feed& feed, const FeedClock& clock, const FreezeWatch& 
       at_deadline_(feed, clock, freezes, events, output) {}
 
 std::optional<FeedTime> Playouts::add(LocalTime now, LocalTime arrived, const FramePtr& frame) {
+  if (recalled_ && recalled_->plays_until && !at_deadline_.has_played() &&
+      (frame->epoch == recalled_->epoch
+           ? frame->number < recalled_->next
+           : frame->deadline() < *recalled_->plays_until + kSameMoment))
+    return std::nullopt;
   if (is_held_) {
     held_.push_back(frame);
     // Whatever was due before this frame's capture is past.
@@ -29,6 +34,23 @@ std::optional<FeedTime> Playouts::add(LocalTime now, LocalTime arrived, const Fr
   has_begun_ = true;
   for (auto& [shift, playout] : shifted_) playout.add(now, arrived, frame);
   return at_deadline_.add(now, arrived, frame);
+}
+
+std::optional<Bookmark> Playouts::hand_over() {
+  const Frame* last = at_deadline_.last_in_hand();
+  const std::optional<Bookmark> place =
+      last == nullptr ? bookmark()
+                      : Bookmark{last->epoch, last->number + 1, feed_.beacon().time, last->deadline()};
+  const FrameNumber end = last == nullptr ? 0 : last->number + 1;
+  at_deadline_.end_before(end);
+  for (auto& [shift, playout] : shifted_) playout.end_before(end);
+  return place;
+}
+
+bool Playouts::has_played_out(LocalTime now) const {
+  return at_deadline_.has_played_out(now) && std::ranges::all_of(shifted_, [&](const auto& entry) {
+           return entry.second.has_played_out(now);
+         });
 }
 
 void Playouts::set_held(LocalTime now, bool is_held) {

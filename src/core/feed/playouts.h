@@ -38,6 +38,9 @@ class Playouts {
     const std::optional<Bookmark> own = at_deadline_.bookmark();
     return is_held_ && !own ? recalled_ : own;
   }
+  /// Ends the run after the frames that are in hand, and says where the next run is to begin.
+  std::optional<Bookmark> hand_over();
+  [[nodiscard]] bool has_played_out(LocalTime now) const;
 
   [[nodiscard]] const Playout& at_deadline() const { return at_deadline_; }
 

@@ -135,6 +135,7 @@ void Host::note_busy(LocalTime now, Duration busy, Duration preempted) {
 LocalTime Host::next_wake() const {
   // Handshakes wait for a tick: a wake-up costs more than all their work.
   LocalTime wake = std::min(state_->next_tick_, state_->uplinks_.next_wake());
+  if (state_->has_handed_over_) wake = kNever;
   if (state_->feeds_.empty()) wake = std::min(wake, state_->links_.next_wake());
   for (const State::Scheduled& entry : state_->schedule_) wake = std::min(wake, entry.wake);
   return wake;

@@ -82,6 +82,17 @@ class Host {
   void drain(LocalTime now);
   [[nodiscard]] bool drained() const;
 
+  /// Whether an edge holds enough frames to play while another process joins in its place.
+  [[nodiscard]] bool can_hand_over(LocalTime now) const;
+  /// Returns what that process needs. This one must get and send no more datagrams, and advance()
+  /// only plays the frames in hand, until has_played_out().
+  Bytes hand_over(LocalTime now, UtcTime date);
+  [[nodiscard]] bool has_played_out(LocalTime now) const;
+  /// After the other restoring, and before any feed is open. Throws std::invalid_argument.
+  void take_over(LocalTime now, UtcTime date, ByteView handed_over);
+  /// Whether it hears of a feed, if the last process did.
+  [[nodiscard]] bool has_taken_over(LocalTime now) const;
+
   /// Null unless it is open. With no name, the feed that bears the set's.
   [[nodiscard]] Node* feed(std::string_view name = {}) const;
   /// The open feeds, by name.

@@ -190,6 +190,7 @@ void Host::State::remind(Node& node) {
 }
 
 void Host::State::advance(LocalTime now) {
+  if (has_handed_over_) return advance_feeds(now);
   if (now >= next_sharing_) share_rates(now);
   if (feeds_.size() > 1) {
     outbox_.gather(now, [&] { advance_feeds(now); });

@@ -121,6 +121,9 @@ class Host::State final : LinkListener, EventSink {
   std::vector<std::string> priority_;
   unsigned feeds_opened_ = 0;
   bool draining_ = false;
+  bool has_handed_over_ = false;
+  /// Whether the process that this one took over from was getting a feed.
+  bool had_feed_ = false;
   LocalTime ticked_at_;
   LocalTime started_at_;
   /// With more hosts than a key has names, the last go on trying.

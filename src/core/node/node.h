@@ -108,6 +108,10 @@ class Node final : public LinkListener {
   // Of an edge, as in Playout.
   [[nodiscard]] std::optional<Bookmark> bookmark() const;
   void recall(const Bookmark& bookmark);
+  // As in Host. An edge says where the next process is to begin.
+  [[nodiscard]] bool can_hand_over(LocalTime now) const;
+  std::optional<Bookmark> hand_over();
+  [[nodiscard]] bool has_played_out(LocalTime now) const;
   [[nodiscard]] FeedClock& clock();
   /// Whether it draws the feed.
   [[nodiscard]] bool is_wanted() const;

@@ -167,7 +167,7 @@ Duration Puller::lead_after_break(FeedTime now) const {
   for (const Stream& stream : context_.feed.streams()) {
     dry_for = std::min(dry_for, now - stream.newest_capture() - latency);
   }
-  if (dry_for <= 0ms) return {};
+  if (dry_for <= 0ms || now < resumes_at_) return {};
   const Terms& terms = plan_.front().terms;
   // Where even a fresh frame has no round of repair, nothing is gained by waiting for one.
   if (latency - main()->offer.age < terms.last_lead + terms.round_trip + kReportDelay) return {};
@@ -184,7 +184,8 @@ FeedTime Puller::whole_until(FeedTime now) {
   const Duration latency = context_.feed.beacon().latency;
   // From a near supplier, time for the order and two rounds of repair is enough.
   const Duration repaired = (3 * (plan_.front().terms.round_trip + kReportDelay)) + kLag;
-  starts_at_ = std::min(starts_at_, now + std::min({kHeadStart, repaired, latency * 2 / 3}));
+  const FeedTime fresh_start = now + std::min({kHeadStart, repaired, latency * 2 / 3});
+  starts_at_ = std::min(starts_at_, now < resumes_at_ ? resumes_at_ : fresh_start);
   // Once the latency is shorter, pictures that are not held can be due before the last that is.
   const FeedTime held_until = held_until_ - std::max<Duration>(held_latency_ - latency, 0ms);
   if (held_until < now + latency) starts_at_ = std::max(starts_at_, held_until - kReportDelay);

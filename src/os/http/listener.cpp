@@ -4,6 +4,7 @@
 
 #include <climits>
 
+#include "os/net/inheritance.h"
 #include "os/net/socket_address.h"
 
 namespace lockstep {
@@ -40,9 +41,16 @@ FileDescriptor listen_once(const Address& address, bool first) {
 
 std::vector<FileDescriptor> listen_tcp(const Address& address, size_t count) {
   std::vector<FileDescriptor> listeners;
-  listeners.push_back(listen_once(address, true));
-  const Address bound = local_address(listeners.front().get());
-  while (listeners.size() < count) listeners.push_back(listen_once(bound, false));
+  const std::string name = "tcp " + address.to_string();
+  while (listeners.size() < count) {
+    FileDescriptor listener = take_inherited(name).socket;
+    if (!listener) {
+      listener = listeners.empty() ? listen_once(address, true)
+                                   : listen_once(local_address(listeners.front().get()), false);
+    }
+    make_lasting(name, listener.get());
+    listeners.push_back(std::move(listener));
+  }
   return listeners;
 }
 

@@ -8,6 +8,7 @@
 #include "core/input/legs.h"
 #include "os/io/own_name.h"
 #include "os/io/readers.h"
+#include "os/net/inheritance.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -40,9 +41,7 @@ void read(const StreamUrl& url, io::Worker& worker, const io::ChunkHandler& deli
 class Input::State {
  public:
   explicit State(EventSink& events) : events_(events), legs_({}, events) {}
-  ~State() {
-    for (Leg& leg : open_) leg.worker.request_stop();
-  }
+  ~State() { request_stop(); }
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
@@ -65,6 +64,13 @@ class Input::State {
     }
     legs_.list(local_now(), ids);
     close_unneeded(local_now());
+  }
+
+  void request_stop() {
+    for (Leg& leg : open_) leg.worker.request_stop();
+  }
+  [[nodiscard]] bool reads_udp() const {
+    return std::ranges::any_of(open_, [](const Leg& leg) { return leg.url.is_udp() && !leg.worker.finished(); });
   }
 
   [[nodiscard]] int fd() const { return doorbell_.fd(); }
@@ -125,6 +131,7 @@ class Input::State {
   io::Legs::Id open(const StreamUrl& url, const std::string& name) {
     io::Legs::Kind kind{.is_slate = url.loop};
     std::vector<io::Worker::Running> in_the_way;
+    if (!url.is_udp()) in_the_way.push_back(is_predecessor_running());
     for (Leg& old : open_) {
       if (old.is_listed || !old.url.may_collide(url)) continue;
       if (!old.is_closed) {
@@ -191,6 +198,9 @@ Input::Input(const std::vector<StreamUrl>& legs, EventSink& events)
 Input::~Input() = default;
 
 void Input::set(const std::vector<StreamUrl>& legs) { state_->set(legs); }
+
+void Input::request_stop() { state_->request_stop(); }
+bool Input::reads_udp() const { return state_->reads_udp(); }
 
 int Input::fd() const { return state_->fd(); }
 void Input::drain(InputSink& sink, std::optional<Duration> slack) { state_->drain(sink, slack); }

@@ -25,6 +25,10 @@ class Input {
   /// is on air is read until another can take over, for 10 s at most, unless a new one needs its
   /// port. Never blocks.
   void set(const std::vector<StreamUrl>& legs);
+  /// Stops all legs for good. Never blocks.
+  void request_stop();
+  /// Whether a thread may still take datagrams from a UDP or RTP socket.
+  [[nodiscard]] bool reads_udp() const;
 
   /// Readable while drain() has something to hand over. Never changes.
   [[nodiscard]] int fd() const;

@@ -148,8 +148,10 @@ std::vector<Place> places_of(const StreamUrl& url, const Names& names) {
 
 UdpSocket open_socket(const StreamUrl& url, const Place& place, bool shared) {
   const bool joins = is_multicast(place.own);
-  UdpSocket socket(place.own, url.shares_port.value_or(joins) || shared, place.interface);
-  if (joins) join_group(socket, place);
+  const std::string lasting_name =
+      url.is_udp() && !shared ? url.name + " at " + place.own.to_string() : "";
+  UdpSocket socket(place.own, url.shares_port.value_or(joins) || shared, place.interface, lasting_name);
+  if (joins && !socket.is_inherited()) join_group(socket, place);
   const bool v4 = place.address.is_v4();
   const int level = v4 ? IPPROTO_IP : IPPROTO_IPV6;
   socket.set_option(level, v4 ? IP_MULTICAST_TTL : IPV6_MULTICAST_HOPS,

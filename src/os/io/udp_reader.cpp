@@ -2,10 +2,12 @@
 
 #include <utility>
 
+#include "core/base/codec.h"
 #include "core/input/rtp_unwrapper.h"
 #include "core/input/sender_lock.h"
 #include "os/io/fec_receiver.h"
 #include "os/io/readers.h"
+#include "os/net/inheritance.h"
 #include "os/net/os_clock.h"
 #include "os/net/scheduling.h"
 #include "os/net/udp_receiver.h"
@@ -17,6 +19,19 @@ namespace {
 /// looks an encoder's silence would pass for a freeze.
 constexpr Duration kLookEvery = 20ms;
 constexpr Duration kReportEvery = 200ms;
+
+/// Comes before each datagram's bytes in a socket's history. Later releases must read it.
+struct PastDatagram {
+  Address from;
+  LocalTime arrived;
+  Duration doubt{};
+  std::uint32_t drops = 0;
+  std::uint32_t size = 0;
+
+  static auto fields(auto& self) {
+    return std::tie(self.from, self.arrived, self.doubt, self.drops, self.size);
+  }
+};
 
 class UdpReader {
  public:
@@ -33,12 +48,19 @@ class UdpReader {
   void run() {
     report_state();
     raise_priority(Priority::kForwarding);
+    replay_history();
     while (!worker_.stopping()) {
       worker_.wait(next_wake(), socket_.descriptor(), POLLIN);
       const LocalTime before_reading = local_now();
       while (const ReceivedDatagram* datagram = receiver_.next()) {
-        if (worker_.stopping()) return;
+        // What has been taken from the socket must reach the next program, even while stopping.
+        if (is_history_wanted()) {
+          remember(*datagram);
+        } else if (worker_.stopping()) {
+          return;
+        }
         take(*datagram);
+        if (worker_.stopping() && local_now() > before_reading + kLookEvery) return;
       }
       lock_.advance(before_reading);
       if (fec_) fec_->advance(local_now());
@@ -53,6 +75,36 @@ class UdpReader {
   [[nodiscard]] LocalTime next_wake() {
     return std::min({lock_.next_wake(), unwrapper_.next_wake(), local_now() + kLookEvery,
                      fec_ ? fec_->decoder().next_wake() : kNever});
+  }
+
+  void remember(const ReceivedDatagram& datagram) {
+    Bytes record = encode(PastDatagram{datagram.from, datagram.arrived, datagram.doubt, datagram.drops,
+                                       static_cast<std::uint32_t>(datagram.bytes.size())});
+    record.insert(record.end(), datagram.bytes.begin(), datagram.bytes.end());
+    add_to_history(socket_.descriptor(), record);
+  }
+
+  /// After an upgrade, the source finds its place in the feed by pictures that it has had before.
+  void replay_history() {
+    Bytes history = read_history(socket_.take_history());
+    for (MutableBytes rest = history; !rest.empty();) {
+      Reader reader(rest);
+      const auto past = reader.take<PastDatagram>();
+      rest = rest.last(reader.rest().size());
+      if (!reader.ok() || past.size > rest.size()) return;
+      if (past.arrived + SenderLock::kSilence < settled_) {
+        settled_ = past.arrived + SenderLock::kSilence;
+        drops_ = past.drops;
+      }
+      ReceivedDatagram datagram;
+      datagram.from = past.from;
+      datagram.arrived = past.arrived;
+      datagram.doubt = past.doubt;
+      datagram.drops = past.drops;
+      datagram.bytes = rest.first(past.size);
+      take(datagram);
+      rest = rest.subspan(past.size);
+    }
   }
 
   void report_state() {

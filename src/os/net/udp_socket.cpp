@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "os/net/inheritance.h"
 #include "os/net/socket_address.h"
 
 namespace lockstep {
@@ -22,8 +23,17 @@ UdpSocket::UdpSocket(int family)
   set_option(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
 }
 
-UdpSocket::UdpSocket(const Address& listen, bool shared, unsigned interface)
+UdpSocket::UdpSocket(const Address& listen, bool shared, unsigned interface,
+                     const std::string& lasting_name)
     : UdpSocket(listening_family(listen)) {
+  if (!lasting_name.empty()) {
+    if (LastingSocket inherited = take_inherited(lasting_name); inherited.socket) {
+      descriptor_ = std::move(inherited.socket);
+      history_ = std::move(inherited.history);
+    }
+    make_lasting(lasting_name, descriptor());
+    if (history_) return;
+  }
   if (shared) set_option(SOL_SOCKET, SO_REUSEADDR, 1);
   ask_for_buffers(kSocketBufferBytes);
   if (interface != 0 && !set_option(SOL_SOCKET, SO_BINDTOIFINDEX, static_cast<int>(interface))) {

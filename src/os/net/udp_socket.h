@@ -16,7 +16,9 @@ class UdpSocket {
   /// [::] means every IPv4 and IPv6 address. Throws std::system_error.
   /// Other programs may bind a `shared` address too, as the members of a multicast group do.
   /// With an `interface`'s index, it sends and hears by that one alone.
-  explicit UdpSocket(const Address& listen, bool shared = false, unsigned interface = 0);
+  /// With a `lasting_name`, it passes from program to program in an upgrade; see inheritance.h.
+  explicit UdpSocket(const Address& listen, bool shared = false, unsigned interface = 0,
+                     const std::string& lasting_name = {});
   /// One more descriptor of the socket that a library has bound to `address`, if that can be found.
   /// It blocks if the library's does.
   static std::optional<UdpSocket> bound_to(const Address& address);
@@ -24,6 +26,10 @@ class UdpSocket {
   [[nodiscard]] int descriptor() const { return descriptor_.get(); }
   [[nodiscard]] int family() const { return family_; }
   [[nodiscard]] Address address() const;
+  /// Until take_history().
+  [[nodiscard]] bool is_inherited() const { return static_cast<bool>(history_); }
+  /// What the last program noted of it.
+  FileDescriptor take_history() { return std::move(history_); }
   /// Of that size each way, as far as the kernel grants it.
   void ask_for_buffers(int bytes) const;
   /// The smaller of the two buffers that the kernel granted.
@@ -48,6 +54,7 @@ class UdpSocket {
 
   int family_;
   FileDescriptor descriptor_;
+  FileDescriptor history_;
 };
 
 }  // namespace lockstep

@@ -1,0 +1,61 @@
+// The part of Runtime that hands the node to a new program, or takes it from an old one.
+
+#include "app/program/runtime.h"
+#include "os/net/os_clock.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kLongestWaitForMoment = 5s;
+
+}  // namespace
+
+void Runtime::upgrade(const std::filesystem::path& program, const Reply& reply) {
+  if (getpid() == 1)
+    throw std::runtime_error("a container ends with its first process; replace the container");
+  if (handover_.is_under_way() || takeover_.is_under_way())
+    throw std::runtime_error("an upgrade is under way already");
+  if (stop_at_ != kNever) throw std::runtime_error("the node is stopping");
+  report({.name = "upgrading", .message = "starting " + program.string() + " beside this node"});
+  handover_.begin(program, config_.role() == Role::kSource, reply);
+}
+
+void Runtime::follow_upgrade(LocalTime now) {
+  if (takeover_.is_under_way()) {
+    if (host_.has_taken_over(now)) takeover_.note_working();
+    if (const auto entries = takeover_.take_last_entries()) operations_.send_on(now, *entries);
+  }
+  const LocalTime ready_at = handover_.ready_at();
+  if (ready_at == kNever || stop_at_ != kNever) return;
+  if (!reloading_ && console_.is_at_rest() && host_.can_hand_over(now)) {
+    if (handover_.commit()) leave_network();
+  } else if (now > ready_at + kLongestWaitForMoment) {
+    handover_.call_off(host_.can_hand_over(now)
+                           ? "the node's disk is too slow"
+                           : "that would cost frames, as this edge holds too few to play while it "
+                             "joins again. Raise the latency meanwhile, or restart it off air");
+  }
+}
+
+void Runtime::leave_network() {
+  ends_.close_inputs();
+  // An edge has more to record.
+  if (config_.role() != Role::kEdge) operations_.stop(local_now());
+  port_.leave();
+  console_.leave_folder();
+  handover_.go(host_.hand_over(local_now(), utc_now()));
+}
+
+void Runtime::play_out() {
+  for (LocalTime now = local_now(); !host_.has_played_out(now); now = local_now()) {
+    ends_.output_due();
+    host_.advance(now);
+    std::this_thread::sleep_for(safe_sleep(std::max<Duration>(host_.next_wake() - local_now(), 0ns)));
+  }
+  ends_.dismiss_backup();
+  if (config_.role() != Role::kEdge) return;
+  operations_.stop(local_now());
+  last_entries_ = operations_.unconfirmed_entries();
+}
+
+}  // namespace lockstep

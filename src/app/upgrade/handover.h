@@ -1,0 +1,74 @@
+#pragma once
+
+// The old program's side of an upgrade on air.
+//
+// The new program starts beside the old, with its sockets, and reads the node's files. Until then
+// nothing has changed, so most failures cost nothing. Then the old one leaves the network and the
+// new one joins it, as after a restart. The latency hides that: an edge's old program plays the
+// frames that it already holds, and a source's new one is given the last of the input again.
+//
+// The old process stays until the new one has worked for a while. If that fails meanwhile, the old
+// program is started in its place, in just the same way. journal/upgrades.md has the other designs.
+
+#include <sched.h>
+
+#include <functional>
+#include <thread>
+
+#include "app/upgrade/successor.h"
+#include "core/base/event.h"
+
+namespace lockstep {
+
+/// It waits for the new program on a thread of its own, and is called from the node's.
+class Handover {
+ public:
+  using Answer = std::function<void(bool succeeded, std::string_view text)>;
+
+  /// Make it before any thread is bound to some processors.
+  Handover(std::string node_file, EventSink& log);
+
+  /// `answer` is called once, from any thread. With `replays_input`, the new program is not counted
+  /// as ready until there is enough input to give it.
+  void begin(const std::filesystem::path& program, bool replays_input, const Answer& answer);
+  [[nodiscard]] bool is_under_way() const { return is_under_way_; }
+  /// Since when the new program has waited for commit() or call_off(), or kNever.
+  [[nodiscard]] LocalTime ready_at() const { return ready_at_; }
+  void call_off(std::string why);
+  /// False if the new program has failed after all. Otherwise go() must follow.
+  bool commit();
+  /// The node has left the network.
+  void go(Bytes state);
+  [[nodiscard]] bool has_gone() const { return has_gone_; }
+  /// The node has closed all that it held. Returns, when this process may end, whether another runs
+  /// the node. `is_told_to_stop` is asked meanwhile, and stops that one too.
+  bool finish(Bytes last_entries, const std::function<bool()>& is_told_to_stop);
+
+ private:
+  void run(const std::stop_token& stop, const std::filesystem::path& program, bool replays_input,
+           const Answer& answer);
+  /// Gives it the node, and returns once it has proved itself. Throws if it fails.
+  void install(Successor& next, bool needs_proof);
+  /// Returns what became of the node.
+  std::string go_back(const std::vector<LastingSocket>& sockets);
+
+  std::string node_file_;
+  EventSink& log_;
+  cpu_set_t processors_{};
+
+  std::atomic<bool> is_under_way_ = false;
+  std::atomic<LocalTime> ready_at_ = kNever;
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> has_failed_ = false;
+  // Each of these flags is set after the member that follows it.
+  std::atomic<bool> is_called_off_ = false;
+  std::string why_called_off_;
+  std::atomic<bool> has_gone_ = false;
+  Bytes state_;
+  std::atomic<bool> has_ended_ = false;
+  Bytes last_entries_;
+  /// Last, so that it ends before the rest goes.
+  std::jthread thread_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,66 @@
+#include "app/upgrade/takeover.h"
+
+#include <fcntl.h>
+
+#include "os/net/inheritance.h"
+
+namespace lockstep {
+namespace {
+
+FileDescriptor adopt(std::uint32_t number) {
+  const auto descriptor = static_cast<int>(number);
+  checked(fcntl(descriptor, F_SETFD, FD_CLOEXEC), "cannot take a socket over");
+  return FileDescriptor(descriptor);
+}
+
+UpgradeMessage await(UpgradeChannel& channel, UpgradeStep step) {
+  while (!channel.is_closed()) {
+    if (auto message = channel.receive(1s); message && message->step == step) return *message;
+  }
+  throw std::runtime_error("the running node has called the upgrade off");
+}
+
+}  // namespace
+
+Takeover::Takeover() {
+  // NOLINTBEGIN(concurrency-mt-unsafe): there is no other thread yet.
+  const char* number = std::getenv(kUpgradeVariable);
+  if (number == nullptr) return;
+  UpgradeChannel& channel = channel_.emplace(adopt(std::stoi(number)));
+  unsetenv(kUpgradeVariable);
+  // NOLINTEND(concurrency-mt-unsafe)
+  const UpgradeMessage list = await(channel, UpgradeStep::kSockets);
+  std::vector<LastingSocket> sockets;
+  sockets.reserve(list.sockets.size());
+  for (const auto& [name, descriptor, history] : list.sockets)
+    sockets.push_back({name, adopt(descriptor), adopt(history)});
+  inherit(std::move(sockets));
+}
+
+Bytes Takeover::await_turn(const std::string& version) {
+  if (!channel_ || std::exchange(has_had_turn_, true)) return {};
+  channel_->send({UpgradeStep::kReady, version});
+  return await(*channel_, UpgradeStep::kGo).state;
+}
+
+void Takeover::note_working() {
+  if (channel_ && !std::exchange(is_working_, true)) channel_->send({UpgradeStep::kWorking});
+}
+
+void Takeover::note_failure(const std::string& why) const {
+  if (channel_) channel_->send({UpgradeStep::kFailed, why});
+}
+
+std::optional<Bytes> Takeover::take_last_entries() {
+  if (!channel_) return std::nullopt;
+  std::optional<UpgradeMessage> message = channel_->receive(0ns);
+  const bool has_ended = message && message->step == UpgradeStep::kEnded;
+  if (has_ended || channel_->is_closed()) note_predecessor_ended();
+  if (channel_->is_closed()) {
+    channel_.reset();
+    drop_inheritance();
+  }
+  return has_ended ? std::optional(std::move(message->state)) : std::nullopt;
+}
+
+}  // namespace lockstep
