@@ -62,7 +62,7 @@ ChildProcess::ChildProcess(const Command& command) {
   const std::array streams{nothing.get(), or_nothing(command.output), or_nothing(command.errors)};
   const std::string failure = "cannot run " + command.words.front();
   volatile int error = 0;
-  id_ = checked(spawn(words.data(), environment_with(command.environment).data(), streams, error),
+  group_ = id_ = checked(spawn(words.data(), environment_with(command.environment).data(), streams, error),
                 failure);
   if (error != 0) {
     wait();
@@ -76,7 +76,7 @@ ChildProcess::~ChildProcess() {
 }
 
 void ChildProcess::signal(int number) const {
-  if (!exit_code_) kill(-id_, number);
+  if (!exit_code_) kill(-group_, number);
 }
 
 std::optional<int> ChildProcess::exit_code() {
@@ -87,6 +87,11 @@ std::optional<int> ChildProcess::exit_code() {
 int ChildProcess::wait() {
   while (!exit_code_) reap(0);
   return *exit_code_;
+}
+
+void ChildProcess::pass_to(pid_t orphan) {
+  id_ = orphan;
+  exit_code_.reset();
 }
 
 void ChildProcess::reap(int flags) {

@@ -42,6 +42,9 @@ class ChildProcess {
   /// Once it has ended, its exit code, or 128 plus the signal as in a shell. Never blocks.
   std::optional<int> exit_code();
   int wait();
+  /// After it has ended: stands for a program that it started and left running.
+  void pass_to(pid_t orphan);
+  [[nodiscard]] pid_t id() const { return id_; }
   /// Zeros once it has ended.
   [[nodiscard]] ProcessUsage usage() const;
 
@@ -49,6 +52,7 @@ class ChildProcess {
   void reap(int flags);
 
   pid_t id_ = 0;
+  pid_t group_ = 0;
   std::optional<int> exit_code_;
 };
 

@@ -1,6 +1,9 @@
 #include "lab/real/machine.h"
 
+#include <sys/prctl.h>
+
 #include <csignal>
+#include <nlohmann/json.hpp>
 
 namespace lockstep::lab {
 
@@ -12,7 +15,11 @@ Machine::Machine(const World& world, NodeIndex node, const TrueClock& clock,
       clock_(clock),
       disk_(folder / (world.nodes()[node].name + ".state")),
       clocks_(folder / (world.nodes()[node].name + ".clocks"), clock),
-      log_(std::move(on_line)),
+      log_([this, on_line = std::move(on_line)](std::string_view line) {
+        if (line.starts_with(R"({"event": "started")"))
+          newest_id_ = nlohmann::json::parse(line).value("pid", 0);
+        on_line(line);
+      }),
       command_(std::move(command)) {
   std::ranges::move(clocks_.environment(), std::back_inserter(command_.environment));
   command_.errors = log_.write_end();
@@ -46,6 +53,11 @@ void Machine::begin_fault(const Fault& fault) {
     case FaultKind::kDrain:
       draining_ = true;
       if (process_) process_->signal(SIGTERM);
+      break;
+    case FaultKind::kUpgrade:
+      // The new process then becomes ours when the old one ends.
+      prctl(PR_SET_CHILD_SUBREAPER, 1);
+      upgrade_command_.emplace(Command{.words = {beside_this_program(fault.program), "upgrade", command_.words.back()}});
       break;
     case FaultKind::kClockStep:
       clocks_.step_date(fault.add);
@@ -83,6 +95,10 @@ void Machine::end_fault(const Fault& fault) {
 
 std::optional<int> Machine::take_crash() {
   const std::optional<int> code = process_ ? process_->exit_code() : std::nullopt;
+  if (process_ && code == 0 && !draining_ && newest_id_ != 0 && newest_id_ != process_->id()) {
+    process_->pass_to(newest_id_);
+    return std::nullopt;
+  }
   if (code) power_off();
   return draining_ && code == 0 ? std::nullopt : code;
 }

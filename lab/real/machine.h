@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "lab/check/report.h"
 #include "lab/real/child_process.h"
 #include "lab/real/line_pipe.h"
@@ -42,6 +44,9 @@ class Machine {
   LinePipe log_;
   Command command_;
   std::optional<ChildProcess> process_;
+  std::optional<ChildProcess> upgrade_command_;
+  /// Of the last process to log that it has started.
+  std::atomic<pid_t> newest_id_ = 0;
   std::uint32_t boots_ = 0;
   int pauses_ = 0;
   bool draining_ = false;

@@ -44,7 +44,16 @@ void InputPath::add(TrueTime sent, size_t feed, ByteView bytes) {
 
 void InputPath::lose(size_t feed) { sockets_[feed].lost += tells_of_loss_ ? 1 : 0; }
 
+void InputPath::hand_over() {
+  if (is_srt_ || !history_) return open();
+  waiting_.insert(waiting_.begin(), history_->begin(), history_->end());
+  for (Socket& socket : sockets_) socket.merge.reset();
+  replayed_ = std::exchange(history_, std::nullopt)->size();
+}
+
 void InputPath::open() {
+  history_.reset();
+  replayed_ = 0;
   waiting_.clear();
   for (Socket& socket : sockets_) socket = {.join = io::Join::kNewSender};
 }
@@ -67,7 +76,8 @@ void InputPath::read(TrueTime now, const Oscillator& oscillator, Host& host) {
   for (; next_time() <= now; waiting_.pop_front()) {
     auto& [feed, arrived, chunk] = waiting_.front();
     Socket& socket = sockets_[feed];
-    --socket.waiting;
+    --(replayed_ > 0 ? replayed_ : socket.waiting);
+    if (history_) history_->push_back(waiting_.front());
     if (!socket.merge)
       socket.merge = std::make_unique<io::Legs>(std::vector<std::string>{"input"}, events_);
     chunk.arrived = std::min(local, oscillator.read(arrived));

@@ -22,6 +22,10 @@ class InputPath {
   void lose(size_t feed);
   /// The program starts.
   void open();
+  /// From now on it keeps what the program reads.
+  void begin_history() { history_.emplace(); }
+  /// A new program takes the sockets over, and reads that history first. An SRT sender calls anew.
+  void hand_over();
   void freeze(TrueTime now) { frozen_at_ = now; }
   void thaw(TrueTime now);
 
@@ -56,6 +60,9 @@ class InputPath {
   Random random_;
   std::vector<Socket> sockets_;
   std::deque<Datagram> waiting_;
+  std::optional<std::vector<Datagram>> history_;
+  /// So many of those that wait are history, and take no room in a socket.
+  size_t replayed_ = 0;
   TrueTime last_sent_ = kNodesStart;
   TrueTime last_arrived_ = kNodesStart;
   TrueTime frozen_at_{};

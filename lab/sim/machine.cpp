@@ -54,10 +54,36 @@ void SimulatedMachine::start_program(TrueTime now) {
   stop_program();
   now_ = timer_ = listen_at_ = now;
   for (InputLegs& legs : legs_) legs.open(now);
-  program_.emplace(VirtualHost::Setup{.settings = settings(),
+  make_program({});
+}
+
+void SimulatedMachine::follow_upgrade() {
+  if (predecessor_) {
+    timer_ = std::min(timer_, oscillator_.when(predecessor_->take_turn([](Host&) {})));
+    if (predecessor_->host().has_played_out(now()))
+      program_->take_last_entries(*std::exchange(predecessor_, nullptr));
+  }
+  if (now_ < upgrade_at_ || predecessor_) return;
+  if (now_ > upgrade_at_ + Host::kLongestWaitToHandOver) {
+    upgrade_at_ = kEndOfTime;
+    return report({Severity::kError, "upgrade_failed", "that would cost frames"});
+  }
+  if (!program_->host().can_hand_over(now())) return;
+  upgrade_at_ = kEndOfTime;
+  earlier_clock_bytes_ = clock_bytes();
+  predecessor_ = std::move(program_);
+  input_.hand_over();
+  for (InputLegs& legs : legs_) legs.open(now_);
+  make_program(predecessor_->hand_over());
+  timer_ = now_;
+  report({.name = "upgraded", .message = "the new program has taken over"});
+}
+
+void SimulatedMachine::make_program(Bytes handed_over) {
+  program_ = std::make_unique<VirtualHost>(VirtualHost::Setup{.settings = settings(),
                                       .credentials = world_.credentials(index_, kSimulatedDate),
                                       .seed = world_.secret("start", index_, starts_++),
-                                      .feeds = world_.feed_settings(index_)},
+                                      .feeds = world_.feed_settings(index_), .handed_over = std::move(handed_over)},
                    disk_, *this);
   program_->host().set_priority(world_.priority());
   if (world_.nodes()[index_].role != Role::kSource) return;
@@ -72,6 +98,8 @@ void SimulatedMachine::stop_program() {
   }
   earlier_clock_bytes_ = clock_bytes();
   program_.reset();
+  predecessor_.reset();
+  upgrade_at_ = kEndOfTime;
   outputs_.clear();
   replies_ = {};
   socket_.clear();
@@ -158,6 +186,7 @@ void SimulatedMachine::take_turn() {
     busy_until_ = now_ + busy;
     if (index_ < world_.first_edge()) program_->host().note_busy(now(), busy);
   }
+  follow_upgrade();
   if (program_->has_exited()) stop_program();
 }
 
@@ -251,6 +280,11 @@ void SimulatedMachine::begin_fault(TrueTime now, const Fault& fault) {
       if (program_) program_->terminate();
       if (program_ && program_->has_exited()) stop_program();
       timer_ = now;
+      break;
+    case FaultKind::kUpgrade:
+      if (!program_) break;
+      input_.begin_history();
+      upgrade_at_ = now + (world_.nodes()[index_].role == Role::kSource ? Host::kReplayedInput : 0s);
       break;
     case FaultKind::kPause:
     case FaultKind::kStall:

@@ -54,7 +54,7 @@ class SimulatedMachine final : public VirtualMachine {
   /// Of the main feed. Nothing while the program is not running.
   [[nodiscard]] std::optional<NodeStatus> status(TrueTime now) const;
   /// Null while it is not running.
-  [[nodiscard]] const VirtualHost* program() const { return program_ ? &*program_ : nullptr; }
+  [[nodiscard]] const VirtualHost* program() const { return program_.get(); }
   /// Of all its feeds and runs of the program.
   [[nodiscard]] std::uint64_t clock_bytes() const;
   /// Events since the last call.
@@ -74,6 +74,8 @@ class SimulatedMachine final : public VirtualMachine {
 
   [[nodiscard]] TrueTime present() const { return now_ + processor_.writing(); }
   void start_program(TrueTime now);
+  void make_program(Bytes handed_over);
+  void follow_upgrade();
   [[nodiscard]] NodeSettings settings() const;
   [[nodiscard]] TrueTime next_readable() const;
   [[nodiscard]] TrueTime next_turn() const;
@@ -129,7 +131,11 @@ class SimulatedMachine final : public VirtualMachine {
   /// By feed.
   std::map<size_t, NumberedOutputs> outputs_;
   std::vector<std::pair<size_t, NumberedFrame>> played_;
-  std::optional<VirtualHost> program_;
+  /// When the new program of an upgrade is ready to take over.
+  TrueTime upgrade_at_ = kEndOfTime;
+  /// The old one, while it plays out.
+  std::unique_ptr<VirtualHost> predecessor_;
+  std::unique_ptr<VirtualHost> program_;
 };
 
 }  // namespace lockstep::lab

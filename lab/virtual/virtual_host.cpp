@@ -22,10 +22,12 @@ VirtualHost::VirtualHost(Setup setup, Disk& disk, VirtualMachine& machine)
   host_.control().restore(machine.now(), disk.decisions);
   host_.restore_memory(disk.memory);
   host_.restore_clocks(machine.now(), machine.date(), disk.clocks);
+  if (!setup.handed_over.empty()) host_.take_over(machine.now(), machine.date(), setup.handed_over);
   host_.set_feeds(machine.now(), std::move(setup.feeds));
 }
 
 VirtualHost::~VirtualHost() {
+  if (has_handed_over_) return;
   disk_.memory = host_.take_unsaved_memory().value_or(disk_.memory);
   disk_.clocks = host_.save_clocks(last_turn_, date_of_last_turn_);
 }
@@ -39,7 +41,7 @@ LocalTime VirtualHost::take_turn(const std::function<void(Host&)>& read) {
   }
   read(host_);
   host_.advance(now);
-  host_.control().store_at_once(now, disk_.decisions);
+  if (!has_handed_over_) host_.control().store_at_once(now, disk_.decisions);
   leftovers_.advance(now);
   return std::max(std::min(host_.next_wake(), date_due_), now + kShortestSleep);
 }
@@ -55,6 +57,26 @@ bool VirtualHost::has_exited() const {
 
 void VirtualHost::close_record() {
   for (Node* node : host_.feeds()) watches_.at(node)->telemetry.stop(machine_.now());
+}
+
+Bytes VirtualHost::hand_over() {
+  if (role_ != Role::kEdge) close_record();
+  has_handed_over_ = true;
+  disk_.memory = host_.take_unsaved_memory().value_or(disk_.memory);
+  return host_.hand_over(machine_.now(), machine_.date());
+}
+
+void VirtualHost::take_last_entries(VirtualHost& predecessor) {
+  if (role_ != Role::kEdge) return;
+  predecessor.close_record();
+  for (const Node* node : predecessor.host().feeds())
+    leftovers_.add(machine_.now(), predecessor.telemetry(*node).leftover());
+}
+
+MutableBytes VirtualHost::add_datagram(LineIndex line, const Address& to, size_t size) {
+  if (!has_handed_over_) return machine_.add_datagram(line, to, size);
+  unsent_.resize(size);
+  return unsent_;
 }
 
 FrameOutput& VirtualHost::output_for(const std::string& feed) {

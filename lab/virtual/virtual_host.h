@@ -27,6 +27,8 @@ class VirtualHost final : public Platform {
     Credentials credentials;
     SecretSeed seed{};
     std::vector<FeedSettings> feeds;
+    /// In an upgrade, what hand_over() gave.
+    Bytes handed_over;
   };
   /// What one run of the program leaves for the next.
   struct Disk {
@@ -53,6 +55,10 @@ class VirtualHost final : public Platform {
   [[nodiscard]] bool has_exited() const;
   /// The last thing that a program does if it is not killed.
   void close_record();
+  /// As Host::hand_over(). It sends nothing from then on, and leaves the disk alone.
+  Bytes hand_over();
+  /// Once that has played out.
+  void take_last_entries(VirtualHost& predecessor);
 
   [[nodiscard]] Host& host() { return host_; }
   [[nodiscard]] const Host& host() const { return host_; }
@@ -84,9 +90,7 @@ class VirtualHost final : public Platform {
     Telemetry telemetry;
   };
 
-  MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override {
-    return machine_.add_datagram(line, to, size);
-  }
+  MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;
   void report(Event event) override { machine_.report(std::move(event)); }
   FrameOutput& output_for(const std::string& feed) override;
   void feed_opened(LocalTime now, Node& node) override;
@@ -100,6 +104,8 @@ class VirtualHost final : public Platform {
   UtcTime date_of_last_turn_{};
   LocalTime date_due_ = kLongAgo;
   std::optional<LocalTime> exit_by_;
+  bool has_handed_over_ = false;
+  Bytes unsent_;
   std::map<std::string, Output> outputs_;
   /// It changes nothing that the lab judges but the bytes on the wire, which must count.
   std::map<const Node*, std::unique_ptr<Watch>> watches_;

@@ -271,6 +271,8 @@ enum class FaultKind : std::uint8_t {
   kClockDrift,
   /// SIGTERM; undone by starting the program again, on the same clock.
   kDrain,
+  /// `lockstep upgrade`. It excuses no frame.
+  kUpgrade,
   /// The node's public port changes.
   kNewPort,
   /// The node's public address changes, and a relay's name resolves to the new one.
@@ -325,6 +327,8 @@ struct FaultSpec {
   Duration stretch{};
   std::string node;
   std::string peer;
+  /// What `run` upgrades to, as a path from the lab's own folder.
+  std::string program = "lockstep";
   double loss = 0;
   Duration add{};
   double drift_ppm = 0;

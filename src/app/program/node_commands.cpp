@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 
 #include "app/config/local_file.h"
 #include "app/config/secrets.h"
@@ -30,7 +31,7 @@ AppliedPlan load_applied_plan(const Config& own, Log& log) {
 
 /// Returns whether to start again, with a plan that it had missed or the settings from before the
 /// last.
-bool run_once(const std::string& file, AppliedPlan& applied, const Signals& signals, Log& log) {
+bool run_once(const std::string& file, AppliedPlan& applied, const Signals& signals, Handover& handover, Takeover& takeover, Log& log) {
   Config own = read_config(file);
   applied.review(own);
   for (const std::string& complaint : applied.leave_out_lost_feeds(own)) {
@@ -50,8 +51,9 @@ bool run_once(const std::string& file, AppliedPlan& applied, const Signals& sign
     if (const auto warning = applied.keep_local_file_private(own.file)) log.report(*warning);
     config->look_up_listen_names();
     if (!config->realtime) forgo_realtime();
-    Runtime runtime(*config, applied, signals, exit_timer, log);
+    Runtime runtime(*config, applied, signals, exit_timer, {handover, takeover, takeover.await_turn(LOCKSTEP_VERSION)}, log);
     runtime.run();
+    if (handover.has_gone()) return false;
     if (runtime.must_start_again()) return true;
     was_told_to_stop = !runtime.has_lost_set();
     if (was_told_to_stop) return false;
@@ -59,7 +61,7 @@ bool run_once(const std::string& file, AppliedPlan& applied, const Signals& sign
     throw;
   } catch (const std::exception& error) {
     // With settings that have worked before, the fault is the host's.
-    if (config && !applied.fallback) throw;
+    if ((config && !applied.fallback) || takeover.is_under_way()) throw;
     why = error.what();
   }
   applied.go_back(why + ", so it went back");
@@ -70,12 +72,18 @@ bool run_once(const std::string& file, AppliedPlan& applied, const Signals& sign
 
 void run_node(const std::string& file) {
   const Signals signals;
+  Takeover takeover;
   Log log(STDERR_FILENO);
+  Handover handover(file, log);
   try {
     AppliedPlan applied = load_applied_plan(read_config(file), log);
     if (const auto warning = keep_secrets_private(file)) log.report(*warning);
-    for (bool again = true; again;) again = run_once(file, applied, signals, log);
+    for (bool again = true; again;) again = run_once(file, applied, signals, handover, takeover, log);
+    const auto is_told_to_stop = [&] { return signals.next().value_or(SIGHUP) != SIGHUP; };
+    if (handover.has_gone() && !handover.finish(is_told_to_stop))
+      throw std::runtime_error("no program has taken the node over");
   } catch (const std::exception& error) {
+    takeover.note_failure(error.what());
     log.report({.severity = Severity::kError, .name = "failed", .message = error.what()});
     throw CLI::RuntimeError(1);
   }
@@ -115,6 +123,11 @@ void check_node(const std::string& file) {
   }
 }
 
+void upgrade_node(const std::string& file) {
+  const NodeCommand command{Verb::kUpgrade, {.name = std::filesystem::read_symlink("/proc/self/exe")}};
+  fmt::print("{}\n", ask_node(read_config(file).state_dir, command));
+}
+
 void add_command(CLI::App& app, const std::string& name, const std::string& description,
                  const std::function<void(const std::string&)>& action) {
   CLI::App* command = app.add_subcommand(name, description);
@@ -126,6 +139,7 @@ void add_command(CLI::App& app, const std::string& name, const std::string& desc
 
 void add_node_commands(CLI::App& app) {
   add_command(app, "run", "Run a source, relay or edge in the foreground", run_node);
+  add_command(app, "upgrade", "Have this program take a running node over, on air", upgrade_node);
   add_command(app, "check", "Validate a node's file without starting the node", check_node);
 }
 

@@ -41,8 +41,6 @@ class Runtime final : private Platform {
   void run();
   [[nodiscard]] bool has_lost_set() const { return plan_.has_lost_set(); }
   [[nodiscard]] bool must_start_again() const { return plan_.must_start_again(); }
-  /// After it has handed over.
-  [[nodiscard]] const Bytes& last_entries() const { return last_entries_; }
 
  private:
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;
@@ -132,7 +130,6 @@ class Runtime final : private Platform {
   /// Who waits for the reload after this one.
   Reply next_reload_;
   std::vector<pollfd> watched_;
-  Bytes last_entries_;
 };
 
 }  // namespace lockstep

@@ -4,11 +4,6 @@
 #include "os/net/os_clock.h"
 
 namespace lockstep {
-namespace {
-
-constexpr Duration kLongestWaitForMoment = 5s;
-
-}  // namespace
 
 void Runtime::upgrade(const std::filesystem::path& program, const Reply& reply) {
   if (getpid() == 1)
@@ -17,7 +12,7 @@ void Runtime::upgrade(const std::filesystem::path& program, const Reply& reply) 
     throw std::runtime_error("an upgrade is under way already");
   if (stop_at_ != kNever) throw std::runtime_error("the node is stopping");
   report({.name = "upgrading", .message = "starting " + program.string() + " beside this node"});
-  handover_.begin(program, config_.role() == Role::kSource, reply);
+  handover_.begin(program, config_.role() == Role::kSource ? Host::kReplayedInput : 0s, reply);
 }
 
 void Runtime::follow_upgrade(LocalTime now) {
@@ -27,13 +22,13 @@ void Runtime::follow_upgrade(LocalTime now) {
   }
   const LocalTime ready_at = handover_.ready_at();
   if (ready_at == kNever || stop_at_ != kNever) return;
-  if (!reloading_ && console_.is_at_rest() && host_.can_hand_over(now)) {
-    if (handover_.commit()) leave_network();
-  } else if (now > ready_at + kLongestWaitForMoment) {
+  if (now > ready_at + Host::kLongestWaitToHandOver) {
     handover_.call_off(host_.can_hand_over(now)
                            ? "the node's disk is too slow"
                            : "that would cost frames, as this edge holds too few to play while it "
                              "joins again. Raise the latency meanwhile, or restart it off air");
+  } else if (!reloading_ && console_.is_at_rest() && host_.can_hand_over(now) && handover_.commit()) {
+    leave_network();
   }
 }
 
@@ -55,7 +50,7 @@ void Runtime::play_out() {
   ends_.dismiss_backup();
   if (config_.role() != Role::kEdge) return;
   operations_.stop(local_now());
-  last_entries_ = operations_.unconfirmed_entries();
+  handover_.set_last_entries(operations_.unconfirmed_entries());
 }
 
 }  // namespace lockstep

@@ -11,8 +11,6 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kLongestStart = 10s;
-/// Enough for a stream's tables to come round, and for the pictures that relays may still lack.
-constexpr Duration kReplayedInput = 1500ms;
 constexpr Duration kLongestJoining = 5s;
 /// After it has the feed. By then it has played its first frames at any usual latency.
 constexpr Duration kProbation = 2s;
@@ -37,14 +35,14 @@ Handover::Handover(std::string node_file, EventSink& log)
   sched_getaffinity(0, sizeof processors_, &processors_);
 }
 
-void Handover::begin(const std::filesystem::path& program, bool replays_input,
+void Handover::begin(const std::filesystem::path& program, Duration history,
                      const Answer& answer) {
   if (thread_.joinable()) thread_.join();
   is_called_off_ = false;
   is_under_way_ = true;
   try {
     thread_ = std::jthread([=, this](const std::stop_token& stop) {
-      run(stop, program, replays_input, answer);
+      run(stop, program, history, answer);
       end_handover();
       ready_at_ = kNever;
       is_under_way_ = false;
@@ -68,8 +66,7 @@ void Handover::go(Bytes state) {
   has_gone_ = true;
 }
 
-bool Handover::finish(Bytes last_entries, const std::function<bool()>& is_told_to_stop) {
-  last_entries_ = std::move(last_entries);
+bool Handover::finish(const std::function<bool()>& is_told_to_stop) {
   has_ended_ = true;
   while (is_under_way_) {
     if (is_told_to_stop()) is_stopping_ = true;
@@ -79,7 +76,7 @@ bool Handover::finish(Bytes last_entries, const std::function<bool()>& is_told_t
 }
 
 void Handover::run(const std::stop_token& stop, const std::filesystem::path& program,
-                   bool replays_input, const Answer& answer) {
+                   Duration history, const Answer& answer) {
   // The new program inherits this thread's processors.
   sched_setaffinity(0, sizeof processors_, &processors_);
   const std::vector<LastingSocket>* sockets = nullptr;
@@ -88,8 +85,8 @@ void Handover::run(const std::stop_token& stop, const std::filesystem::path& pro
   try {
     sockets = &begin_handover();
     await_ready(next.emplace(program, node_file_, *sockets));
-    set_history_wanted(replays_input);
-    listen_until(*next, replays_input ? kReplayedInput : 0s, [] { return false; });
+    set_history_wanted(history > 0s);
+    listen_until(*next, history, [] { return false; });
     was_offered = true;
     ready_at_ = local_now();
     listen_until(*next, kForever, [&] { return has_gone_ || is_called_off_ || stop.stop_requested(); });
@@ -104,10 +101,11 @@ void Handover::run(const std::stop_token& stop, const std::filesystem::path& pro
     // Whichever thread takes the offer back decides whether the node leaves the network.
     const bool is_committed = was_offered && !commit();
     const bool has_stopped = is_stopping_ || (next && next->has_stopped());
+    const bool has_worked = next && next->is_working();
     next.reset();
     const std::string outcome = !is_committed ? "nothing was changed"
                                 : has_stopped ? "the node has been stopped"
-                                              : go_back(*sockets);
+                                              : go_back(*sockets, has_worked);
     const std::string message =
         fmt::format("{} did not take over: {}; {}", program.string(), error.what(), outcome);
     log_.report({Severity::kError, "upgrade_failed", message});
@@ -138,7 +136,9 @@ void Handover::install(Successor& next, bool needs_proof) {
   sd_notify_barrier(0, std::chrono::microseconds(5s).count());
 }
 
-std::string Handover::go_back(const std::vector<LastingSocket>& sockets) {
+std::string Handover::go_back(const std::vector<LastingSocket>& sockets, bool has_worked) {
+  // The failed program may have played on from that state, so this is a restart like any other.
+  if (has_worked && has_ended_) state_.clear();
   try {
     // That name opens this program even after a package has replaced its file.
     Successor again("/proc/self/exe", node_file_, sockets);

@@ -28,9 +28,9 @@ class Handover {
   /// Make it before any thread is bound to some processors.
   Handover(std::string node_file, EventSink& log);
 
-  /// `answer` is called once, from any thread. With `replays_input`, the new program is not counted
-  /// as ready until there is enough input to give it.
-  void begin(const std::filesystem::path& program, bool replays_input, const Answer& answer);
+  /// `answer` is called once, from any thread. The new program is not counted as ready until
+  /// the inputs have a `history` of that length to give it.
+  void begin(const std::filesystem::path& program, Duration history, const Answer& answer);
   [[nodiscard]] bool is_under_way() const { return is_under_way_; }
   /// Since when the new program has waited for commit() or call_off(), or kNever.
   [[nodiscard]] LocalTime ready_at() const { return ready_at_; }
@@ -40,17 +40,18 @@ class Handover {
   /// The node has left the network.
   void go(Bytes state);
   [[nodiscard]] bool has_gone() const { return has_gone_; }
+  void set_last_entries(Bytes entries) { last_entries_ = std::move(entries); }
   /// The node has closed all that it held. Returns, when this process may end, whether another runs
   /// the node. `is_told_to_stop` is asked meanwhile, and stops that one too.
-  bool finish(Bytes last_entries, const std::function<bool()>& is_told_to_stop);
+  bool finish(const std::function<bool()>& is_told_to_stop);
 
  private:
-  void run(const std::stop_token& stop, const std::filesystem::path& program, bool replays_input,
+  void run(const std::stop_token& stop, const std::filesystem::path& program, Duration history,
            const Answer& answer);
   /// Gives it the node, and returns once it has proved itself. Throws if it fails.
   void install(Successor& next, bool needs_proof);
   /// Returns what became of the node.
-  std::string go_back(const std::vector<LastingSocket>& sockets);
+  std::string go_back(const std::vector<LastingSocket>& sockets, bool has_worked);
 
   std::string node_file_;
   EventSink& log_;

@@ -1,6 +1,7 @@
 #include "app/upgrade/takeover.h"
 
 #include <fcntl.h>
+#include <pthread.h>
 
 #include "os/net/inheritance.h"
 
@@ -29,6 +30,8 @@ Takeover::Takeover() {
   UpgradeChannel& channel = channel_.emplace(adopt(std::stoi(number)));
   unsetenv(kUpgradeVariable);
   // NOLINTEND(concurrency-mt-unsafe)
+  // A program that was started by way of /proc would be listed as "exe".
+  pthread_setname_np(pthread_self(), "lockstep");
   const UpgradeMessage list = await(channel, UpgradeStep::kSockets);
   std::vector<LastingSocket> sockets;
   sockets.reserve(list.sockets.size());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "core/base/frame.h"
 
 namespace lockstep {

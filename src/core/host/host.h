@@ -82,6 +82,10 @@ class Host {
   void drain(LocalTime now);
   [[nodiscard]] bool drained() const;
 
+  static constexpr Duration kLongestWaitToHandOver = 5s;
+  /// A source that takes over is given so much of the input again: enough for the stream's tables
+  /// to come round, and for the pictures that relays may still lack.
+  static constexpr Duration kReplayedInput = 1500ms;
   /// Whether an edge holds enough frames to play while another process joins in its place.
   [[nodiscard]] bool can_hand_over(LocalTime now) const;
   /// Returns what that process needs. This one must get and send no more datagrams, and advance()
