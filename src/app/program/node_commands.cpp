@@ -11,6 +11,8 @@
 #include "app/keys/key_file.h"
 #include "app/program/log.h"
 #include "app/program/runtime.h"
+#include "os/http/listener.h"
+#include "os/io/srt_socket.h"
 #include "os/net/os_clock.h"
 #include "os/net/scheduling.h"
 
@@ -27,6 +29,13 @@ AppliedPlan load_applied_plan(const Config& own, Log& log) {
               fmt::format("the disk of {} does not answer; the node starts from its own file",
                           own.state_dir.string())});
   return {};
+}
+
+/// The file may name other ports by now, and this must be found while the old program still plays.
+void try_ports(const Config& config) {
+  Port::try_listen(config.listen);
+  if (config.viewers) try_listen_tcp(config.viewers->listen);
+  if (config.status.listen) try_listen_tcp(*config.status.listen);
 }
 
 /// Returns whether to start again, with a plan that it had missed or the settings from before the
@@ -51,6 +60,7 @@ bool run_once(const std::string& file, AppliedPlan& applied, const Signals& sign
     if (const auto warning = applied.keep_local_file_private(own.file)) log.report(*warning);
     config->look_up_listen_names();
     if (!config->realtime) forgo_realtime();
+    if (takeover.is_under_way()) try_ports(*config);
     Runtime runtime(*config, applied, signals, exit_timer, {handover, takeover, takeover.await_turn(LOCKSTEP_VERSION)}, log);
     runtime.run();
     if (handover.has_gone()) return false;
@@ -79,8 +89,10 @@ void run_node(const std::string& file) {
     AppliedPlan applied = load_applied_plan(read_config(file), log);
     if (const auto warning = keep_secrets_private(file)) log.report(*warning);
     for (bool again = true; again;) again = run_once(file, applied, signals, handover, takeover, log);
+    if (!handover.has_gone()) return;
+    io::stop_srt_library();
     const auto is_told_to_stop = [&] { return signals.next().value_or(SIGHUP) != SIGHUP; };
-    if (handover.has_gone() && !handover.finish(is_told_to_stop))
+    if (!handover.finish(is_told_to_stop))
       throw std::runtime_error("no program has taken the node over");
   } catch (const std::exception& error) {
     takeover.note_failure(error.what());

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "os/net/inheritance.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -13,12 +14,18 @@ constexpr double kBurstFactor = 12;
 /// Debian's default is a fifth of this, which holds under 200 packets.
 constexpr int kEnoughBufferBytes = 1 << 20;
 
+std::string lasting_name(const Address& listen) { return "port " + listen.to_string(); }
+
 }  // namespace
+
+void Port::try_listen(const Address& listen) {
+  if (!has_inherited(lasting_name(listen))) std::ignore = UdpSocket(listen);
+}
 
 Port::Port(const Address& listen, Role role, const std::vector<LinePlace>& lines, EventSink& events)
     : events_(events),
       listen_(listen),
-      first_(stations_.try_emplace(0, listen, "port " + listen.to_string()).first->second),
+      first_(stations_.try_emplace(0, listen, lasting_name(listen)).first->second),
       lines_(lines) {
   if (role == Role::kEdge) rotation_.emplace(listen.port != 0);
   if (first_.socket.buffer_bytes() >= kEnoughBufferBytes) return;

@@ -19,6 +19,8 @@ class Port {
  public:
   /// Throws std::system_error if it cannot listen.
   Port(const Address& listen, Role role, const std::vector<LinePlace>& lines, EventSink& events);
+  /// Throws if that would.
+  static void try_listen(const Address& listen);
 
   /// Hands the node what has arrived, and stops early at about `until`, so that a flood cannot keep
   /// it from its deadlines. Returns whether there was anything.

@@ -96,6 +96,7 @@ OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
   remind(feed.node);
   clocks_.remind(feed.node);
   platform_.feed_opened(now, feed.node);
+  if (const auto left = inherited_.extract(settings.name)) feed.node.take_over(now, left.mapped());
   for (const Peer* peer : feed.view.peers()) feed.node.peer_up(now, *peer);
   return feed;
 }

@@ -7,21 +7,14 @@ namespace {
 
 /// It passes from one release to the next, so it can only grow.
 struct HandedOver {
-  struct Place {
-    std::string feed;
-    Bookmark bookmark;
-
-    static auto fields(auto& self) { return std::tie(self.feed, self.bookmark); }
-  };
-
   /// What the disk lacks of them, in their stored forms.
   std::optional<Bytes> memory;
   Bytes clocks;
-  std::vector<Place> places;
+  std::vector<FeedHandover> feeds;
   bool had_feed = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.memory, self.clocks, self.places, self.had_feed);
+    return std::tie(self.memory, self.clocks, self.feeds, self.had_feed);
   }
 };
 
@@ -40,9 +33,7 @@ Bytes Host::hand_over(LocalTime now, UtcTime date) {
   HandedOver state{.memory = take_unsaved_memory(),
                    .clocks = save_clocks(now, date),
                    .had_feed = has_any_feed(now, feeds())};
-  for (Node* node : feeds()) {
-    if (const auto bookmark = node->hand_over()) state.places.push_back({node->feed(), *bookmark});
-  }
+  for (Node* node : feeds()) state.feeds.push_back(node->hand_over());
   state_->has_handed_over_ = true;
   return encode_body(state);
 }
@@ -52,12 +43,12 @@ bool Host::has_played_out(LocalTime now) const {
 }
 
 void Host::take_over(LocalTime now, UtcTime date, ByteView handed_over) {
-  const std::optional<HandedOver> state = decode_body<HandedOver>(handed_over);
-  // Without the places, both processes would play the same frames.
+  std::optional<HandedOver> state = decode_body<HandedOver>(handed_over);
+  // Without the bookmarks, both processes would play the same frames.
   if (!state) throw std::invalid_argument("the running node's state cannot be read");
   if (state->memory) restore_memory(*state->memory);
   restore_clocks(now, date, state->clocks);
-  for (const auto& [feed, bookmark] : state->places) state_->memory_.set_bookmark(feed, bookmark);
+  for (FeedHandover& feed : state->feeds) std::swap(state_->inherited_[feed.feed], feed);
   state_->had_feed_ = state->had_feed;
 }
 

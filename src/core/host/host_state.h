@@ -12,6 +12,7 @@
 #include "core/host/reception.h"
 #include "core/host/saved_clocks.h"
 #include "core/host/source_date.h"
+#include "core/node/feed_handover.h"
 
 namespace lockstep {
 
@@ -124,6 +125,8 @@ class Host::State final : LinkListener, EventSink {
   bool has_handed_over_ = false;
   /// Whether the process that this one took over from was getting a feed.
   bool had_feed_ = false;
+  /// What that left for the feeds that are not open yet.
+  std::map<std::string, FeedHandover> inherited_;
   LocalTime ticked_at_;
   LocalTime started_at_;
   /// With more hosts than a key has names, the last go on trying.

@@ -23,7 +23,6 @@ class Memory {
   bool review(LocalTime now, const Certificate& own, const OpenFeeds& feeds);
 
   void note_stop(const OpenFeeds& feeds);
-  void set_bookmark(const std::string& feed, const Bookmark& place) { bookmarks_[feed] = place; }
   /// Gives each only once.
   std::optional<Bookmark> take_bookmark(const std::string& feed);
 

@@ -21,6 +21,7 @@
 
 namespace lockstep {
 
+struct FeedHandover;
 class Fanout;
 class LineMeter;
 class Routes;
@@ -108,9 +109,10 @@ class Node final : public LinkListener {
   // Of an edge, as in Playout.
   [[nodiscard]] std::optional<Bookmark> bookmark() const;
   void recall(const Bookmark& bookmark);
-  // As in Host. An edge says where the next process is to begin.
+  // As in Host.
   [[nodiscard]] bool can_hand_over(LocalTime now) const;
-  std::optional<Bookmark> hand_over();
+  FeedHandover hand_over();
+  void take_over(LocalTime now, const FeedHandover& handed);
   [[nodiscard]] bool has_played_out(LocalTime now) const;
   [[nodiscard]] FeedClock& clock();
   /// Whether it draws the feed.

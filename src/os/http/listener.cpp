@@ -37,11 +37,17 @@ FileDescriptor listen_once(const Address& address, bool first) {
   return listener;
 }
 
+std::string lasting_name(const Address& address) { return "tcp " + address.to_string(); }
+
 }  // namespace
+
+void try_listen_tcp(const Address& address) {
+  if (!has_inherited(lasting_name(address))) listen_once(address, true);
+}
 
 std::vector<FileDescriptor> listen_tcp(const Address& address, size_t count) {
   std::vector<FileDescriptor> listeners;
-  const std::string name = "tcp " + address.to_string();
+  const std::string name = lasting_name(address);
   while (listeners.size() < count) {
     FileDescriptor listener = take_inherited(name).socket;
     if (!listener) {

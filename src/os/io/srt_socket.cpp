@@ -147,6 +147,9 @@ class CallWatch {
 
 }  // namespace
 
+// libsrt does nothing if it has not started, or has stopped already.
+void stop_srt_library() { srt_cleanup(); }
+
 int srt_packets_for(const StreamUrl& url, Duration latency) {
   return std::max(static_cast<int>(kMostPacketsASecond * to_seconds(latency + 2s)),
                   url.srt_least_packets);

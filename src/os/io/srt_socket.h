@@ -18,6 +18,9 @@
 
 namespace lockstep::io {
 
+/// Frees the ports of closed sockets, which libsrt keeps for seconds. No socket may follow.
+void stop_srt_library();
+
 /// Owns a non-blocking libsrt socket.
 class SrtSocket {
  public:

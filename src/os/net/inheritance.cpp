@@ -15,7 +15,7 @@ struct Listed {
   std::string name;
   /// Tells whether the descriptor's number has since been given to something else.
   ino_t inode = 0;
-  int history = -1;
+  FileDescriptor history;
 };
 
 struct Sockets {
@@ -39,6 +39,13 @@ ino_t inode_of_socket(int descriptor) {
   return fstat(descriptor, &about) == 0 && S_ISSOCK(about.st_mode) ? about.st_ino : 0;
 }
 
+FileDescriptor copy_of(int descriptor) { return FileDescriptor(fcntl(descriptor, F_DUPFD_CLOEXEC, 0)); }
+
+void end_histories(Sockets& all) {
+  all.is_history_wanted = false;
+  for (auto& [descriptor, listed] : all.listed) listed.history = {};
+}
+
 }  // namespace
 
 LastingSocket take_inherited(const std::string& name) {
@@ -51,9 +58,14 @@ LastingSocket take_inherited(const std::string& name) {
   return taken;
 }
 
-void make_lasting(const std::string& name, int socket) {
+bool has_inherited(const std::string& name) {
   const std::scoped_lock lock(sockets().mutex);
-  sockets().listed[socket] = {name, inode_of_socket(socket)};
+  return std::ranges::count(sockets().inherited, name, &LastingSocket::name) > 0;
+}
+
+void make_lasting(const std::string& name, int socket, const FileDescriptor& history) {
+  const std::scoped_lock lock(sockets().mutex);
+  sockets().listed[socket] = {name, inode_of_socket(socket), copy_of(history.get())};
 }
 
 bool is_history_wanted() { return sockets().is_history_wanted; }
@@ -63,7 +75,7 @@ void add_to_history(int socket, ByteView bytes) {
   const auto found = sockets().listed.find(socket);
   // A history that ends early is a loss of input, which the next program finds like any other.
   if (found != sockets().listed.end())
-    std::ignore = write(found->second.history, bytes.data(), bytes.size());
+    std::ignore = write(found->second.history.get(), bytes.data(), bytes.size());
 }
 
 Bytes read_history(const FileDescriptor& history) {
@@ -81,12 +93,12 @@ std::shared_ptr<const std::atomic<bool>> is_predecessor_running() {
 const std::vector<LastingSocket>& begin_handover() {
   const std::scoped_lock lock(sockets().mutex);
   for (auto& [descriptor, listed] : sockets().listed) {
-    FileDescriptor copy(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+    FileDescriptor copy = copy_of(descriptor);
     if (!copy && errno != EBADF) checked(-1, "cannot hand a socket over");
     if (inode_of_socket(copy.get()) != listed.inode) continue;
     FileDescriptor history(
         checked(memfd_create("history", MFD_CLOEXEC), "cannot hand a socket over"));
-    listed.history = history.get();
+    listed.history = copy_of(history.get());
     sockets().handed_over.push_back({listed.name, std::move(copy), std::move(history)});
   }
   return sockets().handed_over;
@@ -96,8 +108,7 @@ void set_history_wanted(bool is_wanted) { sockets().is_history_wanted = is_wante
 
 void end_handover() {
   const std::scoped_lock lock(sockets().mutex);
-  sockets().is_history_wanted = false;
-  for (auto& [descriptor, listed] : sockets().listed) listed.history = -1;
+  end_histories(sockets());
   sockets().handed_over.clear();
 }
 
@@ -105,6 +116,7 @@ void inherit(std::vector<LastingSocket> inherited) {
   const std::scoped_lock lock(sockets().mutex);
   sockets().inherited = std::move(inherited);
   *sockets().is_predecessor_running = true;
+  sockets().is_history_wanted = true;
 }
 
 void note_predecessor_ended() { *sockets().is_predecessor_running = false; }
@@ -112,6 +124,7 @@ void note_predecessor_ended() { *sockets().is_predecessor_running = false; }
 void drop_inheritance() {
   const std::scoped_lock lock(sockets().mutex);
   sockets().inherited.clear();
+  end_histories(sockets());
 }
 
 }  // namespace lockstep

@@ -26,9 +26,10 @@ struct LastingSocket {
 
 /// The one that the last program had under this name. It has no descriptors if there is none.
 LastingSocket take_inherited(const std::string& name);
-/// Lists it for the next program, for as long as it stays open.
-void make_lasting(const std::string& name, int socket);
-/// Whether an upgrade is near, so that the next program needs what is read from now on.
+bool has_inherited(const std::string& name);
+/// Lists it for the next program, for as long as it stays open. An inherited history is added to.
+void make_lasting(const std::string& name, int socket, const FileDescriptor& history = {});
+/// Whether another program may need what is read now: an upgrade is near, or could still fail.
 bool is_history_wanted();
 void add_to_history(int socket, ByteView bytes);
 Bytes read_history(const FileDescriptor& history);

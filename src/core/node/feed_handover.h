@@ -1,0 +1,26 @@
+#pragma once
+
+// What one feed passes to the next process in an upgrade. It goes from one release to the next, so
+// it can only grow.
+
+#include "core/feed/bookmark.h"
+#include "core/feed/stream.h"
+
+namespace lockstep {
+
+struct FeedHandover {
+  std::string feed;
+  /// Where an edge is to begin.
+  std::optional<Bookmark> bookmark;
+  /// A leading source's epoch and its newest symbols. Nobody else may have those yet, and they show
+  /// the next process where its input goes on.
+  std::optional<SignedEpoch> epoch;
+  Seq first_seq = 0;
+  std::vector<Bytes> symbols;
+
+  static auto fields(auto& self) {
+    return std::tie(self.feed, self.bookmark, self.epoch, self.first_seq, self.symbols);
+  }
+};
+
+}  // namespace lockstep
