@@ -62,8 +62,8 @@ ChildProcess::ChildProcess(const Command& command) {
   const std::array streams{nothing.get(), or_nothing(command.output), or_nothing(command.errors)};
   const std::string failure = "cannot run " + command.words.front();
   volatile int error = 0;
-  group_ = id_ = checked(spawn(words.data(), environment_with(command.environment).data(), streams, error),
-                failure);
+  group_ = id_ = checked(
+      spawn(words.data(), environment_with(command.environment).data(), streams, error), failure);
   if (error != 0) {
     wait();
     throw std::system_error(error, std::generic_category(), failure);

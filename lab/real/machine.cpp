@@ -57,7 +57,8 @@ void Machine::begin_fault(const Fault& fault) {
     case FaultKind::kUpgrade:
       // The new process then becomes ours when the old one ends.
       prctl(PR_SET_CHILD_SUBREAPER, 1);
-      upgrade_command_.emplace(Command{.words = {beside_this_program(fault.program), "upgrade", command_.words.back()}});
+      upgrade_command_.emplace(
+          Command{.words = {beside_this_program(fault.program), "upgrade", command_.words.back()}});
       break;
     case FaultKind::kClockStep:
       clocks_.step_date(fault.add);

@@ -80,11 +80,13 @@ void SimulatedMachine::follow_upgrade() {
 }
 
 void SimulatedMachine::make_program(Bytes handed_over) {
-  program_ = std::make_unique<VirtualHost>(VirtualHost::Setup{.settings = settings(),
-                                      .credentials = world_.credentials(index_, kSimulatedDate),
-                                      .seed = world_.secret("start", index_, starts_++),
-                                      .feeds = world_.feed_settings(index_), .handed_over = std::move(handed_over)},
-                   disk_, *this);
+  program_ = std::make_unique<VirtualHost>(
+      VirtualHost::Setup{.settings = settings(),
+                         .credentials = world_.credentials(index_, kSimulatedDate),
+                         .seed = world_.secret("start", index_, starts_++),
+                         .feeds = world_.feed_settings(index_),
+                         .handed_over = std::move(handed_over)},
+      disk_, *this);
   program_->host().set_priority(world_.priority());
   if (world_.nodes()[index_].role != Role::kSource) return;
   program_->host().control().file(this->now(), world_.rights(world_.authority(), kSimulatedDate));
@@ -284,7 +286,8 @@ void SimulatedMachine::begin_fault(TrueTime now, const Fault& fault) {
     case FaultKind::kUpgrade:
       if (!program_) break;
       input_.begin_history();
-      upgrade_at_ = now + (world_.nodes()[index_].role == Role::kSource ? Host::kReplayedInput : 0s);
+      upgrade_at_ =
+          now + (world_.nodes()[index_].role == Role::kSource ? Host::kReplayedInput : 0s);
       break;
     case FaultKind::kPause:
     case FaultKind::kStall:

@@ -44,9 +44,10 @@ TEST(Upgrade, NorAtHalfASecondNearARelay) {
 }
 
 TEST(Upgrade, NorWithSeveralFeeds) {
-  expect_unseen(upgrade({R"(extra_feed=[{name="b",regions=["af"]},{name="c",regions=["af"],fps=25}])",
-                         kOfEdges}),
-                2);
+  expect_unseen(
+      upgrade(
+          {R"(extra_feed=[{name="b",regions=["af"]},{name="c",regions=["af"],fps=25}])", kOfEdges}),
+      2);
 }
 
 TEST(Upgrade, OfTheOnlySourceOrTheOnlyRelayCostsNoFrame) {
@@ -56,7 +57,11 @@ TEST(Upgrade, OfTheOnlySourceOrTheOnlyRelayCostsNoFrame) {
 }
 
 TEST(Upgrade, OfASourceWithNoRelayCostsNoFrame) {
-  expect_unseen(upgrade({R"(fault=[{at_s=1,do="upgrade",node="source"}])"}), 1);
+  for (int seed = 1; seed <= seeds_to_run(6); ++seed) {
+    expect_unseen(
+        upgrade({"seed=" + std::to_string(seed), R"(fault=[{at_s=1,do="upgrade",node="source"}])"}),
+        1);
+  }
 }
 
 TEST(Upgrade, IsRefusedByAnEdgeThatCouldNotJoinAgainInTime) {

@@ -14,11 +14,11 @@ namespace lockstep::lab {
 namespace {
 
 constexpr std::array<std::string_view, 30> kFaultNames{
-    "kill",         "pause",      "isolate",    "mute",        "deafen",        "cut",
-    "degrade",      "reroute",    "clock_step", "clock_drift", "drain", "upgrade",         "new_port",
-    "new_address",  "drop_large", "throttle",   "download",    "stall",         "line_down",
-    "stop_encoder", "cut_input",  "cut_leg",    "hold_leg",    "reconnect_leg", "lose_address",
-    "pin",          "ban",        "revoke",     "latency",     "off_air"};
+    "kill",         "pause",        "isolate",    "mute",        "deafen",   "cut",
+    "degrade",      "reroute",      "clock_step", "clock_drift", "drain",    "upgrade",
+    "new_port",     "new_address",  "drop_large", "throttle",    "download", "stall",
+    "line_down",    "stop_encoder", "cut_input",  "cut_leg",     "hold_leg", "reconnect_leg",
+    "lose_address", "pin",          "ban",        "revoke",      "latency",  "off_air"};
 constexpr std::array<std::string_view, 3> kAttachmentNames{"one", "two", "forwarded"};
 constexpr std::array<std::string_view, 2> kFaceNames{"usual", "named"};
 constexpr std::array<std::string_view, 4> kHiccupNames{"falter", "stutter", "pause", "rewind"};
@@ -366,7 +366,8 @@ void read_fault(Section& section, std::vector<FaultSpec>& faults) {
   const bool is_for_all = fault.kind == FaultKind::kLatency || fault.kind == FaultKind::kOffAir;
   fault.node = is_for_all ? fault.via : section.text("node");
   read_fault_details(section, fault);
-  if (fault.kind == FaultKind::kUpgrade && section.has("program")) fault.program = section.text("program");
+  if (fault.kind == FaultKind::kUpgrade && section.has("program"))
+    fault.program = section.text("program");
 
   const double first = section.number("at_s", {second_of(kNodesStart), kSeconds.high});
   const bool ends = section.has("for_s");

@@ -140,7 +140,9 @@ void LocalListener::serve(const std::function<void(const NodeCommand&, Reply)>& 
 std::string ask_node(const std::filesystem::path& state_dir, const NodeCommand& request) {
   const std::string what = "cannot reach the node through " + state_dir.string();
   const FileDescriptor node(checked(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), what));
-  const timeval patience{.tv_sec = request.verb == Verb::kUpgrade ? 60 : request.verb == Verb::kDesk ? 15 : 10};
+  const timeval patience{.tv_sec = request.verb == Verb::kUpgrade ? 60
+                                   : request.verb == Verb::kDesk  ? 15
+                                                                  : 10};
   setsockopt(node.get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
   setsockopt(node.get(), SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof patience);
   const FileDescriptor folder(open_folder(state_dir));

@@ -40,7 +40,8 @@ void try_ports(const Config& config) {
 
 /// Returns whether to start again, with a plan that it had missed or the settings from before the
 /// last.
-bool run_once(const std::string& file, AppliedPlan& applied, const Signals& signals, Handover& handover, Takeover& takeover, Log& log) {
+bool run_once(const std::string& file, AppliedPlan& applied, const Signals& signals,
+              Handover& handover, Takeover& takeover, Log& log) {
   Config own = read_config(file);
   applied.review(own);
   for (const std::string& complaint : applied.leave_out_lost_feeds(own)) {
@@ -61,7 +62,8 @@ bool run_once(const std::string& file, AppliedPlan& applied, const Signals& sign
     config->look_up_listen_names();
     if (!config->realtime) forgo_realtime();
     if (takeover.is_under_way()) try_ports(*config);
-    Runtime runtime(*config, applied, signals, exit_timer, {handover, takeover, takeover.await_turn(LOCKSTEP_VERSION)}, log);
+    Runtime runtime(*config, applied, signals, exit_timer,
+                    {handover, takeover, takeover.await_turn(LOCKSTEP_VERSION)}, log);
     runtime.run();
     if (handover.has_gone()) return false;
     if (runtime.must_start_again()) return true;
@@ -88,7 +90,8 @@ void run_node(const std::string& file) {
   try {
     AppliedPlan applied = load_applied_plan(read_config(file), log);
     if (const auto warning = keep_secrets_private(file)) log.report(*warning);
-    for (bool again = true; again;) again = run_once(file, applied, signals, handover, takeover, log);
+    for (bool again = true; again;)
+      again = run_once(file, applied, signals, handover, takeover, log);
     if (!handover.has_gone()) return;
     io::stop_srt_library();
     const auto is_told_to_stop = [&] { return signals.next().value_or(SIGHUP) != SIGHUP; };
@@ -136,7 +139,8 @@ void check_node(const std::string& file) {
 }
 
 void upgrade_node(const std::string& file) {
-  const NodeCommand command{Verb::kUpgrade, {.name = std::filesystem::read_symlink("/proc/self/exe")}};
+  const NodeCommand command{Verb::kUpgrade,
+                            {.name = std::filesystem::read_symlink("/proc/self/exe")}};
   fmt::print("{}\n", ask_node(read_config(file).state_dir, command));
 }
 

@@ -53,7 +53,8 @@ size_t Port::receive(PortRotation::Turn turn, Station& station, Host& host, Loca
     const auto line = static_cast<LineIndex>(lines_.line_of(datagram->to));
     replies_[line].note(now, datagram->from, datagram->to);
     if (rotation_) rotation_->note_heard({line, datagram->from}, turn);
-    drops_ += datagram->drops - std::exchange(station.drops, datagram->drops).value_or(datagram->drops);
+    drops_ +=
+        datagram->drops - std::exchange(station.drops, datagram->drops).value_or(datagram->drops);
     last_to_.reset();
     host.handle_datagram(now, datagram->arrived, line, datagram->from, datagram->bytes);
     if (now >= until) {

@@ -27,7 +27,8 @@ void Runtime::follow_upgrade(LocalTime now) {
                            ? "the node's disk is too slow"
                            : "that would cost frames, as this edge holds too few to play while it "
                              "joins again. Raise the latency meanwhile, or restart it off air");
-  } else if (!reloading_ && console_.is_at_rest() && host_.can_hand_over(now) && handover_.commit()) {
+  } else if (!reloading_ && console_.is_at_rest() && host_.can_hand_over(now) &&
+             handover_.commit()) {
     leave_network();
   }
 }
@@ -45,7 +46,8 @@ void Runtime::play_out() {
   for (LocalTime now = local_now(); !host_.has_played_out(now); now = local_now()) {
     ends_.output_due();
     host_.advance(now);
-    std::this_thread::sleep_for(safe_sleep(std::max<Duration>(host_.next_wake() - local_now(), 0ns)));
+    std::this_thread::sleep_for(
+        safe_sleep(std::max<Duration>(host_.next_wake() - local_now(), 0ns)));
   }
   ends_.dismiss_backup();
   if (config_.role() != Role::kEdge) return;

@@ -27,7 +27,8 @@ std::optional<UpgradeMessage> UpgradeChannel::receive(Duration patience) {
   if (ppoll(&watched, 1, &timeout, nullptr) <= 0) return std::nullopt;
   const auto take = [this](size_t size) {
     Bytes bytes(size);
-    is_closed_ = is_closed_ || recv(socket_.get(), bytes.data(), size, MSG_WAITALL) != std::ssize(bytes);
+    is_closed_ =
+        is_closed_ || recv(socket_.get(), bytes.data(), size, MSG_WAITALL) != std::ssize(bytes);
     return bytes;
   };
   const Bytes body = take(decode<std::uint32_t>(take(sizeof(std::uint32_t))).value_or(0));

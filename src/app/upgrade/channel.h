@@ -44,7 +44,9 @@ struct UpgradeMessage {
   Bytes state;
   std::vector<Socket> sockets;
 
-  static auto fields(auto& self) { return std::tie(self.step, self.text, self.state, self.sockets); }
+  static auto fields(auto& self) {
+    return std::tie(self.step, self.text, self.state, self.sockets);
+  }
 };
 
 /// One end of a stream socket.

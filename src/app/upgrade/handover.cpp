@@ -35,8 +35,7 @@ Handover::Handover(std::string node_file, EventSink& log)
   sched_getaffinity(0, sizeof processors_, &processors_);
 }
 
-void Handover::begin(const std::filesystem::path& program, Duration history,
-                     const Answer& answer) {
+void Handover::begin(const std::filesystem::path& program, Duration history, const Answer& answer) {
   if (thread_.joinable()) thread_.join();
   is_called_off_ = false;
   is_under_way_ = true;
@@ -89,7 +88,8 @@ void Handover::run(const std::stop_token& stop, const std::filesystem::path& pro
     listen_until(*next, history, [] { return false; });
     was_offered = true;
     ready_at_ = local_now();
-    listen_until(*next, kForever, [&] { return has_gone_ || is_called_off_ || stop.stop_requested(); });
+    listen_until(*next, kForever,
+                 [&] { return has_gone_ || is_called_off_ || stop.stop_requested(); });
     if (!has_gone_) throw std::runtime_error(is_called_off_ ? why_called_off_ : "the node stops");
     install(*next, /*needs_proof=*/true);
     const std::string version = next->version().value_or("");

@@ -112,7 +112,8 @@ void Playout::end_before(FrameNumber end) {
 
 bool Playout::has_played_out(LocalTime now) const {
   if (!ready_.empty()) return false;
-  return !has_played() || now > last_due_ + std::min(last_released_->traits.span, kLongestUsualPause);
+  return !has_played() ||
+         now > last_due_ + std::min(last_released_->traits.span, kLongestUsualPause);
 }
 
 FrameNumber Playout::first_to_log() const {

@@ -39,8 +39,9 @@ std::optional<FeedTime> Playouts::add(LocalTime now, LocalTime arrived, const Fr
 std::optional<Bookmark> Playouts::hand_over() {
   const Frame* last = at_deadline_.last_in_hand();
   const std::optional<Bookmark> place =
-      last == nullptr ? bookmark()
-                      : Bookmark{last->epoch, last->number + 1, feed_.beacon().time, last->deadline()};
+      last == nullptr
+          ? bookmark()
+          : Bookmark{last->epoch, last->number + 1, feed_.beacon().time, last->deadline()};
   const FrameNumber end = last == nullptr ? 0 : last->number + 1;
   at_deadline_.end_before(end);
   for (auto& [shift, playout] : shifted_) playout.end_before(end);

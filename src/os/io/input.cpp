@@ -70,7 +70,8 @@ class Input::State {
     for (Leg& leg : open_) leg.worker.request_stop();
   }
   [[nodiscard]] bool reads_udp() const {
-    return std::ranges::any_of(open_, [](const Leg& leg) { return leg.url.is_udp() && !leg.worker.finished(); });
+    return std::ranges::any_of(
+        open_, [](const Leg& leg) { return leg.url.is_udp() && !leg.worker.finished(); });
   }
 
   [[nodiscard]] int fd() const { return doorbell_.fd(); }

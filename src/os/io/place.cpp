@@ -150,7 +150,8 @@ UdpSocket open_socket(const StreamUrl& url, const Place& place, bool shared) {
   const bool joins = is_multicast(place.own);
   const std::string lasting_name =
       url.is_udp() && !shared ? url.name + " at " + place.own.to_string() : "";
-  UdpSocket socket(place.own, url.shares_port.value_or(joins) || shared, place.interface, lasting_name);
+  UdpSocket socket(place.own, url.shares_port.value_or(joins) || shared, place.interface,
+                   lasting_name);
   if (joins && !socket.is_inherited()) join_group(socket, place);
   const bool v4 = place.address.is_v4();
   const int level = v4 ? IPPROTO_IP : IPPROTO_IPV6;

@@ -78,8 +78,9 @@ class UdpReader {
   }
 
   void remember(const ReceivedDatagram& datagram) {
-    Bytes record = encode(PastDatagram{datagram.from, datagram.arrived, datagram.doubt, datagram.drops,
-                                       static_cast<std::uint32_t>(datagram.bytes.size())});
+    Bytes record =
+        encode(PastDatagram{datagram.from, datagram.arrived, datagram.doubt, datagram.drops,
+                            static_cast<std::uint32_t>(datagram.bytes.size())});
     record.insert(record.end(), datagram.bytes.begin(), datagram.bytes.end());
     add_to_history(socket_.descriptor(), record);
   }

@@ -39,7 +39,9 @@ ino_t inode_of_socket(int descriptor) {
   return fstat(descriptor, &about) == 0 && S_ISSOCK(about.st_mode) ? about.st_ino : 0;
 }
 
-FileDescriptor copy_of(int descriptor) { return FileDescriptor(fcntl(descriptor, F_DUPFD_CLOEXEC, 0)); }
+FileDescriptor copy_of(int descriptor) {
+  return FileDescriptor(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+}
 
 void end_histories(Sockets& all) {
   all.is_history_wanted = false;
