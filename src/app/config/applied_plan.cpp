@@ -8,6 +8,7 @@
 #include "app/config/local_file.h"
 #include "app/config/secrets.h"
 #include "app/keys/files.h"
+#include "app/keys/own_secret.h"
 #include "core/base/codec.h"
 
 namespace lockstep {
@@ -56,8 +57,8 @@ bool is_nodes_own(const fs::path& path, const Config& own) {
   const auto is_at_stake = [&](const fs::path& kept) {
     return is_within(path, kept) || is_within(kept, path);
   };
-  if (is_at_stake(own.key_file) || is_at_stake(own.file) ||
-      is_at_stake(local_file_beside(own.file)))
+  if (is_at_stake(own.key_file) || is_at_stake(secret_file_beside(own.key_file)) ||
+      is_at_stake(own.file) || is_at_stake(local_file_beside(own.file)))
     return true;
   const auto opens_it = [&](const fs::path& folder) {
     return is_within(folder, own.state_dir) && is_within(path, folder);

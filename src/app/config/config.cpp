@@ -147,6 +147,9 @@ class ConfigReader {
 
   void read_host() {
     config_.state_dir = std::filesystem::path(config_.file).replace_extension(".state");
+    // In a container, the node's file is on a mount that is only read.
+    if (const char* folder = secure_getenv("LOCKSTEP_STATE_DIR"); folder != nullptr && *folder != 0)
+      config_.state_dir = document_.folder() / folder;
     if (const auto setting = top_.find("state_dir", R"("/var/lib/lockstep")")) {
       assign(config_.state_dir, setting->path());
     }

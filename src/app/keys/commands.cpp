@@ -8,6 +8,7 @@
 #include "app/keys/admissions.h"
 #include "app/keys/key_dates.h"
 #include "app/keys/key_file.h"
+#include "app/keys/own_secret.h"
 #include "app/keys/server_list.h"
 #include "os/net/os_clock.h"
 
@@ -22,6 +23,7 @@ struct Arguments {
   std::string role;
   std::string out;
   std::string keep;
+  std::string public_key;
   double days = 365;
   bool replace = false;
   std::vector<std::string> feeds;
@@ -45,8 +47,18 @@ void make_feed(const Arguments& arguments) {
       file, arguments.name);
 }
 
+void make_secret(const Arguments& arguments) {
+  const fs::path file = arguments.out.empty() ? "node.secret" : arguments.out;
+  const bool is_new = !exists(file);
+  if (is_new) save_secret(file, random_seed());
+  const std::string text = public_text(PublicHalf::of(load_secret(file)));
+  fmt::print(stderr, "{} {}, which stays on this host. Send this line to whoever admits it:\n",
+             is_new ? "Wrote" : "Kept", file.string());
+  fmt::print("public_key = \"{}\"\n", text);
+}
+
 Credentials load_key_of(const fs::path& file, const Authority& authority, std::string_view name) {
-  Credentials credentials = load_credentials(file);
+  Credentials credentials = load_as_admitted(file);
   if (credentials.authority != SigningKey(authority.secret).public_key() ||
       credentials.certificate.name != name) {
     throw std::runtime_error(
@@ -107,7 +119,8 @@ std::optional<Credentials> planned_key_of(const Arguments& arguments) {
       fs::path(arguments.admitting_key).replace_filename("hosts") / arguments.name / "node.key";
   if (planned == nullptr || !exists(file)) return std::nullopt;
   try {
-    const Credentials key = load_credentials(file);
+    const Credentials key = load_as_admitted(file);
+    if (lacks_secret(key)) return std::nullopt;
     return key.certificate.link_key == planned->link_key ? key : load_key_notes(file).former;
   } catch (const std::runtime_error&) {
     // A damaged key is a reason to replace it.
@@ -124,6 +137,7 @@ void admit(const Arguments& arguments) {
     throw std::runtime_error(
         "only a source takes --feed; `lockstep grant` gives an edge its feeds");
   }
+  std::optional<PublicHalf> half = parse_public_text(arguments.public_key);
   std::set<std::string> feeds(arguments.feeds.begin(), arguments.feeds.end());
   const Known known = known_of(arguments, authority);
   UtcTime issued = std::max({now, known.issued + 1ns, known.revoked + 1ns});
@@ -133,14 +147,19 @@ void admit(const Arguments& arguments) {
       throw std::runtime_error(file + " exists already; add --replace to renew it");
     }
     issued = std::max(issued, old.certificate.issued + 1ns);
+    if (!half && lacks_secret(old)) half = PublicHalf::of(old.certificate);
     if (feeds.empty() && old.certificate.role == Role::kSource) {
       std::ranges::copy(old.published_feeds(), std::inserter(feeds, feeds.end()));
     }
   }
+  if (half && role == Role::kSource) {
+    throw std::runtime_error("only an edge or a relay can make its own key");
+  }
   if (feeds.empty()) feeds.insert(authority.feed);
   const UtcTime expires = now + from_seconds(arguments.days * 86400);
   const Credentials credentials =
-      role == Role::kSource
+      half ? admit_public_half(authority, arguments.name, role, *half, issued, expires)
+      : role == Role::kSource
           ? authority.admit_source(arguments.name, std::vector(feeds.begin(), feeds.end()),
                                    random_seed(), issued, expires)
           : authority.admit(arguments.name, role, random_seed(), issued, expires);
@@ -206,12 +225,15 @@ std::string summary_of(const fs::path& file) {
     return fmt::format("the rights signed {} by {}:\n{}", date_text(table.stamp.serial),
                        table.stamp.signed_by, listing);
   }
+  if (kind == FileKind::kNodeSecret) {
+    return "the secret of the public key " + public_text(PublicHalf::of(load_secret(file)));
+  }
   if (kind == FileKind::kAdmittingKey) {
     const Authority authority = load_authority(file);
     return fmt::format("admitting key {} of the set {}",
                        fingerprint(SigningKey(authority.secret).public_key()), authority.feed);
   }
-  const Credentials credentials = load_credentials(file);
+  const Credentials credentials = load_as_admitted(file);
   return fmt::format("{}{}; admitting key {}", describe(credentials),
                      credentials.certificate.expires < utc_now() ? " (EXPIRED)" : "",
                      fingerprint(credentials.authority));
@@ -248,6 +270,10 @@ void add_key_commands(CLI::App& app) {
   add_name(add("new", "Make the key that admits a feed's nodes", make_feed), "FEED",
            ".admitting-key");
 
+  add("make", "Make this host's own secret, and print the half to have admitted", make_secret)
+      ->add_option("-o,--out", arguments->out,
+                   "By default node.secret, for node.key. One that exists is kept");
+
   CLI::App* admitting = add("admit", "Make a node's key", admit);
   add_admitting_key(admitting);
   admitting->add_option("ROLE", arguments->role)
@@ -267,6 +293,10 @@ void add_key_commands(CLI::App& app) {
       ->allow_extra_args(false)
       ->check([](const std::string& name) {
         return is_valid_name(name) ? "" : fmt::format("a name has {}", kNameRule);
+      });
+  admitting->add_option("--public-key", arguments->public_key, "From `keys make`, run on that node")
+      ->check([](const std::string& text) {
+        return parse_public_text(text) ? "" : fmt::format("it must be {}", kPublicTextRule);
       });
   admitting->add_flag("--replace", arguments->replace, "Overwrite the node's present key file");
 

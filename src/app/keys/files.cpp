@@ -8,6 +8,8 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <fstream>
+#include <sstream>
 #include <tuple>
 
 #include "core/base/codec.h"
@@ -18,11 +20,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array<std::string_view, 15> kTitles{
+constexpr std::array<std::string_view, 17> kTitles{
     "admitting key",    "node key",       "revocation",          "list of controls",
     "table of rights",  "node's memory",  "list of revocations", "list of admitted hosts",
     "part of a plan",   "list of steps",  "list of keys' dates", "rights file",
-    "log of decisions", "keeper's votes", "list of servers"};
+    "log of decisions", "keeper's votes", "list of servers",     "node secret",
+    "node certificate"};
 constexpr std::string_view kFormat = "1";
 constexpr size_t kLargestFile = size_t{256} << 20U;
 constexpr size_t kLineBytes = 54;
@@ -122,6 +125,12 @@ Bytes from_base64_lines(std::string_view text) {
   return bytes;
 }
 
+std::string text_or_nothing(const fs::path& file) {
+  std::ostringstream text;
+  text << std::ifstream(file).rdbuf();
+  return text.str();
+}
+
 void write_whole(const fs::path& file, std::string_view text, IfExists if_exists) {
   const std::string what = "cannot write " + file.string();
   std::string draft = file.string() + ".XXXXXX";
@@ -168,7 +177,8 @@ Bytes read_wrapped(const fs::path& file, FileKind kind) {
     refuse(file, fmt::format("is a Lockstep {}, but a Lockstep {} is needed here",
                              title_of(contents.kind), title_of(kind)));
   }
-  if (!contents.is_private && (kind == FileKind::kAdmittingKey || kind == FileKind::kNodeKey)) {
+  if (!contents.is_private && (kind == FileKind::kAdmittingKey || kind == FileKind::kNodeKey ||
+                               kind == FileKind::kNodeSecret)) {
     refuse(file, fmt::format("is open to other users; run: chmod 600 {}", file.string()));
   }
   const std::string_view text = contents.text;

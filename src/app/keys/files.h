@@ -29,12 +29,18 @@ enum class FileKind : std::uint8_t {
   kRights,
   kLog,
   kVotes,
-  kServers
+  kServers,
+  /// The two halves of a node key. See own_secret.h.
+  kNodeSecret,
+  kCertificate
 };
 
 std::string to_base64_lines(ByteView bytes);
 /// Empty if it is not base64.
 Bytes from_base64_lines(std::string_view text);
+
+/// Empty if the file cannot be read.
+std::string text_or_nothing(const std::filesystem::path& file);
 
 enum class IfExists : std::uint8_t { kRefuse, kReplace };
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "app/keys/own_secret.h"
 #include "core/base/codec.h"
 #include "os/net/os_clock.h"
 
@@ -16,6 +17,11 @@ T load(const std::filesystem::path& file, FileKind kind) {
   std::optional<T> value = decode<T>(read_wrapped(file, kind));
   if (!value) throw std::runtime_error(file.string() + " is damaged");
   return *value;
+}
+
+Bytes read_node_key(const std::filesystem::path& file) {
+  const bool is_half = kind_of(file) == FileKind::kCertificate;
+  return read_wrapped(file, is_half ? FileKind::kCertificate : FileKind::kNodeKey);
 }
 
 void require_genuine(bool is_genuine, const std::filesystem::path& file, const Credentials& node) {
@@ -33,11 +39,27 @@ SecretSeed random_seed() {
 }
 
 Credentials load_credentials(const std::filesystem::path& file) {
-  const Bytes content = read_wrapped(file, FileKind::kNodeKey);
+  Credentials credentials = load_as_admitted(file);
+  if (!lacks_secret(credentials)) return credentials;
+  const std::filesystem::path secret = secret_file_beside(file);
+  if (exists(secret)) credentials.secret = load_secret(secret);
+  if (PublicHalf::of(credentials.secret) != PublicHalf::of(credentials.certificate)) {
+    throw std::runtime_error(fmt::format(
+        "{} is for a secret that `lockstep keys make` wrote, and {} is {}; put that one there, or "
+        "have another admitted",
+        file.string(), secret.string(), exists(secret) ? "another" : "missing"));
+  }
+  return credentials;
+}
+
+Credentials load_as_admitted(const std::filesystem::path& file) {
+  const Bytes content = read_node_key(file);
   Reader reader(content);
   auto credentials = reader.take<Credentials>();
   if (!reader.rest().empty()) reader.get(credentials.feeds);
   if (!reader.ok()) throw std::runtime_error(file.string() + " is damaged");
+  if (lacks_secret(credentials) && credentials.certificate.is_signed_by(credentials.authority))
+    return credentials;
   const auto is_whole = [&](const std::string& feed) {
     const Credentials own = credentials.for_feed(feed).value_or(Credentials{});
     return own.certificate.is_signed_by(credentials.authority) &&
@@ -53,12 +75,17 @@ Credentials load_credentials(const std::filesystem::path& file) {
 
 void save_credentials(const std::filesystem::path& file, const Credentials& credentials,
                       IfExists if_exists, const KeyNotes& notes) {
+  if (lacks_secret(credentials)) {
+    // The notes may hold a secret.
+    return write_wrapped(file, FileKind::kCertificate, describe(credentials.certificate),
+                         encode(credentials, credentials.feeds, KeyNotes{}), if_exists);
+  }
   write_wrapped(file, FileKind::kNodeKey, "Secret: " + describe(credentials.certificate),
                 encode(credentials, credentials.feeds, notes), if_exists);
 }
 
 KeyNotes load_key_notes(const std::filesystem::path& file) {
-  const Bytes content = read_wrapped(file, FileKind::kNodeKey);
+  const Bytes content = read_node_key(file);
   Reader reader(content);
   reader.take<Credentials>();
   reader.take<std::vector<Certificate>>();

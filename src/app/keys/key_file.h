@@ -22,7 +22,10 @@ struct KeyNotes {
   static auto fields(auto& self) { return std::tie(self.former, self.servers); }
 };
 
+/// If the file holds only a certificate, the secret is taken from beside it.
 Credentials load_credentials(const std::filesystem::path& file);
+/// As the admitting key made it, which may be without the secret.
+Credentials load_as_admitted(const std::filesystem::path& file);
 KeyNotes load_key_notes(const std::filesystem::path& file);
 void save_credentials(const std::filesystem::path& file, const Credentials& credentials,
                       IfExists if_exists = IfExists::kReplace, const KeyNotes& notes = {});

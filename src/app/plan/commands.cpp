@@ -29,8 +29,9 @@ void print(const Arguments& given, const Plan& plan, const Layout& layout, const
   fmt::print("{}: {}, {}, {} and {}. {}\n{}", plan.name, count(plan.feeds.size(), "feed"),
              hosts(Role::kSource), hosts(Role::kRelay), hosts(Role::kEdge),
              given.check ? "Nothing was written."
-                         : fmt::format("Each host's files are in {}.",
-                                       layout.stem_of("NAME").parent_path().string()),
+                         : fmt::format("Each host's files are in {}. Each site's page is in {}.",
+                                       layout.stem_of("NAME").parent_path().string(),
+                                       layout.pages().string()),
              rollout.text());
   for (const std::string& warning : plan.warnings) fmt::print("Warning: {}\n", warning);
   checked(std::fflush(stdout), "cannot print the steps");

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "app/config/values.h"
+#include "app/keys/own_secret.h"
 #include "app/plan/draft.h"
 #include "app/plan/joins.h"
 #include "app/plan/names.h"
@@ -83,6 +84,21 @@ std::optional<HostPort> read_address(const Setting& setting) {
   }
   setting.reject(R"("HOST" or "HOST:PORT" as others reach it, or a list with one for each line)");
   return std::nullopt;
+}
+
+std::vector<PlannedPort> ports_of(const Config& config) {
+  std::vector<PlannedPort> ports;
+  for (const FeedConfig& feed : config.feeds) {
+    for (const StreamUrl& url : feed.outputs) ports.push_back({feed.settings.name, url.name, true});
+  }
+  const auto add = [&](const char* use, const char* protocol, const Address& address) {
+    if (address.port != 0)
+      ports.push_back({use, fmt::format("{} port {}", protocol, address.port)});
+  };
+  add("other nodes", "UDP", config.listen);
+  if (config.viewers) add("viewers", "TCP", config.viewers->listen);
+  add("status and metrics", "TCP", config.status.listen.value_or(kDefaultStatusAddress));
+  return ports;
 }
 
 /// No one host carries more than kMaxFeeds of them.
@@ -206,10 +222,24 @@ class PlanReader {
                                                  : own.require("address", kExample)) {
       read_addresses(*setting, host);
     }
+    if (const auto setting = own.find("public_key", R"("Qm9k...")"))
+      read_public_key(*setting, host);
     // So that the mistake is not reported again in the `join` of every other host.
     if (host.addresses.empty() && role != Role::kEdge) host.addresses = {{"unknown", kDefaultPort}};
     plan_.hosts.push_back(std::move(host));
     tables_.push_back(tables);
+  }
+
+  void read_public_key(const Setting& setting, PlannedHost& host) {
+    if (host.role == Role::kSource) {
+      return setting.complain("only an edge or a relay can make its own key; remove it");
+    }
+    host.public_key = parse_public_text(setting.node().value_or(std::string_view{}));
+    if (!host.public_key) return setting.reject(kPublicTextRule);
+    if (const auto [other, is_new] = key_owners_.emplace(host.public_key->link_key, host.name);
+        !is_new) {
+      setting.complain(other->second + " has this key too; make one on each host");
+    }
   }
 
   void read_addresses(const Setting& setting, PlannedHost& host) {
@@ -361,7 +391,7 @@ class PlanReader {
   void add_table(const PlannedHost& host, const Setting& table, bool is_own, Draft& draft) const {
     for (const Setting& setting : named_entries(table)) {
       const std::string key(setting.key());
-      if (key == "takes" || (key == "address" && is_own)) continue;
+      if (key == "takes" || ((key == "address" || key == "public_key") && is_own)) continue;
       if (key == "feeds") {
         for (const Setting& feed : named_entries(setting)) add_to_feed(host, feed, is_own, draft);
       } else if (is_set_for_each_feed(key)) {
@@ -444,6 +474,7 @@ class PlanReader {
                     document_, line);
     if (host.role == Role::kEdge) hide_others_feeds(index, rights, config.priority, draft);
     host.text = draft.text();
+    host.ports = ports_of(config);
     for (const FeedConfig& feed : config.feeds) {
       for (const StreamUrl& url : feed.outputs) host.lag = std::max(host.lag, url.shift());
       for (const auto* urls : {&feed.inputs, &feed.outputs}) {
@@ -464,6 +495,7 @@ class PlanReader {
   std::vector<HostTables> tables_;
   std::map<std::string, FeedTable> feeds_;
   std::map<HostPort, std::string> servers_;
+  std::map<PublicKey, std::string> key_owners_;
   std::optional<Setting> latency_;
   std::optional<Setting> priority_;
   /// Every feed, in the order in which they get a short line.

@@ -8,8 +8,18 @@
 
 #include "app/config/config.h"
 #include "core/control/rights.h"
+#include "core/crypto/public_half.h"
 
 namespace lockstep {
+
+/// Where an edge sends or listens, in words for its site.
+struct PlannedPort {
+  /// An output's is the name of its feed.
+  std::string use;
+  /// Without secrets.
+  std::string address;
+  bool is_output = false;
+};
 
 struct PlannedHost {
   std::string name;
@@ -26,6 +36,9 @@ struct PlannedHost {
   Duration lag{};
   /// Its node file, but for the lines that name other files.
   std::string text;
+  /// If it has made its own secret.
+  std::optional<PublicHalf> public_key;
+  std::vector<PlannedPort> ports;
 };
 
 struct Plan {

@@ -7,7 +7,9 @@
 #include "app/keys/admissions.h"
 #include "app/keys/key_dates.h"
 #include "app/keys/key_file.h"
+#include "app/keys/own_secret.h"
 #include "app/plan/rollout.h"
+#include "app/plan/site_pages.h"
 #include "core/base/utc_text.h"
 #include "lab/deploy/work_folder.h"
 
@@ -105,6 +107,89 @@ TEST_F(PlanTest, WritesFilesThatNodesRead) {
   EXPECT_FALSE(may_have("lima", "match-b"));
   EXPECT_TRUE(may_have("oslo-b", "match-b"));
   EXPECT_FALSE(may_have("oslo-b", "match-b", "2027-06-14T20:00"));
+}
+
+std::string public_key_line(const SecretSeed& secret) {
+  return "public_key = '" + public_text(PublicHalf::of(secret)) + "',";
+}
+
+TEST_F(PlanTest, AdmitsAndRenewsAHostWhoseSecretItNeverSees) {
+  const SecretSeed secret = random_seed();
+  edit("lima = {", "lima = {" + public_key_line(secret));
+  run();
+  const Certificate first = load_as_admitted(hosts / "lima/node.key").certificate;
+  EXPECT_THAT([&] { std::ignore = node("lima"); }, refuses("node.secret is missing"));
+  EXPECT_THAT(run(), HasSubstr("No host's files change"));
+  fs::remove(hosts / "lima/node.key");
+  run();
+  now += 24h * 320;
+  run();
+  EXPECT_FALSE(is_revoked(first));
+
+  save_secret(hosts / "lima/node.secret", random_seed());
+  EXPECT_THAT([&] { std::ignore = node("lima"); }, refuses("node.secret is another"));
+  fs::remove(hosts / "lima/node.secret");
+  save_secret(hosts / "lima/node.secret", secret);
+  fs::permissions(hosts / "lima/node.key", fs::perms::others_read, fs::perm_options::add);
+  EXPECT_EQ(node("lima").credentials.secret, secret);
+  EXPECT_GT(node("lima").credentials.certificate.expires, first.expires);
+  fs::permissions(hosts / "lima/node.secret", fs::perms::others_read, fs::perm_options::add);
+  EXPECT_THAT([&] { std::ignore = node("lima"); }, refuses("open to other users"));
+}
+
+TEST_F(PlanTest, AChangeOfPublicKeyRevokesTheLastKey) {
+  run();
+  for (const std::string& line :
+       {public_key_line(random_seed()), public_key_line(random_seed()), std::string()}) {
+    const Certificate last = load_as_admitted(hosts / "lima/node.key").certificate;
+    text = kPlan;
+    edit("lima = {", "lima = {" + line);
+    EXPECT_THAT(run(), HasSubstr("The public_key of lima has changed"));
+    EXPECT_TRUE(is_revoked(last));
+    const Credentials next = load_as_admitted(hosts / "lima/node.key");
+    EXPECT_FALSE(is_revoked(next.certificate));
+    EXPECT_EQ(next.secret == SecretSeed{}, !line.empty());
+  }
+}
+
+TEST_F(PlanTest, RefusesAPublicKeyThatIsMistypedWeakOrShared) {
+  const std::string good = public_key_line(random_seed());
+  std::string mistyped = good;
+  mistyped[20] = mistyped[20] == 'A' ? 'B' : 'A';
+  for (const std::string& line : {mistyped, "public_key = '" + public_text({}) + "',"}) {
+    text = kPlan;
+    edit("lima = {", "lima = {" + line);
+    EXPECT_THAT([&] { run(); }, refuses("public_key must be the whole key"));
+  }
+  text = kPlan;
+  edit("lima = {", "lima = {" + good);
+  edit("oslo = {", "oslo = {" + good);
+  EXPECT_THAT([&] { run(); }, refuses("oslo has this key too"));
+}
+
+TEST_F(PlanTest, ASitesPageHasItsOwnAndNothingOfOthers) {
+  edit("udp://127.0.0.1:6100", "srt://:6100?passphrase=only-for-this-test");
+  text += R"([matches]
+semi = { feeds = ["match-a", "match-b"], from = 2027-06-12T18:00:00Z, until = 2027-06-12T20:00:00Z }
+derby = { feeds = "match-b", from = 2027-06-13T18:00:00Z, until = 2027-06-13T20:00:00Z }
+)";
+  const fs::path pages = folder.path() / "pages";
+  const auto write = [&] {
+    Document document("cup.toml", text);
+    write_site_pages(read_plan(document), pages);
+  };
+  write();
+  const std::string lima = text_or_nothing(pages / "lima.md");
+  for (const char* own : {"relay-2.example.net:7000", "[2001:db8::2]:7100", "| match-a | always",
+                          ":6100", "| semi, on match-a | from 2027-06-12 18:00"}) {
+    EXPECT_THAT(lima, HasSubstr(own));
+  }
+  for (const char* other : {"oslo", "europe", "match-b", "derby", "only-for-this-test"})
+    EXPECT_THAT(lima, testing::Not(HasSubstr(other)));
+  EXPECT_THAT(text_or_nothing(pages / "oslo.md"), HasSubstr("| oslo-b | derby, on match-b |"));
+  edit("lima = {", "# lima = {");
+  write();
+  EXPECT_FALSE(exists(pages / "lima.md"));
 }
 
 TEST_F(PlanTest, EveryHostLearnsThePlansOrderOfItsOwnFeeds) {

@@ -3,15 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
 #include <set>
-#include <sstream>
 
 #include "app/keys/admissions.h"
 #include "app/keys/key_dates.h"
 #include "app/keys/key_file.h"
 #include "app/plan/names.h"
 #include "app/plan/plan_rights.h"
+#include "app/plan/site_pages.h"
 #include "core/base/codec.h"
 #include "core/control/rights_change.h"
 
@@ -35,12 +34,6 @@ fs::path with_ending(fs::path stem, std::string_view ending) { return stem += en
 
 /// Even as a link that leads nowhere, as to a disk that is not plugged in.
 bool is_there(const fs::path& file) { return fs::exists(fs::symlink_status(file)); }
-
-std::string text_of(const fs::path& file) {
-  std::ostringstream text;
-  text << std::ifstream(file).rdbuf();
-  return text.str();
-}
 
 /// What is damaged is written anew, or is no key of this plan's.
 template <class Load>
@@ -197,7 +190,7 @@ class Roller {
         }
       }
       if (is_planned || is_admitted_by_hand(name)) continue;
-      const Credentials key = or_nothing([&] { return load_credentials(file_of(name, ".key")); });
+      const Credentials key = or_nothing([&] { return load_as_admitted(file_of(name, ".key")); });
       if (key.authority != last_.authority || key.certificate.name != name ||
           key.certificate.issued == by_hand_.latest_key(name))
         continue;
@@ -223,7 +216,7 @@ class Roller {
   }
 
   [[nodiscard]] bool is_admitted_by_hand(const std::string& name) const {
-    const std::string text = text_of(file_of(name, ".toml"));
+    const std::string text = text_or_nothing(file_of(name, ".toml"));
     return !text.empty() && text.find(kFromThePlan) == std::string::npos;
   }
 
@@ -265,7 +258,7 @@ class Roller {
   HostKey key_for(const PlannedHost& host) {
     const fs::path file = file_of(host.name, ".key");
     std::optional<Credentials> held;
-    if (is_there(file)) held = load_credentials(file);
+    if (is_there(file)) held = load_as_admitted(file);
     if (held && held->authority != last_.authority) refuse_stranger(file);
     if (held && held->certificate.name != host.name) {
       throw std::runtime_error(
@@ -276,8 +269,24 @@ class Roller {
     if (held && (before == nullptr || held->certificate.issued > before->issued)) {
       before = &held->certificate;
     }
+    if (before != nullptr && host.public_key == PublicHalf::of(*before) &&
+        (!held || held->certificate != *before)) {
+      // Its file holds no secret, so nothing is lost with it.
+      held = Credentials{last_.authority, *before};
+      if (fits(*held, host)) return written(file, *held);
+    }
+    const bool is_replaced =
+        before != nullptr && (host.public_key ? *host.public_key != PublicHalf::of(*before)
+                                              : held && lacks_secret(*held));
+    if (is_replaced) {
+      revoke(*before);
+      rollout.notes.push_back(fmt::format(
+          "The public_key of {} has changed, so its last key is revoked. Give it its new folder.",
+          host.name));
+    }
     // A key that is not where it was put may be anywhere.
-    const bool is_lost = before != nullptr && (!held || held->certificate != *before);
+    const bool is_lost =
+        before != nullptr && !is_replaced && (!held || held->certificate != *before);
     if (is_lost) rollout.lost.push_back(host.name);
     if (is_lost || (before != nullptr && before->role != host.role)) revoke(*before);
     if (held && !is_lost && fits(*held, host)) return {*held};
@@ -289,10 +298,18 @@ class Roller {
     const SecretSeed secret = is_sound ? held->secret : random_seed();
     // On a machine whose date is behind, the new key must not end before the old one.
     const UtcTime expires = std::max(now_ + kKeyLife, before != nullptr ? before->expires : now_);
+    if (host.public_key) {
+      return written(file, admit_public_half(authority_, host.name, host.role, *host.public_key,
+                                             issued, expires));
+    }
     const Credentials key =
         host.role == Role::kSource
             ? authority_.admit_source(host.name, host.feeds, secret, issued, expires)
             : authority_.admit(host.name, host.role, secret, issued, expires);
+    return written(file, key);
+  }
+
+  HostKey written(const fs::path& file, const Credentials& key) {
     writes_.emplace_back([file, key] {
       fs::create_directories(file.parent_path());
       save_credentials(file, key);
@@ -410,7 +427,7 @@ class Roller {
     text += add_signed(host, "rights", next_.rights, load_rights, save_rights, changed);
     text += add_signed(host, "revocations", next_.revocations, load_revocations, save_revocations,
                        changed);
-    const std::string old_text = text_of(file);
+    const std::string old_text = text_or_nothing(file);
     text += old_text.ends_with(host.text) && meaning_of(old_text) == meaning_of(host.text)
                 ? stamp_in(old_text)
                 : fmt::format("{}{}\n", kStamp, new_stamp().time_since_epoch().count());
@@ -487,6 +504,7 @@ void write_inventory(const Plan& plan, const Layout& layout) {
   }
   write_whole(fs::path(layout.admitting_key).replace_extension(".inventory"), text,
               IfExists::kReplace);
+  write_site_pages(plan, layout.pages());
 }
 
 RightsFile planned_rights(const fs::path& admitting_key) {

@@ -18,6 +18,11 @@ struct Layout {
   std::filesystem::path admitting_key;
   /// The path of a host's files, but for ".toml", ".key", ".rights" and ".revocations".
   std::function<std::filesystem::path(const std::string& host)> stem_of;
+
+  /// The folder of the sites' pages.
+  [[nodiscard]] std::filesystem::path pages() const {
+    return std::filesystem::path(admitting_key).replace_extension(".sites");
+  }
 };
 
 /// Hosts' folders in `out`, or else in hosts/ beside the plan's file.
@@ -51,7 +56,8 @@ enum class Writing : std::uint8_t {
   kFiles,
 };
 
-/// Lists the hosts in Ansible's format, which a shell reads easily too.
+/// Lists the hosts in Ansible's format, which a shell reads easily too, and each site's on its
+/// page.
 void write_inventory(const Plan& plan, const Layout& layout);
 
 /// The table that the plan beside `admitting_key` signed last. It is empty if there is no plan.

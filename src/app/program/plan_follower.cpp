@@ -35,7 +35,9 @@ void keep_renewed_key(const Config& own, const Credentials& key) {
     return;
   }
   try {
-    save_credentials(own.key_file, key);
+    Credentials stored = key;
+    if (kind_of(own.key_file) == FileKind::kCertificate) stored.secret = {};
+    save_credentials(own.key_file, stored);
   } catch (const std::runtime_error&) {
     // `lockstep apply` tells the operator to copy the file to such a host.
     return;

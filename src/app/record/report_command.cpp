@@ -136,7 +136,7 @@ std::vector<Folder> find_folders(const ReportOptions& options) {
     Trust& trust = folder.trust;
     if (!trust.node && authorities.size() == 1) trust.authorities = authorities;
     for (const std::string& key : options.keys) {
-      trust.authorities.insert(load_credentials(key).authority);
+      trust.authorities.insert(load_as_admitted(key).authority);
     }
     trust.revoked = revoked;
   }

@@ -6,6 +6,7 @@
 
 #include "core/base/codec.h"
 #include "core/base/host_name.h"
+#include "core/crypto/public_half.h"
 
 namespace lockstep {
 namespace {
@@ -61,19 +62,27 @@ ExchangeKey Credentials::link_key() const {
   return ExchangeKey(keyed_digest(secret, bytes_of("lockstep link key")));
 }
 
-Credentials Authority::admit(std::string name, Role role, const SecretSeed& node_secret,
-                             UtcTime issued, UtcTime expires) const {
-  const SigningKey admitting_key(secret);
-  Credentials credentials{.authority = admitting_key.public_key(), .secret = node_secret};
-  credentials.certificate = {.feed = feed,
+Credentials admit_public_half(const Authority& authority, std::string name, Role role,
+                              const PublicHalf& half, UtcTime issued, UtcTime expires) {
+  const SigningKey admitting_key(authority.secret);
+  Credentials credentials{.authority = admitting_key.public_key()};
+  credentials.certificate = {.feed = authority.feed,
                              .name = std::move(name),
                              .role = role,
-                             .key = credentials.signing_key().public_key(),
-                             .link_key = credentials.link_key().public_key(),
+                             .key = half.key,
+                             .link_key = half.link_key,
                              .issued = issued,
                              .expires = expires};
   credentials.certificate.signature =
       admitting_key.sign(kPurpose, signed_part(credentials.certificate));
+  return credentials;
+}
+
+Credentials Authority::admit(std::string name, Role role, const SecretSeed& node_secret,
+                             UtcTime issued, UtcTime expires) const {
+  Credentials credentials =
+      admit_public_half(*this, std::move(name), role, PublicHalf::of(node_secret), issued, expires);
+  credentials.secret = node_secret;
   return credentials;
 }
 
