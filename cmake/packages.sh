@@ -1,16 +1,20 @@
 # shellcheck shell=bash disable=SC2034
 # The Debian 12 packages that each task needs, and helpers for ./run and .ci/run.
 
-build_packages=(
-  cmake g++ ninja-build pkgconf
+library_packages=(
   libbitstream-dev libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libgmock-dev
   libgtest-dev libisal-dev libprotozero-dev libsodium-dev libsrt-openssl-dev libssl-dev
   libsystemd-dev libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev zlib1g-dev
 )
-[[ $(uname -m) != x86_64 ]] || build_packages+=(libipsec-mb-dev)
+amd64_packages=(libipsec-mb-dev)
+build_packages=(cmake g++ ninja-build pkgconf "${library_packages[@]}")
+[[ $(uname -m) != x86_64 ]] || build_packages+=("${amd64_packages[@]}")
 test_packages=(curl ffmpeg gstreamer1.0-plugins-good gstreamer1.0-tools
   python3 qemu-user rist-tools srt-tools)
 packaging_packages=(dpkg-dev file)
+# For packaging/unpack-debian, which needs no root with uidmap.
+unpacking_packages=(mmdebstrap uidmap)
+image_packages=(jq umoci "${unpacking_packages[@]}")
 # Tests that need one of these are skipped without it. ./run test leaves them out, since they are
 # large, and Debian starts nginx and Prometheus as services when it installs them.
 integration_packages=(chromium iproute2 man-db nftables nginx-light openssl prometheus)
