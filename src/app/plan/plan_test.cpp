@@ -148,7 +148,7 @@ TEST_F(PlanTest, AChangeOfPublicKeyRevokesTheLastKey) {
     EXPECT_TRUE(is_revoked(last));
     const Credentials next = load_as_admitted(hosts / "lima/node.key");
     EXPECT_FALSE(is_revoked(next.certificate));
-    EXPECT_EQ(next.secret == SecretSeed{}, !line.empty());
+    EXPECT_EQ(lacks_secret(next), !line.empty());
   }
 }
 

@@ -255,16 +255,34 @@ class Roller {
         file.string(), key.name));
   }
 
+  std::optional<Credentials> held_key(const PlannedHost& host, const fs::path& file) {
+    if (!is_there(file)) return std::nullopt;
+    Credentials held = load_as_admitted(file);
+    if (held.authority != last_.authority) refuse_stranger(file);
+    if (held.certificate.name != host.name) {
+      throw std::runtime_error(
+          fmt::format("{} is the key of {}; move it away", file.string(), held.certificate.name));
+    }
+    mind_revocation_by_hand(held.certificate, file);
+    return held;
+  }
+
+  /// Returns whether the plan has given the host another `public_key`, or taken it away.
+  bool revoke_if_replaced(const PlannedHost& host, const Certificate& last,
+                          const std::optional<Credentials>& held) {
+    const bool is_replaced =
+        host.public_key ? *host.public_key != PublicHalf::of(last) : held && lacks_secret(*held);
+    if (!is_replaced) return false;
+    revoke(last);
+    rollout.notes.push_back(fmt::format(
+        "The public_key of {} has changed, so its last key is revoked. Give it its new folder.",
+        host.name));
+    return true;
+  }
+
   HostKey key_for(const PlannedHost& host) {
     const fs::path file = file_of(host.name, ".key");
-    std::optional<Credentials> held;
-    if (is_there(file)) held = load_as_admitted(file);
-    if (held && held->authority != last_.authority) refuse_stranger(file);
-    if (held && held->certificate.name != host.name) {
-      throw std::runtime_error(
-          fmt::format("{} is the key of {}; move it away", file.string(), held->certificate.name));
-    }
-    if (held) mind_revocation_by_hand(held->certificate, file);
+    std::optional<Credentials> held = held_key(host, file);
     const Certificate* before = last_.find(host.name);
     if (held && (before == nullptr || held->certificate.issued > before->issued)) {
       before = &held->certificate;
@@ -275,15 +293,7 @@ class Roller {
       held = Credentials{last_.authority, *before};
       if (fits(*held, host)) return written(file, *held);
     }
-    const bool is_replaced =
-        before != nullptr && (host.public_key ? *host.public_key != PublicHalf::of(*before)
-                                              : held && lacks_secret(*held));
-    if (is_replaced) {
-      revoke(*before);
-      rollout.notes.push_back(fmt::format(
-          "The public_key of {} has changed, so its last key is revoked. Give it its new folder.",
-          host.name));
-    }
+    const bool is_replaced = before != nullptr && revoke_if_replaced(host, *before, held);
     // A key that is not where it was put may be anywhere.
     const bool is_lost =
         before != nullptr && !is_replaced && (!held || held->certificate != *before);

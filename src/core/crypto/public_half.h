@@ -30,7 +30,8 @@ Credentials admit_public_half(const Authority& authority, std::string name, Role
                               const PublicHalf& half, UtcTime issued, UtcTime expires);
 
 inline bool lacks_secret(const Credentials& key) {
-  return key.secret == SecretSeed{} && key.certificate.link_key != key.link_key().public_key();
+  const SecretSeed none{};
+  return key.secret == none && key.certificate.link_key != key.link_key().public_key();
 }
 
 }  // namespace lockstep
