@@ -31,7 +31,8 @@ A sample file was saved in 23 ways, as editors and people do. 18 read the same. 
 `apply` now leaves such an edge without a new part, or with one that has only its renewed key. A server with a changed file still stops an unforced `apply`, since
 other hosts' parts may depend on its own. An edge's file that another copy of the plan wrote is treated like an edited one: an edge can claim any stamp, so it must not be able to stop others by one.
 
-An edit from before a host's first `apply` cannot be told from an older plan, and is still overridden.
+At first only a file that had set a part aside counted as edited. That missed every new taker, whose file is later than any part. Now the edge's settings are also compared with its folder
+beside the plan. Such an early edit is still overridden by an operator who lacks the folders, or if `lockstep plan` has rewritten that one first.
 
 ## A site's own key
 
@@ -50,4 +51,5 @@ But then an absent `local.toml` is a link that leads nowhere, which has to be an
 CMake's trial compilations read the toolchain file again in the same process, without the processor's name, and so spoiled pkg-config's path. The file now passes that name on.
 
 **No container has run the image.** crun 1.8.1 refused the test machine: "cgroups in hybrid mode not supported". The test reads the archive with skopeo and umoci, and runs its program and
-libraries as a plain process with the image's user, who can write only the state folder.
+libraries as a plain process with the image's user, who can write only the state folder. About 300 frames played in each of three runs on amd64 and one on arm64 under qemu-user, none of them wrong.
+The archive has 33 MB for both. Making one image takes 30 s once the program is built, and the cross build 33 core-minutes.

@@ -123,7 +123,7 @@ class Application {
     const UtcTime version = publish();
     const Outcome revoked = revoke();
     const Position& position = client_.log().position();
-    const Expectation expectation(plan_, admitted_, visit_.key(), position);
+    const Expectation expectation(plan_, layout_, admitted_, visit_.key(), position);
     const auto receipts =
         visit_.call_roll(expectation.hosts(), kWaitForSpread, [&](const PlanReceipt& receipt) {
           return receipt.position.has_edition_of(position) &&
@@ -245,7 +245,8 @@ class Application {
   [[nodiscard]] std::string changes() const { return describe_plan_changes(running_, wanted_); }
 
   Standing survey() {
-    const Expectation expectation(plan_, admitted_, visit_.key(), client_.log().position());
+    const Expectation expectation(plan_, layout_, admitted_, visit_.key(),
+                                  client_.log().position());
     receipts_ = visit_.call_roll(expectation.hosts(), kWaitForReceipts, any_receipt);
     const std::vector<HostStanding> hosts = expectation.judge(receipts_);
     for (const HostStanding& host : hosts) {
@@ -404,7 +405,10 @@ class Application {
       HostPart part = part_of(host);
       if (with_own_file_.contains(id)) {
         part.settings.reset();
-        if (receipts_.at(id).key_issued >= part.certificate.issued) {
+        // By this part, every later run knows of the edit. Another folder's file is no edit.
+        const PlanReceipt& receipt = receipts_.at(id);
+        if (receipt.key_issued >= part.certificate.issued &&
+            !std::ranges::binary_search(admitted_.stamps, receipt.file_stamp.value_or(UtcTime{}))) {
           unchanged_.insert(id);
           continue;
         }

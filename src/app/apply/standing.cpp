@@ -28,8 +28,8 @@ std::string printable(std::string text) {
 
 }  // namespace
 
-Expectation::Expectation(const Plan& plan, const Admissions& admitted, const Credentials& visitor,
-                         const Position& position)
+Expectation::Expectation(const Plan& plan, const Layout& layout, const Admissions& admitted,
+                         const Credentials& visitor, const Position& position)
     : stamps_(admitted.stamps), position_(position) {
   for (const PlannedHost& host : plan.hosts) {
     Expected& expected = expected_[order_.emplace_back(node_id(host.name))];
@@ -37,6 +37,10 @@ Expectation::Expectation(const Plan& plan, const Admissions& admitted, const Cre
     if (const Certificate* key = admitted.find(host.name)) {
       expected.key_issued = key->issued;
       expected.settings = settings_proof(visitor, *key, meaning_of(host.text));
+      if (host.role != Role::kEdge) continue;
+      const std::string written = text_or_nothing(layout.stem_of(host.name) += ".toml");
+      expected.written_stamp = planned_at_in(written);
+      expected.written_settings = settings_proof(visitor, *key, meaning_of(written));
     }
   }
 }
@@ -46,6 +50,8 @@ std::vector<NodeId> Expectation::hosts() const { return order_; }
 bool Expectation::has_unknown_file(const PlanReceipt& receipt) const {
   if (!receipt.file_stamp) return false;
   const UtcTime stamp = *receipt.file_stamp;
+  const Expected& expected = expected_.at(receipt.host);
+  if (stamp == expected.written_stamp) return receipt.settings != expected.written_settings;
   // A file that has set a later part aside has been edited.
   return stamp < receipt.part_version ||
          (stamp != UtcTime{} && !std::ranges::binary_search(stamps_, stamp));

@@ -4,7 +4,7 @@
 
 #include "app/console/visit.h"
 #include "app/keys/admissions.h"
-#include "app/plan/plan.h"
+#include "app/plan/rollout.h"
 
 namespace lockstep {
 
@@ -25,8 +25,8 @@ struct HostStanding {
 class Expectation {
  public:
   /// `position` is where the log stands.
-  Expectation(const Plan& plan, const Admissions& admitted, const Credentials& visitor,
-              const Position& position);
+  Expectation(const Plan& plan, const Layout& layout, const Admissions& admitted,
+              const Credentials& visitor, const Position& position);
 
   [[nodiscard]] std::vector<NodeId> hosts() const;
   [[nodiscard]] HostStanding judge(const PlanReceipt& receipt) const;
@@ -38,6 +38,9 @@ class Expectation {
     std::string name;
     UtcTime key_issued = UtcTime::max();
     std::uint64_t settings = 0;
+    /// Of the file in an edge's folder, if that is here.
+    std::optional<UtcTime> written_stamp;
+    std::uint64_t written_settings = 0;
   };
 
   [[nodiscard]] bool has_unknown_file(const PlanReceipt& receipt) const;

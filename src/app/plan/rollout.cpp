@@ -496,6 +496,12 @@ std::string Rollout::text() const {
   return text;
 }
 
+std::optional<UtcTime> planned_at_in(const std::string& text) {
+  const std::string line = stamp_in(text);
+  if (line.empty()) return std::nullopt;
+  return UtcTime{Duration{std::strtoll(&line[kStamp.size()], nullptr, 10)}};
+}
+
 Layout layout_of(const Plan& plan, const fs::path& file, fs::path out) {
   if (out.empty()) out = file.parent_path() / "hosts";
   return {.admitting_key = file.parent_path() / (plan.name + ".admitting-key"),

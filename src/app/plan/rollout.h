@@ -28,6 +28,9 @@ struct Layout {
 /// Hosts' folders in `out`, or else in hosts/ beside the plan's file.
 Layout layout_of(const Plan& plan, const std::filesystem::path& file, std::filesystem::path out);
 
+/// From the text of a node's file, as the plan wrote it.
+std::optional<UtcTime> planned_at_in(const std::string& text);
+
 enum class Step : std::uint8_t { kNone, kReload, kRestart, kStart, kStop };
 
 struct HostChange {

@@ -30,7 +30,7 @@ Each host sends UDP to these addresses, and takes their answers. It may be behin
 {addresses}
 ## Feeds
 
-Dates are the plan's. A right that is given or moved on the day needs no change at your site.
+Dates are the plan's. A right that is given or moved on the day reaches your hosts by itself.
 
 {feeds}{matches}
 ## Ports

@@ -313,6 +313,18 @@ TEST_F(ApplyTest, UndoesNoPushedFileAndRefusesToKeepAnOperatorWhoHasLeft) {
   EXPECT_THAT(command("apply cup.toml --force", 1, "second"), HasSubstr("alice has left the plan"));
 }
 
+TEST_F(ApplyTest, AnEditFromBeforeTheFirstApplyHoldsUntilItIsForced) {
+  std::string text = text_in(path("oslo/node.toml"));
+  std::ofstream(path("oslo/node.toml")) << text.replace(text.find("final.ts"), 5, "own");
+  command("reload ../oslo/node.toml");
+  edit("file:final.ts", "file:moved.ts");
+  for (int run = 0; run < 2; ++run)
+    EXPECT_THAT(command("apply cup.toml"), ContainsRegex("Own file[^\n]*: oslo\n"));
+  EXPECT_TRUE(grows("oslo/own.ts") && grows("rome/moved.ts"));
+  command("apply cup.toml --force");
+  EXPECT_TRUE(grows("oslo/moved.ts"));
+}
+
 TEST_F(ApplyTest, ASitesLocalFileOutlastsAPlanAMistakeAndARestart) {
   std::ofstream(path("oslo/local.toml")) << "feeds.final.outputs = 'file:own.ts'\n";
   command("reload ../oslo/node.toml");
