@@ -31,7 +31,7 @@ UdpSocket::UdpSocket(const Address& listen, bool shared, unsigned interface,
       descriptor_ = std::move(inherited.socket);
       history_ = std::move(inherited.history);
     }
-    make_lasting(lasting_name, descriptor());
+    make_lasting(lasting_name, descriptor(), history_);
     if (history_) return;
   }
   if (shared) set_option(SOL_SOCKET, SO_REUSEADDR, 1);
