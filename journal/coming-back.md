@@ -87,3 +87,9 @@ every row:
 
 Of the 160 more that are missed, 150 are in one world whose line is full both ways, where an edge waits by design. 1.8 feeds did not
 help. The slowest of the 60 still takes 2.96 s.
+
+## A first solution that moved a rebooted source
+
+`source-reboots-behind-upload` failed in 1 of 26 runs on a busy machine, with every site 36 ms late for a second. The source had taken its time from its encoder,
+and its neighbours had borne that out. Its first solution then stepped it by 36 ms, and the second stepped it back. We did not catch which link misled that solution.
+Two independent witnesses now outweigh a solution, which may slew such a leader but not step it. A failure this rare needs hundreds of runs to show a mend, so only a unit test does.

@@ -83,6 +83,8 @@ bool Estimate::weigh_solution(LocalTime now, const Measurement& measured) {
   // Links that are all poor may share one queue, so a poor solution proves nothing.
   check(now, measured);
   if (measured.error > kLockWithin) return false;
+  const Duration gap = abs(measured.mapping.feed_time(now) - output_.to_feed(now));
+  if (leads_ && encoder_agrees_ && gap > kLargestSlew) return false;
   take(now, measured, kBy);
   return true;
 }
@@ -114,6 +116,7 @@ void Estimate::take(LocalTime now, const Measurement& measured, std::string_view
     output_.slew_to(now, measured.mapping, std::max(kSlowestSlew, urgent));
   } else {
     output_.step_to(measured.mapping);
+    encoder_agrees_ = false;
     // A step forward makes frames overdue. A short wait has them skipped rather than played late.
     if (is_in_use) plays_from_ = now + std::clamp(-gap, kUnlockBeyond, kLongestCatchUp);
     if (is_locked_) {
@@ -146,6 +149,7 @@ void Estimate::review(LocalTime now, std::string_view by) {
 void Estimate::doubt(std::string_view cause) {
   last_ = {.mapping = last_.mapping};
   last_sure_.reset();
+  encoder_agrees_ = false;
   unlock(cause);
 }
 

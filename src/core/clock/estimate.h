@@ -54,6 +54,9 @@ class Estimate {
   void forget(std::string_view cause);
   /// Each move of the leading source's clock moves every frame, so it makes none on a mere guess.
   void set_leading(bool leading) { leads_ = leading; }
+  /// The mapping agrees with the encoder's stamps, which no queue on a path can bend. Until it is
+  /// next stepped, only its own packets can prove a leader far wrong, and no solution can.
+  void note_encoder_agrees() { encoder_agrees_ = true; }
   /// Locks or unlocks by the error at `now`, and says so.
   void review(LocalTime now, std::string_view by = "its oscillator");
 
@@ -81,6 +84,7 @@ class Estimate {
   OutputClock output_;
   bool has_mapping_ = false;
   bool leads_ = false;
+  bool encoder_agrees_ = false;
   /// The limit for unlocking is a little wider than for locking, so that the two do not alternate.
   bool is_locked_ = false;
   /// A step holds playout back for a moment.

@@ -40,6 +40,21 @@ TEST_F(EstimateTest, OnlyASmallErrorLocks) {
   EXPECT_EQ(target(), 3ms);
 }
 
+TEST_F(EstimateTest, NoSolutionStepsALeaderWhoseEncoderAndNeighboursAgree) {
+  estimate.take(now, says(0ms, 100ms), "its encoder");
+  estimate.note_encoder_agrees();
+  estimate.set_leading(true);
+  offer(says(1ms, 5ms));
+  ASSERT_TRUE(estimate.locked(now));
+  EXPECT_FALSE(estimate.weigh_solution(now, says(36ms)));
+  EXPECT_TRUE(estimate.weigh_solution(now, says(3ms)));
+  EXPECT_EQ(target(), 3ms);
+
+  offer(says(50ms));
+  EXPECT_EQ(target(), 50ms);
+  EXPECT_TRUE(estimate.weigh_solution(now, says(36ms)));
+}
+
 TEST_F(EstimateTest, AClockThatUnlocksBlamesSilenceOnlyIfNoPeerAnswers) {
   for (const bool peers_answer : {true, false}) {
     Measurement first = says(0ms, 4ms);

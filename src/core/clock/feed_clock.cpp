@@ -172,6 +172,7 @@ void FeedClock::guess(LocalTime now, FeedTime reading) {
   if (neighbours_.do_most_have_heavy_jitter(now))
     guessed.error = std::min(guessed.error, kErrorOfEncoder);
   estimate_.take(now, guessed, "its encoder");
+  estimate_.note_encoder_agrees();
 }
 
 bool FeedClock::is_behind_queue(LocalTime now) const {
