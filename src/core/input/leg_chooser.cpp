@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "core/base/frame.h"
+
 namespace lockstep::io {
 namespace {
 
@@ -17,6 +19,8 @@ constexpr Duration kLongestSlide = 3s;
 constexpr Duration kMostOverlap = 50ms;
 /// How long a leg's bytes wait, unless the stream on air may yet come to them.
 constexpr Duration kKeptFor = 1s;
+/// By then the framer has seen enough of a sender's tables to believe their counters.
+constexpr Duration kLearntIn = 1s;
 /// Ten seconds at 50 Mbps. A leg that is further ahead cannot be held, and the stream leaps to it.
 constexpr size_t kMostWaitingBytes = size_t{64} << 20U;
 
@@ -29,7 +33,7 @@ Datagram split(Datagram& datagram, std::uint64_t position) {
   datagram.chunk.bytes.resize(position - datagram.position);
   rest.position = position;
   rest.chunk.lost = 0;
-  rest.hash = 0;
+  rest.hash = rest.shown_loss = 0;
   std::erase_if(rest.starts, [&](const Start& start) { return start.position < position; });
   return rest;
 }
@@ -85,7 +89,7 @@ void LegChooser::add(LocalTime now, Leg& leg, Chunk chunk) {
     leg.heard_ = now;
     leg.lane_.works_until = now + silence_of(leg);
   }
-  Datagram datagram = leg.pictures_.add(now, std::move(chunk));
+  Datagram datagram = leg.pictures_.add(now, std::move(chunk), legs_.size() > 1);
   leg.is_joint_stale_ |= !datagram.starts.empty();
   if (!datagram.starts.empty()) measure(leg, leg.pictures_.ledger().entries().back());
   merge_.add(leg.lane_, std::move(datagram));
@@ -196,6 +200,9 @@ void LegChooser::advance(LocalTime now, InputSink& sink) {
 void LegChooser::replace_silent(LocalTime now) {
   merge_.untie_untrusted();
   if (std::ranges::all_of(legs_, [](const Leg& leg) { return leg.lane_.waiting.empty(); })) return;
+  // The tables of a slate's next round would come after a keyframe that is waiting, and delay it.
+  if (const auto next = on_air_ != nullptr && on_air_->is_slate ? successor(now) : std::nullopt)
+    return lead_with(*next->leg, next->start, picture_time_);
   const std::vector<Leg*> legs = by_rank();
   for (Leg* leg : legs) {
     if (!leg->lane_.waiting.empty() && go_on_with_same_sender(*leg)) return;
@@ -230,6 +237,9 @@ bool LegChooser::take_over_in_silence(LocalTime now, Leg& leg) {
   const Joint& joint = ask(leg);
   const bool is_own = &leg == on_air_ || leg.home_ == stream_;
   const LocalTime silent_at = handed_over_at_ + (on_air_ != nullptr ? silence_of(*on_air_) : 0s);
+  // A file is there at once, so at the start it gives the legs before it their time to be heard.
+  if (leg.is_slate && leg.rank > 0 && streams_.empty() && now < leg.heard_since_ + kSilence)
+    return false;
   // A fallback that stops with the others has nothing to add.
   if (!is_own &&
       (now < silent_at || (leg.heard_ < silent_at && first.chunk.join != Join::kNewSender)))
@@ -242,7 +252,7 @@ bool LegChooser::take_over_in_silence(LocalTime now, Leg& leg) {
       joint.verdict == kWait ? nullptr : first_start(leg, is_own ? kLongAgo : recent, false);
   if (start == nullptr) return take_over_without_pictures(now, leg);
   if (awaits_slower_leg(now, leg)) return false;
-  const Duration longest_ago = std::max(kSilence + kMostOverlap, merge_.times().most_kept_lag());
+  const Duration longest_ago = std::max(kSilence + kMostOverlap, merge_.times().slack());
   lead_with(leg, *start, std::max(now - longest_ago, is_own ? kLongAgo : picture_time_));
   return true;
 }
@@ -302,6 +312,13 @@ const Start* LegChooser::start_beside_working(LocalTime now, Leg& leg) {
     if (start != nullptr && start->number == joint.first) return start;
   }
   if (joint.verdict == kWait || joint.may_be_ahead || !is_steady) return nullptr;
+  // A slower leg's keyframe is older on its line than what is on air, and would delay that line.
+  const auto is_faster = [&](const Leg& other) {
+    return now < other.lane_.works_until && other.rank && other.home_ == leg.home_ &&
+           other.heard_since_ < leg.heard_since_ + LegTimes::kSteadyFor &&
+           other.lane_.time->shift > leg.lane_.time->shift + kSameMoment;
+  };
+  if (resumes && leg.home_ && std::ranges::any_of(legs_, is_faster)) return nullptr;
   // A picture on air that comes a little late must not hide a keyframe from just after the last.
   const Duration period = on_air_->pictures_.period();
   return first_start(leg, std::clamp(picture_passed_at_, now - (2 * period), now - period),
@@ -410,8 +427,15 @@ bool LegChooser::has_passed(LocalTime now, Leg& leg, const Start& start) {
 
 void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
   Datagram datagram = merge_.take(leg.lane_);
-  on_air_ = &leg;
+  const bool runs_on = std::exchange(on_air_, &leg) == &leg && leg.last_count_ == datagram.count - 1;
   leg.last_count_ = datagram.count;
+  // The framer learns each sender's counters afresh, but the leg has followed them all along.
+  if (handover_ && handover_->sender) {
+    sender_since_ = datagram.chunk.arrived;
+  } else if (runs_on && datagram.shown_loss > handover_.value_or(Handover{}).lost_bytes &&
+             last_time_ < sender_since_ + kLearntIn) {
+    handover_ = {.lost_bytes = datagram.shown_loss};
+  }
   if (datagram.chunk.lost > 0 || (handover_ && handover_->lost_bytes > 0))
     link_ = std::max(link_, Link::kAfterLoss);
   for (const Start& start : datagram.starts) {

@@ -137,6 +137,8 @@ class LegChooser {
   StreamId last_stream_ = 0;
   Leg* on_air_ = nullptr;
   std::optional<Handover> handover_;
+  /// When the framer was last told of a new sender.
+  LocalTime sender_since_ = kLongAgo;
   /// Until its first picture.
   bool has_new_leader_ = false;
   /// Since the last picture began on air.

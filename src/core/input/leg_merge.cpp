@@ -63,10 +63,12 @@ bool LegMerge::place(Lane& lane, Datagram& datagram) {
   if (lane.arrived > before + kPatience && &lane != pace_ && datagram.chunk.lost > 0 &&
       std::cmp_less(number - next_, datagram.chunk.lost))
     lane.matches = std::min(lane.matches, kMatchesToTrust - 1);
-  if (has_other_number(lane, datagram, number)) {
+  const auto differ = [&] {
+    if (is_trusted(lane)) lane.dispute = {datagram.count, number};
     untie(lane, &lane == pace_ ? number : lane.matched_at);
     return false;
-  }
+  };
+  if (has_other_number(lane, datagram, number)) return differ();
   auto known = known_.find(number);
   if (known != known_.end() && known->second.hash != datagram.hash && &lane == pace_ &&
       number >= next_) {
@@ -78,10 +80,7 @@ bool LegMerge::place(Lane& lane, Datagram& datagram) {
     known = known_.end();
   }
   const bool is_forgotten = number < next_ && (known_.empty() || number < known_.begin()->first);
-  if (known == known_.end() ? is_forgotten : known->second.hash != datagram.hash) {
-    untie(lane, &lane == pace_ ? number : lane.matched_at);
-    return false;
-  }
+  if (known == known_.end() ? is_forgotten : known->second.hash != datagram.hash) return differ();
   if (known != known_.end()) {
     lane.matches = std::min(lane.matches + 1, kMatchesToTrust);
     lane.matched_at = number;
@@ -125,10 +124,42 @@ void LegMerge::tie_waiting_lanes() {
   }
 }
 
+std::optional<std::int64_t> LegMerge::disputed_number(const Lane& lane) {
+  if (!lane.dispute || lane.waiting.empty() || lane.waiting.front().count != lane.dispute->count)
+    return std::nullopt;
+  return lane.dispute->number - static_cast<std::int64_t>(lane.waiting.front().chunk.lost);
+}
+
+bool LegMerge::wins_dispute(const Lane& lane, std::int64_t count, std::int64_t number) const {
+  const std::optional<std::int64_t> from = disputed_number(lane);
+  if (from < next_ || from > number ||
+      count - lane.dispute.value().count <= number - lane.dispute.value().number)
+    return false;
+  return std::ranges::all_of(lanes_, [&](const Lane& any) {
+    return any.ready.empty() || any.ready.back().first < from ||
+           any.ready.back().second.chunk.may_hide_loss;
+  });
+}
+
 void LegMerge::tie(Lane& lane, std::int64_t count, std::int64_t number) {
+  const bool wins = wins_dispute(lane, count, number);
+  if (wins) {
+    const std::int64_t agreed = disputed_number(lane).value() - 1;
+    count = lane.dispute.value().count;
+    number = lane.dispute.value().number;
+    for (Lane& other : lanes_) {
+      if (other.ready.empty() || other.ready.back().first <= agreed) continue;
+      untie(other, agreed);
+      other.dispute.reset();
+    }
+  }
   std::deque<Datagram> waiting = std::exchange(lane.waiting, {});
   auto first = std::ranges::lower_bound(waiting, count, {}, &Datagram::count);
-  lane = {.time = lane.time, .offset = number - count, .works_until = lane.works_until};
+  lane = {.time = lane.time,
+          .offset = number - count,
+          .matches = wins ? kMatchesToTrust : 0,
+          .matched_at = wins ? number : 0,
+          .works_until = lane.works_until};
   // Before that datagram, legs may differ by a loss or by their datagrams' size, and it says
   // nothing of what lies beyond such a difference. A raw leg's count holds only between two that
   // are equal.
@@ -153,12 +184,16 @@ void LegMerge::untie(Lane& lane, std::int64_t after) {
       if (known->second.begins_picture) numbers_.erase(datagram.hash);
       known_.erase(known);
     }
+    if (is_trusted(lane)) lane.dispute = {datagram.count, number};
     keep_waiting(lane, std::move(datagram), true);
   }
 }
 
 void LegMerge::untie_all() {
-  for (Lane& lane : lanes_) untie(lane, std::numeric_limits<std::int64_t>::min());
+  for (Lane& lane : lanes_) {
+    untie(lane, std::numeric_limits<std::int64_t>::min());
+    lane.dispute.reset();
+  }
 }
 
 void LegMerge::put_back(Lane& lane, Datagram rest) {
@@ -262,7 +297,35 @@ LocalTime LegMerge::time_of(const Lane& lane) const {
   return lane.ready.front().second.chunk.arrived + times_.shift_of(*lane.time);
 }
 
+LocalTime LegMerge::confirmed_by(LocalTime now, const Lane& lane) const {
+  const Datagram& datagram = lane.ready.front().second;
+  if (!datagram.chunk.may_hide_loss) return kLongAgo;
+  const Duration wait = std::min(kPatience, times_.most_kept_lag());
+  LocalTime by = kLongAgo;
+  for (const Lane& other : lanes_) {
+    if (&other == &lane || !is_trusted(other)) continue;
+    if (!other.ready.empty() && other.ready.front().first == next_) return kLongAgo;
+    if (other.ready.empty() && (other.offset || disputed_number(other) == next_) &&
+        now < other.works_until && other.time->shift > -wait)
+      by = time_of(lane) + wait;
+  }
+  return by;
+}
+
+// A lane cannot be tied afresh until all that it had agreed on has gone.
+void LegMerge::settle_disputes() {
+  for (Lane& lane : lanes_) {
+    if (!lane.ready.empty() || disputed_number(lane) != next_) continue;
+    const auto common = std::ranges::find_if(lane.waiting, [this](const Datagram& any) {
+      return !any.starts.empty() && numbers_.contains(any.hash) && numbers_.at(any.hash) >= next_;
+    });
+    if (common != lane.waiting.end()) tie(lane, common->count, numbers_.at(common->hash));
+  }
+  tie_waiting_lanes();
+}
+
 LegMerge::Lane* LegMerge::next(LocalTime now) {
+  settle_disputes();
   settle_shifts(now);
   Lane* const beyond = beyond_hole();
   Lane* first = nullptr;
@@ -277,7 +340,7 @@ LegMerge::Lane* LegMerge::next(LocalTime now) {
   }
   wake_ = kNever;
   if (first != nullptr) {
-    wake_ = first->time->shift > 0s ? time_of(*first) : now;
+    wake_ = std::max(first->time->shift > 0s ? time_of(*first) : now, confirmed_by(now, *first));
   } else if (beyond != nullptr) {
     first = beyond;
     const LocalTime added = beyond->ready.front().second.added;
@@ -314,10 +377,8 @@ Datagram LegMerge::take(Lane& lane) {
     pace_ = &lane;
     keep_time(lane, lane.ready.front().second.added);
   }
-  LocalTime time = time_of(lane);
-  if (beyond != nullptr &&
-      (lane.time->samples.empty() || lane.time->shift < -times_.most_kept_lag()))
-    time = std::min(time, time_of(*beyond));
+  LocalTime time = lane.ready.front().second.chunk.arrived + lane.time->shift;
+  if (beyond != nullptr && lane.time->samples.empty()) time = std::min(time, time_of(*beyond));
   last_time_ = time;
 
   const std::int64_t number = lane.ready.front().first;

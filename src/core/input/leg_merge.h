@@ -6,7 +6,9 @@
 // tied together, until they differ under one number. From then on each datagram has one number
 // whichever leg brings it, and the first copy goes on at once. That covers RTP legs that number
 // differently, SRT and RIST alike. A hole that one leg reports is held open for the others. Raw UDP
-// reports none, so a leg whose stream shows a loss is untied, and the others go on.
+// reports none, so a leg whose stream shows a loss is untied, and the others go on. Its stream
+// need not show one either, so its datagrams wait for a second copy from a leg that is near. If the
+// two differ, the leg that has fewer datagrams up to the next picture has lost some.
 //
 // A leg that is not tied waits here. Whether it may take over is for LegChooser to say.
 
@@ -29,6 +31,11 @@ class LegMerge {
   static constexpr Duration kSilence = 300ms;
 
   struct Lane {
+    struct Dispute {
+      std::int64_t count = 0;
+      std::int64_t number = 0;
+    };
+
     LegTimes::Leg* time = nullptr;
     /// What it has brought while it was not tied, and the counts of those that begin a picture.
     std::deque<Datagram> waiting;
@@ -41,6 +48,8 @@ class LegMerge {
     /// How many of its datagrams have been equal to another leg's since then, and the last of them.
     int matches = 0;
     std::int64_t matched_at = 0;
+    /// The datagram at which it was untied for differing, with the number that it claimed.
+    std::optional<Dispute> dispute;
     /// Of the last datagram that was given a number.
     LocalTime arrived = kLongAgo;
     /// It counts as working until then.
@@ -96,6 +105,13 @@ class LegMerge {
   void remember(std::int64_t number, const Datagram& datagram);
   void tie(Lane& lane, std::int64_t count, std::int64_t number);
   void tie_waiting_lanes();
+  /// The first number on which the lane and the stream differ, while its own version still waits.
+  [[nodiscard]] static std::optional<std::int64_t> disputed_number(const Lane& lane);
+  /// Whether it has more than the raw legs before the datagram that it has in common with them.
+  [[nodiscard]] bool wins_dispute(const Lane& lane, std::int64_t count, std::int64_t number) const;
+  void settle_disputes();
+  /// Until when the lane's first ready datagram waits for another leg's copy.
+  [[nodiscard]] LocalTime confirmed_by(LocalTime now, const Lane& lane) const;
   /// Takes back the numbers of the lane's datagrams after that one.
   void untie(Lane& lane, std::int64_t after);
   [[nodiscard]] LocalTime time_of(const Lane& lane) const;

@@ -17,7 +17,9 @@ constexpr Duration kLongestPcrStep = 100ms;
 
 }  // namespace
 
-Datagram LegPictures::add(LocalTime now, Chunk chunk) {
+Datagram LegPictures::add(LocalTime now, Chunk chunk, bool has_rivals) {
+  follows_counters_ = has_rivals && chunk.may_hide_loss;
+  if (chunk.join == Join::kNewSender || !follows_counters_) counters_.clear();
   if (chunk.join == Join::kNewSender) {
     // The PID stays until another shows, since a second sender of one stream begins anywhere.
     tables_ = {};
@@ -92,6 +94,13 @@ void LegPictures::choose_pid(const ts::Packet& packet) {
 void LegPictures::take_packet(const ts::Packet& packet, std::uint64_t position) {
   choose_pid(packet);
   if (lead_in_) lead_in_->add(packet);
+  if (follows_counters_) {
+    ts::Counter& counter = counters_[packet.pid()];
+    if (counter.add(packet) == ts::Counter::Step::kJump && counter.is_believed()) {
+      datagram_->shown_loss = std::max(
+          datagram_->shown_loss, packet.pid() == pid_ ? InputSink::kUnknownLoss : ts::kPacketBytes);
+    }
+  }
   if (packet.pid() == pcr_pid_ || packet.pid() == pid_) {
     if (const std::optional<ts::Ticks> pcr = packet.pcr()) pcr_ = pcr;
   }

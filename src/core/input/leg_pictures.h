@@ -4,10 +4,12 @@
 // the PES packets of the first track stand for pictures.
 
 #include <deque>
+#include <map>
 
 #include "core/input/chunk.h"
 #include "core/ledger/ledger.h"
 #include "core/ts/aligner.h"
+#include "core/ts/counter.h"
 #include "core/ts/lead_in.h"
 #include "core/ts/tables.h"
 
@@ -33,6 +35,8 @@ struct Datagram {
   size_t hash = 0;
   /// The stream shows a loss just before it, which its transport has not counted.
   bool has_slipped = false;
+  /// The same by counters that have earned belief, as InputSink::handle_loss() takes it.
+  size_t shown_loss = 0;
 
   [[nodiscard]] bool counts_on() const { return chunk.join == Join::kFollows && !has_slipped; }
 };
@@ -43,8 +47,8 @@ class LegPictures {
   LegPictures(const LegPictures&) = delete;
   LegPictures& operator=(const LegPictures&) = delete;
 
-  /// Takes each of the leg's chunks, in order.
-  Datagram add(LocalTime now, Chunk chunk);
+  /// Takes each of the leg's chunks, in order. Only a leg that `has_rivals` needs shown_loss.
+  Datagram add(LocalTime now, Chunk chunk, bool has_rivals);
 
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
   /// Whether its present sender has brought a picture lately.
@@ -87,6 +91,8 @@ class LegPictures {
   std::optional<Ledger::Picture> open_;
   std::uint64_t open_position_ = 0;
   PictureHasher hasher_;
+  bool follows_counters_ = false;
+  std::map<ts::Pid, ts::Counter> counters_;
   std::optional<unsigned> counter_;
   bool counts_on_ = false;
   bool is_broken_ = false;

@@ -39,6 +39,7 @@ class LegTimes {
   Leg& open() { return legs_.emplace_back(); }
   void close(const Leg& leg);
   void set_slack(Duration slack) { slack_ = slack; }
+  [[nodiscard]] Duration slack() const { return slack_; }
   /// How much of a leg's lag may come out of the time for repair. The only source leaves half of
   /// the slack for that. With two, a pause on one side of a split would be skew, which is worse.
   [[nodiscard]] Duration most_kept_lag() const {

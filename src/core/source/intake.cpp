@@ -33,7 +33,7 @@ void Intake::add_bytes(LocalTime /*now*/, ByteView bytes, bool keyframe) {
     is_picture ? count_picture(ts::Packet(bytes)) : leave_places(skipped_.value_or(0));
     skipped_.reset();
     // Otherwise it may be the rest of the picture that broke off, which only its end will show.
-    if (starts_frame || !last_was_damaged_ || !pace_.has_pace()) place_open_piece();
+    if (starts_frame || !last_was_damaged_ || (!pace_.has_pace() && (!keyframe || ts::Packet(bytes).starts_unit()))) place_open_piece();
   }
   Piece& piece = open_ ? *open_ : frames_.back();
   Writer(piece.bytes).raw(bytes);

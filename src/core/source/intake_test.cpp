@@ -313,11 +313,11 @@ TEST(Intake, APictureThatTheEncoderNeverMadeHasNoPlace) {
   EXPECT_EQ(input.surplus_places(), 0);
 }
 
-TEST(Intake, AFeedThatStopsForLongHasLostNoPictures) {
+TEST(Intake, CountsALongLossThatTheTransportShowsIfTheStampsHaveKeptTime) {
   Input input;
-  for (int stopped = 0; stopped < 600; ++stopped) input.next_picture();
+  for (int lost = 0; lost < 600; ++lost) input.next_picture();
   input.lose();
-  EXPECT_EQ(input.surplus_places(), -600);
+  EXPECT_EQ(input.surplus_places(), 0);
 }
 
 }  // namespace

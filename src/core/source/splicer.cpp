@@ -39,6 +39,7 @@ PacketLog::Break break_before(const PacketLog::Entry& entry) {
 
 void Splicer::handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt) {
   const Duration pause = arrived - std::exchange(last_arrival_, arrived);
+  heard_at_ = now;
   if (!patience_ || !ts::is_whole_packets(bytes)) {
     stand_aside(now);
     output_.handle_bytes(now, arrived, bytes, doubt);
@@ -126,7 +127,7 @@ Duration Splicer::longest_usual_pause() const {
   return std::max(kShortestSilence, *std::min_element(pauses_.begin() + 1, pauses_.end()) * 3 / 2);
 }
 
-bool Splicer::is_silent(LocalTime now) const { return now > last_arrival_ + longest_usual_pause(); }
+bool Splicer::is_silent(LocalTime now) const { return now > heard_at_ + longest_usual_pause(); }
 
 void Splicer::advance(LocalTime now) {
   if (!unvouched_.empty() &&

@@ -30,11 +30,14 @@ class Cutter {
   };
 
   /// `may_hide_loss`: the transport would not tell of one, so weaker signs count too.
-  /// `former_video`: the last sender's, by which a scrambled stream is cut until its tables come.
-  /// `lacked_video`: that sender had none, so lumps of sound are cut before the tables come.
-  explicit Cutter(bool may_hide_loss, Pid former_video = kNullPid, bool lacked_video = false)
-      : pictures_(may_hide_loss), former_video_(former_video), lacked_video_(lacked_video) {
-    if (former_video != kNullPid) tables_.assume_on_air(former_video);
+  explicit Cutter(bool may_hide_loss) : pictures_(may_hide_loss) {}
+  /// For a new sender, whose stream is cut as the last one's was until its own tables come.
+  Cutter(bool may_hide_loss, const Cutter& last)
+      : pictures_(may_hide_loss),
+        former_video_(last.video_pid_),
+        lacked_video_(last.lacks_video()),
+        had_other_programs_(last.has_other_programs()) {
+    if (former_video_ != kNullPid) tables_.assume_on_air(former_video_);
   }
 
   Verdict add(LocalTime arrived, const Packet& packet);
@@ -75,8 +78,9 @@ class Cutter {
 
   Tables tables_;
   PictureCheck pictures_;
-  Pid former_video_;
-  bool lacked_video_;
+  Pid former_video_ = kNullPid;
+  bool lacked_video_ = false;
+  bool had_other_programs_ = false;
   /// A PES packet has begun with a PCR.
   bool has_lumps_ = false;
   bool has_null_packets_ = false;

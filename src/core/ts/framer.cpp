@@ -122,7 +122,7 @@ class Framer::State {
     sound_check_ = {};
     if (cutter_.has_tables()) former_codec_ = cutter_.codec().value_or(ts::VideoCodec::kOther);
     const bool trusts_counter = sender.is_same_stream && cutter_.pictures().believes_counter();
-    cutter_ = ts::Cutter(sender.may_hide_loss, cutter_.video_pid(), cutter_.lacks_video());
+    cutter_ = ts::Cutter(sender.may_hide_loss, cutter_);
     if (trusts_counter) cutter_.pictures().trust_counter();
     lead_in_.emplace(sender.under_way);
     counters_broke_ = false;
@@ -187,7 +187,9 @@ class Framer::State {
       return false;
     bool skips = false;
     ts::for_each_packet(bytes, [&](const ts::Packet& packet) {
-      const Duration step = step_to({.dts = ts::picture_stamp(packet.bytes())}).value_or(0s);
+      const std::optional<ts::Ticks> pcr = packet.starts_unit() ? packet.pcr() : std::nullopt;
+      const Duration step =
+          step_to({.dts = ts::picture_stamp(packet.bytes()), .pcr = pcr}).value_or(0s);
       skips |= step > span_ * 3 / 2 && fills_silence(arrived, step);
     });
     return skips;
@@ -238,13 +240,16 @@ class Framer::State {
     pass_on();
   }
 
+  /// Sound and a picture's rest are waited for longer, but not into the tables of a new run.
+  [[nodiscard]] bool may_begin_run(const ts::Packet& packet, LocalTime arrived) const {
+    if (packet.pid() != ts::kPatPid || arrived <= last_arrival_ + kIdle) return false;
+    if (!cutter_.lacks_video()) return packet.counter() == 0 && !counters_.is_followed_by(packet);
+    return !counters_.is_followed_by(packet) ||
+           (packet.counter() == 0 && arrived > last_arrival_ + (2 * span_));
+  }
+
   /// Takes each packet of a stream without pictures, before the frame that it may begin.
-  void follow_sound(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
-                    LocalTime arrived) {
-    // Sound is waited for longer, but not into the tables of a muxer that has begun again.
-    if (packet.pid() == ts::kPatPid && !counters_.is_followed_by(packet) &&
-        arrived > last_arrival_ + kIdle)
-      end_frame(Ending::kSilence);
+  void follow_sound(const ts::Packet& packet, const ts::Cutter::Verdict& verdict) {
     sound_.add(packet, verdict.starts_frame);
     sound_has_loss_ |= verdict.follows_shortfall;
     if (verdict.follows_shortfall) sound_check_.note_hole(kUnknownLoss);
@@ -259,7 +264,8 @@ class Framer::State {
     if (packet.has_error() ||
         (cutter_.is_of_other_program(packet.pid()) && !counters_.is_followed_by(packet)))
       doubt_multiplex();
-    if (cutter_.lacks_video()) follow_sound(packet, verdict, piece.earliest());
+    if (may_begin_run(packet, piece.earliest())) end_frame(Ending::kSilence);
+    if (cutter_.lacks_video()) follow_sound(packet, verdict);
     if (!packet.has_error()) counters_.note(packet);
     // Borrowed packets may come after silence has ended the frame before their hole.
     const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
@@ -307,9 +313,8 @@ class Framer::State {
     const ts::VideoCodec codec = cutter_.codec().value_or(ts::VideoCodec::kOther);
     if (verdict.video && !may_start_keyframe(codec, packet)) lead_in_->note_plain_picture();
     if (frame_ && lead_in_->is_tail()) frame_->damage = kJoinedLate;
-    // Before the tables come, only the last sender's codec can show a plain picture.
-    const bool is_plain = !cutter_.has_tables() &&
-                          (cutter_.lacks_video() || !may_start_keyframe(former_codec_, packet));
+    const bool is_plain =
+        !cutter_.has_tables() && (cutter_.lacks_video() || !may_open_stream(packet));
     resumes_ = (lead_in_->is_mid_stream() || is_plain) && counters_broke_;
     lead_in_.reset();
     return false;
@@ -467,6 +472,9 @@ class Framer::State {
                        .capture = capture,
                        .discontinuity = afresh,
                        .opens_after_loss = after_loss};
+    // So is the rest of a piece of sound whose start was skipped.
+    if (cutter_.lacks_video() && lost_video_ && !verdict.starts_frame && !packet.starts_unit())
+      frame_->damage = kLost;
     if (const auto codec = cutter_.codec(); codec && is_picture) {
       frame_->finder.emplace(*codec, packet.random_access());
       if (before) frame_->finder->carry_on_from(*before);
@@ -480,8 +488,9 @@ class Framer::State {
     sink_.begin_frame(now_, capture, follows_loss);
     resumes_ = false;
     has_same_stream_ &= !is_picture;
-    if (is_picture) note_picture(packet, {piece.arrived, stamps.dts, stamps.pcr}, afresh);
-    lost_video_ &= !is_picture && !(verdict.starts_frame && cutter_.lacks_video());
+    if (!is_picture && !(verdict.starts_frame && cutter_.lacks_video())) return;
+    note_picture(packet, {piece.arrived, stamps.dts, stamps.pcr}, afresh);
+    lost_video_ = false;
   }
 
   [[nodiscard]] bool keyframe() const {

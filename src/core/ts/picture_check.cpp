@@ -150,8 +150,10 @@ PictureCheck::Place PictureCheck::cross(Break gap, bool counts_on, const Packet&
   const bool counts_afresh = gap == Break::kJump && packet.counter() == 0 &&
                              (!skips(step) || (keyframe && has_first_tables_));
   // Two fields may share a stamp, and a PCR steps unevenly, so a usual step may hide a picture.
-  const bool has_room = !counts_on && (habits_.shortest_step == 0s || !open_.has_own_dts) &&
-                        step.value_or(0s) / 2 >= habits_.shortest_step;
+  // After a sender's first picture no step is known to be usual.
+  const bool may_hide_one = (habits_.shortest_step == 0s || !open_.has_own_dts) &&
+                            step.value_or(0s) / 2 >= habits_.shortest_step;
+  const bool has_room = !counts_on && (may_hide_one || habits_.shortest_step == kForever);
   const bool follows = counts_afresh || (step && !skips(step) && !goes_back(step) && !has_room);
   if (starts && follows) return Place::kInSequence;
 
@@ -279,9 +281,10 @@ bool PictureCheck::has_hole_in_time() const {
   const bool is_paced = is_settled() && 2 * habits_.paced_pictures > habits_.pictures;
   if (!may_hide_loss_ || !is_paced || !open_.step || open_.bytes_due == 0) return false;
   // A picture is sent in its own time. If it fills that of skipped ones too, it ends in their tail,
-  // unless its own was held back for the next picture's first datagram.
+  // unless its own was held back for the next picture's first datagram. A tail comes no sooner
+  // than halfway through its picture's time.
   if (skips(open_.step))
-    return open_.length > *open_.step - (habits_.usual_step / 2) &&
+    return open_.length > *open_.step - (habits_.usual_step * 3 / 4) &&
            open_.length < open_.spacing.total();
   const int datagrams = open_.spacing.count();
   const bool has_too_few = datagrams < habits_.fewest_datagrams;

@@ -39,7 +39,9 @@ size_t SoundCount::add_cut(LocalTime arrived, Ticks pcr, Way way) {
   const std::int64_t uncut = std::exchange(uncut_frames_, 0);
   const size_t hole_bytes = std::exchange(hole_bytes_, 0);
   const Duration step = last ? to_duration(ticks_between(last->pcr, pcr)) : 0s;
-  if (step <= 0s || step > kLongestLoss || way == Way::kOtherStream) return 0;
+  if (step <= 0s || way == Way::kOtherStream ||
+      !may_be_loss(step, way == Way::kLoss ? arrived - last->arrived : 0s))
+    return 0;
   using enum LumpCheck::Starts;
   const bool is_same_stream = way != Way::kLossOrOtherStream;
   const LumpCheck::Starts starts = is_same_stream ? lumps_.judge(hole_bytes) : kUnknown;
