@@ -60,6 +60,8 @@ struct NodeRecord {
   std::optional<size_t> first_slot;
   /// When it played a frame of the slate.
   std::vector<TrueTime> slate_outputs;
+  /// When it played, under a number of its own, the very bytes that the frame before had lacked.
+  std::vector<TrueTime> rest_outputs;
   /// Where it played both encoders' frames; `outputs` has the second.
   std::set<size_t> doubled_slots;
   /// From first byte to last, for the frames that took more than a moment.

@@ -29,7 +29,10 @@ bool is_random_access(ByteView packet) {
 
 FrameCutter::FrameCutter(std::function<void(const Sighting&)> on_frame)
     : on_frame_(std::move(on_frame)),
-      hash_(XXH3_createState(), [](XXH3_state_t* state) { XXH3_freeState(state); }) {}
+      hash_(XXH3_createState(), [](XXH3_state_t* state) { XXH3_freeState(state); }),
+      joined_hash_(XXH3_createState(), hash_.get_deleter()) {
+  XXH3_64bits_reset(hash_.get());
+}
 
 bool FrameCutter::starts_frame(ByteView packet) const {
   if (!main_pid_) return starts_video(packet);
@@ -58,6 +61,7 @@ void FrameCutter::extend(TrueTime now, ByteView bytes) {
     open_.keyframe = !open_.headless && is_random_access(head);
     open_.picture_hash = 0;
     if (!open_.headless) video_pid_ = pid_of(head);
+    std::swap(hash_, joined_hash_);
     XXH3_64bits_reset(hash_.get());
   }
   for (size_t at = 0; !open_.headless && at + kPacketBytes <= bytes.size(); at += kPacketBytes) {
@@ -65,6 +69,7 @@ void FrameCutter::extend(TrueTime now, ByteView bytes) {
       open_.picture_hash = XXH3_64bits_withSeed(&bytes[at], kPacketBytes, open_.picture_hash);
   }
   XXH3_64bits_update(hash_.get(), bytes.data(), bytes.size());
+  if (open_.headless) XXH3_64bits_update(joined_hash_.get(), bytes.data(), bytes.size());
   open_.size += bytes.size();
   open_.last_byte = now;
 }
@@ -72,6 +77,7 @@ void FrameCutter::extend(TrueTime now, ByteView bytes) {
 void FrameCutter::flush() {
   if (open_.size == 0) return;
   open_.hash = XXH3_64bits_digest(hash_.get());
+  open_.joined_hash = open_.headless ? XXH3_64bits_digest(joined_hash_.get()) : 0;
   on_frame_(open_);
   open_.size = 0;
 }

@@ -21,13 +21,15 @@ struct Sighting {
   std::uint64_t head_hash = 0;
   /// Of its video packets alone.
   std::uint64_t picture_hash = 0;
+  /// If it is headless: that of the frame before and this one together.
+  std::uint64_t joined_hash = 0;
   std::uint32_t size = 0;
   bool keyframe = false;
   /// It does not begin with a video PES, like the tables that open a stream.
   bool headless = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.first_byte, self.last_byte, self.hash, self.head_hash, self.picture_hash,
+    return std::tie(self.first_byte, self.last_byte, self.hash, self.head_hash, self.picture_hash, self.joined_hash,
                     self.size, self.keyframe, self.headless);
   }
 };
@@ -54,6 +56,7 @@ class FrameCutter {
 
   std::function<void(const Sighting&)> on_frame_;
   std::unique_ptr<XXH3_state_s, void (*)(XXH3_state_s*)> hash_;
+  std::unique_ptr<XXH3_state_s, void (*)(XXH3_state_s*)> joined_hash_;
   Sighting open_;
   unsigned video_pid_ = 0;
   std::optional<unsigned> main_pid_;

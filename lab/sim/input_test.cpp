@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <filesystem>
+
 #include "lab/sim/test_seeds.h"
 #include "lab/world/random_world.h"
 #include "lab/world/world_options.h"
@@ -16,6 +18,13 @@ TEST(Input, OutagesAndRestartsInMidPictureGiveNoBrokenOrMistimedFrame) {
                               {fmt::format("feed.mbps={}", mbps), fmt::format("seed={}", seed)})));
       EXPECT_TRUE(report.promises_kept()) << to_text(report);
     }
+  }
+}
+
+TEST(Input, OddInputsGiveNoWrongOrMistimedFrameAndAnExactLog) {
+  for (const auto& file : std::filesystem::directory_iterator(LOCKSTEP_SOURCE_DIR "/scenarios/inputs")) {
+    const Report report = simulate(World(load_scenario(file.path(), {})));
+    EXPECT_TRUE(report.promises_kept()) << to_text(report);
   }
 }
 

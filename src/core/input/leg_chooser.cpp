@@ -253,7 +253,9 @@ bool LegChooser::take_over_in_silence(LocalTime now, Leg& leg) {
   if (start == nullptr) return take_over_without_pictures(now, leg);
   if (awaits_slower_leg(now, leg)) return false;
   const Duration longest_ago = std::max(kSilence + kMostOverlap, merge_.times().slack());
-  lead_with(leg, *start, std::max(now - longest_ago, is_own ? kLongAgo : picture_time_));
+  // A leg that was held may have begun a new run while the last was still going on air.
+  const Duration step = is_own && joint.verdict == kCut ? leg.pictures_.period() : 0s;
+  lead_with(leg, *start, std::max(now - longest_ago, picture_time_ + step));
   return true;
 }
 
@@ -379,6 +381,10 @@ LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> star
   for (Datagram& datagram : waiting)
     std::erase_if(datagram.starts, [&](const Start& any) { return any.position < position; });
 
+  // Nothing says how much is missing where another stream is joined in mid-run, but some is.
+  if (start && !leg.home_ && !leg.is_slate && on_air_ != nullptr && on_air_ != &leg &&
+      !on_air_->is_slate && !leg.pictures_.ledger().find(number)->id.keyframe)
+    sender.skipped_frames = 1;
   // Without stamps, the pause before the next picture would be counted as a loss.
   if (is_next && (!is_whole || joint.is_remuxed) && !leg.pictures_.is_stamped()) {
     sender.is_same_stream = false;
@@ -427,12 +433,13 @@ bool LegChooser::has_passed(LocalTime now, Leg& leg, const Start& start) {
 
 void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
   Datagram datagram = merge_.take(leg.lane_);
-  const bool runs_on = std::exchange(on_air_, &leg) == &leg && leg.last_count_ == datagram.count - 1;
+  if (std::exchange(on_air_, &leg) != &leg || leg.last_count_ != datagram.count - 1 || has_new_leader_)
+    on_air_from_ = datagram.position;
   leg.last_count_ = datagram.count;
   // The framer learns each sender's counters afresh, but the leg has followed them all along.
   if (handover_ && handover_->sender) {
     sender_since_ = datagram.chunk.arrived;
-  } else if (runs_on && datagram.shown_loss > handover_.value_or(Handover{}).lost_bytes &&
+  } else if (datagram.loss_after >= on_air_from_ && datagram.shown_loss > handover_.value_or(Handover{}).lost_bytes &&
              last_time_ < sender_since_ + kLearntIn) {
     handover_ = {.lost_bytes = datagram.shown_loss};
   }

@@ -136,6 +136,8 @@ class LegChooser {
   StreamId stream_ = 0;
   StreamId last_stream_ = 0;
   Leg* on_air_ = nullptr;
+  /// The position in that leg's bytes from which all have gone on air.
+  std::uint64_t on_air_from_ = 0;
   std::optional<Handover> handover_;
   /// When the framer was last told of a new sender.
   LocalTime sender_since_ = kLongAgo;

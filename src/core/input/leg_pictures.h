@@ -37,6 +37,8 @@ struct Datagram {
   bool has_slipped = false;
   /// The same by counters that have earned belief, as InputSink::handle_loss() takes it.
   size_t shown_loss = 0;
+  /// The position in the leg's bytes that it lies after.
+  std::uint64_t loss_after = 0;
 
   [[nodiscard]] bool counts_on() const { return chunk.join == Join::kFollows && !has_slipped; }
 };
@@ -92,7 +94,8 @@ class LegPictures {
   std::uint64_t open_position_ = 0;
   PictureHasher hasher_;
   bool follows_counters_ = false;
-  std::map<ts::Pid, ts::Counter> counters_;
+  /// With the position of each one's last packet.
+  std::map<ts::Pid, std::pair<ts::Counter, std::uint64_t>> counters_;
   std::optional<unsigned> counter_;
   bool counts_on_ = false;
   bool is_broken_ = false;

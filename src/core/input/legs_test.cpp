@@ -91,6 +91,24 @@ class TwoLegs : public testing::Test {
   std::multimap<LocalTime, std::pair<size_t, Chunk>> arrivals_;
 };
 
+class RawLeg : public TwoLegs, public testing::WithParamInterface<std::tuple<int, bool>> {};
+
+INSTANTIATE_TEST_SUITE_P(LagAndTransportOfTheOther, RawLeg,
+                         testing::Combine(testing::Values(0, 7, 100), testing::Bool()));
+
+TEST_P(RawLeg, ThatHidesALossInsideAPictureIsMendedByAnother) {
+  const auto [lag_ms, is_rtp] = GetParam();
+  frames_ = ts::TestStream({.picture_bytes = 40'000}).frames(600);
+  size_t first_lost = 3;
+  for (const Bytes& frame : std::span(frames_).first(200)) first_lost += (frame.size() + 1315) / 1316;
+  legs_.set_slack(800ms);
+  // Sixteen datagrams bring the video's counter full circle.
+  send(0, frames_,
+       {.is_rtp = false, .loses = [=](size_t place, Duration) { return place - first_lost < 16; }});
+  send(1, frames_, {.is_rtp = is_rtp, .delay = lag_ms * 1ms});
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
 class LossyLegs : public TwoLegs,
                   public testing::WithParamInterface<std::tuple<int, bool, bool>> {};
 

@@ -48,6 +48,7 @@ void Ledger::add(const Picture& picture) {
     const auto added = heads_.emplace(picture.id.head, picture.number).first;
     Entry& entry = entries_[index];
     entry.recurs = added != heads_.begin() && std::prev(added)->first == picture.id.head;
+    entry.recurs_in_sender = entry.recurs && std::prev(added)->second >= entry.sender_began;
     if (entry.recurs) {
       // However short a clip is, each round opens as the last one did.
       const Entry& earlier = *from(std::prev(added)->second);
@@ -89,6 +90,7 @@ void Ledger::relate(size_t index) {
   }
   const Entry& before = entries_[index - 1];
   const Duration elapsed = std::max<Duration>(entry.time - before.time, 0s);
+  entry.sender_began = entry.link == Link::kNewSender ? entry.number : before.sender_began;
   entry.guessed = {};
   if (!entry.clock && before.clock && !entry.has_new_sender()) {
     entry.clock = (*before.clock + (elapsed / 1us * 27)) % ts::kTickWrap;

@@ -58,6 +58,10 @@ class Ledger {
     Duration hole{};
     /// An earlier entry had the same picture, as in a clip that loops.
     bool recurs = false;
+    /// Its present sender had, unlike a slower one that brings the last one's pictures again.
+    bool recurs_in_sender = false;
+    /// The number of that sender's first.
+    Number sender_began = 0;
     /// The stream has stepped back to this very picture before, by the same step.
     bool opens_round = false;
 

@@ -33,7 +33,7 @@ void Intake::add_bytes(LocalTime /*now*/, ByteView bytes, bool keyframe) {
     is_picture ? count_picture(ts::Packet(bytes)) : leave_places(skipped_.value_or(0));
     skipped_.reset();
     // Otherwise it may be the rest of the picture that broke off, which only its end will show.
-    if (starts_frame || !last_was_damaged_ || (!pace_.has_pace() && (!keyframe || ts::Packet(bytes).starts_unit()))) place_open_piece();
+    if (starts_frame || !last_was_damaged_ || !pace_.has_pace()) place_open_piece();
   }
   Piece& piece = open_ ? *open_ : frames_.back();
   Writer(piece.bytes).raw(bytes);
@@ -111,6 +111,17 @@ const Digest& Intake::digest(Serial serial) const {
   const Piece& piece = (*this)[serial];
   if (!piece.digest) piece.digest = digest_of(piece.bytes);
   return *piece.digest;
+}
+
+Intake::Serial Intake::last_piece_of(Serial serial, size_t bytes) const {
+  for (; holds(serial) && holds(serial + 1); ++serial) {
+    bytes -= std::min(bytes, (*this)[serial].bytes.size());
+    const Piece& rest = (*this)[serial + 1];
+    if (rest.bytes.empty() || rest.bytes.size() > bytes || rest.traits.keyframe ||
+        pace_.is_picture(ts::Packet(rest.bytes), false))
+      break;
+  }
+  return serial;
 }
 
 std::uint64_t Intake::previous_of(Serial serial) const {

@@ -72,6 +72,9 @@ class Intake final : public FrameSink {
 
   /// Of a frame that has ended.
   [[nodiscard]] const Digest& digest(Serial serial) const;
+  /// Silence may end a frame here that another source has whole, in so many `bytes`. Returns the
+  /// last of the pieces that it has come in.
+  [[nodiscard]] Serial last_piece_of(Serial serial, size_t bytes) const;
   /// For Frame::previous.
   [[nodiscard]] std::uint64_t previous_of(Serial serial) const;
 

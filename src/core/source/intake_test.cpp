@@ -24,7 +24,7 @@ class Input : EventSink {
     ++pictures_;
     return stream.next_frame();
   }
-  void send(ByteView bytes) { framer_.handle_bytes(now_, now_, bytes); }
+  void send(ByteView bytes, Duration unread_for = {}) { framer_.handle_bytes(now_, now_ - unread_for, bytes); }
   void lose() { framer_.handle_loss(now_); }
   void reconnect(size_t skipped = 0) {
     framer_.handle_restart(now_, {.may_hide_loss = false, .skipped_frames = skipped});
@@ -66,6 +66,22 @@ TEST(Intake, ASkipIsALossOnlyIfSomeCounterShowsItSoon) {
     input.intake[skip + 3].traits.incomplete = loses_packets;
     EXPECT_EQ(input.intake.shows_loss_from(skip, skipped_at + 200ms), loses_packets);
   }
+}
+
+TEST(Intake, KeepsTheLateRestOfAFrameAndKnowsItForPartOfThat) {
+  Input input;
+  Bytes frame = input.next_picture();
+  const auto tail = [&frame] { return ByteView(frame).last(ts::kPacketBytes); };
+  for (; ts::Packet(tail()).pid() == input.stream.shape.video_pid; frame = input.next_picture())
+    input.send(frame);
+  input.send(ByteView(frame).first(frame.size() - ts::kPacketBytes));
+  const Intake::Serial head = input.intake.end_serial() - 1;
+  input.wait(350ms);
+  input.send(tail(), /*unread_for=*/350ms);
+  input.send(input.next_picture());
+  EXPECT_TRUE(std::ranges::equal(input.intake[head + 1].bytes, tail()));
+  EXPECT_EQ(input.intake.last_piece_of(head, frame.size()), head + 1);
+  EXPECT_EQ(input.intake.last_piece_of(head, frame.size() - ts::kPacketBytes), head);
 }
 
 TEST(Intake, EachLostPictureHasAPlace) {
@@ -310,6 +326,13 @@ TEST(Intake, APictureThatTheEncoderNeverMadeHasNoPlace) {
   Input input;
   for (int dropped = 0; dropped < 30; ++dropped) input.stream.drop_frame();
   input.wait(30 * kFrameTime);
+  EXPECT_EQ(input.surplus_places(), 0);
+}
+
+TEST(Intake, AFeedThatStopsForLongHasLostNoPictures) {
+  Input input;
+  for (int stopped = 0; stopped < 600; ++stopped) input.stream.drop_frame();
+  input.wait(600 * kFrameTime);
   EXPECT_EQ(input.surplus_places(), 0);
 }
 

@@ -266,7 +266,8 @@ const Frame* Placement::whole_before(FrameNumber number) const {
 
 bool Placement::holds_more_between(Frames::const_iterator first,
                                    Frames::const_iterator last) const {
-  const Intake::Serial begin = *first->second.twin;
+  const Intake::Serial begin =
+      intake_.last_piece_of(*first->second.twin, first->second.frame->bytes.size());
   const Intake::Serial end = *last->second.twin;
   if (end <= begin + 1 || !intake_.holds(begin)) return false;
   size_t ours = 0;

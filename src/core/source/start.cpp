@@ -40,7 +40,8 @@ class Finder {
     const EqualPair& pair = placement_.joint().pair.value();
     Start start{.first_serial = pair.copy + 1, .first_number = pair.feed + 1};
     if (anchor != frames_.end()) {
-      start = {.first_serial = *anchor->second.twin + 1,
+      const size_t bytes = anchor->second.frame->bytes.size();
+      start = {.first_serial = intake_.last_piece_of(*anchor->second.twin, bytes) + 1,
                .first_number = anchor->first + 1,
                .previous = *anchor->second.frame};
     } else if (const Ledger::Entry* entry = placement_.feed().find(pair.feed)) {

@@ -197,6 +197,8 @@ CaptureClock::Stamps Cutter::stamps(size_t packets_after) const {
       .dts = dts_,
       .pcr = pcr_clock_.at(position_),
       .constant_rate = pcr_clock_.constant_rate() && equal_leads_ < kLeadsToLock};
+  // A PCR that is made from the DTS says nothing of the packets between two.
+  if (dts_ && equal_leads_ == kLeadsToLock && pcr_pid_ == video_pid_) stamps.pcr = *dts_ - lead_;
   const std::optional<Ticks> end =
       pcr_clock_.at(position_ + std::min(packets_after, kMostPacketsAfter));
   if (stamps.constant_rate && stamps.pcr && end) stamps.rest_of_datagram = *end - *stamps.pcr;

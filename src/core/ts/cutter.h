@@ -9,6 +9,7 @@
 #include <string>
 
 #include "core/ts/capture_clock.h"
+#include "core/ts/input_sink.h"
 #include "core/ts/picture_check.h"
 #include "core/ts/stream_clock.h"
 #include "core/ts/tables.h"
@@ -32,11 +33,11 @@ class Cutter {
   /// `may_hide_loss`: the transport would not tell of one, so weaker signs count too.
   explicit Cutter(bool may_hide_loss) : pictures_(may_hide_loss) {}
   /// For a new sender, whose stream is cut as the last one's was until its own tables come.
-  Cutter(bool may_hide_loss, const Cutter& last)
-      : pictures_(may_hide_loss),
+  Cutter(const InputSender& sender, const Cutter& last)
+      : pictures_(sender.may_hide_loss),
         former_video_(last.video_pid_),
         lacked_video_(last.lacks_video()),
-        had_other_programs_(last.has_other_programs()) {
+        had_other_programs_(last.has_other_programs() && !sender.is_slate) {
     if (former_video_ != kNullPid) tables_.assume_on_air(former_video_);
   }
 

@@ -122,7 +122,7 @@ class Framer::State {
     sound_check_ = {};
     if (cutter_.has_tables()) former_codec_ = cutter_.codec().value_or(ts::VideoCodec::kOther);
     const bool trusts_counter = sender.is_same_stream && cutter_.pictures().believes_counter();
-    cutter_ = ts::Cutter(sender.may_hide_loss, cutter_);
+    cutter_ = ts::Cutter(sender, cutter_);
     if (trusts_counter) cutter_.pictures().trust_counter();
     lead_in_.emplace(sender.under_way);
     counters_broke_ = false;
@@ -218,8 +218,17 @@ class Framer::State {
            !cutter_.pictures().may_hide_loss();
   }
 
+  [[nodiscard]] bool lacks_sound() const {
+    return cutter_.lacks_video() && sound_check_.is_harmed();
+  }
+
+  [[nodiscard]] bool has_lasted_too_long(LocalTime now) const {
+    return now - frame_->arrived >
+           (lacks_sound() ? cutter_.longest_picture() : cutter_.longest_frame(now));
+  }
+
   [[nodiscard]] Duration patience() {
-    if (cutter_.pictures().unfinished() || aligner_.held_bytes() > 0)
+    if (cutter_.pictures().unfinished() || lacks_sound() || aligner_.held_bytes() > 0)
       return cutter_.longest_picture();
     return cutter_.lacks_video() ? kLongIdle : kIdle;
   }
@@ -271,16 +280,8 @@ class Framer::State {
     const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
     if (verdict.after_lost_start && was_flowing && !is_multiplex_whole())
       begin_lost_frame(piece.arrived);
-    // The rest of a frame that silence has ended is no frame. The next one is marked as lacking it.
-    if (!frame_ && started_ && !seam_ && !lead_in_ && was_flowing && !verdict.starts_frame &&
-        !verdict.video && !cutter_.lacks_video()) {
-      has_dropped_rest_ = true;
-      return;
-    }
-    if (!frame_ || verdict.starts_frame ||
-        piece.earliest() - frame_->arrived > cutter_.longest_frame(piece.earliest())) {
+    if (!frame_ || verdict.starts_frame || has_lasted_too_long(piece.earliest()))
       begin_frame(packet, verdict, piece, packets_after);
-    }
     OpenFrame& frame = *frame_;
     if (cutter_.lacks_video()) sound_check_.add(packet, verdict.starts_frame);
     if (in_tail) frame.damage = kJoinedLate;
@@ -472,7 +473,7 @@ class Framer::State {
                        .capture = capture,
                        .discontinuity = afresh,
                        .opens_after_loss = after_loss};
-    // So is the rest of a piece of sound whose start was skipped.
+    // The rest of a piece of sound whose start was skipped is no frame.
     if (cutter_.lacks_video() && lost_video_ && !verdict.starts_frame && !packet.starts_unit())
       frame_->damage = kLost;
     if (const auto codec = cutter_.codec(); codec && is_picture) {
@@ -512,7 +513,7 @@ class Framer::State {
     if (harm != Harm::kNone && frame_->has_video && frame_->damage.empty()) {
       frame_->damage = harm == Harm::kLoss ? kLost : kBrokeOff;
     }
-    if (cutter_.lacks_video() && sound_check_.is_harmed() && frame_->damage.empty())
+    if (lacks_sound() && frame_->damage.empty())
       frame_->damage = kLost;
     // What follows a silence may be the rest of this frame, or of a lost one.
     if (ending != Ending::kSilence) sound_check_.begin_frame();
@@ -523,11 +524,10 @@ class Framer::State {
     if (!frame_->refused_for.empty()) frame_->damage = frame_->refused_for;
     const FrameTraits traits{.keyframe = keyframe(),
                              .damaged = !frame_->damage.empty(),
-                             .incomplete = cutter_.pictures().take_any_loss() || has_dropped_rest_,
+                             .incomplete = cutter_.pictures().take_any_loss(),
                              .discontinuity = frame_->discontinuity,
                              .span = span_,
                              .intra_refresh = frame_->finder && frame_->finder->is_intra_refresh()};
-    has_dropped_rest_ = false;
     lost_video_ |= traits.damaged;
     has_shown_loss_ |= traits.incomplete;
     sound_has_loss_ |= traits.incomplete;
@@ -578,7 +578,6 @@ class Framer::State {
   ByteView unsent_;
   Duration span_ = 16ms;
   bool started_ = false;
-  bool has_dropped_rest_ = false;
   /// Since the last picture began, and whether that had a DTS.
   bool has_shown_loss_ = false;
   bool was_stamped_ = false;

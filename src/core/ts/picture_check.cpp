@@ -152,7 +152,7 @@ PictureCheck::Place PictureCheck::cross(Break gap, bool counts_on, const Packet&
   // Two fields may share a stamp, and a PCR steps unevenly, so a usual step may hide a picture.
   // After a sender's first picture no step is known to be usual.
   const bool may_hide_one = (habits_.shortest_step == 0s || !open_.has_own_dts) &&
-                            step.value_or(0s) / 2 >= habits_.shortest_step;
+                            (gap == Break::kHole || step.value_or(0s) / 2 >= habits_.shortest_step);
   const bool has_room = !counts_on && (may_hide_one || habits_.shortest_step == kForever);
   const bool follows = counts_afresh || (step && !skips(step) && !goes_back(step) && !has_room);
   if (starts && follows) return Place::kInSequence;
