@@ -29,8 +29,8 @@ struct Sighting {
   bool headless = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.first_byte, self.last_byte, self.hash, self.head_hash, self.picture_hash, self.joined_hash,
-                    self.size, self.keyframe, self.headless);
+    return std::tie(self.first_byte, self.last_byte, self.hash, self.head_hash, self.picture_hash,
+                    self.joined_hash, self.size, self.keyframe, self.headless);
   }
 };
 

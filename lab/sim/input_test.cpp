@@ -22,7 +22,8 @@ TEST(Input, OutagesAndRestartsInMidPictureGiveNoBrokenOrMistimedFrame) {
 }
 
 TEST(Input, OddInputsGiveNoWrongOrMistimedFrameAndAnExactLog) {
-  for (const auto& file : std::filesystem::directory_iterator(LOCKSTEP_SOURCE_DIR "/scenarios/inputs")) {
+  for (const auto& file :
+       std::filesystem::directory_iterator(LOCKSTEP_SOURCE_DIR "/scenarios/inputs")) {
     const Report report = simulate(World(load_scenario(file.path(), {})));
     EXPECT_TRUE(report.promises_kept()) << to_text(report);
   }

@@ -433,13 +433,15 @@ bool LegChooser::has_passed(LocalTime now, Leg& leg, const Start& start) {
 
 void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
   Datagram datagram = merge_.take(leg.lane_);
-  if (std::exchange(on_air_, &leg) != &leg || leg.last_count_ != datagram.count - 1 || has_new_leader_)
+  if (std::exchange(on_air_, &leg) != &leg || leg.last_count_ != datagram.count - 1 ||
+      has_new_leader_)
     on_air_from_ = datagram.position;
   leg.last_count_ = datagram.count;
   // The framer learns each sender's counters afresh, but the leg has followed them all along.
   if (handover_ && handover_->sender) {
     sender_since_ = datagram.chunk.arrived;
-  } else if (datagram.loss_after >= on_air_from_ && datagram.shown_loss > handover_.value_or(Handover{}).lost_bytes &&
+  } else if (datagram.loss_after >= on_air_from_ &&
+             datagram.shown_loss > handover_.value_or(Handover{}).lost_bytes &&
              last_time_ < sender_since_ + kLearntIn) {
     handover_ = {.lost_bytes = datagram.shown_loss};
   }

@@ -100,7 +100,8 @@ TEST_P(RawLeg, ThatHidesALossInsideAPictureIsMendedByAnother) {
   const auto [lag_ms, is_rtp] = GetParam();
   frames_ = ts::TestStream({.picture_bytes = 40'000}).frames(600);
   size_t first_lost = 3;
-  for (const Bytes& frame : std::span(frames_).first(200)) first_lost += (frame.size() + 1315) / 1316;
+  for (const Bytes& frame : std::span(frames_).first(200))
+    first_lost += (frame.size() + 1315) / 1316;
   legs_.set_slack(800ms);
   // Sixteen datagrams bring the video's counter full circle.
   send(0, frames_,

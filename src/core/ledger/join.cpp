@@ -69,7 +69,8 @@ std::optional<ts::Ticks> find_restamp(const Ledger& feed, const Ledger& copy) {
 
 /// Where nothing moves, only a stamp tells a picture from the equal ones around it.
 bool may_be_neighbours(const Entry& one, const Entry& other) {
-  return (one.recurs_in_sender || other.recurs_in_sender) && (!one.id.stamp || one.id.stamp != other.id.stamp);
+  return (one.recurs_in_sender || other.recurs_in_sender) &&
+         (!one.id.stamp || one.id.stamp != other.id.stamp);
 }
 
 class Comparison {

@@ -24,7 +24,9 @@ class Input : EventSink {
     ++pictures_;
     return stream.next_frame();
   }
-  void send(ByteView bytes, Duration unread_for = {}) { framer_.handle_bytes(now_, now_ - unread_for, bytes); }
+  void send(ByteView bytes, Duration unread_for = {}) {
+    framer_.handle_bytes(now_, now_ - unread_for, bytes);
+  }
   void lose() { framer_.handle_loss(now_); }
   void reconnect(size_t skipped = 0) {
     framer_.handle_restart(now_, {.may_hide_loss = false, .skipped_frames = skipped});
@@ -66,6 +68,20 @@ TEST(Intake, ASkipIsALossOnlyIfSomeCounterShowsItSoon) {
     input.intake[skip + 3].traits.incomplete = loses_packets;
     EXPECT_EQ(input.intake.shows_loss_from(skip, skipped_at + 200ms), loses_packets);
   }
+}
+
+TEST(Intake, AFrameWaitsForWhatFollowsAFullDatagramIfItsSenderFlushes) {
+  Input input;
+  Bytes frame = input.next_picture();
+  Bytes null(ts::kPacketBytes);
+  std::ranges::copy(Bytes{ts::kSyncByte, 0x1f, 0xff, 0x10}, null.begin());
+  while (frame.size() % kRtpPayloadBytes != 0) frame.insert(frame.end(), null.begin(), null.end());
+  for (size_t at = 0; at < frame.size(); at += kRtpPayloadBytes)
+    input.send(ByteView(frame).subspan(at, kRtpPayloadBytes));
+  input.wait(500ms);
+  input.send(null);
+  EXPECT_EQ(input.surplus_places(), 0);
+  EXPECT_EQ(input.intake[kTrouble].bytes.size(), frame.size() + null.size());
 }
 
 TEST(Intake, KeepsTheLateRestOfAFrameAndKnowsItForPartOfThat) {

@@ -7,6 +7,7 @@
 #include "core/ts/aligner.h"
 #include "core/ts/arrivals.h"
 #include "core/ts/cutter.h"
+#include "core/ts/flush_habit.h"
 #include "core/ts/input_monitor.h"
 #include "core/ts/keyframe_finder.h"
 #include "core/ts/lead_in.h"
@@ -23,6 +24,8 @@ namespace {
 constexpr Duration kIdle = 250ms;
 /// For audio, which muxers send in lumps.
 constexpr Duration kLongIdle = 400ms;
+/// For what follows a whole picture, which must still be in time if nothing does.
+constexpr Duration kLongestForTail = 700ms;
 /// A stream without pictures has opened by then.
 constexpr Duration kLongestLeadIn = 1s;
 constexpr Duration kLongestWithoutTables = 5s;
@@ -120,6 +123,7 @@ class Framer::State {
     end_frame(Ending::kSilence);
     aligner_.reset();
     sound_check_ = {};
+    flushes_ = {};
     if (cutter_.has_tables()) former_codec_ = cutter_.codec().value_or(ts::VideoCodec::kOther);
     const bool trusts_counter = sender.is_same_stream && cutter_.pictures().believes_counter();
     cutter_ = ts::Cutter(sender, cutter_);
@@ -173,6 +177,7 @@ class Framer::State {
     allowance_ = std::clamp(allowance_ + earned - static_cast<double>(bytes.size()),
                             -double{kMaxFrameBytes}, kBurstBytes);
     aligner_.add(bytes);
+    flushes_.note_datagram(arrivals_.newest().arrived, bytes.size());
     arrivals_.forget_all_but(aligner_.held_bytes());
     idle_at_ = now_ + patience();
     graced_ = false;
@@ -222,7 +227,12 @@ class Framer::State {
     return cutter_.lacks_video() && sound_check_.is_harmed();
   }
 
+  [[nodiscard]] bool lacks_tail() const {
+    return frame_ && frame_->has_video && flushes_.expects_more();
+  }
+
   [[nodiscard]] bool has_lasted_too_long(LocalTime now) const {
+    if (lacks_tail() && now - frame_->arrived < kLongestForTail) return false;
     return now - frame_->arrived >
            (lacks_sound() ? cutter_.longest_picture() : cutter_.longest_frame(now));
   }
@@ -230,6 +240,7 @@ class Framer::State {
   [[nodiscard]] Duration patience() {
     if (cutter_.pictures().unfinished() || lacks_sound() || aligner_.held_bytes() > 0)
       return cutter_.longest_picture();
+    if (lacks_tail()) return std::clamp(slack_, kIdle, kLongestForTail);
     return cutter_.lacks_video() ? kLongIdle : kIdle;
   }
 
@@ -269,6 +280,7 @@ class Framer::State {
                    size_t packets_after) {
     const ts::Cutter::Verdict verdict = cutter_.add(piece.arrived, packet);
     seam_ |= verdict.seam;
+    if (verdict.video) flushes_.note_video(verdict.starts_frame);
     const bool in_tail = follow_lead_in(packet, verdict, piece.arrived);
     if (packet.has_error() ||
         (cutter_.is_of_other_program(packet.pid()) && !counters_.is_followed_by(packet)))
@@ -513,8 +525,7 @@ class Framer::State {
     if (harm != Harm::kNone && frame_->has_video && frame_->damage.empty()) {
       frame_->damage = harm == Harm::kLoss ? kLost : kBrokeOff;
     }
-    if (lacks_sound() && frame_->damage.empty())
-      frame_->damage = kLost;
+    if (lacks_sound() && frame_->damage.empty()) frame_->damage = kLost;
     // What follows a silence may be the rest of this frame, or of a lost one.
     if (ending != Ending::kSilence) sound_check_.begin_frame();
     // The rest of a picture that a stall has cut in two is no whole frame of the multiplexer's.
@@ -522,12 +533,14 @@ class Framer::State {
       frame_->damage = {};
     frames_in_doubt_ = std::max(frames_in_doubt_ - 1, 0);
     if (!frame_->refused_for.empty()) frame_->damage = frame_->refused_for;
-    const FrameTraits traits{.keyframe = keyframe(),
-                             .damaged = !frame_->damage.empty(),
-                             .incomplete = cutter_.pictures().take_any_loss(),
-                             .discontinuity = frame_->discontinuity,
-                             .span = span_,
-                             .intra_refresh = frame_->finder && frame_->finder->is_intra_refresh()};
+    const FrameTraits traits{
+        .keyframe = keyframe(),
+        .damaged = !frame_->damage.empty(),
+        .incomplete = cutter_.pictures().take_any_loss() ||
+                      (lacks_tail() && now_ >= idle_at_ && ending == Ending::kSilence),
+        .discontinuity = frame_->discontinuity,
+        .span = span_,
+        .intra_refresh = frame_->finder && frame_->finder->is_intra_refresh()};
     lost_video_ |= traits.damaged;
     has_shown_loss_ |= traits.incomplete;
     sound_has_loss_ |= traits.incomplete;
@@ -592,6 +605,7 @@ class Framer::State {
   ts::VideoCodec former_codec_ = ts::VideoCodec::kOther;
   /// As the sender has told, until its first frame.
   size_t skipped_frames_ = 0;
+  ts::FlushHabit flushes_;
   ts::SoundCheck sound_check_;
   ts::SoundCount sound_;
   /// Since its last cut.

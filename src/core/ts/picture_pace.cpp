@@ -83,7 +83,8 @@ std::optional<std::int64_t> PicturePace::room_by(Kind kind, std::optional<Ticks>
   const auto period = clock.steps.period(kind == kDts ? kStrictnessOfDts : kStrictnessOfPcr);
   const bool counts = follows_loss ? period || kind == kCapture || step > clock.steps.longest()
                                    : period && stamped > 0 && kind != kCapture;
-  const Duration unheard = follows_loss && stamped > 0 ? to_duration(next.capture - last.capture) : 0s;
+  const Duration unheard =
+      follows_loss && stamped > 0 ? to_duration(next.capture - last.capture) : 0s;
   if (!counts || !may_be_loss(to_duration(step), unheard)) return std::nullopt;
   const std::int64_t placed = next.place - last.place - 1;
   return std::max(pictures_between(step, period.value_or(clock.steps.mean())), placed) - placed;
