@@ -381,11 +381,23 @@ TEST(Framer, TakesLongerPacketsAndSaysSo) {
   }
 }
 
+TEST(Framer, EndsAFrameThatFillsItsLastDatagramWithinTheSlack) {
+  for (const Duration slack : {250ms, 400ms, 5000ms}) {
+    TestFramer test;
+    test.framer.handle_restart(test.now, {.slack = slack});
+    const std::vector<Bytes> frames = TestStream().frames(10);
+    ASSERT_EQ(frames.back().size() % kRtpPayloadBytes, 0);
+    test.play(frames);
+    test.wait_until(test.now + std::min<Duration>(slack, 700ms));
+    EXPECT_EQ(test.cuts.size(), 10);
+  }
+}
+
 TEST(Framer, EndsTheLastFrameSoonAfterTheInputStops) {
   TestFramer test;
-  test.play(TestStream().frames(10));
+  test.play(TestStream().frames(11));
   test.wait_until(test.now + 250ms);
-  EXPECT_EQ(test.cuts.size(), 10);
+  EXPECT_EQ(test.cuts.size(), 11);
   EXPECT_TRUE(test.framer.status(test.now).receiving);
   test.finish();
   EXPECT_FALSE(test.framer.status(test.now).receiving);
