@@ -15,16 +15,16 @@ class FlushHabit {
     arrived_ = arrived;
     is_full_ = bytes == kRtpPayloadBytes;
     follows_flush_ = !is_full_;
-    if (!is_full_) flushed_at_ = arrived;
+    if (!is_full_) (bytes < kRtpPayloadBytes ? flushed_at_ : belied_at_) = arrived;
   }
   /// Takes each packet of the video.
   void note_video(bool starts_picture) {
-    if (follows_flush_ && !starts_picture) split_picture_at_ = arrived_;
+    if (follows_flush_ && !starts_picture) belied_at_ = arrived_;
     follows_flush_ = false;
   }
 
   [[nodiscard]] bool expects_more() const {
-    return is_full_ && flushed_at_ > arrived_ - kMemory && split_picture_at_ < arrived_ - kMemory;
+    return is_full_ && flushed_at_ > arrived_ - kMemory && belied_at_ < arrived_ - kMemory;
   }
 
  private:
@@ -34,8 +34,8 @@ class FlushHabit {
   bool is_full_ = false;
   bool follows_flush_ = false;
   LocalTime flushed_at_ = kLongAgo;
-  /// When a picture last went on after a short datagram, which shows that sizes say nothing.
-  LocalTime split_picture_at_ = kLongAgo;
+  /// When a picture last went on after a short datagram, or a larger piece came.
+  LocalTime belied_at_ = kLongAgo;
 };
 
 }  // namespace lockstep::ts

@@ -533,14 +533,12 @@ class Framer::State {
       frame_->damage = {};
     frames_in_doubt_ = std::max(frames_in_doubt_ - 1, 0);
     if (!frame_->refused_for.empty()) frame_->damage = frame_->refused_for;
-    const FrameTraits traits{
-        .keyframe = keyframe(),
-        .damaged = !frame_->damage.empty(),
-        .incomplete = cutter_.pictures().take_any_loss() ||
-                      (lacks_tail() && now_ >= idle_at_ && ending == Ending::kSilence),
-        .discontinuity = frame_->discontinuity,
-        .span = span_,
-        .intra_refresh = frame_->finder && frame_->finder->is_intra_refresh()};
+    const FrameTraits traits{.keyframe = keyframe(),
+                             .damaged = !frame_->damage.empty(),
+                             .incomplete = cutter_.pictures().take_any_loss(),
+                             .discontinuity = frame_->discontinuity,
+                             .span = span_,
+                             .intra_refresh = frame_->finder && frame_->finder->is_intra_refresh()};
     lost_video_ |= traits.damaged;
     has_shown_loss_ |= traits.incomplete;
     sound_has_loss_ |= traits.incomplete;
