@@ -253,8 +253,9 @@ bool LegChooser::take_over_in_silence(LocalTime now, Leg& leg) {
   if (start == nullptr) return take_over_without_pictures(now, leg);
   if (awaits_slower_leg(now, leg)) return false;
   const Duration longest_ago = std::max(kSilence + kMostOverlap, merge_.times().slack());
-  // A leg that was held may have begun a new run while the last was still going on air.
-  const Duration step = is_own && joint.verdict == kCut ? leg.pictures_.period() : 0s;
+  // After a gap, or in a new run, a held leg's first picture may have come before the last on air.
+  const Duration step =
+      is_own && joint.verdict != kNext ? std::min(leg.pictures_.period(), kMostOverlap) : 0s;
   lead_with(leg, *start, std::max(now - longest_ago, picture_time_ + step));
   return true;
 }
@@ -323,8 +324,13 @@ const Start* LegChooser::start_beside_working(LocalTime now, Leg& leg) {
   if (resumes && leg.home_ && std::ranges::any_of(legs_, is_faster)) return nullptr;
   // A picture on air that comes a little late must not hide a keyframe from just after the last.
   const Duration period = on_air_->pictures_.period();
-  return first_start(leg, std::clamp(picture_passed_at_, now - (2 * period), now - period),
-                     leg.pictures_.has_keyframes(now));
+  const Start* start =
+      first_start(leg, std::clamp(picture_passed_at_, now - (2 * period), now - period),
+                  leg.pictures_.has_keyframes(now));
+  // It may have waited in its transport since before the last picture on air.
+  const bool is_past = start != nullptr && leg.pictures_.ledger().find(start->number)->time <
+                                               picture_time_ - kSameMoment;
+  return is_past ? nullptr : start;
 }
 
 const Start* LegChooser::first_start(const Leg& leg, LocalTime since, bool keyframe) {
@@ -381,10 +387,6 @@ LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> star
   for (Datagram& datagram : waiting)
     std::erase_if(datagram.starts, [&](const Start& any) { return any.position < position; });
 
-  // Nothing says how much is missing where another stream is joined in mid-run, but some is.
-  if (start && !leg.home_ && !leg.is_slate && on_air_ != nullptr && on_air_ != &leg &&
-      !on_air_->is_slate && !leg.pictures_.ledger().find(number)->id.keyframe)
-    sender.skipped_frames = 1;
   // Without stamps, the pause before the next picture would be counted as a loss.
   if (is_next && (!is_whole || joint.is_remuxed) && !leg.pictures_.is_stamped()) {
     sender.is_same_stream = false;
@@ -433,6 +435,13 @@ bool LegChooser::has_passed(LocalTime now, Leg& leg, const Start& start) {
 
 void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
   Datagram datagram = merge_.take(leg.lane_);
+  // What lies beyond a hole must not go on air before another leg's pictures from within it.
+  if (const auto next = datagram.chunk.lost > 0 && !handover_ ? successor(now) : std::nullopt;
+      next && next->leg->joint_.verdict == kNext && next->leg->lane_.time->is_timed()) {
+    link_ = std::max(link_, Link::kAfterLoss);
+    merge_.put_back(leg.lane_, std::move(datagram));
+    return lead_with(*next->leg, next->start, picture_time_);
+  }
   if (std::exchange(on_air_, &leg) != &leg || leg.last_count_ != datagram.count - 1 ||
       has_new_leader_)
     on_air_from_ = datagram.position;

@@ -72,16 +72,20 @@ TEST(Intake, ASkipIsALossOnlyIfSomeCounterShowsItSoon) {
 
 TEST(Intake, AFrameWaitsForWhatFollowsAFullDatagramIfItsSenderFlushes) {
   Input input;
+  const auto send = [&input](ByteView frame) {
+    for (size_t at = 0; at < frame.size(); at += kRtpPayloadBytes)
+      input.send(frame.subspan(at, std::min(kRtpPayloadBytes, frame.size() - at)));
+  };
+  for (int index = 0; index < 150; ++index) send(input.next_picture());
   Bytes frame = input.next_picture();
   Bytes null(ts::kPacketBytes);
   std::ranges::copy(Bytes{ts::kSyncByte, 0x1f, 0xff, 0x10}, null.begin());
   while (frame.size() % kRtpPayloadBytes != 0) frame.insert(frame.end(), null.begin(), null.end());
-  for (size_t at = 0; at < frame.size(); at += kRtpPayloadBytes)
-    input.send(ByteView(frame).subspan(at, kRtpPayloadBytes));
+  send(frame);
   input.wait(500ms);
   input.send(null);
   EXPECT_EQ(input.surplus_places(), 0);
-  EXPECT_EQ(input.intake[kTrouble].bytes.size(), frame.size() + null.size());
+  EXPECT_EQ(input.intake[kTrouble + 150].bytes.size(), frame.size() + null.size());
 }
 
 TEST(Intake, KeepsTheLateRestOfAFrameAndKnowsItForPartOfThat) {

@@ -28,6 +28,8 @@ class Counter {
   void expect_new_count() { last_.reset(); }
   /// Whether it moves by ones so often that a jump means loss, and the lack of one means none.
   [[nodiscard]] bool is_believed() const;
+  /// Whether the jump at hand is the only one in its past, however short that is.
+  [[nodiscard]] bool is_first_jump() const { return jumps_.count == 1 && jumps_.total > 1; }
 
  private:
   /// How often something has happened lately.

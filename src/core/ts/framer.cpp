@@ -75,6 +75,8 @@ struct OpenFrame {
   bool discontinuity = false;
   bool opens_after_loss = false;
   bool has_video = false;
+  /// It has outlasted its time for the rest of a piece of sound.
+  bool awaits_sound = false;
   /// Why its bytes go no further, if they do not.
   std::string_view refused_for;
   std::string_view damage;
@@ -224,17 +226,18 @@ class Framer::State {
   }
 
   [[nodiscard]] bool lacks_sound() const {
-    return cutter_.lacks_video() && sound_check_.is_harmed();
+    return cutter_.lacks_video() && sound_check_.is_unfinished();
   }
 
   [[nodiscard]] bool lacks_tail() const {
     return frame_ && frame_->has_video && flushes_.expects_more();
   }
 
-  [[nodiscard]] bool has_lasted_too_long(LocalTime now) const {
+  [[nodiscard]] bool has_lasted_too_long(LocalTime now) {
     if (lacks_tail() && now - frame_->arrived < kLongestForTail) return false;
-    return now - frame_->arrived >
-           (lacks_sound() ? cutter_.longest_picture() : cutter_.longest_frame(now));
+    if (now - frame_->arrived <= cutter_.longest_frame(now)) return false;
+    frame_->awaits_sound |= lacks_sound();
+    return !frame_->awaits_sound || now - frame_->arrived > cutter_.longest_picture();
   }
 
   [[nodiscard]] Duration patience() {
@@ -464,6 +467,7 @@ class Framer::State {
     const std::optional<LocalTime> earlier = time_in_backlog(packet, piece, stamps, afresh);
     if (afresh && !earlier) clock_.restart();
     const LocalTime capture = clock_.capture(earlier.value_or(piece.arrived), stamps);
+    if (frame_ && capture - frame_->capture > span_ * 3 / 2) sound_check_.note_pause();
     if (frame_ && !afresh) span_ = capture - frame_->capture;
     // A silence in a backlog passed while no timer could end the frame.
     const bool was_silent = piece.earliest() - last_arrival_ > kLongIdle;
@@ -476,7 +480,8 @@ class Framer::State {
     const std::optional<ts::KeyframeFinder> before = frame_ ? frame_->finder : std::nullopt;
     const bool after_loss = cutter_.pictures().has_any_loss();
     // What came between a loss of video and the next picture is what is left of a lost frame.
-    if (is_picture && !afresh && frame_ && !frame_->has_video && frame_->opens_after_loss &&
+    if (is_picture && !afresh && frame_ && !frame_->has_video &&
+        (frame_->opens_after_loss || cutter_.pictures().may_hide_loss()) &&
         (lost_video_ || verdict.after_lost_start))
       frame_->damage = kLost;
     end_frame(is_picture ? Ending::kNextPicture : early);
@@ -525,7 +530,9 @@ class Framer::State {
     if (harm != Harm::kNone && frame_->has_video && frame_->damage.empty()) {
       frame_->damage = harm == Harm::kLoss ? kLost : kBrokeOff;
     }
-    if (lacks_sound() && frame_->damage.empty()) frame_->damage = kLost;
+    if (ending == Ending::kSilence) sound_check_.note_pause();
+    if (cutter_.lacks_video() && sound_check_.is_harmed() && frame_->damage.empty())
+      frame_->damage = kLost;
     // What follows a silence may be the rest of this frame, or of a lost one.
     if (ending != Ending::kSilence) sound_check_.begin_frame();
     // The rest of a picture that a stall has cut in two is no whole frame of the multiplexer's.

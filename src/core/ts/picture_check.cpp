@@ -105,6 +105,7 @@ void PictureCheck::add_other(const Packet& packet, bool is_of_program) {
                             step == Counter::Step::kNext && counter.is_believed();
     ++open_.tables;
   }
+  has_any_loss_ |= may_hide_loss_ && step == Counter::Step::kJump && counter.is_first_jump();
   if (step != Counter::Step::kJump || !counter.is_believed()) return;
   const bool is_second = open_.jumped_pid.value_or(packet.pid()) != packet.pid();
   open_.jumped_pid = packet.pid();

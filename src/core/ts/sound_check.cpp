@@ -44,10 +44,18 @@ void SoundCheck::begin_frame() {
       track.whole_lumps = is_lump ? std::min(track.whole_lumps + 1, kLumpsToEarnTrust) : 0;
   }
   hole_bytes_ = 0;
-  is_spliced_ = has_packets_ = false;
+  is_spliced_ = has_packets_ = has_paused_ = false;
+}
+
+bool SoundCheck::is_unfinished() const {
+  return std::ranges::any_of(tracks_ | std::views::values, [](const Track& track) {
+    return track.is_in_frame && track.is_open() &&
+           track.whole_lumps >= (track.bytes_due ? 2 : kLumpsToEarnTrust);
+  });
 }
 
 bool SoundCheck::is_harmed() const {
+  if (has_paused_ && is_unfinished()) return true;
   return is_spliced_ || std::ranges::any_of(tracks_ | std::views::values, [&](const Track& track) {
            // Where each frame is one PES packet, a length shows a loss that no counter does.
            const bool comes_in_lumps = track.bytes_due && track.whole_lumps == kLumpsToEarnTrust;

@@ -19,7 +19,11 @@ class SoundCheck {
   void note_counter(const Packet& packet);
   /// Then takes it as part of a frame. `is_cut`: one starts with it.
   void add(const Packet& packet, bool is_cut);
+  /// The open frame ends in a silence, in which a loss may hide.
+  void note_pause() { has_paused_ = true; }
   void begin_frame();
+  /// Whether each frame has been one PES packet, and the open one's has not shown its end.
+  [[nodiscard]] bool is_unfinished() const;
   /// If the open frame ends here.
   [[nodiscard]] bool is_harmed() const;
 
@@ -43,6 +47,7 @@ class SoundCheck {
   size_t hole_bytes_ = 0;
   bool has_packets_ = false;
   bool is_spliced_ = false;
+  bool has_paused_ = false;
 };
 
 }  // namespace lockstep::ts
