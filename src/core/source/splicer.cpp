@@ -39,7 +39,7 @@ PacketLog::Break break_before(const PacketLog::Entry& entry) {
 
 void Splicer::handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt) {
   const Duration pause = arrived - std::exchange(last_arrival_, arrived);
-  heard_at_ = now;
+  heard_at_ = now - arrived > kShortestSilence / 2 ? now : arrived;
   if (!patience_ || !ts::is_whole_packets(bytes)) {
     stand_aside(now);
     output_.handle_bytes(now, arrived, bytes, doubt);

@@ -172,7 +172,7 @@ class Splicer final : public InputSink {
   Bytes datagram_;
 
   LocalTime last_arrival_ = kLongAgo;
-  /// When that was handed to us. It is later where legs wait for each other, which is no silence.
+  /// Or when that was handed to us, if legs had waited for each other, which is no silence.
   LocalTime heard_at_ = kLongAgo;
   LocalTime passed_arrival_ = kLongAgo;
   LocalTime jumped_at_ = kLongAgo;

@@ -38,10 +38,15 @@ void SoundCheck::add(const Packet& packet, bool is_cut) {
 }
 
 void SoundCheck::begin_frame() {
+  // One that a silence has cut says nothing of the muxer's habit, but two in a row do.
+  const bool is_cut =
+      has_packets_ && !std::exchange(was_cut_, has_paused_ && is_unfinished()) && was_cut_;
   for (Track& track : tracks_ | std::views::values) {
     const bool is_lump = std::exchange(track.opens_frame, false) && !track.is_open();
-    if (std::exchange(track.is_in_frame, false) && hole_bytes_ == 0)
-      track.whole_lumps = is_lump ? std::min(track.whole_lumps + 1, kLumpsToEarnTrust) : 0;
+    // Without a length only padding shows an end, and a muxer that has left it out may do so again.
+    const int afresh = track.bytes_due || has_paused_ ? 0 : -8 * kLumpsToEarnTrust;
+    if (std::exchange(track.is_in_frame, false) && hole_bytes_ == 0 && (is_lump || !is_cut))
+      track.whole_lumps = is_lump ? std::min(track.whole_lumps + 1, kLumpsToEarnTrust) : afresh;
   }
   hole_bytes_ = 0;
   is_spliced_ = has_packets_ = has_paused_ = false;

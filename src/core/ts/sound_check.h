@@ -48,6 +48,7 @@ class SoundCheck {
   bool has_packets_ = false;
   bool is_spliced_ = false;
   bool has_paused_ = false;
+  bool was_cut_ = false;
 };
 
 }  // namespace lockstep::ts
