@@ -433,15 +433,7 @@ bool LegChooser::has_passed(LocalTime now, Leg& leg, const Start& start) {
          (picture->hole > 0s && awaits_slower_leg(now, leg));
 }
 
-void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
-  Datagram datagram = merge_.take(leg.lane_);
-  // What lies beyond a hole must not go on air before another leg's pictures from within it.
-  if (const auto next = datagram.chunk.lost > 0 && !handover_ ? successor(now) : std::nullopt;
-      next && next->leg->joint_.verdict == kNext && next->leg->lane_.time->is_timed()) {
-    link_ = std::max(link_, Link::kAfterLoss);
-    merge_.put_back(leg.lane_, std::move(datagram));
-    return lead_with(*next->leg, next->start, picture_time_);
-  }
+void LegChooser::note_losses_before(Leg& leg, const Datagram& datagram) {
   if (std::exchange(on_air_, &leg) != &leg || leg.last_count_ != datagram.count - 1 ||
       has_new_leader_)
     on_air_from_ = datagram.position;
@@ -456,6 +448,18 @@ void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
   }
   if (datagram.chunk.lost > 0 || (handover_ && handover_->lost_bytes > 0))
     link_ = std::max(link_, Link::kAfterLoss);
+}
+
+void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
+  Datagram datagram = merge_.take(leg.lane_);
+  // What lies beyond a hole must not go on air before another leg's pictures from within it.
+  if (const auto next = datagram.chunk.lost > 0 && !handover_ ? successor(now) : std::nullopt;
+      next && next->leg->joint_.verdict == kNext && next->leg->lane_.time->is_timed()) {
+    link_ = std::max(link_, Link::kAfterLoss);
+    merge_.put_back(leg.lane_, std::move(datagram));
+    return lead_with(*next->leg, next->start, picture_time_);
+  }
+  note_losses_before(leg, datagram);
   for (const Start& start : datagram.starts) {
     const bool goes_back = has_passed(now, leg, start);
     const std::optional<Successor> next = goes_back || handover_ ? std::nullopt : successor(now);

@@ -122,6 +122,8 @@ class LegChooser {
   void lead_with(Leg& leg, std::optional<Datagram::Start> start, LocalTime not_before);
   [[nodiscard]] Handover handover_to(Leg& leg, std::optional<Datagram::Start> start);
 
+  /// Takes each datagram as it goes on air.
+  void note_losses_before(Leg& leg, const Datagram& datagram);
   void pass_on(LocalTime now, Leg& leg, InputSink& sink);
   [[nodiscard]] bool has_passed(LocalTime now, Leg& leg, const Datagram::Start& start);
   void hand_over(LocalTime now, const Chunk& chunk, InputSink& sink);

@@ -58,14 +58,13 @@ bool LegMerge::has_other_number(const Lane& lane, const Datagram& datagram,
 
 bool LegMerge::place(Lane& lane, Datagram& datagram) {
   const std::int64_t number = datagram.count + lane.offset.value();
-  const bool was_trusted = is_trusted(lane);
   // The common count may have slipped while this leg was away, by a raw leg's loss.
   const LocalTime before = std::exchange(lane.arrived, datagram.chunk.arrived);
   if (lane.arrived > before + kPatience && &lane != pace_ && datagram.chunk.lost > 0 &&
       std::cmp_less(number - next_, datagram.chunk.lost))
     lane.matches = std::min(lane.matches, kMatchesToTrust - 1);
   const auto differ = [&] {
-    if (was_trusted) lane.dispute = {datagram.count, number};
+    if (is_trusted(lane)) lane.dispute = {datagram.count, number};
     untie(lane, &lane == pace_ ? number : lane.matched_at);
     return false;
   };
@@ -125,12 +124,10 @@ void LegMerge::tie_waiting_lanes() {
   }
 }
 
-std::optional<std::int64_t> LegMerge::disputed_number(const Lane& lane) const {
+std::optional<std::int64_t> LegMerge::disputed_number(const Lane& lane) {
   if (!lane.dispute || lane.waiting.empty() || lane.waiting.front().count != lane.dispute->count)
     return std::nullopt;
-  // Others may have filled the start of a hole before it.
-  const auto lost = static_cast<std::int64_t>(lane.waiting.front().chunk.lost);
-  return std::clamp(next_, lane.dispute->number - lost, lane.dispute->number);
+  return lane.dispute->number - static_cast<std::int64_t>(lane.waiting.front().chunk.lost);
 }
 
 bool LegMerge::wins_dispute(const Lane& lane, std::int64_t count, std::int64_t number) const {
@@ -300,16 +297,16 @@ LocalTime LegMerge::time_of(const Lane& lane) const {
   return lane.ready.front().second.chunk.arrived + times_.shift_of(*lane.time);
 }
 
-LocalTime LegMerge::confirmed_by(const Lane& lane) const {
+LocalTime LegMerge::confirmed_by(LocalTime now, const Lane& lane) const {
   const Datagram& datagram = lane.ready.front().second;
   if (!datagram.chunk.may_hide_loss) return kLongAgo;
   const Duration wait = std::min(kPatience, times_.most_kept_lag());
   LocalTime by = kLongAgo;
   for (const Lane& other : lanes_) {
-    if (&other == &lane || (!is_trusted(other) && !other.dispute)) continue;
+    if (&other == &lane || !is_trusted(other)) continue;
     if (!other.ready.empty() && other.ready.front().first == next_) return kLongAgo;
     if (other.ready.empty() && (other.offset || disputed_number(other) == next_) &&
-        last_time_ < other.works_until && other.time->shift > -wait)
+        now < other.works_until && other.time->shift > -wait)
       by = time_of(lane) + wait;
   }
   return by;
@@ -343,7 +340,7 @@ LegMerge::Lane* LegMerge::next(LocalTime now) {
   }
   wake_ = kNever;
   if (first != nullptr) {
-    wake_ = std::max(first->time->shift > 0s ? time_of(*first) : now, confirmed_by(*first));
+    wake_ = std::max(first->time->shift > 0s ? time_of(*first) : now, confirmed_by(now, *first));
   } else if (beyond != nullptr) {
     first = beyond;
     const LocalTime added = beyond->ready.front().second.added;

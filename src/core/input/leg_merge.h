@@ -106,12 +106,12 @@ class LegMerge {
   void tie(Lane& lane, std::int64_t count, std::int64_t number);
   void tie_waiting_lanes();
   /// The first number on which the lane and the stream differ, while its own version still waits.
-  [[nodiscard]] std::optional<std::int64_t> disputed_number(const Lane& lane) const;
+  [[nodiscard]] static std::optional<std::int64_t> disputed_number(const Lane& lane);
   /// Whether it has more than the raw legs before the datagram that it has in common with them.
   [[nodiscard]] bool wins_dispute(const Lane& lane, std::int64_t count, std::int64_t number) const;
   void settle_disputes();
   /// Until when the lane's first ready datagram waits for another leg's copy.
-  [[nodiscard]] LocalTime confirmed_by(const Lane& lane) const;
+  [[nodiscard]] LocalTime confirmed_by(LocalTime now, const Lane& lane) const;
   /// Takes back the numbers of the lane's datagrams after that one.
   void untie(Lane& lane, std::int64_t after);
   [[nodiscard]] LocalTime time_of(const Lane& lane) const;

@@ -91,18 +91,20 @@ void LegPictures::choose_pid(const ts::Packet& packet) {
   }
 }
 
+void LegPictures::follow_counter(const ts::Packet& packet, std::uint64_t position) {
+  auto& [counter, last] = counters_[packet.pid()];
+  if (counter.add(packet) == ts::Counter::Step::kJump && counter.is_believed()) {
+    datagram_->shown_loss = std::max(
+        datagram_->shown_loss, packet.pid() == pid_ ? InputSink::kUnknownLoss : ts::kPacketBytes);
+    datagram_->loss_after = std::max(datagram_->loss_after, last);
+  }
+  last = position;
+}
+
 void LegPictures::take_packet(const ts::Packet& packet, std::uint64_t position) {
   choose_pid(packet);
   if (lead_in_) lead_in_->add(packet);
-  if (follows_counters_) {
-    auto& [counter, last] = counters_[packet.pid()];
-    if (counter.add(packet) == ts::Counter::Step::kJump && counter.is_believed()) {
-      datagram_->shown_loss = std::max(
-          datagram_->shown_loss, packet.pid() == pid_ ? InputSink::kUnknownLoss : ts::kPacketBytes);
-      datagram_->loss_after = std::max(datagram_->loss_after, last);
-    }
-    last = position;
-  }
+  if (follows_counters_) follow_counter(packet, position);
   if (packet.pid() == pcr_pid_ || packet.pid() == pid_) {
     if (const std::optional<ts::Ticks> pcr = packet.pcr()) pcr_ = pcr;
   }

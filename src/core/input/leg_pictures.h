@@ -71,6 +71,7 @@ class LegPictures {
  private:
   void take_packets(ByteView packets);
   void choose_pid(const ts::Packet& packet);
+  void follow_counter(const ts::Packet& packet, std::uint64_t position);
   void take_packet(const ts::Packet& packet, std::uint64_t position);
   void begin_picture(const ts::Packet& packet, std::uint64_t position);
 

@@ -458,6 +458,24 @@ class Framer::State {
            cutter_.pictures().may_hide_loss();
   }
 
+  /// What came between a loss of video and the next picture is what is left of a lost frame.
+  void skip_remains_of_lost_frame(const ts::Cutter::Verdict& verdict) {
+    if (frame_ && !frame_->has_video &&
+        (frame_->opens_after_loss || cutter_.pictures().may_hide_loss()) &&
+        (lost_video_ || verdict.after_lost_start))
+      frame_->damage = kLost;
+  }
+
+  [[nodiscard]] bool is_rest_of_skipped_sound(const ts::Packet& packet,
+                                              const ts::Cutter::Verdict& verdict) const {
+    return cutter_.lacks_video() && lost_video_ && !verdict.starts_frame && !packet.starts_unit();
+  }
+
+  void note_span(Duration span, bool afresh) {
+    if (span > span_ * 3 / 2) sound_check_.note_pause();
+    if (!afresh) span_ = span;
+  }
+
   void begin_frame(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
                    const ts::Arrivals::Piece& piece, size_t packets_after) {
     // Tables that lead the first picture after a seam are no part of the new timeline yet.
@@ -467,8 +485,7 @@ class Framer::State {
     const std::optional<LocalTime> earlier = time_in_backlog(packet, piece, stamps, afresh);
     if (afresh && !earlier) clock_.restart();
     const LocalTime capture = clock_.capture(earlier.value_or(piece.arrived), stamps);
-    if (frame_ && capture - frame_->capture > span_ * 3 / 2) sound_check_.note_pause();
-    if (frame_ && !afresh) span_ = capture - frame_->capture;
+    if (frame_) note_span(capture - frame_->capture, afresh);
     // A silence in a backlog passed while no timer could end the frame.
     const bool was_silent = piece.earliest() - last_arrival_ > kLongIdle;
     const bool fell_silent = was_silent && !verdict.starts_frame;
@@ -479,20 +496,14 @@ class Framer::State {
     const Ending early = fell_silent ? Ending::kSilence : Ending::kTime;
     const std::optional<ts::KeyframeFinder> before = frame_ ? frame_->finder : std::nullopt;
     const bool after_loss = cutter_.pictures().has_any_loss();
-    // What came between a loss of video and the next picture is what is left of a lost frame.
-    if (is_picture && !afresh && frame_ && !frame_->has_video &&
-        (frame_->opens_after_loss || cutter_.pictures().may_hide_loss()) &&
-        (lost_video_ || verdict.after_lost_start))
-      frame_->damage = kLost;
+    if (is_picture && !afresh) skip_remains_of_lost_frame(verdict);
     end_frame(is_picture ? Ending::kNextPicture : early);
 
     frame_ = OpenFrame{.arrived = piece.arrived,
                        .capture = capture,
                        .discontinuity = afresh,
                        .opens_after_loss = after_loss};
-    // The rest of a piece of sound whose start was skipped is no frame.
-    if (cutter_.lacks_video() && lost_video_ && !verdict.starts_frame && !packet.starts_unit())
-      frame_->damage = kLost;
+    if (is_rest_of_skipped_sound(packet, verdict)) frame_->damage = kLost;
     if (const auto codec = cutter_.codec(); codec && is_picture) {
       frame_->finder.emplace(*codec, packet.random_access());
       if (before) frame_->finder->carry_on_from(*before);
