@@ -42,7 +42,7 @@ class CommandLine final : public OrderChannel {
     if (given_.admitting_key.empty())
       return desk_at(given_.node_file, given_.admitting_key)->ask(request);
     const Signer signer = load_signer(given_.admitting_key);
-    const std::unique_ptr<ServerDesk> desk = desk_at(given_.node_file, signer);
+    const std::unique_ptr<ServerDesk> desk = desk_at(given_.node_file, given_.admitting_key);
     LogClient client(*desk, checker_for(signer));
     return client.decide(signer, [&] { return draft(client, name_of(signer)); });
   }
@@ -72,9 +72,9 @@ void revoke(const Arguments& given) {
   CommandLine line(given);
   const std::string advice = line.ask_beside(Verb::kAdvise, request);
   // An edge takes a revocation too.
-  DeskAnswer answer = is_node_file(given.node_file)
-                          ? LocalDesk(given.state_dir()).ask(request)
-                          : desk_at(given.node_file, given.admitting_key)->ask(request);
+  DeskAnswer answer =
+      desk_at(given.node_file, is_node_file(given.node_file) ? "" : given.admitting_key)
+          ->ask(request);
   answer.summary = describe(request.records.front());
   tell(answer);
   fmt::print("{}", advice);

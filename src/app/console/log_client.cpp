@@ -5,6 +5,7 @@
 #include "app/config/applied_plan.h"
 #include "app/console/visit.h"
 #include "app/keys/key_file.h"
+#include "app/keys/server_list.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -35,10 +36,22 @@ std::unique_ptr<ServerDesk> desk_at(const std::string& where, const Signer& sign
 }
 
 std::unique_ptr<ServerDesk> desk_at(const std::string& where, const std::string& key_file) {
-  if (!key_file.empty()) return desk_at(where, load_signer(key_file));
+  if (!key_file.empty()) {
+    const Signer signer = load_signer(key_file);
+    std::unique_ptr<ServerDesk> desk = desk_at(where, signer);
+    if (std::holds_alternative<Authority>(signer))
+      desk->admitted = servers_admitted_by(key_file, checker_for(signer).authority);
+    return desk;
+  }
   if (names_a_node(where) && !is_node_file(where))
     throw std::runtime_error("to reach a server by its address, name a key with --key");
-  return std::make_unique<LocalDesk>(read_config(where).state_dir);
+  const Config config = read_config(where);
+  auto desk = std::make_unique<LocalDesk>(config.state_dir);
+  // On one machine, the admitting key is beside the node's.
+  const Credentials& own = config.credentials;
+  desk->admitted = servers_admitted_by(
+      config.key_file.parent_path() / (own.certificate.feed + ".admitting-key"), own.authority);
+  return desk;
 }
 
 std::string name_of(const Signer& signer) {

@@ -46,7 +46,7 @@ Rights edit_file(const RightsArguments& given, const Signer& signer, const Right
 }
 
 Rights edit_running(const RightsArguments& given, const Signer& signer, const RightsEdit& edit) {
-  const std::unique_ptr<ServerDesk> desk = desk_at(given.target, signer);
+  const std::unique_ptr<ServerDesk> desk = desk_at(given.target, given.admitting_key);
   LogClient client(*desk, checker_for(signer));
   Rights rights;
   tell(client.decide(signer, [&] {

@@ -9,6 +9,9 @@ class ServerDesk {
  public:
   virtual ~ServerDesk() = default;
   virtual DeskAnswer ask(DeskRequest request) = 0;
+
+  /// For each request; see DeskRequest::admitted.
+  std::vector<AdmittedServer> admitted;
 };
 
 /// A node on this machine.
@@ -17,6 +20,7 @@ class LocalDesk final : public ServerDesk {
   explicit LocalDesk(std::filesystem::path state_dir) : state_dir_(std::move(state_dir)) {}
 
   DeskAnswer ask(DeskRequest request) override {
+    request.admitted = admitted;
     return ask_node_for<DeskAnswer>(state_dir_, {Verb::kDesk, std::move(request)});
   }
 

@@ -63,6 +63,7 @@ DeskVisit::DeskVisit(const Signer& signer, std::span<const HostPort> places)
 
 DeskAnswer DeskVisit::ask(DeskRequest request) {
   request.number = ++requests_;
+  request.admitted = admitted;
   answer_.reset();
   courier_.send(local_now(), server_, Letter::kRequest, request);
   // The server's own time begins once it has the whole request.
@@ -80,6 +81,12 @@ DeskAnswer DeskVisit::ask(DeskRequest request) {
       request.kind != DeskRequest::Kind::kRead && request.kind != DeskRequest::Kind::kSettle;
   return {.outcome = {may_change ? Outcome::Kind::kUnknown : Outcome::Kind::kRefused,
                       refusal_of_server().empty() ? "the server stopped answering" : refusal_}};
+}
+
+std::string DeskVisit::refusal_of_server() const {
+  // A link seems to stand from the moment that the server has shown its own key.
+  const Peer* server = links_.find(server_);
+  return server == nullptr || refusers_.contains(server->address.to_string()) ? refusal_ : "";
 }
 
 bool DeskVisit::run(Duration limit, const std::function<bool(LocalTime)>& step) {
@@ -177,6 +184,8 @@ void DeskVisit::handle_message(LocalTime now, LocalTime /*arrived*/, const Peer&
 
 void DeskVisit::report(Event event) {
   if (event.name == "peer_refused" || event.name == "refused_by_peer") refusal_ = event.message;
+  if (event.name == "refused_by_peer")
+    refusers_.insert(std::get<std::string>(event.fields.front().second));
 }
 
 }  // namespace lockstep

@@ -49,9 +49,7 @@ class DeskVisit final : public ServerDesk, DatagramSink, LinkListener, EventSink
   /// Calls `step` every few milliseconds until it returns true, and says whether it did in time.
   bool run(Duration limit, const std::function<bool(LocalTime)>& step);
   /// Empty while the link to the chosen server stands.
-  [[nodiscard]] std::string refusal_of_server() const {
-    return links_.find(server_) == nullptr ? refusal_ : "";
-  }
+  [[nodiscard]] std::string refusal_of_server() const;
   [[nodiscard]] std::vector<NodeId> other_names_of(const std::set<NodeId>& hosts) const;
   void ask_for_receipts(LocalTime now, NodeId server, std::span<const NodeId> hosts);
 
@@ -76,6 +74,8 @@ class DeskVisit final : public ServerDesk, DatagramSink, LinkListener, EventSink
   std::vector<Address> addresses_;
   std::vector<NodeId> servers_;
   std::string refusal_;
+  /// By address.
+  std::set<std::string> refusers_;
   /// The host that each other name stands for.
   std::map<NodeId, NodeId> renamed_;
 

@@ -1,5 +1,6 @@
 #include "app/keys/server_list.h"
 
+#include "app/keys/admissions.h"
 #include "app/keys/key_file.h"
 
 namespace lockstep {
@@ -53,6 +54,30 @@ std::vector<fs::path> list_server(fs::path admitting_key, const Credentials& key
     if (!is_own(one)) changed.push_back(path);
   }
   return changed;
+}
+
+std::vector<AdmittedServer> servers_admitted_by(const fs::path& admitting_key,
+                                                const PublicKey& authority) {
+  std::set<AdmittedServer> servers;
+  const auto note = [&](const Certificate& key) {
+    if (key.role != Role::kEdge) servers.insert({key.role, key.name});
+  };
+  try {
+    if (!exists(admitting_key)) return {};
+    for (const Listed& one : load_list(fs::path(admitting_key).replace_extension(".servers")))
+      servers.insert(one.server);
+    if (const auto planned = Admissions::load(Admissions::file_beside(admitting_key)))
+      std::ranges::for_each(planned->hosts, note);
+    for (const fs::path& file : fs::directory_iterator(absolute(admitting_key).parent_path())) {
+      if (file.extension() != ".key" || kind_of(file) != FileKind::kNodeKey) continue;
+      if (const Credentials key = load_credentials(file); key.authority == authority)
+        note(key.certificate);
+    }
+  } catch (const std::runtime_error&) {
+    // Part of the list would pass for the whole, and a server can do without it.
+    return {};
+  }
+  return {servers.begin(), servers.end()};
 }
 
 }  // namespace lockstep

@@ -6,7 +6,7 @@
 
 #include <filesystem>
 
-#include "core/crypto/credentials.h"
+#include "core/control/rights_file.h"
 
 namespace lockstep {
 
@@ -16,5 +16,10 @@ namespace lockstep {
 std::vector<std::filesystem::path> list_server(std::filesystem::path admitting_key,
                                                const Credentials& key,
                                                const std::filesystem::path& file);
+
+/// All that this folder knows of: by that list, by the plan's, and by the key files that an earlier
+/// release has left in it. None if there is no such admitting key.
+std::vector<AdmittedServer> servers_admitted_by(const std::filesystem::path& admitting_key,
+                                                const PublicKey& authority);
 
 }  // namespace lockstep

@@ -18,6 +18,13 @@ constexpr Duration kWaitForCandidates = 2s;
 /// An entry that is chosen is worth waiting for.
 constexpr Duration kLeastWaitForDisks = 3s;
 
+bool is_by(const Keeper& keeper, const VoteAnswer& answer, const PublicKey& authority) {
+  const std::optional<Candidacy>& proof = answer.candidacy;
+  if (keeper.has_key()) return answer.voting_key == keeper.voting_key && !proof;
+  return proof && proof->certificate.name == keeper.name &&
+         proof->voting_key == answer.voting_key && proof->is_genuine(authority);
+}
+
 }  // namespace
 
 void Clerk::submit(LocalTime now, Drafter drafter, Duration patience, Report report) {
@@ -63,8 +70,9 @@ std::string Clerk::hindrance() const {
       continue;
     return fmt::format(
         "{} has not heard from {} since it started, and may lack a change that was confirmed. If "
-        "that server is gone for good, run `lockstep keepers --renew`",
-        round_->voters[voter].name, names_of(unheard_by(voter)));
+        "that server is gone for good, {}run `lockstep keepers --renew`",
+        round_->voters[voter].name, names_of(unheard_by(voter)),
+        round_->voters.size() == 1 ? "revoke it, or " : "");
   }
   std::vector<std::string> silent;
   for (size_t index = 0; const Keeper& voter : round_->voters) {
@@ -113,17 +121,20 @@ bool Clerk::advance(LocalTime now, bool is_log_stored) {
   if (jobs_.empty()) return false;
 
   const bool is_on_seating = seats_.are_vacant(now);
-  if (is_on_seating || log_.keepers().size() == 1) seats_.gather(now);
-  if (is_on_seating && around_.own().role == Role::kSource) {
+  const bool lacks_keepers = is_on_seating || log_.keepers().size() == 1;
+  if (lacks_keepers) seats_.gather(now);
+  doubt_.clear();
+  if (lacks_keepers && around_.own().role == Role::kSource) {
     doubt_ = hooks_.doubt(now);
   } else if (is_on_seating) {
     doubt_ = "no source answers this node, and one is needed to seat the log's keepers";
     ask_source_to_seat(now);
-  } else if (log_.keepers().size() == 1 && round_ && now > round_->began + kAskAgain) {
+  }
+  if (lacks_keepers && !is_on_seating && round_ && now > round_->began + kAskAgain) {
     // It may have lost its voting key, and can then seat itself again.
     ask_source_to_seat(now);
   }
-  if (is_on_seating && !doubt_.empty()) {
+  if (!doubt_.empty()) {
     round_.reset();
     return false;
   }
@@ -158,11 +169,12 @@ void Clerk::begin_round(LocalTime now, bool is_on_seating) {
 }
 
 std::vector<Keeper> Clerk::unheard_by(size_t voter) const {
+  if (round_->answers.at(voter).is_founder) return {};
   const std::vector<NodeId>& heard = round_->answers.at(voter).caught_up_with;
   std::vector<Keeper> unheard = round_->witnesses;
   std::erase_if(unheard, [&](const Keeper& witness) {
     const auto is_it = [&](size_t one) { return round_->voters[one].name == witness.name; };
-    return std::ranges::count(heard, witness.id()) > 0 || seats_.has_never_run(witness.name) ||
+    return std::ranges::count(heard, witness.id()) > 0 || seats_.holds_nothing(witness.name) ||
            std::ranges::any_of(std::views::keys(round_->answers), is_it);
   });
   if (1 + unheard.size() < majority_of(round_->witnesses.size())) unheard.clear();
@@ -210,11 +222,12 @@ std::optional<SignedEntry> Clerk::draft_job(LocalTime now) {
 bool Clerk::propose(LocalTime now) {
   Round& round = *round_;
   VoteQuestion& question = round.question;
+  if (round.witnesses.size() == 1) seats_.note_alone();
   if (const std::optional<Digest> bound = round.proposer.bound_value()) {
     for (const auto& [voter, answer] : round.answers) {
       if (!answer.box.accepted || answer.box.accepted->value != *bound) continue;
       question.entry = answer.entry;
-      question.earlier_vote = {static_cast<std::uint8_t>(voter), answer.vote};
+      question.earlier_vote = {static_cast<std::uint8_t>(voter), answer.vote, answer.candidacy};
       question.earlier_ballot = answer.box.accepted->ballot;
     }
   } else {
@@ -245,7 +258,7 @@ void Clerk::handle_answer(LocalTime now, NodeId from, VoteAnswer answer) {
   if (voter == round.voters.end() || answer.head != question.head ||
       answer.head != log_.position() || answer.ballot != question.ballot ||
       answer.is_on_seating != question.is_on_seating ||
-      (!question.is_on_seating && answer.voting_key != voter->voting_key)) {
+      (!question.is_on_seating && !is_by(*voter, answer, around_.links.credentials().authority))) {
     return;
   }
   if (!answer.objection.empty()) jobs_.front().objection = answer.objection.substr(0, 1000);
@@ -287,31 +300,36 @@ void Clerk::commit(LocalTime now) {
   entry.votes.clear();
   for (const auto& [voter, answer] : round.answers) {
     if (!round.question.is_on_seating && entry.votes.size() < majority_of(round.voters.size()))
-      entry.votes.push_back({static_cast<std::uint8_t>(voter), answer.vote});
+      entry.votes.push_back({static_cast<std::uint8_t>(voter), answer.vote, answer.candidacy});
   }
   hooks_.commit(now, entry);
   if (!log_.contains(entry.position())) finish(now, {kRefused, "the keepers chose what is void"});
 }
 
+std::vector<Keeper> Clerk::awaited(LocalTime now, const Position& entry, bool is_log_stored) {
+  return seats_.awaited(now, [&](const Keeper& keeper) {
+    if (keeper.id() == around_.own().id()) return is_log_stored;
+    around_.reach(now, keeper.id(), keeper.address);
+    const Peer* peer = around_.links.find(keeper.id());
+    const auto word = peer != nullptr ? around_.gossip.word_of(*peer) : std::nullopt;
+    return word && word->is_stored && word->position >= entry && log_.contains(word->position);
+  });
+}
+
 void Clerk::review_storing(LocalTime now, bool is_log_stored) {
   for (Storing& waiting : std::exchange(storing_, {})) {
-    const auto has_stored = [&](const Keeper& keeper) {
-      if (keeper.id() == around_.own().id()) return is_log_stored;
-      around_.reach(now, keeper.id(), keeper.address);
-      const Peer* peer = around_.links.find(keeper.id());
-      const auto word = peer != nullptr ? around_.gossip.word_of(*peer) : std::nullopt;
-      return word && word->is_stored && word->position >= waiting.entry &&
-             log_.contains(word->position);
-    };
-    const std::vector<Keeper> keepers = seats_.holders(now);
-    const auto stored = static_cast<size_t>(std::ranges::count_if(keepers, has_stored));
-    if (log_.contains(waiting.entry) && stored >= majority_of(keepers.size())) {
+    const std::vector<Keeper> lacking = awaited(now, waiting.entry, is_log_stored);
+    if (log_.contains(waiting.entry) && lacking.empty()) {
       waiting.report(now, {kDone, "", waiting.entry.index});
     } else if (now >= waiting.deadline) {
-      waiting.report(now, {kUnknown,
-                           "it is in force at this node, but too few keepers have said that it is "
-                           "stored on their disks",
-                           waiting.entry.index});
+      const std::string reason =
+          !log_.contains(waiting.entry)
+              ? "another branch of the log has replaced it here"
+              : fmt::format(
+                    "it is in force at this node, but one disk's loss could undo it until {} has "
+                    "stored it too. If a server is gone for good, revoke it",
+                    names_of(lacking));
+      waiting.report(now, {kUnknown, reason, waiting.entry.index});
     } else {
       storing_.push_back(std::move(waiting));
     }

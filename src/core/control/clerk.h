@@ -14,7 +14,7 @@ struct Outcome {
   enum class Kind : std::uint8_t {
     /// It is not in the log, and never will be.
     kRefused,
-    /// A majority of the keepers has stored it.
+    /// It is stored; see Seats::awaited().
     kDone,
     /// Another entry has taken its place, so it may be made again.
     kOvertaken,
@@ -41,7 +41,7 @@ class Clerk {
   struct Hooks {
     /// Puts a certified entry into the log.
     std::function<void(LocalTime, const SignedEntry&)> commit;
-    /// Why this source must not seat keepers on its log yet, or nothing.
+    /// Why this source must not yet seat keepers or decide alone, or nothing.
     std::function<std::string(LocalTime)> doubt;
   };
 
@@ -60,6 +60,8 @@ class Clerk {
   void submit(LocalTime now, SignedEntry entry, Duration patience, Report report);
   /// Reports once a majority has stored an entry that needed no vote.
   void await_storing(LocalTime now, const Position& entry, Duration patience, Report report);
+  /// Those that have yet to store the log up to there, for it to be confirmed.
+  std::vector<Keeper> awaited(LocalTime now, const Position& entry, bool is_log_stored);
   /// In a new ballot.
   void begin_again() { round_.reset(); }
   [[nodiscard]] bool is_idle() const { return jobs_.empty(); }

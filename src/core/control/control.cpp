@@ -99,6 +99,7 @@ void Control::serve(LocalTime now, DeskRequest request, DeskReply reply, Duratio
   const auto refuse = [&](std::string why) {
     reply(now, {.outcome = {Outcome::Kind::kRefused, std::move(why)}});
   };
+  if (replica_) replica_->note_all_admitted(request.admitted);
   if (request.kind == DeskRequest::Kind::kRevoke) {
     try {
       revoke(now, request.records, request.is_forced);
@@ -179,14 +180,16 @@ void Control::note_fork(LocalTime now, std::span<const SignedEntry> lost) {
     const Change change = unpack<Change>(entry.change).value_or(Change{});
     const EntryHeader header = entry.read_header();
     if (header.is_unvoted || (change.edits.empty() && change.document.empty())) continue;
-    lost_change_ = fmt::format(
-        "the log had forked, as after a keeper's disk was lost or put back, and this change by {} "
-        "at {} is undone: {}",
-        entry.signed_by(), date_text(change.date), change.summary);
-    change_lost_at_ = now;
-    if (log_lines_.allow(now))
-      around_.events.report({Severity::kWarning, "change_lost", lost_change_});
+    note_loss(now, fmt::format("this change by {} at {} is undone: {}", entry.signed_by(),
+                               date_text(change.date), change.summary));
   }
+}
+
+void Control::note_loss(LocalTime now, const std::string& what) {
+  lost_change_ = "the log had forked, as after a keeper's disk was lost or put back, and " + what;
+  change_lost_at_ = now;
+  if (log_lines_.allow(now))
+    around_.events.report({Severity::kWarning, "change_lost", lost_change_});
 }
 
 void Control::log_changes(LocalTime now, const Decisions& before) {
@@ -277,6 +280,10 @@ std::vector<std::string> Control::troubles(LocalTime now) const {
 void Control::advance(LocalTime now) {
   if (view_ && view_->take_change()) {
     log_saving_.note_change();
+    if (const std::optional<std::uint64_t> lost = view_->take_lost_entry())
+      note_loss(now, fmt::format(
+                         "the entry {} that this edge obeyed is undone; check `lockstep controls`",
+                         *lost));
     put_into_force(now, view_->position(), view_->facts());
   }
   if (replica_) {

@@ -116,6 +116,7 @@ class Control {
   void put_into_force(LocalTime now, const Position& position, const FactMap& facts);
   void tell_peers(LocalTime now);
   void note_fork(LocalTime now, std::span<const SignedEntry> lost);
+  void note_loss(LocalTime now, const std::string& what);
   void log_changes(LocalTime now, const Decisions& before);
   void index_rights();
   void advance(LocalTime now);

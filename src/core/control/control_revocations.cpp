@@ -75,10 +75,8 @@ bool Control::have_revocations_reached_source(LocalTime now, LocalTime since) co
   const Certificate& own = around_.own();
   const std::vector<const Peer*> peers = around_.links.peers();
   if (own.role == Role::kSource && peers.empty()) {
-    return !table() || std::ranges::none_of(table()->hosts, [&](const Rights::Host& other) {
-      return other.role == Role::kSource && other.name != key_name(own.name) &&
-             revoked_.find(other.name) == nullptr;
-    });
+    const auto is_own = [&](const Keeper& server) { return server.name == key_name(own.name); };
+    return !replica_->may_be_cut_off() && replica_->seats().awaited(now, is_own).empty();
   }
   const auto has_them = [this](const Peer* peer) { return !gossip_.differs_in_revocations(*peer); };
   // A revoked source confirms nothing, and it is enough that all others turn it away.
@@ -96,6 +94,8 @@ std::string Control::shortfall_of(LocalTime now, const Revoking& revoking) const
   if (!revocations_saving_.is_stored())
     return "it is not on this node's disk, so a restart may lose it";
   if (!have_revocations_reached_source(now, revoking.began)) {
+    if (around_.own().role == Role::kSource)
+      return "no other node has confirmed it. It is passed on once one can be reached";
     return "no source has confirmed it, so sites may go on as before. It is passed on once one can "
            "be reached; to be sure, run this again beside a source";
   }
@@ -107,9 +107,7 @@ std::string Control::shortfall_of(LocalTime now, const Revoking& revoking) const
            (peer == nullptr ? !revoked_.covers(keeper.name, keeper.issued)
                             : gossip_.differs_in_revocations(*peer));
   };
-  const std::vector<Keeper> keepers = replica_->seats().holders(now);
-  if (std::cmp_less(std::ranges::count_if(keepers, lacks_it), majority_of(keepers.size())))
-    return {};
+  if (replica_->seats().awaited(now, std::not_fn(lacks_it)).empty()) return {};
   return "most of the log's keepers have not confirmed it, so the key may still make changes";
 }
 

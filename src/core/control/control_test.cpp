@@ -143,6 +143,7 @@ TEST_F(ControlTest, AForkByTwoOldDisksEndsAndNamesWhatItLost) {
   network.run_for(1s);
   const std::array old{north.disk, south.disk};
   run(source, editing([](Rights&) {}, "the lost one"));
+  network.run_for(1s);
   const Control::Stored kept = source.disk;
   north.restart(old[0]);
   south.restart(old[1]);
@@ -155,6 +156,7 @@ TEST_F(ControlTest, AForkByTwoOldDisksEndsAndNamesWhatItLost) {
     EXPECT_EQ(member.control.decisions()->position(), north.control.log()->position());
   EXPECT_THAT(source.control.troubles(network.now), testing::Contains(HasSubstr("the lost one")));
   EXPECT_EQ(source.count_events("change_lost"), 1);
+  EXPECT_EQ(oslo.count_events("change_lost"), 1);
 }
 
 TEST_F(ControlTest, ASourceThatCallsNobodyKnowsFromItsKeyFileThatItIsNoSetOfOne) {
@@ -519,7 +521,8 @@ TEST_F(SmallSet, OfTwoServersTheSourceKeepsTheLogAndOfThreeAll) {
   source.restart({});
   EXPECT_EQ(run(relay, granting("rome")).kind, kDone);
   cut_off = {relay.address};
-  EXPECT_EQ(run(source, granting("lima")).kind, kDone);
+  EXPECT_EQ(run(source, granting("lima")).kind, kUnknown) << "it is on one disk";
+  EXPECT_TRUE(source.allows("lima"));
   cut_off.clear();
   add("third", Role::kRelay);
   network.run_for(5s);
@@ -539,6 +542,45 @@ TEST_F(SmallSet, ASourceThatIsCutOffWithAnEmptyDiskBeginsNoLogOfItsOwn) {
     standby.restart({});
     EXPECT_EQ(ask(standby, {.kind = Asked::kControl, .records = {kSlower}}).outcome.kind, kRefused);
   }
+}
+
+TEST_F(SmallSet, ASourceThatHearsNobodyDecidesOnlyIfTheCommandKnowsOfNoOtherServer) {
+  DeskRequest request{.kind = Asked::kControl, .records = {kSlower}};
+  EXPECT_THAT(ask(source, request).outcome.reason, HasSubstr("has heard no other node"));
+  request.admitted = {{Role::kSource, "source"}, {Role::kRelay, "relay"}};
+  EXPECT_THAT(ask(source, request).outcome.reason, HasSubstr("has not heard from relay"));
+  request.admitted.pop_back();
+  EXPECT_EQ(ask(source, request).outcome.kind, kDone);
+}
+
+TEST_F(SmallSet, AServerThatIsAwayAtTheFirstCommandIsSeatedAllTheSame) {
+  Member& north = add("north", Role::kRelay);
+  const Member& south = add("south", Role::kRelay);
+  const Member& oslo = add("oslo", Role::kEdge);
+  network.run_for(3s);
+  cut_off = {south.address};
+  ASSERT_EQ(run(source, granting("rome")).kind, kDone);
+  cut_off = {source.address};
+  EXPECT_EQ(run(north, granting("oslo")).kind, kDone);
+  network.run_for(1s);
+  EXPECT_TRUE(south.allows("rome") && oslo.allows("oslo"));
+}
+
+TEST_F(SmallSet, ARenewalGivesAServerUpOnlyUntilTheKeeperRestarts) {
+  const Member& relay = add("relay", Role::kRelay);
+  run(source, granting("oslo"));
+  cut_off = {relay.address};
+  source.restart(source.disk);
+  const DeskAnswer survey = ask(source, {.kind = Asked::kSurvey});
+  const SignedEntry first = source.control.log()->draft_generation(
+      1, {.candidacies = survey.candidacies}, test_authority(), survey.keepers);
+  EXPECT_EQ(ask(source, {.kind = Asked::kPropose, .entry = first}).outcome.kind, kDone);
+  EXPECT_EQ(run(source, granting("rome")).kind, kDone);
+  source.restart(source.disk);
+  add("oslo", Role::kEdge);
+  EXPECT_THAT(run(source, granting("lima")).reason, HasSubstr("has not heard from relay"));
+  source.control.issue(network.now, revocation_of("relay"));
+  EXPECT_EQ(run(source, granting("lima")).kind, kDone);
 }
 
 TEST_F(SmallSet, NoCommandWaitsForSparesThatHaveNeverRun) {

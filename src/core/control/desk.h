@@ -41,6 +41,8 @@ struct DeskRequest {
   std::optional<Duration> length;
   /// Or when off-air is to end.
   std::optional<UtcTime> until;
+  /// The servers that the admitting key's folder knows of, if the command can see that.
+  std::vector<AdmittedServer> admitted;
 
   /// Of a control that is given at `date`. Throws RefusedChange if it has ended already.
   [[nodiscard]] Period period(UtcTime date) const {
@@ -50,7 +52,7 @@ struct DeskRequest {
   }
   static auto fields(auto& self) {
     return std::tie(self.kind, self.number, self.have, self.entry, self.file, self.is_forced,
-                    self.records, self.name, self.length, self.until);
+                    self.records, self.name, self.length, self.until, self.admitted);
   }
 };
 

@@ -85,7 +85,10 @@ void LogExchange::review(LocalTime now, const Peer& peer) {
   if (peer.role() == Role::kEdge) return;
   const Position theirs = word.value_or(Gossip::Word{}).position;
   Contact& contact = peers_[peer.id];
-  if (theirs < log_.position()) {
+  const bool may_have_strayed = log_.is_kept_here_alone() && theirs.has_keepers &&
+                                theirs.generation == log_.position().generation &&
+                                !log_.contains(theirs);
+  if (theirs < log_.position() && !may_have_strayed) {
     const bool is_empty = theirs.index == 0 && (word || peer.role() == Role::kSource);
     if (contact.pushed != log_.position() &&
         send_entries(now, peer.id, theirs, is_empty ? kMostPushedToEmpty : kMostPushed, false)) {
@@ -140,7 +143,8 @@ void LogExchange::send_view(LocalTime now, const Peer& edge, const ViewQuestion&
     views_.emplace(log_.facts());
     proof_ = log_.proof_of_head();
   }
-  View view{.outline = views_->outline_for(key_name(edge.name()))};
+  View view{.outline = views_->outline_for(key_name(edge.name())),
+            .is_other_branch = !log_.contains(question.head)};
   const auto held = std::ranges::find(proof_, question.charter, &SignedEntry::hash);
   view.follows_charter = held != proof_.end() && std::next(held) != proof_.end();
   view.proof.assign(view.follows_charter ? std::next(held) : proof_.begin(), proof_.end());
@@ -159,7 +163,7 @@ SecretSeed LogExchange::key_of_copy(const Digest& digest) const {
 void LogExchange::leave_copies(LocalTime now) {
   const std::vector<const Peer*> peers = around_.links.peers();
   const auto edges = std::ranges::count(peers, Role::kEdge, &Peer::role);
-  if (around_.own().role != Role::kSource || log_.keepers().size() > 1 ||
+  if (around_.own().role != Role::kSource || log_.entries().empty() ||
       std::ssize(peers) - edges > 1) {
     return;
   }
@@ -189,7 +193,6 @@ void LogExchange::tick(LocalTime now) {
   std::ranges::stable_sort(servers, {},
                            [this](const Peer* peer) { return peers_[peer->id].asked_at; });
   for (const Peer* peer : servers) review(now, *peer);
-  if (!log_.entries().empty()) leave_copies(now);
 }
 
 }  // namespace lockstep

@@ -26,6 +26,8 @@ class LogExchange {
   /// For the Swarm. Returns whether that has completed an entry.
   bool handle_message(LocalTime now, const Peer& from, ByteView message);
   void tick(LocalTime now);
+  /// Call it while there are fewer than three keepers, and the head is confirmed.
+  void leave_copies(LocalTime now);
   void forget(NodeId peer) { peers_.erase(peer); }
 
   /// Whether an edge has proved that rights were stated in some log.
@@ -43,7 +45,6 @@ class LogExchange {
   bool send_entries(LocalTime now, NodeId to, const Position& theirs, size_t room, bool is_whole);
   void take_entries(LocalTime now, NodeId from, ByteView body);
   void send_view(LocalTime now, const Peer& edge, const ViewQuestion& question);
-  void leave_copies(LocalTime now);
   [[nodiscard]] SecretSeed key_of_copy(const Digest& digest) const;
 
   Neighbourhood& around_;

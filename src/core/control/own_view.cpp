@@ -87,11 +87,14 @@ size_t OwnView::standing_by(LocalTime now, const Position& position) const {
 
 bool OwnView::is_wanted(LocalTime now, const Position& position) const {
   if (position >= position_ || position.index == 0) return position > position_;
+  // What a lone keeper has confirmed is at every server, so two that lack it outweigh this edge.
+  const bool is_unconfirmed = view_.proof.back().read_header().keepers.size() == 1 &&
+                              position.has_keepers && standing_by(now, position) > 1;
   // The servers have lost the log that this edge knew, and have gone on with another.
   const auto has_gone_on = [&](const auto& known) {
     const Server& server = known.second;
     return server.position == position && now > server.since + kBeforeGoingBack &&
-           (server.has_moved || !position_.has_keepers);
+           (server.has_moved || !position_.has_keepers || is_unconfirmed);
   };
   return std::ranges::any_of(servers_, has_gone_on) &&
          standing_by(now, position) > 2 * standing_by(now, position_);
@@ -124,7 +127,7 @@ void OwnView::review(LocalTime now, const Peer& peer) {
   }
   asked_ = peer.id;
   asked_at_ = server.asked_at = now;
-  ViewQuestion question{server.asked_after = charter()};
+  ViewQuestion question{server.asked_after = charter(), {}, position_};
   std::ranges::transform(view_.outline.pieces(), std::back_inserter(question.pieces), short_name);
   courier.send(now, peer.id, Letter::kAskView, question);
 }
@@ -158,6 +161,10 @@ void OwnView::consider_offer(LocalTime now) {
 }
 
 void OwnView::adopt(View view) {
+  // Files from before there were keepers confirm nothing, and a new generation is meant.
+  if (view.is_other_branch && position_.has_keepers &&
+      view.position().generation <= position_.generation)
+    lost_entry_ = position_.index;
   view_ = std::move(view);
   position_ = view_.position();
   has_changed_ = true;

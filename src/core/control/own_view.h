@@ -16,8 +16,9 @@ struct ViewQuestion {
   Digest charter{};
   /// The short names of the pieces that it has.
   std::vector<std::uint64_t> pieces;
+  Position head;
 
-  static auto fields(auto& self) { return std::tie(self.charter, self.pieces); }
+  static auto fields(auto& self) { return std::tie(self.charter, self.pieces, self.head); }
 };
 
 struct View {
@@ -34,6 +35,8 @@ struct View {
   ViewOutline outline;
   /// On the wire, only those that the edge lacks.
   std::vector<Piece> pieces;
+  /// The question's head is not in the server's log. A proof skips too much to show that.
+  bool is_other_branch = false;
 
   [[nodiscard]] Position position() const {
     return proof.empty() ? Position{} : proof.back().position();
@@ -41,7 +44,8 @@ struct View {
   [[nodiscard]] FactMap facts() const;
 
   static auto fields(auto& self) {
-    return std::tie(self.proof, self.follows_charter, self.outline, self.pieces);
+    return std::tie(self.proof, self.follows_charter, self.outline, self.pieces,
+                    self.is_other_branch);
   }
 };
 
@@ -86,6 +90,10 @@ class OwnView {
   }
   /// Whether there is something new to store and to obey, since the last call.
   bool take_change() { return std::exchange(has_changed_, false); }
+  /// The index of a head that it has since left for another branch.
+  std::optional<std::uint64_t> take_lost_entry() {
+    return std::exchange(lost_entry_, std::nullopt);
+  }
 
   [[nodiscard]] const Position& position() const { return position_; }
   [[nodiscard]] FactMap facts() const { return view_.facts(); }
@@ -131,6 +139,7 @@ class OwnView {
   std::map<NodeId, Server> servers_;
   NodeId asked_{};
   LocalTime asked_at_ = kLongAgo;
+  std::optional<std::uint64_t> lost_entry_;
   bool has_changed_ = false;
 };
 

@@ -16,7 +16,6 @@ namespace {
 
 using enum Outcome::Kind;
 
-constexpr size_t kServers = 5;
 const std::vector<std::string> kSites{"oslo", "rome", "lima"};
 const std::vector<std::string> kFeeds{"cup", "clips"};
 
@@ -61,11 +60,12 @@ struct Operation {
 
 class World : public MemberSet {
  public:
-  explicit World(std::uint64_t seed) : MemberSet(seed), random_(~seed) {
+  World(std::uint64_t seed, size_t servers)
+      : MemberSet(seed), server_count_(servers), random_(~seed) {
     network.one_way = 1ms * (5 + random_.below(190));
     network.loss = random_.between(0, 0.1);
-    for (size_t index = 0; index < kServers; ++index) {
-      const Role role = index < 2 ? Role::kSource : Role::kRelay;
+    for (size_t index = 0; index < server_count_; ++index) {
+      const Role role = index < source_count_ ? Role::kSource : Role::kRelay;
       plan_.hosts.push_back({add(fmt::format("server-{}", index), role).name(), role});
     }
     for (const std::string& site : kSites) add(site, Role::kEdge);
@@ -83,7 +83,7 @@ class World : public MemberSet {
       for (Member& member : members) disks_[member.address].push_back(member.disk);
       random_.chance(0.6) ? give_command() : strike();
       pass(1ms * random_.below(random_.chance(0.7) ? 600 : 6000));
-      for (size_t index = 0; index < kServers; ++index)
+      for (size_t index = 0; index < server_count_; ++index)
         EXPECT_FALSE(members[index].allows("stranger"));
     }
     cut_off.clear();
@@ -185,7 +185,8 @@ class World : public MemberSet {
       }
       for (Member& member : members) {
         for (const Event& event : std::exchange(member.events, {})) {
-          EXPECT_NE(event.name, "change_lost") << event.message << story_;
+          // A lone keeper puts a change into force before it is confirmed.
+          EXPECT_TRUE(event.name != "change_lost" || server_count_ == 2) << event.message << story_;
         }
       }
     }
@@ -219,7 +220,7 @@ class World : public MemberSet {
       return Change{.summary = summary, .date = date, .edits = draft(facts).edits};
     };
     one.command =
-        Command::give(network.now, members[random_.below(kServers)].control, named, signer);
+        Command::give(network.now, members[random_.below(server_count_)].control, named, signer);
   }
 
   void give_control(Operation& one) {
@@ -238,7 +239,7 @@ class World : public MemberSet {
     // The end is far off, and only tells this entry from others.
     const UtcTime until = kTestDate + (24h * (1000 + operations_.size()));
     one.summary = describe(control) + period_text({.until = until});
-    request(one, members[random_.below(2)],
+    request(one, members[random_.below(source_count_)],
             {.kind = DeskRequest::Kind::kControl, .records = {control}, .until = until});
   }
 
@@ -273,7 +274,7 @@ class World : public MemberSet {
   /// The plan is what one server has in force, which may be stale, with one edit. It must have that
   /// effect or none.
   void change_plan(Operation& one) {
-    const DecisionLog& seen = *members[random_.below(kServers)].control.log();
+    const DecisionLog& seen = *members[random_.below(server_count_)].control.log();
     Rights table = table_in(seen.facts()).value();
     any_edit(one)(table);
     const std::array previous{
@@ -283,7 +284,7 @@ class World : public MemberSet {
         RightsFile::sign(table, test_credentials(planner, Role::kEdge), any_date(), previous);
     one.summary = fmt::format("the rights signed {} by {} are in force",
                               date_text(file.read()->stamp.serial), planner);
-    Member& server = members[random_.below(kServers)];
+    Member& server = members[random_.below(server_count_)];
     if (random_.chance(0.5))
       return request(one, server, {.kind = DeskRequest::Kind::kFile, .file = file});
     files_[server.address] = file;
@@ -303,7 +304,7 @@ class World : public MemberSet {
   void revoke(Operation& one) {
     one.revokes = random_.chance(0.5) ? fmt::format("@operator-{}", ++operators_gone_)
                                       : fmt::format("guest-{}", operations_.size());
-    request(one, members[random_.below(kServers)],
+    request(one, members[random_.below(server_count_)],
             {.kind = DeskRequest::Kind::kRevoke,
              .records = {ControlRecord::revocation(test_authority(), one.revokes, kTestDate)}});
   }
@@ -349,8 +350,10 @@ class World : public MemberSet {
     }
   }
 
+  size_t server_count_;
+  size_t source_count_ = server_count_ > 3 ? 2 : 1;
   Random random_;
-  size_t fast_host_ = random_.below(kServers + kSites.size());
+  size_t fast_host_ = random_.below(server_count_ + kSites.size());
   size_t operators_gone_ = 0;
   bool has_lost_disk_ = false;
   Rights plan_{.matches = kMatches};
@@ -362,18 +365,19 @@ class World : public MemberSet {
   std::string story_;
 };
 
-class RandomOperators : public testing::TestWithParam<int> {};
+class RandomOperators : public testing::TestWithParam<std::tuple<int, int>> {};
 
 TEST_P(RandomOperators, EveryDoneHoldsInOrder) {
   const int more = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
-  const int seed = GetParam() + (100 * more);
+  const int seed = std::get<0>(GetParam()) + (100 * more);
   SCOPED_TRACE(seed);
-  World world(seed);
+  const int servers = std::get<1>(GetParam());
+  World world(seed, servers);
   for (int round = 0; round < 5 && !HasFailure(); ++round) {
     world.play_round();
     world.check();
   }
-  const Outcome last = world.run(world.members[2], editing([](Rights&) {}));
+  const Outcome last = world.run(world.members[std::min(2, servers - 1)], editing([](Rights&) {}));
   EXPECT_EQ(last.kind, kDone) << last.reason;
   EXPECT_GT(world.count(kDone), 0);
   RecordProperty("done", static_cast<int>(world.count(kDone)));
@@ -381,7 +385,8 @@ TEST_P(RandomOperators, EveryDoneHoldsInOrder) {
   RecordProperty("unknown", static_cast<int>(world.count(kUnknown)));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomOperators, testing::Range(0, 40));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomOperators,
+                         testing::Combine(testing::Range(0, 40), testing::Values(5, 3, 2)));
 
 }  // namespace
 }  // namespace lockstep::test

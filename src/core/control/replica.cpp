@@ -17,15 +17,9 @@ constexpr Duration kLongestSurvey = 3s;
 std::optional<SignedEntry> no_entry(LocalTime /*now*/) { return std::nullopt; }
 void ignore(LocalTime /*now*/, const Outcome& /*outcome*/) {}
 
-/// A source that is cut off with an empty disk must not take itself for a set of one, even if its
-/// key file lists no other server.
-bool may_have_missed_log(const Neighbourhood& around, const DecisionLog& log, LocalTime now) {
-  if (!around.live_servers(now).empty()) return false;
-  const std::vector<const Peer*> peers = around.links.peers();
-  // With a plan, the vote on the seating asks the other servers by name.
-  const bool calls_in_vain = peers.empty() && around.links.counters().packets_sent > 0 &&
-                             log.facts().under(fact::kHost).empty();
-  return calls_in_vain || std::ranges::any_of(peers, [&](const Peer* peer) {
+bool hears_only_of_log(const Neighbourhood& around, LocalTime now) {
+  return around.live_servers(now).empty() &&
+         std::ranges::any_of(around.links.peers(), [&](const Peer* peer) {
            return around.gossip.word_of(*peer).value_or(Gossip::Word{}).position.has_keepers;
          });
 }
@@ -50,6 +44,21 @@ bool Replica::has_lost_rights() const {
   return exchange_.knows_of_rights() && log_.position().edition == 0;
 }
 
+void Replica::note_all_admitted(std::span<const AdmittedServer> servers) {
+  if (std::ranges::count(servers, around_.own().name, &AdmittedServer::name) == 0) return;
+  knows_set_ = true;
+  if (std::ranges::equal(servers, around_.admitted)) return;
+  around_.admitted.assign(servers.begin(), servers.end());
+  clerk_.begin_again();
+}
+
+bool Replica::may_be_cut_off() const {
+  return !knows_set_ && log_.facts().under(fact::kHost).empty() &&
+         std::ranges::none_of(around_.links.peers(), [this](const Peer* peer) {
+           return peer->role() != Role::kEdge || around_.gossip.word_of(*peer);
+         });
+}
+
 void Replica::restore(LocalTime now, ByteView log, ByteView votes,
                       std::vector<ControlRecord> old_records) {
   if (!old_records.empty()) old_records_ = std::move(old_records);
@@ -64,8 +73,11 @@ void Replica::take(LocalTime now, std::span<const SignedEntry> entries) {
   const Position before = log_.position();
   DecisionLog::Merged merged = log_.merge(entries);
   if (merged.added == 0) return;
-  // A new generation begins with all that was in force.
-  if (log_.position().generation != before.generation) merged.lost.clear();
+  if (log_.position().generation != before.generation) {
+    // It begins with all that was in force.
+    merged.lost.clear();
+    seats_.note_generation(now);
+  }
   saving_.note_change();
   // The documents come first, so that no node obeys a fork that lacks them.
   add_documents(now);
@@ -162,15 +174,20 @@ void Replica::propose_file(LocalTime now) {
 std::string Replica::doubt(LocalTime now) const {
   if (started_at_ == kNever || now < started_at_ + kFirstLinks)
     return "this source has just started";
+  const bool seats = seats_.are_vacant(now);
   for (const Peer* peer : around_.live_servers(now)) {
-    if (around_.gossip.word_of(*peer).value_or(Gossip::Word{}).position > log_.position())
+    if (seats && around_.gossip.word_of(*peer).value_or(Gossip::Word{}).position > log_.position())
       return peer->name() + " has a later log, which has yet to come";
   }
-  if (log_.keepers().empty() && may_have_missed_log(around_, log_, now)) {
+  if (may_be_cut_off() && !voter_.is_founder() && seats_.witnesses(now).size() == 1) {
+    return "this source has heard no other node, so it cannot tell whether another server has the "
+           "log. Start an edge, or name the admitting key with --key";
+  }
+  if (log_.keepers().empty() && hears_only_of_log(around_, now)) {
     return "this source has no log, and hears none of the servers that may have one. If they are "
            "lost for good, run `lockstep keepers --renew`";
   }
-  if (!has_lost_rights()) return {};
+  if (!has_lost_rights() || !seats) return {};
   return "the edges know of rights that no server has any more. Reload a source with a rights "
          "file, or run `lockstep keepers --renew`";
 }
@@ -259,7 +276,12 @@ void Replica::serve(LocalTime now, DeskRequest request, Duration patience, DeskR
         return std::nullopt;
       return clerk_.draft(at, change);
     };
-    clerk_.submit(now, draft, patience, report);
+    const LocalTime deadline = now + patience;
+    clerk_.submit(now, draft, patience, [=, this](LocalTime at, const Outcome& outcome) {
+      if (outcome.kind != Outcome::Kind::kDone || outcome.index > 0) return report(at, outcome);
+      // The file is in force already, but perhaps only here.
+      clerk_.await_storing(at, log_.position(), deadline - at, report);
+    });
   } else {
     report(now, {Outcome::Kind::kRefused, "the server's release does not know this request"});
   }
@@ -358,7 +380,12 @@ void Replica::advance(LocalTime now) {
 void Replica::tick(LocalTime now) {
   started_at_ = std::min(started_at_, now);
   if (!log_.keepers().empty() && saving_.is_stored()) old_records_.clear();
+  knows_set_ = knows_set_ ||
+               (!may_be_cut_off() && !(log_.keepers().empty() && hears_only_of_log(around_, now)));
   exchange_.tick(now);
+  if (log_.keepers().empty() ||
+      (log_.is_kept_here_alone() && clerk_.awaited(now, log_.position(), true).empty()))
+    exchange_.leave_copies(now);
   propose_file(now);
   review_seats(now);
 }

@@ -20,6 +20,12 @@ class Replica {
   /// Whether edges show that rights were stated, which no server that this one hears has.
   [[nodiscard]] bool has_lost_rights() const;
 
+  /// From a command; see DeskRequest::admitted.
+  void note_all_admitted(std::span<const AdmittedServer> servers);
+  /// A source that is cut off with an old or empty disk must not take itself for a set of one. Its
+  /// key file cannot tell it, since that may be older than the other servers.
+  [[nodiscard]] bool may_be_cut_off() const;
+
   /// `old_records` are what a release before the log stored.
   void restore(LocalTime now, ByteView log, ByteView votes, std::vector<ControlRecord> old_records);
   /// Those that may yet have to be adopted.
@@ -77,6 +83,8 @@ class Replica {
   LocalTime started_at_ = kNever;
   RateLimit own_changes_{1s, 2};
   RateLimit reviews_{500ms};
+  /// Since it started, the admitting key's folder or another node has shown it what the set is.
+  bool knows_set_ = false;
   bool is_advancing_ = false;
 };
 

@@ -21,9 +21,9 @@ Seats::Proposal proposal_for(std::vector<Keeper> keepers, std::vector<Candidacy>
 Seats::Proposal seat_first_of(std::span<const std::pair<Keeper, Candidacy>> candidates) {
   std::vector<Keeper> keepers;
   std::vector<Candidacy> candidacies;
-  for (const auto& [keeper, candidacy] : candidates.first(candidates.size() >= 3 ? 3 : 1)) {
-    keepers.push_back(keeper);
-    candidacies.push_back(candidacy);
+  for (const auto& [keeper, candidacy] : candidates | std::views::take(3)) {
+    if (keepers.empty() || candidates.size() >= 3) keepers.push_back(keeper);
+    if (keeper.has_key()) candidacies.push_back(candidacy);
   }
   return proposal_for(std::move(keepers), std::move(candidacies));
 }
@@ -47,9 +47,24 @@ bool Seats::handle_letter(const Peer& from, Letter kind, ByteView body) {
   return !std::exchange(is_informed_, true) || is_news;
 }
 
-bool Seats::has_never_run(const std::string& server) const {
-  return is_informed_ && std::ranges::count(voter_.servers(), server, &AdmittedServer::name) == 0 &&
-         std::ranges::count(log_.keepers(), server, &Keeper::name) == 0;
+bool Seats::holds_nothing(const std::string& server) const {
+  if (server == around_.own().name || std::ranges::count(log_.keepers(), server, &Keeper::name) > 0)
+    return false;
+  if (voter_.is_founder()) return !heard_in_generation_.contains(node_id(server));
+  return is_informed_ && std::ranges::count(voter_.servers(), server, &AdmittedServer::name) == 0;
+}
+
+void Seats::note_live_servers(LocalTime now) {
+  for (const Peer* peer : around_.live_servers(now)) {
+    voter_.note_server({peer->role(), peer->name()});
+    heard_in_generation_.insert(peer->id);
+  }
+}
+
+void Seats::note_generation(LocalTime now) {
+  voter_.note_generation();
+  heard_in_generation_.clear();
+  note_live_servers(now);
 }
 
 void Seats::advance(LocalTime now) {
@@ -127,7 +142,7 @@ std::set<AdmittedServer> Seats::unplanned_servers() const {
   std::map<std::string, Role> roles;
   for (const auto* list : {&voter_.servers(), &std::as_const(around_.admitted)}) {
     for (const AdmittedServer& server : *list) {
-      if (!has_never_run(server.name)) roles[server.name] = server.role;
+      if (!holds_nothing(server.name)) roles[server.name] = server.role;
     }
   }
   for (const Peer* peer : around_.links.peers())
@@ -140,16 +155,16 @@ std::set<AdmittedServer> Seats::unplanned_servers() const {
 }
 
 std::vector<Keeper> Seats::witnesses(LocalTime now) const {
-  // With a new generation, the admitting key has said that no other server is left.
-  if (!are_vacant(now) && (log_.keepers().size() > 1 || log_.position().generation > 0))
-    return log_.keepers();
+  const bool is_kept = !are_vacant(now);
+  if (is_kept && log_.keepers().size() > 1) return log_.keepers();
   std::set<AdmittedServer> servers;
   for (const auto& [key, value] : log_.facts().under(fact::kHost)) {
     const Role role = unpack<HostFact>(*value).value_or(HostFact{}).role;
     if (role != Role::kEdge) servers.insert({role, std::string(fact::word(key, 2))});
   }
-  const bool is_planned = !servers.empty();
-  if (!is_planned) servers = unplanned_servers();
+  // Until there are keepers the plan is only a file's, which may be from before the other servers.
+  const bool is_planned = servers.size() > (log_.keepers().empty() ? 1U : 0U);
+  if (!is_planned) servers.merge(unplanned_servers());
   std::erase_if(servers, [this](const AdmittedServer& server) {
     return around_.revocations.find(server.name) != nullptr &&
            around_.links.find(node_id(server.name)) == nullptr && server.name != around_.own().name;
@@ -158,16 +173,20 @@ std::vector<Keeper> Seats::witnesses(LocalTime now) const {
   std::vector<Keeper> all;
   for (const AdmittedServer& server : servers) all.push_back({server.name});
   if (all.empty()) all.push_back({around_.own().name});
-  if (!is_planned || all.size() < 3) return all;
+  if (is_kept || !is_planned || all.size() < 3) return all;
   // Relays run all through a tournament, and a source may not.
   const auto sources = std::ranges::count(servers, Role::kSource, &AdmittedServer::role);
   const auto second = std::clamp(sources, std::ptrdiff_t{1}, std::ssize(all) - 2);
   return {all.front(), all[second], all[second + 1]};
 }
 
-std::vector<Keeper> Seats::holders(LocalTime now) const {
-  const std::vector<Keeper> all = witnesses(now);
-  return all.size() >= 3 ? all : log_.keepers().empty() ? std::vector{all.front()} : log_.keepers();
+std::vector<Keeper> Seats::awaited(LocalTime now,
+                                   const std::function<bool(const Keeper&)>& has_it) const {
+  std::vector<Keeper> lacking = witnesses(now);
+  const size_t enough = log_.keepers().size() == 1 ? lacking.size() : majority_of(lacking.size());
+  if (std::erase_if(lacking, has_it) >= enough) return {};
+  std::erase_if(lacking, [this](const Keeper& one) { return holds_nothing(one.name); });
+  return lacking;
 }
 
 /// Two relays of a large set may have no other reason for a link.
@@ -183,7 +202,19 @@ void Seats::meet_witnesses(LocalTime now) {
 
 std::optional<Seats::Proposal> Seats::fill(LocalTime now) {
   if (!voter_.candidacy()) return std::nullopt;
-  Proposal proposal = seat_first_of(candidates(now));
+  auto all = candidates(now);
+  const size_t present = all.size();
+  // A third that is away is seated all the same, or the log would hang on this source.
+  for (const Keeper& witness : witnesses(now)) {
+    const Keeper away{witness.name};
+    const auto is_it = [&](const auto& one) { return one.first.name == away.name; };
+    if (all.size() < 3 && std::ranges::none_of(all, is_it) && !holds_nothing(away.name) &&
+        !has_left(away, around_.revocations, log_.facts())) {
+      all.emplace_back(away, Candidacy{});
+    }
+  }
+  if (all.size() > present + 1) return std::nullopt;
+  Proposal proposal = seat_first_of(all);
   proposal.seating.is_unvoted = true;
   proposal.seating.revocations = revocations_of_keepers();
   return proposal;
@@ -229,8 +260,7 @@ void Seats::watch_keepers(LocalTime now) {
 
 std::optional<Seats::Proposal> Seats::review(LocalTime now) {
   std::vector<Keeper> keepers = log_.keepers();
-  for (const Peer* peer : around_.live_servers(now))
-    voter_.note_server({peer->role(), peer->name()});
+  note_live_servers(now);
   if (keepers.empty()) meet_witnesses(now);
   if (std::ranges::none_of(keepers, std::bind_front(&Seats::is_own, this))) {
     heard_at_.clear();
@@ -242,6 +272,13 @@ std::optional<Seats::Proposal> Seats::review(LocalTime now) {
   auto spare = candidates(now);
   if (spare.empty() || spare.front().first.name != around_.own().name) return std::nullopt;
   if (keepers.size() == 1 && spare.size() >= 3) {
+    // One that misses this could later tell the source's old disk that it still keeps the log
+    // alone.
+    const auto is_here = [&](const Keeper& witness) {
+      return std::ranges::any_of(spare,
+                                 [&](const auto& one) { return one.first.name == witness.name; });
+    };
+    if (!awaited(now, is_here).empty()) return std::nullopt;
     Proposal grown = seat_first_of(spare);
     grown.seating.keepers.front() = keepers.front();
     return grown;

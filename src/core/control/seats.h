@@ -3,6 +3,9 @@
 // Who should keep the log. Nobody has to say: the first change that needs a vote has a source seat
 // itself and two other servers, or itself alone in a smaller set. From then on the keepers replace
 // one of their number at a time, when it has lost its disk, has left, or has long been silent.
+//
+// Any one disk may be old or empty. So a change is confirmed only once it is on the disks of other
+// witnesses, and a server that has started catches up with those before its vote counts.
 
 #include "core/control/voter.h"
 
@@ -30,15 +33,20 @@ class Seats {
 
   /// Whether there are no keepers, or they can never vote again and a source may replace them.
   [[nodiscard]] bool are_vacant(LocalTime now) const;
-  /// The servers among which whatever was confirmed is held by a majority, or by the first of two.
-  /// Those are three keepers, or else the servers that vote on a seating, with no keys.
+  /// The servers that hold whatever was confirmed: three keepers, or every server if one keeps the
+  /// log alone, or else those that vote on a seating. Only the first have keys.
   [[nodiscard]] std::vector<Keeper> witnesses(LocalTime now) const;
-  /// Whether neither this server nor another has ever met it, as with a spare. It then holds no
-  /// log, unless two disks are lost.
-  [[nodiscard]] bool has_never_run(const std::string& server) const;
-  /// Those of which most must store a change before it is confirmed.
-  [[nodiscard]] std::vector<Keeper> holders(LocalTime now) const;
-  /// At a source. Nothing while its voting key is not on disk.
+  /// Whether no server has ever met it, as with a spare, or it has been away ever since the
+  /// admitting key gave it up for lost.
+  [[nodiscard]] bool holds_nothing(const std::string& server) const;
+  /// The witnesses for want of which a change is not yet confirmed. That takes most of them, or all
+  /// if one keeps the log alone.
+  [[nodiscard]] std::vector<Keeper> awaited(LocalTime now,
+                                            const std::function<bool(const Keeper&)>& has_it) const;
+  /// This server has found that it is the only one, so it will meet any other that runs.
+  void note_alone() { is_informed_ = true; }
+  void note_generation(LocalTime now);
+  /// At a source. Nothing while its voting key is not on disk, or it lacks a second of three.
   std::optional<Proposal> fill(LocalTime now);
 
   /// A few times a second: a change that the keepers should vote on.
@@ -56,6 +64,7 @@ class Seats {
   [[nodiscard]] std::vector<ControlRecord> revocations_of_keepers() const;
   [[nodiscard]] bool is_first_to_act(LocalTime now) const;
   std::optional<Proposal> relieve_lone_relay(LocalTime now);
+  void note_live_servers(LocalTime now);
   void watch_keepers(LocalTime now);
   void meet_witnesses(LocalTime now);
 
@@ -66,7 +75,8 @@ class Seats {
   /// When each keeper was last heard, or else first missed.
   std::map<NodeId, LocalTime> heard_at_;
   LocalTime meet_at_ = kLongAgo;
-  /// Another server has said which it knows of.
+  std::set<NodeId> heard_in_generation_;
+  /// It knows which servers have run, whatever its disk held.
   bool is_informed_ = false;
 };
 

@@ -46,7 +46,25 @@ std::optional<PublicKey> Voter::voting_key() const {
 std::optional<Candidacy> Voter::candidacy() {
   const PublicKey& voting_key = key().public_key();
   if (!saving.is_stored()) return std::nullopt;
-  return Candidacy::of(around_.links.credentials(), voting_key);
+  Candidacy own = Candidacy::of(around_.links.credentials(), voting_key);
+  own.run = run();
+  return own;
+}
+
+std::uint64_t Voter::run() const {
+  return SecretSource(keyed_digest(fresh_secret_, bytes_of("run"))).next_number();
+}
+
+void Voter::note_generation() {
+  const Change first = unpack<Change>(log_.entries().front().change).value_or(Change{});
+  is_founder_ = std::ranges::count(first.candidacies, run(), &Candidacy::run) > 0;
+}
+
+const Keeper* Voter::seat() const {
+  const auto own = std::ranges::find(log_.keepers(), around_.own().name, &Keeper::name);
+  const bool counts =
+      own != log_.keepers().end() && (!own->has_key() || own->voting_key == voting_key());
+  return counts ? &*own : nullptr;
 }
 
 bool Voter::note_server(const AdmittedServer& server) {
@@ -59,9 +77,8 @@ bool Voter::note_server(const AdmittedServer& server) {
 }
 
 bool Voter::has_open_vote() const {
-  const bool is_keeper = std::ranges::count(log_.keepers(), voting_key(), &Keeper::voting_key) > 0;
   return stored_.head == log_.position() &&
-         (stored_.on_seating.entry || (stored_.on_entry.entry && is_keeper));
+         (stored_.on_seating.entry || (stored_.on_entry.entry && seat() != nullptr));
 }
 
 void Voter::ask(LocalTime now, NodeId proposer, VoteQuestion question) {
@@ -86,6 +103,9 @@ std::vector<std::pair<NodeId, VoteAnswer>> Voter::take_answers(LocalTime now) {
 VoteAnswer Voter::consider(LocalTime now, const VoteQuestion& question) {
   VoteAnswer answer{question.head, question.is_on_seating, question.ballot};
   answer.voting_key = key().public_key();
+  answer.is_founder = is_founder_;
+  if (seat() != nullptr && !seat()->has_key())
+    answer.candidacy = Candidacy::of(around_.links.credentials(), answer.voting_key);
   ensure(stored_.head <= question.head, "a voter never returns to a place that it has forgotten");
   if (stored_.head != question.head)
     stored_ = {stored_.secret, question.head, {}, {}, std::move(stored_.servers)};
@@ -116,9 +136,9 @@ std::string Voter::objection_to(LocalTime now, const VoteQuestion& question) con
     return refusal.what();
   }
   const std::optional<KeeperVote>& earlier = question.earlier_vote;
-  const bool was_judged = earlier && earlier->keeper < log_.keepers().size() &&
-                          is_vote_by(log_.keepers()[earlier->keeper].voting_key,
-                                     {question.earlier_ballot, entry.hash()}, earlier->signature);
+  const bool was_judged =
+      earlier && earlier->counts(log_.keepers(), {question.earlier_ballot, entry.hash()},
+                                 around_.links.credentials().authority);
   return was_judged || question.is_on_seating ? "" : objection_to(now, entry);
 }
 

@@ -43,10 +43,15 @@ struct VoteAnswer {
   std::string objection;
   /// With a promise. See Gossip::caught_up_with().
   std::vector<NodeId> caught_up_with;
+  /// See Voter::is_founder().
+  bool is_founder = false;
+  /// If it was seated with no key.
+  std::optional<Candidacy> candidacy;
 
   static auto fields(auto& self) {
     return std::tie(self.head, self.is_on_seating, self.ballot, self.box, self.voting_key,
-                    self.vote, self.entry, self.objection, self.caught_up_with);
+                    self.vote, self.entry, self.objection, self.caught_up_with, self.is_founder,
+                    self.candidacy);
   }
 };
 
@@ -65,6 +70,12 @@ class Voter {
   std::optional<Candidacy> candidacy();
   /// Nothing if it has never needed one.
   [[nodiscard]] std::optional<PublicKey> voting_key() const;
+
+  /// Call it when the log has a new generation.
+  void note_generation();
+  /// Whether it has run ever since the admitting key began this generation, and so can have
+  /// forgotten nothing of it.
+  [[nodiscard]] bool is_founder() const { return is_founder_; }
 
   /// Those that are known to have run. They are stored with the votes.
   [[nodiscard]] const std::vector<AdmittedServer>& servers() const { return stored_.servers; }
@@ -111,6 +122,9 @@ class Voter {
   };
 
   const SigningKey& key();
+  [[nodiscard]] std::uint64_t run() const;
+  /// Null unless its vote counts.
+  [[nodiscard]] const Keeper* seat() const;
   VoteAnswer consider(LocalTime now, const VoteQuestion& question);
   [[nodiscard]] std::string objection_to(LocalTime now, const VoteQuestion& question) const;
 
@@ -121,6 +135,7 @@ class Voter {
   Stored stored_;
   std::optional<SigningKey> key_;
   std::map<NodeId, Asked> asked_;
+  bool is_founder_ = false;
 };
 
 /// Whether it is revoked, or a plan that is in force has no such server.

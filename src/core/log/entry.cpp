@@ -16,15 +16,13 @@ Bytes signed_part(const Acceptance& accepted) {
   return encode(accepted.ballot.round, accepted.ballot.proposer, accepted.value);
 }
 
-bool has_majority(const SignedEntry& entry, std::span<const Keeper> keepers) {
+bool has_majority(const SignedEntry& entry, std::span<const Keeper> keepers,
+                  const PublicKey& authority) {
   if (entry.votes.size() > keepers.size()) return false;
   const Acceptance accepted{entry.ballot, entry.hash()};
   std::set<size_t> voters;
   for (const KeeperVote& vote : entry.votes) {
-    if (vote.keeper < keepers.size() &&
-        is_vote_by(keepers[vote.keeper].voting_key, accepted, vote.signature)) {
-      voters.insert(vote.keeper);
-    }
+    if (vote.counts(keepers, accepted, authority)) voters.insert(vote.keeper);
   }
   return voters.size() >= majority_of(keepers.size());
 }
@@ -54,6 +52,15 @@ bool Candidacy::is_genuine(const PublicKey& authority) const {
   return certificate.role != Role::kEdge && is_valid_name(certificate.name) &&
          certificate.is_signed_by(authority) &&
          verify(certificate.key, kCandidacyPurpose, voting_key, signature);
+}
+
+bool KeeperVote::counts(std::span<const Keeper> keepers, const Acceptance& accepted,
+                        const PublicKey& authority) const {
+  if (keeper >= keepers.size()) return false;
+  const Keeper& seated = keepers[keeper];
+  if (seated.has_key()) return is_vote_by(seated.voting_key, accepted, signature);
+  return candidacy && candidacy->certificate.name == seated.name &&
+         candidacy->is_genuine(authority) && is_vote_by(candidacy->voting_key, accepted, signature);
 }
 
 EntryHeader SignedEntry::read_header() const {
@@ -93,7 +100,7 @@ bool SignedEntry::has_genuine_author(const PublicKey& authority) const {
 bool SignedEntry::is_certified(std::span<const Keeper> keepers, const Credentials& ours) const {
   const EntryHeader read = read_header();
   if (read.place.has_keepers == read.keepers.empty()) return false;
-  if (!read.is_unvoted) return has_majority(*this, keepers);
+  if (!read.is_unvoted) return has_majority(*this, keepers, ours.authority);
   if (!has_genuine_author(ours.authority)) return false;
   if (!author) return read.place.index == 1;
   const bool is_by_source = author->role == Role::kSource;

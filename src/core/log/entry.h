@@ -40,7 +40,7 @@ struct Position {
 /// A server whose vote counts.
 struct Keeper {
   std::string name;
-  /// Made by the server itself, and stored with its votes.
+  /// Made by the server itself, and stored with its votes. Empty if it was away when it was seated.
   PublicKey voting_key{};
   /// Of the node's key when it was seated.
   UtcTime issued{};
@@ -48,6 +48,7 @@ struct Keeper {
   Address address;
 
   [[nodiscard]] NodeId id() const { return node_id(name); }
+  [[nodiscard]] bool has_key() const { return voting_key != PublicKey{}; }
   bool operator==(const Keeper&) const = default;
   static auto fields(auto& self) {
     return std::tie(self.name, self.voting_key, self.issued, self.address);
@@ -62,6 +63,8 @@ struct Candidacy {
   Certificate certificate;
   PublicKey voting_key{};
   Signature signature{};
+  /// Drawn at each start, so that the server can tell whether it has run since it gave this.
+  std::uint64_t run = 0;
 
   static Candidacy of(const Credentials& server, const PublicKey& voting_key);
   [[nodiscard]] bool is_genuine(const PublicKey& authority) const;
@@ -69,7 +72,7 @@ struct Candidacy {
     return {certificate.name, voting_key, certificate.issued, address};
   }
   static auto fields(auto& self) {
-    return std::tie(self.certificate, self.voting_key, self.signature);
+    return std::tie(self.certificate, self.voting_key, self.signature, self.run);
   }
 };
 
@@ -117,8 +120,12 @@ struct KeeperVote {
   /// Its place among the keepers.
   std::uint8_t keeper = 0;
   Signature signature{};
+  /// If the keeper was seated with no key.
+  std::optional<Candidacy> candidacy;
 
-  static auto fields(auto& self) { return std::tie(self.keeper, self.signature); }
+  [[nodiscard]] bool counts(std::span<const Keeper> keepers, const Acceptance& accepted,
+                            const PublicKey& authority) const;
+  static auto fields(auto& self) { return std::tie(self.keeper, self.signature, self.candidacy); }
 };
 
 struct SignedEntry {

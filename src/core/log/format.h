@@ -19,6 +19,7 @@ class LogPacker {
   void put(const T& value) {
     if constexpr (HasFields<T>) {
       Bytes body;
+      body.reserve(128);
       LogPacker inner(body);
       std::apply([&inner](const auto&... field) { (inner.put(field), ...); }, T::fields(value));
       put(body);

@@ -50,7 +50,8 @@ void DecisionLog::check_seats(const Change& change, const Certificate* author,
     const auto is_its_own = [&](const Candidacy& candidacy) {
       return candidacy.keeper(keeper.address) == keeper && candidacy.is_genuine(ours_.authority);
     };
-    require(stays || std::ranges::any_of(change.candidacies, is_its_own),
+    const bool is_away = header.is_unvoted && !keeper.has_key() && &keeper - next.data() == 2;
+    require(stays || is_away || std::ranges::any_of(change.candidacies, is_its_own),
             "a keeper's voting key is not its own");
   }
   if (is_a_person(author) || header.is_unvoted) return;
@@ -162,8 +163,24 @@ size_t DecisionLog::append(std::span<const SignedEntry> entries) {
   return taken;
 }
 
+bool DecisionLog::loses_to(const DecisionLog& rival) const {
+  const auto has_strayed = [](const DecisionLog& lone, const DecisionLog& from) {
+    const auto seats_it = [&](size_t place) {
+      return std::ranges::count(from.entries_[place].read_header().keepers,
+                                lone.keepers_.front().name, &Keeper::name) > 0;
+    };
+    return lone.keepers_.size() == 1 && lone.position_.generation == from.position_.generation &&
+           std::ranges::any_of(from.charters_, seats_it);
+  };
+  const bool is_stray = has_strayed(*this, rival);
+  if (is_stray != has_strayed(rival, *this)) return is_stray;
+  if (is_stray && keepers_.front().name == rival.keepers_.front().name) return is_kept_here_alone();
+  return rival.position_ > position_;
+}
+
 DecisionLog::Merged DecisionLog::merge(std::span<const SignedEntry> entries) {
-  if (entries.empty() || entries.back().position() <= position_) return {};
+  if (entries.empty() || (entries.back().position() <= position_ && !is_kept_here_alone()))
+    return {};
   while (!entries.empty() && contains(entries.front().position())) entries = entries.subspan(1);
   if (entries.empty()) return {};
   Position parent = entries.front().read_header().place;
@@ -174,7 +191,7 @@ DecisionLog::Merged DecisionLog::merge(std::span<const SignedEntry> entries) {
   DecisionLog rival(ours_, *rules_);
   rival.append(std::span(entries_).first(parent.index));
   Merged merged{rival.append(entries)};
-  if (rival.position_ <= position_) return {};
+  if (merged.added == 0 || !loses_to(rival)) return {};
   merged.lost.assign(entries_.begin() + static_cast<std::ptrdiff_t>(parent.index), entries_.end());
   *this = std::move(rival);
   return merged;

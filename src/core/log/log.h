@@ -7,6 +7,8 @@
 //
 // A parent has one child, unless a keeper comes back with an old disk or the keepers are replaced
 // without a vote. The higher Position then wins everywhere, and merge() says what was lost.
+// The exception is a keeper that is alone. It goes on while the other server is away, but confirms
+// nothing then, so a branch that another server holds wins over its own.
 
 #include <stdexcept>
 
@@ -53,6 +55,9 @@ class DecisionLog {
   [[nodiscard]] const std::vector<Keeper>& keepers() const { return keepers_; }
   [[nodiscard]] const FactMap& facts() const { return facts_; }
   [[nodiscard]] const std::vector<SignedEntry>& entries() const { return entries_; }
+  [[nodiscard]] bool is_kept_here_alone() const {
+    return keepers_.size() == 1 && keepers_.front().name == ours_.certificate.name;
+  }
   [[nodiscard]] bool contains(const Position& position) const;
   /// What a log that is at `position` lacks: the rest, or all if it is not on this chain.
   [[nodiscard]] std::span<const SignedEntry> entries_after(const Position& position) const;
@@ -81,7 +86,7 @@ class DecisionLog {
     /// This log's own, if a fork has won.
     std::vector<SignedEntry> lost;
   };
-  /// Takes consecutive entries from anyone, as far as they are valid and lead to a higher position.
+  /// Takes consecutive entries from anyone, as far as they are valid and their branch wins.
   Merged merge(std::span<const SignedEntry> entries);
 
  private:
@@ -100,6 +105,7 @@ class DecisionLog {
                                      const Signer& signer) const;
 
   [[nodiscard]] Digest views_after(std::span<const Edit> edits) const;
+  [[nodiscard]] bool loses_to(const DecisionLog& rival) const;
   /// Returns how many it took.
   size_t append(std::span<const SignedEntry> entries);
 
