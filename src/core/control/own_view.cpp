@@ -87,17 +87,33 @@ size_t OwnView::standing_by(LocalTime now, const Position& position) const {
 
 bool OwnView::is_wanted(LocalTime now, const Position& position) const {
   if (position >= position_ || position.index == 0) return position > position_;
-  // What a lone keeper has confirmed is at every server, so two that lack it outweigh this edge.
-  const bool is_unconfirmed = view_.proof.back().read_header().keepers.size() == 1 &&
-                              position.has_keepers && standing_by(now, position) > 1;
-  // The servers have lost the log that this edge knew, and have gone on with another.
-  const auto has_gone_on = [&](const auto& known) {
-    const Server& server = known.second;
-    return server.position == position && now > server.since + kBeforeGoingBack &&
-           (server.has_moved || !position_.has_keepers || is_unconfirmed);
+  const auto stays = [&](const auto& known) {
+    return known.second.position == position && now > known.second.since + kBeforeGoingBack;
   };
-  return std::ranges::any_of(servers_, has_gone_on) &&
+  return std::ranges::any_of(servers_, stays) &&
          standing_by(now, position) > 2 * standing_by(now, position_);
+}
+
+bool OwnView::replaces_own(LocalTime now, const View& lower) const {
+  const Position position = lower.position();
+  if (!position_.has_keepers) return true;
+  if (!position.has_keepers || position.generation < position_.generation) {
+    // Every disk is lost, and a source has begun again.
+    return std::ranges::any_of(servers_, [&](const auto& known) {
+      const Peer* peer = around_.links.find(known.first);
+      return peer != nullptr && peer->role() == Role::kSource &&
+             known.second.position == position && known.second.has_moved;
+    });
+  }
+  const auto is_new_seating = [this](const SignedEntry& entry) {
+    return entry.read_header().is_unvoted &&
+           std::ranges::count(view_.proof, entry.header, &SignedEntry::header) == 0;
+  };
+  // What a lone keeper has confirmed is at every server.
+  const bool is_unconfirmed =
+      view_.proof.back().read_header().keepers.size() == 1 && standing_by(now, position) > 1;
+  return position.index >= position_.index || is_unconfirmed ||
+         std::ranges::any_of(lower.proof, is_new_seating);
 }
 
 void OwnView::review(LocalTime now, const Peer& peer) {
@@ -154,6 +170,7 @@ void OwnView::consider_offer(LocalTime now) {
   if (!offer_) return;
   const Position offered = offer_->position();
   if (!is_wanted(now, offered)) return offer_.reset();
+  if (offered < position_ && !replaces_own(now, *offer_)) return;
   if (position_.index == 0 || is_voted_on_from_here(*offer_) ||
       standing_by(now, offered) >= standing_by(now, position_)) {
     adopt(*std::exchange(offer_, std::nullopt));

@@ -126,6 +126,8 @@ class OwnView {
   /// How many servers that have been heard lately are at `position`.
   [[nodiscard]] size_t standing_by(LocalTime now, const Position& position) const;
   [[nodiscard]] bool is_wanted(LocalTime now, const Position& position) const;
+  /// Whether a lower view is more than the word of servers that are behind.
+  [[nodiscard]] bool replaces_own(LocalTime now, const View& lower) const;
   void consider_offer(LocalTime now);
   void adopt(View view);
 
