@@ -81,6 +81,30 @@ The list in the key file then only says that there is another server to ask. It 
 - The restored test found a lost `Done` at seed 114. A stale file passed as changing no right, though it dropped a grant that a wider one covered, which was later withdrawn. Such a file is now refused.
 - After that, 240 fresh worlds kept every `Done`, with keepers' old disks too (seeds 500 to 539, and so on to 1039).
 
+## No `Done` on one disk
+Four scripts showed a `Done` that rested on the source alone. The rule: three keepers confirm by two disks, and a lone keeper by those of every server that has run.
+
+| script | cause | change |
+| --- | --- | --- |
+| `lone-keeper-loses-done` | Of two servers, only the source had to store it | Both must. Meanwhile the change is in force, and unknown |
+| `renewed-log-forks-with-one-disk` | A renewal excused the other servers for good, which an old disk remembers too | It holds only for the run of the server that was present. A candidacy names its run |
+| `first-command-seats-one-keeper` | A seat needed its server's voting key | The third seat may have none. Its votes then carry a candidacy, until it is seated again |
+| `early-key-source-loses-done` | The key file was the only list of servers | The command brings the admitting key's. With neither that, a plan nor a peer, the source refuses |
+
+| option | outcome |
+| --- | --- |
+| Both of two servers vote | Not built. It cannot fork, but with the relay dead nobody could `extend` a match or `ban` it |
+| Hold an unconfirmed tail back at a restart | Not built. It needs a mark on the disk, and undoes such changes while the relay is away |
+| Rank branches by a term | Not built. A server could then outbid operators |
+| A lone keeper's branch gives way to the other server's | Kept. By position alone, unconfirmed entries on an old disk could have beaten a later `Done` |
+| Vote with the node's key, and delete candidacies | Not built. Catching up misses a promise that is still on its way, and two empty disks would vote |
+
+The random operators now run with two and three servers too. With two they allow the alarm of a fork, since an unknown change may be undone; every `Done` must still hold.
+
+- An edge now raises that alarm as well. It went off with three and five servers, in 4 of the first 120 worlds. I guessed at a lone keeper, wrongly: an edge that was cut off with a server
+  that was merely behind went back to its view after 10 s. It now goes back only to what cannot be a prefix of its own log, or to a source that has begun again.
+- Of 1,200 fresh worlds (seeds 500 to 539, and so on to 1439), two failed, 1211 and 1413. A stale file could restore a withdrawn grant that a wider one covered, as it once could drop one.
+
 ## Long changes
 A tree that passes whole copies on was worked out on paper at 4.8 s at best, and one that passes slices on at 4.5 s. Neither was built, since both need parents to be matched.
 In the swarm, the voted header goes to every server at once, and each pulls different slices from each peer. A keeper takes the change from its own vote.
@@ -109,9 +133,7 @@ other hosts overruled that date, which moved it back by 13.6 days. The edge, whi
 - Each server works out all views on the feed's thread, once for each entry and a keeper twice, and writes its whole log again. At 10,000 sites that should move to a helper.
 - A site can test guesses against its sealed feeds, and a header names one feed of the source that seated the keepers.
 - Every server gets every host's part. At 10,000 hosts that is 11 MB, or 4 s to two keepers before the vote ends, so parts should leave the entry and be fetched by hash.
-- In a set of two, `Done` needs only the source's disk. To need the relay's too would stop changes while that is down.
-- After `keepers --renew`, a lone keeper waits for no other server when it starts, even one that has the new generation (`Seats::witnesses`).
-- An edge takes a longer branch without an alarm, though it had a view of another.
+- An edge's alarm of a fork rests on one server's word.
 - A keeper that votes twice can fork the log. To outvote a liar takes four keepers.
 - Two sets that were admitted by hand can each seat keepers if their servers have never met.
 - `off-air` with neither an end nor a next match still does not silence the sites' alerts under a slate, since nothing would end it.

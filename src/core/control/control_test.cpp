@@ -331,7 +331,7 @@ TEST_F(ControlTest, AFileNeedsNoVoteUntilThereAreKeepersAndNeverUndoesACommand) 
   EXPECT_TRUE(source.allows("rome") && !source.allows("oslo"));
 }
 
-TEST_F(ControlTest, AFileDropsNoGrantThatAWiderOneCovers) {
+TEST_F(ControlTest, AFileDropsAndRestoresNoGrantThatAWiderOneCovers) {
   run(source, editing([](Rights& table) { table.grants = {{"cup", {"*", "oslo"}}}; }));
   const auto file_for = [&](std::vector<std::string> holders) {
     const Rights table{.grants = {{"cup", std::move(holders)}}, .groups = {{"nordic", {"oslo"}}}};
@@ -339,6 +339,7 @@ TEST_F(ControlTest, AFileDropsNoGrantThatAWiderOneCovers) {
                                RightsFile::sign(table, test_authority(), kTestDate + 1h));
   };
   EXPECT_THAT(file_for({"*"}), HasSubstr("cup is withdrawn from oslo"));
+  EXPECT_THAT(file_for({"*", "oslo", "rome"}), HasSubstr("cup is granted to rome"));
   EXPECT_EQ(file_for({"*", "nordic"}), "");
 }
 

@@ -159,9 +159,8 @@ std::string describe_replacement(const Rights& from, const Rights& to) {
 std::string describe_hidden_changes(const Rights& from, const Rights& to) {
   const FactMap before = facts_of(from);
   const FactMap after = facts_of(to);
-  auto lost = changes_between(own_grants(before, after), own_grants(after, before));
-  std::erase_if(lost, std::mem_fn(&RightChange::is_gain));
-  std::string lines = describe(lost);
+  std::string lines =
+      describe(changes_between(own_grants(before, after), own_grants(after, before)));
   for (const auto& [key, value] : before.under(fact::kGroup)) {
     const std::string_view member = fact::word(key, 3);
     if (!member.empty() && !after.contains(key))

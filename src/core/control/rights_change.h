@@ -28,8 +28,8 @@ std::string describe_changes(const Rights& from, const Rights& to);
 
 /// The same, with the hosts that leave the plan.
 std::string describe_replacement(const Rights& from, const Rights& to);
-/// The grants that `to` drops, and its changes to groups. One that changes no right today would
-/// once a wider grant is withdrawn, a match is extended, or the group is granted more.
+/// The grants that `to` drops or adds, and its changes to groups. One that changes no right today
+/// would once a wider grant is withdrawn, a match is extended, or the group is granted more.
 std::string describe_hidden_changes(const Rights& from, const Rights& to);
 
 /// It changes no match, and returns what it has done, in words.

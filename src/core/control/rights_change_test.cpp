@@ -114,7 +114,7 @@ TEST(RightsChange, NamesWhatChangesNoRightToday) {
   EXPECT_THAT(
       describe_hidden_changes(running, planned),
       testing::EndsWith("is withdrawn from oslo\n  rome is no longer in the group south\n"));
-  EXPECT_EQ(describe_hidden_changes(planned, running), "");
+  EXPECT_THAT(describe_hidden_changes(planned, running), testing::HasSubstr("granted to oslo"));
   Rights emptied = running;
   emptied.groups.front().members.clear();
   EXPECT_EQ(describe_hidden_changes(emptied, running), "  rome joins the group south\n");
