@@ -22,9 +22,10 @@ one edge, no loss and only the source's faults. That kept nearly every breach, a
 | 420 | A new run's tables fitted the old counter, and joined the last frame | A count of 0 after an unusual silence ends the frame |
 | 483, 979, 1121 | A piece of sound was cut by time, or by a loss that nothing showed | It is waited for as a picture is, and skipped if a silence leaves it unfinished |
 | 243 | The lab's encoder went back by an odd number of fields, and did not tell the judge that half of them then leave late. And a PCR that is made from the DTS was interpolated | Both are mended |
+| 883 | A still's first keyframe seemed unique, so a slow leg passed for a restamped one | The picture after it must be unique too. Asking that of the one before did not help, as there was none |
 | `RandomLegs` | A slower second sender's pictures recur in its leg's ledger, so they passed for a still's and placed nothing | Only recurrence within one sender counts |
 
-Each was checked by itself only on its own worlds, of which 13 are in `scenarios/inputs`.
+Each was checked by itself only on its own worlds, of which 14 are in `scenarios/inputs`.
 
 ## A frame's last datagram comes late
 
@@ -49,7 +50,7 @@ The judge now accepts a frame without a picture's start if, joined to the frame 
 | 601 to 1400, fresh until then | not run | 46 halfway through, of which 44 were wrong before; some 12 were mended after that |
 | 2001 to 2150, fresh | 10 | 10, of which 2 were new; the rule that caused those is among what failed |
 
-The code grew by about 250 lines.
+The code grew by about 300 lines.
 
 ## What failed
 
@@ -59,6 +60,8 @@ The code grew by about 250 lines.
 - **Skipping what has grown old in doubt** did not mend 849.
 - **A held leg absorbs its own stall**, rejected on paper for 198, 216 and 862. An encoder's stutter looks the same, and smoothing that is skew against the other source.
 - **Counting the splicer's silence from every handing over**, which differs by under a millisecond without legs, made `worlds feeds --seed 5` lose a third of one feed. That world passes by its dice.
+- **Looking for a lender as soon as the input has a proof, and taking such a look for an answer** ([the patch](trials/look-for-lenders-at-once.patch)). `twin-tables-unseat-leader` then passed 10 of 10 runs, from 3 of 6.
+  Its one more message gives `worlds feeds --seed 5` other dice too, so it waits until that world is mended.
 
 ## Left
 
@@ -67,10 +70,9 @@ The code grew by about 250 lines.
 | 101, 280, 320, 411, 415, 958, 1115, 1201 | Whole pictures are lost on raw UDP and no counter shows it, which is among the limits |
 | 624, 875, 929, 1139, 1197, 1216, 1222 | The only leg reconnects through a muxer with other stamps, so the loss is unlogged or miscounted |
 | 26, 115, 211 | The only source restarts onto a slow leg, and the skip is not logged |
-| 883 | A still's first keyframe seems unique, so `find_restamp` takes a slow leg for a restamped one, and pictures repeat. Asking that the picture before be unique too did not help, as there was none. The one after is untried |
 | 849, 903, 995 | A program goes back while legs are seconds apart: repeats, and frames early or late |
 | 836, 1158 | The match resumes just behind one picture of the slate. A leg's first sample is from a burst |
 | 1071, 1210 | Scrambled sound on raw UDP, from a muxer that does not always pad its end, plays cut short |
-| 103, 567, 630, 660, 691, 697, 708, 843, 1042, 1047, 1054, 1143, 1190, 1245, 1316, 1331, 1397 | Not traced to the end |
+| 103, 567, 630, 660, 691, 697, 708, 843, 870, 1042, 1047, 1054, 1143, 1190, 1245, 1316, 1331, 1397 | Not traced to the end |
 
 `RandomLegs` 5179 repeats a scrambled stream's first pictures, which came before its tables and so are in no ledger. In 5031 the input stops just after a padded packet that is not its picture's last.

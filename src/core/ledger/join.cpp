@@ -50,6 +50,13 @@ const Entry* only_one_like(const Ledger& ledger, const PictureId& id) {
   return found;
 }
 
+/// A still's keyframe seems unique until the next one comes, but the picture after it does not.
+bool opens_still(const Ledger& ledger, const Entry& entry) {
+  const Entry* const next = ledger.find(entry.number + 1);
+  return next != nullptr && next->id.whole && next->id.stamp &&
+         only_one_like(ledger, next->id) == nullptr;
+}
+
 /// For Joint::restamp, by the newest picture of either that the other has had too. One that recurs,
 /// as in a still or a loop, has only its stamp to name it, and so shows no difference in stamps.
 std::optional<ts::Ticks> find_restamp(const Ledger& feed, const Ledger& copy) {
@@ -60,7 +67,8 @@ std::optional<ts::Ticks> find_restamp(const Ledger& feed, const Ledger& copy) {
   for (const Entry* newest : {entry, picture}) {
     const Entry* const in_feed = only_one_like(feed, newest->id);
     const Entry* const in_copy = only_one_like(copy, newest->id);
-    if (in_feed != nullptr && in_copy != nullptr &&
+    if (in_feed != nullptr && in_copy != nullptr && !opens_still(copy, *in_copy) &&
+        !opens_still(feed, *in_feed) &&
         std::chrono::abs(in_copy->time - in_feed->time) < Ledger::kMostLag)
       return ts::ticks_between(in_copy->id.stamp.value(), in_feed->id.stamp.value());
   }
