@@ -212,11 +212,11 @@ TEST(Record, IsTrueInTheWorldsWhereItOnceWasNot) {
   for (const int seed : {31, 33, 94, 105, 111, 120, 150, 1150}) expect_true_of_each_match(seed);
 }
 
-TEST(Record, DISABLED_OwesNoneOfABreakThatASourceWasAwayFor) {
+TEST(Record, OwesNoneOfABreakThatASourceWasAwayFor) {
   for (const int seed : {1165, 1295}) expect_true_of_each_match(seed);
 }
 
-TEST(Record, DISABLED_CountsAShortLossWhereAMatchARightOrTheInputTurns) {
+TEST(Record, CountsAShortLossWhereAMatchARightOrTheInputTurns) {
   for (const int seed : {2267, 2358}) expect_true(seed);
   expect_true_of_each_match(2030);
 }

@@ -37,25 +37,30 @@ std::string account_cells(const Account& account) {
                      csv_text(causes));
 }
 
-/// The share of the match's time that the site played, and not as a slate, rounded down so that 100
-/// means all. Nothing for a site that was owed none of it.
+/// On time, and not as a slate.
+Duration match_played(const Account& account) {
+  return account.played - account.slate - account.late;
+}
+
+/// The share of the match's time that the site played, rounded down so that 100 means all. Nothing
+/// for a site that was owed none of it.
 std::optional<double> availability_percent(const Report& report, const Account& account) {
   if (account.owed == 0s) return std::nullopt;
   const Duration length = std::max(report.match_length.value(), account.owed);
   // A match may begin or end within a frame that nobody was owed.
   const Duration frame = account.played / std::max<std::int64_t>(account.frames_played, 1);
   const bool is_whole = account.gaps.empty() && account.played == account.owed &&
-                        account.played - account.slate + (2 * frame) >= length;
-  const double share = to_seconds(account.played - account.slate) / to_seconds(length);
+                        account.frames_late == 0 && match_played(account) + (2 * frame) >= length;
+  const double share = to_seconds(match_played(account)) / to_seconds(length);
   return is_whole ? 100 : std::min(std::floor(share * 1e5) / 1e3, 99.999);
 }
 
-/// The times that a row has beside `unrecorded_seconds`. In the report of a match all but the last
-/// add up to its length, so that each share follows from its own row.
+/// The times that a row has beside `unrecorded_seconds`. In the report of a match all but
+/// `may_be_apart_seconds` add up to its length, so that each share follows from its own row.
 std::vector<std::pair<std::string_view, double>> times_of(const Report& report,
                                                           const Account& account) {
   std::vector<std::pair<std::string_view, double>> times{
-      {"played_seconds", to_seconds(account.played - account.slate)},
+      {"played_seconds", to_seconds(match_played(account))},
       {"slate_seconds", to_seconds(account.slate)},
       {"missed_seconds", to_seconds(account.missed)},
       {"joining_seconds", to_seconds(account.joining)},
@@ -63,20 +68,21 @@ std::vector<std::pair<std::string_view, double>> times_of(const Report& report,
   if (const auto length = report.match_length)
     times.emplace_back("not_owed_seconds", to_seconds(*length - std::min(*length, account.owed)));
   times.emplace_back("may_be_apart_seconds", to_seconds(account.apart));
+  times.emplace_back("late_seconds", to_seconds(account.late));
   return times;
 }
 
 std::string time_columns(const Report& report) {
   std::string text;
   for (const auto& [name, seconds] : times_of(report, {})) text += fmt::format(",{}", name);
-  return text;
+  return text + ",frames_late";
 }
 
 std::string time_cells(const Report& report, const Account& account) {
   std::string text;
   for (const auto& [name, seconds] : times_of(report, account))
     text += fmt::format(",{:.3f}", seconds);
-  return text;
+  return fmt::format("{},{}", text, account.frames_late);
 }
 
 /// What is known of the frames that an output has as played. An SRT receiver acknowledges even what
@@ -110,6 +116,7 @@ Json with_account(const Report& report, Json row, const Account& account) {
   std::ranges::transform(account.gaps, std::back_inserter(gaps), gap_json);
   row.update({{"frames_played", account.frames_played},
               {"frames_missed", account.frames_missed},
+              {"frames_late", account.frames_late},
               {"spoiled_seconds", rounded(to_seconds(account.spoiled))},
               {"unrecorded_seconds", rounded(to_seconds(account.unrecorded))},
               {"no_input_seconds", rounded(to_seconds(account.without_input))},

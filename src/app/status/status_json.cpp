@@ -72,6 +72,7 @@ Json legs_json(const std::vector<LegStatus>& legs) {
 
 Json counts_json(const FrameCounts& counts) {
   return {{"frames_missed", counts.frames_missed},
+          {"frames_late", counts.frames_late},
           {"no_input_seconds", rounded(to_seconds(counts.without_input))},
           {"no_input_frames", counts.frames_without_input},
           {"unrecorded_seconds", rounded(to_seconds(counts.unrecorded))},

@@ -4,7 +4,6 @@
 
 #include "app/status/collector_thread.h"
 #include "app/wall/status_site.h"
-#include "core/telemetry/dropped_feeds.h"
 #include "core/telemetry/telemetry.h"
 #include "os/http/server.h"
 #include "os/net/os_clock.h"
@@ -34,7 +33,7 @@ class FeedWatch {
   }
 
   void stop(LocalTime now, Farewell farewell) { telemetry_.stop(now, farewell); }
-  [[nodiscard]] Leftover leftover() const { return telemetry_.leftover(); }
+  [[nodiscard]] const Telemetry& telemetry() const { return telemetry_; }
   [[nodiscard]] const NodeStatus& status() const { return telemetry_.status(); }
   [[nodiscard]] bool has_ticked() const { return !telemetry_.status().name.empty(); }
   [[nodiscard]] Desk desk() const { return desk_; }
@@ -133,20 +132,22 @@ class Operations::State {
   void exchange(LocalTime now) {
     collector_.exchange([&](Desk desk, Errand errand) {
       const auto feed = by_desk_.find(desk);
-      if (feed == by_desk_.end()) return dropped_.run(now, errand);
-      feed->second->run(now, std::move(errand));
+      if (feed != by_desk_.end()) return feed->second->run(now, std::move(errand));
+      if (const auto* parcel = std::get_if<Parcel>(&errand)) send_back(now, host_, *parcel);
     });
   }
 
   void take_late_entries(LocalTime now) {
-    for (Inbox& inbox : dropped_.take(now)) {
-      Desk& desk = late_desks_[inbox.viewpoint.feed];
-      if (desk == Desk::kNone) desk = collector_.open();
-      collector_.collect(desk, std::move(inbox));
+    for (const auto& [desk, closed] : closed_) {
+      if (auto inbox = late_inbox(now, host_, closed)) collector_.collect(desk, *std::move(inbox));
     }
-    std::erase_if(late_desks_, [this](const auto& late) {
-      if (dropped_.has(late.first)) return false;
-      collector_.close(late.second);
+  }
+
+  /// Past kMaxFeeds, the oldest goes too.
+  void forget_closed(const std::string& feed) {
+    std::erase_if(closed_, [&](const auto& one) {
+      if (one.second.feed != feed && closed_.size() <= kMaxFeeds) return false;
+      collector_.close(one.first);
       return true;
     });
   }
@@ -171,8 +172,8 @@ class Operations::State {
   std::map<const Node*, std::unique_ptr<FeedWatch>> feeds_;
   std::map<Desk, FeedWatch*> by_desk_;
   Leftovers leftovers_{host_, std::random_device{}()};
-  DroppedFeeds dropped_{host_};
-  std::map<std::string, Desk> late_desks_;
+  /// The feeds that this source has closed, by the desks that take their late entries.
+  std::map<Desk, Viewpoint> closed_;
   LocalTime publish_at_ = kLongAgo;
 
   /// Only the server's thread uses it.
@@ -198,6 +199,7 @@ Operations::Operations(const StatusSettings& settings, const std::filesystem::pa
 Operations::~Operations() = default;
 
 void Operations::feed_opened(LocalTime /*now*/, Node& node, DestinationReaders destinations) {
+  state_->forget_closed(node.feed());
   Lookups lookups = lookups_in(state_->host_, node);
   lookups.take_deliveries = std::move(destinations.take_deliveries);
   auto& feed = state_->feeds_[&node] = std::make_unique<FeedWatch>(
@@ -208,19 +210,20 @@ void Operations::feed_opened(LocalTime /*now*/, Node& node, DestinationReaders d
 void Operations::feed_closing(LocalTime now, Node& node) {
   const std::unique_ptr<FeedWatch> feed = std::move(state_->feeds_.extract(&node).mapped());
   feed->stop(now, Farewell::kLeft);
-  state_->leftovers_.add(now, feed->leftover());
-  state_->dropped_.add(now, feed->status());
+  state_->leftovers_.add(now, feed->telemetry().leftover());
+  if (feed->status().role == Role::kSource && feed->status().date)
+    state_->closed_[state_->collector_.open()] = feed->telemetry().viewpoint(now);
   state_->by_desk_.erase(feed->desk());
   state_->collector_.close(feed->desk());
 }
 
 void Operations::advance(LocalTime now) {
-  if (state_->server_ && now >= state_->publish_at_) {
+  if (now >= state_->publish_at_) {
     state_->publish_at_ = now + kSnapshotEvery;
-    state_->publish(now);
+    if (state_->server_) state_->publish(now);
+    state_->take_late_entries(now);
   }
   state_->leftovers_.advance(now);
-  state_->take_late_entries(now);
   state_->watch_record();
   state_->exchange(now);
 }

@@ -10,16 +10,35 @@ namespace {
 constexpr Duration kDoubt = 200ms;
 /// Longer than an edge takes to find a supplier and lock its clock.
 constexpr Duration kTimeToJoin = 10s;
+/// Where a match, a right or the input turns, no date errs towards owing, as some did up to
+/// format 3. So an absence there counts, unless it is too short to be sure of a frame.
+constexpr Duration kShortestAbsence = 50ms;
 constexpr double kMostFramesPerSecond = 1000;
 
 void append(Runs& runs, const Runs& more) { runs.insert(runs.end(), more.begin(), more.end()); }
 
+Spans time_as(const Runs& played, std::string_view cause) {
+  std::vector<Span> spans;
+  for (const Run& run : played) {
+    if (run.cause == cause) spans.push_back(run.span);
+  }
+  return Spans(std::move(spans));
+}
+
 /// In a split one host of a site may play a slate while another plays the match.
-Spans slate_in(const Runs& played) {
-  std::vector<Span> slate;
-  std::vector<Span> match;
-  for (const Run& run : played) (run.cause == kSlate ? slate : match).push_back(run.span);
-  return Spans(std::move(slate)) - Spans(std::move(match));
+Spans slate_in(const Runs& played) { return time_as(played, kSlate) - time_as(played, ""); }
+
+/// The times between two frames with none lacking between them, as at a change of source or of leg.
+Spans pauses_in(const Runs& played, const Spans& played_by_any) {
+  std::vector<Span> pauses;
+  for (size_t index = 1; index < played.size(); ++index) {
+    const Span pause{played[index - 1].span.to, played[index].span.from};
+    if (pause.length() <= kLongestUsualPause &&
+        (played[index].first == played[index - 1].last + 1 || (pause - played_by_any).empty())) {
+      pauses.push_back(pause);
+    }
+  }
+  return Spans(std::move(pauses));
 }
 
 /// The slivers in which numbers show that frames are lacking, with no gap to tell of them.
@@ -39,15 +58,16 @@ Spans skips_in(const Coverage& coverage) {
   return Spans(std::move(skips));
 }
 
-/// Adds the stalls that no frame and no gap accounts for, as gaps of no frames.
-void add_stalls(Coverage& frames, Runs stalls) {
+/// Adds the stalls that no frame and no gap accounts for, as gaps.
+void add_stalls(Coverage& frames, Runs stalls, const Spans& joining) {
   if (stalls.empty()) return;
   const Spans counted = frames.time();
   sort_by_time(stalls);
   UtcTime reached{};
   for (const Run& stall : stalls) {
     if (stall.span.to <= reached) continue;
-    append(frames.gaps, outside({cut(stall, {reached, stall.span.to})}, counted));
+    const Runs rest = outside({cut(stall, {reached, stall.span.to})}, counted);
+    append(frames.gaps, stall.frames > 0 ? outside(rest, joining) : rest);
     reached = stall.span.to;
   }
   sort_by_time(frames.gaps);
@@ -77,7 +97,7 @@ bool is_rest_of(const Run& gap, const Run& piece) {
 void count_played(Account& account, const Runs& played, const Span& dates) {
   for (const Run& whole : played) {
     const Run run = cut(whole, dates.moved(-whole.to_date));
-    account.frames_played += run.frames;
+    (run.cause == kWrittenLate ? account.frames_late : account.frames_played) += run.frames;
     account.spoiled += run.spoiled;
     if (run.frames > 0)
       account.worst_clock_error = std::max(account.worst_clock_error, run.clock_error);
@@ -137,7 +157,7 @@ SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const S
   UtcTime furthest{};
   for (const auto& [host_name, host] : hosts) {
     const Entitlement terms = entitlement(feed_, axis_, air_, name, host_name, *host);
-    Playback playback = playback_of(host->boots, axis_, air_, terms);
+    Playback playback = playback_of(host->boots, feed_, axis_, air_, terms);
     const Debt debt = debt_of(*host, playback, terms, on_air);
     site.hosts.push_back(
         {host_name, settle(playback, slate_in(playback.frames.played), debt, dates)});
@@ -160,6 +180,7 @@ SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const S
   whole.frames = overlay(std::move(parts));
   whole.frames.gaps = outside(whole.frames.gaps, unknown);
   whole.stalls = outside(whole.stalls, unknown);
+  whole.played_by_any = spans_of(played_by_any);
   site.account = settle(std::move(whole), slate_in(played_by_any),
                         {site_debt.owed - untold, site_debt.joining - site_debt.owed}, dates);
   return site;
@@ -226,7 +247,7 @@ void Accountant::add_outputs(HostReport& report, const HostRecord& host, const P
   for (const auto& [name, boots] : host.outputs) {
     const Spans absent = times_without(host, name, axis_);
     // What the edge never had, its output lacks too.
-    Playback its{overlay({playback_of(boots, axis_, air_, entitlement).frames,
+    Playback its{overlay({playback_of(boots, feed_, axis_, air_, entitlement).frames,
                           {.gaps = outside(playback.frames.gaps, absent)}}),
                  outside(playback.stalls, absent)};
     Account account =
@@ -240,21 +261,29 @@ Account Accountant::settle(Playback playback, const Spans& slate, const Debt& de
                            const Span& dates) const {
   Coverage& frames = playback.frames;
   sort_by_time(frames.gaps);
-  add_stalls(frames, std::move(playback.stalls));
+  add_stalls(frames, std::move(playback.stalls), debt.joining);
 
-  const Spans played = spans_of(frames.played);
-  const Spans missed = spans_of(frames.gaps) - played;
+  const Spans of_frames = spans_of(frames.played);
+  const Spans missed = spans_of(frames.gaps) - of_frames;
+  const Spans pauses = pauses_in(frames.played, playback.played_by_any) - of_frames - missed;
+  const Spans played = of_frames | pauses;
+  const Spans late = time_as(frames.played, kWrittenLate);
+  // The pause that a source waits out before it turns to a slate is no part of the match.
+  const Spans slate_and_pauses = slate | pauses.where([&](const Span& pause) {
+    return slate.meets({pause.from - 1ns, pause.to + 1ns});
+  });
   const Spans recorded = played | missed;
   const Spans seamless = recorded.closed(kSliver);
+  const Duration shortest = air_.is_of_earlier_format ? kSliver : kShortestAbsence;
   const Spans absent =
-      (debt.owed - seamless).longer_than(kSliver) | ((debt.owed & skips_in(frames)) - recorded);
-  const Spans joining = (debt.joining - seamless).longer_than(kSliver);
+      (debt.owed - seamless).longer_than(shortest) | ((debt.owed & skips_in(frames)) - recorded);
+  const Spans joining = (debt.joining - seamless).longer_than(shortest);
   const Spans slivers = (debt.owed | debt.joining) - recorded - absent - joining;
   const Spans owed = (debt.owed | debt.joining | recorded) - slivers;
 
   // A frame belongs to the span that holds its own date.
   const Spans asked = moments_in(frames.played, dates) | (moments_in(frames.gaps, dates) - played) |
-                      (axis_.when(dates) - recorded);
+                      (axis_.when(dates) - of_frames - missed);
   const Spans unrecorded = (absent - axis_.between_timelines()) & asked;
   Account account{.owed = (owed & asked).total(),
                   .played = (played & asked).total(),
@@ -262,7 +291,8 @@ Account Accountant::settle(Playback playback, const Spans& slate, const Debt& de
                   .unrecorded = unrecorded.total(),
                   .joining = (joining & asked).total(),
                   .down_by_dates = (absent & axis_.between_timelines() & asked).total(),
-                  .slate = (played & slate & asked).total(),
+                  .slate = ((played & slate_and_pauses & asked) - late).total(),
+                  .late = (late & asked).total(),
                   .apart = (played & air_.apart & asked).total(),
                   .unrecorded_spans = axis_.dates_of(unrecorded)};
   count_played(account, frames.played, dates);

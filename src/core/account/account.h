@@ -19,6 +19,8 @@ namespace lockstep {
 struct Account {
   std::uint64_t frames_played = 0;
   std::uint64_t frames_missed = 0;
+  /// They left after their window, as an output's URL allows, and are in neither count above.
+  std::uint64_t frames_late = 0;
 
   /// The sum of the five below. It includes all that was played, owed or not.
   Duration owed{};
@@ -35,6 +37,8 @@ struct Account {
 
   /// The part of `played` that was a slate or a looped file.
   Duration slate{};
+  /// The part of `played` that left late.
+  Duration late{};
   /// The part of `played` in which two sources may have led at different times, so that their sites
   /// were not in step.
   Duration apart{};

@@ -103,6 +103,29 @@ void expect_sum(const Account& first, const Account& second, const Account& whol
   EXPECT_NEAR(to_seconds(first.spoiled + second.spoiled), to_seconds(whole.spoiled), 1e-6);
 }
 
+TEST(Account, OwesTheTimeBetweenTwoSourcesDatesForFramesInARow) {
+  for (const int leap : {0, 8}) {
+    Record record;
+    record.add("main", "", entry_of(kOnAirEntry, 0s, 20s));
+    Entry later = entry_of(kPlayedEntry, 10s + (leap * kFrame), 19840ms + (leap * kFrame));
+    later.shift(160ms - (leap * kFrame));
+    later.epoch = 2;
+    record.add("a", "oslo", entry_of(kPlayedEntry, 0s, 10s));
+    record.add("a", "oslo", later);
+    if (leap > 0) record.add("b", "oslo", entry_of(kPlayedEntry, 0s, 15s));
+    const Account account = record.report().account;
+    EXPECT_EQ(account.owed, 20s);
+    EXPECT_EQ(account.played, 20s);
+  }
+}
+
+TEST(Account, AnAbsenceOfAFewFramesAtTheEndIsUnrecorded) {
+  Record record;
+  record.add("main", "", entry_of(kOnAirEntry, 0s, 20s));
+  record.add("a", "oslo", entry_of(kPlayedEntry, 0s, 19900ms));
+  EXPECT_EQ(record.report().account.unrecorded, 100ms);
+}
+
 TEST(Account, AnyTwoAdjoiningSpansOfAnyRecordAddUpToTheWhole) {
   for (std::uint64_t seed = 1; seed <= 500 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);

@@ -56,7 +56,10 @@ Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
       off_air(axis.place(feed.off_air)),
       rested(axis.place(feed.rested)),
       due(due_until_watched(feed.due, axis, watched)) {
-  const Spans pauses = axis.place(feed.no_input) | axis.place(feed.heard_no_input);
+  is_of_earlier_format = std::ranges::count(feed.on_air, kRecordFormat, &Spell::format) == 0;
+  no_input = axis.place(feed.no_input);
+  const Spans heard = axis.place(feed.heard_no_input);
+  const Spans pauses = no_input | (heard - outlasted(heard));
   no_input = pauses - disproved(pauses);
   // Either of two sources that disagree may be the one that was cut off. The edges show which.
   const Spans followed = axis.place(feed.played_by_any).closed(kSliver);
@@ -96,6 +99,14 @@ Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
     });
   }
   owed = owed.closed(kSliver) - unsettled;
+}
+
+Spans Air::outlasted(const Spans& pauses) const {
+  return (pauses & (published | due)).where([&](const Span& span) {
+    const Span before{span.from - kSliver, span.from};
+    return span.length() <= kUnseenPause && pauses.after(span.from)->to == span.to &&
+           (no_input.meets(before) || off_air.meets(before));
+  });
 }
 
 Spans Air::between_runs(Runs runs) const {

@@ -15,6 +15,8 @@ struct Air {
   [[nodiscard]] Spans disproved(const Spans& pauses) const {
     return (pauses & published).longer_than(kUnseenPause);
   }
+  /// The parts of `pauses` that an edge took to learn that the sources' own pause was over.
+  [[nodiscard]] Spans outlasted(const Spans& pauses) const;
   /// Every record of a time may have gone with its disk. But numbers run on through a timeline, so
   /// those that lie between two runs of played frames show how much was on air between them.
   [[nodiscard]] Spans between_runs(Runs runs) const;
@@ -42,6 +44,7 @@ struct Air {
   Spans untold;
   /// The untold times that follow one with no input. Nobody knows whether frames were made.
   Spans unknown;
+  bool is_of_earlier_format = false;
 };
 
 }  // namespace lockstep

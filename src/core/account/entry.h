@@ -25,12 +25,14 @@ inline constexpr std::uint8_t kRecordFormat = 4;
 inline constexpr std::string_view kPlayedEntry = "played";
 /// The subject of such an entry, if its source signed those frames as a slate's or a looped file's.
 inline constexpr std::string_view kSlate = "slate";
+/// Its subject if the frames left after their window, as an output's URL allows. An edge's own gaps
+/// have them too.
+inline constexpr std::string_view kWrittenLate = "written late";
 /// An edge skipped `frames` frames, which were captured somewhere between `from` and `to`.
 inline constexpr std::string_view kGapEntry = "gap";
 /// An edge ran, and had nothing to play from `from` until `to`.
 inline constexpr std::string_view kStalledEntry = "stalled";
-/// An edge that has yet to play heard from `from` until `to` that the source had no input. It
-/// counts as a stall where the feed was owed.
+/// The same before its first frame. It counts as a stall where the feed was owed.
 inline constexpr std::string_view kWaitingEntry = "waiting";
 /// From `from` until `to` an edge had `bytes` and `least_spare`.
 inline constexpr std::string_view kReceivedEntry = "received";
@@ -81,6 +83,7 @@ inline constexpr std::string_view kReadmittedEntry = "readmitted";
 
 /// No entry of played frames crosses a multiple of this in UTC.
 inline constexpr Duration kEntryPeriod = 10s;
+inline auto entry_period_of(UtcTime time) { return time.time_since_epoch() / kEntryPeriod; }
 inline constexpr Duration kLongestEntry = 14 * 24h;
 inline constexpr size_t kMaxHoles = 64;
 inline constexpr size_t kMaxPeriods = 24;
@@ -89,6 +92,11 @@ inline constexpr size_t kMaxPeriods = 24;
 inline bool is_unheard(std::string_view cause) {
   return cause == to_string(Cause::kSourceSilent) || cause == to_string(Cause::kCutOff) ||
          cause == to_string(Cause::kUnlocked);
+}
+
+/// With these the source says that there is nothing to play.
+inline bool is_pause_cause(std::string_view cause) {
+  return cause == to_string(Cause::kNoInput) || cause == to_string(Cause::kOffAir);
 }
 
 /// Each leader labels frames with its own host's date, which may be wrong or be stepped. Feed time

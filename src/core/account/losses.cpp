@@ -43,7 +43,8 @@ bool may_be_unnumbered(Stalls stalls, const Runs& numbers, const Spans& made, co
   // number for every frame, and learns late that the input has stopped.
   const bool is_alone = air.published.empty();
   if (next == nullptr) {
-    // A source that tells of no input tells its last number too.
+    // A source that tells of no input tells its last number too, and the edge records the numbers
+    // before the pause.
     const bool kept_count = stalls.back().run.has_cause(Cause::kNoInput) ||
                             (made - spans_of(numbers)).total() <= kLongestUsualPause;
     return has([&](const Run& run) {
@@ -73,7 +74,8 @@ Runs cost_of(Stalls stalls, const Runs& numbers, const Run* next, const Spans& p
   if (stalls.front().frame_time < kShortestFrame) return numbers;
   const Run& first = stalls.front().run;
   const Spans whole = (spans_of(numbers) | Span{first.span.from, stalls.back().run.span.to}).hull();
-  const Spans pauses = time_of(stalls, &Stall::is_pause);
+  const Spans heard_pauses = time_of(stalls, &Stall::is_pause);
+  const Spans pauses = heard_pauses - air.outlasted(heard_pauses);
   // Numbers for a pause whose end the edge did not hear come only once it plays again.
   const Spans idle = next != nullptr ? pauses - air.disproved(pauses) : pauses;
   const Spans made = whole - idle - air.no_input - air.off_air - air.unknown - played;
@@ -178,7 +180,7 @@ Spans unheard_in(Stalls stalls, const Air& air) {
   return ((unheard & Span{kAllTime.from, air.owed.hull().to}) - air.no_input).longer_than(kSliver);
 }
 
-Runs as_gaps(Stalls stalls, const Air& air, const Spans& left_out) {
+Runs as_gaps(Stalls stalls, const FeedRecord& feed, const Air& air, const Spans& left_out) {
   Runs gaps;
   for (const Stall& stall : stalls) {
     Run gap = stall.run;
@@ -190,6 +192,11 @@ Runs as_gaps(Stalls stalls, const Air& air, const Spans& left_out) {
     Runs pieces = outside({gap}, left_out);
     if (is_break) pieces = outside(pieces, gap.span - (gap.span & air.no_input & air.owed));
     if (stall.is_before_first_frame) pieces = outside(pieces, gap.span - air.owed);
+    // An edge that has yet to play has neither numbers nor a pace to count by.
+    if (stall.is_before_first_frame && !stall.is_pause) {
+      pieces = outside(pieces, air.no_input | air.unknown);
+      for (Run& piece : pieces) piece.frames = feed.frames_in(piece.span.moved(piece.to_date));
+    }
     append(gaps, std::move(pieces));
   }
   return gaps;
@@ -197,7 +204,7 @@ Runs as_gaps(Stalls stalls, const Air& air, const Spans& left_out) {
 
 }  // namespace
 
-Playback playback_of(const Boots& boots, const Axis& axis, const Air& air,
+Playback playback_of(const Boots& boots, const FeedRecord& feed, const Axis& axis, const Air& air,
                      const Entitlement& entitlement) {
   Playback playback;
   std::vector<Coverage> parts;
@@ -215,7 +222,7 @@ Playback playback_of(const Boots& boots, const Axis& axis, const Air& air,
     const Spans unheard = unheard_in(stalls, air);
     const Spans unsettled = air.unsettled & Span{frames.time().hull().to, kAllTime.to};
     append(playback.stalls,
-           as_gaps(stalls, air,
+           as_gaps(stalls, feed, air,
                    entitlement.excused | entitlement.away | air.off_air | unsettled | unheard |
                        air.disproved(time_of(stalls, &Stall::is_pause))));
     playback.unheard = playback.unheard | unheard;

@@ -4,17 +4,25 @@ namespace lockstep {
 namespace {
 
 Spell spell_of(const Entry& entry) {
-  return {entry.span(), entry.dating, entry.describes_feed() && entry.untold > 0s, entry.format};
+  return {entry.span(), entry.dating, entry.describes_feed() && entry.untold > 0s, entry.format,
+          run_of(entry).frames};
+}
+
+/// The nearest rates that encoders use, 24 and 25 a second, are 4% apart. A short piece shows none.
+bool has_new_pace(const Spell& spell, const Spell& piece) {
+  return std::min(spell.span.length(), piece.span.length()) > kEntryPeriod / 2 &&
+         std::chrono::abs(piece.frame_time() - spell.frame_time()) > spell.frame_time() / 32;
 }
 
 /// The pieces of one spell become one again.
 void add_piece(Spells& spells, const Spell& piece) {
   if (spells.empty() || spells.back().dating.timeline != piece.dating.timeline ||
       spells.back().dating.offset != piece.dating.offset ||
-      spells.back().span.to != piece.span.from) {
+      spells.back().span.to != piece.span.from || has_new_pace(spells.back(), piece)) {
     return spells.push_back(piece);
   }
   spells.back().span.to = piece.span.to;
+  spells.back().frames += piece.frames;
   spells.back().goes_on = piece.goes_on;
 }
 
@@ -71,9 +79,18 @@ void FeedRecord::add_from_source(const Entry& entry) {
 void FeedRecord::add_from_edge(const Entry& entry, bool is_trusted) {
   if (entry.kind == kPlayedEntry) add_roughly(played_by_any, entry);
   if (!is_trusted || !entry.output.empty()) return;
-  if (entry.kind == kPlayedEntry) played.add(entry, kForever);
+  if (entry.kind == kPlayedEntry && entry.subject != kWrittenLate) played.add(entry, kForever);
   if (entry.kind == kStalledEntry && entry.subject == to_string(Cause::kNoInput))
     add_piece(heard_no_input, spell_of(entry));
+}
+
+std::uint64_t FeedRecord::frames_in(const Span& dates) const {
+  const auto best = std::ranges::max_element(on_air, {}, [&](const Spell& spell) {
+    const Duration sample = spell.frames > 0 ? std::min(spell.span.length(), kEntryPeriod / 2) : 0s;
+    return std::pair(sample, spell.span.from < dates.to ? spell.span.from : UtcTime{});
+  });
+  const Duration frame = best != on_air.end() ? best->frame_time() : 0s;
+  return frame >= 1ms ? (dates.length() + (frame / 2)) / frame : 0;
 }
 
 void HostRecord::add(const NodeEntry& named, Duration longest_run) {
@@ -81,12 +98,14 @@ void HostRecord::add(const NodeEntry& named, Duration longest_run) {
   if (entry.tells_of_outputs()) output_changes.push_back(entry);
   if (!entry.tells_of_play()) return;
   if (entry.output.empty()) add_roughly(sites[named.site], entry);
-  BootRecord& boot = (entry.output.empty() ? boots : outputs[entry.output])[named.boot];
+  // As those of another boot, late frames are laid over the gaps that they are part of.
+  const std::uint32_t id = entry.subject == kWrittenLate ? ~named.boot : named.boot;
+  BootRecord& boot = (entry.output.empty() ? boots : outputs[entry.output])[id];
   boot.format = entry.format;
   if (!entry.counts_frames()) return add_stall(boot.stalls, entry);
   boot.frames.add(entry, longest_run);
   std::optional<Spell>& untold = boot.untold;
-  if (entry.kind == kPlayedEntry &&
+  if (entry.kind == kPlayedEntry && id == named.boot &&
       (!untold ||
        entry.span().moved(entry.dating.step_to(untold->dating)).to > untold->span.from)) {
     untold = Spell{{entry.to, entry.span().moved(entry.untold).to}, entry.dating};

@@ -16,6 +16,12 @@ struct Spell {
   /// The source expected to go on, so the feed stays owed if no more is heard from it.
   bool goes_on = false;
   std::uint8_t format = kRecordFormat;
+  /// Of time on air.
+  std::uint64_t frames = 0;
+
+  [[nodiscard]] Duration frame_time() const {
+    return frames > 0 ? from_seconds(to_seconds(span.length()) / static_cast<double>(frames)) : 0s;
+  }
 };
 
 using Spells = std::vector<Spell>;
@@ -26,6 +32,8 @@ struct FeedRecord {
   /// Any edge's frames show which of two sources was followed. They show that the feed was on air
   /// only if `is_trusted`, or one edge could make all the others look absent.
   void add_from_edge(const Entry& entry, bool is_trusted);
+  /// How many frames these dates hold, at the pace at which a source last published by then.
+  [[nodiscard]] std::uint64_t frames_in(const Span& dates) const;
 
   Spells on_air;
   Spells apart;

@@ -309,6 +309,12 @@ void Coverage::add(const Entry& entry, Duration longest) {
 
 Coverage overlay(std::vector<Coverage> parts) {
   const Successions successions = successions_in(parts);
+  const auto is_late = [](const Run& run) { return run.cause == kWrittenLate; };
+  for (size_t index = 0, count = parts.size(); index < count; ++index) {
+    Runs late;
+    std::ranges::copy_if(parts[index].played, std::back_inserter(late), is_late);
+    if (std::erase_if(parts[index].played, is_late) > 0) parts.push_back({std::move(late)});
+  }
   const auto less = [&](const Runs& gaps, const Runs& covers) {
     return without_numbers(without(gaps, covers, successions), covers);
   };

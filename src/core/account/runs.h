@@ -28,7 +28,7 @@ struct Run {
   /// Its frames have no numbers, and were counted by the time that passed.
   bool is_estimate = false;
   bool is_missed = false;
-  /// Of played frames: nothing, or kSlate.
+  /// Of played frames: nothing, kSlate or kWrittenLate.
   std::string cause;
   /// Time without a sound picture: missed frames, and those after them until a keyframe.
   Duration spoiled{};
@@ -70,8 +70,8 @@ struct Coverage {
   Duration longest_run{};
 };
 
-/// Each frame once: played if any part played it, and otherwise a gap if any part has one. Both
-/// lists are in order of time.
+/// Each frame once: played if any part played it, on time if any did that, and otherwise a gap if
+/// any part has one. Both lists are in order of time.
 Coverage overlay(std::vector<Coverage> parts);
 
 }  // namespace lockstep

@@ -29,6 +29,8 @@ struct FrameFate {
   FrameLabel frame;
   /// Otherwise the output was blocked or broken, and dropped it.
   bool taken = false;
+  /// It was not taken in time, but left later, as the output's URL allows.
+  bool is_late = false;
 };
 
 /// The frames that one output has taken or dropped since it was last asked.
@@ -46,8 +48,9 @@ struct OutputDeliveries {
 /// An output that nobody asks stops noting deliveries at this many.
 inline constexpr size_t kMaxUnreadDeliveries = 4096;
 
-inline void note_delivery(std::vector<FrameFate>& unread, const Frame& frame, bool taken) {
-  if (unread.size() < kMaxUnreadDeliveries) unread.push_back({label_of(frame), taken});
+inline void note_delivery(std::vector<FrameFate>& unread, const Frame& frame, bool taken,
+                          bool is_late = false) {
+  if (unread.size() < kMaxUnreadDeliveries) unread.push_back({label_of(frame), taken, is_late});
 }
 
 }  // namespace lockstep

@@ -16,40 +16,34 @@ bool leads(const NodeStatus& status) {
          status.state == NodeState::kOffAir;
 }
 
-/// After a freeze the state may lag behind the decisions.
-std::string_view silence_of(const NodeStatus& status, bool is_off_air) {
-  return is_off_air || status.state == NodeState::kOffAir ? kOffAirEntry : kNoInputEntry;
-}
-
 }  // namespace
 
 // The running nodes know best when the last leader fell silent. This source's disk may be older.
-void AirLog::note_rest(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished) {
+void AirLog::note_rest(const NodeStatus& status, const Roll& roll) {
   if (!status.leads) led_until_ = status.led_until;
   if (!status.leads || !status.date) return;
   const auto until = std::exchange(led_until_, {});
   const bool is_first_lead = !std::exchange(has_led_, true);
   if (until && until->second == status.timeline) {
     tell_unled(UtcTime{until->first.time_since_epoch() + status.date_offset}, kLostAtDeath, status,
-               is_off_air, finished);
+               roll);
   } else if (is_first_lead && status.recalled_until) {
-    tell_unled(*status.recalled_until, kLostAtDeath, status, is_off_air, finished);
+    tell_unled(*status.recalled_until, kLostAtDeath, status, roll);
     // A new timeline's numbers pass over nothing.
-    if (!finished.empty() && finished.back().kind == kRestedEntry) finished.pop_back();
+    if (!finished_.empty() && finished_.back().kind == kRestedEntry) finished_.pop_back();
   }
 }
 
-void AirLog::tell_unled(UtcTime from, Duration untold, const NodeStatus& status, bool is_off_air,
-                        std::vector<Entry>& finished) const {
+void AirLog::tell_unled(UtcTime from, Duration untold, const NodeStatus& status, const Roll& roll) {
   if (*status.date <= from + kLongestPause) return;
   const auto tell = [&](std::string_view kind, UtcTime since, UtcTime to) {
-    finished.push_back({.kind = std::string(kind),
-                        .from = std::max(since, to - kLongestEntry),
-                        .to = to,
-                        .dating = dating_of(status)});
+    finished_.push_back({.kind = std::string(kind),
+                         .from = std::max(since, to - kLongestEntry),
+                         .to = to,
+                         .dating = dating_of(status)});
   };
-  const Decisions& decisions = decisions_ ? *decisions_ : Decisions();
-  bool has_rested = is_off_air;
+  const Decisions& decisions = roll.decisions ? *roll.decisions : Decisions();
+  bool has_rested = roll.is_off_air;
   for (const Rights::Match* match : decisions.matches_on(status.feed)) {
     const auto [begins, ends] = match->period;
     if (begins <= from || begins >= *status.date) continue;
@@ -67,93 +61,70 @@ void AirLog::tell_unled(UtcTime from, Duration untold, const NodeStatus& status,
   if (has_rested) tell(kRestedEntry, from, *status.date);
 }
 
-UtcTime AirLog::last_turn(const std::string& feed, UtcTime date) const {
-  UtcTime turn = date;
-  if (!decisions_) return turn;
-  for (const auto& [begins, ends] : decisions_->off_air_periods(feed)) {
-    if (begins <= date) turn = ends <= date ? ends : begins;
-  }
-  return turn;
-}
-
-void AirLog::tick(LocalTime now, const NodeStatus& status, bool is_off_air,
-                  std::vector<Entry>& finished) {
+void AirLog::tick(LocalTime now, const NodeStatus& status, const Roll& roll) {
   if (!status.input) return;
-  note_rest(status, is_off_air, finished);
+  note_rest(status, roll);
   if (!status.date) return;
-  const UtcTime date = *status.date - encoder_delay_;
-  const Tick last = std::exchange(last_tick_, Tick{now, status.input->frames}).value_or(Tick{now});
-  const bool has_frames = status.state == NodeState::kLive && status.input->frames != last.frames;
+  const UtcTime date = *status.date - roll.encoder_delay;
+  const std::pair tick(now, status.input->frames);
+  const auto [last_at, last_frames] = std::exchange(last_tick_, tick).value_or(std::pair(now, 0));
+  bool has_frames = status.state == NodeState::kLive && status.input->frames != last_frames;
+  // After a freeze the state may lag behind the decisions.
+  const bool is_break = roll.is_off_air || status.state == NodeState::kOffAir;
+  const std::string_view silence = is_break ? kOffAirEntry : kNoInputEntry;
   const Dating dating = dating_of(status);
-  const std::string_view silence = silence_of(status, is_off_air);
-  if (open_ && (!leads(status) || open_->dating.has_jumped_to(dating))) close(finished);
-  if (open_ && now - last.at > kLongestBriefFreeze) skip_freeze(status, is_off_air, finished);
-
-  if (has_frames) note_apart(status, finished);
-
-  if (!open_ && leads(status) && (has_frames || is_off_air))
+  if (open_ && (!leads(status) || open_->dating.has_jumped_to(dating))) close();
+  // A source that was frozen saw nothing, and leaves the same hole in its record as a dead one. The
+  // frames that its socket held are old, and do not show that a slate runs in a break.
+  if (open_ && now - last_at > kLongestBriefFreeze) {
+    const UtcTime frozen_at = open_->to;
+    begin_next(is_break ? silence : open_->kind, frames_at_ = date);
+    tell_unled(frozen_at, 0s, status, roll);
+    has_frames = has_frames && !is_break;
+  }
+  if (!open_ && leads(status) && (has_frames || roll.is_off_air))
     open_ = {.kind = std::string(kOffAirEntry), .from = date, .to = date, .dating = dating};
   if (!open_) return;
+  if (has_frames && open_->may_be_apart != status.may_be_apart) {
+    begin_next(open_->kind, open_->to);
+    open_->may_be_apart = status.may_be_apart;
+  }
   if (open_->kind != kOnAirEntry) {
-    extend(has_frames ? open_->kind : silence, date, finished);
-    if (has_frames) extend(kOnAirEntry, date, finished);
-  } else if (has_frames || now - last.at > kLongestPause) {
+    extend(has_frames ? open_->kind : silence, date);
+    if (has_frames) extend(kOnAirEntry, frames_at_ = date);
+  } else if (has_frames || now - last_at > kLongestPause) {
     // The newest frames may be the last, and no site is to be blamed for the moment after them.
     // The encoder does not stop when this process does, so a brief freeze is time on air.
-    extend(kOnAirEntry, has_frames ? std::max(frames_at_, open_->to) : date, finished);
-    open_->frames += status.input->frames - std::min(last.frames, status.input->frames);
+    extend(kOnAirEntry, has_frames ? std::max(frames_at_, open_->to) : date);
+    open_->frames += status.input->frames - std::min(last_frames, status.input->frames);
     frames_at_ = date;
-  } else if (date - frames_at_ > kLongestPause) {
-    extend(silence, date, finished);
+  } else if (date - frames_at_ > (is_break ? kLongestUsualPause : kLongestPause)) {
+    extend(silence, date);
   }
-  if (has_frames) frames_at_ = date;
-  note_untold(is_off_air, finished);
-}
-
-void AirLog::note_apart(const NodeStatus& status, std::vector<Entry>& finished) {
-  const bool is_same = std::exchange(may_be_apart_, status.may_be_apart) == status.may_be_apart;
-  if (!is_same && open_ && open_->kind == kOnAirEntry) begin_next(finished);
-}
-
-void AirLog::note_untold(bool is_off_air, std::vector<Entry>& finished) {
-  open_->may_be_apart = may_be_apart_;
-  open_->untold = open_->kind != kOffAirEntry && !is_off_air ? kEntryPeriod : 0s;
+  const bool goes_on = open_->kind != kOffAirEntry && !roll.is_off_air;
+  open_->untold = goes_on ? kEntryPeriod : 0s;
   // The power may go before the entry would end, and the last that is stored then says whether the
   // whole outage is owed.
-  if (told_that_it_goes_on_ != (open_->untold > 0s)) begin_next(finished);
+  if (told_that_it_goes_on_ != goes_on) begin_next(open_->kind, open_->to);
 }
 
-void AirLog::begin_next(std::vector<Entry>& finished) {
-  Entry next{.kind = open_->kind, .from = open_->to, .to = open_->to, .dating = open_->dating};
-  close(finished);
+void AirLog::begin_next(std::string_view kind, UtcTime from) {
+  Entry next{.kind = std::string(kind), .from = from, .to = from, .dating = open_->dating};
+  next.may_be_apart = open_->may_be_apart;
+  close();
   open_ = std::move(next);
 }
 
-// A source that was frozen saw nothing, and leaves the same hole in its record as a dead one.
-void AirLog::skip_freeze(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished) {
-  const UtcTime frozen_at = open_->to;
-  frames_at_ = *status.date - encoder_delay_;
-  Entry next{.kind = open_->kind, .from = frames_at_, .to = frames_at_, .dating = open_->dating};
-  close(finished);
-  tell_unled(frozen_at, 0s, status, is_off_air, finished);
-  open_ = std::move(next);
+void AirLog::extend(std::string_view kind, UtcTime to) {
+  if (kind != open_->kind || entry_period_of(open_->from) != entry_period_of(open_->to))
+    begin_next(kind, open_->to);
+  open_->to = to;
 }
 
-void AirLog::extend(std::string_view kind, UtcTime to, std::vector<Entry>& finished) {
-  Entry next{.kind = std::string(kind), .from = open_->to, .to = to, .dating = open_->dating};
-  const auto period_of = [](UtcTime time) { return time.time_since_epoch() / kEntryPeriod; };
-  if (kind == open_->kind && period_of(open_->from) == period_of(open_->to)) {
-    open_->to = to;
-    return;
-  }
-  close(finished);
-  open_ = std::move(next);
-}
-
-void AirLog::close(std::vector<Entry>& finished) {
+void AirLog::close() {
   if (open_ && open_->to > open_->from) {
     told_that_it_goes_on_ = open_->untold > 0s;
-    finished.push_back(std::move(*open_));
+    finished_.push_back(std::move(*open_));
   }
   open_.reset();
 }

@@ -2,12 +2,8 @@
 // source's account of when there was something to play.
 #pragma once
 
-#include <optional>
-#include <vector>
-
 #include "core/account/entry.h"
-#include "core/control/decisions.h"
-#include "core/node/status.h"
+#include "core/telemetry/roll.h"
 
 namespace lockstep {
 
@@ -19,40 +15,25 @@ inline Dating dating_of(const NodeStatus& status) {
 /// off air.
 class AirLog {
  public:
-  /// The record goes by capture times, which lie this much before the input comes.
-  void set_encoder_delay(Duration delay) { encoder_delay_ = delay; }
-  void set_decisions(std::shared_ptr<const Decisions> decisions) {
-    decisions_ = std::move(decisions);
-  }
-  void tick(LocalTime now, const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
-  void close(std::vector<Entry>& finished);
-  /// When the feed last went off air or on, or `date` if the decisions do not say.
-  [[nodiscard]] UtcTime last_turn(const std::string& feed, UtcTime date) const;
+  explicit AirLog(std::vector<Entry>& finished) : finished_(finished) {}
+
+  void tick(LocalTime now, const NodeStatus& status, const Roll& roll);
+  void close();
   [[nodiscard]] const std::optional<Entry>& growing() const { return open_; }
 
  private:
   /// What the decisions say of the time since `from`, and of a break up to `untold` before that.
-  void tell_unled(UtcTime from, Duration untold, const NodeStatus& status, bool is_off_air,
-                  std::vector<Entry>& finished) const;
-  void note_rest(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
-  void note_untold(bool is_off_air, std::vector<Entry>& finished);
-  void note_apart(const NodeStatus& status, std::vector<Entry>& finished);
-  void begin_next(std::vector<Entry>& finished);
-  void skip_freeze(const NodeStatus& status, bool is_off_air, std::vector<Entry>& finished);
-  void extend(std::string_view kind, UtcTime to, std::vector<Entry>& finished);
+  void tell_unled(UtcTime from, Duration untold, const NodeStatus& status, const Roll& roll);
+  void note_rest(const NodeStatus& status, const Roll& roll);
+  void begin_next(std::string_view kind, UtcTime from);
+  void extend(std::string_view kind, UtcTime to);
 
-  struct Tick {
-    LocalTime at;
-    std::uint64_t frames = 0;
-  };
-  Duration encoder_delay_{};
-  std::shared_ptr<const Decisions> decisions_;
-  std::optional<Tick> last_tick_;
+  std::vector<Entry>& finished_;
+  /// Its time, and the input's count of frames.
+  std::optional<std::pair<LocalTime, std::uint64_t>> last_tick_;
   /// As this source last knew it before it came to lead.
   decltype(NodeStatus::led_until) led_until_;
   bool has_led_ = false;
-  /// Of the entries of time on air.
-  bool may_be_apart_ = false;
   /// The last entry that was finished lets the feed be owed after it.
   bool told_that_it_goes_on_ = false;
   /// The last tick that found new frames.

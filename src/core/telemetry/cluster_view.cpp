@@ -67,9 +67,9 @@ bool is_plausible(const Entry& entry) {
          entry.periods.size() <= kMaxPeriods && listed_bytes(entry) <= kMaxEntryBytes;
 }
 
-Standing standing_by_own_word(const NodeSummary& summary) {
-  if (!summary.farewell) return Standing::kAnswering;
-  return summary.farewell == Farewell::kLeft ? Standing::kLeft : Standing::kStopped;
+bool are_valid(std::string_view node, std::string_view site, Role role) {
+  return is_valid_name(key_name(node)) && (site.empty() || is_valid_name(site)) &&
+         role <= Role::kEdge;
 }
 
 bool takes_part(const Rights::Host& host, const std::string& feed) {
@@ -85,25 +85,28 @@ bool is_out_of_plan(const Rights* plan, const std::string& feed) {
          });
 }
 
+bool is_valid(const NodeSummary& node) { return are_valid(node.name, node.given_site, node.role); }
+
 bool is_fit_to_keep(const NodeEntry& named) {
-  return is_plausible(named.entry) &&
+  return are_valid(named.node, named.site, named.role) && is_plausible(named.entry) &&
          (!named.entry.describes_feed() || named.role == Role::kSource);
 }
 
-bool ClusterView::FarDays::admit(LocalTime now, UtcTime date, UtcTime time) {
-  const auto day = time.time_since_epoch() / 24h;
-  if (date <= UtcTime{} || std::chrono::abs(time - date) <= kWeek ||
-      std::ranges::count(days_, day) > 0)
-    return true;
-  if (!new_days_.allow(now)) return false;
-  if (days_.size() == kAtOnce) days_.erase(days_.begin());
-  days_.push_back(day);
+// A new leader brings its own date, however wrong, while entries on the old one are still on their
+// way. So any date will do, but one node cannot fill the record's folder with days.
+bool ClusterView::may_bear(Known& known, UtcTime date) const {
+  const auto day = date.time_since_epoch() / 24h;
+  const bool is_near = !here_.has_date() || std::chrono::abs(date - here_.date) <= kWeek;
+  if (is_near || std::ranges::count(known.far_days, day) > 0) return true;
+  if (!known.new_far_days.allow(here_.now)) return false;
+  if (known.far_days.size() == kMostFarDays) known.far_days.erase(known.far_days.begin());
+  known.far_days.push_back(day);
   return true;
 }
 
 void ClusterView::begin_turn(Viewpoint viewpoint) {
   const Viewpoint before = std::exchange(here_, std::move(viewpoint));
-  if (here_.date > UtcTime{}) {
+  if (here_.has_date()) {
     account_.advance(here_.date - here_.latency, here_.dating, history_limit());
   } else {
     here_.dating = before.dating;
@@ -153,7 +156,7 @@ void ClusterView::follow_plan() {
   // The plan that a source starts with is no news.
   if (followed_plan_ || here_.now > thawed_at_ + kTimeToAppear) plan_came_at_ = here_.now;
   followed_plan_ = here_.roll.plan;
-  if (!followed_plan_ || followed_plan_->hosts.empty()) return;
+  if (!here_.roll.lists_hosts()) return;
   repeat_terms_at_ = kLongAgo;
   for (auto& [id, known] : nodes_) {
     known.is_retired = std::exchange(known.is_planned, false) || known.is_retired;
@@ -170,22 +173,15 @@ void ClusterView::follow_plan() {
     known->planned_site = host.site;
     known->is_retired = false;
     // A host that is down or cut off moves with the plan too.
-    NodeSummary placed = *known->summary;
-    place(placed);
-    if (placed.site() == known->summary->site()) continue;
-    set_summary(*known, std::move(placed));
+    NodeSummary moved = placed(*known->summary);
+    if (moved.site() == known->summary->site()) continue;
+    set_summary(*known, std::move(moved));
     review_site(here_.date, known->summary->site());
   }
 }
 
-bool ClusterView::needs_record() const {
-  return here_.leads() && here_.date > UtcTime{} &&
-         (!here_.roll.plan || here_.roll.plan->hosts.empty());
-}
-
 // Terms stand until the next, and a source gives them only for the edges in its view.
 void ClusterView::recall(const std::vector<NodeEntry>& stored) {
-  if (!needs_record()) return;
   std::map<std::string, const Entry*> newest;
   std::map<std::string, UtcTime> keys;
   for (const NodeEntry& named : stored) {
@@ -199,36 +195,35 @@ void ClusterView::recall(const std::vector<NodeEntry>& stored) {
   for (const auto& [name, terms] : newest) {
     NodeSummary edge{.name = name, .given_site = terms->message, .key_issued = keys[name]};
     learn_key(name, edge.key_issued);
+    if (!here_.leads() || !here_.has_date() || roll.lists_hosts() || terms->is_planned ||
+        terms->to < here_.date - kForgetAfter)
+      continue;
     // Format 3 names no site for an edge that only lacks the right, and may not say which key it
     // had.
     const bool lacked_right =
         terms->kind == kExcludedEntry && !roll.allows(name, here_.feed, terms->to);
-    const bool may_be_revoked = edge.key_issued == UtcTime{} && roll.exclusion &&
-                                roll.exclusion(edge, false) == Standing::kRevoked;
-    if ((terms->message.empty() && !lacked_right) || may_be_revoked || terms->is_planned ||
-        terms->to < here_.date - kForgetAfter) {
-      continue;
-    }
-    place(edge);
-    find_or_add(edge);
+    const bool may_be_revoked = edge.key_issued == UtcTime{} && roll.has_revoked(edge);
+    if ((!terms->message.empty() || lacked_right) && !may_be_revoked) find_or_add(placed(edge));
   }
 }
 
-// Otherwise the revocation of an earlier key would pass for that of an edge that is down.
+// Otherwise the revocation of an earlier key could not be told from that of an edge that is down.
 void ClusterView::learn_key(const std::string& edge, UtcTime issued) {
-  const auto found = nodes_.find(node_id(edge));
-  if (found == nodes_.end() || found->second.is_planned ||
-      found->second.summary->key_issued >= issued) {
-    return;
-  }
-  NodeSummary summary = *found->second.summary;
+  Known* known = find(node_id(edge));
+  if (known == nullptr || known->summary->key_issued >= issued) return;
+  NodeSummary summary = *known->summary;
   summary.key_issued = issued;
-  set_summary(found->second, std::move(summary));
+  set_summary(*known, std::move(summary));
+}
+
+ClusterView::Known* ClusterView::find(NodeId id) {
+  const auto found = nodes_.find(id);
+  return found != nodes_.end() ? &found->second : nullptr;
 }
 
 ClusterView::Known* ClusterView::find_or_add(const NodeSummary& hearsay) {
   const NodeId id = node_id(hearsay.name);
-  if (const auto found = nodes_.find(id); found != nodes_.end()) return &found->second;
+  if (Known* known = find(id)) return known;
   if (nodes_.size() >= kMaxViewedNodes) return nullptr;
   Known& known = nodes_[id];
   NodeSummary summary = hearsay;
@@ -239,20 +234,20 @@ ClusterView::Known* ClusterView::find_or_add(const NodeSummary& hearsay) {
 
 // A host names its old site, or none, until it is restarted, and its twins must not fall apart
 // meanwhile.
-void ClusterView::place(NodeSummary& node) const {
-  const auto& allows_site = here_.roll.allows_site;
-  if (!allows_site || (!node.given_site.empty() && allows_site(node.name, node.given_site))) return;
-  const auto known = nodes_.find(node_id(node.name));
-  const bool is_planned = known != nodes_.end() && known->second.is_planned;
-  node.given_site =
-      is_planned && known->second.planned_site != node.name ? known->second.planned_site : "";
+NodeSummary ClusterView::placed(NodeSummary node) {
+  const auto& sites = here_.roll.membership;
+  if (!sites ||
+      (!node.given_site.empty() && sites->allows_site(node.name, site_id(node.given_site))))
+    return node;
+  const Known* known = find(node_id(node.name));
+  const bool is_planned = known != nullptr && known->is_planned;
+  node.given_site = is_planned && known->planned_site != node.name ? known->planned_site : "";
+  return node;
 }
 
 const NodeSummary* ClusterView::take_report(const NodeReport& report) {
-  NodeSummary summary = report.summary;
-  place(summary);
-  if (report.entries_only && !nodes_.contains(node_id(summary.name))) return nullptr;
-  Known* known = find_or_add(summary);
+  NodeSummary summary = placed(report.summary);
+  Known* known = report.entries_only ? find(node_id(summary.name)) : find_or_add(summary);
   if (known == nullptr || (report.entries_only && !known->was_heard)) return nullptr;
   const bool is_first = !std::exchange(known->was_heard, true);
   if (is_first) known->boot = {.id = report.boot, .first_heard_at = here_.now};
@@ -275,9 +270,8 @@ const NodeSummary* ClusterView::take_report(const NodeReport& report) {
 }
 
 std::optional<std::string> ClusterView::admit_late(NodeSummary edge) {
-  const Roll& roll = here_.roll;
-  if (roll.exclusion && roll.exclusion(edge, false) == Standing::kRevoked) return std::nullopt;
-  place(edge);
+  if (here_.roll.has_revoked(edge)) return std::nullopt;
+  edge = placed(std::move(edge));
   const bool is_new = !nodes_.contains(node_id(edge.name));
   Known* known = find_or_add(edge);
   if (known == nullptr) return std::nullopt;
@@ -294,7 +288,7 @@ void ClusterView::note_complete(const NodeReport& report) {
   if (report.summary.state == NodeState::kLive) known.history.end(kStallEpisode, here_.date);
   if (report.complete_until > FeedTime{}) {
     known.told_until = std::min(
-        std::max(report.complete_until, known.told_until.value_or(FeedTime{})), feed_now());
+        std::max(report.complete_until, known.told_until.value_or(FeedTime{})), here_.feed_now());
   }
   review_site(here_.date, known.summary->site());
 }
@@ -303,7 +297,7 @@ bool ClusterView::is_stale(const Known& known, const NodeReport& report) const {
   if (!report.made_at || report.timeline != here_.dating.timeline) return false;
   if (!known.suspicion && known.standing != Standing::kSilent) return false;
   const LocalTime doubted_at = known.standing == Standing::kSilent ? known.silenced_at : here_.now;
-  return *report.made_at < feed_now() - std::max(kLongestWay, here_.now - doubted_at);
+  return *report.made_at < here_.feed_now() - std::max(kLongestWay, here_.now - doubted_at);
 }
 
 ClusterView::Boot& ClusterView::boot_of(Known& known, std::uint32_t boot) {
@@ -323,7 +317,7 @@ ClusterView::Boot& ClusterView::boot_of(Known& known, std::uint32_t boot) {
   known.history.end(kStallEpisode, here_.date);
   const bool had_left = known.standing == Standing::kLeft || known.was_excluded;
   known.was_excluded = false;
-  mark(known, here_.date, had_left ? "rejoined" : kRestartedEpisode, Severity::kInfo);
+  mark(known, here_.date, had_left ? "rejoined" : kRestartedEpisode);
   return known.boot;
 }
 
@@ -354,9 +348,10 @@ void ClusterView::take_summary(Known& known, NodeSummary summary) {
   known.heard_at = here_.now;
   known.ask_at = here_.now + (known.owes_entries ? kTimeToAnswer : known.overdue_after());
   known.suspicion.reset();
-  if (!is_excluded(known.standing)) {
-    set_standing(here_.date, known, standing_by_own_word(*known.summary));
-  }
+  const std::optional<Farewell> farewell = known.summary->farewell;
+  const Standing gone = farewell == Farewell::kLeft ? Standing::kLeft : Standing::kStopped;
+  if (!is_excluded(known.standing))
+    set_standing(here_.date, known, farewell ? gone : Standing::kAnswering);
   review_site(here_.date, known.summary->site());
 }
 
@@ -371,13 +366,9 @@ void ClusterView::set_standing(UtcTime date, Known& known, Standing standing) {
                       history_limit());
   } else if (standing != Standing::kAnswering && known.was_heard) {
     known.history.end(kStallEpisode, date);
-    mark(known, date, standing_name(standing), Severity::kInfo);
+    mark(known, date, standing_name(standing));
   }
   review_site(date, known.summary->site());
-}
-
-bool ClusterView::has_room_for_entry(NodeId node) {
-  return nodes_.at(node).entries.allow(here_.now);
 }
 
 bool ClusterView::take_entry(NodeEntry& named) {
@@ -388,18 +379,14 @@ bool ClusterView::take_entry(NodeEntry& named) {
   }
   if (!is_fit_to_keep(named)) return false;
   Known* known = find_or_add({.name = named.node, .given_site = named.site, .role = named.role});
-  if (known == nullptr || !known->far_days.admit(here_.now, here_.date, entry.from) ||
-      !known->far_days.admit(here_.now, here_.date, entry.to)) {
+  if (known == nullptr || !may_bear(*known, entry.from) || !may_bear(*known, entry.to))
     return false;
-  }
-  if (entry.kind == kTermsEntry && is_valid_name(entry.subject) && is_valid_name(entry.message)) {
+  if (entry.kind == kTermsEntry && is_valid_name(entry.subject) && is_valid_name(entry.message))
     find_or_add({.name = entry.subject, .given_site = entry.message});
-  }
-  if (entry.says_who_is_owed()) learn_key(entry.subject, entry.issued);
-  // A source that led in a cut may have lacked a decision or a revocation.
-  if (entry.says_who_is_owed() && node_id(named.node) != here_.self) {
-    if (const auto edge = nodes_.find(node_id(entry.subject)); edge != nodes_.end())
-      edge->second.terms.reset();
+  if (Known* edge = entry.says_who_is_owed() ? find(node_id(entry.subject)) : nullptr) {
+    learn_key(entry.subject, entry.issued);
+    // A source that led in a cut may have lacked a decision or a revocation.
+    if (node_id(named.node) != here_.self) edge->terms.reset();
   }
   account_.add(named, node_id(named.node) == here_.self);
   if (entry.tells_of_play()) {
@@ -421,7 +408,7 @@ void ClusterView::note_frames(Known& known, const NodeEntry& named) {
   const auto site = sites_.find(known.summary->site());
   if (site == sites_.end() || entry.dating.timeline != here_.dating.timeline) return;
   const FeedTime end =
-      std::min(FeedTime{entry.to.time_since_epoch() - entry.dating.offset}, feed_now());
+      std::min(FeedTime{entry.to.time_since_epoch() - entry.dating.offset}, here_.feed_now());
   if (entry.kind != kPlayedEntry && entry.subject != to_string(Cause::kOffAir))
     site->second.newest_gap = std::max(site->second.newest_gap, end);
   if (named.boot == known.boot.id) {
@@ -430,18 +417,13 @@ void ClusterView::note_frames(Known& known, const NodeEntry& named) {
   review_site(here_.date, site->first);
 }
 
-void ClusterView::mark(Known& known, UtcTime date, std::string_view kind, Severity severity) {
-  known.history.add({.kind = std::string(kind), .from = date, .to = date, .severity = severity},
-                    history_limit());
+void ClusterView::mark(Known& known, UtcTime date, std::string_view kind) {
+  known.history.add({std::string(kind), date, date}, history_limit());
 }
 
 std::uint8_t ClusterView::report_period_s() const {
   const size_t seconds = (nodes_.size() * here_.feeds + kReportsASecond - 1) / kReportsASecond;
   return std::min<size_t>(seconds, kLongestReportPeriod / 1s);
-}
-
-FeedTime ClusterView::feed_now() const {
-  return FeedTime{here_.date.time_since_epoch() - here_.dating.offset};
 }
 
 size_t ClusterView::history_limit() const {
@@ -487,53 +469,39 @@ void ClusterView::review_site(UtcTime date, const std::string& name) {
 }
 
 void ClusterView::suspect(const QuietChildren& quiet) {
-  std::set<std::string> servers;
-  for (const NodeId child : quiet.children) {
-    const auto found = nodes_.find(child);
-    if (found == nodes_.end()) continue;
-    Known& known = found->second;
+  std::vector<NodeId> servers;
+  const auto doubt = [&](Known& known, NodeId server, LocalTime ask_at) {
     const std::optional<PathStatus>& parent = known.summary->parent;
-    if (known.suspicion || !parent || node_id(parent->name) != quiet.parent) continue;
+    if (known.suspicion || !parent || node_id(parent->name) != server) return;
     known.suspicion = Suspicion{here_.now};
-    known.ask_at = here_.now;
-    if (known.summary->role != Role::kEdge) servers.insert(known.summary->name);
+    known.ask_at = std::min(known.ask_at, ask_at);
+    if (known.summary->role != Role::kEdge) servers.push_back(node_id(known.summary->name));
+  };
+  for (const NodeId child : quiet.children) {
+    if (Known* known = find(child)) doubt(*known, quiet.parent, here_.now);
   }
-  suspect_below(std::move(servers));
-}
-
-// Nobody is left to speak for the children of a server that is cut off with them. Those that can
-// move to another parent get the time to do so first.
-void ClusterView::suspect_below(std::set<std::string> parents) {
-  while (!parents.empty()) {
-    std::set<std::string> servers;
-    for (auto& [id, known] : nodes_) {
-      const std::optional<PathStatus>& parent = known.summary->parent;
-      if (known.suspicion || !parent || !parents.contains(parent->name)) continue;
-      known.suspicion = Suspicion{here_.now};
-      known.ask_at = std::min(known.ask_at, here_.now + kAgeOfSuspicion);
-      if (known.summary->role != Role::kEdge) servers.insert(known.summary->name);
-    }
-    parents = std::move(servers);
+  // Nobody is left to speak for the children of a server that is cut off with them. Those that can
+  // move to another parent get the time to do so first.
+  for (size_t next = 0; next < servers.size();) {
+    const NodeId server = servers[next++];
+    for (auto& [id, known] : nodes_) doubt(known, server, here_.now + kAgeOfSuspicion);
   }
 }
 
-Duration ClusterView::round_trip_from_leader(NodeId node) const {
+Duration ClusterView::round_trip_from_leader(const Known* node) {
   Duration total{};
-  for (size_t depth = 0; depth <= kMaxDepth; ++depth) {
-    const auto found = nodes_.find(node);
-    if (found == nodes_.end() || !found->second.summary->parent) break;
-    const PathStatus& parent = *found->second.summary->parent;
-    total += std::clamp<Duration>(parent.round_trip, 0s, kSilentAfter);
-    node = node_id(parent.name);
+  for (size_t depth = 0; depth <= kMaxDepth && node != nullptr && node->summary->parent; ++depth) {
+    total += std::clamp<Duration>(node->summary->parent->round_trip, 0s, kSilentAfter);
+    node = find(node_id(node->summary->parent->name));
   }
   return total;
 }
 
-std::optional<Duration> ClusterView::silent_for(const Known& known) const {
+std::optional<Duration> ClusterView::silent_for(const Known& known) {
   const LocalTime now = here_.now;
   const NodeId id = node_id(known.summary->name);
   if (known.suspicion && known.suspicion->first_asked_at &&
-      now >= *known.suspicion->first_asked_at + round_trip_from_leader(id) + kTimeToAnswer) {
+      now >= *known.suspicion->first_asked_at + round_trip_from_leader(&known) + kTimeToAnswer) {
     return now - known.suspicion->since + kAgeOfSuspicion;
   }
   const bool hears_it = here_.leads() || id == here_.leader;
@@ -556,16 +524,12 @@ void ClusterView::fall_silent(Known& known, UtcTime since, bool was_heard) {
 
 void ClusterView::note_key(const Certificate& key) {
   if (expiring_.size() >= kMaxViewedNodes) return;
-  const auto held = expiring_.find(key.name);
-  if (held == expiring_.end() || held->second.first <= key.expires)
-    expiring_[key.name] = {key.expires, here_.now};
+  expiring_[key.name] = std::max(expiring_[key.name], {key.expires, here_.now});
 }
 
 void ClusterView::hear_leader() {
-  const auto found = nodes_.find(here_.leader.value());
-  if (found != nodes_.end() && found->second.standing == Standing::kAnswering) {
-    found->second.heard_at = here_.now;
-  }
+  Known* leader = find(here_.leader.value());
+  if (leader != nullptr && leader->standing == Standing::kAnswering) leader->heard_at = here_.now;
 }
 
 void ClusterView::take_silence(const Silence& silence) {
@@ -599,12 +563,14 @@ std::optional<Receipt> ClusterView::Known::ask(LocalTime now) {
 }
 
 void ClusterView::review_standing(Known& known) {
-  const auto& exclusion = here_.roll.exclusion;
-  const bool may_rekey = known.is_planned && known.kept_key_under != here_.roll.plan_stamp();
-  if (const auto excluded = exclusion ? exclusion(*known.summary, may_rekey) : std::nullopt) {
+  const Roll& roll = here_.roll;
+  const NodeSummary& node = *known.summary;
+  if (roll.has_revoked(node, known.is_planned && known.kept_key_under != roll.plan_stamp())) {
     // It will never be heard again.
-    if (excluded == Standing::kRevoked) keep_last_words(known);
-    set_standing(here_.date, known, *excluded);
+    keep_last_words(known);
+    set_standing(here_.date, known, Standing::kRevoked);
+  } else if (node.role == Role::kEdge && !roll.allows(node.name, here_.feed, roll.today)) {
+    set_standing(here_.date, known, Standing::kNoRight);
   } else if (is_excluded(known.standing)) {
     // What it last said is from before it was sent away, so it is starting until it says more.
     NodeSummary summary = *known.summary;
@@ -651,12 +617,11 @@ std::vector<Span> ClusterView::periods_of(const std::string& edge) const {
 
 void ClusterView::record_terms(Known& known, bool even_if_repeated) {
   const NodeSummary& node = *known.summary;
-  if (node.role != Role::kEdge || here_.date <= UtcTime{}) return;
+  if (node.role != Role::kEdge || !here_.has_date()) return;
   const bool is_revoked = known.standing == Standing::kRevoked;
   const bool has_left = known.is_retired ? known.standing != Standing::kAnswering
                                          : !known.is_planned && known.standing == Standing::kLeft;
-  Terms terms{is_revoked || has_left ? "" : node.site(),
-              known.is_planned ? UtcTime{} : node.key_issued};
+  Terms terms{is_revoked || has_left ? "" : node.site(), node.key_issued};
   const bool is_same_edge =
       known.terms && known.terms->site == terms.site && known.terms->key == terms.key;
   if (is_same_edge && !has_new_rights_ && !even_if_repeated) return;
@@ -669,9 +634,13 @@ void ClusterView::record_terms(Known& known, bool even_if_repeated) {
   entry.is_repeated = before == terms;
   std::tie(entry.message, entry.issued, entry.periods) =
       std::tie(terms.site, terms.key, terms.periods);
-  // A revoked edge is cut off just now, and plays the frames that it holds. Zero is "not known".
-  if (is_revoked && before) entry.from -= 1us;
+  // A revoked edge is cut off just now, and plays the frames that it holds (zero is "not known").
+  // But one whose key has only just been read from the record was owed nothing meanwhile.
+  if (is_revoked && before)
+    entry.from -= known.key_guessed_at ? here_.feed_now() - *known.key_guessed_at : 1us;
   if (is_revoked && here_.roll.allows(node.name, here_.feed, here_.date)) entry.untold = 1us;
+  const bool is_guess = !is_revoked && node.key_issued == UtcTime{} && here_.roll.has_revoked(node);
+  known.key_guessed_at = is_guess ? std::optional(here_.feed_now() + 10us) : std::nullopt;
 }
 
 // A goodbye is said once, and another source may have been out of touch just then.
@@ -687,7 +656,7 @@ void ClusterView::tell_silence(const Known& known, bool even_if_old) {
 
 // A match goes on record once it has begun, so that its report needs no plan.
 void ClusterView::follow_matches() {
-  if (!here_.roll.plan || here_.date <= UtcTime{}) return;
+  if (!here_.roll.plan || !here_.has_date()) return;
   const Rights::Match* newest = nullptr;
   for (const Rights::Match& match : here_.roll.plan->matches) {
     const auto [from, until] = match.period;
@@ -717,39 +686,40 @@ void ClusterView::tell_if_dropped() {
            (known.is_planned || (known.standing == Standing::kAnswering && !known.is_retired));
   };
   if (!here_.is_leaving || here_.role != Role::kSource) return;
-  // The leader's word comes too late for a standby's record, and the leader may have been revoked.
+  // The leader's word comes too late for a standby's record, and the leader may have been
+  // revoked.
   const bool knows = here_.leads() || is_out_of_plan(here_.roll.plan.get(), here_.feed);
-  if (knows && here_.date > UtcTime{} && std::ranges::none_of(nodes_, carries_on))
-    record(kDroppedEntry);
+  if (knows && here_.has_date() && std::ranges::none_of(nodes_, carries_on)) record(kDroppedEntry);
 }
 
 // A relay that draws nothing has no way to report, but it greets every source each second.
-void ClusterView::watch_spare_relays() {
-  for (const LinkedRelay& relay : here_.relays) {
+void ClusterView::watch_spare_relays(LinkedRelays relays) {
+  if (here_.roll.plan) {
+    for (const Rights::Host& host : here_.roll.plan->hosts) {
+      if (host.role == Role::kRelay) relays.try_emplace(host.name, LinkedRelay{host.region});
+    }
+  }
+  for (const auto& [name, relay] : relays) {
     const bool is_quiet = here_.now > std::max(relay.last_heard, thawed_at_) + kSpareSilentAfter;
-    const auto found = nodes_.find(node_id(relay.name));
-    if (is_quiet && (found == nodes_.end() || found->second.standing == Standing::kLeft)) {
-      Known* known = find_or_add({.name = relay.name,
-                                  .region = relay.region,
-                                  .role = Role::kRelay,
-                                  .state = NodeState::kIdle});
+    Known* known = find(node_id(name));
+    if (is_quiet && (known == nullptr || known->standing == Standing::kLeft)) {
+      known = find_or_add({name, relay.region, "", Role::kRelay, NodeState::kIdle});
       if (known == nullptr) continue;
       known->is_silent_spare = true;
       const bool was_linked = relay.last_heard != kLongAgo;
       set_standing(here_.date - (here_.now - (was_linked ? relay.last_heard : thawed_at_)), *known,
                    was_linked ? Standing::kSilent : Standing::kAbsent);
-    } else if (!is_quiet && found != nodes_.end() &&
-               std::exchange(found->second.is_silent_spare, false) &&
-               is_unheard(found->second.standing)) {
-      set_standing(here_.date, found->second, Standing::kLeft);
+    } else if (!is_quiet && known != nullptr && std::exchange(known->is_silent_spare, false) &&
+               is_unheard(known->standing)) {
+      set_standing(here_.date, *known, Standing::kLeft);
     }
   }
 }
 
 ClusterView::Findings ClusterView::end_turn() {
   const LocalTime now = here_.now;
-  if (here_.role == Role::kSource && here_.date > UtcTime{} && !std::exchange(has_started_, true)) {
-    mark(nodes_.at(here_.self), here_.date, kStartedEpisode, Severity::kInfo);
+  if (here_.role == Role::kSource && here_.has_date() && !std::exchange(has_started_, true)) {
+    mark(nodes_.at(here_.self), here_.date, kStartedEpisode);
   }
   const bool repeats_terms = now >= repeat_terms_at_;
   if (repeats_terms) repeat_terms_at_ = now + kRepeatTermsEvery;
@@ -769,11 +739,10 @@ ClusterView::Findings ClusterView::end_turn() {
       if (const auto request = known.ask(now)) findings_.requests.push_back(*request);
     }
   }
-  watch_spare_relays();
   std::erase_if(expiring_,
                 [now](const auto& key) { return now > key.second.second + kExpiryToldFor; });
   // A source that has restarted cannot name those whom the plan dropped while it was down.
-  if (repeats_terms && here_.leads() && here_.date > UtcTime{} && !needs_record())
+  if (repeats_terms && here_.leads() && here_.has_date() && here_.roll.lists_hosts())
     record(kRollCallEntry);
   follow_matches();
   tell_if_dropped();
@@ -784,11 +753,10 @@ ClusterSnapshot ClusterView::snapshot() {
   account_.add_up();
   ClusterSnapshot snapshot{.counted_since = account_.since()};
   if (match_) snapshot.match = {match_->name, match_->period.from};
-  std::vector<NodeId> ids;
-  snapshot.nodes.reserve(nodes_.size());
+  std::map<std::string, std::vector<size_t>> hosts;
   for (const auto& [id, known] : nodes_) {
     const NodeSummary& node = *known.summary;
-    ids.push_back(id);
+    if (node.role == Role::kEdge) hosts[node.site()].push_back(snapshot.nodes.size());
     snapshot.nodes.push_back(
         {known.summary, known.standing, here_.now - known.heard_at,
          node.key_shared || here_.now < known.key_shared_until, known.history,
@@ -796,19 +764,12 @@ ClusterSnapshot ClusterView::snapshot() {
          known.was_heard});
   }
   for (const auto& [name, key] : expiring_) {
-    const auto known = nodes_.find(node_id(name));
-    if (known == nodes_.end() || known->second.standing != Standing::kAnswering ||
-        !known->second.was_heard) {
+    const Known* known = find(node_id(name));
+    if (known == nullptr || known->standing != Standing::kAnswering || !known->was_heard)
       snapshot.other_expiring_keys[name] = key.first;
-    }
   }
-  snapshot.sites.reserve(sites_.size());
-  for (const auto& [name, site] : sites_) {
-    SiteView& view = snapshot.sites.emplace_back(SiteView{name, {}, account_.of_site(name)});
-    for (const NodeId host : site.hosts) {
-      view.hosts.push_back(std::ranges::lower_bound(ids, host) - ids.begin());
-    }
-  }
+  for (auto& [name, its_hosts] : hosts)
+    snapshot.sites.push_back({name, std::move(its_hosts), account_.of_site(name)});
   return snapshot;
 }
 

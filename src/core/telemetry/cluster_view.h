@@ -8,50 +8,21 @@
 // under its own name, and within a bound of its own.
 #pragma once
 
-#include <functional>
-#include <map>
-#include <set>
-
-#include "core/base/host_name.h"
 #include "core/base/rate_limit.h"
-#include "core/control/decisions.h"
 #include "core/telemetry/cluster_snapshot.h"
 #include "core/telemetry/messages.h"
+#include "core/telemetry/roll.h"
 
 namespace lockstep {
 
 inline constexpr size_t kMaxViewedNodes = 10'000;
 
-/// What the operator has decided, as of one moment. It shares nothing that changes with the host,
-/// so another thread may use it. Any part may be left empty.
-struct Roll {
-  /// Whether a node is revoked, or has no right to the feed. A plan that `may_rekey` the node
-  /// revokes its old key, and expects it back.
-  std::function<std::optional<Standing>(const NodeSummary&, bool may_rekey)> exclusion;
-  /// With the feeds' latencies.
-  std::shared_ptr<const RightsIndex> rights;
-  /// Whether an edge may be of the site that it names.
-  std::function<bool(std::string_view edge, std::string_view site)> allows_site;
-  /// Its hosts are those that should run.
-  std::shared_ptr<const Rights> plan;
-  bool is_off_air = false;
-  Duration encoder_delay{};
-  std::shared_ptr<const Decisions> decisions;
-
-  [[nodiscard]] UtcTime plan_stamp() const {
-    return plan ? std::max(plan->planned_at, plan->applied_at) : UtcTime{};
-  }
-  [[nodiscard]] bool allows(std::string_view edge, const std::string& feed, UtcTime date) const {
-    return !rights || rights->allows(node_id(key_name(edge)), feed, date);
-  }
-};
-
-/// A relay that a source has a link to, whether or not it has the feed, or that the plan lists.
+/// A relay that a source has a link to, whether or not it has the feed.
 struct LinkedRelay {
-  std::string name;
   std::string region;
   LocalTime last_heard = kLongAgo;
 };
+using LinkedRelays = std::map<std::string, LinkedRelay>;
 
 /// Where the node stands as it collects.
 struct Viewpoint {
@@ -69,15 +40,17 @@ struct Viewpoint {
   /// This is its last turn, as the host runs on without the feed.
   bool is_leaving = false;
   Roll roll;
-  /// At a source, every so often.
-  std::vector<LinkedRelay> relays;
 
+  [[nodiscard]] bool has_date() const { return date > UtcTime{}; }
+  [[nodiscard]] FeedTime feed_now() const { return FeedTime{date - UtcTime{dating.offset}}; }
   [[nodiscard]] bool leads() const { return leader == self; }
 };
 
 /// Whether there is a plan, and it gives the feed no source.
 bool is_out_of_plan(const Rights* plan, const std::string& feed);
 
+/// Whether it has a role, and names that a key could bear.
+bool is_valid(const NodeSummary& node);
 /// Whether no sum can overflow by it, it fits in a page of the log, and its node may say it.
 bool is_fit_to_keep(const NodeEntry& named);
 
@@ -105,12 +78,10 @@ class ClusterView {
   /// count for, unless it is revoked or there is no room.
   std::optional<std::string> admit_late(NodeSummary edge);
   /// Whether a node that take_report() has seen may tell one more entry now.
-  bool has_room_for_entry(NodeId node);
+  bool has_room_for_entry(NodeId node) { return nodes_.at(node).entries.allow(here_.now); }
   /// Takes each entry once, and dates one that has no date. Returns whether it is fit to be kept.
   bool take_entry(NodeEntry& named);
-  /// Whether it leads a set whose edges no plan lists, so that only its record can name them.
-  [[nodiscard]] bool needs_record() const;
-  /// Takes in the edges whose last terms in `stored` may have to be changed.
+  /// Takes in the keys that `stored` shows edges to have had, and the edges that no plan lists.
   void recall(const std::vector<NodeEntry>& stored);
   void suspect(const QuietChildren& quiet);
   /// A server has a link to the holder of this key, which is genuine and expires soon.
@@ -118,6 +89,7 @@ class ClusterView {
   /// At another source: any message of the leader's shows that it is there.
   void hear_leader();
   void take_silence(const Silence& silence);
+  void watch_spare_relays(LinkedRelays relays);
   Findings end_turn();
 
   /// That nodes are to keep, so that the host's feeds together get no more reports than it can
@@ -127,6 +99,8 @@ class ClusterView {
   ClusterSnapshot snapshot();
 
  private:
+  static constexpr int kMostFarDays = 16;
+
   /// One start of a node's process.
   struct Boot {
     std::uint32_t id = 0;
@@ -136,18 +110,6 @@ class ClusterView {
   struct Suspicion {
     LocalTime since;
     std::optional<LocalTime> first_asked_at;
-  };
-  /// A new leader brings its own date, however wrong, while entries on the old one are still on
-  /// their way. So any date will do, but one node cannot fill the record's folder with days.
-  class FarDays {
-   public:
-    /// Whether an entry may bear `time` while the feed's date is `date`.
-    bool admit(LocalTime now, UtcTime date, UtcTime time);
-
-   private:
-    static constexpr int kAtOnce = 16;
-    std::vector<std::int64_t> days_;
-    RateLimit new_days_{1h, kAtOnce};
   };
   /// As in a kTermsEntry. An edge that is revoked or has left has no site.
   struct Terms {
@@ -188,10 +150,13 @@ class ClusterView {
     bool owes_entries = false;
     /// What this source last put on record.
     std::optional<Terms> terms;
+    /// Since when its terms rest on the guess that it has a newer key than the revoked one.
+    std::optional<FeedTime> key_guessed_at;
     History history;
     /// Several times what the worst flood of gaps needs. The node repeats what is refused.
     RateLimit entries{20ms, 8192};
-    FarDays far_days;
+    std::vector<std::int64_t> far_days;
+    RateLimit new_far_days{1h, kMostFarDays};
 
     [[nodiscard]] Duration overdue_after() const { return period + period / 10 + 300ms; }
     /// A request for a report, if one is due.
@@ -203,12 +168,13 @@ class ClusterView {
     bool has_delivered = false;
   };
 
+  Known* find(NodeId id);
   /// Adds a node that has not been heard from. Null if there is no room.
   Known* find_or_add(const NodeSummary& hearsay);
   /// From terms, which may know of a newer key than this source has heard the edge use.
   void learn_key(const std::string& edge, UtcTime issued);
   /// Puts an edge in the site that it may be of.
-  void place(NodeSummary& node) const;
+  NodeSummary placed(NodeSummary node);
   void take_lead(std::optional<NodeId> former);
   void follow_plan();
   [[nodiscard]] bool is_stale(const Known& known, const NodeReport& report) const;
@@ -216,6 +182,7 @@ class ClusterView {
   void set_summary(Known& known, NodeSummary summary);
   /// As a sign of life.
   void take_summary(Known& known, NodeSummary summary);
+  bool may_bear(Known& known, UtcTime date) const;
   void note_frames(Known& known, const NodeEntry& named);
   void keep_last_words(Known& known);
   void set_standing(UtcTime date, Known& known, Standing standing);
@@ -227,14 +194,11 @@ class ClusterView {
   void tell_silence(const Known& known, bool even_if_old);
   void follow_matches();
   void tell_if_dropped();
-  void watch_spare_relays();
-  void mark(Known& known, UtcTime date, std::string_view kind, Severity severity);
+  void mark(Known& known, UtcTime date, std::string_view kind);
   void leave_site(const NodeSummary& summary);
   void review_site(UtcTime date, const std::string& name);
-  void suspect_below(std::set<std::string> parents);
-  [[nodiscard]] std::optional<Duration> silent_for(const Known& known) const;
-  [[nodiscard]] Duration round_trip_from_leader(NodeId node) const;
-  [[nodiscard]] FeedTime feed_now() const;
+  std::optional<Duration> silent_for(const Known& known);
+  Duration round_trip_from_leader(const Known* node);
   [[nodiscard]] size_t history_limit() const;
 
   Viewpoint here_{.now = kNever};

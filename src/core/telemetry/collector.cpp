@@ -1,7 +1,6 @@
 #include "core/telemetry/collector.h"
 
-#include "core/base/codec.h"
-#include "core/base/host_name.h"
+#include <ranges>
 
 namespace lockstep {
 namespace {
@@ -17,7 +16,6 @@ constexpr size_t kMostRepeated = 16;
 // would fill it. A thousand nodes at rest need less, and a node repeats what has no receipt.
 constexpr size_t kMostReceipts = 200;
 constexpr size_t kMostNews = 60;
-constexpr size_t kMostCertificates = 30;
 /// More than a log holds. To forget one costs only a second line on disk.
 constexpr size_t kMostPastEntries = 400'000;
 
@@ -32,26 +30,13 @@ std::vector<Item> read_list(TelemetryMessage type, ByteView message) {
   return read<std::vector<Item>>(type, message).value_or(std::vector<Item>{});
 }
 
-/// Adds as few messages as hold all the items.
-template <class Item>
-void write_lists(TelemetryMessage type, const std::vector<Item>& items, std::vector<Bytes>& out) {
-  std::ranges::move(encode_lists(type, items, kRoutedMessageBytes), std::back_inserter(out));
-}
-
-bool are_valid(std::string_view node, std::string_view site, Role role) {
-  return is_valid_name(key_name(node)) && (site.empty() || is_valid_name(site)) &&
-         role <= Role::kEdge;
-}
-
-bool is_valid(const NodeSummary& node) { return are_valid(node.name, node.given_site, node.role); }
-
 }  // namespace
 
 Harvest Collector::collect(Inbox inbox) {
-  if (inbox.credentials) {
-    credentials_ = std::move(inbox.credentials);
+  if (credentials_ && inbox.credentials &&
+      credentials_->certificate.link_key != inbox.credentials->certificate.link_key)
     prepared_.clear();
-  }
+  credentials_ = std::move(inbox.credentials);
   for (; unstored_.size() > inbox.disk.unstored; unstored_.pop_front()) {
     const auto& [node, boot, number] = unstored_.front();
     stored_.add(node, boot, number);
@@ -59,7 +44,7 @@ Harvest Collector::collect(Inbox inbox) {
   disk_is_behind_ = inbox.disk.is_behind;
   view_.begin_turn(std::move(inbox.viewpoint));
   if (inbox.is_closed) {
-    for (Parcel& parcel : inbox.parcels) take_parcel(std::move(parcel), true);
+    for (Parcel& parcel : inbox.parcels) take_parcel(std::move(parcel));
     return std::exchange(harvest_, {});
   }
   take_report(inbox.own);
@@ -70,12 +55,19 @@ Harvest Collector::collect(Inbox inbox) {
       take_from_leader(bytes);
     }
   }
-  for (Parcel& parcel : inbox.parcels) take_parcel(std::move(parcel), false);
-  ClusterView::Findings findings = view_.end_turn();
-  const std::vector<Silence> silences = std::move(findings.silences);
-  act_on(std::move(findings), inbox.own.summary.name);
+  for (Parcel& parcel : inbox.parcels) take_parcel(std::move(parcel));
+  if (inbox.relays) view_.watch_spare_relays(*std::move(inbox.relays));
+  auto [requests, silences, decided, last_words] = view_.end_turn();
+  for (const Receipt& request : requests)
+    send(request.node, encode_message(TelemetryMessage::kReceipt, request));
+  for (NodeEntry& named : last_words) keep(std::move(named), log_.id());
+  const std::uint64_t first = std::exchange(entries_made_, entries_made_ + decided.size());
+  take_entries(
+      {.node = inbox.own.summary.name, .role = Role::kSource, .boot = log_.id(), .number = first},
+      std::move(decided));
   tell_sources(silences, inbox.certificates);
-  if (view_.needs_record() && !std::exchange(has_asked_for_edges_, true))
+  const Viewpoint& here = view_.viewpoint();
+  if (here.leads() && here.has_date() && !std::exchange(has_asked_for_edges_, true))
     harvest_.wants_past = true;
   return std::exchange(harvest_, {});
 }
@@ -85,19 +77,16 @@ void Collector::take_from_node(const Sender& sender, ByteView message) {
     const NodeSummary& node = report->summary;
     if (node_id(node.name) != sender.id || node.role != sender.role || !is_valid(node)) return;
     const bool has_entries = !report->entries.empty();
-    const std::optional<std::uint64_t> lacking = take_report(*report);
-    const std::uint8_t period_s = view_.report_period_s();
-    const bool keeps_period = as_report_period(report->period_s) == as_report_period(period_s);
-    if (lacking && (has_entries || *lacking < report->first_entry || !keeps_period) &&
+    if (!take_report(*report)) return;
+    const Receipt receipt = receipt_for(sender.id, report->boot, report->oldest_entry);
+    const bool keeps_period =
+        as_report_period(report->period_s) == as_report_period(receipt.period_s);
+    if ((has_entries || receipt.next_entry < report->first_entry || !keeps_period) &&
         harvest_.errands.size() < kMostReceipts) {
-      const Receipt receipt{
-          sender.id, report->boot,
-          *lacking,  Request::kNone,
-          period_s,  stored_.first_lacking(sender.id, report->boot, report->oldest_entry)};
       send(sender.id, encode_message(TelemetryMessage::kReceipt, receipt));
     }
     if (node.role != Role::kSource) report->growing.reset();
-    if (lacking && !report->entries_only) news_.put(sender.id, *std::move(report));
+    if (!report->entries_only) news_[receipt.node] = *std::move(report);
   } else if (const auto quiet = read<QuietChildren>(TelemetryMessage::kQuietChildren, message)) {
     if (quiet->parent == sender.id) view_.suspect(*quiet);
   } else if (const auto key = read<Certificate>(TelemetryMessage::kExpiringKey, message)) {
@@ -108,9 +97,18 @@ void Collector::take_from_node(const Sender& sender, ByteView message) {
   }
 }
 
-void Collector::take_parcel(Parcel parcel, bool is_closed) {
+Receipt Collector::receipt_for(NodeId node, std::uint32_t boot, std::uint64_t oldest) {
+  return {node,
+          boot,
+          arrived_.first_lacking(node, boot, oldest),
+          Request::kNone,
+          view_.report_period_s(),
+          stored_.first_lacking(node, boot, oldest)};
+}
+
+void Collector::take_parcel(Parcel parcel) {
   const Viewpoint& here = view_.viewpoint();
-  if (!credentials_ || here.date <= UtcTime{}) return;
+  if (!credentials_ || !here.has_date()) return;
   auto opened = open_parcel<LateEntries>(parcel.bytes, Role::kEdge, credentials_->authority);
   if (!opened) return;
   auto& [signer, late] = *opened;
@@ -121,14 +119,10 @@ void Collector::take_parcel(Parcel parcel, bool is_closed) {
   const bool only_asks = late.entries.empty();
   take_entries({.node = late.node, .site = *site, .boot = late.boot, .number = late.first},
                std::move(late.entries));
-  const NodeId id = node_id(late.node);
-  Receipt receipt{.node = id,
-                  .boot = late.boot,
-                  .next_entry = arrived_.first_lacking(id, late.boot, late.oldest),
-                  .first_unstored = stored_.first_lacking(id, late.boot, late.oldest)};
-  if (is_closed) {
-    // Sources that have closed a feed no longer copy from each other. So the edge is to keep its
-    // entries, and to hear only from those that lack some.
+  Receipt receipt = receipt_for(node_id(late.node), late.boot, late.oldest);
+  if (is_out_of_plan(here.roll.plan.get(), here.feed)) {
+    // Sources that have closed a feed no longer copy from each other, and this one may be the last
+    // to close it. So the edge is to keep its entries, and to hear only from those that lack some.
     if (only_asks && receipt.next_entry >= late.first) return;
     receipt.first_unstored = 0;
   }
@@ -165,27 +159,20 @@ void Collector::take_from_leader(ByteView message) {
 }
 
 void Collector::take_from_source(NodeId source, ByteView message) {
-  const Viewpoint& here = view_.viewpoint();
   if (const auto state = read<LogState>(TelemetryMessage::kLogState, message)) {
     std::vector<Bytes> pages;
-    (state->age == LogAge::kPast ? past_ : log_).take_state(here.now, source, *state, pages);
-    for (Bytes& page : pages) {
-      send(here.leads() ? std::optional(source) : std::nullopt, std::move(page));
-    }
+    (state->age == LogAge::kPast ? past_ : log_)
+        .take_state(view_.viewpoint().now, source, *state, pages);
+    for (Bytes& page : pages) send(source, std::move(page));
   } else if (auto page = read<LogPage>(TelemetryMessage::kLogPage, message)) {
-    const LogId origin = page->log;
-    for (NodeEntry& named : past_.take_page(source, *page)) {
-      if (are_valid(named.node, named.site, named.role)) keep_past(std::move(named), origin);
-    }
-    for (NodeEntry& named : log_.take_page(source, *std::move(page))) {
-      if (are_valid(named.node, named.site, named.role)) keep(std::move(named), origin);
-    }
+    for (NodeEntry& named : past_.take_page(source, *page)) keep_past(std::move(named), page->log);
+    for (NodeEntry& named : log_.take_page(source, *page)) keep(std::move(named), page->log);
   }
 }
 
-std::optional<std::uint64_t> Collector::take_report(NodeReport& report) {
+bool Collector::take_report(NodeReport& report) {
   const NodeSummary* node = view_.take_report(report);
-  if (node == nullptr) return std::nullopt;
+  if (node == nullptr) return false;
   const NodeId id = node_id(node->name);
   take_entries({.node = node->name,
                 .site = node->site(),
@@ -195,7 +182,7 @@ std::optional<std::uint64_t> Collector::take_report(NodeReport& report) {
                std::exchange(report.entries, {}));
   const std::uint64_t lacking = arrived_.first_lacking(id, report.boot, report.oldest_entry);
   if (lacking >= report.entries_made) view_.note_complete(report);
-  return lacking;
+  return true;
 }
 
 void Collector::prepare_keys(const Certificate& node) {
@@ -208,8 +195,10 @@ void Collector::prepare_keys(const Certificate& node) {
   harvest_.errands.emplace_back(RouteSealer(*credentials_, node));
 }
 
-void Collector::send(std::optional<NodeId> to, Bytes message) {
-  harvest_.errands.emplace_back(Outgoing{to, std::move(message)});
+void Collector::send(NodeId to, Bytes message) {
+  const bool leads = view_.viewpoint().leads();
+  harvest_.errands.emplace_back(
+      Outgoing{leads ? std::optional(to) : std::nullopt, std::move(message)});
 }
 
 void Collector::keep(NodeEntry named, LogId origin) {
@@ -219,8 +208,12 @@ void Collector::keep(NodeEntry named, LogId origin) {
     stored_.add(id, named.boot, named.number);
     return;
   }
-  unstored_.emplace_back(id, named.boot, named.number);
   if (view_.viewpoint().role == Role::kSource) log_.append(named, origin);
+  store(std::move(named));
+}
+
+void Collector::store(NodeEntry named) {
+  unstored_.emplace_back(node_id(named.node), named.boot, named.number);
   named.feed = view_.viewpoint().feed;
   harvest_.entries.push_back(std::move(named));
 }
@@ -239,64 +232,47 @@ void Collector::keep_past(NodeEntry named, LogId origin) {
   if (in_past_.size() >= kMostPastEntries) in_past_.clear();
   if (!is_fit_to_keep(named) || !in_past_.emplace(id, named.boot, named.number).second) return;
   past_.append(named, origin);
-  if (arrived_.first_lacking(id, named.boot, named.number) != named.number) return;
-  unstored_.emplace_back(id, named.boot, named.number);
-  named.feed = view_.viewpoint().feed;
-  harvest_.entries.push_back(std::move(named));
-}
-
-void Collector::act_on(ClusterView::Findings findings, const std::string& name) {
-  for (const Receipt& request : findings.requests) {
-    send(request.node, encode_message(TelemetryMessage::kReceipt, request));
-  }
-  for (NodeEntry& named : findings.last_words) keep(std::move(named), log_.id());
-  for (Entry& entry : findings.decided) {
-    keep({.node = name,
-          .role = Role::kSource,
-          .boot = log_.id(),
-          .number = entries_made_++,
-          .entry = std::move(entry)},
-         log_.id());
-  }
+  if (arrived_.first_lacking(id, named.boot, named.number) == named.number) store(std::move(named));
 }
 
 void Collector::tell_state(NodeId source, size_t most_pages) {
   const Viewpoint& here = view_.viewpoint();
-  const auto to = here.leads() ? std::optional(source) : std::nullopt;
   // Without the date, it could not place what it copied.
-  if (here.date <= UtcTime{} || disk_is_behind_) most_pages = 0;
+  if (!here.has_date() || disk_is_behind_) most_pages = 0;
   if (const auto state = log_.state_for(here.now, source, most_pages)) {
     most_pages -= state->wanted.size();
-    send(to, encode_message(TelemetryMessage::kLogState, *state));
+    send(source, encode_message(TelemetryMessage::kLogState, *state));
   }
   if (!std::exchange(wants_past_, true)) harvest_.wants_past = true;
   if (!has_past_ || (in_past_.empty() && past_.others(here.now).empty())) return;
   if (const auto state = past_.state_for(here.now, source, std::min(most_pages, kPagesOfThePast))) {
-    send(to, encode_message(TelemetryMessage::kLogState, *state));
+    send(source, encode_message(TelemetryMessage::kLogState, *state));
   }
 }
 
 void Collector::tell_sources(const std::vector<Silence>& silences,
                              const std::vector<Certificate>& certificates) {
   const Viewpoint& here = view_.viewpoint();
-  for (const Certificate& certificate : certificates)
-    certificates_.put(certificate.id(), certificate);
-  std::vector<NodeReport> news = news_.take(kMostNews);
+  std::vector<NodeReport> news;
+  while (!news_.empty() && news.size() < kMostNews) {
+    const auto next = news_.upper_bound(last_in_news_);
+    last_in_news_ = (next != news_.end() ? next : news_.begin())->first;
+    news.push_back(std::move(news_.extract(last_in_news_).mapped()));
+  }
   std::ranges::copy(
       std::exchange(last_news_, news.size() <= kMostRepeated ? news : decltype(news){}),
       std::back_inserter(news));
-  const std::vector<Certificate> introduced = certificates_.take(kMostCertificates);
   if (here.role != Role::kSource || !here.leader) return;
   if (!here.leads()) return tell_state(*here.leader, kPagesFromLeader);
 
   const std::vector<NodeId> sources = log_.others(here.now);
   if (sources.empty()) return;
-  std::vector<Bytes> messages;
-  write_lists(TelemetryMessage::kSilences, silences, messages);
-  write_lists(TelemetryMessage::kNews, news, messages);
-  write_lists(TelemetryMessage::kCertificates, introduced, messages);
+  const std::array lists{
+      encode_lists(TelemetryMessage::kSilences, silences, kRoutedMessageBytes),
+      encode_lists(TelemetryMessage::kNews, news, kRoutedMessageBytes),
+      encode_lists(TelemetryMessage::kCertificates, certificates, kRoutedMessageBytes)};
   for (const NodeId source : sources) {
-    for (const Bytes& message : messages) send(source, message);
+    for (const Bytes& message : std::views::join(lists)) send(source, message);
     tell_state(source, kPagesToLeader);
   }
 }

@@ -10,7 +10,6 @@
 #include "core/telemetry/cluster_view.h"
 #include "core/telemetry/entry_numbers.h"
 #include "core/telemetry/leftovers.h"
-#include "core/telemetry/newest_queue.h"
 #include "core/telemetry/shared_log.h"
 #include "core/tree/route_seal.h"
 
@@ -38,7 +37,9 @@ struct Inbox {
   std::vector<Parcel> parcels;
   /// At the leader, of some of the senders.
   std::vector<Certificate> certificates;
-  /// A source's own, when they are new.
+  /// At a source, every so often.
+  std::optional<LinkedRelays> relays;
+  /// A source's own.
   std::optional<Credentials> credentials;
   Disk disk;
   /// The feed has left the plan, and there are only parcels.
@@ -53,8 +54,7 @@ struct Harvest {
   std::vector<Errand> errands;
   /// For the record, each once: the node's own entries, and at a source every other node's too.
   std::vector<NodeEntry> entries;
-  /// Set when a source first meets another, and when it first leads without a plan. Answer it with
-  /// Collector::recall().
+  /// Set when a source first meets another, and when it first leads. Answer it with recall().
   bool wants_past = false;
 };
 
@@ -72,19 +72,20 @@ class Collector {
 
  private:
   void take_from_node(const Sender& sender, ByteView message);
-  void take_parcel(Parcel parcel, bool is_closed);
+  void take_parcel(Parcel parcel);
   void take_from_leader(ByteView message);
   void take_from_source(NodeId source, ByteView message);
-  /// Returns the first entry that is lacking, if the report was taken.
-  std::optional<std::uint64_t> take_report(NodeReport& report);
+  /// Returns whether it was taken.
+  bool take_report(NodeReport& report);
   /// Takes entries that are numbered from that of `named`, as far as there is room.
   void take_entries(NodeEntry named, std::vector<Entry> entries);
   void prepare_keys(const Certificate& node);
-  void send(std::optional<NodeId> to, Bytes message);
+  void send(NodeId to, Bytes message);
   void keep(NodeEntry named, LogId origin);
   void keep_past(NodeEntry named, LogId origin);
+  void store(NodeEntry named);
+  Receipt receipt_for(NodeId node, std::uint32_t boot, std::uint64_t oldest);
   void tell_state(NodeId source, size_t most_pages);
-  void act_on(ClusterView::Findings findings, const std::string& name);
   void tell_sources(const std::vector<Silence>& silences,
                     const std::vector<Certificate>& certificates);
 
@@ -111,10 +112,10 @@ class Collector {
   /// The signatures of the certificates for which keys have been made.
   std::unordered_map<NodeId, Signature> prepared_;
 
-  // For the other sources.
-  NewestQueue<NodeReport> news_;
+  /// For the other sources: each node's newest report. They go in turn, from after `last_in_news_`.
+  std::map<NodeId, NodeReport> news_;
+  NodeId last_in_news_{};
   std::vector<NodeReport> last_news_;
-  NewestQueue<Certificate> certificates_;
 
   /// Of this turn.
   Harvest harvest_;

@@ -9,13 +9,11 @@ constexpr Duration kLongestPause = 8s;
 
 }  // namespace
 
-void Leftovers::add(LocalTime now, Leftover leftover) {
-  if (leftover.entries.empty() || host_.links().credentials().certificate.role != Role::kEdge)
-    return;
+void Leftovers::add(LocalTime now, LateEntries held) {
+  if (held.entries.empty() || host_.links().credentials().certificate.role != Role::kEdge) return;
   if (pending_.size() == kMaxFeeds) pending_.pop_front();
-  const std::uint64_t first = leftover.first;
   const Duration wait = from_seconds(to_seconds(kFirstPause) * random_.between(0.25, 1));
-  pending_.push_back({std::move(leftover), first, now + wait, kFirstPause});
+  pending_.push_back({std::move(held), now + kKeepAfterReceipt, now + wait, kFirstPause});
 }
 
 void Leftovers::advance(LocalTime now) {
@@ -34,14 +32,15 @@ void Leftovers::take_receipt(LocalTime now, const Parcel& parcel) {
     return;
   const Receipt& receipt = opened->second.receipt;
   for (Pending& pending : pending_) {
-    Leftover& held = pending.held;
+    LateEntries& held = pending.held;
     if (receipt.boot != held.boot || parcel.feed != held.feed) continue;
-    for (; held.first < receipt.first_unstored && !held.entries.empty(); ++held.first) {
-      held.entries.pop_front();
-    }
+    const std::uint64_t stored = std::clamp(now < pending.kept_until ? 0 : receipt.first_unstored,
+                                            held.oldest, pending.end());
+    const auto count = static_cast<std::ptrdiff_t>(stored - std::exchange(held.oldest, stored));
+    held.entries.erase(held.entries.begin(), held.entries.begin() + count);
     // A source that has restarted may lack what it had, so this can go back.
-    const std::uint64_t next = std::clamp(receipt.next_entry, held.first, pending.end());
-    if (std::exchange(pending.next, next) >= next) continue;
+    const std::uint64_t next = std::clamp(receipt.next_entry, held.oldest, pending.end());
+    if (std::exchange(held.first, next) >= next) continue;
     pending.via = parcel.via;
     pending.pause = kFirstPause;
     if (next < pending.end()) pending.send_at = now;
@@ -57,8 +56,8 @@ void Leftovers::send(LocalTime now, Pending& pending) {
   const NodeId via =
       std::exchange(pending.via, {}).value_or(servers[random_.below(servers.size())]->id);
 
-  const Leftover& held = pending.held;
-  LateEntries late{held.feed, held.node, held.site, held.boot, held.first, pending.next};
+  const LateEntries& held = pending.held;
+  LateEntries late{held.feed, held.node, held.site, held.boot, held.oldest, held.first};
   const Credentials& own = host_.links().credentials();
   Parcel parcel{held.feed, own.certificate.id()};
   // The lengths of the structures around the entries grow with them.
@@ -66,8 +65,7 @@ void Leftovers::send(LocalTime now, Pending& pending) {
   size_t bytes =
       kLengthsBytes +
       encode_message(HostMessage::kParcel, parcel, own.certificate, late, Signature{}).size();
-  for (std::uint64_t number = pending.next; number < pending.end(); ++number) {
-    const Entry& entry = held.entries[number - held.first];
+  for (const Entry& entry : std::span(held.entries).subspan(held.first - held.oldest)) {
     bytes += listed_bytes(entry);
     if (bytes > kSafeMessageBytes && !late.entries.empty()) break;
     late.entries.push_back(entry);

@@ -3,7 +3,6 @@
 // passes to the feed's sources. Both ends sign, as the relay is trusted with nothing.
 #pragma once
 
-#include <deque>
 #include <list>
 
 #include "core/host/host.h"
@@ -49,43 +48,35 @@ template <class Body>
 std::optional<std::pair<Certificate, Body>> open_parcel(ByteView bytes, Role role,
                                                         const PublicKey& authority) {
   auto read = decode_body<std::tuple<Certificate, Signed<Body>>>(bytes);
-  if (!read) return std::nullopt;
+  if (!read) return {};
   auto& [signer, parcel] = *read;
-  if (signer.role != role || !signer.is_signed_by(authority) || !parcel.is_by(signer.key)) {
-    return std::nullopt;
-  }
+  if (signer.role != role || !signer.is_signed_by(authority) || !parcel.is_by(signer.key))
+    return {};
   return std::pair(signer, std::move(parcel.body));
 }
-
-/// What a closed feed's telemetry still kept.
-struct Leftover {
-  std::string feed;
-  std::string node;
-  std::string site;
-  std::uint32_t boot = 0;
-  std::uint64_t first = 0;
-  std::deque<Entry> entries;
-};
 
 /// Sends each closed feed's entries until a source has them on disk.
 class Leftovers {
  public:
   Leftovers(Host& host, std::uint64_t seed) : host_(host), random_(seed) {}
 
-  void add(LocalTime now, Leftover leftover);
+  /// `held` has the entries from its `oldest` on.
+  void add(LocalTime now, LateEntries held);
   /// Call it some times a second.
   void advance(LocalTime now);
 
  private:
   struct Pending {
-    Leftover held;
-    std::uint64_t next = 0;
+    /// Its `first` is the next to send.
+    LateEntries held;
+    /// Until then one source's receipt is not enough, as the others may have yet to copy from it.
+    LocalTime kept_until{};
     LocalTime send_at{};
     Duration pause{};
     /// The server through which the last parcel got somewhere.
     std::optional<NodeId> via;
 
-    [[nodiscard]] std::uint64_t end() const { return held.first + held.entries.size(); }
+    [[nodiscard]] std::uint64_t end() const { return held.oldest + held.entries.size(); }
   };
 
   void take_receipt(LocalTime now, const Parcel& parcel);

@@ -25,17 +25,10 @@ void keep_newest(auto& list) {
   if (list.size() > kMostSpells) list.erase(list.begin());
 }
 
-std::optional<Cause> upstream_cause(const Run& gap) {
-  for (const Cause cause :
-       {Cause::kNoInput, Cause::kDamaged, Cause::kSourceChanged, Cause::kShortened}) {
-    if (gap.has_cause(cause)) return cause;
-  }
-  return std::nullopt;
-}
-
 void add_counts(FrameCounts& counts, const Account& account) {
   counts.frames_played += account.frames_played;
   counts.frames_missed += account.frames_missed;
+  counts.frames_late += account.frames_late;
   counts.without_input += account.without_input;
   counts.unrecorded += account.unrecorded;
 }
@@ -158,11 +151,7 @@ void LiveAccount::add_from_source(const Entry& entry) {
       site->second.stale_at = {};
     return;
   }
-  if (entry.kind == kOnAirEntry) {
-    since_ = std::min(since_.value_or(entry.from), entry.from);
-    if (entry.frames > 0 && (frame_time_ == 0s || entry.to > entry.from + kEntryPeriod / 2))
-      frame_time_ = (entry.to - entry.from) / static_cast<std::int64_t>(entry.frames);
-  }
+  if (entry.kind == kOnAirEntry) since_ = std::min(since_.value_or(entry.from), entry.from);
   for (auto& [name, site] : sites_) site.stale_at = {};
 }
 
@@ -248,8 +237,8 @@ void LiveAccount::add_to(Sums& sums, const Account& account, bool is_site) const
   std::vector<Span> spans;
   const auto add = [&](std::string_view kind, const Run& run) {
     spans.push_back(run.span);
-    sums.recent.push_back({run.span.to, run.frames, kind != kGapEntry, upstream_cause(run)});
     if (run.frames == 0) return;
+    sums.recent.push_back(run);
     losses.push_back(
         {std::string(kind), run.span.from, run.span.to, Severity::kWarning, run.cause});
     losses.back().frames = run.frames;
@@ -257,7 +246,7 @@ void LiveAccount::add_to(Sums& sums, const Account& account, bool is_site) const
   for (const Run& gap : account.gaps) add(kGapEntry, gap);
   for (const Span& span : account.unrecorded_spans)
     add(kUnrecordedEpisode, {.span = span, .frames = frames_in(span.length())});
-  std::erase_if(sums.recent, [this](const Loss& loss) { return loss.end < due_ - kRecent; });
+  std::erase_if(sums.recent, [this](const Run& loss) { return loss.span.to < due_ - kRecent; });
   for (const Span& span : Spans(std::move(spans), kNoFrameBetween)) {
     if (is_site && span.length() >= kDark)
       losses.push_back({std::string(kDarkEpisode), span.from, span.to, Severity::kError});
@@ -270,15 +259,6 @@ void LiveAccount::add_to(Sums& sums, const Account& account, bool is_site) const
 void LiveAccount::add_up() {
   const auto is_stale = [this](const auto& site) { return site.second.stale_at <= due_; };
   if (std::ranges::none_of(sites_, is_stale)) return;
-  with_accountant([&](const Accountant& accountant) {
-    for (auto& site : sites_) {
-      if (is_stale(site)) add_up(site, accountant);
-    }
-  });
-}
-
-void LiveAccount::add_up(Sites::value_type& site, const Accountant& accountant) {
-  count_before_match(site, accountant);
   const auto renew = [this](Page& page, const Account& account, bool is_site) {
     const FrameTally last = std::exchange(page.all, page.folded).tally;
     FrameTally& tally = page.all.tally;
@@ -286,49 +266,48 @@ void LiveAccount::add_up(Sites::value_type& site, const Accountant& accountant) 
     tally.most_played = std::max(last.most_played, tally.frames_played);
     tally.most_missed = std::max(last.most_missed, tally.frames_missed);
   };
-  for_each_page(site, accountant, kAllTime.to, renew);
-  Site& held = site.second;
-  if (held.dark_since) {
-    held.pages[""].all.tally.losses.add(
-        {std::string(kDarkEpisode), *held.dark_since, *held.dark_since, Severity::kError},
-        history_limit_);
-  }
-  const bool is_unheard = std::ranges::any_of(
-      held.hosts, [](const auto& host) { return host.second.told_until == kAllTime.to; });
-  held.stale_at = is_unheard ? due_ + kGrowsEvery : kAllTime.to;
+  const auto is_unheard = [](const auto& host) { return host.second.told_until == kAllTime.to; };
+  with_accountant([&](const Accountant& accountant) {
+    for (auto& site : sites_ | std::views::filter(is_stale)) {
+      count_before_match(site, accountant);
+      for_each_page(site, accountant, kAllTime.to, renew);
+      Site& held = site.second;
+      if (const auto since = held.dark_since) {
+        held.pages[""].all.tally.losses.add(
+            {std::string(kDarkEpisode), *since, *since, Severity::kError}, history_limit_);
+      }
+      held.stale_at =
+          std::ranges::any_of(held.hosts, is_unheard) ? due_ + kGrowsEvery : kAllTime.to;
+    }
+  });
 }
 
 std::uint64_t LiveAccount::frames_in(Duration time) const {
-  Duration frame = frame_time_;
-  if (frame == 0s && air_ && air_->frames > 0)
-    frame = (air_->to - air_->from) / static_cast<std::int64_t>(air_->frames);
-  return frame > 0s ? (time + frame / 2) / frame : 0;
+  return feed_.frames_in({due_, due_ + time});
 }
 
-FrameTally LiveAccount::tally_of(const Page& page) const {
+FrameTally LiveAccount::of_host(const std::string& site, const std::string& host) const {
+  const Page& page = sites_.at(site).pages.at(host);
   FrameTally tally = page.all.tally;
   const auto less = [](auto all, auto part) { return all - std::min(all, part); };
   const FrameCounts& before = page.before_match;
-  tally.in_match = {less(tally.frames_played, before.frames_played),
-                    less(tally.frames_missed, before.frames_missed),
-                    less(tally.without_input, before.without_input),
-                    less(tally.unrecorded, before.unrecorded)};
+  tally.in_match = {
+      less(tally.frames_played, before.frames_played),
+      less(tally.frames_missed, before.frames_missed), less(tally.frames_late, before.frames_late),
+      less(tally.without_input, before.without_input), less(tally.unrecorded, before.unrecorded)};
   for (FrameCounts* counts : {static_cast<FrameCounts*>(&tally), &tally.in_match}) {
     counts->frames_without_input = frames_in(counts->without_input);
     counts->frames_unrecorded = frames_in(counts->unrecorded);
   }
-  for (const Loss& loss : page.all.recent) {
-    if (loss.end < due_ - kRecent || loss.frames == 0) continue;
-    (loss.is_unrecorded ? tally.recently_unrecorded : tally.recently_missed) += loss.frames;
-    if (loss.upstream_cause) tally.recently_lost_upstream[*loss.upstream_cause] += loss.frames;
+  for (const Run& loss : page.all.recent) {
+    if (loss.span.to < due_ - kRecent) continue;
+    (loss.is_missed ? tally.recently_missed : tally.recently_unrecorded) += loss.frames;
+    for (const Cause cause :
+         {Cause::kNoInput, Cause::kDamaged, Cause::kSourceChanged, Cause::kShortened}) {
+      if (loss.has_cause(cause)) tally.recently_lost_upstream[cause] += loss.frames;
+    }
   }
   return tally;
-}
-
-FrameTally LiveAccount::of_site(const std::string& site) const { return of_host(site, ""); }
-
-FrameTally LiveAccount::of_host(const std::string& site, const std::string& host) const {
-  return tally_of(sites_.at(site).pages.at(host));
 }
 
 std::optional<UtcTime> LiveAccount::since() const {

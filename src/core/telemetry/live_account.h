@@ -14,6 +14,7 @@ namespace lockstep {
 struct FrameCounts {
   std::uint64_t frames_played = 0;
   std::uint64_t frames_missed = 0;
+  std::uint64_t frames_late = 0;
   Duration without_input{};
   Duration unrecorded{};
   // How many frames each of those times would hold.
@@ -64,22 +65,16 @@ class LiveAccount {
 
   /// Does the sums that are out of date. Call it before those below.
   void add_up();
-  [[nodiscard]] FrameTally of_site(const std::string& site) const;
+  [[nodiscard]] FrameTally of_site(const std::string& site) const { return of_host(site, ""); }
   [[nodiscard]] FrameTally of_host(const std::string& site, const std::string& host) const;
   /// The start of the earliest entry that is counted.
   [[nodiscard]] std::optional<UtcTime> since() const;
 
  private:
-  struct Loss {
-    UtcTime end;
-    std::uint64_t frames = 0;
-    bool is_unrecorded = false;
-    std::optional<Cause> upstream_cause;
-  };
   struct Sums {
     FrameTally tally;
-    /// Those of about the last minute.
-    std::vector<Loss> recent;
+    /// The losses of about the last minute. One that is not missed is unrecorded.
+    Runs recent;
   };
   struct Page {
     Sums folded;
@@ -108,9 +103,7 @@ class LiveAccount {
   void fold_if_full(Sites::value_type& site);
   void fold(Sites::value_type& site, UtcTime until);
   void count_before_match(Sites::value_type& site, const Accountant& accountant);
-  void add_up(Sites::value_type& site, const Accountant& accountant);
   void add_to(Sums& sums, const Account& account, bool is_site) const;
-  [[nodiscard]] FrameTally tally_of(const Page& page) const;
   [[nodiscard]] std::uint64_t frames_in(Duration time) const;
 
   Dating dating_;
@@ -123,7 +116,6 @@ class LiveAccount {
   size_t history_limit_ = 1;
   FeedRecord feed_;
   std::optional<Entry> air_;
-  Duration frame_time_{};
   std::optional<UtcTime> since_;
   Sites sites_;
   /// The hosts that have played as a site of their own.

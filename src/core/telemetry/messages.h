@@ -38,6 +38,8 @@ enum class TelemetryMessage : std::uint8_t {
 /// microseconds, so in a large set it asks for fewer. News goes at once, whatever the period.
 inline constexpr Duration kReportPeriod = 2s;
 inline constexpr Duration kLongestReportPeriod = 8s;
+/// By then the other sources have copied an entry that the leader has on its disk.
+inline constexpr Duration kKeepAfterReceipt = 10s;
 
 inline Duration as_report_period(std::uint8_t seconds) {
   return std::clamp<Duration>(seconds * 1s, kReportPeriod, kLongestReportPeriod);

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "core/account/runs.h"
 #include "core/marks/marks.h"
-#include "core/telemetry/summary.h"
 
 namespace lockstep {
 namespace {
@@ -69,13 +69,15 @@ Entry note_of(const Event& event, UtcTime at, Dating dating) {
 }  // namespace
 
 void OwnEntries::observe_frame(const Frame& frame) {
-  unsorted_.emplace_back(Waiting{.frame = label_of(frame), .is_slate = is_slate(frame)});
+  unsorted_.emplace_back(
+      Waiting{.frame = label_of(frame), .subject = is_slate(frame) ? kSlate : ""});
 }
 
 void OwnEntries::observe(const Event& event) {
   if (event.name != kGapEntry) {
     if (event.name == kStall) unsorted_.emplace_back(note_of(event, {}, {}));
-    if (is_notable(event)) note(event);
+    if (is_notable(event) && notes_.allow(now_))
+      finished_.push_back(note_of(event, date_.value_or(UtcTime{}), dating_));
     return;
   }
   // The frames that an edge passes over as it joins are only logged.
@@ -90,11 +92,7 @@ void OwnEntries::observe(const Event& event) {
   unsorted_.insert(place, std::move(gap));
 }
 
-void OwnEntries::note(const Event& event) {
-  if (notes_.allow(now_)) finished_.push_back(note_of(event, date_.value_or(UtcTime{}), dating_));
-}
-
-void OwnEntries::tick(LocalTime now, const NodeStatus& status,
+void OwnEntries::tick(LocalTime now, const NodeStatus& status, const Roll& roll,
                       std::span<const OutputDeliveries> outputs) {
   date_ = status.date;
   clock_error_ = status.clock.estimated_error;
@@ -104,16 +102,15 @@ void OwnEntries::tick(LocalTime now, const NodeStatus& status,
     timelines_[status.epoch] = dating_.timeline;
     if (timelines_.size() > kMaxEpochs) timelines_.erase(timelines_.begin());
   }
-  if (date_ && std::exchange(was_off_air_, is_off_air_) != is_off_air_)
-    air_turned_at_ = air_.last_turn(status.feed, *date_);
-  sort_in(now, status.latency);
+  sort_in(now, status, roll);
   note_waiting(status);
   now_ = now;
   take_deliveries(outputs);
   if (needs_output_ && status.role == Role::kEdge && date_) tell_of_outputs(outputs);
   settle();
-  edge_.take(now, finished_);
-  air_.tick(now, status, is_off_air_, finished_);
+  edge_.advance(now);
+  written_late_.advance(now);
+  air_.tick(now, status, roll);
   input_.tick(now, status, finished_);
   reception_.tick(status, finished_);
 }
@@ -135,65 +132,62 @@ void OwnEntries::name_timeline(Entry& entry) const {
   entry.dating.timeline = known != timelines_.end() ? known->second : dating_.timeline;
 }
 
-void OwnEntries::sort_in(LocalTime now, Duration latency) {
+void OwnEntries::sort_in(LocalTime now, const NodeStatus& status, const Roll& roll) {
   for (auto& item : std::exchange(unsorted_, {})) {
     if (const auto* played = std::get_if<Waiting>(&item)) {
       // The host may have been frozen since, so this tick's time says little of when it played.
-      const Duration ago = date_ ? *date_ - played->frame.capture_utc - latency : 0s;
+      const Duration ago = date_ ? *date_ - played->frame.capture_utc - status.latency : 0s;
+      if (waited_ && !gaps_.has_played())
+        waited_->to = std::clamp(played->frame.capture_utc, waited_->to, waited_->to + kSliver);
       gaps_.note_played(now_, now - std::clamp<Duration>(ago, 0s, now - now_), played->frame);
-      take_gaps();
-      waiting_.emplace_back(Waiting{played->frame, now, open_outputs_, played->is_slate});
+      waiting_.emplace_back(Waiting{played->frame, now, open_outputs_, played->subject});
     } else if (auto& entry = std::get<Entry>(item); entry.kind == kGapEntry) {
       entry.dating = dating_;
       gaps_.note_missed(std::move(entry));
     } else {
       stall_cause_ = std::move(entry.subject);
       stall_is_off_air_ = false;
-      gaps_.note_stall(now, latency, stall_cause_);
-      follow_air(now, latency);
+      gaps_.note_stall(now, status.latency, stall_cause_);
+      follow_air(now, status, roll, kLongestEntry);
     }
   }
-  follow_air(now, latency);
+  follow_air(now, status, roll, 0s);
   gaps_.advance(now, due_);
-  take_gaps();
 }
 
-// An edge that hears no source goes by the decisions, and by their dates rather than by its ticks.
-void OwnEntries::follow_air(LocalTime now, Duration latency) {
+// An edge that hears no source goes by the decisions, whose last turn was `ago` unless they date
+// it.
+void OwnEntries::follow_air(LocalTime now, const NodeStatus& status, const Roll& roll,
+                            Duration ago) {
   if (!gaps_.is_stalled() || !is_unheard(stall_cause_) ||
-      std::exchange(stall_is_off_air_, is_off_air_) == is_off_air_) {
+      std::exchange(stall_is_off_air_, roll.is_off_air) == roll.is_off_air) {
     return;
   }
-  gaps_.note_turn(now, latency - (date_.value_or(air_turned_at_) - air_turned_at_),
-                  is_off_air_ ? std::string(to_string(Cause::kOffAir)) : stall_cause_);
-}
-
-// An edge that opens the feed for a late match has no frame to count a stall from.
-void OwnEntries::note_waiting(const NodeStatus& status) {
-  const bool waits = status.role == Role::kEdge && status.state == NodeState::kNoInput && date_ &&
-                     !gaps_.has_played();
-  const bool goes_on = waits && waited_ && *date_ >= waited_->to && *date_ < waited_->to + 1s;
-  if (goes_on) waited_->to = *date_;
-  if (waited_ && (!goes_on || waited_->to >= waited_->from + kEntryPeriod)) {
-    finished_.push_back(*std::exchange(waited_, {}));
-  }
-  if (!waits || waited_) return;
-  waited_ = {.kind = std::string(kWaitingEntry),
-             .from = *date_,
-             .to = *date_,
-             .subject = std::string(to_string(Cause::kNoInput)),
-             .dating = dating_,
-             .is_pause = true};
-}
-
-void OwnEntries::take_gaps() {
-  for (Entry& entry : gaps_.take()) {
-    if (entry.kind == kGapEntry) {
-      waiting_.emplace_back(std::move(entry));
-    } else {
-      finished_.push_back(std::move(entry));
+  if (roll.decisions && date_) {
+    for (const auto& [begins, ends] : roll.decisions->off_air_periods(status.feed)) {
+      if (begins <= *date_) ago = *date_ - (ends <= *date_ ? ends : begins);
     }
   }
+  gaps_.note_turn(now, status.latency - ago,
+                  roll.is_off_air ? std::string(to_string(Cause::kOffAir)) : stall_cause_);
+}
+
+// An edge that has yet to play has no frame to date a stall from. Word of no input is about what is
+// being captured, and any other cause about what is due.
+void OwnEntries::note_waiting(const NodeStatus& status) {
+  const bool is_pause = status.role == Role::kEdge && status.state == NodeState::kNoInput;
+  const std::string_view cause = is_pause ? to_string(Cause::kNoInput) : stall_cause_;
+  const bool waits =
+      status.date && !gaps_.has_played() && (is_pause || !(cause.empty() || is_pause_cause(cause)));
+  const UtcTime at = is_pause ? date_.value_or(due_) : due_;
+  const bool goes_on =
+      waits && waited_ && at >= waited_->to && at < waited_->to + status.latency + 1s;
+  if (goes_on) waited_->to = at;
+  if (waited_ && (!goes_on || waited_->subject != cause || at >= waited_->from + kEntryPeriod))
+    finished_.push_back(*std::exchange(waited_, {}));
+  if (!waits || waited_) return;
+  waited_ = {std::string(kWaitingEntry), at, at, Severity::kInfo, std::string(cause)};
+  std::tie(waited_->dating, waited_->is_pause) = std::pair(dating_, is_pause);
 }
 
 void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
@@ -205,10 +199,13 @@ void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
     const bool speaks_for_edge =
         !is_unwatched || open_outputs_ == 1 || now_ < watched_at_ + kWatchedFor;
     RunLog& runs =
-        outputs_.try_emplace(name, Output{RunLog(shorten(name, kOutputBytes))}).first->second.runs;
-    for (const auto& [frame, taken] : deliveries) {
-      if (taken) {
-        runs.add_played(now_, frame, clock_error_);
+        outputs_.try_emplace(name, Output{RunLog(finished_, shorten(name, kOutputBytes))})
+            .first->second.runs;
+    for (const auto& [frame, taken, is_late] : deliveries) {
+      if (is_late && !written_late_.has_passed(frame))
+        written_late_.add_played(now_, frame, clock_error_, kWrittenLate);
+      if (taken || is_late) {
+        runs.add_played(now_, frame, clock_error_, is_late ? kWrittenLate : "");
       } else {
         runs.add_gap(now_, gap_of(frame, kOutputFailed));
       }
@@ -217,7 +214,7 @@ void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
       answers.drops += taken && speaks_for_edge ? 0 : 1;
       if (answers_.size() > kMaxUnreadDeliveries) answers_.erase(answers_.begin());
     }
-    runs.take(now_, finished_);
+    runs.advance(now_);
   }
   close_outputs_but(outputs);
 }
@@ -229,7 +226,7 @@ void OwnEntries::close_outputs_but(std::span<const OutputDeliveries> outputs) {
       ++output;
       continue;
     }
-    its.runs.take(kNever, finished_);
+    its.runs.advance(kNever);
     const UtcTime last_frame{its.runs.complete_until().time_since_epoch() + dating_.offset};
     if (its.opened_at)
       tell(kOutputClosedEntry, name, is_playing() ? std::max(last_frame, *its.opened_at) : due_);
@@ -270,7 +267,7 @@ void OwnEntries::settle() {
     }
     const Answers answers = answers_[waiting->frame.number];
     if (answers.taken || (open_outputs_ == 0 && !needs_output_)) {
-      edge_.add_played(now_, waiting->frame, clock_error_, waiting->is_slate);
+      edge_.add_played(now_, waiting->frame, clock_error_, waiting->subject);
       untaken_since_.reset();
     } else {
       const size_t outputs = std::min(std::max<size_t>(waiting->outputs, 1), outputs_.size());
@@ -301,16 +298,16 @@ bool OwnEntries::delivers_nothing() const {
 void OwnEntries::close() {
   note_waiting({});
   gaps_.close(now_);
-  take_gaps();
   // What an output still holds is neither played nor missed, so it stays unrecorded.
   std::erase_if(waiting_, [this](const auto& item) {
     const auto* waiting = std::get_if<Waiting>(&item);
     return waiting != nullptr && !answers_[waiting->frame.number].taken;
   });
   settle();
-  edge_.take(kNever, finished_);
-  for (auto& [name, output] : outputs_) output.runs.take(kNever, finished_);
-  air_.close(finished_);
+  edge_.advance(kNever);
+  written_late_.advance(kNever);
+  for (auto& [name, output] : outputs_) output.runs.advance(kNever);
+  air_.close();
   input_.close(finished_);
   reception_.close(finished_);
 }

@@ -24,16 +24,12 @@ class OwnEntries {
  public:
   void observe_frame(const Frame& frame);
   void observe(const Event& event);
-  /// `outputs` lists every output of the edge, even one with nothing new.
-  void tick(LocalTime now, const NodeStatus& status,
+  /// `outputs` lists every output of the edge, even one with nothing new. While `roll` has the feed
+  /// off air, silence is no stall, even if the source is not there to say so.
+  void tick(LocalTime now, const NodeStatus& status, const Roll& roll,
             std::span<const OutputDeliveries> outputs = {});
-  /// Whether the operator or the plan has the feed off air. Silence is then no stall, even if the
-  /// source is not there to say so.
-  void set_off_air(bool is_off_air) { is_off_air_ = is_off_air; }
   /// Otherwise an edge without outputs is judged by its playout alone, as a simulated one must be.
   void set_needs_output(bool needs_output) { needs_output_ = needs_output; }
-  void set_decisions(std::shared_ptr<const Decisions> all) { air_.set_decisions(std::move(all)); }
-  void set_encoder_delay(Duration delay) { air_.set_encoder_delay(delay); }
   /// Ends the edge's run of played frames early.
   void finish_played() { edge_.finish_played(); }
   /// Ends the entries that are still growing.
@@ -55,7 +51,7 @@ class OwnEntries {
     LocalTime since;
     /// How many outputs it was given to.
     size_t outputs = 0;
-    bool is_slate = false;
+    std::string_view subject;
   };
   struct Output {
     RunLog runs;
@@ -67,20 +63,19 @@ class OwnEntries {
     size_t drops = 0;
   };
 
-  void sort_in(LocalTime now, Duration latency);
-  void follow_air(LocalTime now, Duration latency);
+  void sort_in(LocalTime now, const NodeStatus& status, const Roll& roll);
+  void follow_air(LocalTime now, const NodeStatus& status, const Roll& roll, Duration ago);
   void note_waiting(const NodeStatus& status);
-  void take_gaps();
   void take_deliveries(std::span<const OutputDeliveries> outputs);
   void close_outputs_but(std::span<const OutputDeliveries> outputs);
   void tell_of_outputs(std::span<const OutputDeliveries> outputs);
   void tell(std::string_view kind, std::string_view output, UtcTime at);
   void settle();
   void await_receiver();
-  void note(const Event& event);
   [[nodiscard]] bool is_playing() const { return gaps_.has_played() && !gaps_.is_stalled(); }
   void name_timeline(Entry& entry) const;
 
+  std::vector<Entry> finished_;
   LocalTime now_{};
   std::optional<UtcTime> date_;
   /// The capture time that should be playing, as of the last tick that had a date.
@@ -93,15 +88,12 @@ class OwnEntries {
 
   /// Since the last tick: frames played, gaps, and stalls.
   std::vector<std::variant<Waiting, Entry>> unsorted_;
-  StallLog gaps_;
-  bool is_off_air_ = false;
-  bool was_off_air_ = false;
-  UtcTime air_turned_at_{};
+  StallLog gaps_{[this](Entry entry) { waiting_.emplace_back(std::move(entry)); }};
   bool needs_output_ = false;
   /// Of the last stall: its cause as playout gave it, and whether it was taken as time off air.
   std::string stall_cause_;
   bool stall_is_off_air_ = false;
-  /// Until the first frame, the time without input that has not been told.
+  /// Until the first frame, the stall that has not been told.
   std::optional<Entry> waited_;
   std::deque<std::variant<Waiting, Entry>> waiting_;
   /// An output may have its say before playout has told of the frame.
@@ -111,16 +103,16 @@ class OwnEntries {
   /// When playout released the first of the frames that no output has taken since.
   std::optional<LocalTime> untaken_since_;
 
-  RunLog edge_;
+  RunLog edge_{finished_};
+  RunLog written_late_{finished_};
   std::map<std::string, Output> outputs_;
   /// Those of them that are given frames.
   size_t open_outputs_ = 0;
   LocalTime watched_at_ = kLongAgo;
-  AirLog air_;
+  AirLog air_{finished_};
   InputLog input_;
   ReceptionLog reception_;
   bool has_told_start_ = false;
-  std::vector<Entry> finished_;
 };
 
 }  // namespace lockstep

@@ -20,7 +20,7 @@ class OwnEntriesTest : public testing::Test {
     for (const Duration end = elapsed_ + span; elapsed_ < end;) {
       if (elapsed_ % 100ms == 0s) {
         status_.date = kKickOff + kLatency + elapsed_ + date_step_;
-        own_entries_.tick(LocalTime{elapsed_}, status_, outputs_);
+        own_entries_.tick(LocalTime{elapsed_}, status_, roll_, outputs_);
         for (OutputDeliveries& output : outputs_) output.frames.clear();
       }
       elapsed_ += kSpan;
@@ -72,7 +72,7 @@ class OwnEntriesTest : public testing::Test {
   }
 
   std::vector<Entry> entries(std::string_view kind, std::string_view output = "") {
-    if (!is_closed_) own_entries_.tick(LocalTime{elapsed_}, status_, outputs_);
+    if (!is_closed_) own_entries_.tick(LocalTime{elapsed_}, status_, roll_, outputs_);
     if (!std::exchange(is_closed_, true)) own_entries_.close();
     std::ranges::move(own_entries_.take(), std::back_inserter(taken_));
     std::vector<Entry> found = taken_;
@@ -106,6 +106,7 @@ class OwnEntriesTest : public testing::Test {
   }
 
   OwnEntries own_entries_;
+  Roll roll_;
   NodeStatus status_{
       .state = NodeState::kLive, .date_offset = kKickOff.time_since_epoch(), .latency = kLatency};
   Duration elapsed_{};
@@ -251,7 +252,7 @@ TEST_F(OwnEntriesTest, NoInputSpoilsItsTimeAndOffAirDoesNot) {
 }
 
 TEST_F(OwnEntriesTest, ASourceThatIsDownWhileTheFeedIsOffAirSpoilsNothing) {
-  own_entries_.set_off_air(true);
+  roll_.is_off_air = true;
   play(100);
   stall("no word from the source");
   pass(30s);
@@ -262,7 +263,7 @@ TEST_F(OwnEntriesTest, ASourceThatIsDownWhileTheFeedIsOffAirSpoilsNothing) {
   pass(10s);
   stall("cut off from the feed");
   pass(30s);
-  own_entries_.set_off_air(false);
+  roll_.is_off_air = false;
   pass(10s);
   const Runs gaps = report().account.gaps;
   ASSERT_EQ(gaps.size(), 1U);
@@ -271,11 +272,11 @@ TEST_F(OwnEntriesTest, ASourceThatIsDownWhileTheFeedIsOffAirSpoilsNothing) {
 }
 
 TEST_F(OwnEntriesTest, ASourceThatStaysDownMissesEachMatchAndNoBreak) {
-  own_entries_.set_off_air(true);
+  roll_.is_off_air = true;
   play(100);
   stall("no word from the source");
   for (const bool is_off_air : {true, false, true, false}) {
-    own_entries_.set_off_air(is_off_air);
+    roll_.is_off_air = is_off_air;
     pass(10s);
   }
   report_gap(2000, "the source restarted or changed");
@@ -302,11 +303,11 @@ TEST_F(OwnEntriesTest, TheWaitForANewSourcesKeyframeIsMissedThoughTheLastOneHadN
 }
 
 TEST_F(OwnEntriesTest, NumbersThatComeAfterMissedMatchesAreDatedInThoseMatches) {
-  own_entries_.set_off_air(true);
+  roll_.is_off_air = true;
   play(100);
   stall("no word from the source");
   for (const bool is_off_air : {true, false, true, false, true, true}) {
-    own_entries_.set_off_air(is_off_air);
+    roll_.is_off_air = is_off_air;
     pass(10s);
   }
   report_gap(1100, "not received in time");
@@ -562,7 +563,7 @@ TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadOffAirSaysHowLongNobodyLed) {
   status_.input.emplace();
   status_.date_offset = kKickOff.time_since_epoch();
   for (const auto& [is_off_air, timeline] : {std::pair{false, 0}, {true, 1}, {true, 0}}) {
-    own_entries_.set_off_air(is_off_air);
+    roll_.is_off_air = is_off_air;
     status_.led_until = {FeedTime{-1h}, static_cast<TimelineId>(timeline)};
     for (const bool leads : {false, true}) {
       status_.leads = leads;
@@ -584,6 +585,72 @@ TEST_F(OwnEntriesTest, AnEdgeThatHasYetToPlaySaysHowLongThereWasNoInput) {
   pass(5s);
   const Entry waited = whole_gap(kWaitingEntry);
   EXPECT_EQ(waited.to - waited.from, 24900ms);
+}
+
+TEST_F(OwnEntriesTest, AStallBeforeTheFirstFrameCostsWhatTheSourcePublished) {
+  feed_.add_from_source({.kind = std::string(kOnAirEntry),
+                         .from = kKickOff,
+                         .to = kKickOff + 30s,
+                         .frames = 1500,
+                         .dating = {.offset = kKickOff.time_since_epoch()}});
+  stall("gave way to other feeds");
+  pass(25s);
+  play(250);
+  const Account account = report().account;
+  EXPECT_EQ(account.frames_missed, 1250U);
+  EXPECT_EQ(account.gaps.at(0).cause, "gave way to other feeds");
+  EXPECT_EQ(account.unrecorded, 0s);
+}
+
+TEST_F(OwnEntriesTest, NoPauseIsRecordedBeforeTheNumbersThatWereLostUpToIt) {
+  for (int round = 1; round < 15; ++round) {
+    play(50);
+    stall("not received in time");
+    for (int gap = 0; gap < round + 2; ++gap) {
+      if (gap == round) stall("no input at the source");
+      miss(25, "not received in time");
+    }
+    pass(8s);
+    FrameNumber told = 0;
+    for (const Entry& entry : own_entries_.take()) {
+      if (entry.kind == kGapEntry) told = entry.last + 1;
+      if (entry.is_pause && entry.to > kKickOff + elapsed_ - 8s) {
+        EXPECT_EQ(told, next_) << round;
+      }
+    }
+  }
+}
+
+TEST_F(OwnEntriesTest, FramesThatOutputsWroteLateAreNeitherPlayedNorMissed) {
+  outputs_ = {{.output = "good"}, {.output = "other"}};
+  play(60);
+  for (OutputDeliveries& output : outputs_) {
+    for (int index = 0; index < 3; ++index) {
+      const Duration at = elapsed_ + (index * kSpan);
+      output.frames.push_back(
+          {{7, next_ + index, FeedTime{at}, kKickOff + at, kSpan}, false, true});
+    }
+  }
+  miss(3, "this host woke too late");
+  play(37);
+  const HostReport host = report();
+  for (const Account& account : {host.account, host.outputs.at("good")}) {
+    EXPECT_EQ(account.frames_played, 97U);
+    EXPECT_EQ(account.frames_late, 3U);
+    EXPECT_EQ(account.frames_missed, 0U);
+    EXPECT_EQ(account.late, 3 * kSpan);
+    EXPECT_EQ(account.spoiled, 0s);
+  }
+}
+
+TEST_F(OwnEntriesTest, ThePauseBeforeASlateIsNoPartOfTheMatch) {
+  play(400);
+  pass(300ms);
+  marks_ = encode_body(Marks{.is_slate = true});
+  play(100);
+  const Account account = report().account;
+  EXPECT_EQ(account.played - account.slate, 8s);
+  EXPECT_EQ(account.owed, 10300ms);
 }
 
 TEST_F(OwnEntriesTest, AnEdgeWithNoOutputPlaysNothing) {
@@ -615,7 +682,7 @@ std::shared_ptr<Decisions> decisions_of(const Rights& plan, std::optional<UtcTim
 
 TEST_F(OwnEntriesTest, ASourceThatIsFrozenOffAirSaysThatAMatchWasDueMeanwhile) {
   const UtcTime begins = kKickOff + 20s;
-  own_entries_.set_decisions(decisions_of(Rights{.matches = {{"final", {""}, {begins}}}}));
+  roll_.decisions = decisions_of(Rights{.matches = {{"final", {""}, {begins}}}});
   for (const std::uint64_t frames : {1, 2, 3}) {
     status_.input = InputStatus{.frames = frames};
     pass(100ms);
@@ -634,8 +701,8 @@ TEST_F(OwnEntriesTest, ASourceThatIsFrozenOffAirSaysThatAMatchWasDueMeanwhile) {
 TEST_F(OwnEntriesTest, ASourceThatIsFrozenOnAirIsOwedOnlyUntilTheMatchEnds) {
   const UtcTime ends = kKickOff + 10s;
   const UtcTime next = kKickOff + 20s;
-  own_entries_.set_decisions(
-      decisions_of(Rights{.matches = {{"semi", {""}, {kKickOff, ends}}, {"final", {""}, {next}}}}));
+  roll_.decisions =
+      decisions_of(Rights{.matches = {{"semi", {""}, {kKickOff, ends}}, {"final", {""}, {next}}}});
   for (const std::uint64_t frames : {1, 2, 3, 50}) {
     if (frames == 50) elapsed_ += 30s;
     status_.input = InputStatus{.frames = frames};
@@ -654,10 +721,10 @@ TEST_F(OwnEntriesTest, ASourceThatIsFrozenOnAirIsOwedOnlyUntilTheMatchEnds) {
 
 TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhichMatchesBeganWithoutOne) {
   const Period missed{kKickOff - 30min, kKickOff - 10min};
-  own_entries_.set_decisions(
+  roll_.decisions =
       decisions_of(Rights{.matches = {{"earlier", {""}, {kKickOff - 2h, kKickOff - 50min}},
                                       {"missed", {""}, missed},
-                                      {"other", {"other"}, missed}}}));
+                                      {"other", {"other"}, missed}}});
   status_.input.emplace();
   status_.date_offset = kKickOff.time_since_epoch();
   status_.led_until = {FeedTime{-1h}, TimelineId{}};
@@ -668,10 +735,10 @@ TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhichMatchesBeganWithoutOne) {
 }
 
 TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhichBreaksBeganWithoutOne) {
-  own_entries_.set_decisions(
+  roll_.decisions =
       decisions_of(Rights{.matches = {{"first", {""}, {kKickOff - 2h, kKickOff - 50min}},
                                       {"next", {""}, {kKickOff - 9min, kKickOff - 1min}}}},
-                   kKickOff - 1min + 1ns));
+                   kKickOff - 1min + 1ns);
   status_.input.emplace();
   status_.date_offset = kKickOff.time_since_epoch();
   status_.led_until = {FeedTime{-1h}, TimelineId{}};
@@ -686,7 +753,7 @@ TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhichBreaksBeganWithoutOne) {
 TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhenTheFeedWasTakenOffAirWithoutOne) {
   FactMap facts;
   facts.set(fact::control(kEvery, RecordKind::kOffAir), ControlFact{.period = {kKickOff - 59min}});
-  own_entries_.set_decisions(std::make_shared<Decisions>(Position{}, std::move(facts)));
+  roll_.decisions = std::make_shared<Decisions>(Position{}, std::move(facts));
   status_.input.emplace();
   status_.recalled_until = kKickOff - 1h;
   status_.leads = true;
@@ -696,7 +763,7 @@ TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhenTheFeedWasTakenOffAirWitho
 
 TEST_F(OwnEntriesTest, ASourceThatFindsNobodyRunningGoesByItsDiskForTheMatchesThatItMissed) {
   const Period missed{kKickOff - 30min, kKickOff - 10min};
-  own_entries_.set_decisions(decisions_of(Rights{.matches = {{"missed", {""}, missed}}}));
+  roll_.decisions = decisions_of(Rights{.matches = {{"missed", {""}, missed}}});
   status_.input.emplace();
   status_.recalled_until = kKickOff - 1h;
   status_.leads = true;
@@ -709,7 +776,7 @@ TEST_F(OwnEntriesTest, ASourceThatFindsNobodyRunningGoesByItsDiskForTheMatchesTh
 TEST_F(OwnEntriesTest, ASourceStoresAtOnceThatItsTimeOnAirIsNotToGoOn) {
   status_.input.emplace();
   for (int tick = 0; tick < 120; ++tick) {
-    own_entries_.set_off_air(tick >= 115);
+    roll_.is_off_air = tick >= 115;
     status_.input->frames += 5;
     pass(100ms);
   }
@@ -724,7 +791,7 @@ TEST_F(OwnEntriesTest, ASourceStoresAtOnceThatItsTimeOnAirIsNotToGoOn) {
 TEST_F(OwnEntriesTest, ASourceStoresAtOnceThatItsTimeOnAirIsToGoOn) {
   status_.input.emplace();
   const auto goes_on_after = [this](bool is_off_air, bool has_frames, int ticks) {
-    own_entries_.set_off_air(is_off_air);
+    roll_.is_off_air = is_off_air;
     status_.state = has_frames ? NodeState::kLive : NodeState::kOffAir;
     for (; ticks > 0; --ticks) {
       status_.input->frames += has_frames ? 5 : 0;
@@ -759,7 +826,7 @@ TEST_F(OwnEntriesTest, AnEdgeSaysWhichFramesWereASlateAndNeedsNoSourcesRecordFor
 
 TEST_F(OwnEntriesTest, ASourceIsOnAirOnlyWhileFramesCome) {
   status_.input = InputStatus{};
-  own_entries_.set_encoder_delay(1s);
+  roll_.encoder_delay = 1s;
   for (int tick = 0; tick < 50; ++tick) {
     status_.input->frames += tick < 30 ? 5 : 0;
     pass(100ms);

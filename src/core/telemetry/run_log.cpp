@@ -11,11 +11,8 @@ constexpr Duration kLinger = kLongestUsualPause;
 /// grows.
 constexpr Duration kLongGapPiece = 5s;
 constexpr Duration kGapAtRest = 1500ms;
-constexpr Duration kLongestFrame = 2s;
 /// From the end of an entry until it is stored.
 constexpr Duration kWayToDisk = 1500ms;
-
-auto period_of(UtcTime time) { return time.time_since_epoch() / kEntryPeriod; }
 
 /// Readers share an entry's time out evenly among its numbers, so only a short entry takes holes.
 bool can_reach(const Entry& entry, Epoch epoch, FrameNumber number, UtcTime capture) {
@@ -35,11 +32,6 @@ void leave_holes_before(Entry& entry, FrameNumber number) {
   }
 }
 
-bool continues(const Entry& open, const Entry& gap) {
-  return open.subject == gap.subject && gap.is_numbered() &&
-         can_reach(open, gap.epoch, gap.first, gap.from);
-}
-
 FeedTime feed_time(UtcTime date, const Entry& entry) {
   return FeedTime{date.time_since_epoch() - entry.dating.offset};
 }
@@ -52,10 +44,6 @@ void last_until(Entry& played, const FrameLabel& next) {
 }
 
 }  // namespace
-
-Duration length_of(const FrameLabel& frame) {
-  return std::clamp<Duration>(frame.span, 0s, kLongestFrame);
-}
 
 Entry gap_of(const FrameLabel& frame, std::string_view cause) {
   return {.kind = std::string(kGapEntry),
@@ -71,43 +59,47 @@ Entry gap_of(const FrameLabel& frame, std::string_view cause) {
 }
 
 void RunLog::add_played(LocalTime now, const FrameLabel& frame, Duration clock_error,
-                        bool is_slate) {
-  const std::string_view subject = is_slate ? kSlate : "";
-  if (played_) last_until(played_->entry, frame);
-  if (played_ && (played_->entry.subject != subject ||
-                  period_of(frame.capture_utc) != period_of(played_->entry.from) ||
-                  !can_reach(played_->entry, frame.epoch, frame.number, frame.capture_utc))) {
+                        std::string_view subject) {
+  if (played_ && played_->subject == subject) last_until(*played_, frame);
+  if (played_ && (played_->subject != subject ||
+                  entry_period_of(frame.capture_utc) != entry_period_of(played_->from) ||
+                  !can_reach(*played_, frame.epoch, frame.number, frame.capture_utc))) {
     finish_played();
   }
   if (played_) {
-    leave_holes_before(played_->entry, frame.number);
+    leave_holes_before(*played_, frame.number);
   } else {
-    played_ = Growing{{.kind = std::string(kPlayedEntry),
-                       .from = frame.capture_utc,
-                       .subject = std::string(subject),
-                       .output = output_,
-                       .epoch = frame.epoch,
-                       .first = frame.number,
-                       .dating = {.offset = date_offset_of(frame)}}};
+    played_ = {.kind = std::string(kPlayedEntry),
+               .from = frame.capture_utc,
+               .subject = std::string(subject),
+               .output = output_,
+               .epoch = frame.epoch,
+               .first = frame.number,
+               .dating = {.offset = date_offset_of(frame)}};
   }
-  const bool skipped = last_played_ && frame.number != *last_played_ + 1;
+  const bool skipped = last_played_ && frame.number != last_played_->number + 1;
   awaiting_keyframe_ = (awaiting_keyframe_ || skipped) && !frame.keyframe;
 
-  Entry& entry = played_->entry;
+  Entry& entry = *played_;
   entry.to = frame.capture_utc + length_of(frame);
   reached_ = frame.capture + length_of(frame);
   entry.last = frame.number;
   ++entry.frames;
   if (awaiting_keyframe_) entry.spoiled += length_of(frame);
   entry.clock_error = std::max(entry.clock_error, clock_error);
-  played_->closes_at = now + length_of(frame) + kLinger;
+  played_closes_at_ = now + length_of(frame) + kLinger;
 
-  last_played_ = frame.number;
+  last_played_ = frame;
   in_gap_ = false;
   for (Growing& gap : gaps_) gap.closes_at = std::min(gap.closes_at, now + kLinger);
 }
 
 void RunLog::add_gap(LocalTime now, Entry gap) {
+  if (gap.kind == kStalledEntry) {
+    // The account takes a pause to show that the record has every number before it.
+    if (gap.is_pause && !gaps_.empty()) advance(now + kLongGapPiece);
+    return finished_.push_back(std::move(gap));
+  }
   const bool goes_on =
       in_gap_ && std::chrono::abs(feed_time(gap.from, gap) - reached_) < kLinger / 2;
   in_gap_ = true;
@@ -117,8 +109,10 @@ void RunLog::add_gap(LocalTime now, Entry gap) {
   gap.output = output_;
   gap.spoiled = gap.to - gap.from;
 
-  const auto open =
-      std::ranges::find_if(gaps_, [&](const Growing& one) { return continues(one.entry, gap); });
+  const auto open = std::ranges::find_if(gaps_, [&](const Growing& one) {
+    return one.entry.subject == gap.subject && gap.is_numbered() &&
+           can_reach(one.entry, gap.epoch, gap.first, gap.from);
+  });
   if (open == gaps_.end()) {
     gaps_.push_back({std::move(gap), now + (goes_on ? kLongGapPiece : kLinger)});
     return;
@@ -132,22 +126,15 @@ void RunLog::add_gap(LocalTime now, Entry gap) {
 }
 
 void RunLog::finish_played() {
-  if (played_ && output_.empty()) {
-    const UtcTime end = played_->entry.to;
-    played_->entry.untold =
-        UtcTime{(period_of(end + kLinger) + 1) * kEntryPeriod} + kWayToDisk - end;
-  }
-  end_played();
+  if (!played_) return;
+  const UtcTime next_ends{(entry_period_of(played_->to + kLinger) + 1) * kEntryPeriod};
+  if (output_.empty()) played_->untold = next_ends + kWayToDisk - played_->to;
+  finished_.push_back(*std::exchange(played_, {}));
 }
 
-void RunLog::end_played() {
-  if (played_) finished_.push_back(std::move(played_->entry));
-  played_.reset();
-}
-
-void RunLog::take(LocalTime now, std::vector<Entry>& finished) {
-  if (now == kNever) end_played();
-  if (played_ && now >= played_->closes_at) finish_played();
+void RunLog::advance(LocalTime now) {
+  if (played_ && now == kNever) finished_.push_back(*std::exchange(played_, {}));
+  if (now >= played_closes_at_) finish_played();
   const auto is_due = [&](const Growing& gap) {
     return now >= std::min(gap.closes_at, gap_grew_at_ + kGapAtRest);
   };
@@ -157,11 +144,10 @@ void RunLog::take(LocalTime now, std::vector<Entry>& finished) {
     if (is_due(gap)) finished_.push_back(gap.entry);
   }
   std::erase_if(gaps_, is_due);
-  std::ranges::move(std::exchange(finished_, {}), std::back_inserter(finished));
 }
 
 FeedTime RunLog::complete_until() const {
-  FeedTime until = played_ ? feed_time(played_->entry.from, played_->entry) : reached_;
+  FeedTime until = played_ ? feed_time(played_->from, *played_) : reached_;
   for (const Growing& gap : gaps_) until = std::min(until, feed_time(gap.entry.from, gap.entry));
   return until;
 }

@@ -3,16 +3,15 @@
 // keeps every frame's number, which is what lets two hosts' records be laid over each other.
 #pragma once
 
-#include <optional>
-#include <vector>
-
 #include "core/account/entry.h"
 #include "core/base/delivery.h"
 
 namespace lockstep {
 
 /// How long a frame is taken to last, however long the source says.
-Duration length_of(const FrameLabel& frame);
+inline Duration length_of(const FrameLabel& frame) {
+  return std::clamp<Duration>(frame.span, 0s, 2s);
+}
 
 inline Duration date_offset_of(const FrameLabel& frame) {
   return frame.capture_utc.time_since_epoch() - frame.capture.time_since_epoch();
@@ -26,23 +25,26 @@ Entry gap_of(const FrameLabel& frame, std::string_view cause);
 class RunLog {
  public:
   /// `output` is empty for the edge as a whole.
-  explicit RunLog(std::string output = {}) : output_(std::move(output)) {}
+  explicit RunLog(std::vector<Entry>& finished, std::string output = {})
+      : finished_(finished), output_(std::move(output)) {}
 
   void add_played(LocalTime now, const FrameLabel& frame, Duration clock_error,
-                  bool is_slate = false);
+                  std::string_view subject = {});
+  /// Or a stall, which is finished at once.
   void add_gap(LocalTime now, Entry gap);
   /// Ends the run of played frames early.
   void finish_played();
-  /// Moves the entries that have stopped growing by `now` to `finished`. With kNever nothing more
-  /// will be played.
-  void take(LocalTime now, std::vector<Entry>& finished);
+  /// Finishes the entries that have stopped growing by `now`. With kNever that is all.
+  void advance(LocalTime now);
 
-  /// Every entry about an earlier capture time has been taken.
+  [[nodiscard]] bool has_passed(const FrameLabel& frame) const {
+    return last_played_ && last_played_->epoch == frame.epoch &&
+           last_played_->number >= frame.number;
+  }
+  /// Every entry about an earlier capture time is finished.
   [[nodiscard]] FeedTime complete_until() const;
   /// The run of played frames that has not ended yet.
-  [[nodiscard]] std::optional<Entry> growing() const {
-    return played_ ? std::optional(played_->entry) : std::nullopt;
-  }
+  [[nodiscard]] const std::optional<Entry>& growing() const { return played_; }
 
  private:
   struct Growing {
@@ -50,15 +52,14 @@ class RunLog {
     LocalTime closes_at;
   };
 
-  void end_played();
-
+  std::vector<Entry>& finished_;
   std::string output_;
-  std::optional<Growing> played_;
+  std::optional<Entry> played_;
+  LocalTime played_closes_at_{};
   /// One for each recent cause.
   std::vector<Growing> gaps_;
-  std::vector<Entry> finished_;
 
-  std::optional<FrameNumber> last_played_;
+  std::optional<FrameLabel> last_played_;
   FeedTime reached_{};
   LocalTime gap_grew_at_{};
   bool in_gap_ = false;

@@ -7,11 +7,11 @@ namespace {
 
 /// What an edge records of 25 s of frames that come in lumps of ten, one lump in each `period`.
 std::vector<Entry> record_lumps(Duration period) {
-  RunLog ledger;
   std::vector<Entry> entries;
+  RunLog ledger(entries);
   for (FrameNumber number = 0; period * (number / 10) < 25s; ++number) {
     const Duration at = (period * (number / 10)) + (100us * (number % 10));
-    ledger.take(LocalTime{at}, entries);
+    ledger.advance(LocalTime{at});
     ledger.add_played(LocalTime{at},
                       {.epoch = 7,
                        .number = number,
@@ -20,7 +20,7 @@ std::vector<Entry> record_lumps(Duration period) {
                        .span = 100us},
                       0s);
   }
-  ledger.take(kNever, entries);
+  ledger.advance(kNever);
   return entries;
 }
 

@@ -33,9 +33,9 @@ void StallLog::note_turn(LocalTime now, Duration ahead, std::string cause) {
 void StallLog::note_stall(LocalTime now, Duration latency, std::string cause) {
   if (!last_) return;
   // An input that had stopped is not taken to be back because the source falls silent.
-  const bool is_pause = cause == to_string(Cause::kNoInput) || cause == to_string(Cause::kOffAir) ||
-                        (is_unheard(cause) && !stalls_.empty() && stalls_.back().is_pause &&
-                         stalls_.back().subject != to_string(Cause::kOffAir));
+  const bool is_pause =
+      is_pause_cause(cause) || (is_unheard(cause) && !stalls_.empty() && stalls_.back().is_pause &&
+                                stalls_.back().subject != to_string(Cause::kOffAir));
   if (due_at(now) < gap_start() + kLag) stalls_.clear();
   // A new cause is about what is being captured now, and the frames that are due are older.
   stalls_.push_back({.kind = std::string(kStalledEntry),
@@ -104,7 +104,7 @@ void StallLog::tell(UtcTime until) {
     Entry& stall = stalls_.front();
     const bool is_over = stalls_.size() > 1 && stalls_[1].from <= until;
     stall.to = is_over ? std::max(stall.from, stalls_[1].from) : until;
-    finished_.push_back(stall);
+    finish_(stall);
     stall.from = stall.to;
     if (is_over) stalls_.pop_front();
   }
@@ -120,7 +120,7 @@ void StallLog::date_numbers(Span span) {
                              : span.to;
     if (last_) gap.dating.offset = date_offset_of(last_->frame);
     left -= frames;
-    finished_.push_back(std::move(gap));
+    finish_(std::move(gap));
   }
 }
 

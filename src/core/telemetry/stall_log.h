@@ -5,8 +5,7 @@
 #pragma once
 
 #include <deque>
-#include <optional>
-#include <vector>
+#include <functional>
 
 #include "core/account/entry.h"
 #include "core/base/delivery.h"
@@ -16,6 +15,9 @@ namespace lockstep {
 /// Dates an edge's gaps and stalls. All times are on the date of the last frame played.
 class StallLog {
  public:
+  /// `finish` is given gaps and stalls, each kind in order.
+  explicit StallLog(std::function<void(Entry)> finish) : finish_(std::move(finish)) {}
+
   /// Playout has logged these frames as missed. Their times are not set.
   void note_missed(Entry gap) { undated_.push_back(std::move(gap)); }
   /// Playout has nothing to play.
@@ -31,8 +33,6 @@ class StallLog {
 
   [[nodiscard]] bool has_played() const { return last_.has_value(); }
   [[nodiscard]] bool is_stalled() const { return !stalls_.empty(); }
-  /// Gaps and stalls, each kind in order.
-  std::vector<Entry> take() { return std::exchange(finished_, {}); }
 
  private:
   struct LastPlayed {
@@ -61,7 +61,7 @@ class StallLog {
   /// One for each cause, from where it has not been told.
   std::deque<Entry> stalls_;
   UtcTime told_until_{};
-  std::vector<Entry> finished_;
+  std::function<void(Entry)> finish_;
 
   /// Since the frame rate last changed, and of the last second.
   Sample sampled_;

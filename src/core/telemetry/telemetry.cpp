@@ -1,7 +1,6 @@
 #include "core/telemetry/telemetry.h"
 
 #include "core/base/codec.h"
-#include "core/base/host_name.h"
 
 namespace lockstep {
 namespace {
@@ -20,8 +19,8 @@ constexpr Duration kQuietAfter = 400ms;
 /// The source is told at each tick, for longer than a burst of loss or a change of route lasts.
 constexpr Duration kTellFor = 2500ms;
 constexpr size_t kMaxQuietChildren = 100;
-/// By then the other sources have copied an entry that the leader has on its disk.
-constexpr Duration kKeepAfterReceipt = 10s;
+/// In a tick. They go on to the other sources by the feed's uplink.
+constexpr size_t kMostCertificates = 30;
 constexpr Duration kIntroduceEvery = 30s;
 constexpr Duration kReviewPeersEvery = 2s;
 constexpr size_t kKeysInAReview = 8;
@@ -36,36 +35,30 @@ bool is_without_input(NodeState state) {
   return state == NodeState::kNoInput || state == NodeState::kOffAir;
 }
 
-}  // namespace
-
 Roll roll_of(Host& host, const std::string& feed, UtcTime today) {
   const Control& control = host.control();
-  auto exclusion = [feed, today, rights = control.rights_index(), revoked = control.revocations(),
-                    plan = control.table()](const NodeSummary& node,
-                                            bool may_rekey) -> std::optional<Standing> {
-    const NodeId id = node_id(key_name(node.name));
-    if (const auto key = revoked->find(id);
-        key != revoked->end() && node.key_issued <= key->second) {
-      // Its last key here need not be its newest, and a plan that lists it later expects it back.
-      const bool may_have_another = may_rekey && plan &&
-                                    (node.key_issued == UtcTime{} ||
-                                     key->second <= std::max(plan->planned_at, plan->applied_at));
-      if (!may_have_another) return Standing::kRevoked;
-    }
-    if (node.role != Role::kEdge || rights->allows(id, feed, today)) return {};
-    return Standing::kNoRight;
-  };
-  auto allows_site = [membership = control.policy_for(feed).membership](std::string_view node,
-                                                                        std::string_view site) {
-    return membership->allows_site(node, site_id(site));
-  };
-  return {std::move(exclusion),
-          control.rights_index(),
-          std::move(allows_site),
-          control.table(),
-          control.policy_for(feed, today).off_air,
-          host.encoder_delay(feed),
-          control.decisions()};
+  const Policy policy = control.policy_for(feed, today);
+  return {control.rights_index(), control.revocations(),   policy.membership,
+          control.table(),        control.decisions(),     today,
+          policy.off_air,         host.encoder_delay(feed)};
+}
+
+}  // namespace
+
+std::optional<Inbox> late_inbox(LocalTime now, Host& host, Viewpoint closed) {
+  Inbox inbox{.parcels = host.take_parcels(closed.feed), .is_closed = true};
+  // If the feed has gone to another source, it is for that one to say what the edges are to send.
+  if (inbox.parcels.empty() || !is_out_of_plan(host.control().table().get(), closed.feed))
+    return {};
+  closed.date += now - std::exchange(closed.now, now);
+  closed.roll = roll_of(host, closed.feed, closed.date);
+  inbox.credentials = host.links().credentials().for_feed(closed.feed);
+  inbox.viewpoint = std::move(closed);
+  return inbox;
+}
+
+void send_back(LocalTime now, Host& host, const Parcel& parcel) {
+  host.links().send(now, parcel.via, encode_message(HostMessage::kParcel, parcel));
 }
 
 Lookups lookups_in(Host& host, Node& node) {
@@ -78,15 +71,7 @@ Lookups lookups_in(Host& host, Node& node) {
   const auto roll = [&host, &node](LocalTime now, std::optional<UtcTime> date) {
     return roll_of(host, node.feed(), date.value_or(host.rights_date(now, node.feed())));
   };
-  return {last_heard,
-          roll,
-          &node.routes(),
-          {},
-          [&host] { return host.links().peers(); },
-          [&host, &node] { return host.take_parcels(node.feed()); },
-          [&host](LocalTime now, const Parcel& parcel) {
-            host.links().send(now, parcel.via, encode_message(HostMessage::kParcel, parcel));
-          }};
+  return {last_heard, roll, &node.routes(), {}, [&host] { return host.links().peers(); }, &host};
 }
 
 Telemetry::Telemetry(Router& router, StatusReader read_status, std::uint64_t seed,
@@ -122,13 +107,10 @@ void Telemetry::read_node(LocalTime now) {
   }
   roll_ = lookups_.roll ? lookups_.roll(now, status_.date) : Roll{};
   // A source that is told to drop a feed has not died on air.
-  own_entries_.set_off_air(roll_.is_off_air ||
-                           (status_.role == Role::kSource && farewell_ == Farewell::kLeft));
-  own_entries_.set_decisions(roll_.decisions);
-  own_entries_.set_encoder_delay(roll_.encoder_delay);
+  roll_.is_off_air |= status_.role == Role::kSource && farewell_ == Farewell::kLeft;
   const bool delivered_nothing = own_entries_.delivers_nothing();
   own_entries_.tick(
-      now, status_,
+      now, status_, roll_,
       lookups_.take_deliveries ? lookups_.take_deliveries() : std::vector<OutputDeliveries>{});
   // No encoder starts on the very instant of its match. The record has the time, but it is no
   // alarm.
@@ -193,27 +175,26 @@ void Telemetry::hand_over(LocalTime now) {
   inbox_.own.growing = own_entries_.growing();
   if (kept_.size() > kMaxUnsentEntries) forget_before(entries_made() - kMaxUnsentEntries);
 
-  if (status_.role == Role::kSource && lookups_.routes != nullptr) {
-    const Credentials& own = lookups_.routes->credentials();
-    if (std::exchange(handed_key_, own.certificate.link_key) != own.certificate.link_key) {
-      inbox_.credentials = own;
-    }
+  if (status_.role == Role::kSource && lookups_.host != nullptr) {
+    inbox_.credentials = lookups_.routes->credentials();
+    inbox_.parcels = lookups_.host->take_parcels(status_.feed);
   }
-  if (status_.role == Role::kSource && lookups_.take_parcels)
-    inbox_.parcels = lookups_.take_parcels();
-  const Certificate* leader = router_.leader();
-  inbox_.viewpoint = {.now = now,
-                      .date = status_.date.value_or(UtcTime{}),
-                      .dating = dating_of(status_),
-                      .latency = status_.latency,
-                      .feed = status_.feed,
-                      .self = self(),
-                      .role = status_.role,
-                      .leader = leader != nullptr ? std::optional(leader->id()) : std::nullopt,
-                      .is_leaving = farewell_ == Farewell::kLeft,
-                      .roll = std::exchange(roll_, {}),
-                      .relays = std::exchange(relays_, {})};
+  inbox_.viewpoint = viewpoint(now);
   hand_over_(std::exchange(inbox_, {}));
+}
+
+Viewpoint Telemetry::viewpoint(LocalTime now) const {
+  const Certificate* leader = router_.leader();
+  return {.now = now,
+          .date = status_.date.value_or(UtcTime{}),
+          .dating = dating_of(status_),
+          .latency = status_.latency,
+          .feed = status_.feed,
+          .self = self(),
+          .role = status_.role,
+          .leader = leader != nullptr ? std::optional(leader->id()) : std::nullopt,
+          .is_leaving = farewell_ == Farewell::kLeft,
+          .roll = roll_};
 }
 
 void Telemetry::tell_of_quiet_children(LocalTime now) {
@@ -235,28 +216,19 @@ void Telemetry::tell_of_quiet_children(LocalTime now) {
 void Telemetry::review_peers(LocalTime now) {
   if (!lookups_.peers || status_.role == Role::kEdge || now < review_peers_at_) return;
   review_peers_at_ = now + kReviewPeersEvery;
-  std::map<NodeId, const Certificate*> expiring;
+  std::vector<const Certificate*> expiring;
+  if (status_.role == Role::kSource) inbox_.relays.emplace();
   for (const Peer* peer : lookups_.peers()) {
-    if (status_.role == Role::kSource && peer->role() == Role::kRelay) {
-      relays_.push_back({peer->name(), peer->region, peer->last_heard});
-    }
+    if (inbox_.relays && peer->role() == Role::kRelay)
+      (*inbox_.relays)[peer->name()] = {peer->region, peer->last_heard};
     if (status_.date && peer->certificate.expires < *status_.date + kKeyNotice &&
         !children_.contains(peer->id)) {
-      expiring[peer->id] = &peer->certificate;
+      expiring.push_back(&peer->certificate);
     }
   }
-  if (status_.role == Role::kSource && roll_.plan) {
-    for (const Rights::Host& host : roll_.plan->hosts) {
-      if (host.role == Role::kRelay &&
-          std::ranges::count(relays_, host.name, &LinkedRelay::name) == 0)
-        relays_.push_back({host.name, host.region});
-    }
-  }
-  auto next = expiring.upper_bound(last_key_told_);
-  for (size_t told = 0; told < std::min(expiring.size(), kKeysInAReview); ++told, ++next) {
-    if (next == expiring.end()) next = expiring.begin();
-    last_key_told_ = next->first;
-    router_.send_to_source(now, encode_message(TelemetryMessage::kExpiringKey, *next->second));
+  for (size_t told = 0; told < std::min(expiring.size(), kKeysInAReview); ++told) {
+    const Certificate& key = *expiring[keys_told_++ % expiring.size()];
+    router_.send_to_source(now, encode_message(TelemetryMessage::kExpiringKey, key));
   }
 }
 
@@ -305,7 +277,7 @@ void Telemetry::handle_from_node(LocalTime now, const Sender& sender, ByteView m
   inbox_.messages.push_back({sender, Bytes(message.begin(), message.end())});
   if (lookups_.routes == nullptr) return;
   LocalTime& due = introduce_at_.try_emplace(sender.id, kLongAgo).first->second;
-  if (now < due) return;
+  if (now < due || inbox_.certificates.size() == kMostCertificates) return;
   due = now + from_seconds(to_seconds(kIntroduceEvery) * random_.between(0.5, 1));
   if (const Certificate* certificate = lookups_.routes->certificate_of(sender.id)) {
     inbox_.certificates.push_back(*certificate);
@@ -324,7 +296,7 @@ void Telemetry::handle_from_source(LocalTime now, ByteView message) {
 void Telemetry::run(LocalTime now, Errand errand) {
   const auto* outgoing = std::get_if<Outgoing>(&errand);
   if (const auto* parcel = std::get_if<Parcel>(&errand)) {
-    lookups_.send_parcel(now, *parcel);
+    send_back(now, *lookups_.host, *parcel);
   } else if (outgoing == nullptr) {
     lookups_.routes->prepare(std::get<RouteSealer>(std::move(errand)));
   } else if (outgoing->to) {

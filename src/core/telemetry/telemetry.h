@@ -28,14 +28,18 @@ struct Lookups {
   std::function<std::vector<OutputDeliveries>()> take_deliveries;
   /// All that the host has links to, whatever their feeds.
   std::function<std::vector<const Peer*>()> peers;
-  /// At a source.
-  std::function<std::vector<Parcel>()> take_parcels;
-  std::function<void(LocalTime, const Parcel&)> send_parcel;
+  /// At a source, for parcels.
+  Host* host = nullptr;
 };
 
-Roll roll_of(Host& host, const std::string& feed, UtcTime today);
 /// The lookups that the host can answer, for one of its feeds.
 Lookups lookups_in(Host& host, Node& node);
+/// A feed that leaves the plan closes at all its hosts together, so its sources have closed it by
+/// the time that the edges hand in their last entries. This has any that have come, for a Collector
+/// that takes only these. `closed` is the feed's last viewpoint.
+std::optional<Inbox> late_inbox(LocalTime now, Host& host, Viewpoint closed);
+/// For a Collector's answer to a parcel.
+void send_back(LocalTime now, Host& host, const Parcel& parcel);
 
 /// Attach it to Channel::kTelemetry.
 class Telemetry : public NodeService {
@@ -59,9 +63,16 @@ class Telemetry : public NodeService {
   /// Closes the record and says goodbye, as the feed is about to close.
   void stop(LocalTime now, Farewell farewell = Farewell::kStopped);
   /// After stop(): the entries that may not be on a source's disk.
-  [[nodiscard]] Leftover leftover() const {
-    return {status_.feed, status_.name, status_.site, boot_, first_kept_, kept_};
+  [[nodiscard]] LateEntries leftover() const {
+    return {status_.feed,
+            status_.name,
+            status_.site,
+            boot_,
+            first_kept_,
+            first_kept_,
+            {kept_.begin(), kept_.end()}};
   }
+  [[nodiscard]] Viewpoint viewpoint(LocalTime now) const;
 
   /// As of the last tick.
   [[nodiscard]] const NodeStatus& status() const { return status_; }
@@ -97,8 +108,6 @@ class Telemetry : public NodeService {
   std::optional<Farewell> farewell_;
   OwnEntries own_entries_;
   Inbox inbox_;
-  /// Of the credentials that the collector has.
-  PublicKey handed_key_{};
 
   std::deque<Entry> kept_;
   std::uint64_t first_kept_ = 0;
@@ -115,10 +124,8 @@ class Telemetry : public NodeService {
   int urgent_reports_ = 0;
 
   LocalTime review_peers_at_ = kLongAgo;
-  /// Each review tells of the next few keys after this node's.
-  NodeId last_key_told_{};
-  /// At a source, from a review until they are handed over.
-  std::vector<LinkedRelay> relays_;
+  /// Each review tells of the next few keys.
+  size_t keys_told_ = 0;
   /// At a server: when each recent child was last being fed.
   std::map<NodeId, LocalTime> children_;
   /// At the leader: when each node's certificate is next passed on.

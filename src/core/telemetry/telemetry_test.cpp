@@ -98,30 +98,21 @@ class Cluster {
   }
 
   [[nodiscard]] Roll roll() const {
-    const auto exclusion = [name = revoked, up_to = revoked_up_to,
-                            is_before_plan = plan && revoked_up_to <= plan->applied_at](
-                               const NodeSummary& node, bool may_rekey) {
-      return !(may_rekey && is_before_plan) && node.name == name && node.key_issued <= up_to
-                 ? std::optional(Standing::kRevoked)
-                 : std::nullopt;
-    };
+    Roll roll{.membership = membership,
+              .plan = plan,
+              .today = UtcTime{1'800'000'000s + now.time_since_epoch()}};
+    roll.revocations = std::make_shared<Control::Revocations>(
+        Control::Revocations{{node_id(revoked), revoked_up_to}});
     if (!grants.empty()) {
-      const auto table = std::make_shared<Rights>(Rights{.grants = grants});
-      const auto rights = std::make_shared<RightsIndex>(*table);
-      const UtcTime date{1'800'000'000s + now.time_since_epoch()};
-      const auto lacks_right = [=](const NodeSummary& node, bool /*is_planned*/) {
-        return node.role != Role::kEdge || rights->allows(node_id(node.name), "", date)
-                   ? std::nullopt
-                   : std::optional(Standing::kNoRight);
-      };
-      return {.exclusion = lacks_right, .rights = rights, .plan = table};
+      roll.plan = std::make_shared<Rights>(Rights{.grants = grants});
+      roll.rights = std::make_shared<RightsIndex>(*roll.plan);
     }
-    return {.exclusion = exclusion, .allows_site = allows_site, .plan = plan};
+    return roll;
   }
 
   Certificate leader{.name = "main"};
   std::shared_ptr<const Rights> plan;
-  decltype(Roll::allows_site) allows_site;
+  std::shared_ptr<const Membership> membership;
   std::vector<Rights::Grant> grants;
   std::string revoked;
   UtcTime revoked_up_to = UtcTime::max();
@@ -556,11 +547,28 @@ TEST(ClusterView, AHostThatNamesNoSiteIsOfTheOneThatThePlanGivesIt) {
                    .self = node_id("main"),
                    .role = Role::kSource,
                    .leader = node_id("main"),
-                   .roll = {.allows_site = [](std::string_view /*edge*/,
-                                              std::string_view site) { return site == "south"; },
+                   .roll = {.membership = std::make_shared<Membership>(),
                             .plan = std::make_shared<Rights>(plan)}});
   EXPECT_EQ(view.take_report({.summary = {.name = "rome"}})->site(), "south");
   EXPECT_EQ(view.take_report({.summary = {.name = "lima"}})->site(), "lima");
+}
+
+TEST_F(TelemetryTest, ASourceThatRestartsOwesARevokedEdgeNothingUnlessItHadANewerKey) {
+  cluster_.plan =
+      std::make_shared<Rights>(Rights{.hosts = {{"edge", Role::kEdge, "eu", "edge", {""}}}});
+  cluster_.revoked_up_to = UtcTime{2h};
+  for (const UtcTime issued : {UtcTime{1h}, UtcTime{3h}}) {
+    edge_.cut_off = false;
+    edge_.status.key_issued = issued;
+    broadcast(5s, {&edge_});
+    cluster_.revoked = "edge";
+    edge_.cut_off = true;
+    broadcast(5s, {});
+    const UtcTime restart = *main_.status.date;
+    main_.restart();
+    broadcast(5s, {});
+    EXPECT_EQ(owed().meets({restart + 1s, kAllTime.to}), issued > cluster_.revoked_up_to);
+  }
 }
 
 TEST_F(TelemetryTest, ARightEndsAtItsDateAndNotAtTheNextTurn) {
@@ -986,9 +994,8 @@ TEST_F(TelemetryTest, TwinsStayOneSiteWhenThePlanRenamesIt) {
   cluster_.plan =
       std::make_shared<Rights>(Rights{.hosts = {{"edge", Role::kEdge, "eu", "nord", {""}},
                                                 {"twin", Role::kEdge, "eu", "nord", {""}}}});
-  cluster_.allows_site = [](std::string_view /*edge*/, std::string_view site) {
-    return site == "nord";
-  };
+  cluster_.membership =
+      std::make_shared<Membership>(Rights{.sites = {{"nord", {"edge", "twin"}}}}.membership());
   cluster_.run(3s);
   ASSERT_EQ(main_.snapshot().sites.size(), 1U);
   EXPECT_EQ(main_.snapshot().sites[0].name, "nord");
@@ -1001,9 +1008,8 @@ TEST_F(TelemetryTest, AHostThatIsCutOffIsOwedTheFeedAtTheSiteThatThePlanMovesItT
   cluster_.run(10s);
   cluster_.plan =
       std::make_shared<Rights>(Rights{.hosts = {{"edge", Role::kEdge, "eu", "rome", {""}}}});
-  cluster_.allows_site = [](std::string_view /*edge*/, std::string_view site) {
-    return site == "rome";
-  };
+  cluster_.membership =
+      std::make_shared<Membership>(Rights{.sites = {{"rome", {"edge"}}}}.membership());
   cluster_.run(kTick);
   EXPECT_TRUE(is_owed("rome"));
   EXPECT_FALSE(is_owed("oslo"));
@@ -1053,13 +1059,15 @@ TEST(Collector, TakesLateEntriesOfAClosedFeedOnceAndLeavesThemWithTheEdge) {
   Collector collector(1);
   const auto hand_in = [&](std::uint64_t first, std::vector<Entry> entries) {
     const LateEntries late{"cup", "oslo", "", 7, 0, first, std::move(entries)};
-    return collector.collect({.viewpoint = {.date = test::kTestDate,
-                                            .feed = "cup",
-                                            .self = node_id("main"),
-                                            .role = Role::kSource},
-                              .parcels = {{.feed = "cup", .bytes = sign_parcel(edge, late)}},
-                              .credentials = source,
-                              .is_closed = true});
+    return collector.collect(
+        {.viewpoint = {.date = test::kTestDate,
+                       .feed = "cup",
+                       .self = node_id("main"),
+                       .role = Role::kSource,
+                       .roll = {.plan = std::make_shared<Rights>(Rights{.hosts = {{"oslo"}}})}},
+         .parcels = {{.feed = "cup", .bytes = sign_parcel(edge, late)}},
+         .credentials = source,
+         .is_closed = true});
   };
   const auto receipt_in = [&](const Harvest& harvest) {
     return open_parcel<LateReceipt>(std::get<Parcel>(harvest.errands.at(0)).bytes, Role::kSource,
