@@ -133,3 +133,24 @@ Not built for the slate: taking any time without a source's entry for a slate if
 
 Left: an edge records no stall before its first frame, so a feed that never fits its line is unrecorded, though the edge runs and is heard.
 With two sources the played time was still 0.3 s too long for each change to a slate, which was not traced. A site with a host on each side of a split had 0.16 s as not owed, though it got every frame.
+
+## The last false rows
+Each was first made to fail by a script on real processes, or by a seed. Those marked * are simulated.
+
+| what was false | before | cause | rule |
+| --- | --- | --- | --- |
+| A feed that never fits its line was unrecorded | 20 s | A stall was dated from the last frame, and there was none | Such an edge records its wait with the cause, and the account counts it at the source's pace |
+| A restarted source owed a revoked edge | 19.8 s of 20 | It knew no key of the edge, and guessed at a newer one | Terms bear the key of planned edges too. A leader reads it from its record, and takes back the terms that it gave meanwhile |
+| A change to a slate added to the time played | 0.35 s each | One source lent the other its slate's first burst, which that one signed as the match | A slate is not lent |
+| A site with a host on each side of a split had time as not owed | 0.07 s | Two sources date frames differently, and the hole between two in a row was a sliver | It is played time if no number lacks, or another host played through it |
+| The standby lacked a dropped feed's last entries | 177 frames | A leader that closed the feed last let the edge forget them. And an edge that had to go back for one source waited up to 8 s for each parcel | No source lets it forget a feed that is out of the plan, or any feed within 10 s. It goes back after 0.2 s |
+| A thaw before a match left the break unrecorded * | 43 frames | The frames that its socket held began a time on air | They begin none in a break, where no pause of over 0.5 s is bridged |
+| Short losses at a turn were in no column * | 4 to 6 frames | An edge hears late that a pause is over; one that closed in a stall's first second left it out; absences under 0.25 s were dropped | The sources date the end of a pause; every stall is told; an absence counts from 50 ms |
+| Frames written by `late=` were missed | 36 of 36 | The record knew only taken and dropped | They are laid over the gaps, as a twin's frames are |
+| An edge that was killed as the input stopped could be undercounted | found by reading | A gap's entry could wait 1.5 s longer than that of the pause after it | A pause is recorded after the numbers before it |
+
+Wrong guesses: we took the slate's 0.3 s for the pause before it, which the last frame of the match was given. That is mended too, but changed nothing in the script.
+Four splits with a lagging standby showed no time as not owed; it took a slate on the leader's side. Excusing a revoked edge's last 0.25 s, to go with the shorter absences, hid frames that it had played.
+Terms that were taken back to 1 µs after the guess came before it, as the date drifts against feed time. The shorter absences changed a record of 0.1 by 53 ms, so records up to format 3 keep 0.25 s.
+
+Not built: dating the time on air by the published frames. A new leader has input while it waits for a keyframe, and those frames are lost, not unmade.

@@ -74,7 +74,8 @@ void InputLoans::handle_request(LocalTime now, NodeId from, const Request& reque
 }
 
 void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range) {
-  if (!has_room_) return;
+  // The borrower would take a slate for the match.
+  if (!has_room_ || splicer_.is_on_slate()) return;
   const PacketLog& own = splicer_.own();
   const std::uint64_t sent_before = links_.wire_bytes_sent();
   for (Serial next = std::max(range.first, own.begin()); next < range.end;) {

@@ -94,6 +94,7 @@ void Splicer::handle_restart(LocalTime now, InputSender sender) {
   log_unvouched(false);
   break_ = {.new_sender = sender};
   may_hide_loss_ = sender.may_hide_loss;
+  is_on_slate_ = sender.is_slate;
   if (!sender.under_way) anchors_ = {};
   if (!patience_) stand_aside(now);
 }

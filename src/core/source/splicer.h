@@ -38,6 +38,7 @@ class Splicer final : public InputSink {
   void advance(LocalTime now);
 
   [[nodiscard]] const PacketLog& own() const { return own_; }
+  [[nodiscard]] bool is_on_slate() const { return is_on_slate_; }
   /// The other source's packets go here, with times of arrival by its own clock.
   PacketLog& borrowed() { return borrowed_; }
   /// Trails of packets that were passed on, the newest first and then ever further apart.
@@ -135,6 +136,7 @@ class Splicer final : public InputSink {
   void stand_aside(LocalTime now);
 
   InputSink& output_;
+  bool is_on_slate_ = false;
   std::optional<Duration> patience_;
   Company company_ = Company::kAlone;
 

@@ -5,6 +5,7 @@ namespace {
 
 /// All the sites of a match close together, so they wait for a part of this, which each draws.
 constexpr Duration kFirstPause = 2s;
+constexpr Duration kShortestPause = 200ms;
 constexpr Duration kLongestPause = 8s;
 
 }  // namespace
@@ -38,12 +39,13 @@ void Leftovers::take_receipt(LocalTime now, const Parcel& parcel) {
                                             held.oldest, pending.end());
     const auto count = static_cast<std::ptrdiff_t>(stored - std::exchange(held.oldest, stored));
     held.entries.erase(held.entries.begin(), held.entries.begin() + count);
-    // A source that has restarted may lack what it had, so this can go back.
+    // One source may lack what another has, or what it had before a restart, so this can go back.
     const std::uint64_t next = std::clamp(receipt.next_entry, held.oldest, pending.end());
-    if (std::exchange(held.first, next) >= next) continue;
+    const std::uint64_t before = std::exchange(held.first, next);
+    if (before == next) continue;
     pending.via = parcel.via;
     pending.pause = kFirstPause;
-    if (next < pending.end()) pending.send_at = now;
+    if (next < pending.end()) pending.send_at = now + (next < before ? kShortestPause : 0s);
   }
 }
 
