@@ -234,29 +234,14 @@ LocalTime Operations::next_wake(LocalTime now) const {
 
 Bytes Operations::unconfirmed_entries() const {
   std::vector<LateEntries> all;
-  for (const auto& [node, feed] : state_->feeds_) {
-    const Leftover left = feed->leftover();
-    all.push_back({left.feed,
-                   left.node,
-                   left.site,
-                   left.boot,
-                   left.first,
-                   left.first,
-                   {left.entries.begin(), left.entries.end()}});
-  }
+  for (const auto& [node, feed] : state_->feeds_) all.push_back(feed->telemetry().leftover());
   return encode_body(all);
 }
 
 void Operations::send_on(LocalTime now, ByteView unconfirmed) {
   const auto all = decode_body<std::vector<LateEntries>>(unconfirmed);
-  for (const LateEntries& late : all.value_or(std::vector<LateEntries>{})) {
-    state_->leftovers_.add(now, {late.feed,
-                                 late.node,
-                                 late.site,
-                                 late.boot,
-                                 late.first,
-                                 {late.entries.begin(), late.entries.end()}});
-  }
+  for (const LateEntries& late : all.value_or(std::vector<LateEntries>{}))
+    state_->leftovers_.add(now, late);
 }
 
 void Operations::stop(LocalTime now) {
