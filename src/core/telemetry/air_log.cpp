@@ -89,23 +89,28 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, const Roll& roll) {
     begin_next(open_->kind, open_->to);
     open_->may_be_apart = status.may_be_apart;
   }
-  if (open_->kind != kOnAirEntry) {
-    extend(has_frames ? open_->kind : silence, date);
-    if (has_frames) extend(kOnAirEntry, frames_at_ = date);
-  } else if (has_frames || now - last_at > kLongestPause) {
-    // The newest frames may be the last, and no site is to be blamed for the moment after them.
-    // The encoder does not stop when this process does, so a brief freeze is time on air.
-    extend(kOnAirEntry, has_frames ? std::max(frames_at_, open_->to) : date);
-    open_->frames += status.input->frames - std::min(last_frames, status.input->frames);
-    frames_at_ = date;
-  } else if (date - frames_at_ > (is_break ? kLongestUsualPause : kLongestPause)) {
-    extend(silence, date);
-  }
+  const std::uint64_t frames = status.input->frames - std::min(last_frames, status.input->frames);
+  grow(date, has_frames ? frames : 0, now - last_at > kLongestPause, silence);
   const bool goes_on = open_->kind != kOffAirEntry && !roll.is_off_air;
   open_->untold = goes_on ? kEntryPeriod : 0s;
   // The power may go before the entry would end, and the last that is stored then says whether the
   // whole outage is owed.
   if (told_that_it_goes_on_ != goes_on) begin_next(open_->kind, open_->to);
+}
+
+void AirLog::grow(UtcTime date, std::uint64_t frames, bool was_frozen, std::string_view silence) {
+  if (open_->kind != kOnAirEntry) {
+    extend(frames > 0 ? open_->kind : silence, date);
+    if (frames > 0) extend(kOnAirEntry, frames_at_ = date);
+  } else if (frames > 0 || was_frozen) {
+    // The newest frames may be the last, and no site is to be blamed for the moment after them.
+    // The encoder does not stop when this process does, so a brief freeze is time on air.
+    extend(kOnAirEntry, frames > 0 ? std::max(frames_at_, open_->to) : date);
+    open_->frames += frames;
+    frames_at_ = date;
+  } else if (date - frames_at_ > (silence == kOffAirEntry ? kLongestUsualPause : kLongestPause)) {
+    extend(silence, date);
+  }
 }
 
 void AirLog::begin_next(std::string_view kind, UtcTime from) {

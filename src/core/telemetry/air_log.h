@@ -25,6 +25,7 @@ class AirLog {
   /// What the decisions say of the time since `from`, and of a break up to `untold` before that.
   void tell_unled(UtcTime from, Duration untold, const NodeStatus& status, const Roll& roll);
   void note_rest(const NodeStatus& status, const Roll& roll);
+  void grow(UtcTime date, std::uint64_t frames, bool was_frozen, std::string_view silence);
   void begin_next(std::string_view kind, UtcTime from);
   void extend(std::string_view kind, UtcTime to);
 

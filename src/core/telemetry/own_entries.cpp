@@ -190,6 +190,14 @@ void OwnEntries::note_waiting(const NodeStatus& status) {
   std::tie(waited_->dating, waited_->is_pause) = std::pair(dating_, is_pause);
 }
 
+void OwnEntries::log_fate(RunLog& output, const FrameFate& fate) {
+  const auto& [frame, taken, is_late] = fate;
+  if (!taken && !is_late) return output.add_gap(now_, gap_of(frame, kOutputFailed));
+  output.add_played(now_, frame, clock_error_, is_late ? kWrittenLate : "");
+  if (is_late && !written_late_.has_passed(frame))
+    written_late_.add_played(now_, frame, clock_error_, kWrittenLate);
+}
+
 void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
   open_outputs_ = std::ranges::count(outputs, false, &OutputDeliveries::is_closing);
   if (std::ranges::none_of(outputs, &OutputDeliveries::is_unwatched)) watched_at_ = now_;
@@ -202,13 +210,7 @@ void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
         outputs_.try_emplace(name, Output{RunLog(finished_, shorten(name, kOutputBytes))})
             .first->second.runs;
     for (const auto& [frame, taken, is_late] : deliveries) {
-      if (is_late && !written_late_.has_passed(frame))
-        written_late_.add_played(now_, frame, clock_error_, kWrittenLate);
-      if (taken || is_late) {
-        runs.add_played(now_, frame, clock_error_, is_late ? kWrittenLate : "");
-      } else {
-        runs.add_gap(now_, gap_of(frame, kOutputFailed));
-      }
+      log_fate(runs, {frame, taken, is_late});
       Answers& answers = answers_[frame.number];
       answers.taken = answers.taken || (taken && speaks_for_edge);
       answers.drops += taken && speaks_for_edge ? 0 : 1;

@@ -66,6 +66,7 @@ class OwnEntries {
   void sort_in(LocalTime now, const NodeStatus& status, const Roll& roll);
   void follow_air(LocalTime now, const NodeStatus& status, const Roll& roll, Duration ago);
   void note_waiting(const NodeStatus& status);
+  void log_fate(RunLog& output, const FrameFate& fate);
   void take_deliveries(std::span<const OutputDeliveries> outputs);
   void close_outputs_but(std::span<const OutputDeliveries> outputs);
   void tell_of_outputs(std::span<const OutputDeliveries> outputs);
