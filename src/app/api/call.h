@@ -16,10 +16,12 @@ struct ApiBackend {
   const ApiSettings settings;
   const TokenStore tokens{settings.state_dir};
   RemoteLog log{settings};
-  Recent<Json> overview;
+  Recent<Json> overview{2s};
   /// For commands that run as processes. Sites have their own, so that they hold no operator up.
   std::counting_semaphore<> sites_processes{2};
   std::counting_semaphore<> operators_processes{2};
+  /// By the hash of a site's name, so that no site has both of those places.
+  std::array<std::mutex, 256> sites_turns;
 };
 
 /// One request, whose token and fields have been checked.

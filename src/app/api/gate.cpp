@@ -85,16 +85,14 @@ std::variant<HttpResponse, HttpsHandler::Job> ApiGate::receive(const HttpRequest
       if (!head.path.starts_with(kApiPrefix) ||
           head.path.substr(kApiPrefix.size()) != endpoint.name)
         continue;
-      allowed = endpoint.method;
-      if (allowed != (head.method == "HEAD" ? "GET" : head.method)) continue;
+      allowed += fmt::format("{}{}", allowed.empty() ? "" : ", ", endpoint.method);
+      if (endpoint.method != (head.method == "HEAD" ? "GET" : head.method)) continue;
       if (!endpoint.admits(token))
-        return refusal(kForbidden, fmt::format("this needs {}", endpoint.needed_token()));
-      return Job{allowed == "GET" ? 0 : endpoint.longest_body,
+        return noted(token.name, head,
+                     refusal(kForbidden, fmt::format("this needs {}", endpoint.needed_token())));
+      return Job{endpoint.method == "GET" ? 0 : endpoint.longest_body,
                  [this, &endpoint, place = take_place(token)](const HttpRequest& request) {
-                   HttpResponse response = answer(endpoint, request);
-                   if (request.method == "POST" || response.status == kBroken)
-                     note(place->name, request, response);
-                   return response;
+                   return noted(place->name, request, answer(endpoint, request));
                  }};
     }
     if (allowed.empty())
@@ -120,8 +118,9 @@ HttpResponse ApiGate::answer(const ApiEndpoint& endpoint, const HttpRequest& req
   }
 }
 
-void ApiGate::note(const std::string& token, const HttpRequest& request,
-                   const HttpResponse& response) {
+HttpResponse ApiGate::noted(const std::string& token, const HttpRequest& request,
+                            HttpResponse response) {
+  if (request.method != "POST" && response.status != kBroken) return response;
   const Json body = Json::parse(response.body);
   const std::string said = body.value("summary", body.value("error", body.value("name", "")));
   events_.report({Severity::kInfo,
@@ -131,6 +130,7 @@ void ApiGate::note(const std::string& token, const HttpRequest& request,
                    {"path", request.path},
                    {"status", std::int64_t{response.status}},
                    {"from", request.peer.to_string()}}});
+  return response;
 }
 
 }  // namespace lockstep

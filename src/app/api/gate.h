@@ -21,7 +21,8 @@ class ApiGate final : public HttpsHandler {
   /// Held while the request is under way, so that no token, nor all sites, can take every worker.
   std::shared_ptr<const ApiToken> take_place(const ApiToken& token);
   HttpResponse answer(const ApiEndpoint& endpoint, const HttpRequest& request);
-  void note(const std::string& token, const HttpRequest& request, const HttpResponse& response);
+  /// Logs it, if it is a change or a fault of the server.
+  HttpResponse noted(const std::string& token, const HttpRequest& request, HttpResponse response);
 
   ApiBackend& backend_;
   EventSink& events_;

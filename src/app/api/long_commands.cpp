@@ -20,6 +20,10 @@ using enum ApiFailure::Status;
 using Words = std::vector<std::string>;
 
 CommandResult run_in_turn(const ApiCall& call, Words words) {
+  auto& turns = call.backend.sites_turns;
+  std::unique_lock turn(turns.at(std::hash<std::string>{}(call.token.site) % turns.size()),
+                        std::defer_lock);
+  if (call.token.role == TokenRole::kSite) turn.lock();
   auto& places = call.token.role == TokenRole::kSite ? call.backend.sites_processes
                                                      : call.backend.operators_processes;
   if (!places.try_acquire_for(30s))

@@ -43,7 +43,7 @@ class RemoteLog final : ServerDesk {
   DeskAnswer ask(DeskRequest request) override { return visit_->ask(std::move(request)); }
 
   const ApiSettings& settings_;
-  Recent<InForce> recent_;
+  Recent<InForce> recent_{500ms};
   /// Only `recent_` fetches use it.
   InForce last_read_;
   /// Since that was read. Whoever has made a change must see it.

@@ -178,12 +178,7 @@ std::optional<Rights::Match> match_option(const ReportOptions& options,
         "the record, with its stored plan, has no match named {}; it has {}", options.match,
         matches.empty() ? "none" : fmt::to_string(fmt::join(std::views::keys(matches), ", "))));
   }
-  const Rights::Match& match = matches.at(options.match);
-  if (utc_now() < match.period.until + (2 * kEntryPeriod)) {
-    fmt::print(stderr,
-               "The match is not over, or not yet all recorded; the rest counts as not played.\n");
-  }
-  return match;
+  return matches.at(options.match);
 }
 
 AsRunReading read_folders(const std::vector<Folder>& folders, const Span& span,
@@ -240,7 +235,11 @@ void show_report(const ReportOptions& options) {
     // The sealers and the remarks on files may name other sites.
     report.record = {report.record.proof};
   }
-  for (std::string& remark : as_run.remarks(report.sites)) {
+  std::vector<std::string> remarks = as_run.remarks(report.sites);
+  if (match && utc_now() < match->period.until + (2 * kEntryPeriod))
+    remarks.emplace_back(
+        "The match is not over, or not yet all recorded; the rest counts as not played.");
+  for (std::string& remark : remarks) {
     fmt::print(stderr, "{}\n", remark);
     report.record.remarks.push_back(std::move(remark));
   }

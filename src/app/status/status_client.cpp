@@ -26,9 +26,12 @@ asio::awaitable<std::string> get(Address address, std::string path, Duration pat
   request.set(http::field::host, address.to_string());
   co_await http::async_write(stream, request, asio::use_awaitable);
   boost::beast::flat_buffer buffer;
-  http::response<http::string_body> response;
+  http::response_parser<http::string_body> response;
+  // Each site takes half a kilobyte in each of its feeds, so Beast's 8 MB would not hold a large
+  // set.
+  response.body_limit(256 << 20);
   co_await http::async_read(stream, buffer, response, asio::use_awaitable);
-  co_return std::move(response.body());
+  co_return std::move(response.get().body());
 }
 
 }  // namespace

@@ -59,6 +59,7 @@ for body in [b"{", b"[]", b"null", b"feed=north", b"[" * 200_000, b'{"feed":' * 
              b'{"feed": "north", "feed": "south"}', b'{"feed": "a/b"}', b'{"for": 1e999}', b'{"for": "1e99h"}', b'{"for": "nan s"}', b'{"for": "-1m"}',
              b'{"until": "9999-01-01T00:00:00Z"}', b'{"until": "2030-01-01T00:00:00+99:00"}', b'{"until": "%s"}' % (b"2" * 200_000)]:
     refused(400, post("off-air", body))
+expect(409, admin, "off-air", {"feed": "nort"})
 expect(400, admin, "apply", {"plan": PLAN.replace('feeds = ["north"]', 'feeds = ["nowhere"]')})
 Path("api/private").write_text("hush\n")
 for opening in "{", "\\u007b":

@@ -6,6 +6,7 @@ import json
 import re
 import shutil
 import time
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from urllib.parse import urlencode
 
@@ -92,6 +93,7 @@ require(get("plan")["plan"] == NEW_PLAN, "the plan that was applied is not store
 must("grant", "desk/cup.admitting-key", "desk/by-hand.rights", "north", "rome")
 post("extend", match="final", by="30m")
 post("extend", match="final", until=later)
+post("extend", match="final", until=datetime.fromisoformat(later).astimezone(timezone(-timedelta(hours=3.5))).isoformat())
 matches = {match["name"]: match for match in get("matches")["matches"]}
 require(matches["final"]["until"] == later.replace("Z", ".000Z") and matches["replay"]["state"] == "coming", matches)
 post("group", group="nordic", members=["oslo", "rome"])

@@ -1,6 +1,7 @@
 """Drives a page in Chromium through the DevTools protocol."""
 
 import atexit
+import base64
 import fcntl
 import itertools
 import json
@@ -23,11 +24,11 @@ def increases(counts: list[int]) -> list[int]:
 
 
 class Browser:
-    def __init__(self, profile: str = "browser") -> None:
+    def __init__(self, profile: str = "browser", options: str = "") -> None:
         (its_input, self._orders), (self._answers, its_output) = os.pipe(), os.pipe()
         # Chromium wants them as 3 and 4, so they are first moved out of the way.
         ends = [fcntl.fcntl(end, fcntl.F_DUPFD, 100) for end in (its_input, its_output)]
-        command = f"exec chromium {_OPTIONS} --user-data-dir={profile} about:blank 3<&{ends[0]} 4>&{ends[1]}"
+        command = f"exec chromium {_OPTIONS} {options} --user-data-dir={profile} about:blank 3<&{ends[0]} 4>&{ends[1]}"
         spawn(["bash", "-c", command], pass_fds=ends)
         self._unread = b""
         self._session: dict[str, str] = {}
@@ -41,6 +42,12 @@ class Browser:
     def run(self, expression: str, as_user: bool = False) -> Any:
         options = {"returnByValue": True, "userGesture": as_user}
         return self._call("Runtime.evaluate", expression=expression, **options)["result"].get("value")
+
+    def save_downloads_in(self, folder: str) -> None:
+        self._call("Browser.setDownloadBehavior", behavior="allow", downloadPath=os.path.abspath(folder))
+
+    def picture(self) -> bytes:
+        return base64.b64decode(self._call("Page.captureScreenshot")["data"])
 
     def turn_sound_on(self) -> None:
         self.run("document.querySelector('#sound').click()", as_user=True)
