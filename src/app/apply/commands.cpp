@@ -273,9 +273,13 @@ class Application {
   [[nodiscard]] bool has_changed_since() const {
     const auto is_known = std::bind_front(knows_table, std::cref(admitted_));
     if (!stamp_ || is_known(stamp_->serial)) return false;
-    // Only rights have changed, and the plan has come to say the same.
-    return !is_known(running_.applied_at) || !is_known(running_.planned_at) ||
-           !describe_rights_changes(running_, wanted_).empty();
+    if (!is_known(running_.applied_at) || !is_known(running_.planned_at)) return true;
+    // Only rights have changed. The plan may have come to say the same, or they may have been
+    // changed back.
+    if (describe_rights_changes(running_, wanted_).empty()) return false;
+    const Rights last = admitted_.rights.read().value_or(FiledTable{}).rights();
+    return !describe_rights_changes(running_, last).empty() ||
+           !describe_rights_changes(last, running_).empty();
   }
 
   /// Makes, renews and revokes keys, if it can do so without shutting a running host out. Returns
