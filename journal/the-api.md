@@ -47,3 +47,28 @@ the routing, roles, checks and OpenAPI description. The schemas of the answers a
 `extend` by a length is the only change that does harm if it is repeated after "unknown", so it also takes the new end. Keys for idempotency would have needed a store.
 
 ## Measured
+
+`bench/api.py`, on a machine that others kept busy. Median and worst of nine, in ms.
+
+| sites, feeds, matches | `grant` by the API | by the command | `site-status` | all sites' report | changes in 20 s, back to back | gaps at the one running edge |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2, 1, 1 | 75, 96 | 87, 97 | 21, 24 | 22, 24 | not run | 0 |
+| 450, 48, 192; a status kept for 0.5 s | 121, 167 | 133, 154 | 189, 234 | 426, 475 | not run | 0 |
+| the same, kept for 2 s | 126, 150 | 139, 168 | 28, 278 | 454, 563 | 153 | 0 |
+| 5,000, 6, 24 | 792, 898 | 826, 913 | 24, 266 | 732, 821 | 23 | 0 |
+
+- We had guessed that the kept log would make a change much faster than the command. With a log of some twenty entries it gains about 12 to 34 ms. A long log was not timed.
+- A site's status is cut from the source's page of all sites, which is 1.8 MB at 450. Open pages would have had the source write that for a good part of its time, so it is kept for 2 s.
+- With 2,000 sites and 48 feeds, `site-status` failed with 503 in both runs of the benchmark. We first blamed Beast's limit of 8 MB, and raised it, but the page was 7.3 MB.
+  With no API running, that source's own thread was already at 100% of a core. That was not traced.
+- A site's report reads and checks every site's record. Only records of about a minute were timed.
+- `tests/cases/api/bad-requests.py`: the slowest refusal took 64 ms beside 700 silent connections, and 2,321 calls in 15 s cost the decoder no frame.
+- In Chromium, a match that had just begun showed an availability of 0.25% with no word of why. The command said so only on its standard error, so that is now a remark of the report.
+- The taker's life (`tests/cases/api/takers-life.py`) first failed at its last step. After a match had been granted and withdrawn by the API, `apply` refused to remove
+  the site, though nothing was left to undo. It now goes on if the rights in force are again those that its folder last signed.
+- The description's case caught its first fault at the first merge: `apply --json` had gained the key `local`.
+
+## Left as it is
+
+A right that the API gives is not in the plan, so `apply` stops until the plan has it too, as it does after `lockstep grant`. A flag to keep the rights in force
+was considered and not built: the plan's folder would then know that table, and the next plain `apply`, or `plan` and a reload, would drop the booked rights without a word.
