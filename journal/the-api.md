@@ -62,7 +62,7 @@ the routing, roles, checks and OpenAPI description. The schemas of the answers a
 - With 2,000 sites and 48 feeds, `site-status` failed with 503 in both runs of the benchmark. We first blamed Beast's limit of 8 MB, and raised it, but the page was 7.3 MB.
   With no API running, that source's own thread was already at 100% of a core. That was not traced.
 - A site's report reads and checks every site's record. Only records of about a minute were timed.
-- `tests/cases/api/bad-requests.py`: the slowest refusal took 64 ms beside 700 silent connections, and 2,321 calls in 15 s cost the decoder no frame.
+- `tests/cases/api/bad-requests.py`: in three runs, the slowest refusal took 48 to 65 ms beside 700 silent connections, and 1,466 to 2,439 calls in 15 s cost the decoder no frame.
 - In Chromium, a match that had just begun showed an availability of 0.25% with no word of why. The command said so only on its standard error, so that is now a remark of the report.
 - The taker's life (`tests/cases/api/takers-life.py`) first failed at its last step. After a match had been granted and withdrawn by the API, `apply` refused to remove
   the site, though nothing was left to undo. It now goes on if the rights in force are again those that its folder last signed.
