@@ -59,17 +59,7 @@ Lines wrong_answers(const Report& report) {
   return found;
 }
 
-TEST(TwoSources, WithTwoMuxersShareNoNumberOrNameInASplit) {
-  // The change of muxer opens a segment, so the sides number theirs differently, under other names.
-  for (const char* stream : {"feed.tone=false", "feed.tone=true"}) {
-    EXPECT_THAT(wrong_answers(run(7, {kTwoMuxers, stream}, {split(1.03, 3)})),
-                testing::Each(testing::StartsWith("segment_renumbered")))
-        << stream;
-  }
-}
-
-// An open bug, which tests/cases/open.txt runs.
-TEST(TwoSources, DISABLED_WithTwoMuxersNumberTheirSegmentsAlikeInASplit) {
+TEST(TwoSources, WithTwoMuxersNumberTheirSegmentsAlikeInASplit) {
   for (const char* stream : {"feed.tone=false", "feed.tone=true"})
     EXPECT_THAT(wrong_answers(run(7, {kTwoMuxers, stream}, {split(1.03, 3)})), IsEmpty()) << stream;
 }

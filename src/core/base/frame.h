@@ -48,6 +48,8 @@ enum class RunId : std::uint32_t {};
 /// At a change of run. It is three times the longest group that encoders make by default.
 inline constexpr Duration kLongestWaitForKeyframe = 30s;
 
+enum class TimelineId : std::uint64_t;
+
 struct FrameTraits {
   /// A decoder can start here. Every frame of a stream without video counts.
   bool keyframe = false;
@@ -113,9 +115,15 @@ struct Frame {
   std::array<std::uint8_t, 32> digest{};
   /// It was signed by a follower, in the place of the epoch's source (source/understudy.h).
   bool is_spare = false;
+  /// Its epoch's, once verified.
+  TimelineId timeline{};
 
   [[nodiscard]] FeedTime deadline() const { return capture + latency; }
   [[nodiscard]] FrameNumber first_lost() const { return traits.first_lost(number); }
+  /// Whether it is signed as coming straight after the frame with that short_digest().
+  [[nodiscard]] bool follows(std::uint64_t other) const {
+    return previous != 0 && previous == other;
+  }
 };
 
 constexpr std::uint64_t short_digest(const std::array<std::uint8_t, 32>& digest) {

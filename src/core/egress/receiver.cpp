@@ -1,5 +1,7 @@
 #include "core/egress/receiver.h"
 
+#include <utility>
+
 namespace lockstep {
 namespace {
 
@@ -37,13 +39,27 @@ void Cutter::hand_to(const Settings& settings) {
   settings_ = settings;
 }
 
-void Cutter::go_on_after(std::uint16_t sequence, const Settings& before, const Settings& now) {
-  // The feed's own count goes on by itself.
+void Cutter::go_on_after(std::uint16_t sequence, std::optional<FeedCount> count,
+                         const Settings& before, const Settings& now) {
   const bool has_twins = now.datagrams.datagram_bytes == kRtpPayloadBytes;
-  if (!has_twins || !now.cuts_like(before)) seam_.begin_after(sequence, has_twins);
+  if (!has_twins || !now.cuts_like(before)) {
+    seam_.begin_after(sequence, has_twins);
+  } else if (count) {
+    earlier_run_ = {sequence, *count};
+  }
+}
+
+// On one timeline the feed's count goes on by itself. A source that has begun another had only its
+// disk to go by, which may be old or empty.
+void Cutter::follow_earlier_run(const Frame& frame) {
+  if (!earlier_run_) return;
+  const auto [sequence, count] = *std::exchange(earlier_run_, std::nullopt);
+  if (frame.timeline != count.timeline && frame.first_datagram <= count.datagrams)
+    seam_.begin_after(sequence, /*has_twins=*/true);
 }
 
 std::vector<io::RtpHeader> Cutter::headers(const Frame& frame) {
+  follow_earlier_run(frame);
   std::vector<io::RtpHeader> headers;
   const size_t step = settings_.datagrams.datagram_bytes;
   for (size_t offset = 0; offset < frame.bytes.size(); offset += step) {
@@ -54,6 +70,7 @@ std::vector<io::RtpHeader> Cutter::headers(const Frame& frame) {
 }
 
 std::vector<Pacer::Datagram> Cutter::cut(const Frame& frame, LocalTime due) {
+  follow_earlier_run(frame);
   const bool has_twins = settings_.is_merged && settings_.datagrams.is_rtp &&
                          settings_.datagrams.datagram_bytes == kRtpPayloadBytes;
   if (!has_twins || !pacer_.has_outrun(frame)) return joined(pacer_.cut(frame, due));

@@ -24,6 +24,14 @@ struct LastGiven {
   [[nodiscard]] bool covers(const Frame& other, LocalTime its_deadline) const;
 };
 
+/// Where a frame lies in the feed's own count of datagrams.
+struct FeedCount {
+  TimelineId timeline{};
+  DatagramNumber datagrams = 0;
+
+  static auto fields(auto& self) { return std::tie(self.timeline, self.datagrams); }
+};
+
 /// Cuts and numbers a receiver's datagrams. Only one output may use it at a time.
 class Cutter {
  public:
@@ -45,8 +53,9 @@ class Cutter {
   void hand_to(const Settings& settings);
 
   /// Before the first frame: an earlier run, which cut as `before` does, sent no number above
-  /// `sequence`. It may be called beside hand_to().
-  void go_on_after(std::uint16_t sequence, const Settings& before, const Settings& now);
+  /// `sequence`, and no frame beyond `count`. It may be called beside hand_to().
+  void go_on_after(std::uint16_t sequence, std::optional<FeedCount> count, const Settings& before,
+                   const Settings& now);
 
   /// For an RTP output that is not paced. Frames must come in order.
   std::vector<io::RtpHeader> headers(const Frame& frame);
@@ -61,12 +70,15 @@ class Cutter {
   std::vector<Pacer::Datagram> finish(LocalTime now);
 
  private:
+  void follow_earlier_run(const Frame& frame);
   std::vector<Pacer::Datagram> joined(std::vector<Pacer::Datagram> datagrams);
 
   Settings settings_;
   Pacer pacer_;
   RtpNumbering numbering_;
   RtpSeam seam_;
+  /// From go_on_after(), until the first frame.
+  std::optional<std::pair<std::uint16_t, FeedCount>> earlier_run_;
 };
 
 }  // namespace lockstep

@@ -218,5 +218,29 @@ TEST(LastGiven, CoversAPictureUnderAnotherSourcesNumberButNotANewCount) {
   EXPECT_FALSE(last.covers({.epoch = 0, .number = 3}, LocalTime{5s}));
 }
 
+TEST(Cutter, AfterARestartKeepsToTheFeedsCountUnlessThatMayHaveBeenSent) {
+  const Cutter::Settings settings{.datagrams{.datagram_bytes = kRtpPayloadBytes, .is_rtp = true}};
+  const auto sent_from = [&](TimelineId timeline, DatagramNumber first) {
+    Cutter cutter(settings);
+    cutter.go_on_after(50'000, FeedCount{TimelineId{1}, 50'000}, settings, settings);
+    Headers sent;
+    for (Frame& frame : feed_at({})) {
+      frame.timeline = timeline;
+      frame.first_datagram += first;
+      const Headers headers = cutter.headers(frame);
+      if (frame.number > 4) {
+        EXPECT_EQ(io::parse_rtp(headers[0]).value().sequence, frame.first_datagram);
+      }
+      sent.insert(sent.end(), headers.begin(), headers.end());
+    }
+    expect_only_forward(sent);
+    return io::parse_rtp(sent[0]).value().sequence;
+  };
+  EXPECT_EQ(sent_from(TimelineId{1}, 35'000), 35'000);
+  EXPECT_EQ(sent_from(TimelineId{2}, 35'000), 50'001);
+  EXPECT_EQ(sent_from(TimelineId{2}, 0), 50'001);
+  EXPECT_EQ(sent_from(TimelineId{2}, 55'000), 55'000);
+}
+
 }  // namespace
 }  // namespace lockstep

@@ -32,9 +32,7 @@ bool is_same_picture(const Frame& one, const Frame& other) {
          ts::is_same_picture(one.bytes, other.bytes);
 }
 
-bool is_next(const Frame& from, const Frame& to) {
-  return to.previous != 0 && to.previous == short_digest(from.digest);
-}
+bool is_next(const Frame& from, const Frame& to) { return to.follows(short_digest(from.digest)); }
 
 }  // namespace
 

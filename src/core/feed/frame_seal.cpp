@@ -100,7 +100,8 @@ FramePtr open_frame(ByteView sealed, FrameStart start, const EpochStart& epoch_s
                                              .opening = std::move(seal.opening),
                                              .bytes = *std::move(bytes),
                                              .digest = digest,
-                                             .is_spare = epoch_start.stands_in_for.has_value()});
+                                             .is_spare = epoch_start.stands_in_for.has_value(),
+                                             .timeline = epoch_start.timeline});
 }
 
 }  // namespace lockstep

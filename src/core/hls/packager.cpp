@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "core/base/random.h"
+#include "core/marks/frame_facts.h"
+#include "core/ts/picture_stamp.h"
 
 namespace lockstep {
 namespace {
@@ -90,6 +92,7 @@ Packager::Step Packager::add(const Frame& frame) {
                                                         playlist_.duration() < playlist_.target;
     has_missed_ = false;
     tables_.miss_opening();
+    change_variant_ = 0;
     segments.push_back(segment_of(frame, *marks));
     segments.back().follows_restart = follows_restart;
     add_gaps(segments.back(), start_of_part(*marks));
@@ -125,11 +128,15 @@ std::optional<Marks> Packager::follow(const Frame& frame) {
   if (!marks) return std::nullopt;
   LastFrame next{frame.epoch, frame.number, frame.capture, frame.stamp, last_ ? last_->step : 0s};
   if (last_) {
+    // A source that moves above another's numbers leaves out no picture.
+    if (frame.epoch != last_->epoch && frame.follows(last_->digest))
+      part_.last_frame = last_->number = frame.number - 1;
     const StreamTime step = stamps_apart(last_->stamp, frame.stamp);
     const bool is_next = frame.number == last_->number + 1 && is_next_picture(step, last_->step);
-    // Two leaders may number one picture differently, so across epochs only the stamps show that no
+    // Two leaders may number one picture differently, so across epochs numbers do not show that no
     // picture is missing.
-    if (frame.epoch != last_->epoch && !is_next && step > 0s) part_.whole = false;
+    if (frame.epoch != last_->epoch && !is_next && step > 0s && !frame.follows(last_->digest))
+      part_.whole = false;
     if (is_next) {
       marks = mend(frame, *marks, step);
       marks->skip = Marks::Skip::kNone;
@@ -152,6 +159,8 @@ std::optional<Marks> Packager::follow(const Frame& frame) {
     }
   }
   next.marks = *marks;
+  next.digest = short_digest(frame.digest);
+  next.dts = ts::picture_stamp(frame.bytes);
   last_ = next;
   return marks;
 }
@@ -162,6 +171,10 @@ Marks Packager::mend(const Frame& frame, const Marks& given, StreamTime step) {
   Marks own = last_->marks;
   if (own.start != Marks::Start::kKnown || given.start == Marks::Start::kAwaited) return given;
   own.step_by(step);
+  const std::optional<ts::Ticks> dts = ts::picture_stamp(frame.bytes);
+  const bool is_of_later_muxer =
+      given.discontinuities > own.discontinuities && dts && last_->dts &&
+      ts::ticks_between(*last_->dts, *dts) == step.count() * kTicksInStamp;
   Marks mended = given;
   if (given.start == Marks::Start::kUnknown && given.tag == own.tag) {
     mended = own;
@@ -174,6 +187,14 @@ Marks Packager::mend(const Frame& frame, const Marks& given, StreamTime step) {
       mended.previous = {own.tag, own.position};
     }
     is_mending_ = true;
+  } else if (is_of_later_muxer && given.segment == own.segment) {
+    mended = own;
+    if (!was_mended)
+      change_variant_ = variant_for(frame.stamp + mix(static_cast<std::uint32_t>(given.tag)));
+    is_mending_ = true;
+  } else if (is_of_later_muxer && given.opens_segment() && given.segment == own.segment + 1 &&
+             given.previous.tag != own.tag) {
+    mended.previous = {own.tag, own.position};
   } else if (given.segment == own.segment && given.frame_in_part == Marks::kUncounted) {
     mended.frame_in_part = own.frame_in_part;
   } else if (was_mended && given.opens_segment() && given.previous.tag == own.tag) {
@@ -265,6 +286,7 @@ void Packager::extend_part(const Frame& frame, const Marks& marks) {
                 marks.start == Marks::Start::kKnown && marks.frame_in_part != Marks::kUncounted &&
                 part_.bytes.size() + frame.bytes.size() <= kLargestPart;
   part_.last_frame = frame.number;
+  part_.variant += change_variant_;
   if (marks.skip == Marks::Skip::kUnchecked) part_.variant += variant_for(frame.stamp);
   // The plain name is for the complete copy, which another source may have had.
   if (frame.traits.incomplete) part_.variant += variant_for(stable_hash(text_of(frame.bytes)));

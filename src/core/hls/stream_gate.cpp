@@ -17,6 +17,7 @@ StreamGate::Verdict StreamGate::admit(const Frame& frame) {
     const StreamTime step = stamps_apart(last_->stamp, frame.stamp);
     if (step > 0s) next.step = step;
   }
+  next.digest = short_digest(frame.digest);
   last_ = next;
   if (!frame.opening.empty()) opening_ = frame.opening;
 
@@ -31,11 +32,13 @@ StreamGate::Verdict StreamGate::admit(const Frame& frame) {
 }
 
 bool StreamGate::is_unbroken(const Frame& frame) const {
-  if (!last_ || frame.number != last_->number + 1 || frame.traits.discontinuity) return false;
+  if (!last_ || frame.traits.discontinuity) return false;
+  const bool is_joined = frame.epoch != last_->epoch && frame.follows(last_->digest);
+  if (frame.number != last_->number + 1 && !is_joined) return false;
   const StreamTime step = stamps_apart(last_->stamp, frame.stamp);
   if (is_next_picture(step, last_->step)) return true;
-  // Two leaders may number one picture differently, so across epochs only the stamps can tell.
-  if (frame.epoch != last_->epoch && step > 0s) return false;
+  // Two leaders may number one picture differently, so across epochs numbers cannot tell.
+  if (frame.epoch != last_->epoch && step > 0s && !is_joined) return false;
   return marks_of(frame).value_or(Marks{}).skip != Marks::Skip::kLoss;
 }
 

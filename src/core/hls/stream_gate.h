@@ -29,6 +29,7 @@ class StreamGate {
     std::uint32_t stamp = 0;
     /// Between the last two pictures that followed each other.
     StreamTime step{};
+    std::uint64_t digest = 0;
   };
 
   [[nodiscard]] bool is_unbroken(const Frame& frame) const;

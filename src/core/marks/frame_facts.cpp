@@ -8,8 +8,6 @@
 namespace lockstep {
 namespace {
 
-constexpr ts::Ticks kTicksInStamp = ts::kTicksPerSecond / StreamTime::period::den;
-
 /// As the tables in the frame's opening give it.
 ts::Program program_of(const Frame& frame) {
   ts::Tables tables;

@@ -8,6 +8,8 @@
 
 namespace lockstep {
 
+inline constexpr ts::Ticks kTicksInStamp = ts::kTicksPerSecond / StreamTime::period::den;
+
 /// What may lie between a frame and the last one that had a time stamp. Each implies those before.
 enum class Break : std::uint8_t {
   kNothing,

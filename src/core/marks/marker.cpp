@@ -135,6 +135,16 @@ void Marker::hear_last_word(ByteView news, bool is_another_source) {
   hear(news, is_another_source);
 }
 
+// Nothing says how old a disk is, so the count goes on by the longest jump. That also takes it
+// beyond what restarted edges may have sent by their own notes, so they keep to it
+// (egress/receiver.h).
+void Marker::recall(ByteView news) {
+  std::optional<Numbering> stored = decode_body<Numbering>(news);
+  if (!stored) return;
+  stored->shortfall = {1h, /*is_known=*/true};
+  hear(encode_body(*stored), /*is_another_source=*/false);
+}
+
 void Marker::forget_unmatched_until(const Numbering& matched, const Numbering& own) {
   std::erase_if(unmatched_, [&](const Numbering& old) {
     // Edges may have played those, whatever their source has counted since.
@@ -208,7 +218,9 @@ void Marker::commit(FrameNumber first, double bits_per_second, bool is_alone) {
   }
 }
 
-void Marker::go_on_from(const Frame* frame, bool is_of_other_muxer, bool is_sure) {
+void Marker::go_on_from(const Frame* frame, bool is_of_other_muxer, bool is_sure,
+                        ts::Ticks restamp) {
+  restamp_ = restamp;
   is_sure_of_muxer_ = is_sure;
   last_of_other_muxer_.reset();
   if (frame != nullptr && is_of_other_muxer) last_of_other_muxer_ = *frame;
@@ -271,8 +283,9 @@ void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
       (index == 0 || is_counted_alike(*last, recent_[index - 1].numbers)))
     last.reset();
   const bool is_cut = std::exchange(is_cutting_in_, false);
-  if (const auto next =
-          last && !is_cut ? own.after_other_muxer(*last, recent_[index].facts) : std::nullopt) {
+  if (auto next = last && !is_cut ? own.after_other_muxer(*last, recent_[index].facts, restamp_)
+                                  : std::nullopt) {
+    if (last_heard_) next->keep_slots_of(*last_heard_);
     start_anew(index, *next);
   } else if ((is_cut || last) && last_heard_) {
     take_over_from(*last_heard_, index, /*were_ours_played=*/false);
@@ -329,7 +342,8 @@ void Marker::move_above_others(size_t index, double bits_per_second, bool is_alo
     if (since <= kUsualLag && since >= -kMostInputLag) return false;
     // A follower may have our pictures from another muxer, and no edge plays what it counts.
     if (!theirs.is_signed && has_had_picture_of(theirs)) return true;
-    if (theirs.marks.tag != own.marks.tag && theirs.marks.segment >= own.marks.segment) {
+    if (theirs.marks.tag != own.marks.tag && theirs.marks.segment >= own.marks.segment &&
+        !has_kept_slots_of(theirs)) {
       take_over_from(theirs, index, /*were_ours_played=*/true);
     }
     counts.raise_to(beyond(theirs.counts, std::min(since, kUsualLag), bits_per_second));
@@ -346,6 +360,16 @@ bool Marker::has_had_picture_of(const Numbering& theirs) const {
            return entry.facts.dts == theirs.clock.stamp + *theirs.clock.dts_lead &&
                   !entry.facts.traits.damaged;
          });
+}
+
+/// Edges then change over from their segments to ours without a break (hls/packager.h).
+bool Marker::has_kept_slots_of(const Numbering& theirs) const {
+  return std::ranges::any_of(recent_, [&](const Entry& entry) {
+    const Numbering& own = entry.numbers;
+    return own.clock.stamp == theirs.clock.stamp && own.clock.dts_lead == theirs.clock.dts_lead &&
+           own.marks.segment == theirs.marks.segment &&
+           own.marks.discontinuities > theirs.marks.discontinuities;
+  });
 }
 
 /// Starts a new count of segments above theirs, and goes on from their time stamp.

@@ -32,8 +32,10 @@ class Marker {
   /// another encoder's.
   void cut_in(bool is_another_encoder = true) { is_cutting_in_ = is_another_encoder; }
   /// At a takeover: edges may play `frame`, unless it is null, before the next to be committed.
-  /// Unless it `is_sure`, a loss may be all that has made its muxer seem to be another.
-  void go_on_from(const Frame* frame, bool is_of_other_muxer = false, bool is_sure = false);
+  /// Unless it `is_sure`, a loss may be all that has made its muxer seem to be another. That
+  /// muxer's time stamps are later than ours by `restamp`.
+  void go_on_from(const Frame* frame, bool is_of_other_muxer = false, bool is_sure = false,
+                  ts::Ticks restamp = 0);
   /// After that: the frame `number` is about to be signed again, and edges may play `theirs` for
   /// it.
   void sign_again(FrameNumber number, const Frame& theirs);
@@ -50,6 +52,8 @@ class Marker {
   void hear(ByteView news, bool is_another_source);
   /// The same, while we lead. That epoch's source may have signed more after its beacon, and died.
   void hear_last_word(ByteView news, bool is_another_source);
+  /// From this source's disk, if no running node knows better.
+  void recall(ByteView news);
 
  private:
   struct Entry {
@@ -81,6 +85,7 @@ class Marker {
   [[nodiscard]] bool may_have_moved_unseen(size_t index, double bits_per_second) const;
   void move_above_others(size_t index, double bits_per_second, bool is_alone);
   [[nodiscard]] bool has_had_picture_of(const Numbering& theirs) const;
+  [[nodiscard]] bool has_kept_slots_of(const Numbering& theirs) const;
   void start_anew(size_t index, const Numbering& numbers);
   void take_over_from(const Numbering& theirs, size_t index, bool were_ours_played);
   [[nodiscard]] Numbering::Counts beyond(const Numbering::Counts& counts, Duration time,
@@ -106,6 +111,7 @@ class Marker {
   /// That frame, until our first is committed, if its pictures are ours but its bytes are not.
   std::optional<Frame> last_of_other_muxer_;
   bool is_sure_of_muxer_ = false;
+  ts::Ticks restamp_ = 0;
   /// The last source's copies of the frames that we have gone back for.
   std::map<FrameNumber, Copy> copies_;
   bool is_taking_over_ = false;

@@ -131,13 +131,13 @@ Numbering Numbering::leap_to(const FrameFacts& frame) const {
 
 // The counters jump, which HLS allows only at a discontinuity, and other bytes need other names.
 // But the pictures run on, so the next segment opens at once, as it does after a pause.
-std::optional<Numbering> Numbering::after_other_muxer(const Frame& last,
-                                                      const FrameFacts& frame) const {
+std::optional<Numbering> Numbering::after_other_muxer(const Frame& last, const FrameFacts& frame,
+                                                      ts::Ticks restamp) const {
   const FrameFacts before = FrameFacts::of(last, Break::kNothing);
   const std::optional<Marks> theirs = marks_of(last);
   if (!theirs || !theirs->in_segment() || !before.dts || !frame.dts || frame.traits.damaged)
     return std::nullopt;
-  const StreamTime step = stamps_apart(*before.dts, *frame.dts);
+  const StreamTime step = stamps_apart(*before.dts, *frame.dts + (restamp / kTicksInStamp));
   if (!is_next_picture(step, last_step)) return std::nullopt;
 
   Numbering next;
@@ -154,6 +154,17 @@ std::optional<Numbering> Numbering::after_other_muxer(const Frame& last,
   next.open_segment(frame);
   next.finish(frame);
   return next;
+}
+
+void Numbering::keep_slots_of(const Numbering& theirs) {
+  const std::int64_t slots = std::int64_t{marks.segment} - theirs.marks.segment;
+  const auto end = (slots * theirs.grid.slot) + theirs.grid.slot_end - theirs.marks.position -
+                   stamps_apart(theirs.clock.stamp, clock.stamp);
+  if (theirs.grid.slot == 0s || end <= 0s ||
+      end > std::min<StreamTime>(2 * theirs.grid.slot, kLongestSegment))
+    return;
+  grid.slot = theirs.grid.slot;
+  grid.slot_end = end;
 }
 
 void Numbering::note_lost(StreamTime time) {
@@ -387,7 +398,8 @@ void Numbering::merge(const Numbering& other) {
                       -one.grid.longest_group, -one.marks.frame_in_part);
   };
   const auto height = [](const Numbering& one) {
-    return std::tuple(one.marks.segment, one.marks.start, one.marks.position, one.marks.tag);
+    return std::tuple(one.marks.segment, one.marks.discontinuities, one.marks.start,
+                      one.marks.position, one.marks.tag);
   };
   const bool is_one_grid = marks.in_segment() && other.marks.in_segment() &&
                            marks.tag == other.marks.tag &&

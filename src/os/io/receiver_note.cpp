@@ -9,6 +9,8 @@ namespace {
 constexpr std::uint8_t kFirstForm = 1;
 /// The outputs' names, and then notes of the first form.
 constexpr std::uint8_t kFormWithNames = 2;
+/// The same, and each note ends with its `count`.
+constexpr std::uint8_t kFormWithCounts = 3;
 
 auto first_form(auto& note, auto& path, auto& shift) {
   auto& url = note.url;
@@ -22,21 +24,23 @@ void put(Writer& writer, const ReceiverNote& note) {
   const Duration shift = note.url.shift();
   std::apply([&](const auto&... fields) { (writer.put(fields), ...); },
              first_form(note, path, shift));
+  writer.put(note.count);
 }
 
 }  // namespace
 
 bool ReceiverNote::stands_for(const ReceiverNote& newer) const {
   return feed == newer.feed && url == newer.url &&
+         count.value_or(FeedCount{}).timeline == newer.count.value_or(FeedCount{}).timeline &&
          sequence.has_value() == newer.sequence.has_value() &&
          static_cast<std::uint16_t>(newer.sequence.value_or(0) - sequence.value_or(0)) <
              kMostUnnoted;
 }
 
 Bytes to_stored(const std::vector<ReceiverNote>& notes, const std::vector<OutputName>& names) {
-  Bytes stored{names.empty() ? kFirstForm : kFormWithNames};
+  Bytes stored{kFormWithCounts};
   Writer writer(stored);
-  if (!names.empty()) writer.put(names);
+  writer.put(names);
   for (const ReceiverNote& note : notes) put(writer, note);
   return stored;
 }
@@ -45,15 +49,16 @@ std::vector<ReceiverNote> receiver_notes_in(ByteView stored) {
   Reader reader(stored);
   std::vector<ReceiverNote> notes;
   const auto form = reader.take<std::uint8_t>();
-  if (form != kFirstForm && form != kFormWithNames) return notes;
+  if (form < kFirstForm || form > kFormWithCounts) return notes;
   std::vector<OutputName> names;
-  if (form == kFormWithNames) reader.get(names);
+  if (form >= kFormWithNames) reader.get(names);
   while (reader.ok() && !reader.rest().empty()) {
     ReceiverNote note;
     std::string path;
     std::apply([&](auto&... fields) { (reader.get(fields), ...); },
                first_form(note, path, note.url.offset));
     note.url.path = path;
+    if (form == kFormWithCounts) reader.get(note.count);
     if (reader.ok()) notes.push_back(std::move(note));
   }
   return notes;
@@ -62,7 +67,8 @@ std::vector<ReceiverNote> receiver_notes_in(ByteView stored) {
 std::vector<OutputName> output_names_in(ByteView stored) {
   Reader reader(stored);
   std::vector<OutputName> names;
-  if (reader.take<std::uint8_t>() == kFormWithNames) reader.get(names);
+  const auto form = reader.take<std::uint8_t>();
+  if (form == kFormWithNames || form == kFormWithCounts) reader.get(names);
   if (!reader.ok()) names.clear();
   return names;
 }

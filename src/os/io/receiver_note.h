@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/base/bytes.h"
+#include "core/egress/receiver.h"
 #include "os/io/output_name.h"
 #include "os/io/stream_url.h"
 
@@ -26,6 +26,8 @@ struct ReceiverNote {
   StreamUrl url;
   /// Of the last RTP datagram.
   std::optional<std::uint16_t> sequence;
+  /// Of the last frame that went out as RTP.
+  std::optional<FeedCount> count;
 
   /// Whether a run that finds this note does right by a receiver that has since had `newer`.
   [[nodiscard]] bool stands_for(const ReceiverNote& newer) const;
