@@ -50,7 +50,7 @@ Two later rules for RTP margins were not swept. The lagging splits, which have n
 
 ## The price
 
-A change of muxer opens a segment, and is now noticed. So the two sides of a split with two muxers number their segments one apart, where they had given one name to different bytes.
+A change of muxer opens a segment, and is now noticed. So the two sides of a split with two muxers number their segments one apart, where they had given one name to different bytes. That has [since been mended](joins.md).
 
 ## Left
 

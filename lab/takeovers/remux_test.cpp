@@ -49,6 +49,20 @@ class RemuxSite : public Site {
   }
 };
 
+std::set<ts::Ticks> stamps_in_hls(const Machine& edge) {
+  Packager packager;
+  std::set<ts::Ticks> served;
+  for (const FramePtr& frame : edge.played) {
+    for (const auto& part : packager.add(*frame).parts) {
+      for (size_t at = 0; at < part.bytes.size(); at += ts::kPacketBytes) {
+        if (const auto stamp = ts::picture_stamp(ByteView(part.bytes).subspan(at)))
+          served.insert(*stamp);
+      }
+    }
+  }
+  return served;
+}
+
 class TwoMuxers : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Milliseconds, TwoMuxers,
                          testing::Values(-3000, -700, -100, 0, 100, 300, 700, 3000, 8000, 12'000));
@@ -77,16 +91,7 @@ INSTANTIATE_TEST_SUITE_P(Milliseconds, TwoMuxersOfOneEncoder,
 TEST_P(TwoMuxersOfOneEncoder, TheLeadersDeathCostsHlsNoPicture) {
   RemuxSite site{std::chrono::milliseconds(GetParam())};
   site.fail_over();
-  Packager packager;
-  std::set<ts::Ticks> served;
-  for (const FramePtr& frame : site.edge.played) {
-    for (const auto& part : packager.add(*frame).parts) {
-      for (size_t at = 0; at < part.bytes.size(); at += ts::kPacketBytes) {
-        if (const auto stamp = ts::picture_stamp(ByteView(part.bytes).subspan(at)))
-          served.insert(*stamp);
-      }
-    }
-  }
+  const std::set<ts::Ticks> served = stamps_in_hls(site.edge);
   for (int at = kFails - 200; at < kRun - 50; ++at)
     ASSERT_TRUE(served.contains(ts::picture_stamp(site.source.input[at]).value())) << at;
   const std::vector<FramePtr>& played = site.edge.played;
@@ -96,6 +101,45 @@ TEST_P(TwoMuxersOfOneEncoder, TheLeadersDeathCostsHlsNoPicture) {
   EXPECT_EQ(marks_of(*played.back()).value().discontinuities,
             marks_of(*cut[0]).value().discontinuities + 1);
   EXPECT_EQ(stamps_apart(cut[0]->stamp, cut[1]->stamp), kFrameTime);
+}
+
+TEST_P(TwoMuxersOfOneEncoder, NeedNotStampAlike) {
+  for (const int seconds : {-7, 500}) {
+    RemuxSite site{std::chrono::milliseconds(GetParam())};
+    ts::TestStreamShape shape = second_muxer();
+    shape.first_dts = ts::wrapped(shape.first_dts + (seconds * ts::kTicksPerSecond));
+    site.standby.input = ts::TestStream(shape).frames(kRun);
+    site.fail_over();
+    const std::vector<FramePtr>& played = site.edge.played;
+    ASSERT_GT(played.size(), kRun / 2);
+    for (size_t at = kRun - played.size(); const FramePtr& frame : played) {
+      ASSERT_TRUE(frame->bytes == site.source.input[at] || frame->bytes == site.standby.input[at])
+          << at << ' ' << seconds;
+      ++at;
+    }
+    EXPECT_EQ(logged_gaps(site.edge), 0) << seconds;
+  }
+}
+
+TEST(TwoMuxersInASplit, HealWithoutAHoleInHls) {
+  for (int heals = kFails; heals < kFails + 50; heals += 7) {
+    RemuxSite site(300ms);
+    Machine far(site.network, "far", Role::kRelay);
+    far.join({site.standby.address});
+    site.run_until(kFails - 200);
+    for (const Machine* near : {&site.source, &site.relay, &site.edge}) {
+      site.cuts.emplace_back(near, &site.standby);
+      site.cuts.emplace_back(near, &far);
+    }
+    site.run_until(heals);
+    ASSERT_EQ(site.standby.count("epoch"), 1);
+    site.cuts.clear();
+    site.run_until(kRun, 2s);
+    const std::set<ts::Ticks> served = stamps_in_hls(site.edge);
+    for (int at = kFails - 300; at < kRun - 50; ++at)
+      ASSERT_TRUE(served.contains(ts::picture_stamp(site.source.input[at]).value()))
+          << at << ' ' << heals;
+  }
 }
 
 TEST(TwoMuxersInStep, FramesOfOtherSizesAreNoLossToMend) {

@@ -55,7 +55,7 @@ bool can_follow(const Frame& frame, const Frame& other, Step step) {
 
 bool is_copy(const Frame& frame, const Frame& other) {
   return frame.digest == other.digest && frame.traits.damaged == other.traits.damaged &&
-         std::chrono::abs(frame.deadline() - other.deadline()) <= one_moment(other);
+         std::chrono::abs(frame.deadline() - other.deadline()) < kSameMoment;
 }
 
 /// Of two frames with one number, the complete one wins.
@@ -122,12 +122,13 @@ FrameNumber Playout::first_to_log() const {
   if (goes_on) return recalled_->next;
   const Beacon& oldest = feed_.oldest_epoch().beacon.body;
   if (oldest.epoch == feed_.beacon().epoch) return oldest.oldest_frame;
-  // An ended epoch's beacon stands still while its frames fall due. Counting back from its newest
-  // errs towards logging, if the encoder paused.
-  const Duration until_newest = oldest.newest_capture + oldest.latency - feed_.beacon().time;
-  const FrameNumber to_come =
-      1 + frames_in(std::max<Duration>(until_newest, 0s), oldest.frames_per_second);
-  FrameNumber first = oldest.next_frame - std::min(oldest.next_frame, to_come);
+  // An ended epoch's beacon stands still while its frames fall due, so only the time says which of
+  // them were past when this edge joined.
+  const FeedTime joined =
+      feed_.beacon().time - std::max<Duration>(feed_.beacon_rose_at() - joined_at_, 0s);
+  const Duration until_newest = oldest.newest_capture + oldest.latency - joined;
+  FrameNumber first = oldest.next_frame + frames_in(-until_newest, oldest.frames_per_second);
+  first -= std::min(first, 1 + frames_in(until_newest, oldest.frames_per_second));
   for (const Stream& stream : feed_.streams()) {
     if (stream.epoch_of_frames() > oldest.epoch)
       first = std::min(first, stream.signed_epoch().epoch_start.body.first_frame);
@@ -138,6 +139,7 @@ FrameNumber Playout::first_to_log() const {
 void Playout::follow_epoch(LocalTime now) {
   const EpochStart& epoch_start = feed_.signed_epoch().epoch_start.body;
   const SignedEpoch& oldest = feed_.oldest_epoch();
+  joined_at_ = std::min(joined_at_, now);
   // A node that has just joined may hear of an earlier epoch after the present one.
   if (!has_played() && oldest.epoch() < first_epoch_ && gaps_.next() <= epoch_start.first_frame) {
     first_epoch_ = oldest.epoch();
@@ -154,8 +156,9 @@ void Playout::follow_epoch(LocalTime now) {
     timeline_ = epoch_start.timeline;
     ready_.clear();
     set_aside_.clear();
-    gaps_.start_from(has_played() ? first_unplayed(now, oldest.beacon.body) : first_to_log());
+    if (has_played()) gaps_.start_from(first_unplayed(now, oldest.beacon.body));
   }
+  if (!has_played() && ready_.empty()) gaps_.start_from(first_to_log());
   // A node only moves down from an epoch whose source is revoked.
   std::erase_if(ready_, [&](const auto& entry) { return entry.second->epoch > epoch_start.epoch; });
   std::erase_if(set_aside_, [&](const auto& low) { return low.second->epoch > epoch_start.epoch; });

@@ -162,6 +162,8 @@ class Playout {
   std::map<Epoch, FrameNumber> newest_held_;
   GapLog gaps_;
   std::optional<Bookmark> recalled_;
+  /// When it first heard of the feed.
+  LocalTime joined_at_ = kNever;
   std::optional<Epoch> epoch_;
   Epoch first_epoch_ = std::numeric_limits<Epoch>::max();
   TimelineId timeline_{};

@@ -155,7 +155,7 @@ TEST_F(PlayoutTest, WhatPassedWhileTheEdgeWasStoppedIsNotBlamedOnTheNetwork) {
 class JoiningAfterATakeover : public PlayoutTest {
  protected:
   /// Epoch 7 ended 100 ms ago, and half of the ten frames that it had on their way are past.
-  void join(FrameNumber first_of_next) {
+  void join(FrameNumber first_of_next, Duration since_end = 100ms) {
     Signed<Beacon> last = feed.signed_epoch().beacon;
     last.body.time += 10 * kFrameTime;
     last.body.next_frame = 10;
@@ -165,9 +165,9 @@ class JoiningAfterATakeover : public PlayoutTest {
     feed.streams().back().follow({}, last);
     SignedEpoch next = test::TestFeed(8).signed_epoch;
     next.epoch_start.body.first_frame = next.beacon.body.oldest_frame = first_of_next;
-    next.beacon.body.time = last.body.time + 100ms;
+    next.beacon.body.time = last.body.time + since_end;
+    now += 199ms + since_end;
     feed.open(now, next);
-    now += 299ms;
     freezes.note_awake(now);
   }
 };
@@ -177,6 +177,14 @@ TEST_F(JoiningAfterATakeover, LogsNothingThatWasPastAndLosesNothingThatWasNot) {
   for (FrameNumber number = 5; number < 10; ++number) add(number);
   run_for(200ms);
   EXPECT_EQ(played.size(), 5);
+  EXPECT_THAT(told("gap"), ElementsAre());
+}
+
+TEST_F(JoiningAfterATakeover, LogsNoneOfTheFramesThatFollowedTheLastBeaconAndArePast) {
+  join(13, 1s);
+  add(13, 8, 200ms, false, {}, 45);
+  run_for(400ms);
+  EXPECT_THAT(played, ElementsAre(Name{8, 13}));
   EXPECT_THAT(told("gap"), ElementsAre());
 }
 

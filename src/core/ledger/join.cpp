@@ -208,6 +208,8 @@ class Comparison {
     auto opening = feed_.from(entry.number);
     while (!opening->is_seam && opening != feed_.entries().begin()) --opening;
     if (!opening->is_seam) return true;
+    // A muxer sends its tables ahead of the first picture.
+    while (!opening->id.has_content) ++opening;
     if (opening->number == entry.number)
       return !picture.recurs ||
              ((step == 0s || &entry == &tip_) && picture.link != Link::kNewStream);

@@ -126,7 +126,8 @@ std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
 
   LocalTime since = *unmatched_since_;
   bool is_urgent = situation.is_own_epoch;
-  if (const auto* sending = std::get_if<Sending>(&leader_)) {
+  const auto* sending = std::get_if<Sending>(&leader_);
+  if (sending != nullptr) {
     is_urgent |= since < sending->frames_rose_at + kSilence;
   } else if (!situation.leader_has_input) {
     is_urgent = true;
@@ -140,10 +141,11 @@ std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
   // Without a keyframe to send, waiting costs nothing, and the leader may yet come back.
   const Duration wait =
       is_urgent && !situation.lacks_keyframe && !situation.signs_spares ? kSilence : kLongSilence;
-  // The leader has been silent for the lag already, and lumps leave no time to wait that again.
-  const bool has_lumps = usual_pause() > 0ms && std::holds_alternative<Sending>(leader_);
-  const Duration waited = has_lumps ? situation.lag_of_sound : 0ms;
-  if (input_at_ < since + std::max(wait + usual_pause() - waited, kSilence)) return std::nullopt;
+  // An input that lags or rests need not give the leader that time again, if it has said nothing.
+  const bool has_waited = sending != nullptr &&
+                          now > std::max(beacons_rose_at_, sending->frames_rose_at) + kLongSilence;
+  if (has_waited ? now < since + kSilence : input_at_ < since + wait + usual_pause())
+    return std::nullopt;
   // Until a little later, the leader's copy of a frame is merely on its way.
   return Lack{
       situation.is_own_epoch ? "resuming after a restart" : "the last source's frames have stopped",

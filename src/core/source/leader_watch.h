@@ -34,7 +34,7 @@ class LeaderWatch {
     bool leader_has_input = false;
     /// Its beacon says that it has had no new picture since it took over.
     bool leader_is_behind = false;
-    /// The leader still speaks, and the feed has had all that this source's input has brought.
+    /// The leader still speaks, and the feed has had all of this source's input that is due.
     bool has_nothing_new = false;
     /// It has another encoder, and nothing yet that a decoder could start from.
     bool lacks_keyframe = false;
@@ -50,8 +50,6 @@ class LeaderWatch {
     bool alone_has_pictures = false;
     /// The leader's input has lost frames that this source could still supply.
     bool could_mend_loss = false;
-    /// How much later than the leader's its input comes, if that is sound alone and far behind.
-    Duration lag_of_sound{};
   };
 
   /// `defers`: let the other source go first when both could lead.

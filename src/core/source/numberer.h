@@ -31,8 +31,8 @@ class Numberer {
     marker_.cut_in(replaces_encoder);
     uncommitted_ = first;
   }
-  void go_on_from(const Frame* frame, bool is_of_other_muxer, bool is_sure) {
-    marker_.go_on_from(frame, is_of_other_muxer, is_sure);
+  void go_on_from(const Frame* frame, bool is_of_other_muxer, bool is_sure, ts::Ticks restamp) {
+    marker_.go_on_from(frame, is_of_other_muxer, is_sure, restamp);
   }
   void sign_again(Intake::Serial serial, const Frame& theirs) {
     marker_.sign_again(serial, theirs);
@@ -47,6 +47,7 @@ class Numberer {
   void hear_last_word(ByteView news, bool is_another_source) {
     marker_.hear_last_word(news, is_another_source);
   }
+  void recall(ByteView news) { marker_.recall(news); }
 
  private:
   void add_next(const Conditions& conditions);

@@ -184,7 +184,7 @@ std::vector<Placement::Sighting> Placement::compare(LocalTime now, FeedTime inpu
   losses_.clear();
   if (!joint_.pair && std::ranges::any_of(samples_, std::bind_front(&Placement::contradicts, this)))
     joint_.is_told_apart = true;
-  joint_ = join(feed_, input_, joint_);
+  joint_ = join_any_muxer(feed_, input_, joint_);
   if (!is_placed()) {
     const bool is_other = joint_.verdict == Joint::Verdict::kCut && !joint_.may_be_ahead;
     if (joint_.is_told_apart || (is_other && !feed_.entries().empty()))
@@ -218,9 +218,9 @@ const Ledger::Entry* Placement::pair_up(FrameNumber number) {
 }
 
 const Ledger::Entry* Placement::find_twin(const Ledger::Entry& entry) const {
+  const PictureId id = entry.id.restamped(-joint_.restamp);
   const auto is_same = [&](const Ledger::Entry& own) {
-    return own.id.bytes == entry.id.bytes ||
-           (own.id.picture == entry.id.picture && own.id.whole && entry.id.whole);
+    return own.id.bytes == id.bytes || (own.id.picture == id.picture && own.id.whole && id.whole);
   };
   const EqualPair& pair = joint_.pair.value();
   // Tables and padding recur, so they are found only by counting.
@@ -228,7 +228,7 @@ const Ledger::Entry* Placement::find_twin(const Ledger::Entry& entry) const {
   if (twin != nullptr && is_same(*twin)) return twin;
   twin = nullptr;
   Duration least = Ledger::kMemory;
-  input_.for_each_with(entry.id.head, [&](const Ledger::Entry& own) {
+  input_.for_each_with(id.head, [&](const Ledger::Entry& own) {
     const Duration stray = std::chrono::abs(own.time - entry.time - pair.lag);
     if (own.number <= pair.copy && stray < least && is_same(own) &&
         (stray < kMostStray || !own.recurs))

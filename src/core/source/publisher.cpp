@@ -174,7 +174,7 @@ bool Publisher::may_clash_with_spares() const {
   if (!numberer_.is_alone() || is_within_slate) return false;
   if (context_.feed.spares() != nullptr) return piece.may_differ();
   // A follower's spares may be unheard of, and only a hidden loss would shift their names.
-  return piece.skipped > 0 && !piece.traits.discontinuity &&
+  return input_may_hide_loss_ && piece.skipped > 0 && !piece.traits.discontinuity &&
          other_source_heard_at_ > opened_at_ - kLongestStandIn && !next_.counts_skip;
 }
 

@@ -331,6 +331,13 @@ bool Source::is_catching_up(LocalTime now) const {
                                 : !is_own_epoch() && !placement_.feed().entries().empty();
 }
 
+bool Source::is_held_back(LocalTime now) const {
+  if (lag(now) >= -kFarBehind) return false;
+  // A frame is sent when it has ended, which is as the next begins.
+  const auto next = placement_.input().from(placement_.joint().pair.value().copy + 2);
+  return next == placement_.input().entries().end() || now < next->time - lag(now) + kSilence;
+}
+
 bool Source::lacks_keyframe(LocalTime now) const {
   if (!placement_.has_another_encoder() || placement_.frames().empty() || !clock_.has_mapping())
     return false;
@@ -382,7 +389,8 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
        .has_encoders_time = time_by_encoder(now).has_value(),
        .leader_has_input = feed.has_epoch() && feed.beacon().input == InputState::kReceiving,
        .leader_is_behind = feed.has_epoch() && feed.beacon().unseen_since,
-       .has_nothing_new = is_behind && now < feed.beacon_rose_at() + kSilence,
+       .has_nothing_new =
+           (is_behind || is_held_back(now)) && now < feed.beacon_rose_at() + kSilence,
        .lacks_keyframe = lacks_keyframe(now),
        .signs_spares = understudy_.is_ready(),
        .is_contradicted = understudy_.is_contradicted(),
@@ -390,8 +398,7 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
        .is_falling_behind = understudy_.is_ready() ? understudy_.is_busy()
                                                    : feed.frontier().holes >= kSilence && is_slow,
        .alone_has_pictures = alone_has_pictures(now),
-       .could_mend_loss = could_mend_leaders_loss(now),
-       .lag_of_sound = lag(now) > kFarBehind && intake_.sound_period() ? lag(now) : 0ms});
+       .could_mend_loss = could_mend_leaders_loss(now)});
 }
 
 bool Source::is_own_epoch() const {
@@ -478,8 +485,7 @@ void Source::choose_past() {
   if (recalled_) epoch_floor_ = std::max(epoch_floor_, recalled_->epoch());
   if (predecessor_) recalled_ = predecessor_;
   if (recalled_) epoch_floor_ = std::max(epoch_floor_, recalled_->epoch());
-  if (recalled_ && !context_.feed.has_epoch())
-    numberer_.hear(recalled_->beacon.body.numbers, false);
+  if (recalled_ && !context_.feed.has_epoch()) numberer_.recall(recalled_->beacon.body.numbers);
 }
 
 void Source::take_lead(LocalTime now, std::string_view reason) {
@@ -516,7 +522,7 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
   publisher_.wait_at(reached_by(placement_, legacy_.beacon));
   if (signed_epoch == nullptr) {
     go_on({.first_serial = intake_.begin_serial()}, epoch, std::nullopt);
-  } else if (understudy_.is_ready() && keeps_timeline &&
+  } else if (understudy_.is_ready() && keeps_timeline && !understudy_.has_overtaken_spares() &&
              (understudy_.is_contradicted() || !could_mend_leaders_loss(now))) {
     go_on(*understudy_.position(), epoch, offset_to_keep(now));
   } else {
@@ -583,7 +589,7 @@ void Source::go_on(const Start& start, Epoch epoch, std::optional<Duration> offs
   numberer_.publish_from(start.first_serial, start.is_cut);
   // Our counts may have been worked back from the last source's later ones, which can be short.
   numberer_.go_on_from(placement_.whole_before(start.first_number), placement_.joint().is_remuxed,
-                       placement_.has_another_muxer());
+                       placement_.has_another_muxer(), start.restamp);
   for (const auto& [number, entry] : placement_.frames()) {
     if (entry.twin >= start.first_serial) numberer_.sign_again(*entry.twin, *entry.frame);
   }

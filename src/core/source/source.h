@@ -86,6 +86,9 @@ class Source : EventSink {
   [[nodiscard]] Duration lag(LocalTime now) const;
   /// Whether the feed has had, or may have had, all that our input has brought, and well before.
   [[nodiscard]] bool is_catching_up(LocalTime now) const;
+  /// Whether our input is far ahead, and by the feed's times the leader's next frame is not
+  /// overdue.
+  [[nodiscard]] bool is_held_back(LocalTime now) const;
   /// Whether our input is another encoder's, and has had no keyframe since the feed's newest frame.
   [[nodiscard]] bool lacks_keyframe(LocalTime now) const;
   void drop_old_input(LocalTime now);

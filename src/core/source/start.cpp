@@ -66,7 +66,8 @@ class Finder {
          lead_of_stamps(intake_, last_, input_zero_).value_or(-kForever) < -kLongestBacklog);
     if (joint.verdict == kWait && !needs_no_ledger) return std::nullopt;
 
-    const bool is_cut = !is_placed && !legacy_.is_own;
+    const bool has_begun = reached_.had_input || reached_.newest.run != RunId{};
+    const bool is_cut = has_begun && !is_placed && !legacy_.is_own;
     const Reached reached = is_cut ? last_of_use() : reached_;
     const Intake::Serial first = joint.verdict == kNext && intake_.holds(joint.first)
                                      ? joint.first
@@ -93,7 +94,8 @@ class Finder {
       start.leap = std::min<FrameNumber>(*by_stamps - by_time, UINT16_MAX);
     start.first_number += by_stamps.value_or(by_time) - start.leap;
     // Another encoder's frames fall between the old ones, and every edge is to log the cut.
-    if (is_cut && !by_stamps) ++start.first_number;
+    if (is_cut && !by_stamps && (reached.had_input || intake_.holds(first - 1)))
+      ++start.first_number;
     return start;
   }
 
@@ -155,9 +157,11 @@ class Finder {
     const FeedTime earliest = now_ - last_.latency + kLeastTimeLeft;
     // The ledger vouches that a placed input's frame is new, whatever its time.
     const bool is_new = placement_.is_placed() && first > 0;
+    // A source that had no input has given no numbers to the time since its last frame.
+    const FeedTime until = reached.had_input ? reached.until : reached.newest.capture;
     for (first = std::max(first, intake_.begin_serial()); intake_.holds(first); ++first) {
       if (intake_[first].bytes.empty() && intake_[first].ended) continue;
-      if ((is_new || capture_of(first) >= reached.until + kSameMoment) &&
+      if ((is_new || capture_of(first) >= until + kSameMoment) &&
           (capture_of(first) >= earliest || intake_[first].capture >= legacy_.taken_at))
         break;
     }
@@ -177,7 +181,8 @@ class Finder {
       if (intake_[serial].traits.discontinuity && capture_of(serial) >= reached.until) break;
       const std::optional<ts::Ticks> stamp = ts::picture_stamp(intake_[serial].bytes);
       if (serial < first || !stamp) continue;
-      const ts::Ticks step = ts::ticks_between(*reached.stamp, *stamp);
+      const ts::Ticks step =
+          ts::ticks_between(*reached.stamp, ts::wrapped(*stamp + placement_.joint().restamp));
       const Duration ahead = ts::to_duration(step) - (capture_of(serial) - reached.until);
       const std::int64_t frames =
           ts::pictures_between(step, *period) - static_cast<std::int64_t>(serial - first);
@@ -247,11 +252,16 @@ std::optional<Start> find_start(const Intake& intake, const Placement& placement
   const Finder finder(intake, placement, legacy, now, input_zero);
   // Another muxer's bytes must not go out under names that the last source has used.
   const Joint& joint = placement.joint();
+  std::optional<Start> start;
   if (keeps_times && placement.is_placed() &&
-      !(joint.is_remuxed && joint.verdict == Joint::Verdict::kWait)) {
-    if (std::optional<Start> start = finder.count_on()) return start;
+      !(joint.is_remuxed && joint.verdict == Joint::Verdict::kWait))
+    start = finder.count_on();
+  if (!start) start = finder.go_past_tip();
+  if (start && placement.is_placed()) {
+    start->restamp = joint.restamp;
+    start->discontinuity |= joint.restamp != 0;
   }
-  return finder.go_past_tip();
+  return start;
 }
 
 }  // namespace lockstep

@@ -24,6 +24,8 @@ struct Start {
   /// At a cut, so many more pictures lie between the two stamps than between the two times. They
   /// were skipped if this is the same encoder on a faster path.
   std::uint16_t leap = 0;
+  /// As in a Joint.
+  ts::Ticks restamp = 0;
   /// The frame before; at least its capture time and run are known.
   Frame previous;
 };

@@ -139,9 +139,12 @@ TEST(Takeover, NumbersAreLeftForThePicturesSeenWhileTheLastSourceHadNoInput) {
               .frames_per_second = 50};
   last.newest_capture = kZero;
   last.stamp_at_zero = stamp_at_zero(frames[0], kZero);
-  const Start start = start_at(kZero + 1600ms, intake, placement, {.beacon = last, .is_own = true});
-  EXPECT_EQ(start.first_serial, 25);
-  EXPECT_EQ(start.first_number, last.next_frame + 25);
+  // It passes over only those that there is no time to send.
+  for (const auto& [now, passed] : {std::pair(1600ms, 0), std::pair(2350ms, 25)}) {
+    const Start start = start_at(kZero + now, intake, placement, {.beacon = last, .is_own = true});
+    EXPECT_EQ(start.first_serial, passed);
+    EXPECT_EQ(start.first_number, last.next_frame + passed);
+  }
 }
 
 TEST(LineOfTime, ABacklogThatCameLateDoesNotShiftAllLaterTimes) {

@@ -44,6 +44,14 @@ void Understudy::stop() {
   context_.spare_age.reset();
 }
 
+bool Understudy::has_overtaken_spares() const {
+  if (placement_.frames().empty()) return false;
+  const Frame& newest = *placement_.frames().rbegin()->second.frame;
+  return std::ranges::any_of(spares_, [&](const Spare& spare) {
+    return spare.number > newest.number && spare.latency < newest.latency;
+  });
+}
+
 Duration Understudy::slack() const { return slack_in(context_.feed.beacon().latency); }
 
 Duration Understudy::latency() const {
@@ -202,8 +210,8 @@ void Understudy::sign_frame(Stream& stream, Frame frame) {
   Writer(sealed).raw(seal_frame(frame, packer.packed(), start,
                                 context_.links.credentials().certificate.feed, *key_));
   stream.append(frame, start, sealed, /*is_end=*/true);
-  spares_.push_back(
-      {frame.number, frame.deadline(), frame.bytes.size(), start.seq, stream.end_seq()});
+  spares_.push_back({frame.number, frame.deadline(), frame.latency, frame.bytes.size(), start.seq,
+                     stream.end_seq()});
   signed_until_ = frame.number + 1;
 }
 

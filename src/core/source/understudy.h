@@ -44,6 +44,9 @@ class Understudy {
   /// Whether the leader has come back with other pictures or later times under names that spares
   /// bear. Only a new epoch ends that.
   [[nodiscard]] bool is_contradicted() const { return is_ready() && is_contradicted_; }
+  /// Whether the leader has lengthened the latency since spares were signed for later frames. Those
+  /// are due before its own, so an edge may be unable to play them.
+  [[nodiscard]] bool has_overtaken_spares() const;
   /// Where an epoch of our own would go on, after all that either source has signed.
   [[nodiscard]] const std::optional<Start>& position() const { return next_; }
 
@@ -51,6 +54,7 @@ class Understudy {
   struct Spare {
     FrameNumber number = 0;
     FeedTime deadline{};
+    Duration latency{};
     size_t size = 0;
     Seq first_seq = 0;
     Seq end_seq = 0;
