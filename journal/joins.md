@@ -10,7 +10,7 @@ Most had one thing in common: something was judged by a number or a time, where 
 | case | cause | rule | before, and after |
 | --- | --- | --- | --- |
 | `old-disk-restart-rtp-steps-back` | A restarted edge trusted the feed's count, which the source had taken from its disk | On a new timeline the count is trusted only beyond all that the edge's note allows for | a step back; none |
-| `clip-again-at-takeover-dark` | The ledger lets a clip go back to its opening. But the opening was a frame of tables, so the first picture passed for a slower copy's | A run opens with its first picture | dark for 8.5 s; 0.6 s |
+| `clip-again-at-takeover-dark` | The ledger lets a clip go back to its opening. But the opening was a frame of tables, so the first picture passed for a slower copy's | A run opens with its first picture | 239 pictures lost; none |
 | `edge-restart-in-pause-false-gap` | A dead source's beacon stands still, and the edge logged from its oldest frame | An ended epoch's frames are past by their times at the edge's joining | 36 and 39 false gaps; none |
 | `restamped-standby-skips-unlogged` | Only legs were placed whatever their stamps | A source asks the same function | 92 pictures lost; none |
 | `kick-off-with-standby-ahead-skips` | The new leader passed over all that it had taken before the last beacon, and so its keyframe | A source without input has numbered nothing since its last frame. A feed that has not begun has nothing to cut from | 60 lost; none |
@@ -40,6 +40,18 @@ Only the last was built.
 - That the scrambled healing failed because the winner moved above the loser's numbers. It still does, since capture times are too uneven there to show that the two count alike. But that costs no picture, and now no HLS part either.
 - That the clip was refused by the edge's memory of pictures. The standby never sent it.
 - That a lagging standby need only skip its wait if the leader had been silent before its first new frame. A restarted clip then still lost its keyframe.
+- That the same goes for a source that has restarted. The silence is then its own, and it went ahead of a standby that had 15 more pictures (`splits` 8100041 with lagging inputs).
+
+## In random worlds
+
+Simulated, before and after, without the last two corrections above.
+
+| | kept every promise | frames missed |
+| --- | --- | --- |
+| `splits --any-options`, 9500001 to 9500060 | 35, then 37 | 7,180, then 7,007 |
+| lagging `splits`, 8100001 to 8100050 | 16, then 15 | 5,389, then 4,496 |
+
+The world that was lost is 8100041, which keeps every promise again. In 8100037, whose inputs are beyond the slack, a side that had been dark now plays apart.
 
 ## Left
 

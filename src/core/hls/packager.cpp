@@ -66,6 +66,9 @@ Packager::Step Packager::add(const Frame& frame) {
   // that every edge has had. So it does not hold viewers off for the sake of others' past.
   has_missed_ &= last_ || !frame.traits.discontinuity;
   has_missed_ |= last_ && frame.epoch == last_->epoch && frame.first_lost() > last_->number + 1;
+  // A source that moves above another's numbers leaves out no picture.
+  if (last_ && frame.epoch != last_->epoch && frame.follows(last_->digest))
+    part_.last_frame = last_->number = frame.number - 1;
   const std::optional<Marks> marks = follow(frame);
   if (!marks) return {};
 
@@ -128,9 +131,6 @@ std::optional<Marks> Packager::follow(const Frame& frame) {
   if (!marks) return std::nullopt;
   LastFrame next{frame.epoch, frame.number, frame.capture, frame.stamp, last_ ? last_->step : 0s};
   if (last_) {
-    // A source that moves above another's numbers leaves out no picture.
-    if (frame.epoch != last_->epoch && frame.follows(last_->digest))
-      part_.last_frame = last_->number = frame.number - 1;
     const StreamTime step = stamps_apart(last_->stamp, frame.stamp);
     const bool is_next = frame.number == last_->number + 1 && is_next_picture(step, last_->step);
     // Two leaders may number one picture differently, so across epochs numbers do not show that no

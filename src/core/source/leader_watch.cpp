@@ -142,7 +142,7 @@ std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
   const Duration wait =
       is_urgent && !situation.lacks_keyframe && !situation.signs_spares ? kSilence : kLongSilence;
   // An input that lags or rests need not give the leader that time again, if it has said nothing.
-  const bool has_waited = sending != nullptr &&
+  const bool has_waited = sending != nullptr && !situation.is_own_epoch &&
                           now > std::max(beacons_rose_at_, sending->frames_rose_at) + kLongSilence;
   if (has_waited ? now < since + kSilence : input_at_ < since + wait + usual_pause())
     return std::nullopt;
