@@ -128,3 +128,16 @@ delivery is recorded as not taken. We did not add a third fate to the record: ev
 In `tournament` the write starts within 6% of the waking, so what is left is 60 whole turns queueing for ten cores, which edges on hosts of their own do not share.
 The new window did nothing for the two edges, so their stated error must be over 4.2 ms. Both are in one region, whose error against the source's cannot part them.
 An error that is stated against the other edges alone has not been tried. Nor have fewer wake-ups: the tick is 100 of them, and the two playout threads need 120.
+
+## An error that all edges share
+When every edge is in one region, the solver now tells each how much of its unevenness lies on the links that leave the region, and the window leaves that out.
+The stated error is unchanged. Three edges were stalled for 4 to 9 ms ten times a second, in 30 simulated seeds of 1,080 frames:
+
+| | missed before | after | worst skew before, ms | after |
+| --- | --- | --- | --- | --- |
+| no relay, 150 ms from the source | 548 | 447 | 5.3 | 6.8 |
+| one relay in the region | 572 | 61 | 4.8 | 8.3 |
+| two, 300 ms from the source | 592 | 63 | 5.1 | 8.4 |
+
+Stalls of over 7.5 ms at a deadline should cost about 70 (calculated), so the last two rows are at the floor. With no relay, each edge's own long link still counts against it.
+Six edges behind NAT, on paths that are up to 10% uneven, were at most 10.5 ms apart in 48 seeds. Sets with edges in several regions gain nothing.

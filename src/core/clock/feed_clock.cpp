@@ -4,6 +4,7 @@
 
 #include "core/base/codec.h"
 #include "core/base/ensure.h"
+#include "core/clock/statistics.h"
 
 namespace lockstep {
 namespace {
@@ -179,9 +180,17 @@ bool FeedClock::is_behind_queue(LocalTime now) const {
   return !locked(now) && bracket_ && bracket_->fix.doubt > 2 * kLockWithin;
 }
 
-Duration FeedClock::estimated_error(LocalTime now) const {
-  const Duration measured = from_seconds(
-      std::hypot(to_seconds(estimate_.error(now)), to_seconds(estimate_.known(now).unevenness)));
+Duration FeedClock::estimated_error(LocalTime now) const { return error_without(now, 0ns); }
+
+Duration FeedClock::error_among_edges(LocalTime now) const {
+  return error_without(now, now < solved_until_ ? shared_error_ : 0ns);
+}
+
+Duration FeedClock::error_without(LocalTime now, Duration shared) const {
+  const double uneven =
+      squared(to_seconds(estimate_.known(now).unevenness)) - squared(to_seconds(shared));
+  const Duration measured =
+      from_seconds(std::sqrt(squared(to_seconds(estimate_.error(now))) + std::max(uneven, 0.0)));
   return std::max(measured, error_of_guess(now));
 }
 
@@ -218,6 +227,7 @@ void FeedClock::handle_solution(LocalTime now, const Solution& solution) {
   if (bracket_ && !locked(now) && !solver_)
     measured.error = std::max(measured.error, bracket_->fix.doubt);
   if (estimate_.weigh_solution(now, measured)) {
+    shared_error_ = std::clamp(solution.settled->shared_error, Duration{}, measured.unevenness);
     if (now >= solved_until_) solved_since_ = now;
     solved_until_ = now + (4 * report_every_);
     holdover_from_ = solved_until_ + kHoldoverAfter;

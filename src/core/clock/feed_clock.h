@@ -77,6 +77,8 @@ class FeedClock {
   }
   /// As in ClockStatus.
   [[nodiscard]] Duration estimated_error(LocalTime now) const;
+  /// The part of that which can set this edge apart from another.
+  [[nodiscard]] Duration error_among_edges(LocalTime now) const;
 
   [[nodiscard]] ClockStatus status(LocalTime now) const;
 
@@ -100,6 +102,7 @@ class FeedClock {
   /// A node that starts behind a queue or on a longer route locks by a guess at how that delay
   /// divides. This is the most that the guess can be wrong by.
   [[nodiscard]] Duration error_of_guess(LocalTime now) const;
+  [[nodiscard]] Duration error_without(LocalTime now, Duration shared) const;
   void begin_era(LocalTime now);
   void review(LocalTime now);
   void check_recalled(LocalTime now);
@@ -135,6 +138,7 @@ class FeedClock {
   std::optional<Solver> solver_;
 
   Duration report_every_ = 1s;
+  Duration shared_error_{};
   /// Until then the last solution is fresh, and neighbours only check it.
   LocalTime solved_until_ = kLongAgo;
   /// Solutions have been coming since then.

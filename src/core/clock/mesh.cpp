@@ -37,6 +37,16 @@ constexpr double kLargestMisfit = 120;
 constexpr size_t kBatch = 256;
 constexpr Duration kCostOfBatch = 20us;
 
+std::optional<std::uint32_t> region_of_all_edges(const std::vector<Mesh::Node>& nodes) {
+  std::optional<std::uint32_t> region;
+  for (const Mesh::Node& node : nodes) {
+    if (node.role != Role::kEdge) continue;
+    if (std::exchange(region, node.region).value_or(node.region) != node.region)
+      return std::nullopt;
+  }
+  return region;
+}
+
 }  // namespace
 
 Work Mesh::solve(FeedTime now, std::uint32_t root) {
@@ -51,14 +61,16 @@ Work Mesh::solve(FeedTime now, std::uint32_t root) {
   co_yield offsets_.solve(nodes.size(), kOffsetPrecision);
   co_yield rates_.solve(nodes.size(), kRatePrecision);
 
-  const auto by_weight = [this](const LeastSquares& solved) {
+  const auto by_weight = [this](const LeastSquares& solved,
+                                std::optional<std::uint32_t> fixed_region = {}) {
     // Loops show how uneven the paths really are. The weights' own guess counts as a few more.
     constexpr double kGuesses = 8;
     double misfit = kGuesses;
     for (const auto& link : solved.links) misfit += link.weight * squared(solved.residual(link));
     const auto loops = std::max<std::ptrdiff_t>(0, std::ssize(links) - std::ssize(nodes));
     const double scale = misfit / (static_cast<double>(loops) + kGuesses);
-    return variances(solved, [&](size_t link) { return scale / solved.links[link].weight; }, {});
+    return variances(
+        solved, [&](size_t link) { return scale / solved.links[link].weight; }, fixed_region);
   };
   // Another region's poor links must keep that region waiting, and not the source's own.
   const auto measurable = variances(
@@ -67,8 +79,11 @@ Work Mesh::solve(FeedTime now, std::uint32_t root) {
   const std::vector<double> whole = by_weight(offsets_);
   co_yield 20ns * std::ssize(links);
   const std::vector<double> of_rates = by_weight(rates_);
+  const std::optional<std::uint32_t> home = region_of_all_edges(nodes);
+  const std::vector<double> at_home = home ? by_weight(offsets_, home) : whole;
   for (size_t index = 0; index < nodes.size(); ++index) {
     Node& node = nodes[index];
+    node.shared_error = from_seconds(3 * std::sqrt(std::max(0.0, whole[index] - at_home[index])));
     node.error = from_seconds(kSharedError + (3 * std::sqrt(measurable[index])));
     node.unevenness = from_seconds(3 * std::sqrt(std::max(0.0, whole[index] - measurable[index])));
     node.rate_noise = std::sqrt(of_rates[index]);

@@ -24,6 +24,8 @@ class Mesh {
     /// As in Measurement, if paths are uneven independently of each other.
     Duration error{};
     Duration unevenness{};
+    /// If all edges are in one region, the part of that which moves them all alike.
+    Duration shared_error{};
     /// Its paths within its region and those that leave it give different times.
     bool paths_disagree = false;
     /// Against the root. kForever if no links lead there.

@@ -231,9 +231,12 @@ struct Solution {
     Duration region_correction{};
     bool paths_disagree = false;
     DateVerdict date = DateVerdict::kUnused;
+    /// The part of its unevenness that every edge has alike, and that is therefore no skew.
+    Duration shared_error{};
 
     static auto fields(auto& self) {
-      return std::tie(self.measured, self.region_correction, self.paths_disagree, self.date);
+      return std::tie(self.measured, self.region_correction, self.paths_disagree, self.date,
+                      self.shared_error);
     }
   };
 

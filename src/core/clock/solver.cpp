@@ -348,7 +348,8 @@ Work Solver::answer_all() {
       const Measurement measured{
           mapping, std::min(node.error, kUnknownError), std::min(node.unevenness, kUnknownError),
           node.guaranteed_error + abs(correction - own_correction), 3 * node.rate_noise};
-      solution.settled = {measured, correction, node.paths_disagree, verdicts_[index]};
+      solution.settled = {measured, correction, node.paths_disagree, verdicts_[index],
+                          node.shared_error};
     }
     if (solution.plausible()) deliver_(now_, member.sender.id, solution);
     // The more answers there are, the thinner they are spread, since the feed shares their uplink.

@@ -291,7 +291,7 @@ LocalTime Playout::due_of(const Frame& frame) const {
 // No edge is ever early, so of any two only one's lateness adds to their skew. The other's clock
 // may be twice as far off, the opposite way (journal/late-wakings.md).
 Duration Playout::room_for_lateness(LocalTime now) const {
-  return std::max(kSkewGate - (3 * clock_.estimated_error(now)), kLeastRoom);
+  return std::max(kSkewGate - (3 * clock_.error_among_edges(now)), kLeastRoom);
 }
 
 Duration Playout::safe_lateness(LocalTime now) const {
