@@ -241,7 +241,7 @@ class Catalogue {
     add<Introduction>("introduction", HostMessage::kIntroduction);
     add<FeedTag>("ask-tag", HostMessage::kAskTag);
     add<Hello>("hello", HostMessage::kHello);
-    add<std::vector<Hello::Reach>>("reach", HostMessage::kReach);
+    add<ReachPage>("reach", HostMessage::kReach);
     add<bool>("ask-dates", HostMessage::kAskDates);
     add<std::vector<FeedDate>>("dates", HostMessage::kDates);
     add<Parcel>("parcel", HostMessage::kParcel);

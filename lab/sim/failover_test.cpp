@@ -94,6 +94,26 @@ TEST(Failover, AnOnlyPathThatDropsLargePacketsIsNotCalledThin) {
   }
 }
 
+TEST(Failover, ARelayPassesOnMoreFeedsThanOneHelloNames) {
+  std::string feeds;
+  for (int feed = 0; feed < 67; ++feed)
+    feeds += R"({regions=["af"],name="f)" + std::to_string(feed) + R"("},)";
+  const Report report = far_edges(
+      {"seconds=1", "feed.mbps=0.1", "feed.fps=5", "feed.keyframe_every=5", "region.na.relays=1",
+       "region.af.relays=1", "path.2.rtt_ms=40", "path.2.loss=0", "extra_feed=[" + feeds + "]",
+       R"(fault=[{at_s=-8,do="cut",node="source",peer="af-*"}])"});
+  EXPECT_EQ(report.due, 68 * 5);
+  EXPECT_EQ(report.missed, 0) << to_text(report);
+}
+
+TEST(Stalls, OfUnderSevenMillisecondsCostNothingWhereAllEdgesShareAFarRegion) {
+  const Report report = far_edges(
+      {"seconds=4", "feed.mbps=0.5", "region.af.edges=3", "region.af.relays=2", "path.1.rtt_ms=20",
+       "path.2.loss=0.03",
+       R"(fault=[{at_s=0.1,do="stall",node="af-edge-*",for_s=0.0065,scatter_s=0.08,times=38,every_s=0.1}])"});
+  EXPECT_TRUE(report.promises_kept()) << to_text(report);
+}
+
 /// The checker knows of a change of encoder only from the sources' logs.
 TEST(Failover, TheWaitForASecondEncodersKeyframeIsNotCountedAsMissed) {
   const Report report =

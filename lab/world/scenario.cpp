@@ -32,7 +32,7 @@ constexpr Range kCoreSpeed{0.001, 64};
 constexpr Range kPpm{-1e4, 1e4};
 constexpr Range kOffsetMs{-1e11, 1e11};
 constexpr std::uint32_t kMostNodes = 20'000;
-constexpr size_t kMostFeeds = 64;
+constexpr size_t kMostFeeds = 256;
 constexpr std::ptrdiff_t kMostLegs = 4;
 constexpr int kLongestChain = 8;
 

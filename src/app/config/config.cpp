@@ -21,8 +21,8 @@ constexpr std::array<std::string_view, 6> kLocalKeys{"key",        "rights",    
 
 constexpr size_t kMostJoins = 64;
 constexpr size_t kMostOutputs = 64;
-/// Two sources for each of 64 feeds.
-constexpr size_t kMostOtherPorts = 128;
+/// Two sources for each feed.
+constexpr size_t kMostOtherPorts = 2 * kMaxFeeds;
 
 /// Leaves the default in place if the value was wrong.
 template <class Field, class Value>

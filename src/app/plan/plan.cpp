@@ -101,8 +101,8 @@ std::vector<PlannedPort> ports_of(const Config& config) {
   return ports;
 }
 
-/// No one host carries more than kMaxFeeds of them.
-constexpr size_t kMostPlannedFeeds = 256;
+/// In a larger plan, an edge's file lists only the feeds that it has a right to.
+constexpr size_t kMostFeedsListedUnasked = 64;
 
 class PlanReader {
  public:
@@ -317,8 +317,8 @@ class PlanReader {
         table.complain(fmt::format("a feed's name has {}", kNameRule));
       }
     }
-    if (plan_.feeds.empty() || plan_.feeds.size() > kMostPlannedFeeds) {
-      tables->reject(fmt::format("a table of 1 to {} feeds", kMostPlannedFeeds));
+    if (plan_.feeds.empty() || plan_.feeds.size() > kMaxFeeds) {
+      tables->reject(fmt::format("a table of 1 to {} feeds", kMaxFeeds));
     }
   }
 
@@ -340,13 +340,13 @@ class PlanReader {
   }
 
   /// An edge takes even the feeds that it has no right to, so that a new right needs no new file,
-  /// unless the plan has more than one host can list.
+  /// unless the plan has very many.
   void choose_feeds(size_t index, const RightsIndex& rights) {
     PlannedHost& host = plan_.hosts[index];
     const auto takes = tables_[index].find("takes", R"(["match-a"])");
     if (host.role == Role::kEdge) {
       host.feeds = takes ? read_names(*takes, "feed", plan_.feeds) : plan_.feeds;
-      if (!takes && host.feeds.size() > kMaxFeeds) {
+      if (!takes && host.feeds.size() > kMostFeedsListedUnasked) {
         std::erase_if(host.feeds, [&](const std::string& feed) {
           return !rights.allows(node_id(host.name), feed, std::nullopt);
         });

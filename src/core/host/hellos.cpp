@@ -15,6 +15,17 @@ constexpr Duration kInTouch = 3s;
 constexpr size_t kContactsSent = 8;
 constexpr size_t kContactsDialled = 4;
 
+/// At least one, which may be empty.
+template <class Item>
+std::vector<std::vector<Item>> pages_of(const std::vector<Item>& items) {
+  std::vector<std::vector<Item>> pages(1);
+  for (const Item& item : items) {
+    if (pages.back().size() == kFeedsInOnePacket) pages.emplace_back();
+    pages.back().push_back(item);
+  }
+  return pages;
+}
+
 }  // namespace
 
 void Hellos::send(LocalTime now, const NodeSettings& settings) {
@@ -37,9 +48,17 @@ void Hellos::send(LocalTime now, const NodeSettings& settings) {
                             .source_address = peer->address,
                             .line_addresses = addresses_of(links_.lines())};
     } else if (role() == Role::kRelay) {
-      links_.send(now, peer->id, encode_message(HostMessage::kReach, reach_for(peer->id)));
+      const auto pages = pages_of(reach_for(peer->id));
+      for (size_t number = 0; number < pages.size(); ++number) {
+        const ReachPage page{pages[number], static_cast<std::uint8_t>(number),
+                             number + 1 < pages.size()};
+        links_.send(now, peer->id, encode_message(HostMessage::kReach, page));
+      }
     }
-    links_.send(now, peer->id, encode_message(HostMessage::kHello, hello));
+    for (std::vector<Hello::Feed>& page : pages_of(hello.feeds)) {
+      hello.feeds = std::move(page);
+      links_.send(now, peer->id, encode_message(HostMessage::kHello, hello));
+    }
   }
 }
 
@@ -104,10 +123,15 @@ std::vector<UtcTime> Hellos::dates_nearby(LocalTime now) const {
   return dates;
 }
 
-void Hellos::receive_reach(const Peer& from, std::vector<Hello::Reach> reach) {
-  if (role() == Role::kRelay && from.role() == Role::kRelay && reach.size() <= kMaxFeeds) {
-    servers_[from.id].reach = std::move(reach);
-  }
+void Hellos::receive_reach(const Peer& from, const ReachPage& page) {
+  const size_t first = page.number * kFeedsInOnePacket;
+  const size_t end = first + page.feeds.size();
+  if (role() != Role::kRelay || from.role() != Role::kRelay || end > kMaxFeeds) return;
+  std::vector<Hello::Reach>& reach = servers_[from.id].reach;
+  // The page before it was lost, and all come again in a second.
+  if (first > reach.size()) return;
+  reach.resize(page.has_more ? std::max(end, reach.size()) : end);
+  std::ranges::copy(page.feeds, std::span(reach).subspan(first).begin());
 }
 
 bool Hellos::receive(LocalTime now, const Peer& from, const Hello& hello) {

@@ -23,7 +23,7 @@ class Hellos {
   /// Whether to act on a hello from `from`, who could send any number. At a source, dials the
   /// servers that it names.
   bool receive(LocalTime now, const Peer& from, const Hello& hello);
-  void receive_reach(const Peer& from, std::vector<Hello::Reach> reach);
+  void receive_reach(const Peer& from, const ReachPage& page);
   void forget(NodeId peer) { servers_.erase(peer); }
   /// Whether some other relay says that it can reach a source of `feed`.
   [[nodiscard]] bool is_in_reach(const std::string& feed) const;
@@ -37,7 +37,7 @@ class Hellos {
     size_t feeds_sent = 0;
     /// Its `date_nearby`, less local time.
     std::optional<UtcTime> date_at_zero;
-    RateLimit received{100ms, 10};
+    RateLimit received{25ms, 40};
     std::vector<Hello::Reach> reach;
 
     [[nodiscard]] bool reaches(const std::string& feed) const {

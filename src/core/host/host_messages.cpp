@@ -98,9 +98,7 @@ void Host::State::handle_host_message(LocalTime now, const Peer& from, ByteView 
       if (const auto read = decode_body<Hello>(body)) handle_hello(now, from, *read);
       return;
     case HostMessage::kReach:
-      if (auto read = decode_body<std::vector<Hello::Reach>>(body)) {
-        hellos_.receive_reach(from, *std::move(read));
-      }
+      if (const auto read = decode_body<ReachPage>(body)) hellos_.receive_reach(from, *read);
       return;
     case HostMessage::kAskDates:
       if (role() != Role::kEdge && may_answer(now, from)) tell_dates(now, from);

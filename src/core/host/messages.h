@@ -10,7 +10,7 @@
 
 namespace lockstep {
 
-inline constexpr size_t kMaxFeeds = 64;
+inline constexpr size_t kMaxFeeds = 256;
 
 /// A host's number for one of its feeds. It takes a new one each time that it opens a feed.
 enum class FeedTag : std::uint16_t { kSetsOwn = 0, kLast = 0x7fff };
@@ -117,6 +117,17 @@ struct Hello {
   static auto fields(auto& self) {
     return std::tie(self.feeds, self.contacts, self.announcement, self.date_nearby);
   }
+};
+
+/// More feeds go in further hellos, or further pages.
+inline constexpr size_t kFeedsInOnePacket = 64;
+
+struct ReachPage {
+  std::vector<Hello::Reach> feeds;
+  std::uint8_t number = 0;
+  bool has_more = false;
+
+  static auto fields(auto& self) { return std::tie(self.feeds, self.number, self.has_more); }
 };
 
 }  // namespace lockstep
