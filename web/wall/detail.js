@@ -11,12 +11,26 @@ const named = (level, name) => element("span", lamp(level), name);
 const factList = (facts) =>
   element("dl", facts.filter(Boolean).flatMap(([term, value]) => [element("dt", term), element("dd", value)]));
 
+/** A taker runs no node: it is the outputs of an edge that name its site. */
+function takerFacts(node) {
+  const way = answers(node) && node.last_mile;
+  return factList([
+    ["Role", `taker at ${node.name.split("@")[1]}`],
+    ["Frames", `${count(node.frames_output)} sent, ${missedText(node)} missed`],
+    way && ["Round trip", ms(way.round_trip_ms, 1)],
+    way && ["Reported loss", percent(node.parent?.loss)],
+    way && ["Packets", `${count(way.packets_sent)} sent, ${count(way.packets_reported_lost)} reported lost, ${count(way.packets_resent)} resent`],
+  ]);
+}
+
 function facts(node) {
+  if (node.name.includes("@")) return takerFacts(node);
   const edge = node.role === "edge";
   const fed = node.role !== "source";
   const now = answers(node);
   return factList([
     ["Role", node.region ? `${node.role} in ${node.region}` : node.role],
+    node.version && ["Version", node.version],
     ["Last heard", node.key_expires === null ? "never" : `${(node.heard_ms_ago / 1000).toFixed(0)} s ago`],
     fed && now && ["If a supplier dies", node.survives_parent_death ? "no frame is lost" : "frames may be lost"],
     !edge && now && ["Children", count(node.children)],

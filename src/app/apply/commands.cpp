@@ -17,6 +17,7 @@
 #include "app/plan/plan_rights.h"
 #include "app/plan/rollout.h"
 #include "core/base/codec.h"
+#include "core/base/taker_name.h"
 #include "core/control/decisions.h"
 #include "core/control/rights_change.h"
 #include "core/control/rules.h"
@@ -326,7 +327,8 @@ class Application {
   std::string revoke_the_unlisted() {
     std::string notes;
     for (const Rights::Host& host : running_.hosts) {
-      if (std::ranges::binary_search(wanted_.hosts, host.name, {}, &Rights::Host::name) ||
+      if (is_taker(host.name) ||
+          std::ranges::binary_search(wanted_.hosts, host.name, {}, &Rights::Host::name) ||
           has_revoked_listed(admitted_, running_, host.name)) {
         continue;
       }

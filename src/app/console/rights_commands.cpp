@@ -12,6 +12,7 @@
 #include "app/console/rights_edits.h"
 #include "app/keys/key_file.h"
 #include "app/plan/rollout.h"
+#include "core/base/taker_name.h"
 #include "core/base/utc_text.h"
 #include "os/net/os_clock.h"
 
@@ -124,7 +125,13 @@ void add_rights_commands(CLI::App& app) {
     } else {
       command->add_option(name, given->name, help)->required()->check(check);
     }
-    command->add_option(members, given->members, help)->required()->check(check);
+    const auto check_member = [check, is_site = command->get_name() ==
+                                                "site"](const std::string& text) -> std::string {
+      if (!is_site || !is_taker(text)) return check(text);
+      return std::max<std::string>(check(std::string(site_of_taker(text))),
+                                   check(std::string(carrier_of(text))));
+    };
+    command->add_option(members, given->members, help)->required()->check(check_member);
     return command;
   };
   const auto check_date = [](const std::string& text) {

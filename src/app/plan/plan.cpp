@@ -118,6 +118,7 @@ class PlanReader {
     read_operators();
     read_hosts();
     read_feeds();
+    for (size_t host = 0; host < plan_.hosts.size(); ++host) find_takers(host);
     priority_ = top_.find("priority", R"(["match-a", "match-b"])");
     if (priority_) order_ = read_names(*priority_, "feed", plan_.feeds);
     for (const std::string& feed : plan_.feeds) {
@@ -448,6 +449,41 @@ class PlanReader {
     draft.seal_feeds(hidden, std::move(priority));
   }
 
+  /// Rights may name these sites, and a host's outputs can be read in full only after the rights.
+  void find_takers(size_t index) {
+    PlannedHost& host = plan_.hosts[index];
+    if (host.role != Role::kEdge) return;
+    const auto note = [&host](const toml::node& output) {
+      if (std::string site = site_named_by(output.value_or(std::string())); is_valid_name(site))
+        host.takers.try_emplace(std::move(site));
+    };
+    for (const auto& [name, feed] : feeds_) {
+      const toml::node* outputs = feed.outputs ? &feed.outputs->node() : nullptr;
+      for (const auto& table : {tables_[index].shared, std::optional(tables_[index].own)}) {
+        const toml::node* stated =
+            table ? toml::node_view(table->node())["feeds"][name]["outputs"].node() : nullptr;
+        if (stated != nullptr) outputs = stated;
+      }
+      if (outputs != nullptr) note(*outputs);
+      if (outputs != nullptr && outputs->is_array()) {
+        for (const toml::node& output : *outputs->as_array()) note(output);
+      }
+    }
+  }
+
+  void note_outputs(PlannedHost& host, const FeedConfig& feed, const RightsIndex& rights) {
+    const std::string& name = feed.settings.name;
+    for (const StreamUrl& url : feed.outputs) {
+      host.lag = std::max(host.lag, url.shift());
+      if (url.site.empty()) continue;
+      host.takers[url.site].push_back(name);
+      if (rights.allows(node_id(host.name), name, std::nullopt)) continue;
+      plan_.warnings.push_back(
+          fmt::format("{} cannot pass {} on to {}, as no [[rights]] give it that feed", host.name,
+                      name, url.site));
+    }
+  }
+
   void write_file(size_t index, const RightsIndex& rights) {
     PlannedHost& host = plan_.hosts[index];
     const HostTables& tables = tables_[index];
@@ -476,7 +512,7 @@ class PlanReader {
     host.text = draft.text();
     host.ports = ports_of(config);
     for (const FeedConfig& feed : config.feeds) {
-      for (const StreamUrl& url : feed.outputs) host.lag = std::max(host.lag, url.shift());
+      note_outputs(host, feed, rights);
       for (const auto* urls : {&feed.inputs, &feed.outputs}) {
         for (const StreamUrl& url : *urls) {
           const std::string warning = url.name + ": " + url.caution;

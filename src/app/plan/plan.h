@@ -34,6 +34,8 @@ struct PlannedHost {
   std::vector<std::string> feeds;
   /// How long after the deadline an edge's last output leaves.
   Duration lag{};
+  /// The sites that an edge's outputs name, each with its feeds.
+  std::map<std::string, std::vector<std::string>> takers;
   /// Its node file, but for the lines that name other files.
   std::string text;
   /// If it has made its own secret.

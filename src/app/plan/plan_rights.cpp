@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "app/plan/names.h"
+#include "core/base/taker_name.h"
 #include "core/base/utc_text.h"
 
 namespace lockstep {
@@ -17,6 +18,9 @@ Groups group_edges(const Plan& plan, std::string PlannedHost::* by) {
   Groups groups;
   for (const PlannedHost& host : plan.hosts) {
     if (host.role == Role::kEdge && !(host.*by).empty()) groups[host.*by].push_back(host.name);
+    if (by != &PlannedHost::site) continue;
+    for (const auto& [site, feeds] : host.takers)
+      groups[site].push_back(taker_name(site, host.name));
   }
   for (auto& [name, edges] : groups) std::ranges::sort(edges);
   return groups;
@@ -188,6 +192,13 @@ Rights table_to_sign(const Plan& plan) {
     if (!plan.matches.empty()) listed.lag = host.lag;
     std::ranges::copy_if(plan.feeds, std::back_inserter(listed.feeds),
                          [&](const std::string& feed) { return contains(host.feeds, feed); });
+    // A taker has no region, since what is granted to its edge's is not meant for it.
+    for (const Duration lag = listed.lag; const auto& taker : host.takers) {
+      Rights::Host& carried = table.hosts.emplace_back(
+          Rights::Host{taker_name(taker.first, host.name), Role::kEdge, "", taker.first, {}, lag});
+      std::ranges::copy_if(plan.feeds, std::back_inserter(carried.feeds),
+                           [&](const std::string& feed) { return contains(taker.second, feed); });
+    }
   }
   table.feeds = plan.feeds;
 

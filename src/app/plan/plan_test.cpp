@@ -89,6 +89,21 @@ class PlanTest : public testing::Test {
   UtcTime now = parse_utc("2027-06-01").value();
 };
 
+TEST_F(PlanTest, ASiteThatAnOutputNamesHasItsOwnRightsAndNotItsEdges) {
+  edit(R"(oslo = { region = "europe" })",
+       R"(oslo = { region = "europe", feeds.match-b.outputs = "srt://:9000?site=tv2" })");
+  run();
+  EXPECT_TRUE(may_have("oslo", "match-b"));
+  EXPECT_FALSE(may_have("tv2@oslo", "match-b"));
+  edit(R"(to = "europe")", R"(to = ["europe", "tv2"])");
+  run();
+  EXPECT_TRUE(may_have("tv2@oslo", "match-b"));
+  EXPECT_FALSE(may_have("tv2@lima", "match-b"));
+  edit("srt://:9000", "udp://127.0.0.1:9000");
+  EXPECT_THAT([this] { run(); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("only an SRT or RIST")));
+}
+
 TEST_F(PlanTest, WritesFilesThatNodesRead) {
   EXPECT_THAT(run(), HasSubstr("Start: north south relay-1 relay-2 oslo oslo-b lima\n"));
   const Config south = node("south");

@@ -70,6 +70,12 @@ void Destinations::set_outputs(const std::vector<StreamUrl>& outputs) {
   outputs_.set(outputs);
 }
 
+void Destinations::set_rights(TakersRights rights) {
+  if (rights == rights_) return;
+  const std::scoped_lock lock(writing_);
+  rights_.swap(rights);
+}
+
 void Destinations::recall(const std::vector<ReceiverNote>& notes,
                           const std::vector<OutputName>& names) {
   const std::scoped_lock lock(writing_);
@@ -92,6 +98,7 @@ void Destinations::set_viewers(ViewerServer& server, const std::string& feed) {
 }
 
 void Destinations::open() {
+  set_rights({});
   if (served_until_ != kNever) finished_feeds_[served_until_] = std::move(viewers_feed_);
   served_until_ = kNever;
   begins_by_ = local_now() + Rights::Match::kLead;
@@ -134,8 +141,12 @@ void Destinations::note_stall(Duration shift, Cause cause) {
 bool Destinations::output(const Cue& cue) {
   const auto& [frame, due, latest, shift] = cue;
   const std::scoped_lock lock(writing_);
+  std::vector<std::string_view> sites;
+  for (const auto& [site, times] : rights_) {
+    if (times.meets({frame->capture_utc, frame->capture_utc + 1ns})) sites.push_back(site);
+  }
   const bool is_late = local_now() > latest;
-  outputs_.write({frame, due, shift, is_late, latest});
+  outputs_.write({frame, due, shift, is_late, latest, std::move(sites)});
   if (viewers_feed_ && shift == 0s) {
     viewers_feed_->publish(frame, due);
     note_delivery(given_to_viewers_, *frame, true);

@@ -24,6 +24,8 @@ class Destinations final : public FrameOutput {
 
   /// Leaves the outputs that have not changed undisturbed.
   void set_outputs(const std::vector<StreamUrl>& outputs);
+  /// An output that names a site gets only the frames that were captured in that site's times.
+  void set_rights(TakersRights rights);
   // As in Outputs.
   void recall(const std::vector<ReceiverNote>& notes, const std::vector<OutputName>& names);
   std::vector<ReceiverNote> notes();
@@ -54,6 +56,7 @@ class Destinations final : public FrameOutput {
   EventSink& events_;
   InheritingMutex writing_;
   Outputs outputs_;
+  TakersRights rights_;
   std::vector<Duration> shifts_;
   struct Serving {
     ViewerServer* server;

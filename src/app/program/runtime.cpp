@@ -73,7 +73,8 @@ void Runtime::feed_opened(LocalTime now, Node& node) {
     Destinations& destinations = ends_.destinations(node.feed());
     destinations.open();
     readers = {.status = std::bind_front(&Destinations::status, &destinations),
-               .take_deliveries = std::bind_front(&Destinations::take_deliveries, &destinations)};
+               .take_deliveries = std::bind_front(&Destinations::take_deliveries, &destinations),
+               .set_rights = std::bind_front(&Destinations::set_rights, &destinations)};
   }
   readers.status = [this, read_destinations = std::move(readers.status)] {
     HostStatus status = read_destinations ? read_destinations() : HostStatus{};

@@ -8,6 +8,7 @@
 #include "app/record/as_run_line.h"
 #include "core/account/spans.h"
 #include "core/base/host_name.h"
+#include "core/base/taker_name.h"
 #include "core/base/utc_text.h"
 #include "os/net/file_descriptor.h"
 
@@ -225,7 +226,7 @@ class FolderReader {
     bool in_own_name = true;
     UtcTime reach{};
     const Agreement agreement = read_lines(path, seal, [&](NodeEntry named) {
-      const bool first_hand = key_name(named.node) == signer.name;
+      const bool first_hand = key_name(carrier_of(named.node)) == signer.name;
       in_own_name = in_own_name &&
                     (signer.role == Role::kSource || (first_hand && named.role == signer.role));
       reach = std::max(reach, named.entry.to);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "app/record/json.h"
+#include "core/base/taker_name.h"
 #include "core/base/utc_text.h"
 
 namespace lockstep {
@@ -93,6 +94,18 @@ std::string_view played_means(std::string_view output) {
   return output.starts_with("rist://") ? "sent to a receiver that hears" : "written";
 }
 
+/// Of a site that outputs name: the least that is known of any of them. Empty for other sites.
+std::string_view played_means(const SiteReport& site) {
+  std::string_view least;
+  for (const HostReport& host : site.hosts) {
+    for (const auto& [output, account] : host.outputs) {
+      if (is_taker(host.name) && (least.empty() || output.starts_with("srt://")))
+        least = played_means(output);
+    }
+  }
+  return least;
+}
+
 /// Newer columns come last, so that what reads the others by their place keeps working.
 std::string row(const Report& report, const SiteReport& site, std::string_view cells,
                 std::string_view last_cells = {}) {
@@ -150,7 +163,7 @@ Json host_json(const Report& report, const HostReport& host) {
 
 std::string sites_csv(const Report& report) {
   std::string csv =
-      fmt::format("site,{},feed,record{}{}\n", kAccountColumns,
+      fmt::format("site,{},feed,record{}{},played_means\n", kAccountColumns,
                   report.match_length ? ",availability_percent" : "", time_columns(report));
   for (const SiteReport& site : report.sites) {
     std::string share;
@@ -158,7 +171,8 @@ std::string sites_csv(const Report& report) {
       const std::optional<double> percent = availability_percent(report, site.account);
       share = percent ? fmt::format(",{:.3f}", *percent) : ",";
     }
-    csv += row(report, site, account_cells(site.account), share + time_cells(report, site.account));
+    csv += row(report, site, account_cells(site.account),
+               fmt::format("{}{},{}", share, time_cells(report, site.account), played_means(site)));
   }
   return csv;
 }
@@ -203,6 +217,7 @@ std::string report_json(const Report& report) {
       const std::optional<double> share = availability_percent(report, site.account);
       row["availability_percent"] = share ? Json(*share) : Json();
     }
+    if (!played_means(site).empty()) row["played_means"] = played_means(site);
     SupplyFigures supply;
     Json hosts = Json::array();
     for (const HostReport& host : site.hosts) {

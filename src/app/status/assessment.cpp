@@ -60,6 +60,8 @@ std::optional<Finding> judge_standing(const NodeView& node) {
 
 std::optional<Finding> judge_state(const NodeSummary& summary) {
   if (summary.state == NodeState::kLive && summary.delivers_nothing) {
+    if (is_taker(summary.name))
+      return Finding{kError, " is dark: no receiver answers", " are dark: no receiver answers"};
     return Finding{kError, " delivers nothing: no output takes its frames",
                    " deliver nothing: no output takes their frames"};
   }

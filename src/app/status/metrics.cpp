@@ -98,8 +98,19 @@ void add_key_expiry(Exposition& out, UtcTime expires) {
           expires.time_since_epoch());
 }
 
+void add_last_mile(Exposition& out, const LastMile& way) {
+  out.add("last_mile_round_trip_seconds", "The round trip to a taker's furthest receiver.",
+          way.round_trip);
+  out.add("last_mile_sent_packets_total", "Packets sent to a taker, without repairs.", way.sent);
+  out.add("last_mile_reported_lost_packets_total", "Packets that a taker asked for again.",
+          way.reported_lost);
+  out.add("last_mile_resent_packets_total", "Repairs sent to a taker.", way.resent);
+}
+
 void add_summary(Exposition& out, const NodeView& view) {
   const NodeSummary& node = *view.summary;
+  // The rest would only repeat its edge's, and its frames are counted as its site's.
+  if (node.last_mile) return add_last_mile(out, *node.last_mile);
   out.add("stalled", "1 while the feed is not reaching the node.",
           node.state == NodeState::kStalled);
   out.add("troubles", "How many things the node says stand in the way of the promises.",

@@ -29,6 +29,9 @@ struct HostStatus {
   std::vector<Figure> figures;
 };
 
+/// By site: the capture times that it has a right to.
+using TakersRights = std::map<std::string, Spans>;
+
 /// Everything that the status port shows of one feed, as of one tick of the node's loop.
 struct Snapshot {
   LocalTime taken_at = kLongAgo;

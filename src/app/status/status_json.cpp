@@ -70,6 +70,14 @@ Json legs_json(const std::vector<LegStatus>& legs) {
   return list;
 }
 
+Json last_mile_json(const std::optional<LastMile>& way) {
+  if (!way) return {};
+  return {{"round_trip_ms", ms(way->round_trip)},
+          {"packets_sent", way->sent},
+          {"packets_reported_lost", way->reported_lost},
+          {"packets_resent", way->resent}};
+}
+
 Json counts_json(const FrameCounts& counts) {
   return {{"frames_missed", counts.frames_missed},
           {"frames_late", counts.frames_late},
@@ -100,6 +108,8 @@ Json node_json(const NodeView& node, Severity severity, bool has_match) {
        {"state", state_name(node)},
        {"severity", severity_name(severity)},
        {"heard_ms_ago", node.last_heard_ago / 1ms},
+       {"version", summary.version.empty() ? Json() : Json(summary.version)},
+       {"last_mile", last_mile_json(summary.last_mile)},
        {"parent", path_json(summary.parent)},
        {"standby", path_json(summary.backup)},
        {"suppliers", suppliers_json(summary.suppliers)},

@@ -1,4 +1,6 @@
 lockstep_module(wall lockstep_status lockstep_viewers)
+set_source_files_properties(operations.cpp PROPERTIES
+                            COMPILE_DEFINITIONS LOCKSTEP_VERSION="${PROJECT_VERSION}")
 
 # The wall is built into the program.
 file(GLOB wall_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/wall/*)

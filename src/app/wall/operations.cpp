@@ -3,6 +3,7 @@
 #include <random>
 
 #include "app/status/collector_thread.h"
+#include "app/status/takers.h"
 #include "app/wall/status_site.h"
 #include "core/telemetry/telemetry.h"
 #include "os/http/server.h"
@@ -18,21 +19,24 @@ using Desk = CollectorThread::Desk;
 /// One feed's telemetry, with what only the program knows added to it.
 class FeedWatch {
  public:
-  FeedWatch(Node& node, Lookups lookups, std::function<HostStatus()> read_host,
-            CollectorThread& collector)
+  FeedWatch(Node& node, Lookups lookups, DestinationReaders destinations,
+            CollectorThread& collector, Leftovers& leftovers)
       : node_(node),
-        read_host_(std::move(read_host)),
+        read_host_(std::move(destinations.status)),
         collector_(collector),
         desk_(collector.open()),
         telemetry_(
             node.router(), [this](LocalTime now) { return amend(node_.status(now)); },
             std::random_device{}(),
             [this](Inbox inbox) { collector_.collect(desk_, std::move(inbox)); },
-            std::move(lookups)) {
-    node.attach(Channel::kTelemetry, telemetry_);
+            completed(std::move(lookups), std::move(destinations.take_deliveries))),
+        takers_(node.router(), telemetry_, collector, leftovers,
+                std::move(destinations.set_rights)) {
+    node.attach(Channel::kTelemetry, takers_);
   }
 
-  void stop(LocalTime now, Farewell farewell) { telemetry_.stop(now, farewell); }
+  void stop(LocalTime now, Farewell farewell) { takers_.stop(now, farewell); }
+  [[nodiscard]] std::vector<LateEntries> leftovers() const { return takers_.leftovers(); }
   [[nodiscard]] const Telemetry& telemetry() const { return telemetry_; }
   [[nodiscard]] const NodeStatus& status() const { return telemetry_.status(); }
   [[nodiscard]] bool has_ticked() const { return !telemetry_.status().name.empty(); }
@@ -48,11 +52,22 @@ class FeedWatch {
   }
 
  private:
+  Lookups completed(Lookups lookups, decltype(Lookups::take_deliveries) take_all) {
+    if (take_all)
+      lookups.take_deliveries = [this, take = std::move(take_all)] {
+        return takers_.share_out(take());
+      };
+    lookups.amend = [this](NodeSummary& summary) {
+      summary.viewers = host_.viewers;
+      summary.version = LOCKSTEP_VERSION;
+    };
+    return lookups;
+  }
+
   NodeStatus amend(NodeStatus status) {
     if (read_host_) host_ = read_host_();
     std::ranges::copy(host_.troubles, std::back_inserter(status.troubles));
     if (const auto& trouble = collector_.trouble()) status.troubles.push_back(*trouble);
-    if (host_.viewers) telemetry_.set_viewers(*host_.viewers);
     return status;
   }
 
@@ -62,6 +77,7 @@ class FeedWatch {
   Desk desk_;
   HostStatus host_;
   Telemetry telemetry_;
+  Takers takers_;
 };
 
 std::set<std::string> feeds_due(Host& host, LocalTime now) {
@@ -200,17 +216,16 @@ Operations::~Operations() = default;
 
 void Operations::feed_opened(LocalTime /*now*/, Node& node, DestinationReaders destinations) {
   state_->forget_closed(node.feed());
-  Lookups lookups = lookups_in(state_->host_, node);
-  lookups.take_deliveries = std::move(destinations.take_deliveries);
-  auto& feed = state_->feeds_[&node] = std::make_unique<FeedWatch>(
-      node, std::move(lookups), std::move(destinations.status), state_->collector_);
+  auto& feed = state_->feeds_[&node] =
+      std::make_unique<FeedWatch>(node, lookups_in(state_->host_, node), std::move(destinations),
+                                  state_->collector_, state_->leftovers_);
   state_->by_desk_[feed->desk()] = feed.get();
 }
 
 void Operations::feed_closing(LocalTime now, Node& node) {
   const std::unique_ptr<FeedWatch> feed = std::move(state_->feeds_.extract(&node).mapped());
   feed->stop(now, Farewell::kLeft);
-  state_->leftovers_.add(now, feed->telemetry().leftover());
+  for (const LateEntries& late : feed->leftovers()) state_->leftovers_.add(now, late);
   if (feed->status().role == Role::kSource && feed->status().date)
     state_->closed_[state_->collector_.open()] = feed->telemetry().viewpoint(now);
   state_->by_desk_.erase(feed->desk());
@@ -234,7 +249,8 @@ LocalTime Operations::next_wake(LocalTime now) const {
 
 Bytes Operations::unconfirmed_entries() const {
   std::vector<LateEntries> all;
-  for (const auto& [node, feed] : state_->feeds_) all.push_back(feed->telemetry().leftover());
+  for (const auto& [node, feed] : state_->feeds_)
+    std::ranges::move(feed->leftovers(), std::back_inserter(all));
   return encode_body(all);
 }
 

@@ -17,6 +17,7 @@ namespace lockstep {
 struct DestinationReaders {
   std::function<HostStatus()> status;
   std::function<std::vector<OutputDeliveries>()> take_deliveries;
+  std::function<void(TakersRights)> set_rights;
 };
 
 class Operations {

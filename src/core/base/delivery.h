@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "core/base/frame.h"
@@ -33,6 +34,24 @@ struct FrameFate {
   bool is_late = false;
 };
 
+/// What a sender knows of the way to its SRT or RIST receivers. It cannot know what they gave up.
+struct LastMile {
+  /// To the furthest of them, while it is known.
+  std::optional<Duration> round_trip;
+  // Packets: sent for the first time, reported lost (perhaps more than once), and sent again.
+  std::uint64_t sent = 0;
+  std::uint64_t reported_lost = 0;
+  std::uint64_t resent = 0;
+
+  void add(const LastMile& more) {
+    *this = {std::max(round_trip, more.round_trip), sent + more.sent,
+             reported_lost + more.reported_lost, resent + more.resent};
+  }
+  static auto fields(auto& self) {
+    return std::tie(self.round_trip, self.sent, self.reported_lost, self.resent);
+  }
+};
+
 /// The frames that one output has taken or dropped since it was last asked.
 struct OutputDeliveries {
   std::string output;
@@ -43,6 +62,9 @@ struct OutputDeliveries {
   bool is_closing = false;
   /// A receiver has this frame and those before it, whose fates are known once it has played them.
   std::optional<FrameNumber> handed_over;
+  /// That its URL names, if any.
+  std::string site;
+  LastMile last_mile;
 };
 
 /// An output that nobody asks stops noting deliveries at this many.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/base/taker_name.h"
 #include "core/control/fact_keys.h"
 
 namespace lockstep {
@@ -149,7 +150,7 @@ std::string describe_replacement(const Rights& from, const Rights& to) {
   std::set<std::string_view> staying;
   for (const Rights::Host& host : to.hosts) staying.insert(host.name);
   for (const Rights::Host& host : from.hosts) {
-    if (staying.empty() || staying.contains(host.name)) continue;
+    if (staying.empty() || staying.contains(host.name) || is_taker(host.name)) continue;
     // A plan revokes only the hosts that its own folder knows of.
     lines += fmt::format("  {} leaves the plan; revoke its key, if that is not done\n", host.name);
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "core/base/taker_name.h"
+
 namespace lockstep {
 namespace {
 
@@ -40,12 +42,15 @@ class Views::Builder {
     std::ranges::copy(of_everyone.pieces, std::back_inserter(views_.common_));
 
     const Rights table = table_in(facts_).value_or(Rights{});
-    const auto holders = table.holders_by_edge();
+    // An edge enforces the rights of the takers that it carries, so it is told of those too.
+    std::map<std::string, std::set<std::string>> holders;
+    for (const auto& [host, names] : table.holders_by_edge())
+      holders[std::string(carrier_of(host))].insert(names.begin(), names.end());
     select_own(table);
     for (const auto& [edge, names] : holders) own_[edge];
     own_.erase(std::string(kEvery));
 
-    const std::vector<std::string> none;
+    const std::set<std::string> none;
     const auto salt = facts_.get<std::uint64_t>(fact::kSalt).value_or(0);
     for (auto& [edge, own] : own_) {
       std::vector<const Share*> shares{&of_everyone};
@@ -78,6 +83,8 @@ class Views::Builder {
     }
   };
 
+  Selection& own_of(std::string_view host) { return own_[std::string(carrier_of(host))]; }
+
   void select(Selection& into, std::string_view prefix) const {
     for (const auto& [key, value] : facts_.under(prefix)) into[key] = *value;
   }
@@ -94,8 +101,7 @@ class Views::Builder {
     const auto share_out = [this](std::string_view prefix, size_t word_of_host) {
       for (const auto& [key, value] : facts_.under(prefix)) {
         const std::string_view host = fact::word(key, word_of_host);
-        if (!host.empty() && (prefix != fact::kControl || is_pin(key)))
-          own_[std::string(host)][key] = *value;
+        if (!host.empty() && (prefix != fact::kControl || is_pin(key))) own_of(host)[key] = *value;
       }
     };
     share_out(fact::kForHost, 1);
@@ -105,13 +111,13 @@ class Views::Builder {
     for (const auto& [key, value] : facts_.under(fact::kGroup)) {
       const std::string member(fact::word(key, 3));
       const auto hosts = facts_.under(fact::key(fact::kSite, member, {}));
-      if (hosts.empty()) own_[member][key] = *value;
-      for (const auto& host : hosts) own_[std::string(fact::word(host.first, 3))][key] = *value;
+      if (hosts.empty()) own_of(member)[key] = *value;
+      for (const auto& host : hosts) own_of(fact::word(host.first, 3))[key] = *value;
     }
     own_.erase("");
     for (const Rights::Host& host : table.hosts) {
       if (host.lag > 0ns)
-        own_[host.name][fact::key(fact::kHost, host.name)] = pack(HostFact{.lag = host.lag});
+        own_of(host.name)[fact::key(fact::kHost, host.name)] = pack(HostFact{.lag = host.lag});
     }
   }
 

@@ -68,8 +68,10 @@ bool is_plausible(const Entry& entry) {
 }
 
 bool are_valid(std::string_view node, std::string_view site, Role role) {
-  return is_valid_name(key_name(node)) && (site.empty() || is_valid_name(site)) &&
-         role <= Role::kEdge;
+  const bool is_named =
+      !is_taker(node) || (role == Role::kEdge && is_valid_name(site_of_taker(node)));
+  return is_named && is_valid_name(key_name(carrier_of(node))) &&
+         (site.empty() || site == node || is_valid_name(site)) && role <= Role::kEdge;
 }
 
 bool takes_part(const Rights::Host& host, const std::string& feed) {
@@ -77,6 +79,18 @@ bool takes_part(const Rights::Host& host, const std::string& feed) {
 }
 
 }  // namespace
+
+std::vector<Span> Viewpoint::periods_of(const std::string& edge) const {
+  if (!roll.rights) return {{Period{}.from, Period{}.until}};
+  std::vector<Span> periods;
+  for (const auto& [from, until] : roll.rights->periods(node_id(key_name(edge)), feed)) {
+    // Only the right to a match lasts until its last frame has been played.
+    const UtcTime to = roll.allows(edge, feed, until) ? until : until - latency - kLeavesEarly;
+    if (to < date && periods.size() == kMaxPeriods / 3) periods.erase(periods.begin());
+    if (to > from && periods.size() < kMaxPeriods) periods.push_back({from, to});
+  }
+  return periods;
+}
 
 bool is_out_of_plan(const Rights* plan, const std::string& feed) {
   return plan != nullptr && !plan->hosts.empty() &&
@@ -125,8 +139,7 @@ void ClusterView::begin_turn(Viewpoint viewpoint) {
   }
   has_new_rights_ = here_.roll.rights != before.roll.rights || here_.latency != before.latency;
   // While this process was not running it heard nobody, which says nothing about them.
-  if (before.now == kNever) thawed_at_ = here_.now;
-  if (here_.now > before.now + kOwnFreeze) {
+  if (before.now == kNever || here_.now > before.now + kOwnFreeze) {
     thawed_at_ = here_.now;
     for (auto& [id, known] : nodes_) {
       if (known.standing == Standing::kAnswering) known.heard_at = here_.now;
@@ -222,10 +235,9 @@ ClusterView::Known* ClusterView::find(NodeId id) {
 }
 
 ClusterView::Known* ClusterView::find_or_add(const NodeSummary& hearsay) {
-  const NodeId id = node_id(hearsay.name);
-  if (Known* known = find(id)) return known;
+  if (Known* known = find(node_id(hearsay.name))) return known;
   if (nodes_.size() >= kMaxViewedNodes) return nullptr;
-  Known& known = nodes_[id];
+  Known& known = nodes_[node_id(hearsay.name)];
   NodeSummary summary = hearsay;
   if (summary.given_site == summary.name) summary.given_site.clear();
   take_summary(known, std::move(summary));
@@ -315,8 +327,8 @@ ClusterView::Boot& ClusterView::boot_of(Known& known, std::uint32_t boot) {
   known.earlier_boot = std::exchange(known.boot, {.id = boot, .first_heard_at = now});
   known.told_until.reset();
   known.history.end(kStallEpisode, here_.date);
-  const bool had_left = known.standing == Standing::kLeft || known.was_excluded;
-  known.was_excluded = false;
+  const bool had_left =
+      std::exchange(known.was_excluded, false) || known.standing == Standing::kLeft;
   mark(known, here_.date, had_left ? "rejoined" : kRestartedEpisode);
   return known.boot;
 }
@@ -381,7 +393,8 @@ bool ClusterView::take_entry(NodeEntry& named) {
   Known* known = find_or_add({.name = named.node, .given_site = named.site, .role = named.role});
   if (known == nullptr || !may_bear(*known, entry.from) || !may_bear(*known, entry.to))
     return false;
-  if (entry.kind == kTermsEntry && is_valid_name(entry.subject) && is_valid_name(entry.message))
+  if (entry.kind == kTermsEntry && !entry.message.empty() &&
+      are_valid(entry.subject, entry.message, Role::kEdge))
     find_or_add({.name = entry.subject, .given_site = entry.message});
   if (Known* edge = entry.says_who_is_owed() ? find(node_id(entry.subject)) : nullptr) {
     learn_key(entry.subject, entry.issued);
@@ -499,7 +512,11 @@ Duration ClusterView::round_trip_from_leader(const Known* node) {
 
 std::optional<Duration> ClusterView::silent_for(const Known& known) {
   const LocalTime now = here_.now;
-  const NodeId id = node_id(known.summary->name);
+  const NodeId id = node_id(carrier_of(known.summary->name));
+  // A taker falls silent with its edge.
+  if (const Known* edge = is_taker(known.summary->name) ? find(id) : nullptr;
+      edge != nullptr && edge->silenced_at > std::max(edge->heard_at, known.heard_at))
+    return here_.date - edge->silent_since;
   if (known.suspicion && known.suspicion->first_asked_at &&
       now >= *known.suspicion->first_asked_at + round_trip_from_leader(&known) + kTimeToAnswer) {
     return now - known.suspicion->since + kAgeOfSuspicion;
@@ -601,20 +618,6 @@ Entry& ClusterView::record(std::string_view kind) {
                                               .decided = {head.generation, head.index}});
 }
 
-std::vector<Span> ClusterView::periods_of(const std::string& edge) const {
-  const Roll& roll = here_.roll;
-  if (!roll.rights) return {{Period{}.from, Period{}.until}};
-  std::vector<Span> periods;
-  for (const auto& [from, until] : roll.rights->periods(node_id(key_name(edge)), here_.feed)) {
-    // Only the right to a match lasts until its last frame has been played.
-    const UtcTime to =
-        roll.allows(edge, here_.feed, until) ? until : until - here_.latency - kLeavesEarly;
-    if (to < here_.date && periods.size() == kMaxPeriods / 3) periods.erase(periods.begin());
-    if (to > from && periods.size() < kMaxPeriods) periods.push_back({from, to});
-  }
-  return periods;
-}
-
 void ClusterView::record_terms(Known& known, bool even_if_repeated) {
   const NodeSummary& node = *known.summary;
   if (node.role != Role::kEdge || !here_.has_date()) return;
@@ -625,7 +628,7 @@ void ClusterView::record_terms(Known& known, bool even_if_repeated) {
   const bool is_same_edge =
       known.terms && known.terms->site == terms.site && known.terms->key == terms.key;
   if (is_same_edge && !has_new_rights_ && !even_if_repeated) return;
-  if (!terms.site.empty()) terms.periods = periods_of(node.name);
+  if (!terms.site.empty()) terms.periods = here_.periods_of(node.name);
   const std::optional<Terms> before = std::exchange(known.terms, terms);
   if (before == terms && !even_if_repeated) return;
   Entry& entry = record(kTermsEntry);
@@ -673,9 +676,8 @@ void ClusterView::follow_matches() {
                                  .dating = here_.dating,
                                  .issued = here_.date});
   }
-  if (newest == nullptr) match_.reset();
-  if (newest != nullptr && match_ != *newest) match_ = *newest;
-  account_.set_match_start(match_ ? match_->period.from : UtcTime{});
+  match_ = newest != nullptr ? decltype(match_)({newest->name, newest->period.from}) : std::nullopt;
+  account_.set_match_start(match_ ? match_->second : UtcTime{});
 }
 
 // Frame numbers pass over the time until the feed is opened again, as if its source had died.
@@ -723,8 +725,7 @@ ClusterView::Findings ClusterView::end_turn() {
   }
   const bool repeats_terms = now >= repeat_terms_at_;
   if (repeats_terms) repeat_terms_at_ = now + kRepeatTermsEvery;
-  const bool tells_all = now >= tell_silences_at_;
-  if (tells_all) tell_silences_at_ = now + kReportPeriod;
+  const bool tells_all = all_silences_.allow(now);
   std::erase_if(nodes_, [&](const auto& node) {
     const bool is_forgotten = now - node.second.heard_at > kForgetAfter && !node.second.is_planned;
     if (is_forgotten) leave_site(*node.second.summary);
@@ -736,7 +737,8 @@ ClusterView::Findings ClusterView::end_turn() {
     record_terms(known, repeats_terms);
     tell_silence(known, tells_all);
     if (findings_.requests.size() < kMaxAsksAtOnce) {
-      if (const auto request = known.ask(now)) findings_.requests.push_back(*request);
+      if (const auto request = known.ask(now))
+        findings_.requests.emplace_back(node_id(carrier_of(known.summary->name)), *request);
     }
   }
   std::erase_if(expiring_,
@@ -751,8 +753,7 @@ ClusterView::Findings ClusterView::end_turn() {
 
 ClusterSnapshot ClusterView::snapshot() {
   account_.add_up();
-  ClusterSnapshot snapshot{.counted_since = account_.since()};
-  if (match_) snapshot.match = {match_->name, match_->period.from};
+  ClusterSnapshot snapshot{.counted_since = account_.since(), .match = match_};
   std::map<std::string, std::vector<size_t>> hosts;
   for (const auto& [id, known] : nodes_) {
     const NodeSummary& node = *known.summary;

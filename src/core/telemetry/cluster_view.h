@@ -44,6 +44,8 @@ struct Viewpoint {
   [[nodiscard]] bool has_date() const { return date > UtcTime{}; }
   [[nodiscard]] FeedTime feed_now() const { return FeedTime{date - UtcTime{dating.offset}}; }
   [[nodiscard]] bool leads() const { return leader == self; }
+  /// The capture times around `date` that an edge has a right to.
+  [[nodiscard]] std::vector<Span> periods_of(const std::string& edge) const;
 };
 
 /// Whether there is a plan, and it gives the feed no source.
@@ -58,8 +60,8 @@ class ClusterView {
  public:
   /// What a turn's reports and the passing time have brought about.
   struct Findings {
-    /// To nodes that are overdue.
-    std::vector<Receipt> requests;
+    /// To nodes that are overdue, each by way of its carrier.
+    std::vector<std::pair<NodeId, Receipt>> requests;
     /// For the other sources.
     std::vector<Silence> silences;
     /// For the record: what the decisions in force say, in this source's name.
@@ -189,7 +191,6 @@ class ClusterView {
   void fall_silent(Known& known, UtcTime since, bool was_heard);
   void review_standing(Known& known);
   Entry& record(std::string_view kind);
-  [[nodiscard]] std::vector<Span> periods_of(const std::string& edge) const;
   void record_terms(Known& known, bool even_if_repeated);
   void tell_silence(const Known& known, bool even_if_old);
   void follow_matches();
@@ -215,15 +216,14 @@ class ClusterView {
   /// That of the terms on record.
   Dating terms_dating_;
   LiveAccount account_;
-  /// The newest of the plan's matches to have begun.
-  std::optional<Rights::Match> match_;
+  decltype(ClusterSnapshot::match) match_;
   /// As this source has put them on record since it took the lead.
   std::map<std::string, Period> recorded_matches_;
   Findings findings_;
   bool has_started_ = false;
   /// When the leader next says again who is owed the feed, and who is silent.
   LocalTime repeat_terms_at_ = kLongAgo;
-  LocalTime tell_silences_at_ = kLongAgo;
+  RateLimit all_silences_{kReportPeriod};
 };
 
 }  // namespace lockstep

@@ -58,8 +58,8 @@ Harvest Collector::collect(Inbox inbox) {
   for (Parcel& parcel : inbox.parcels) take_parcel(std::move(parcel));
   if (inbox.relays) view_.watch_spare_relays(*std::move(inbox.relays));
   auto [requests, silences, decided, last_words] = view_.end_turn();
-  for (const Receipt& request : requests)
-    send(request.node, encode_message(TelemetryMessage::kReceipt, request));
+  for (const auto& [carrier, request] : requests)
+    send(carrier, encode_message(TelemetryMessage::kReceipt, request));
   for (NodeEntry& named : last_words) keep(std::move(named), log_.id());
   const std::uint64_t first = std::exchange(entries_made_, entries_made_ + decided.size());
   take_entries(
@@ -75,10 +75,11 @@ Harvest Collector::collect(Inbox inbox) {
 void Collector::take_from_node(const Sender& sender, ByteView message) {
   if (auto report = read<NodeReport>(TelemetryMessage::kReport, message)) {
     const NodeSummary& node = report->summary;
-    if (node_id(node.name) != sender.id || node.role != sender.role || !is_valid(node)) return;
+    if (node_id(carrier_of(node.name)) != sender.id || node.role != sender.role || !is_valid(node))
+      return;
     const bool has_entries = !report->entries.empty();
     if (!take_report(*report)) return;
-    const Receipt receipt = receipt_for(sender.id, report->boot, report->oldest_entry);
+    const Receipt receipt = receipt_for(node_id(node.name), report->boot, report->oldest_entry);
     const bool keeps_period =
         as_report_period(report->period_s) == as_report_period(receipt.period_s);
     if ((has_entries || receipt.next_entry < report->first_entry || !keeps_period) &&
@@ -113,7 +114,8 @@ void Collector::take_parcel(Parcel parcel) {
   if (!opened) return;
   auto& [signer, late] = *opened;
   const NodeSummary node{.name = late.node, .given_site = late.site, .key_issued = signer.issued};
-  if (late.feed != here.feed || key_name(late.node) != signer.name || !is_valid(node)) return;
+  if (late.feed != here.feed || key_name(carrier_of(late.node)) != signer.name || !is_valid(node))
+    return;
   const std::optional<std::string> site = view_.admit_late(node);
   if (!site) return;
   const bool only_asks = late.entries.empty();

@@ -201,7 +201,7 @@ void OwnEntries::log_fate(RunLog& output, const FrameFate& fate) {
 void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
   open_outputs_ = std::ranges::count(outputs, false, &OutputDeliveries::is_closing);
   if (std::ranges::none_of(outputs, &OutputDeliveries::is_unwatched)) watched_at_ = now_;
-  for (const auto& [name, deliveries, is_unwatched, is_closing, handed_over] : outputs) {
+  for (const auto& [name, deliveries, is_unwatched, is_closing, handed_over, site, way] : outputs) {
     handed_over_ = std::max(handed_over_, handed_over);
     // Frames that are only on offer must not hide that the site's decoder gets none.
     const bool speaks_for_edge =

@@ -21,7 +21,8 @@ std::string shorten(std::string_view text, size_t limit) {
   return std::string(text.substr(0, end)).append(kEllipsis);
 }
 
-NodeSummary summarize(const NodeStatus& status, std::string_view input_faults) {
+NodeSummary summarize(const NodeStatus& status, std::string_view input_faults,
+                      const std::function<void(NodeSummary&)>& amend) {
   NodeSummary summary{.name = status.name,
                       .region = status.region,
                       .given_site = status.site == status.name ? "" : status.site,
@@ -41,6 +42,7 @@ NodeSummary summarize(const NodeStatus& status, std::string_view input_faults) {
                       .lowest_latency = status.lowest_latency,
                       .clock = status.clock,
                       .input_faults = shorten(input_faults, kLegNameBytes)};
+  if (amend) amend(summary);
   // What does not fit is left out, the least urgent first.
   size_t bytes = encode_body(summary).size();
   const auto add = [&bytes](auto& list, auto item) {

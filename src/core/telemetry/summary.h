@@ -2,10 +2,10 @@
 // and the metrics need, cut to fit one packet, so that each arrives whole or not at all.
 #pragma once
 
-#include <optional>
-#include <string>
-#include <vector>
+#include <functional>
 
+#include "core/base/delivery.h"
+#include "core/base/taker_name.h"
 #include "core/node/status.h"
 
 namespace lockstep {
@@ -54,6 +54,9 @@ struct NodeSummary {
   /// What has lately been wrong with the stream that a source is given, such as "3 damaged frames".
   std::string input_faults;
   std::vector<std::string> troubles;
+  std::string version;
+  /// Of a taker.
+  std::optional<LastMile> last_mile;
 
   /// Empty unless it is an edge.
   [[nodiscard]] std::string site() const {
@@ -66,12 +69,13 @@ struct NodeSummary {
                     self.suppliers, self.parent, self.backup, self.survives_parent_death,
                     self.failovers, self.children, self.spare_children, self.viewers, self.stalls,
                     self.time_to_spare, self.lowest_latency, self.clock, self.lines, self.legs,
-                    self.input_faults, self.troubles);
+                    self.input_faults, self.troubles, self.version, self.last_mile);
   }
 };
 
 /// Always fits in a routed message.
-NodeSummary summarize(const NodeStatus& status, std::string_view input_faults = {});
+NodeSummary summarize(const NodeStatus& status, std::string_view input_faults = {},
+                      const std::function<void(NodeSummary&)>& amend = {});
 
 /// At most `limit` bytes of `text`, cut between characters.
 std::string shorten(std::string_view text, size_t limit);

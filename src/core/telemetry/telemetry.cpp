@@ -144,7 +144,7 @@ void Telemetry::stop(LocalTime now, Farewell farewell) {
 NodeReport Telemetry::blank_report() {
   NodeReport report{.boot = boot_,
                     .sequence = ++sequence_,
-                    .summary = summarize(status_, own_entries_.input_faults()),
+                    .summary = summarize(status_, own_entries_.input_faults(), lookups_.amend),
                     .oldest_entry = first_kept_,
                     .entries_made = entries_made(),
                     .complete_until = own_entries_.complete_until(),
@@ -153,7 +153,6 @@ NodeReport Telemetry::blank_report() {
     report.made_at = FeedTime{status_.date->time_since_epoch() - status_.date_offset};
     report.timeline = dating_of(status_).timeline;
   }
-  report.summary.viewers = viewers_;
   report.summary.farewell = farewell_;
   report.summary.delivers_nothing = own_entries_.delivers_nothing();
   return report;

@@ -30,6 +30,8 @@ struct Lookups {
   std::function<std::vector<const Peer*>()> peers;
   /// At a source, for parcels.
   Host* host = nullptr;
+  /// Adds what only the program knows.
+  std::function<void(NodeSummary&)> amend;
 };
 
 /// The lookups that the host can answer, for one of its feeds.
@@ -59,7 +61,6 @@ class Telemetry : public NodeService {
   void tick(LocalTime now) override;
 
   void run(LocalTime now, Errand errand);
-  void set_viewers(std::uint32_t viewers) { viewers_ = viewers; }
   /// Closes the record and says goodbye, as the feed is about to close.
   void stop(LocalTime now, Farewell farewell = Farewell::kStopped);
   /// After stop(): the entries that may not be on a source's disk.
@@ -104,7 +105,6 @@ class Telemetry : public NodeService {
   /// When the source last had nothing to send.
   LocalTime without_input_at_ = kLongAgo;
   LocalTime off_air_at_ = kLongAgo;
-  std::optional<std::uint32_t> viewers_;
   std::optional<Farewell> farewell_;
   OwnEntries own_entries_;
   Inbox inbox_;

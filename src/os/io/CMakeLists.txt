@@ -1,4 +1,4 @@
-lockstep_module(io lockstep_egress lockstep_fec lockstep_net lockstep_rist OpenSSL::Crypto PkgConfig::srt Threads::Threads)
+lockstep_module(io lockstep_crypto lockstep_egress lockstep_fec lockstep_net lockstep_rist OpenSSL::Crypto PkgConfig::srt Threads::Threads)
 if(BUILD_TESTING)
   target_link_libraries(io_test PRIVATE lockstep_excuses)
   add_dependencies(io_test lockstep)

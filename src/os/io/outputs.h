@@ -38,6 +38,8 @@ struct Release {
   /// When that window ends, if sooner than usual. It is kLongAgo for a frame that is of no use
   /// without a keyframe that was late.
   LocalTime latest = kNever;
+  /// Those that have a right to the frame. An output that names any other site is not given it.
+  std::vector<std::string_view> sites;
 };
 
 /// For a frame whose write ended so long after its time.

@@ -40,6 +40,7 @@ class RistWriter : public OutputWriter, RistLink::Owner {
     while (!rest.empty()) {
       const ByteView payload = rest.first(std::min(rest.size(), datagram_bytes_));
       if (!flow_.add(now, due_, payload, to_all)) break;
+      last_mile_.sent += link_.peers().size();
       rest = rest.subspan(payload.size());
     }
     return piece.bytes.size() - rest.size();
@@ -64,6 +65,11 @@ class RistWriter : public OutputWriter, RistLink::Owner {
     for (const auto& [address, peer] : link_.peers())
       heard = std::max(heard, std::optional(peer.hearing.proved_at()));
     return heard;
+  }
+
+  LastMile take_last_mile() override {
+    for (const auto& [address, peer] : link_.peers()) last_mile_.add({peer.round_trip});
+    return std::exchange(last_mile_, {});
   }
 
   /// RIST does not tell a sender its receiver's buffer, so this takes the URL's word for it.
@@ -101,8 +107,12 @@ class RistWriter : public OutputWriter, RistLink::Owner {
     if (is_group() && (report.flow & ~rist::kRepairBit) != flow_.id()) return;
     const rist::SentFlow::Asker asker{.id = is_group() ? 0 : std::hash<Address>()(peer.address),
                                       .round_trip = peer.round_trip.value_or(0s)};
-    flow_.repair(now, asker, report.lacking,
-                 [&](ByteView packet) { return link_.send(peer, packet); });
+    for (const rist::Report::Run& run : report.lacking) last_mile_.reported_lost += run.count;
+    flow_.repair(now, asker, report.lacking, [&](ByteView packet) {
+      const bool has_left = link_.send(peer, packet);
+      last_mile_.resent += has_left ? 1 : 0;
+      return has_left;
+    });
   }
 
   rist::Report report_for(const RistLink::Peer* peer) override {
@@ -124,6 +134,7 @@ class RistWriter : public OutputWriter, RistLink::Owner {
   RistLink link_;
   rist::SentFlow& flow_;
   size_t largest_packet_ = 0;
+  LastMile last_mile_;
   LocalTime due_ = kLongAgo;
   LocalTime sent_at_ = kLongAgo;
   LocalTime sending_since_ = kLongAgo;

@@ -68,6 +68,8 @@ class SrtWriter : public OutputWriter {
     return receivers_.empty() ? std::nullopt : std::optional(confirmed_at_);
   }
 
+  LastMile take_last_mile() override { return std::exchange(last_mile_, {}); }
+
   /// Most receivers throw away what is not yet due when their sender hangs up.
   [[nodiscard]] LocalTime played_out_at() const override {
     Duration latency{};
@@ -104,6 +106,12 @@ class SrtWriter : public OutputWriter {
     SRT_TRACEBSTATS since_last{};
     if (srt_bstats(receiver.id(), &since_last, 1) != 0) return;
     if (since_last.pktRecvACK > 0) confirmed_at_ = local_now();
+    // Until its first answer, libsrt gives a guess for the round trip.
+    last_mile_.add(
+        {since_last.pktRecvACKTotal > 0 ? std::optional(from_ms(since_last.msRTT)) : std::nullopt,
+         static_cast<std::uint64_t>(since_last.pktSentUnique),
+         static_cast<std::uint64_t>(since_last.pktSndLoss),
+         static_cast<std::uint64_t>(since_last.pktRetrans)});
     // A receiver's clock is set by the handshake, so the trip itself is on top of its latency.
     stamp_holds_for_ =
         std::min(stamp_holds_for_, sent_ahead_by_.value_or(receiver.latency(SRTO_PEERLATENCY)));
@@ -185,6 +193,7 @@ class SrtWriter : public OutputWriter {
   std::int64_t source_time_ = 0;
   Duration stamp_holds_for_ = kForever;
   LocalTime confirmed_at_ = kLongAgo;
+  LastMile last_mile_;
 };
 
 }  // namespace

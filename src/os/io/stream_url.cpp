@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "core/base/percent.h"
+#include "core/crypto/credentials.h"
 #include "core/ts/packet.h"
 #include "os/io/place.h"
 #include "os/io/url_options.h"
@@ -86,6 +87,7 @@ class Parser {
     if (url_.transport == Transport::kSrt) read_srt_options(url_, own_options_);
     if (url_.transport == Transport::kRist) read_rist_options(url_, own_options_);
     if (url_.port != 0) settle_host();
+    if (!url_.site.empty() && is_group(url_.host)) fail("remove site: a group need not answer");
     if (url_.fills && !url_.paced) fail("fill needs pace=1");
     if (url_.transport == Transport::kRist) check_rist(url_);
     return url_;
@@ -176,7 +178,12 @@ class Parser {
                         "peerlatency", "ttl", "ipttl", "iptos", "dscp", "localport"}))
       return;
     if (read_socket_option(option) || (!input_ && read_timing_option(option))) return;
-    if (is_one_of(key, {"pkt_size", "payloadsize", "payload_size"})) {
+    if (key == "site") {
+      if (input_ || !url_.has_connection())
+        fail("only an SRT or RIST output can name a site, since no other hears its receiver");
+      if (!is_valid_name(option.value)) fail("a site's name has {}", kNameRule);
+      url_.site = option.value;
+    } else if (is_one_of(key, {"pkt_size", "payloadsize", "payload_size"})) {
       if (!input_ || url_.transport == Transport::kSrt) read_datagram_size(option);
     } else {
       own_options_.push_back(option);
@@ -324,6 +331,15 @@ bool StreamUrl::mixes_with(const StreamUrl& other) const {
   if (port == 0) return is_same_path(path, other.path);
   return is_same_host(host, other.host) && interface == other.interface &&
          local_port == other.local_port && offset == other.offset;
+}
+
+std::string site_named_by(std::string_view url) {
+  std::string site;
+  for (auto rest = split(url, '?').second; !rest.empty(); rest = split(rest, '&').second) {
+    const auto [key, value] = split(split(rest, '&').first, '=');
+    if (key == "site") site = percent_decoded(value);
+  }
+  return site;
 }
 
 tl::expected<StreamUrl, std::string> parse_input_url(std::string_view url,

@@ -83,6 +83,8 @@ struct StreamUrl {
   std::optional<Duration> fec_delay;
 
   // SRT and RIST.
+  /// The taker that an output is for, if it is not for the edge's own site (base/taker_name.h).
+  std::string site;
   std::string passphrase;
   std::optional<int> key_bytes;
   /// In RIST, the CNAME.
@@ -126,6 +128,9 @@ struct StreamUrl {
 
   bool operator==(const StreamUrl&) const = default;
 };
+
+/// The value of a URL's option `site`, whatever is wrong with the rest. Empty if it has none.
+std::string site_named_by(std::string_view url);
 
 // These neither resolve nor open anything. A relative path starts at `folder`. An error says how to
 // mend the URL and never quotes a secret.

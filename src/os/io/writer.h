@@ -4,7 +4,7 @@
 #include <optional>
 #include <stdexcept>
 
-#include "core/base/frame.h"
+#include "core/base/delivery.h"
 #include "core/input/rtp.h"
 #include "os/io/stream_url.h"
 #include "os/io/worker.h"
@@ -55,6 +55,8 @@ class OutputWriter {
   /// For a writer with a connection: when a receiver last answered, or nothing if there is none.
   /// kNever if it sends to a group, which need not answer.
   [[nodiscard]] virtual std::optional<LocalTime> heard_at() const { return kNever; }
+  /// With the packets since the last call.
+  virtual LastMile take_last_mile() { return {}; }
   /// The errno with which the kernel refused some of the bytes that send() took since the last
   /// call, or 0.
   virtual int take_refusal() { return 0; }
