@@ -127,6 +127,7 @@ std::optional<Deliveries::Passage> Deliveries::between(LocalTime from, LocalTime
   if (losses.empty() || first <= step_ - kSteps) return std::nullopt;
 
   Passage passage{.is_borne_out = voices >= kVoicesForALimit,
+                  .is_hearsay = losses.size() == 1,
                   .loss = 1 - (received / expected),
                   .queue = of_nearly_all(queues),
                   .rise = of_nearly_all(rises)};

@@ -36,6 +36,8 @@ class Deliveries {
   struct Passage {
     /// So many have reported on it that they hardly share a trouble by chance.
     bool is_borne_out = false;
+    /// But it is one server's word, which counts for that only on a host with several lines.
+    bool is_hearsay = false;
     double offered_bps = 0;
     /// Beyond what each path usually loses.
     double loss = 0;

@@ -57,7 +57,8 @@ Ceilings Seating::ceilings() const {
 std::optional<double> Seating::bits_per_second() const {
   if (!given_) return std::nullopt;
   const Ceilings most = ceilings();
-  return std::max(std::min(std::max(most.unclaimed, kSeatsWhenPressed * load_.all), most.needed),
+  return given_->leeway +
+         std::max(std::min(std::max(most.unclaimed, kSeatsWhenPressed * load_.all), most.needed),
                   std::min(kLeastShare * wire_bps(feed_bps()), most.whole));
 }
 

@@ -57,6 +57,9 @@ struct Ceilings {
   double further = 0;
   /// What it can have without unseating anyone.
   double unclaimed = 0;
+  /// How much more may leave for now. A measured limit that has not shown itself lately
+  /// sends newcomers elsewhere, but takes nothing from those who stay.
+  double leeway = 0;
   /// They come from the host's processor, and not from a line.
   bool is_processors = false;
   /// The line has shown a limit that nobody stated.

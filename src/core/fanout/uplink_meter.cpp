@@ -67,7 +67,7 @@ std::optional<double> UplinkMeter::pace_bps(LocalTime now) const {
 }
 
 bool UplinkMeter::is_stale(LocalTime now) const {
-  return now > std::max(confirmed_at_, drain_.until()) + kStaleAfter;
+  return limit_->is_hearsay || now > std::max(confirmed_at_, drain_.until()) + kStaleAfter;
 }
 
 double UplinkMeter::gain_at(LocalTime time) const {
@@ -116,16 +116,20 @@ void UplinkMeter::review(LocalTime now) {
 void UplinkMeter::judge(LocalTime now, const Passage& passage) {
   const LocalTime from = known_until_ - kSpan;
   if (cut_ && from >= cut_->at) {
-    const Cut cut = *std::exchange(cut_, std::nullopt);
     if (passage.queue <= kQueue &&
-        passage.common_loss > std::max(kLossUnmoved * cut.loss, kShortfall)) {
-      limit_ = cut.before;
-      lossless_at_ = known_until_;
+        passage.common_loss > std::max(kLossUnmoved * cut_->loss, kShortfall)) {
+      withdraw_cut();
       return deliveries_.learn_loss(from, known_until_, 1, 1);
     }
+    cut_.reset();
   }
   if (is_full(passage) && (passage.is_borne_out || limit_)) return note_full(now, passage);
   full_steps_ = 0;
+  // What left before the cut puts it to the test: a line that has just overflowed has nothing
+  // saved up, and cannot pass more than its rate.
+  if (cut_ && passage.common_loss < kShortfall &&
+      passage.carried_bps() > (1 + (2 * kShortfall)) * limit_->bps)
+    return withdraw_cut();
   if (limit_ && is_stale(now)) {
     // A policer with a small bucket drops keyframes long before the mean rate fills it.
     if (passage.common_loss > kLossOfAFlood && passage.offered_bps > limit_->bps / 2) {
@@ -139,6 +143,14 @@ void UplinkMeter::judge(LocalTime now, const Passage& passage) {
   deliveries_.learn_loss(from, known_until_, 0.04, may_rise ? 0.004 : 0.001);
 }
 
+void UplinkMeter::withdraw_cut() {
+  limit_ = cut_->before;
+  confirmed_at_ = cut_->confirmed_before;
+  cut_.reset();
+  drain_ = {};
+  lossless_at_ = known_until_;
+}
+
 bool UplinkMeter::is_full(const Passage& passage) const {
   if (passage.queue > kQueue) {
     // Keyframes that fall together fill a queue for a moment on a line that has room.
@@ -148,15 +160,23 @@ bool UplinkMeter::is_full(const Passage& passage) const {
   const Duration lossy_for = known_until_ - lossless_at_;
   const bool is_past_limit = limit_ && passage.offered_bps > (1 + kShortfall) * limit_->full_bps;
   if (is_past_limit && passage.common_loss > kLossOfAFlood) return true;
-  return (passage.common_loss > kWorseThanABurst && lossy_for > kSpan) ||
-         lossy_for > kLongerThanABurst;
+  if (lossy_for <= (passage.common_loss > kWorseThanABurst ? kSpan : kLongerThanABurst))
+    return false;
+  // A short dropout lies in many spans too, but is over by the end of the last.
+  const std::optional<Passage> latest =
+      deliveries_.between(known_until_ - (kSpan / 2), known_until_);
+  return !latest || latest->loss > passage.loss / 3;
 }
 
 void UplinkMeter::note_full(LocalTime now, const Passage& passage) {
+  if (limit_ && limit_->is_hearsay && passage.is_borne_out && !passage.is_hearsay) {
+    limit_.reset();
+    cut_.reset();
+  }
   // A few can take back what a limit has gained since, and no more.
   const double carried =
       std::max(passage.carried_bps(), passage.is_borne_out ? 0 : limit_->full_bps);
-  confirmed_at_ = now;
+  const LocalTime confirmed_before = std::exchange(confirmed_at_, now);
   ++full_steps_;
   trials_passed_ = 0;
   const double gain = std::min(gain_at(known_until_), gain_at(known_until_ - (kSpan / 2)));
@@ -172,7 +192,7 @@ void UplinkMeter::note_full(LocalTime now, const Passage& passage) {
   const bool is_cut = !limit_ || (carried < limit_->bps - most_step &&
                                   (is_sure || limit_->bps > limit_->full_bps + most_step));
   if (is_cut && !cut_) {
-    cut_ = {.at = now, .before = limit_};
+    cut_ = {.at = now, .before = limit_, .confirmed_before = confirmed_before};
     trial_.reset();
     // Loss alone may end by itself, and leave a limit that is false.
     next_trial_ = passage.queue > kQueue ? now + kTrialEvery : now;
@@ -181,7 +201,7 @@ void UplinkMeter::note_full(LocalTime now, const Passage& passage) {
   const double bps =
       is_cut ? carried
              : limit_->bps + (std::clamp(carried - limit_->bps, -most_step, most_step) / 5);
-  limit_ = {bps, bps};
+  limit_ = {bps, bps, passage.is_hearsay && (!limit_ || limit_->is_hearsay)};
 }
 
 void UplinkMeter::judge_trial(LocalTime now) {

@@ -44,6 +44,8 @@ class UplinkMeter {
     double bps = 0;
     /// What it was when the line was last full.
     double full_bps = 0;
+    /// It may lie on one child's path. Children may split the feed by it, but it paces nobody.
+    bool is_hearsay = false;
   };
   struct Trial {
     LocalTime from;
@@ -65,9 +67,11 @@ class UplinkMeter {
     LocalTime at;
     double loss = 0;
     std::optional<Limit> before;
+    LocalTime confirmed_before;
   };
 
   void judge(LocalTime now, const Passage& passage);
+  void withdraw_cut();
   [[nodiscard]] bool is_full(const Passage& passage) const;
   void note_full(LocalTime now, const Passage& passage);
   /// The share of the limit that is used outside trials.

@@ -34,14 +34,15 @@ class UplinkMeterTest : public testing::Test {
         const double passed = (1 - (dropped / seconds)) * (1 - (is_troubled ? own_loss : 0.03));
         const Duration queue =
             (is_policer ? 0ms : from_seconds(backlog)) + (is_troubled ? own_queue : 0ms);
-        on_the_way.push_back(
-            {static_cast<NodeId>(child), now - kTick, now, packets, packets * passed, queue});
+        on_the_way.push_back({static_cast<NodeId>(first_child + child), now - kTick, now, packets,
+                              packets * passed, queue, voices});
       }
       bytes += static_cast<std::uint64_t>(bps * to_seconds(kTick) / 8);
       meter.note_turn(
           now, bytes,
           pace < wanted_bps ? UplinkMeter::Held::kThoseInNeed : UplinkMeter::Held::kNobody);
-      for (; on_the_way.front().to + on_the_way.front().queue + 80ms <= now; on_the_way.pop_front())
+      for (; on_the_way.front().to + on_the_way.front().queue + round_trip <= now;
+           on_the_way.pop_front())
         meter.add(now, on_the_way.front());
       meter.review(now);
       has_had_limit |= meter.bps().has_value();
@@ -53,7 +54,10 @@ class UplinkMeterTest : public testing::Test {
   double line_bps = 1000e6;
   Duration depth = 50ms;
   bool is_policer = false;
+  Duration round_trip = 80ms;
   int children = 10;
+  int first_child = 0;
+  int voices = 1;
   /// So many have this loss and queue on their own paths.
   int troubled = 0;
   double own_loss = 0.03;
@@ -143,6 +147,41 @@ TEST_F(UplinkMeterTest, ABurstOnEveryPathIsNoLimit) {
   troubled = 0;
   run(1s);
   EXPECT_FALSE(has_had_limit);
+}
+
+TEST_F(UplinkMeterTest, AShortDropoutIsNoLimit) {
+  own_loss = 1;
+  for (const Duration length : {80ms, 110ms, 140ms}) {
+    troubled = children;
+    run(length);
+    troubled = 0;
+    run(2s);
+  }
+  EXPECT_FALSE(has_had_limit);
+}
+
+TEST_F(UplinkMeterTest, ACutIsWithdrawnIfWhatLeftBeforeItGotThrough) {
+  round_trip = 350ms;
+  run(2s);
+  troubled = children;
+  own_loss = 0.4;
+  own_queue = 60ms;
+  run(120ms);
+  troubled = 0;
+  run(round_trip + 300ms);
+  EXPECT_TRUE(has_had_limit);
+  EXPECT_FALSE(meter.bps());
+}
+
+TEST_F(UplinkMeterTest, OneServersWordIsPassedOnButPacesNobody) {
+  children = 1;
+  voices = kVoicesForALimit;
+  first_child = 100;
+  run(3s);
+  line_bps = 40e6;
+  run(1s);
+  EXPECT_NEAR(meter.bps().value_or(0), 40e6, 6e6);
+  EXPECT_FALSE(meter.pace_bps(now));
 }
 
 TEST_F(UplinkMeterTest, TheTroubleOfMostIsNoLimitWhileSomeHaveNone) {

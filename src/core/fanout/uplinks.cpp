@@ -77,6 +77,11 @@ void Uplinks::share(LocalTime now, const Limits& limits) {
       std::optional<Ceilings> ceilings =
           lower(lines.at(line).next(expected.at(line)), host.next(expected.at(line)));
       if (ceilings) {
+        if (!lines_[line].meter.pace_bps(now)) {
+          ceilings->leeway =
+              tighter(links_.lines()[line].uplink_bps, host_bps).value_or(kUnlimited) -
+              ceilings->whole;
+        }
         ceilings->is_processors = ceilings->whole == limits.processor_capacity;
         ceilings->is_measured = lines_[line].meter.bps().has_value();
         ceilings->has_overflowed = lines_[line].meter.has_overflowed(now);

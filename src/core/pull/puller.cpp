@@ -94,7 +94,14 @@ Situation Puller::situation(LocalTime now) const {
   const bool is_catching_up = quiet_since_ || now < choice_.main_since() + situation.beacon.latency;
   receiver_.describe_lines(situation, is_catching_up);
   for (const auto& [path, supplier] : scout_.suppliers()) {
-    if (const double bps = supplier.offer.room.thin_line_kbps * 1e3; bps > 0)
+    // With no other way to the server there is nothing to split. It is then left to pace itself, so
+    // that it can find out when its line has widened.
+    const auto is_other_way = [&](const auto& entry) {
+      return entry.first.peer == path.peer && entry.first.peer_line != path.peer_line &&
+             !entry.second.meter.has_missed(now, 4);
+    };
+    if (const double bps = supplier.offer.room.thin_line_kbps * 1e3;
+        bps > 0 && std::ranges::any_of(scout_.suppliers(), is_other_way))
       situation.path_bps[path] = std::min(bps, situation.capacity_of(path).value_or(bps));
   }
   situation.largest_frame_bytes = receiver_.largest_frame_bytes(now);

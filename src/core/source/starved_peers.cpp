@@ -3,6 +3,12 @@
 #include <ranges>
 
 namespace lockstep {
+namespace {
+
+/// A leader whose line is too thin for the feed still gets some groups of pictures through whole.
+constexpr Duration kLongestGroup = 2500ms;
+
+}  // namespace
 
 void StarvedPeers::hear(LocalTime now, const PeerNews& news, FeedTime known) {
   if (!first_heard_at_) first_heard_at_ = now;
@@ -23,7 +29,9 @@ void StarvedPeers::hear(LocalTime now, const PeerNews& news, FeedTime known) {
   // Spares that come before the leader's frames show a lack too, and that this source can mend it.
   const auto& [epoch, beacon, capture, holes, spared] = news.frontier;
   progress.lacks_much = holes ? std::optional(holes >= kSilence || spared > capture) : std::nullopt;
-  if (news.role == Role::kRelay && progress.lacks_much == false && progress.rose_at == now)
+  if (progress.lacks_much == true) progress.lacked_at = now;
+  if (news.role == Role::kRelay && progress.lacks_much == false && progress.rose_at == now &&
+      now > progress.lacked_at + kLongestGroup)
     relay_was_fed_at_ = now;
   progress.heard_at = now;
   progress.heard_us_at = std::max(progress.heard_us_at, news.heard_us_at);

@@ -41,7 +41,7 @@ class StarvedPeers {
   /// Whether most relays, or without any most edges, have said since `moment` that they lack much
   /// of the leader's stream. A leader on a thin line goes on sending, so this is all that shows it.
   [[nodiscard]] bool do_most_lack_much(LocalTime now, LocalTime moment) const;
-  /// When a relay last said that it has the leader's stream nearly whole.
+  /// When a relay last said that it has had the leader's stream nearly whole for some seconds.
   [[nodiscard]] LocalTime relay_was_fed_at() const { return relay_was_fed_at_; }
   /// Whether any node has heard it just now, starved or not.
   [[nodiscard]] bool is_heard(LocalTime now) const { return now < anyone_heard_us_at_ + kSilence; }
@@ -62,6 +62,7 @@ class StarvedPeers {
     Role role = Role::kEdge;
     /// By its latest word. Nothing if it draws no symbols.
     std::optional<bool> lacks_much;
+    LocalTime lacked_at = kLongAgo;
     LocalTime heard_at = kLongAgo;
     LocalTime heard_us_at = kLongAgo;
   };

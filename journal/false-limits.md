@@ -1,0 +1,29 @@
+# Limits that were not there
+
+All figures are simulated.
+
+## The problem
+
+After hosts came to measure their uplinks ([uplink.md](uplink.md)), `worlds mixed` 9500001 to 9500200 missed 2,118 frames, where `e880e01e` misses 378. Five worlds held 1,650 of them,
+and the four that we traced had no short uplink at all. A limit that is missed floods a line for a moment. A false one starves every edge below it.
+
+| seed | missed | what the meter took for a full line | why that lasted |
+| --- | --- | --- | --- |
+| 9500006 | 737 | A dropout of 110 ms. It lies in five overlapping spans, which passed for heavy loss that goes on | It ignored the next reports, in which 40 Mbps had passed a limit of 9 |
+| 9500092 | 396 | Loss in 29 ms of jitter, on a source's little used second line | The first line then failed, and all relays came to the second |
+| 9500126 | 290 | One relay's path dropped large packets. On a host with two lines, one relay's word was enough | Relays were told that the line carries 48 kbps, and ordered no more. So nothing was held back, and no trial was made |
+| 9500111 | 113 | A relay's line of 170 Mbps, shared with TCP, was taken for one of 20 | A stale limit no longer paced, but still set each child's share, and so left out pictures |
+
+## The rules
+
+| rule | missed afterwards |
+| --- | --- |
+| Loss alone counts only if the newest half of the span has it too. What left before a cut puts it to the test, since a line that has just overflowed has nothing saved up. A stale limit sends newcomers elsewhere, and rations nobody. A child goes by a server's thin line only while it has another way to that server. These were not tried apart | 0, 0, 182, 0 |
+| One server's word is passed on, so that it can split the feed, but paces nobody | 0 in all four, and 464 in the 200 worlds |
+
+**A wrong guess:** that the edges' meters were at fault. Worlds that lose frames at one thin edge lose about as many with `e880e01e`.
+
+## A thin leader that kept the lead
+
+In `either-source`, seed 9003, a leader on a line of 0.75 feeds kept the lead for all 8 s, and edges lived on late spares. The standby waits for 3 s after any relay has had the leader's stream whole, so that
+a short uplink can settle. But such a leader gets some groups of pictures through whole, and each began the wait again. A relay now counts only once it has lacked nothing for 2.5 s.
