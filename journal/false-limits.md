@@ -19,7 +19,7 @@ and the four that we traced had no short uplink at all. A limit that is missed f
 | rule | missed afterwards |
 | --- | --- |
 | Loss alone counts only if the newest half of the span has it too. What left before a cut puts it to the test, since a line that has just overflowed has nothing saved up. A stale limit sends newcomers elsewhere, and rations nobody. A child goes by a server's thin line only while it has another way to that server. These were not tried apart | 0, 0, 182, 0 |
-| One server's word is passed on, so that it can split the feed, but paces nobody | 0 in all four, and 464 in the 200 worlds |
+| One server's word is passed on, so that it can split the feed, but paces nobody until it has held for 1.5 s | 0 in all four, and 464 in the 200 worlds |
 
 **A wrong guess:** that the edges' meters were at fault. Worlds that lose frames at one thin edge lose about as many with `e880e01e`.
 

@@ -155,11 +155,16 @@ double Child::send(const SendTurn& turn, const Feed& feed, double allowance) {
   Outlet outlet(turn, path_, last_number_, std::min(allowance, pace_.bytes()));
   Duration rest = kForever;
   pressed_ = false;
+  last_chance_ = kNever;
   const auto ended = std::ranges::remove_if(senders_, [&](StreamSender& sender) {
     const auto stream = std::ranges::find(feed.streams(), sender.epoch(), &Stream::epoch);
     if (stream == feed.streams().end()) return true;
     sender.send(*stream, service, outlet);
-    pressed_ |= !outlet.has_room() && sender.is_pressed(*stream, service, turn.feed_now);
+    if (!outlet.has_room()) {
+      pressed_ |= sender.is_pressed(*stream, service, turn.feed_now);
+      if (const std::optional<FeedTime> last = sender.last_chance(*stream, service))
+        last_chance_ = std::min(last_chance_, turn.now + (*last - turn.feed_now));
+    }
     rest = std::min(rest, sender.next_due() - turn.feed_now);
     return false;
   });

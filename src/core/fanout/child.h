@@ -36,6 +36,8 @@ class Child {
   double steady_bytes(LocalTime now, double steady_bps);
   /// Whether something is waiting that can hardly be repaired if it waits longer.
   [[nodiscard]] bool is_pressed() const { return pressed_; }
+  /// The last moment for sending the oldest symbol that its last turn left waiting.
+  [[nodiscard]] LocalTime last_chance() const { return last_chance_; }
   [[nodiscard]] LocalTime next_wake() const { return next_wake_; }
   /// Until then it gathers, and send() does nothing.
   [[nodiscard]] LocalTime rests_until() const { return rests_until_; }
@@ -84,6 +86,7 @@ class Child {
   TokenBucket steady_;
   Place place_ = Place::kGuest;
   bool pressed_ = false;
+  LocalTime last_chance_ = kNever;
   double share_bps_ = 1e12;
   bool backlogged_ = false;
   LocalTime caught_up_at_ = kLongAgo;

@@ -13,6 +13,8 @@ constexpr size_t kMostWitnesses = 32;
 /// A few orders.
 constexpr Duration kBusyFor = 250ms;
 constexpr Duration kForgetAfter = 2s;
+/// Of a line's packets. Those who get few are served last, and lose far more than the line does.
+constexpr double kShareToSpeak = 0.4;
 constexpr double kLeastPackets = 5;
 /// In standard deviations.
 constexpr double kBeyondChance = 3;
@@ -77,15 +79,24 @@ void Deliveries::add(LocalTime now, const PathDelivery& delivery) {
 }
 
 std::optional<LocalTime> Deliveries::known_until(LocalTime now) const {
-  std::vector<LocalTime> times;
+  std::vector<std::pair<LocalTime, double>> reports;
+  double packets = 0;
   for (const auto& [peer, witness] : witnesses_) {
-    if (now < witness.heard_at + kBusyFor) times.push_back(witness.last);
+    if (now >= witness.heard_at + kBusyFor) continue;
+    double sent = 0;
+    for (StepNumber step = step_of(witness.last - kBusyFor); step <= step_of(witness.last); ++step)
+      sent += witness.at(step).sent;
+    reports.emplace_back(witness.last, sent);
+    packets += sent;
   }
-  if (times.empty()) return std::nullopt;
-  // Of two, either alone may have trouble of its own.
-  const auto middle = times.begin() + (times.size() > 2 ? std::ssize(times) / 2 : 0);
-  std::ranges::nth_element(times, middle);
-  return LocalTime{step_of(*middle) * kStep};
+  if (reports.empty()) return std::nullopt;
+  std::ranges::sort(reports, std::greater{});
+  // One alone may have trouble of its own.
+  size_t last = 0;
+  for (double heard = reports.front().second;
+       last + 1 < reports.size() && (last == 0 || heard < kShareToSpeak * packets);)
+    heard += reports[++last].second;
+  return LocalTime{step_of(reports[last].first) * kStep};
 }
 
 std::optional<Deliveries::Tally> Deliveries::Witness::between(LocalTime from, LocalTime to) const {
@@ -101,6 +112,7 @@ std::optional<Deliveries::Passage> Deliveries::between(LocalTime from, LocalTime
   const StepNumber last = step_of(to) - 1;
   const StepNumber half = (last - first + 1) / 2;
   int voices = 0;
+  bool has_server = false;
   double expected = 0;
   double received = 0;
   double variance = 0;
@@ -113,6 +125,7 @@ std::optional<Deliveries::Passage> Deliveries::between(LocalTime from, LocalTime
     if (!tally) continue;
     const double usual = tally->sent * (1 - witness.usual_loss);
     voices += witness.voices;
+    has_server |= witness.voices > 1;
     expected += usual;
     received += tally->received;
     variance += (usual * witness.usual_loss) + 1;
@@ -128,6 +141,7 @@ std::optional<Deliveries::Passage> Deliveries::between(LocalTime from, LocalTime
 
   Passage passage{.is_borne_out = voices >= kVoicesForALimit,
                   .is_hearsay = losses.size() == 1,
+                  .has_server = has_server,
                   .loss = 1 - (received / expected),
                   .queue = of_nearly_all(queues),
                   .rise = of_nearly_all(rises)};
@@ -135,10 +149,11 @@ std::optional<Deliveries::Passage> Deliveries::between(LocalTime from, LocalTime
     passage.offered_bps +=
         8 * static_cast<double>(bytes_.at(place_of(step))) / to_seconds(to - from);
   // A full line drops the ends of batches, so some paths lose far less than others.
-  if (expected - received > kBeyondChance * std::sqrt(variance))
-    passage.common_loss = std::clamp(2 * of_nearly_all(losses), 0.0, passage.loss);
+  if (expected - received > kBeyondChance * std::sqrt(variance)) passage.whole_loss = passage.loss;
+  passage.common_loss = std::clamp(2 * of_nearly_all(losses), 0.0, passage.whole_loss);
   // The rest is the trouble of a few paths.
-  passage.loss = std::min(passage.loss, (2 * passage.common_loss) + kLossByChance);
+  passage.loss =
+      std::clamp(passage.loss, -kLossByChance, (2 * passage.common_loss) + kLossByChance);
   const Duration rise = std::min(passage.rise, 4 * of_nearly_all(least_rises));
   passage.swelling = std::max(to_seconds(rise) / to_seconds(2 * half * kStep), 0.0);
   return passage;

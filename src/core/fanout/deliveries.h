@@ -38,8 +38,11 @@ class Deliveries {
     bool is_borne_out = false;
     /// But it is one server's word, which counts for that only on a host with several lines.
     bool is_hearsay = false;
+    bool has_server = false;
     double offered_bps = 0;
-    /// Beyond what each path usually loses.
+    /// Beyond what each path usually loses and chance explains. It may be all a few paths' own.
+    double whole_loss = 0;
+    /// What is put down to the line.
     double loss = 0;
     /// The same, but only as far as nearly every path had it and chance does not explain it.
     double common_loss = 0;
@@ -57,7 +60,7 @@ class Deliveries {
   void note_sent(LocalTime now, std::uint64_t bytes_sent);
   void add(LocalTime now, const PathDelivery& delivery);
 
-  /// The end of the last step on which half of the busy peers have reported.
+  /// The end of the last step on which the takers of much of the traffic have reported.
   [[nodiscard]] std::optional<LocalTime> known_until(LocalTime now) const;
   /// Nothing if too few packets are accounted for. Both times lie on the grid of steps.
   [[nodiscard]] std::optional<Passage> between(LocalTime from, LocalTime to) const;

@@ -12,8 +12,8 @@ constexpr int kSharingPasses = 4;
 /// So that load still spreads over relays that have no stated uplink, and too little to do to
 /// measure their processors.
 constexpr double kChildrenWithoutLimit = 1000;
-/// A member that is short of time may take this many seats before any later feed is served. More
-/// would let one child's trouble cost other feeds their frames.
+constexpr double kWaveringOfRates = 1.03;
+/// A feed that is short of time goes ahead of those that are not, and can count on so many seats.
 constexpr double kSeatsWhenPressed = 2;
 /// In feeds: what a guest plans by when nothing is left, since that may change at any moment.
 constexpr double kLeastShare = 0.5;
@@ -273,7 +273,7 @@ double Seating::serve_guests(const SendTurn& turn, Round round, Allowance given)
     const bool is_paced =
         round == Round::kSeats ||
         (round == Round::kGuests && given.line < kUnlimited / 2 && !child.is_pressed());
-    if (is_paced) most = std::min(most, child.steady_bytes(turn.now, steady_bps(seat)));
+    if (is_paced) most = std::min(most, child.steady_bytes(turn.now, bps_for(Role::kEdge)));
     sent += serve(seat, turn, most);
   }
   return sent;
@@ -298,9 +298,21 @@ LocalTime Seating::next_wake(LocalTime now) const {
   return wake;
 }
 
-double Seating::steady_bps(const Seat& seat) const {
-  return bps_for(Role::kEdge) *
-         (seat.is_needed && seat.child->is_pressed() ? kSeatsWhenPressed : 1);
+LocalTime Seating::last_chance() const {
+  LocalTime earliest = kNever;
+  for (const std::vector<Seat>* seats : {&members_, &guests_}) {
+    for (const Seat& seat : *seats) {
+      if (seat.is_needed) earliest = std::min(earliest, seat.child->last_chance());
+    }
+    if (stand_in_bps_ == 0) break;
+  }
+  return earliest;
+}
+
+bool Seating::fits_well() const {
+  if (!given_) return true;
+  const double earlier_bps = kMostLoad * (given_->whole - given_->needed);
+  return earlier_bps + load_.least <= kWaveringOfRates * given_->whole;
 }
 
 bool Seating::has_part_in(Round round, const Seat& seat) const {
@@ -333,7 +345,7 @@ double Seating::share_evenly(const SendTurn& turn, double allowance, Round round
       if (is_first && pass == 0 && left > 0) reached_ = seat - members_.data() + 1;
       Child& child = *seat->child;
       const double share = std::min(each * shares_of(child), left);
-      const double most = is_first ? child.steady_bytes(turn.now, steady_bps(*seat)) : share;
+      const double most = is_first ? child.steady_bytes(turn.now, bps_for(Role::kEdge)) : share;
       left -= serve(*seat, turn, std::min(share, most));
       return !child.wants_more() || most < share;
     });

@@ -76,7 +76,7 @@ struct Allowance {
   double processor = 0;
 };
 
-/// Every feed has one round before any has the next.
+/// Every feed that fits well has one round before any has the next.
 enum class Round : std::uint8_t {
   /// Members, at the rate of their seats. So too guests whose main supplier has failed them, if
   /// they would be seated, since that takes them a round trip or more.
@@ -104,6 +104,10 @@ class Seating {
   /// Returns how many bytes it has sent.
   double serve(const SendTurn& turn, Round round, Allowance given);
   [[nodiscard]] LocalTime next_wake(LocalTime now) const;
+  /// The earliest of the needed copies.
+  [[nodiscard]] LocalTime last_chance() const;
+  /// Whether the needed copies have room for ordinary repair, behind those of earlier feeds.
+  [[nodiscard]] bool fits_well() const;
   /// What the children have reported, until the line's meter takes it.
   std::vector<PathDelivery>& deliveries() { return deliveries_; }
 
@@ -148,8 +152,6 @@ class Seating {
   void set_shares();
   double serve(Seat& seat, const SendTurn& turn, double allowance) const;
   double serve_guests(const SendTurn& turn, Round round, Allowance given);
-  /// What a member may take in the first round.
-  [[nodiscard]] double steady_bps(const Seat& seat) const;
   [[nodiscard]] bool has_part_in(Round round, const Seat& seat) const;
   /// Returns how many of the `allowance` bytes the members have taken.
   double share_evenly(const SendTurn& turn, double allowance, Round round);

@@ -228,13 +228,19 @@ void StreamSender::send(const Stream& stream, const Service& service, Outlet& ou
   for (Guard& guard : guards_) send_rows(guard, 0, stream, service, outlet);
 }
 
-bool StreamSender::is_pressed(const Stream& stream, const Service& service, FeedTime now) const {
+std::optional<FeedTime> StreamSender::last_chance(const Stream& stream,
+                                                  const Service& service) const {
   const auto held =
       std::ranges::find_if(wanted_, [&](Seq seq) { return stream.find(seq) != nullptr; });
   const Stream::Slot* oldest = stream.find(held != wanted_.end() ? *held : next_new_);
+  if (oldest == nullptr) return std::nullopt;
+  return oldest->deadline() - service.terms.last_lead;
+}
+
+bool StreamSender::is_pressed(const Stream& stream, const Service& service, FeedTime now) const {
   return is_guarding() || now >= next_guard_ ||
-         (oldest != nullptr &&
-          oldest->deadline() < now + service.terms.last_lead + (2 * service.round()) + 100ms);
+         last_chance(stream, service).value_or(FeedTime{kForever}) <
+             now + (2 * service.round()) + 100ms;
 }
 
 bool StreamSender::pick(Seq seq, const Stream& stream, const Service& service, Outlet& outlet) {

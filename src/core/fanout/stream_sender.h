@@ -49,6 +49,9 @@ class StreamSender {
 
   /// Whether something is waiting that can hardly be repaired if it waits longer.
   [[nodiscard]] bool is_pressed(const Stream& stream, const Service& service, FeedTime now) const;
+  /// The last moment for sending the oldest symbol that is waiting.
+  [[nodiscard]] std::optional<FeedTime> last_chance(const Stream& stream,
+                                                    const Service& service) const;
   /// When send() must next be called if nothing arrives.
   [[nodiscard]] FeedTime next_due() const { return std::min(next_guard_, next_fill_); }
 

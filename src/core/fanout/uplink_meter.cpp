@@ -127,7 +127,7 @@ void UplinkMeter::judge(LocalTime now, const Passage& passage) {
   full_steps_ = 0;
   // What left before the cut puts it to the test: a line that has just overflowed has nothing
   // saved up, and cannot pass more than its rate.
-  if (cut_ && passage.common_loss < kShortfall &&
+  if (cut_ && passage.queue <= kQueue && passage.common_loss < kShortfall &&
       passage.carried_bps() > (1 + (2 * kShortfall)) * limit_->bps)
     return withdraw_cut();
   if (limit_ && is_stale(now)) {
@@ -173,9 +173,11 @@ void UplinkMeter::note_full(LocalTime now, const Passage& passage) {
     limit_.reset();
     cut_.reset();
   }
-  // A few can take back what a limit has gained since, and no more.
+  // A few can take back what a limit has gained since. A server, whose own line is seldom thin, can
+  // also wear it down.
+  const double least_share = passage.has_server ? 1 - kShortfall : 1;
   const double carried =
-      std::max(passage.carried_bps(), passage.is_borne_out ? 0 : limit_->full_bps);
+      std::max(passage.carried_bps(), passage.is_borne_out ? 0 : least_share * limit_->full_bps);
   const LocalTime confirmed_before = std::exchange(confirmed_at_, now);
   ++full_steps_;
   trials_passed_ = 0;
@@ -201,14 +203,19 @@ void UplinkMeter::note_full(LocalTime now, const Passage& passage) {
   const double bps =
       is_cut ? carried
              : limit_->bps + (std::clamp(carried - limit_->bps, -most_step, most_step) / 5);
-  limit_ = {bps, bps, passage.is_hearsay && (!limit_ || limit_->is_hearsay)};
+  // No passing trouble of a path gives the same rate seconds later.
+  const bool has_recurred =
+      limit_ && now > cut_at_ + kStaleAfter && std::abs(carried - limit_->full_bps) < carried / 3;
+  const bool is_in_doubt = !limit_ || (limit_->is_hearsay && !has_recurred);
+  if (is_cut) cut_at_ = now;
+  limit_ = {bps, bps, passage.is_hearsay && is_in_doubt};
 }
 
 void UplinkMeter::judge_trial(LocalTime now) {
   const Trial trial = *std::exchange(trial_, std::nullopt);
   const std::optional<Passage> passage = deliveries_.between(trial.from, trial.from + kSpan);
   if (!passage || !limit_) return;
-  if (passage->common_loss > kLossOfAFlood || passage->rise > kQueue) {
+  if (passage->whole_loss > kLossOfAFlood || passage->rise > kQueue) {
     confirmed_at_ = now;
     next_trial_ = trial.from + kTrialEvery;
     trials_passed_ = 0;

@@ -44,7 +44,7 @@ class UplinkMeter {
     double bps = 0;
     /// What it was when the line was last full.
     double full_bps = 0;
-    /// It may lie on one child's path. Children may split the feed by it, but it paces nobody.
+    /// It may lie on one child's path. Children may split the feed by it, but it paces nobody yet.
     bool is_hearsay = false;
   };
   struct Trial {
@@ -88,6 +88,7 @@ class UplinkMeter {
   Drain drain_;
   int trials_passed_ = 0;
   int full_steps_ = 0;
+  LocalTime cut_at_ = kLongAgo;
   LocalTime overflowed_at_ = kLongAgo;
   /// When the limit last held something back, or the line had children to show that it is wrong.
   LocalTime in_use_at_ = kLongAgo;

@@ -173,7 +173,7 @@ TEST_F(UplinkMeterTest, ACutIsWithdrawnIfWhatLeftBeforeItGotThrough) {
   EXPECT_FALSE(meter.bps());
 }
 
-TEST_F(UplinkMeterTest, OneServersWordIsPassedOnButPacesNobody) {
+TEST_F(UplinkMeterTest, OneServersWordIsPassedOnAtOnceButPacesOnlyOnceItHasLasted) {
   children = 1;
   voices = kVoicesForALimit;
   first_child = 100;
@@ -182,6 +182,8 @@ TEST_F(UplinkMeterTest, OneServersWordIsPassedOnButPacesNobody) {
   run(1s);
   EXPECT_NEAR(meter.bps().value_or(0), 40e6, 6e6);
   EXPECT_FALSE(meter.pace_bps(now));
+  run(2s);
+  EXPECT_NEAR(run(5s), 1, 0.1);
 }
 
 TEST_F(UplinkMeterTest, TheTroubleOfMostIsNoLimitWhileSomeHaveNone) {

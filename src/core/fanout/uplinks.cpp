@@ -10,7 +10,8 @@ constexpr Duration kPacingStep = 3ms;
 class Division {
  public:
   Division() = default;
-  explicit Division(std::optional<double> bps) : bps_(bps) {}
+  /// `other_bps` is within the needed copies' margins, but no further copy may eat into those.
+  Division(std::optional<double> bps, double other_bps) : bps_(bps), other_bps_(other_bps) {}
 
   /// For every feed, before the first next().
   void expect(const Load& load) { behind_ += load; }
@@ -20,14 +21,15 @@ class Division {
     if (!bps_) return std::nullopt;
     return Ceilings{.whole = *bps_,
                     .needed = *bps_ - (ahead_.least / kMostLoad),
-                    .further = *bps_ - ahead_.all - behind_.needed,
-                    .unclaimed = *bps_ - ahead_.all - behind_.all};
+                    .further = *bps_ - other_bps_ - ahead_.all - behind_.needed,
+                    .unclaimed = *bps_ - other_bps_ - ahead_.all - behind_.all};
   }
   /// What that feed has seated within them.
   void take(const Load& load) { ahead_ += load; }
 
  private:
   std::optional<double> bps_;
+  double other_bps_ = 0;
   Load ahead_;
   Load behind_;
 };
@@ -55,16 +57,27 @@ void Uplinks::measure(LocalTime now, LineIndex line) {
     seats.deliveries().clear();
   }
   meter.review(now);
+  const auto sent = static_cast<double>(bytes_sent(line));
+  const double other_bits = 8 * (sent - std::exchange(lines_[line].bytes_explained, sent));
+  // A mean over about a second.
+  lines_[line].other_bps +=
+      other_bits - (lines_[line].other_bps * std::min(1.0, to_seconds(now - shared_at_)));
 }
 
 void Uplinks::share(LocalTime now, const Limits& limits) {
   limits_ = limits;
   const std::optional<double> host_bps = tighter(limits.stated, limits.processor_capacity);
-  Division host(host_bps);
-  std::array<Division, kMaxLines> lines;
+  double other_bps = 0;
   for (LineIndex line = 0; line < line_count(); ++line) {
     measure(now, line);
-    lines.at(line) = Division(tighter(links_.lines()[line].uplink_bps, lines_[line].meter.bps()));
+    other_bps += lines_[line].other_bps;
+  }
+  shared_at_ = now;
+  Division host(host_bps, host_bps == limits.stated ? other_bps : 0);
+  std::array<Division, kMaxLines> lines;
+  for (LineIndex line = 0; line < line_count(); ++line) {
+    lines.at(line) = Division(tighter(links_.lines()[line].uplink_bps, lines_[line].meter.bps()),
+                              lines_[line].other_bps);
     for (const Fanout* feed : feeds_) {
       lines.at(line).expect(feed->load_on(line));
       host.expect(feed->load_on(line));
@@ -100,8 +113,7 @@ void Uplinks::send(LocalTime now) {
   turns_.clear();
   for (Fanout* feed : feeds_) {
     if (!is_short && !is_due(feed)) continue;
-    if (const std::optional<SendTurn> turn = feed->begin_turn(now))
-      turns_.emplace_back(feed, *turn);
+    if (const std::optional<SendTurn> turn = feed->begin_turn(now)) turns_.push_back({feed, *turn});
   }
 
   const std::uint64_t sent = links_.wire_bytes_sent();
@@ -113,11 +125,18 @@ void Uplinks::send(LocalTime now) {
         line.cap.allowance(now, tighter(links_.lines()[index].uplink_bps, line.meter.pace_bps(now)),
                            bytes_sent(index));
   }
-  for (const Round round : {Round::kSeats, Round::kNeeded, Round::kPressed}) serve(round, host);
+  const size_t fitting = queue_turns(is_short);
+  const std::span queue(queue_);
+  for (const std::span turns : {queue.first(fitting), queue.subspan(fitting)}) {
+    for (const Round round : {Round::kSeats, Round::kNeeded, Round::kPressed})
+      serve(turns, round, host);
+  }
   for (Line& line : lines_) line.holds_back_members = line.bytes_left <= 0;
-  for (const Round round : {Round::kGuests, Round::kRest}) serve(round, host);
+  // Guests go by the operator's order, which is that of `turns_`.
+  std::ranges::sort(queue_);
+  for (const Round round : {Round::kGuests, Round::kRest}) serve(queue, round, host);
 
-  for (const auto& [feed, turn] : turns_) feed->end_turn(now);
+  for (const Turn& turn : turns_) turn.feed->end_turn(now);
   for (LineIndex index = 0; index < line_count(); ++index) {
     Line& line = lines_[index];
     const auto lacks_room = [index](const Fanout* feed) {
@@ -134,13 +153,30 @@ void Uplinks::send(LocalTime now) {
   }
 }
 
-void Uplinks::serve(Round round, Allowance& host) {
-  for (const auto& [feed, turn] : turns_) {
+size_t Uplinks::queue_turns(bool is_short) {
+  queue_.clear();
+  for (const Turn& turn : turns_) queue_.push_back(&turn);
+  if (!is_short || turns_.size() == 1) return queue_.size();
+  for (Turn& turn : turns_) {
+    turn.fits_well = std::ranges::all_of(turn.feed->seats(), &Seating::fits_well);
+    for (const Seating& seats : turn.feed->seats()) {
+      if (turn.fits_well) turn.last_chance = std::min(turn.last_chance, seats.last_chance());
+    }
+  }
+  std::ranges::sort(queue_, {}, [](const Turn* turn) {
+    return std::tuple(!turn->fits_well, turn->last_chance, turn);
+  });
+  return std::ranges::count(turns_, true, &Turn::fits_well);
+}
+
+void Uplinks::serve(std::span<const Turn* const> turns, Round round, Allowance& host) {
+  for (const Turn* turn : turns) {
     for (LineIndex index = 0; index < line_count(); ++index) {
       double& left = lines_[index].bytes_left;
-      const double bytes =
-          feed->seats()[index].serve(turn, round, {std::min(left, host.line), host.processor});
+      const double bytes = turn->feed->seats()[index].serve(
+          turn->send, round, {std::min(left, host.line), host.processor});
       left -= bytes;
+      lines_[index].bytes_explained += bytes;
       host = {host.line - bytes, host.processor - bytes};
     }
   }

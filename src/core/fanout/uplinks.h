@@ -4,8 +4,11 @@
 // draw on in the operator's order. So have the host as a whole and its processor.
 //
 // Seats go first to the copies that nobody else can make, feed by feed, and then to further copies
-// for relays; see seating.h. Each turn of sending goes round the feeds once for each Round. So a
-// feed that fits never waits for one that does not, and what it leaves is not wasted.
+// for relays; see seating.h. Each turn of sending goes round the feeds once for each Round.
+//
+// The feeds that fit well go first, and among them the one with the least time left. A backlog, as
+// after a sag or a failover, is then a short delay to all of them. By the operator's order it would
+// all fall on the last, and be too long for it. A feed that only just fits has what they leave.
 
 #include "core/fanout/fanout.h"
 #include "core/fanout/uplink_meter.h"
@@ -36,14 +39,27 @@ class Uplinks {
   struct Line {
     UplinkMeter meter;
     RateCap cap;
+    /// What offers, orders and the clocks take.
+    double other_bps = 0;
+    /// All that it had sent at the last sharing, and what the feeds have sent since.
+    double bytes_explained = 0;
     /// In this turn.
     double bytes_left = 0;
     bool holds_back_members = false;
   };
 
+  struct Turn {
+    Fanout* feed = nullptr;
+    SendTurn send;
+    bool fits_well = true;
+    LocalTime last_chance = kNever;
+  };
+
+  /// Fills `queue_`, and returns how many at its head fit well.
+  size_t queue_turns(bool is_short);
   void measure(LocalTime now, LineIndex line);
   /// `host` is what is left for all lines together.
-  void serve(Round round, Allowance& host);
+  void serve(std::span<const Turn* const> turns, Round round, Allowance& host);
   [[nodiscard]] std::uint64_t bytes_sent(LineIndex line) const;
   [[nodiscard]] LineIndex line_count() const { return static_cast<LineIndex>(lines_.size()); }
 
@@ -51,11 +67,13 @@ class Uplinks {
   std::vector<Line> lines_;
   std::vector<Fanout*> feeds_;
   Limits limits_;
+  LocalTime shared_at_ = kLongAgo;
   RateCap host_cap_;
   RateCap processor_cap_;
   /// Set while the last turn has used up a budget, so that any feed may have more to send.
   LocalTime resume_at_ = kNever;
-  std::vector<std::pair<Fanout*, SendTurn>> turns_;
+  std::vector<Turn> turns_;
+  std::vector<const Turn*> queue_;
 };
 
 }  // namespace lockstep

@@ -155,6 +155,7 @@ void Downlinks::share_line(LocalTime now, LineIndex line, std::span<Taker* const
     share = {.bps = part_of(budget.bps, *taker, weight, runs_on(line, *taker)),
              .is_measured = budget.is_measured || is_in_doubt,
              .is_crowded = meter.is_crowded(),
+             .is_choppy = meter.is_choppy(),
              .is_clogged = is_starved_ && meter.other_bps() > budget.line_bps / 4};
     if (budget.is_measured) {
       // A supplier that is given less than its feed needs would leave pictures out.

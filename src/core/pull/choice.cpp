@@ -24,6 +24,8 @@ constexpr Duration kWorthLosingFrames = 2s;
 constexpr Duration kWorthChangingBackup = 80ms;
 /// A gain that calls for a move within a second, and not some time in the next ten.
 constexpr Duration kPressingGain = 350ms;
+/// More than any backup that answers can cost.
+constexpr Duration kUnheard = 2min;
 constexpr size_t kBackups = 2;
 
 /// Null if `cost_of` gives no cost for any.
@@ -207,12 +209,14 @@ void Choice::consider_better(const Situation& situation) {
   const bool is_line_full =
       situation.line_bps[current.path.line] && current.arrivals.recent_loss() > kLossOnFullLine;
   if (is_line_full && !current.offer.draining) return;
+  const bool has_no_seat = current.offer.room.spare == 0 || current.offer.gives_way;
   const auto cost_of = [&](const Supplier& supplier) {
     return cost_as_main(context_, situation, supplier) +
            cost_of_cover(context_, situation, suppliers_, supplier);
   };
   Supplier* best = cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
-    if (&supplier == &current || supplier.fitness(now, context_) != Fitness::kFit ||
+    if (&supplier == &current ||
+        supplier.fitness(now, context_) < (has_no_seat ? Fitness::kResting : Fitness::kFit) ||
         supplier.meter.answers() < 3 ||
         cost_of_starving(context_, suppliers_, supplier) >
             cost_of_starving(context_, suppliers_, current)) {
@@ -233,8 +237,7 @@ void Choice::consider_better(const Situation& situation) {
   const bool is_pressing = gain > kPressingGain || now < *first_offer_at_ + 5s;
   // One without a seat has only what others leave, and cannot afford to wait. But nobody rushes to
   // a source.
-  const bool is_unseated = (current.offer.room.spare == 0 || current.offer.gives_way) &&
-                           best->offer.room.spare > 0 && best->role == Role::kRelay;
+  const bool is_unseated = has_no_seat && best->offer.room.spare > 0 && best->role == Role::kRelay;
   const Duration longest_wait = is_unseated ? 100ms : is_pressing ? 1s : 10s;
   if (!move_at_ || *move_at_ > now + longest_wait) {
     move_at_ = now + from_seconds(context_.random.between(0.2, 1) * to_seconds(longest_wait));
@@ -337,12 +340,18 @@ bool Choice::add_backup(const Situation& situation, bool must_lead) {
     // Nobody else keeps it drawing the feed, and a server does not for a backup's sake.
     const bool would_be_idle =
         !situation.is_edge && supplier.offer.room.takers == 1 && supplier.id() != main()->id();
+    // In this node's own dropout all fall silent, and the backups are needed the moment it ends.
+    const Fitness fitness = supplier.fitness(situation.now, context_);
+    const bool may_be_unheard =
+        fitness == Fitness::kSilent && supplier.use != Use::kCandidate &&
+        supplier.answered_at != kLongAgo &&
+        (ladder_.main_state == MainState::kSilent || main()->has_just_returned(situation.now));
     if (is_taken || would_be_idle || (must_lead && !supplier.leads()) ||
-        supplier.fitness(situation.now, context_) < Fitness::kResting) {
+        (fitness < Fitness::kResting && !may_be_unheard)) {
       return std::nullopt;
     }
     return cost_as_backup(context_, situation, supplier, ladder_) +
-           cost_of_starving(context_, suppliers_, supplier) -
+           (may_be_unheard ? kUnheard : 0ms) + cost_of_starving(context_, suppliers_, supplier) -
            (supplier.use == use ? kWorthChangingBackup : 0ms);
   });
   if (best != nullptr) ladder_.backups.push_back(best);

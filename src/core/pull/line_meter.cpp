@@ -8,6 +8,9 @@ constexpr Duration kLongestStep = 500ms;
 constexpr double kLeastPackets = 25;
 /// A path with less of a step's packets tells too little of the line.
 constexpr double kBusyShare = 0.15;
+constexpr double kWorseThanABurst = 0.37;
+/// In feeds. They would cross such loss at this rate, should it be random after all.
+constexpr double kLeastWhenSwamped = 1.8;
 constexpr double kMostLossAllowedFor = 0.1;
 /// Rates that are further apart are not those of one narrow place.
 constexpr double kAlike = 1.15;
@@ -153,6 +156,8 @@ void LineMeter::observe(LocalTime now, const Step& step, const Load& load) {
   const bool is_others = step.queue > 2 * real_queue() && leaves_room && (is_gauged || !is_lossy);
   crowded_ += (static_cast<double>(is_others) - crowded_) / 30;
 
+  swamped_ += (static_cast<double>(step.loss > kWorseThanABurst) - swamped_) *
+              std::min(1.0, 2 * to_seconds(step.length));
   const bool may_overflow = step.loss > std::min(usual_loss_, kMostLossAllowedFor) + 0.05;
   const std::optional<Brim::Sighting> brim = may_overflow ? brim_.find() : std::nullopt;
   if (is_gauged && !leaves_room && (is_queued || is_lossy)) {
@@ -163,6 +168,8 @@ void LineMeter::observe(LocalTime now, const Step& step, const Load& load) {
     overflowed_at_ = now;
   } else if (!is_gauged && is_lossy && is_queued) {
     note_full(now, rough_limit(step));
+  } else if (!is_gauged && is_swamped(load)) {
+    note_full(now, {std::max(1.1 * mean_bps_, kLeastWhenSwamped * load.bps), step.only_path});
   } else {
     if (!brim) follow_loss(now, step);
     age_limit(now, step, load, is_lossy || is_queued);
@@ -182,6 +189,11 @@ void LineMeter::follow_loss(LocalTime now, const Step& step) {
   const bool may_be_own =
       step.longest_queue > 2 * real_queue() || now <= trial_.ends + kLongestStep;
   if (!may_be_own) usual_loss_ += (step.loss - usual_loss_) / 20;
+}
+
+bool LineMeter::is_swamped(const Load& load) const {
+  return swamped_ > 0.5 && mean_bps_ > 1.2 * load.bps &&
+         (!limit_ || limit_->bps > kFarApart * mean_bps_);
 }
 
 LineMeter::Limit LineMeter::rough_limit(const Step& step) const {
@@ -247,7 +259,8 @@ bool LineMeter::believes(LocalTime now, const Brim::Sighting& brim, bool is_queu
   if (limit_ && now < gauged_at_ + kGaugeLasts && (may_be_pace || may_be_share)) return false;
   if ((may_be_pace && brim.bps > measured_bps_ / kErrorOfLimit) ||
       (now < lifted_at_ + kRecursWithin && are_within(kErrorOfLimit, brim.bps, lifted_bps_)) ||
-      (brim.is_clear && brim.bps < kFarApart * load.bps && (is_queued || !may_be_pace))) {
+      (brim.is_clear && (brim.bps < kFarApart * load.bps || swamped_ > 0.3) &&
+       (is_queued || !may_be_pace))) {
     doubted_at_ = kLongAgo;
     return true;
   }

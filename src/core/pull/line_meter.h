@@ -73,6 +73,8 @@ class LineMeter {
   [[nodiscard]] bool overflows(LocalTime now) const { return now < overflowed_at_ + 200ms; }
   /// Whether other traffic keeps a queue on it.
   [[nodiscard]] bool is_crowded() const { return crowded_ > 0.25; }
+  /// Whether jitter brings packets in clumps, and the line is narrow enough for those to fill it.
+  [[nodiscard]] bool is_choppy() const { return limit_ && limit_->was_full && noise_ > 6ms; }
 
  private:
   struct Traffic {
@@ -119,6 +121,9 @@ class LineMeter {
   void observe(LocalTime now, const Step& step, const Load& load);
   void follow_noise(Duration queue);
   void follow_loss(LocalTime now, const Step& step);
+  /// Whether it goes on losing much while it brings more than the feeds need. A policer that TCP
+  /// shares, or whose rate varies, shows nothing more than that.
+  [[nodiscard]] bool is_swamped(const Load& load) const;
   [[nodiscard]] Limit rough_limit(const Step& step) const;
   void age_limit(LocalTime now, const Step& step, const Load& load, bool is_strained);
   void count_debts(const Step& step, bool is_queued);
@@ -172,6 +177,8 @@ class LineMeter {
   double mean_bps_ = 0;
   double other_bps_ = 120e3;
   double usual_loss_ = 0.07;
+  /// The share of the last second or so in which it lost more than a burst takes.
+  double swamped_ = 0;
   Duration last_queue_{};
   Duration last_rise_{};
   /// The median change of the queue from step to step, which is the path's jitter.

@@ -33,7 +33,7 @@ struct Situation {
   bool is_edge = true;
   /// What each of this node's lines carries, where that is stated or found out.
   std::vector<std::optional<double>> line_bps;
-  /// The lines on which other traffic keeps a queue.
+  /// The lines whose queue is filled by other traffic, or by the clumps that jitter makes.
   std::set<LineIndex> crowded_lines;
   /// Limits that have been seen on one path alone.
   std::map<Path, double> path_bps;

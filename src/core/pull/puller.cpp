@@ -307,7 +307,9 @@ Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool se
       (supplier.meter.answers() < 4 || supplier.meter.doubts_large() ||
        supplier.meter.has_missed(now, is_in_use ? 1 : 2)) &&
       !supplier.meter.has_missed(now, supplier.meter.answers() == 0 ? 32 : 12);
-  if (is_open_question) return quick_probe_interval(supplier);
+  const bool was_unheard = is_in_use && main() != nullptr && main()->has_just_returned(now) &&
+                           supplier.answered_at < main()->returned_at;
+  if (is_open_question || was_unheard) return quick_probe_interval(supplier);
   if (supplier.use == Use::kMain) return supplier.last_terms.gathering > 20ms ? 200ms : 100ms;
   if (context_.duty == Duty::kIdle) return 1s;
   // Two sources that both lead must find that out soon.

@@ -125,7 +125,8 @@ void Receiver::describe_lines(Situation& situation, bool is_catching_up) const {
   situation.host_bps = context_.ration.host_bps;
   for (size_t index = 0; index < meters_.size(); ++index) {
     Ration::Line line = context_.ration.lines.at(index);
-    if (line.is_crowded) situation.crowded_lines.insert(static_cast<LineIndex>(index));
+    if (line.is_crowded || line.is_choppy)
+      situation.crowded_lines.insert(static_cast<LineIndex>(index));
     if (line.bps && line.is_crowded && line.is_measured && is_catching_up)
       *line.bps *= kPushInCrowd;
     situation.line_bps.push_back(tighter(line.bps, situation.host_bps));

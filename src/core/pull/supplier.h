@@ -98,6 +98,8 @@ struct Supplier {
   [[nodiscard]] bool has_answered_since(LocalTime time) const {
     return answered_at - meter.distance() > time;
   }
+  /// Whether a dropout has ended so lately that others may not have had time to answer.
+  [[nodiscard]] bool has_just_returned(LocalTime now) const { return now < returned_at + 500ms; }
   [[nodiscard]] Fitness fitness(LocalTime now, const TreeContext& context) const;
   /// By its own last offer, how much longer it has gone without a new frame than its age explains.
   [[nodiscard]] Duration starved_for(const TreeContext& context) const;

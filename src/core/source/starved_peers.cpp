@@ -29,9 +29,11 @@ void StarvedPeers::hear(LocalTime now, const PeerNews& news, FeedTime known) {
   // Spares that come before the leader's frames show a lack too, and that this source can mend it.
   const auto& [epoch, beacon, capture, holes, spared] = news.frontier;
   progress.lacks_much = holes ? std::optional(holes >= kSilence || spared > capture) : std::nullopt;
-  if (progress.lacks_much == true) progress.lacked_at = now;
-  if (news.role == Role::kRelay && progress.lacks_much == false && progress.rose_at == now &&
-      now > progress.lacked_at + kLongestGroup)
+  // A new leader starts with a backlog, and is not to blame for what the last one left.
+  const bool is_fed = progress.lacks_much == false && progress.rose_at == now;
+  if (holes >= kSilence) progress.lacked_at = now;
+  if (is_fed && std::exchange(progress.fed_in, epoch) != epoch) progress.lacked_at = kLongAgo;
+  if (news.role == Role::kRelay && is_fed && now > progress.lacked_at + kLongestGroup)
     relay_was_fed_at_ = now;
   progress.heard_at = now;
   progress.heard_us_at = std::max(progress.heard_us_at, news.heard_us_at);

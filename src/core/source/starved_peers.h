@@ -62,6 +62,7 @@ class StarvedPeers {
     Role role = Role::kEdge;
     /// By its latest word. Nothing if it draws no symbols.
     std::optional<bool> lacks_much;
+    Epoch fed_in = 0;
     LocalTime lacked_at = kLongAgo;
     LocalTime heard_at = kLongAgo;
     LocalTime heard_us_at = kLongAgo;

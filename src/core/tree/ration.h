@@ -33,6 +33,8 @@ struct Ration {
     bool is_measured = false;
     /// Other traffic keeps a queue on it.
     bool is_crowded = false;
+    /// Packets reach it in clumps that can overfill it.
+    bool is_choppy = false;
     /// It is so thin that the feeds' small messages take much of it.
     bool is_clogged = false;
     /// What to order beyond that, even if the feed gives way, to see whether there is more room.
