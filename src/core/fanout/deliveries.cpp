@@ -79,24 +79,28 @@ void Deliveries::add(LocalTime now, const PathDelivery& delivery) {
 }
 
 std::optional<LocalTime> Deliveries::known_until(LocalTime now) const {
-  std::vector<std::pair<LocalTime, double>> reports;
-  double packets = 0;
+  std::vector<std::tuple<LocalTime, double, int>> reports;
+  double all_packets = 0;
   for (const auto& [peer, witness] : witnesses_) {
     if (now >= witness.heard_at + kBusyFor) continue;
     double sent = 0;
     for (StepNumber step = step_of(witness.last - kBusyFor); step <= step_of(witness.last); ++step)
       sent += witness.at(step).sent;
-    reports.emplace_back(witness.last, sent);
-    packets += sent;
+    reports.emplace_back(witness.last, sent, witness.voices);
+    all_packets += sent;
   }
-  if (reports.empty()) return std::nullopt;
   std::ranges::sort(reports, std::greater{});
-  // One alone may have trouble of its own.
-  size_t last = 0;
-  for (double heard = reports.front().second;
-       last + 1 < reports.size() && (last == 0 || heard < kShareToSpeak * packets);)
-    heard += reports[++last].second;
-  return LocalTime{step_of(reports[last].first) * kStep};
+  std::optional<LocalTime> known;
+  double packets = 0;
+  int voices = 0;
+  for (const auto& [last, sent, its_voices] : reports) {
+    // One alone may have trouble of its own.
+    const bool is_alone = !std::exchange(known, LocalTime{step_of(last) * kStep});
+    packets += sent;
+    voices += its_voices;
+    if (!is_alone && voices >= kVoicesForALimit && packets >= kShareToSpeak * all_packets) break;
+  }
+  return known;
 }
 
 std::optional<Deliveries::Tally> Deliveries::Witness::between(LocalTime from, LocalTime to) const {
@@ -112,7 +116,6 @@ std::optional<Deliveries::Passage> Deliveries::between(LocalTime from, LocalTime
   const StepNumber last = step_of(to) - 1;
   const StepNumber half = (last - first + 1) / 2;
   int voices = 0;
-  bool has_server = false;
   double expected = 0;
   double received = 0;
   double variance = 0;
@@ -125,7 +128,6 @@ std::optional<Deliveries::Passage> Deliveries::between(LocalTime from, LocalTime
     if (!tally) continue;
     const double usual = tally->sent * (1 - witness.usual_loss);
     voices += witness.voices;
-    has_server |= witness.voices > 1;
     expected += usual;
     received += tally->received;
     variance += (usual * witness.usual_loss) + 1;
@@ -141,7 +143,7 @@ std::optional<Deliveries::Passage> Deliveries::between(LocalTime from, LocalTime
 
   Passage passage{.is_borne_out = voices >= kVoicesForALimit,
                   .is_hearsay = losses.size() == 1,
-                  .has_server = has_server,
+                  .is_one_edges = voices == 1,
                   .loss = 1 - (received / expected),
                   .queue = of_nearly_all(queues),
                   .rise = of_nearly_all(rises)};

@@ -38,7 +38,7 @@ class Deliveries {
     bool is_borne_out = false;
     /// But it is one server's word, which counts for that only on a host with several lines.
     bool is_hearsay = false;
-    bool has_server = false;
+    bool is_one_edges = false;
     double offered_bps = 0;
     /// Beyond what each path usually loses and chance explains. It may be all a few paths' own.
     double whole_loss = 0;

@@ -121,6 +121,10 @@ void UplinkMeter::judge(LocalTime now, const Passage& passage) {
       withdraw_cut();
       return deliveries_.learn_loss(from, known_until_, 1, 1);
     }
+    // The far children have now reported too, and may have been served before the near ones.
+    const auto again = deliveries_.between(cut_->read_until - kSpan, cut_->read_until);
+    if (again && again->carried_bps() > kGains.front() * limit_->bps)
+      limit_->bps = limit_->full_bps = again->carried_bps();
     cut_.reset();
   }
   if (is_full(passage) && (passage.is_borne_out || limit_)) return note_full(now, passage);
@@ -173,9 +177,9 @@ void UplinkMeter::note_full(LocalTime now, const Passage& passage) {
     limit_.reset();
     cut_.reset();
   }
-  // A few can take back what a limit has gained since. A server, whose own line is seldom thin, can
-  // also wear it down.
-  const double least_share = passage.has_server ? 1 - kShortfall : 1;
+  // A few can take back what a limit has gained since. Unless they are one edge, whose own line may
+  // be the thin one, they can also wear it down.
+  const double least_share = passage.is_one_edges ? 1 : 1 - (2 * kShortfall);
   const double carried =
       std::max(passage.carried_bps(), passage.is_borne_out ? 0 : least_share * limit_->full_bps);
   const LocalTime confirmed_before = std::exchange(confirmed_at_, now);
@@ -191,14 +195,17 @@ void UplinkMeter::note_full(LocalTime now, const Passage& passage) {
   // A trial's losses fall unevenly, and one span of a few children's reports may be far out.
   const bool is_sure = cut_ || (full_steps_ > 1 && known_until_ > tried_until_ + kSpan);
   const double most_step = limit_ ? 2 * kShortfall * limit_->bps : 0;
-  const bool is_cut = !limit_ || (carried < limit_->bps - most_step &&
-                                  (is_sure || limit_->bps > limit_->full_bps + most_step));
+  const bool is_cut =
+      !limit_ || (passage.carried_bps() < limit_->bps - most_step &&
+                  (passage.is_borne_out || limit_->bps > limit_->full_bps + most_step) &&
+                  (is_sure || limit_->bps > limit_->full_bps + most_step));
   if (is_cut && !cut_) {
     cut_ = {.at = now, .before = limit_, .confirmed_before = confirmed_before};
     trial_.reset();
     // Loss alone may end by itself, and leave a limit that is false.
     next_trial_ = passage.queue > kQueue ? now + kTrialEvery : now;
   }
+  if (is_cut) cut_->read_until = known_until_;
   if (cut_) cut_->loss = std::max(cut_->loss, 1 - (passage.carried_bps() / passage.offered_bps));
   const double bps =
       is_cut ? carried

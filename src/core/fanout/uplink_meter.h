@@ -65,6 +65,8 @@ class UplinkMeter {
   /// A lowering of the limit, until the packets that left after it have been reported on.
   struct Cut {
     LocalTime at;
+    /// The end of the span that gave its rate.
+    LocalTime read_until;
     double loss = 0;
     std::optional<Limit> before;
     LocalTime confirmed_before;

@@ -41,13 +41,18 @@ Supplier* cheapest(Suppliers& suppliers, auto cost_of) {
   return best;
 }
 
+bool lacks_seat(const Supplier& supplier) {
+  return supplier.offer.room.spare == 0 || supplier.offer.gives_way;
+}
+
 /// In a move both suppliers send for a while. That overfills a narrow line, and at a low latency
-/// there is no time to repair it.
+/// there is no time to repair it. One that is nearly full has no room to.
 bool is_risky(const Situation& situation, const Supplier& from, const Supplier& to) {
-  return situation.line_bps[from.path.line].value_or(HUGE_VAL) <
-             4 * comfortable_bps(situation.beacon) &&
-         std::max(shortfall_of(situation, from, to), shortfall_of(situation, to, from)) > 0ms &&
-         !from.offer.room.serves_twin;
+  const double room =
+      situation.line_bps[from.path.line].value_or(HUGE_VAL) / comfortable_bps(situation.beacon);
+  const bool lacks_time =
+      std::max(shortfall_of(situation, from, to), shortfall_of(situation, to, from)) > 0ms;
+  return room < (lacks_time ? 4 : 1.2) && !from.offer.room.serves_twin;
 }
 
 std::string_view reason_for_move(const Policy& policy, const Supplier& from, const Supplier& to) {
@@ -209,14 +214,13 @@ void Choice::consider_better(const Situation& situation) {
   const bool is_line_full =
       situation.line_bps[current.path.line] && current.arrivals.recent_loss() > kLossOnFullLine;
   if (is_line_full && !current.offer.draining) return;
-  const bool has_no_seat = current.offer.room.spare == 0 || current.offer.gives_way;
+  const Fitness least_fitness = lacks_seat(current) ? Fitness::kResting : Fitness::kFit;
   const auto cost_of = [&](const Supplier& supplier) {
     return cost_as_main(context_, situation, supplier) +
            cost_of_cover(context_, situation, suppliers_, supplier);
   };
   Supplier* best = cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
-    if (&supplier == &current ||
-        supplier.fitness(now, context_) < (has_no_seat ? Fitness::kResting : Fitness::kFit) ||
+    if (&supplier == &current || supplier.fitness(now, context_) < least_fitness ||
         supplier.meter.answers() < 3 ||
         cost_of_starving(context_, suppliers_, supplier) >
             cost_of_starving(context_, suppliers_, current)) {
@@ -237,7 +241,8 @@ void Choice::consider_better(const Situation& situation) {
   const bool is_pressing = gain > kPressingGain || now < *first_offer_at_ + 5s;
   // One without a seat has only what others leave, and cannot afford to wait. But nobody rushes to
   // a source.
-  const bool is_unseated = has_no_seat && best->offer.room.spare > 0 && best->role == Role::kRelay;
+  const bool is_unseated =
+      lacks_seat(current) && best->offer.room.spare > 0 && best->role == Role::kRelay;
   const Duration longest_wait = is_unseated ? 100ms : is_pressing ? 1s : 10s;
   if (!move_at_ || *move_at_ > now + longest_wait) {
     move_at_ = now + from_seconds(context_.random.between(0.2, 1) * to_seconds(longest_wait));

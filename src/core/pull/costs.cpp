@@ -68,7 +68,8 @@ Duration cost_in_any_use(const TreeContext& context, const Situation& situation,
   // An early feed is offered the room that later ones use, and would push them out for a small
   // gain.
   if (context.shares_datagrams && supplier.role == Role::kRelay)
-    cost += penalty(std::min(offer.room.load_percent / 100.0, 1.3), 0ms, 0.8, 3s);
+    cost += penalty(std::min(offer.room.load_percent / 100.0, 1.3), 0ms,
+                    supplier.use == Use::kMain ? 0.95 : 0.8, 3s);
   if (supplier.region != context.region) cost += kOtherRegion;
   cost += (static_cast<int>(offer.path.size()) - 1) * (situation.is_edge ? kEdgeTier : kRelayTier);
   if (supplier.role == Role::kSource && situation.is_edge) cost += kEdgeAtSource;

@@ -24,6 +24,17 @@ bool is_due(const TreeContext& context, LocalTime now, LocalTime last, Duration 
   return now >= (context.shares_datagrams ? next_on_grid(last, in_ticks) : last + interval);
 }
 
+/// A new supplier is measured quickly, and a doubt about an old one is settled quickly.
+bool is_open_question(LocalTime now, const Supplier& supplier, const Supplier* main) {
+  const bool is_in_use = supplier.use != Use::kCandidate;
+  if (is_in_use && main != nullptr && main->has_just_returned(now) &&
+      supplier.answered_at < main->returned_at)
+    return true;
+  return (supplier.meter.answers() < 4 || supplier.meter.doubts_large() ||
+          supplier.meter.has_missed(now, is_in_use ? 1 : 2)) &&
+         !supplier.meter.has_missed(now, supplier.meter.answers() == 0 ? 32 : 12);
+}
+
 Duration quick_probe_interval(const Supplier& supplier) {
   if (supplier.use == Use::kMain) return 18ms;
   // A doubt about the size takes some fifty probes to settle.
@@ -302,14 +313,7 @@ Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool se
   // Quick probes and their answers would fill such a line by themselves.
   if (context_.ration.lines.at(supplier.path.line).is_clogged) return is_in_use ? 200ms : 1s;
   if (searching) return now > *quiet_since_ + 2s ? 100ms : is_in_use ? 18ms : 48ms;
-  // A new supplier is measured quickly, and a doubt about an old one is settled quickly.
-  const bool is_open_question =
-      (supplier.meter.answers() < 4 || supplier.meter.doubts_large() ||
-       supplier.meter.has_missed(now, is_in_use ? 1 : 2)) &&
-      !supplier.meter.has_missed(now, supplier.meter.answers() == 0 ? 32 : 12);
-  const bool was_unheard = is_in_use && main() != nullptr && main()->has_just_returned(now) &&
-                           supplier.answered_at < main()->returned_at;
-  if (is_open_question || was_unheard) return quick_probe_interval(supplier);
+  if (is_open_question(now, supplier, main())) return quick_probe_interval(supplier);
   if (supplier.use == Use::kMain) return supplier.last_terms.gathering > 20ms ? 200ms : 100ms;
   if (context_.duty == Duty::kIdle) return 1s;
   // Two sources that both lead must find that out soon.
