@@ -98,6 +98,8 @@ void Seating::seat(LocalTime now, std::span<Child* const> children, bool lacks_w
     queue.emplace_back(rank_of(*child), child);
   }
   std::ranges::sort(queue);
+  // Relays are seated first, but further ones must leave a relay's edges their room.
+  const double own_edges_bps = context_.role == Role::kRelay ? edge_bps_ : 0;
   members_.clear();
   guests_.clear();
   first_copy_.reset();
@@ -112,9 +114,9 @@ void Seating::seat(LocalTime now, std::span<Child* const> children, bool lacks_w
     if (counts) count_subscriber(*child);
     const bool is_way_out = lacks_way_out && given_ && !first_copy_ &&
                             child->role() == Role::kRelay && !child->is_out_of_reach(now);
-    place(now, *child,
-          (counts || is_way_out) &&
-              admit(*child, is_needed(child->role()), is_sick(*child) ? asking_bps : 0));
+    const bool needed = is_needed(child->role());
+    const double kept_bps = (is_sick(*child) ? asking_bps : 0) + (needed ? 0 : own_edges_bps);
+    place(now, *child, (counts || is_way_out) && admit(*child, needed, kept_bps));
   }
   if (now > queued_at_ + kRush) queued_since_ = queued_at_;
   set_shares();

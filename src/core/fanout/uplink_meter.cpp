@@ -192,30 +192,45 @@ void UplinkMeter::note_full(LocalTime now, const Passage& passage) {
   }
   // The line was left idle for part of the span, so it could have carried more.
   if (limit_ && gain < 1 && carried > (1 - kShortfall) * gain * limit_->bps) return;
+  const bool is_hearsay = passage.is_hearsay && is_in_doubt(now, carried);
+  double bps = carried;
+  if (calls_for_cut(passage)) {
+    begin_cut(now, passage, confirmed_before);
+  } else {
+    const double most_step = 2 * kShortfall * limit_->bps;
+    bps = limit_->bps + (std::clamp(carried - limit_->bps, -most_step, most_step) / 5);
+  }
+  if (cut_) cut_->loss = std::max(cut_->loss, 1 - (passage.carried_bps() / passage.offered_bps));
+  limit_ = {bps, bps, is_hearsay};
+}
+
+bool UplinkMeter::is_in_doubt(LocalTime now, double carried_bps) const {
+  if (!limit_) return true;
+  // No passing trouble of a path gives the same rate seconds later.
+  const bool has_recurred =
+      now > cut_at_ + kStaleAfter && std::abs(carried_bps - limit_->full_bps) < carried_bps / 3;
+  return limit_->is_hearsay && !has_recurred;
+}
+
+bool UplinkMeter::calls_for_cut(const Passage& passage) const {
+  if (!limit_) return true;
+  const double margin = 2 * kShortfall * limit_->bps;
   // A trial's losses fall unevenly, and one span of a few children's reports may be far out.
-  const bool is_sure = cut_ || (full_steps_ > 1 && known_until_ > tried_until_ + kSpan);
-  const double most_step = limit_ ? 2 * kShortfall * limit_->bps : 0;
-  const bool is_cut =
-      !limit_ || (passage.carried_bps() < limit_->bps - most_step &&
-                  (passage.is_borne_out || limit_->bps > limit_->full_bps + most_step) &&
-                  (is_sure || limit_->bps > limit_->full_bps + most_step));
-  if (is_cut && !cut_) {
+  const bool is_sure =
+      passage.is_borne_out && (cut_ || (full_steps_ > 1 && known_until_ > tried_until_ + kSpan));
+  return passage.carried_bps() < limit_->bps - margin &&
+         (is_sure || limit_->bps > limit_->full_bps + margin);
+}
+
+void UplinkMeter::begin_cut(LocalTime now, const Passage& passage, LocalTime confirmed_before) {
+  if (!cut_) {
     cut_ = {.at = now, .before = limit_, .confirmed_before = confirmed_before};
     trial_.reset();
     // Loss alone may end by itself, and leave a limit that is false.
     next_trial_ = passage.queue > kQueue ? now + kTrialEvery : now;
   }
-  if (is_cut) cut_->read_until = known_until_;
-  if (cut_) cut_->loss = std::max(cut_->loss, 1 - (passage.carried_bps() / passage.offered_bps));
-  const double bps =
-      is_cut ? carried
-             : limit_->bps + (std::clamp(carried - limit_->bps, -most_step, most_step) / 5);
-  // No passing trouble of a path gives the same rate seconds later.
-  const bool has_recurred =
-      limit_ && now > cut_at_ + kStaleAfter && std::abs(carried - limit_->full_bps) < carried / 3;
-  const bool is_in_doubt = !limit_ || (limit_->is_hearsay && !has_recurred);
-  if (is_cut) cut_at_ = now;
-  limit_ = {bps, bps, passage.is_hearsay && is_in_doubt};
+  cut_->read_until = known_until_;
+  cut_at_ = now;
 }
 
 void UplinkMeter::judge_trial(LocalTime now) {

@@ -76,6 +76,11 @@ class UplinkMeter {
   void withdraw_cut();
   [[nodiscard]] bool is_full(const Passage& passage) const;
   void note_full(LocalTime now, const Passage& passage);
+  /// Whether a line that one server alone has found full at that rate may yet be wider.
+  [[nodiscard]] bool is_in_doubt(LocalTime now, double carried_bps) const;
+  /// Otherwise the limit only moves a little towards what a full line carried.
+  [[nodiscard]] bool calls_for_cut(const Passage& passage) const;
+  void begin_cut(LocalTime now, const Passage& passage, LocalTime confirmed_before);
   /// The share of the limit that is used outside trials.
   [[nodiscard]] double gain_at(LocalTime time) const;
   [[nodiscard]] bool is_stale(LocalTime now) const;

@@ -123,8 +123,8 @@ void Downlinks::admit(LocalTime now, std::span<Taker* const> takers, const Budge
     const double own_bps =
         is_pressed || appetite.is_pressed ? appetite.feed_bps : *taker->lasting_bps.get(now);
     const double with_it = need_bps + (own_bps > 0 ? wire_bps(own_bps) : 0);
-    const bool fits =
-        need_bps == 0 || own_bps == 0 || all.line_bps >= kFits * (feeds_bps + own_bps);
+    const bool fits = need_bps == 0 || own_bps == 0 ||
+                      all.line_bps >= kFits * (feeds_bps + own_bps - appetite.seals_bps);
     const bool just_fits = ran ? all.bps >= kLeastToStay * with_it && !appetite.is_pressed
                                : all.bps >= kLeastToReturn * with_it && !taker->rest.holds(now);
     taker->ration.gives_way = !fits && (!just_fits || is_pressed);
@@ -135,7 +135,7 @@ void Downlinks::admit(LocalTime now, std::span<Taker* const> takers, const Budge
     }
     taker->weight = std::clamp(left_bps / kLeastToCarry, need_of(taker) / 100, need_of(taker));
     left_bps -= kLeastToCarry * taker->weight;
-    feeds_bps += own_bps;
+    feeds_bps += own_bps - appetite.seals_bps;
     need_bps = with_it;
     is_pressed |= ran && appetite.is_pressed;
   }
@@ -156,6 +156,8 @@ void Downlinks::share_line(LocalTime now, LineIndex line, std::span<Taker* const
              .is_measured = budget.is_measured || is_in_doubt,
              .is_crowded = meter.is_crowded(),
              .is_choppy = meter.is_choppy(),
+             .overflows = budget.is_measured && meter.overflows(now) && !meter.is_crowded() &&
+                          !meter.is_choppy(),
              .is_clogged = is_starved_ && meter.other_bps() > budget.line_bps / 4};
     if (budget.is_measured) {
       // A supplier that is given less than its feed needs would leave pictures out.

@@ -169,8 +169,10 @@ struct Draft {
 /// explains it, or a throttled relay would keep the line from its backup.
 double claim_on_line(const Situation& situation, const Rung& rung, MainState main_state) {
   if (main_state == MainState::kSilent) return 0;
-  // After a dropout it will fill the line as soon as it hears what is lacking.
-  if (situation.now < rung.supplier->returned_at + round_of(situation, *rung.supplier) + kLag) {
+  // After a dropout or an overflow, it will fill the line as soon as it hears what is lacking.
+  if (situation.now < rung.supplier->returned_at + round_of(situation, *rung.supplier) + kLag ||
+      (situation.overfilled_lines.contains(rung.supplier->path.line) &&
+       situation.now < rung.supplier->arrivals.last_loss_at() + kLag)) {
     return std::min(rung.terms.kbps * 1e3, full_pace_bps(situation.beacon));
   }
   const Arrivals& arrivals = rung.supplier->arrivals;

@@ -35,6 +35,8 @@ struct Situation {
   std::vector<std::optional<double>> line_bps;
   /// The lines whose queue is filled by other traffic, or by the clumps that jitter makes.
   std::set<LineIndex> crowded_lines;
+  /// The lines that the feeds themselves have just overfilled.
+  std::set<LineIndex> overfilled_lines;
   /// Limits that have been seen on one path alone.
   std::map<Path, double> path_bps;
   /// What all lines together may bring, where that is stated.

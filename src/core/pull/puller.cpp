@@ -15,6 +15,7 @@ constexpr Duration kHeadStart = 600ms;
 constexpr Duration kDropoutsRecurFor = 5min;
 /// A few orders, so that one arrives.
 constexpr Duration kFarewell = 30ms;
+constexpr double kBitsOfASeal = 8 * 150;
 constexpr size_t kMaxReportBytes = 1000;
 
 /// With several feeds, messages fall due on a grid of the host's clock, so that all feeds ask a
@@ -354,6 +355,7 @@ void Puller::send_probe(LocalTime now, Supplier& supplier) {
 Appetite Puller::appetite(LocalTime now) const {
   const Beacon& beacon = context_.feed.beacon();
   Appetite appetite{.feed_bps = beacon.full_bps()};
+  appetite.seals_bps = std::min(kBitsOfASeal * beacon.frames_per_second, appetite.feed_bps / 10);
   if (main() == nullptr) return appetite;
   const MainState state = choice_.ladder().main_state;
   const Duration backlog = main()->offer.frontier.capture - main()->delivered;

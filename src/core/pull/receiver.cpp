@@ -127,6 +127,7 @@ void Receiver::describe_lines(Situation& situation, bool is_catching_up) const {
     Ration::Line line = context_.ration.lines.at(index);
     if (line.is_crowded || line.is_choppy)
       situation.crowded_lines.insert(static_cast<LineIndex>(index));
+    if (line.overflows) situation.overfilled_lines.insert(static_cast<LineIndex>(index));
     if (line.bps && line.is_crowded && line.is_measured && is_catching_up)
       *line.bps *= kPushInCrowd;
     situation.line_bps.push_back(tighter(line.bps, situation.host_bps));

@@ -15,6 +15,8 @@ namespace lockstep {
 struct Appetite {
   /// The rate that the feed can return to, without headers. Zero unless it flows and is wanted.
   double feed_bps = 0;
+  /// The part of that which the frames' signatures add to what the encoder sends.
+  double seals_bps = 0;
   /// The lines that lead to a server that has it, and those that lead to several.
   std::bitset<kMaxLines> reaches;
   std::bitset<kMaxLines> has_choice;
@@ -35,6 +37,8 @@ struct Ration {
     bool is_crowded = false;
     /// Packets reach it in clumps that can overfill it.
     bool is_choppy = false;
+    /// The feeds themselves have just overfilled it.
+    bool overflows = false;
     /// It is so thin that the feeds' small messages take much of it.
     bool is_clogged = false;
     /// What to order beyond that, even if the feed gives way, to see whether there is more room.
