@@ -32,9 +32,13 @@ bool Supplier::shares_region_with(const Supplier& other) const {
 }
 
 bool Supplier::shares_relay_with(const Supplier& other) const {
-  // Every path begins at the source that leads.
-  return std::ranges::any_of(offer.path | std::views::drop(1),
-                             [&](NodeId relay) { return other.runs_through(relay); });
+  // A path begins at the source that leads, or at a standby that signs spares and may be a relay on
+  // the other path.
+  const auto has_relay_on = [](const Supplier& one, const Supplier& another) {
+    return std::ranges::any_of(one.offer.path | std::views::drop(1),
+                               [&](NodeId relay) { return another.runs_through(relay); });
+  };
+  return has_relay_on(*this, other) || has_relay_on(other, *this);
 }
 
 Duration Supplier::starved_for(const TreeContext& context) const {
