@@ -47,6 +47,10 @@ TEST(Room, EveryFeedStaysWholeWhenTheSourceHasRoomForLittleMoreThanOneCopy) {
   EXPECT_EQ(clean_runs(2, "cliffs/feeds-source-sags", {"seconds=8", "region.*.edges=1"}), 2);
 }
 
+TEST(Room, TheBacklogOfASagDelaysAllFeedsAndSpoilsNone) {
+  EXPECT_GE(clean_runs(4, "found/source-sags-to-the-least", {"seconds=6", "region.*.edges=1"}), 2);
+}
+
 TEST(Room, APolicerAtTheSourceIsNotFloodedAndCostsNoFrame) {
   EXPECT_EQ(
       clean_runs(

@@ -131,7 +131,7 @@ void UplinkMeter::judge(LocalTime now, const Passage& passage) {
   full_steps_ = 0;
   // What left before the cut puts it to the test: a line that has just overflowed has nothing
   // saved up, and cannot pass more than its rate.
-  if (cut_ && passage.queue <= kQueue && passage.common_loss < kShortfall &&
+  if (cut_ && passage.queue <= kQueue && passage.whole_loss < kShortfall &&
       passage.carried_bps() > (1 + (2 * kShortfall)) * limit_->bps)
     return withdraw_cut();
   if (limit_ && is_stale(now)) {

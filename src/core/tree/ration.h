@@ -15,8 +15,6 @@ namespace lockstep {
 struct Appetite {
   /// The rate that the feed can return to, without headers. Zero unless it flows and is wanted.
   double feed_bps = 0;
-  /// The part of that which the frames' signatures add to what the encoder sends.
-  double seals_bps = 0;
   /// The lines that lead to a server that has it, and those that lead to several.
   std::bitset<kMaxLines> reaches;
   std::bitset<kMaxLines> has_choice;
@@ -24,6 +22,8 @@ struct Appetite {
   std::bitset<kMaxLines> uses;
   /// It has fallen behind, and has to catch up.
   bool is_pressed = false;
+  /// The part of `feed_bps` that the frames' signatures add to what the encoder sends.
+  double seals_bps = 0;
 };
 
 struct Ration {
