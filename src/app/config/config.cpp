@@ -380,9 +380,10 @@ class ConfigReader {
     config_.has_sealed_feeds = setting.has_value();
     for (const Setting& item : setting ? setting->items() : std::vector<Setting>{}) {
       const std::string sealed = item.text().value_or("");
-      for (const std::string& name : granted) {
-        const std::optional<SealedFeed> feed = SealedFeed::open(sealed, name);
+      for (const std::string& pass : granted) {
+        const std::optional<SealedFeed> feed = SealedFeed::open(sealed, pass);
         if (!feed) continue;
+        const std::string name(fact::word(pass, 0));
         if (feed->rank > 0 && feed->rank <= config_.priority.size())
           config_.priority[feed->rank - 1] = name;
         if (config_.find_feed(name) != nullptr) continue;

@@ -101,7 +101,7 @@ std::string settings_in(std::string_view text);
 Digest meaning_of(std::string_view text);
 
 /// Throws std::runtime_error, with a line for each mistake that gives its place and its cure.
-/// `granted` has the names with which to open sealed feeds.
+/// `granted` has the passes with which to open sealed feeds.
 Config read_config(const std::filesystem::path& file, std::span<const std::string> granted = {});
 
 /// Reads a file that is meant for another host, which will have `key`. It opens no file that this

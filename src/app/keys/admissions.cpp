@@ -38,7 +38,7 @@ void Admissions::save(const std::filesystem::path& file) const {
                          operators, stamps, unconfirmed);
   LogPacker(content).put(rights);
   write_wrapped(file, FileKind::kAdmissions,
-                "Keep it with the plan: it is how a removed host is known. It holds no secret.",
+                "Keep it with the plan, and from the sites: it is how a removed host is known.",
                 content, IfExists::kReplace);
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The list beside the admitting key, of what has been signed for a plan. It holds no secret, and
+// The list beside the admitting key, of what has been signed for a plan. It can sign nothing, and
 // with it an operator can apply the plan without that key.
 
 #include <filesystem>

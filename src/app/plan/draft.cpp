@@ -85,7 +85,8 @@ void Draft::insert_secrets(Document& plan) {
   }
 }
 
-void Draft::seal_feeds(std::span<const std::string> feeds, std::vector<std::string> priority) {
+void Draft::seal_feeds(std::span<const std::string> feeds, std::vector<std::string> priority,
+                       const SecretSeed& seal) {
   const auto set_list = [this](const std::string& key, const auto& texts) {
     if (!texts.empty()) values_[{key}] = {fmt::format(R"(["{}"])", fmt::join(texts, R"(", ")"))};
   };
@@ -101,7 +102,7 @@ void Draft::seal_feeds(std::span<const std::string> feeds, std::vector<std::stri
     if (const auto place = std::ranges::find(priority, feed); place != priority.end())
       content.rank = static_cast<std::uint32_t>(place - priority.begin()) + 1;
     std::ranges::replace(priority, feed, std::string("sealed"));
-    sealed.insert(content.seal(feed));
+    sealed.insert(content.seal(pass_for(seal, feed)));
   }
   if (!sealed.empty()) set({"feeds"}, toml::table{}, 0);
   set_list("sealed_feeds", sealed);

@@ -23,7 +23,8 @@ class Draft {
   void insert_secrets(Document& plan);
 
   /// Moves these feeds' tables to `sealed_feeds`, and takes their names out of `priority`.
-  void seal_feeds(std::span<const std::string> feeds, std::vector<std::string> priority);
+  void seal_feeds(std::span<const std::string> feeds, std::vector<std::string> priority,
+                  const SecretSeed& seal);
 
   [[nodiscard]] std::string text() const;
 

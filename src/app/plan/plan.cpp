@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "app/config/values.h"
+#include "app/keys/admissions.h"
+#include "app/keys/key_file.h"
 #include "app/keys/own_secret.h"
 #include "app/plan/draft.h"
 #include "app/plan/joins.h"
@@ -104,6 +106,11 @@ std::vector<PlannedPort> ports_of(const Config& config) {
 /// In a larger plan, an edge's file lists only the feeds that it has a right to.
 constexpr size_t kMostFeedsListedUnasked = 64;
 
+std::optional<SecretSeed> last_seal(const std::filesystem::path& list) {
+  const RightsFile last = Admissions::load(list).value_or(Admissions{}).rights;
+  return last.read().value_or(FiledTable{}).facts().get<SecretSeed>(fact::kSeal);
+}
+
 class PlanReader {
  public:
   explicit PlanReader(Document& document) : document_(document), top_(document) {}
@@ -113,6 +120,8 @@ class PlanReader {
       const std::optional<std::string> name = setting->text();
       if (name && !is_valid_name(*name)) setting->reject(kNameRule);
       plan_.name = name.value_or("");
+      if (is_valid_name(plan_.name))
+        plan_.seal = last_seal(document_.folder() / (plan_.name + ".admitted"));
     }
     latency_ = top_.find("latency", R"("1200 ms")");
     read_operators();
@@ -436,7 +445,7 @@ class PlanReader {
 
   /// An edge's file names only the feeds that the plan grants it, or that its own table names.
   void hide_others_feeds(size_t index, const RightsIndex& rights, std::vector<std::string> priority,
-                         Draft& draft) const {
+                         Draft& draft) {
     const PlannedHost& host = plan_.hosts[index];
     const HostTables& tables = tables_[index];
     std::vector<std::string> hidden = host.feeds;
@@ -446,7 +455,8 @@ class PlanReader {
              rights.allows(node_id(host.name), feed, std::nullopt);
     });
     std::erase_if(priority, [&](const std::string& feed) { return !contains(host.feeds, feed); });
-    draft.seal_feeds(hidden, std::move(priority));
+    if (!hidden.empty() && !plan_.seal) plan_.seal = random_seed();
+    draft.seal_feeds(hidden, std::move(priority), plan_.seal.value_or(SecretSeed{}));
   }
 
   /// Rights may name these sites, and a host's outputs can be read in full only after the rights.

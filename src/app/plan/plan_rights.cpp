@@ -201,7 +201,7 @@ Rights table_to_sign(const Plan& plan) {
     }
   }
   table.feeds = plan.feeds;
-
+  table.seal = plan.seal;
   table.is_complete = true;
   return table;
 }

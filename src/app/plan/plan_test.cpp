@@ -382,8 +382,18 @@ TEST_F(PlanTest, AnEdgesFileNamesNoFeedOfOthersAndAGrantOpensIt) {
                 testing::Not(testing::ContainsRegex("match-b|:6543")));
   }
   const Config own = node("lima");
-  EXPECT_EQ(read_config(own.file, std::vector<std::string>{"match-c"}).feeds.size(), 1);
-  const Config granted = read_config(own.file, std::vector<std::string>{"match-a", "match-b"});
+  EXPECT_EQ(read_config(own.file, std::vector<std::string>{"match-b", pass_for({}, "match-b")})
+                .feeds.size(),
+            1)
+      << "a right guess opens nothing";
+  const SecretSeed seal =
+      planned_rights(hosts.parent_path() / (own.credentials.certificate.feed + ".admitting-key"))
+          .read()
+          .value()
+          .rights()
+          .seal.value();
+  const Config granted =
+      read_config(own.file, std::vector{pass_for(seal, "match-a"), pass_for(seal, "match-b")});
   ASSERT_EQ(granted.feeds.size(), 2);
   EXPECT_EQ(granted.find_feed("match-b")->outputs.at(0).port, 6543);
   EXPECT_THAT(granted.priority, ElementsAre("match-b", "match-a"));

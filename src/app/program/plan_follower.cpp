@@ -118,16 +118,15 @@ bool PlanFollower::learn_feeds(const Config& running) {
   const std::shared_ptr<const Rights>& table = host_.control().table();
   if (!table || table == learned_from_ || running.role() != Role::kEdge) return false;
   learned_from_ = table;
-  std::set<std::string> names(table->feeds.begin(), table->feeds.end());
-  for (const Rights::Grant& grant : table->grants) names.insert(grant.feed);
-  for (const Rights::Match& match : table->matches)
-    names.insert(match.feeds.begin(), match.feeds.end());
-  for (const std::string& known : applied_.granted) names.erase(known);
-  applied_.granted.insert(applied_.granted.end(), names.begin(), names.end());
-  const auto is_closed = [&](const std::string& name) {
-    return running.find_feed(name) == nullptr;
+  std::set<std::string> passes;
+  for (const auto& [key, pass] : host_.control().decisions()->facts().under(fact::kPass))
+    passes.insert(unpack<std::string>(*pass).value_or(""));
+  for (const std::string& known : applied_.granted) passes.erase(known);
+  applied_.granted.insert(applied_.granted.end(), passes.begin(), passes.end());
+  const auto is_closed = [&](const std::string& pass) {
+    return running.find_feed(std::string(fact::word(pass, 0))) == nullptr;
   };
-  if (!has_sealed_feeds_ || std::ranges::none_of(names, is_closed)) return false;
+  if (!has_sealed_feeds_ || std::ranges::none_of(passes, is_closed)) return false;
   has_feeds_to_open_ = true;
   return true;
 }

@@ -1,5 +1,7 @@
 #include "core/control/fact_keys.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace lockstep {
@@ -108,10 +110,17 @@ void read_grants(const FactMap& facts, Rights& table) {
 
 }  // namespace
 
+std::string pass_for(const SecretSeed& seal, std::string_view feed) {
+  return fmt::format("{}/{:02x}", feed, fmt::join(keyed_digest(seal, bytes_of(feed)), ""));
+}
+
 FactMap facts_of(const Rights& table) {
   FactMap facts;
   facts.set(std::string(fact::kPlan),
             PlanFact{table.is_complete, table.applied_at, table.planned_at});
+  if (table.seal)
+    facts.apply(
+        std::array{Edit{std::string(fact::kSeal), Bytes(table.seal->begin(), table.seal->end())}});
   for (const std::string& feed : table.feeds) facts.set(fact::key(fact::kFeed, feed), true);
   for (const Rights::Host& host : table.hosts) {
     HostFact stated{host.role, host.region, host.site, std::nullopt, host.lag};
@@ -152,7 +161,8 @@ std::optional<Rights> table_in(const FactMap& facts) {
                .matches = planned_matches(facts),
                .applied_at = plan.applied_at,
                .planned_at = plan.planned_at,
-               .groups = lists_in(facts, fact::kGroup, &Rights::Group::members)};
+               .groups = lists_in(facts, fact::kGroup, &Rights::Group::members),
+               .seal = facts.get<SecretSeed>(fact::kSeal)};
   for (const auto& [key, value] : facts.under(fact::kFeed))
     table.feeds.emplace_back(fact::word(key, 2));
   for_each<HostFact>(facts, fact::kHost, [&](std::string name, HostFact host) {

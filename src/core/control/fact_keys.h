@@ -11,6 +11,8 @@
 //   table/clock/HOST           the region in which its clock is trusted
 //   table/match/MATCH          MatchFact, as it is planned
 //   table/grants/HOLDER        GrantsFact
+//   table/seal                 Rights::seal
+//   pass/FEED                  only in the view of an edge with a right to the feed
 //   stamp                      TableStamp of the last change to the table
 //   seen/STAMP                 a table that the one in force was made from
 //   end/MATCH                  where `extend` or `end` has put a match's end
@@ -38,6 +40,8 @@ inline constexpr std::string_view kGroup = "table/group/";
 inline constexpr std::string_view kClock = "table/clock/";
 inline constexpr std::string_view kMatch = "table/match/";
 inline constexpr std::string_view kGrants = "table/grants/";
+inline constexpr std::string_view kSeal = "table/seal";
+inline constexpr std::string_view kPass = "pass/";
 inline constexpr std::string_view kStamp = "stamp";
 inline constexpr std::string_view kEnd = "end/";
 inline constexpr std::string_view kControl = "control/";
@@ -141,6 +145,9 @@ struct ControlFact {
     return std::tie(self.in_force, self.argument, self.latency, self.period, self.signed_by);
   }
 };
+
+/// What opens a feed's sealed settings in an edge's file: its name, a slash and a secret.
+std::string pass_for(const SecretSeed& seal, std::string_view feed);
 
 /// The facts under table/.
 FactMap facts_of(const Rights& table);

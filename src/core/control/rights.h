@@ -140,6 +140,8 @@ struct Rights {
   UtcTime planned_at{};
   std::vector<Group> groups;
   std::vector<MatchGrant> match_grants;
+  /// What the passes of sealed feeds are made from; see pass_for(). No edge is told it.
+  std::optional<SecretSeed> seal;
 
   /// What holds while no table has been signed.
   static Rights open_to_all();

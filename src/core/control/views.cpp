@@ -165,6 +165,12 @@ class Views::Builder {
     for (const std::string& feed : share.feeds)
       select_controls(selected, feed == kEvery ? "" : feed);
     if (share.feeds.contains(kEvery)) select(selected, fact::kFeed);
+    if (const auto seal = facts_.get<SecretSeed>(fact::kSeal)) {
+      for (const auto& [key, value] : facts_.under(fact::kFeed)) {
+        const std::string_view feed = fact::word(key, 2);
+        if (share.has(feed)) selected[fact::key(fact::kPass, feed)] = pack(pass_for(*seal, feed));
+      }
+    }
     share.pieces = cut(selected);
     return share;
   }
