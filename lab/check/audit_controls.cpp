@@ -8,8 +8,6 @@
 namespace lockstep::lab {
 namespace {
 
-/// For any control to be logged and obeyed.
-constexpr Duration kObeyWithin = 5s;
 /// A revoked edge may play what was captured up to this long after the revocation.
 constexpr Duration kDarkWithin = 2s;
 
@@ -78,7 +76,9 @@ class ControlAudit {
 
   void audit_logs(const Fault& control, bool begins) {
     const TrueTime given = begins ? control.begin : control.end;
-    std::string words = describe(world_.order(control, begins, {}));
+    std::string words = control.kind == FaultKind::kPlan
+                            ? "new rights are in force"
+                            : describe(world_.order(control, begins, {}));
     words = words.substr(0, words.find(" up to "));
     for (NodeIndex node = 0; node < world_.size(); ++node) {
       // An edge is told of no other edge's pin.

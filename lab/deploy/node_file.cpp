@@ -4,6 +4,7 @@
 #include <toml++/toml.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "app/keys/key_file.h"
 
@@ -97,6 +98,13 @@ NodeFile describe_node(const World& world, NodeIndex node,
   return file;
 }
 
+std::string text_of(const NodeFile& file) {
+  std::ostringstream text;
+  // With no flags, strings get the double quotes that the manual uses.
+  text << toml::toml_formatter(to_table(file), toml::format_flags::none) << '\n';
+  return text.str();
+}
+
 void write_node(const std::filesystem::path& folder, const NodeFile& file,
                 const Credentials& credentials) {
   save_credentials(folder / (file.name + ".key"), credentials);
@@ -104,8 +112,7 @@ void write_node(const std::filesystem::path& folder, const NodeFile& file,
 
   const std::filesystem::path path = folder / (file.name + ".toml");
   std::ofstream out(path);
-  // With no flags, strings get the double quotes that the manual uses.
-  out << toml::toml_formatter(to_table(file), toml::format_flags::none) << '\n' << std::flush;
+  out << text_of(file) << std::flush;
   if (!out) throw std::runtime_error("cannot write " + path.string());
 }
 

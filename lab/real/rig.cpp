@@ -4,8 +4,11 @@
 #include <fmt/ostream.h>
 #include <sys/resource.h>
 
+#include "app/config/applied_plan.h"
+#include "app/console/log_client.h"
 #include "app/keys/key_file.h"
 #include "lab/real/lab_lag.h"
+#include "lab/world/new_plan.h"
 #include "os/net/socket_address.h"
 
 namespace lockstep::lab {
@@ -113,7 +116,9 @@ Command Rig::prepare_node(const Placement& place) {
   if (spec.role == Role::kSource)
     file.rights = world_.rights(world_.authority(), clock_.date_at_zero);
   if (options_.adjust_file) options_.adjust_file(places_, place.node, file);
-  write_node(folder_.path(), file, world_.credentials(place.node, clock_.date_at_zero));
+  files_[place.node] = file;
+  write_node(folder_.path(), file_at(place.node, kNodesStart),
+             world_.credentials(place.node, clock_.date_at_zero));
   Command command = node_command(folder_.path(), file.name);
   if (!options_.program.empty()) command.words[0] = options_.program;
   if (options_.adjust_command) options_.adjust_command(place.node, command);
@@ -259,7 +264,29 @@ void Rig::begin_fault(Fault fault) {
   checker_.tell([fault](Checker& checker) { checker.fault(fault); });
 }
 
+NodeFile Rig::file_at(NodeIndex node, TrueTime time) const {
+  NodeFile file = files_.at(node);
+  std::erase_if(file.feeds, [&](const auto& feed) {
+    return !world_.is_planned(world_.feed_named(feed.first), time);
+  });
+  return file;
+}
+
+void Rig::apply(const Fault& plan) const {
+  const auto part_of = [&](NodeIndex node, const Credentials& key) {
+    return encode(
+        HostPart{settings_in(text_of(file_at(node, plan.begin))), key.certificate, key.feeds});
+  };
+  LocalDesk desk(read_config(folder_.path() / (plan.via + ".toml")).state_dir);
+  LogClient client(desk, checker_for(world_.authority()));
+  client.decide(world_.authority(), [&] {
+    return new_plan(world_, plan, client.log().facts(), clock_.date_at_zero, part_of);
+  });
+}
+
 void Rig::give_order(const Fault& control, bool begins) {
+  if (control.kind == FaultKind::kPlan)
+    return plans_.push_back(std::async(std::launch::async, &Rig::apply, this, control));
   std::vector<std::string> words;
   if (control.kind == FaultKind::kPin) {
     words = {begins ? "pin" : "unpin", control.node};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fstream>
+#include <future>
 
 #include "lab/deploy/node_file.h"
 #include "lab/deploy/work_folder.h"
@@ -86,6 +87,10 @@ class Rig {
   void judge_audience(Report& report);
   void plan_fault(const Fault& planned);
   void begin_fault(Fault fault);
+  /// Without the feeds that a later plan adds.
+  [[nodiscard]] NodeFile file_at(NodeIndex node, TrueTime time) const;
+  /// Blocks until the source has answered. The checker finds out if it failed.
+  void apply(const Fault& plan) const;
   void give_order(const Fault& control, bool begins);
   void note_line(NodeIndex node, std::string_view line);
   void note(TrueTime when, std::string_view who, std::string_view what);
@@ -123,6 +128,8 @@ class Rig {
   std::optional<Audience> audience_;
   /// The operator's commands, which the agenda must not wait for.
   std::deque<ChildProcess> commands_;
+  std::map<NodeIndex, NodeFile> files_;
+  std::vector<std::future<void>> plans_;
 };
 
 }  // namespace lockstep::lab

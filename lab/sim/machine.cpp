@@ -3,12 +3,15 @@
 #include <algorithm>
 
 #include "lab/world/encoder.h"
+#include "lab/world/new_plan.h"
 
 namespace lockstep::lab {
 namespace {
 
 /// About what a socket buffer of 8 MB holds.
 constexpr size_t kSocketPackets = 3500;
+/// About that of a host with a few feeds.
+constexpr size_t kPartBytes = 900;
 
 TrueTime next_in(const std::deque<PacketPtr>& socket) {
   return socket.empty() ? kEndOfTime : socket.front()->passage.arrival;
@@ -84,7 +87,7 @@ void SimulatedMachine::make_program(Bytes handed_over) {
       VirtualHost::Setup{.settings = settings(),
                          .credentials = world_.credentials(index_, kSimulatedDate),
                          .seed = world_.secret("start", index_, starts_++),
-                         .feeds = world_.feed_settings(index_),
+                         .feeds = planned_feeds(),
                          .handed_over = std::move(handed_over)},
       disk_, *this);
   program_->host().set_priority(world_.priority());
@@ -181,7 +184,10 @@ void SimulatedMachine::receive(PacketPtr packet) {
 
 void SimulatedMachine::take_turn() {
   written_in_turn_.clear();
-  timer_ = oscillator_.when(program_->take_turn([this](Host& host) { read_sockets(host); }));
+  timer_ = oscillator_.when(program_->take_turn([this](Host& host) {
+    read_sockets(host);
+    follow_plan(host);
+  }));
   listen_at_ = std::min(listen_at_, now_ + program_->host().patience());
   if (processor_.takes_time()) {
     const Duration busy = processor_.end_turn();
@@ -273,6 +279,8 @@ void SimulatedMachine::begin_fault(TrueTime now, const Fault& fault) {
       ++downs_;
       stop_program();
       disk_ = {};
+      planned_at_ = kNodesStart;
+      followed_ = {};
       break;
     case FaultKind::kLoseAddress:
       lost_face_ = fault.face;
@@ -347,13 +355,51 @@ void SimulatedMachine::end_fault(TrueTime now, const Fault& fault) {
   }
 }
 
-void SimulatedMachine::issue(TrueTime now, const ControlRecord& record) {
+void SimulatedMachine::issue(TrueTime now, const Fault& control, bool begins) {
   if (!program_ || pauses_ > 0) {
     throw ScenarioError(world_.scenario().name + ": a control is given at " +
                         world_.nodes()[index_].name + ", which is not running then");
   }
   now_ = timer_ = now;
-  program_->host().control().issue(oscillator_.read(now), record);
+  if (control.kind == FaultKind::kPlan) return apply(control);
+  program_->host().control().issue(oscillator_.read(now),
+                                   world_.order(control, begins, kSimulatedDate));
+}
+
+void SimulatedMachine::apply(const Fault& plan) {
+  Control& control = program_->host().control();
+  const auto try_again = [this, plan](LocalTime /*at*/, const DeskAnswer& answer) {
+    if (answer.outcome.kind == Outcome::Kind::kOvertaken) apply(plan);
+  };
+  const auto propose = [=, this, &control](LocalTime at, const DeskAnswer& settled) {
+    if (settled.outcome.kind != Outcome::Kind::kDone) return;
+    const DecisionLog& log = *control.log();
+    const Change change = new_plan(world_, plan, log.facts(), kSimulatedDate,
+                                   [](NodeIndex, const Credentials&) { return Bytes(kPartBytes); });
+    control.serve(
+        at, {.kind = DeskRequest::Kind::kPropose, .entry = log.draft(change, world_.authority())},
+        try_again);
+  };
+  control.serve(now(), {.kind = DeskRequest::Kind::kSettle, .have = control.log()->position()},
+                propose);
+}
+
+std::vector<FeedSettings> SimulatedMachine::planned_feeds() const {
+  std::vector<FeedSettings> feeds = world_.feed_settings(index_);
+  std::erase_if(feeds, [this](const FeedSettings& feed) {
+    return !world_.is_planned(world_.feed_named(feed.name), planned_at_);
+  });
+  return feeds;
+}
+
+void SimulatedMachine::follow_plan(Host& host) {
+  const Position& head = host.control().decisions()->position();
+  if (head.index == followed_.index) return;
+  followed_ = head;
+  const std::optional<SealedPart> part = host.control().own_part();
+  if (!part) return;
+  planned_at_ = kNodesStart + (part->version - kSimulatedDate);
+  host.set_feeds(now(), planned_feeds());
 }
 
 void SimulatedMachine::look_up_contacts() {

@@ -42,7 +42,7 @@ class SimulatedMachine final : public VirtualMachine {
   void begin_fault(TrueTime now, const Fault& fault);
   void end_fault(TrueTime now, const Fault& fault);
   /// As an operator's command does; like that, it fails unless the program is running.
-  void issue(TrueTime now, const ControlRecord& record);
+  void issue(TrueTime now, const Fault& control, bool begins);
   /// Also tells the checker what only the program could count.
   void stop_program();
   /// As when the names in the node's file are looked up again.
@@ -84,6 +84,10 @@ class SimulatedMachine final : public VirtualMachine {
   [[nodiscard]] bool is_addressed_by(const Packet& packet) const;
   [[nodiscard]] Face face_towards(const Address& peer);
   void receive(PacketPtr packet);
+  void apply(const Fault& plan);
+  /// By its part of the last plan.
+  [[nodiscard]] std::vector<FeedSettings> planned_feeds() const;
+  void follow_plan(Host& host);
   void take_turn();
   void read_sockets(Host& host);
 
@@ -115,6 +119,9 @@ class SimulatedMachine final : public VirtualMachine {
   /// The program's choice of address, or a forwarding NAT's.
   ReplyAddresses replies_;
   VirtualHost::Disk disk_;
+  /// When the plan began whose part it has, and the head of the log at which it last looked.
+  TrueTime planned_at_ = kNodesStart;
+  Position followed_;
 
   std::vector<std::pair<Download*, Download::Half>> downloads_;
 

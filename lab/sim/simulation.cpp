@@ -229,7 +229,7 @@ class Simulation {
   void note_change(const Fault& fault, bool begins) {
     if (options_.on_fault) options_.on_fault(now_, fault, begins);
     if (is_control(fault.kind)) {
-      machines_[*world_.find(fault.via)].issue(now_, world_.order(fault, begins, kSimulatedDate));
+      machines_[*world_.find(fault.via)].issue(now_, fault, begins);
     }
     if (fault.kind != FaultKind::kNewAddress || fault.target >= world_.first_edge()) return;
     at(now_ + kNameLookupLag, [this] {

@@ -13,12 +13,13 @@
 namespace lockstep::lab {
 namespace {
 
-constexpr std::array<std::string_view, 30> kFaultNames{
+constexpr std::array<std::string_view, 31> kFaultNames{
     "kill",         "pause",        "isolate",    "mute",        "deafen",   "cut",
     "degrade",      "reroute",      "clock_step", "clock_drift", "drain",    "upgrade",
     "new_port",     "new_address",  "drop_large", "throttle",    "download", "stall",
     "line_down",    "stop_encoder", "cut_input",  "cut_leg",     "hold_leg", "reconnect_leg",
-    "lose_address", "pin",          "ban",        "revoke",      "latency",  "off_air"};
+    "lose_address", "pin",          "ban",        "revoke",      "latency",  "off_air",
+    "plan"};
 constexpr std::array<std::string_view, 3> kAttachmentNames{"one", "two", "forwarded"};
 constexpr std::array<std::string_view, 2> kFaceNames{"usual", "named"};
 constexpr std::array<std::string_view, 4> kHiccupNames{"falter", "stutter", "pause", "rewind"};
@@ -351,6 +352,10 @@ void read_fault_details(Section& section, FaultSpec& fault) {
     case FaultKind::kLatency:
       fault.latency = from_ms(section.number("latency_ms", kLatencyMs));
       break;
+    case FaultKind::kPlan:
+      if (section.has("for_s")) section.fail("for_s", "cannot undo a plan");
+      if (section.has("adds")) fault.adds = section.text("adds");
+      break;
     case FaultKind::kRevoke:
       if (section.has("for_s")) section.fail("for_s", "cannot undo a revocation");
       break;
@@ -363,7 +368,8 @@ void read_fault(Section& section, std::vector<FaultSpec>& faults) {
   FaultSpec fault;
   fault.kind = read_choice<FaultKind>(section, "do", kFaultNames);
   if (is_control(fault.kind)) fault.via = section.has("via") ? section.text("via") : "source";
-  const bool is_for_all = fault.kind == FaultKind::kLatency || fault.kind == FaultKind::kOffAir;
+  const bool is_for_all = fault.kind == FaultKind::kLatency || fault.kind == FaultKind::kOffAir ||
+                          fault.kind == FaultKind::kPlan;
   fault.node = is_for_all ? fault.via : section.text("node");
   read_fault_details(section, fault);
   if (fault.kind == FaultKind::kUpgrade && section.has("program"))
@@ -381,6 +387,14 @@ void read_fault(Section& section, std::vector<FaultSpec>& faults) {
     section.fail("times", "reaches past any run");
   }
   section.finish();
+  if (!fault.adds.empty()) {
+    // Its encoder starts once the plan must be in force everywhere.
+    faults.push_back({.kind = FaultKind::kStopEncoder,
+                      .begin = kNodesStart,
+                      .end = at_second(first) + kObeyWithin,
+                      .node = "source",
+                      .feed = fault.adds});
+  }
   for (std::uint64_t turn = 0; turn < times; ++turn) {
     fault.begin = at_second(first + (period * static_cast<double>(turn)));
     if (ends) fault.end = fault.begin + from_seconds(length.low);

@@ -305,7 +305,12 @@ enum class FaultKind : std::uint8_t {
   kRevoke,
   kLatency,
   kOffAir,
+  /// A new table of rights, and a new part for every host.
+  kPlan,
 };
+
+/// For any control to be logged and obeyed.
+inline constexpr Duration kObeyWithin = 5s;
 
 inline bool is_control(FaultKind kind) { return kind >= FaultKind::kPin; }
 inline bool is_of_leg(FaultKind kind) {
@@ -346,6 +351,10 @@ struct FaultSpec {
   size_t leg = 0;
   /// A leg that reconnects goes on with the muxer that it did not have.
   bool changes_muxer = false;
+  /// The extra feed that a plan adds.
+  std::string adds;
+  /// The only feed whose encoder stops, if not all do.
+  std::string feed;
 };
 
 struct Scenario {

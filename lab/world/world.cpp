@@ -190,6 +190,8 @@ void World::check_target(const Fault& fault) const {
     const auto via = find(fault.via);
     require(via && nodes_[*via].role == Role::kSource, "a source as `via`");
   }
+  require(fault.adds.empty() || (feed_named(fault.adds) > 0 && encoders() == 1),
+          "an [[extra_feed]] with one encoder as `adds`");
   if (fault.kind == FaultKind::kLoseAddress) {
     require(!aimed || node.attachment == Attachment::kTwoAddresses, "a node with two addresses");
   }
@@ -269,6 +271,11 @@ std::vector<std::string> World::priority() const {
   return names;
 }
 
+bool World::is_planned(size_t feed, TrueTime time) const {
+  const auto plan = std::ranges::find(faults_, feed_name(feed), &Fault::adds);
+  return plan == faults_.end() || plan->begin <= time;
+}
+
 World World::of_feed(size_t feed) const {
   World part = *this;
   part.feed_ = feed;
@@ -291,6 +298,7 @@ std::optional<NodeIndex> World::own_index(NodeIndex origin) const {
 }
 
 std::optional<Fault> World::own_fault(Fault fault) const {
+  if (!fault.feed.empty() && fault.feed != feed_name(feed_)) return std::nullopt;
   if (feed_ == 0) return fault;
   if (is_control(fault.kind) && fault.kind != FaultKind::kRevoke) return std::nullopt;
   for (std::vector<bool>* named : {&fault.nodes, &fault.peers}) {
