@@ -84,6 +84,7 @@ class Control {
   [[nodiscard]] bool may_lead() const { return !is_revoked_ && gossip_.may_lead(); }
   void handle_message(LocalTime now, const Peer& from, ByteView message);
   void handle_visitor(LocalTime now, const Peer& from, ByteView message);
+  void set_spare_bps(std::optional<double> bps) { courier_.set_spare_bps(bps); }
   /// The host's own date.
   void handle_date(LocalTime now, UtcTime date);
   void tick(LocalTime now);

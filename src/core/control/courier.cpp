@@ -1,6 +1,7 @@
 #include "core/control/courier.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "core/log/log.h"
 
@@ -29,6 +30,9 @@ constexpr Duration kRepeatLong = 500ms;
 constexpr size_t kBurst = 32;
 constexpr size_t kMostOut = 1024;
 constexpr Duration kPatience = 8s;
+constexpr double kFullPace = 45e6;
+/// The change may be the one that makes room.
+constexpr double kLeastPace = 1e6;
 
 size_t longest_letter(const Peer& from) {
   const bool is_site = from.role() == Role::kEdge && !is_operator(from.name());
@@ -44,6 +48,19 @@ void Courier::post(LocalTime now, NodeId to, Letter kind, Bytes body) {
                                          .is_received = std::vector<bool>(count),
                                          .progress_at = now};
   send_slices(now, {to, kind}, letter, kBurst);
+}
+
+void Courier::set_spare_bps(std::optional<double> bps) {
+  if (getenv("NOPACE")) return;
+  // Repairs and keyframes need the other half.
+  const double pace = bps ? std::clamp(*bps / 2, kLeastPace, kFullPace) : kFullPace;
+  slowness_ = static_cast<int>(std::lround(kFullPace / pace));
+}
+
+bool Courier::take_room_for_slice(LocalTime now) {
+  if (!slices_.allow(now)) return false;
+  slices_.charge(slowness_ - 1);
+  return true;
 }
 
 void Courier::send_slices(LocalTime now, const Key& key, Outgoing& letter, size_t most) {

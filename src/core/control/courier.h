@@ -37,7 +37,9 @@ class Courier {
   void tick(LocalTime now);
   void forget(NodeId peer);
   /// Whether the pace of long letters allows another now.
-  bool take_room_for_slice(LocalTime now) { return slices_.allow(now); }
+  bool take_room_for_slice(LocalTime now);
+  /// What the host's feeds leave of its uplink, if that is known. Long letters keep within it.
+  void set_spare_bps(std::optional<double> bps);
 
  private:
   using Key = std::pair<NodeId, Letter>;
@@ -67,8 +69,9 @@ class Courier {
   std::map<Key, Outgoing> out_;
   std::map<Key, Incoming> in_;
   std::uint64_t last_number_ = 0;
-  /// For long letters, to all peers together: 45 Mbps.
+  /// For long letters, to all peers together: 45 Mbps, divided by `slowness_`.
   RateLimit slices_{200us, 512};
+  int slowness_ = 1;
 };
 
 }  // namespace lockstep

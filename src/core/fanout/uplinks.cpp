@@ -26,6 +26,9 @@ class Division {
   }
   /// What that feed has seated within them.
   void take(const Load& load) { ahead_ += load; }
+  [[nodiscard]] std::optional<double> spare() const {
+    return bps_ ? std::optional(*bps_ - ahead_.all) : std::nullopt;
+  }
 
  private:
   std::optional<double> bps_;
@@ -64,7 +67,7 @@ void Uplinks::measure(LocalTime now, LineIndex line) {
       other_bits - (lines_[line].other_bps * std::min(1.0, to_seconds(now - shared_at_)));
 }
 
-void Uplinks::share(LocalTime now, const Limits& limits) {
+std::optional<double> Uplinks::share(LocalTime now, const Limits& limits) {
   limits_ = limits;
   const std::optional<double> host_bps = tighter(limits.stated, limits.processor_capacity);
   double other_bps = 0;
@@ -104,6 +107,9 @@ void Uplinks::share(LocalTime now, const Limits& limits) {
       host.take(feed->load_on(line));
     }
   }
+  std::optional<double> spare = host.spare();
+  for (const Division& line : lines) spare = tighter(spare, line.spare());
+  return spare;
 }
 
 void Uplinks::send(LocalTime now) {

@@ -30,7 +30,8 @@ class Uplinks {
   /// In the operator's order. Call it again as soon as one has ended.
   void set_feeds(std::vector<Fanout*> feeds) { feeds_ = std::move(feeds); }
   /// Measures the lines, and tells each feed what room it has. Call it about every 20 ms.
-  void share(LocalTime now, const Limits& limits);
+  /// Returns what the feeds leave of the tightest limit, in bits a second, if any is known.
+  std::optional<double> share(LocalTime now, const Limits& limits);
   void send(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const;
   [[nodiscard]] bool has_children() const;

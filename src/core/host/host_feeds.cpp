@@ -319,7 +319,8 @@ void Host::State::share_rates(LocalTime now) {
   share_downlinks(now);
   if (role() == Role::kEdge) return;
   rank_uplinks();
-  uplinks_.share(now, {settings_.uplink_bps, processor_.capacity_bps(), processor_.limit_bps()});
+  control_.set_spare_bps(uplinks_.share(
+      now, {settings_.uplink_bps, processor_.capacity_bps(), processor_.limit_bps()}));
   has_children_ = uplinks_.has_children();
 }
 
