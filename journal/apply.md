@@ -48,6 +48,29 @@ probably the machines' network, which is a tunnel in user space; that was not me
 packets a second for one feed, 550,000 for two, and 1.35 million in the second in which the new one opens. That peak is ours, and could matter on
 a relay that is nearly full.
 
+## What a plan costs the feed
+The scenario format now has the fault `plan`. All figures here are simulated, and the run on 1,000 real hosts was not repeated.
+
+**A plan's own bytes.** A server charges all that it sends to its uplink's budget, but letters did not ask that budget: long ones went at 45 Mbps, and views unpaced. So they went
+before the feed. And the source has an entry first, so every edge that is linked to it asked it for its view. In `found/plan-on-a-full-uplink`, of 35,000 frames:
+
+| seed 1 | missed | the last host has the plan after |
+| --- | --- | --- |
+| no plan | 0 | |
+| as it was | 204 | 4.4 s |
+| long letters get half of what the feeds leave | 1,118 | over 5 s |
+| views too | 0 | over 5 s for one relay, 4.9 s for the rest |
+| edges give relays 2 s before they ask a source, with no pacing | 30 | 3.3 s |
+| all three, which is kept | 0 | over 5 s for two hosts, 3.9 s for the rest |
+
+My first guess, the long letters alone, made it worse: relays had the entry later, so more edges asked the source. Seeds 1 to 4 missed 204, 10,778, 8,721 and 2,796 frames, and now none.
+In seeds 2 to 4 the plan is everywhere within 5 s.
+
+**The feed that it adds.** The 260,000 were lost from when the second feed began, so that is the likelier cause there. With 60 edges and relays' lines of 32 Mbps, unstated, an added feed
+that does not fit now misses 483 frames itself and costs the first none. Hosts have since come to share a line in the feeds' order. One line was still offered 1.16 times its rate.
+
+Relays whose processors are far overloaded (`relay_core_mbps=110`) do not get to vote, so no plan is applied at all. The simulator charges nothing for working out views.
+
 ## A new feed needs a new key
 A source's certificate names its feeds. Sending a new secret would let a stolen key read its own replacement, and would fail if `plan` had
 been run first. So `plan` now keeps a host's secret when it renews or widens its certificate, and a part carries only certificates. A secret

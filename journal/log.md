@@ -113,7 +113,8 @@ so that gain should be the vote's copy alone. The margin is thin. A false slice 
 
 ## Feeds' names
 To leave other sites' feeds out of an edge's file would have made `grant` say `Done` and play nothing until the next `apply`. So their settings are sealed with their names.
-A random key for each feed, sent with the grant, would stop guessing too. It needs a secret that operators' folders share and the log holds, and is not built.
+A random key for each feed, sent with the grant, would stop guessing too. That is now built: the table holds one secret, which every operator's folder has in its last signed table,
+and an edge's view has a keyed hash of it for each feed that it has a right to. To put the settings in the log instead would take a fact for each site and feed.
 
 ## An independent check
 It worked from the manual, on real processes. Four operators gave commands at once, some with 1,500 names, while three or five servers were paused, cut off and given old or empty
@@ -131,7 +132,7 @@ other hosts overruled that date, which moved it back by 13.6 days. The edge, whi
 
 ## Left
 - Each server works out all views on the feed's thread, once for each entry and a keeper twice, and writes its whole log again. At 10,000 sites that should move to a helper.
-- A site can test guesses against its sealed feeds, and a header names one feed of the source that seated the keepers.
+- A site can count its sealed feeds, and a header names one feed of the source that seated the keepers.
 - Every server gets every host's part. At 10,000 hosts that is 11 MB, or 4 s to two keepers before the vote ends, so parts should leave the entry and be fetched by hash.
 - An edge's alarm of a fork rests on one server's word.
 - A keeper that votes twice can fork the log. To outvote a liar takes four keepers.

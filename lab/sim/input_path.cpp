@@ -85,10 +85,10 @@ void InputPath::read(TrueTime now, const Oscillator& oscillator, Host& host) {
   }
   for (size_t feed = 0; feed < sockets_.size(); ++feed) {
     const std::unique_ptr<io::Legs>& merge = sockets_[feed].merge;
-    if (!merge) continue;
-    Node& node = *host.feed(world_.feed_name(feed));
-    merge->set_slack(node.input_slack());
-    merge->advance(local, node.input());
+    Node* node = merge ? host.feed(world_.feed_name(feed)) : nullptr;
+    if (node == nullptr) continue;
+    merge->set_slack(node->input_slack());
+    merge->advance(local, node->input());
   }
 }
 

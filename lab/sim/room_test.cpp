@@ -27,6 +27,16 @@ TEST(Room, AKickOffAtARateNeverSeenCostsNoFrameWithLittleSlack) {
             7);
 }
 
+TEST(Room, ANewPlanWaitsForTheFeedOnAFullUplink) {
+  const World world(
+      load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/found/plan-on-a-full-uplink.toml"));
+  EXPECT_EQ(simulate(world).missed, 0);
+}
+
+TEST(Room, APlanAddsAFeedAndCostsNoFrame) {
+  EXPECT_EQ(clean_runs(1, "new-plan", {"feed.mbps=1", "region.*.edges=2"}), 1);
+}
+
 TEST(Room, AStillPictureKeepsItsKeyframesOfAMegabyte) {
   EXPECT_GE(clean_runs(8, "one-path",
                        {"seconds=12", "latency_ms=500", "feed.keyframe_every=300",

@@ -388,10 +388,10 @@ void read_fault(Section& section, std::vector<FaultSpec>& faults) {
   }
   section.finish();
   if (!fault.adds.empty()) {
-    // Its encoder starts once the plan must be in force everywhere.
+    // Its encoder starts once the plan must be in force everywhere, and the edges have locked.
     faults.push_back({.kind = FaultKind::kStopEncoder,
                       .begin = kNodesStart,
-                      .end = at_second(first) + kObeyWithin,
+                      .end = at_second(first) + kObeyWithin + 5s,
                       .node = "source",
                       .feed = fault.adds});
   }

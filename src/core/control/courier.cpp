@@ -51,7 +51,6 @@ void Courier::post(LocalTime now, NodeId to, Letter kind, Bytes body) {
 }
 
 void Courier::set_spare_bps(std::optional<double> bps) {
-  if (getenv("NOPACE")) return;
   // Repairs and keyframes need the other half.
   const double pace = bps ? std::clamp(*bps / 2, kLeastPace, kFullPace) : kFullPace;
   slowness_ = static_cast<int>(std::lround(kFullPace / pace));
@@ -71,7 +70,8 @@ void Courier::send_slices(LocalTime now, const Key& key, Outgoing& letter, size_
     while (!sent.empty() && letter.is_received[sent.front().second]) sent.pop_front();
     const bool is_repeat = !sent.empty() && now >= sent.front().first + repeat;
     if (!is_repeat && (letter.next == count || letter.next - letter.received >= kMostOut)) return;
-    if (count > kShort && !take_room_for_slice(now)) return;
+    // Views are short, but every edge wants one at once.
+    if ((count > kShort || key.second == Letter::kView) && !take_room_for_slice(now)) return;
     const size_t index = is_repeat ? sent.front().second : letter.next++;
     if (is_repeat) sent.pop_front();
     sent.emplace_back(now, index);

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kAskAnother = 500ms;
 constexpr Duration kAskAgain = 1s;
+constexpr Duration kWaitForRelays = 2s;
 constexpr Duration kAskForWord = 50ms;
 /// A server that claims to be further, and never proves it, holds up a start for no longer.
 constexpr Duration kLongestFetch = 5s;
@@ -135,6 +136,11 @@ void OwnView::review(LocalTime now, const Peer& peer) {
   if (theirs.edition == 0 && position_.edition > 0 && !std::exchange(server.was_shown_proof, true))
     courier.send(now, peer.id, Letter::kProofOfLog, view_.proof);
 
+  // A source often has an entry first, and its uplink is the scarcest.
+  if (peer.role() == Role::kSource && now < server.since + kWaitForRelays && server.has_moved &&
+      std::ranges::count(around_.live_servers(now), Role::kRelay, &Peer::role) > 0) {
+    return;
+  }
   const bool is_being_answered = courier.is_receiving(now, asked_, Letter::kView);
   if (!is_wanted(now, theirs) || (offer_ && offer_->position() == theirs) ||
       now < server.asked_at + kAskAgain || courier.is_receiving(now, peer.id, Letter::kView) ||
