@@ -104,6 +104,7 @@ The random operators now run with two and three servers too. With two they allow
 - An edge now raises that alarm as well. It went off with three and five servers, in 4 of the first 120 worlds. I guessed at a lone keeper, wrongly: an edge that was cut off with a server
   that was merely behind went back to its view after 10 s. It now goes back only to what cannot be a prefix of its own log, or to a source that has begun again.
 - Of 1,200 fresh worlds (seeds 500 to 539, and so on to 1439), two failed, 1211 and 1413. A stale file could restore a withdrawn grant that a wider one covered, as it once could drop one.
+  Both pass now, as do 720 more (2100 to 2339 and 3100 to 3339 likewise), and the states of a vote are as in the table above.
 
 ## Long changes
 A tree that passes whole copies on was worked out on paper at 4.8 s at best, and one that passes slices on at 4.5 s. Neither was built, since both need parents to be matched.
