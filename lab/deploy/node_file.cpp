@@ -98,7 +98,7 @@ NodeFile describe_node(const World& world, NodeIndex node,
   return file;
 }
 
-std::string text_of(const NodeFile& file) {
+std::string toml_of(const NodeFile& file) {
   std::ostringstream text;
   // With no flags, strings get the double quotes that the manual uses.
   text << toml::toml_formatter(to_table(file), toml::format_flags::none) << '\n';
@@ -112,7 +112,7 @@ void write_node(const std::filesystem::path& folder, const NodeFile& file,
 
   const std::filesystem::path path = folder / (file.name + ".toml");
   std::ofstream out(path);
-  out << text_of(file) << std::flush;
+  out << toml_of(file) << std::flush;
   if (!out) throw std::runtime_error("cannot write " + path.string());
 }
 

@@ -40,7 +40,7 @@ NodeFile describe_node(const World& world, NodeIndex node,
 /// The keys that concern the host alone, and no other node or feed.
 toml::table host_table(const NodeFile& file);
 
-std::string text_of(const NodeFile& file);
+std::string toml_of(const NodeFile& file);
 
 /// Adds nothing if the list is empty.
 void add_list(toml::table& table, std::string_view key, const std::vector<std::string>& list);

@@ -275,7 +275,7 @@ NodeFile Rig::file_at(NodeIndex node, TrueTime time) const {
 void Rig::apply(const Fault& plan) const {
   const auto part_of = [&](NodeIndex node, const Credentials& key) {
     return encode(
-        HostPart{settings_in(text_of(file_at(node, plan.begin))), key.certificate, key.feeds});
+        HostPart{settings_in(toml_of(file_at(node, plan.begin))), key.certificate, key.feeds});
   };
   LocalDesk desk(read_config(folder_.path() / (plan.via + ".toml")).state_dir);
   LogClient client(desk, checker_for(world_.authority()));
