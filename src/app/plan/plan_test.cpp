@@ -58,7 +58,7 @@ class PlanTest : public testing::Test {
   }
   std::string run(Writing writing = Writing::kFiles,
                   const std::function<void(const Rollout&)>& tell = {}) {
-    Document document("cup.toml", text);
+    Document document(folder.path() / "cup.toml", text);
     now += 1s;
     return roll_out(read_plan(document),
                     {admitting_key, [&](const std::string& host) { return hosts / host / "node"; }},
@@ -557,8 +557,9 @@ TEST_F(PlanTest, NamesEachMistakeOnceAtItsLine) {
   for (const auto& [from, to, complaint] : cases) {
     text = kPlan;
     edit(from, to);
-    EXPECT_THAT([&] { run(); }, ThrowsMessage<std::runtime_error>(
-                                    testing::MatchesRegex("cup.toml:" + complaint + "[^\n]*")));
+    EXPECT_THAT([&] { run(); },
+                ThrowsMessage<std::runtime_error>(testing::MatchesRegex(
+                    folder.path().string() + "/" + "cup.toml:" + complaint + "[^\n]*")));
   }
   EXPECT_TRUE(fs::is_empty(folder.path()));
 }
