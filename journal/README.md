@@ -1,0 +1,166 @@
+# The journal
+
+Each entry records one design decision: the problem, the options tried with their numbers, and what failed. An entry tells of the code as it then was;
+the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md) lists the bugs by subject and cause, and [trials/](trials) keeps the code of designs that lost.
+
+## Repair and latency
+
+- [The baseline](baseline.md)
+- [How a sender answers a NAK](repair.md)
+- [Milliseconds and bytes](latency.md)
+- [A reserve for a line that drops out](dropouts.md)
+- [Where the missed frames go](where-frames-go.md)
+- [Null packets off the wire](null-packets.md)
+- [Limits that were not there](false-limits.md)
+
+## Relays and routes
+
+- [How a relay's death goes unseen](failover.md)
+- [One rule for several suppliers](suppliers.md)
+- [Who gets which feed from whom](routes.md)
+- [A feed that returns from a slate, and a relay that keeps a seat it cannot use](slates-and-seats.md)
+- [Coming back within two seconds](coming-back.md)
+- [What a node remembers](memory.md)
+- [Many feeds on one set of nodes](many-feeds.md)
+
+## Lines and their capacity
+
+- [Finding a line's capacity](line-capacity.md)
+- [Measured lines](measured-lines.md)
+- [The host owns its incoming lines](downlinks.md)
+- [Sharing a server's uplink](uplink.md)
+- [Catching up, and whom to blame](catching-up.md)
+- [Catching up behind a download](crowded-lines.md)
+- [Several lines on one link](lines.md)
+- [Networks as they are](networks.md)
+- [A far edge changes its address](address-change.md)
+
+## Links and security
+
+- [The link layer](links.md)
+- [A wire that can grow](growing-wire.md)
+- [Two hosts with one key](one-key-two-hosts.md)
+- [Every lie about every field](every-lie.md)
+
+## Clocks
+
+- [One clock over uneven paths](clock.md)
+- [Clocks on busy lines](clock-under-queues.md)
+- [Wrong clocks in random worlds](clock-bracket.md)
+- [Measuring the time on an idle line](idle-line.md)
+- [One estimate for the clock](one-clock-estimate.md)
+- [A clock that has guessed says so](stated-error.md)
+- [Capture time](capture-time.md)
+
+## The source's input
+
+- [Loss on a raw UDP input](input-loss.md)
+- [What costs a frame at the source](harm-to-the-picture.md)
+- [Two ways in which bad bytes got past the checks](wrong-bytes.md)
+- [One number for each picture](numbering-lost-pictures.md)
+- [Merging legs from the encoder](legs.md)
+- [One ledger of pictures, and the legs that ask it](ledger.md)
+- [One line of time for legs, and one count of what is lost](inputs-on-one-line.md)
+- [The failures of one source, sorted by cause](one-source-by-kind.md)
+
+## Two sources
+
+- [Restart, takeover and split brain as one rule](source-succession.md)
+- [Either source will do](either-source.md)
+- [When the leader's input drops out](input-dropouts.md)
+- [Two sources lend each other packets](lent-input.md)
+- [Changing encoder only at a keyframe](change-of-encoder.md)
+- [Where a takeover's time goes](cost-of-a-takeover.md)
+- [The end of a split, on a narrow line](end-of-a-split.md)
+- [Why most splits with lagging inputs break a promise](splits-with-lag.md)
+- [One deadline from two sources](one-deadline.md)
+- [Takeovers on the ledger, and one line of time](source-on-the-ledger.md)
+- [Where two streams of frames meet: eleven open cases, by cause](joins.md)
+- [The failures of two sources, sorted by cause](two-sources-by-kind.md)
+
+## RTP and HLS numbers
+
+- [The same RTP from any two edges](twins-rtp.md)
+- [Who cuts the HLS stream, and what a gap looks like](hls-cuts.md)
+- [HLS through a takeover, a split and a restart](hls-takeover.md)
+- [RTP and HLS numbers from the encoder's stream](numbers-from-the-stream.md)
+- [No count that may be short is signed](numbers-at-signing.md)
+
+## Outputs
+
+- [Pacing](pacing.md)
+- [What a late waking should cost](late-wakings.md)
+- [Frames lost to a processor that is taken away](taken-processors.md)
+- [Keyframes that fall together](keyframes-together.md)
+- [Inputs, outputs and the kernel](outputs-and-the-kernel.md)
+- [RIST without librist](rist.md)
+- [SMPTE 2022-1 FEC](smpte-fec.md)
+- [Other programs' URL options](url-options.md)
+
+## Viewers
+
+- [Serving parts faster than nginx, without touching playout](viewer-speed.md)
+- [Screens in step](screens-in-step.md)
+- [What a programme tells players, and the rest of the HLS rules](programmes.md)
+- [Tables for players, and where a decoder can start](tables-for-players.md)
+
+## Plans, rights and controls
+
+- [One file for a tournament](tournament-plan.md)
+- [One command changes the tournament](apply.md)
+- [Rights, and what a relay's word can do](rights.md)
+- [Revocations and controls](controls.md)
+- [One log of decisions](log.md)
+- [The API is a process of its own, and a visitor like any operator](the-api.md)
+
+## Hosts and takers
+
+- [A site's own settings, key and image](local-settings.md)
+- [A taker that only speaks SRT or RIST](takers-without-an-edge.md)
+- [An upgrade that costs no frame](upgrades.md)
+- [A host's own troubles](a-hosts-own-troubles.md)
+
+## Reports and the wall
+
+- [What the as-run record stores](as-run-record.md)
+- [What a site delivered, and when it is dark](sites.md)
+- [One account, collected off the feed's thread](one-account.md)
+- [The account as a difference of sets](difference-of-sets.md)
+- [The report and the wall against the decoders](report-against-decoders.md)
+- [Wrong and missing log lines](gap-lines.md)
+- [Telling a dead node from a lost report](telemetry.md)
+- [The wall: sites first, and the page remembers nothing](wall.md)
+
+## CPU and scale
+
+- [What a relay and an edge cost](cost.md)
+- [What a relay costs when it gathers by slack](cost-of-a-crowd.md)
+- [A relay's cycles, against the floor](sending-path.md)
+- [A relay that is past its core](full-core.md)
+- [Turning a crowd away](turning-away.md)
+- [Five thousand nodes, and the rest at ten times its size](five-thousand.md)
+
+## The lab and the tests
+
+- [Measuring real processes, and what virtual machines did to the number](real-runs.md)
+- [What the random worlds found](random-worlds.md)
+- [Busy lines in the lab](busy-lines-in-the-lab.md)
+- [Many feeds in the lab](many-feeds-in-the-lab.md)
+- [The floor as a figure of the lab](floor-in-the-lab.md)
+- [One rig, and a net in CI](one-rig.md)
+- [Tests of real processes on a machine that stalls](stalls-in-tests.md)
+- [Tests that failed now and then](flaky-tests.md)
+- [The code against the manuals of what it uses](assumptions.md)
+
+## Checks and past results
+
+- [An independent check of the promises](independent-check.md)
+- [Promises that are new or changed since f0c82e3](promises-added.md)
+- [The round's last sweep](sweep-of-f59977b.md)
+- [The sweep after the second half of the round](sweep-of-518a7b6.md)
+- [The results of 518a7b6](results-of-518a7b6.md)
+- [Every case on e880e01e](cases-of-e880e01e.md)
+
+## The manual
+
+- [What the manual leaves out](manual.md)

@@ -1,0 +1,410 @@
+# Bugs, by subject and cause
+
+Each entry says how a bug showed, its cause and what was tried. Most share their name with a script in [tests/cases](../../tests/cases).
+An entry tells of the code as it then was, so only the [known issues](../../README.md#known-issues) say what is still open.
+The grouping is model-labelled from each entry's first account of its cause, which is sometimes a guess.
+
+## The report and the as-run record
+
+- **Time of which no source told was owed wrongly, or not at all.**
+  [all-hosts-down-not-in-report](all-hosts-down-not-in-report.md), [claim-before-death-hides-outage](claim-before-death-hides-outage.md),
+  [dead-source-owes-time-without-right](dead-source-owes-time-without-right.md), [freeze-on-air-bills-the-break](freeze-on-air-bills-the-break.md),
+  [input-back-while-source-away](input-back-while-source-away.md), [late-encoder-not-in-match-report](late-encoder-not-in-match-report.md),
+  [match-begins-with-no-source](match-begins-with-no-source.md), [match-without-source-is-not-owed](match-without-source-is-not-owed.md),
+  [off-air-night-is-owed](off-air-night-is-owed.md), [off-air-source-stopped](off-air-source-stopped.md),
+  [power-off-after-off-air-bills-the-break](power-off-after-off-air-bills-the-break.md), [power-off-after-on-air-hides-outage](power-off-after-on-air-hides-outage.md),
+  [restart-backdates-late-right](restart-backdates-late-right.md), [restart-owes-abandoned-match](restart-owes-abandoned-match.md),
+  [restored-record-hides-lost-match](restored-record-hides-lost-match.md), [right-begins-in-a-freeze](right-begins-in-a-freeze.md),
+  [silence-outlasts-a-frozen-source](silence-outlasts-a-frozen-source.md), [source-down-at-kick-off-excused](source-down-at-kick-off-excused.md),
+  [source-outage-not-in-match-report](source-outage-not-in-match-report.md), [sources-leave-as-the-match-ends](sources-leave-as-the-match-ends.md),
+  [span-hides-absence-without-input](span-hides-absence-without-input.md), [wall-forgets-a-dead-leaders-time](wall-forgets-a-dead-leaders-time.md)
+- **A cut-off or restarted source's stale word was believed.**
+  [cut-off-slate-bills-the-break](cut-off-slate-bills-the-break.md), [cut-off-source-excuses-extra-time](cut-off-source-excuses-extra-time.md),
+  [cut-off-source-owes-withdrawn-match](cut-off-source-owes-withdrawn-match.md), [cut-off-source-stays-off-air](cut-off-source-stays-off-air.md),
+  [restarted-source-forgets-dead-site](restarted-source-forgets-dead-site.md), [right-returns-unrecorded](right-returns-unrecorded.md),
+  [rotated-key-confuses-recall](rotated-key-confuses-recall.md)
+- **The record did not say when a site, right or feed began or ended.**
+  [dropped-feed-still-owed](dropped-feed-still-owed.md), [end-of-match-in-no-column](end-of-match-in-no-column.md),
+  [feed-dropped-with-leader-is-owed](feed-dropped-with-leader-is-owed.md), [feed-out-of-plan-is-owed](feed-out-of-plan-is-owed.md),
+  [frozen-edge-billed-between-matches](frozen-edge-billed-between-matches.md), [match-share-without-right](match-share-without-right.md),
+  [old-day-removed-hides-outage](old-day-removed-hides-outage.md), [readmitted-site-is-charged](readmitted-site-is-charged.md),
+  [removed-site-still-charged](removed-site-still-charged.md), [replaced-host-outage-is-excused](replaced-host-outage-is-excused.md),
+  [report-before-right](report-before-right.md), [returned-site-down-is-excused](returned-site-down-is-excused.md),
+  [rotated-site-down-is-excused](rotated-site-down-is-excused.md), [site-never-came](site-never-came.md)
+- **A host was billed to the wrong site.**
+  [host-moved-to-another-site](host-moved-to-another-site.md), [moved-host-bills-new-site](moved-host-bills-new-site.md),
+  [moved-host-false-unrecorded](moved-host-false-unrecorded.md), [new-sites-outage-goes-to-old-name](new-sites-outage-goes-to-old-name.md),
+  [renamed-site-is-charged](renamed-site-is-charged.md)
+- **Lost frames were guessed from time, numbers or stamps.**
+  [cut-in-break-report](cut-in-break-report.md), [freeze-counted-twice](freeze-counted-twice.md),
+  [frozen-edge-erases-loss](frozen-edge-erases-loss.md), [frozen-source-counts-loss-twice](frozen-source-counts-loss-twice.md),
+  [keyframe-wait-after-a-break-in-no-column](keyframe-wait-after-a-break-in-no-column.md), [late-encoder-billed-as-site-down](late-encoder-billed-as-site-down.md),
+  [late-numbers-counted-again](late-numbers-counted-again.md), [new-timeline-billed-as-missed](new-timeline-billed-as-missed.md),
+  [quick-restart-not-in-report](quick-restart-not-in-report.md), [shorter-latency-unrecorded](shorter-latency-unrecorded.md),
+  [silence-from-off-air-misses-nothing](silence-from-off-air-misses-nothing.md), [stamps-across-a-break-hide-loss](stamps-across-a-break-hide-loss.md),
+  [stuttering-encoder-billed-as-site-down](stuttering-encoder-billed-as-site-down.md), [twin-cut-off-across-a-break](twin-cut-off-across-a-break.md),
+  [twin-killed-billed-as-missed](twin-killed-billed-as-missed.md)
+- **The report's span was cut out before its time was classed.**
+  [adjoining-spans-differ](adjoining-spans-differ.md), [early-outage-counts-as-joining](early-outage-counts-as-joining.md)
+- **A date was taken for elapsed time.**
+  [corrected-date-billed-as-outage](corrected-date-billed-as-outage.md), [date-put-right-at-restart](date-put-right-at-restart.md),
+  [paused-source-hides-outage](paused-source-hides-outage.md), [wrong-date-counts-twice](wrong-date-counts-twice.md)
+- **An output's name or lifetime was not recorded.**
+  [added-early-output-charged](added-early-output-charged.md), [early-output-charged-after-removal](early-output-charged-after-removal.md),
+  [outputs-share-a-name](outputs-share-a-name.md), [replaced-output-is-charged](replaced-output-is-charged.md),
+  [restart-swaps-output-names](restart-swaps-output-names.md), [returning-outputs-swap-names](returning-outputs-swap-names.md),
+  [stale-output-list-excuses-outage](stale-output-list-excuses-outage.md)
+- **The record counted as played what no receiver got.**
+  [audio-loss-not-in-report](audio-loss-not-in-report.md), [deaf-receiver-counts-as-played](deaf-receiver-counts-as-played.md),
+  [dropped-feed-srt-tail-counts-as-played](dropped-feed-srt-tail-counts-as-played.md), [no-output-billed-as-played](no-output-billed-as-played.md),
+  [rist-receiver-dies](rist-receiver-dies.md), [srt-listener-no-decoder](srt-listener-no-decoder.md),
+  [srt-outage-not-in-report](srt-outage-not-in-report.md), [srt-tail-counts-as-played](srt-tail-counts-as-played.md),
+  [viewers-hide-dead-decoder](viewers-hide-dead-decoder.md)
+- **Entries never reached a source's disk.**
+  [dropped-feed-loses-last-entries](dropped-feed-loses-last-entries.md), [full-disk-then-restart](full-disk-then-restart.md),
+  [match-end-drops-record](match-end-drops-record.md), [old-disk-report](old-disk-report.md),
+  [removed-site-loses-last-entry](removed-site-loses-last-entry.md), [report-at-withdrawal](report-at-withdrawal.md),
+  [revoked-site-loses-last-second](revoked-site-loses-last-second.md), [standby-cannot-catch-up](standby-cannot-catch-up.md),
+  [three-sources-half-record](three-sources-half-record.md)
+- **A seal vouched for too much, or a copy broke it.**
+  [copy-while-running](copy-while-running.md), [cut-record-is-sealed](cut-record-is-sealed.md),
+  [full-disk-leaves-drafts](full-disk-leaves-drafts.md), [new-admitting-key](new-admitting-key.md),
+  [old-format-file-overrides-seal](old-format-file-overrides-seal.md), [other-nodes-file-is-sealed](other-nodes-file-is-sealed.md),
+  [removed-file-after-renewal](removed-file-after-renewal.md), [renewal-seals-foreign-file](renewal-seals-foreign-file.md),
+  [restore-skips-longer-file](restore-skips-longer-file.md), [restore-while-running](restore-while-running.md),
+  [revoked-key-seals](revoked-key-seals.md)
+
+## The wall, alerts and the doctor
+
+- **Two parts disagreed on what is off air.**
+  [alerts-between-matches](alerts-between-matches.md), [break-raises-was-down](break-raises-was-down.md),
+  [controls-lists-ended-off-air](controls-lists-ended-off-air.md), [cut-off-standby-silences-overrun](cut-off-standby-silences-overrun.md),
+  [dead-source-shown-off-air](dead-source-shown-off-air.md), [half-time-arms-the-break](half-time-arms-the-break.md),
+  [off-air-feed-hides-dark-edge](off-air-feed-hides-dark-edge.md), [off-air-outlasts-source-restart](off-air-outlasts-source-restart.md),
+  [off-air-slate-raises-alerts](off-air-slate-raises-alerts.md), [red-at-kick-off](red-at-kick-off.md),
+  [restart-after-break-mutes-was-down](restart-after-break-mutes-was-down.md)
+- **A node that was idle, stopped or never heard was misjudged.**
+  [alerts-key-without-right](alerts-key-without-right.md), [alerts-site-named-host](alerts-site-named-host.md),
+  [alerts-stopped-site](alerts-stopped-site.md), [doctor-before-first-edge](doctor-before-first-edge.md),
+  [doctor-before-the-right](doctor-before-the-right.md), [doctor-other-feed](doctor-other-feed.md),
+  [idle-relay-dies-unseen](idle-relay-dies-unseen.md), [planned-relay-down-unseen](planned-relay-down-unseen.md),
+  [restarting-edge-raises-no-alert](restarting-edge-raises-no-alert.md), [standby-misses-a-goodbye](standby-misses-a-goodbye.md)
+- **A loss or stall got the wrong cause or count.**
+  [cut-takes-late-wakings](cut-takes-late-wakings.md), [freeze-blamed-on-source](freeze-blamed-on-source.md),
+  [lumps-blamed-on-host](lumps-blamed-on-host.md), [lumpy-feed-false-stalls](lumpy-feed-false-stalls.md),
+  [no-stall-after-restart](no-stall-after-restart.md), [reload-output-false-dark](reload-output-false-dark.md),
+  [stopped-edge-logs-cut-off](stopped-edge-logs-cut-off.md), [wall-folds-before-the-gap](wall-folds-before-the-gap.md),
+  [wall-test-unexcused-waking](wall-test-unexcused-waking.md)
+
+## Rights, controls and revocations
+
+- **Changes were ordered by a machine's date.**
+  [all-feeds-overruled](all-feeds-overruled.md), [date-step-rights](date-step-rights.md),
+  [fast-desk-locks-operators-out](fast-desk-locks-operators-out.md), [fast-host-dates-a-control](fast-host-dates-a-control.md),
+  [old-beacon-revives-a-right](old-beacon-revives-a-right.md), [regranted-right-keeps-old-date](regranted-right-keeps-old-date.md),
+  [revoke-with-a-slow-date](revoke-with-a-slow-date.md), [rights-pages-mixed](rights-pages-mixed.md)
+- **Tables of rights that crossed were merged wrongly.**
+  [crossed-grant-to-all-is-lost](crossed-grant-to-all-is-lost.md), [crossed-tables-block-commands](crossed-tables-block-commands.md),
+  [cut-down-grant-outlives-withdrawal](cut-down-grant-outlives-withdrawal.md), [cut-down-match-loses-feed](cut-down-match-loses-feed.md),
+  [failed-grant-outlasts-regions-withdrawal](failed-grant-outlasts-regions-withdrawal.md), [failed-grant-undoes-withdrawal](failed-grant-undoes-withdrawal.md),
+  [grant-at-a-stale-relay](grant-at-a-stale-relay.md), [grant-at-an-empty-relay](grant-at-an-empty-relay.md),
+  [grant-at-an-old-disk-falls-later](grant-at-an-old-disk-falls-later.md), [large-apply-drops-grant](large-apply-drops-grant.md),
+  [moved-match-undoes-withdrawal](moved-match-undoes-withdrawal.md), [new-host-of-left-out-site-plays](new-host-of-left-out-site-plays.md),
+  [regions-grant-undoes-withdrawal](regions-grant-undoes-withdrawal.md), [twice-cut-grant-darkens-edge](twice-cut-grant-darkens-edge.md),
+  [unforced-file-overrules](unforced-file-overrules.md), [withdrawal-takes-other-match](withdrawal-takes-other-match.md)
+- **A failed or half-spread change counted as confirmed, or the reverse.**
+  [done-beside-idle-edge](done-beside-idle-edge.md), [done-on-a-full-disk](done-on-a-full-disk.md),
+  [failed-apply-undoes-grant](failed-apply-undoes-grant.md), [failed-apply-weakens-reloaded-plan](failed-apply-weakens-reloaded-plan.md),
+  [failed-site-undoes-confirmed-one](failed-site-undoes-confirmed-one.md), [file-at-cut-off-node-undoes-grant](file-at-cut-off-node-undoes-grant.md),
+  [half-spread-stops-saving](half-spread-stops-saving.md), [killed-at-done](killed-at-done.md),
+  [killed-command-counts-as-confirmed](killed-command-counts-as-confirmed.md), [planned-failed-apply-undoes-grant](planned-failed-apply-undoes-grant.md),
+  [repeated-apply-stays-failed](repeated-apply-stays-failed.md), [rights-half-spread](rights-half-spread.md),
+  [withdraw-waits-into-a-grant](withdraw-waits-into-a-grant.md)
+- **What a key had signed fell when it was revoked.**
+  [aborted-apply-voids-rights](aborted-apply-voids-rights.md), [cut-off-new-source-revives-undone-control](cut-off-new-source-revives-undone-control.md),
+  [emptied-relay-revives-undone-control](emptied-relay-revives-undone-control.md), [fast-desk-revives-undone-control](fast-desk-revives-undone-control.md),
+  [late-relay-revives-undone-control](late-relay-revives-undone-control.md), [operator-leaves](operator-leaves.md),
+  [owners-undoing-has-no-issuer](owners-undoing-has-no-issuer.md), [replaced-source-revives-undone-control](replaced-source-revives-undone-control.md),
+  [restarted-new-source-revives-undone-control](restarted-new-source-revives-undone-control.md), [revocation-misses-relays-table](revocation-misses-relays-table.md),
+  [revocation-undoes-relays-plan](revocation-undoes-relays-plan.md), [revocation-undoes-withdrawals](revocation-undoes-withdrawals.md),
+  [revoked-operator-undoes-owners-plan](revoked-operator-undoes-owners-plan.md), [revoked-relay-keeps-operator](revoked-relay-keeps-operator.md),
+  [revoked-source-revives-undone-control](revoked-source-revives-undone-control.md), [rotation-drops-controls](rotation-drops-controls.md),
+  [slow-desk-revives-undone-control](slow-desk-revives-undone-control.md), [slow-plan-revives-undone-control](slow-plan-revives-undone-control.md),
+  [source-made-relay-revives-undone-control](source-made-relay-revives-undone-control.md), [stale-relay-revives-undone-control](stale-relay-revives-undone-control.md),
+  [undone-control-returns](undone-control-returns.md)
+- **A revocation missed a key or a node.**
+  [apply-goes-to-revoked-relay](apply-goes-to-revoked-relay.md), [apply-keeps-removed-operator](apply-keeps-removed-operator.md),
+  [apply-makes-revoked-relay-awaited](apply-makes-revoked-relay-awaited.md), [relay-fed-without-revocations](relay-fed-without-revocations.md),
+  [revocation-past-the-limit](revocation-past-the-limit.md), [revoked-operator-still-applies](revoked-operator-still-applies.md),
+  [revoked-operators-output-stays](revoked-operators-output-stays.md), [revoked-source-plays-on](revoked-source-plays-on.md),
+  [revoked-source-returns](revoked-source-returns.md), [rotated-key](rotated-key.md)
+- **A command did or listed other than it said.**
+  [controls-lists-undone](controls-lists-undone.md), [grant-opens-all](grant-opens-all.md),
+  [latency-below-encoder-delay](latency-below-encoder-delay.md), [refused-latency-undoes-last](refused-latency-undoes-last.md),
+  [withdraw-every-feed](withdraw-every-feed.md), [withdraw-match-takes-another](withdraw-match-takes-another.md)
+- **A right ended too soon, or arrived too late.**
+  [match-end-cuts-late-output](match-end-cuts-late-output.md), [match-right-cuts-the-end](match-right-cuts-the-end.md),
+  [rights-reach-edges-slowly](rights-reach-edges-slowly.md), [timed-right-below-a-relay](timed-right-below-a-relay.md)
+
+## Plans and keys
+
+- **A host lost, dropped or lacked its part of the plan.**
+  [allow-paths-undoes-plan](allow-paths-undoes-plan.md), [applied-plan-lost-with-disk](applied-plan-lost-with-disk.md),
+  [cut-after-apply-undoes-it](cut-after-apply-undoes-it.md), [empty-disk-feeds-removed-output](empty-disk-feeds-removed-output.md),
+  [lone-server-loses-applied-plan](lone-server-loses-applied-plan.md), [moved-servers-leave-edges-dark](moved-servers-leave-edges-dark.md),
+  [new-relay-and-cut-undo-plan](new-relay-and-cut-undo-plan.md), [unplanned-edge-waits-ten-seconds](unplanned-edge-waits-ten-seconds.md)
+- **`plan` or `apply` misread what had gone before.**
+  [apply-revokes-hand-admitted](apply-revokes-hand-admitted.md), [apply-undoes-pushed-change](apply-undoes-pushed-change.md),
+  [old-plans-rights-refused](old-plans-rights-refused.md), [plan-forgets-later-host](plan-forgets-later-host.md),
+  [plan-hands-out-revoked-key](plan-hands-out-revoked-key.md), [plan-restored](plan-restored.md),
+  [pushed-folder-blocks-apply](pushed-folder-blocks-apply.md), [renamed-host-gives-no-answer](renamed-host-gives-no-answer.md),
+  [restored-plan-keeps-returned-host](restored-plan-keeps-returned-host.md)
+- **An interrupted command left half of its work.**
+  [aborted-apply-comes-back](aborted-apply-comes-back.md), [plan-interrupted](plan-interrupted.md),
+  [stopped-apply-revokes-source](stopped-apply-revokes-source.md)
+- **A key's renewal or expiry was not followed through.**
+  [check-passes-expired-key](check-passes-expired-key.md), [copied-renewal-stops-source](copied-renewal-stops-source.md),
+  [hand-renewal-loses-applied-plan](hand-renewal-loses-applied-plan.md), [link-keys-outlast-five-minutes](link-keys-outlast-five-minutes.md),
+  [own-feed-added](own-feed-added.md), [own-feed-standby](own-feed-standby.md),
+  [plan-in-a-wrong-year](plan-in-a-wrong-year.md), [reload-takes-expired-key](reload-takes-expired-key.md),
+  [renewal-lost-with-disk](renewal-lost-with-disk.md), [renewed-source-goes-dark](renewed-source-goes-dark.md),
+  [renewed-standby-signs-no-spares](renewed-standby-signs-no-spares.md)
+- **A file's check passed or refused the wrong thing.**
+  [checked-file-does-not-start](checked-file-does-not-start.md), [monitor-token-readable](monitor-token-readable.md),
+  [one-file-two-spellings](one-file-two-spellings.md), [package-refuses-planned-recording](package-refuses-planned-recording.md),
+  [plan-region-typo](plan-region-typo.md), [reload-deep-key](reload-deep-key.md),
+  [rist-options](rist-options.md), [rist-simple-cannot-work](rist-simple-cannot-work.md),
+  [srt-options](srt-options.md)
+
+## The source's input
+
+- **A slower copy of the input passed for a new stream.**
+  [congested-leg-takes-the-lead](congested-leg-takes-the-lead.md), [second-sender-repeats](second-sender-repeats.md),
+  [slate-cuts-into-slow-leg](slate-cuts-into-slow-leg.md), [slate-lets-slow-sender-repeat](slate-lets-slow-sender-repeat.md),
+  [slow-leg-change-loses](slow-leg-change-loses.md), [slow-leg-loses-restart](slow-leg-loses-restart.md),
+  [slow-leg-repeats](slow-leg-repeats.md), [slow-leg-repeats-after-restart](slow-leg-repeats-after-restart.md),
+  [slow-leg-repeats-after-slate](slow-leg-repeats-after-slate.md), [slow-leg-repeats-at-source-start](slow-leg-repeats-at-source-start.md),
+  [slow-leg-repeats-missed-restart](slow-leg-repeats-missed-restart.md), [slow-leg-repeats-opening](slow-leg-repeats-opening.md),
+  [slow-leg-unseats-working-one](slow-leg-unseats-working-one.md), [stalled-slow-leg-repeats-after-restart](stalled-slow-leg-repeats-after-restart.md),
+  [tee-legs-repeat-pictures](tee-legs-repeat-pictures.md)
+- **A new stream passed for a copy or a repeat.**
+  [b-frames-without-dts](b-frames-without-dts.md), [fallback-slate-stays-dark](fallback-slate-stays-dark.md),
+  [fast-leg-held-after-restart](fast-leg-held-after-restart.md), [flapping-encoder-blocks-backup](flapping-encoder-blocks-backup.md),
+  [legs-colour-bars](legs-colour-bars.md), [loop-loses-first-picture](loop-loses-first-picture.md),
+  [restart-into-a-jump](restart-into-a-jump.md), [same-opening-slate-stays-dark](same-opening-slate-stays-dark.md)
+- **A change of copy lost, cut or hurried pictures.**
+  [fast-leg-return-costs-frames](fast-leg-return-costs-frames.md), [returning-leg-plays-early](returning-leg-plays-early.md),
+  [stale-leg-leaves-in-a-burst](stale-leg-leaves-in-a-burst.md), [two-legs-return-in-a-burst](two-legs-return-in-a-burst.md),
+  [uneven-legs-play-half-keyframe](uneven-legs-play-half-keyframe.md)
+- **A leap forward was not counted.**
+  [leap-across-restart-unlogged](leap-across-restart-unlogged.md), [leg-return-skips-unlogged](leg-return-skips-unlogged.md),
+  [pipe-skip-unlogged](pipe-skip-unlogged.md), [reload-adds-leg-skips-unlogged](reload-adds-leg-skips-unlogged.md),
+  [reload-swaps-leg-skips-unlogged](reload-swaps-leg-skips-unlogged.md), [rist-caller-outage-unlogged](rist-caller-outage-unlogged.md),
+  [rtp-leg-returns-leaps-unlogged](rtp-leg-returns-leaps-unlogged.md), [shorter-input-latency-skips-unlogged](shorter-input-latency-skips-unlogged.md)
+- **Late packets passed for a new sender, or the reverse.**
+  [encoder-port-changes](encoder-port-changes.md), [rist-restart-is-ignored](rist-restart-is-ignored.md),
+  [rist-simple-second-sender](rist-simple-second-sender.md), [rist-simple-sender-restart](rist-simple-sender-restart.md),
+  [rist-slow-path-spoils-feed](rist-slow-path-spoils-feed.md), [rtp-copies-after-new-count](rtp-copies-after-new-count.md),
+  [rtp-late-copies-splice](rtp-late-copies-splice.md), [srt-fixed-port-restart](srt-fixed-port-restart.md)
+- **Counters and stamps hid a loss, or suggested one.**
+  [frame-rate-changed](frame-rate-changed.md), [loss-after-encoders-skip](loss-after-encoders-skip.md),
+  [paced-skip-costs-picture](paced-skip-costs-picture.md), [raw-dropout-inside-a-picture](raw-dropout-inside-a-picture.md),
+  [raw-dropout-unlogged](raw-dropout-unlogged.md), [seam-loss-unlogged-by-count](seam-loss-unlogged-by-count.md),
+  [seam-wait-costs-keyframe](seam-wait-costs-keyframe.md), [slow-pictures-full-datagrams](slow-pictures-full-datagrams.md),
+  [uneven-rate-costs-picture](uneven-rate-costs-picture.md), [variable-rate-hides-cut-picture](variable-rate-hides-cut-picture.md),
+  [whole-picture-lost-unlogged](whole-picture-lost-unlogged.md)
+- **What was left of a lost picture played.**
+  [borrowed-tail-plays-as-frame](borrowed-tail-plays-as-frame.md), [lost-pictures-packets-join-frame](lost-pictures-packets-join-frame.md),
+  [lost-pictures-sound-plays-as-frame](lost-pictures-sound-plays-as-frame.md), [lost-pictures-tail-plays-as-frame](lost-pictures-tail-plays-as-frame.md),
+  [lost-pictures-tail-with-pcr-plays](lost-pictures-tail-with-pcr-plays.md), [pipe-skip-plays-half-picture](pipe-skip-plays-half-picture.md)
+- **An input without pictures counted as alive.**
+  [first-leg-goes-empty](first-leg-goes-empty.md), [pictures-stop-mux-runs](pictures-stop-mux-runs.md),
+  [small-junk-holds-input](small-junk-holds-input.md), [source-input-goes-empty](source-input-goes-empty.md)
+- **A file or pipe was paced or reopened wrongly.**
+  [emptied-clip-spins](emptied-clip-spins.md), [file-changes-pids](file-changes-pids.md),
+  [pipe-by-path-spins](pipe-by-path-spins.md), [pipe-changes-pids](pipe-changes-pids.md),
+  [pipe-cuts-thin-clip](pipe-cuts-thin-clip.md), [pipe-keeps-start-backlog](pipe-keeps-start-backlog.md),
+  [pipe-made-again](pipe-made-again.md)
+
+## Sound
+
+- **A rule knew only pictures.**
+  [pipe-skip-of-sound-unlogged](pipe-skip-of-sound-unlogged.md), [sound-heal-skips-lag](sound-heal-skips-lag.md),
+  [sound-late-standby-loses](sound-late-standby-loses.md), [sound-leg-return-skips](sound-leg-return-skips.md),
+  [sound-legs-repeat](sound-legs-repeat.md), [sound-lumps-behind-lose](sound-lumps-behind-lose.md),
+  [sound-restart-rtp-keeps-jumping](sound-restart-rtp-keeps-jumping.md), [sound-standby-behind-repeats](sound-standby-behind-repeats.md),
+  [sound-step-back-skips-unlogged](sound-step-back-skips-unlogged.md), [sound-takeover-loses](sound-takeover-loses.md),
+  [sound-with-pauses-heal-skips](sound-with-pauses-heal-skips.md)
+- **Lost sound was misjudged.**
+  [audio-error-costs-picture](audio-error-costs-picture.md), [dvb-audio-stops](dvb-audio-stops.md),
+  [loss-between-pictures-skips-sound](loss-between-pictures-skips-sound.md), [muxrate-sound-loss-unlogged](muxrate-sound-loss-unlogged.md),
+  [raw-lost-lump-unlogged](raw-lost-lump-unlogged.md), [sound-false-gap](sound-false-gap.md),
+  [sound-false-gap-full-datagram](sound-false-gap-full-datagram.md), [sound-loss-after-quiet-unlogged](sound-loss-after-quiet-unlogged.md),
+  [sound-loss-as-silence-ends-unlogged](sound-loss-as-silence-ends-unlogged.md), [sound-pause-at-constant-rate-false-gap](sound-pause-at-constant-rate-false-gap.md),
+  [sound-swapped-datagrams-false-gap](sound-swapped-datagrams-false-gap.md)
+- **Equal packets were taken to prove a place in the stream.**
+  [shared-audio-spliced-picture](shared-audio-spliced-picture.md), [steady-tone-replays-pictures](steady-tone-replays-pictures.md),
+  [two-muxers-sooner-standby-doubles-sound](two-muxers-sooner-standby-doubles-sound.md)
+
+## Two sources, and restarts
+
+- **Two encoders were taken for one.**
+  [close-stamps-cost-a-keyframe](close-stamps-cost-a-keyframe.md), [earlier-encoder-logs-false-gap](earlier-encoder-logs-false-gap.md),
+  [later-encoder-passes-for-lagging-input](later-encoder-passes-for-lagging-input.md), [later-encoder-takes-over-late](later-encoder-takes-over-late.md),
+  [locked-encoder-cuts-in-without-keyframe](locked-encoder-cuts-in-without-keyframe.md), [other-encoder-taken-for-same](other-encoder-taken-for-same.md),
+  [quick-return-to-other-encoder-dark](quick-return-to-other-encoder-dark.md), [slow-encoder-cuts-in-without-keyframe](slow-encoder-cuts-in-without-keyframe.md),
+  [spares-from-other-encoder](spares-from-other-encoder.md)
+- **One encoder was taken for two.**
+  [cut-picture-hides-shared-encoder](cut-picture-hides-shared-encoder.md), [fresh-standby-ahead-skips-unlogged](fresh-standby-ahead-skips-unlogged.md),
+  [reconnected-standby-repeats](reconnected-standby-repeats.md), [restart-in-split-heal-loses](restart-in-split-heal-loses.md),
+  [restart-while-behind-logs-false-gap](restart-while-behind-logs-false-gap.md), [restart-without-keyframes-dark](restart-without-keyframes-dark.md),
+  [standby-behind-repeats](standby-behind-repeats.md), [standby-dropout-hides-shared-encoder](standby-dropout-hides-shared-encoder.md),
+  [standby-far-ahead](standby-far-ahead.md), [third-takeover-across-lag-dark](third-takeover-across-lag-dark.md),
+  [twin-tables-unseat-leader](twin-tables-unseat-leader.md)
+- **The lag between the inputs was lost or counted twice.**
+  [fallback-stays-late](fallback-stays-late.md), [fresh-standby-ahead-plays-burst](fresh-standby-ahead-plays-burst.md),
+  [healed-leader-costs-lag-twice](healed-leader-costs-lag-twice.md), [lagging-standby-repeats-restart](lagging-standby-repeats-restart.md),
+  [lead-returns-in-a-burst](lead-returns-in-a-burst.md), [leaders-fast-leg-costs-frames](leaders-fast-leg-costs-frames.md),
+  [offset-shed-twice](offset-shed-twice.md), [restart-in-split-loses-offset](restart-in-split-loses-offset.md),
+  [restarted-lagging-standby-repeats](restarted-lagging-standby-repeats.md), [stale-difference-of-inputs](stale-difference-of-inputs.md),
+  [stamp-step-moves-playout](stamp-step-moves-playout.md), [two-muxers-lead-back-skips](two-muxers-lead-back-skips.md)
+- **The wrong source led, or none.**
+  [cut-off-standby-without-input](cut-off-standby-without-input.md), [deaf-leader](deaf-leader.md),
+  [deaf-leader-two-encoders](deaf-leader-two-encoders.md), [hiccups-keep-source-from-leading](hiccups-keep-source-from-leading.md),
+  [lumpy-feed-no-takeover](lumpy-feed-no-takeover.md), [thin-source-line](thin-source-line.md),
+  [woken-leader-costs-seconds](woken-leader-costs-seconds.md)
+- **Packets from the other source were misplaced.**
+  [late-loan-disorder](late-loan-disorder.md), [loans-make-pictures-early](loans-make-pictures-early.md),
+  [raw-loan-adds-packets](raw-loan-adds-packets.md)
+- **The gap at a takeover or restart was miscounted.**
+  [blind-source-cannot-count](blind-source-cannot-count.md), [empty-standby-hides-gap](empty-standby-hides-gap.md),
+  [hiccups-false-gap](hiccups-false-gap.md), [lead-back-after-cut-skips-unlogged](lead-back-after-cut-skips-unlogged.md),
+  [pipe-restart-gap-log-wrong](pipe-restart-gap-log-wrong.md), [restart-after-takeover-false-gap](restart-after-takeover-false-gap.md),
+  [restart-as-wait-ends-logs-false-gap](restart-as-wait-ends-logs-false-gap.md), [restart-gap-log-wrong](restart-gap-log-wrong.md),
+  [restart-logs-false-gaps](restart-logs-false-gaps.md), [sound-quick-heal-false-gap](sound-quick-heal-false-gap.md),
+  [two-frame-rates-false-gap](two-frame-rates-false-gap.md), [waiting-leaders-dropout-unlogged](waiting-leaders-dropout-unlogged.md)
+- **Frames were dropped or mistimed between epochs.**
+  [held-edge-drops-earlier-epoch](held-edge-drops-earlier-epoch.md), [latency-change-spoils-takeover](latency-change-spoils-takeover.md),
+  [restart-skips-middle-epoch](restart-skips-middle-epoch.md), [restarted-clip-dark-unlogged](restarted-clip-dark-unlogged.md),
+  [shorter-latency-skips-unheld-frames](shorter-latency-skips-unheld-frames.md), [split-end-hurries-a-picture](split-end-hurries-a-picture.md),
+  [standby-slate-second-time-dark](standby-slate-second-time-dark.md)
+- **RTP or HLS counts parted or stepped back.**
+  [discontinuity-count-falls](discontinuity-count-falls.md), [full-disk-restart-rtp-steps-back](full-disk-restart-rtp-steps-back.md),
+  [hls-names-return](hls-names-return.md), [lagging-takeover-rtp-jumps](lagging-takeover-rtp-jumps.md),
+  [new-leader-counts-just-below](new-leader-counts-just-below.md), [numbers-lost-between-sources](numbers-lost-between-sources.md),
+  [rtp-shift-outlives-correction](rtp-shift-outlives-correction.md), [source-replaced](source-replaced.md),
+  [source-too-far-to-lend-counts-as-in-touch](source-too-far-to-lend-counts-as-in-touch.md), [split-count-lands-on-the-other](split-count-lands-on-the-other.md),
+  [split-hls](split-hls.md), [split-rtp](split-rtp.md),
+  [takeover-counts-below-played](takeover-counts-below-played.md), [twins-count-on-apart](twins-count-on-apart.md),
+  [two-muxers-break-hls](two-muxers-break-hls.md), [two-muxers-in-step-hls-loses-pictures](two-muxers-in-step-hls-loses-pictures.md)
+
+## Clocks
+
+- **A queue and a longer route look alike.**
+  [back-on-a-longer-route](back-on-a-longer-route.md), [longer-uneven-route-goes-dark](longer-uneven-route-goes-dark.md),
+  [old-queue-hides-new-route](old-queue-hides-new-route.md), [one-path-takes-a-queue-for-a-route](one-path-takes-a-queue-for-a-route.md),
+  [reboot-after-download-stays-dark](reboot-after-download-stays-dark.md), [reboot-after-new-route-stays-dark](reboot-after-new-route-stays-dark.md),
+  [restart-after-new-route-dark](restart-after-new-route-dark.md), [resting-queue-passes-for-gone-route](resting-queue-passes-for-gone-route.md),
+  [route-and-queue-lock-wrong](route-and-queue-lock-wrong.md), [saved-clock-refused-on-new-route](saved-clock-refused-on-new-route.md),
+  [source-reboots-behind-upload](source-reboots-behind-upload.md), [source-reboots-on-longer-route](source-reboots-on-longer-route.md),
+  [steady-queues-pass-for-a-route](steady-queues-pass-for-a-route.md)
+- **An uneven or jittery path misled the estimate.**
+  [main-line-returns-dark](main-line-returns-dark.md), [one-path-in-heavy-jitter](one-path-in-heavy-jitter.md),
+  [poor-links-split-a-clock](poor-links-split-a-clock.md), [restart-on-second-line-steps-wrong](restart-on-second-line-steps-wrong.md),
+  [restart-on-uneven-line-locks-wrong](restart-on-uneven-line-locks-wrong.md)
+- **An oscillator jumped or stood still, or might have.**
+  [encoder-delay-step-costs-frames](encoder-delay-step-costs-frames.md), [everything-restarts](everything-restarts.md),
+  [leaders-clock-jumps](leaders-clock-jumps.md), [paused-leader-plays-early](paused-leader-plays-early.md),
+  [restart-behind-upload](restart-behind-upload.md), [short-pause-of-source-plays-early](short-pause-of-source-plays-early.md),
+  [suspended-host](suspended-host.md)
+
+## Lines and relays
+
+- **Each feed or line kept a budget of its own.**
+  [drained-relay-takes-children](drained-relay-takes-children.md), [feeds-flood-thin-line](feeds-flood-thin-line.md),
+  [host-downlink-counts-for-each-line](host-downlink-counts-for-each-line.md), [line-downlink-counts-for-each-feed](line-downlink-counts-for-each-feed.md),
+  [line-uplink-ignores-priority](line-uplink-ignores-priority.md), [loan-fills-leaders-uplink](loan-fills-leaders-uplink.md),
+  [server-lines-do-not-add-up](server-lines-do-not-add-up.md), [thin-sources-starve-wide-line](thin-sources-starve-wide-line.md)
+- **A feed's or line's need was misjudged.**
+  [black-slate-unseats-relays](black-slate-unseats-relays.md), [idle-feeds-fill-relay](idle-feeds-fill-relay.md),
+  [idle-feeds-starve-live](idle-feeds-starve-live.md), [kick-off-after-slate](kick-off-after-slate.md),
+  [kick-off-source-uplink](kick-off-source-uplink.md), [lowest-latency-figure](lowest-latency-figure.md),
+  [one-edge-raises-source-load](one-edge-raises-source-load.md), [slow-spell-never-ends](slow-spell-never-ends.md)
+- **A node did not find or keep a server.**
+  [clone-wins-restart](clone-wins-restart.md), [full-link-table](full-link-table.md),
+  [probe-counter-wraps](probe-counter-wraps.md), [relay-without-a-path](relay-without-a-path.md),
+  [restart-without-relays-slow](restart-without-relays-slow.md), [stale-nat-entry](stale-nat-entry.md)
+- **The kernel did otherwise than assumed.**
+  [driver-loses-offload](driver-loses-offload.md), [ipv6-only-site](ipv6-only-site.md),
+  [line-source-address](line-source-address.md), [multicast-slow-join](multicast-slow-join.md),
+  [offload-never-returns](offload-never-returns.md), [one-group-two-networks](one-group-two-networks.md),
+  [one-line-stalls-all](one-line-stalls-all.md), [refused-datagrams](refused-datagrams.md),
+  [srt-interface-remade](srt-interface-remade.md)
+
+## Hosts and reloads
+
+- **A hung disk, name server or port held up the rest.**
+  [hung-disk-restart-dark](hung-disk-restart-dark.md), [hung-reload-blocks-reloads](hung-reload-blocks-reloads.md),
+  [input-reload-waits-for-dns](input-reload-waits-for-dns.md), [own-name-needs-dns](own-name-needs-dns.md),
+  [recording-disk-hangs](recording-disk-hangs.md), [state-disk-hangs](state-disk-hangs.md),
+  [state-disk-hangs-start](state-disk-hangs-start.md), [state-disk-hangs-stop](state-disk-hangs-stop.md),
+  [stop-waits-for-dns](stop-waits-for-dns.md), [stop-waits-for-other-ports](stop-waits-for-other-ports.md)
+- **Threads, descriptors, connections or the log ran short.**
+  [flood-fills-the-log](flood-fills-the-log.md), [idle-connections](idle-connections.md),
+  [priority-inversion](priority-inversion.md), [reload-short-of-descriptors](reload-short-of-descriptors.md),
+  [thread-limit](thread-limit.md)
+- **A file or folder was opened only once.**
+  [recording-moved-away](recording-moved-away.md), [state-folder-removed](state-folder-removed.md),
+  [state-folder-still-locked](state-folder-still-locked.md)
+- **A reload did not hand over from the old input or output.**
+  [offset-reload-repeats](offset-reload-repeats.md), [reload-forgets-address](reload-forgets-address.md),
+  [reload-gives-count-to-newcomer](reload-gives-count-to-newcomer.md), [reload-takes-neighbours-place](reload-takes-neighbours-place.md),
+  [rist-output-reload-loses-tail](rist-output-reload-loses-tail.md), [rtp-size-renumbers](rtp-size-renumbers.md),
+  [srt-listener-reload](srt-listener-reload.md), [srt-listener-reload-dark](srt-listener-reload-dark.md),
+  [srt-named-listener-reload](srt-named-listener-reload.md), [srt-output-reload-loses-tail](srt-output-reload-loses-tail.md)
+
+## Outputs, SRT and RIST
+
+- **RTP numbers or stamps went astray at an output.**
+  [fill-freezes-stamps](fill-freezes-stamps.md), [fill-renumbers-rtp](fill-renumbers-rtp.md),
+  [restart-forgets-receiver](restart-forgets-receiver.md), [rtp-stamp-freezes](rtp-stamp-freezes.md)
+- **A write was late or cut short.**
+  [many-outputs-late](many-outputs-late.md), [paced-frame-late-unlogged](paced-frame-late-unlogged.md),
+  [paced-twin-stop-spoils-merge](paced-twin-stop-spoils-merge.md), [recording-killed-in-write](recording-killed-in-write.md),
+  [stop-cuts-frame-in-pipe](stop-cuts-frame-in-pipe.md), [tournament-late-keyframe](tournament-late-keyframe.md)
+- **A name's addresses were tried wrongly.**
+  [caller-forgets-address](caller-forgets-address.md), [caller-tries-dead-address](caller-tries-dead-address.md),
+  [decoder-name-moves](decoder-name-moves.md)
+- **An SRT peer kept a dead connection.**
+  [srt-calling-source-restart-dark](srt-calling-source-restart-dark.md), [srt-decoder-dark-after-edge-kill](srt-decoder-dark-after-edge-kill.md),
+  [srt-fixed-port-caller-restart-dark](srt-fixed-port-caller-restart-dark.md), [srt-shared-port-restart-dark](srt-shared-port-restart-dark.md),
+  [srt-source-restart-dark](srt-source-restart-dark.md)
+- **libsrt or librist did otherwise than assumed.**
+  [early-srt-call-deafens-listener](early-srt-call-deafens-listener.md), [gstreamer-rist-sender](gstreamer-rist-sender.md),
+  [rist-memory](rist-memory.md), [rist-second-address](rist-second-address.md),
+  [rist-secret](rist-secret.md), [srt-close-loses-tail](srt-close-loses-tail.md),
+  [srt-long-latency](srt-long-latency.md)
+- **A backlog passed for live input.**
+  [rist-backlog-plays-late](rist-backlog-plays-late.md), [rist-stall-plays-late](rist-stall-plays-late.md)
+
+## Viewers
+
+- **An edge that was cut off or had gaps answered wrongly.**
+  [cut-ends-lone-edges-players](cut-ends-lone-edges-players.md), [cut-off-edge-playlist](cut-off-edge-playlist.md),
+  [cut-off-twin-ends-match-early](cut-off-twin-ends-match-early.md), [cut-off-twin-ends-next-match](cut-off-twin-ends-next-match.md),
+  [cut-off-twin-holds-requests](cut-off-twin-holds-requests.md), [proxy-stream-from-cut-off-twin](proxy-stream-from-cut-off-twin.md),
+  [restarted-edge-never-serves](restarted-edge-never-serves.md), [twin-gap-skips-segment](twin-gap-skips-segment.md),
+  [twin-restart-skips-segments](twin-restart-skips-segments.md), [woken-twin-refuses-reload](woken-twin-refuses-reload.md)
+- **The proxy waited for a dead edge.**
+  [proxy-falls-back-to-dead-twin](proxy-falls-back-to-dead-twin.md), [proxy-stream-times-out](proxy-stream-times-out.md),
+  [proxy-waits-for-dead-twin](proxy-waits-for-dead-twin.md)
+- **A break or an odd group of pictures was mishandled.**
+  [hls-first-group](hls-first-group.md), [stamp-jump-costs-segment](stamp-jump-costs-segment.md),
+  [stream-after-change-of-sender](stream-after-change-of-sender.md), [stream-after-long-gap](stream-after-long-gap.md),
+  [thin-line-viewer-memory](thin-line-viewer-memory.md), [viewer-after-seam](viewer-after-seam.md)
+- **A feed's state was lost as it opened or closed.**
+  [last-feed-not-default](last-feed-not-default.md), [next-match-takes-viewers-end](next-match-takes-viewers-end.md),
+  [short-url-after-restart](short-url-after-restart.md)
+- **The browser or its player did otherwise than assumed.**
+  [watch-long-groups](watch-long-groups.md), [watch-open-groups](watch-open-groups.md),
+  [watch-sound-stops-pictures](watch-sound-stops-pictures.md), [watch-steps-back-in-pause](watch-steps-back-in-pause.md)
