@@ -382,8 +382,8 @@ The grouping is model-labelled from each entry's first account of its cause, whi
 - **libsrt or librist did otherwise than assumed.**
   [early-srt-call-deafens-listener](early-srt-call-deafens-listener.md), [gstreamer-rist-sender](gstreamer-rist-sender.md),
   [rist-memory](rist-memory.md), [rist-second-address](rist-second-address.md),
-  [rist-secret](rist-secret.md), [srt-close-loses-tail](srt-close-loses-tail.md),
-  [srt-long-latency](srt-long-latency.md)
+  [rist-secret](rist-secret.md), [rist-simple-port-taken](rist-simple-port-taken.md),
+  [srt-close-loses-tail](srt-close-loses-tail.md), [srt-long-latency](srt-long-latency.md)
 - **A backlog passed for live input.**
   [rist-backlog-plays-late](rist-backlog-plays-late.md), [rist-stall-plays-late](rist-stall-plays-late.md)
 
