@@ -26,4 +26,16 @@ and the four that we traced had no short uplink at all. A limit that is missed f
 ## A thin leader that kept the lead
 
 In `either-source`, seed 9003, a leader on a line of 0.75 feeds kept the lead for all 8 s, and edges lived on late spares. The standby waits for 3 s after any relay has had the leader's stream whole, so that
-a short uplink can settle. But such a leader gets some groups of pictures through whole, and each began the wait again. A relay now counts only once it has lacked nothing for 2.5 s.
+a short uplink can settle. But such a leader gets some groups of pictures through whole, and each began the wait again. A relay now counts only once it has had few holes for 2.5 s.
+The first 38 s of that seed then missed none, from 173, though two lines are still flooded. Other changes had altered the run too, so this does not show the rule's own gain.
+
+**The first form of that rule was harmful.** A new leader starts with a backlog, so no relay counted as fed, and in `worlds feeds` 5 the lead changed twice a second with no fault at all. Each epoch now starts with a clean record.
+
+## Whose word measures a line
+
+| tried | result |
+| --- | --- |
+| One server's word never paces | `found/thin-server-lines` flooded in 1 of 4 seeds. It now paces once the same rate has recurred after 1.5 s |
+| A span is judged once the takers of 40% of its packets have reported, and not half of the children. Guests are served last, and made a line of 17 Mbps read as 9 | Two near edges could then close a span with too few voices for any limit, and `feeds` 9500002 flooded at 1.37. A span now waits for four voices too |
+| At a cut's end, read all the time before it again | It takes in time before the sag: 47 Mbps for a line of 22. Only the span that gave the rate is now read again |
+| Two edges or one relay may wear a limit down by 2% a step | `feeds` 9500001 had stayed at 15 Mbps on a line of 6.7, once most children had left. With the two rows above, 14 hard worlds missed 1,956 frames, from 5,760 |

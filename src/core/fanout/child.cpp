@@ -52,6 +52,9 @@ std::optional<PathDelivery> Child::handle_order(LocalTime now, FeedTime arrived,
   if (!was_subscribed) senior_since_ = now;
   order_count_ = order.count;
   ordered_at_ = now;
+  // A rest that a trickle earned can last many seconds, and must not outlast the trickle.
+  if (order.terms.kbps / 2 > terms().kbps)
+    rests_until_ = std::min(rests_until_, now + order.terms.gathering);
   service_.terms = order.terms;
 
   const Settled settled{

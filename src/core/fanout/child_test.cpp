@@ -72,6 +72,13 @@ TEST_F(ChildTest, AChildThatAsksForTooLittleGetsPairsToGaugeItsLineBy) {
   for (Duration age = 0ms; age < 100ms; age += 1ms) EXPECT_NE(send_at(age), 1);
 }
 
+TEST_F(ChildTest, ATrickleHoldsUpNoLaterOrder) {
+  order_at(0ms, 1);
+  EXPECT_GT(send_at(0ms), 0);
+  order_at(100ms, 99'000);
+  EXPECT_GT(send_at(100ms), 10);
+}
+
 TEST_F(ChildTest, WhatWentOutUnheardIsSentAgainIfThereIsNoTimeToAsk) {
   order_at(400ms, 99'000);
   EXPECT_EQ(send_at(400ms) + send_at(410ms), frames.symbols.size());

@@ -10,6 +10,7 @@ constexpr double kCourtesyShare = 0.1;
 constexpr size_t kMostReports = 6;
 /// Until then a child's link numbers carry on, should it come back.
 constexpr Duration kForgetAfter = 5s;
+constexpr Duration kAnnouncementEvery = 60ms;
 constexpr Duration kStocktakingEvery = 250ms;
 /// At each stocktaking. The clock's answers to a large set come in rounds, up to half a minute
 /// apart.
@@ -97,6 +98,7 @@ bool Fanout::can_afford_offer(LocalTime now, Path path, size_t bytes) {
 }
 
 void Fanout::announce(LocalTime now) {
+  announced_at_ = next_announcement_ = now;
   for (const auto& [path, watcher] : watchers_.all()) send_offer(now, path, watcher, std::nullopt);
 }
 
@@ -156,7 +158,9 @@ void Fanout::tick(LocalTime now, Supply supply) {
 // The announcement of a new epoch can be lost, and its symbols are no use without the epoch start.
 void Fanout::repeat_announcement(LocalTime now) {
   const Epoch epoch = context_.feed.signed_epoch().epoch();
-  if (std::exchange(known_to_all_, epoch) == epoch) return;
+  if (now < next_announcement_ || std::exchange(known_to_all_, epoch) == epoch) return;
+  // The answer takes a round trip, in which a copy at every tick would crowd out the backlog.
+  next_announcement_ = now + std::min<Duration>(now - announced_at_, kAnnouncementEvery);
   for (const auto& [path, child] : children_) {
     if (!child->is_subscribed() || child->knows(epoch)) continue;
     known_to_all_.reset();

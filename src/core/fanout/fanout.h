@@ -77,6 +77,8 @@ class Fanout {
   FlatMap<Path, std::unique_ptr<Child>> children_;
   /// Every subscriber has shown that it has the start of this epoch.
   std::optional<Epoch> known_to_all_;
+  LocalTime announced_at_ = kLongAgo;
+  LocalTime next_announcement_ = kLongAgo;
   /// One for each line.
   std::vector<Seating> seats_;
   PeakRate peak_rate_;
