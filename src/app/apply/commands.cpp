@@ -279,7 +279,9 @@ class Application {
     // changed back.
     if (describe_rights_changes(running_, wanted_).empty()) return false;
     const Rights last = admitted_.rights.read().value_or(FiledTable{}).rights();
-    return !describe_rights_changes(running_, last).empty() ||
+    // A table that was planned and never applied says nothing of what was in force.
+    return last.planned_at > running_.planned_at ||
+           !describe_rights_changes(running_, last).empty() ||
            !describe_rights_changes(last, running_).empty();
   }
 
