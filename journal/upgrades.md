@@ -35,6 +35,8 @@ Going back uses the same steps: the old process starts its own program as the su
 - **A new source that was killed had already read some input**, and the old program lacked one frame when it came back. The new process now adds to the same history until the old one has gone.
 - **A port that the file had gained since the start, and that was taken,** would have failed in both programs, after the old one had left. The new one now tries its ports before it says that it is ready.
 - libsrt keeps a closed listener's port, so the new one could not listen for 2.5 s. The old process now stops the library.
+- An independent check read the code, and found seven more. An old process that hung or threw as it closed never named its successor. A reload or a plan's restart in
+  the middle of an upgrade was lost, or found its ports taken. A stopping reader could drop the rest of its batch. And one beacon passed for proof that the new program works. All are mended, but none has a test.
 
 ## Figures
 

@@ -111,7 +111,7 @@ void FeedEnds::close_inputs() {
     if (ends->input) ends->input->request_stop();
   }
   // A leg that takes longer is waiting for a name, and so has no socket.
-  const LocalTime limit = local_now() + 100ms;
+  const LocalTime limit = local_now() + 500ms;
   for (const auto& [name, ends] : feeds_) {
     while (ends->input && ends->input->reads_udp() && local_now() < limit)
       std::this_thread::sleep_for(100us);

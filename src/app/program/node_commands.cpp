@@ -53,6 +53,7 @@ bool run_once(const std::string& file, AppliedPlan& applied, const Signals& sign
   ExitTimer exit_timer([&](const char* awaited) {
     log.report({Severity::kWarning, "stop_cut_short",
                 fmt::format("ending without waiting longer for {}", awaited)});
+    if (handover.is_committed()) was_told_to_stop = handover.finish([] { return false; });
     // The service starts a node again only if it has failed.
     log.end_process(was_told_to_stop ? 0 : 1);
   });
@@ -65,13 +66,17 @@ bool run_once(const std::string& file, AppliedPlan& applied, const Signals& sign
     Runtime runtime(*config, applied, signals, exit_timer,
                     {handover, takeover, takeover.await_turn(LOCKSTEP_VERSION)}, log);
     runtime.run();
-    if (handover.has_gone()) return false;
+    if (handover.is_committed()) return false;
     if (runtime.must_start_again()) return true;
     was_told_to_stop = !runtime.has_lost_set();
     if (was_told_to_stop) return false;
   } catch (const BadLocalFile&) {
     throw;
   } catch (const std::exception& error) {
+    if (handover.is_committed()) {
+      log.report({Severity::kWarning, "stop_cut_short", error.what()});
+      return false;
+    }
     // With settings that have worked before, the fault is the host's.
     if ((config && !applied.fallback) || takeover.is_under_way()) throw;
     why = error.what();
@@ -90,9 +95,11 @@ void run_node(const std::string& file) {
   try {
     AppliedPlan applied = load_applied_plan(read_config(file), log);
     if (const auto warning = keep_secrets_private(file)) log.report(*warning);
-    for (bool again = true; again;)
+    for (bool again = true; again;) {
       again = run_once(file, applied, signals, handover, takeover, log);
-    if (!handover.has_gone()) return;
+      handover.withdraw();
+    }
+    if (!handover.is_committed()) return;
     io::stop_srt_library();
     const auto is_told_to_stop = [&] { return signals.next().value_or(SIGHUP) != SIGHUP; };
     if (!handover.finish(is_told_to_stop))

@@ -101,7 +101,7 @@ void Runtime::run() {
   while (stop_at_ == kNever || (local_now() < stop_at_ && !host_.drained())) {
     take_turn();
     follow_upgrade(local_now());
-    if (handover_.has_gone()) return play_out();
+    if (handover_.is_committed()) return play_out();
     wait();
   }
   // The as-run record must have what it played last.

@@ -125,6 +125,7 @@ class Runtime final : private Platform {
   bool input_ready_ = false;
   std::optional<Reloading> reloading_;
   std::uint64_t reloads_ = 0;
+  std::uint64_t reloads_before_upgrade_ = 0;
   /// Those that have not come back, whether or not they are still wanted.
   size_t readings_ = 0;
   /// Who waits for the reload after this one.

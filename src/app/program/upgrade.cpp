@@ -12,6 +12,7 @@ void Runtime::upgrade(const std::filesystem::path& program, const Reply& reply) 
     throw std::runtime_error("an upgrade is under way already");
   if (stop_at_ != kNever) throw std::runtime_error("the node is stopping");
   report({.name = "upgrading", .message = "starting " + program.string() + " beside this node"});
+  reloads_before_upgrade_ = reloads_ - (reloading_ ? 1 : 0);
   handover_.begin(program, config_.role() == Role::kSource ? Host::kReplayedInput : 0s, reply);
 }
 
@@ -22,13 +23,14 @@ void Runtime::follow_upgrade(LocalTime now) {
   }
   const LocalTime ready_at = handover_.ready_at();
   if (ready_at == kNever || stop_at_ != kNever) return;
-  if (now > ready_at + Host::kLongestWaitToHandOver) {
+  if (reloads_ != reloads_before_upgrade_) {
+    handover_.call_off("the node's settings changed meanwhile, so try again");
+  } else if (now > ready_at + Host::kLongestWaitToHandOver) {
     handover_.call_off(host_.can_hand_over(now)
                            ? "the node's disk is too slow"
                            : "that would cost frames, as this edge holds too few to play while it "
                              "joins again. Raise the latency meanwhile, or restart it off air");
-  } else if (!reloading_ && console_.is_at_rest() && host_.can_hand_over(now) &&
-             handover_.commit()) {
+  } else if (console_.is_at_rest() && host_.can_hand_over(now) && handover_.commit()) {
     leave_network();
   }
 }
@@ -50,9 +52,9 @@ void Runtime::play_out() {
         safe_sleep(std::max<Duration>(host_.next_wake() - local_now(), 0ns)));
   }
   ends_.dismiss_backup();
-  if (config_.role() != Role::kEdge) return;
+  if (config_.role() != Role::kEdge) return handover_.note_played_out({});
   operations_.stop(local_now());
-  handover_.set_last_entries(operations_.unconfirmed_entries());
+  handover_.note_played_out(operations_.unconfirmed_entries());
 }
 
 }  // namespace lockstep

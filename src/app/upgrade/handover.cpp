@@ -58,7 +58,16 @@ void Handover::call_off(std::string why) {
   is_called_off_ = true;
 }
 
-bool Handover::commit() { return ready_at_.exchange(kNever) != kNever; }
+bool Handover::commit() { return is_committed_ = take_offer(); }
+
+void Handover::withdraw() {
+  if (!is_committed_) thread_ = {};
+}
+
+void Handover::note_played_out(Bytes last_entries) {
+  last_entries_ = std::move(last_entries);
+  has_played_out_ = true;
+}
 
 void Handover::go(Bytes state) {
   state_ = std::move(state);
@@ -66,6 +75,7 @@ void Handover::go(Bytes state) {
 }
 
 bool Handover::finish(const std::function<bool()>& is_told_to_stop) {
+  has_gone_ = true;
   has_ended_ = true;
   while (is_under_way_) {
     if (is_told_to_stop()) is_stopping_ = true;
@@ -90,7 +100,9 @@ void Handover::run(const std::stop_token& stop, const std::filesystem::path& pro
     ready_at_ = local_now();
     listen_until(*next, kForever,
                  [&] { return has_gone_ || is_called_off_ || stop.stop_requested(); });
-    if (!has_gone_) throw std::runtime_error(is_called_off_ ? why_called_off_ : "the node stops");
+    if (!has_gone_)
+      throw std::runtime_error(is_called_off_ ? why_called_off_
+                                              : "the node stops, or starts again");
     install(*next, /*needs_proof=*/true);
     const std::string version = next->version().value_or("");
     log_.report({.name = "upgraded",
@@ -98,8 +110,7 @@ void Handover::run(const std::stop_token& stop, const std::filesystem::path& pro
                  .fields = {{"version", version}, {"pid", std::int64_t{next->id()}}}});
     answer(true, fmt::format("Version {} has taken over, as process {}.", version, next->id()));
   } catch (const std::runtime_error& error) {
-    // Whichever thread takes the offer back decides whether the node leaves the network.
-    const bool is_committed = was_offered && !commit();
+    const bool is_committed = was_offered && !take_offer();
     const bool has_stopped = is_stopping_ || (next && next->has_stopped());
     const bool has_worked = next && next->is_working();
     next.reset();
@@ -138,7 +149,7 @@ void Handover::install(Successor& next, bool needs_proof) {
 
 std::string Handover::go_back(const std::vector<LastingSocket>& sockets, bool has_worked) {
   // The failed program may have played on from that state, so this is a restart like any other.
-  if (has_worked && has_ended_) state_.clear();
+  if (has_worked && has_played_out_) state_.clear();
   try {
     // That name opens this program even after a package has replaced its file.
     Successor again("/proc/self/exe", node_file_, sockets);

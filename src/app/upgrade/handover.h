@@ -35,12 +35,15 @@ class Handover {
   /// Since when the new program has waited for commit() or call_off(), or kNever.
   [[nodiscard]] LocalTime ready_at() const { return ready_at_; }
   void call_off(std::string why);
-  /// False if the new program has failed after all. Otherwise go() must follow.
+  /// False if the new program has failed after all. Otherwise finish() must follow.
   bool commit();
+  [[nodiscard]] bool is_committed() const { return is_committed_; }
+  /// Unless it is committed: calls it off, and waits until the sockets are let go.
+  void withdraw();
   /// The node has left the network.
   void go(Bytes state);
-  [[nodiscard]] bool has_gone() const { return has_gone_; }
-  void set_last_entries(Bytes entries) { last_entries_ = std::move(entries); }
+  /// It has played its last frame.
+  void note_played_out(Bytes last_entries);
   /// The node has closed all that it held. Returns, when this process may end, whether another runs
   /// the node. `is_told_to_stop` is asked meanwhile, and stops that one too.
   bool finish(const std::function<bool()>& is_told_to_stop);
@@ -48,6 +51,8 @@ class Handover {
  private:
   void run(const std::stop_token& stop, const std::filesystem::path& program, Duration history,
            const Answer& answer);
+  /// Whichever thread does so first decides whether the node leaves the network.
+  bool take_offer() { return ready_at_.exchange(kNever) != kNever; }
   /// Gives it the node, and returns once it has proved itself. Throws if it fails.
   void install(Successor& next, bool needs_proof);
   /// Returns what became of the node.
@@ -59,6 +64,8 @@ class Handover {
 
   std::atomic<bool> is_under_way_ = false;
   std::atomic<LocalTime> ready_at_ = kNever;
+  std::atomic<bool> is_committed_ = false;
+  std::atomic<bool> has_ended_ = false;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> has_failed_ = false;
   // Each of these flags is set after the member that follows it.
@@ -66,7 +73,7 @@ class Handover {
   std::string why_called_off_;
   std::atomic<bool> has_gone_ = false;
   Bytes state_;
-  std::atomic<bool> has_ended_ = false;
+  std::atomic<bool> has_played_out_ = false;
   Bytes last_entries_;
   /// Last, so that it ends before the rest goes.
   std::jthread thread_;

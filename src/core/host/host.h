@@ -94,7 +94,7 @@ class Host {
   [[nodiscard]] bool has_played_out(LocalTime now) const;
   /// After the other restoring, and before any feed is open. Throws std::invalid_argument.
   void take_over(LocalTime now, UtcTime date, ByteView handed_over);
-  /// Whether it hears of a feed, if the last process did.
+  /// Whether it carries at least half as many feeds as the last process did.
   [[nodiscard]] bool has_taken_over(LocalTime now) const;
 
   /// Null unless it is open. With no name, the feed that bears the set's.

@@ -11,15 +11,15 @@ struct HandedOver {
   std::optional<Bytes> memory;
   Bytes clocks;
   std::vector<FeedHandover> feeds;
-  bool had_feed = false;
+  std::uint32_t feeds_carried = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.memory, self.clocks, self.feeds, self.had_feed);
+    return std::tie(self.memory, self.clocks, self.feeds, self.feeds_carried);
   }
 };
 
-bool has_any_feed(LocalTime now, const std::vector<Node*>& feeds) {
-  return std::ranges::any_of(feeds, [&](const Node* node) { return node->has_fresh_beacon(now); });
+std::uint32_t count_carried(LocalTime now, const std::vector<Node*>& feeds) {
+  return std::ranges::count_if(feeds, [&](const Node* node) { return node->carries_feed(now); });
 }
 
 }  // namespace
@@ -32,7 +32,7 @@ Bytes Host::hand_over(LocalTime now, UtcTime date) {
   note_stop();
   HandedOver state{.memory = take_unsaved_memory(),
                    .clocks = save_clocks(now, date),
-                   .had_feed = has_any_feed(now, feeds())};
+                   .feeds_carried = count_carried(now, feeds())};
   for (Node* node : feeds()) state.feeds.push_back(node->hand_over());
   state_->has_handed_over_ = true;
   return encode_body(state);
@@ -49,11 +49,14 @@ void Host::take_over(LocalTime now, UtcTime date, ByteView handed_over) {
   if (state->memory) restore_memory(*state->memory);
   restore_clocks(now, date, state->clocks);
   for (FeedHandover& feed : state->feeds) std::swap(state_->inherited_[feed.feed], feed);
-  state_->had_feed_ = state->had_feed;
+  state_->feeds_carried_before_ = state->feeds_carried;
 }
 
 bool Host::has_taken_over(LocalTime now) const {
-  return !state_->had_feed_ || has_any_feed(now, feeds());
+  // A relay's children may have gone to others, and it opens only the feeds that are asked for.
+  if (state_->role() == Role::kRelay && !state_->links_.peers().empty()) return true;
+  // Some feeds may end or fail just now, which is no fault of this program.
+  return 2 * count_carried(now, feeds()) >= state_->feeds_carried_before_;
 }
 
 }  // namespace lockstep

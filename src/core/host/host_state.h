@@ -123,8 +123,8 @@ class Host::State final : LinkListener, EventSink {
   unsigned feeds_opened_ = 0;
   bool draining_ = false;
   bool has_handed_over_ = false;
-  /// Whether the process that this one took over from was getting a feed.
-  bool had_feed_ = false;
+  /// By the process that this one took over from.
+  std::uint32_t feeds_carried_before_ = 0;
   /// What that left for the feeds that are not open yet.
   std::map<std::string, FeedHandover> inherited_;
   LocalTime ticked_at_;

@@ -114,6 +114,8 @@ class Node final : public LinkListener {
   FeedHandover hand_over();
   void take_over(LocalTime now, const FeedHandover& handed);
   [[nodiscard]] bool has_played_out(LocalTime now) const;
+  /// Whether it hears from the source, and at an edge has frames to play and a clock to play by.
+  [[nodiscard]] bool carries_feed(LocalTime now) const;
   [[nodiscard]] FeedClock& clock();
   /// Whether it draws the feed.
   [[nodiscard]] bool is_wanted() const;

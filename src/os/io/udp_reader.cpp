@@ -53,14 +53,9 @@ class UdpReader {
       worker_.wait(next_wake(), socket_.descriptor(), POLLIN);
       const LocalTime before_reading = local_now();
       while (const ReceivedDatagram* datagram = receiver_.next()) {
-        // What has been taken from the socket must reach the next program, even while stopping.
-        if (is_history_wanted()) {
-          remember(*datagram);
-        } else if (worker_.stopping()) {
-          return;
-        }
+        if (is_history_wanted()) remember(*datagram);
+        if (worker_.stopping()) return remember_rest();
         take(*datagram);
-        if (worker_.stopping() && local_now() > before_reading + kLookEvery) return;
       }
       lock_.advance(before_reading);
       if (fec_) fec_->advance(local_now());
@@ -83,6 +78,13 @@ class UdpReader {
                             static_cast<std::uint32_t>(datagram.bytes.size())});
     record.insert(record.end(), datagram.bytes.begin(), datagram.bytes.end());
     add_to_history(socket_.descriptor(), record);
+  }
+
+  /// What has been taken from the socket must reach the next program.
+  void remember_rest() {
+    while (is_history_wanted() && receiver_.holds_more()) {
+      if (const ReceivedDatagram* datagram = receiver_.next()) remember(*datagram);
+    }
   }
 
   /// After an upgrade, the source finds its place in the feed by pictures that it has had before.
