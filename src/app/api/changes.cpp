@@ -5,6 +5,7 @@
 #include "app/api/own_command.h"
 #include "app/api/scope.h"
 #include "app/keys/key_file.h"
+#include "core/control/switches.h"
 
 namespace lockstep::api {
 namespace {
@@ -120,6 +121,15 @@ HttpResponse extend_match(const ApiCall& call) {
         }
         if (step < 0ns) throw RefusedChange(name + " ends later than that already");
         return change_of_end(facts, name, step, client.date());
+      }));
+}
+
+HttpResponse switch_channels(const ApiCall& call) {
+  const SwitchOrder order{call.text("feed"), call.names("sites"), call.date("at"),
+                          call.flag("cancel")};
+  return done(
+      TokensChannel(call).decide({}, [&](const LogClient& client, const std::string& /*author*/) {
+        return change_of_switch(client.log().facts(), order, client.date());
       }));
 }
 

@@ -26,7 +26,10 @@ struct PathUse {
 
 std::vector<PathUse> paths_used(const Config& config) {
   std::vector<PathUse> uses;
-  for (const FeedConfig& feed : config.feeds) {
+  std::vector<FeedConfig> feeds = config.feeds;
+  feeds.push_back(
+      {.outputs = config.channel.outputs, .has_local_outputs = config.channel.is_local});
+  for (const FeedConfig& feed : feeds) {
     if (feed.has_local_outputs) continue;
     for (const auto* urls : {&feed.inputs, &feed.outputs}) {
       for (const StreamUrl& url : *urls) {

@@ -63,6 +63,7 @@ class ConfigReader {
     config_.rights = read_signed<RightsFile>("rights", R"("cup.rights")", load_rights);
     config_.revocations = read_signed<std::vector<ControlRecord>>(
         "revocations", R"("cup.revocations")", load_revocations);
+    read_channel();
     read_services();
     top_.reject_unknown_keys();
     return std::move(config_);
@@ -78,11 +79,13 @@ class ConfigReader {
     if (!local.allows_others) {
       // These open ports too, and call others.
       config_.viewers.reset();
+      config_.channel.outputs.clear();
       config_.status = {};
       config_.listen_names = {.node = config_.listen_names.node};
     }
     std::swap(local.feeds, config_.feeds);
     read_local_feeds();
+    config_.channel.is_local = read_channel();
     std::swap(local.feeds, config_.feeds);
     take_lines();
     read_services();
@@ -93,6 +96,7 @@ class ConfigReader {
     if (!local.allows_others || !local.feeds.empty()) keys.emplace_back("outputs");
     if (!local.allows_others || top.contains("viewers")) keys.emplace_back("[viewers]");
     if (!local.allows_others || top.contains("status")) keys.emplace_back("[status]");
+    if (top.contains("channel")) keys.emplace_back("[channel]");
     if (top.contains("lines")) keys.emplace_back("lines");
     config = std::move(config_);
     return local;
@@ -330,6 +334,27 @@ class ConfigReader {
     if (feed.outputs.size() > kMostOutputs)
       setting->reject(fmt::format("a list of at most {}", kMostOutputs));
     return true;
+  }
+
+  /// Returns whether the file gives the channel's outputs.
+  bool read_channel() {
+    const auto table =
+        find_for({Role::kEdge}, "channel", R"({ outputs = ["udp://127.0.0.1:6000"] })");
+    if (!table) return false;
+    Section section(*table);
+    if (const auto setting = section.find("feed", R"("match-a")")) {
+      assign(config_.channel.feed, setting->text());
+      if (!is_valid_name(config_.channel.feed)) setting->reject("a feed's name");
+    }
+    FeedConfig read;
+    const bool has_outputs = read_outputs(section, read);
+    for (const StreamUrl& url : read.outputs) {
+      if (url.fills || !url.site.empty())
+        table->complain(url.name + ": an output that changes feed takes neither fill nor site");
+    }
+    if (has_outputs) config_.channel.outputs = std::move(read.outputs);
+    section.reject_unknown_keys(&top_);
+    return has_outputs;
   }
 
   static void warn_of_filler(std::vector<StreamUrl>& outputs) {

@@ -33,6 +33,15 @@ struct FeedConfig {
   bool has_local_outputs = false;
 };
 
+/// An edge's outputs that change feed.
+struct ChannelConfig {
+  std::vector<StreamUrl> outputs;
+  /// What they carry before any match or switch. It may be empty.
+  std::string feed;
+  /// The outputs are from local.toml.
+  bool is_local = false;
+};
+
 /// What local.toml has done to a node's settings. See local_file.h.
 struct LocalEffect {
   /// Such as "outputs" and "[viewers]".
@@ -73,6 +82,7 @@ struct Config {
   bool realtime = true;
 
   std::vector<FeedConfig> feeds;
+  ChannelConfig channel;
   /// See sealed_feed.h. Those that were opened are among `feeds`.
   bool has_sealed_feeds = false;
   /// Names of feeds, the most important first.

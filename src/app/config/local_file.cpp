@@ -21,7 +21,13 @@ bool is_in_the_way(const StreamUrl& planned, const std::vector<FeedConfig>& loca
   });
 }
 
-void take_outputs(Config& config, const LocalOutputs& local) {
+void take_outputs(Config& config, LocalOutputs local) {
+  const auto is_taken = [&](const StreamUrl& url) { return is_in_the_way(url, local.feeds); };
+  if (config.channel.is_local) {
+    local.feeds.push_back({.outputs = config.channel.outputs});
+  } else if (std::erase_if(config.channel.outputs, is_taken) > 0) {
+    config.local.cautions.emplace_back("takes the address of an output of the channel");
+  }
   for (FeedConfig& feed : config.feeds) {
     const std::string& name = feed.settings.name;
     const auto own = std::ranges::find(local.feeds, name,
@@ -31,9 +37,8 @@ void take_outputs(Config& config, const LocalOutputs& local) {
       feed.outputs = own->outputs;
       continue;
     }
-    const size_t dropped = std::erase_if(feed.outputs, [&](const StreamUrl& url) {
-      return !local.allows_others || is_in_the_way(url, local.feeds);
-    });
+    const size_t dropped = std::erase_if(
+        feed.outputs, [&](const StreamUrl& url) { return !local.allows_others || is_taken(url); });
     if (dropped > 0) {
       config.local.cautions.push_back(
           feed.outputs.empty() ? fmt::format("leaves {} with no output", name)

@@ -8,6 +8,7 @@
 #include "app/console/log_commands.h"
 #include "app/console/orders.h"
 #include "app/console/rights_commands.h"
+#include "app/console/switch_command.h"
 #include "app/keys/key_file.h"
 #include "core/base/utc_text.h"
 #include "core/control/decisions.h"
@@ -208,6 +209,7 @@ void add_control_commands(CLI::App& app) {
       ->required();
   add_rights_commands(app);
   add_log_commands(app);
+  add_switch_command(app);
   set.add_remote("controls", "List the controls, revocations and rights in force", "NODE.toml",
                  list_controls);
   set.add_request("reload", "Read a node's file and key again", Verb::kReload, "Reloaded.");

@@ -93,6 +93,8 @@ std::vector<PlannedPort> ports_of(const Config& config) {
   for (const FeedConfig& feed : config.feeds) {
     for (const StreamUrl& url : feed.outputs) ports.push_back({feed.settings.name, url.name, true});
   }
+  for (const StreamUrl& url : config.channel.outputs)
+    ports.push_back({"the channel", url.name, true});
   const auto add = [&](const char* use, const char* protocol, const Address& address) {
     if (address.port != 0)
       ports.push_back({use, fmt::format("{} port {}", protocol, address.port)});
@@ -521,6 +523,9 @@ class PlanReader {
     if (host.role == Role::kEdge) hide_others_feeds(index, rights, config.priority, draft);
     host.text = draft.text();
     host.ports = ports_of(config);
+    note_outputs(host, {.outputs = config.channel.outputs}, rights);
+    if (!config.channel.feed.empty() && !contains(plan_.feeds, config.channel.feed))
+      document_.complain(line, "channel.feed: the plan has no feed " + config.channel.feed);
     for (const FeedConfig& feed : config.feeds) {
       note_outputs(host, feed, rights);
       for (const auto* urls : {&feed.inputs, &feed.outputs}) {

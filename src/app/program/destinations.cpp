@@ -57,13 +57,21 @@ void add_viewers(HostStatus& status, const ViewerCounters& viewers, const Viewer
 Destinations::Destinations(EventSink& events, BackupPlayout* backup)
     : events_(events), outputs_(events), backup_(backup) {}
 
+void Destinations::set_channel(ChannelOutputs* channel, const std::string& feed) {
+  const std::scoped_lock lock(writing_);
+  channel_ = channel;
+  feed_ = feed;
+}
+
 void Destinations::set_outputs(const std::vector<StreamUrl>& outputs) {
   shifts_.clear();
   const auto is_listed = [this](Duration shift) {
     return shift == 0s || std::ranges::count(shifts_, shift) > 0;
   };
-  for (const StreamUrl& url : outputs) {
-    if (!is_listed(url.shift())) shifts_.push_back(url.shift());
+  std::vector<Duration> wanted = channel_ != nullptr ? channel_->shifts() : std::vector<Duration>{};
+  std::ranges::transform(outputs, std::back_inserter(wanted), &StreamUrl::shift);
+  for (const Duration shift : wanted) {
+    if (!is_listed(shift)) shifts_.push_back(shift);
   }
   std::erase_if(lanes_, [&](const auto& lane) { return !is_listed(lane.first); });
   const std::scoped_lock lock(writing_);
@@ -126,8 +134,13 @@ void Destinations::tick(LocalTime now) {
 
 std::vector<TakenCue> Destinations::play(LocalTime now, Duration shift, std::vector<Cue> cues) {
   for (Cue& cue : cues) {
+    Duration writing = outputs_.write_time(*cue.frame);
+    if (channel_ != nullptr) {
+      channel_->foresee(feed_, shift, *cue.frame);
+      writing = std::max(writing, channel_->write_time(*cue.frame));
+    }
     if (cue.latest > cue.due + kLeastWindow)
-      cue.latest = std::max(cue.latest - outputs_.write_time(*cue.frame), cue.due + kLeastWindow);
+      cue.latest = std::max(cue.latest - writing, cue.due + kLeastWindow);
   }
   const auto output_cue = [this](const Cue& cue) { return output(cue); };
   if (backup_ == nullptr) return play_due(now, cues, output_cue);
@@ -147,6 +160,7 @@ bool Destinations::output(const Cue& cue) {
   }
   const bool is_late = local_now() > latest;
   outputs_.write({frame, due, shift, is_late, latest, std::move(sites)});
+  if (channel_ != nullptr) channel_->write(feed_, {frame, due, shift, is_late, latest});
   if (viewers_feed_ && shift == 0s) {
     viewers_feed_->publish(frame, due);
     note_delivery(given_to_viewers_, *frame, true);
@@ -165,12 +179,18 @@ std::vector<OutputDeliveries> Destinations::take_deliveries() {
   if (viewers_feed_)
     all.push_back(
         {"viewers", std::exchange(given_to_viewers_, {}), !viewers_feed_->take_was_watched()});
+  if (channel_ != nullptr) channel_->take_deliveries(feed_, all);
   return all;
 }
 
 HostStatus Destinations::status() const {
   HostStatus status;
-  add_outputs(status, outputs_.status());
+  std::vector<OutputStatus> outputs = outputs_.status();
+  if (channel_ != nullptr) {
+    std::ranges::move(channel_->status(), std::back_inserter(outputs));
+    if (const auto trouble = channel_->trouble()) status.troubles.push_back(*trouble);
+  }
+  add_outputs(status, outputs);
   if (viewers_feed_) add_viewers(status, serving_->server->counters(), viewers_feed_->status());
   return status;
 }

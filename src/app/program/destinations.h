@@ -9,6 +9,7 @@
 
 #include "app/config/config.h"
 #include "app/program/backup_playout.h"
+#include "app/program/channel_outputs.h"
 #include "app/status/snapshot.h"
 #include "app/viewers/viewer_server.h"
 #include "os/io/outputs.h"
@@ -22,6 +23,8 @@ class Destinations final : public FrameOutput {
   /// `backup` may be null.
   Destinations(EventSink& events, BackupPlayout* backup);
 
+  /// Before set_outputs(): the frames are offered to the site's channel too, unless that is null.
+  void set_channel(ChannelOutputs* channel, const std::string& feed);
   /// Leaves the outputs that have not changed undisturbed.
   void set_outputs(const std::vector<StreamUrl>& outputs);
   /// An output that names a site gets only the frames that were captured in that site's times.
@@ -56,6 +59,8 @@ class Destinations final : public FrameOutput {
   EventSink& events_;
   InheritingMutex writing_;
   Outputs outputs_;
+  ChannelOutputs* channel_ = nullptr;
+  std::string feed_;
   TakersRights rights_;
   std::vector<Duration> shifts_;
   struct Serving {

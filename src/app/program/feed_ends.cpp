@@ -1,5 +1,7 @@
 #include "app/program/feed_ends.h"
 
+#include "core/base/host_name.h"
+#include "core/control/switches.h"
 #include "os/net/os_clock.h"
 #include "os/net/scheduling.h"
 
@@ -34,6 +36,8 @@ void FeedEnds::prepare(const Config& config) {
 
 void FeedEnds::add(const Config& config) {
   feeds_.merge(prepared_);
+  channel_.set_outputs(config.channel.outputs, config.node.site.has_value());
+  scheduled_.reset();
   // Taking [viewers] out of the file shuts everyone out at once, though the port stays open.
   if (viewers_) viewers_->set_access(config.viewers.value_or(ViewerSettings{}).access);
   const std::string& set = config.credentials.certificate.feed;
@@ -43,6 +47,7 @@ void FeedEnds::add(const Config& config) {
     const std::unique_ptr<Ends>& ends = feeds_.at(name);
     if (ends->input) ends->input->set(feed.inputs);
     if (!ends->destinations) continue;
+    ends->destinations->set_channel(config.channel.outputs.empty() ? nullptr : &channel_, name);
     ends->destinations->set_outputs(feed.outputs);
     if (viewers_) ends->destinations->set_viewers(*viewers_, name);
   }
@@ -64,18 +69,21 @@ void FeedEnds::remove_all_but(const Config& config) {
 void FeedEnds::restore_receivers(ByteView saved) {
   saved_notes_ = receiver_notes_in(saved);
   saved_names_ = output_names_in(saved);
+  saved_leads_ = channel_leads_in(saved);
+  const auto of = [](const std::string& feed, auto all) {
+    std::erase_if(all, [&](const auto& one) { return one.feed != feed; });
+    return all;
+  };
+  channel_.recall({of("", saved_notes_), of("", saved_names_), saved_leads_});
   for (const auto& [name, ends] : feeds_) {
-    const auto own = [&feed = name](auto all) {
-      std::erase_if(all, [&](const auto& one) { return one.feed != feed; });
-      return all;
-    };
-    if (ends->destinations) ends->destinations->recall(own(saved_notes_), own(saved_names_));
+    if (ends->destinations)
+      ends->destinations->recall(of(name, saved_notes_), of(name, saved_names_));
   }
 }
 
 std::optional<Bytes> FeedEnds::take_unsaved_receivers() {
-  std::vector<ReceiverNote> notes;
-  std::vector<OutputName> names;
+  // The channel's are those that name no feed.
+  auto [notes, names, leads] = channel_.memory();
   for (const auto& [name, ends] : feeds_) {
     if (!ends->destinations) continue;
     for (ReceiverNote& note : ends->destinations->notes()) {
@@ -87,16 +95,31 @@ std::optional<Bytes> FeedEnds::take_unsaved_receivers() {
       names.push_back(std::move(output));
     }
   }
-  if (names == saved_names_ && std::ranges::equal(saved_notes_, notes, &ReceiverNote::stands_for))
+  if (names == saved_names_ && leads == saved_leads_ &&
+      std::ranges::equal(saved_notes_, notes, &ReceiverNote::stands_for))
     return std::nullopt;
   saved_notes_ = std::move(notes);
   saved_names_ = std::move(names);
-  return to_stored(saved_notes_, saved_names_);
+  saved_leads_ = std::move(leads);
+  return to_stored(saved_notes_, saved_names_, saved_leads_);
 }
 
 void FeedEnds::tick(LocalTime now) {
   for (const auto& [name, ends] : feeds_) {
     if (ends->destinations) ends->destinations->tick(now);
+  }
+}
+
+void FeedEnds::run_channel(Host& host, const Config& config) {
+  if (config.channel.outputs.empty()) return;
+  if (scheduled_ != host.control().decisions()) {
+    scheduled_ = host.control().decisions();
+    channel_.set_schedule(schedule_of(*scheduled_, key_name(config.name()), host.listed_feeds(),
+                                      config.channel.feed));
+  }
+  for (auto& [feed, receipt] : channel_.take_receipts()) {
+    if (Node* node = host.feed(feed)) node->observe(receipt);
+    log_.report(std::move(receipt));
   }
 }
 

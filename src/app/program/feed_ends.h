@@ -40,6 +40,8 @@ class FeedEnds {
 
   /// Only of an edge's feed.
   Destinations& destinations(const std::string& feed) { return *feeds_.at(feed)->destinations; }
+  /// Gives an edge's channel its schedule, and records the cuts that it has made.
+  void run_channel(Host& host, const Config& config);
   void drain_inputs(Host& host);
   /// Returns once their UDP sockets are free for another process to read.
   void close_inputs();
@@ -66,10 +68,14 @@ class FeedEnds {
   HelperThreads& helpers_;
   EventSink& log_;
   std::optional<ViewerServer> viewers_;
+  ChannelOutputs channel_{log_};
+  /// What the channel's schedule was last made from.
+  std::shared_ptr<const Decisions> scheduled_;
   std::optional<BackupPlayout> backup_;
   std::map<std::string, std::unique_ptr<Ends>> feeds_;
   std::vector<ReceiverNote> saved_notes_;
   std::vector<OutputName> saved_names_;
+  Bytes saved_leads_;
   /// Between prepare() and add().
   std::map<std::string, std::unique_ptr<Ends>> prepared_;
   /// An input or output may take a while to close.

@@ -159,6 +159,7 @@ void Runtime::take_turn() {
   ends_.output_due();
   const LocalTime received = local_now();
   console_.store_decisions(received);
+  ends_.run_channel(host_, config_);
   host_.advance(received);
   port_.flush();
   // The feed's packets do not wait for the collector's.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/base/host_name.h"
+#include "core/control/switches.h"
 
 namespace lockstep {
 namespace {
@@ -186,6 +187,7 @@ std::string Decisions::line_for(const std::string& key, const DateOfFeed& date_o
 std::string Decisions::listing(const DateOfFeed& date_of) const {
   std::string lines;
   for (const auto& [key, value] : facts_.under(fact::kControl)) lines += line_for(key, date_of);
+  lines += listing_of_switches(facts_);
   return table() ? lines + table()->listing() : lines;
 }
 

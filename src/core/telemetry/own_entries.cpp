@@ -76,7 +76,8 @@ void OwnEntries::observe_frame(const Frame& frame) {
 void OwnEntries::observe(const Event& event) {
   if (event.name != kGapEntry) {
     if (event.name == kStall) unsorted_.emplace_back(note_of(event, {}, {}));
-    if (is_notable(event) && notes_.allow(now_))
+    // A switch's receipt is proof, so no flood of other notes may crowd it out.
+    if (event.name == "switch" || (is_notable(event) && notes_.allow(now_)))
       finished_.push_back(note_of(event, date_.value_or(UtcTime{}), dating_));
     return;
   }

@@ -11,6 +11,8 @@ constexpr std::uint8_t kFirstForm = 1;
 constexpr std::uint8_t kFormWithNames = 2;
 /// The same, and each note ends with its `count`.
 constexpr std::uint8_t kFormWithCounts = 3;
+/// The same, with the channel's leads after the names.
+constexpr std::uint8_t kFormWithLeads = 4;
 
 auto first_form(auto& note, auto& path, auto& shift) {
   auto& url = note.url;
@@ -27,6 +29,21 @@ void put(Writer& writer, const ReceiverNote& note) {
   writer.put(note.count);
 }
 
+/// What comes before the notes.
+struct Head {
+  /// 0 if it cannot be read.
+  std::uint8_t form = 0;
+  std::vector<OutputName> names;
+  Bytes leads;
+};
+
+Head take_head(Reader& reader) {
+  Head head{reader.take<std::uint8_t>()};
+  if (head.form >= kFormWithNames) reader.get(head.names);
+  if (head.form >= kFormWithLeads) reader.get(head.leads);
+  return reader.ok() && head.form <= kFormWithLeads ? head : Head{};
+}
+
 }  // namespace
 
 bool ReceiverNote::stands_for(const ReceiverNote& newer) const {
@@ -37,10 +54,12 @@ bool ReceiverNote::stands_for(const ReceiverNote& newer) const {
              kMostUnnoted;
 }
 
-Bytes to_stored(const std::vector<ReceiverNote>& notes, const std::vector<OutputName>& names) {
-  Bytes stored{kFormWithCounts};
+Bytes to_stored(const std::vector<ReceiverNote>& notes, const std::vector<OutputName>& names,
+                const Bytes& leads) {
+  Bytes stored{kFormWithLeads};
   Writer writer(stored);
   writer.put(names);
+  writer.put(leads);
   for (const ReceiverNote& note : notes) put(writer, note);
   return stored;
 }
@@ -48,17 +67,14 @@ Bytes to_stored(const std::vector<ReceiverNote>& notes, const std::vector<Output
 std::vector<ReceiverNote> receiver_notes_in(ByteView stored) {
   Reader reader(stored);
   std::vector<ReceiverNote> notes;
-  const auto form = reader.take<std::uint8_t>();
-  if (form < kFirstForm || form > kFormWithCounts) return notes;
-  std::vector<OutputName> names;
-  if (form >= kFormWithNames) reader.get(names);
-  while (reader.ok() && !reader.rest().empty()) {
+  const std::uint8_t form = take_head(reader).form;
+  while (form != 0 && reader.ok() && !reader.rest().empty()) {
     ReceiverNote note;
     std::string path;
     std::apply([&](auto&... fields) { (reader.get(fields), ...); },
                first_form(note, path, note.url.offset));
     note.url.path = path;
-    if (form == kFormWithCounts) reader.get(note.count);
+    if (form >= kFormWithCounts) reader.get(note.count);
     if (reader.ok()) notes.push_back(std::move(note));
   }
   return notes;
@@ -66,11 +82,12 @@ std::vector<ReceiverNote> receiver_notes_in(ByteView stored) {
 
 std::vector<OutputName> output_names_in(ByteView stored) {
   Reader reader(stored);
-  std::vector<OutputName> names;
-  const auto form = reader.take<std::uint8_t>();
-  if (form == kFormWithNames || form == kFormWithCounts) reader.get(names);
-  if (!reader.ok()) names.clear();
-  return names;
+  return take_head(reader).names;
+}
+
+Bytes channel_leads_in(ByteView stored) {
+  Reader reader(stored);
+  return take_head(reader).leads;
 }
 
 }  // namespace lockstep

@@ -33,10 +33,13 @@ struct ReceiverNote {
   [[nodiscard]] bool stands_for(const ReceiverNote& newer) const;
 };
 
-Bytes to_stored(const std::vector<ReceiverNote>& notes, const std::vector<OutputName>& names = {});
+/// `leads` is what the channel keeps of its RTP numbers.
+Bytes to_stored(const std::vector<ReceiverNote>& notes, const std::vector<OutputName>& names = {},
+                const Bytes& leads = {});
 // These leave out what they cannot read.
 
 std::vector<ReceiverNote> receiver_notes_in(ByteView stored);
 std::vector<OutputName> output_names_in(ByteView stored);
+Bytes channel_leads_in(ByteView stored);
 
 }  // namespace lockstep

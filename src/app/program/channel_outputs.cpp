@@ -1,0 +1,168 @@
+#include "app/program/channel_outputs.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <mutex>
+#include <ranges>
+
+#include "core/base/utc_text.h"
+#include "core/log/format.h"
+
+namespace lockstep {
+namespace {
+
+using enum Switcher::Verdict;
+
+struct StoredLane {
+  Duration shift{};
+  ChannelNumbering::Leads leads;
+
+  static auto fields(auto& self) { return std::tie(self.shift, self.leads); }
+};
+
+Event receipt_for(const Turn& turn, const std::string& from, const Frame& frame, bool is_exact) {
+  // An edge that starts in the middle of a turn has missed no cut.
+  const bool is_late = !is_exact && !from.empty();
+  return {is_late ? Severity::kWarning : Severity::kInfo,
+          "switch",
+          fmt::format("the channel {} {} at frame {}, for the switch at {}{}",
+                      is_exact ? "cut to" : "joined", turn.feed, frame.number, utc_text(turn.at),
+                      is_late ? "; other sites may have cut sooner" : ""),
+          {{"feed", turn.feed},
+           {"from", from},
+           {"at", utc_text(turn.at)},
+           {"epoch", frame.epoch},
+           {"number", frame.number},
+           {"captured", utc_text(frame.capture_utc)}}};
+}
+
+}  // namespace
+
+void ChannelOutputs::set_outputs(const std::vector<StreamUrl>& outputs, bool has_twin) {
+  const std::scoped_lock lock(mutex_);
+  has_twin_ = has_twin && std::ranges::count(outputs, Transport::kRtp, &StreamUrl::transport) > 0;
+  const std::map<Duration, Lane> old = std::exchange(lanes_, {});
+  for (const StreamUrl& url : outputs) {
+    const auto kept = old.contains(url.shift()) ? old.find(url.shift()) : old.begin();
+    Lane& lane = lanes_[url.shift()] = kept != old.end() ? kept->second : Lane{};
+    lane.switcher.set_schedule(turns_);
+  }
+  outputs_.set(outputs);
+}
+
+void ChannelOutputs::set_schedule(std::vector<Turn> turns) {
+  if (turns == turns_) return;
+  turns_ = std::move(turns);
+  const std::scoped_lock lock(mutex_);
+  for (auto& [shift, lane] : lanes_) lane.switcher.set_schedule(turns_);
+}
+
+std::vector<Duration> ChannelOutputs::shifts() const {
+  const auto keys = std::views::keys(lanes_);
+  return {keys.begin(), keys.end()};
+}
+
+void ChannelOutputs::foresee(const std::string& feed, Duration shift, const Frame& frame) {
+  const auto lane = lanes_.find(shift);
+  if (lane == lanes_.end()) return;
+  const std::scoped_lock lock(mutex_);
+  lane->second.switcher.foresee(feed, frame);
+}
+
+void ChannelOutputs::write(const std::string& feed, Release release) {
+  const std::scoped_lock lock(mutex_);
+  const auto lane = lanes_.find(release.shift);
+  if (lane == lanes_.end()) return;
+  auto& [switcher, numbering] = lane->second;
+  const FramePtr frame = release.frame;
+  const std::string from = switcher.turn().feed;
+  const Switcher::Choice choice = switcher.choose(feed, *frame);
+  if (choice.passes()) {
+    release.frame =
+        std::make_shared<Frame>(numbering.renumber(*frame, switcher.turn(), choice, has_twin_));
+    outputs_.write(release);
+    given_.push_front({feed, frame->number});
+    if (given_.size() > kMaxUnreadDeliveries) given_.pop_back();
+  }
+  // The earliest lane speaks for all.
+  if (lane != lanes_.begin()) return;
+  if (!choice.passes()) {
+    note_delivery(unread_[feed].withheld, *frame, choice.verdict == kNotItsTurn);
+  } else if (choice.verdict != kGoesOn) {
+    receipts_.emplace_back(feed,
+                           receipt_for(switcher.turn(), from, *frame, choice.verdict != kJoins));
+  }
+}
+
+void ChannelOutputs::share_out_deliveries() {
+  for (const OutputDeliveries& output : outputs_.take_deliveries()) {
+    const auto share_of = [&](const std::string& feed) -> OutputDeliveries& {
+      const OutputDeliveries none{.output = output.output, .is_closing = true};
+      return unread_[feed].by_output.try_emplace(output.output, none).first->second;
+    };
+    for (const FrameFate& fate : output.frames) {
+      const auto given = std::ranges::find(given_, fate.frame.number, &Given::number);
+      if (given != given_.end()) share_of(given->feed).frames.push_back(fate);
+    }
+    if (output.handed_over) {
+      const auto given = std::ranges::find(given_, *output.handed_over, &Given::number);
+      if (given != given_.end()) share_of(given->feed).handed_over = output.handed_over;
+    }
+    if (!given_.empty()) share_of(given_.front().feed).is_closing = output.is_closing;
+  }
+}
+
+void ChannelOutputs::take_deliveries(const std::string& feed, std::vector<OutputDeliveries>& all) {
+  const std::scoped_lock lock(mutex_);
+  share_out_deliveries();
+  Unread unread = std::exchange(unread_[feed], {});
+  // A feed that only waits for its turn has no decoder to be dark.
+  if (all.empty() && !lanes_.empty() && (!unread.withheld.empty() || unread.by_output.empty()))
+    all.push_back({"standing by", std::move(unread.withheld)});
+  for (auto& [name, output] : unread.by_output) all.push_back(std::move(output));
+}
+
+std::vector<std::pair<std::string, Event>> ChannelOutputs::take_receipts() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(receipts_, {});
+}
+
+std::optional<std::string> ChannelOutputs::trouble() const {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [shift, lane] : lanes_) {
+    if (!lane.numbering.leads().may_differ_from_twin) continue;
+    return fmt::format(
+        "the channel missed a cut, so its RTP numbers may not be its twin's; to join them again, "
+        "run `lockstep switch` to {} for this site",
+        lane.numbering.leads().turn.feed);
+  }
+  return std::nullopt;
+}
+
+ChannelOutputs::Memory ChannelOutputs::memory() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<StoredLane> lanes;
+  lanes.reserve(lanes_.size());
+  for (const auto& [shift, lane] : lanes_) lanes.push_back({shift, lane.numbering.leads()});
+  return {outputs_.notes(), outputs_.names(), lanes.empty() ? Bytes{} : pack(lanes)};
+}
+
+void ChannelOutputs::recall(Memory memory) {
+  // Counts of two turns cannot be compared, so after a missed cut any number may be a step back.
+  for (ReceiverNote& note : memory.notes) {
+    if (note.count) note.count->datagrams = INT64_MAX;
+  }
+  const std::scoped_lock lock(mutex_);
+  outputs_.recall(memory.notes);
+  outputs_.recall_names(memory.names);
+  using Stored = std::vector<StoredLane>;
+  const Stored stored = unpack<Stored>(memory.leads).value_or(Stored{});
+  if (stored.empty()) return;
+  for (auto& [shift, lane] : lanes_) {
+    const auto own = std::ranges::find(stored, shift, &StoredLane::shift);
+    lane.numbering.recall((own != stored.end() ? *own : stored.front()).leads);
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,75 @@
+#pragma once
+
+// A site's channel: the outputs that change feed. Every feed's playout offers it each frame, and it
+// writes those that core/egress/switcher.h chooses.
+
+#include <deque>
+#include <map>
+
+#include "core/egress/channel_numbering.h"
+#include "os/io/outputs.h"
+#include "os/net/inheriting_mutex.h"
+
+namespace lockstep {
+
+/// write() may be called from any playout thread, and the rest only from the host's own.
+class ChannelOutputs {
+ public:
+  explicit ChannelOutputs(EventSink& events) : outputs_(events) {}
+
+  /// If it `has_twin`, a receiver may merge its RTP with another edge's.
+  void set_outputs(const std::vector<StreamUrl>& outputs, bool has_twin);
+  void set_schedule(std::vector<Turn> turns);
+  /// Those of its outputs. It is empty if there are none.
+  [[nodiscard]] std::vector<Duration> shifts() const;
+
+  void foresee(const std::string& feed, Duration shift, const Frame& frame);
+  void write(const std::string& feed, Release release);
+  [[nodiscard]] Duration write_time(const Frame& frame) const { return outputs_.write_time(frame); }
+
+  /// Adds what became of that feed's frames here to what its own outputs did.
+  void take_deliveries(const std::string& feed, std::vector<OutputDeliveries>& all);
+  /// An event for each cut since the last call, with its feed.
+  std::vector<std::pair<std::string, Event>> take_receipts();
+  [[nodiscard]] std::vector<OutputStatus> status() const { return outputs_.status(); }
+  [[nodiscard]] std::optional<std::string> trouble() const;
+
+  /// What outlasts a restart.
+  struct Memory {
+    std::vector<ReceiverNote> notes;
+    std::vector<OutputName> names;
+    Bytes leads;
+  };
+  [[nodiscard]] Memory memory() const;
+  void recall(Memory memory);
+
+ private:
+  /// Outputs that leave at different times pass the cut at different times.
+  struct Lane {
+    Switcher switcher;
+    ChannelNumbering numbering;
+  };
+  struct Given {
+    std::string feed;
+    FrameNumber number = 0;
+  };
+  struct Unread {
+    std::map<std::string, OutputDeliveries> by_output;
+    std::vector<FrameFate> withheld;
+  };
+
+  void share_out_deliveries();
+
+  mutable InheritingMutex mutex_;
+  Outputs outputs_;
+  bool has_twin_ = false;
+  std::vector<Turn> turns_;
+  std::map<Duration, Lane> lanes_;
+  /// The latest frames that the outputs have had, newest first.
+  std::deque<Given> given_;
+  /// By feed.
+  std::map<std::string, Unread> unread_;
+  std::vector<std::pair<std::string, Event>> receipts_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,32 @@
+#pragma once
+
+// What each site's channel is to carry, and when. `lockstep switch` gives every edge that it names
+// the fact host/EDGE/switches, so no site learns of another's.
+
+#include "core/base/turn.h"
+#include "core/control/decisions.h"
+
+namespace lockstep {
+
+struct SwitchOrder {
+  std::string feed;
+  /// Groups, regions, sites or edges, or kEvery for all the edges of the plan.
+  std::vector<std::string> holders;
+  /// Nothing for as soon as every site can be ready.
+  std::optional<UtcTime> at;
+  /// Takes back the switches to the feed that are still to come, or only that at `at`.
+  bool cancels = false;
+};
+
+/// Throws RefusedChange if the time is too near, or if an edge would have no right to the feed.
+Change change_of_switch(const FactMap& facts, const SwitchOrder& order, UtcTime date);
+
+/// The turns of an edge that takes `feeds`: `first_feed` unless that is empty, then each match that
+/// it has a right to, and each switch. A match waits for the one before it to end.
+std::vector<Turn> schedule_of(const Decisions& decisions, std::string_view edge,
+                              std::span<const std::string> feeds, const std::string& first_feed);
+
+/// A line for each switch that the facts hold.
+std::string listing_of_switches(const FactMap& facts);
+
+}  // namespace lockstep

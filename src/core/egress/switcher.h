@@ -1,0 +1,85 @@
+#pragma once
+
+// Chooses which of a site's feeds goes to its channel, frame by frame.
+//
+// The cut follows from the schedule and the signed frames alone, so all sites make it alike without
+// a word between them. A site that lacks some frames of the new feed cannot tell whether the
+// keyframe was among them. It then gives out neither feed until it can, so it never shows a frame
+// that the other sites do not (journal/channel.md).
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "core/base/frame.h"
+#include "core/base/turn.h"
+
+namespace lockstep {
+
+/// Feeds have timelines of their own, so only their dates can be compared.
+inline UtcTime due_date(const Frame& frame) { return frame.capture_utc + frame.latency; }
+
+class Switcher {
+ public:
+  enum class Verdict : std::uint8_t {
+    kNotItsTurn,
+    /// Other sites may be giving this frame out.
+    kUnsure,
+    kGoesOn,
+    /// It is the first of its turn at every site.
+    kCutsIn,
+    /// It is the first of its turn here, but other sites may have begun sooner.
+    kJoins,
+    /// A new turn of the feed that is on already.
+    kRenews,
+  };
+  struct Choice {
+    Verdict verdict = Verdict::kNotItsTurn;
+    /// Of a cut: the frame given out before it was the last of its turn at every site.
+    bool follows_last = false;
+    /// Of a turn's first frame here: by the schedule, the channel had long been silent before it.
+    bool follows_pause = false;
+
+    [[nodiscard]] bool passes() const { return verdict >= Verdict::kGoesOn; }
+  };
+
+  /// In the order of their times, no two of which are equal.
+  void set_schedule(const std::vector<Turn>& turns);
+  /// Shows it each feed's frames in order, as soon as they are cued. It ignores repeats.
+  void foresee(const std::string& feed, const Frame& frame);
+  /// For each frame, when it is due.
+  Choice choose(const std::string& feed, const Frame& frame);
+  /// That of the last frame which passed. Before any, its feed is empty.
+  [[nodiscard]] const Turn& turn() const { return on_; }
+
+ private:
+  struct Seen {
+    Epoch epoch = 0;
+    FrameNumber number = 0;
+    UtcTime capture{};
+    Duration span{};
+    Duration latency{};
+  };
+  struct Slot {
+    Turn turn;
+    /// Its first frame is known not to be due before this.
+    UtcTime not_before{};
+    /// That frame, if nothing is missing between the turn's time and it.
+    std::optional<FrameNumber> first;
+    bool has_hole = false;
+  };
+  using Slots = std::vector<Slot>;
+
+  static Seen seen_of(const Frame& frame);
+  Slots::iterator slot_of(const std::string& feed, UtcTime capture);
+  /// Whether a frame of `slot`'s feed comes before the end of that turn.
+  [[nodiscard]] Verdict judge_end(Slots::const_iterator slot, const Seen& frame) const;
+  [[nodiscard]] bool has_given_last_of(Slots::const_iterator slot) const;
+
+  Slots slots_;
+  std::map<std::string, Seen> newest_;
+  Turn on_;
+  Seen given_;
+};
+
+}  // namespace lockstep

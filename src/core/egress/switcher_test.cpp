@@ -1,0 +1,216 @@
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <set>
+
+#include "core/base/message.h"
+#include "core/base/random.h"
+#include "core/egress/channel_numbering.h"
+#include "core/egress/receiver.h"
+
+namespace lockstep {
+namespace {
+
+constexpr UtcTime kStart{1'800'000'000s};
+
+struct Offered {
+  std::string feed;
+  Frame frame;
+};
+using Offers = std::vector<Offered>;
+
+/// Adds 30 s of a feed, and keeps all in the order of their deadlines.
+void add_feed(Offers& all, const std::string& feed, Duration span, int group, Duration latency,
+              std::uint64_t seed) {
+  Random random(seed);
+  Frame frame{.epoch = 1, .number = random.next() % 100'000, .latency = latency};
+  frame.first_datagram = random.next() % 1'000'000;
+  frame.capture_utc = kStart + Duration(random.next() % span.count());
+  Milliseconds opened{};
+  for (int index = 0; frame.capture_utc < kStart + 30s; ++index) {
+    frame.traits = {.keyframe = index % group == 0, .span = span};
+    if (frame.traits.keyframe) opened = date_of(frame);
+    frame.marks = encode_body(
+        Marks{.start = Marks::Start::kKnown,
+              .date_offset_ms = static_cast<std::int16_t>((date_of(frame) - opened).count())});
+    frame.bytes.assign(188 * (1 + (random.next() % 30)), 0);
+    frame.first_packet = frame.first_datagram * kRtpPackets;
+    all.push_back({feed, frame});
+    ++frame.number;
+    frame.first_datagram += datagrams_for(frame.bytes.size());
+    frame.capture_utc += span;
+  }
+  std::ranges::stable_sort(all, {}, [](const Offered& one) { return due_date(one.frame); });
+}
+
+Offers two_feeds(std::uint64_t seed = 1, Duration latency_of_b = 1200ms) {
+  Offers all;
+  add_feed(all, "a", 20ms, 50, 1200ms, 2 * seed);
+  add_feed(all, "b", 40ms, 43, latency_of_b, (2 * seed) + 1);
+  return all;
+}
+
+using Lacks = std::function<bool(size_t)>;
+
+struct Site {
+  explicit Site(const std::vector<Turn>& turns, bool is_twin = true) : has_twin(is_twin) {
+    switcher.set_schedule(turns);
+  }
+
+  /// Frames are cued 200 ms before they are due.
+  void play(const Offers& all, const Lacks& lacks = [](size_t) { return false; }) {
+    for (size_t index = 0, cued = 0; index < all.size(); ++index) {
+      const auto& [feed, frame] = all[index];
+      for (; cued < all.size() && due_date(all[cued].frame) < due_date(frame) + 200ms; ++cued) {
+        if (!lacks(cued)) switcher.foresee(all[cued].feed, all[cued].frame);
+      }
+      if (lacks(index)) continue;
+      const Switcher::Choice choice = switcher.choose(feed, frame);
+      if (choice.verdict == Switcher::Verdict::kUnsure) unsure.insert(index);
+      if (choice.verdict == Switcher::Verdict::kCutsIn) cuts.push_back(index);
+      if (!choice.passes()) continue;
+      const Frame out = numbering.renumber(frame, switcher.turn(), choice, has_twin);
+      EXPECT_EQ(out.bytes, frame.bytes);
+      whole[index] = cutter.headers(out);
+      for (const auto& datagram : pacer.cut(out, LocalTime{due_date(frame) - kStart}))
+        paced[index].push_back(datagram.header);
+    }
+  }
+
+  using Sent = std::map<size_t, std::vector<io::RtpHeader>>;
+  bool has_twin;
+  Switcher switcher;
+  ChannelNumbering numbering;
+  Cutter cutter{Cutter::Settings{.datagrams{.is_rtp = true}}};
+  Cutter pacer{Cutter::Settings{.datagrams{.is_rtp = true}, .paced = true}};
+  Sent whole;
+  Sent paced;
+  std::vector<size_t> cuts;
+  std::set<size_t> unsure;
+};
+
+/// It also expects that stamps never step back, nor leap.
+int longest_step(const Site& site) {
+  int longest = 0;
+  for (const Site::Sent* sent : {&site.whole, &site.paced}) {
+    std::optional<io::RtpPacket> last;
+    for (const auto& [index, headers] : *sent) {
+      for (const io::RtpHeader& header : headers) {
+        const io::RtpPacket packet = io::parse_rtp(header).value_or(io::RtpPacket{});
+        if (last) {
+          const auto skipped = static_cast<std::uint16_t>(packet.sequence - last->sequence - 1);
+          longest = std::max(longest, skipped + 1);
+          EXPECT_LT(packet.stamp - last->stamp, 3 * 90'000U);
+        }
+        last = packet;
+      }
+    }
+  }
+  return longest;
+}
+
+std::vector<Turn> there_and_back() {
+  return {{{}, "a"}, {kStart + 6s, "b"}, {kStart + 19500ms, "a"}};
+}
+
+TEST(Switcher, CutsAtTheFirstKeyframeFromTheNamedTimeAndNumbersRunOn) {
+  for (const Duration latency : {500ms, 1200ms, 3000ms}) {
+    const Offers all = two_feeds(1, latency);
+    Site site(there_and_back());
+    site.play(all);
+    ASSERT_EQ(site.cuts.size(), 2U);
+    for (size_t cut = 0; cut < 2; ++cut) {
+      const Turn turn = there_and_back()[cut + 1];
+      const auto key = std::ranges::find_if(all, [&](const Offered& one) {
+        return one.feed == turn.feed && one.frame.traits.keyframe &&
+               one.frame.capture_utc >= turn.at;
+      });
+      EXPECT_EQ(&all[site.cuts[cut]], &*key);
+      const Offered& before = all[std::prev(site.whole.find(site.cuts[cut]))->first];
+      EXPECT_NE(before.feed, turn.feed);
+      EXPECT_LE(due_date(key->frame) - due_date(before.frame), before.frame.traits.span + 8ms);
+    }
+    EXPECT_EQ(longest_step(site), 1);
+    EXPECT_TRUE(site.unsure.empty());
+  }
+}
+
+TEST(Switcher, UnderLossASiteShowsNothingThatOthersDoNotAndKnowsWhatItWithheld) {
+  int differing = 0;
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(seed);
+    const Offers all = two_feeds(seed, seed % 2 == 0 ? 1200ms : 700ms);
+    Site sound(there_and_back());
+    sound.play(all);
+    Random random(seed);
+    const size_t outage = sound.cuts[0] - (random.next() % 120);
+    const size_t length = random.next() % 120;
+    const Lacks lacks = [&](size_t index) {
+      return mix((seed << 20U) + index) % 50 == 0 || (index >= outage && index < outage + length &&
+                                                      (seed % 3 == 0 || all[index].feed == "b"));
+    };
+    Site lossy(there_and_back());
+    lossy.play(all, lacks);
+    const bool may_differ = lossy.numbering.leads().may_differ_from_twin;
+    differing += may_differ ? 1 : 0;
+    for (const auto& [index, headers] : lossy.whole) {
+      ASSERT_TRUE(sound.whole.contains(index));
+      ASSERT_TRUE(may_differ ||
+                  (headers == sound.whole[index] && lossy.paced[index] == sound.paced[index]));
+    }
+    for (const auto& [index, headers] : sound.whole)
+      ASSERT_TRUE(lacks(index) || lossy.whole.contains(index) || lossy.unsure.contains(index));
+    EXPECT_LT(lossy.unsure.size(), 250U);
+    EXPECT_LT(longest_step(lossy), 32'768);
+  }
+  EXPECT_GT(differing, 0);
+  EXPECT_LT(differing, 60);
+}
+
+TEST(Switcher, ATwinThatRestartsAfterACutSendsTheSameHeaders) {
+  const Offers all = two_feeds();
+  Site steady(there_and_back());
+  steady.play(all);
+  const size_t stop = steady.cuts[0] + 100;
+  Site before(there_and_back());
+  before.play(all, [&](size_t index) { return index >= stop; });
+  Site after(there_and_back());
+  after.numbering.recall(before.numbering.leads());
+  after.play(all, [&](size_t index) { return index < stop + 200; });
+  steady.whole.erase(steady.whole.begin(), steady.whole.lower_bound(stop + 200));
+  EXPECT_EQ(after.whole, steady.whole);
+  EXPECT_FALSE(after.numbering.leads().may_differ_from_twin);
+}
+
+TEST(Switcher, ATwinThatMissedACutSaysSoAndASwitchToTheSameFeedJoinsThem) {
+  const Offers all = two_feeds();
+  const std::vector<Turn> turns{{{}, "a"}, {kStart + 6s, "b"}, {kStart + 20s, "b"}};
+  Site steady(turns);
+  steady.play(all);
+  Site late(turns);
+  late.play(all, [](size_t index) { return index < 900 || index >= 1200; });
+  EXPECT_TRUE(late.numbering.leads().may_differ_from_twin);
+  late.play(all, [](size_t index) { return index < 1200; });
+  EXPECT_FALSE(late.numbering.leads().may_differ_from_twin);
+  EXPECT_EQ(*late.whole.rbegin(), *steady.whole.rbegin());
+  EXPECT_EQ(*late.paced.rbegin(), *steady.paced.rbegin());
+  EXPECT_LT(longest_step(steady), 32'768);
+}
+
+TEST(Switcher, ABlackoutHoldsEvenIfTheOtherFeedNeverComes) {
+  const Offers all = two_feeds();
+  Site site({{{}, "a"}, {kStart + 6s, "b"}}, false);
+  site.play(all, [&](size_t index) { return all[index].feed == "b"; });
+  const UtcTime last = all[site.whole.rbegin()->first].frame.capture_utc;
+  EXPECT_TRUE(last < kStart + 6s && last > kStart + 5950ms);
+}
+
+TEST(Switcher, NumbersRunOnFromAMatchThatHasEnded) {
+  Site site({{kStart + 1s, "a", kStart + 5s}, {kStart + 6s, "b", kStart + 9s}});
+  site.play(two_feeds());
+  EXPECT_EQ(site.cuts.size(), 2U);
+  EXPECT_EQ(longest_step(site), 1);
+}
+
+}  // namespace
+}  // namespace lockstep
