@@ -25,6 +25,7 @@ struct NumberedFrame {
   std::optional<std::uint64_t> opens_segment;
   /// The parts that it ended, each with a hash of its bytes.
   std::vector<std::pair<MediaName, std::uint64_t>> parts;
+  FramePtr frame;
 };
 
 /// The product's own RTP and HLS outputs, for one feed and one run of an edge's program.

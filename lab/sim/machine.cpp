@@ -262,6 +262,7 @@ void SimulatedMachine::play(const std::string& feed, const FramePtr& frame) {
   written_in_turn_.push_back(frame->number);
   cutter_.flush();
   played_.emplace_back(feed_being_cut_, outputs_[feed_being_cut_].add(now_, *frame));
+  played_.back().second.frame = frame;
 }
 
 void SimulatedMachine::add_input(TrueTime when, size_t feed, ByteView bytes) {

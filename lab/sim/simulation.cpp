@@ -184,8 +184,10 @@ class Simulation {
 
   void audit_numbers() {
     for (NodeIndex edge = world_.first_edge(); edge < world_.size(); ++edge) {
-      for (const auto& [feed, frame] : machines_[edge].take_played())
+      for (const auto& [feed, frame] : machines_[edge].take_played()) {
         numbers_[feed].add(edge, frame);
+        if (options_.on_frame) options_.on_frame(frame.when, edge, feed, *frame.frame);
+      }
     }
   }
 

@@ -25,6 +25,8 @@ struct SimulationOptions {
   /// Each node's events, in order of time.
   std::function<void(TrueTime, NodeIndex, const Event&)> on_event;
   std::function<void(TrueTime, const Fault&, bool begins)> on_fault;
+  /// Each frame that an edge has played.
+  std::function<void(TrueTime, NodeIndex, size_t feed, const Frame&)> on_frame;
   /// Each running node's status, and the true delay of an edge's latest frame.
   std::function<void(TrueTime, NodeIndex, const NodeStatus&, std::optional<Duration>)> on_status;
   Duration status_every = 1s;

@@ -341,6 +341,7 @@ class ConfigReader {
     const auto table =
         find_for({Role::kEdge}, "channel", R"({ outputs = ["udp://127.0.0.1:6000"] })");
     if (!table) return false;
+    config_.channel.exists = true;
     Section section(*table);
     if (const auto setting = section.find("feed", R"("match-a")")) {
       assign(config_.channel.feed, setting->text());

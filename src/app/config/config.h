@@ -35,6 +35,8 @@ struct FeedConfig {
 
 /// An edge's outputs that change feed.
 struct ChannelConfig {
+  /// It may be for viewers alone.
+  bool exists = false;
   std::vector<StreamUrl> outputs;
   /// What they carry before any match or switch. It may be empty.
   std::string feed;

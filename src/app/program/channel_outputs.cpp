@@ -17,9 +17,17 @@ using enum Switcher::Verdict;
 struct StoredLane {
   Duration shift{};
   ChannelNumbering::Leads leads;
+  ChannelMarks::Leads marks;
 
-  static auto fields(auto& self) { return std::tie(self.shift, self.leads); }
+  static auto fields(auto& self) { return std::tie(self.shift, self.leads, self.marks); }
 };
+
+ChannelMarks::Step step_of(Switcher::Choice choice, bool has_twin) {
+  using enum ChannelMarks::Step;
+  if (choice.verdict == kJoins) return kJoin;
+  if (has_twin && choice.joins_twins()) return kCountAfresh;
+  return choice.verdict == kGoesOn || choice.verdict == kRenews ? kGoOn : kCut;
+}
 
 Event receipt_for(const Turn& turn, const std::string& from, const Frame& frame, bool is_exact) {
   // An edge that starts in the middle of a turn has missed no cut.
@@ -39,13 +47,19 @@ Event receipt_for(const Turn& turn, const std::string& from, const Frame& frame,
 
 }  // namespace
 
-void ChannelOutputs::set_outputs(const std::vector<StreamUrl>& outputs, bool has_twin) {
+void ChannelOutputs::set_outputs(const std::vector<StreamUrl>& outputs, ViewerServer* viewers,
+                                 bool has_twin) {
   const std::scoped_lock lock(mutex_);
-  has_twin_ = has_twin && std::ranges::count(outputs, Transport::kRtp, &StreamUrl::transport) > 0;
+  has_twin_ = has_twin && (viewers != nullptr ||
+                           std::ranges::count(outputs, Transport::kRtp, &StreamUrl::transport) > 0);
+  if (viewers == nullptr) viewers_.reset();
+  if (viewers != nullptr && !viewers_) viewers_.emplace(*viewers, kChannelName);
+  std::vector<Duration> shifts(viewers_ ? 1 : 0);
+  std::ranges::transform(outputs, std::back_inserter(shifts), &StreamUrl::shift);
   const std::map<Duration, Lane> old = std::exchange(lanes_, {});
-  for (const StreamUrl& url : outputs) {
-    const auto kept = old.contains(url.shift()) ? old.find(url.shift()) : old.begin();
-    Lane& lane = lanes_[url.shift()] = kept != old.end() ? kept->second : Lane{};
+  for (const Duration shift : shifts) {
+    const auto kept = old.contains(shift) ? old.find(shift) : old.begin();
+    Lane& lane = lanes_[shift] = kept != old.end() ? kept->second : Lane{};
     lane.switcher.set_schedule(turns_);
   }
   outputs_.set(outputs);
@@ -74,7 +88,7 @@ void ChannelOutputs::write(const std::string& feed, Release release) {
   const std::scoped_lock lock(mutex_);
   const auto lane = lanes_.find(release.shift);
   if (lane == lanes_.end()) return;
-  auto& [switcher, numbering] = lane->second;
+  auto& [switcher, numbering, marks] = lane->second;
   const FramePtr frame = release.frame;
   const std::string from = switcher.turn().feed;
   const Switcher::Choice choice = switcher.choose(feed, *frame);
@@ -82,6 +96,11 @@ void ChannelOutputs::write(const std::string& feed, Release release) {
     release.frame =
         std::make_shared<Frame>(numbering.renumber(*frame, switcher.turn(), choice, has_twin_));
     outputs_.write(release);
+    if (viewers_ && release.shift == 0s) {
+      viewers_->publish(std::make_shared<Frame>(
+                            marks.remark(*frame, switcher.turn(), step_of(choice, has_twin_))),
+                        release.due);
+    }
     given_.push_front({feed, frame->number});
     if (given_.size() > kMaxUnreadDeliveries) given_.pop_back();
   }
@@ -131,9 +150,12 @@ std::vector<std::pair<std::string, Event>> ChannelOutputs::take_receipts() {
 std::optional<std::string> ChannelOutputs::trouble() const {
   const std::scoped_lock lock(mutex_);
   for (const auto& [shift, lane] : lanes_) {
-    if (!lane.numbering.leads().may_differ_from_twin) continue;
+    const bool may_differ =
+        lane.numbering.leads().may_differ_from_twin || lane.marks.leads().may_differ_from_twin;
+    if (!has_twin_ || !may_differ) continue;
     return fmt::format(
-        "the channel missed a cut, so its RTP numbers may not be its twin's; to join them again, "
+        "the channel missed a cut, so its RTP or HLS numbers may not be its twin's; to join them "
+        "again, "
         "run `lockstep switch` to {} for this site",
         lane.numbering.leads().turn.feed);
   }
@@ -144,7 +166,8 @@ ChannelOutputs::Memory ChannelOutputs::memory() const {
   const std::scoped_lock lock(mutex_);
   std::vector<StoredLane> lanes;
   lanes.reserve(lanes_.size());
-  for (const auto& [shift, lane] : lanes_) lanes.push_back({shift, lane.numbering.leads()});
+  for (const auto& [shift, lane] : lanes_)
+    lanes.push_back({shift, lane.numbering.leads(), lane.marks.leads()});
   return {outputs_.notes(), outputs_.names(), lanes.empty() ? Bytes{} : pack(lanes)};
 }
 
@@ -161,7 +184,9 @@ void ChannelOutputs::recall(Memory memory) {
   if (stored.empty()) return;
   for (auto& [shift, lane] : lanes_) {
     const auto own = std::ranges::find(stored, shift, &StoredLane::shift);
-    lane.numbering.recall((own != stored.end() ? *own : stored.front()).leads);
+    const StoredLane& former = own != stored.end() ? *own : stored.front();
+    lane.numbering.recall(former.leads);
+    lane.marks.recall(former.marks);
   }
 }
 

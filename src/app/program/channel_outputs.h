@@ -6,21 +6,26 @@
 #include <deque>
 #include <map>
 
+#include "app/viewers/viewer_server.h"
 #include "core/egress/channel_numbering.h"
+#include "core/hls/channel_marks.h"
 #include "os/io/outputs.h"
 #include "os/net/inheriting_mutex.h"
 
 namespace lockstep {
+
+/// Viewers ask for it as for a feed of this name.
+inline constexpr const char* kChannelName = "channel";
 
 /// write() may be called from any playout thread, and the rest only from the host's own.
 class ChannelOutputs {
  public:
   explicit ChannelOutputs(EventSink& events) : outputs_(events) {}
 
-  /// If it `has_twin`, a receiver may merge its RTP with another edge's.
-  void set_outputs(const std::vector<StreamUrl>& outputs, bool has_twin);
+  /// `viewers` may be null. If it `has_twin`, its numbers must be those of another edge.
+  void set_outputs(const std::vector<StreamUrl>& outputs, ViewerServer* viewers, bool has_twin);
   void set_schedule(std::vector<Turn> turns);
-  /// Those of its outputs. It is empty if there are none.
+  /// Those of its outputs.
   [[nodiscard]] std::vector<Duration> shifts() const;
 
   void foresee(const std::string& feed, Duration shift, const Frame& frame);
@@ -48,6 +53,7 @@ class ChannelOutputs {
   struct Lane {
     Switcher switcher;
     ChannelNumbering numbering;
+    ChannelMarks marks;
   };
   struct Given {
     std::string feed;
@@ -62,6 +68,7 @@ class ChannelOutputs {
 
   mutable InheritingMutex mutex_;
   Outputs outputs_;
+  std::optional<ViewerFeed> viewers_;
   bool has_twin_ = false;
   std::vector<Turn> turns_;
   std::map<Duration, Lane> lanes_;

@@ -36,7 +36,10 @@ void FeedEnds::prepare(const Config& config) {
 
 void FeedEnds::add(const Config& config) {
   feeds_.merge(prepared_);
-  channel_.set_outputs(config.channel.outputs, config.node.site.has_value());
+  const bool serves_channel =
+      viewers_ && config.channel.exists && config.find_feed(kChannelName) == nullptr;
+  channel_.set_outputs(config.channel.outputs, serves_channel ? &*viewers_ : nullptr,
+                       config.node.site.has_value());
   scheduled_.reset();
   // Taking [viewers] out of the file shuts everyone out at once, though the port stays open.
   if (viewers_) viewers_->set_access(config.viewers.value_or(ViewerSettings{}).access);
@@ -47,13 +50,14 @@ void FeedEnds::add(const Config& config) {
     const std::unique_ptr<Ends>& ends = feeds_.at(name);
     if (ends->input) ends->input->set(feed.inputs);
     if (!ends->destinations) continue;
-    ends->destinations->set_channel(config.channel.outputs.empty() ? nullptr : &channel_, name);
+    ends->destinations->set_channel(config.channel.exists ? &channel_ : nullptr, name);
     ends->destinations->set_outputs(feed.outputs);
     if (viewers_) ends->destinations->set_viewers(*viewers_, name);
   }
   // By the file alone, so that a reload, a restart and a twin all answer alike.
   const bool has_one_feed = config.feeds.size() == 1;
   if (viewers_) viewers_->set_default_feed(has_one_feed ? config.feeds[0].settings.name : set);
+  if (serves_channel) names.emplace_back(kChannelName);
   if (viewers_) viewers_->expect_feeds(names);
 }
 
@@ -111,7 +115,7 @@ void FeedEnds::tick(LocalTime now) {
 }
 
 void FeedEnds::run_channel(Host& host, const Config& config) {
-  if (config.channel.outputs.empty()) return;
+  if (!config.channel.exists) return;
   if (scheduled_ != host.control().decisions()) {
     scheduled_ = host.control().decisions();
     channel_.set_schedule(schedule_of(*scheduled_, key_name(config.name()), host.listed_feeds(),

@@ -33,7 +33,7 @@ void ChannelNumbering::begin_turn(const Frame& frame, const Turn& turn, Switcher
     leads_.may_differ_from_twin = has_twin && !choice.follows_pause;
     return;
   }
-  const bool is_fresh = choice.verdict == kRenews || choice.follows_pause;
+  const bool is_fresh = choice.joins_twins();
   leads_.may_differ_from_twin =
       has_twin && !is_fresh && (leads_.may_differ_from_twin || !choice.follows_last);
   seeks_feeds_count_ = has_twin && (is_fresh || !choice.follows_last);

@@ -41,6 +41,10 @@ class Switcher {
     bool follows_pause = false;
 
     [[nodiscard]] bool passes() const { return verdict >= Verdict::kGoesOn; }
+    /// Twins leave their own pasts behind here, so that any which had come to differ agree again.
+    [[nodiscard]] bool joins_twins() const {
+      return verdict == Verdict::kRenews || (verdict != Verdict::kGoesOn && follows_pause);
+    }
   };
 
   /// In the order of their times, no two of which are equal.

@@ -197,6 +197,16 @@ TEST(Switcher, ATwinThatMissedACutSaysSoAndASwitchToTheSameFeedJoinsThem) {
   EXPECT_LT(longest_step(steady), 32'768);
 }
 
+// An open bug: only its twin could tell it the numbers. tests/cases/open.txt runs this.
+TEST(Switcher, DISABLED_ATwinThatWasDownAtACutSendsTheSameHeaders) {
+  const Offers all = two_feeds();
+  Site steady(there_and_back());
+  steady.play(all);
+  Site late(there_and_back());
+  late.play(all, [&](size_t index) { return index < steady.cuts[0] + 100; });
+  EXPECT_EQ(*late.whole.rbegin(), *steady.whole.rbegin());
+}
+
 TEST(Switcher, ABlackoutHoldsEvenIfTheOtherFeedNeverComes) {
   const Offers all = two_feeds();
   Site site({{{}, "a"}, {kStart + 6s, "b"}}, false);

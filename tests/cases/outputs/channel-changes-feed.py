@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Two sites buy a match on feed a and the next on feed b, and a command then switches them to a studio feed that is granted just before.
-Oslo has twins with RTP outputs, and Rome has UDP, SRT, a recording, and RTP into ffmpeg and GStreamer. The relays lose 4% of their packets,
+Oslo has twins with RTP outputs, and Rome has UDP, SRT, HLS, a recording, and RTP into ffmpeg and GStreamer. The relays lose 4% of their packets,
 one dies just before the first cut, and a twin restarts between the cuts.
-Right outcome: all cut on the first keyframe, with whole frames only. RTP numbers run on and twins agree, both decoders play through, and the
+Right outcome: all cut on the first keyframe, with whole frames only. RTP numbers run on and twins agree, HLS marks the cut, both decoders play through, and the
 record has the receipts. With the argument `control`, nothing fails."""
 import collections, glob, signal, time
 from pathlib import Path
@@ -13,6 +13,7 @@ from tests.rig.loopback.decoders import Sink
 from tests.rig.loopback.desk import await_start, date, deploy, file, log, must, nodes, report_by_feed, run, start, stop, until
 from tests.rig.loopback.encoders import encode
 from tests.rig.loopback.sandbox import firewall, spawn
+from tests.rig.loopback.viewers import open_url
 from tests.rig.ts import frames
 
 
@@ -42,6 +43,7 @@ oslo-1 = {{ site = "oslo", status.listen = 7083, channel.outputs = "rtp://127.0.
 oslo-2 = {{ site = "oslo", status.listen = 7084, channel.outputs = "rtp://127.0.0.1:6002?late=1s" }}
 [edges.rome]
 status.listen = 7085
+viewers = {{ listen = "127.0.0.1:8080", open = true }}
 channel.outputs = ["udp://127.0.0.1:6004?late=1s&offset=-100ms", "srt://127.0.0.1:9000?mode=listener&latency=500", "rome.ts",
                    "rtp://127.0.0.1:6010?late=1s", "rtp://127.0.0.1:6020?late=1s&pace=1"]
 [groups]
@@ -76,6 +78,9 @@ if not CONTROL:
     nodes["oslo-2"].kill()
     nodes["oslo-2"].wait()
     start("oslo-2")
+until(zero + 31)
+playlist = open_url("http://127.0.0.1:8080/feeds/channel/live.m3u8").read().decode()
+expect(playlist.count("#EXT-X-DISCONTINUITY\n") == 1 and "GAP" not in playlist, f"the playlist is {playlist}")
 until(zero + 33)
 stop("oslo-1", "oslo-2", "rome")
 time.sleep(2)

@@ -1,0 +1,73 @@
+#include "core/hls/channel_marks.h"
+
+#include "core/base/message.h"
+#include "core/base/random.h"
+#include "core/hls/playlist.h"
+
+namespace lockstep {
+namespace {
+
+/// Segments last longer than half a second, so this is above any count that has run on since an
+/// earlier date.
+std::uint32_t count_at(UtcTime date) {
+  constexpr UtcTime kStartOf2020{1'577'836'800s};
+  return static_cast<std::uint32_t>((std::max(date, kStartOf2020) - kStartOf2020) / 500ms);
+}
+
+}  // namespace
+
+void ChannelMarks::cut(const Frame& frame, const Marks& marks, std::optional<UtcTime> count_from) {
+  Marks next;
+  if (last_) {
+    next = last_->marks;
+    number_lead_ = last_->number + 1 - frame.number;
+    stamp_lead_ = last_->stamp - frame.stamp;
+    if (next.in_segment()) {
+      const auto span = std::chrono::round<StreamTime>(std::clamp<Duration>(last_->span, 1ms, 1s));
+      ++next.segment;
+      ++next.discontinuities;
+      next.previous = {next.tag, std::min<StreamTime>(next.position + span, kLongestSegment), true};
+    }
+  }
+  leads_.first = marks.segment + (marks.opens_segment() || !marks.in_segment() ? 0 : 1);
+  leads_.previous = next.previous;
+  if (count_from)
+    next.segment = next.discontinuities = std::max(count_at(*count_from), next.segment);
+  leads_.segments = next.segment - leads_.first;
+  leads_.discontinuities = next.discontinuities - marks.discontinuities;
+}
+
+Frame ChannelMarks::remark(Frame frame, const Turn& turn, Step step) {
+  Marks marks = marks_of(frame).value_or(Marks{});
+  if (!last_ && turn.at == UtcTime{}) {
+    // The channel's first feed has had no cut, so edges agree on its counts whenever they start.
+    leads_ = {};
+  } else if (last_ ? step != Step::kGoOn : !leads_.turn.is(turn)) {
+    const bool runs_on = last_ && step != Step::kCountAfresh;
+    if (step != Step::kCut) leads_.may_differ_from_twin = step == Step::kJoin;
+    cut(frame, marks, runs_on ? std::nullopt : std::optional(frame.capture_utc));
+    frame.traits.discontinuity = true;
+    marks.skip = Marks::Skip::kNone;
+  }
+  leads_.turn = turn;
+
+  // Twins that have come to count differently must not give one name to two contents.
+  const auto variant = static_cast<std::uint32_t>(mix(leads_.segments));
+  marks.tag = varied(marks.tag, variant);
+  marks.previous.tag = varied(marks.previous.tag, variant);
+  if (marks.segment + 1 == leads_.first) {
+    marks = {.segment = leads_.first,
+             .discontinuities = marks.discontinuities,
+             .target_seconds = marks.target_seconds};
+  }
+  if (marks.segment == leads_.first) marks.previous = leads_.previous;
+  marks.segment += leads_.segments;
+  marks.discontinuities += leads_.discontinuities;
+  frame.marks = encode_body(marks);
+  frame.number += number_lead_;
+  frame.stamp += stamp_lead_;
+  last_ = {marks, frame.number, frame.stamp, frame.traits.span};
+  return frame;
+}
+
+}  // namespace lockstep

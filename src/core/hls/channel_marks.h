@@ -1,0 +1,63 @@
+#pragma once
+
+// Makes one playlist of the feeds that take turns on a channel. It marks each cut as a source marks
+// an encoder's restart: the open segment ends there, and the next follows a discontinuity. That is
+// the new feed's next whole segment, so its bytes are those of the feed's own playlist.
+
+#include "core/base/turn.h"
+#include "core/marks/marks.h"
+
+namespace lockstep {
+
+class ChannelMarks {
+ public:
+  /// What a restart must not lose. It changes only at a cut.
+  struct Leads {
+    Turn turn;
+    /// The feed's own number for the turn's first segment, and what came before that here.
+    std::uint32_t first = 0;
+    Marks::EndedSegment previous;
+    /// Added to the feed's counts. They wrap.
+    std::uint32_t segments = 0;
+    std::uint32_t discontinuities = 0;
+    bool may_differ_from_twin = false;
+
+    static auto fields(auto& self) {
+      return std::tie(self.turn, self.first, self.previous, self.segments, self.discontinuities,
+                      self.may_differ_from_twin);
+    }
+  };
+  enum class Step : std::uint8_t {
+    kGoOn,
+    kCut,
+    /// A cut that a twin may have made sooner.
+    kJoin,
+    /// A cut after which the counts follow from its date, so that twins agree again.
+    kCountAfresh,
+  };
+
+  /// The frame as a Packager is to have it.
+  Frame remark(Frame frame, const Turn& turn, Step step);
+
+  [[nodiscard]] const Leads& leads() const { return leads_; }
+  /// Before the first frame.
+  void recall(Leads leads) { leads_ = std::move(leads); }
+
+ private:
+  struct Last {
+    Marks marks;
+    FrameNumber number = 0;
+    std::uint32_t stamp = 0;
+    Duration span{};
+  };
+
+  void cut(const Frame& frame, const Marks& marks, std::optional<UtcTime> count_from);
+
+  Leads leads_;
+  std::optional<Last> last_;
+  /// These only show the packager that no frame is missing at the cut. Viewers never see them.
+  FrameNumber number_lead_ = 0;
+  std::uint32_t stamp_lead_ = 0;
+};
+
+}  // namespace lockstep
