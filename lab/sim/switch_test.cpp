@@ -41,7 +41,7 @@ TEST(Switches, AreOnTheSameFrameAtEverySiteUnderLossWhileARelayDies) {
     std::map<NodeIndex, std::vector<PlayedFrame>> played;
     SimulationOptions options;
     options.on_frame = [&](TrueTime when, NodeIndex edge, size_t feed, const Frame& frame) {
-      played[edge].push_back({when, world.feed_name(feed), frame});
+      played[edge].push_back({when, std::string(world.feed_name(feed)), frame});
       played[edge].back().frame.bytes = Bytes();
     };
     simulate(world, options);
@@ -51,7 +51,7 @@ TEST(Switches, AreOnTheSameFrameAtEverySiteUnderLossWhileARelayDies) {
     const UtcTime end = played.begin()->second.back().frame.capture_utc - 2s;
     std::vector<Turn> turns;
     for (int left = 5; left > 0; --left)
-      turns.push_back({end - (left * 3s), world.feed_name(left % 2), end});
+      turns.push_back({end - (left * 3s), std::string(world.feed_name(left % 2)), end});
     const Shown first = channel_of(played.begin()->second, turns);
     EXPECT_GT(first.size(), 300U);
     for (const auto& [edge, frames] : played) EXPECT_EQ(channel_of(frames, turns), first) << edge;

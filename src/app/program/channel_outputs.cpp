@@ -54,7 +54,8 @@ void ChannelOutputs::set_outputs(const std::vector<StreamUrl>& outputs, ViewerSe
                            std::ranges::count(outputs, Transport::kRtp, &StreamUrl::transport) > 0);
   if (viewers == nullptr) viewers_.reset();
   if (viewers != nullptr && !viewers_) viewers_.emplace(*viewers, kChannelName);
-  std::vector<Duration> shifts(viewers_ ? 1 : 0);
+  // Viewers and the record go by the deadline itself.
+  std::vector<Duration> shifts{0s};
   std::ranges::transform(outputs, std::back_inserter(shifts), &StreamUrl::shift);
   const std::map<Duration, Lane> old = std::exchange(lanes_, {});
   for (const Duration shift : shifts) {
@@ -63,6 +64,7 @@ void ChannelOutputs::set_outputs(const std::vector<StreamUrl>& outputs, ViewerSe
     lane.switcher.set_schedule(turns_);
   }
   outputs_.set(outputs);
+  has_outputs_ = !outputs.empty();
 }
 
 void ChannelOutputs::set_schedule(std::vector<Turn> turns) {
@@ -104,11 +106,10 @@ void ChannelOutputs::write(const std::string& feed, Release release) {
     given_.push_front({feed, frame->number});
     if (given_.size() > kMaxUnreadDeliveries) given_.pop_back();
   }
-  // The earliest lane speaks for all.
-  if (lane != lanes_.begin()) return;
-  if (!choice.passes()) {
+  if (!choice.passes() && release.shift == 0s)
     note_delivery(unread_[feed].withheld, *frame, choice.verdict == kNotItsTurn);
-  } else if (choice.verdict != kGoesOn) {
+  // The earliest lane has the least time for repair, so it is the likeliest to miss a cut.
+  if (choice.passes() && choice.verdict != kGoesOn && lane == lanes_.begin()) {
     receipts_.emplace_back(feed,
                            receipt_for(switcher.turn(), from, *frame, choice.verdict != kJoins));
   }
@@ -137,7 +138,7 @@ void ChannelOutputs::take_deliveries(const std::string& feed, std::vector<Output
   share_out_deliveries();
   Unread unread = std::exchange(unread_[feed], {});
   // A feed that only waits for its turn has no decoder to be dark.
-  if (all.empty() && !lanes_.empty() && (!unread.withheld.empty() || unread.by_output.empty()))
+  if (all.empty() && has_outputs_ && (!unread.withheld.empty() || unread.by_output.empty()))
     all.push_back({"standing by", std::move(unread.withheld)});
   for (auto& [name, output] : unread.by_output) all.push_back(std::move(output));
 }

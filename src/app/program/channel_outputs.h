@@ -69,6 +69,7 @@ class ChannelOutputs {
   mutable InheritingMutex mutex_;
   Outputs outputs_;
   std::optional<ViewerFeed> viewers_;
+  bool has_outputs_ = false;
   bool has_twin_ = false;
   std::vector<Turn> turns_;
   std::map<Duration, Lane> lanes_;

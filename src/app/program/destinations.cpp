@@ -176,10 +176,10 @@ bool Destinations::output(const Cue& cue) {
 std::vector<OutputDeliveries> Destinations::take_deliveries() {
   const std::scoped_lock lock(writing_);
   std::vector<OutputDeliveries> all = outputs_.take_deliveries();
+  if (channel_ != nullptr) channel_->take_deliveries(feed_, all);
   if (viewers_feed_)
     all.push_back(
         {"viewers", std::exchange(given_to_viewers_, {}), !viewers_feed_->take_was_watched()});
-  if (channel_ != nullptr) channel_->take_deliveries(feed_, all);
   return all;
 }
 

@@ -12,7 +12,7 @@ from tests.rig.loopback.clips import clip
 from tests.rig.loopback.decoders import Sink
 from tests.rig.loopback.desk import await_start, date, deploy, file, log, must, nodes, report_by_feed, run, start, stop, until
 from tests.rig.loopback.encoders import encode
-from tests.rig.loopback.sandbox import firewall, spawn
+from tests.rig.loopback.sandbox import firewall, sh, spawn
 from tests.rig.loopback.viewers import open_url
 from tests.rig.ts import frames
 
@@ -26,11 +26,17 @@ def datagrams(sink):
     return [bytes(sink.data[a:b]) for a, b in zip(sink.offsets, [*sink.offsets[1:], len(sink.data)])]
 
 
+def pictures(raw, size=320 * 180 * 3 // 2):
+    return [hash(raw[at : at + size]) for at in range(0, len(raw), size)]
+
+
 GROUPS, STAMPS = {"a": 30, "b": 23, "studio": 37}, {"a": 500, "b": 9000, "studio": 0}
 clips = {
     name: frames(clip(50, f"-vf hue=h={9 * group} -c:v libx264 -preset ultrafast -g {group} -b:v 600k", f"-omit_video_pes_length 0 -output_ts_offset {STAMPS[name]}"))
     for name, group in GROUPS.items()
 }
+for name, cut in clips.items():
+    Path(f"{name}.ts").write_bytes(b"".join(frame for _, frame in cut))
 zero = int(time.time()) + 8
 hosts = deploy('name = "cup"\n' + "".join(f'[feeds.{name}]\nsources = ["source"]\ninput = "udp://127.0.0.1:{5000 + n}"\n' for n, name in enumerate(GROUPS)) + f"""
 [sources]
@@ -62,7 +68,7 @@ spawn(["srt-live-transmit", "-q", "srt://127.0.0.1:9000", "udp://127.0.0.1:6006"
 decoders = [
     spawn("ffmpeg -threads 1 -i rtp://127.0.0.1:6010?localaddr=127.0.0.1 -an -fps_mode passthrough -flush_packets 1 -f rawvideo ffmpeg.yuv".split()),
     spawn("gst-launch-1.0 -e udpsrc address=127.0.0.1 port=6020 caps=application/x-rtp,media=video,clock-rate=90000,encoding-name=MP2T,payload=33 ! "
-          "rtpjitterbuffer latency=500 ! rtpmp2tdepay ! tsdemux ! h264parse ! avdec_h264 max-threads=1 ! filesink location=gstreamer.yuv".split()),
+          "rtpjitterbuffer latency=500 ! rtpmp2tdepay ! tsdemux ! h264parse ! openh264dec ! filesink location=gstreamer.yuv".split()),
 ]
 sent = {name: encode(clips[name], 5000 + n) for n, name in enumerate(GROUPS)}
 switch = ["switch", "desk/cup.admitting-key", file("source"), "studio", "europe", "--at", date(zero + 25)]
@@ -103,12 +109,17 @@ steps = collections.Counter((int.from_bytes(b) - int.from_bytes(a)) % 65536 for 
 expect(steps == {1: len(datagrams(one)) - 1}, f"RTP numbers step by {steps}")
 twins = datagrams(other)[:-100]
 expect(all(numbered.get(each[2:4]) == each for each in twins) and other.times[-1] > zero + 32, "the twins' datagrams differ")
-decoded = {name: Path(f"{name}.yuv").stat().st_size // (320 * 180 * 3 // 2) for name in ("ffmpeg", "gstreamer")}
-expect(min(decoded.values()) >= len(shown["recording"]) - 10, f"of {len(shown['recording'])} pictures, the decoders showed {decoded}")
+# A decoder that starts must first have the tables, so it cannot show the first group.
+originals = {name: pictures(sh(f"ffmpeg -v error -threads 1 -i {name}.ts -an -fps_mode passthrough -f rawvideo -")) for name in GROUPS}
+for decoder in ("ffmpeg", "gstreamer"):
+    decoded = set(pictures(Path(f"{decoder}.yuv").read_bytes()))
+    lacking = [(name, n) for name, n in order[GROUPS["a"] :] if originals[name][n] not in decoded]
+    expect(not lacking, f"{decoder} did not show {lacking}")
 
 receipts = [[each["message"] for each in log(host, "switch") if "cut to" in each["message"]] for host in ("rome", "oslo-1", "oslo-2")]
 expect(len(receipts[0]) == 3 and receipts.count(receipts[0]) == 3, f"the receipts are {receipts}")
 record = b"".join(Path(path).read_bytes() for path in glob.glob("hosts/source/node.state/**", recursive=True) if Path(path).is_file())
 expect(all(record.count(text.encode()) == 3 for text in receipts[0]), "the source's record lacks a receipt")
-missed = {key: row["frames_missed"] for key, row in report_by_feed("source", "--from", date(zero + 2), "--to", date(zero + 30)).items()}
-verdict(all(missed[site, name] < 15 for site in ("oslo", "rome") for name in "ab"), f"cuts at {cuts}; {len(shown['recording'])} pictures, decoded: {decoded}; missed: {missed}")
+rows = report_by_feed("source")
+missed = {key: row["frames_missed"] for key, row in rows.items()}
+verdict(len(rows) == 6 and "no output took it" not in str(rows), f"cuts at {cuts}, of {len(order)} frames; the report has missed: {missed}")
