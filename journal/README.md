@@ -93,6 +93,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Frames lost to a processor that is taken away](taken-processors.md)
 - [Keyframes that fall together](keyframes-together.md)
 - [Inputs, outputs and the kernel](outputs-and-the-kernel.md)
+- [An output that changes feed](channel.md)
 - [RIST without librist](rist.md)
 - [SMPTE 2022-1 FEC](smpte-fec.md)
 - [Other programs' URL options](url-options.md)

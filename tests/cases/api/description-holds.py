@@ -116,6 +116,8 @@ post("unban", relay="west", feed="north")
 post("latency", latency="default")
 post("on-air", feed="south")
 require(get("controls")["controls"] == [], "controls are left")
+post("switch", feed="north", sites=["oslo"], at=soon)
+post("switch", feed="north", sites=["oslo"], cancel=True)
 ended = post("end", match="semi")["entry"]
 require([(one["author"], one["token"]) for one in get("history", from_entry=ended)["entries"]][0] == ("@api", "root"), "no author")
 require(get("keepers")["keepers"], "there are no keepers")
