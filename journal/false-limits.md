@@ -39,3 +39,20 @@ The first 38 s of that seed then missed none, from 173, though two lines are sti
 | A span is judged once the takers of 40% of its packets have reported, and not half of the children. Guests are served last, and made a line of 17 Mbps read as 9 | Two near edges could then close a span with too few voices for any limit, and `feeds` 9500002 flooded at 1.37. A span now waits for four voices too |
 | At a cut's end, read all the time before it again | It takes in time before the sag: 47 Mbps for a line of 22. Only the span that gave the rate is now read again |
 | Two edges or one relay may wear a limit down by 2% a step | `feeds` 9500001 had stayed at 15 Mbps on a line of 6.7, once most children had left. With the two rows above, 14 hard worlds missed 1,956 frames, from 5,760 |
+
+## Where it stands
+
+With the changes of [backlog.md](backlog.md) and [clumps.md](clumps.md) too, on seeds that no trial had used.
+
+| | kept every promise | missed per million | at `ec583051`, on other seeds |
+| --- | --- | --- | --- |
+| `mixed` 9600001 to 9600200 | 185 | 64 | 90%; 339 |
+| `takeover` 9600001 to 9600100 | 88 | 755 | 87%; 636 |
+| `feeds` 9600001 to 9600030 | 20 | 22,989 | 57%; 8,996 |
+
+So `takeover` is not mended. Three worlds hold three quarters of its loss: 9600056, 9600077 and 9600017 missed 544, 512 and 136. Before this work they missed 280, 512 and 153, and with `e880e01e` 241, 512 and 0.
+`feeds` 9600005 missed 9,173, from 7,529, and `feeds` 3 missed 4,992, from 3,699.
+Shortened to two seeds and a few edges, `tournament`, `tight`, `two-lines` and `shared-lines` missed nothing. One seed of `tight` took two points more wire, and the others at most 0.2.
+
+An edge's limit can be false too. After a sag in which its line was always full, it cannot tell wider gaps from a bucket's, and waits for a trial. The trial waits until the overdraft is repaid, and fails if the
+supplier is full or leaves out pictures (`feeds` 9500031). A first trial at once, when the gaps widen, is the next thing to try.
