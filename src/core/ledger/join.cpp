@@ -223,12 +223,15 @@ class Comparison {
   /// In a loop, a copy may first be found a round behind or ahead of where it is.
   void prefer_nearer_round() {
     if (!joint_.pair) return;
-    copy_.for_each_with(tip_.id.head, [&](const Entry& picture) {
-      if (!picture.is_open && (tip_.recurs || picture.recurs) &&
-          !may_be_neighbours(tip_, picture) && are_equal(tip_, picture, false) &&
-          std::chrono::abs(picture.time - tip_.time) < std::chrono::abs(joint_.pair->lag) / 2)
-        pair(tip_, picture);
-    });
+    const auto pair_if_nearer = [&](const Entry& entry, const Entry& picture) {
+      if (!picture.is_open && (entry.recurs || picture.recurs) &&
+          !may_be_neighbours(entry, picture) && are_equal(entry, picture, false) &&
+          std::chrono::abs(picture.time - entry.time) < std::chrono::abs(joint_.pair->lag) / 2)
+        pair(entry, picture);
+    };
+    const Entry& newest = copy_.entries().back();
+    copy_.for_each_with(tip_.id.head, [&](const Entry& any) { pair_if_nearer(tip_, any); });
+    feed_.for_each_with(newest.id.head, [&](const Entry& any) { pair_if_nearer(any, newest); });
   }
 
   /// Whether the copy has had other pictures where the feed, by its stamps, lacks none. Across a

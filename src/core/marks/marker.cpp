@@ -19,6 +19,8 @@ constexpr StreamTime kMostStampHeld = 50ms;
 constexpr std::uint64_t kWidestMargin = 4000;
 constexpr std::uint64_t kLongestJump = 30'000;
 constexpr StreamTime kHeadStart = 10s;
+/// With each news. The last to get through before a split can be seconds old.
+constexpr Duration kLeadFallsBy = 50ms;
 
 /// Whether the frame holds the PAT and the PMT with which its opening starts.
 bool repeats_tables(const Frame& frame) {
@@ -63,12 +65,14 @@ bool is_counted_alike(const Frame& theirs, const Numbering& own) {
 
 void Marker::add(const Frame& frame, Break follows, bool is_unchecked) {
   ensure(recent_.empty() || frame.number > recent_.back().number, "each frame is counted once");
+  const bool goes_own_way = follows == Break::kSeam;
   if (!recent_.empty() && frame.number != recent_.back().number + 1) follows = Break::kLoss;
   is_unchecked &= has_peer_ && !frame.traits.discontinuity;
   if (follows == Break::kSkip && !is_unchecked) follows = Break::kNothing;
   Entry entry{.number = frame.number,
               .facts = FrameFacts::of(frame, follows),
-              .begins_group = frame.traits.keyframe};
+              .begins_group = frame.traits.keyframe,
+ .goes_own_way = goes_own_way};
   if (!recent_.empty()) {
     follow_last(entry, is_unchecked);
   } else if (unmatched_.empty()) {
@@ -77,15 +81,12 @@ void Marker::add(const Frame& frame, Break follows, bool is_unchecked) {
     entry.numbers = unmatched_.back().leap_to(entry.facts);
     may_lack_tables_ = entry.numbers.shortfall.has_value();
   }
-  // A source that plays the match on counts faster, and must not soon catch up.
-  if (follows == Break::kSeam && entry.numbers.shortfall)
-    entry.numbers.shortfall->time = std::max(entry.numbers.shortfall->time, kHeadStart);
   entry.may_lack_tables = last_heard_ && (may_lack_tables_ || frame.opening.empty());
   may_lack_tables_ = frame.traits.is_flawed() || (may_lack_tables_ && !repeats_tables(frame));
 
   // Across a loss of our own, any source would seem to be ahead.
   if (std::exchange(has_news_, false) && !entry.follows_break && !frame.traits.damaged)
-    others_lead_ = std::clamp<Duration>(last_heard_->time_since(entry.numbers), 0s, kMostInputLag);
+    others_lead_ = std::clamp<Duration>(std::max(last_heard_->time_since(entry.numbers), others_lead_ - kLeadFallsBy), 0s, kMostInputLag);
 
   if (recent_.size() == kMostRecent) recent_.pop_front();
   recent_.push_back(std::move(entry));
@@ -322,6 +323,11 @@ void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
 void Marker::move_above_others(size_t index, double bits_per_second, bool is_alone) {
   Numbering& own = recent_[index].numbers;
   Numbering::Counts counts = own.counts;
+  // A source that plays the match on counts faster, and must not soon catch up.
+  if (recent_[index].goes_own_way && has_peer_ && is_alone) {
+    own.shortfall = {std::max(own.shortfall.value_or(Numbering::Shortfall{}).time, kHeadStart),
+                     /*is_known=*/true};
+  }
   // Another source that is in touch has lent whatever it had.
   if (own.shortfall && (own.shortfall->is_known || ((has_peer_ || is_apart_) && is_alone))) {
     const auto lost = std::chrono::duration_cast<Duration>(own.shortfall->time);

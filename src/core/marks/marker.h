@@ -50,7 +50,9 @@ class Marker {
   [[nodiscard]] Bytes news() const;
   /// From a beacon of any other epoch, which may be this source's own from before a restart.
   void hear(ByteView news, bool is_another_source);
-  /// The same, while we lead. That epoch's source may have signed more after its beacon, and died.
+  /// Another source is heard, so it may have taken over our count, long before it can say so.
+  void note_in_touch() { is_apart_ = false; }
+  /// As hear(), while we lead. That epoch's source may have signed more after its beacon, and died.
   void hear_last_word(ByteView news, bool is_another_source);
   /// From this source's disk, if no running node knows better.
   void recall(ByteView news);
@@ -63,6 +65,8 @@ class Marker {
     /// Pictures may be missing just before it.
     bool follows_break = true;
     bool begins_group = false;
+    /// It begins a stream that no other source has.
+    bool goes_own_way = false;
     bool may_lack_tables = false;
     Marks::Skip skip = Marks::Skip::kNone;
   };

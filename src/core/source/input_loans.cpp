@@ -26,6 +26,12 @@ constexpr size_t kPacketsInMessage = 6;
 constexpr size_t kMaxMissingRanges = 32;
 constexpr size_t kMaxEarlyMessages = 10'000;
 static_assert((kPacketsInMessage * ts::kPacketBytes) + 76 <= kSafeMessageBytes);
+constexpr size_t kLagsKept = 5;
+
+bool is_reading(LocalTime time) {
+  constexpr Duration kLongestUptime = 50 * 365 * 24h;
+  return time > LocalTime{-kLongestUptime} && time < LocalTime{kLongestUptime};
+}
 
 }  // namespace
 
@@ -47,12 +53,15 @@ void InputLoans::handle_message(LocalTime now, NodeId from, ByteView message) {
 }
 
 void InputLoans::handle_request(LocalTime now, NodeId from, const Request& request) {
-  const auto answer = [&] {
-    links_.send(now, from, encode_message(SourceMessage::kInput, Packets{.arrived = request.sent}));
+  const auto answer = [&](Packets packets) {
+    packets.arrived = request.sent;
+    links_.send(now, from, encode_message(SourceMessage::kInput, packets));
   };
   if (!request.loan) {
-    const auto is_known = [this](Fingerprint proof) { return splicer_.own().has_proof(proof); };
-    if (std::ranges::any_of(request.landmarks, is_known)) answer();
+    for (const Fingerprint proof : std::views::reverse(request.landmarks)) {
+      if (const std::optional<LocalTime> arrived = splicer_.own().find_proof(proof))
+        return answer({.trail = proof, .landmark_arrived = *arrived});
+    }
     return;
   }
   if (const auto known = lending_.find(from);
@@ -70,7 +79,7 @@ void InputLoans::handle_request(LocalTime now, NodeId from, const Request& reque
   for (const Range& range : request.missing | std::views::take(kMaxMissingRanges)) {
     lend(now, from, loan, {range.first, std::min(range.end, loan.next)});
   }
-  answer();
+  answer({});
 }
 
 void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range) {
@@ -96,11 +105,13 @@ void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range
 }
 
 void InputLoans::handle_packets(LocalTime now, NodeId from, Packets packets) {
+  if (!is_reading(packets.arrived) || !is_reading(packets.landmark_arrived)) return;
   if (!lender_) lender_ = Lender{from};
   if (lender_->id != from || !ts::is_whole_packets(packets.bytes)) return;
   lender_->answered_at = lender_->heard_at = now;
   if (packets.bytes.empty() && packets.arrived <= now && packets.arrived > now - kLenderGoneAfter)
     lender_->round_trip = now - packets.arrived;
+  if (!packets.loan) measure_lag(packets);
   if (!lender_->borrowing || lender_->borrowing->id != packets.loan) return;
 
   Borrowing& loan = *lender_->borrowing;
@@ -113,6 +124,17 @@ void InputLoans::handle_packets(LocalTime now, NodeId from, Packets packets) {
     loan.early.try_emplace(packets.first, std::move(packets));
   while (take_datagram(loan)) {
   }
+}
+
+// Either input may have been held up for a moment, so no single packet can tell.
+void InputLoans::measure_lag(const Packets& answer) {
+  const std::optional<LocalTime> own = splicer_.own().find_proof(answer.trail);
+  if (!own) return;
+  lender_->lags.push_back(*own - answer.landmark_arrived);
+  if (lender_->lags.size() > kLagsKept) lender_->lags.pop_front();
+  std::deque<Duration> sorted = lender_->lags;
+  std::ranges::sort(sorted);
+  splicer_.set_lag_behind_loan(sorted[sorted.size() / 2]);
 }
 
 bool InputLoans::take_datagram(Borrowing& loan) {
@@ -148,7 +170,7 @@ void InputLoans::advance(LocalTime now, Duration latency, bool leads) {
   const Duration patience = may_answer ? std::min(latency / 4, kLongestWait) : 0ms;
   splicer_.set_patience(now, has_other_source_ ? std::optional(patience) : std::nullopt);
   splicer_.advance(now);
-  if (lender_) borrow(now, leads);
+  if (lender_ && !lender_->lags.empty()) borrow(now, leads);
   if (!lender_ || !lender_->borrowing) splicer_.borrowed().clear();
 }
 

@@ -28,6 +28,10 @@ class InputLoans {
 
   /// From another source, type byte included.
   void handle_message(LocalTime now, NodeId from, ByteView message);
+  /// It may come back with another clock.
+  void forget(NodeId source) {
+    if (shares_stream_with(source)) lender_.reset();
+  }
   /// A source that does not lead borrows only across a short outage.
   void advance(LocalTime now, Duration latency, bool leads);
   /// A loan is a whole feed more. A leader makes none that its uplink has no room for, since its
@@ -88,10 +92,13 @@ class InputLoans {
     bool is_loss_exact = false;
     bool ends_datagram = true;
     Bytes bytes;
+    /// In answer to a request without a loan: when the lender had the landmark that is in `trail`.
+    LocalTime landmark_arrived{};
 
     static auto fields(auto& self) {
       return std::tie(self.loan, self.start, self.first, self.trail, self.arrived,
-                      self.lost_bytes_before, self.is_loss_exact, self.ends_datagram, self.bytes);
+                      self.lost_bytes_before, self.is_loss_exact, self.ends_datagram, self.bytes,
+ self.landmark_arrived);
     }
   };
 
@@ -120,11 +127,14 @@ class InputLoans {
     LocalTime answered_at{};
     LocalTime heard_at{};
     Duration round_trip{};
+    /// Our arrivals of the last few landmarks, less its own.
+    std::deque<Duration> lags;
     std::optional<Borrowing> borrowing;
   };
 
   void handle_request(LocalTime now, NodeId from, const Request& request);
   void handle_packets(LocalTime now, NodeId from, Packets packets);
+  void measure_lag(const Packets& answer);
   void lend(LocalTime now, NodeId to, const Lending& loan, Range range);
   /// Moves the next of the encoder's datagrams to the splicer, if all of it is here.
   bool take_datagram(Borrowing& loan);

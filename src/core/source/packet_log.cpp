@@ -144,8 +144,9 @@ std::vector<Fingerprint> PacketLog::some_proofs() const {
   return spread;
 }
 
-bool PacketLog::has_proof(Fingerprint trail) const {
-  return std::ranges::find(proofs_, trail, &Proof::trail) != proofs_.end();
+std::optional<LocalTime> PacketLog::find_proof(Fingerprint trail) const {
+  const auto proof = std::ranges::find(proofs_, trail, &Proof::trail);
+  return proof == proofs_.end() ? std::nullopt : std::optional(stored(proof->serial).arrived);
 }
 
 std::optional<PacketLog::Serial> PacketLog::Index::find(const PacketLog& log, Fingerprint key) {

@@ -84,7 +84,8 @@ class PacketLog {
   /// Trails that only a source with the same encoder has: those of whole pictures, or nearly. They
   /// are spread over the log, since an input that lags has only the older ones.
   [[nodiscard]] std::vector<Fingerprint> some_proofs() const;
-  [[nodiscard]] bool has_proof(Fingerprint trail) const;
+  /// When it arrived, if it is here.
+  [[nodiscard]] std::optional<LocalTime> find_proof(Fingerprint trail) const;
 
  private:
   /// Finds packets by a key. Each packet is chained to the last one in its bucket, and a chain ends

@@ -51,7 +51,11 @@ void Publisher::number_input(LocalTime now, const Splicer& splicer,
                              LocalTime other_source_heard_at) {
   other_source_heard_at_ = other_source_heard_at;
   input_may_hide_loss_ = splicer.may_hide_loss();
-  if (other_source_heard_at < now - kInTouch) out_of_touch_at_ = now;
+  if (other_source_heard_at < now - kInTouch) {
+    out_of_touch_at_ = now;
+  } else {
+    numberer_.note_in_touch();
+  }
   numberer_.catch_up({.input_zero = feeds_zero(now),
                       .utc_offset = utc_offset(now),
                       .bits_per_second = context_.feed.beacon().full_bps(),
@@ -210,12 +214,11 @@ bool Publisher::count_hidden_loss(LocalTime now) {
       !next_.counts_skip) {
     next_.first_number += piece.traits.lost_before = piece.skipped;
   }
-  // A frame that may clash with spares has its loss counted as it gets an epoch of its own.
   if (piece.skipped == 0 || piece.traits.discontinuity || piece.traits.lost_before > 0 ||
-      !input_may_hide_loss_ || may_clash_with_spares() || next_.counts_skip ||
-      latency() < kLeastLatencyToWait) {
+      next_.counts_skip)
     return true;
-  }
+  if (!may_clash_with_spares() && (!input_may_hide_loss_ || latency() < kLeastLatencyToWait))
+    return true;
   const std::optional<bool> is_loss = intake_.shows_loss_from(next_.first_serial, now);
   if (is_loss == true) next_.first_number += piece.traits.lost_before = piece.skipped;
   return is_loss.has_value();

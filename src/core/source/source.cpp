@@ -599,23 +599,13 @@ void Source::publish(LocalTime now) {
   publisher_.note_last_leader_gone(last_leader_ && is_former_source(*last_leader_, context_.links));
   while (!publisher_.advance(now)) {
     const Start& next = publisher_.next();
-    if (Intake::Piece& piece = intake_[next.first_serial];
-        piece.skipped > 0 && !piece.traits.discontinuity) {
-      const std::optional<bool> is_loss = intake_.shows_loss_from(next.first_serial, now);
-      if (!is_loss) return;
-      if (*is_loss) {
-        piece.traits.lost_before = piece.skipped;
-        publisher_.renumber_from(next.first_number + piece.skipped);
-      }
-      const bool is_first =
-          next.first_number == context_.feed.signed_epoch().epoch_start.body.first_frame;
-      const bool was_counted = next.counts_skip;
-      publisher_.note_skip_counted();
-      // An epoch that starts after a mere pause has the right numbers already.
-      if (!was_counted && is_first && !*is_loss) continue;
-    }
-    // Only just above, so as not to unseat a source that has taken over meanwhile.
     const SignedEpoch& own = context_.feed.signed_epoch();
+    // An epoch that starts after a mere pause has the right numbers already.
+    const bool is_first = !next.counts_skip && intake_[next.first_serial].skipped > 0 &&
+                          next.first_number == own.epoch_start.body.first_frame;
+    publisher_.note_skip_counted();
+    if (is_first) continue;
+    // Only just above, so as not to unseat a source that has taken over meanwhile.
     open_epoch(now, context_.feed.unused_epoch_above(own.epoch(), context_.random), own.timeline(),
                "the input broke while the other source was out of touch");
   }

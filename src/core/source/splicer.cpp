@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "core/base/codec.h"
-#include "core/base/ensure.h"
 #include "core/base/frame.h"
 #include "core/ledger/ledger.h"
 
@@ -307,13 +306,7 @@ void Splicer::pass_own_packets(LocalTime now) {
 }
 
 LocalTime Splicer::borrowed_arrival() const {
-  const auto [next, lacked] = borrowed_place_.value();
-  ensure(!passed_.is_empty(), "a loan goes on from a packet that has been passed on");
-  // The step spans any hole in the other's input, so it counts from where that began.
-  const Serial common = passed_.end() - std::min(lacked + 1, passed_.end() - passed_.begin());
-  const Duration step =
-      borrowed_[borrowed_start().value_or(next)].arrived - borrowed_[next - 1].arrived;
-  return (lacked == 0 ? passed_arrival_ : passed_[common].arrived) + step;
+  return borrowed_[borrowed_start().value_or(borrowed_place_.value().next)].arrived + lag_behind_loan_;
 }
 
 void Splicer::pass_borrowed_run(LocalTime now) {

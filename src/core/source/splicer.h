@@ -41,6 +41,8 @@ class Splicer final : public InputSink {
   [[nodiscard]] bool is_on_slate() const { return is_on_slate_; }
   /// The other source's packets go here, with times of arrival by its own clock.
   PacketLog& borrowed() { return borrowed_; }
+  /// What to add to those times to get our own input's.
+  void set_lag_behind_loan(Duration lag) { lag_behind_loan_ = lag; }
   /// Trails of packets that were passed on, the newest first and then ever further apart.
   [[nodiscard]] std::vector<Fingerprint> landmarks() const;
   [[nodiscard]] std::vector<Fingerprint> proofs_of_stream() const { return passed_.some_proofs(); }
@@ -58,6 +60,7 @@ class Splicer final : public InputSink {
   /// When the output last went on after a break without the loan that it had waited for.
   [[nodiscard]] LocalTime gave_up_at() const { return gave_up_at_; }
   [[nodiscard]] bool may_hide_loss() const { return may_hide_loss_; }
+  [[nodiscard]] bool is_on_slate() const { return is_on_slate_; }
   /// When packets that its own input had lost were last replaced.
   [[nodiscard]] LocalTime mended_at() const { return mended_at_; }
 
@@ -170,6 +173,8 @@ class Splicer final : public InputSink {
   /// Comes before the output's next packet.
   std::optional<PacketLog::Break> passed_break_;
   bool may_hide_loss_ = true;
+  bool is_on_slate_ = false;
+  Duration lag_behind_loan_{};
   /// The packets of one datagram, which the output takes together.
   Bytes datagram_;
 
