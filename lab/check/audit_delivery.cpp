@@ -212,7 +212,8 @@ class DeliveryAudit {
       if (node.has(slot)) {
         hole = slot + 1;
       } else if (record_.deadline(slot) - record_.deadline(hole) >= kStallAfter) {
-        return record_.deadline(hole);
+        // An edge that follows a lagging source is still playing when the others' deadline comes.
+        return hole > 0 && node.has(hole - 1) ? std::max(record_.deadline(hole), record_.output_time(node, hole - 1)) : record_.deadline(hole);
       }
     }
     return std::nullopt;

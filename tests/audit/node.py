@@ -22,6 +22,7 @@ from .record import Recorder, now_us
 from .status_port import status_of
 
 _WITH_BOOT_ID = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
+_MOST_DRIFT_US = 30_000
 _DAY_NS = 86400 * 10**9
 _SAMPLE_S = 0.1
 _LONG_RUN_US, _LONG_WAIT_US = 50_000, 15_000
@@ -190,9 +191,11 @@ class Node:
     def _true_time_us(self, date: str) -> int:
         """When the node made a line, which on a busy host is well before the line gets here."""
         date_us = int(datetime.fromisoformat(date).timestamp() * 1e6)
-        # The date may have been stepped in between.
-        made_us = (date_us - offset_us for offset_us in self._clock.date_offsets_us[:-3:-1])
-        return next((at_us for at_us in made_us if 0 <= now_us() - at_us < 900_000), now_us())
+        # The date may have been stepped in between, and it drifts a little.
+        for since_us, offset_us in reversed(self._clock.date_offsets_us):
+            if since_us - _MOST_DRIFT_US <= date_us - offset_us <= now_us() + _MOST_DRIFT_US:
+                return min(date_us - offset_us, now_us())
+        return now_us()
 
     def _record_main_thread(self, process: "subprocess.Popen[bytes]") -> None:
         """How long it ran and how long it waited for a processor, when either was long."""

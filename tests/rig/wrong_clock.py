@@ -17,7 +17,8 @@ class WrongClock:
 
     def __init__(self, file: Path, library: Path) -> None:
         self.environment = {"LD_PRELOAD": str(library), "WRONG_CLOCK": str(file)}
-        self.date_offsets_us: list[int] = []  # All that it has had, the present one last.
+        # All that it has had, each after the true date from which it held. The present one is last.
+        self.date_offsets_us: list[tuple[int, int]] = []
         file.write_bytes(bytes(8 + 2 * _SLOT.size))
         with file.open("r+b") as opened:
             self._shared = mmap.mmap(opened.fileno(), 0)
@@ -37,7 +38,7 @@ class WrongClock:
         self.date_offset_ns += int(step_ms * 1e6)
         if drift_ppm is not None:
             self._drift_ppm = drift_ppm
-        self.date_offsets_us.append(self.date_offset_ns // 1000)
+        self.date_offsets_us.append((time.time_ns() // 1000, self.date_offset_ns // 1000))
         spare = 1 - self._shared[0]
         oscillator = self._true_ns + self.uptime_s * 10**9, self._shown_ns
         date = time.time_ns(), self.date_offset_ns

@@ -49,12 +49,22 @@ PictureId PictureId::restamped(ts::Ticks later) const {
   return id;
 }
 
+std::optional<ts::Ticks> stamp_of(ByteView frame, const FrameTraits& traits) {
+  std::optional<ts::Ticks> stamp = ts::stamped(frame, traits.keyframe).stamp;
+  if (frame.size() >= ts::kPacketBytes && ts::Packet(frame).starts_unit() && ts::Packet(frame).scrambled()) {
+    ts::for_each_packet(frame, [&stamp](const ts::Packet& packet) {
+      if (!stamp) stamp = packet.pcr();
+    });
+  }
+  return stamp;
+}
+
 PictureId identify(ByteView frame, const FrameTraits& traits) {
   const std::uint64_t bytes = hash(frame);
   PictureId id{.head = bytes,
                .picture = bytes,
                .bytes = bytes,
-               .stamp = ts::stamped(frame, traits.keyframe).stamp,
+               .stamp = stamp_of(frame, traits),
                .keyframe = traits.keyframe,
                .whole = !traits.is_flawed(),
                .has_content = false};
@@ -72,7 +82,6 @@ PictureId identify(ByteView frame, const FrameTraits& traits) {
   PictureHasher hasher;
   ts::for_each_packet(frame, [&](const ts::Packet& packet) {
     if (packet.pid() == first.pid()) hasher.add(packet);
-    if (first.scrambled() && !id.stamp) id.stamp = packet.pcr();
   });
   id.head = head_hash(first);
   id.picture = hasher.take();

@@ -40,6 +40,9 @@ struct PictureId {
 /// that starts with neither goes by all its bytes.
 PictureId identify(ByteView frame, const FrameTraits& traits);
 
+/// The `stamp` of a PictureId.
+std::optional<ts::Ticks> stamp_of(ByteView frame, const FrameTraits& traits);
+
 /// The `head` of the picture that starts in the packet.
 std::uint64_t head_hash(const ts::Packet& start);
 

@@ -120,7 +120,6 @@ void Marker::hear(ByteView news, bool is_another_source) {
   if (!theirs || !theirs->is_sound()) return;
   // An old beacon that is still going round says nothing of how far its source is now.
   has_news_ |= is_another_source && (!last_heard_ || theirs->time_since(*last_heard_) > 0s);
-  // A source that is heard may have taken over our count, long before it can say so.
   is_apart_ &= !has_news_;
   if (!last_heard_ || theirs->clock.capture >= last_heard_->clock.capture) last_heard_ = theirs;
   for (size_t index = recent_.size(); index-- > 0;) {

@@ -50,8 +50,8 @@ class Marker {
   [[nodiscard]] Bytes news() const;
   /// From a beacon of any other epoch, which may be this source's own from before a restart.
   void hear(ByteView news, bool is_another_source);
-  /// Another source is heard, so it may have taken over our count, long before it can say so.
-  void note_in_touch() { is_apart_ = false; }
+  /// Another source may be following, and so have taken over our count long before it can say so.
+  void note_follower() { is_apart_ = false; }
   /// As hear(), while we lead. That epoch's source may have signed more after its beacon, and died.
   void hear_last_word(ByteView news, bool is_another_source);
   /// From this source's disk, if no running node knows better.

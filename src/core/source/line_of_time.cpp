@@ -117,7 +117,7 @@ std::optional<Duration> lead_of_stamps(const Intake& intake, const Beacon& last,
                                        FeedTime input_zero) {
   for (Intake::Serial serial = intake.end_serial() - 1; last.stamp_at_zero && intake.holds(serial);
        --serial) {
-    const std::optional<ts::Ticks> stamp = ts::stamped(intake[serial]).stamp;
+    const std::optional<ts::Ticks> stamp = stamp_of(intake[serial].bytes, intake[serial].traits);
     if (!stamp) continue;
     const ts::Ticks ours =
         stamp_at_zero(*stamp, input_zero + intake[serial].capture.time_since_epoch());

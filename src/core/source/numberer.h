@@ -44,7 +44,7 @@ class Numberer {
 
   [[nodiscard]] Bytes news() const { return marker_.news(); }
   void hear(ByteView news, bool is_another_source) { marker_.hear(news, is_another_source); }
-  void note_in_touch() { marker_.note_in_touch(); }
+  void note_follower() { marker_.note_follower(); }
   void hear_last_word(ByteView news, bool is_another_source) {
     marker_.hear_last_word(news, is_another_source);
   }

@@ -272,9 +272,11 @@ bool Placement::holds_more_between(Frames::const_iterator first,
   if (end <= begin + 1 || !intake_.holds(begin)) return false;
   size_t ours = 0;
   bool are_ours_whole = true;
+  bool do_ours_run_on = true;
   for (Intake::Serial serial = begin + 1; serial < end; ++serial) {
     if (intake_[serial].traits.damaged) return false;
     are_ours_whole &= !intake_[serial].traits.incomplete;
+    do_ours_run_on &= !intake_[serial].traits.discontinuity;
     ours += weight_of(intake_[serial].bytes);
   }
   if (last->second.frame->traits.lost_before > 0) return true;
@@ -285,8 +287,9 @@ bool Placement::holds_more_between(Frames::const_iterator first,
     if (frame.traits.damaged || (frame.traits.incomplete && are_ours_whole)) return true;
     theirs += weight_of(frame.bytes);
   }
-  // A loss need not show in the stream, but it always leaves fewer bytes.
-  return next == last->first && theirs < ours;
+  // A loss need not show in the stream, but it always leaves fewer bytes. So does
+  // a stretch that our own input has brought twice.
+  return next == last->first && theirs < ours && do_ours_run_on;
 }
 
 void Placement::find_losses() {

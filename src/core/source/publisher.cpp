@@ -1,7 +1,6 @@
 #include "core/source/publisher.h"
 
 #include "core/base/ensure.h"
-#include "core/ts/picture_stamp.h"
 
 namespace lockstep {
 namespace {
@@ -51,11 +50,8 @@ void Publisher::number_input(LocalTime now, const Splicer& splicer,
                              LocalTime other_source_heard_at) {
   other_source_heard_at_ = other_source_heard_at;
   input_may_hide_loss_ = splicer.may_hide_loss();
-  if (other_source_heard_at < now - kInTouch) {
-    out_of_touch_at_ = now;
-  } else {
-    numberer_.note_in_touch();
-  }
+  if (other_source_heard_at < now - kInTouch) out_of_touch_at_ = now;
+  if (other_source_heard_at > now - kLongestStandIn) numberer_.note_follower();
   numberer_.catch_up({.input_zero = feeds_zero(now),
                       .utc_offset = utc_offset(now),
                       .bits_per_second = context_.feed.beacon().full_bps(),
@@ -86,6 +82,11 @@ void Publisher::go_on(const Start& start, Epoch epoch, bool may_be_apart) {
   unseen_since_.reset();
   may_be_apart_ = may_be_apart;
   counts_on_ = start.counts_on;
+  times_of_twins_.clear();
+  for (const auto& [number, entry] : placement_.frames()) {
+    if (counts_on_ && entry.twin >= start.first_serial)
+      times_of_twins_[*entry.twin] = entry.frame->capture;
+  }
   // The frame before may have been a spare of ours.
   if (counts_on_ && placement_.feed().find(start.first_number - 1) == nullptr) {
     placement_.admit({.epoch = epoch,
@@ -249,7 +250,11 @@ void Publisher::move_line(LocalTime now, const Intake::Piece& piece) {
 void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
   // A frame that needs an epoch of its own is opened again in that one.
   if (std::exchange(moved_for_, next_.first_serial) != next_.first_serial) move_line(now, piece);
-  const FeedTime capture = std::max(own_capture(now, piece), beacon_.newest_capture + 1us);
+  FeedTime capture = own_capture(now, piece);
+  // Some edges play the last source's copy, so a picture keeps its time however late we had it.
+  if (const auto twin = times_of_twins_.lower_bound(next_.first_serial); twin != times_of_twins_.end())
+    capture = twin->first == next_.first_serial ? twin->second : std::min(capture, twin->second);
+  capture = std::max(capture, beacon_.newest_capture + 1us);
 
   open_ = {.frame = {.epoch = beacon_.epoch,
                      .number = next_.first_number,
@@ -287,7 +292,7 @@ void Publisher::close_frame(Intake::Piece& piece) {
   if (frame.run != beacon_.newest_run) beacon_.unlike = unlike_;
   beacon_.note_newest(frame);
   beacon_.lacks_keyframes = frame.traits.lacks_keyframes;
-  if (const std::optional<ts::Ticks> stamp = ts::stamped(frame).stamp)
+  if (const std::optional<ts::Ticks> stamp = stamp_of(frame.bytes, frame.traits))
     beacon_.stamp_at_zero = stamp_at_zero(*stamp, frame.capture);
   piece.bytes = std::exchange(frame.bytes, {});
   newest_ = frame;
