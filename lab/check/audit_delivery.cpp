@@ -212,11 +212,15 @@ class DeliveryAudit {
       if (node.has(slot)) {
         hole = slot + 1;
       } else if (record_.deadline(slot) - record_.deadline(hole) >= kStallAfter) {
-        // An edge that follows a lagging source is still playing when the others' deadline comes.
-        return hole > 0 && node.has(hole - 1) ? std::max(record_.deadline(hole), record_.output_time(node, hole - 1)) : record_.deadline(hole);
+        return no_sooner(record_.deadline(hole), node, hole - 1);
       }
     }
     return std::nullopt;
+  }
+
+  /// `when`, or the edge's output of that slot if that is later, as behind a lagging source.
+  [[nodiscard]] TrueTime no_sooner(TrueTime when, const NodeRecord& node, size_t slot) const {
+    return node.has(slot) ? std::max(when, record_.output_time(node, slot)) : when;
   }
 
   [[nodiscard]] bool was_stopped(NodeIndex edge, TrueTime from, TrueTime to) const {
@@ -273,7 +277,7 @@ class DeliveryAudit {
     if (back > first_owed && !awaited_keyframe(record_, node, first_owed)) {
       breaches_.add({"slow_recovery", result.node, 1, outage.end,
                      fmt::format("it took {:.0f} ms or more to play again", *result.recovery_ms)});
-    } else if (result.stall_ms && !says_it_plays(edge, outage.begin, when)) {
+    } else if (result.stall_ms && !says_it_plays(edge, outage.begin, no_sooner(when, node, back))) {
       breaches_.add({"no_resume", result.node, 1, when, "it played again and did not say so"});
     }
   }

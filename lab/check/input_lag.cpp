@@ -15,23 +15,24 @@ constexpr Duration kLevelWithin = 200ms;
 /// The manual promises that edges make up for a lag by playing 4% faster.
 constexpr double kFastestCatchingUp = 0.045;
 
-/// How long after its sending a leg that was held up brought that frame; 0 if none did.
+/// For how long a leg was held up with that frame; 0 if none was.
 Duration held_for(const Record& record, size_t slot) {
   const InputSpec& input = record.world->scenario().source.input;
   Duration longest{};
   for (const Slot::Sent& copy : record.slots[slot].by_encoder) {
     const TrueTime sent = copy.time - input.longest_delay();
     for (const Fault& fault : record.faults) {
-      if (copy.size > 0 && fault.kind == FaultKind::kHoldLeg &&
-          fault.covers(sent + input.lag_of(input.legs[fault.leg])))
-        longest = std::max(longest, fault.end - sent);
+      if (copy.size == 0 || fault.kind != FaultKind::kHoldLeg) continue;
+      const TrueTime due = sent + input.lag_of(input.legs[fault.leg]);
+      if (fault.covers(due)) longest = std::max(longest, fault.end - due);
     }
   }
   return longest;
 }
 
+/// A source takes a hold-up for the encoder's own stutter, so it adds to any delay that the feed has.
 Duration most_lag(const Record& record, size_t slot) {
-  return std::max(record.world->scenario().source.input.most_lag(), held_for(record, slot));
+  return record.world->scenario().source.input.most_lag() + held_for(record, slot);
 }
 
 /// Whether the encoder of a feed with one source has begun a new run in that span.
@@ -106,6 +107,10 @@ std::vector<Duration> capture_leads_with_lag(const Record& record, const NodeRec
     if (held_for(record, slot) == 0ms) least = std::max(least, lag);
   }
   return leads;
+}
+
+bool is_from_hold_up(const Record& record, size_t slot, Duration skew) {
+  return record.world->scenario().source.standby && held_for(record, slot) >= skew;
 }
 
 bool is_from_parted_sources(const Record& record, size_t slot) {

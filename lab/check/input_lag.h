@@ -20,5 +20,7 @@ std::vector<Duration> capture_leads_with_lag(const Record& record, const NodeRec
 /// Whether the inputs are further apart than the latency has slack for, and edges had the frame in
 /// different epochs from a time when both sources led.
 bool is_from_parted_sources(const Record& record, size_t slot);
+/// Whether one of two sources got that frame so much late, by a leg that was held up.
+bool is_from_hold_up(const Record& record, size_t slot, Duration skew);
 
 }  // namespace lockstep::lab

@@ -116,5 +116,27 @@ TEST(TwoSources, PlayTheMatchAfterASlateThatEdgesHaveSeenBefore) {
   EXPECT_LE(report.not_played_at_worst_edge, 2 * (100 + 25)) << to_text(report);
 }
 
+std::string leg_fault(double at, std::string_view action, std::string_view node, int leg, double seconds) {
+  return fmt::format("{{at_s={}, do='{}', node='{}', leg={}, for_s={}}}", at, action, node, leg, seconds);
+}
+
+constexpr const char* kOneLegEach = "source.leg=[{at='source', rtp=true}, {at='standby', rtp=true}]";
+
+TEST(TwoSources, BorrowOnTimeFromAnInputThatWasJustHeldUp) {
+  const Report report = run(4, {kOneLegEach}, {leg_fault(1.03, "hold_leg", "standby", 1, 0.085), fault(1.107, "cut_input", "source", 0.124)});
+  EXPECT_THAT(wrong_answers(report), IsEmpty());
+  EXPECT_EQ(report.not_played, 0);
+}
+
+TEST(TwoSources, KeepTheTimesOfTheFramesThatOneGoesBackOver) {
+  const Report report = run(4, {kOneLegEach}, {fault(-10.5, "kill", "standby", 5), fault(1.01, "cut_input", "source", 0.02), leg_fault(1.03, "hold_leg", "standby", 1, 0.35)});
+  EXPECT_THAT(wrong_answers(report), IsEmpty());
+}
+
+/// A world of `splits --any-options`, with only those faults.
+Report run_world(int seed, int seconds, const Lines& faults) {
+  return simulate(World(parse_scenario(any_world(seed), "splits", {fmt::format("seconds={}", seconds), fmt::format("fault=[{}]", fmt::join(faults, ", "))})));
+}
+
 }  // namespace
 }  // namespace lockstep::lab

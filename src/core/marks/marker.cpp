@@ -351,7 +351,10 @@ void Marker::move_above_others(size_t index, double bits_per_second, bool is_alo
         !has_kept_slots_of(theirs)) {
       take_over_from(theirs, index, /*were_ours_played=*/true);
     }
-    counts.raise_to(beyond(theirs.counts, std::min(since, kUsualLag), bits_per_second));
+    const Numbering::Counts clear = beyond(theirs.counts, std::min(since, kUsualLag), bits_per_second);
+    // A follower may have our count by now, and would share numbers after a smaller move.
+    if (clear.datagrams > counts.datagrams) counts.raise_to(beyond(own.counts, 0s, bits_per_second));
+    counts.raise_to(clear);
     return true;
   });
   own.counts = counts;

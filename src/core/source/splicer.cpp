@@ -91,6 +91,8 @@ void Splicer::handle_loss(LocalTime now, size_t most_bytes) {
 
 void Splicer::handle_restart(LocalTime now, InputSender sender) {
   log_unvouched(false);
+  // The other source's slate is the same file, and a loan must not go on from there.
+  if (is_on_slate_) stand_aside(now);
   break_ = {.new_sender = sender};
   may_hide_loss_ = sender.may_hide_loss;
   is_on_slate_ = sender.is_slate;
