@@ -30,7 +30,8 @@ Duration held_for(const Record& record, size_t slot) {
   return longest;
 }
 
-/// A source takes a hold-up for the encoder's own stutter, so it adds to any delay that the feed has.
+/// A source takes a hold-up for the encoder's own stutter, so it adds to any delay that the feed
+/// has.
 Duration most_lag(const Record& record, size_t slot) {
   return record.world->scenario().source.input.most_lag() + held_for(record, slot);
 }

@@ -116,26 +116,38 @@ TEST(TwoSources, PlayTheMatchAfterASlateThatEdgesHaveSeenBefore) {
   EXPECT_LE(report.not_played_at_worst_edge, 2 * (100 + 25)) << to_text(report);
 }
 
-std::string leg_fault(double at, std::string_view action, std::string_view node, int leg, double seconds) {
-  return fmt::format("{{at_s={}, do='{}', node='{}', leg={}, for_s={}}}", at, action, node, leg, seconds);
-}
-
-constexpr const char* kOneLegEach = "source.leg=[{at='source', rtp=true}, {at='standby', rtp=true}]";
-
 TEST(TwoSources, BorrowOnTimeFromAnInputThatWasJustHeldUp) {
-  const Report report = run(4, {kOneLegEach}, {leg_fault(1.03, "hold_leg", "standby", 1, 0.085), fault(1.107, "cut_input", "source", 0.124)});
+  const Report report = run(4, {"source.leg=[{at='source', rtp=true}, {at='standby', rtp=true}]"},
+                            {"{at_s=1.03, do='hold_leg', node='standby', leg=1, for_s=0.085}",
+                             fault(1.107, "cut_input", "source", 0.124)});
   EXPECT_THAT(wrong_answers(report), IsEmpty());
   EXPECT_EQ(report.not_played, 0);
 }
 
-TEST(TwoSources, KeepTheTimesOfTheFramesThatOneGoesBackOver) {
-  const Report report = run(4, {kOneLegEach}, {fault(-10.5, "kill", "standby", 5), fault(1.01, "cut_input", "source", 0.02), leg_fault(1.03, "hold_leg", "standby", 1, 0.35)});
+TEST(TwoSources, FindAStandbyThatLagsInTheSameRoundOfALoop) {
+  const Report report =
+      run(8, {"source.input.lag_ms=536", "feed.loop={groups=21, stamps_run_on=false}"},
+          {split(3.8, 1.1)});
   EXPECT_THAT(wrong_answers(report), IsEmpty());
+  EXPECT_LE(report.missed_at_worst_edge, 12);
 }
 
-/// A world of `splits --any-options`, with only those faults.
-Report run_world(int seed, int seconds, const Lines& faults) {
-  return simulate(World(parse_scenario(any_world(seed), "splits", {fmt::format("seconds={}", seconds), fmt::format("fault=[{}]", fmt::join(faults, ", "))})));
+TEST(TwoSources, ShareNoRtpNumberWhenASlateFollowsABrokenPicture) {
+  for (const double split_at : {1.0, 2.35}) {
+    const Report report = run(10, {kSlates, "feed.paced=true"},
+                              {split(split_at, 12), fault(2.15, "cut_input", "source", 0.8)});
+    for (const Breach& breach : report.breaches) EXPECT_NE(breach.kind, "rtp_reused") << split_at;
+  }
+}
+
+TEST(TwoSources, PlayTheNextRoundOfALoopAtEdgesThatHadFallenBehind) {
+  const Report report = run(
+      12,
+      {"source.leg=[{at='source', rtp=true}, {at='source', rtp=true, lag_ms=2500}, {at='standby'}]",
+       "feed.loop={groups=32, stamps_run_on=false}"},
+      {split(0, 8.4), "{at_s=2.7, do='cut_leg', node='source', leg=0, for_s=20}"});
+  // They skip the 2.5 s by which they were behind.
+  EXPECT_LE(report.missed_at_worst_edge, 125 + 25) << to_text(report);
 }
 
 }  // namespace

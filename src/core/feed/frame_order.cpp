@@ -134,8 +134,9 @@ void FrameOrder::place_by_repeat(const Frame& frame, const Picture& picture) {
            other.second.first_repeat && !other.second.may_be_replay;
   });
   // An edge that has followed a lagging source is further back than the capture times say.
-  const Duration ahead = std::max(frame.capture - last_->capture,
-                                  std::chrono::round<Duration>(distance(*last_, frame).value_or(0s)));
+  const Duration ahead =
+      std::max(frame.capture - last_->capture,
+               std::chrono::round<Duration>(distance(*last_, frame).value_or(0s)));
   if (!place.first_repeat && !is_as_signed && !is_run_behind &&
       picture.since_restart < ahead + kMostStray) {
     // Just after a restart, an input that lags may be going through that same restart late.

@@ -51,7 +51,8 @@ PictureId PictureId::restamped(ts::Ticks later) const {
 
 std::optional<ts::Ticks> stamp_of(ByteView frame, const FrameTraits& traits) {
   std::optional<ts::Ticks> stamp = ts::stamped(frame, traits.keyframe).stamp;
-  if (frame.size() >= ts::kPacketBytes && ts::Packet(frame).starts_unit() && ts::Packet(frame).scrambled()) {
+  if (frame.size() >= ts::kPacketBytes && ts::Packet(frame).starts_unit() &&
+      ts::Packet(frame).scrambled()) {
     ts::for_each_packet(frame, [&stamp](const ts::Packet& packet) {
       if (!stamp) stamp = packet.pcr();
     });

@@ -72,7 +72,7 @@ void Marker::add(const Frame& frame, Break follows, bool is_unchecked) {
   Entry entry{.number = frame.number,
               .facts = FrameFacts::of(frame, follows),
               .begins_group = frame.traits.keyframe,
- .goes_own_way = goes_own_way};
+              .goes_own_way = goes_own_way};
   if (!recent_.empty()) {
     follow_last(entry, is_unchecked);
   } else if (unmatched_.empty()) {
@@ -86,7 +86,9 @@ void Marker::add(const Frame& frame, Break follows, bool is_unchecked) {
 
   // Across a loss of our own, any source would seem to be ahead.
   if (std::exchange(has_news_, false) && !entry.follows_break && !frame.traits.damaged)
-    others_lead_ = std::clamp<Duration>(std::max(last_heard_->time_since(entry.numbers), others_lead_ - kLeadFallsBy), 0s, kMostInputLag);
+    others_lead_ = std::clamp<Duration>(
+        std::max(last_heard_->time_since(entry.numbers), others_lead_ - kLeadFallsBy), 0s,
+        kMostInputLag);
 
   if (recent_.size() == kMostRecent) recent_.pop_front();
   recent_.push_back(std::move(entry));
@@ -351,9 +353,11 @@ void Marker::move_above_others(size_t index, double bits_per_second, bool is_alo
         !has_kept_slots_of(theirs)) {
       take_over_from(theirs, index, /*were_ours_played=*/true);
     }
-    const Numbering::Counts clear = beyond(theirs.counts, std::min(since, kUsualLag), bits_per_second);
+    const Numbering::Counts clear =
+        beyond(theirs.counts, std::min(since, kUsualLag), bits_per_second);
     // A follower may have our count by now, and would share numbers after a smaller move.
-    if (clear.datagrams > counts.datagrams) counts.raise_to(beyond(own.counts, 0s, bits_per_second));
+    if (clear.datagrams > counts.datagrams)
+      counts.raise_to(beyond(own.counts, 0s, bits_per_second));
     counts.raise_to(clear);
     return true;
   });

@@ -98,7 +98,7 @@ class InputLoans {
     static auto fields(auto& self) {
       return std::tie(self.loan, self.start, self.first, self.trail, self.arrived,
                       self.lost_bytes_before, self.is_loss_exact, self.ends_datagram, self.bytes,
- self.landmark_arrived);
+                      self.landmark_arrived);
     }
   };
 

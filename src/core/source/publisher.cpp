@@ -82,11 +82,6 @@ void Publisher::go_on(const Start& start, Epoch epoch, bool may_be_apart) {
   unseen_since_.reset();
   may_be_apart_ = may_be_apart;
   counts_on_ = start.counts_on;
-  times_of_twins_.clear();
-  for (const auto& [number, entry] : placement_.frames()) {
-    if (counts_on_ && entry.twin >= start.first_serial)
-      times_of_twins_[*entry.twin] = entry.frame->capture;
-  }
   // The frame before may have been a spare of ours.
   if (counts_on_ && placement_.feed().find(start.first_number - 1) == nullptr) {
     placement_.admit({.epoch = epoch,
@@ -250,11 +245,7 @@ void Publisher::move_line(LocalTime now, const Intake::Piece& piece) {
 void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
   // A frame that needs an epoch of its own is opened again in that one.
   if (std::exchange(moved_for_, next_.first_serial) != next_.first_serial) move_line(now, piece);
-  FeedTime capture = own_capture(now, piece);
-  // Some edges play the last source's copy, so a picture keeps its time however late we had it.
-  if (const auto twin = times_of_twins_.lower_bound(next_.first_serial); twin != times_of_twins_.end())
-    capture = twin->first == next_.first_serial ? twin->second : std::min(capture, twin->second);
-  capture = std::max(capture, beacon_.newest_capture + 1us);
+  const FeedTime capture = std::max(own_capture(now, piece), beacon_.newest_capture + 1us);
 
   open_ = {.frame = {.epoch = beacon_.epoch,
                      .number = next_.first_number,

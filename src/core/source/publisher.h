@@ -106,8 +106,6 @@ class Publisher {
   bool is_last_leader_gone_ = false;
   RunId run_{};
   std::optional<OpenFrame> open_;
-  /// The last source's capture times for the frames that this one has gone back for.
-  std::map<Intake::Serial, FeedTime> times_of_twins_;
   /// The last frame for whose time the line has moved.
   std::optional<Intake::Serial> moved_for_;
   /// As in a Start, for the next frame.

@@ -308,7 +308,8 @@ void Splicer::pass_own_packets(LocalTime now) {
 }
 
 LocalTime Splicer::borrowed_arrival() const {
-  return borrowed_[borrowed_start().value_or(borrowed_place_.value().next)].arrived + lag_behind_loan_;
+  return borrowed_[borrowed_start().value_or(borrowed_place_.value().next)].arrived +
+         lag_behind_loan_;
 }
 
 void Splicer::pass_borrowed_run(LocalTime now) {
