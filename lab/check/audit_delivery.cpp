@@ -212,13 +212,26 @@ class DeliveryAudit {
       if (node.has(slot)) {
         hole = slot + 1;
       } else if (record_.deadline(slot) - record_.deadline(hole) >= kStallAfter) {
-        return no_sooner(record_.deadline(hole), node, hole - 1);
+        if (const std::optional<TrueTime> since = silent_since(node, hole)) return since;
       }
     }
     return std::nullopt;
   }
 
-  /// `when`, or the edge's output of that slot if that is later, as behind a lagging source.
+  /// An edge that follows a lagging source comes to a hole later than the others. It may also leap
+  /// over it when the two meet, and is then never dry.
+  [[nodiscard]] std::optional<TrueTime> silent_since(const NodeRecord& node, size_t hole) const {
+    size_t before = hole;
+    while (before > 0 && !node.has(before)) --before;
+    size_t after = hole;
+    while (after < node.outputs.size() && !node.has(after)) ++after;
+    const TrueTime since = no_sooner(record_.deadline(hole), node, before);
+    if (node.has(after) && record_.output_time(node, after) + kWindow < since + kStallAfter)
+      return std::nullopt;
+    return since;
+  }
+
+  /// `when`, or the edge's output of that slot if that is later.
   [[nodiscard]] TrueTime no_sooner(TrueTime when, const NodeRecord& node, size_t slot) const {
     return node.has(slot) ? std::max(when, record_.output_time(node, slot)) : when;
   }

@@ -53,14 +53,13 @@ void InputLoans::handle_message(LocalTime now, NodeId from, ByteView message) {
 }
 
 void InputLoans::handle_request(LocalTime now, NodeId from, const Request& request) {
-  const auto answer = [&](Packets packets) {
-    packets.arrived = request.sent;
+  const auto answer = [&](const Packets& packets) {
     links_.send(now, from, encode_message(SourceMessage::kInput, packets));
   };
   if (!request.loan) {
     for (const Fingerprint proof : std::views::reverse(request.landmarks)) {
       if (const std::optional<LocalTime> arrived = splicer_.own().find_proof(proof))
-        return answer({.trail = proof, .landmark_arrived = *arrived});
+        return answer({.trail = proof, .arrived = *arrived});
     }
     return;
   }
@@ -79,7 +78,7 @@ void InputLoans::handle_request(LocalTime now, NodeId from, const Request& reque
   for (const Range& range : request.missing | std::views::take(kMaxMissingRanges)) {
     lend(now, from, loan, {range.first, std::min(range.end, loan.next)});
   }
-  answer({});
+  answer({.arrived = request.sent});
 }
 
 void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range) {
@@ -105,13 +104,13 @@ void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range
 }
 
 void InputLoans::handle_packets(LocalTime now, NodeId from, Packets packets) {
-  if (!is_reading(packets.arrived) || !is_reading(packets.landmark_arrived)) return;
+  if (!is_reading(packets.arrived)) return;
   if (!lender_) lender_ = Lender{from};
   if (lender_->id != from || !ts::is_whole_packets(packets.bytes)) return;
   lender_->answered_at = lender_->heard_at = now;
+  if (!packets.loan && packets.trail != 0) return measure_lag(packets);
   if (packets.bytes.empty() && packets.arrived <= now && packets.arrived > now - kLenderGoneAfter)
     lender_->round_trip = now - packets.arrived;
-  if (!packets.loan) measure_lag(packets);
   if (!lender_->borrowing || lender_->borrowing->id != packets.loan) return;
 
   Borrowing& loan = *lender_->borrowing;
@@ -130,7 +129,7 @@ void InputLoans::handle_packets(LocalTime now, NodeId from, Packets packets) {
 void InputLoans::measure_lag(const Packets& answer) {
   const std::optional<LocalTime> own = splicer_.own().find_proof(answer.trail);
   if (!own) return;
-  lender_->lags.push_back(*own - answer.landmark_arrived);
+  lender_->lags.push_back(*own - answer.arrived);
   if (lender_->lags.size() > kLagsKept) lender_->lags.pop_front();
   std::deque<Duration> sorted = lender_->lags;
   std::ranges::sort(sorted);

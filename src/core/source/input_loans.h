@@ -70,7 +70,7 @@ class InputLoans {
     std::vector<Fingerprint> landmarks;
     std::vector<Range> missing;
     bool has_lost_input = false;
-    /// By the borrower's clock. The answer repeats it as `arrived`.
+    /// By the borrower's clock. In a loan, the answer repeats it as `arrived`.
     LocalTime sent{};
 
     static auto fields(auto& self) {
@@ -78,7 +78,8 @@ class InputLoans {
     }
   };
 
-  /// Every request whose landmarks are known is answered with one that has no packets.
+  /// Every request whose landmarks are known is answered with one that has no packets. Without a
+  /// loan, that has the newest of them as `trail`, and tells when it arrived.
   struct Packets {
     std::optional<LoanId> loan;
     /// In the lender's log: where the loan begins, and where these packets do.
@@ -92,13 +93,10 @@ class InputLoans {
     bool is_loss_exact = false;
     bool ends_datagram = true;
     Bytes bytes;
-    /// In answer to a request without a loan: when the lender had the landmark that is in `trail`.
-    LocalTime landmark_arrived{};
 
     static auto fields(auto& self) {
       return std::tie(self.loan, self.start, self.first, self.trail, self.arrived,
-                      self.lost_bytes_before, self.is_loss_exact, self.ends_datagram, self.bytes,
-                      self.landmark_arrived);
+                      self.lost_bytes_before, self.is_loss_exact, self.ends_datagram, self.bytes);
     }
   };
 
