@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include <ranges>
+
 namespace lockstep {
 namespace {
 
@@ -103,8 +105,10 @@ void Succession::tick(LocalTime now) {
   context_.feed.retire(now);
   // Edges that played a rival epoch's numbers can play nothing until the source is above them.
   const Feed& feed = context_.feed;
-  if (feed.has_epoch() && is_ahead(feed.oldest_epoch(), feed.signed_epoch()))
-    object(now, SignedEpoch(feed.oldest_epoch()));
+  for (const Stream& stream : std::views::reverse(feed.streams())) {
+    if (!stream.is_of_spares() && is_ahead(stream.signed_epoch(), feed.signed_epoch()))
+      return object(now, SignedEpoch(stream.signed_epoch()));
+  }
 }
 
 }  // namespace lockstep
