@@ -125,7 +125,8 @@ bool is_from_parted_sources(const Record& record, size_t slot) {
   const TrueTime sent = record.slots[slot].any().time;
   // One that is cut off cannot know how far the other had got, even if that has died since.
   const bool was_cut = std::ranges::any_of(record.faults, [&](const Fault& fault) {
-    return fault.kind == FaultKind::kCut && fault.joins(kSource, kStandby) && fault.begin < sent + record.latency() && sent < fault.end;
+    return fault.kind == FaultKind::kCut && fault.joins(kSource, kStandby) &&
+           fault.begin < sent + record.latency() && sent < fault.end;
   });
   if (epochs.size() > 1 && was_cut) return true;
   return epochs.size() > 1 && have_both_led(record, sent - record.latency(),

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include <ranges>
-
 namespace lockstep {
 namespace {
 

@@ -24,9 +24,9 @@ constexpr Duration kMeasureRoomEvery = 1s;
 constexpr double kFeedsOfRoom = 2;
 constexpr size_t kPacketsInMessage = 6;
 constexpr size_t kMaxMissingRanges = 32;
+constexpr size_t kMostTimed = 16;
 constexpr size_t kMaxEarlyMessages = 10'000;
 static_assert((kPacketsInMessage * ts::kPacketBytes) + 76 <= kSafeMessageBytes);
-constexpr size_t kLagsKept = 5;
 
 bool is_reading(LocalTime time) {
   constexpr Duration kLongestUptime = 50 * 365 * 24h;
@@ -53,14 +53,19 @@ void InputLoans::handle_message(LocalTime now, NodeId from, ByteView message) {
 }
 
 void InputLoans::handle_request(LocalTime now, NodeId from, const Request& request) {
-  const auto answer = [&](const Packets& packets) {
+  const auto answer = [&] {
+    Packets packets{.arrived = request.sent};
+    for (const Fingerprint trail : request.to_time | std::views::take(kMostTimed)) {
+      if (const std::optional<LocalTime> time = splicer_.own().find_proof(trail))
+        packets.arrivals.push_back({trail, *time});
+    }
     links_.send(now, from, encode_message(SourceMessage::kInput, packets));
   };
   if (!request.loan) {
-    for (const Fingerprint proof : std::views::reverse(request.landmarks)) {
-      if (const std::optional<LocalTime> arrived = splicer_.own().find_proof(proof))
-        return answer({.trail = proof, .arrived = *arrived});
-    }
+    const auto is_known = [this](Fingerprint proof) {
+      return splicer_.own().find_proof(proof).has_value();
+    };
+    if (std::ranges::any_of(request.landmarks, is_known)) answer();
     return;
   }
   if (const auto known = lending_.find(from);
@@ -78,7 +83,7 @@ void InputLoans::handle_request(LocalTime now, NodeId from, const Request& reque
   for (const Range& range : request.missing | std::views::take(kMaxMissingRanges)) {
     lend(now, from, loan, {range.first, std::min(range.end, loan.next)});
   }
-  answer({.arrived = request.sent});
+  answer();
 }
 
 void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range) {
@@ -104,36 +109,40 @@ void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range
 }
 
 void InputLoans::handle_packets(LocalTime now, NodeId from, Packets packets) {
-  if (!is_reading(packets.arrived)) return;
   if (!lender_) lender_ = Lender{from};
-  if (lender_->id != from || !ts::is_whole_packets(packets.bytes)) return;
+  if (lender_->id != from || !ts::is_whole_packets(packets.bytes) || !is_reading(packets.arrived))
+    return;
   lender_->answered_at = lender_->heard_at = now;
-  if (!packets.loan && packets.trail != 0) return measure_lag(packets);
   if (packets.bytes.empty() && packets.arrived <= now && packets.arrived > now - kLenderGoneAfter)
     lender_->round_trip = now - packets.arrived;
-  if (!lender_->borrowing || lender_->borrowing->id != packets.loan) return;
+  if (!lender_->borrowing) return;
 
   Borrowing& loan = *lender_->borrowing;
-  // A loan that lapsed in a blackout begins again further on.
-  if (packets.start > loan.next) {
-    loan.next = packets.start;
-    splicer_.borrowed().clear();
+  if (!loan.is_timed) loan.is_timed = measure_lag(packets.arrivals);
+  if (loan.id == packets.loan) {
+    // A loan that lapsed in a blackout begins again further on.
+    if (packets.start > loan.next) {
+      loan.next = packets.start;
+      splicer_.borrowed().clear();
+    }
+    if (loan.early.size() < kMaxEarlyMessages)
+      loan.early.try_emplace(packets.first, std::move(packets));
   }
-  if (loan.early.size() < kMaxEarlyMessages)
-    loan.early.try_emplace(packets.first, std::move(packets));
-  while (take_datagram(loan)) {
+  while (loan.is_timed && take_datagram(loan)) {
   }
 }
 
 // Either input may have been held up for a moment, so no single packet can tell.
-void InputLoans::measure_lag(const Packets& answer) {
-  const std::optional<LocalTime> own = splicer_.own().find_proof(answer.trail);
-  if (!own) return;
-  lender_->lags.push_back(*own - answer.arrived);
-  if (lender_->lags.size() > kLagsKept) lender_->lags.pop_front();
-  std::deque<Duration> sorted = lender_->lags;
-  std::ranges::sort(sorted);
-  splicer_.set_lag_behind_loan(sorted[sorted.size() / 2]);
+bool InputLoans::measure_lag(const std::vector<Arrival>& theirs) {
+  std::vector<Duration> lags;
+  for (const auto& [trail, time] : theirs) {
+    const std::optional<LocalTime> own = splicer_.own().find_proof(trail);
+    if (own && is_reading(time)) lags.push_back(*own - time);
+  }
+  if (lags.empty()) return false;
+  std::ranges::sort(lags);
+  splicer_.set_lag_behind_loan(lags[lags.size() / 2]);
+  return true;
 }
 
 bool InputLoans::take_datagram(Borrowing& loan) {
@@ -169,7 +178,7 @@ void InputLoans::advance(LocalTime now, Duration latency, bool leads) {
   const Duration patience = may_answer ? std::min(latency / 4, kLongestWait) : 0ms;
   splicer_.set_patience(now, has_other_source_ ? std::optional(patience) : std::nullopt);
   splicer_.advance(now);
-  if (lender_ && !lender_->lags.empty()) borrow(now, leads);
+  if (lender_) borrow(now, leads);
   if (!lender_ || !lender_->borrowing) splicer_.borrowed().clear();
 }
 
@@ -204,6 +213,7 @@ void InputLoans::borrow(LocalTime now, bool leads) {
   next_request_ = now + kAskEvery;
 
   Request request{loan->id, splicer_.landmarks(), {}, has_lost_input(), now};
+  if (!loan->is_timed) request.to_time = splicer_.own().some_proofs();
   loan->asked_at.erase(loan->asked_at.begin(), loan->asked_at.lower_bound(loan->next));
   Serial held_until = loan->next;
   for (const auto& [first, packets] : loan->early) {

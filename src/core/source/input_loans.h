@@ -28,10 +28,6 @@ class InputLoans {
 
   /// From another source, type byte included.
   void handle_message(LocalTime now, NodeId from, ByteView message);
-  /// It may come back with another clock.
-  void forget(NodeId source) {
-    if (shares_stream_with(source)) lender_.reset();
-  }
   /// A source that does not lead borrows only across a short outage.
   void advance(LocalTime now, Duration latency, bool leads);
   /// A loan is a whole feed more. A leader makes none that its uplink has no room for, since its
@@ -70,16 +66,25 @@ class InputLoans {
     std::vector<Fingerprint> landmarks;
     std::vector<Range> missing;
     bool has_lost_input = false;
-    /// By the borrower's clock. In a loan, the answer repeats it as `arrived`.
+    /// By the borrower's clock. The answer repeats it as `arrived`.
     LocalTime sent{};
+    /// Trails of its own input, until it has been told when the lender had them.
+    std::vector<Fingerprint> to_time;
 
     static auto fields(auto& self) {
-      return std::tie(self.loan, self.landmarks, self.missing, self.has_lost_input, self.sent);
+      return std::tie(self.loan, self.landmarks, self.missing, self.has_lost_input, self.sent,
+                      self.to_time);
     }
   };
 
-  /// Every request whose landmarks are known is answered with one that has no packets. Without a
-  /// loan, that has the newest of them as `trail`, and tells when it arrived.
+  struct Arrival {
+    Fingerprint trail = 0;
+    LocalTime time{};
+
+    static auto fields(auto& self) { return std::tie(self.trail, self.time); }
+  };
+
+  /// Every request whose landmarks are known is answered with one that has no packets.
   struct Packets {
     std::optional<LoanId> loan;
     /// In the lender's log: where the loan begins, and where these packets do.
@@ -93,10 +98,13 @@ class InputLoans {
     bool is_loss_exact = false;
     bool ends_datagram = true;
     Bytes bytes;
+    /// For Request::to_time.
+    std::vector<Arrival> arrivals;
 
     static auto fields(auto& self) {
       return std::tie(self.loan, self.start, self.first, self.trail, self.arrived,
-                      self.lost_bytes_before, self.is_loss_exact, self.ends_datagram, self.bytes);
+                      self.lost_bytes_before, self.is_loss_exact, self.ends_datagram, self.bytes,
+                      self.arrivals);
     }
   };
 
@@ -113,6 +121,7 @@ class InputLoans {
     LoanId id{};
     LocalTime needed_at{};
     Serial next = 0;
+    bool is_timed = false;
     /// Those that came out of order, or before the rest of their datagram.
     std::map<Serial, Packets> early;
     /// When the hole before each of those was last asked for.
@@ -125,14 +134,13 @@ class InputLoans {
     LocalTime answered_at{};
     LocalTime heard_at{};
     Duration round_trip{};
-    /// Our arrivals of the last few landmarks, less its own.
-    std::deque<Duration> lags;
     std::optional<Borrowing> borrowing;
   };
 
   void handle_request(LocalTime now, NodeId from, const Request& request);
   void handle_packets(LocalTime now, NodeId from, Packets packets);
-  void measure_lag(const Packets& answer);
+  /// Tells the splicer how the lender's times compare with ours, unless these cannot show that.
+  bool measure_lag(const std::vector<Arrival>& theirs);
   void lend(LocalTime now, NodeId to, const Lending& loan, Range range);
   /// Moves the next of the encoder's datagrams to the splicer, if all of it is here.
   bool take_datagram(Borrowing& loan);

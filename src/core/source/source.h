@@ -46,10 +46,7 @@ class Source : EventSink {
   /// Of Channel::kSources.
   void handle_message(LocalTime now, const Peer& from, ByteView message);
   void hear(LocalTime now, const PeerNews& news);
-  void peer_down(NodeId peer) {
-    watch_.forget(peer);
-    loans_.forget(peer);
-  }
+  void peer_down(NodeId peer) { watch_.forget(peer); }
   /// The node has moved to another source's epoch.
   void yield(LocalTime now);
   /// Of a genuine signed epoch other than ours.
