@@ -101,6 +101,7 @@ void Splicer::handle_restart(LocalTime now, InputSender sender) {
 }
 
 void Splicer::set_patience(LocalTime now, std::optional<Duration> patience) {
+  if (patience_ > 0ms && patience == 0ms) gave_up_at_ = now;
   patience_ = patience;
   if (!patience_) stand_aside(now);
 }

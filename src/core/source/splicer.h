@@ -57,7 +57,8 @@ class Splicer final : public InputSink {
   [[nodiscard]] Duration borrowed_for() const {
     return passed_arrival_ - std::min(last_arrival_, own_reached_);
   }
-  /// When the output last went on after a break without the loan that it had waited for.
+  /// When the output last went on after a break without the loan that it had waited for, or lost
+  /// its lender.
   [[nodiscard]] LocalTime gave_up_at() const { return gave_up_at_; }
   [[nodiscard]] bool may_hide_loss() const { return may_hide_loss_; }
   [[nodiscard]] bool is_on_slate() const { return is_on_slate_; }
