@@ -1,0 +1,54 @@
+# Two sources' wrong answers, traced a second time
+
+Figures are simulated unless they say otherwise.
+
+## The problem
+
+After [the first round](two-sources-by-kind.md), 53 of the worlds `splits --any-options` 9600001 to 9600300 still gave a wrong answer at 41de2551. We shrank about fifty of those and of the
+open list, and printed each frame as it came in, was signed and was played. A third were of one source's input. Each rule below was checked on its own shrunk worlds.
+
+| cause | worlds | rule |
+| --- | --- | --- |
+| A loan's times counted on from the last common packet. If that had been held up, borrowed frames were 10 to 20 ms early, and so was the smoothing after them | 9600097, 9600133, 9600253 | The median lag over 0.7 s of pictures, measured as a loan begins |
+| A slate was lent, and signed as the match | 9400076, 9600001 | A slate is not lent, and is forgotten as it ends |
+| Hidden losses were counted in two places, and each left one to the other | 9200274: 131 pictures unlogged | Only the publisher counts them |
+| A standby that lagged was paired a round of a loop ahead | 9600266: 5 s dark | The nearest round wins from either side |
+| An edge behind a lagging source took a loop's next round for a repeat | 59: 19 s dark | The signed positions say how far ahead it may be |
+| A standby whose own input went back thought that the leader had lost those frames | 9600168: 30 repeats | More bytes show a loss only without a discontinuity |
+| A source that restarted in a split had no stamps to keep a scrambled feed's times by | 9600149: 458 ms apart | It goes by the ledger's stamp, which is the PCR there |
+| An RTP count moved by less than a margin, after a follower had taken it over | 9600118, 9600235 | Small moves begin 3 s after the other source was last heard |
+| A slate's head start was lost when it followed a broken picture | 9600113, 9600160, 9600270 | It is added as the count is committed |
+| A late beacon hid how far ahead the other source was | 9400068 | That lead falls only slowly |
+| A loss just as the lender lapsed got no margin | lagging 8100080 | A lapse counts as giving up on a loan |
+| Nodes told a new leader only of their oldest epoch's count | lagging 8100084 | They tell of any that is ahead |
+
+## What lost
+
+- **Measuring the lag five times a second** ([the patch](trials/lag-by-looks.patch)). It mended the same worlds, but is stale for 0.6 s after a leg changes, and needs a rule for a lender's restart.
+- **Giving a frame that is signed again its twin's capture time** ([the patch](trials/times-of-twins.patch)). It gained nothing in 15 made-up worlds, probably since a standby passes on every twin that it holds.
+
+## The judge
+
+- `no_stall` and `no_resume` went by the middle edge's deadlines. An edge behind a lagging source was then called dry while it played. They now go by its own outputs.
+- A hold-up adds to the delay that a feed has, as the encoder's stutter does. The judge allowed only the greater of the two.
+- Two kinds of skew are [limits](../docs/limits.md#what-no-parted-source-can-know), and are breaches under their own names. `skew_in_split` now takes in a split in which one source dies, and `skew_in_hold_up` is new.
+
+## The audit's seed 708
+
+Two real runs had four cores of a busy machine, so the audit's own encoder and SRT caller stalled for up to 1.6 s.
+
+- **No edge went back to a lower epoch.** The recorder dated a line by its reading if that was 0.9 s late, and the next by its own date, so they changed places. With that mended, the second run had none.
+- **Skew** was at most 341 ms, and then 54 ms. Where we read the logs, a burst had reached the two sources at different times, and edges played different sources' copies. One frame was late in its host's stall. The 821 ms did not come again, nor in 36 simulations of a stutter with both sources failing.
+- Both runs broke other promises. In the second, the input was held for 1.1 s inside a frame, which came out in two pieces.
+
+## Left
+
+| world | cause | to try |
+| --- | --- | --- |
+| 9600213 | A source that restarts in a split begins with its slate, and then plays the match by its own times, 69 ms off | Ask the stamps again as the slate ends |
+| 9600205 | A restarted source does not smooth its first frames, so 18 are up to 32 ms late | Skip them if it is parted |
+| 9600285 | The first of two programs goes back just as the leader fails. The standby takes that for a lag, and skips 9 frames with no gap | A step back that the legs have passed is the stream's own |
+| lagging 8100051 | A hidden loss at the leader. The standby has the pictures, but has just lost a later one, and so does not take over | Count its own loss by the feed's times |
+| 9400159 | Edges come to a lower RTP count at a healing, and the old leader's last word is not passed on, since the new count has overtaken it | Compare with the count one latency ago |
+| lagging 8100004 | A loss of sound alone shows three frames later, by when a part has its name | |
+| 9600021 and others | A source that restarts in a split cannot be placed, so its side's segments have other numbers and names | None; it is a limit |
