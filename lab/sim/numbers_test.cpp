@@ -49,8 +49,7 @@ TEST(Numbers, AreNotSharedWhenASourceGoesBackToMendTheOthersLoss) {
   expect_no_shared_number("takeover", 5300024, Lines::kReal);
 }
 
-// An open bug, which this world shows only now and then. tests/cases/open.txt runs it.
-TEST(Numbers, DISABLED_AreNotSharedWhenTheLeadPassesBackAndForthAfterASplit) {
+TEST(Numbers, AreNotSharedWhenTheLeadPassesBackAndForthAfterASplit) {
   expect_no_shared_number("takeover", 5300024, Lines::kPlain);
 }
 
