@@ -31,6 +31,7 @@ open list, and printed each frame as it came in, was signed and was played. A th
 
 - `no_stall` and `no_resume` went by the middle edge's deadlines. An edge behind a lagging source was then called dry while it played. They now go by its own outputs.
 - A hold-up adds to the delay that a feed has, as the encoder's stutter does. The judge allowed only the greater of the two.
+- While one of two encoders was stopped, the other's pictures counted as skipped (`takeover` 9200074).
 - Two kinds of skew are [limits](../docs/limits.md#what-no-parted-source-can-know), and are breaches under their own names. `skew_in_split` now takes in a split in which one source dies, and `skew_in_hold_up` is new.
 
 ## The audit's seed 708
@@ -45,7 +46,7 @@ Two real runs had four cores of a busy machine, so the audit's own encoder and S
 
 | world | cause | to try |
 | --- | --- | --- |
-| 9600213 | A source that restarts in a split begins with its slate, and then plays the match by its own times, 69 ms off | Ask the stamps again as the slate ends |
+| 9600213 | A source that restarts in a split begins with its slate, and then plays the match by its own times, 69 ms off | Asking the stamps again as the slate ends left 41 ms, since no frame may be earlier than the slate's last. It must wait for a later keyframe too |
 | 9600205 | A restarted source does not smooth its first frames, so 18 are up to 32 ms late | Skip them if it is parted |
 | 9600285 | The first of two programs goes back just as the leader fails. The standby takes that for a lag, and skips 9 frames with no gap | A step back that the legs have passed is the stream's own |
 | lagging 8100051 | A hidden loss at the leader. The standby has the pictures, but has just lost a later one, and so does not take over | Count its own loss by the feed's times |
