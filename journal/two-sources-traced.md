@@ -21,6 +21,26 @@ open list, and printed each frame as it came in, was signed and was played. A th
 | A late beacon hid how far ahead the other source was | 9400068 | That lead falls only slowly |
 | A loss just as the lender lapsed got no margin | lagging 8100080 | A lapse counts as giving up on a loan |
 | Nodes told a new leader only of their oldest epoch's count | lagging 8100084 | They tell of any that is ahead |
+| Parted sources timed a loop's seam a few ticks apart, so a copy seemed to be later | 9700031: one repeat | An equal picture at nearly the same position is a copy |
+
+## Together
+
+**On fresh worlds the gain is small**, since nearly every failure has a cause of its own. These are `splits --any-options` 9700001 to 9700150, without the last rule or this round's mends of one source's input and of HLS.
+
+| worlds with | 41de2551 | after |
+| --- | --- | --- |
+| a wrong or partial frame | 2 | 1 |
+| a repeat or reorder | 4 | 4 |
+| an early or late frame | 6 | 5 |
+| `skew` | 6 | 3, and 1 more with only `skew_in_hold_up` |
+| an unlogged skip | 9 | 7 |
+| a shared RTP number | 6 | 6 |
+| other bytes under one HLS name | 5 | 4 |
+| a segment with two numbers | 21 | 21 |
+| any wrong answer | 40 | 39 |
+| frames missed | 11,612 | 11,844 |
+
+Some of the fall in `skew` may be the judge's. The shared number in 9700066 is new, perhaps since a source's several margins now add up to the standby's one.
 
 ## What lost
 
@@ -51,5 +71,7 @@ Two real runs had four cores of a busy machine, so the audit's own encoder and S
 | 9600285 | The first of two programs goes back just as the leader fails. The standby takes that for a lag, and skips 9 frames with no gap | A step back that the legs have passed is the stream's own |
 | lagging 8100051 | A hidden loss at the leader. The standby has the pictures, but has just lost a later one, and so does not take over | Count its own loss by the feed's times |
 | 9400159 | Edges come to a lower RTP count at a healing, and the old leader's last word is not passed on, since the new count has overtaken it | Compare with the count one latency ago |
+| 9700007 | The splicer waits 0.5 s at a break, and its own input then brings 11 pictures again | |
+| 9700112 | A source restarts in a split, and its side falls 2.7 s behind. At the healing edges leap over 141 pictures with no gap | Bound the gap by the encoder's stamps too |
 | lagging 8100004 | A loss of sound alone shows three frames later, by when a part has its name | |
 | 9600021 and others | A source that restarts in a split cannot be placed, so its side's segments have other numbers and names | None; it is a limit |

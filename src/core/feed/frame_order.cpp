@@ -75,6 +75,9 @@ Step FrameOrder::step(const Frame& from, const Frame& to) const {
   if (has_one_signer || is_next(from, to)) return Step::kOnward;
   const std::optional<StreamTime> apart = distance(from, to);
   if (!apart) return Step::kCut;
+  // Parted sources each time a loop's seam, so their positions for one picture can differ a little.
+  if (std::chrono::abs(*apart) < kSameMoment && (is_same_picture(from, to) || is_next(to, from)))
+    return Step::kBack;
   if (*apart != 0s) return *apart > 0s ? Step::kOnward : Step::kBack;
   const bool is_later =
       static_cast<std::int64_t>(position_of(to).number - position_of(from).number) > 0;
