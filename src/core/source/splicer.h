@@ -61,7 +61,6 @@ class Splicer final : public InputSink {
   /// its lender.
   [[nodiscard]] LocalTime gave_up_at() const { return gave_up_at_; }
   [[nodiscard]] bool may_hide_loss() const { return may_hide_loss_; }
-  [[nodiscard]] bool is_on_slate() const { return is_on_slate_; }
   /// When packets that its own input had lost were last replaced.
   [[nodiscard]] LocalTime mended_at() const { return mended_at_; }
 
@@ -174,7 +173,6 @@ class Splicer final : public InputSink {
   /// Comes before the output's next packet.
   std::optional<PacketLog::Break> passed_break_;
   bool may_hide_loss_ = true;
-  bool is_on_slate_ = false;
   Duration lag_behind_loan_{};
   /// The packets of one datagram, which the output takes together.
   Bytes datagram_;
