@@ -47,6 +47,9 @@ class RtpNumbering {
     DatagramNumber feed_end = 0;
     DatagramNumber sent_first = 0;
     DatagramNumber sent_end = 0;
+    /// The feed's datagrams in this second of its time, and in the last that had any.
+    DatagramNumber in_second = 0;
+    DatagramNumber in_last_second = 0;
   };
 
   [[nodiscard]] Numbered number(const Frame& frame) const;

@@ -225,6 +225,12 @@ FrameOrder::Between FrameOrder::pictures_before(const Frame& frame) const {
     between.least = is_counted ? frame.number - restart_->number : 0;
     between.most = std::max(between.most, between.least);
   }
+  // A source that has restarted in a split may have guessed its positions, on an input that lags.
+  if (apart && period_ && step && !frame.traits.discontinuity &&
+      ts::to_duration(*step) < elapsed + kMostInputLag + kMostStray) {
+    const auto period = std::chrono::round<Duration>(*period_);
+    between.most = std::max(between.most, fitting(ts::to_duration(*step) - period, period));
+  }
   return between;
 }
 

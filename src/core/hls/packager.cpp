@@ -137,6 +137,11 @@ std::optional<Marks> Packager::follow(const Frame& frame) {
     // picture is missing.
     if (frame.epoch != last_->epoch && !is_next && step > 0s && !frame.follows(last_->digest))
       part_.whole = false;
+    // A leader's legs may change the muxer within a part, while this edge plays the standby's.
+    if (is_next && frame.epoch != last_->epoch && frame.previous != 0 &&
+        !frame.follows(last_->digest) && marks->tag == last_->marks.tag &&
+        marks->frame_in_part != 0)
+      part_.variant += variant_for(frame.stamp + mix(frame.epoch));
     if (is_next) {
       marks = mend(frame, *marks, step);
       marks->skip = Marks::Skip::kNone;

@@ -205,6 +205,10 @@ class Comparison {
     if (is_other_round && (!breaks(picture) || since.back().recurs)) return false;
 
     if (picture.opens_round) return false;
+    // The step is the stream's own, as when one of several programs repeats.
+    if (picture.has_passed_legs && picture.recurs && follows_pair(picture) &&
+        picture.id.bytes != entry.id.bytes && !joint_.is_remuxed)
+      return false;
     auto opening = feed_.from(entry.number);
     while (!opening->is_seam && opening != feed_.entries().begin()) --opening;
     if (!opening->is_seam) return true;

@@ -43,6 +43,8 @@ class Ledger {
     Link link = Link::kFollows;
     /// More of it is yet to come.
     bool is_open = false;
+    /// It has passed an input's legs, which drop whatever a slower sender brings again.
+    bool has_passed_legs = false;
   };
 
   struct Entry : Picture {

@@ -17,6 +17,8 @@ constexpr size_t kMostRecent = 1024;
 constexpr StreamTime kMostStampHeld = 50ms;
 /// A receiver takes a jump of half the 16-bit sequence for a step back, so margins stay well below.
 constexpr std::uint64_t kWidestMargin = 4000;
+/// One more of a first source's margins could add up to a standby's single one.
+constexpr int kMostMarginsUnheard = 3;
 constexpr std::uint64_t kLongestJump = 30'000;
 constexpr StreamTime kHeadStart = 10s;
 /// With each news. The last to get through before a split can be seconds old.
@@ -123,6 +125,7 @@ void Marker::hear(ByteView news, bool is_another_source) {
   // An old beacon that is still going round says nothing of how far its source is now.
   has_news_ |= is_another_source && (!last_heard_ || theirs->time_since(*last_heard_) > 0s);
   is_apart_ &= !has_news_;
+  if (has_news_) margins_unheard_ = 0;
   if (!last_heard_ || theirs->clock.capture >= last_heard_->clock.capture) last_heard_ = theirs;
   for (size_t index = recent_.size(); index-- > 0;) {
     if (count_from(*theirs, index)) return forget_unmatched_until(*theirs, recent_[index].numbers);
@@ -131,6 +134,8 @@ void Marker::hear(ByteView news, bool is_another_source) {
   unmatched_.push_back(*theirs);
   if (unmatched_.size() > kMostUnmatched) unmatched_.pop_front();
 }
+
+void Marker::note_follower() { is_apart_ &= margins_unheard_ >= kMostMarginsUnheard; }
 
 void Marker::hear_last_word(ByteView news, bool is_another_source) {
   if (const auto theirs = decode_body<Numbering>(news)) last_word_ = theirs->fingerprint;
@@ -333,6 +338,7 @@ void Marker::move_above_others(size_t index, double bits_per_second, bool is_alo
   if (own.shortfall && (own.shortfall->is_known || ((has_peer_ || is_apart_) && is_alone))) {
     const auto lost = std::chrono::duration_cast<Duration>(own.shortfall->time);
     const bool needs_margin = !std::exchange(is_apart_, true) || own.shortfall->is_known;
+    if (needs_margin) ++margins_unheard_;
     counts = needs_margin
                  ? beyond(counts, lost + others_lead_, bits_per_second)
                  : counts.plus(std::min(most_datagrams(bits_per_second, lost), kLongestJump));

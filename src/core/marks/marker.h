@@ -51,7 +51,7 @@ class Marker {
   /// From a beacon of any other epoch, which may be this source's own from before a restart.
   void hear(ByteView news, bool is_another_source);
   /// Another source may be following, and so have taken over our count long before it can say so.
-  void note_follower() { is_apart_ = false; }
+  void note_follower();
   /// As hear(), while we lead. That epoch's source may have signed more after its beacon, and died.
   void hear_last_word(ByteView news, bool is_another_source);
   /// From this source's disk, if no running node knows better.
@@ -124,6 +124,8 @@ class Marker {
   bool has_peer_ = false;
   /// Our count has moved by a margin, and no other source can have followed.
   bool is_apart_ = false;
+  /// How many margins it has moved by since another source was last heard.
+  int margins_unheard_ = 0;
   bool is_cutting_in_ = false;
 };
 

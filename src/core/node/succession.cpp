@@ -10,8 +10,17 @@ bool is_ahead(const SignedEpoch& earlier, const SignedEpoch& current) {
   if (earlier.epoch() == current.epoch()) return false;
   const auto played = decode_body<Numbering>(earlier.beacon.body.numbers);
   const auto reached = decode_body<Numbering>(current.beacon.body.numbers);
-  return earlier.numbers_ahead_of(current) ||
-         (played && reached && played->counts.datagrams > reached->counts.datagrams);
+  if (earlier.numbers_ahead_of(current)) return true;
+  if (!played || !reached) return false;
+  // The counts are compared at one time. Since the earlier, the current one has risen by at least
+  // half of the feed's rate, and edges have yet to play most of that.
+  const Beacon& beacon = current.beacon.body;
+  const double elapsed = to_seconds(reached->clock.capture.time_since_epoch()) -
+                         to_seconds(played->clock.capture.time_since_epoch());
+  const double seconds = std::clamp(elapsed, 0.0, 2 * to_seconds(beacon.latency));
+  const double least_rise = seconds * beacon.full_bps() / 8 / kRtpPayloadBytes / 2;
+  return static_cast<double>(played->counts.datagrams) + least_rise >
+         static_cast<double>(reached->counts.datagrams);
 }
 
 }  // namespace

@@ -65,7 +65,10 @@ void InputLoans::handle_request(LocalTime now, NodeId from, const Request& reque
     const auto is_known = [this](Fingerprint proof) {
       return splicer_.own().find_proof(proof).has_value();
     };
-    if (std::ranges::any_of(request.landmarks, is_known)) answer();
+    if (std::ranges::none_of(request.landmarks, is_known)) return;
+    // That shows the same stream as well as an answer would, which comes only after its numbers.
+    if (!lender_) lender_ = Lender{.id = from, .answered_at = now, .heard_at = now};
+    answer();
     return;
   }
   if (const auto known = lending_.find(from);
@@ -172,7 +175,8 @@ void InputLoans::advance(LocalTime now, Duration latency, bool leads) {
     loan.next = splicer_.own().end();
   }
   if (lender_ && now > lender_->answered_at + kLenderGoneAfter) lender_.reset();
-  if (now >= next_look_) look_for_lenders(now);
+  const bool had_proof = std::exchange(has_proof_, splicer_.has_proof_of_stream());
+  if (now >= next_look_ || (has_proof_ && !had_proof)) look_for_lenders(now);
 
   const bool may_answer = lender_ && now < lender_->heard_at + kLenderSilentAfter;
   const Duration patience = may_answer ? std::min(latency / 4, kLongestWait) : 0ms;

@@ -154,6 +154,7 @@ class InputLoans {
   std::optional<Lender> lender_;
   bool has_other_source_ = false;
   bool has_other_muxer_ = false;
+  bool has_proof_ = false;
   LocalTime next_request_ = kLongAgo;
   LocalTime next_look_ = kLongAgo;
 

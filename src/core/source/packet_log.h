@@ -84,6 +84,7 @@ class PacketLog {
   /// Trails that only a source with the same encoder has: those of whole pictures, or nearly. They
   /// are spread over the log, since an input that lags has only the older ones.
   [[nodiscard]] std::vector<Fingerprint> some_proofs() const;
+  [[nodiscard]] bool has_proof() const { return !proofs_.empty(); }
   /// When it arrived, if it is here.
   [[nodiscard]] std::optional<LocalTime> find_proof(Fingerprint trail) const;
 

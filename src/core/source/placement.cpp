@@ -51,7 +51,8 @@ void Placement::take_input() {
     input_.add({.number = next_serial_,
                 .time = piece.capture,
                 .id = identify(piece.bytes, piece.traits),
-                .link = piece.follows_loss ? Ledger::Link::kAfterLoss : Ledger::Link::kFollows});
+                .link = piece.follows_loss ? Ledger::Link::kAfterLoss : Ledger::Link::kFollows,
+                .has_passed_legs = true});
     has_changed_ = true;
   }
 }
@@ -312,6 +313,15 @@ Placement::Frames::const_iterator Placement::before_loss(Epoch epoch, FeedTime d
       return frames_.find(first);
   }
   return frames_.end();
+}
+
+bool Placement::hides_loss_after(Frames::const_iterator place) const {
+  while (++place != frames_.end()) {
+    const FrameTraits& traits = place->second.frame->traits;
+    if (traits.is_flawed() || traits.lost_before > 0) return false;
+    if (place->second.twin) break;
+  }
+  return true;
 }
 
 std::optional<Landmark> Placement::landmark_before(FrameNumber end) const {

@@ -82,6 +82,8 @@ class Placement {
   /// The last twin before a stretch that the input of `epoch` lost and ours holds whole, and that
   /// ends with a deadline after `due_after`. The end if there is none.
   [[nodiscard]] Frames::const_iterator before_loss(Epoch epoch, FeedTime due_after) const;
+  /// Whether the feed's frames bear no mark of the loss that follows that one.
+  [[nodiscard]] bool hides_loss_after(Frames::const_iterator place) const;
 
   /// The feed's newest picture before `end` by which another source could be placed.
   [[nodiscard]] std::optional<Landmark> landmark_before(FrameNumber end) const;

@@ -99,6 +99,11 @@ void Publisher::go_on(const Start& start, Epoch epoch, bool may_be_apart) {
   run_ = own != run_ ? own : static_cast<RunId>(epoch);
 }
 
+void Publisher::step_line(Duration offset) {
+  has_stepped_back_ = offset < line_.offset();
+  line_.keep(offset);
+}
+
 void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, const Beacon* last) {
   const Credentials& credentials = context_.links.credentials();
   key_ = credentials.signing_key();
@@ -189,7 +194,9 @@ bool Publisher::find_usable_frame(LocalTime now) {
     // Nodes keep frames for the latency, and believe none from the future.
     const LocalTime capture = piece.capture - settings_.encoder_delay + line_.offset();
     if (capture > now + kLevelWithin) break;
-    const bool is_overdue = capture + latency() < now;
+    const bool is_overtaken = has_stepped_back_ && own_capture(now, piece) < beacon_.newest_capture;
+    next_.is_cut |= is_overtaken;
+    const bool is_overdue = capture + latency() < now || is_overtaken;
     if (!is_overdue && (piece.traits.may_cut_in() || !next_.is_cut)) {
       const std::uint16_t leap =
           std::min<int>(std::exchange(next_.leap, 0), UINT16_MAX - piece.traits.lost_before);
@@ -246,6 +253,7 @@ void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
   // A frame that needs an epoch of its own is opened again in that one.
   if (std::exchange(moved_for_, next_.first_serial) != next_.first_serial) move_line(now, piece);
   const FeedTime capture = std::max(own_capture(now, piece), beacon_.newest_capture + 1us);
+  has_stepped_back_ = false;
 
   open_ = {.frame = {.epoch = beacon_.epoch,
                      .number = next_.first_number,

@@ -37,6 +37,9 @@ class Publisher {
   void retime_from(FeedTime capture) { newest_.capture = capture; }
   /// Goes on from where the last one of ours has got to. `last`: the last beacon of any epoch.
   void open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, const Beacon* last);
+  /// Adds `offset` to the times of the next frames, and skips those that would not be later than
+  /// the last.
+  void step_line(Duration offset);
   [[nodiscard]] const Start& next() const { return next_; }
   [[nodiscard]] bool is_waiting() const { return is_waiting_; }
   void note_skip_counted() { next_.counts_skip = true; }
@@ -103,6 +106,8 @@ class Publisher {
   std::optional<FeedTime> unseen_since_;
   std::optional<RunId> unlike_;
   bool may_be_apart_ = false;
+  /// Since the last frame was opened.
+  bool has_stepped_back_ = false;
   bool is_last_leader_gone_ = false;
   RunId run_{};
   std::optional<OpenFrame> open_;

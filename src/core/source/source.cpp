@@ -449,16 +449,17 @@ bool Source::has_match_beside_slate(LocalTime now) const {
 }
 
 bool Source::could_mend_leaders_loss(LocalTime now) const {
-  if (!context_.feed.has_epoch() || !clock_.has_mapping() || now < intake_.damaged_at() + kCleanFor)
-    return false;
-  if (loans_.has_lost_its_input(context_.feed.signed_epoch().epoch_start.body.source.id()))
-    return true;
+  if (!context_.feed.has_epoch() || !clock_.has_mapping()) return false;
+  const bool is_clean = now >= intake_.damaged_at() + kCleanFor;
+  const NodeId leader = context_.feed.signed_epoch().epoch_start.body.source.id();
+  if (is_clean && (loans_.has_lost_its_input(leader) || has_match_beside_slate(now))) return true;
   const Beacon& beacon = context_.feed.beacon();
-  if (has_match_beside_slate(now)) return true;
   // An input that is far behind never goes back.
   if (intake_.is_on_slate() || lag(now) > kFarBehind) return false;
   const FeedTime due_after = worth_going_back_after(clock_.to_feed(now), beacon);
-  return placement_.before_loss(beacon.epoch, due_after) != placement_.frames().end();
+  const auto before = placement_.before_loss(beacon.epoch, due_after);
+  // No edge would log a loss that the leader has not noticed, so that is mended in any case.
+  return before != placement_.frames().end() && (is_clean || placement_.hides_loss_after(before));
 }
 
 FeedTime Source::first_reading(LocalTime now) const {
@@ -545,8 +546,14 @@ std::optional<Duration> Source::offset_to_keep(LocalTime now) const {
       offset = std::max<Duration>(by_pair, 0ms);
     return offset >= -most ? std::optional(offset) : std::nullopt;
   }
-  // The other source may be playing on beyond a split. With no picture to measure by, the stamps
-  // tell where its line is, and more exactly, so does what we added ourselves before a restart.
+  return offset_by_stamps(now);
+}
+
+// The other source may be playing on beyond a split. With no picture to measure by, the stamps
+// tell where its line is, and more exactly, so does what we added ourselves before a restart.
+std::optional<Duration> Source::offset_by_stamps(LocalTime now) const {
+  const FeedTime own_zero = publisher_.input_zero(now);
+  const Duration most = most_lag_in(publisher_.latency() - settings_.encoder_delay);
   const Beacon& last = legacy_.beacon;
   if (!legacy_.has_times || !last.landmark || placement_.joint().is_told_apart) return std::nullopt;
   std::optional<Duration> offset = lead_of_stamps(intake_, last, own_zero);
@@ -581,7 +588,17 @@ void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
   go_on(*start, epoch, offset);
 }
 
+void Source::smooth_first_frames() {
+  LocalTime next = kNever;
+  for (Intake::Serial serial = intake_.end_serial() - 1; intake_.holds(serial); --serial) {
+    LocalTime& capture = intake_[serial].capture;
+    next = capture = std::min(framer_.in_hindsight(capture), next - 1us);
+  }
+}
+
 void Source::go_on(const Start& start, Epoch epoch, std::optional<Duration> offset) {
+  if (offset && !placement_.is_placed()) smooth_first_frames();
+  awaits_match_ = !offset && intake_.is_on_slate();
   offset ? line_.keep(*offset) : line_.start_afresh(epoch);
   const bool leaves_line =
       !offset && legacy_.has_times && !intake_.is_on_slate() && !placement_.has_another_encoder();
@@ -595,7 +612,18 @@ void Source::go_on(const Start& start, Epoch epoch, std::optional<Duration> offs
   }
 }
 
+void Source::take_up_line(LocalTime now) {
+  const Intake::Serial newest = intake_.end_serial() - 1;
+  if (intake_.is_on_slate() || !intake_.holds(newest) || intake_[newest].is_slate ||
+      !stamp_of(intake_[newest].bytes, intake_[newest].traits))
+    return;
+  awaits_match_ = false;
+  if (const auto offset = offset_by_stamps(now); offset && publisher_.is_parted(now))
+    publisher_.step_line(*offset);
+}
+
 void Source::publish(LocalTime now) {
+  if (awaits_match_) take_up_line(now);
   publisher_.note_last_leader_gone(last_leader_ && is_former_source(*last_leader_, context_.links));
   while (!publisher_.advance(now)) {
     const Start& next = publisher_.next();

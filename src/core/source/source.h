@@ -111,9 +111,14 @@ class Source : EventSink {
   void take_lead(LocalTime now, std::string_view reason);
   /// What to add to our own capture times to keep the feed's. Nothing if they cannot be kept.
   [[nodiscard]] std::optional<Duration> offset_to_keep(LocalTime now) const;
+  [[nodiscard]] std::optional<Duration> offset_by_stamps(LocalTime now) const;
   /// Ends the publisher's wait if the input has a frame to go on with. `is_open` if the epoch has
   /// begun, so that it cannot go back.
   void try_start(LocalTime now, Epoch epoch, bool is_open);
+  /// After a restart, times the first frames as a source that has run on beyond a split does.
+  void smooth_first_frames();
+  /// A source that took the lead on its slate finds the feed's times when the match comes.
+  void take_up_line(LocalTime now);
   void go_on(const Start& start, Epoch epoch, std::optional<Duration> offset);
   /// A source that was cut off just as it took the lead would come back with the highest epoch, and
   /// make every edge wait for a keyframe. If some node did see the epoch, it is as if this source
@@ -161,6 +166,8 @@ class Source : EventSink {
   LocalTime next_telling_ = kLongAgo;
   /// The last that another source has told.
   Bytes others_numbers_;
+  /// It has led only with its slate, which cannot show where the line of time is.
+  bool awaits_match_ = false;
   bool must_move_above_ = false;
   /// The source to move above has input, so that waits until this one has too.
   bool is_rival_better_ = false;

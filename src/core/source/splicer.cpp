@@ -164,7 +164,7 @@ void Splicer::advance(LocalTime now) {
 void Splicer::find_own_place(LocalTime now) {
   if (!has_own()) return;
   if (own_place_.lacked == 0) {
-    if (break_before(own_[own_place_.next]).new_sender) skip_lent_pictures();
+    if (is_own_unplaced_ || break_before(own_[own_place_.next]).new_sender) skip_lent_pictures();
     return;
   }
   const CopyPlace found = find_place(own_, passed_, own_place_).value();
@@ -217,7 +217,11 @@ std::optional<Splicer::Leg> Splicer::next_leg(LocalTime now) const {
     if ((own == Evidence::kIsProven || are_level) && first_ahead(own_, passed_, own_place_))
       return Leg::kOwn;
   }
-  const bool gives_up = overdue >= kLongestWaitForAnchor || (overdue >= 0ms && own_start());
+  // Legs that have waited hand over a backlog, which is overdue before its first picture is here.
+  const bool is_in_backlog = has_own() && !is_silent(now) &&
+                             last_arrival_ < own_[own_place_.next].arrived + kLongestWaitForAnchor;
+  const bool gives_up =
+      (overdue >= kLongestWaitForAnchor && !is_in_backlog) || (overdue >= 0ms && own_start());
   return gives_up ? std::optional(Leg::kOwn) : std::nullopt;
 }
 
@@ -290,6 +294,7 @@ void Splicer::pass_own_run(LocalTime now) {
       own_place_.lacked > 0 && now >= own_[next].arrived + patience_.value_or(0ms);
   const size_t told = break_before(own_[next]).lost_bytes;
   if (has_unplaced_sender()) left_loan_at_ = now;
+  is_own_unplaced_ |= !own_start();
   if (skipped_sender_) output_.handle_restart(now, *skipped_sender_);
   cross_break(now, own_, own_place_, first,
               falls_short && told < own_place_.lacked * ts::kPacketBytes);
@@ -297,12 +302,13 @@ void Splicer::pass_own_run(LocalTime now) {
 }
 
 void Splicer::pass_own_packets(LocalTime now) {
-  if (left_loan_at_ < now - Ledger::kMemory) lent_.clear();
+  if (left_loan_at_ < now - Ledger::kMemory && !is_own_unplaced_) lent_.clear();
   own_reached_ = kNever;
   skipped_sender_.reset();
   Serial& next = own_place_.next;
   do {
     pass(now, own_[next], own_[next].arrived);
+    is_own_unplaced_ = is_own_unplaced_ && !begins_picture(own_[next]);
     ++next;
     if (borrowed_place_) ++borrowed_place_->lacked;
   } while (next < own_.end() && own_[next].break_before == nullptr);

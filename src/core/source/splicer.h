@@ -46,6 +46,7 @@ class Splicer final : public InputSink {
   /// Trails of packets that were passed on, the newest first and then ever further apart.
   [[nodiscard]] std::vector<Fingerprint> landmarks() const;
   [[nodiscard]] std::vector<Fingerprint> proofs_of_stream() const { return passed_.some_proofs(); }
+  [[nodiscard]] bool has_proof_of_stream() const { return passed_.has_proof(); }
 
   /// Whether the output waits, at a break or in a silence, for what another source may have.
   [[nodiscard]] bool can_use_loan(LocalTime now) const {
@@ -159,6 +160,8 @@ class Splicer final : public InputSink {
   std::deque<LentPicture> lent_;
   /// It went on with another sender then, such as a slate, and so may still come to them.
   LocalTime left_loan_at_ = kLongAgo;
+  /// Or it went on in the middle of a picture, and has begun none since that could place it.
+  bool is_own_unplaced_ = false;
   /// When the last that it did reach was passed on, and any new sender that it had on the way.
   LocalTime own_reached_ = kNever;
   std::optional<InputSender> skipped_sender_;

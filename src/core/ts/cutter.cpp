@@ -123,6 +123,7 @@ void Cutter::guess_video(LocalTime arrived, const Packet& packet) {
 void Cutter::read_picture_start(LocalTime arrived, const Packet& packet, Verdict& verdict) {
   if (const std::optional<PesStart> start = pes_start(packet)) dts_ = start->dts;
   ++program_pictures_;
+  if (pictures_since_pcr_) ++*pictures_since_pcr_;
   if (!dts_) return;
   const bool jumped = std::exchange(jump_announced_, false) && !pictures_.follows_as_usual(packet);
   if (jumped || !dts_series_.add(arrived, *dts_)) {
@@ -139,6 +140,8 @@ bool Cutter::may_bear_pcr(Pid pid, LocalTime arrived) const {
 
 void Cutter::read_lead(const Packet& packet, Ticks pcr) {
   has_lumps_ |= packet.starts_unit();
+  pictures_per_pcr_ = std::exchange(pictures_since_pcr_, std::nullopt);
+  if (packet.pid() == video_pid_ && packet.starts_unit()) pictures_since_pcr_ = 0;
   if (const std::optional<Ticks> dts = pes_start(packet).value_or(PesStart{}).dts) {
     const Ticks lead = ticks_between(pcr, *dts);
     const bool equal = std::abs(lead - std::exchange(lead_, lead)) <= kTicksPerSecond / 90'000;
@@ -199,6 +202,13 @@ CaptureClock::Stamps Cutter::stamps(size_t packets_after) const {
       .constant_rate = pcr_clock_.constant_rate() && equal_leads_ < kLeadsToLock};
   // A PCR that is made from the DTS says nothing of the packets between two.
   if (dts_ && equal_leads_ == kLeadsToLock && pcr_pid_ == video_pid_) stamps.pcr = *dts_ - lead_;
+  // At a variable rate, a count of pictures says better than one of packets where the clock is.
+  if (!dts_ && !stamps.constant_rate && stamps.pcr && pictures_since_pcr_ > 1 &&
+      pictures_since_pcr_ <= pictures_per_pcr_) {
+    stamps.pcr =
+        pcr_clock_.last().value() +
+        (pcr_clock_.step() * (pictures_since_pcr_.value() - 1) / pictures_per_pcr_.value());
+  }
   const std::optional<Ticks> end =
       pcr_clock_.at(position_ + std::min(packets_after, kMostPacketsAfter));
   if (stamps.constant_rate && stamps.pcr && end) stamps.rest_of_datagram = *end - *stamps.pcr;

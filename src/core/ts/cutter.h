@@ -107,6 +107,10 @@ class Cutter {
   std::uint64_t position_ = 0;
   StampSeries dts_series_;
   PcrClock pcr_clock_;
+  /// How many pictures have begun since the last PCR, and between the last two. Nothing unless
+  /// those came with a picture's start.
+  std::optional<std::int64_t> pictures_since_pcr_;
+  std::optional<std::int64_t> pictures_per_pcr_;
   /// DTS less PCR, at the last picture that came with both.
   Ticks lead_ = 0;
   int equal_leads_ = 0;

@@ -152,6 +152,7 @@ class Framer::State {
 
   void expect_more(LocalTime by) { idle_at_ = std::max(idle_at_, by + kGrace); }
   void forget_arrivals() { clock_.restart(); }
+  [[nodiscard]] const ts::CaptureClock& clock() const { return clock_; }
 
   void advance(LocalTime now) {
     now_ = now;
@@ -652,6 +653,9 @@ void Framer::handle_restart(LocalTime now, InputSender sender) {
 void Framer::handle_legs(std::vector<LegStatus> legs) { state_->handle_legs(std::move(legs)); }
 void Framer::expect_more(LocalTime by) { state_->expect_more(by); }
 void Framer::forget_arrivals() { state_->forget_arrivals(); }
+LocalTime Framer::in_hindsight(LocalTime capture) const {
+  return state_->clock().in_hindsight(capture);
+}
 void Framer::advance(LocalTime now) { state_->advance(now); }
 LocalTime Framer::next_wake() const { return state_->next_wake(); }
 InputStatus Framer::status(LocalTime now) const { return state_->status(now); }

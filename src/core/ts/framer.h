@@ -73,6 +73,8 @@ class Framer final : public InputSink {
 
   /// The oscillator has jumped, so earlier arrivals say nothing of when the next are due.
   void forget_arrivals();
+  /// As CaptureClock::in_hindsight().
+  [[nodiscard]] LocalTime in_hindsight(LocalTime capture) const;
 
   /// Ends the open frame when the input has stopped.
   void advance(LocalTime now);

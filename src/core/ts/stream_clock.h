@@ -38,6 +38,7 @@ class PcrClock {
   bool add(LocalTime arrived, std::uint64_t position, Ticks pcr);
 
   [[nodiscard]] std::optional<Ticks> last() const { return series_.last(); }
+  [[nodiscard]] Ticks step() const { return series_.step(); }
   [[nodiscard]] std::optional<Ticks> at(std::uint64_t position) const;
   /// Whether at() has foreseen nearly all recent PCRs.
   [[nodiscard]] bool constant_rate() const { return foreseen_ > 0.5; }
