@@ -12,6 +12,9 @@ constexpr Duration kInTouch = 250ms;
 constexpr Duration kLongestStandIn = 3s;
 /// A frame waits for the encoder's next tables only if that takes at most a quarter of the latency.
 constexpr Duration kLeastLatencyToWait = 480ms;
+/// A parted leader waits so long for its input's next sound, if the latency has that to spare.
+constexpr Duration kLongestWaitForSound = 300ms;
+constexpr Duration kLeastLatencyForSound = 1s;
 /// Until the input has shown its rate.
 constexpr float kAssumedBps = 10e6;
 
@@ -52,6 +55,9 @@ void Publisher::number_input(LocalTime now, const Splicer& splicer,
   input_may_hide_loss_ = splicer.may_hide_loss();
   if (other_source_heard_at < now - kInTouch) out_of_touch_at_ = now;
   if (other_source_heard_at > now - kLongestStandIn) numberer_.note_follower();
+  const bool awaits_sound = context_.leading && input_may_hide_loss_ &&
+                            other_source_heard_at != kLongAgo && is_parted(now) &&
+                            latency() - settings_.encoder_delay >= kLeastLatencyForSound;
   numberer_.catch_up({.input_zero = feeds_zero(now),
                       .utc_offset = utc_offset(now),
                       .bits_per_second = context_.feed.beacon().full_bps(),
@@ -59,7 +65,11 @@ void Publisher::number_input(LocalTime now, const Splicer& splicer,
                       .input_may_hide_loss = splicer.may_hide_loss(),
                       .alone_at = placement_.has_another_encoder()
                                       ? kLongAgo
-                                      : std::max(out_of_touch_at_, splicer.gave_up_at())});
+                                      : std::max(out_of_touch_at_, splicer.gave_up_at()),
+                      .awaits_sound_after =
+                          awaits_sound
+                              ? now - kLongestWaitForSound - std::min<Duration>(line_.offset(), 0ms)
+                              : kNever});
 }
 
 Duration Publisher::latency() const {
@@ -162,7 +172,7 @@ bool Publisher::advance(LocalTime now) {
     const size_t size = unsent.size() - (unsent.size() % payload_bytes);
     stream().append(open_->frame, open_->start, unsent.first(size), /*is_end=*/false);
     open_->bytes_sent += size;
-    if (!piece.ended) break;
+    if (!numberer_.is_committed(next_.first_serial)) break;
     if (may_clash_with_spares()) return false;
     close_frame(piece);
   }
