@@ -150,5 +150,21 @@ TEST(TwoSources, PlayTheNextRoundOfALoopAtEdgesThatHadFallenBehind) {
   EXPECT_LE(report.missed_at_worst_edge, 125 + 25) << to_text(report);
 }
 
+TEST(TwoSources, KeepThePromiseThatEachShrunkWorldBroke) {
+  const std::vector<std::pair<std::string, std::string>> worlds{
+      {"lost-sound", "part_differs"},     {"hidden-loss", "unlogged"},
+      {"low-count", "rtp_reused"},        {"restart-with-fields", "skew"},
+      {"restart-on-slate", "skew"},       {"program-goes-back", "unlogged"},
+      {"backlog-after-loan", "repeated"}, {"many-margins", "rtp_reused"},
+      {"restart-behind", "unlogged"}};
+  for (const auto& [name, kind] : worlds) {
+    const Report report = simulate(World(
+        load_scenario(fmt::format("{}/scenarios/splits/{}.toml", LOCKSTEP_SOURCE_DIR, name), {})));
+    EXPECT_THAT(wrong_answers(report),
+                testing::Each(testing::Not(testing::StartsWith(kind + " at"))))
+        << name;
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::lab
