@@ -37,15 +37,13 @@ void Numberer::catch_up(const Conditions& conditions) {
   }
 }
 
-// On raw UDP, only the counter of the next piece of sound shows that one was lost whole. By then
+// On raw UDP, only the counter of the next piece of sound shows that some was lost. By then
 // the frames between would have the numbers and names that a parted source gives to other bytes.
 bool Numberer::check_sound(const Conditions& conditions) {
   if (conditions.awaits_sound_after == kNever) return true;
   Intake::Piece& piece = intake_[next_];
   if (begins_sound(piece.bytes)) last_sound_ = piece.capture;
-  if (last_sound_ == piece.capture || last_sound_ <= conditions.awaits_sound_after ||
-      piece.traits.is_flawed())
-    return true;
+  if (last_sound_ <= conditions.awaits_sound_after || piece.traits.is_flawed()) return true;
   for (Intake::Serial serial = next_ + 1; intake_.holds(serial) && intake_[serial].ended;
        ++serial) {
     const Intake::Piece& later = intake_[serial];
