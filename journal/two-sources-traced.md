@@ -62,7 +62,7 @@ Two real runs had four cores of a busy machine, so the audit's own encoder and S
 - **Skew** was at most 341 ms, and then 54 ms. Where we read the logs, a burst had reached the two sources at different times, and edges played different sources' copies. One frame was late in its host's stall. The 821 ms did not come again, nor in 36 simulations of a stutter with both sources failing.
 - Both runs broke other promises. In the second, the input was held for 1.1 s inside a frame, which came out in two pieces.
 
-## Left
+## What that left
 
 | world | cause | to try |
 | --- | --- | --- |
@@ -75,3 +75,50 @@ Two real runs had four cores of a busy machine, so the audit's own encoder and S
 | 9700112 | A source restarts in a split, and its side falls 2.7 s behind. At the healing edges leap over 141 pictures with no gap | Bound the gap by the encoder's stamps too |
 | lagging 8100004 | A loss of sound alone shows three frames later, by when a part has its name | |
 | 9600021 and others | A source that restarts in a split cannot be placed, so its side's segments have other numbers and names | None; it is a limit |
+
+## The third tracing
+
+Each rule was checked on its shrunk world, which is now in `scenarios/splits`, and on the whole one.
+
+| world | rule | before | after |
+| --- | --- | --- | --- |
+| 9600213 | A source that has led only with its slate asks the stamps when the match comes, and skips to a keyframe that is later than the slate | 266 frames 69 ms apart | None. The wait can be a group of pictures |
+| 9600205 | A restarted source's first frames are smoothed in hindsight. Skipping them was no way, since such a source cannot know that it has a peer | 18 frames apart | 7 |
+| the same | A scrambled field's PCR was guessed from a count of packets, which overshoots at a variable rate, and the smoothing remembered that for 4 s. It goes by a count of pictures | 7 apart, 34 late | None |
+| 9600285 | A step back that has passed the legs, to a picture that recurs in other bytes, is the stream's own | 9 unlogged | None, and none missed |
+| lagging 8100051 | A standby mends a loss that the leader has not marked, whatever it has lately lost itself. That takes in the fix by the feed's times | 4 unlogged | None, and none missed |
+| 9400159 | Nodes compare two epochs' counts at one time | 47 frames with shared numbers | 35, which were signed before the healing |
+| the same | An edge that comes to a lower count after a long gap shifts by at least a second's numbers | 35 | None |
+| 9700112 | The encoder's stamps bound a gap too | 141 unlogged | None |
+| 9700007 | The splicer gave up in mid-picture, and forgot what had been lent. It now remembers until a picture places its input, and lets a backlog come in first | 11 repeats | None, but one part differed |
+| the same | A part in which the epoch and the bytes change gets a name of its own | 1 part | None |
+| 9700066 | **This was the second tracing's own regression.** Seven of the source's margins added up to the standby's one. A source now leaves at most three unheard | 95 frames with shared numbers | None |
+| lagging 8100004 | A parted leader on raw UDP numbers a frame only when the next sound has shown its counter, or after 300 ms | 3 frames with shared numbers, 1 part | None |
+
+`twin-tables-unseat-leader` has [the earlier trial's](trials/look-for-lenders-at-once.patch) rule.
+
+### The wait for sound
+
+These are lagging `splits` 8100001 to 8100040, all with sound. The two pairs are of different builds.
+
+| where it waits | worlds with a wrong answer, without and with | frames missed |
+| --- | --- | --- |
+| In the splicer, which tells of a loss before each held datagram ([the patch](trials/hold-datagrams-for-sound.patch)) | 4 and 10; six had partial frames | 3,095 and 3,095 |
+| In the numberer, which was kept | 5 and 4 | 4,455 and 4,429 |
+
+Holding only the frames without sound left one frame wrong. The wait takes up to 300 ms from repairs for as long as the other source is silent.
+Sound that comes more seldom is [a limit](../docs/limits.md#what-no-parted-source-can-know).
+
+### The audit's frame in two pieces
+
+The records show 18 full datagrams, which the source took for a whole picture, and one more 1.1 s later. To wait for that would have missed the deadline.
+To skip the frame would cost a whole picture at one mere pause in seven, and [marking it](one-source-by-kind.md#a-frames-last-datagram-comes-late) had been tried.
+So it is [a limit](../docs/limits.md#what-an-input-cannot-show).
+
+## Left
+
+A source that restarts in a split cannot be placed, so its side's segments have other numbers, under other names (9600021, 9600213, 9700112).
+
+The check showed one more, which builds without these rules have too: lagging 8100037 with `feed.tone=true`, in about half of its draws. A source takes over from one that lags by 1.5 s, and signs
+33 frames that are older than that one's last, all at one time. The judge then finds frames 16 ms early. To try: `first_to_send` passes over them.
+The 1,360 more missed frames of the second pair above are in that world and 8100009. Probably chance gave the lead to the lossier input at the healing.
