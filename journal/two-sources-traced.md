@@ -97,6 +97,9 @@ Each rule was checked on its shrunk world, which is now in `scenarios/splits`, a
 
 `twin-tables-unseat-leader` has [the earlier trial's](trials/look-for-lenders-at-once.patch) rule.
 
+Of `splits --any-options` 9700001 to 9700100, 25 now have a wrong answer, from 32, and 6,026 frames are missed, from 7,296. That takes in this round's mends of inputs, HLS and relays.
+None repeats, reorders or breaks a frame, where 5 did. But 9700053 and 9700080 newly share RTP numbers, and 9700079 has a false gap and a part that differs. Those are not traced.
+
 ### The wait for sound
 
 These are lagging `splits` 8100001 to 8100040, all with sound. The two pairs are of different builds.

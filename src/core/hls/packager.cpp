@@ -137,10 +137,7 @@ std::optional<Marks> Packager::follow(const Frame& frame) {
     // picture is missing.
     if (frame.epoch != last_->epoch && !is_next && step > 0s && !frame.follows(last_->digest))
       part_.whole = false;
-    // A leader's legs may change the muxer within a part, while this edge plays the standby's.
-    if (is_next && frame.epoch != last_->epoch && frame.previous != 0 &&
-        !frame.follows(last_->digest) && marks->tag == last_->marks.tag &&
-        marks->frame_in_part != 0)
+    if (is_next && changes_bytes_in_part(frame, *marks))
       part_.variant += variant_for(frame.stamp + mix(frame.epoch));
     if (is_next) {
       marks = mend(frame, *marks, step);
@@ -206,6 +203,12 @@ Marks Packager::mend(const Frame& frame, const Marks& given, StreamTime step) {
     mended.previous.length = own.position;
   }
   return mended.is_sound() ? mended : given;
+}
+
+/// A leader's legs may change the muxer within a part, while this edge plays the standby's.
+bool Packager::changes_bytes_in_part(const Frame& frame, const Marks& marks) const {
+  return last_ && frame.epoch != last_->epoch && frame.previous != 0 &&
+         !frame.follows(last_->digest) && marks.tag == last_->marks.tag && marks.frame_in_part != 0;
 }
 
 bool Packager::in_last_segment(const Marks& marks) const {

@@ -58,6 +58,7 @@ class Packager {
 
   std::optional<Marks> follow(const Frame& frame);
   Marks mend(const Frame& frame, const Marks& given, StreamTime step);
+  [[nodiscard]] bool changes_bytes_in_part(const Frame& frame, const Marks& marks) const;
   [[nodiscard]] bool in_last_segment(const Marks& marks) const;
   [[nodiscard]] bool follows_last_segment(const Marks& marks) const;
   std::vector<WholePart> end_parts(const Frame& frame, const Marks& marks, StreamTime end);

@@ -338,7 +338,7 @@ void Marker::move_above_others(size_t index, double bits_per_second, bool is_alo
   if (own.shortfall && (own.shortfall->is_known || ((has_peer_ || is_apart_) && is_alone))) {
     const auto lost = std::chrono::duration_cast<Duration>(own.shortfall->time);
     const bool needs_margin = !std::exchange(is_apart_, true) || own.shortfall->is_known;
-    if (needs_margin) ++margins_unheard_;
+    margins_unheard_ += static_cast<int>(needs_margin);
     counts = needs_margin
                  ? beyond(counts, lost + others_lead_, bits_per_second)
                  : counts.plus(std::min(most_datagrams(bits_per_second, lost), kLongestJump));
