@@ -100,6 +100,11 @@ Each rule was checked on its shrunk world, which is now in `scenarios/splits`, a
 Of `splits --any-options` 9700001 to 9700100, 25 now have a wrong answer, from 32, and 6,026 frames are missed, from 7,296. That takes in this round's mends of inputs, HLS and relays.
 None repeats, reorders or breaks a frame, where 5 did. But 9700053 and 9700080 newly share RTP numbers, and 9700079 has a false gap and a part that differs. Those are not traced.
 
+### The judge, after an independent check
+
+Three of the changes above were too wide. A hold-up now adds only to the delay with which that leg was playing. A cut counts as a split only if it lasts for a takeover.
+`skew_in_hold_up` needs a frame that no other leg of that source brought in time, and between sources in touch it is an open bug.
+
 ### The wait for sound
 
 These are lagging `splits` 8100001 to 8100040, all with sound. The two pairs are of different builds.
@@ -110,7 +115,7 @@ These are lagging `splits` 8100001 to 8100040, all with sound. The two pairs are
 | In the numberer, which was kept | 5 and 4 | 4,455 and 4,429 |
 
 Holding only the frames without sound left one frame wrong. The wait takes up to 300 ms from repairs for as long as the other source is silent.
-Sound that comes more seldom is [a limit](../docs/limits.md#what-no-parted-source-can-know).
+Sound that comes more seldom is an open bug. To try: a source that signs an unchecked frame leaves a margin and takes names of its own, at the cost of merging in such a split.
 
 ### The audit's frame in two pieces
 

@@ -12,28 +12,71 @@ constexpr NodeIndex kStandby = 1;
 constexpr Duration kWayToEdges = 400ms;
 /// The manual promises one line of time to inputs that are no further apart, at any latency.
 constexpr Duration kLevelWithin = 200ms;
+/// A standby that signs spares takes the lead when it has heard nothing for so long.
+constexpr Duration kTimeToTakeOver = 680ms;
 /// The manual promises that edges make up for a lag by playing 4% faster.
 constexpr double kFastestCatchingUp = 0.045;
 
-/// For how long a leg was held up with that frame; 0 if none was.
-Duration held_for(const Record& record, size_t slot) {
+struct HoldUp {
+  const Fault* fault;
+  /// When the encoder sent the frame, and for how long the leg was held up with it.
+  TrueTime sent;
+  Duration wait;
+};
+
+std::vector<HoldUp> hold_ups(const Record& record, size_t slot) {
   const InputSpec& input = record.world->scenario().source.input;
-  Duration longest{};
+  std::vector<HoldUp> found;
   for (const Slot::Sent& copy : record.slots[slot].by_encoder) {
     const TrueTime sent = copy.time - input.longest_delay();
     for (const Fault& fault : record.faults) {
       if (copy.size == 0 || fault.kind != FaultKind::kHoldLeg) continue;
       const TrueTime due = sent + input.lag_of(input.legs[fault.leg]);
-      if (fault.covers(due)) longest = std::max(longest, fault.end - due);
+      if (fault.covers(due)) found.push_back({&fault, sent, fault.end - due});
     }
   }
-  return longest;
+  return found;
 }
 
-/// A source takes a hold-up for the encoder's own stutter, so it adds to any delay that the feed
-/// has.
+/// How far beyond the latency the feed played before the frames that were held up with this one.
+Duration lag_before_hold_up(const Record& record, size_t slot) {
+  while (slot-- > 0) {
+    if (!hold_ups(record, slot).empty()) continue;
+    if (const std::optional<Duration> delay = record.middle_delay(slot))
+      return *delay - record.latency();
+  }
+  return 0ms;
+}
+
+/// A source takes a hold-up for the encoder's own stutter, so it adds to the delay with which that
+/// leg was playing.
 Duration most_lag(const Record& record, size_t slot) {
-  return record.world->scenario().source.input.most_lag() + held_for(record, slot);
+  const InputSpec& input = record.world->scenario().source.input;
+  Duration most = input.most_lag();
+  for (const HoldUp& hold : hold_ups(record, slot)) {
+    const Duration played = std::max(input.lag_of(input.legs[hold.fault->leg]),
+                                     std::min(lag_before_hold_up(record, slot), input.most_lag()));
+    most = std::max(most, played + hold.wait);
+  }
+  return most;
+}
+
+/// Whether another leg of the same source brought the frame sooner by `ahead` or more.
+bool came_by_other_leg(const Record& record, const HoldUp& hold, Duration ahead) {
+  const InputSpec& input = record.world->scenario().source.input;
+  for (size_t index = 0; index < input.legs.size(); ++index) {
+    const LegSpec& leg = input.legs[index];
+    const TrueTime due = hold.sent + input.lag_of(leg);
+    if (leg.slate || leg.source != input.legs[hold.fault->leg].source ||
+        due > hold.fault->end - ahead)
+      continue;
+    const auto stops_it = [&](const Fault& fault) {
+      return (fault.kind == FaultKind::kCutLeg || fault.kind == FaultKind::kHoldLeg) &&
+             fault.leg == index && fault.covers(due);
+    };
+    if (std::ranges::none_of(record.faults, stops_it)) return true;
+  }
+  return false;
 }
 
 /// Whether the encoder of a feed with one source has begun a new run in that span.
@@ -105,13 +148,16 @@ std::vector<Duration> capture_leads_with_lag(const Record& record, const NodeRec
                                     least - sent.slack, most_lag(record, slot));
     leads[slot] = -lag;
     // What a leg has held comes at once, and may be played so.
-    if (held_for(record, slot) == 0ms) least = std::max(least, lag);
+    if (hold_ups(record, slot).empty()) least = std::max(least, lag);
   }
   return leads;
 }
 
 bool is_from_hold_up(const Record& record, size_t slot, Duration skew) {
-  return record.world->scenario().source.standby && held_for(record, slot) >= skew;
+  return record.world->scenario().source.standby &&
+         std::ranges::any_of(hold_ups(record, slot), [&](const HoldUp& hold) {
+           return hold.wait >= skew && !came_by_other_leg(record, hold, skew);
+         });
 }
 
 bool is_from_parted_sources(const Record& record, size_t slot) {
@@ -126,7 +172,8 @@ bool is_from_parted_sources(const Record& record, size_t slot) {
   // One that is cut off cannot know how far the other had got, even if that has died since.
   const bool was_cut = std::ranges::any_of(record.faults, [&](const Fault& fault) {
     return fault.kind == FaultKind::kCut && fault.joins(kSource, kStandby) &&
-           fault.begin < sent + record.latency() && sent < fault.end;
+           fault.end - fault.begin >= kTimeToTakeOver && fault.begin < sent + record.latency() &&
+           sent < fault.end;
   });
   if (epochs.size() > 1 && was_cut) return true;
   return epochs.size() > 1 && have_both_led(record, sent - record.latency(),
