@@ -137,7 +137,7 @@ std::optional<Marks> Packager::follow(const Frame& frame) {
     // picture is missing.
     if (frame.epoch != last_->epoch && !is_next && step > 0s && !frame.follows(last_->digest))
       part_.whole = false;
-    if (is_next && changes_bytes_in_part(frame, *marks))
+    if (changes_bytes_in_part(frame, *marks))
       part_.variant += variant_for(frame.stamp + mix(frame.epoch));
     if (is_next) {
       marks = mend(frame, *marks, step);
