@@ -98,7 +98,7 @@ Each rule was checked on its shrunk world, which is now in `scenarios/splits`, a
 `twin-tables-unseat-leader` has [the earlier trial's](trials/look-for-lenders-at-once.patch) rule.
 
 Of `splits --any-options` 9700001 to 9700100, 25 now have a wrong answer, from 32, and 6,026 frames are missed, from 7,296. That takes in this round's mends of inputs, HLS and relays.
-None repeats, reorders or breaks a frame, where 5 did. But 9700053 and 9700080 newly share RTP numbers, and 9700079 has a false gap and a part that differs. Those are not traced.
+None repeats, reorders or breaks a frame, where 5 did. But 9700053 and 9700080 newly share RTP numbers, and 9700079 has a false gap and a part that differs. Those are not traced, but their shrunk worlds fail without these rules too (9700080 in 4 of 16 draws, and 6 with them).
 
 ### The judge, after an independent check
 
