@@ -108,9 +108,11 @@ std::vector<PlannedPort> ports_of(const Config& config) {
 /// In a larger plan, an edge's file lists only the feeds that it has a right to.
 constexpr size_t kMostFeedsListedUnasked = 64;
 
-std::optional<SecretSeed> last_seal(const std::filesystem::path& list) {
-  const RightsFile last = Admissions::load(list).value_or(Admissions{}).rights;
-  return last.read().value_or(FiledTable{}).facts().get<SecretSeed>(fact::kSeal);
+/// A new set gets one at once, or two operators with copies of its list would each draw their own.
+std::optional<SecretSeed> seal_of_set(const std::filesystem::path& list) {
+  const std::optional<Admissions> admitted = Admissions::load(list);
+  if (!admitted) return random_seed();
+  return admitted->rights.read().value_or(FiledTable{}).facts().get<SecretSeed>(fact::kSeal);
 }
 
 class PlanReader {
@@ -123,7 +125,7 @@ class PlanReader {
       if (name && !is_valid_name(*name)) setting->reject(kNameRule);
       plan_.name = name.value_or("");
       if (is_valid_name(plan_.name))
-        plan_.seal = last_seal(document_.folder() / (plan_.name + ".admitted"));
+        plan_.seal = seal_of_set(document_.folder() / (plan_.name + ".admitted"));
     }
     latency_ = top_.find("latency", R"("1200 ms")");
     read_operators();

@@ -54,7 +54,7 @@ struct Plan {
   std::vector<std::string> operators;
   /// Without a table, every edge has every feed.
   std::optional<Rights> rights;
-  /// See Rights::seal. Nothing if no run of this plan has sealed a feed.
+  /// See Rights::seal. A set from 0.2.0 has none until its plan seals a feed.
   std::optional<SecretSeed> seal;
   /// What is allowed, but probably not meant.
   std::vector<std::string> warnings;
