@@ -45,11 +45,18 @@ struct Preceding {
   std::optional<std::uint64_t> previous;
 };
 
-Preceding what_precedes(const std::deque<Datagram>& waiting, std::uint64_t position) {
+Preceding what_precedes(const std::deque<Datagram>& waiting, std::uint64_t position, bool is_seam) {
   Preceding found;
+  LocalTime before = kNever;
   for (const Datagram& datagram : waiting) {
     if (datagram.position > position) break;
-    if (datagram.chunk.join == Join::kNewSender || datagram.chunk.join == Join::kRenumbered)
+    // On raw UDP an encoder may restart on the same port.
+    const bool restarts =
+        datagram.chunk.arrived - kSilence > std::exchange(before, datagram.chunk.arrived) &&
+        is_seam && ts::is_whole_packets(datagram.chunk.bytes) &&
+        ts::Packet(datagram.chunk.bytes).pid() == ts::kPatPid;
+    if (restarts || datagram.chunk.join == Join::kNewSender ||
+        datagram.chunk.join == Join::kRenumbered)
       found.opening = datagram.count;
     for (const Start& earlier : datagram.starts) {
       if (earlier.position < position) found = {.previous = earlier.position};
@@ -120,14 +127,16 @@ void LegChooser::measure(Leg& leg, const Ledger::Entry& picture) {
     const LegTimes::Leg& own = *leg.lane_.time;
     const Duration expected =
         own.stream == other.lane_.time->stream ? other.lane_.time->shift - own.shift : 0s;
-    if (!earlier || picture.time - *earlier > Ledger::kMostLag ||
-        std::chrono::abs(picture.time - *earlier - expected) >
-            std::min(round_of(other), round_of(leg)) / 2)
-      continue;
+    if (!earlier || picture.time - *earlier > Ledger::kMostLag) continue;
     const LegMerge::Lane& lane = (is_reference ? other : leg).lane_;
-    times.measure(*lane.time, is_reference ? *earlier : picture.time,
-                  is_reference ? picture.time : *earlier,
-                  lane.offset && LegMerge::is_trusted(lane));
+    const LocalTime in_lane = is_reference ? *earlier : picture.time;
+    const LocalTime in_reference = is_reference ? picture.time : *earlier;
+    if (std::chrono::abs(picture.time - *earlier - expected) >
+        std::min(round_of(other), round_of(leg)) / 2) {
+      times.measure_other_round(*lane.time, in_lane, in_reference);
+    } else {
+      times.measure(*lane.time, in_lane, in_reference, lane.offset && LegMerge::is_trusted(lane));
+    }
   }
 }
 
@@ -248,8 +257,13 @@ bool LegChooser::take_over_in_silence(LocalTime now, Leg& leg) {
   // Another stream is taken as it is now, and the stream on air from where it was left.
   const LocalTime recent = std::max(
       first.added >= last_time_ - kMostOverlap ? first.added : last_time_, now - (2 * kSilence));
+  // But what has grown old beyond a hole, while in doubt, would delay all that follows.
+  const Duration oldest = std::clamp(slack_ / 4 * 3, kSilence + kMostOverlap, Ledger::kMemory);
+  const LocalTime in_time = joint.verdict == kNext
+                                ? kLongAgo
+                                : now - oldest - std::max<Duration>(leg.lane_.time->shift, 0s);
   const Start* start =
-      joint.verdict == kWait ? nullptr : first_start(leg, is_own ? kLongAgo : recent, false);
+      joint.verdict == kWait ? nullptr : first_start(leg, is_own ? in_time : recent, false);
   if (start == nullptr) return take_over_without_pictures(now, leg);
   if (awaits_slower_leg(now, leg)) return false;
   const Duration longest_ago = std::max(kSilence + kMostOverlap, merge_.times().slack());
@@ -301,6 +315,8 @@ std::optional<LegChooser::Successor> LegChooser::successor(LocalTime now) {
     }
     if (leg->lane_.waiting.empty() || now >= leg->lane_.works_until) continue;
     if (const Start* start = start_beside_working(now, *leg)) return Successor{leg, *start};
+    // A slip has untied it, but it still works.
+    if (leg == on_air_) break;
   }
   return std::nullopt;
 }
@@ -365,10 +381,12 @@ LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> star
   const Ledger::Number number = start ? start->number : 0;
 
   // The leg itself may show that one sender ran on across a loss, though its stamps began again.
-  if (const Ledger::Entry* picture = start ? leg.pictures_.ledger().find(number) : nullptr)
+  const Ledger::Entry* picture = start ? leg.pictures_.ledger().find(number) : nullptr;
+  if (picture != nullptr)
     sender.is_same_stream |= leg.home_ == stream_ && picture->link == Link::kAfterLoss;
   // A sender that is taken from its first picture keeps the tables that it opens with.
-  const auto [opening, previous] = what_precedes(waiting, position);
+  const auto [opening, previous] =
+      what_precedes(waiting, position, picture != nullptr && picture->is_seam);
   const bool is_next = is_same && joint.verdict == kNext && number == joint.first;
   const bool is_whole = is_next && link_ == Link::kFollows && previous &&
                         position_ - picture_position_ == position - *previous;
@@ -416,7 +434,7 @@ bool LegChooser::has_passed(LocalTime now, Leg& leg, const Start& start) {
   if (picture == nullptr || leg.cleared_ >= start.number) return false;
   if (picture->opens_round && legs_.size() == 1) return false;
   // One program may go back while the others go on, and the frame holds them all.
-  if (picture->link == Link::kFollows && leg.pictures_.has_several_programs()) return false;
+  if (!picture->has_new_sender() && leg.pictures_.has_several_programs()) return false;
   if (!picture->is_seam && !picture->has_new_sender()) {
     const auto stream = streams_.find(stream_);
     if (stream == streams_.end()) return false;
@@ -491,7 +509,10 @@ void LegChooser::hand_over(LocalTime now, const Chunk& chunk, InputSink& sink) {
   if (handover.sender) {
     largest_datagram_ = 0;
     sink.handle_restart(now, *handover.sender);
+    may_hide_loss_ = handover.sender->may_hide_loss;
   }
+  if (merge_.times().take_pause()) sink.forget_arrivals();
+  if (chunk.may_hide_loss && !std::exchange(may_hide_loss_, true)) sink.expect_hidden_loss();
   largest_datagram_ = std::max({largest_datagram_, chunk.bytes.size(), 7 * ts::kPacketBytes});
   const size_t lost_bytes = handover.lost_bytes + (chunk.lost * largest_datagram_);
   if (lost_bytes > 0) sink.handle_loss(now, std::min(lost_bytes, InputSink::kUnknownLoss));

@@ -143,6 +143,8 @@ class LegChooser {
   std::optional<Handover> handover_;
   /// When the framer was last told of a new sender.
   LocalTime sender_since_ = kLongAgo;
+  /// As the framer has been told.
+  bool may_hide_loss_ = true;
   /// Until its first picture.
   bool has_new_leader_ = false;
   /// Since the last picture began on air.

@@ -40,6 +40,8 @@ void LegMerge::add(Lane& lane, Datagram datagram) {
   };
   datagram.has_slipped =
       datagram.has_slipped && datagram.chunk.may_hide_loss && std::ranges::any_of(lanes_, can_mend);
+  if (datagram.has_slipped && datagram.may_have_slipped_earlier && lane.offset)
+    untie_unproven(lane);
   if (!datagram.counts_on()) lane.offset.reset();
   if (!lane.offset || !place(lane, datagram)) keep_waiting(lane, std::move(datagram), false);
   if (can_tie(lane) && numbers_.at(lane.waiting.back().hash) >= next_) tie(lane);
@@ -189,6 +191,14 @@ void LegMerge::untie(Lane& lane, std::int64_t after) {
   }
 }
 
+void LegMerge::untie_unproven(Lane& lane) {
+  std::int64_t proven = lane.matched_at;
+  for (const auto& [number, datagram] : lane.ready) {
+    if (!datagram.starts.empty()) proven = std::max(proven, number);
+  }
+  untie(lane, proven);
+}
+
 void LegMerge::untie_all() {
   for (Lane& lane : lanes_) {
     untie(lane, std::numeric_limits<std::int64_t>::min());
@@ -328,6 +338,10 @@ LegMerge::Lane* LegMerge::next(LocalTime now) {
   settle_disputes();
   settle_shifts(now);
   Lane* const beyond = beyond_hole();
+  // A leg's first samples may be from a burst, so another leg's time for a datagram is better.
+  const auto order = [this](const Lane& lane) {
+    return std::pair(!times_.is_sure_of(*lane.time), time_of(lane));
+  };
   Lane* first = nullptr;
   for (Lane& lane : lanes_) {
     if (lane.ready.empty() || !is_trusted(lane) || !lane.time->is_timed()) continue;
@@ -335,7 +349,7 @@ LegMerge::Lane* LegMerge::next(LocalTime now) {
     const bool may_have_slipped = beyond != nullptr && &lane != pace_ && lane.matched_at < next_ &&
                                   lane.ready.front().second.chunk.may_hide_loss;
     if (lane.ready.front().first == next_ && !may_have_slipped &&
-        (first == nullptr || time_of(lane) < time_of(*first)))
+        (first == nullptr || order(lane) < order(*first)))
       first = &lane;
   }
   wake_ = kNever;

@@ -114,6 +114,8 @@ class LegMerge {
   [[nodiscard]] LocalTime confirmed_by(LocalTime now, const Lane& lane) const;
   /// Takes back the numbers of the lane's datagrams after that one.
   void untie(Lane& lane, std::int64_t after);
+  /// Takes back those after its last picture's start that no other leg has confirmed.
+  void untie_unproven(Lane& lane);
   [[nodiscard]] LocalTime time_of(const Lane& lane) const;
   void settle_shifts(LocalTime now);
   /// The lane with the first datagram beyond a hole, or null.

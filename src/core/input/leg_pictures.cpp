@@ -170,7 +170,8 @@ void LegPictures::begin_picture(const ts::Packet& packet, std::uint64_t position
     ledger_.add(doubted);
   }
   if (added.link == Link::kFollows && !added.is_seam && added.step > 0s) period_ = *added.step;
-  datagram_->has_slipped |= added.hole > 0s && added.hole < Ledger::kMostLag;
+  if (added.hole > 0s && added.hole < Ledger::kMostLag)
+    datagram_->may_have_slipped_earlier |= !std::exchange(datagram_->has_slipped, true);
   picture_at_ = datagram_->added;
   if (packet.scrambled() || !added.id.stamp) unstamped_at_ = picture_at_;
   if (keyframe) keyframe_at_ = picture_at_;

@@ -35,7 +35,9 @@ struct Datagram {
   size_t hash = 0;
   /// The stream shows a loss just before it, which its transport has not counted.
   bool has_slipped = false;
-  /// The same by counters that have earned belief, as InputSink::handle_loss() takes it.
+  /// Only the stamps show that loss, so it may lie anywhere since the last picture began.
+  bool may_have_slipped_earlier = false;
+  /// A loss by counters that have earned belief, as InputSink::handle_loss() takes it.
   size_t shown_loss = 0;
   /// The position in the leg's bytes that it lies after.
   std::uint64_t loss_after = 0;

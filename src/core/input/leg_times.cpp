@@ -19,6 +19,7 @@ constexpr int kGainAlone = 25;
 constexpr int kGainInTouch = 500;
 /// A lag that comes out of the time for repair is given back more gently still.
 constexpr int kGiveBack = 1000;
+constexpr Duration kLeastPause = 125ms;
 
 }  // namespace
 
@@ -51,6 +52,20 @@ void LegTimes::measure(Leg& leg, LocalTime own, LocalTime others, bool is_merged
   reference_ = &leg;
 }
 
+// A program that went back while the leg was away made it seem slower by just one round.
+void LegTimes::measure_other_round(Leg& leg, LocalTime own, LocalTime others) const {
+  const Duration sample = others + reference_->shift - own;
+  if (leg.stream != reference_->stream || !leg.former_shift ||
+      std::chrono::abs(sample - *leg.former_shift) > kLevel)
+    return;
+  leg.shift = sample;
+  std::ranges::fill(leg.samples, sample);
+}
+
+bool LegTimes::is_sure_of(const Leg& leg) const {
+  return &leg == reference_ || leg.samples.size() >= kLeastSamples;
+}
+
 void LegTimes::follow(Leg& leg, bool replaces_reference) {
   move_line(leg.stream, shift_of(leg) - leg.shift);
   if (replaces_reference) reference_ = &leg;
@@ -72,9 +87,11 @@ void LegTimes::creep(LocalTime now, Duration passed, const Leg& fastest) {
 }
 
 void LegTimes::move_line(std::uint64_t stream, Duration later) {
+  has_paused_ |= later > kLeastPause;
   for (Leg& leg : legs_) {
     if (later == 0s || leg.stream != stream) continue;
     leg.shift += later;
+    if (leg.former_shift) *leg.former_shift += later;
     for (Duration& sample : leg.samples) sample += later;
   }
 }

@@ -10,6 +10,8 @@
 #include <cstdint>
 #include <deque>
 #include <list>
+#include <optional>
+#include <utility>
 
 #include "core/base/time.h"
 #include "core/ts/input_sink.h"
@@ -23,6 +25,8 @@ class LegTimes {
 
   struct Leg {
     Duration shift{};
+    /// What it was before the leg was last away.
+    std::optional<Duration> former_shift;
     /// Since when the shift is known. A leg that has been away may have come back by another way.
     LocalTime timed_since = kNever;
     /// The stream whose line the shift leads to.
@@ -32,7 +36,7 @@ class LegTimes {
     std::pair<LocalTime, LocalTime> sampled{kLongAgo, kLongAgo};
 
     [[nodiscard]] bool is_timed() const { return timed_since != kNever; }
-    void note_away() { *this = {.shift = shift, .stream = stream}; }
+    void note_away() { *this = {.shift = shift, .former_shift = shift, .stream = stream}; }
   };
 
   /// A leg stays where it is until it is closed.
@@ -54,15 +58,23 @@ class LegTimes {
     return leg.shift < -most_kept_lag() ? 0s : leg.shift;
   }
 
+  /// Whether its shift rests on enough samples to leave out one from a burst.
+  [[nodiscard]] bool is_sure_of(const Leg& leg) const;
+
   /// The leg had a picture at `own`, and the reference at `others`. `is_merged`: the first copy of
   /// each datagram goes on air, be it this leg's or the reference's.
   void measure(Leg& leg, LocalTime own, LocalTime others, bool is_merged);
+  /// The same for a picture that recurs, where the leg's shift says that these are two rounds of
+  /// it.
+  void measure_other_round(Leg& leg, LocalTime own, LocalTime others) const;
   /// The stream goes on with that leg, which becomes the reference if `replaces_reference`.
   void follow(Leg& leg, bool replaces_reference);
   /// That stream goes on with the leg alone, whose shift is to be no less than `least`.
   void lead_with(LocalTime now, Leg& leg, std::uint64_t stream, Duration least);
   /// So much of the stream has passed, up to `now`, and that is the fastest leg that works.
   void creep(LocalTime now, Duration passed, const Leg& fastest);
+  /// Whether the line has moved at once since the last call, by more than a jitter could.
+  bool take_pause() { return std::exchange(has_paused_, false); }
 
  private:
   /// Legs that are closer together than this are level.
@@ -73,6 +85,7 @@ class LegTimes {
   std::list<Leg> legs_;
   Leg* reference_ = nullptr;
   Duration slack_{};
+  bool has_paused_ = false;
   InputSink::Company company_ = InputSink::Company::kAlone;
 };
 

@@ -200,6 +200,10 @@ class Comparison {
     const Duration step = picture.step.value_or(1ms);
     if (!breaks(picture) && (step > 0s || (step == 0s && picture.link == Link::kFollows)))
       return false;
+    // The feed went on otherwise from there, so the copy is in an earlier round than it seemed.
+    if (const Entry* next = follows_pair(picture) ? feed_.find(joint_.pair->feed + 1) : nullptr;
+        next != nullptr && next->hole == 0s)
+      return true;
     const Run since{feed_.from(entry.number + 1), unreached().begin()};
     const bool is_other_round = std::ranges::any_of(since, &Entry::is_seam);
     if (is_other_round && (!breaks(picture) || since.back().recurs)) return false;

@@ -26,6 +26,11 @@ class Splicer final : public InputSink {
   void handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt = {}) override;
   void handle_loss(LocalTime now, size_t most_bytes = kUnknownLoss) override;
   void handle_restart(LocalTime now, InputSender sender = {}) override;
+  void expect_hidden_loss() override {
+    may_hide_loss_ = true;
+    output_.expect_hidden_loss();
+  }
+  void forget_arrivals() override { output_.forget_arrivals(); }
   void expect_more(LocalTime by) override { output_.expect_more(by); }
   void handle_legs(std::vector<LegStatus> legs) override { output_.handle_legs(std::move(legs)); }
 

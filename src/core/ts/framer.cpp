@@ -71,6 +71,9 @@ struct OpenFrame {
   LocalTime capture{};
   /// From its capture, if it was the encoder's next frame that ended it.
   Duration whole_after{};
+  /// The longest between two of its packets, and when that ended.
+  Duration silence{};
+  LocalTime silence_ended{};
   size_t bytes = 0;
   bool discontinuity = false;
   bool opens_after_loss = false;
@@ -82,6 +85,12 @@ struct OpenFrame {
   std::string_view damage;
   /// Only a frame that starts with a picture has one.
   std::optional<ts::KeyframeFinder> finder;
+
+  void note_silence(LocalTime from, LocalTime to) {
+    if (bytes == 0 || to - from <= silence) return;
+    silence = to - from;
+    silence_ended = to;
+  }
 };
 
 }  // namespace
@@ -150,6 +159,7 @@ class Framer::State {
     monitor_.note_legs(std::move(legs));
   }
 
+  void expect_hidden_loss() { cutter_.pictures().expect_hidden_loss(); }
   void expect_more(LocalTime by) { idle_at_ = std::max(idle_at_, by + kGrace); }
   void forget_arrivals() { clock_.restart(); }
   [[nodiscard]] const ts::CaptureClock& clock() const { return clock_; }
@@ -299,6 +309,7 @@ class Framer::State {
     if (!frame_ || verdict.starts_frame || has_lasted_too_long(piece.earliest()))
       begin_frame(packet, verdict, piece, packets_after);
     OpenFrame& frame = *frame_;
+    frame.note_silence(last_arrival_, piece.arrived);
     if (cutter_.lacks_video()) sound_check_.add(packet, verdict.starts_frame);
     if (in_tail) frame.damage = kJoinedLate;
     if (verdict.video && cutter_.pictures().is_broken() && frame.damage.empty()) {
@@ -379,12 +390,14 @@ class Framer::State {
     if (!step) return has_same_stream_ || (resumes_ && !stamps.dts);
     const bool runs_on =
         *step > 0s && (has_same_stream_ || (resumes_ && fills_silence(arrived, *step)));
-    if (*step > 0s && *step <= ts::kLongestLoss) return runs_on;
+    if (runs_on || (*step > 0s && *step <= (resumes_ ? span_ * 3 / 2 : ts::kLongestLoss)))
+      return runs_on;
     if (arrived <= last_picture_->arrived + (span_ * 3 / 2)) return runs_on;
     const bool is_mid_stream = !may_open_stream(packet);
     if (has_had(packet)) return has_same_stream_ || is_mid_stream;
     // Nothing says how much a loss took where the encoder has restarted in it, but it took some.
-    if (has_same_stream_ && is_mid_stream && arrived < last_picture_->arrived + ts::kLongestLoss)
+    if ((has_same_stream_ || resumes_) && is_mid_stream &&
+        arrived < last_picture_->arrived + ts::kLongestLoss)
       sink_.note_skipped(1);
     return runs_on;
   }
@@ -472,8 +485,12 @@ class Framer::State {
     return cutter_.lacks_video() && lost_video_ && !verdict.starts_frame && !packet.starts_unit();
   }
 
-  void note_span(Duration span, bool afresh) {
+  void note_span(Duration span, bool afresh, LocalTime next_arrived) {
     if (span > span_ * 3 / 2) sound_check_.note_pause();
+    // It stopped for as long as the stamps skip, and not just for a tail that waited for the next.
+    if (cutter_.pictures().may_hide_loss() && frame_->silence_ended < next_arrived - 1ms &&
+        std::min(span, frame_->silence) > std::max(span - span_, span_ * 3 / 2))
+      sound_check_.note_splice();
     if (!afresh) span_ = span;
   }
 
@@ -484,9 +501,14 @@ class Framer::State {
     const auto stamps =
         verdict.starts_frame ? cutter_.stamps(packets_after) : ts::CaptureClock::Stamps{};
     const std::optional<LocalTime> earlier = time_in_backlog(packet, piece, stamps, afresh);
-    if (afresh && !earlier) clock_.restart();
+    if (stamps.dts && !earlier) broke_off_at_ = kNever;
+    // A step back that is too short for a seam would pass for a delay, and be smoothed.
+    const bool goes_back = cutter_.has_other_programs() && stamps.pcr && last_picture_ &&
+                           last_picture_->pcr &&
+                           ts::ticks_between(*last_picture_->pcr, *stamps.pcr) < 0;
+    if ((afresh || goes_back) && !earlier) clock_.restart();
     const LocalTime capture = clock_.capture(earlier.value_or(piece.arrived), stamps);
-    if (frame_) note_span(capture - frame_->capture, afresh);
+    if (frame_) note_span(capture - frame_->capture, afresh, piece.arrived);
     // A silence in a backlog passed while no timer could end the frame.
     const bool was_silent = piece.earliest() - last_arrival_ > kLongIdle;
     const bool fell_silent = was_silent && !verdict.starts_frame;
@@ -651,6 +673,7 @@ void Framer::handle_restart(LocalTime now, InputSender sender) {
   state_->handle_restart(now, sender);
 }
 void Framer::handle_legs(std::vector<LegStatus> legs) { state_->handle_legs(std::move(legs)); }
+void Framer::expect_hidden_loss() { state_->expect_hidden_loss(); }
 void Framer::expect_more(LocalTime by) { state_->expect_more(by); }
 void Framer::forget_arrivals() { state_->forget_arrivals(); }
 LocalTime Framer::in_hindsight(LocalTime capture) const {

@@ -68,11 +68,12 @@ class Framer final : public InputSink {
   void handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt = {}) override;
   void handle_loss(LocalTime now, size_t most_bytes = kUnknownLoss) override;
   void handle_restart(LocalTime now, InputSender sender = {}) override;
+  void expect_hidden_loss() override;
   void expect_more(LocalTime by) override;
   void handle_legs(std::vector<LegStatus> legs) override;
 
-  /// The oscillator has jumped, so earlier arrivals say nothing of when the next are due.
-  void forget_arrivals();
+  /// Also when the oscillator has jumped.
+  void forget_arrivals() override;
   /// As CaptureClock::in_hindsight().
   [[nodiscard]] LocalTime in_hindsight(LocalTime capture) const;
 

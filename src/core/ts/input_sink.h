@@ -58,6 +58,10 @@ class InputSink {
   virtual void handle_loss(LocalTime now, size_t most_bytes = kUnknownLoss) = 0;
   /// What follows comes from a new connection or sender.
   virtual void handle_restart(LocalTime now, InputSender sender = {}) = 0;
+  /// From here to the next restart, the stream may come by a leg that does not tell of every loss.
+  virtual void expect_hidden_loss() {}
+  /// The stream comes later from now on, so its past arrivals are no guide to its capture times.
+  virtual void forget_arrivals() {}
   /// If the stream has paused, a slower leg will have gone on with it by then.
   virtual void expect_more(LocalTime /*by*/) {}
   /// The state of the legs that the stream comes by, for the node's status.

@@ -104,6 +104,9 @@ void PictureCheck::add_other(const Packet& packet, bool is_of_program) {
     open_.tables_count_on = (open_.tables == 0 || open_.tables_count_on) &&
                             step == Counter::Step::kNext && counter.is_believed();
     ++open_.tables;
+    // A skip so soon after a loss is another, though this counter cannot show two.
+    has_any_loss_ |= std::exchange(has_unchecked_skip_, false);
+    awaits_tables_ = false;
   }
   has_any_loss_ |= may_hide_loss_ && step == Counter::Step::kJump && counter.is_first_jump();
   if (step != Counter::Step::kJump || !counter.is_believed()) return;
@@ -222,6 +225,7 @@ void PictureCheck::distrust_the_past() {
   // The skips that passed for the encoder's may have been losses.
   sound_steps_.clear();
   holes_in_time_ = 0;
+  awaits_tables_ = other_counters_.contains(kPatPid);
   // The other counters will show this loss later, and must not blame another picture for it.
   for (auto& [pid, counter] : other_counters_) counter.expect_new_count();
 }
@@ -241,6 +245,7 @@ void PictureCheck::begin_picture(const Packet& packet) {
     const bool is_hidden = !open_.is_broken && hides_loss();
     const bool has_hole = !open_.is_broken && !is_hidden && has_hole_in_time();
     const int holes = hole_in_time_at_ > arrived_ - kSkipMemory ? holes_in_time_ : 0;
+    has_unchecked_skip_ |= may_hide_loss_ && awaits_tables_ && skips(open_.step);
     // What only looks like loss is learnt too, so that a new habit costs one frame and not each.
     learn();
     if (is_short || is_hidden || (has_hole && holes < kHolesOfHabit)) blame(Harm::kLoss);
@@ -327,7 +332,11 @@ bool PictureCheck::stopped_for_skip() const {
                                   (2 * habits_.usual_silence) + kLeastSilence);
 }
 
-bool PictureCheck::had_tail_held() const { return arrived_ - open_.silence_ended < kSameBurst; }
+// A tail can fill a datagram of its own, and a busy machine may be slow to send the next.
+bool PictureCheck::had_tail_held() const {
+  const bool is_slow = open_.step > kLongSilence && !skips(open_.step);
+  return arrived_ - open_.silence_ended < (is_slow ? *open_.step / 2 : kSameBurst);
+}
 
 // It has come before, or belongs in a hole that was left earlier.
 bool PictureCheck::is_stray() const {

@@ -40,6 +40,8 @@ class PictureCheck {
   /// `may_hide_loss`: the transport would not tell of one, so weaker signs count too.
   explicit PictureCheck(bool may_hide_loss) : may_hide_loss_(may_hide_loss) {}
 
+  void expect_hidden_loss() { may_hide_loss_ = true; }
+
   /// The next packet is the first of its datagram. Only there can a transport have lost any.
   void note_datagram() {
     ++datagrams_;
@@ -198,6 +200,9 @@ class PictureCheck {
   bool pads_starts_ = false;
   bool follows_padded_start_ = false;
   bool has_any_loss_ = false;
+  /// No PAT has come since the last loss, and whether the stamps have skipped meanwhile.
+  bool awaits_tables_ = false;
+  bool has_unchecked_skip_ = false;
   bool has_loss_since_video_ = false;
   /// Of any PID since that loss, with the one at hand.
   size_t packets_since_loss_ = 0;

@@ -14,6 +14,7 @@ constexpr int kLumpsToEarnTrust = 8;
 }  // namespace
 
 void SoundCheck::note_counter(const Packet& packet) {
+  goes_on_ = true;
   if (packet.has_error() ||
       (!tracks_.contains(packet.pid()) && !packet.scrambled() && !pes_start(packet)))
     return;
@@ -25,10 +26,15 @@ void SoundCheck::note_counter(const Packet& packet) {
 }
 
 void SoundCheck::add(const Packet& packet, bool is_cut) {
-  if (is_cut) begin_frame();
+  goes_on_ = false;
+  if (is_cut) {
+    hole_since_sound_ = 0;
+    begin_frame();
+  }
   const auto found = tracks_.find(packet.pid());
   if (found == tracks_.end() || !packet.has_payload() || found->second.is_duplicate) return;
   Track& track = found->second;
+  hole_since_sound_ = 0;
   is_spliced_ |= hole_bytes_ >= kCounterWrapBytes;
   track.opens_frame |= !std::exchange(has_packets_, true) && packet.starts_unit() && packet.pcr();
   track.is_in_frame = true;
@@ -45,10 +51,13 @@ void SoundCheck::begin_frame() {
     const bool is_lump = std::exchange(track.opens_frame, false) && !track.is_open();
     // Without a length only padding shows an end, and a muxer that has left it out may do so again.
     const int afresh = track.bytes_due || has_paused_ ? 0 : -8 * kLumpsToEarnTrust;
-    if (std::exchange(track.is_in_frame, false) && hole_bytes_ == 0 && (is_lump || !is_cut))
+    if (std::exchange(track.is_in_frame, false) && hole_bytes_ == 0 && (is_lump || !is_cut)) {
       track.whole_lumps = is_lump ? std::min(track.whole_lumps + 1, kLumpsToEarnTrust) : afresh;
+      track.lumps_ahead =
+          std::clamp(track.lumps_ahead + (is_lump ? 1 : -1), -kLumpsToEarnTrust, kLumpsToEarnTrust);
+    }
   }
-  hole_bytes_ = 0;
+  hole_bytes_ = hole_since_sound_;
   is_spliced_ = has_packets_ = has_paused_ = false;
 }
 
@@ -64,7 +73,10 @@ bool SoundCheck::is_harmed() const {
   return is_spliced_ || std::ranges::any_of(tracks_ | std::views::values, [&](const Track& track) {
            // Where each frame is one PES packet, a length shows a loss that no counter does.
            const bool comes_in_lumps = track.bytes_due && track.whole_lumps == kLumpsToEarnTrust;
-           return track.is_in_frame && track.is_open() && (hole_bytes_ > 0 || comes_in_lumps);
+           const bool breaks_off =
+               has_paused_ && !goes_on_ && track.opens_frame && track.lumps_ahead >= 0;
+           return track.is_in_frame && track.is_open() &&
+                  (hole_bytes_ > 0 || comes_in_lumps || breaks_off);
          });
 }
 
