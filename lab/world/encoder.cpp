@@ -184,9 +184,6 @@ void Encoder::keep_time() {
   if (is_in(kFalter, due) && random_.chance(0.3))
     next_time_ = std::max(next_time_, due + from_ms(random_.between(0, 250)));
   lateness_ = next_time_ - due;
-  // After going back by an odd number of fields, each second field leaves with the next pair.
-  if (feed_.fields && frames_rewound() % 2 == 1 && frames_made_ % 2 == 0)
-    lateness_ += from_seconds(2 / feed_.fps);
 }
 
 std::uint64_t Encoder::frames_rewound() const {

@@ -113,7 +113,9 @@ void FrameOrder::note_arrival(const Frame& frame, const Frames& waiting) {
       return place_by_repeat(frame, {*hash, position_of(*other), since_restart_});
   }
   const auto picture = std::ranges::find(pictures_, *hash, &Picture::hash);
-  if (picture != pictures_.end()) place_by_repeat(frame, *picture);
+  // One that has played twice is a loop's, and shows no round.
+  if (std::ranges::count(picture, pictures_.end(), *hash, &Picture::hash) == 1)
+    place_by_repeat(frame, *picture);
 }
 
 // An encoder that restarts with a clip repeats pictures too, but only from its beginning.

@@ -1,6 +1,7 @@
 #include "core/input/leg_chooser.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 #include <utility>
 
@@ -65,6 +66,26 @@ Preceding what_precedes(const std::deque<Datagram>& waiting, std::uint64_t posit
   return found;
 }
 
+/// Whether it came together with a picture that was made well before or after it.
+bool is_in_burst(const Ledger& ledger, const Ledger::Entry& picture) {
+  return std::ranges::any_of(
+      std::array{picture.number - 1, picture.number}, [&](Ledger::Number number) {
+        const Ledger::Entry* one = ledger.find(number);
+        const Ledger::Entry* next = ledger.find(number + 1);
+        return one != nullptr && next != nullptr && 4 * (next->time - one->time) < next->step;
+      });
+}
+
+/// How many pictures of a new run lie between the copy's last equal one and `first`.
+size_t passed_over(const Ledger& copy, const EqualPair& pair, Ledger::Number first) {
+  for (Ledger::Number number = first; number > pair.copy; --number) {
+    const Ledger::Entry* picture = copy.find(number);
+    if (picture == nullptr) break;
+    if (picture->is_seam && picture->has_new_sender()) return first - number;
+  }
+  return 0;
+}
+
 }  // namespace
 
 void LegChooser::close(const Leg& leg) {
@@ -121,8 +142,13 @@ void LegChooser::measure(Leg& leg, const Ledger::Entry& picture) {
     if (is_reference == (other.lane_.time == times.reference())) continue;
     const Ledger& others = other.pictures_.ledger();
     std::optional<LocalTime> earlier;
+    bool is_from_burst = false;
     others.for_each_with(picture.id.restamped(leg.joint_.restamp - other.joint_.restamp).head,
-                         [&](const Ledger::Entry& entry) { earlier = entry.time; });
+                         [&](const Ledger::Entry& entry) {
+                           earlier = entry.time;
+                           is_from_burst = is_in_burst(others, entry) ||
+                                           is_in_burst(leg.pictures_.ledger(), picture);
+                         });
     // In a loop, a leg that is behind has had the picture in the round before.
     const LegTimes::Leg& own = *leg.lane_.time;
     const Duration expected =
@@ -135,7 +161,8 @@ void LegChooser::measure(Leg& leg, const Ledger::Entry& picture) {
         std::min(round_of(other), round_of(leg)) / 2) {
       times.measure_other_round(*lane.time, in_lane, in_reference);
     } else {
-      times.measure(*lane.time, in_lane, in_reference, lane.offset && LegMerge::is_trusted(lane));
+      times.measure(*lane.time, in_lane, in_reference, lane.offset && LegMerge::is_trusted(lane),
+                    is_from_burst);
     }
   }
 }
@@ -384,6 +411,12 @@ LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> star
   const Ledger::Entry* picture = start ? leg.pictures_.ledger().find(number) : nullptr;
   if (picture != nullptr)
     sender.is_same_stream |= leg.home_ == stream_ && picture->link == Link::kAfterLoss;
+  // A leg that was ahead from the start has no picture in common yet, though it may be a copy.
+  if (picture != nullptr && !picture->id.keyframe && !leg.home_ && !joint.is_told_apart &&
+      !leg.is_slate && on_air_ != nullptr && on_air_ != &leg && !on_air_->is_slate &&
+      stream_ == 1 && leg.heard_since_ < last_time_ &&
+      last_time_ < sender_since_ + Ledger::kMostLag)
+    sender.skipped_frames = 1;
   // A sender that is taken from its first picture keeps the tables that it opens with.
   const auto [opening, previous] =
       what_precedes(waiting, position, picture != nullptr && picture->is_seam);
@@ -391,6 +424,9 @@ LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> star
   const bool is_whole = is_next && link_ == Link::kFollows && previous &&
                         position_ - picture_position_ == position - *previous;
   link_ = is_next ? Link::kFollows : Link::kNewSender;
+  const bool has_lead_in = std::ranges::any_of(waiting, [](const Datagram& any) {
+    return any.chunk.join == Join::kNewSender && any.starts.empty();
+  });
   while (opening ? waiting.front().count < *opening
                  : waiting.size() > 1 && waiting[1].position <= position)
     LegMerge::drop_first_waiting(leg.lane_);
@@ -401,6 +437,9 @@ LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> star
     sender.skipped_frames = first.chunk.skipped_frames;
     return {.sender = sender};
   }
+  if (start && joint.pair && joint.verdict == kCut && &leg == on_air_)
+    sender.skipped_frames = passed_over(leg.pictures_.ledger(), *joint.pair, number);
+  if (sender.skipped_frames > 0 && has_lead_in && &leg == on_air_) ++sender.skipped_frames;
   if (position > first.position) first = split(first, position);
   for (Datagram& datagram : waiting)
     std::erase_if(datagram.starts, [&](const Start& any) { return any.position < position; });
@@ -438,8 +477,11 @@ bool LegChooser::has_passed(LocalTime now, Leg& leg, const Start& start) {
   if (!picture->is_seam && !picture->has_new_sender()) {
     const auto stream = streams_.find(stream_);
     if (stream == streams_.end()) return false;
-    const bool is_known =
-        stream->second.ledger.has(picture->id.restamped(stream->second.restamp).head);
+    bool is_known = false;
+    stream->second.ledger.for_each_with(picture->id.restamped(stream->second.restamp).head,
+                                        [&](const Ledger::Entry& entry) {
+                                          is_known = entry.time > picture_time_ - Ledger::kMemory;
+                                        });
     // Counts that were tied may have slipped, as between legs whose datagrams differ in size.
     if (is_known && !picture->recurs && picture->id.stamp && legs_.size() > 1 &&
         !stream->second.ledger.entries().back().recurs)

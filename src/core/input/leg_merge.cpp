@@ -338,10 +338,6 @@ LegMerge::Lane* LegMerge::next(LocalTime now) {
   settle_disputes();
   settle_shifts(now);
   Lane* const beyond = beyond_hole();
-  // A leg's first samples may be from a burst, so another leg's time for a datagram is better.
-  const auto order = [this](const Lane& lane) {
-    return std::pair(!times_.is_sure_of(*lane.time), time_of(lane));
-  };
   Lane* first = nullptr;
   for (Lane& lane : lanes_) {
     if (lane.ready.empty() || !is_trusted(lane) || !lane.time->is_timed()) continue;
@@ -349,7 +345,7 @@ LegMerge::Lane* LegMerge::next(LocalTime now) {
     const bool may_have_slipped = beyond != nullptr && &lane != pace_ && lane.matched_at < next_ &&
                                   lane.ready.front().second.chunk.may_hide_loss;
     if (lane.ready.front().first == next_ && !may_have_slipped &&
-        (first == nullptr || order(lane) < order(*first)))
+        (first == nullptr || time_of(lane) < time_of(*first)))
       first = &lane;
   }
   wake_ = kNever;

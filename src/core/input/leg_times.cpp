@@ -28,13 +28,14 @@ void LegTimes::close(const Leg& leg) {
   legs_.remove_if([&leg](const Leg& any) { return &any == &leg; });
 }
 
-void LegTimes::measure(Leg& leg, LocalTime own, LocalTime others, bool is_merged) {
+void LegTimes::measure(Leg& leg, LocalTime own, LocalTime others, bool is_merged,
+                       bool is_from_burst) {
   const bool is_new = leg.stream != reference_->stream;
   if (is_new) leg = {.stream = reference_->stream};
   if (own < leg.sampled.first + kSampleEvery || others < leg.sampled.second + kSampleEvery) return;
   leg.sampled = {own, others};
   leg.samples.push_back(others + reference_->shift - own);
-  if (leg.samples.size() < kLeastSamples && !is_new) return;
+  if (leg.samples.size() < kLeastSamples && (!is_new || is_from_burst)) return;
   leg.timed_since = std::min(leg.timed_since, own);
   const bool is_settled = leg.samples.size() > kSamples;
   if (is_settled) leg.samples.pop_front();
@@ -62,10 +63,6 @@ void LegTimes::measure_other_round(Leg& leg, LocalTime own, LocalTime others) co
   std::ranges::fill(leg.samples, sample);
 }
 
-bool LegTimes::is_sure_of(const Leg& leg) const {
-  return &leg == reference_ || leg.samples.size() >= kLeastSamples;
-}
-
 void LegTimes::follow(Leg& leg, bool replaces_reference) {
   move_line(leg.stream, shift_of(leg) - leg.shift);
   if (replaces_reference) reference_ = &leg;
@@ -82,7 +79,9 @@ void LegTimes::lead_with(LocalTime now, Leg& leg, std::uint64_t stream, Duration
 
 void LegTimes::creep(LocalTime now, Duration passed, const Leg& fastest) {
   if (company_ == kParted || now - kSteadyFor < fastest.timed_since) return;
-  const Duration most_gain = passed / (company_ == kInTouch ? kGainInTouch : kGainAlone);
+  // A source that makes up for the lag itself gives that back, and a faster gain would be early.
+  const int gain = company_ == kOwnPast ? kGiveBack : kGainInTouch;
+  const Duration most_gain = passed / (company_ == kAlone ? kGainAlone : gain);
   move_line(fastest.stream, std::clamp(-fastest.shift, -most_gain, passed / kGiveBack));
 }
 

@@ -58,12 +58,11 @@ class LegTimes {
     return leg.shift < -most_kept_lag() ? 0s : leg.shift;
   }
 
-  /// Whether its shift rests on enough samples to leave out one from a burst.
-  [[nodiscard]] bool is_sure_of(const Leg& leg) const;
-
   /// The leg had a picture at `own`, and the reference at `others`. `is_merged`: the first copy of
   /// each datagram goes on air, be it this leg's or the reference's.
-  void measure(Leg& leg, LocalTime own, LocalTime others, bool is_merged);
+  /// A new leg's first sample is believed at once, unless it `is_from_burst`.
+  void measure(Leg& leg, LocalTime own, LocalTime others, bool is_merged,
+               bool is_from_burst = false);
   /// The same for a picture that recurs, where the leg's shift says that these are two rounds of
   /// it.
   void measure_other_round(Leg& leg, LocalTime own, LocalTime others) const;

@@ -51,10 +51,10 @@ const Entry* only_one_like(const Ledger& ledger, const PictureId& id) {
 }
 
 /// A still's keyframe seems unique until the next one comes, but the picture after it does not.
-bool opens_still(const Ledger& ledger, const Entry& entry) {
+bool may_open_still(const Ledger& ledger, const Entry& entry) {
   const Entry* const next = ledger.find(entry.number + 1);
-  return next != nullptr && next->id.whole && next->id.stamp &&
-         only_one_like(ledger, next->id) == nullptr;
+  if (next == nullptr || next->is_open) return &entry == &ledger.entries().front();
+  return next->id.whole && next->id.stamp && only_one_like(ledger, next->id) == nullptr;
 }
 
 /// For Joint::restamp, by the newest picture of either that the other has had too. One that recurs,
@@ -67,8 +67,8 @@ std::optional<ts::Ticks> find_restamp(const Ledger& feed, const Ledger& copy) {
   for (const Entry* newest : {entry, picture}) {
     const Entry* const in_feed = only_one_like(feed, newest->id);
     const Entry* const in_copy = only_one_like(copy, newest->id);
-    if (in_feed != nullptr && in_copy != nullptr && !opens_still(copy, *in_copy) &&
-        !opens_still(feed, *in_feed) &&
+    if (in_feed != nullptr && in_copy != nullptr && !may_open_still(copy, *in_copy) &&
+        !may_open_still(feed, *in_feed) &&
         std::chrono::abs(in_copy->time - in_feed->time) < Ledger::kMostLag)
       return ts::ticks_between(in_copy->id.stamp.value(), in_feed->id.stamp.value());
   }
@@ -190,7 +190,24 @@ class Comparison {
       }
     });
     if (ahead != nullptr) return ahead;
-    return behind != nullptr && (is_astray_ || goes_back_to(*behind, picture)) ? behind : nullptr;
+    if (behind == nullptr) return nullptr;
+    const bool is_back =
+        (is_astray_ && !is_next_round(*behind, picture)) || goes_back_to(*behind, picture);
+    return is_back ? behind : nullptr;
+  }
+
+  /// The entry with which its run began, or else the oldest.
+  [[nodiscard]] Ledger::Iterator opening_of(const Entry& entry) const {
+    auto opening = feed_.from(entry.number);
+    while (!opening->is_seam && opening != feed_.entries().begin()) --opening;
+    return opening;
+  }
+
+  /// Whether one sender has had the time to begin its clip again and come to the entry.
+  [[nodiscard]] bool is_next_round(const Entry& entry, const Entry& picture) const {
+    return opening_of(entry)->id.keyframe &&
+           std::ranges::none_of(unpaired(), &Entry::has_new_sender) &&
+           entry.time - opening_of(entry)->time < picture.time - tip_.time + kLongestUsualPause;
   }
 
   /// The copy brings a picture from before where it was. A slower sender does that, and so does a
@@ -213,13 +230,12 @@ class Comparison {
     if (picture.has_passed_legs && picture.recurs && follows_pair(picture) &&
         picture.id.bytes != entry.id.bytes && !joint_.is_remuxed)
       return false;
-    auto opening = feed_.from(entry.number);
-    while (!opening->is_seam && opening != feed_.entries().begin()) --opening;
+    auto opening = opening_of(entry);
     if (!opening->is_seam) return true;
     // A muxer sends its tables ahead of the first picture.
     while (!opening->id.has_content) ++opening;
     if (opening->number == entry.number)
-      return !picture.recurs ||
+      return !picture.recurs || (picture.link == Link::kNewSender && !picture.id.keyframe) ||
              ((step == 0s || &entry == &tip_) && picture.link != Link::kNewStream);
     // A clip that has looped before may lose the start of a round.
     const auto at = copy_.from(picture.number);

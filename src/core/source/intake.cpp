@@ -29,11 +29,16 @@ void Intake::add_bytes(LocalTime /*now*/, ByteView bytes, bool keyframe) {
     if (const auto cut = ts::stamped(bytes, keyframe).stamp; cut && !stamp) time_sound(*cut);
     const bool is_picture = pace_.is_picture(ts::Packet(bytes), keyframe) &&
                             (skipped_ || !ts::Packet(bytes).scrambled());
+    if (const ts::Packet first(bytes); keyframe && !is_picture && first.scrambled() && first.pcr())
+      time_sound(*first.pcr());
     const bool starts_frame = is_picture || skipped_ > 0;
     is_picture ? count_picture(ts::Packet(bytes)) : leave_places(skipped_.value_or(0));
     skipped_.reset();
     // Otherwise it may be the rest of the picture that broke off, which only its end will show.
-    if (starts_frame || !last_was_damaged_ || !pace_.has_pace()) place_open_piece();
+    const bool may_be_rest =
+        pace_.has_pace() ||
+        (sound_period() && !ts::Packet(bytes).starts_unit() && !ts::Packet(bytes).pcr());
+    if (starts_frame || !last_was_damaged_ || !may_be_rest) place_open_piece();
   }
   Piece& piece = open_ ? *open_ : frames_.back();
   Writer(piece.bytes).raw(bytes);

@@ -319,7 +319,8 @@ TEST(Intake, APictureThatIsLeftForAnotherSenderPlaysOnlyIfItShowsItsEnd) {
   }
 }
 
-TEST(Intake, AnotherEncodersStampsShowNoLoss) {
+// One that is joined in mid-run may be the last one behind another muxer, so that cut is logged.
+TEST(Intake, AnotherEncodersStampsCountNoLoss) {
   for (const bool has_just_started : {false, true}) {
     Input input;
     input.wait(has_just_started ? 800ms : 100ms);
@@ -328,7 +329,7 @@ TEST(Intake, AnotherEncodersStampsShowNoLoss) {
                                    .seed = 2});
     if (!has_just_started) input.stream.frames(3);
     input.reconnect();
-    EXPECT_EQ(input.surplus_places(), 0);
+    EXPECT_EQ(input.surplus_places(), has_just_started ? 0 : 1);
   }
 }
 

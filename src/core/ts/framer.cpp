@@ -215,6 +215,7 @@ class Framer::State {
 
   void restamp(ts::Ticks later) {
     sink_.note_restamp(later);
+    sound_.restamp(later);
     if (last_picture_ && last_picture_->dts) *last_picture_->dts += later;
     if (last_picture_ && last_picture_->pcr) *last_picture_->pcr += later;
   }
@@ -343,7 +344,9 @@ class Framer::State {
     if (frame_ && lead_in_->is_tail()) frame_->damage = kJoinedLate;
     const bool is_plain =
         !cutter_.has_tables() && (cutter_.lacks_video() || !may_open_stream(packet));
-    resumes_ = (lead_in_->is_mid_stream() || is_plain) && counters_broke_;
+    const auto step = step_to({.dts = ts::picture_stamp(packet.bytes()), .pcr = packet.pcr()});
+    const bool has_other_stamps = step && (*step <= 0s || !fills_silence(arrived, *step));
+    resumes_ = (lead_in_->is_mid_stream() || is_plain) && (counters_broke_ || has_other_stamps);
     lead_in_.reset();
     return false;
   }
@@ -392,7 +395,7 @@ class Framer::State {
         *step > 0s && (has_same_stream_ || (resumes_ && fills_silence(arrived, *step)));
     if (runs_on || (*step > 0s && *step <= (resumes_ ? span_ * 3 / 2 : ts::kLongestLoss)))
       return runs_on;
-    if (arrived <= last_picture_->arrived + (span_ * 3 / 2)) return runs_on;
+    if (arrived <= last_picture_->arrived + (std::max(span_, span_before_) * 3 / 2)) return runs_on;
     const bool is_mid_stream = !may_open_stream(packet);
     if (has_had(packet)) return has_same_stream_ || is_mid_stream;
     // Nothing says how much a loss took where the encoder has restarted in it, but it took some.
@@ -404,7 +407,8 @@ class Framer::State {
 
   /// Before the tables come, only the last sender's codec can show a plain picture.
   [[nodiscard]] bool may_open_stream(const ts::Packet& start) const {
-    if (start.scrambled()) return start.random_access();
+    if (start.scrambled() || (flags_keyframes_ && !cutter_.has_tables()))
+      return start.random_access();
     return may_start_keyframe(cutter_.has_tables() ? cutter_.codec().value() : former_codec_,
                               start);
   }
@@ -424,6 +428,7 @@ class Framer::State {
 
   void note_picture(const ts::Packet& packet, const Picture& picture, bool afresh) {
     last_picture_ = picture;
+    flags_keyframes_ |= packet.random_access();
     if (afresh && !has_had(packet)) starts_.clear();
     starts_.push_back(ts::hash_of(packet.payload()));
     if (starts_.size() > kLongestLoop) starts_.pop_front();
@@ -440,7 +445,8 @@ class Framer::State {
     sound_has_seam_ |= seam_;
     const std::optional<ts::Ticks> pcr = packet.pcr();
     if (!is_cut || !pcr) {
-      sound_.note_uncut_frame();
+      // The rest of a skipped frame gets no number.
+      if (!lost_video_ || packet.starts_unit()) sound_.note_uncut_frame();
       return 0;
     }
     const bool has_loss =
@@ -485,13 +491,30 @@ class Framer::State {
     return cutter_.lacks_video() && lost_video_ && !verdict.starts_frame && !packet.starts_unit();
   }
 
+  /// One program's step back that is too short for a seam would pass for a delay of them all.
+  [[nodiscard]] bool steps_back_alone(const ts::Packet& packet,
+                                      const ts::CaptureClock::Stamps& stamps) const {
+    return cutter_.has_other_programs() && packet.pcr() &&
+           step_to({.pcr = stamps.pcr}).value_or(1s) <= 0s;
+  }
+
+  /// Takes each frame's start. The first field's stamp says nothing of the other programs there.
+  bool is_second_field_in_multiplex(const ts::Packet& packet,
+                                    const ts::CaptureClock::Stamps& stamps) {
+    if (!cutter_.has_other_programs() || packet.pcr() || !stamps.dts || !last_picture_)
+      return false;
+    fields_share_stamp_ = last_picture_->dts == stamps.dts ||
+                          (fields_share_stamp_ && (lost_video_ || cutter_.pictures().has_harm()));
+    return fields_share_stamp_;
+  }
+
   void note_span(Duration span, bool afresh, LocalTime next_arrived) {
     if (span > span_ * 3 / 2) sound_check_.note_pause();
     // It stopped for as long as the stamps skip, and not just for a tail that waited for the next.
     if (cutter_.pictures().may_hide_loss() && frame_->silence_ended < next_arrived - 1ms &&
         std::min(span, frame_->silence) > std::max(span - span_, span_ * 3 / 2))
       sound_check_.note_splice();
-    if (!afresh) span_ = span;
+    if (!afresh) span_before_ = std::exchange(span_, span);
   }
 
   void begin_frame(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
@@ -502,12 +525,10 @@ class Framer::State {
         verdict.starts_frame ? cutter_.stamps(packets_after) : ts::CaptureClock::Stamps{};
     const std::optional<LocalTime> earlier = time_in_backlog(packet, piece, stamps, afresh);
     if (stamps.dts && !earlier) broke_off_at_ = kNever;
-    // A step back that is too short for a seam would pass for a delay, and be smoothed.
-    const bool goes_back = cutter_.has_other_programs() && stamps.pcr && last_picture_ &&
-                           last_picture_->pcr &&
-                           ts::ticks_between(*last_picture_->pcr, *stamps.pcr) < 0;
-    if ((afresh || goes_back) && !earlier) clock_.restart();
-    const LocalTime capture = clock_.capture(earlier.value_or(piece.arrived), stamps);
+    if ((afresh || steps_back_alone(packet, stamps)) && !earlier) clock_.restart();
+    const LocalTime capture = clock_.capture(
+        earlier.value_or(piece.arrived),
+        is_second_field_in_multiplex(packet, stamps) ? ts::CaptureClock::Stamps{} : stamps);
     if (frame_) note_span(capture - frame_->capture, afresh, piece.arrived);
     // A silence in a backlog passed while no timer could end the frame.
     const bool was_silent = piece.earliest() - last_arrival_ > kLongIdle;
@@ -629,10 +650,15 @@ class Framer::State {
   /// The open frame's packets in the run at hand.
   ByteView unsent_;
   Duration span_ = 16ms;
+  /// Two fields may come together, and then only every other span is a picture's time.
+  Duration span_before_{};
   bool started_ = false;
   /// Since the last picture began, and whether that had a DTS.
   bool has_shown_loss_ = false;
   bool was_stamped_ = false;
+  /// A picture has had the random access flag.
+  bool flags_keyframes_ = false;
+  bool fields_share_stamp_ = false;
   int frames_in_doubt_ = 0;
   /// Since the last picture began, or the last cut of a stream without pictures.
   bool lost_video_ = false;

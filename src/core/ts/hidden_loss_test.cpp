@@ -237,6 +237,20 @@ TEST_F(HiddenLoss, SlowPicturesWhoseEndsComeWithTheNextAreWhole) {
   }
 }
 
+TEST_F(HiddenLoss, SoAreThoseWhoseEndsComeAMomentBeforeTheNext) {
+  TestFramer test;
+  test.framer.handle_restart(test.now, {});
+  for (const Bytes& frame : TestStream({.frame_ticks = kTicksPerSecond / 2}).frames(20)) {
+    const size_t end = video_in(frame).back();
+    test.send(ByteView(frame).first(end));
+    test.wait_until(test.now + 495ms);
+    test.send(ByteView(frame).subspan(end));
+    test.wait_until(test.now + 5ms);
+  }
+  EXPECT_THAT(test.having(kDamaged), IsEmpty());
+  EXPECT_GE(test.cuts.size(), 19);
+}
+
 TEST_F(HiddenLoss, AWholePictureIsMissedWhateverCountTheNextBeginsWith) {
   for (size_t lost = 20; lost < 95; ++lost) {
     if (size_of(lost) % 16 == 0) continue;

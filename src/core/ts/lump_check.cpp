@@ -32,6 +32,7 @@ void LumpCheck::add(const Packet& packet, bool is_cut) {
 
 void LumpCheck::end_lump(const Packet& next) {
   ended_ = std::exchange(open_, std::nullopt);
+  has_jumped_ = ended_ && next.pid() == ended_->pid && next.counter() != ended_->next_count;
   // Stuffing inside a lump makes it take more packets than its length says.
   if (!ended_ || next.pid() != ended_->pid || !next.starts_unit() ||
       (ended_->bytes_due == 0 && ended_->packets_due != 0)) {

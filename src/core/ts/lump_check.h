@@ -32,6 +32,8 @@ class LumpCheck {
   /// Whether the next lump started with the count that was due, as it does when a datagram has only
   /// come twice or out of turn.
   [[nodiscard]] bool counts_on() const { return ended_ && ended_->counts_on; }
+  /// Whether it did not, even before the stream is known to come in lumps.
+  [[nodiscard]] bool has_jumped() const { return has_jumped_; }
 
  private:
   struct Lump {
@@ -51,6 +53,7 @@ class LumpCheck {
   std::optional<Lump> ended_;
   /// Since the last frame that was anything else.
   int whole_lumps_ = 0;
+  bool has_jumped_ = false;
 };
 
 }  // namespace lockstep::ts

@@ -39,6 +39,12 @@ size_t SoundCount::add_cut(LocalTime arrived, Ticks pcr, Way way) {
   const std::int64_t uncut = std::exchange(uncut_frames_, 0);
   const size_t hole_bytes = std::exchange(hole_bytes_, 0);
   const Duration step = last ? to_duration(ticks_between(last->pcr, pcr)) : 0s;
+  // Nothing says how much a muxer with other stamps has left out, but the silence has cost some.
+  if (last && way == Way::kLossOrOtherStream &&
+      (step <= 0s || !accounts_for(step, arrived - last->arrived))) {
+    const Duration silence = arrived - last->arrived;
+    return !steps_.empty() && has_room_for_two(silence) && silence < kLongestLoss ? 1 : 0;
+  }
   if (step <= 0s || way == Way::kOtherStream ||
       !may_be_loss(step, way == Way::kLoss ? arrived - last->arrived : 0s))
     return 0;
@@ -50,8 +56,9 @@ size_t SoundCount::add_cut(LocalTime arrived, Ticks pcr, Way way) {
     if (steps_.size() > kStepsKept) steps_.pop_front();
     return 0;
   }
-  if (!is_same_stream && !accounts_for(step, arrived - last->arrived)) return 0;
-  if (steps_.empty() || (starts == kUnknown && is_familiar(step))) return 0;
+  if (steps_.empty())
+    return hole_bytes > 0 && hole_bytes < InputSink::kUnknownLoss && lumps_.has_jumped() ? 1 : 0;
+  if (starts == kUnknown && is_familiar(step)) return 0;
   // A datagram that comes twice or out of turn spoils a lump as a loss does, but takes no time.
   if (hole_bytes == 0 && starts == kSomeLost && lumps_.counts_on() && !has_room_for_two(step))
     return 0;
