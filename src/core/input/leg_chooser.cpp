@@ -76,14 +76,19 @@ bool is_in_burst(const Ledger& ledger, const Ledger::Entry& picture) {
       });
 }
 
-/// How many pictures of a new run lie between the copy's last equal one and `first`.
-size_t passed_over(const Ledger& copy, const EqualPair& pair, Ledger::Number first) {
-  for (Ledger::Number number = first; number > pair.copy; --number) {
-    const Ledger::Entry* picture = copy.find(number);
-    if (picture == nullptr) break;
-    if (picture->is_seam && picture->has_new_sender()) return first - number;
-  }
-  return 0;
+/// How many frames of a new run lie between the copy's last equal picture and `first`.
+size_t passed_over(const std::deque<Datagram>& waiting, const Ledger& copy, const EqualPair& pair,
+                   Ledger::Number first) {
+  const Ledger::Entry* seam = copy.find(first);
+  while (seam != nullptr && !seam->is_seam) seam = copy.find(seam->number - 1);
+  if (seam == nullptr || seam->number <= pair.copy || seam->number == first) return 0;
+  // The tables that open it are a frame too.
+  const bool has_tables = std::ranges::any_of(waiting, [&](const Datagram& any) {
+    if (any.starts.empty() || any.starts.front().number != seam->number) return false;
+    return what_precedes(waiting, any.starts.front().position, true).opening.value_or(any.count) <
+           any.count;
+  });
+  return first - seam->number + (has_tables ? 1 : 0);
 }
 
 }  // namespace
@@ -424,9 +429,8 @@ LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> star
   const bool is_whole = is_next && link_ == Link::kFollows && previous &&
                         position_ - picture_position_ == position - *previous;
   link_ = is_next ? Link::kFollows : Link::kNewSender;
-  const bool has_lead_in = std::ranges::any_of(waiting, [](const Datagram& any) {
-    return any.chunk.join == Join::kNewSender && any.starts.empty();
-  });
+  if (start && joint.pair && joint.verdict == kCut && leg.home_ == stream_)
+    sender.skipped_frames = passed_over(waiting, leg.pictures_.ledger(), *joint.pair, number);
   while (opening ? waiting.front().count < *opening
                  : waiting.size() > 1 && waiting[1].position <= position)
     LegMerge::drop_first_waiting(leg.lane_);
@@ -437,9 +441,6 @@ LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> star
     sender.skipped_frames = first.chunk.skipped_frames;
     return {.sender = sender};
   }
-  if (start && joint.pair && joint.verdict == kCut && &leg == on_air_)
-    sender.skipped_frames = passed_over(leg.pictures_.ledger(), *joint.pair, number);
-  if (sender.skipped_frames > 0 && has_lead_in && &leg == on_air_) ++sender.skipped_frames;
   if (position > first.position) first = split(first, position);
   for (Datagram& datagram : waiting)
     std::erase_if(datagram.starts, [&](const Start& any) { return any.position < position; });

@@ -347,6 +347,8 @@ class Framer::State {
     const auto step = step_to({.dts = ts::picture_stamp(packet.bytes()), .pcr = packet.pcr()});
     const bool has_other_stamps = step && (*step <= 0s || !fills_silence(arrived, *step));
     resumes_ = (lead_in_->is_mid_stream() || is_plain) && (counters_broke_ || has_other_stamps);
+    // Sound has no keyframes, so only its tables tell a restart behind a muxer from a loss.
+    resumes_ &= is_plain || verdict.video || !has_other_stamps;
     lead_in_.reset();
     return false;
   }
@@ -446,7 +448,7 @@ class Framer::State {
     const std::optional<ts::Ticks> pcr = packet.pcr();
     if (!is_cut || !pcr) {
       // The rest of a skipped frame gets no number.
-      if (!lost_video_ || packet.starts_unit()) sound_.note_uncut_frame();
+      if (!lost_video_ || packet.starts_unit() || pcr) sound_.note_uncut_frame();
       return 0;
     }
     const bool has_loss =
