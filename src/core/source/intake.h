@@ -50,7 +50,9 @@ class Intake final : public FrameSink {
   using Serial = std::uint64_t;
 
   void begin_frame(LocalTime now, LocalTime capture, bool follows_loss) override;
-  void note_skipped(size_t frames) override { skipped_ = static_cast<std::int64_t>(frames); }
+  void note_skipped(size_t frames) override {
+    skipped_ = std::max(skipped_.value_or(0), static_cast<std::int64_t>(frames));
+  }
   void note_restamp(ts::Ticks later) override { pace_.restamp(later); }
   void note_slate(bool is_slate) override { is_on_slate_ = is_slate; }
   void add_bytes(LocalTime now, ByteView bytes, bool keyframe) override;

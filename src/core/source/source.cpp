@@ -561,7 +561,10 @@ std::optional<Duration> Source::offset_by_stamps(LocalTime now) const {
     const bool has_ended = offset &&
                            std::chrono::abs(*offset) < std::chrono::abs(*offset - added) &&
                            std::chrono::abs(*offset) < most;
-    offset = has_ended ? 0ms : added;
+    // What we added may have been for another leg, unless the stamps bear it out.
+    const bool may_be_other_legs = framer_.status(now).legs.size() > 1 &&
+                                   (!offset || std::chrono::abs(*offset - added) > most);
+    offset = has_ended || may_be_other_legs ? 0ms : added;
   }
   return offset && std::chrono::abs(*offset) <= most ? offset : std::nullopt;
 }
