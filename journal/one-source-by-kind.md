@@ -63,7 +63,7 @@ The code grew by about 300 lines.
 - **Looking for a lender as soon as the input has a proof, and taking such a look for an answer** ([the patch](trials/look-for-lenders-at-once.patch)). `twin-tables-unseat-leader` then passed 10 of 10 runs, from 3 of 6.
   Its one more message gives `worlds feeds --seed 5` other dice too, so it waits until that world is mended.
 
-## Left
+## What the first tracing left
 
 | small worlds | what |
 | --- | --- |
@@ -76,3 +76,66 @@ The code grew by about 300 lines.
 | 103, 567, 630, 660, 691, 697, 708, 843, 870, 1042, 1047, 1054, 1143, 1190, 1245, 1316, 1331, 1397 | Not traced to the end |
 
 `RandomLegs` 5179 repeats a scrambled stream's first pictures, which came before its tables and so are in no ledger. In 5031 the input stops just after a padded packet that is not its picture's last.
+
+## The second tracing
+
+We traced that list, and the wrong worlds of 2001 to 2150. No new seeds were swept. Each rule was checked by the worlds in its row, a few rules at a time.
+
+| small worlds | cause | rule |
+| --- | --- | --- |
+| 843, 1054, 2124 | All legs lost the same pictures. The raw one's counter ran on, so a later tail kept the numbers of the lost one | When only the stamps show a slip, the leg takes back all that no other has confirmed since its last picture began |
+| 1071 | Time began a frame in a hole, which forgot the hole | A hole counts until sound has come, or a cut |
+| 1210 | A new sender's sound broke off before it had a habit | Sound that stops without showing its end is skipped, unless most pieces show none |
+| 2001 | 16 packets were lost inside a piece of sound | A silence inside it that is as long as the stamps' skip spoils it, as it does a picture |
+| 903 | A slow leg was paired with the later of two rounds, so its step back passed for a loop | Where the feed went on otherwise, a step back is to what has played |
+| 677 | Each ledger held one piece of a still, which seemed unique and so showed another muxer | A ledger's only picture proves nothing |
+| `RandomLegs` 5179 | A ledger's first picture passed for a clip's opening | A new sender opens a clip only with a keyframe |
+| 849, 697 | A leg that had waited seconds in doubt played all of them, late | Beyond a hole, what is older than three quarters of the slack is skipped |
+| 1139 | Pictures of a new run that were passed over in doubt had no numbers | The chooser counts them |
+| 995 | A program went back while a leg was away, which then seemed slower by one round | A sample that fits the leg's former shift restores it |
+| 836 | A slip untied the leg on air, and a slate took over from it | No leg that is listed later succeeds one that works |
+| 1158, 115 | A new leg's first sample was from a burst | Such a leg needs three |
+| 103 | After a restart on a slow leg the source made up for the lag, and the legs gained it again, until frames were some 700 ms early. The next restart kept that offset on a fast leg | The legs gain no faster than the source gives back. With several legs an offset outlives a restart only if the stamps bear it out |
+| 2113 | The capture clock smoothed towards the times from before a pause of the line | It starts afresh there |
+| 2032 | A frame without a stamp passed for a reconnection's backlog | The backlog ends with the first stamp that is on time |
+| 903 | One program's short step back passed for a delay | The capture clock starts afresh there too |
+| 115 | An edge took a loop's keyframe for a repeat, and was dark for a round | A picture that has played twice places nothing |
+| 1042 | A loop began again in a loss, at a hole of its last round, and the legs waited for a round | One sender that has had the time to begin again has done so |
+| 1316 | A picture from a round ago passed for a slipped count | Only the ledger's 11 s count |
+| 660 | One program went back in a loss, and the others waited for it | The frame passes, as it does without a loss |
+| 630 | A restart on the same raw port lost its opening tables | Tables after a silence, before a seam, open a run |
+| 691, 1245, 2148 | A raw leg went on for an RTP leg, and the framer still took every loss for told | The chooser tells it |
+| 320, 1047 | A second loss came before the tables had shown the first | A skip in that time is a loss |
+| 1143 | The jump of a counter was laid to the frame before the skip | That frame counts too |
+| 1071, 1115, 708, 1331 | Lost sound was not counted if scrambled or just after a start, and too much at a change of muxer | Its PCR, its counter and the known difference in stamps count |
+| 870, 875, 1197, 1222, 2049 | The only leg returned in mid-run with stamps that do not fit | One frame is logged |
+
+The last row had failed above, because another encoder looks the same. We took it all the same: a takeover logs one frame for such a cut, and that encoder did make pictures that nobody played.
+`Intake.AnotherEncodersStampsCountNoLoss` now expects exactly that one. The skip of what has grown old needs a slack, so the `MissedRestart` tests, which set none, still play everything late.
+26, 198, 862 and 2144 passed once [the work on two sources](two-sources-traced.md) was beneath this, which changed the judge too.
+
+`slow-pictures-full-datagrams` failed in 1 of 3 real runs. A picture's tail that comes 400 ms late was believed only if the next picture began within 0.5 ms of it, but a tail can fill a datagram of its own,
+and a busy sender is slow with the next. That was found by reading. Slow pictures whose stamps do not skip now have half their time for it.
+
+An independent check found two easings of the judge in the first tracing. A frame in two pieces now passes only if the first ends with a full datagram, and the second comes after the source's whole wait.
+The allowance for a program that goes back by an odd number of fields is gone. That made 243, 630, 660 and 836 fail, with 2,365 early frames.
+A second field in a multiplex is now timed by its arrival, which leaves 36; those that we looked at come just after a loss.
+
+These failed:
+
+- **Preferring the times of a leg with three samples** mended 1158, but not 115, where no other leg had the datagram yet.
+- **Knowing a loop's next round by its period**, or by an earlier round, did not mend 1042, which was in its first.
+- **Skipping by the whole slack** left one frame of 697 late.
+- **Logging a frame for sound whose counters run on into other stamps** gave 829, 890 and 977 a false gap, since an encoder may restart behind a muxer. Only sound that opens without tables counts.
+
+## Left
+
+| small worlds | what | why it stays |
+| --- | --- | --- |
+| 101, 280, 411, 415, 958, 1201 | Whole pictures are lost on raw UDP, and no counter shows it | An encoder that leaves them out sends the same bytes |
+| 624, 929, 1216, 2129 | The only leg returns with stamps up to 1 s later, and too many are logged | A faster way with the same muxer looks the same, and is more common |
+| 567 | A loss of scrambled fields is counted one too long | No stamp says which field follows it |
+| 211 | Source and encoder restart together, and a slow leg goes on air in the old run. The cut to a fast leg logs 1 frame of 13, and 3 are 10 ms early | The legs have no picture in common yet, so the fast one may be another encoder. Waiting for the first leg is among what failed |
+| 1190 | A loss hides a program's step back by one picture, and 10 frames are 17 ms early | A longer way looks the same, and is smoothed |
+| 243, 642, 660, 836 | A program has gone back by an odd number of fields, and the field after a loss is up to 40 ms early | It looks like a first field that is late. The lab's pairs of fields part at such a step, which we have not seen an encoder do |
+| 216 | A leg that is held and then stalls is late by both | An encoder's stutter looks the same, as above |
