@@ -125,6 +125,7 @@ These failed:
 
 - **Preferring the times of a leg with three samples** mended 1158, but not 115, where no other leg had the datagram yet.
 - **Knowing a loop's next round by its period**, or by an earlier round, did not mend 1042, which was in its first.
+- **Logging one frame for a cut to an unplaced leg in a source's first 10 s** logged 1 of 211's 13. But `two-legs-return-in-a-burst`, an ordinary fallback, then had a false gap.
 - **Skipping by the whole slack** left one frame of 697 late.
 - **Logging a frame for sound whose counters run on into other stamps** gave 829, 890 and 977 a false gap, since an encoder may restart behind a muxer. Only sound that opens without tables counts.
 
@@ -135,7 +136,7 @@ These failed:
 | 101, 280, 411, 415, 958, 1201 | Whole pictures are lost on raw UDP, and no counter shows it | An encoder that leaves them out sends the same bytes |
 | 624, 929, 1216, 2129 | The only leg returns with stamps up to 1 s later, and too many are logged | A faster way with the same muxer looks the same, and is more common |
 | 567 | A loss of scrambled fields is counted one too long | No stamp says which field follows it |
-| 211 | Source and encoder restart together, and a slow leg goes on air in the old run. The cut to a fast leg logs 1 frame of 13, and 3 are 10 ms early | The legs have no picture in common yet, so the fast one may be another encoder. Waiting for the first leg is among what failed |
+| 211 | Source and encoder restart together, and a slow leg goes on air in the old run. The cut to a fast leg skips 13 frames unlogged, and 3 are 10 ms early | The legs have no picture in common yet, so the fast one may be another encoder. Waiting for the first leg, and logging the cut, are among what failed |
 | 1190 | A loss hides a program's step back by one picture, and 10 frames are 17 ms early | A longer way looks the same, and is smoothed |
 | 243, 642, 660, 836 | A program has gone back by an odd number of fields, and the field after a loss is up to 40 ms early | It looks like a first field that is late. The lab's pairs of fields part at such a step, which we have not seen an encoder do |
 | 216 | A leg that is held and then stalls is late by both | An encoder's stutter looks the same, as above |

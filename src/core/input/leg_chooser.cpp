@@ -395,6 +395,12 @@ const Start* LegChooser::first_start(const Leg& leg, LocalTime since, bool keyfr
   return nullptr;
 }
 
+size_t LegChooser::skipped_before(const Leg& leg, const Ledger::Entry& first) const {
+  const Joint& joint = leg.joint_;
+  if (!joint.pair || joint.verdict != kCut || leg.home_ != stream_) return 0;
+  return passed_over(leg.lane_.waiting, leg.pictures_.ledger(), *joint.pair, first.number);
+}
+
 LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> start) {
   std::deque<Datagram>& waiting = leg.lane_.waiting;
   const Joint& joint = leg.joint_;
@@ -414,23 +420,18 @@ LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> star
 
   // The leg itself may show that one sender ran on across a loss, though its stamps began again.
   const Ledger::Entry* picture = start ? leg.pictures_.ledger().find(number) : nullptr;
-  if (picture != nullptr)
+  bool is_seam = false;
+  if (picture != nullptr) {
     sender.is_same_stream |= leg.home_ == stream_ && picture->link == Link::kAfterLoss;
-  // A leg that was ahead from the start has no picture in common yet, though it may be a copy.
-  if (picture != nullptr && !picture->id.keyframe && !leg.home_ && !joint.is_told_apart &&
-      !leg.is_slate && on_air_ != nullptr && on_air_ != &leg && !on_air_->is_slate &&
-      stream_ == 1 && leg.heard_since_ < last_time_ &&
-      last_time_ < sender_since_ + Ledger::kMostLag)
-    sender.skipped_frames = 1;
+    sender.skipped_frames = skipped_before(leg, *picture);
+    is_seam = picture->is_seam;
+  }
   // A sender that is taken from its first picture keeps the tables that it opens with.
-  const auto [opening, previous] =
-      what_precedes(waiting, position, picture != nullptr && picture->is_seam);
+  const auto [opening, previous] = what_precedes(waiting, position, is_seam);
   const bool is_next = is_same && joint.verdict == kNext && number == joint.first;
   const bool is_whole = is_next && link_ == Link::kFollows && previous &&
                         position_ - picture_position_ == position - *previous;
   link_ = is_next ? Link::kFollows : Link::kNewSender;
-  if (start && joint.pair && joint.verdict == kCut && leg.home_ == stream_)
-    sender.skipped_frames = passed_over(waiting, leg.pictures_.ledger(), *joint.pair, number);
   while (opening ? waiting.front().count < *opening
                  : waiting.size() > 1 && waiting[1].position <= position)
     LegMerge::drop_first_waiting(leg.lane_);

@@ -120,6 +120,8 @@ class LegChooser {
   /// Without a `start` it begins with the first bytes that wait. What came before `not_before` is
   /// held until then.
   void lead_with(Leg& leg, std::optional<Datagram::Start> start, LocalTime not_before);
+  /// The frames that a cut to that picture passes over, which no stamp can count.
+  [[nodiscard]] size_t skipped_before(const Leg& leg, const Ledger::Entry& first) const;
   [[nodiscard]] Handover handover_to(Leg& leg, std::optional<Datagram::Start> start);
 
   /// Takes each datagram as it goes on air.

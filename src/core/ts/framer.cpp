@@ -519,6 +519,15 @@ class Framer::State {
     if (!afresh) span_before_ = std::exchange(span_, span);
   }
 
+  /// `earlier`: its time, if it has waited in a backlog.
+  LocalTime capture_of(const ts::Packet& packet, ts::CaptureClock::Stamps stamps, LocalTime arrived,
+                       std::optional<LocalTime> earlier, bool afresh) {
+    if (stamps.dts && !earlier) broke_off_at_ = kNever;
+    if ((afresh || steps_back_alone(packet, stamps)) && !earlier) clock_.restart();
+    if (is_second_field_in_multiplex(packet, stamps)) stamps = {};
+    return clock_.capture(earlier.value_or(arrived), stamps);
+  }
+
   void begin_frame(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
                    const ts::Arrivals::Piece& piece, size_t packets_after) {
     // Tables that lead the first picture after a seam are no part of the new timeline yet.
@@ -526,11 +535,7 @@ class Framer::State {
     const auto stamps =
         verdict.starts_frame ? cutter_.stamps(packets_after) : ts::CaptureClock::Stamps{};
     const std::optional<LocalTime> earlier = time_in_backlog(packet, piece, stamps, afresh);
-    if (stamps.dts && !earlier) broke_off_at_ = kNever;
-    if ((afresh || steps_back_alone(packet, stamps)) && !earlier) clock_.restart();
-    const LocalTime capture = clock_.capture(
-        earlier.value_or(piece.arrived),
-        is_second_field_in_multiplex(packet, stamps) ? ts::CaptureClock::Stamps{} : stamps);
+    const LocalTime capture = capture_of(packet, stamps, piece.arrived, earlier, afresh);
     if (frame_) note_span(capture - frame_->capture, afresh, piece.arrived);
     // A silence in a backlog passed while no timer could end the frame.
     const bool was_silent = piece.earliest() - last_arrival_ > kLongIdle;

@@ -39,14 +39,11 @@ size_t SoundCount::add_cut(LocalTime arrived, Ticks pcr, Way way) {
   const std::int64_t uncut = std::exchange(uncut_frames_, 0);
   const size_t hole_bytes = std::exchange(hole_bytes_, 0);
   const Duration step = last ? to_duration(ticks_between(last->pcr, pcr)) : 0s;
-  // Nothing says how much a muxer with other stamps has left out, but the silence has cost some.
-  if (last && way == Way::kLossOrOtherStream &&
-      (step <= 0s || !accounts_for(step, arrived - last->arrived))) {
-    const Duration silence = arrived - last->arrived;
-    return !steps_.empty() && has_room_for_two(silence) && silence < kLongestLoss ? 1 : 0;
-  }
+  const Duration silence = last ? arrived - last->arrived : 0s;
+  if (way == Way::kLossOrOtherStream && (step <= 0s || !accounts_for(step, silence)))
+    return least_lost_in(silence);
   if (step <= 0s || way == Way::kOtherStream ||
-      !may_be_loss(step, way == Way::kLoss ? arrived - last->arrived : 0s))
+      !may_be_loss(step, way == Way::kLoss ? silence : 0s))
     return 0;
   using enum LumpCheck::Starts;
   const bool is_same_stream = way != Way::kLossOrOtherStream;
@@ -56,8 +53,7 @@ size_t SoundCount::add_cut(LocalTime arrived, Ticks pcr, Way way) {
     if (steps_.size() > kStepsKept) steps_.pop_front();
     return 0;
   }
-  if (steps_.empty())
-    return hole_bytes > 0 && hole_bytes < InputSink::kUnknownLoss && lumps_.has_jumped() ? 1 : 0;
+  if (steps_.empty()) return least_lost_in_hole(hole_bytes);
   if (starts == kUnknown && is_familiar(step)) return 0;
   // A datagram that comes twice or out of turn spoils a lump as a loss does, but takes no time.
   if (hole_bytes == 0 && starts == kSomeLost && lumps_.counts_on() && !has_room_for_two(step))
@@ -68,6 +64,14 @@ size_t SoundCount::add_cut(LocalTime arrived, Ticks pcr, Way way) {
   const std::int64_t cuts = is_same_stream ? fit_to_hole(by_time, hole_bytes) : by_time;
   const std::int64_t least = starts == kSomeLost ? 1 : 0;
   return std::max({cuts, least, uncut}) - uncut;
+}
+
+size_t SoundCount::least_lost_in(Duration silence) const {
+  return !steps_.empty() && has_room_for_two(silence) && silence < kLongestLoss ? 1 : 0;
+}
+
+size_t SoundCount::least_lost_in_hole(size_t bytes) const {
+  return bytes > 0 && bytes < InputSink::kUnknownLoss && lumps_.has_jumped() ? 1 : 0;
 }
 
 // A step that would take more frames than the hole can hold is the stream's own, as when the sound

@@ -45,6 +45,9 @@ class SoundCount {
     Ticks pcr;
   };
 
+  /// For a muxer with other stamps, and for a stream whose pace is not known yet.
+  [[nodiscard]] size_t least_lost_in(Duration silence) const;
+  [[nodiscard]] size_t least_lost_in_hole(size_t bytes) const;
   /// Whether two of the stream's shortest frames fit in the step.
   [[nodiscard]] bool has_room_for_two(Duration step) const;
   /// Whether the stream has lately made such a step with nothing missing.
