@@ -4,6 +4,7 @@
 
 #include "core/clock/messages.h"
 #include "core/control/gossip.h"
+#include "core/host/attendance.h"
 #include "core/host/messages.h"
 #include "core/link/wire.h"
 #include "core/source/input_loans.h"
@@ -245,6 +246,9 @@ class Catalogue {
     add<bool>("ask-dates", HostMessage::kAskDates);
     add<std::vector<FeedDate>>("dates", HostMessage::kDates);
     add<Parcel>("parcel", HostMessage::kParcel);
+    add<std::tuple<std::uint32_t, CheckIn>>("check-in", HostMessage::kCheckIn);
+    add<CheckInAnswer>("check-in-answer", HostMessage::kCheckInAnswer);
+    add<std::vector<PassedCheckIn>>("check-ins", HostMessage::kCheckIns);
     add<Announcement>("announce", TreeMessage::kAnnounce, true);
     add<ClockReport>("clock-report", ClockMessage::kReport, true);
     add<NodeReport>("report", TelemetryMessage::kReport, true);

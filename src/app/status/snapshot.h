@@ -8,7 +8,9 @@
 
 namespace lockstep {
 
+struct AttendanceSheet;
 class Charts;
+class Decisions;
 
 /// One more number for the metrics. A name that ends in "_total" is a counter.
 struct Figure {
@@ -34,6 +36,16 @@ using TakersRights = std::map<std::string, Spans>;
 
 /// Everything that the status port shows of one feed, as of one tick of the node's loop.
 struct Snapshot {
+  /// What a source knows of the whole set.
+  struct Tournament {
+    /// The one that rights go by.
+    UtcTime date{};
+    std::shared_ptr<const Decisions> decisions;
+    /// Null at other nodes. Its plan is that of `decisions`.
+    std::shared_ptr<const AttendanceSheet> attendance;
+    LocalTime attendance_at = kLongAgo;
+  };
+
   LocalTime taken_at = kLongAgo;
   NodeStatus own;
   /// The name in the node's key. The feed of that name is the one that needs no naming.
@@ -42,6 +54,8 @@ struct Snapshot {
   std::vector<Figure> figures;
   /// The feeds of the whole set that the plan has on air now.
   std::set<std::string> feeds_due;
+  /// Only the first of a node's snapshots has it.
+  Tournament tournament;
   /// The plan has this feed off air now, whether or not its encoder sends something.
   bool is_between_matches = false;
   /// By the plan or by a command, and likewise.

@@ -86,6 +86,13 @@ std::string_view severity_name(Severity severity) {
   return severity == Severity::kWarning ? "warning" : "error";
 }
 
+bool mentions(std::initializer_list<std::string_view> names, std::string_view sought) {
+  const auto lower = [](unsigned char letter) { return std::tolower(letter); };
+  return sought.empty() || std::ranges::any_of(names, [&](std::string_view name) {
+           return !std::ranges::search(name, sought, {}, lower, lower).empty();
+         });
+}
+
 std::string counted(std::uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }

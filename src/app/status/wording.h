@@ -27,6 +27,9 @@ std::string_view severity_name(Severity severity);
 /// "1 frame", "2 frames".
 std::string counted(std::uint64_t count, std::string_view noun);
 
+/// Whether any of `names` has `sought` in it, in either case.
+bool mentions(std::initializer_list<std::string_view> names, std::string_view sought);
+
 /// "2.5 s", "3 min".
 std::string length_text(Duration length);
 

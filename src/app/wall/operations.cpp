@@ -5,6 +5,7 @@
 #include "app/status/collector_thread.h"
 #include "app/status/takers.h"
 #include "app/wall/status_site.h"
+#include "core/host/check_in.h"
 #include "core/telemetry/telemetry.h"
 #include "os/http/server.h"
 #include "os/net/os_clock.h"
@@ -13,6 +14,8 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kSnapshotEvery = 100ms;
+/// The sheet grows with the set, and is copied on the feed's thread.
+constexpr Duration kCopySheetEvery = 500ms;
 
 using Desk = CollectorThread::Desk;
 
@@ -142,7 +145,17 @@ class Operations::State {
     }
     if (fresh.empty()) add_closed({});
     fresh.front().second.feeds_due = feeds_due(host_, now);
+    tournament_.date = host_.rights_date(now, fresh.front().second.own.feed);
+    fresh.front().second.tournament = tournament_;
     collector_.publish(std::move(fresh));
+  }
+
+  void check_in(LocalTime now) {
+    const AttendanceSheet& sheet = host_.check_in(now);
+    if (!server_ || now < tournament_.attendance_at + kCopySheetEvery) return;
+    tournament_ = {.decisions = host_.control().decisions(),
+                   .attendance = sheet.plan ? std::make_shared<AttendanceSheet>(sheet) : nullptr,
+                   .attendance_at = now};
   }
 
   void exchange(LocalTime now) {
@@ -191,6 +204,7 @@ class Operations::State {
   /// The feeds that this source has closed, by the desks that take their late entries.
   std::map<Desk, Viewpoint> closed_;
   LocalTime publish_at_ = kLongAgo;
+  Snapshot::Tournament tournament_;
 
   /// Only the server's thread uses it.
   StatusSite site_;
@@ -235,6 +249,7 @@ void Operations::feed_closing(LocalTime now, Node& node) {
 void Operations::advance(LocalTime now) {
   if (now >= state_->publish_at_) {
     state_->publish_at_ = now + kSnapshotEvery;
+    state_->check_in(now);
     if (state_->server_) state_->publish(now);
     state_->take_late_entries(now);
   }

@@ -93,6 +93,12 @@ HttpResponse StatusSite::answer(const HttpRequest& request, const Snapshots& fee
     return serve(request, own_only ? "own" : "", now,
                  [&] { return json_text(overview(feeds, own_only)); });
   }
+  if (request.path == "/matches.json") {
+    const MatchBoard::Query query{request.parameter("match").value_or(""),
+                                  request.parameter("find").value_or("")};
+    return serve(request, json_text({query.match, query.find}), now,
+                 [&] { return json_text(board_.json(feeds, query)); });
+  }
   const Snapshot* feed = feed_for(request, feeds);
   if (feed == nullptr) return not_found("feed named " + *request.parameter("feed"));
   return feed_page(request, feeds, *feed, now);
@@ -152,7 +158,8 @@ HttpResponse StatusSite::file(std::string_view path) {
   std::optional<std::string_view> text = web_file(name);
   if (!text && name.ends_with(".js") && watch_files().contains(name)) text = watch_files().at(name);
   if (!text)
-    return {.status = 404, .body = "try /, /status.json, /feeds.json, /metrics or /health\n"};
+    return {.status = 404,
+            .body = "try /, /status.json, /feeds.json, /matches.json, /metrics or /health\n"};
   return {.content_type = content_type_of_page(name),
           .body = std::string(*text),
           .headers = {{"Content-Security-Policy", std::string(kContentPolicy)}}};

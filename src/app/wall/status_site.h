@@ -5,6 +5,7 @@
 #include <map>
 
 #include "app/config/status_settings.h"
+#include "app/status/match_board.h"
 #include "app/status/overview.h"
 #include "app/status/snapshot.h"
 #include "os/http/message.h"
@@ -37,6 +38,7 @@ class StatusSite {
   StatusSettings settings_;
   std::map<std::string, Page> pages_;
   OtherPorts others_;
+  MatchBoard board_;
 };
 
 }  // namespace lockstep

@@ -54,6 +54,7 @@ class PlanDesk {
 
   /// `receipt` needs only what the program knows: the part's version and the texts.
   void set_receipt(PlanReceipt receipt, const Digest& settings);
+  [[nodiscard]] const PlanReceipt& receipt() const { return receipt_; }
 
   void handle_visitor(LocalTime now, const Peer& from, ByteView message);
   void handle_message(LocalTime now, const Peer& from, ByteView message);

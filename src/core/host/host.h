@@ -16,6 +16,8 @@
 
 namespace lockstep {
 
+struct AttendanceSheet;
+
 /// The world around a host: the program, or the simulator.
 class Platform : public DatagramSink, public EventSink {
  public:
@@ -123,6 +125,10 @@ class Host {
 
   /// The parcels that have come for one feed, or with no name for any.
   std::vector<Parcel> take_parcels(std::string_view feed = {});
+
+  /// Tells the sources that this host is there; see attendance.h. Call it about ten times a second.
+  /// At a source it returns who else is.
+  const AttendanceSheet& check_in(LocalTime now);
 
   Links& links();
   Control& control();

@@ -30,6 +30,7 @@ void Host::State::peer_down(LocalTime now, NodeId peer) {
   control_.peer_down(peer);
   peer_feeds_.forget(peer);
   hellos_.forget(peer);
+  attendance_.forget(peer);
   answers_.erase(peer);
 }
 
@@ -48,7 +49,8 @@ void Host::State::handle_message(LocalTime now, LocalTime arrived, const Peer& f
         handle_feed_message(now, arrived, from, path, one);
     });
   }
-  if (channel_of(message[0]) == Channel::kHost) return handle_host_message(now, from, message);
+  if (channel_of(message[0]) == Channel::kHost)
+    return handle_host_message(now, arrived, from, message);
   handle_feed_message(now, arrived, from, path, message);
 }
 
@@ -83,7 +85,8 @@ void Host::State::handle_feed_message(LocalTime now, LocalTime arrived, const Pe
   feed->node.handle_message(now, arrived, from, path, message);
 }
 
-void Host::State::handle_host_message(LocalTime now, const Peer& from, ByteView message) {
+void Host::State::handle_host_message(LocalTime now, LocalTime arrived, const Peer& from,
+                                      ByteView message) {
   const ByteView body = message.subspan(1);
   switch (static_cast<HostMessage>(message[0])) {
     case HostMessage::kIntroduction:
@@ -110,6 +113,10 @@ void Host::State::handle_host_message(LocalTime now, const Peer& from, ByteView 
     case HostMessage::kParcel:
       if (auto read = decode_body<Parcel>(body)) handle_parcel(now, from, *std::move(read));
       return;
+    case HostMessage::kCheckIn:
+    case HostMessage::kCheckInAnswer:
+    case HostMessage::kCheckIns:
+      return attendance_.handle_message(now, arrived, from, message);
     case HostMessage::kBundle:
       return;
   }

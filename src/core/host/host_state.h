@@ -4,6 +4,7 @@
 // and closes its feeds.
 
 #include "core/fanout/uplinks.h"
+#include "core/host/attendance.h"
 #include "core/host/hellos.h"
 #include "core/host/host.h"
 #include "core/host/memory.h"
@@ -49,7 +50,7 @@ class Host::State final : LinkListener, EventSink {
 
   void handle_feed_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                            ByteView message);
-  void handle_host_message(LocalTime now, const Peer& from, ByteView message);
+  void handle_host_message(LocalTime now, LocalTime arrived, const Peer& from, ByteView message);
   void handle_introduction(LocalTime now, const Peer& from, const Introduction& introduction);
   void handle_hello(LocalTime now, const Peer& from, const Hello& hello);
   void handle_parcel(LocalTime now, const Peer& from, Parcel parcel);
@@ -111,6 +112,7 @@ class Host::State final : LinkListener, EventSink {
   Memory memory_;
   SavedClocks clocks_;
   Hellos hellos_;
+  Attendance attendance_{links_};
   FeedDates dates_;
   SourceDate source_date_{platform_};
   ProcessorLoad processor_;

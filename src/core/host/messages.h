@@ -47,6 +47,11 @@ enum class HostMessage : std::uint8_t {
   kReach,
   /// Messages of feeds, each after its length in two bytes; see outbox.h.
   kBundle,
+  /// A number and a CheckIn, to a server; see attendance.h.
+  kCheckIn,
+  kCheckInAnswer,
+  /// A list of PassedCheckIn, on its way to the sources.
+  kCheckIns,
 };
 
 /// A feed's name in eight bytes.

@@ -1,0 +1,48 @@
+// Whether a host could play a match, from its check-ins alone. Without a right it gets no byte of
+// the feed and keeps no feed time, so "ready" means that nothing is known to stand in the way.
+#pragma once
+
+#include "core/host/check_in.h"
+
+namespace lockstep {
+
+/// The worst comes first.
+enum class Readiness : std::uint8_t { kNotReady, kAtRisk, kAwaited, kReady };
+
+std::string_view readiness_name(Readiness readiness);
+
+struct Verdict {
+  Readiness readiness = Readiness::kReady;
+  /// Follows the host's name. Empty if it is ready.
+  std::string why;
+};
+
+/// What a host's feeds would ask of it. Zero where that is not known.
+struct Demand {
+  Duration latency{};
+  double bps = 0;
+};
+
+class ReadinessJudge {
+ public:
+  /// `progress` is the source's own.
+  ReadinessJudge(const AttendanceSheet& sheet, LogProgress progress, LocalTime now);
+
+  // `host` is a place among the plan's hosts.
+  [[nodiscard]] Verdict of_presence(size_t host) const;
+  /// By its last check-in, however old.
+  [[nodiscard]] Verdict of_plan(size_t host) const;
+  [[nodiscard]] Verdict of_edge(size_t host, const Demand& demand) const;
+
+ private:
+  [[nodiscard]] Verdict of_latency(const CheckIn& said, Duration latency) const;
+  [[nodiscard]] Verdict of_line(const CheckIn& said) const;
+
+  const AttendanceSheet& sheet_;
+  LogProgress progress_;
+  LocalTime now_;
+  /// Each relay's round trip to its nearest source.
+  std::unordered_map<NodeId, Duration> relays_;
+};
+
+}  // namespace lockstep

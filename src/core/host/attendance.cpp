@@ -1,0 +1,200 @@
+#include "core/host/attendance.h"
+
+#include <bit>
+#include <cmath>
+
+#include "core/base/host_name.h"
+#include "core/host/messages.h"
+#include "core/link/line_status.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kCheckInEvery = 2s;
+/// Longer than a round trip by satellite.
+constexpr Duration kTryNextAfter = 1s;
+constexpr Duration kPassOnEvery = 500ms;
+/// Servers say hello to each other every second.
+constexpr Duration kInTouch = 4s;
+/// A path's least round trip changes with its route.
+constexpr Duration kMeasureFor = 5min;
+/// A server that misses this many in a row is gone, which is no loss on the line.
+constexpr int kMostUnanswered = 3;
+constexpr size_t kDelaysKept = 15;
+/// Of the check-ins that other relays bring, which could be made up.
+constexpr size_t kMostUnpassed = 4096;
+
+template <class Number>
+Number at_most_full(double value) {
+  return static_cast<Number>(std::clamp<double>(value, 0, std::numeric_limits<Number>::max()));
+}
+
+}  // namespace
+
+void Attendance::tick(LocalTime now, const CheckIn& own,
+                      const std::shared_ptr<const Rights>& plan) {
+  if (role() == Role::kSource && plan != sheet_.plan) follow_plan(now, plan);
+  const bool has_news = !asked_ && own.progress != told_;
+  if (has_news || now >= asked_at_ + (asked_ ? kTryNextAfter : kCheckInEvery)) check_in(now, own);
+  if (now >= pass_at_ && !unpassed_.empty()) pass_on(now);
+}
+
+void Attendance::follow_plan(LocalTime now, const std::shared_ptr<const Rights>& plan) {
+  const AttendanceSheet before = std::exchange(sheet_, {plan});
+  const auto row_before = std::exchange(row_of_, {});
+  if (!plan) return;
+  for (const Rights::Host& host : plan->hosts) {
+    const NodeId id = node_id(host.name);
+    const auto known = row_before.find(id);
+    row_of_[id] = sheet_.rows.size();
+    sheet_.rows.push_back(known != row_before.end() ? before.rows[known->second]
+                                                    : AttendanceSheet::Row{.listed_at = now});
+  }
+}
+
+std::vector<const Peer*> Attendance::servers_above(LocalTime now) const {
+  std::vector<const Peer*> servers = links_.peers();
+  std::erase_if(servers, [&](const Peer* peer) {
+    return peer->role() == Role::kEdge ||
+           (role() != Role::kEdge && now >= peer->last_heard + kInTouch);
+  });
+  const auto is_relay = [](const Peer* peer) { return peer->role() == Role::kRelay; };
+  if (role() == Role::kRelay && !std::ranges::all_of(servers, is_relay))
+    std::erase_if(servers, is_relay);
+  return servers;
+}
+
+void Attendance::check_in(LocalTime now, CheckIn own) {
+  if (const std::optional<NodeId> silent = std::exchange(asked_, {})) {
+    int& unanswered = servers_[*silent].unanswered;
+    unanswered = std::min(unanswered + 1, kMostUnanswered);
+  }
+  asked_at_ = now;
+  told_ = own.progress;
+  const std::vector<const Peer*> servers = servers_above(now);
+  std::erase_if(servers_, [&](const auto& known) {
+    return std::ranges::count(servers, known.first, &Peer::id) == 0;
+  });
+  own.host = node_id(key_name(links_.credentials().certificate.name));
+  add_measurements(now, own);
+  note(now, own);
+  if (role() != Role::kEdge) unpassed_[own.host] = {own};
+  if (servers.empty()) return;
+  asked_ = servers[++number_ % servers.size()]->id;
+  links_.send(now, *asked_, encode_message(HostMessage::kCheckIn, number_, own));
+}
+
+void Attendance::add_measurements(LocalTime now, CheckIn& own) const {
+  Duration round_trip = kForever;
+  double drift = HUGE_VAL;
+  for (const auto& [id, server] : servers_) {
+    if (server.first.at == kLongAgo || server.unanswered == kMostUnanswered) continue;
+    own.servers = at_most_full<std::uint8_t>(own.servers + 1);
+    drift = std::min(drift, server.least_drift);
+    if (server.least_round_trip >= round_trip) continue;
+    round_trip = server.least_round_trip;
+    own.nearest = id;
+  }
+  own.dead_lines = static_cast<std::uint8_t>(
+      std::ranges::count(describe_lines(now, links_), LineState::kDead, &LineStatus::state));
+  if (own.servers == 0) return;
+  own.round_trip_ms = at_most_full<std::uint16_t>(std::ceil(to_ms(round_trip)));
+  own.drift_ppm = at_most_full<std::uint16_t>(drift * 1e6);
+  own.loss_percent = static_cast<std::uint8_t>(std::popcount(losses_) * 100 / 64);
+  // Those that are yet to be measured count as none, so that one slow answer raises no alarm.
+  std::array<Duration, kDelaysKept> delays{};
+  std::ranges::copy(delays_, delays.begin());
+  std::ranges::sort(delays);
+  own.jitter_ms = at_most_full<std::uint16_t>(to_ms(delays[kDelaysKept / 2]));
+}
+
+void Attendance::take_answer(LocalTime arrived, const CheckInAnswer& answer) {
+  Server& server = servers_[std::exchange(asked_, {}).value()];
+  const Duration there_and_back = std::max(arrived - asked_at_, Duration{});
+  const Duration held = std::clamp(answer.answered - answer.arrived, Duration{}, there_and_back);
+  const Duration round_trip = there_and_back - held;
+  const Sample sample{asked_at_, to_seconds(answer.arrived - asked_at_ - (round_trip / 2)),
+                      round_trip};
+  const int lost = std::exchange(server.unanswered, 0);
+  for (int one = 0; one < lost % kMostUnanswered; ++one) losses_ = (losses_ << 1U) | 1U;
+  losses_ <<= 1U;
+
+  if (sample.at > server.first.at + kMeasureFor) {
+    server.first = sample;
+    server.least_round_trip = round_trip;
+    return;
+  }
+  server.least_round_trip = std::min(server.least_round_trip, round_trip);
+  if (delays_.size() == kDelaysKept) delays_.pop_front();
+  delays_.push_back(round_trip - server.least_round_trip);
+
+  // A queue is no drift, so the figure moves only as far as the two round trips prove.
+  const double span = to_seconds(sample.at - server.first.at);
+  const double moved = std::abs(sample.offset_s - server.first.offset_s);
+  const double doubt = to_seconds(round_trip + server.first.round_trip) / 2;
+  if (span > 0)
+    server.least_drift =
+        std::clamp(server.least_drift, (moved - doubt) / span, (moved + doubt) / span);
+}
+
+void Attendance::note(LocalTime now, const CheckIn& check_in) {
+  const auto place = row_of_.find(check_in.host);
+  if (place == row_of_.end()) return;
+  sheet_.rows[place->second].last = check_in;
+  sheet_.rows[place->second].heard_at = now;
+}
+
+void Attendance::pass_on(LocalTime now) {
+  pass_at_ = now + kPassOnEvery;
+  std::vector<const Peer*> next = servers_above(now);
+  if (role() == Role::kSource)
+    std::erase_if(next, [](const Peer* peer) { return peer->role() != Role::kSource; });
+  const bool is_detour = !next.empty() && next.front()->role() == Role::kRelay;
+  if (is_detour) next = {next[number_ % next.size()]};
+  std::vector<PassedCheckIn> all;
+  for (auto [host, passed] : std::exchange(unpassed_, {})) {
+    if (!is_detour || ++passed.detours < kMaxDepth) all.push_back(passed);
+  }
+  for (const Bytes& message : encode_lists(HostMessage::kCheckIns, all, kSafeMessageBytes)) {
+    for (const Peer* peer : next) links_.send(now, peer->id, message);
+  }
+}
+
+void Attendance::handle_message(LocalTime now, LocalTime arrived, const Peer& from,
+                                ByteView message) {
+  const HostMessage type{message[0]};
+  const ByteView body = message.subspan(1);
+  if (type == HostMessage::kCheckInAnswer) {
+    const auto answer = decode_body<CheckInAnswer>(body);
+    if (answer && answer->number == number_ && asked_ == from.id) take_answer(arrived, *answer);
+    return;
+  }
+  const bool is_from_edge = from.role() == Role::kEdge;
+  const RateLimit fresh = is_from_edge ? RateLimit(100ms, 4) : RateLimit(2ms, 512);
+  if (role() == Role::kEdge || !limits_.try_emplace(from.id, fresh).first->second.allow(now))
+    return;
+  if (type == HostMessage::kCheckIn) {
+    auto read = decode_body<std::tuple<std::uint32_t, CheckIn>>(body);
+    if (!read) return;
+    auto& [number, check_in] = *read;
+    check_in.host = node_id(key_name(from.name()));
+    note(now, check_in);
+    unpassed_[check_in.host] = {check_in};
+    links_.send(now, from.id,
+                encode_message(HostMessage::kCheckInAnswer, CheckInAnswer{number, arrived, now}));
+  } else if (const auto list = decode_body<std::vector<PassedCheckIn>>(body);
+             list && !is_from_edge) {
+    for (const PassedCheckIn& passed : *list) {
+      note(now, passed.check_in);
+      if (role() == Role::kRelay && passed.detours < kMaxDepth && unpassed_.size() < kMostUnpassed)
+        unpassed_.try_emplace(passed.check_in.host, passed);
+    }
+  }
+}
+
+void Attendance::forget(NodeId peer) {
+  servers_.erase(peer);
+  limits_.erase(peer);
+}
+
+}  // namespace lockstep
