@@ -75,9 +75,11 @@ export function alarmItem({ severity, text, nodes, sites }) {
   return concerned.length === 1 ? linkTo(concerned[0], made) : made;
 }
 
-export function alarmList(alarms, itemOf) {
-  if (alarms.length === 0) return [element("li.good", "Nothing needs attention")];
+/** `warnings` are items that go after the errors. */
+export function alarmList(alarms, itemOf, warnings) {
+  if (alarms.length + warnings.length === 0) return [element("li.good", "Nothing needs attention")];
   const hidden = alarms.length - SHOWN_ALARMS;
-  return [...alarms.slice(0, SHOWN_ALARMS).map(itemOf),
+  const errors = alarms.filter(({ severity }) => severity === "error").length;
+  return [...alarms.slice(0, SHOWN_ALARMS).map(itemOf).toSpliced(errors, 0, ...warnings),
     hidden > 0 && element("li.info", `and ${count(hidden)} more`)];
 }

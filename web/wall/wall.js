@@ -4,6 +4,8 @@
 import { detail, fedTable, wholeHistory } from "./detail.js";
 import { byId, element, show } from "./dom.js";
 import { alarmItemOfAll, alarmsOfAll, feedCards, levelOfAll, sitesByFeed } from "./feeds.js";
+import { MatchDay } from "./match-day.js";
+import { matchAlarmItem } from "./matches.js";
 import { monitor } from "./monitors.js";
 import { alarmItem, alarmList, figures } from "./panels.js";
 import { alignmentOf, levelOf, levelOfFeed, ranked, readings, timeOfDay } from "./readings.js";
@@ -14,6 +16,7 @@ import { trends } from "./trends.js";
 
 /** The source learns of a dark site in 1 to 2 s, and the page must add little to that. */
 const STATUS_EVERY_MS = 250;
+const MATCHES_EVERY_MS = 1000;
 const HISTORY_EVERY_MS = 2000;
 /** The page is out of date when an answer is this late, though a slow link may still bring it. */
 const LATE_MS = 1500;
@@ -25,6 +28,7 @@ const WATCHED_EDGES = 12;
 const chosenFeed = new URLSearchParams(location.search).get("feed");
 const timeline = new Timeline("timeline");
 const detailTimeline = new Timeline("detail-timeline");
+const matchDay = new MatchDay(ask, chosenFeed);
 
 let status = null;
 /** Null while there is only one feed. */
@@ -72,6 +76,14 @@ function banner() {
     const silence = answeredAt ? ` for ${Math.round((Date.now() - answeredAt) / 1000)} s` : "";
     return ["error", `No answer from ${status?.node ?? "the node"}${silence}`, failure];
   }
+  const ofFeeds = bannerOfFeeds();
+  // What viewers can see comes first, and then who will not be ready.
+  const [alarm] = matchDay.alarms;
+  const comesFirst = alarm && ofFeeds[0] !== "error" && (alarm.match || ofFeeds[0] !== "warning");
+  return comesFirst ? [alarm.severity, alarm.text, alarm.cause] : ofFeeds;
+}
+
+function bannerOfFeeds() {
   const causeIn = (alarms) => alarms.find((alarm) => alarm.severity !== "info")?.text;
   if (showsAllFeeds()) return [levelOfAll(allFeeds), allFeeds.headline, causeIn(alarmsOfAll(allFeeds)) ?? ""];
   return [levelOfFeed(status), status.headline, causeAt(status) ?? alignmentOf(status)];
@@ -108,9 +120,10 @@ function drawWatchList(edges, view) {
 
 /** Those that Find leaves, with the nodes that it names first in each. */
 function foundIncidents() {
-  if (!sought()) return status.timeline;
+  const all = [...status.timeline, ...matchDay.incidents].sort((a, b) => b.from.localeCompare(a.from));
+  if (!sought()) return all;
   const found = new Set(status.nodes.filter(matches).map((node) => node.name));
-  return status.timeline
+  return all
     .map((incident) => ({ ...incident, nodes: incident.nodes.toSorted((a, b) => found.has(b) - found.has(a)) }))
     .filter((incident) => found.has(incident.nodes[0]) || isSought(incident.text));
 }
@@ -124,7 +137,7 @@ function drawFeed() {
   const incidents = foundIncidents();
   document.body.classList.toggle("dense", view.dense);
   show(byId("figures"), figures(status));
-  show(byId("alarms"), alarmList(status.alarms, alarmItem));
+  show(byId("alarms"), alarmList(status.alarms, alarmItem, matchDay.alarms.map(matchAlarmItem)));
   show(byId("lanes"), lanes(incidents, status.date));
   timeline.update(incidents);
   show(byId("sites"), hasSites && siteTables(status.sites.filter(isListed), status));
@@ -138,7 +151,7 @@ function drawFeed() {
 }
 
 function drawAllFeeds() {
-  show(byId("alarms"), alarmList(alarmsOfAll(allFeeds), alarmItemOfAll));
+  show(byId("alarms"), alarmList(alarmsOfAll(allFeeds), alarmItemOfAll, matchDay.alarms.map(matchAlarmItem)));
   show(byId("sites"), sitesByFeed(allFeeds, matches, isSoughtFeed));
 }
 
@@ -150,6 +163,7 @@ function draw() {
   byId("clock").textContent = status.date ? timeOfDay(status.date) : "–";
   byId("seen-from").textContent = `UTC at ${status.node}${status.role === "source" ? "" : " · a source shows every node"}`;
   byId("withheld").hidden = !status.monitors_withheld;
+  matchDay.draw();
   show(byId("feeds"), allFeeds && feedCards(allFeeds, chosenFeed, isSoughtFeed));
   show(byId("legend"), legend(readings[byId("shade").value]));
   if (!byId("monitors").hasChildNodes()) show(byId("monitors"), status.monitors.map(monitor));
@@ -259,4 +273,5 @@ document.addEventListener("keydown", (event) => {
 
 await refreshStatus();
 repeat(refreshStatus, STATUS_EVERY_MS);
+repeat(() => matchDay.refresh(), MATCHES_EVERY_MS);
 repeat(refreshPast, HISTORY_EVERY_MS);

@@ -1,0 +1,92 @@
+// The wall's part for matches: it holds /matches.json, and draws its cards and the dialog that they open.
+
+import { byId, element, show } from "./dom.js";
+import {
+  alarmsBeforeKickOff, alarmsOfPlan, matchCards, matchHeading, matchIncidents, matchTable, planHeading, planTable,
+} from "./matches.js";
+import { offerOrders } from "./operator.js";
+
+/** @typedef {{date: ?string, plan: ?import("./matches.js").Plan, matches: import("./matches.js").Match[]}} Board */
+
+/** An answer's date is older than it seems by less than this. */
+const DATE_STEP_MS = 3000;
+
+export class MatchDay {
+  /** @type {Board} */
+  #board = { date: null, plan: null, matches: [] };
+  /** The source's date less this page's steady clock, since the browser's own date may be anything. */
+  #dateOffset = -Infinity;
+  /** The match in the dialog, or "" for the plan. */
+  #opened = "";
+  #dialog = /** @type {HTMLDialogElement} */ (byId("match"));
+  #find = /** @type {HTMLInputElement} */ (byId("match-find"));
+  #ask;
+  #feed;
+
+  /**
+   * @param {(page: string, parameters: Record<string, string>) => Promise<Board>} ask
+   * @param {?string} feed Only its matches are shown.
+   */
+  constructor(ask, feed) {
+    this.#ask = ask;
+    this.#feed = feed;
+    this.#find.addEventListener("input", () => this.refresh());
+    this.#dialog.addEventListener("close", () => offerOrders());
+    document.addEventListener("click", ({ target }) => {
+      const name = /** @type {Element} */ (target).closest("[data-match]")?.getAttribute("data-match");
+      if (name != null) this.#open(name);
+    });
+  }
+
+  get #now() {
+    return performance.now() + this.#dateOffset;
+  }
+
+  get #matches() {
+    return this.#board.matches.filter(({ feeds }) => this.#feed === null || feeds.includes(this.#feed));
+  }
+
+  get alarms() {
+    return this.#board.plan ? [...alarmsBeforeKickOff(this.#matches, this.#now), ...alarmsOfPlan(this.#board.plan)] : [];
+  }
+
+  get incidents() {
+    return this.#board.plan ? matchIncidents(this.#matches, this.#board.plan) : [];
+  }
+
+  async refresh() {
+    /** @type {() => Record<string, string>} */
+    const question = () => (this.#dialog.open ? { match: this.#opened, find: this.#find.value.trim() } : { match: "", find: "" });
+    const asked = question();
+    const board = await this.#ask("matches.json", asked).catch(() => null);
+    byId("matches")?.classList.toggle("stale", board === null);
+    if (!board || JSON.stringify(asked) !== JSON.stringify(question())) return;
+    this.#board = board;
+    const offset = Date.parse(board.date ?? "") - performance.now();
+    // The freshest answer counts, so that the countdown never steps back.
+    if (offset > this.#dateOffset || offset < this.#dateOffset - DATE_STEP_MS) this.#dateOffset = offset;
+    this.draw();
+  }
+
+  draw() {
+    const { plan, matches } = this.#board;
+    show(byId("matches"), plan && matchCards(this.#matches, plan, this.#now));
+    if (!this.#dialog.open) return;
+    const match = matches.find(({ name }) => name === this.#opened);
+    const [heading, rows] = match ? [matchHeading(match, this.#now), matchTable(match)]
+      : plan && this.#opened === "" ? [planHeading(plan), planTable(plan)] : [element("p", `${this.#opened} is neither on nor next.`), []];
+    show(byId("match-heading"), heading);
+    show(byId("match-sites"), rows);
+    this.#find.hidden = !match || match.phase === "over";
+    offerOrders(match);
+  }
+
+  /** @param {string} name */
+  #open(name) {
+    this.#opened = name;
+    this.#find.value = "";
+    this.#dialog.showModal();
+    this.draw();
+    this.refresh();
+  }
+}

@@ -1,0 +1,174 @@
+// The matches that are on and next, and the plan's spread: as cards, as tables, and as alarms.
+
+import { element, lamp, table, titled } from "./dom.js";
+import { count, counted, ms, stateOf, timeOfDay, troubleFirst } from "./readings.js";
+
+/**
+ * @typedef {{name: string, heard_ms_ago: ?number, servers: ?number, round_trip_ms: ?number, jitter_ms: ?number,
+ *   loss_percent: ?number}} Host
+ * @typedef {{name: string, region: string, readiness: keyof typeof LEVELS, why: string, state: ?string,
+ *   share_percent: ?number, hosts: Host[]}} Site
+ * @typedef {{name: string, feeds: string[], from: string, until: ?string, phase: "next" | "on" | "over", site_count: number,
+ *   ready: number, awaited: number, at_risk: number, not_ready: number, playing: ?number, not_playing: ?number,
+ *   least_share_percent: ?number, sites_found: number, sites: Site[]}} Match
+ * @typedef {{date: ?string, entry: number, host_count: number, in_force: number,
+ *   lacking: {name: string, role: string, why: string}[]}} Plan
+ * @typedef {{severity: string, text: string, cause: string, match?: string}} Alarm
+ */
+
+/** Until this long before kick-off a site may well be switched off, so that raises no alarm. */
+const WATCHED_MS = 3_600_000;
+const LEVELS = { ready: "good", awaited: "idle", at_risk: "warning", not_ready: "error" };
+
+/** @type {(percent: ?number) => string} */
+const shareText = (percent) => (percent === null ? "–" : `${percent}%`);
+/** @type {(utc: string) => string} */
+export const dateText = (utc) => `${utc.slice(0, 10)} ${timeOfDay(utc)}`;
+/** @type {(parts: unknown[]) => string} */
+const joined = (parts) => parts.filter(Boolean).join(" · ");
+
+/** @type {(span: number) => string} */
+function clockText(span) {
+  const seconds = Math.max(0, Math.ceil(span / 1000));
+  const days = Math.floor(seconds / 86_400);
+  const time = timeOfDay(new Date(seconds * 1000).toISOString());
+  return days > 0 ? `${days} d ${time}` : time.replace(/^(00:)?0?/, "");
+}
+
+/** @type {(match: Match, now: number) => string} */
+function countdown({ phase, from, until }, now) {
+  if (phase === "over") return "over";
+  if (phase === "next") return `in ${clockText(Date.parse(from) - now)}`;
+  return until ? `on, ${clockText(Date.parse(until) - now)} left` : `on for ${clockText(now - Date.parse(from))}`;
+}
+
+/** @type {(match: Match, now: number) => boolean} */
+const isWatched = ({ phase, from }, now) => phase !== "over" && Date.parse(from) - now < WATCHED_MS;
+
+/** @type {(match: Match, now: number) => string} */
+function levelOfMatch(match, now) {
+  if (!isWatched(match, now)) return "idle";
+  if (match.not_playing) return "error";
+  if (match.not_ready + match.at_risk > 0) return "warning";
+  return match.ready > 0 ? "good" : "idle";
+}
+
+/** @type {(site: Site) => boolean} */
+const isDark = ({ state }) => state !== null && state !== "live";
+
+/** @type {(match: Match) => string} */
+function tally({ site_count, playing, ready, not_ready, at_risk, least_share_percent }) {
+  if (site_count === 0) return "No site has a right to it";
+  const of = `of ${counted(site_count, "site")}`;
+  if (playing !== null) {
+    return joined([`${count(playing)} ${of} playing`, least_share_percent !== null && `least share ${shareText(least_share_percent)}`]);
+  }
+  return joined([`${count(ready)} ${of} ready`, not_ready > 0 && `${count(not_ready)} not`, at_risk > 0 && `${count(at_risk)} at risk`]);
+}
+
+/** @type {(label: string, some: {name: string}[], total: number) => string} */
+function firstNames(label, some, total) {
+  const names = some.slice(0, 3).map(({ name }) => name);
+  return names.length === 0 ? "" : `${label}: ${names.join(", ")}${total > names.length ? ` and ${count(total - names.length)} more` : ""}`;
+}
+
+/** @type {(match: Match) => string} */
+function worstSites({ sites, not_playing, not_ready, at_risk }) {
+  return firstNames("Not playing", sites.filter(isDark), not_playing ?? 0)
+    || firstNames("Not ready", sites.filter(({ readiness }) => readiness === "not_ready"), not_ready)
+    || firstNames("At risk", sites.filter(({ readiness }) => readiness === "at_risk"), at_risk);
+}
+
+/** The plan opens by the empty name, which no match has. @type {(match: string, target: HTMLElement) => HTMLElement} */
+function opening(match, target) {
+  target.dataset.match = match;
+  return target;
+}
+
+/** @type {(level: string, name: string, state: string, notes: string[]) => HTMLElement} */
+const card = (level, name, state, notes) => titled(joined([name, ...notes]), element(`button.card.${level}`,
+  element("span.head", lamp(level), element("strong", name), element("time", state)),
+  element("span.note", notes[0]), element(`span.note.${level}`, notes[1])));
+
+/** @type {(plan: Plan) => string} */
+const spread = ({ in_force, host_count }) => `In force at ${count(in_force)} of ${counted(host_count, "host")}`;
+/** @type {(plan: Plan) => string} */
+const lackers = ({ lacking, host_count, in_force }) => firstNames("Lacking", lacking, host_count - in_force);
+/** @type {(plan: Plan) => string} */
+const levelOfPlan = ({ lacking }) => (lacking.length > 0 ? "warning" : "good");
+
+/** @type {(matches: Match[], plan: Plan, now: number) => HTMLElement[]} */
+export function matchCards(matches, plan, now) {
+  /** @type {Match[]} */
+  const current = troubleFirst(matches.filter(({ phase }) => phase !== "over"), (/** @type {Match} */ one) => levelOfMatch(one, now));
+  return [opening("", card(levelOfPlan(plan), "The plan", `change ${plan.entry}`, [spread(plan), lackers(plan)])),
+    ...current.map((match) =>
+      opening(match.name, card(levelOfMatch(match, now), match.name, countdown(match, now), [tally(match), worstSites(match)])))];
+}
+
+/** Once a match is on, its feeds raise their own. @type {(matches: Match[], now: number) => Alarm[]} */
+export function alarmsBeforeKickOff(matches, now) {
+  const near = matches.filter((match) => match.phase === "next" && levelOfMatch(match, now) === "warning");
+  return near.toSorted((a, b) => Math.sign(b.not_ready) - Math.sign(a.not_ready)).map((match) => {
+    const some = match.not_ready || match.at_risk;
+    const state = `${some === 1 ? "is" : "are"} ${match.not_ready ? "not ready" : "at risk"}`;
+    const text = `${count(some)} of ${counted(match.site_count, "site")} ${state} for ${match.name}`;
+    return { severity: "warning", text, cause: worstSites(match), match: match.name };
+  });
+}
+
+/** @type {(plan: Plan) => Alarm[]} */
+export function alarmsOfPlan(plan) {
+  const text = `The plan is not in force at ${counted(plan.host_count - plan.in_force, "host")}`;
+  return plan.lacking.length > 0 ? [{ severity: "warning", text, cause: lackers(plan) }] : [];
+}
+
+/** @type {(alarm: Alarm) => HTMLElement} */
+export const matchAlarmItem = ({ severity, text, cause, match = "" }) =>
+  opening(match, element(`li.${severity}`, text, element("div.names", cause)));
+
+/** As the timeline takes them. @type {(matches: Match[], plan: Plan) => {from: string}[]} */
+export function matchIncidents(matches, plan) {
+  /** @type {(from: string | null | false, text: string) => {from: string}[]} */
+  const moment = (from, text) =>
+    (from ? [Object.assign({ from }, { to: from, kind: "match", severity: "info", text, nodes: [], node_count: 0 })] : []);
+  return [...moment(plan.date, "The plan was signed"), ...matches.flatMap(({ name, phase, from, until }) =>
+    [...moment(phase !== "next" && from, `${name} began`), ...moment(phase === "over" && until, `${name} ended`)])];
+}
+
+/** @type {(name: string, level: string, state: string) => HTMLElement} */
+const title = (name, level, state) => element("h2.title", name, element(`span.${level}`, state));
+
+/** @type {(site: Site) => (Node | string)[]} */
+function siteCells(site) {
+  /** @type {(text: (host: Host) => string) => string} */
+  const ofHosts = (text) => site.hosts.map((host) => (host.servers === null ? "–" : text(host))).join(" / ");
+  return [element("span", lamp(isDark(site) ? "error" : LEVELS[site.readiness]), site.name), site.region,
+    stateOf({ state: site.state ?? site.readiness }), shareText(site.share_percent), ofHosts((host) => ms(host.round_trip_ms)),
+    ofHosts((host) => ms(host.jitter_ms)), ofHosts((host) => `${host.loss_percent}%`), site.why];
+}
+
+/** @type {(match: Match, now: number) => HTMLElement[]} */
+export const matchHeading = (match, now) => [title(match.name, levelOfMatch(match, now), countdown(match, now)),
+  element("p.note", `From ${dateText(match.from)} UTC until ${match.until ? dateText(match.until) : "it is ended"}, on ${match.feeds.join(", ")}`),
+  match.phase !== "over" && element("p", tally(match))];
+
+/** @type {(match: Match) => HTMLElement[]} */
+export function matchTable({ phase, sites, sites_found, playing }) {
+  if (phase === "over") return [];
+  return [sites.length > 0 && table(["Site", "Region", "State", "Share so far", "RTT", "Jitter", "Loss", ""], sites.map(siteCells)),
+    sites_found === 0 && element("p.note", "No such site has a right to this match."),
+    sites_found > sites.length && element("p.note", `These are the worst ${count(sites.length)} of ${count(sites_found)}. Find reaches the others.`),
+    phase === "on" && playing === null && element("p.note", "Its shares are on the wall of its own source.")];
+}
+
+/** @type {(plan: Plan) => HTMLElement[]} */
+export const planHeading = (plan) => [title("The plan", levelOfPlan(plan), spread(plan)),
+  element("p.note", `${plan.date ? `Signed ${dateText(plan.date)} UTC. ` : ""}The last change is entry ${plan.entry} of the log.`)];
+
+/** @type {(plan: Plan) => HTMLElement[]} */
+export function planTable({ lacking, host_count, in_force }) {
+  const more = host_count - in_force - lacking.length;
+  return [lacking.length > 0 && table(["Host", "Role", ""], lacking.map(({ name, role, why }) => [name, role, why])),
+    more > 0 && element("p.note", `and ${count(more)} more`)];
+}
