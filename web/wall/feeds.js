@@ -5,6 +5,9 @@ import { alarmItem } from "./panels.js";
 import { alignmentOf, groupBy, levelOf, levelOfFeed, stateOf, troubleFirst, WORST_FIRST, worstOf } from "./readings.js";
 import { byRegion } from "./sites.js";
 
+/** Of more sites than this, the table has only the worst. */
+const MOST_ROWS = 150;
+
 /** A feed that another source carries opens on that source's wall. */
 const addressOf = ({ feed, port }) => `${port ? `http://${port}/` : ""}?feed=${encodeURIComponent(feed)}`;
 
@@ -58,6 +61,10 @@ export function sitesByFeed(all, matches, isSought) {
   const row = ({ name }) => element("tr", element("td.name", name),
     feeds.map((feed, index) => element("td", sitesOf[index].has(name) && tile(feed, sitesOf[index].get(name)))));
   const headings = () => feeds.map((feed) => titled(feed.feed, element("th", all.feeds.indexOf(feed) + 1)));
-  const levelOfSite = ({ name }) => worstOf(sitesOf.map((sites) => sites.has(name) && levelOf(sites.get(name))));
-  return byRegion(found.length > 0 ? everySite : everySite.filter(matches), headings, row, levelOfSite);
+  const inEachFeed = groupBy(feeds.flatMap(({ sites }) => sites), ({ name }) => name);
+  const levelOfSite = ({ name }) => worstOf(inEachFeed.get(name).map(levelOf));
+  const rows = troubleFirst(found.length > 0 ? everySite : everySite.filter(matches), levelOfSite);
+  const isWhole = rows.length <= MOST_ROWS && !feeds.some(({ sites, totals }) => sites.length < totals?.sites);
+  return [!isWhole && element("p.note.excerpt", "So many sites do not fit, so most of those that are well are left out. Find reaches them."),
+    ...byRegion(rows.slice(0, MOST_ROWS), headings, row, levelOfSite)];
 }

@@ -2,7 +2,7 @@
 
 import { element, linkTo, titled } from "./dom.js";
 import {
-  alignmentOf, answers, count, counted, grade, isExpected, levelOf, missedText, ms, ranked, readings, sum, timeOfDay, worstOf,
+  alignmentOf, count, counted, grade, isExpected, levelOf, missedText, ms, ranked, readings, timeOfDay, worstOf,
 } from "./readings.js";
 
 const SHOWN_ALARMS = 40;
@@ -20,10 +20,9 @@ function alignmentFigure(status) {
   return linkTo(worst_edge, figure("Alignment", alignmentOf(status), note, level));
 }
 
-function missedFigure({ sites, counted_since }) {
-  const total = { frames_missed: sum(sites, "frames_missed"), frames_unrecorded: sum(sites, "frames_unrecorded") };
-  const recent = { frames_missed: sum(sites, "recently_missed"), frames_unrecorded: sum(sites, "recently_unrecorded") };
-  const withoutInput = sum(sites, "no_input_frames");
+function missedFigure({ totals: total, counted_since }) {
+  const recent = { frames_missed: total.recently_missed, frames_unrecorded: total.recently_unrecorded };
+  const withoutInput = total.no_input_frames;
   const notes = [`${missedText(recent)} in the last minute`, withoutInput > 0 && `${count(withoutInput)} more with no input`];
   const made = figure(`Frames missed${counted_since ? ` since ${timeOfDay(counted_since)}` : ""}`, missedText(total),
     notes.filter(Boolean).join("; "),
@@ -31,10 +30,9 @@ function missedFigure({ sites, counted_since }) {
   return titled(`${count(total.frames_unrecorded)} were owed to sites that were down or unheard`, made);
 }
 
-function liveFigure(caption, members, note) {
-  const live = members.filter((one) => one.state === "live").length;
+function liveFigure(caption, members, live, expected, note) {
   const level = worstOf(["good", ...members.filter((one) => one.state !== "live").map(levelOf)]);
-  return figure(caption, `${count(live)} / ${count(members.filter(isExpected).length)}`, note, level);
+  return figure(caption, `${count(live)} / ${count(expected)}`, note, level);
 }
 
 function worstFigure(caption, reading, edges, status) {
@@ -46,13 +44,14 @@ function worstFigure(caption, reading, edges, status) {
 }
 
 export function figures(status) {
-  const { sites, nodes } = status;
+  const { sites, nodes, totals } = status;
   const edges = nodes.filter((node) => node.role === "edge");
   const relays = nodes.filter((node) => node.role === "relay");
   return [
     alignmentFigure(status),
-    liveFigure("Sites playing", sites, counted(sum(edges.filter(answers), "viewers"), "viewer")),
-    liveFigure("Relays carrying", relays, counted(sum(nodes, "failovers"), "failover")),
+    liveFigure("Sites playing", sites, totals.sites_playing, totals.sites_expected, counted(totals.viewers, "viewer")),
+    liveFigure("Relays carrying", relays, relays.filter(({ state }) => state === "live").length, relays.filter(isExpected).length,
+      counted(totals.failovers, "failover")),
     missedFigure(status),
     worstFigure("Least spare", readings.spare, edges, status),
     worstFigure("Lowest for all", readings.lowest, edges, status),
@@ -69,9 +68,9 @@ export function names(list, total, labelOf = (name) => name) {
       [...rest, ...(total > list.length ? ["…"] : [])].join(", ")));
 }
 
-export function alarmItem({ severity, text, nodes, sites }) {
+export function alarmItem({ severity, text, nodes, sites, node_count, site_count }) {
   const concerned = sites.length > 0 ? sites : nodes;
-  const made = element(`li.${severity}`, text, names(concerned, concerned.length));
+  const made = element(`li.${severity}`, text, names(concerned, site_count || node_count));
   return concerned.length === 1 ? linkTo(concerned[0], made) : made;
 }
 

@@ -5,7 +5,6 @@ export const counted = (value, noun) => `${count(value)} ${noun}${value === 1 ? 
 export const percent = (ratio) => (ratio == null ? "–" : `${(ratio * 100).toFixed(1)}%`);
 export const ms = (value, decimals = 0) => (value == null ? "–" : `${value.toFixed(decimals)} ms`);
 export const timeOfDay = (utc) => utc.slice(11, 19);
-export const sum = (items, key) => items.reduce((total, item) => total + (item[key] ?? 0), 0);
 
 /** Puts edge-2 before edge-10. */
 export const { compare } = new Intl.Collator("en", { numeric: true });
@@ -29,7 +28,8 @@ export function groupBy(items, keyOf) {
   const groups = new Map();
   for (const item of items) {
     const key = keyOf(item);
-    groups.set(key, [...(groups.get(key) ?? []), item]);
+    if (groups.has(key)) groups.get(key).push(item);
+    else groups.set(key, [item]);
   }
   return groups;
 }
@@ -53,8 +53,8 @@ export function levelOf({ state, severity }) {
 }
 
 /** Red is for what viewers can see, so a dead relay whose edges have moved on is only amber. */
-export function levelOfFeed({ severity, seen_by_viewers, sites }) {
-  if (severity === "info") return sites.some((site) => site.state === "live") ? "good" : "idle";
+export function levelOfFeed({ severity, seen_by_viewers, totals }) {
+  if (severity === "info") return totals?.sites_playing > 0 ? "good" : "idle";
   return seen_by_viewers ? "error" : "warning";
 }
 

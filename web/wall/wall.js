@@ -8,7 +8,7 @@ import { MatchDay } from "./match-day.js";
 import { matchAlarmItem } from "./matches.js";
 import { monitor } from "./monitors.js";
 import { alarmItem, alarmList, figures } from "./panels.js";
-import { alignmentOf, levelOf, levelOfFeed, ranked, readings, timeOfDay } from "./readings.js";
+import { alignmentOf, count, levelOf, levelOfFeed, ranked, readings, timeOfDay } from "./readings.js";
 import { siteTables } from "./sites.js";
 import { lanes, Timeline } from "./timeline.js";
 import { edgeTable, tree } from "./tree.js";
@@ -24,6 +24,9 @@ const GIVE_UP_MS = 10_000;
 /** With more edges than this, each is a tile instead of a row. With more sites, only those in trouble are listed. */
 const ROOMY_EDGES = 80;
 const WATCHED_EDGES = 12;
+/** Of a feed with more sites than this, the node sends only those that need a look: on its own page, and beside other feeds. */
+const MOST_SITES = 1000;
+const MOST_SITES_OF_EACH = 100;
 
 const chosenFeed = new URLSearchParams(location.search).get("feed");
 const timeline = new Timeline("timeline");
@@ -67,7 +70,7 @@ function ofMatch(fresh) {
   if (!fresh.match) return fresh;
   const counted = (row) => ({ ...row, ...row.in_match, frames_output: row.in_match?.frames_played ?? row.frames_output });
   const counted_since = [fresh.counted_since ?? "", fresh.match.from].sort()[1];
-  return { ...fresh, counted_since, sites: fresh.sites.map(counted), nodes: fresh.nodes.map(counted) };
+  return { ...fresh, counted_since, totals: counted(fresh.totals), sites: fresh.sites.map(counted), nodes: fresh.nodes.map(counted) };
 }
 
 function banner() {
@@ -130,10 +133,10 @@ function foundIncidents() {
 
 function drawFeed() {
   const edges = status.nodes.filter((node) => node.role === "edge");
-  const view = { dense: edges.length > ROOMY_EDGES, shade: readings[byId("shade").value], matches };
+  const view = { dense: Math.max(edges.length, status.totals.sites) > ROOMY_EDGES, shade: readings[byId("shade").value], matches };
   // Where each site is one edge of its own name, the tree says all there is.
   const hasSites = edges.some((edge) => edge.site !== edge.name);
-  const isListed = (site) => matches(site) && (status.sites.length <= ROOMY_EDGES || sought() || levelOf(site) !== "good");
+  const isListed = (site) => matches(site) && (status.totals.sites <= ROOMY_EDGES || sought() || levelOf(site) !== "good");
   const incidents = foundIncidents();
   document.body.classList.toggle("dense", view.dense);
   show(byId("figures"), figures(status));
@@ -141,6 +144,8 @@ function drawFeed() {
   show(byId("lanes"), lanes(incidents, status.date));
   timeline.update(incidents);
   show(byId("sites"), hasSites && siteTables(status.sites.filter(isListed), status));
+  byId("unlisted").hidden = status.sites.length === status.totals.sites;
+  byId("unlisted").textContent = `These are the ${count(status.sites.length)} of ${count(status.totals.sites)} sites that most need a look. Find reaches the others.`;
   show(byId("tree"), tree(status, view));
   if (view.dense) drawWatchList(edges, view);
 
@@ -182,8 +187,8 @@ function fail(error) {
 async function refreshStatus() {
   const lateness = setInterval(fail, LATE_MS);
   try {
-    const fresh = await ask("status.json");
-    allFeeds = fresh.has_other_feeds ? await ask("feeds.json") : null;
+    const fresh = await ask("status.json", { most: showsAllFeeds() ? 0 : MOST_SITES, find: sought(), name: opened() });
+    allFeeds = fresh.has_other_feeds ? await ask("feeds.json", { most: chosenFeed ? 0 : MOST_SITES_OF_EACH, find: sought() }) : null;
     [status, answeredAt, failure, refusal] = [ofMatch(fresh), Date.now(), null, null];
     draw();
   } catch (error) {

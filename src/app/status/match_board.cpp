@@ -202,9 +202,10 @@ class BoardPage {
       row.state = state_name(*site, cluster);
     if (!cluster.match || cluster.match->first != match.name) return;
     const FrameCounts& counts = site->tally.in_match;
-    row.frames_played += counts.frames_played;
-    row.frames_owed += counts.frames_played + counts.frames_missed + counts.frames_without_input +
-                       counts.frames_unrecorded;
+    row.frames_played +=
+        counts.frames_played - std::min(counts.frames_played, counts.frames_of_slate);
+    row.frames_owed += counts.frames_played + counts.frames_missed + counts.frames_late +
+                       counts.frames_without_input + counts.frames_unrecorded;
   }
 
   [[nodiscard]] bool is_found(const SiteRow& row, std::string_view sought) const {

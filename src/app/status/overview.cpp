@@ -31,6 +31,7 @@ void mark_unseen(Json& feed, bool is_due) {
                {"seen_by_viewers", !was_off_air},
                {"alignment", nullptr},
                {"alarms", Json::array()},
+               {"totals", nullptr},
                {"sites", Json::array()}});
 }
 
@@ -90,7 +91,8 @@ Json overview_json(const std::vector<PortView>& ports, const std::set<std::strin
 
 Json fetch_feeds(const Address& port, Duration patience) {
   // Only its own, or two ports that name each other would keep a dead feed alive between them.
-  const Json feeds = fetch_status(port, "/feeds.json?own=1", patience).value("feeds", Json());
+  const Json feeds =
+      fetch_status(port, "/feeds.json?own=1&most=1000", patience).value("feeds", Json());
   const auto is_feed = [](const Json& feed) {
     return std::ranges::all_of(
         std::array{"feed", "role", "state", "severity", "headline"},

@@ -134,8 +134,10 @@ Json node_json(const NodeView& node, Severity severity, bool has_match) {
         summary.key_expires > UtcTime{} ? Json(utc_text(summary.key_expires)) : Json()}});
 }
 
-/// The worst alarm of each node, and of each site of several hosts.
+/// The worst alarm of each node, and of each site or any of its hosts.
 struct Severities {
+  using ByName = std::unordered_map<std::string, Severity>;
+
   Severities(const Snapshot& snapshot, const Assessment& assessment) {
     // The alarm names the source, and it is the sites that are dark.
     for (const NodeView& node : snapshot.cluster.nodes) {
@@ -145,19 +147,40 @@ struct Severities {
         nodes.emplace(summary.name, Severity::kError);
       }
     }
+    ByName of_sites;
     for (const Alarm& alarm : assessment.alarms) {
-      for (const std::string& name : alarm.sites) sites.try_emplace(name, alarm.severity);
+      if (alarm.severity == Severity::kInfo) continue;
+      for (const std::string& name : alarm.sites) of_sites.try_emplace(name, alarm.severity);
       if (!alarm.sites.empty()) continue;
       for (const std::string& name : alarm.nodes) nodes.try_emplace(name, alarm.severity);
     }
+    for (const SiteView& site : snapshot.cluster.sites) {
+      Severity& worst = sites.emplace_back(in(of_sites, site.name));
+      for (const size_t host : site.hosts)
+        worst = std::max(worst, in(nodes, snapshot.cluster.nodes[host].summary->name));
+    }
   }
 
-  std::unordered_map<std::string, Severity> nodes;
-  std::unordered_map<std::string, Severity> sites;
+  static Severity in(const ByName& known, const std::string& name) {
+    const auto found = known.find(name);
+    return found != known.end() ? found->second : Severity::kInfo;
+  }
+
+  ByName nodes;
+  /// In the cluster's order.
+  std::vector<Severity> sites;
 };
 
-Json nodes_json(const ClusterSnapshot& cluster, Severities& worst) {
-  std::vector<NodeView> nodes = cluster.nodes;
+Json nodes_json(const ClusterSnapshot& cluster, const Severities& worst,
+                const std::vector<bool>& is_listed) {
+  std::vector<bool> is_left_out(cluster.nodes.size());
+  for (size_t site = 0; site < cluster.sites.size(); ++site) {
+    for (const size_t host : cluster.sites[site].hosts) is_left_out[host] = !is_listed[site];
+  }
+  std::vector<NodeView> nodes;
+  for (size_t node = 0; node < cluster.nodes.size(); ++node) {
+    if (!is_left_out[node]) nodes.push_back(cluster.nodes[node]);
+  }
   // Shorter names first puts edge-2 before edge-10.
   std::ranges::sort(nodes, {}, [](const NodeView& node) {
     const NodeSummary& summary = *node.summary;
@@ -166,31 +189,79 @@ Json nodes_json(const ClusterSnapshot& cluster, Severities& worst) {
   });
   Json list = Json::array();
   for (const NodeView& node : nodes)
-    list.push_back(node_json(node, worst.nodes[node.summary->name], cluster.match.has_value()));
+    list.push_back(node_json(node, Severities::in(worst.nodes, node.summary->name),
+                             cluster.match.has_value()));
   return list;
 }
 
-Json sites_json(const ClusterSnapshot& cluster, Severities& worst) {
+Json sites_json(const ClusterSnapshot& cluster, const Severities& worst,
+                const std::vector<bool>& is_listed) {
   Json list = Json::array();
-  for (const SiteView& site : cluster.sites) {
-    Severity severity = worst.sites[site.name];
+  for (size_t index = 0; index < cluster.sites.size(); ++index) {
+    if (!is_listed[index]) continue;
+    const SiteView& site = cluster.sites[index];
     std::vector<std::string> hosts;
-    for (const size_t host : site.hosts) {
-      severity =
-          std::max(severity, worst.nodes[hosts.emplace_back(cluster.nodes[host].summary->name)]);
-    }
+    hosts.reserve(site.hosts.size());
+    for (const size_t host : site.hosts) hosts.push_back(cluster.nodes[host].summary->name);
     std::ranges::sort(hosts);
     list.push_back(with_tally(site.tally, cluster.match.has_value(),
                               {{"name", site.name},
                                {"region", cluster.nodes[site.hosts.front()].summary->region},
                                {"state", state_name(site, cluster)},
-                               {"severity", severity_name(severity)},
+                               {"severity", severity_name(worst.sites[index])},
                                {"hosts", hosts},
                                {"hosts_delivering", count_hosts(site, cluster).delivering},
                                {"frames_played", site.tally.frames_played},
                                {"outages", site.tally.losses.outages()}}));
   }
   return list;
+}
+
+void add_to(FrameCounts& sum, const FrameCounts& more) {
+  sum.frames_played += more.frames_played;
+  sum.frames_missed += more.frames_missed;
+  sum.frames_late += more.frames_late;
+  sum.frames_without_input += more.frames_without_input;
+  sum.frames_unrecorded += more.frames_unrecorded;
+}
+
+/// Over all sites and nodes, listed or not.
+Json totals_json(const ClusterSnapshot& cluster) {
+  FrameTally sum;
+  size_t expected = 0;
+  size_t playing = 0;
+  for (const SiteView& site : cluster.sites) {
+    add_to(sum, site.tally);
+    add_to(sum.in_match, site.tally.in_match);
+    sum.recently_missed += site.tally.recently_missed;
+    sum.recently_unrecorded += site.tally.recently_unrecorded;
+    const HostCount hosts = count_hosts(site, cluster);
+    expected += hosts.expected > 0 ? 1 : 0;
+    playing += hosts.delivering > 0 ? 1 : 0;
+  }
+  std::uint64_t viewers = 0;
+  std::uint64_t failovers = 0;
+  for (const NodeView& node : cluster.nodes) {
+    viewers += node.answers() ? node.summary->viewers.value_or(0) : 0;
+    failovers += node.summary->failovers;
+  }
+  const auto frames = [](const FrameCounts& counts) -> Json {
+    return {{"frames_played", counts.frames_played},
+            {"frames_missed", counts.frames_missed},
+            {"frames_late", counts.frames_late},
+            {"no_input_frames", counts.frames_without_input},
+            {"frames_unrecorded", counts.frames_unrecorded}};
+  };
+  Json totals{{"sites", cluster.sites.size()},
+              {"sites_expected", expected},
+              {"sites_playing", playing},
+              {"viewers", viewers},
+              {"failovers", failovers},
+              {"recently_missed", sum.recently_missed},
+              {"recently_unrecorded", sum.recently_unrecorded}};
+  totals.update(frames(sum));
+  if (cluster.match) totals["in_match"] = frames(sum.in_match);
+  return totals;
 }
 
 Json timeline_json(const std::vector<Incident>& incidents, UtcTime date) {
@@ -272,14 +343,25 @@ Json fed_json(const ClusterSnapshot& cluster, const NodeView& server) {
 }
 
 /// What the page of one feed and the page of all feeds have in common.
-Json feed_json(const Snapshot& snapshot, const Assessment& assessment, Severities& worst) {
+Json feed_json(const Snapshot& snapshot, const Assessment& assessment, const Excerpt& excerpt,
+               Json sites) {
   const NodeStatus& own = snapshot.own;
+  const auto first = [&](const std::vector<std::string>& names) {
+    const bool is_whole = snapshot.cluster.sites.size() <= excerpt.most;
+    Json list = Json::array();
+    for (const std::string& name : names) {
+      if (is_whole || list.size() < excerpt.most || name == excerpt.name) list.push_back(name);
+    }
+    return list;
+  };
   Json alarms = Json::array();
   for (const Alarm& alarm : assessment.alarms) {
     alarms.push_back({{"severity", severity_name(alarm.severity)},
                       {"text", alarm.text},
-                      {"nodes", alarm.nodes},
-                      {"sites", alarm.sites},
+                      {"nodes", first(alarm.nodes)},
+                      {"node_count", alarm.nodes.size()},
+                      {"sites", first(alarm.sites)},
+                      {"site_count", alarm.sites.size()},
                       {"region", alarm.region.empty() ? Json() : Json(alarm.region)}});
   }
   const std::optional<UtcTime>& since = snapshot.cluster.counted_since;
@@ -302,22 +384,26 @@ Json feed_json(const Snapshot& snapshot, const Assessment& assessment, Severitie
       {"match", match ? Json{{"name", match->first}, {"from", utc_text(match->second)}} : Json()},
       {"alignment", alignment_json(assessment.alignment)},
       {"alarms", std::move(alarms)},
-      {"sites", sites_json(snapshot.cluster, worst)}};
+      {"totals", totals_json(snapshot.cluster)},
+      {"sites", std::move(sites)}};
 }
 
 }  // namespace
 
-Json feed_summary_json(const Snapshot& snapshot) {
+Json feed_summary_json(const Snapshot& snapshot, const Excerpt& excerpt) {
   const Assessment assessment = assess(snapshot);
-  Severities worst(snapshot, assessment);
-  return feed_json(snapshot, assessment, worst);
+  const Severities worst(snapshot, assessment);
+  const std::vector<bool> is_listed = excerpt.choose(snapshot.cluster, worst.sites, false);
+  return feed_json(snapshot, assessment, excerpt, sites_json(snapshot.cluster, worst, is_listed));
 }
 
-Json status_json(const Snapshot& snapshot) {
+Json status_json(const Snapshot& snapshot, const Excerpt& excerpt) {
   const Assessment assessment = assess(snapshot);
-  Severities worst(snapshot, assessment);
-  Json status = feed_json(snapshot, assessment, worst);
-  status["nodes"] = nodes_json(snapshot.cluster, worst);
+  const Severities worst(snapshot, assessment);
+  const std::vector<bool> is_listed = excerpt.choose(snapshot.cluster, worst.sites, true);
+  Json status =
+      feed_json(snapshot, assessment, excerpt, sites_json(snapshot.cluster, worst, is_listed));
+  status["nodes"] = nodes_json(snapshot.cluster, worst, is_listed);
   status["timeline"] =
       timeline_json(timeline_of(snapshot.cluster), snapshot.own.date.value_or(UtcTime{}));
   return status;

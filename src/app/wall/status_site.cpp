@@ -2,6 +2,8 @@
 
 #include <strings.h>
 
+#include <charconv>
+
 #include "app/status/assessment.h"
 #include "app/status/charts.h"
 #include "app/status/metrics.h"
@@ -35,6 +37,17 @@ std::optional<std::string> url_for_feed(std::string url, const std::string& feed
   return url.find(part + '/') != std::string::npos ? std::optional(url) : std::nullopt;
 }
 
+/// Nothing if `most` is no number.
+std::optional<Excerpt> excerpt_for(const HttpRequest& request) {
+  Excerpt excerpt{.find = request.parameter("find").value_or(""),
+                  .name = request.parameter("name").value_or("")};
+  const std::optional<std::string> most = request.parameter("most");
+  if (!most) return excerpt;
+  const char* end = most->data() + most->size();
+  const auto [stop, error] = std::from_chars(most->data(), end, excerpt.most);
+  return error == std::errc{} && stop == end ? std::optional(excerpt) : std::nullopt;
+}
+
 HttpResponse not_found(const std::string& what) {
   return {404, "application/json", json_text({{"error", "this node knows no " + what}})};
 }
@@ -66,7 +79,7 @@ StatusSite::StatusSite(const StatusSettings& settings)
 HttpResponse StatusSite::serve(const HttpRequest& request, const std::string& key, LocalTime now,
                                const std::function<std::string()>& render) {
   std::erase_if(pages_, [now](const auto& page) { return now - page.second.made_at >= kFreshFor; });
-  Page& page = pages_[request.path + ' ' + key];
+  Page& page = pages_[request.path + '?' + request.query + ' ' + key];
   if (page.plain.empty()) page = {.made_at = now, .plain = render()};
   const std::string type =
       request.path == "/metrics" ? "text/plain; version=0.0.4; charset=utf-8" : "application/json";
@@ -88,40 +101,38 @@ HttpResponse StatusSite::answer(const HttpRequest& request, const Snapshots& fee
     return {.status = 503, .body = "the node's loop is not running\n"};
   if (request.path == "/metrics")
     return serve(request, "", now, [&] { return metrics_text(feeds); });
+  const std::optional<Excerpt> excerpt = excerpt_for(request);
+  if (!excerpt)
+    return {400, "application/json", json_text({{"error", "most takes a number of sites"}})};
   if (request.path == "/feeds.json") {
     const bool own_only = request.parameter("own").has_value();
-    return serve(request, own_only ? "own" : "", now,
-                 [&] { return json_text(overview(feeds, own_only)); });
+    return serve(request, "", now, [&] { return json_text(overview(feeds, own_only, *excerpt)); });
   }
   if (request.path == "/matches.json") {
-    const MatchBoard::Query query{request.parameter("match").value_or(""),
-                                  request.parameter("find").value_or("")};
-    return serve(request, json_text({query.match, query.find}), now,
-                 [&] { return json_text(board_.json(feeds, query)); });
+    const MatchBoard::Query query{request.parameter("match").value_or(""), excerpt->find};
+    return serve(request, "", now, [&] { return json_text(board_.json(feeds, query)); });
   }
   const Snapshot* feed = feed_for(request, feeds);
   if (feed == nullptr) return not_found("feed named " + *request.parameter("feed"));
-  return feed_page(request, feeds, *feed, now);
+  return feed_page(request, feeds, *feed, *excerpt, now);
 }
 
 HttpResponse StatusSite::feed_page(const HttpRequest& request, const Snapshots& feeds,
-                                   const Snapshot& feed, LocalTime now) {
+                                   const Snapshot& feed, const Excerpt& excerpt, LocalTime now) {
   if (request.path == "/charts.json") {
-    return serve(request, feed.own.feed, now, [&] { return json_text(feed.charts->of_feed()); });
+    return serve(request, "", now, [&] { return json_text(feed.charts->of_feed()); });
   }
   if (request.path == "/history.json") {
     const std::string name = request.parameter("name").value_or("");
     const std::optional<Json> history = history_json(feed, name);
     if (!history) return not_found("site or node named " + name);
-    return serve(request, feed.own.feed + ' ' + name, now, [&] { return json_text(*history); });
+    return serve(request, "", now, [&] { return json_text(*history); });
   }
   if (request.path != "/status.json") return file(request.path);
   const bool with_tokens = may_see_tokens(request);
   const bool is_chosen = request.parameter("feed").has_value();
-  const std::string key =
-      feed.own.feed + (with_tokens ? " tokens" : "") + (is_chosen ? " chosen" : "");
-  return serve(request, key, now, [&] {
-    Json status = status_json(feed);
+  return serve(request, with_tokens ? "tokens" : "", now, [&] {
+    Json status = status_json(feed, excerpt);
     Json& monitors = status["monitors"] = Json::array();
     for (const Monitor& monitor : with_tokens ? settings_.monitors : std::vector<Monitor>{}) {
       const auto url = is_chosen ? url_for_feed(monitor.url, feed.own.feed) : monitor.url;
@@ -133,10 +144,13 @@ HttpResponse StatusSite::feed_page(const HttpRequest& request, const Snapshots& 
   });
 }
 
-Json StatusSite::overview(const Snapshots& feeds, bool own_only) const {
+Json StatusSite::overview(const Snapshots& feeds, bool own_only, const Excerpt& excerpt) const {
   std::vector<PortView> ports(1);
-  for (const auto& feed : feeds) ports.front().feeds.push_back(feed_summary_json(*feed));
+  for (const auto& feed : feeds) ports.front().feeds.push_back(feed_summary_json(*feed, excerpt));
   if (!own_only) std::ranges::move(others_.views(), std::back_inserter(ports));
+  for (PortView& other : std::span(ports).subspan(1)) {
+    for (Json& feed : other.feeds) excerpt.cut(feed);
+  }
   return overview_json(ports, feeds.front()->feeds_due);
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "app/config/status_settings.h"
+#include "app/status/excerpt.h"
 #include "app/status/match_board.h"
 #include "app/status/overview.h"
 #include "app/status/snapshot.h"
@@ -26,12 +27,12 @@ class StatusSite {
     std::string zipped;
   };
 
-  /// `key` tells the pages of one path apart.
+  /// `key` tells the pages of one path and query apart.
   HttpResponse serve(const HttpRequest& request, const std::string& key, LocalTime now,
                      const std::function<std::string()>& render);
   HttpResponse feed_page(const HttpRequest& request, const Snapshots& feeds, const Snapshot& feed,
-                         LocalTime now);
-  [[nodiscard]] Json overview(const Snapshots& feeds, bool own_only) const;
+                         const Excerpt& excerpt, LocalTime now);
+  [[nodiscard]] Json overview(const Snapshots& feeds, bool own_only, const Excerpt& excerpt) const;
   [[nodiscard]] bool may_see_tokens(const HttpRequest& request) const;
   [[nodiscard]] static HttpResponse file(std::string_view path);
 

@@ -31,6 +31,7 @@ void add_counts(FrameCounts& counts, const Account& account) {
   counts.frames_late += account.frames_late;
   counts.without_input += account.without_input;
   counts.unrecorded += account.unrecorded;
+  counts.slate += account.slate;
 }
 
 /// A stall's cost depends on all of it, so the runs since the last one played before `until` stay,
@@ -291,13 +292,16 @@ FrameTally LiveAccount::of_host(const std::string& site, const std::string& host
   FrameTally tally = page.all.tally;
   const auto less = [](auto all, auto part) { return all - std::min(all, part); };
   const FrameCounts& before = page.before_match;
-  tally.in_match = {
-      less(tally.frames_played, before.frames_played),
-      less(tally.frames_missed, before.frames_missed), less(tally.frames_late, before.frames_late),
-      less(tally.without_input, before.without_input), less(tally.unrecorded, before.unrecorded)};
+  tally.in_match = {less(tally.frames_played, before.frames_played),
+                    less(tally.frames_missed, before.frames_missed),
+                    less(tally.frames_late, before.frames_late),
+                    less(tally.without_input, before.without_input),
+                    less(tally.unrecorded, before.unrecorded),
+                    less(tally.slate, before.slate)};
   for (FrameCounts* counts : {static_cast<FrameCounts*>(&tally), &tally.in_match}) {
     counts->frames_without_input = frames_in(counts->without_input);
     counts->frames_unrecorded = frames_in(counts->unrecorded);
+    counts->frames_of_slate = frames_in(counts->slate);
   }
   for (const Run& loss : page.all.recent) {
     if (loss.span.to < due_ - kRecent) continue;

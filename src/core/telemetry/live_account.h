@@ -17,9 +17,12 @@ struct FrameCounts {
   std::uint64_t frames_late = 0;
   Duration without_input{};
   Duration unrecorded{};
+  /// Of what was played.
+  Duration slate{};
   // How many frames each of those times would hold.
   std::uint64_t frames_without_input = 0;
   std::uint64_t frames_unrecorded = 0;
+  std::uint64_t frames_of_slate = 0;
 };
 
 /// The counts are since this node's account began.
