@@ -109,8 +109,9 @@ std::string_view played_means(const SiteReport& site) {
 /// Newer columns come last, so that what reads the others by their place keeps working.
 std::string row(const Report& report, const SiteReport& site, std::string_view cells,
                 std::string_view last_cells = {}) {
-  return fmt::format("{},{},{},{}{}\n", csv_text(site.site), cells, csv_text(site.feed),
-                     proof_name(report.record.proof), last_cells);
+  return fmt::format("{},{},{},{}{}{}\n", csv_text(site.site), cells, csv_text(site.feed),
+                     proof_name(report.record.proof), last_cells,
+                     report.match.empty() ? "" : ',' + csv_text(report.match));
 }
 
 Json gap_json(const Run& gap) {
@@ -157,6 +158,32 @@ Json host_json(const Report& report, const HostReport& host) {
         with_account(report, {{"output", name}, {"played_means", played_means(name)}}, account));
   }
   return row;
+}
+
+Json whole_json(const Report& report) {
+  Json rows = Json::array();
+  for (const SiteReport& site : report.sites) {
+    Json& row = rows.emplace_back(
+        with_account(report, {{"site", site.site}, {"feed", site.feed}}, site.account));
+    if (report.match_length) {
+      const std::optional<double> share = availability_percent(report, site.account);
+      row["availability_percent"] = share ? Json(*share) : Json();
+    }
+    if (!played_means(site).empty()) row["played_means"] = played_means(site);
+    SupplyFigures supply;
+    Json hosts = Json::array();
+    for (const HostReport& host : site.hosts) {
+      supply.add(host.supply);
+      hosts.push_back(host_json(report, host));
+    }
+    row.update(supply_json(supply));
+    row["hosts"] = std::move(hosts);
+  }
+  return {{"version", 1},
+          {"record", proof_name(report.record.proof)},
+          {"sealed_by", report.record.signers},
+          {"remarks", report.record.remarks},
+          {"sites", std::move(rows)}};
 }
 
 }  // namespace
@@ -208,32 +235,24 @@ std::string gaps_csv(const Report& report) {
   return csv;
 }
 
-std::string report_json(const Report& report) {
-  Json rows = Json::array();
-  for (const SiteReport& site : report.sites) {
-    Json& row = rows.emplace_back(
-        with_account(report, {{"site", site.site}, {"feed", site.feed}}, site.account));
-    if (report.match_length) {
-      const std::optional<double> share = availability_percent(report, site.account);
-      row["availability_percent"] = share ? Json(*share) : Json();
-    }
-    if (!played_means(site).empty()) row["played_means"] = played_means(site);
-    SupplyFigures supply;
-    Json hosts = Json::array();
-    for (const HostReport& host : site.hosts) {
-      supply.add(host.supply);
-      hosts.push_back(host_json(report, host));
-    }
-    row.update(supply_json(supply));
-    row["hosts"] = std::move(hosts);
+std::string report_json(const Report& report) { return json_text(whole_json(report), 2) + '\n'; }
+
+std::string matches_csv(const std::vector<Report>& reports, std::string (*csv)(const Report&)) {
+  std::string all;
+  for (const Report& report : reports) {
+    const std::string own = csv(report);
+    const size_t heading = own.find('\n');
+    if (all.empty()) all = own.substr(0, heading) + ",match\n";
+    all.append(own, heading + 1);
   }
-  return json_text({{"version", 1},
-                    {"record", proof_name(report.record.proof)},
-                    {"sealed_by", report.record.signers},
-                    {"remarks", report.record.remarks},
-                    {"sites", std::move(rows)}},
-                   2) +
-         '\n';
+  return all;
+}
+
+std::string matches_json(const std::vector<Report>& reports) {
+  Json matches = Json::array();
+  for (const Report& report : reports)
+    matches.emplace_back(Json{{"match", report.match}}).update(whole_json(report));
+  return json_text({{"version", 1}, {"matches", std::move(matches)}}, 2) + '\n';
 }
 
 }  // namespace lockstep

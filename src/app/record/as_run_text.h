@@ -12,6 +12,8 @@ struct Report {
   AsRunReading record;
   /// For a report of one match: how long that is. Each site then has its availability.
   std::optional<Duration> match_length;
+  /// Its name, if the report is one of several.
+  std::string match;
 };
 
 /// A row for each site.
@@ -21,5 +23,9 @@ std::string outputs_csv(const Report& report);
 /// A row for each of a site's gaps.
 std::string gaps_csv(const Report& report);
 std::string report_json(const Report& report);
+
+/// The rows that `csv` gives for each match, under one heading and with the match's name last.
+std::string matches_csv(const std::vector<Report>& reports, std::string (*csv)(const Report&));
+std::string matches_json(const std::vector<Report>& reports);
 
 }  // namespace lockstep

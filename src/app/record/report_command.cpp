@@ -30,6 +30,7 @@ struct ReportOptions {
   std::vector<std::string> feeds;
   std::string match;
   std::vector<std::string> keys;
+  bool all_matches = false;
   bool json = false;
   bool gaps = false;
   bool outputs = false;
@@ -147,32 +148,68 @@ bool is_named(const SiteReport& site, const std::string& name) {
   return site.site == name || std::ranges::count(site.hosts, name, &HostReport::name) > 0;
 }
 
-/// With no names it keeps all.
-void keep_only(std::vector<SiteReport>& sites, const std::vector<std::string>& names,
-               std::string_view what, bool (*matches)(const SiteReport&, const std::string&)) {
-  for (const std::string& name : names) {
-    if (std::ranges::none_of(sites, [&](const SiteReport& site) { return matches(site, name); })) {
-      throw std::runtime_error(
-          fmt::format("the record holds no {} named {} for this span", what, name));
-    }
-  }
-  std::erase_if(sites, [&](const SiteReport& site) {
-    return !names.empty() &&
-           std::ranges::none_of(names, [&](const auto& name) { return matches(site, name); });
+/// An option that chooses rows. With no names it keeps all.
+struct Choice {
+  std::span<const std::string> names;
+  std::string_view what;
+  bool (*matches)(const SiteReport&, const std::string&);
+};
+
+std::array<Choice, 3> choices_in(const ReportOptions& options) {
+  return {{{options.feeds, "feed",
+            [](const SiteReport& site, const std::string& name) { return site.feed == name; }},
+           {options.sites, "site or edge", is_named},
+           {{&options.for_site, options.for_site.empty() ? 0U : 1U},
+            "site",
+            [](const SiteReport& site, const std::string& name) { return site.site == name; }}}};
+}
+
+bool is_chosen(const SiteReport& site, std::span<const Choice> choices) {
+  return std::ranges::all_of(choices, [&](const Choice& choice) {
+    return choice.names.empty() || std::ranges::any_of(choice.names, [&](const auto& name) {
+             return choice.matches(site, name);
+           });
   });
 }
 
-/// The plan's match of that name, or else the one on record, which is then `unproven`.
-std::optional<Rights::Match> match_option(const ReportOptions& options,
-                                          const std::vector<Folder>& folders, bool& unproven) {
-  if (options.match.empty()) return std::nullopt;
+/// Throws unless each name that an option gives has a row, among those that earlier options leave.
+void require_sites(std::ranges::range auto&& sites, const ReportOptions& options) {
+  if (std::ranges::empty(sites)) throw std::runtime_error("the record holds no edge for this span");
+  const std::array<Choice, 3> choices = choices_in(options);
+  for (const Choice& choice : choices) {
+    for (const std::string& name : choice.names) {
+      const auto has_name = [&](const SiteReport& site) {
+        return choice.matches(site, name) && is_chosen(site, {choices.data(), &choice});
+      };
+      if (std::ranges::none_of(sites, has_name))
+        throw std::runtime_error(
+            fmt::format("the record holds no {} named {} for this span", choice.what, name));
+    }
+  }
+}
+
+struct KnownMatch : Rights::Match {
+  /// It is not in the plan, so the trusted part of the record has yet to bear it out.
+  bool is_unproven = false;
+};
+
+/// The plan's matches, and those on record unless the plan has the one that is asked for.
+std::map<std::string, KnownMatch> known_matches(const ReportOptions& options,
+                                                const std::vector<Folder>& folders) {
   std::vector<fs::path> paths;
   std::vector<fs::path> state_dirs;
   for (const Folder& folder : folders) state_dirs.push_back(paths.emplace_back(folder.path) / "..");
-  std::map<std::string, Rights::Match> matches;
-  for (Rights::Match& match : stored_matches(state_dirs)) matches[match.name] = std::move(match);
-  unproven = !matches.contains(options.match);
-  if (unproven) matches.merge(recorded_matches(paths));
+  std::map<std::string, KnownMatch> matches;
+  for (const Rights::Match& match : stored_matches(state_dirs)) matches[match.name] = {match};
+  if (matches.contains(options.match)) return matches;
+  for (const auto& [name, match] : recorded_matches(paths)) matches.insert({name, {match, true}});
+  return matches;
+}
+
+std::optional<KnownMatch> match_option(const ReportOptions& options,
+                                       const std::vector<Folder>& folders) {
+  if (options.match.empty()) return std::nullopt;
+  const std::map<std::string, KnownMatch> matches = known_matches(options, folders);
   if (!matches.contains(options.match)) {
     throw std::runtime_error(fmt::format(
         "the record, with its stored plan, has no match named {}; it has {}", options.match,
@@ -199,10 +236,9 @@ AsRunReading read_folders(const std::vector<Folder>& folders, const Span& span,
   return all;
 }
 
-void show_report(const ReportOptions& options) {
-  const std::vector<Folder> folders = find_folders(options);
-  bool is_match_unproven = false;
-  const std::optional<Rights::Match> match = match_option(options, folders, is_match_unproven);
+Report make_report(const ReportOptions& options, const std::vector<Folder>& folders,
+                   const std::optional<KnownMatch>& match) {
+  bool is_match_unproven = match && match->is_unproven;
   const UtcTime from = time_option("--from", options.from, match ? match->period.from : UtcTime{});
   const UtcTime to =
       time_option("--to", options.to, match ? match->period.until : UtcTime{3 * kForever});
@@ -225,30 +261,59 @@ void show_report(const ReportOptions& options) {
       return std::ranges::count(match->feeds, site.feed) == 0;
     });
   }
-  if (report.sites.empty()) throw std::runtime_error("the record holds no edge for this span");
-  keep_only(report.sites, options.feeds, "feed",
-            [](const SiteReport& site, const std::string& name) { return site.feed == name; });
-  keep_only(report.sites, options.sites, "site or edge", is_named);
-  if (!options.for_site.empty()) {
-    keep_only(report.sites, {options.for_site}, "site",
-              [](const SiteReport& site, const std::string& name) { return site.site == name; });
-    // The sealers and the remarks on files may name other sites.
-    report.record = {report.record.proof};
-  }
+  if (report.sites.empty() && options.all_matches)
+    fmt::print(stderr, "The record holds no edge for the match {}.\n", match.value().name);
+  if (!options.all_matches) require_sites(report.sites, options);
+  std::erase_if(report.sites,
+                [&](const SiteReport& site) { return !is_chosen(site, choices_in(options)); });
+  // The sealers and the remarks on files may name other sites.
+  if (!options.for_site.empty()) report.record = {report.record.proof};
   std::vector<std::string> remarks = as_run.remarks(report.sites);
   if (match && utc_now() < match->period.until + (2 * kEntryPeriod))
     remarks.emplace_back(
         "The match is not over, or not yet all recorded; the rest counts as not played.");
+  if (options.all_matches) report.match = match.value().name;
   for (std::string& remark : remarks) {
-    fmt::print(stderr, "{}\n", remark);
+    fmt::print(stderr, "{}{}{}\n", report.match, options.all_matches ? ": " : "", remark);
     report.record.remarks.push_back(std::move(remark));
   }
-  print((options.json      ? report_json
-         : options.gaps    ? gaps_csv
-         : options.outputs ? outputs_csv
-                           : sites_csv)(report));
-  if (report.record.proof == Proof::kEdited) {
-    throw std::runtime_error("the record has been edited, so this report proves nothing");
+  return report;
+}
+
+/// Of each match that has begun, in order of kick-off.
+std::vector<Report> reports_of_matches(const ReportOptions& options,
+                                       const std::vector<Folder>& folders) {
+  std::multimap<UtcTime, KnownMatch> begun;
+  for (const auto& [name, match] : known_matches(options, folders)) {
+    if (match.period.from <= utc_now() && match.period.from < match.period.until)
+      begun.emplace(match.period.from, match);
+  }
+  if (begun.empty())
+    throw std::runtime_error("the record, with its stored plan, has no match that has begun");
+  std::vector<Report> reports;
+  for (const auto& [from, match] : begun) {
+    Report report = make_report(options, folders, match);
+    if (!report.sites.empty() || report.record.proof == Proof::kEdited)
+      reports.push_back(std::move(report));
+  }
+  require_sites(reports | std::views::transform(&Report::sites) | std::views::join, options);
+  return reports;
+}
+
+void show_report(const ReportOptions& options) {
+  const std::vector<Folder> folders = find_folders(options);
+  const auto csv = options.gaps ? gaps_csv : options.outputs ? outputs_csv : sites_csv;
+  std::vector<Report> reports;
+  if (options.all_matches) {
+    reports = reports_of_matches(options, folders);
+    print(options.json ? matches_json(reports) : matches_csv(reports, csv));
+  } else {
+    reports.push_back(make_report(options, folders, match_option(options, folders)));
+    print((options.json ? report_json : csv)(reports.front()));
+  }
+  for (const Report& report : reports) {
+    if (report.record.proof == Proof::kEdited)
+      throw std::runtime_error("the record has been edited, so this report proves nothing");
   }
 }
 
@@ -263,6 +328,8 @@ void add_report_command(CLI::App& app) {
   report->add_option("--to", span->to, "The capture time at which to stop");
   report->add_option("--match", span->match, "A match, with each site's availability")
       ->excludes("--from", "--to");
+  report->add_flag("--all-matches", span->all_matches, "The same for every match that has begun")
+      ->excludes("--from", "--to", "--match");
   report->add_option("--site", span->sites, "Only this site, or this edge's; may be repeated")
       ->allow_extra_args(false);
   report->add_option("--for-site", span->for_site, "A copy for this site, which names no other");
