@@ -2,7 +2,7 @@
 
 import { element, lamp, linkTo, titled } from "./dom.js";
 import {
-  answers, counted, grade, groupBy, levelOf, missedText, ms, percent, readings, stateOf, troubleFirst, valueOf, worstOf,
+  answers, count, counted, grade, groupBy, levelOf, missedText, ms, percent, readings, stateOf, troubleFirst, valueOf, worstOf,
 } from "./readings.js";
 import { lineBars } from "./sites.js";
 
@@ -72,12 +72,16 @@ function serverCard(server, edges, status, view) {
     room && element("div.foot", `${server.children} fed, room for ${server.spare_children} more`));
 }
 
+const streamNote = ({ pid, codec, language, kbps }) =>
+  element("span", `PID ${pid} `, element("b", codec, language && ` ${language}`), ` ${count(kbps)} kbps`);
+
 function sourceRow(sources, cardOf, status) {
   const faults = sources.find((source) => source.name === status.node)?.input_faults;
   const [level, words] = !status.input?.receiving ? [status.state === "off_air" ? "idle" : "error", "no input"]
     : faults ? ["warning", faults] : ["good", status.input.format];
   const input = status.input && element(`div.card.input.${level}`,
-    element("div.head", lamp(level), element("strong", "Encoder"), element("span", words)));
+    element("div.head", lamp(level), element("strong", "Encoder"), element("span", words)),
+    status.input.receiving && status.input.streams.length > 0 && element("div.foot.streams", status.input.streams.map(streamNote)));
   return element("div.sources", input, sources.map(cardOf));
 }
 

@@ -29,6 +29,7 @@ void FeedEnds::prepare(const Config& config) {
       ends->destinations.emplace(ends->events, backup_ ? &*backup_ : nullptr);
     } else if (config.role() == Role::kSource) {
       ends->input.emplace(std::vector<StreamUrl>{}, ends->events);
+      ends->content.emplace(ends->events);
     }
     prepared_[name] = std::move(ends);
   }
@@ -129,7 +130,9 @@ void FeedEnds::run_channel(Host& host, const Config& config) {
 
 void FeedEnds::drain_inputs(Host& host) {
   for (const auto& [name, ends] : feeds_) {
-    if (ends->input) ends->input->drain(host.feed(name)->input(), host.feed(name)->input_slack());
+    if (!ends->input) continue;
+    io::ContentWatch::Tap tap(*ends->content, host.feed(name)->input());
+    ends->input->drain(tap, host.feed(name)->input_slack());
   }
 }
 

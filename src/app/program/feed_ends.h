@@ -12,6 +12,7 @@
 #include "app/program/destinations.h"
 #include "app/program/feed_events.h"
 #include "core/host/host.h"
+#include "core/input/content_watch.h"
 #include "os/io/input.h"
 #include "os/net/helper_threads.h"
 
@@ -42,6 +43,8 @@ class FeedEnds {
   Destinations& destinations(const std::string& feed) { return *feeds_.at(feed)->destinations; }
   /// Gives an edge's channel its schedule, and records the cuts that it has made.
   void run_channel(Host& host, const Config& config);
+  /// Only of a source's feed.
+  io::ContentWatch& content(const std::string& feed) { return *feeds_.at(feed)->content; }
   void drain_inputs(Host& host);
   /// Returns once their UDP sockets are free for another process to read.
   void close_inputs();
@@ -62,6 +65,7 @@ class FeedEnds {
   struct Ends {
     FeedEvents events;
     std::optional<Input> input;
+    std::optional<io::ContentWatch> content;
     std::optional<Destinations> destinations;
   };
 

@@ -67,6 +67,17 @@ void Runtime::instruct_host(const Config& config) {
   host_.set_priority(config.priority);
 }
 
+HostStatus Runtime::review_content(const std::string& feed) {
+  const LocalTime now = local_now();
+  io::ContentWatch& content = ends_.content(feed);
+  content.review(now, [&] {
+    return !host_.control().decisions()->is_off_air(feed, host_.rights_date(now, feed));
+  });
+  HostStatus status{.streams = content.streams()};
+  if (const auto& trouble = content.trouble()) status.troubles.push_back(*trouble);
+  return status;
+}
+
 void Runtime::feed_opened(LocalTime now, Node& node) {
   DestinationReaders readers;
   if (config_.role() == Role::kEdge) {
@@ -75,9 +86,11 @@ void Runtime::feed_opened(LocalTime now, Node& node) {
     readers = {.status = std::bind_front(&Destinations::status, &destinations),
                .take_deliveries = std::bind_front(&Destinations::take_deliveries, &destinations),
                .set_rights = std::bind_front(&Destinations::set_rights, &destinations)};
+  } else if (config_.role() == Role::kSource) {
+    readers.status = std::bind_front(&Runtime::review_content, this, node.feed());
   }
-  readers.status = [this, read_destinations = std::move(readers.status)] {
-    HostStatus status = read_destinations ? read_destinations() : HostStatus{};
+  readers.status = [this, read_ends = std::move(readers.status)] {
+    HostStatus status = read_ends ? read_ends() : HostStatus{};
     std::ranges::move(host_troubles_.current(local_now()), std::back_inserter(status.troubles));
     std::ranges::move(plan_.troubles(local_now()), std::back_inserter(status.troubles));
     return status;

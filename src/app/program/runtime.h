@@ -78,6 +78,7 @@ class Runtime final : private Platform {
   void reload(const Reply& reply);
   void apply(const PlanFollower::Reading& reading, const std::optional<SealedPart>& part,
              const Reply& reply);
+  HostStatus review_content(const std::string& feed);
   /// Gives the host its feeds and their priority.
   void instruct_host(const Config& config);
   void refuse_reload(const std::string& why, const std::optional<SealedPart>& part,

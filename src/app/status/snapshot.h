@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "core/input/carried_stream.h"
 #include "core/telemetry/cluster_snapshot.h"
 
 namespace lockstep {
@@ -29,6 +30,8 @@ struct HostStatus {
   bool lacks_playlist = false;
   std::optional<std::uint32_t> viewers;
   std::vector<Figure> figures;
+  /// Of a source's input.
+  std::vector<CarriedStream> streams;
 };
 
 /// By site: the capture times that it has a right to.
@@ -52,6 +55,7 @@ struct Snapshot {
   std::string default_feed;
   bool lacks_playlist = false;
   std::vector<Figure> figures;
+  std::vector<CarriedStream> streams;
   /// The feeds of the whole set that the plan has on air now.
   std::set<std::string> feeds_due;
   /// Only the first of a node's snapshots has it.

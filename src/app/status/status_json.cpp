@@ -310,13 +310,26 @@ Json alignment_json(const std::optional<Alignment>& alignment) {
           {"clock_error_limit_ms", ms(kClockErrorLimit)}};
 }
 
-Json input_json(const std::optional<InputStatus>& input) {
+Json streams_json(const std::vector<CarriedStream>& streams) {
+  Json list = Json::array();
+  for (const CarriedStream& stream : streams) {
+    list.push_back({{"pid", stream.pid},
+                    {"codec", stream.codec},
+                    {"language", stream.language.empty() ? Json() : Json(stream.language)},
+                    {"kbps", rounded(stream.bits_per_second / 1e3, 1)}});
+  }
+  return list;
+}
+
+Json input_json(const Snapshot& snapshot) {
+  const std::optional<InputStatus>& input = snapshot.own.input;
   if (!input) return {};
   return {{"receiving", input->receiving},
           {"format", input->format},
           {"frames", input->frames},
           {"damaged_frames", input->damaged_frames},
           {"budget_eaten_ms", ms(input->budget_eaten)},
+          {"streams", streams_json(snapshot.streams)},
           {"legs", legs_json(input->legs)}};
 }
 
@@ -376,7 +389,7 @@ Json feed_json(const Snapshot& snapshot, const Assessment& assessment, const Exc
       {"epoch", own.epoch},
       {"latency_ms", ms(own.latency)},
       {"feed_mbps", rounded(own.feed_bps / 1e6)},
-      {"input", input_json(own.input)},
+      {"input", input_json(snapshot)},
       {"severity", severity_name(assessment.severity)},
       {"headline", assessment.headline},
       {"seen_by_viewers", assessment.is_seen_by_viewers},

@@ -51,7 +51,8 @@ class FeedWatch {
     return {.taken_at = now,
             .own = telemetry_.status(),
             .lacks_playlist = host_.lacks_playlist,
-            .figures = host_.figures};
+            .figures = host_.figures,
+            .streams = host_.streams};
   }
 
  private:
