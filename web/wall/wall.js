@@ -241,7 +241,9 @@ function open(name) {
   showOpened();
 }
 
-function openFound() {
+async function openFound() {
+  // An excerpt may not have it yet.
+  if (status && status.sites.length < status.totals.sites) await refreshStatus();
   const all = status ? [...status.sites, ...status.nodes] : [];
   const found = all.find(({ name }) => name.toLowerCase() === sought()) ?? all.find(({ name, site }) => [name, site].some(isSought));
   if (sought() && found && !showsAllFeeds()) open(found.name);
