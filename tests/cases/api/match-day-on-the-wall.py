@@ -42,7 +42,7 @@ def sign_in(secret):
 
 
 def rows(options):
-    return list(csv.DictReader(sh(f"'{case.BIN}' report hosts/source/node.toml {options} 2>/dev/null").splitlines()))
+    return list(csv.DictReader(sh(f"'{case.BIN}' report hosts/source/node.toml {options} 2>/dev/null").decode().splitlines()))
 
 
 clip = looped(300, 25, 300)
