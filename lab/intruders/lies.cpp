@@ -246,7 +246,7 @@ class Catalogue {
     add<bool>("ask-dates", HostMessage::kAskDates);
     add<std::vector<FeedDate>>("dates", HostMessage::kDates);
     add<Parcel>("parcel", HostMessage::kParcel);
-    add<std::tuple<std::uint32_t, CheckIn>>("check-in", HostMessage::kCheckIn);
+    add<CheckIn>("check-in", HostMessage::kCheckIn);
     add<CheckInAnswer>("check-in-answer", HostMessage::kCheckInAnswer);
     add<std::vector<PassedCheckIn>>("check-ins", HostMessage::kCheckIns);
     add<Announcement>("announce", TreeMessage::kAnnounce, true);

@@ -1,6 +1,7 @@
 // node large.js BUILD_FOLDER [SITES]
 // Times the wall on a made-up tournament of 48 feeds, which the target wall-bench serves, and finds one site in it.
 
+import assert from "node:assert/strict";
 import { createInterface } from "node:readline";
 import { start, waitForText, withWall } from "./browser.js";
 
@@ -45,4 +46,15 @@ await withWall(url, async (page) => {
   await page.fill("#find", "edge-998");
   await page.keyboard.press("Enter");
   await waitForText(page, "dialog[open] h2", "edge-998");
+  await page.keyboard.press("Escape");
+  await page.fill("#find", "");
+  await page.setViewportSize({ width: 1366, height: 768 });
+  await page.screenshot({ path: `${build}/wall-${sites}-laptop.png` });
+  assert.ok(await page.$$eval(".figure strong", (all) => all.every((one) => one.scrollWidth <= one.clientWidth)), "no figure is cut");
+
+  await page.route("**/matches.json?*", async (route) =>
+    route.fulfill({ body: (await (await route.fetch()).text()).replaceAll(/next-0|edge-/g, "<img src=x>") }));
+  await page.locator("#matches button strong", { hasText: "<img src=x>" }).click();
+  await waitForText(page, "#match-sites td", "<img src=x>");
+  assert.equal(await page.locator("img").count(), 0, "names stay text");
 });

@@ -24,10 +24,10 @@ for (const url of urls) {
     await page.screenshot({ path: `${folder}/wall-${nodes.length}-detail.png` });
     await page.keyboard.press("Escape");
 
-    await page.route("**/status.json", (route) => route.abort());
+    await page.route("**/status.json?*", (route) => route.abort());
     await page.waitForSelector("body.stale");
     assert.match(await page.textContent("#headline"), /^No answer from main/);
-    await page.unroute("**/status.json");
+    await page.unroute("**/status.json?*");
     await page.waitForSelector("body:not(.stale)");
   });
 }

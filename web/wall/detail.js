@@ -28,10 +28,11 @@ function facts(node) {
   const edge = node.role === "edge";
   const fed = node.role !== "source";
   const now = answers(node);
+  const heardAgo = node.checked_in_ms_ago ?? (node.key_expires === null ? null : node.heard_ms_ago);
   return factList([
     ["Role", node.region ? `${node.role} in ${node.region}` : node.role],
     node.version && ["Version", node.version],
-    ["Last heard", node.key_expires === null ? "never" : `${(node.heard_ms_ago / 1000).toFixed(0)} s ago`],
+    ["Last heard", heardAgo === null ? "never" : `${(heardAgo / 1000).toFixed(0)} s ago`],
     fed && now && ["If a supplier dies", node.survives_parent_death ? "no frame is lost" : "frames may be lost"],
     !edge && now && ["Children", count(node.children)],
     now && node.spare_children !== null && ["Room for more", count(node.spare_children)],

@@ -42,6 +42,12 @@ export function alarmsOfAll({ feeds, unreachable }) {
   return [...merged, ...unreachable.map(unanswered)].sort((a, b) => WORST_FIRST.indexOf(a.severity) - WORST_FIRST.indexOf(b.severity));
 }
 
+/** What happened to several feeds in one second is one line. A node is opened only within a feed, so none is linked. */
+export function incidentsOfAll(incidents) {
+  return [...groupBy(incidents, ({ from, text }) => from.slice(0, 19) + text).values()].map(([first, ...others]) =>
+    ({ ...first, text: `${first.feed}${others.length > 0 ? ` and ${others.length} more` : ""}: ${first.text}`, nodes: [], node_count: 0 }));
+}
+
 export function alarmItemOfAll(alarm) {
   const item = alarmItem(alarm);
   item.append(element("div.names", alarm.feeds.length > 0 && "in", alarm.feeds.map((feed) => linkToFeed(feed, "", [feed.feed]))));

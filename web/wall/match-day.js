@@ -2,7 +2,7 @@
 
 import { byId, element, show } from "./dom.js";
 import {
-  alarmsBeforeKickOff, alarmsOfPlan, matchCards, matchHeading, matchIncidents, matchTable, planHeading, planTable,
+  alarmsBeforeKickOff, alarmsOfPlan, bannerBeforeKickOff, matchCards, matchHeading, matchIncidents, matchTable, planHeading, planTable,
 } from "./matches.js";
 import { offerOrders } from "./operator.js";
 
@@ -50,6 +50,10 @@ export class MatchDay {
     return this.#board.plan ? [...alarmsBeforeKickOff(this.#matches, this.#now), ...alarmsOfPlan(this.#board.plan)] : [];
   }
 
+  get banner() {
+    return bannerBeforeKickOff(this.#matches, this.#now);
+  }
+
   get incidents() {
     return this.#board.plan ? matchIncidents(this.#matches, this.#board.plan) : [];
   }
@@ -65,7 +69,6 @@ export class MatchDay {
     const offset = Date.parse(board.date ?? "") - performance.now();
     // The freshest answer counts, so that the countdown never steps back.
     if (offset > this.#dateOffset || offset < this.#dateOffset - DATE_STEP_MS) this.#dateOffset = offset;
-    this.draw();
   }
 
   draw() {

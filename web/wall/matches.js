@@ -117,6 +117,12 @@ export function alarmsBeforeKickOff(matches, now) {
   });
 }
 
+/** The level, headline and subhead while no match is on. @type {(matches: Match[], now: number) => ?string[]} */
+export function bannerBeforeKickOff(matches, now) {
+  const first = matches.find(({ phase }) => phase !== "over");
+  return first?.phase === "next" ? [levelOfMatch(first, now), `${first.name} begins ${countdown(first, now)}`, tally(first)] : null;
+}
+
 /** @type {(plan: Plan) => Alarm[]} */
 export function alarmsOfPlan(plan) {
   const text = `The plan is not in force at ${counted(plan.host_count - plan.in_force, "host")}`;

@@ -41,7 +41,8 @@ export const isExpected = ({ state }) => !["left", "revoked", "no_right"].includ
 export const answers = (node) => isExpected(node) && !["silent", "absent", "expected", "stopped"].includes(node.state);
 
 /** Of a node or a site. */
-export function stateOf({ state, role = "edge" }) {
+export function stateOf({ state, role = "edge", standing_by }) {
+  if (standing_by !== undefined) return `no right, ${standing_by ? "standing by" : "and not answering"}`;
   const live = { source: "leading", relay: "carrying", edge: "playing" };
   return state === "live" ? live[role] : state.replace("_", " ");
 }

@@ -3,7 +3,7 @@
 
 import { detail, fedTable, wholeHistory } from "./detail.js";
 import { byId, element, show } from "./dom.js";
-import { alarmItemOfAll, alarmsOfAll, feedCards, levelOfAll, sitesByFeed } from "./feeds.js";
+import { alarmItemOfAll, alarmsOfAll, feedCards, incidentsOfAll, levelOfAll, sitesByFeed } from "./feeds.js";
 import { MatchDay } from "./match-day.js";
 import { matchAlarmItem } from "./matches.js";
 import { monitor } from "./monitors.js";
@@ -24,6 +24,7 @@ const GIVE_UP_MS = 10_000;
 /** With more edges than this, each is a tile instead of a row. With more sites, only those in trouble are listed. */
 const ROOMY_EDGES = 80;
 const WATCHED_EDGES = 12;
+const INCIDENTS_OF_ALL = 200;
 /** Of a feed with more sites than this, the node sends only those that need a look: on its own page, and beside other feeds. */
 const MOST_SITES = 1000;
 const MOST_SITES_OF_EACH = 100;
@@ -36,6 +37,7 @@ const matchDay = new MatchDay(ask, chosenFeed);
 let status = null;
 /** Null while there is only one feed. */
 let allFeeds = null;
+let allIncidents = [];
 let answeredAt = null;
 /** Why the page is out of date, or null while it is not. */
 let failure = null;
@@ -43,6 +45,7 @@ let failure = null;
 let refusal = null;
 
 const showsAllFeeds = () => allFeeds !== null && chosenFeed === null;
+const isExcerpt = ({ sites, totals }) => sites.length < totals.sites;
 const opened = () => new URLSearchParams(`name=${location.hash.slice(1)}`).get("name");
 const sought = () => byId("find").value.trim().toLowerCase();
 const isSought = (words) => words?.toLowerCase().includes(sought());
@@ -83,7 +86,8 @@ function banner() {
   // What viewers can see comes first, and then who will not be ready.
   const [alarm] = matchDay.alarms;
   const comesFirst = alarm && ofFeeds[0] !== "error" && (alarm.match || ofFeeds[0] !== "warning");
-  return comesFirst ? [alarm.severity, alarm.text, alarm.cause] : ofFeeds;
+  if (comesFirst) return [alarm.severity, alarm.text, alarm.cause];
+  return (ofFeeds[0] === "idle" && matchDay.banner) || ofFeeds;
 }
 
 function bannerOfFeeds() {
@@ -123,7 +127,8 @@ function drawWatchList(edges, view) {
 
 /** Those that Find leaves, with the nodes that it names first in each. */
 function foundIncidents() {
-  const all = [...status.timeline, ...matchDay.incidents].sort((a, b) => b.from.localeCompare(a.from));
+  const all = [...(showsAllFeeds() ? allIncidents : status.timeline), ...matchDay.incidents]
+    .sort((a, b) => b.from.localeCompare(a.from));
   if (!sought()) return all;
   const found = new Set(status.nodes.filter(matches).map((node) => node.name));
   return all
@@ -144,7 +149,7 @@ function drawFeed() {
   show(byId("lanes"), lanes(incidents, status.date));
   timeline.update(incidents);
   show(byId("sites"), hasSites && siteTables(status.sites.filter(isListed), status));
-  byId("unlisted").hidden = status.sites.length === status.totals.sites;
+  byId("unlisted").hidden = !isExcerpt(status);
   byId("unlisted").textContent = `These are the ${count(status.sites.length)} of ${count(status.totals.sites)} sites that most need a look. Find reaches the others.`;
   show(byId("tree"), tree(status, view));
   if (view.dense) drawWatchList(edges, view);
@@ -157,6 +162,7 @@ function drawFeed() {
 
 function drawAllFeeds() {
   show(byId("alarms"), alarmList(alarmsOfAll(allFeeds), alarmItemOfAll, matchDay.alarms.map(matchAlarmItem)));
+  timeline.update(foundIncidents().slice(0, INCIDENTS_OF_ALL));
   show(byId("sites"), sitesByFeed(allFeeds, matches, isSoughtFeed));
 }
 
@@ -186,21 +192,29 @@ function fail(error) {
 
 async function refreshStatus() {
   const lateness = setInterval(fail, LATE_MS);
+  const [find, name] = [sought(), opened()];
   try {
-    const fresh = await ask("status.json", { most: showsAllFeeds() ? 0 : MOST_SITES, find: sought(), name: opened() });
-    allFeeds = fresh.has_other_feeds ? await ask("feeds.json", { most: chosenFeed ? 0 : MOST_SITES_OF_EACH, find: sought() }) : null;
+    const fresh = await ask("status.json", { most: showsAllFeeds() ? 0 : MOST_SITES, find, name });
+    allFeeds = fresh.has_other_feeds ? await ask("feeds.json", { most: chosenFeed ? 0 : MOST_SITES_OF_EACH, find }) : null;
+    // An excerpt that was chosen for something else would lack what is now open.
+    if (status && isExcerpt(fresh) && (find !== sought() || name !== opened())) return;
     [status, answeredAt, failure, refusal] = [ofMatch(fresh), Date.now(), null, null];
     draw();
   } catch (error) {
     fail(error);
+  } finally {
+    clearInterval(lateness);
   }
-  clearInterval(lateness);
 }
 
 async function refreshCharts() {
   if (showsAllFeeds()) return;
   const { worst, median } = await ask("charts.json");
   show(byId("charts"), trends([{ name: "worst", points: worst.recent }, { name: "median", points: median.recent }], status));
+}
+
+async function refreshIncidents() {
+  if (showsAllFeeds()) allIncidents = incidentsOfAll((await ask("incidents.json")).incidents);
 }
 
 async function refreshDetail() {
@@ -215,7 +229,7 @@ async function refreshDetail() {
 }
 
 /** The banner already says when the node does not answer. */
-const refreshPast = () => Promise.allSettled([refreshCharts(), refreshDetail()]);
+const refreshPast = () => Promise.allSettled([refreshCharts(), refreshIncidents(), refreshDetail()]);
 
 async function repeat(refresh, pauseMs) {
   while (true) {
@@ -243,7 +257,7 @@ function open(name) {
 
 async function openFound() {
   // An excerpt may not have it yet.
-  if (status && status.sites.length < status.totals.sites) await refreshStatus();
+  if (status && isExcerpt(status)) await refreshStatus();
   const all = status ? [...status.sites, ...status.nodes] : [];
   const found = all.find(({ name }) => name.toLowerCase() === sought()) ?? all.find(({ name, site }) => [name, site].some(isSought));
   if (sought() && found && !showsAllFeeds()) open(found.name);

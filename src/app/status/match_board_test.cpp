@@ -32,6 +32,14 @@ TEST(MatchBoard, GivesWhatIsOnAndOnlyTheNextOnEachFeed) {
   EXPECT_TRUE(match_of(cup, "final").is_null());
 }
 
+TEST(MatchBoard, AnInputIsALineUpOnceTheNextMatchIsNearerThanTheLast) {
+  const TestTournament cup(2, 1, 1);
+  const Decisions& decisions = *cup.feeds.front()->tournament.decisions;
+  for (const auto after : {0min, 24min, 26min, 31min, 200min})
+    EXPECT_EQ(decisions.policy_for("main", "feed-0", kTestDate + after).awaits_match,
+              after == 26min);
+}
+
 TEST(MatchBoard, SaysWhyEachSiteIsNotReady) {
   using Row = AttendanceSheet::Row;
   const auto expect = [](const char* readiness, const char* why, void (*spoil)(Row&)) {

@@ -58,7 +58,6 @@ struct Snapshot {
   std::vector<CarriedStream> streams;
   /// The feeds of the whole set that the plan has on air now.
   std::set<std::string> feeds_due;
-  /// Only the first of a node's snapshots has it.
   Tournament tournament;
   /// The plan has this feed off air now, whether or not its encoder sends something.
   bool is_between_matches = false;

@@ -7,12 +7,14 @@
 #include "app/status/charts.h"
 #include "app/status/wording.h"
 #include "core/base/utc_text.h"
+#include "core/host/check_in.h"
 
 namespace lockstep {
 namespace {
 
 /// Of one incident. The rest are in their own histories.
 constexpr size_t kNamedNodes = 128;
+constexpr size_t kIncidentsOfEachFeed = 30;
 
 Json ms(std::optional<Duration> span) { return span ? Json(rounded(to_ms(*span), 100)) : Json(); }
 
@@ -192,6 +194,25 @@ Json nodes_json(const ClusterSnapshot& cluster, const Severities& worst,
     list.push_back(node_json(node, Severities::in(worst.nodes, node.summary->name),
                              cluster.match.has_value()));
   return list;
+}
+
+/// An edge with no right sends no reports, so only its check-ins show whether it is there.
+void add_attendance(Json& nodes, const Snapshot::Tournament& tournament) {
+  std::unordered_map<std::string, Json*> waiting;
+  for (Json& node : nodes) {
+    if (node.at("state") == "no_right") waiting[node.at("name")] = &node;
+  }
+  if (waiting.empty() || !tournament.attendance) return;
+  const auto& [plan, rows] = *tournament.attendance;
+  for (size_t host = 0; host < rows.size(); ++host) {
+    const auto found = waiting.find(plan->hosts[host].name);
+    if (found == waiting.end()) continue;
+    const LocalTime now = tournament.attendance_at;
+    const LocalTime heard_at = rows[host].heard_at;
+    found->second->update(
+        {{"standing_by", rows[host].is_present(now)},
+         {"checked_in_ms_ago", heard_at == kLongAgo ? Json() : Json((now - heard_at) / 1ms)}});
+  }
 }
 
 Json sites_json(const ClusterSnapshot& cluster, const Severities& worst,
@@ -417,9 +438,25 @@ Json status_json(const Snapshot& snapshot, const Excerpt& excerpt) {
   Json status =
       feed_json(snapshot, assessment, excerpt, sites_json(snapshot.cluster, worst, is_listed));
   status["nodes"] = nodes_json(snapshot.cluster, worst, is_listed);
+  add_attendance(status["nodes"], snapshot.tournament);
   status["timeline"] =
       timeline_json(timeline_of(snapshot.cluster), snapshot.own.date.value_or(UtcTime{}));
   return status;
+}
+
+Json incidents_json(const Snapshots& feeds) {
+  Json list = Json::array();
+  for (const auto& feed : feeds) {
+    const size_t most = list.size() + kIncidentsOfEachFeed;
+    for (const Incident& incident : timeline_of(feed->cluster)) {
+      if (incident.severity() == Severity::kInfo || list.size() == most) continue;
+      list.push_back({{"feed", feed->own.feed},
+                      {"from", utc_text(incident.first().from)},
+                      {"severity", severity_name(incident.severity())},
+                      {"text", describe(incident, feed->own.date.value_or(UtcTime{}))}});
+    }
+  }
+  return {{"version", 1}, {"incidents", std::move(list)}};
 }
 
 std::optional<Json> history_json(const Snapshot& snapshot, const std::string& name) {

@@ -13,5 +13,7 @@ Json feed_summary_json(const Snapshot& snapshot, const Excerpt& excerpt = {});
 /// The whole history and the charts of a node, or of a site and its hosts. A host's name stands for
 /// its site. Nothing if the name is unknown.
 std::optional<Json> history_json(const Snapshot& snapshot, const std::string& name);
+/// /incidents.json: the newest warnings and errors in the timelines of all of a node's feeds.
+Json incidents_json(const Snapshots& feeds);
 
 }  // namespace lockstep

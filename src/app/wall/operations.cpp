@@ -126,6 +126,8 @@ class Operations::State {
       snapshot.default_feed = host_.links().credentials().certificate.feed;
       const UtcTime date = host_.rights_date(now, snapshot.own.feed);
       const Decisions& decisions = *host_.control().decisions();
+      snapshot.tournament = tournament_;
+      snapshot.tournament.date = date;
       snapshot.is_between_matches = decisions.is_between_matches(snapshot.own.feed, date);
       snapshot.is_off_air = decisions.is_off_air(snapshot.own.feed, date);
       snapshot.is_off_air_without_end =
@@ -146,8 +148,6 @@ class Operations::State {
     }
     if (fresh.empty()) add_closed({});
     fresh.front().second.feeds_due = feeds_due(host_, now);
-    tournament_.date = host_.rights_date(now, fresh.front().second.own.feed);
-    fresh.front().second.tournament = tournament_;
     collector_.publish(std::move(fresh));
   }
 

@@ -101,6 +101,8 @@ HttpResponse StatusSite::answer(const HttpRequest& request, const Snapshots& fee
     return {.status = 503, .body = "the node's loop is not running\n"};
   if (request.path == "/metrics")
     return serve(request, "", now, [&] { return metrics_text(feeds); });
+  if (request.path == "/incidents.json")
+    return serve(request, "", now, [&] { return json_text(incidents_json(feeds)); });
   const std::optional<Excerpt> excerpt = excerpt_for(request);
   if (!excerpt)
     return {400, "application/json", json_text({{"error", "most takes a number of sites"}})};

@@ -59,6 +59,12 @@ std::optional<ControlFact> Decisions::control(const std::string& feed, RecordKin
 
 Policy Decisions::policy_for(std::string_view node, const std::string& feed, UtcTime date) const {
   Policy policy{.off_air = is_off_air(feed, date), .membership = table_->membership};
+  Duration nearest = Duration::max();
+  for (const Rights::Match* match : matches_on(feed)) {
+    const Duration away = std::max(match->period.from - date, date - match->period.until);
+    if (away < nearest) policy.awaits_match = date < match->period.from;
+    nearest = std::min(nearest, away);
+  }
   if (const auto pin = control(feed, RecordKind::kPin, key_name(node)); pin && pin->in_force)
     policy.pinned_to = node_id(pin->argument);
   if (const auto set = control(feed, RecordKind::kLatency); set && set->in_force)

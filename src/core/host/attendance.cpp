@@ -14,6 +14,8 @@ constexpr Duration kCheckInEvery = 2s;
 /// Longer than a round trip by satellite.
 constexpr Duration kTryNextAfter = 1s;
 constexpr Duration kPassOnEvery = 500ms;
+/// Check-ins take different ways. A lower number after this long is from a new process.
+constexpr Duration kOvertakenWithin = 2s;
 /// Servers say hello to each other every second.
 constexpr Duration kInTouch = 4s;
 /// A path's least round trip changes with its route.
@@ -75,21 +77,25 @@ void Attendance::check_in(LocalTime now, CheckIn own) {
   std::erase_if(servers_, [&](const auto& known) {
     return std::ranges::count(servers, known.first, &Peer::id) == 0;
   });
+  for (const Peer* server : servers) servers_.try_emplace(server->id);
   own.host = node_id(key_name(links_.credentials().certificate.name));
+  own.number = ++number_;
   add_measurements(now, own);
   note(now, own);
   if (role() != Role::kEdge) unpassed_[own.host] = {own};
   if (servers.empty()) return;
-  asked_ = servers[++number_ % servers.size()]->id;
-  links_.send(now, *asked_, encode_message(HostMessage::kCheckIn, number_, own));
+  asked_ = servers[number_ % servers.size()]->id;
+  links_.send(now, *asked_, encode_message(HostMessage::kCheckIn, own));
 }
 
 void Attendance::add_measurements(LocalTime now, CheckIn& own) const {
   Duration round_trip = kForever;
   double drift = HUGE_VAL;
+  int answering = 0;
   for (const auto& [id, server] : servers_) {
-    if (server.first.at == kLongAgo || server.unanswered == kMostUnanswered) continue;
-    own.servers = at_most_full<std::uint8_t>(own.servers + 1);
+    if (server.unanswered == kMostUnanswered) continue;
+    ++answering;
+    if (server.first.at == kLongAgo) continue;
     drift = std::min(drift, server.least_drift);
     if (server.least_round_trip >= round_trip) continue;
     round_trip = server.least_round_trip;
@@ -97,7 +103,8 @@ void Attendance::add_measurements(LocalTime now, CheckIn& own) const {
   }
   own.dead_lines = static_cast<std::uint8_t>(
       std::ranges::count(describe_lines(now, links_), LineState::kDead, &LineStatus::state));
-  if (own.servers == 0) return;
+  if (round_trip == kForever) return;
+  own.servers = at_most_full<std::uint8_t>(answering);
   own.round_trip_ms = at_most_full<std::uint16_t>(std::ceil(to_ms(round_trip)));
   own.drift_ppm = at_most_full<std::uint16_t>(drift * 1e6);
   own.loss_percent = static_cast<std::uint8_t>(std::popcount(losses_) * 100 / 64);
@@ -140,8 +147,10 @@ void Attendance::take_answer(LocalTime arrived, const CheckInAnswer& answer) {
 void Attendance::note(LocalTime now, const CheckIn& check_in) {
   const auto place = row_of_.find(check_in.host);
   if (place == row_of_.end()) return;
-  sheet_.rows[place->second].last = check_in;
-  sheet_.rows[place->second].heard_at = now;
+  AttendanceSheet::Row& row = sheet_.rows[place->second];
+  if (check_in.number < row.last.number && now < row.heard_at + kOvertakenWithin) return;
+  row.last = check_in;
+  row.heard_at = now;
 }
 
 void Attendance::pass_on(LocalTime now) {
@@ -174,14 +183,15 @@ void Attendance::handle_message(LocalTime now, LocalTime arrived, const Peer& fr
   if (role() == Role::kEdge || !limits_.try_emplace(from.id, fresh).first->second.allow(now))
     return;
   if (type == HostMessage::kCheckIn) {
-    auto read = decode_body<std::tuple<std::uint32_t, CheckIn>>(body);
+    auto read = decode_body<CheckIn>(body);
     if (!read) return;
-    auto& [number, check_in] = *read;
+    CheckIn& check_in = *read;
     check_in.host = node_id(key_name(from.name()));
     note(now, check_in);
     unpassed_[check_in.host] = {check_in};
-    links_.send(now, from.id,
-                encode_message(HostMessage::kCheckInAnswer, CheckInAnswer{number, arrived, now}));
+    links_.send(
+        now, from.id,
+        encode_message(HostMessage::kCheckInAnswer, CheckInAnswer{check_in.number, arrived, now}));
   } else if (const auto list = decode_body<std::vector<PassedCheckIn>>(body);
              list && !is_from_edge) {
     for (const PassedCheckIn& passed : *list) {

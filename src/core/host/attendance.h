@@ -5,8 +5,8 @@
 //
 // Each host checks in with one of its servers after another. The answers measure its line and its
 // oscillator. A server passes what it hears to the sources in full packets, so ten thousand hosts
-// cost a source some 250 packets a second, however many feeds there are. A relay could say anything
-// here, so this is only ever shown: no frame and no report depends on it.
+// cost a source under 200 packets a second, however many feeds there are. A relay could say
+// anything here, so this is only ever shown: no frame and no report depends on it.
 
 #include <deque>
 

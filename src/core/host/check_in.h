@@ -24,6 +24,8 @@ inline LogProgress progress_of(const Position& position) {
 /// It names no feed, so its size is the same however many the host takes.
 struct CheckIn {
   NodeId host{};
+  /// Rises with each check-in of a process.
+  std::uint32_t number = 0;
   LogProgress progress;
   bool refuses_plan = false;
   bool needs_restart = false;
@@ -42,9 +44,9 @@ struct CheckIn {
   std::uint32_t downlink_kbps = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.host, self.progress, self.refuses_plan, self.needs_restart, self.servers,
-                    self.nearest, self.round_trip_ms, self.jitter_ms, self.loss_percent,
-                    self.drift_ppm, self.dead_lines, self.downlink_kbps);
+    return std::tie(self.host, self.number, self.progress, self.refuses_plan, self.needs_restart,
+                    self.servers, self.nearest, self.round_trip_ms, self.jitter_ms,
+                    self.loss_percent, self.drift_ppm, self.dead_lines, self.downlink_kbps);
   }
 };
 
