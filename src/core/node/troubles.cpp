@@ -109,7 +109,8 @@ void find_input_troubles(LocalTime now, const NodeParts& parts, std::vector<std:
   const InputStatus input = parts.source->input_status(now);
   // A leader's state says so, and at once.
   if (!input.receiving && !parts.context.leading) found.emplace_back("no input at this source");
-  if (input.receiving && parts.context.leading && parts.context.policy.off_air) {
+  if (input.receiving && parts.context.leading && parts.context.policy.off_air &&
+      !parts.context.policy.awaits_match) {
     found.emplace_back(
         "off-air is in force, by a command or the plan, while the feed plays, so a failure may "
         "raise no alarm: if it is wanted, run `lockstep on-air`");
