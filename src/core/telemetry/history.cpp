@@ -81,6 +81,9 @@ void History::add_to(List& list, const Entry& entry) {
   // Until a node knows the date, it cannot place anything.
   if (entry.from <= UtcTime{}) return;
   if (entry.kind == "resume") return end_in(list, kStallEpisode, entry.from);
+  // A host that is refused calls again every few seconds, for as long as it runs.
+  const auto is_told = [&](const auto& earlier) { return earlier->entry.message == entry.message; };
+  if (entry.kind == "peer_refused" && std::ranges::any_of(list, is_told)) return;
 
   const bool goes_on = is_outage(entry) && entry.to == entry.from;
   auto* last = is_outage(entry) || comes_in_pieces(entry) ? newest(list, entry.kind) : nullptr;

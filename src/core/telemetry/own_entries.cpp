@@ -24,7 +24,9 @@ bool is_notable(const Event& event) {
   constexpr std::array<std::string_view, 8> kGoodNews{
       kStall, "resume", "playing", "parent", "epoch", "control", "revocation", "leg_restored"};
   // These are told again, as a trouble or as a fault of the input.
-  if (event.name == "leg_trouble" || event.name == "input_damaged") return false;
+  if (event.name == "leg_trouble" || event.name == "input_damaged" ||
+      event.name == "streams_changed")
+    return false;
   return event.severity != Severity::kInfo ||
          std::ranges::find(kGoodNews, event.name) != kGoodNews.end();
 }
@@ -107,6 +109,9 @@ void OwnEntries::tick(LocalTime now, const NodeStatus& status, const Roll& roll,
   note_waiting(status);
   now_ = now;
   take_deliveries(outputs);
+  // Whom an edge turns away is no part of its site's history, and the servers tell of it too.
+  if (status.role == Role::kEdge)
+    std::erase_if(finished_, [](const Entry& note) { return note.kind == "peer_refused"; });
   if (needs_output_ && status.role == Role::kEdge && date_) tell_of_outputs(outputs);
   settle();
   edge_.advance(now);

@@ -133,6 +133,11 @@ every = rows("--all-matches")
 require([(row["match"], row["site"]) for row in every] == [(m, s) for m in ("semi", "final") for s in ("lima", "oslo", "rome")], every)
 require([row | {"match": "final"} for row in rows("--match final")] == every[3:], "the final's rows differ from its own report")
 require(rows("--all-matches --for-site oslo") == every[1::3], "a site's copy differs")
+write(plan.replace("lima.status.listen = 7085", ""))
+run("apply", "desk/cup.toml")
+shows("#timeline", "refused")
+time.sleep(20)
+require(text("#timeline").count("refused") <= 3, f"a server tells of a removed edge more than once: {text('#timeline')}")
 billed = {row["site"]: float(row["availability_percent"]) for row in every[3:]}
 verdict(shares["rome"] < 70 < shares["oslo"] and billed["rome"] < 70 < billed["oslo"],
         f"a killed edge with no right showed in {noticed_in:.1f} s; shares so far {shares}, and in the report {billed}")
