@@ -44,7 +44,7 @@ the server that agrees best, so neither a queue nor one server's bad crystal bla
 
 The wall asked for both whole pages four times a second, so it could not have worked. Paging was the other way, but an operator wants the trouble and not page 37.
 The node therefore sends the sites that need a look, and the sums of all. Chromium then took 42 ms for a refresh of all feeds at 1,000 sites and 80 ms at 10,000, or 54 and 104 ms
-with a match open; one feed took 58 and 27 ms. That made 2.3 to 3.1 refreshes a second.
+with a match open; one feed took 58 and 27 ms. That made 2.3 to 3.1 refreshes a second. With the program's own code compiled without optimisation, the node's times were five to eight times these, and it made 0.8.
 
 ## The buttons
 

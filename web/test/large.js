@@ -57,4 +57,5 @@ await withWall(url, async (page) => {
   await page.locator("#matches button strong", { hasText: "<img src=x>" }).click();
   await waitForText(page, "#match-sites td", "<img src=x>");
   assert.equal(await page.locator("img").count(), 0, "names stay text");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
