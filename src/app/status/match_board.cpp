@@ -5,6 +5,7 @@
 #include "app/status/assessment.h"
 #include "app/status/readiness.h"
 #include "app/status/wording.h"
+#include "core/base/taker_name.h"
 #include "core/base/utc_text.h"
 #include "core/control/decisions.h"
 
@@ -134,8 +135,11 @@ class BoardPage {
 
   [[nodiscard]] Json plan_json(const Position& position) const {
     Json lacking = Json::array();
+    size_t count = 0;
     size_t in_force = 0;
     for (size_t host = 0; host < hosts_.size(); ++host) {
+      if (is_taker(hosts_[host].name)) continue;
+      ++count;
       const Verdict verdict = judge_.of_plan(host);
       if (verdict.readiness == kReady) {
         ++in_force;
@@ -148,7 +152,7 @@ class BoardPage {
     const UtcTime stamp = std::max(sheet_.plan->planned_at, sheet_.plan->applied_at);
     return {{"date", stamp > UtcTime{} ? Json(utc_text(stamp)) : Json()},
             {"entry", position.index},
-            {"host_count", hosts_.size()},
+            {"host_count", count},
             {"in_force", in_force},
             {"lacking", std::move(lacking)}};
   }

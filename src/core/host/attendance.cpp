@@ -3,7 +3,7 @@
 #include <bit>
 #include <cmath>
 
-#include "core/base/host_name.h"
+#include "core/base/taker_name.h"
 #include "core/host/messages.h"
 #include "core/link/line_status.h"
 
@@ -43,12 +43,12 @@ void Attendance::tick(LocalTime now, const CheckIn& own,
 
 void Attendance::follow_plan(LocalTime now, const std::shared_ptr<const Rights>& plan) {
   const AttendanceSheet before = std::exchange(sheet_, {plan});
-  const auto row_before = std::exchange(row_of_, {});
+  const auto row_before = std::exchange(rows_of_, {});
   if (!plan) return;
   for (const Rights::Host& host : plan->hosts) {
-    const NodeId id = node_id(host.name);
+    const NodeId id = node_id(carrier_of(host.name));
     const auto known = row_before.find(id);
-    row_of_[id] = sheet_.rows.size();
+    rows_of_.emplace(id, sheet_.rows.size());
     sheet_.rows.push_back(known != row_before.end() ? before.rows[known->second]
                                                     : AttendanceSheet::Row{.listed_at = now});
   }
@@ -63,6 +63,12 @@ std::vector<const Peer*> Attendance::servers_above(LocalTime now) const {
   const auto is_relay = [](const Peer* peer) { return peer->role() == Role::kRelay; };
   if (role() == Role::kRelay && !std::ranges::all_of(servers, is_relay))
     std::erase_if(servers, is_relay);
+  const auto is_sound_relay = [&](const Peer* peer) {
+    const auto known = servers_.find(peer->id);
+    return is_relay(peer) && (known == servers_.end() || known->second.unanswered == 0);
+  };
+  if (role() == Role::kEdge && std::ranges::count_if(servers, is_sound_relay) > 1)
+    std::erase_if(servers, std::not_fn(is_relay));
   return servers;
 }
 
@@ -145,12 +151,12 @@ void Attendance::take_answer(LocalTime arrived, const CheckInAnswer& answer) {
 }
 
 void Attendance::note(LocalTime now, const CheckIn& check_in) {
-  const auto place = row_of_.find(check_in.host);
-  if (place == row_of_.end()) return;
-  AttendanceSheet::Row& row = sheet_.rows[place->second];
-  if (check_in.number < row.last.number && now < row.heard_at + kOvertakenWithin) return;
-  row.last = check_in;
-  row.heard_at = now;
+  for (auto [place, end] = rows_of_.equal_range(check_in.host); place != end; ++place) {
+    AttendanceSheet::Row& row = sheet_.rows[place->second];
+    if (check_in.number < row.last.number && now < row.heard_at + kOvertakenWithin) continue;
+    row.last = check_in;
+    row.heard_at = now;
+  }
 }
 
 void Attendance::pass_on(LocalTime now) {

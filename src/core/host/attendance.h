@@ -65,7 +65,7 @@ class Attendance {
   void take_answer(LocalTime arrived, const CheckInAnswer& answer);
   void note(LocalTime now, const CheckIn& check_in);
   void pass_on(LocalTime now);
-  /// For an edge, all of its servers. For a relay, the sources that it hears, if there are any.
+  /// Those to check in with. A relay prefers sources, and an edge spares them if it can.
   [[nodiscard]] std::vector<const Peer*> servers_above(LocalTime now) const;
   [[nodiscard]] Role role() const { return links_.credentials().certificate.role; }
 
@@ -87,7 +87,8 @@ class Attendance {
   LocalTime pass_at_ = kLongAgo;
 
   AttendanceSheet sheet_;
-  std::unordered_map<NodeId, size_t> row_of_;
+  /// An edge also speaks for the takers that it carries.
+  std::unordered_multimap<NodeId, size_t> rows_of_;
 };
 
 }  // namespace lockstep

@@ -85,13 +85,14 @@ class AttendanceTest : public testing::Test {
 
 TEST_F(AttendanceTest, EverySourceKnowsWhoIsThereWhoHasGoneAndWhoNeverCame) {
   plan.hosts.push_back({"lima"});
+  plan.hosts.push_back({"tv2@oslo"});
   start("rome", Role::kEdge, {"east", "west"});
   run_for(10s);
   EXPECT_TRUE(row("rome").is_present(network.now));
   hosts.erase("rome");
   run_for(12s);
   for (const char* source : {"main", "other"}) {
-    for (const char* name : {"main", "other", "east", "west", "oslo"})
+    for (const char* name : {"main", "other", "east", "west", "oslo", "tv2@oslo"})
       EXPECT_TRUE(row(name, source).is_present(network.now)) << name;
     EXPECT_FALSE(row("rome", source).is_present(network.now));
     EXPECT_NE(row("rome", source).heard_at, kLongAgo);
@@ -118,6 +119,18 @@ TEST_F(AttendanceTest, ARelayThatHearsNoSourceGoesThroughAnother) {
   start("lima", Role::kEdge, {"inland"});
   run_for(8s);
   EXPECT_TRUE(row("lima").is_present(network.now));
+}
+
+TEST_F(AttendanceTest, AnEdgeTurnsToASourceOnlyForWantOfRelays) {
+  start("rome", Role::kEdge, {"east", "west", "main"});
+  run_for(10s);
+  EXPECT_EQ(row("rome").last.servers, 2);
+  hosts.erase("east");
+  hosts.erase("west");
+  for (int second = 0; second < 60; ++second) {
+    run_for(1s);
+    ASSERT_TRUE(row("rome").is_present(network.now)) << second;
+  }
 }
 
 TEST_F(AttendanceTest, ANewDecisionIsToldWithinASecond) {
