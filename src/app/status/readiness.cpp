@@ -85,7 +85,7 @@ Verdict ReadinessJudge::of_line(const CheckIn& said) const {
   return {};
 }
 
-Verdict ReadinessJudge::of_edge(size_t host, const Demand& demand) const {
+Verdict ReadinessJudge::of_edge(size_t host, const MatchDemand& demand) const {
   if (!sheet_.rows[host].is_present(now_)) return of_presence(host);
   const CheckIn& said = sheet_.rows[host].last;
   return std::ranges::min({of_downlink(said, demand.bps), of_latency(said, demand.latency),

@@ -18,7 +18,7 @@ struct Verdict {
 };
 
 /// What a host's feeds would ask of it. Zero where that is not known.
-struct Demand {
+struct MatchDemand {
   Duration latency{};
   double bps = 0;
 };
@@ -32,7 +32,7 @@ class ReadinessJudge {
   [[nodiscard]] Verdict of_presence(size_t host) const;
   /// By its last check-in, however old.
   [[nodiscard]] Verdict of_plan(size_t host) const;
-  [[nodiscard]] Verdict of_edge(size_t host, const Demand& demand) const;
+  [[nodiscard]] Verdict of_edge(size_t host, const MatchDemand& demand) const;
 
  private:
   [[nodiscard]] Verdict of_latency(const CheckIn& said, Duration latency) const;
