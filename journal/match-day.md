@@ -21,7 +21,7 @@ Simulated with 1,000 edges, two relays and two sources, a source received 20 pac
 Signing each check-in would triple it and cost a source a fifth of a core at 10,000 hosts. It is left unsigned, and so only the wall uses it.
 The program ticks it; the lab's simulated hosts do not, since it has no part in any promise, and its own tests run in virtual time on real links.
 
-A host is gone after 11 s, or five check-ins. On real processes a killed edge with no right showed on the page after 11.3 s. A shorter limit would flicker: at 7% loss on each of two hops,
+A host is gone after 11 s, or five check-ins. On real processes a killed edge with no right showed on the page after 11.3 and 12.4 s. A shorter limit would flicker: at 7% loss on each of two hops,
 three lost in a row is 0.25% of hosts at any moment, and five is 0.005%. That is still one of 10,000 about half the time, if every path is that bad. Repeating each batch would remove the second hop's part, for twice the bytes.
 
 The first version took whichever check-in came last. Its test showed an old one, through one relay, overwriting a newer through another, so they are now numbered.

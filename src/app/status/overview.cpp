@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kAskEvery = 500ms;
 constexpr Duration kPatience = 1500ms;
+/// Of each feed. A port could not list ten thousand in that time.
+constexpr size_t kMostSites = 1000;
 
 /// The leader hears every node first hand, and an edge or a relay knows only itself.
 auto worth_of(const Json& feed, const PortView& port) {
@@ -89,10 +91,10 @@ Json overview_json(const std::vector<PortView>& ports, const std::set<std::strin
           {"feeds", std::move(feeds)}};
 }
 
-Json fetch_feeds(const Address& port, Duration patience) {
+Json fetch_feeds(const Address& port, Duration patience, size_t most) {
   // Only its own, or two ports that name each other would keep a dead feed alive between them.
-  const Json feeds =
-      fetch_status(port, "/feeds.json?own=1&most=1000", patience).value("feeds", Json());
+  const Json feeds = fetch_status(port, fmt::format("/feeds.json?own=1&most={}", most), patience)
+                         .value("feeds", Json());
   const auto is_feed = [](const Json& feed) {
     return std::ranges::all_of(
         std::array{"feed", "role", "state", "severity", "headline"},
@@ -110,7 +112,7 @@ struct OtherPorts::State {
     for (; !owner.expired(); std::this_thread::sleep_for(kAskEvery)) {
       std::optional<Json> feeds;
       try {
-        feeds = fetch_feeds(resolve(port).front(), kPatience);
+        feeds = fetch_feeds(resolve(port).front(), kPatience, kMostSites);
       } catch (const std::runtime_error&) {
         feeds.reset();
       }

@@ -24,8 +24,8 @@ struct PortView {
 /// `due` should be on air, whatever their ports last said.
 Json overview_json(const std::vector<PortView>& ports, const std::set<std::string>& due = {});
 
-/// Throws std::runtime_error if the port does not answer as one should.
-Json fetch_feeds(const Address& port, Duration patience);
+/// Throws std::runtime_error if the port does not answer as one should. `most` is as in an Excerpt.
+Json fetch_feeds(const Address& port, Duration patience, size_t most = SIZE_MAX);
 
 /// Asks other status ports twice a second, each on its own thread, so that a dead one delays none.
 /// Nothing waits for the threads at the end, since neither a look-up nor a call can be cut short.
