@@ -131,6 +131,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Wrong and missing log lines](gap-lines.md)
 - [Telling a dead node from a lost report](telemetry.md)
 - [The wall: sites first, and the page remembers nothing](wall.md)
+- [Match day on the wall: check-ins, and ten thousand sites](match-day.md)
 
 ## CPU and scale
 
