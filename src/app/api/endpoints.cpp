@@ -25,6 +25,10 @@ auto control(RecordKind kind, bool in_force, const char* subject = "") {
   };
 }
 
+HttpResponse set_slate(const ApiCall& call) {
+  return give_control(call, {.kind = RecordKind::kSlateOn, .in_force = call.text("state") == "on"});
+}
+
 HttpResponse show_token(const ApiCall& call) { return json_response(call.token.json()); }
 
 HttpResponse list_tokens(const ApiCall& call) {
@@ -85,6 +89,10 @@ const std::vector<ApiEndpoint> kEndpoints{
      control(RecordKind::kOffAir, true)},
     {"POST", "on-air", kOperator, "Arm the alarms again",
      {kFeed}, control(RecordKind::kOffAir, false)},
+    {"POST", "slate", kOperator, "Cut a feed to its slate, or back",
+     {{"state", &kText, "When off, it still goes up if the input fails", kRequired, {"on", "off"}},
+      kFeed},
+     set_slate},
     {"POST", "latency", kOperator, "Change the latency at all sites, at one frame",
      {{"latency", &kText, "Such as 1500ms, or default", kRequired}, kFeed}, set_latency},
     {"POST", "switch", kOperatorOfAllFeeds, "Change some sites' channel to a feed, at one frame",

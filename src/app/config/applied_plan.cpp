@@ -30,6 +30,7 @@ std::vector<PathUse> paths_used(const Config& config) {
   feeds.push_back(
       {.outputs = config.channel.outputs, .has_local_outputs = config.channel.is_local});
   for (const FeedConfig& feed : feeds) {
+    if (!feed.slate.empty()) uses.push_back({feed.slate});
     if (feed.has_local_outputs) continue;
     for (const auto* urls : {&feed.inputs, &feed.outputs}) {
       for (const StreamUrl& url : *urls) {

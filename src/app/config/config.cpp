@@ -230,7 +230,7 @@ class ConfigReader {
     const bool has_own = !top.contains("feeds") || top.contains("input") || top.contains("outputs");
     FeedConfig own = read_feed(top_, config_.credentials.certificate.feed, has_own, {});
     // Without an input of their own, they are the defaults of the named feeds.
-    const FeedSettings defaults = has_own ? FeedSettings{} : own.settings;
+    const FeedConfig defaults = has_own ? FeedConfig{} : own;
     own.settings.presumed = role_ == Role::kRelay;
     if (has_own) add_feed(std::move(own), top_.find("key", ""));
     read_feed_tables([&](Section& section, const std::string& name, const Setting& table) {
@@ -289,8 +289,8 @@ class ConfigReader {
   }
 
   FeedConfig read_feed(Section& section, const std::string& name, bool needs_input,
-                       const FeedSettings& defaults) {
-    FeedConfig feed{defaults};
+                       const FeedConfig& defaults) {
+    FeedConfig feed = defaults;
     FeedSettings& settings = feed.settings;
     settings.name = name;
     const auto of_source = [&](std::string_view key, std::string_view example) {
@@ -306,6 +306,8 @@ class ConfigReader {
                                     io::LegMerge::kMostLegs));
       }
     }
+    if (const auto setting = of_source("slate", R"("slate.ts")"))
+      assign(feed.slate, setting->path());
     if (const auto setting = of_source("latency", R"("1200 ms")")) {
       assign(settings.latency, read_duration(*setting, kMinLatency, kMaxLatency));
       if (!section.find("encoder_delay", "") &&

@@ -31,6 +31,8 @@ struct FeedConfig {
   std::vector<StreamUrl> outputs;
   /// They are from local.toml.
   bool has_local_outputs = false;
+  /// A source's clip, or empty. Reading the node's file does not open it.
+  std::filesystem::path slate;
 };
 
 /// An edge's outputs that change feed.

@@ -35,10 +35,22 @@ bool sets_latency(const DeskRequest& order, const std::string& feed) {
          order.records.front().in_force && (order.name.empty() || order.name == feed);
 }
 
+void require_slates(const Host& host, const DeskRequest& order) {
+  if (order.records.front().kind != RecordKind::kSlateOn || !order.records.front().in_force) return;
+  for (const Node* feed : host.feeds()) {
+    if (feed->has_slate() || (!order.name.empty() && order.name != feed->feed())) continue;
+    throw std::runtime_error(fmt::format(
+        "nothing was changed, since the feed {} has no slate that can be played; name a clip in "
+        "its `slate` key, and try it with `lockstep check`",
+        feed->feed()));
+  }
+}
+
 }  // namespace
 
 std::string advice_on(Host& host, const DeskRequest& order) {
   if (order.records.empty()) return {};
+  if (host.links().credentials().certificate.role == Role::kSource) require_slates(host, order);
   for (const std::string& feed : host.listed_feeds()) {
     const Duration least = host.least_latency(feed);
     if (sets_latency(order, feed) && order.records.front().latency < least) {

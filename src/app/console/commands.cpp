@@ -62,6 +62,10 @@ void issue_control(const Arguments& given, const ControlRecord& control) {
   fmt::print("{}", advice);
 }
 
+void set_slate(const Arguments& given) {
+  issue_control(given, {.kind = RecordKind::kSlateOn, .in_force = given.value == "on"});
+}
+
 void move_end(const Arguments& given) {
   const auto more = given.length.empty() ? std::nullopt : std::optional(length_of(given.length));
   tell(CommandLine(given).move_end(given.subject, more));
@@ -178,6 +182,10 @@ void add_control_commands(CLI::App& app) {
       ->add_option("LATENCY", set.arguments().value, "Such as 1500ms, or `default`")
       ->required();
   Arguments& arguments = set.arguments();
+  set.add_scope(set.add_remote("slate", "Cut a feed to its slate, or back", "NODE.toml", set_slate))
+      ->add_option("STATE", arguments.value, "When off, it still goes up if the input fails")
+      ->required()
+      ->check(CLI::IsMember({"on", "off"}));
   CLI::App* resting =
       set.add_control("off-air", "Quiet the alarms until the next match, or a stated end",
                       RecordKind::kOffAir, true);

@@ -11,6 +11,15 @@ namespace {
 
 constexpr Duration kWaitForEffect = 10s;
 
+/// Away from a source, only a plan says which feeds have a slate.
+void require_planned_slates(const FactMap& facts, std::string_view only) {
+  for (const auto& [key, value] : facts.under(fact::kFeed)) {
+    const std::string_view feed = fact::word(key, 2);
+    if ((only.empty() || only == feed) && !facts.contains(fact::key(fact::kSlate, feed)))
+      throw RefusedChange(fmt::format("the plan gives the feed {} no `slate`", feed));
+  }
+}
+
 }  // namespace
 
 /// "30m" is how a match's extra time is usually written.
@@ -37,6 +46,8 @@ OrderChannel::Advised OrderChannel::give_control(const DeskRequest& request) {
   const ControlRecord& control = request.records.front();
   std::string advice = ask_beside(Verb::kAdvise, request);
   DeskAnswer answer = decide(request, [&](const LogClient& client, const std::string& author) {
+    if (control.kind == RecordKind::kSlateOn && control.in_force)
+      require_planned_slates(client.log().facts(), request.name);
     const Period period = request.period(client.date());
     return Change{
         .summary = describe(control) + period_text({.until = period.until}),

@@ -43,7 +43,7 @@ std::string_view objection_to(std::string_view key) {
 
 /// A host's own line to its encoder or decoders may differ from the rest.
 bool is_set_for_each_feed(std::string_view key) {
-  return key == "input" || key == "outputs" || key == "encoder_delay";
+  return key == "input" || key == "outputs" || key == "encoder_delay" || key == "slate";
 }
 
 size_t line_of(const Setting& setting) { return setting.node().source().begin.line; }
@@ -346,7 +346,8 @@ class PlanReader {
       sources_are_known_ = false;
     }
     if (latency_) feed.for_sources.push_back(*latency_);
-    for (const std::string_view key : {"input", "latency", "encoder_delay", "packet_size"}) {
+    for (const std::string_view key :
+         {"input", "latency", "encoder_delay", "packet_size", "slate"}) {
       if (const auto setting = section.find(key, "")) feed.for_sources.push_back(*setting);
     }
     section.reject_unknown_keys(&top_);
@@ -530,6 +531,7 @@ class PlanReader {
       document_.complain(line, "channel.feed: the plan has no feed " + config.channel.feed);
     for (const FeedConfig& feed : config.feeds) {
       note_outputs(host, feed, rights);
+      if (!feed.slate.empty()) host.slates.push_back(feed.settings.name);
       for (const auto* urls : {&feed.inputs, &feed.outputs}) {
         for (const StreamUrl& url : *urls) {
           const std::string warning = url.name + ": " + url.caution;

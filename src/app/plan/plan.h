@@ -41,6 +41,8 @@ struct PlannedHost {
   /// If it has made its own secret.
   std::optional<PublicHalf> public_key;
   std::vector<PlannedPort> ports;
+  /// The feeds for which it has a slate.
+  std::vector<std::string> slates;
 };
 
 struct Plan {

@@ -50,6 +50,7 @@ void FeedEnds::add(const Config& config) {
     const std::string& name = names.emplace_back(feed.settings.name);
     const std::unique_ptr<Ends>& ends = feeds_.at(name);
     if (ends->input) ends->input->set(feed.inputs);
+    if (ends->input) ends->input->set_slate(feed.slate);
     if (!ends->destinations) continue;
     ends->destinations->set_channel(config.channel.exists ? &channel_ : nullptr, name);
     ends->destinations->set_outputs(feed.outputs);
@@ -128,7 +129,17 @@ void FeedEnds::run_channel(Host& host, const Config& config) {
   }
 }
 
+void FeedEnds::review_slates(Host& host) {
+  for (const auto& [name, ends] : feeds_) {
+    if (!ends->input) continue;
+    Node& node = *host.feed(name);
+    ends->input->hold_slate(node.is_slate_on());
+    node.set_has_slate(ends->input->has_slate());
+  }
+}
+
 void FeedEnds::drain_inputs(Host& host) {
+  review_slates(host);
   for (const auto& [name, ends] : feeds_) {
     if (!ends->input) continue;
     io::ContentWatch::Tap tap(*ends->content, host.feed(name)->input());

@@ -69,6 +69,9 @@ class FeedEnds {
     std::optional<Destinations> destinations;
   };
 
+  /// Tells each input whether `slate on` holds, and each feed whether its input has a clip.
+  void review_slates(Host& host);
+
   HelperThreads& helpers_;
   EventSink& log_;
   std::optional<ViewerServer> viewers_;

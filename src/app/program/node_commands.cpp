@@ -12,6 +12,7 @@
 #include "app/program/log.h"
 #include "app/program/runtime.h"
 #include "os/http/listener.h"
+#include "os/io/slate_file.h"
 #include "os/io/srt_socket.h"
 #include "os/net/os_clock.h"
 #include "os/net/scheduling.h"
@@ -134,6 +135,9 @@ void check_node(const std::string& file) {
     applied.require_good_local_file();
   }
   config.look_up_listen_names();
+  for (const FeedConfig& feed : config.feeds) {
+    if (!feed.slate.empty()) io::read_slate(feed.slate);
+  }
   fmt::print("{} is valid: {}\n", file, describe(own));
   if (!config.local.keys.empty()) fmt::print("local.toml {}\n", config.local.text());
   for (const FeedConfig& feed : config.feeds) {

@@ -21,7 +21,7 @@ std::shared_ptr<const Rights> table_in_force(const FactMap& facts) {
 
 std::optional<ControlRecord> control_in(std::string_view key, const ControlFact& control) {
   using enum RecordKind;
-  for (const RecordKind kind : {kPin, kBan, kLatency, kOffAir}) {
+  for (const RecordKind kind : {kPin, kBan, kLatency, kOffAir, kSlateOn}) {
     if (fact::word(key, 2) != fact::word_for(kind)) continue;
     return ControlRecord{kind,
                          std::string(fact::word(key, 3)),
@@ -69,6 +69,7 @@ Policy Decisions::policy_for(std::string_view node, const std::string& feed, Utc
     policy.pinned_to = node_id(pin->argument);
   if (const auto set = control(feed, RecordKind::kLatency); set && set->in_force)
     policy.latency = set->latency;
+  if (const auto slate = control(feed, RecordKind::kSlateOn)) policy.slate = slate->in_force;
   for (const std::string_view scope : {std::string_view(feed), kEvery}) {
     for (const auto& [key, value] : facts_.under(fact::control(scope, RecordKind::kBan))) {
       const std::string_view relay = fact::word(key, 3);

@@ -27,6 +27,8 @@ std::string_view fact::word_for(RecordKind control) {
       return "ban";
     case RecordKind::kLatency:
       return "latency";
+    case RecordKind::kSlateOn:
+      return "slate";
     default:
       return "off-air";
   }
@@ -127,6 +129,7 @@ FactMap facts_of(const Rights& table) {
     if (host.feeds != table.feeds) sort_and_merge(stated.feeds.emplace(host.feeds));
     facts.set(fact::key(fact::kHost, host.name), stated);
   }
+  for (const std::string& feed : table.slates) facts.set(fact::key(fact::kSlate, feed), true);
   for (const Rights::Site& site : table.sites) set_list(facts, fact::kSite, site.name, site.nodes);
   for (const Rights::Group& group : table.groups)
     set_list(facts, fact::kGroup, group.name, group.members);
@@ -172,6 +175,8 @@ std::optional<Rights> table_in(const FactMap& facts) {
   for_each<std::string>(facts, fact::kClock, [&](std::string node, std::string region) {
     table.trusted_clocks.push_back({std::move(node), std::move(region)});
   });
+  for (const auto& [key, value] : facts.under(fact::kSlate))
+    table.slates.emplace_back(fact::word(key, 2));
   read_grants(facts, table);
   return table;
 }

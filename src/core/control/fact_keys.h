@@ -5,6 +5,7 @@
 //
 //   table/plan                 PlanFact; it is there once rights have been stated
 //   table/feed/FEED            a feed of the plan
+//   table/slate/FEED           the plan gives that feed a slate
 //   table/host/HOST            HostFact
 //   table/site/SITE/[EDGE]     a site, and each of its hosts
 //   table/group/GROUP/[NAME]   a group, and each site or edge in it
@@ -34,6 +35,7 @@ namespace fact {
 inline constexpr std::string_view kTable = "table/";
 inline constexpr std::string_view kPlan = "table/plan";
 inline constexpr std::string_view kFeed = "table/feed/";
+inline constexpr std::string_view kSlate = "table/slate/";
 inline constexpr std::string_view kHost = "table/host/";
 inline constexpr std::string_view kSite = "table/site/";
 inline constexpr std::string_view kGroup = "table/group/";

@@ -17,6 +17,8 @@ struct Policy {
   std::optional<NodeId> pinned_to;
   /// Relays to use only when nothing else carries the feed.
   std::vector<NodeId> banned;
+  /// Sources show the feed's slate, whatever their input does.
+  bool slate = false;
   /// Replaces the latency in the source's settings.
   std::optional<Duration> latency;
   bool off_air = false;

@@ -132,6 +132,8 @@ struct Rights {
   bool is_complete = false;
   /// The plan's. All are empty if the set is run without one.
   std::vector<std::string> feeds;
+  /// The feeds that have a `slate` at each of their sources.
+  std::vector<std::string> slates;
   std::vector<Host> hosts;
   std::vector<Match> matches;
   /// The stamp of the table with which the hosts last got their parts of the plan.

@@ -79,6 +79,8 @@ std::string describe(const ControlRecord& record) {
                 : "the latency is that of the source's file";
     case RecordKind::kOffAir:
       return on ? "the feed is off air" : "the feed is on air";
+    case RecordKind::kSlateOn:
+      return on ? "the slate is on" : "the slate is off, unless the input fails";
     case RecordKind::kRights:
     case RecordKind::kOverruling:
       return "the rights signed " + date_text(record.version) +

@@ -20,7 +20,8 @@ enum class RecordKind : std::uint8_t {
   kRights,
   /// The table of rights with this version replaces all earlier ones, even unknown to its maker.
   kOverruling,
-  kPart
+  kPart,
+  kSlateOn
 };
 
 /// The longest argument of a page, of the rights or of a host's part of the plan. With it, a record
@@ -69,7 +70,7 @@ struct ControlRecord {
     return kind == RecordKind::kRights || kind == RecordKind::kOverruling;
   }
   [[nodiscard]] bool is_page() const { return is_of_rights() || kind == RecordKind::kPart; }
-  /// A pin, ban, latency or off-air, or the undoing of one.
+  /// A pin, ban, latency, off-air or slate, or the undoing of one.
   [[nodiscard]] bool is_control() const { return kind != RecordKind::kRevocation && !is_page(); }
   [[nodiscard]] std::string signed_by() const {
     return issuer ? issuer->name : "the admitting key";

@@ -266,8 +266,10 @@ void Host::State::review_air(LocalTime now, OpenFeed& feed) {
     return feed.rested_at.reset();
   }
   // A source that starts cannot know that the encoder has run all along.
-  if (const NodeState state = feed.node.status(now).state;
-      state == NodeState::kOffAir || state == NodeState::kStarting) {
+  const NodeStatus status = feed.node.status(now);
+  if (const NodeState state = status.state; state == NodeState::kOffAir ||
+                                            state == NodeState::kStarting ||
+                                            (status.input && is_slate_up(status.input->legs))) {
     feed.rested_at = now;
   } else if (state == NodeState::kLive && feed.rested_at && now > *feed.rested_at + kBackOnAir) {
     control_.amend(now, {.kind = RecordKind::kOffAir, .in_force = false}, name);

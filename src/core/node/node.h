@@ -78,6 +78,11 @@ class Node final : public LinkListener {
   InputSink& input();
   /// What the latency leaves for waits in front of that.
   [[nodiscard]] Duration input_slack() const;
+  /// Whether `slate on` is in force.
+  [[nodiscard]] bool is_slate_on() const;
+  /// Whether a source's input has a clip with which to obey that.
+  [[nodiscard]] bool has_slate() const;
+  void set_has_slate(bool has_slate);
 
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const;

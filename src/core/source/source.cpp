@@ -431,6 +431,7 @@ std::optional<FeedTime> Source::time_by_encoder(LocalTime now) const {
 }
 
 bool Source::has_match_beside_slate(LocalTime now) const {
+  if (context_.policy.slate) return false;
   const Joint& joint = placement_.joint();
   const auto newest = placement_.frames().rbegin();
   if (intake_.is_on_slate() || joint.verdict == Joint::Verdict::kWait ||

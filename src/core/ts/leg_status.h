@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -35,6 +36,9 @@ inline constexpr std::array<std::string_view, 12> kStreamErrorNames{
 
 /// How often each has happened, in that order.
 using StreamErrors = std::array<std::uint64_t, kStreamErrorNames.size()>;
+
+/// The name under which a feed's `slate` is listed after its legs, while it is on air.
+inline constexpr std::string_view kSlateLeg = "slate";
 
 /// One of the URLs in a source's `input`.
 struct LegStatus {
@@ -72,5 +76,9 @@ struct LegStatus {
                     self.plays_slate);
   }
 };
+
+inline bool is_slate_up(std::span<const LegStatus> legs) {
+  return legs.size() > 1 && legs.back().name == kSlateLeg;
+}
 
 }  // namespace lockstep

@@ -8,6 +8,7 @@
 #include "core/input/legs.h"
 #include "os/io/own_name.h"
 #include "os/io/readers.h"
+#include "os/io/slate_file.h"
 #include "os/net/inheritance.h"
 #include "os/net/os_clock.h"
 
@@ -66,6 +67,13 @@ class Input::State {
     close_unneeded(local_now());
   }
 
+  void set_slate(const std::filesystem::path& file) {
+    if (!slate_ && !file.empty()) slate_.emplace(events_);
+    if (slate_) slate_->set(file);
+  }
+  void hold_slate(bool is_on) { is_slate_on_ = is_on; }
+  [[nodiscard]] bool has_slate() const { return clip_ != nullptr; }
+
   void request_stop() {
     for (Leg& leg : open_) leg.worker.request_stop();
   }
@@ -89,6 +97,12 @@ class Input::State {
     // Read only now, since the sink takes no chunk to have arrived after it.
     const LocalTime now = local_now();
     if (slack) legs_.set_slack(*slack);
+    if (slate_) {
+      clip_ = slate_->poll();
+      // A source that starts under `slate on` must not show the input while it reads the clip.
+      if (is_slate_on_ && slate_->is_awaited()) draining_.clear();
+      legs_.set_slate(clip_, is_slate_on_);
+    }
     for (auto& [leg, chunk] : draining_) legs_.add(now, leg->id, std::move(chunk));
     draining_.clear();
     legs_.advance(now, sink);
@@ -181,6 +195,9 @@ class Input::State {
   EventSink& events_;
   std::vector<StreamUrl> urls_;
   io::Legs legs_;
+  std::optional<io::SlateFile> slate_;
+  std::shared_ptr<const io::SlateClip> clip_;
+  bool is_slate_on_ = false;
   Doorbell doorbell_;
   InheritingMutex mutex_;
   std::vector<std::pair<Leg*, io::Chunk>> queue_;
@@ -199,6 +216,9 @@ Input::Input(const std::vector<StreamUrl>& legs, EventSink& events)
 Input::~Input() = default;
 
 void Input::set(const std::vector<StreamUrl>& legs) { state_->set(legs); }
+void Input::set_slate(const std::filesystem::path& file) { state_->set_slate(file); }
+void Input::hold_slate(bool is_on) { state_->hold_slate(is_on); }
+bool Input::has_slate() const { return state_->has_slate(); }
 
 void Input::request_stop() { state_->request_stop(); }
 bool Input::reads_udp() const { return state_->reads_udp(); }

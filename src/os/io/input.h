@@ -25,6 +25,12 @@ class Input {
   /// is on air is read until another can take over, for 10 s at most, unless a new one needs its
   /// port. Never blocks.
   void set(const std::vector<StreamUrl>& legs);
+  /// Names the feed's slate, or with an empty path none, and reads it afresh. Never blocks.
+  void set_slate(const std::filesystem::path& file);
+  /// Whether the slate is up even while a leg works.
+  void hold_slate(bool is_on);
+  /// Whether the last drain() had a clip to show.
+  [[nodiscard]] bool has_slate() const;
   /// Stops all legs for good. Never blocks.
   void request_stop();
   /// Whether a thread may still take datagrams from a UDP or RTP socket.

@@ -14,12 +14,14 @@ import jsonschema
 
 from tests.rig.case import PROGRAMS_TREE, verdict
 from tests.rig.loopback.api import BESIDE_SOURCE, await_keepers, await_that, call, configure, expect, require, serve, token, tournament
-from tests.rig.loopback.clips import looped
+from tests.rig.loopback.clips import clip, looped
 from tests.rig.loopback.desk import date, deploy, must, run, start, stop
 from tests.rig.loopback.encoders import encode
 
-PLAN = tournament()
-start(*deploy(PLAN))
+PLAN = tournament().replace(':5000" }', ':5000", slate = "slate.ts" }')
+hosts = deploy(PLAN)
+Path("hosts/source/slate.ts").write_bytes(clip(1))
+start(*hosts)
 configure(BESIDE_SOURCE + '\nplan = "cup.toml"')
 for name in "cup.toml", "cup.admitted":
     shutil.copy(f"desk/{name}", "api")
@@ -109,12 +111,15 @@ post("ban", relay="west", feed="north")
 post("latency", latency="1500ms", feed="north")
 post("off-air", feed="south", until=soon)
 post("off-air", feed="south", **{"for": "15m"})
+post("slate", state="on", feed="north")
+ask("post", "slate", {"state": "on", "feed": "south"}, 409)
 controls = get("controls")["controls"]
-require(len(controls) == 4 and all(one["text"] in run("controls", "hosts/source/node.toml")[1] for one in controls), controls)
+require(len(controls) == 5 and all(one["text"] in run("controls", "hosts/source/node.toml")[1] for one in controls), controls)
 post("unpin", edge="oslo", feed="north")
 post("unban", relay="west", feed="north")
 post("latency", latency="default")
 post("on-air", feed="south")
+post("slate", state="off")
 require(get("controls")["controls"] == [], "controls are left")
 post("switch", feed="north", sites=["oslo"], at=soon)
 post("switch", feed="north", sites=["oslo"], cancel=True)

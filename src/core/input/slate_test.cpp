@@ -1,0 +1,210 @@
+// A feed's slate, from its file to frames, in virtual time.
+
+#include <gmock/gmock.h>
+
+#include "core/input/legs.h"
+#include "core/ts/counter.h"
+#include "core/ts/test_stream.h"
+
+namespace lockstep::io {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+constexpr ts::Ticks kStep = ts::kTicksPerSecond / 50;
+constexpr Duration kFrameTime = 20ms;
+
+std::vector<Bytes> clip_of(size_t pictures) {
+  return ts::TestStream(
+             {.frame_ticks = kStep, .picture_bytes = 500, .keyframe_bytes = 2000, .seed = 9})
+      .frames(pictures);
+}
+
+/// The parameter is the clip's length in pictures.
+class Slate : public testing::TestWithParam<size_t> {
+ protected:
+  /// Pictures in a row of the match, or of the slate.
+  struct Stretch {
+    bool is_slate = false;
+    int pictures = 0;
+  };
+  enum class Encoder : std::uint8_t { kWell, kSilent, kPadding };
+
+  void run(Duration length, Encoder encoder, bool is_on = false) {
+    legs_.set_slate(clip_, is_on);
+    for (Duration passed{}; passed < length; passed += 5ms) {
+      if (passed % kFrameTime == 10ms) send(encoder);
+      legs_.advance(test_.now, test_.framer);
+      test_.wait_until(test_.now + 5ms);
+    }
+  }
+
+  void send(Encoder encoder) {
+    Bytes frame = match_.next_frame();
+    match_pictures_.insert(ts::picture_of(frame));
+    if (encoder == Encoder::kSilent) return;
+    if (encoder == Encoder::kPadding) {
+      frame = {ts::kSyncByte, 0x1f, 0xff, 0x10};
+      frame.resize(ts::kPacketBytes);
+    }
+    legs_.add(test_.now, 0,
+              {.arrived = test_.now,
+               .bytes = frame,
+               .join = std::exchange(join_, Join::kFollows),
+               .may_hide_loss = true});
+  }
+
+  /// Each must open with a keyframe at a cut, and then lack nothing.
+  std::vector<Stretch> stretches() {
+    EXPECT_THAT(test_.having(&FrameTraits::damaged), IsEmpty());
+    std::vector<Stretch> all;
+    ts::Ticks last = 0;
+    bool is_cut = true;
+    for (const ts::FrameCollector::Cut& cut : test_.cuts) {
+      is_cut |= cut.traits.discontinuity;
+      const std::string picture = ts::picture_of(cut.bytes);
+      if (picture.empty()) continue;
+      const bool is_slate = !match_pictures_.contains(picture);
+      const bool opens = all.empty() || all.back().is_slate != is_slate;
+      const ts::Ticks stamp = ts::pes_start(ts::Packet(cut.bytes)).value().dts.value();
+      EXPECT_EQ(std::exchange(is_cut, false), opens) << all.size();
+      const bool is_keyframe =
+          (stamp - match_.shape.first_dts) / kStep % match_.shape.keyframe_every == 0;
+      EXPECT_TRUE(opens ? is_keyframe : stamp == last + kStep) << all.size();
+      EXPECT_FALSE(cut.follows_loss) << all.size();
+      if (opens) all.push_back({is_slate});
+      ++all.back().pictures;
+      last = stamp;
+    }
+    return all;
+  }
+
+  static auto shows(bool is_slate, int least, int most) {
+    return testing::FieldsAre(is_slate, testing::AllOf(testing::Ge(least), testing::Le(most)));
+  }
+  static auto match(int least, int most) { return shows(false, least, most); }
+  static auto slate(int least, int most) { return shows(true, least, most); }
+
+  ts::TestStream match_{{.frame_ticks = kStep, .picture_bytes = 900, .keyframe_bytes = 3000}};
+  std::set<std::string> match_pictures_;
+  Join join_ = Join::kNewSender;
+  std::shared_ptr<const SlateClip> clip_ =
+      std::make_shared<SlateClip>(SlateClip::of(ts::joined(clip_of(GetParam()))));
+  ts::TestFramer test_;
+  Legs legs_{{"encoder"}, test_.events};
+};
+
+INSTANTIATE_TEST_SUITE_P(Pictures, Slate, testing::Values(4, 37, 499));
+
+TEST_P(Slate, IsSilentWhileTheInputIsWell) {
+  run(5s, Encoder::kWell);
+  EXPECT_THAT(stretches(), ElementsAre(match(249, 250)));
+  EXPECT_EQ(test_.framer.status(test_.now).legs.size(), 1);
+  EXPECT_EQ(test_.events.count("slate") + test_.events.count("leg"), 0);
+}
+
+TEST_P(Slate, CoversEachFailureOfTheInput) {
+  run(3s, Encoder::kWell);
+  for (const Encoder failure : {Encoder::kSilent, Encoder::kPadding}) {
+    run(42'200ms, failure);
+    EXPECT_TRUE(test_.framer.status(test_.now).legs.back().plays_slate);
+    run(5800ms, Encoder::kWell);
+  }
+  EXPECT_THAT(stretches(), ElementsAre(match(150, 150), slate(2079, 2081), match(270, 270),
+                                       slate(2079, 2081), match(269, 270)));
+  EXPECT_EQ(test_.events.count("slate_up"), 2);
+  EXPECT_EQ(test_.events.count("slate_down"), 2);
+}
+
+TEST_P(Slate, GoesUpAtOnceByCommandAndDownAtTheNextKeyframe) {
+  run(3s, Encoder::kWell);
+  for (const Duration length : {200ms, 3200ms, 30'200ms}) {
+    run(length, Encoder::kWell, true);
+    run(1s, Encoder::kWell);
+  }
+  EXPECT_THAT(stretches(),
+              ElementsAre(match(150, 150), slate(29, 31), match(30, 30), slate(179, 181),
+                          match(30, 30), slate(1529, 1531), match(29, 30)));
+  EXPECT_EQ(test_.events.count("leg_trouble"), 0);
+}
+
+TEST_P(Slate, ThatIsOnFromTheStartLetsNoPictureOfTheInputBy) {
+  run(4s, Encoder::kWell, true);
+  EXPECT_THAT(stretches(), ElementsAre(slate(199, 200)));
+}
+
+TEST_P(Slate, StaysWhenItIsTurnedOffWithNoInput) {
+  run(3s, Encoder::kWell);
+  run(1s, Encoder::kWell, true);
+  run(2s, Encoder::kSilent, true);
+  run(2s, Encoder::kSilent);
+  EXPECT_THAT(stretches(), ElementsAre(match(150, 150), slate(248, 250)));
+}
+
+TEST_P(Slate, GivesWayToAFeedOfSoundAlone) {
+  match_.shape.video_pid = ts::kNullPid;
+  run(3s, Encoder::kWell);
+  EXPECT_EQ(test_.events.count("slate_up"), 0);
+  run(3s, Encoder::kWell, true);
+  run(1s, Encoder::kWell);
+  EXPECT_EQ(test_.events.count("slate_down"), 1);
+}
+
+TEST_P(Slate, MayBeReplacedOrRemovedWhileItIsUp) {
+  run(1s, Encoder::kWell);
+  run(1s, Encoder::kWell, true);
+  clip_ = std::make_shared<SlateClip>(*clip_);
+  run(1s, Encoder::kWell, true);
+  EXPECT_TRUE(is_slate_up(test_.framer.status(test_.now).legs));
+  clip_.reset();
+  run(1s, Encoder::kWell, true);
+  EXPECT_TRUE(match_pictures_.contains(ts::picture_of(test_.cuts.back().bytes)));
+  EXPECT_THAT(test_.having(&FrameTraits::damaged), IsEmpty());
+}
+
+TEST_P(Slate, CountsOnInEveryPidFromRoundToRound) {
+  SlatePlayer player(clip_, {});
+  std::map<ts::Pid, ts::Counter> counters;
+  ts::Ticks last_pcr = 0;
+  for (size_t count = 0; count < 3 * GetParam(); ++count) {
+    ts::for_each_packet(player.take(player.next_wake()).value().bytes, [&](const ts::Packet& one) {
+      EXPECT_NE(counters[one.pid()].add(one), ts::Counter::Step::kJump);
+      if (const auto pcr = one.pcr()) {
+        EXPECT_LT(std::exchange(last_pcr, *pcr), *pcr);
+      }
+    });
+  }
+  EXPECT_EQ(player.next_wake(), LocalTime{} + (3 * static_cast<int>(GetParam()) * kFrameTime));
+}
+
+TEST(SlateClip, ThatIsCutAnywhereKeepsItsWholePicturesFromAKeyframeOn) {
+  const std::vector<Bytes> frames = clip_of(61);
+  Bytes file = ts::joined({frames.begin() + 3, frames.end() - 1});
+  file.insert(file.end(), frames.back().begin(), frames.back().begin() + 500);
+  EXPECT_EQ(SlateClip::of(ByteView(file).subspan(77)).pictures.size(), 30);
+}
+
+TEST(SlateClip, ThatEndsAmongReorderedPicturesLastsUntilTheLastIsShown) {
+  EXPECT_EQ(SlateClip::of(ts::joined(clip_of(2))).length, 4 * kStep);
+}
+
+TEST(SlateClip, SaysWhatIsWrongWithIt) {
+  const std::vector<Bytes> frames = clip_of(20);
+  const std::vector<std::pair<Bytes, std::string>> files{
+      {{}, "not MPEG-TS"},
+      {ts::joined(ts::TestStream({.frame_ticks = ts::kTicksPerSecond}).frames(3)), "under 5"},
+      {Bytes(5000, 'x'), "not MPEG-TS"},
+      {ts::joined(ts::TestStream({.video_pid = ts::kNullPid}).frames(20)), "no video"},
+      {ts::joined({frames.begin() + 1, frames.end()}), "no keyframe"},
+      {ts::joined({ts::joined(frames), ts::joined(frames)}), "time stamps"}};
+  for (const auto& file : files) {
+    EXPECT_THAT([&] { return SlateClip::of(file.first); },
+                ThrowsMessage<std::runtime_error>(HasSubstr(file.second)));
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::io
