@@ -52,7 +52,13 @@ class RecordsTest : public testing::Test {
       writer.add(TimeSample{clock.local(own(now)), clock.date(now) + (queue / 2), 400us + queue});
       const TrueTime seen =
           own(node == 0 ? now : now + host.delay + (now == host.slow ? 20ms : 0ms));
-      const Sighting frame{seen, seen, number, number, 1000, true};
+      const Sighting frame{.first_byte = seen,
+                           .last_byte = seen,
+                           .hash = number,
+                           .head_hash = number,
+                           .picture_hash = number,
+                           .size = 1000,
+                           .keyframe = true};
       if (node == 0) writer.add(SentFrame{frame});
       const bool is_dark = now >= host.dark && now - host.dark < 1s;
       if (node >= world.first_edge() && !is_dark) writer.add(frame);
