@@ -100,7 +100,7 @@ We traced that list, and the wrong worlds of 2001 to 2150. No new seeds were swe
 | 2032 | A frame without a stamp passed for a reconnection's backlog | The backlog ends with the first stamp that is on time |
 | 903 | One program's short step back passed for a delay | The capture clock starts afresh there too |
 | 115 | An edge took a loop's keyframe for a repeat, and was dark for a round | A picture that has played twice places nothing |
-| 1042 | A loop began again in a loss, at a hole of its last round, and the legs waited for a round | One sender that has had the time to begin again has done so |
+| 1042 | A loop began again in a loss, for the first time or at a hole of its last round, and the legs waited for a round | One sender that has had the time to begin again has done so |
 | 1316 | A picture from a round ago passed for a slipped count | Only the ledger's 11 s count |
 | 660 | One program went back in a loss, and the others waited for it | The frame passes, as it does without a loss |
 | 630 | A restart on the same raw port lost its opening tables | Tables after a silence, before a seam, open a run |
@@ -141,5 +141,4 @@ These failed:
 | 243, 642, 660, 836 | A program has gone back by an odd number of fields, and the field after a loss is up to 40 ms early | It looks like a first field that is late. The lab's pairs of fields part at such a step, which we have not seen an encoder do |
 | 849; the whole worlds 903 and 1210 | Frames that a leg had are skipped and logged: 101, 23 and 1 | The first waits in doubt, and a shorter wait has not been tried. The others are not traced |
 | `found/leg-grows-old-in-doubt`, which is 849 with fewer faults | A program goes back by about a slow leg's lag, so that leg is paired with the later round. It takes over, and 82 frames repeat, where 92 did | **Not tried:** keeping a leg in its round by its measured shift, or naming a picture by the other programs too |
-| `found/loop-wraps-in-a-loss`, which is 1042 with fewer faults | A loop's first new start is lost, and passes for a step back. A round is skipped, unlogged | **Not tried:** the rule of 1042 where there is no hole |
 | 216 | A leg that is held and then stalls is late by both | An encoder's stutter looks the same, as above |

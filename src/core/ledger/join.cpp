@@ -237,11 +237,12 @@ class Comparison {
     if (opening->number == entry.number)
       return !picture.recurs || (picture.link == Link::kNewSender && !picture.id.keyframe) ||
              ((step == 0s || &entry == &tip_) && picture.link != Link::kNewStream);
-    // A clip that has looped before may lose the start of a round.
+    // A clip may lose the start of a round.
     const auto at = copy_.from(picture.number);
     const Duration silence = at == copy_.entries().begin() ? 0s : at->time - std::prev(at)->time;
-    return !(entry.recurs && picture.is_seam &&
-             past(entry, *opening) < silence + kLongestUsualPause);
+    const bool may_loop =
+        entry.recurs || (entry.time - opening->time < silence && is_next_round(entry, picture));
+    return !(may_loop && picture.is_seam && past(entry, *opening) < silence + kLongestUsualPause);
   }
 
   /// In a loop, a copy may first be found a round behind or ahead of where it is.
