@@ -289,6 +289,7 @@ class Framer::State {
     sound_has_loss_ |= verdict.follows_shortfall;
     if (verdict.follows_shortfall) sound_check_.note_hole(kUnknownLoss);
     sound_check_.note_counter(packet);
+    if (verdict.starts_frame && !packet.starts_unit()) sound_check_.note_cut_in_sound();
   }
 
   void take_packet(const ts::Packet& packet, const ts::Arrivals::Piece& piece,

@@ -43,6 +43,13 @@ void SoundCheck::add(const Packet& packet, bool is_cut) {
   if (track.bytes_due) *track.bytes_due -= std::ssize(packet.payload());
 }
 
+// At a constant rate, cuts can fall on the starts of many PES packets in a row by chance.
+void SoundCheck::note_cut_in_sound() {
+  for (Track& track : tracks_ | std::views::values) {
+    if (track.is_open()) track.whole_lumps = std::min(track.whole_lumps, 0);
+  }
+}
+
 void SoundCheck::begin_frame() {
   // One that a silence has cut says nothing of the muxer's habit, but two in a row do.
   const bool is_cut =

@@ -26,6 +26,8 @@ class SoundCheck {
   void note_pause() { has_paused_ = true; }
   /// Its end is that of a later frame.
   void note_splice() { is_spliced_ = true; }
+  /// The open frame ends where no PES packet begins, so the rest of its sound may be in the next.
+  void note_cut_in_sound();
   void begin_frame();
   /// Whether each frame has been one PES packet, and the open one's has not shown its end.
   [[nodiscard]] bool is_unfinished() const;

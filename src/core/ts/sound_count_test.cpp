@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/ts/sound_check.h"
 #include "core/ts/test_stream.h"
 
 namespace lockstep::ts {
@@ -133,6 +134,19 @@ TEST_F(Lumps, AMuxerThatCountsAfreshBetweenTwoHasLostNone) {
   lose(0);
   send_loud(2);
   EXPECT_EQ(lost_, 0);
+}
+
+TEST_F(Lumps, AnUnfinishedOneIsNoLossIfTheCutFallsInsideIt) {
+  SoundCheck check;
+  const auto add = [&check](const Packet& packet) {
+    check.note_counter(packet);
+    check.add(packet, packet.starts_unit());
+  };
+  for (int index = 0; index < 10; ++index) for_each_packet(lump(kLoud, 1), add);
+  for_each_packet(ByteView(lump(kLoud, 1)).first(2 * kPacketBytes), add);
+  EXPECT_TRUE(check.is_harmed());
+  check.note_cut_in_sound();
+  EXPECT_FALSE(check.is_harmed());
 }
 
 TEST(SoundCount, AtAConstantRateThePcrShowsALossBeforeAnyCounterDoes) {
