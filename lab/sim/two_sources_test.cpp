@@ -156,7 +156,7 @@ TEST(TwoSources, KeepThePromiseThatEachShrunkWorldBroke) {
       {"low-count", "rtp_reused"},        {"restart-with-fields", "skew"},
       {"restart-on-slate", "skew"},       {"program-goes-back", "unlogged"},
       {"backlog-after-loan", "repeated"}, {"many-margins", "rtp_reused"},
-      {"restart-behind", "unlogged"}};
+      {"restart-behind", "unlogged"},     {"older-than-leader", "early"}};
   for (const auto& [name, kind] : worlds) {
     const Report report = simulate(World(
         load_scenario(fmt::format("{}/scenarios/splits/{}.toml", LOCKSTEP_SOURCE_DIR, name), {})));

@@ -161,7 +161,7 @@ class Finder {
     const FeedTime until = reached.had_input ? reached.until : reached.newest.capture;
     for (first = std::max(first, intake_.begin_serial()); intake_.holds(first); ++first) {
       if (intake_[first].bytes.empty() && intake_[first].ended) continue;
-      if ((is_new || capture_of(first) >= until + kSameMoment) &&
+      if (capture_of(first) >= (is_new ? reached.newest.capture : until + kSameMoment) &&
           (capture_of(first) >= earliest || intake_[first].capture >= legacy_.taken_at))
         break;
     }
