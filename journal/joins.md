@@ -42,6 +42,13 @@ Only the last was built.
 - That a lagging standby need only skip its wait if the leader had been silent before its first new frame. A restarted clip then still lost its keyframe.
 - That the same goes for a source that has restarted. The silence is then its own, and it went ahead of a standby that had 15 more pictures (`splits` 8100041 with lagging inputs).
 
+## The constant rate again
+
+`constant-rate-takeover-holes-hls` later failed with 3 or 4 gaps. We suspected the newest changes to the marker, but 19eddc87 fails too, in 2 runs of 2. Every run called frames 543 and 609 damaged, so the takeover was not the cause.
+
+The framer trusts a muxer after eight frames in a row have each been one PES packet, and then takes an unfinished one for a loss. At a constant rate that many can come by chance, and the next cut falls on a PCR inside a PES packet.
+Such a cut now ends the trust before the frame is judged. The case failed in 3 runs of 3 before, and in none of 4 after.
+
 ## In random worlds
 
 Simulated, before and after, without the last two corrections above.

@@ -117,6 +117,18 @@ These are lagging `splits` 8100001 to 8100040, all with sound. The two pairs are
 Holding only the frames without sound left one frame wrong. The wait takes up to 300 ms from repairs for as long as the other source is silent.
 Sound that comes more seldom is an open bug. To try: a source that signs an unchecked frame leaves a margin and takes names of its own, at the cost of merging in such a split.
 
+We tried that by marking every such frame as incomplete ([the patch](trials/mark-unchecked-sound.patch)), at a latency of 900 ms, where no source waits.
+`scenarios/splits/lost-sound.toml` then failed in none of 8 draws, from 6. But it lost in the 21 lagging `splits` on raw UDP that both builds finished (8100001 to 8100020, and 8100022).
+
+| | without | with |
+| --- | --- | --- |
+| worlds with a shared RTP number | 2 | 3 |
+| with other bytes under one HLS name | 1 | 0 |
+| with a segment's number going back | 0 | 1 |
+| frames missed | 858 | 892 |
+
+Probably that is since the ledger takes no incomplete picture for a landmark, and since the count moves at every such frame.
+
 ### The audit's frame in two pieces
 
 The records show 18 full datagrams, which the source took for a whole picture, and one more 1.1 s later. To wait for that would have missed the deadline.
@@ -128,5 +140,6 @@ So it is [a limit](../docs/limits.md#what-an-input-cannot-show).
 A source that restarts in a split cannot be placed, so its side's segments have other numbers, under other names (9600021, 9600213, 9700112).
 
 The check showed one more, which builds without these rules have too: lagging 8100037 with `feed.tone=true`, in about half of its draws. A source takes over from one that lags by 1.5 s, and signs
-33 frames that are older than that one's last, all at one time. The judge then finds frames 16 ms early. To try: `first_to_send` passes over them.
+33 frames that are older than that one's last, all at one time. The judge then finds frames 16 ms early. `first_to_send` now passes over them.
+The shrunk world, `older-than-leader`, has early frames in none of 8 draws, from 5, and misses 1,340 frames, from 1,292. Of lagging 8100001 to 8100040 none has, from 1, and 4,350 are missed, from 4,340.
 The 1,360 more missed frames of the second pair above are in that world and 8100009. Probably chance gave the lead to the lossier input at the healing.
