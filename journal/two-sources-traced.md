@@ -129,6 +129,16 @@ We tried that by marking every such frame as incomplete ([the patch](trials/mark
 
 Probably that is since the ledger takes no incomplete picture for a landmark, and since the count moves at every such frame.
 
+Two narrower forms followed, in the same worlds.
+
+| form | `lost-sound` fails in | shared RTP number | other bytes under one name | frames missed | why it lost |
+| --- | --- | --- | --- | --- | --- |
+| [One margin for a run of such frames](trials/one-margin-for-sound.patch), which only the marker sees | 8 of 8 | 1 | 1 | 862 | In 5 worlds, one epoch gave a picture two RTP numbers, probably the leader's and its spare's |
+| [One margin, in an epoch of its own](trials/margin-and-epoch-for-sound.patch), and parts named by their bytes | none | 2 | 0 | 870 | A flawless input's sequence jumps when either source dies |
+
+We measured that jump with real processes, at the default latency, with ffmpeg's AAC at 48 kbps on raw UDP. It was 779 numbers when the leader died, and 100 when the standby did. Without the patch there is none.
+Receivers would count a false loss at each such failure, which [the manual](../docs/redundancy.md#two-hosts-at-a-site) rules out. Left to try: the names alone, which would mend HLS and move no number.
+
 ### The audit's frame in two pieces
 
 The records show 18 full datagrams, which the source took for a whole picture, and one more 1.1 s later. To wait for that would have missed the deadline.
