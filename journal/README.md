@@ -12,6 +12,8 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Where the missed frames go](where-frames-go.md)
 - [Null packets off the wire](null-packets.md)
 - [Limits that were not there](false-limits.md)
+- [Who bears a backlog](backlog.md)
+- [Thin lines in heavy jitter](clumps.md)
 
 ## Relays and routes
 
@@ -62,6 +64,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [One ledger of pictures, and the legs that ask it](ledger.md)
 - [One line of time for legs, and one count of what is lost](inputs-on-one-line.md)
 - [The failures of one source, sorted by cause](one-source-by-kind.md)
+- [A slate is a leg that is open only while it is needed](slate-key.md)
 
 ## Two sources
 
@@ -77,6 +80,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Takeovers on the ledger, and one line of time](source-on-the-ledger.md)
 - [Where two streams of frames meet: eleven open cases, by cause](joins.md)
 - [The failures of two sources, sorted by cause](two-sources-by-kind.md)
+- [Two sources' wrong answers, traced a second time](two-sources-traced.md)
 
 ## RTP and HLS numbers
 
@@ -93,10 +97,10 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Frames lost to a processor that is taken away](taken-processors.md)
 - [Keyframes that fall together](keyframes-together.md)
 - [Inputs, outputs and the kernel](outputs-and-the-kernel.md)
-- [An output that changes feed](channel.md)
 - [RIST without librist](rist.md)
 - [SMPTE 2022-1 FEC](smpte-fec.md)
 - [Other programs' URL options](url-options.md)
+- [An output that changes feed](channel.md)
 
 ## Viewers
 
@@ -131,7 +135,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Wrong and missing log lines](gap-lines.md)
 - [Telling a dead node from a lost report](telemetry.md)
 - [The wall: sites first, and the page remembers nothing](wall.md)
-- [Match day on the wall: check-ins, and ten thousand sites](match-day.md)
+- [Match day on the wall](match-day.md)
 
 ## CPU and scale
 
