@@ -1,7 +1,7 @@
 # Bugs, by subject and cause
 
 Each entry says how a bug showed, its cause and what was tried. Most share their name with a script in [tests/cases](../../tests/cases).
-An entry tells of the code as it then was, so only the [known issues](../../README.md#known-issues) say what is still open.
+An entry tells of the code as it then was, so only the [known issues](../../docs/known-issues.md) say what is still open.
 The grouping is model-labelled from each entry's first account of its cause, which is sometimes a guess.
 
 ## The report and the as-run record
