@@ -140,5 +140,27 @@ These failed:
 | 1190 | A loss hides a program's step back by one picture, and 10 frames are 17 ms early | A longer way looks the same, and is smoothed |
 | 243, 642, 660, 836 | A program has gone back by an odd number of fields, and the field after a loss is up to 40 ms early | It looks like a first field that is late. The lab's pairs of fields part at such a step, which we have not seen an encoder do |
 | 849; the whole worlds 903 and 1210 | Frames that a leg had are skipped and logged: 101, 23 and 1 | The first waits in doubt, and a shorter wait has not been tried. The others are not traced |
-| `found/leg-grows-old-in-doubt`, which is 849 with fewer faults | A program goes back by about a slow leg's lag, so that leg is paired with the later round. It takes over, and 82 frames repeat, where 92 did | **Not tried:** keeping a leg in its round by its measured shift, or naming a picture by the other programs too |
+| `found/leg-grows-old-in-doubt`, which is 849 with fewer faults | A program goes back by about a slow leg's lag, so that leg is paired with the later round. It takes over, and 82 frames repeat, where 92 did | Two fixes were left: keeping a leg in its round by its measured shift, or naming a picture by the other programs too. [The repeats are mended below](#a-leg-stays-in-its-round) |
 | 216 | A leg that is held and then stalls is late by both | An encoder's stutter looks the same, as above |
+
+## A leg stays in its round
+
+In `found/leg-grows-old-in-doubt` the slow leg was rightly paired, 2.96 s behind, until a program went back by 2.8 s. The rule that moves a copy to a loop's nearer round then moved it,
+and it seemed to be ahead. That rule now asks the leg's past first. A loop fits two lags that are a round apart alike, but for its losses, and a stream that went back once does not.
+So a leg stays if over half as many again of its pictures fit the lag that it has. That margin is for losses, and no other was tried.
+The lag is the ledger's own and not the shift of `LegTimes`, which is in doubt after each reconnection and which a second source does not have.
+
+| rule | frames repeated | the same, if the leg reconnects with stamps 4 s apart |
+| --- | --- | --- |
+| before | 82 | 82 |
+| the past is compared by heads, which include stamps | 0 | 82 |
+| by heads without their stamps | 0 | 0 |
+
+The world's unlogged skip and its 74 false gaps went too. The 64 known small worlds have exactly the breaches that they had. Both columns are in `scenarios/inputs`, as `program-goes-back-by-a-legs-lag`
+and `program-goes-back-as-a-leg-is-restamped`.
+
+- **Giving a leg that is restamped throughout its whole past** was dropped. It is compared only from its last equal picture on, so it finds no earlier round, and such a world passed before too.
+- **Naming a picture by all programs** was not built, since nothing was left for it to mend. Two muxers may interleave programs differently, and would then give one picture two names.
+
+The world still fails as 849 does. After the encoder's restart the fast leg waits in doubt, and 109 frames that it had are skipped and logged, as before.
+A leg that first connects while the program is repeating has no past to ask.

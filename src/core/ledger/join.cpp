@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 #include <vector>
 
 namespace lockstep {
@@ -245,13 +246,40 @@ class Comparison {
     return !(may_loop && picture.is_seam && past(entry, *opening) < silence + kLongestUsualPause);
   }
 
+  /// Whether the copy's past fits `lag` far better than `other_lag`. A loop fits lags
+  /// that are a round apart alike, but for its losses. A stream that went back once does not.
+  [[nodiscard]] bool past_rules_out(Duration other_lag, Duration lag) const {
+    const Duration half_round = std::chrono::abs(lag - other_lag) / 2;
+    // The copy may have changed its muxer meanwhile, and so its stamps.
+    const auto name = [](const Entry& any) { return any.id.head - any.id.stamp.value_or(0); };
+    std::set<std::pair<std::uint64_t, LocalTime>> played;
+    for (const Entry& entry : feed_.entries()) played.emplace(name(entry), entry.time);
+    const auto fits = [&](const Entry& picture, Duration any_lag) {
+      const LocalTime due = picture.time - any_lag;
+      return played.lower_bound({name(picture), due - half_round}) !=
+             played.lower_bound({name(picture), due + half_round});
+    };
+    int fit = 0;
+    int fit_other = 0;
+    for (const Entry& picture : copy_.entries()) {
+      if (picture.time - std::max(lag, other_lag) < feed_.entries().front().time ||
+          picture.time - std::min(lag, other_lag) > tip_.time)
+        continue;
+      if (fits(picture, lag)) ++fit;
+      if (fits(picture, other_lag)) ++fit_other;
+    }
+    return 2 * fit > 3 * fit_other;
+  }
+
   /// In a loop, a copy may first be found a round behind or ahead of where it is.
   void prefer_nearer_round() {
     if (!joint_.pair) return;
     const auto pair_if_nearer = [&](const Entry& entry, const Entry& picture) {
+      const Duration lag = picture.time - entry.time;
       if (!picture.is_open && (entry.recurs || picture.recurs) &&
           !may_be_neighbours(entry, picture) && are_equal(entry, picture, false) &&
-          std::chrono::abs(picture.time - entry.time) < std::chrono::abs(joint_.pair->lag) / 2)
+          std::chrono::abs(lag) < std::chrono::abs(joint_.pair->lag) / 2 &&
+          !past_rules_out(lag, joint_.pair->lag))
         pair(entry, picture);
     };
     const Entry& newest = copy_.entries().back();
