@@ -409,9 +409,10 @@ class Tournament {
       // It has yet to find the others, and says that it is starting.
       if (network_.now < one.started_at + 3s) continue;
       const Node& node = *one.program->host().feed();
-      looks_.push_back({at, one.name,
-                        assess({.own = one.program->telemetry(node).status(),
-                                .cluster = one.program->cluster(node)})});
+      Snapshot snapshot;
+      snapshot.own = one.program->telemetry(node).status();
+      snapshot.cluster = one.program->cluster(node);
+      looks_.push_back({at, one.name, assess(snapshot)});
     }
   }
 
