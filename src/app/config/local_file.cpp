@@ -24,7 +24,7 @@ bool is_in_the_way(const StreamUrl& planned, const std::vector<FeedConfig>& loca
 void take_outputs(Config& config, LocalOutputs local) {
   const auto is_taken = [&](const StreamUrl& url) { return is_in_the_way(url, local.feeds); };
   if (config.channel.is_local) {
-    local.feeds.push_back({.outputs = config.channel.outputs});
+    local.feeds.emplace_back().outputs = config.channel.outputs;
   } else if (std::erase_if(config.channel.outputs, is_taken) > 0) {
     config.local.cautions.emplace_back("takes the address of an output of the channel");
   }
