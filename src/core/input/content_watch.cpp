@@ -76,12 +76,13 @@ void ContentWatch::Tap::handle_bytes(LocalTime now, LocalTime arrived, ByteView 
                                      Duration doubt) {
   next_.handle_bytes(now, arrived, bytes, doubt);
   watch_.now_ = now;
-  watch_.aligner_.add(bytes);
+  if (!watch_.is_on_slate_) watch_.aligner_.add(bytes);
 }
 
 void ContentWatch::Tap::handle_restart(LocalTime now, InputSender sender) {
   next_.handle_restart(now, sender);
   watch_.aligner_.reset();
+  watch_.is_on_slate_ = sender.is_slate;
 }
 
 void ContentWatch::take_packet(const ts::Packet& packet) {

@@ -29,6 +29,8 @@ class ContentWatch {
       next_.handle_loss(now, most_bytes);
     }
     void handle_restart(LocalTime now, InputSender sender) override;
+    void expect_hidden_loss() override { next_.expect_hidden_loss(); }
+    void forget_arrivals() override { next_.forget_arrivals(); }
     void expect_more(LocalTime by) override { next_.expect_more(by); }
     void handle_legs(std::vector<LegStatus> legs) override { next_.handle_legs(std::move(legs)); }
 
@@ -70,6 +72,8 @@ class ContentWatch {
                                              [this](const auto& one) { take_packet(one); });
                        },
                        [](ByteView /*junk*/) {}};
+  /// A slate has tracks of its own, which are no change of the input's.
+  bool is_on_slate_ = false;
   ts::Tables tables_;
   std::map<ts::Pid, Cues> cues_;
   RateLimit cue_lines_{100ms, 50};

@@ -67,6 +67,16 @@ class ContentWatchTest : public testing::Test, public EventSink, public InputSin
   size_t passed = 0;
 };
 
+TEST_F(ContentWatchTest, ASlateWithOtherTracksRaisesNoAlarm) {
+  run_for(3s, english + spanish);
+  ContentWatch::Tap(watch, *this).handle_restart(now, {.is_slate = true});
+  run_for(3s, english);
+  EXPECT_EQ(watch.trouble(), std::nullopt);
+  ContentWatch::Tap(watch, *this).handle_restart(now, {});
+  run_for(3s, english);
+  EXPECT_NE(watch.trouble(), std::nullopt);
+}
+
 TEST_F(ContentWatchTest, ListsEachPidWithItsCodecLanguageAndRate) {
   using testing::FieldsAre;
   run_for(2s, english + spanish);
