@@ -27,8 +27,9 @@ struct PathUse {
 std::vector<PathUse> paths_used(const Config& config) {
   std::vector<PathUse> uses;
   std::vector<FeedConfig> feeds = config.feeds;
-  feeds.push_back(
-      {.outputs = config.channel.outputs, .has_local_outputs = config.channel.is_local});
+  FeedConfig& channel = feeds.emplace_back();
+  channel.outputs = config.channel.outputs;
+  channel.has_local_outputs = config.channel.is_local;
   for (const FeedConfig& feed : feeds) {
     if (!feed.slate.empty()) uses.push_back({feed.slate});
     if (feed.has_local_outputs) continue;

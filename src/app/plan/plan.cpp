@@ -526,7 +526,9 @@ class PlanReader {
     if (host.role == Role::kEdge) hide_others_feeds(index, rights, config.priority, draft);
     host.text = draft.text();
     host.ports = ports_of(config);
-    note_outputs(host, {.outputs = config.channel.outputs}, rights);
+    FeedConfig channel;
+    channel.outputs = config.channel.outputs;
+    note_outputs(host, channel, rights);
     if (!config.channel.feed.empty() && !contains(plan_.feeds, config.channel.feed))
       document_.complain(line, "channel.feed: the plan has no feed " + config.channel.feed);
     for (const FeedConfig& feed : config.feeds) {
