@@ -72,3 +72,8 @@ Charging writes without offload, at 4 ns a byte, made `one-site-4-feeds` miss 3 
 | **and their bytes in slabs** | 0.16, 0.16, 0.18 | 0.32 | 1.3 to 1.4 |
 
 A courier for each 1.5 Gbps, waking at every tick, took 2.0 to 2.2 cores and starved the senders. Packets that come singly cost far more: 2 Gbps took 1.2 cores before the change.
+
+## 256 feeds
+
+A host's limit was 64, because a hello named all its feeds in one packet. Hellos now come in pages. One simulated run of 256 feeds of 0.2 Mbps at 10 fps, through two relays
+to one edge, missed none of 7,680 frames. It took 52 core-seconds for about 15 s, so a feed costs much even when it carries little. No real run has had more than 64.
