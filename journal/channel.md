@@ -48,6 +48,17 @@ RTP stamps need no lead: they are the signed capture date at 90 kHz. A step of a
 A site draws, and is owed, what it has a right to. A right to a match begins 5 s early, so a schedule of matches needs nothing new. To narrow a standing right to
 the channel's turns, the sources would have to know which feeds an edge takes for the channel alone, and `local.toml` can change that. Not built: grant the feed from just before the switch.
 
+At first a waiting feed's frames counted as played, by an output called `standing by`, so that the site would not look dark. That was a false bill: a studio feed that was on
+for ten minutes was billed for the day.
+
+| option | verdict |
+| --- | --- |
+| Count them as missed, since no output took them | Every site with a channel would be dark in all feeds but one |
+| Count the time as not owed | It needs no column. But an edge that has not heard of a switch waits when it should play, and would excuse itself |
+| Record them under a subject of their own, and report the time as `standby_seconds` | Chosen. It says only what the edge knows. Where twins differ, the one that gave the frame out counts |
+
+Frames that an edge lacks while their feed waits still count as missed. It cannot say whose turn it was without them.
+
 ## Measured
 
 - `tests/cases/outputs/channel-changes-feed.py`, with real processes: three feeds with groups of 30, 23 and 37 pictures, whose stamps leap 8,500 s forward and 9,000 s back. It has 4% loss, a relay killed at the first cut and

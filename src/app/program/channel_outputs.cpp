@@ -6,6 +6,7 @@
 #include <mutex>
 #include <ranges>
 
+#include "core/account/entry.h"
 #include "core/base/utc_text.h"
 #include "core/log/format.h"
 
@@ -103,7 +104,7 @@ void ChannelOutputs::write(const std::string& feed, Release release) {
                             marks.remark(*frame, switcher.turn(), step_of(choice, has_twin_))),
                         release.due);
     }
-    given_.push_front({feed, frame->number});
+    given_.push_front({feed, frame->number, frame->capture});
     if (given_.size() > kMaxUnreadDeliveries) given_.pop_back();
   }
   if (!choice.passes() && release.shift == 0s)
@@ -122,7 +123,9 @@ void ChannelOutputs::share_out_deliveries() {
       return unread_[feed].by_output.try_emplace(output.output, none).first->second;
     };
     for (const FrameFate& fate : output.frames) {
-      const auto given = std::ranges::find(given_, fate.frame.number, &Given::number);
+      const auto given = std::ranges::find_if(given_, [&](const Given& one) {
+        return one.number == fate.frame.number && one.capture == fate.frame.capture;
+      });
       if (given != given_.end()) share_of(given->feed).frames.push_back(fate);
     }
     if (output.handed_over) {
@@ -139,7 +142,7 @@ void ChannelOutputs::take_deliveries(const std::string& feed, std::vector<Output
   Unread unread = std::exchange(unread_[feed], {});
   // A feed that only waits for its turn has no decoder to be dark.
   if (all.empty() && has_outputs_ && (!unread.withheld.empty() || unread.by_output.empty()))
-    all.push_back({"standing by", std::move(unread.withheld)});
+    all.push_back({std::string(kStandingBy), std::move(unread.withheld)});
   for (auto& [name, output] : unread.by_output) all.push_back(std::move(output));
 }
 

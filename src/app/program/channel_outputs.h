@@ -58,6 +58,8 @@ class ChannelOutputs {
   struct Given {
     std::string feed;
     FrameNumber number = 0;
+    /// Two feeds may use one number.
+    FeedTime capture{};
   };
   struct Unread {
     std::map<std::string, OutputDeliveries> by_output;

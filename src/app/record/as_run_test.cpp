@@ -644,7 +644,8 @@ TEST_F(AsRunTest, ARecordAloneGivesAMatchAsItWasLastExtended) {
   report_of("semi");
   EXPECT_THAT(
       printed_,
-      HasSubstr(",final,unchecked,93.333,28.000,0.000,2.000,0.000,0.000,0.000,0.000,0.000,0,\n"));
+      HasSubstr(
+          ",final,unchecked,93.333,28.000,0.000,2.000,0.000,0.000,0.000,0.000,0.000,0.000,0,\n"));
   EXPECT_THAT([&] { report_of("other"); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("it has semi")));
   NodeEntry forged = claim(kMatchEntry, 0s, "semi");

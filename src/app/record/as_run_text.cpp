@@ -70,6 +70,7 @@ std::vector<std::pair<std::string_view, double>> times_of(const Report& report,
     times.emplace_back("not_owed_seconds", to_seconds(*length - std::min(*length, account.owed)));
   times.emplace_back("may_be_apart_seconds", to_seconds(account.apart));
   times.emplace_back("late_seconds", to_seconds(account.late));
+  times.emplace_back("standby_seconds", to_seconds(account.standby));
   return times;
 }
 

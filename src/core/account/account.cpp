@@ -96,6 +96,7 @@ bool is_rest_of(const Run& gap, const Run& piece) {
 
 void count_played(Account& account, const Runs& played, const Span& dates) {
   for (const Run& whole : played) {
+    if (whole.cause == kStandingBy) continue;
     const Run run = cut(whole, dates.moved(-whole.to_date));
     (run.cause == kWrittenLate ? account.frames_late : account.frames_played) += run.frames;
     account.spoiled += run.spoiled;
@@ -269,9 +270,13 @@ Account Accountant::settle(Playback playback, const Spans& slate, const Debt& de
   const Spans played = of_frames | pauses;
   const Spans late = time_as(frames.played, kWrittenLate);
   // The pause that a source waits out before it turns to a slate is no part of the match.
-  const Spans slate_and_pauses = slate | pauses.where([&](const Span& pause) {
-    return slate.meets({pause.from - 1ns, pause.to + 1ns});
-  });
+  const auto with_pauses = [&](const Spans& time) {
+    return time | pauses.where([&](const Span& pause) {
+      return time.meets({pause.from - 1ns, pause.to + 1ns});
+    });
+  };
+  const Spans standby = with_pauses(time_as(frames.played, kStandingBy)) - late;
+  const Spans output = played - standby;
   const Spans recorded = played | missed;
   const Spans seamless = recorded.closed(kSliver);
   const Duration shortest = air_.is_of_earlier_format ? kSliver : kShortestAbsence;
@@ -286,20 +291,21 @@ Account Accountant::settle(Playback playback, const Spans& slate, const Debt& de
                       (axis_.when(dates) - of_frames - missed);
   const Spans unrecorded = (absent - axis_.between_timelines()) & asked;
   Account account{.owed = (owed & asked).total(),
-                  .played = (played & asked).total(),
+                  .played = (output & asked).total(),
                   .missed = (missed & asked).total(),
                   .unrecorded = unrecorded.total(),
                   .joining = (joining & asked).total(),
                   .down_by_dates = (absent & axis_.between_timelines() & asked).total(),
-                  .slate = ((played & slate_and_pauses & asked) - late).total(),
+                  .standby = (standby & asked).total(),
+                  .slate = ((output & with_pauses(slate) & asked) - late).total(),
                   .late = (late & asked).total(),
-                  .apart = (played & air_.apart & asked).total(),
+                  .apart = (output & air_.apart & asked).total(),
                   .unrecorded_spans = axis_.dates_of(unrecorded)};
   count_played(account, frames.played, dates);
   count_missed(account, frames.gaps, dates);
   count_without_input(account, frames, dates);
   ensure(account.played + account.missed + account.unrecorded + account.joining +
-                 account.down_by_dates ==
+                 account.down_by_dates + account.standby ==
              account.owed,
          "each moment that was owed is played, missed or unrecorded, and only one of those");
   return account;

@@ -22,7 +22,7 @@ struct Account {
   /// They left after their window, as an output's URL allows, and are in neither count above.
   std::uint64_t frames_late = 0;
 
-  /// The sum of the five below. It includes all that was played, owed or not.
+  /// The sum of the six below. It includes all that was played, owed or not.
   Duration owed{};
   Duration played{};
   /// The edge ran and did not play, whether or not frames were made.
@@ -34,6 +34,8 @@ struct Account {
   Duration joining{};
   /// All nodes were down on air. Only their dates say for how long, and those may have been reset.
   Duration down_by_dates{};
+  /// The edge had the frames, but its channel showed another feed or none.
+  Duration standby{};
 
   /// The part of `played` that was a slate or a looped file.
   Duration slate{};

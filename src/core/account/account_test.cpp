@@ -86,7 +86,7 @@ Record random_record(Random& random) {
   for (const char* host : {"a", "b"}) {
     tell(host, {kPlayedEntry, kPlayedEntry, kGapEntry, kStalledEntry},
          {to_string(Cause::kCutOff), to_string(Cause::kNoInput), to_string(Cause::kDamaged),
-          to_string(Cause::kSourceChanged), kSlate});
+          to_string(Cause::kSourceChanged), kSlate, kStandingBy});
   }
   return record;
 }
@@ -97,7 +97,7 @@ void expect_sum(const Account& first, const Account& second, const Account& whol
   EXPECT_EQ(first.frames_without_input + second.frames_without_input, whole.frames_without_input);
   for (const auto time :
        {&Account::owed, &Account::played, &Account::missed, &Account::unrecorded, &Account::joining,
-        &Account::down_by_dates, &Account::slate, &Account::without_input}) {
+        &Account::down_by_dates, &Account::standby, &Account::slate, &Account::without_input}) {
     EXPECT_EQ(first.*time + second.*time, whole.*time);
   }
   EXPECT_NEAR(to_seconds(first.spoiled + second.spoiled), to_seconds(whole.spoiled), 1e-6);
@@ -124,6 +124,21 @@ TEST(Account, AnAbsenceOfAFewFramesAtTheEndIsUnrecorded) {
   record.add("main", "", entry_of(kOnAirEntry, 0s, 20s));
   record.add("a", "oslo", entry_of(kPlayedEntry, 0s, 19900ms));
   EXPECT_EQ(record.report().account.unrecorded, 100ms);
+}
+
+TEST(Account, AFeedThatWaitsForTheChannelIsPlayedOnlyWhereAHostGaveItOut) {
+  Record record;
+  record.add("main", "", entry_of(kOnAirEntry, 0s, 20s));
+  for (const auto& [host, cut] : {std::pair("a", 15s), std::pair("b", 12s)}) {
+    record.add(host, "oslo", entry_of(kPlayedEntry, 0s, cut, kStandingBy));
+    record.add(host, "oslo", entry_of(kPlayedEntry, cut, 20s));
+  }
+  const SiteReport site = record.report();
+  EXPECT_EQ(site.hosts.front().account.frames_played, 5s / kFrame);
+  EXPECT_EQ(site.account.frames_played, 8s / kFrame);
+  EXPECT_EQ(site.account.played, 8s);
+  EXPECT_EQ(site.account.standby, 12s);
+  EXPECT_EQ(site.account.owed, 20s);
 }
 
 TEST(Account, AnyTwoAdjoiningSpansOfAnyRecordAddUpToTheWhole) {

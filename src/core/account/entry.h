@@ -28,6 +28,9 @@ inline constexpr std::string_view kSlate = "slate";
 /// Its subject if the frames left after their window, as an output's URL allows. An edge's own gaps
 /// have them too.
 inline constexpr std::string_view kWrittenLate = "written late";
+/// Its subject if the frames were ready on time but went to no output, since it was not their
+/// feed's turn on the site's channel. The channel reports them as an output of this name would.
+inline constexpr std::string_view kStandingBy = "standing by";
 /// An edge skipped `frames` frames, which were captured somewhere between `from` and `to`.
 inline constexpr std::string_view kGapEntry = "gap";
 /// An edge ran, and had nothing to play from `from` until `to`.

@@ -309,11 +309,15 @@ void Coverage::add(const Entry& entry, Duration longest) {
 
 Coverage overlay(std::vector<Coverage> parts) {
   const Successions successions = successions_in(parts);
-  const auto is_late = [](const Run& run) { return run.cause == kWrittenLate; };
-  for (size_t index = 0, count = parts.size(); index < count; ++index) {
-    Runs late;
-    std::ranges::copy_if(parts[index].played, std::back_inserter(late), is_late);
-    if (std::erase_if(parts[index].played, is_late) > 0) parts.push_back({std::move(late)});
+  // The first part that has a frame speaks for it.
+  const size_t count = parts.size();
+  for (const std::string_view lesser : {kWrittenLate, kStandingBy}) {
+    const auto is_lesser = [&](const Run& run) { return run.cause == lesser; };
+    for (size_t index = 0; index < count; ++index) {
+      Runs runs;
+      std::ranges::copy_if(parts[index].played, std::back_inserter(runs), is_lesser);
+      if (std::erase_if(parts[index].played, is_lesser) > 0) parts.push_back({std::move(runs)});
+    }
   }
   const auto less = [&](const Runs& gaps, const Runs& covers) {
     return without_numbers(without(gaps, covers, successions), covers);

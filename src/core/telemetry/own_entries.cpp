@@ -216,9 +216,9 @@ void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
         outputs_.try_emplace(name, Output{RunLog(finished_, shorten(name, kOutputBytes))})
             .first->second.runs;
     for (const auto& [frame, taken, is_late] : deliveries) {
-      log_fate(runs, {frame, taken, is_late});
+      if (name != kStandingBy) log_fate(runs, {frame, taken, is_late});
       Answers& answers = answers_[frame.number];
-      answers.taken = answers.taken || (taken && speaks_for_edge);
+      (name == kStandingBy ? answers.stands_by : answers.taken) |= taken && speaks_for_edge;
       answers.drops += taken && speaks_for_edge ? 0 : 1;
       if (answers_.size() > kMaxUnreadDeliveries) answers_.erase(answers_.begin());
     }
@@ -274,8 +274,9 @@ void OwnEntries::settle() {
       continue;
     }
     const Answers answers = answers_[waiting->frame.number];
-    if (answers.taken || (open_outputs_ == 0 && !needs_output_)) {
-      edge_.add_played(now_, waiting->frame, clock_error_, waiting->subject);
+    const bool played = answers.taken || (open_outputs_ == 0 && !needs_output_);
+    if (played || answers.stands_by) {
+      edge_.add_played(now_, waiting->frame, clock_error_, played ? waiting->subject : kStandingBy);
       untaken_since_.reset();
     } else {
       const size_t outputs = std::min(std::max<size_t>(waiting->outputs, 1), outputs_.size());

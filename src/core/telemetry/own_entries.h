@@ -60,6 +60,7 @@ class OwnEntries {
   };
   struct Answers {
     bool taken = false;
+    bool stands_by = false;
     size_t drops = 0;
   };
 

@@ -36,7 +36,8 @@ class OwnEntriesTest : public testing::Test {
                         .marks = marks_};
       own_entries_.observe_frame(frame);
       for (OutputDeliveries& one : outputs_) {
-        if (!one.is_closing) one.frames.push_back({label_of(frame), one.output == "good"});
+        const bool takes = one.output == "good" || one.output == kStandingBy;
+        if (!one.is_closing) one.frames.push_back({label_of(frame), takes});
       }
       pass(span_);
     }
@@ -504,6 +505,21 @@ TEST_F(OwnEntriesTest, FramesThatNobodyWatchesDoNotHideADeadDecoder) {
   EXPECT_FALSE(own_entries_.delivers_nothing());
   EXPECT_NEAR(static_cast<double>(whole_gap().frames), 100, 5);
   EXPECT_EQ(entries(kPlayedEntry, "good").at(0).frames, 300U);
+}
+
+TEST_F(OwnEntriesTest, FramesThatWaitForTheChannelAreNeitherPlayedNorMissed) {
+  own_entries_.set_needs_output(true);
+  outputs_ = {{std::string(kStandingBy)}};
+  play(150);
+  pass(kSpan);
+  EXPECT_FALSE(own_entries_.delivers_nothing());
+  outputs_ = {{"good"}};
+  play(100);
+  const HostReport host = report();
+  EXPECT_EQ(host.account.frames_played, 100U);
+  EXPECT_EQ(host.account.frames_missed, 0U);
+  EXPECT_EQ(host.account.standby, 151 * kSpan);
+  EXPECT_EQ(host.outputs.size(), 1U);
 }
 
 TEST_F(OwnEntriesTest, AnOutputIsOwedFromItsFirstFrameToItsLast) {

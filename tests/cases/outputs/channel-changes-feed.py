@@ -121,5 +121,9 @@ expect(len(receipts[0]) == 3 and receipts.count(receipts[0]) == 3, f"the receipt
 record = b"".join(Path(path).read_bytes() for path in glob.glob("hosts/source/node.state/**", recursive=True) if Path(path).is_file())
 expect(all(record.count(text.encode()) == 3 for text in receipts[0]), "the source's record lacks a receipt")
 rows = report_by_feed("source")
+played = {feed: row["frames_played"] for (site, feed), row in rows.items() if site == "oslo"}
+aired = collections.Counter(name for name, _ in filter(None, shown["rtp"]))
+late = {feed: row["frames_late"] for (site, feed), row in rows.items() if site == "oslo"}
+expect(all(abs(played[feed] + late[feed] - aired[feed]) <= 1 for feed in GROUPS), f"Oslo is billed for {played}, and aired {aired}")
 missed = {key: row["frames_missed"] for key, row in rows.items()}
 verdict(len(rows) == 6 and "no output took it" not in str(rows), f"cuts at {cuts}, of {len(order)} frames; the report has missed: {missed}")
