@@ -114,6 +114,7 @@ void add_costs(const Record& main, Report& report) {
   double owed_mbps = 0;
   for (NodeIndex node = 0; node < world.size(); ++node) {
     const Usage& usage = main.nodes[node].usage;
+    if (usage.busiest_thread) report.processes.push_back({world.nodes()[node].name, usage});
     sent_mbps += mbps_of(usage.bytes_sent, report.seconds);
     if (world.nodes()[node].role == Role::kSource)
       report.source_feeds = sent_mbps / report.feed_mbps;
@@ -135,6 +136,8 @@ void add_costs(const Record& main, Report& report) {
     }
     raise_to(report.most_received_feeds, edge.received_feeds);
   }
+  std::ranges::stable_sort(report.processes, std::greater{},
+                           [](const ProcessReport& one) { return one.usage.busiest_thread; });
   report.wire = sent_mbps / owed_mbps;
   report.account = account_of(main, report, owed_mbps);
   for (const Role role : {Role::kSource, Role::kRelay, Role::kEdge}) {

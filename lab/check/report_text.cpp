@@ -79,6 +79,13 @@ std::string describe_role(const RoleReport& role) {
   return text;
 }
 
+std::string describe_process(const ProcessReport& process) {
+  const Usage& usage = process.usage;
+  return fmt::format("{}: the busiest {} of a core, and {} at its peak; all {}, {}", process.node,
+                     percent(usage.busiest_thread), percent(usage.busiest_thread_at_peak),
+                     percent(usage.cpu), figure(usage.peak_memory_mb, 1, " MB"));
+}
+
 std::string describe_edge(const EdgeReport& edge) {
   return fmt::format("{}: {} of {}, {:.1f} s spoiled{}", edge.name, edge.missed, edge.due,
                      edge.spoiled_seconds,
@@ -197,6 +204,7 @@ std::string to_text(const Report& report) {
   text += headline_figures(report);
   text += listing("feeds", report.feeds, describe_feed);
   text += listing("cost", report.roles, describe_role);
+  text += listing("threads", report.processes, describe_process);
   std::vector<FaultReport> faults = report.faults;
   if (faults.size() > kMostListed) {
     std::ranges::stable_sort(faults, std::greater{}, &FaultReport::missed_at_worst_edge);

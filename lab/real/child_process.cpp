@@ -8,6 +8,7 @@
 #include <array>
 #include <csignal>
 #include <fstream>
+#include <sstream>
 
 #include "os/net/file_descriptor.h"
 #include "os/net/os_clock.h"
@@ -50,6 +51,25 @@ std::vector<char*> environment_with(const std::vector<std::string>& additions) {
   if (getppid() == parent) execvpe(words[0], words, environment);
   error = errno;
   _exit(127);
+}
+
+std::map<pid_t, Duration> cpu_by_thread(const std::filesystem::path& process) {
+  constexpr int kFieldsFromNameToTimes = 11;
+  std::map<pid_t, Duration> times;
+  std::error_code ended;
+  for (std::filesystem::directory_iterator thread(process / "task", ended), end;
+       !ended && thread != end; thread.increment(ended)) {
+    std::string line;
+    if (!std::getline(std::ifstream(thread->path() / "stat"), line)) continue;
+    std::istringstream fields(line.substr(line.rfind(')') + 1));
+    std::string skipped;
+    for (int i = 0; i < kFieldsFromNameToTimes; ++i) fields >> skipped;
+    std::int64_t user = 0;
+    std::int64_t system = 0;
+    fields >> user >> system;
+    times[std::stoi(line)] = Duration{1s} / sysconf(_SC_CLK_TCK) * (user + system);
+  }
+  return times;
 }
 
 }  // namespace
@@ -116,6 +136,7 @@ ProcessUsage ChildProcess::usage() const {
   std::uint64_t resident_pages = 0;
   std::ifstream(folder / "statm") >> mapped_pages >> resident_pages;
   usage.resident_bytes = resident_pages * getpagesize();
+  usage.cpu_by_thread = cpu_by_thread(folder);
   std::error_code hidden;
   usage.open_files = std::distance(std::filesystem::directory_iterator(folder / "fd", hidden), {});
   return usage;

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -25,6 +26,8 @@ struct ProcessUsage {
   Duration cpu{};
   std::uint64_t resident_bytes = 0;
   std::uint64_t open_files = 0;
+  /// In the kernel's ticks, which are usually 10 ms.
+  std::map<pid_t, Duration> cpu_by_thread;
 };
 
 /// A program that cannot outlive the thread that started it, however that ends.

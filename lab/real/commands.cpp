@@ -18,6 +18,7 @@ void add_run(CLI::App& app) {
     std::string keep;
     std::string encoder;
     bool video = false;
+    std::filesystem::path program;
   };
   const auto options = std::make_shared<Options>();
   CLI::App* command =
@@ -31,10 +32,13 @@ void add_run(CLI::App& app) {
       ->add_option("--encoder", options->encoder,
                    "A command that sends MPEG-TS to {url} as the feed")
       ->excludes(video);
+  command->add_option("--program", options->program, "Another build of lockstep")
+      ->check(CLI::ExistingFile);
   command->callback([options] {
     const World world(options->scenario.load());
     RigOptions rig{
         .keep = options->keep, .encoder_command = options->encoder, .video = options->video};
+    if (!options->program.empty()) rig.program = absolute(options->program);
     rig.on_interim_report = [&](const Report& report) {
       fmt::print(stderr, "{:5.0f} s  {}\n", report.seconds, to_line(report));
       // A full disk must not end the run, whose last report says so.

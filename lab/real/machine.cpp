@@ -38,7 +38,7 @@ void Machine::start() {
   process_.emplace(command_);
   draining_ = false;
   sampled_at_ = clock_.now();
-  sampled_cpu_ = {};
+  sampled_ = {};
 }
 
 void Machine::begin_fault(const Fault& fault) {
@@ -98,6 +98,8 @@ std::optional<int> Machine::take_crash() {
   const std::optional<int> code = process_ ? process_->exit_code() : std::nullopt;
   if (process_ && code == 0 && !draining_ && newest_id_ != 0 && newest_id_ != process_->id()) {
     process_->pass_to(newest_id_);
+    sampled_ = process_->usage();
+    sampled_at_ = clock_.now();
     return std::nullopt;
   }
   if (code) power_off();
@@ -106,22 +108,32 @@ std::optional<int> Machine::take_crash() {
 
 ProcessUsage Machine::sample() {
   if (!process_ || process_->exit_code()) return {};
-  const ProcessUsage usage = process_->usage();
+  ProcessUsage usage = process_->usage();
   const TrueTime now = clock_.now();
+  // Over a shorter time, one tick of the kernel would look like a busy thread.
+  if (now - sampled_at_ < 400ms) return usage;
   if (sampled_at_ >= kMeasuredStart && sampled_at_ < world_.measured_end()) {
-    measured_cpu_ += usage.cpu - sampled_cpu_;
+    measured_cpu_ += usage.cpu - sampled_.cpu;
+    Duration busiest{};
+    for (const auto& [thread, cpu] : usage.cpu_by_thread)
+      busiest = std::max(busiest, cpu - sampled_.cpu_by_thread[thread]);
+    measured_thread_cpu_ += busiest;
+    peak_thread_share_ =
+        std::max(peak_thread_share_, to_seconds(busiest) / to_seconds(now - sampled_at_));
     measured_life_ += now - sampled_at_;
     peak_resident_bytes_ = std::max(peak_resident_bytes_, usage.resident_bytes);
   }
   sampled_at_ = now;
-  sampled_cpu_ = usage.cpu;
+  sampled_ = usage;
   return usage;
 }
 
 Usage Machine::usage() const {
   if (measured_life_ == Duration{}) return {};
   return {.cpu = to_seconds(measured_cpu_) / to_seconds(measured_life_),
-          .peak_memory_mb = static_cast<double>(peak_resident_bytes_) / 1e6};
+          .peak_memory_mb = static_cast<double>(peak_resident_bytes_) / 1e6,
+          .busiest_thread = to_seconds(measured_thread_cpu_) / to_seconds(measured_life_),
+          .busiest_thread_at_peak = peak_thread_share_};
 }
 
 Command node_command(const std::filesystem::path& folder, const std::string& name) {

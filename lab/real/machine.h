@@ -53,8 +53,11 @@ class Machine {
   double former_drift_ppm_ = 0;
 
   TrueTime sampled_at_{};
-  Duration sampled_cpu_{};
+  ProcessUsage sampled_;
   Duration measured_cpu_{};
+  /// Of whichever thread was the busiest from each sample to the next.
+  Duration measured_thread_cpu_{};
+  double peak_thread_share_ = 0;
   Duration measured_life_{};
   std::uint64_t peak_resident_bytes_ = 0;
 };
