@@ -139,6 +139,20 @@ Two narrower forms followed, in the same worlds.
 We measured that jump with real processes, at the default latency, with ffmpeg's AAC at 48 kbps on raw UDP. It was 779 numbers when the leader died, and 100 when the standby did. Without the patch there is none.
 Receivers would count a false loss at each such failure, which [the manual](../docs/redundancy.md#two-hosts-at-a-site) rules out. Left to try: the names alone, which would mend HLS and move no number.
 
+**The names alone were kept.** Such a frame is signed with `sound_may_differ`, and an edge names its part by a hash of the part's bytes. Two sides that lost nothing still agree.
+The wider worlds are lagging `splits` 8100001 to 8100022, all set to raw UDP, a tone and 900 ms.
+
+| | without | with |
+| --- | --- | --- |
+| draws of `lost-sound` with other bytes under one HLS name | 6 of 8 | none |
+| with a shared RTP number | 6 | 6 |
+| wider worlds with other bytes under one HLS name | 1 | none |
+| with a shared RTP number; a segment with two numbers | 2; 2 | 2; 2 |
+| frames missed there | 874 | 906 |
+
+The rule holds back no frame, so we take the missed frames for chance, since the mark changes packets' sizes. We did not trace them. It costs those parts their preload hint, which bears the plain name.
+The RTP number stays open, with no fix left to try. A source cannot tell a dead peer from a parted one, and every margin that keeps two sides apart shows receivers a false loss when a source dies.
+
 ### The audit's frame in two pieces
 
 The records show 18 full datagrams, which the source took for a whole picture, and one more 1.1 s later. To wait for that would have missed the deadline.

@@ -166,5 +166,12 @@ TEST(TwoSources, KeepThePromiseThatEachShrunkWorldBroke) {
   }
 }
 
+TEST(TwoSources, NameAPartByItsBytesIfThereIsNoTimeToWaitForSound) {
+  const Report report = simulate(World(
+      load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/splits/lost-sound.toml", {"latency_ms=900"})));
+  EXPECT_THAT(wrong_answers(report),
+              testing::Each(testing::Not(testing::StartsWith("part_differs at"))));
+}
+
 }  // namespace
 }  // namespace lockstep::lab

@@ -1,5 +1,7 @@
 #include "core/hls/packager.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -233,6 +235,8 @@ std::vector<Packager::WholePart> Packager::end_parts(const Frame& frame, const M
                      marks.frame_in_part != Marks::kUncounted;
   std::vector<WholePart> parts;
   Bytes bytes = std::move(part_.bytes);
+  if (part_.is_named_by_bytes)
+    part_.variant += variant_for(XXH3_64bits(bytes.data(), bytes.size()));
   do {
     Part& part = add_part(segment, end);
     part.gap = !whole;
@@ -295,6 +299,7 @@ void Packager::extend_part(const Frame& frame, const Marks& marks) {
                 part_.bytes.size() + frame.bytes.size() <= kLargestPart;
   part_.last_frame = frame.number;
   part_.variant += change_variant_;
+  part_.is_named_by_bytes |= marks.sound_may_differ;
   if (marks.skip == Marks::Skip::kUnchecked) part_.variant += variant_for(frame.stamp);
   // The plain name is for the complete copy, which another source may have had.
   if (frame.traits.incomplete) part_.variant += variant_for(stable_hash(text_of(frame.bytes)));

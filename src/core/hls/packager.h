@@ -40,6 +40,8 @@ class Packager {
     FrameNumber last_frame = 0;
     bool whole = false;
     bool independent = false;
+    /// Another source may have other sound in it. If it has the same, the name is the same too.
+    bool is_named_by_bytes = false;
     /// A hash of whatever in it another source may have otherwise; 0 if there is nothing.
     std::uint32_t variant = 0;
   };

@@ -111,6 +111,9 @@ struct Marks {
   std::optional<Pace> pace;
   /// Its source plays it from a file in a loop, so it may be shown any number of times.
   bool is_slate = false;
+  /// A parted source signed it before the next sound could show whether any was lost. The other
+  /// source's copy may have more bytes, or fewer.
+  bool sound_may_differ = false;
 
   [[nodiscard]] bool in_segment() const { return start != Start::kAwaited; }
   [[nodiscard]] size_t part() const { return (position + kStampRounding) / part_length; }
@@ -125,7 +128,8 @@ struct Marks {
   static auto fields(auto& self) {
     return std::tie(self.segment, self.tag, self.start, self.discontinuities, self.target_seconds,
                     self.position, self.part_length, self.frame_in_part, self.date_offset_ms,
-                    self.previous, self.opening_may_differ, self.skip, self.pace, self.is_slate);
+                    self.previous, self.opening_may_differ, self.skip, self.pace, self.is_slate,
+                    self.sound_may_differ);
   }
 };
 

@@ -40,9 +40,9 @@ void Numberer::catch_up(const Conditions& conditions) {
 // On raw UDP, only the counter of the next piece of sound shows that some was lost. By then
 // the frames between would have the numbers and names that a parted source gives to other bytes.
 bool Numberer::check_sound(const Conditions& conditions) {
-  if (conditions.awaits_sound_after == kNever) return true;
   Intake::Piece& piece = intake_[next_];
-  if (begins_sound(piece.bytes)) last_sound_ = piece.capture;
+  // A split's very first sound may be lost, so this is followed beforehand too.
+  if (conditions.input_may_hide_loss && begins_sound(piece.bytes)) last_sound_ = piece.capture;
   if (last_sound_ <= conditions.awaits_sound_after || piece.traits.is_flawed()) return true;
   for (Intake::Serial serial = next_ + 1; intake_.holds(serial) && intake_[serial].ended;
        ++serial) {
@@ -74,6 +74,11 @@ void Numberer::add_next(const Conditions& conditions) {
   const Break loss = piece.follows_loss ? Break::kLoss : skip;
   marker_.add(frame, goes_own_way ? Break::kSeam : loss,
               conditions.input_may_hide_loss && !is_checked);
+  // The wait for sound has run out. A margin in the RTP count would show receivers a false loss
+  // whenever a source dies, so only HLS is kept apart (journal/two-sources-traced.md).
+  if (is_alone_ && last_sound_ != kLongAgo && conditions.awaits_sound_after != kNever &&
+      last_sound_ <= conditions.awaits_sound_after)
+    marker_.doubt_sound();
   piece.bytes = std::exchange(frame.bytes, {});
   piece.numbered = std::move(frame);
   if (!piece.traits.damaged) last_whole_ = piece.capture;

@@ -19,7 +19,8 @@ class Numberer {
     bool input_may_hide_loss = false;
     /// When a source that may have our encoder was last out of touch, or failed to lend.
     LocalTime alone_at = kLongAgo;
-    /// If the last piece of sound came after this, frames wait for the next.
+    /// If the last piece of sound came after this, frames wait for the next. It is kNever unless
+    /// a parted source may have sound that our input has lost unseen.
     LocalTime awaits_sound_after = kNever;
   };
 

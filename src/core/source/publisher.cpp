@@ -56,8 +56,10 @@ void Publisher::number_input(LocalTime now, const Splicer& splicer,
   if (other_source_heard_at < now - kInTouch) out_of_touch_at_ = now;
   if (other_source_heard_at > now - kLongestStandIn) numberer_.note_follower();
   const bool awaits_sound = context_.leading && input_may_hide_loss_ &&
-                            other_source_heard_at != kLongAgo && is_parted(now) &&
-                            latency() - settings_.encoder_delay >= kLeastLatencyForSound;
+                            other_source_heard_at != kLongAgo && is_parted(now);
+  const Duration wait = latency() - settings_.encoder_delay >= kLeastLatencyForSound
+                            ? kLongestWaitForSound + std::min<Duration>(line_.offset(), 0ms)
+                            : 0ms;
   numberer_.catch_up({.input_zero = feeds_zero(now),
                       .utc_offset = utc_offset(now),
                       .bits_per_second = context_.feed.beacon().full_bps(),
@@ -66,10 +68,7 @@ void Publisher::number_input(LocalTime now, const Splicer& splicer,
                       .alone_at = placement_.has_another_encoder()
                                       ? kLongAgo
                                       : std::max(out_of_touch_at_, splicer.gave_up_at()),
-                      .awaits_sound_after =
-                          awaits_sound
-                              ? now - kLongestWaitForSound - std::min<Duration>(line_.offset(), 0ms)
-                              : kNever});
+                      .awaits_sound_after = awaits_sound ? now - wait : kNever});
 }
 
 Duration Publisher::latency() const {
