@@ -1,4 +1,4 @@
-# With no relay, a far edge's restart takes 2.5 s (open)
+# With no relay, a far edge's restart took 2.5 s
 
 **Found** by an independent check, whose report follows. `tests/cases/clocks/restart-without-relays-slow.py` shows it.
 
@@ -17,4 +17,5 @@ whenever the directory lists a relay. It waits although no relay has answered si
 
 **Last release.** It has it too: 2.48 to 2.56 s.
 
-No fix has been tried.
+**Fix.** The wait is for a relay that runs and has no feed yet. So an edge that has the list of servers, and no link to any relay on it, waits only
+500 ms, in which any relay answers a handshake. The case then played 1.73, 1.72 and 1.73 s after its starts.

@@ -19,6 +19,8 @@ constexpr std::uint64_t kLeastToTally = 20;
 constexpr Duration kRest = 3s;
 /// When everything starts at once, the source has the feed a moment before its relays.
 constexpr Duration kWaitForRelays = 1200ms;
+/// A relay that runs has answered a handshake by then, from anywhere.
+constexpr Duration kWaitForLinks = 500ms;
 constexpr Duration kWorthMoving = 35ms;
 constexpr Duration kWorthLosingFrames = 2s;
 constexpr Duration kWorthChangingBackup = 80ms;
@@ -199,7 +201,11 @@ void Choice::choose_first(const Situation& situation) {
   Supplier* best = best_replacement(situation);
   if (best == nullptr) return;
   first_offer_at_ = first_offer_at_.value_or(situation.now);
-  const bool may_have_relays = directory_.relay_count() > 0 || directory_.version() == FeedTime{};
+  const bool may_have_relays =
+      directory_.version() == FeedTime{} ||
+      (directory_.relay_count() > 0 && situation.now < *first_offer_at_ + kWaitForLinks) ||
+      std::ranges::any_of(suppliers_,
+                          [](const auto& entry) { return entry.second.role == Role::kRelay; });
   if (situation.is_edge && best->role == Role::kSource && may_have_relays &&
       situation.now < *first_offer_at_ + kWaitForRelays) {
     return;
