@@ -309,6 +309,7 @@ The grouping is model-labelled from each entry's first account of its cause, whi
   [source-reboots-behind-upload](source-reboots-behind-upload.md), [source-reboots-on-longer-route](source-reboots-on-longer-route.md),
   [steady-queues-pass-for-a-route](steady-queues-pass-for-a-route.md)
 - **An uneven or jittery path misled the estimate.**
+  [edges-with-rights-lose-their-mesh](edges-with-rights-lose-their-mesh.md),
   [main-line-returns-dark](main-line-returns-dark.md), [one-path-in-heavy-jitter](one-path-in-heavy-jitter.md),
   [poor-links-split-a-clock](poor-links-split-a-clock.md), [restart-on-second-line-steps-wrong](restart-on-second-line-steps-wrong.md),
   [restart-on-uneven-line-locks-wrong](restart-on-uneven-line-locks-wrong.md)

@@ -91,6 +91,7 @@ class Gatecrasher final : public LinkHost {
   void handle_message(LocalTime /*now*/, LocalTime /*arrived*/, const Peer& /*from*/, Path /*path*/,
                       ByteView message) override {
     if ((message[0] & kTaggedBit) != 0) feed_bytes += message.size();
+    if (static_cast<HostMessage>(message[0]) == HostMessage::kIntroduction) ++introductions;
     has_seen = has_seen || !std::ranges::search(message, watch_for).empty();
     if (take_tag(message) != FeedTag::kSetsOwn &&
         static_cast<TreeMessage>(message[0]) == TreeMessage::kOffer) {
@@ -114,6 +115,7 @@ class Gatecrasher final : public LinkHost {
 
   FeedTime newest_capture{};
   size_t feed_bytes = 0;
+  size_t introductions = 0;
   /// A relay that has nothing yet may say so, but never where the feed stands.
   Bytes watch_for;
   bool has_seen = false;
@@ -346,6 +348,35 @@ TEST_F(FeedsTest, ARelayWithNoPathToTheSourceDrawsThroughOthersHoweverManyFeedsA
   settle();
   EXPECT_TRUE(plays(lima, "a")) << lima.log();
   EXPECT_EQ(north.node.feed("a-low"), nullptr);
+}
+
+TEST_F(FeedsTest, EdgesMeasureEachOthersClocksThoughNeitherKnowsTheOthersRight) {
+  state_rights({.grants = {{"a", {"oslo", "rome"}}, {"b", {"oslo"}}}});
+  settle();
+  network.run_for(10s);
+  for (const Station* edge : {&oslo, &rome}) {
+    // Two relays, the source and the other edge.
+    EXPECT_EQ(edge->of("a").clock.links, 4);
+    EXPECT_FALSE(edge->of("a").clock.servers_only);
+  }
+}
+
+TEST_F(FeedsTest, AnEdgeShowsNoStrangerWhichFeedsItHas) {
+  state_rights({.grants = {{"a", {"oslo", "rome"}}, {"b", {"oslo"}}}});
+  Gatecrasher guest(network, "guest", Role::kEdge);
+  guest.dialling = {oslo.address};
+  settle();
+  ASSERT_EQ(guest.links.peers().size(), 1);
+  for (std::uint16_t tag = 1; tag < 10; ++tag) {
+    guest.links.send(network.now, guest.links.peers().front()->id,
+                     encode_message(HostMessage::kAskTag, FeedTag{tag}));
+  }
+  const ClockProbe probe{.flags = ClockProbe::kChosen | ClockProbe::kAnswerAtOnce,
+                         .reading = ClockProbe::Reading{.timeline = 1}};
+  guest.send_to_all("a", encode_message(ClockMessage::kProbe, probe));
+  network.run_for(1s);
+  EXPECT_EQ(guest.introductions, 0);
+  EXPECT_EQ(guest.feed_bytes, 0);
 }
 
 TEST_F(FeedsTest, AWithdrawnRightEndsTheFeedAtOnceAndIsNoFault) {

@@ -47,9 +47,14 @@ FeedClock::FeedClock(ClockSettings settings, std::uint64_t seed, FeedLinks& link
       router_(router),
       events_(events),
       own_{.era = static_cast<Era>(random_.next()), .era_began = kLongAgo},
-      neighbours_(own_, links, random_.next()),
+      neighbours_(own_, links, knows_right_, random_.next()),
       choice_(settings_.region, links, router, neighbours_, events),
       estimate_(events) {}
+
+bool FeedClock::is_on_timeline(ByteView message) const {
+  const auto probe = parse<ClockProbe>(ClockMessage::kProbe, message);
+  return probe && own_.keeps_timeline_of(probe->reading);
+}
 
 void FeedClock::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                                ByteView message) {
@@ -131,7 +136,7 @@ void FeedClock::set_leading(LocalTime now, bool leading) {
   estimate_.set_leading(leading);
   solver_.reset();
   if (leading) {
-    solver_.emplace(id_, estimate_.output().target(), founded_ == own_.timeline,
+    solver_.emplace(id_, estimate_.output().target(), founded_ == own_.timeline, knows_right_,
                     std::bind_front(&FeedClock::deliver, this));
   }
   next_report_ = now;

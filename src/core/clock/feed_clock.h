@@ -61,6 +61,7 @@ class FeedClock {
 
   /// Which hosts' dates this source may believe.
   void set_membership(std::shared_ptr<const Membership> known) { membership_ = std::move(known); }
+  void set_rights(KnowsRight knows_right) { knows_right_ = std::move(knows_right); }
 
   /// Whether to_feed and to_local are roughly right: good for repair deadlines, not for playout.
   [[nodiscard]] bool has_mapping() const { return estimate_.has_mapping(); }
@@ -81,6 +82,10 @@ class FeedClock {
   [[nodiscard]] Duration error_among_edges(LocalTime now) const;
 
   [[nodiscard]] ClockStatus status(LocalTime now) const;
+
+  /// Whether `message` is a probe that names this timeline, as only a node that has had the feed
+  /// can.
+  [[nodiscard]] bool is_on_timeline(ByteView message) const;
 
   void peer_up(LocalTime now, const Peer& peer);
   // Messages of Channel::kClock, type byte included.
@@ -118,6 +123,7 @@ class FeedClock {
 
   ClockSettings settings_;
   std::shared_ptr<const Membership> membership_ = std::make_shared<Membership>();
+  KnowsRight knows_right_ = [](LocalTime /*now*/, NodeId /*edge*/) { return true; };
   Random random_;
   NodeId id_;
   Role role_;

@@ -34,8 +34,13 @@ auto paths_to(auto& neighbours, NodeId peer) {
 
 }  // namespace
 
-Neighbours::Neighbours(const OwnClock& own, FeedLinks& links, std::uint64_t seed)
-    : own_(own), links_(links), random_(seed) {}
+bool OwnClock::keeps_timeline_of(const std::optional<ClockProbe::Reading>& reading) const {
+  return reading && timeline && reading->timeline == short_name(*timeline);
+}
+
+Neighbours::Neighbours(const OwnClock& own, FeedLinks& links, const KnowsRight& knows_right,
+                       std::uint64_t seed)
+    : own_(own), links_(links), knows_right_(knows_right), random_(seed) {}
 
 void Neighbours::choose(LocalTime now, std::vector<NodeId> peers) {
   chosen_peers_ = std::move(peers);
@@ -286,7 +291,10 @@ void Neighbours::probe_if_due(LocalTime now, Path path, Neighbour& neighbour) {
     return now + from_seconds(to_seconds(span) * random_.between(0.8, 1.2));
   };
   if (neighbour.next_probe <= now + (quick ? kQuickProbeEvery : kTick) / 2) {
-    send(now, path, neighbour, quick);
+    // An edge whose right may have ended is only answered.
+    if (neighbour.chosen || neighbour.unanswered || neighbour.role != Role::kEdge ||
+        knows_right_(now, path.peer))
+      send(now, path, neighbour, quick);
     neighbour.quick_probes += quick ? 1 : 0;
     neighbour.next_probe = about(quick ? soonest : neighbour.clock.probe_every());
   }
@@ -320,9 +328,7 @@ void Neighbours::send(LocalTime now, Path path, Neighbour& neighbour, bool answe
 }
 
 const ClockProbe::Reading* Neighbours::reading_of(const Neighbour& neighbour) const {
-  const auto& reading = neighbour.reading;
-  return reading && own_.timeline && reading->timeline == short_name(*own_.timeline) ? &*reading
-                                                                                     : nullptr;
+  return own_.keeps_timeline_of(neighbour.reading) ? &*neighbour.reading : nullptr;
 }
 
 bool Neighbours::has_heavy_jitter(NodeId peer) const {

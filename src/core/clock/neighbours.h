@@ -5,6 +5,7 @@
 // oscillator has jumped, that its own line has a queue, and what the time is behind that queue.
 
 #include <array>
+#include <functional>
 #include <map>
 
 #include "core/base/random.h"
@@ -28,7 +29,11 @@ struct OwnClock {
   bool is_proven = false;
 
   [[nodiscard]] bool is_sure() const { return known && known->error <= kLockWithin; }
+  [[nodiscard]] bool keeps_timeline_of(const std::optional<ClockProbe::Reading>& reading) const;
 };
+
+/// Whether this node knows that an edge has a right to the feed.
+using KnowsRight = std::function<bool(LocalTime, NodeId)>;
 
 class Neighbours {
  public:
@@ -38,7 +43,8 @@ class Neighbours {
     size_t edges = 0;
   };
 
-  Neighbours(const OwnClock& own, FeedLinks& links, std::uint64_t seed);
+  Neighbours(const OwnClock& own, FeedLinks& links, const KnowsRight& knows_right,
+             std::uint64_t seed);
 
   /// Replaces the choice of peers. Their links are opened by the caller.
   void choose(LocalTime now, std::vector<NodeId> peers);
@@ -137,6 +143,7 @@ class Neighbours {
 
   const OwnClock& own_;
   FeedLinks& links_;
+  const KnowsRight& knows_right_;
   Random random_;
   std::vector<NodeId> chosen_peers_;
   std::map<Path, Neighbour> neighbours_;

@@ -37,10 +37,12 @@ constexpr size_t kLeastToOutvoteSource = 3;
 
 }  // namespace
 
-Solver::Solver(NodeId self, const Line& own_mapping, bool has_founded, Deliver deliver)
+Solver::Solver(NodeId self, const Line& own_mapping, bool has_founded,
+               const KnowsRight& knows_right, Deliver deliver)
     : self_(self),
       own_mapping_(own_mapping),
       has_founded_(has_founded),
+      knows_right_(knows_right),
       deliver_(std::move(deliver)) {}
 
 Duration Solver::report_every() const { return std::max<Duration>(1s, 2ms * std::ssize(members_)); }
@@ -112,8 +114,9 @@ Work Solver::take_in_reports() {
     if (now_ - member.latest.at <= kFadeFor) {
       member.index = solved_.size();
       solved_.push_back(&member);
-      cast_ += stable_hash(
-          text_of(encode(id, member.sender.role, member.sender.address, member.report().region)));
+      member.is_for_rosters = member.sender.role == Role::kEdge && knows_right_(now_, id);
+      cast_ += stable_hash(text_of(encode(id, member.sender.role, member.is_for_rosters,
+                                          member.sender.address, member.report().region)));
     }
     co_yield 400ns;
   }
@@ -273,7 +276,7 @@ Roster Solver::roster_of(std::uint32_t index) const {
     const Sender& peer = solved_[other]->sender;
     const std::uint64_t place = rank(chooser.id, peer.id);
     // Of two edges only one may choose the other, so that no choice is wasted.
-    if (peer.role != Role::kEdge || chooser.role == Role::kRelay ||
+    if (!solved_[other]->is_for_rosters || chooser.role == Role::kRelay ||
         (chooser.role == Role::kEdge && place >= rank(peer.id, chooser.id))) {
       continue;
     }

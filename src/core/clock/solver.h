@@ -8,6 +8,7 @@
 #include <map>
 
 #include "core/clock/mesh.h"
+#include "core/clock/neighbours.h"
 #include "core/clock/trusted_clocks.h"
 
 namespace lockstep {
@@ -20,7 +21,8 @@ class Solver {
 
   /// `own_mapping` is the source's, and is read at each round. `has_founded`: that is the
   /// timeline's origin.
-  Solver(NodeId self, const Line& own_mapping, bool has_founded, Deliver deliver);
+  Solver(NodeId self, const Line& own_mapping, bool has_founded, const KnowsRight& knows_right,
+         Deliver deliver);
 
   void handle_report(LocalTime now, const Sender& sender, ClockReport report);
   void advance(LocalTime now);
@@ -37,6 +39,8 @@ class Solver {
     /// Waits for the next round, so that a round sees one report throughout.
     std::optional<Arrival> waiting;
     bool answered = true;
+    /// It is an edge, and still has its right, which other edges cannot know.
+    bool is_for_rosters = false;
     LocalTime era_seen{};
     /// Its place in this round's mesh, if its report is recent enough to have one.
     std::optional<std::uint32_t> index;
@@ -72,6 +76,7 @@ class Solver {
   NodeId self_;
   const Line& own_mapping_;
   bool has_founded_;
+  const KnowsRight& knows_right_;
   Deliver deliver_;
 
   std::map<NodeId, Member> members_;

@@ -51,10 +51,14 @@ bool FeedView::prepare_to_send(LocalTime now, NodeId to) {
   auto contact = contacts_.find(to);
   if (contact == contacts_.end()) {
     const Peer* peer = links_.find(to);
-    if (peer == nullptr || !admits(now, *peer)) return false;
-    contact = contacts_.try_emplace(to, Contact{.is_edge = peer->role() == Role::kEdge}).first;
+    if (peer == nullptr) return false;
+    // Edges send each other only clock probes.
+    const bool needs_right =
+        peer->role() == Role::kEdge && credentials_.certificate.role != Role::kEdge;
+    if (needs_right ? !has_right_(now, to) : !is_member(*peer)) return false;
+    contact = contacts_.try_emplace(to, Contact{.needs_right = needs_right}).first;
     introduce(now, to);
-  } else if (contact->second.is_edge && !has_right_(now, to)) {
+  } else if (contact->second.needs_right && !has_right_(now, to)) {
     return false;
   }
   contact->second.sent_at = now;

@@ -73,6 +73,7 @@ class FeedView final : public FeedLinks {
   void introduce(LocalTime now, NodeId to);
   /// When the feed last sent the peer anything.
   [[nodiscard]] LocalTime sent_at(NodeId peer) const;
+  [[nodiscard]] bool has_sent_to(NodeId peer) const { return sent_at(peer) != kLongAgo; }
   void forget(NodeId peer) {
     contacts_.erase(peer);
     last_cleared_ = {};
@@ -82,7 +83,7 @@ class FeedView final : public FeedLinks {
 
  private:
   struct Contact {
-    bool is_edge = false;
+    bool needs_right = false;
     LocalTime sent_at = kLongAgo;
   };
 

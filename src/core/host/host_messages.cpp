@@ -68,7 +68,11 @@ void Host::State::handle_feed_message(LocalTime now, LocalTime arrived, const Pe
   if (feed == nullptr) return;
   const bool is_last_report = is_from_edge && message[0] == static_cast<int>(TreeMessage::kUp) &&
                               now < feed->view.sent_at(from.id) + kReportsAfterRight;
-  if (!is_last_report && !feed->view.admits(now, from)) return;
+  // An edge is not told of another's rights, and has nothing to give it but the time.
+  const bool is_fellows_probe =
+      is_from_edge && role() == Role::kEdge && channel_of(message[0]) == Channel::kClock &&
+      (feed->view.has_sent_to(from.id) || feed->node.clock().is_on_timeline(message));
+  if (!is_last_report && !is_fellows_probe && !feed->view.admits(now, from)) return;
   // A relay that lacks some revocation or right is not even told where the feed stands.
   if (from.role() == Role::kRelay && channel_of(message[0]) == Channel::kTree &&
       role() != Role::kEdge && !control_.may_feed(now, from)) {
@@ -94,7 +98,10 @@ void Host::State::handle_host_message(LocalTime now, LocalTime arrived, const Pe
       return;
     case HostMessage::kAskTag:
       for (const auto tag = decode_body<FeedTag>(body); const auto& [name, feed] : feeds_) {
-        if (feed->view.tag() == tag && may_answer(now, from)) feed->view.introduce(now, from.id);
+        // A peer that was never sent the tag could only be finding out which feeds this host has.
+        if (feed->view.tag() == tag && (role() != Role::kEdge || feed->view.has_sent_to(from.id)) &&
+            may_answer(now, from))
+          feed->view.introduce(now, from.id);
       }
       return;
     case HostMessage::kHello:

@@ -37,7 +37,9 @@ class OpenFeed final : NodeHost {
         control_(shared.control),
         dates_(shared.dates),
         id_(feed_id(feed.name)),
-        platform_(shared.platform) {}
+        platform_(shared.platform) {
+    node.clock().set_rights(std::bind_front(&OpenFeed::has_right, this));
+  }
 
   FeedView view;
   Node node;
