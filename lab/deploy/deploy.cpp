@@ -83,9 +83,7 @@ Places parse_places(const std::vector<std::string>& words) {
 }
 
 std::string url_of(std::string_view first_place, size_t feed) {
-  Address address = *Address::parse(first_place);
-  address.port += feed;
-  return "udp://" + address.to_string();
+  return "udp://" + deployed_address(first_place, feed).to_string();
 }
 
 toml::table host_in_plan(const World& world, NodeIndex node, const Places& places) {
@@ -148,6 +146,12 @@ toml::table plan_of(const World& world, const std::vector<Places>& places) {
 }
 
 }  // namespace
+
+Address deployed_address(std::string_view first_place, size_t feed) {
+  Address address = *Address::parse(first_place);
+  address.port += feed;
+  return address;
+}
 
 std::vector<Places> read_hosts(const World& world, std::istream& lines,
                                const std::string& file_name) {

@@ -13,6 +13,7 @@ namespace lockstep::lab {
 /// the next port.
 inline constexpr std::string_view kDeployedInput = "127.0.0.1:5000";
 inline constexpr std::string_view kDeployedOutput = "127.0.0.1:6000";
+Address deployed_address(std::string_view first_place, size_t feed);
 
 /// Where a host is reached, on each of its lines. They share a port.
 using Places = std::vector<HostPort>;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "lab/deploy/deploy.h"
-#include "lab/field/field_record.h"
+#include "lab/field/frame_series.h"
 #include "lab/real/agenda.h"
 #include "lab/real/feeder.h"
 #include "lab/real/machine.h"
@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kSampleSpan = 2s;
 constexpr int kFirstSampleTries = 10;
 constexpr Duration kPulseGap = 500ms;
+/// Each sample moves the estimate of the clock's drift by one part in so many of what it shows.
+constexpr int kDriftSmoothing = 8;
 
 TimeSample first_sample(TimeProbe& probe) {
   for (int tries = 0; tries < kFirstSampleTries; ++tries) {
@@ -58,15 +60,15 @@ class Agent {
     record_.add(first_sample_);
     const std::jthread sampler([this](const std::stop_token& stop) {
       while (!stop.stop_requested()) {
-        if (const auto sample = probe_.sample(kSampleSpan)) record_.add(*sample);
+        if (const auto sample = probe_.sample(kSampleSpan)) follow(*sample);
       }
     });
-    attach_feed();
+    attach_feeds();
     plan();
     agenda_.run_until(world_.run_end());
     machine_.power_off();
     machine_.log().drain();
-    feeder_.reset();
+    feeders_.clear();
     taps_.reset();
     pulse();
   }
@@ -77,31 +79,60 @@ class Agent {
     return {sample.local + (date_at_zero - sample.date), date_at_zero};
   }
 
-  void attach_feed() {
+  void follow(const TimeSample& sample) {
+    record_.add(sample);
+    const Duration ahead = clock_.date(clock_.at(sample.local)) - sample.date;
+    clock_ahead_ = clock_ahead_.load() + ((ahead - clock_ahead_.load()) / kDriftSmoothing);
+  }
+
+  void attach_feeds() {
     const NodeSpec& spec = world_.nodes()[node_];
-    if (spec.role == Role::kSource) {
-      Feeder::Plan plan{.encoder = spec.encoder,
-                        .inputs = {{node_, *Address::parse(kDeployedInput)}}};
-      plan.on_frame = [this](const Sighting& frame, Duration slack) {
-        record_.add(SentFrame{frame, slack});
-      };
-      feeder_.emplace(world_, clock_, std::move(plan));
-    } else if (spec.role == Role::kEdge) {
-      taps_.emplace(std::vector{*Address::parse(kDeployedOutput)}, clock_,
-                    Taps::Listener{[this](size_t, const Sighting& frame) { record_.add(frame); }});
+    std::vector<Address> outputs;
+    for (size_t feed = 0; feed < world_.feeds() && spec.role != Role::kRelay; ++feed) {
+      if (!world_.may_have(node_, feed)) continue;
+      const World& part = feed_worlds_.emplace_back(world_.of_feed(feed));
+      FrameRecorder& recorder = recorders_.emplace_back(part, spec.role, record_, booted_);
+      if (spec.role == Role::kEdge) {
+        outputs.push_back(deployed_address(kDeployedOutput, feed));
+        continue;
+      }
+      feeders_.emplace_back(
+          part, clock_,
+          Feeder::Plan{.encoder = spec.encoder,
+                       .inputs = {{node_, deployed_address(kDeployedInput, feed)}},
+                       .on_frame = std::bind_front(&FrameRecorder::add, &recorder),
+                       .clock_ahead = &clock_ahead_});
     }
+    if (outputs.empty()) return;
+    taps_.emplace(outputs, clock_, Taps::Listener{[this](size_t tap, const Sighting& frame) {
+                    recorders_[tap].add(frame);
+                  }});
+  }
+
+  void at_true_time(TrueTime time, const Agenda::Task& task) {
+    agenda_.at(time - 2s, [=, this] { agenda_.at(time + clock_ahead_.load(), task); });
+  }
+
+  /// Several processors often stall together, and one entry does for them all.
+  void note_stall(LocalTime ended, Duration length) {
+    const Stall stall{clock_.at(ended), length};
+    const bool is_known = stall.ended < last_stall_.ended + Stall::kShortest &&
+                          length < last_stall_.length + kIdleTimerPeriod;
+    if (length <= Stall::kShortest || is_known) return;
+    last_stall_ = stall;
+    record_.add(stall);
   }
 
   void plan() {
     agenda_.watch(machine_.log());
     agenda_.at(booted_, [this] {
       machine_.boot();
-      agenda_.watch(stall_meter_.emplace([](LocalTime, Duration) {}).pipe());
+      agenda_.watch(stall_meter_.emplace(std::bind_front(&Agent::note_stall, this)).pipe());
     });
     for (const Fault& fault : world_.faults()) {
       if (!is_agents_fault(fault) || fault.target != node_ || fault.begin < booted_) continue;
-      agenda_.at(fault.begin, [this, &fault] { machine_.begin_fault(fault); });
-      agenda_.at(fault.end, [this, &fault] { machine_.end_fault(fault); });
+      at_true_time(fault.begin, [this, &fault] { machine_.begin_fault(fault); });
+      at_true_time(fault.end, [this, &fault] { machine_.end_fault(fault); });
     }
     agenda_.at(std::max(booted_, kMeasuredStart),
                [this] { bytes_before_ = traffic_of(options_.interface); });
@@ -114,11 +145,13 @@ class Agent {
 
   void pulse() {
     if (const auto code = machine_.take_crash()) record_.add(Crash{clock_.now(), *code});
-    machine_.sample();
+    const ProcessUsage process = machine_.sample();
     count_traffic();
     Pulse pulse{clock_.now(), machine_.usage(), stall_meter_ ? stall_meter_->stalls() : Stalls{}};
     pulse.usage.bytes_sent = measured_.sent;
     pulse.bytes_received = measured_.received;
+    pulse.resident_kb = process.resident_bytes / 1000;
+    for (FrameRecorder& recorder : recorders_) recorder.flush();
     record_.add(pulse);
     record_.flush();
   }
@@ -135,12 +168,18 @@ class Agent {
   TimeProbe probe_;
   TimeSample first_sample_;
   TrueClock clock_;
+  /// Of the reference. Over a match, two machines' oscillators part by tenths of a second.
+  std::atomic<Duration> clock_ahead_{};
   TrueTime booted_;
   RecordWriter record_;
   Agenda agenda_;
   Machine machine_;
   std::optional<StallMeter> stall_meter_;
-  std::optional<Feeder> feeder_;
+  Stall last_stall_{kNodesStart};
+  /// For each feed that the node publishes or plays.
+  std::deque<World> feed_worlds_;
+  std::deque<FrameRecorder> recorders_;
+  std::deque<Feeder> feeders_;
   std::optional<Taps> taps_;
   /// The interface's count as measured time began, while it lasts.
   std::optional<Traffic> bytes_before_;
@@ -151,8 +190,8 @@ class Agent {
 
 bool is_agents_fault(const Fault& fault) {
   using enum FaultKind;
-  constexpr std::array kKinds{kKill,      kPause,      kStall,       kDrain,
-                              kClockStep, kClockDrift, kStopEncoder, kCutInput};
+  constexpr std::array kKinds{kKill,       kPause,       kStall,    kDrain,  kClockStep,
+                              kClockDrift, kStopEncoder, kCutInput, kUpgrade};
   return fault.node != kBusiestRelay && std::ranges::count(kKinds, fault.kind) > 0;
 }
 

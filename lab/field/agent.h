@@ -21,7 +21,7 @@ struct AgentOptions {
 /// Whether a machine's agent brings the fault about. The others are up to whoever runs the network.
 bool is_agents_fault(const Fault& fault);
 
-/// Runs one deployed node on this machine under skewed clocks, with the encoder or the decoder
+/// Runs one deployed node on this machine under skewed clocks, with the encoders or decoders
 /// beside it, and records what the checker needs.
 void run_agent(const World& world, const AgentOptions& options);
 

@@ -1,6 +1,7 @@
 #include "lab/field/commands.h"
 
 #include <CLI/CLI.hpp>
+#include <iostream>
 
 #include "lab/check/scenario_options.h"
 #include "lab/field/agent.h"
@@ -62,7 +63,7 @@ void add_check(CLI::App& field) {
   command->add_option("--log", options->log, "Writes all nodes' logs, on true time, to this file");
   command->callback([options] {
     const World world(options->scenario.load());
-    options->scenario.finish(judge_records(world, options->records, options->log));
+    options->scenario.finish(judge_records(world, options->records, options->log, &std::cout));
   });
 }
 

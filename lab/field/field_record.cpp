@@ -5,7 +5,7 @@
 namespace lockstep::lab {
 namespace {
 
-constexpr std::string_view kMagic = "lockstep-lab record 2\n";
+constexpr std::string_view kMagic = "lockstep-lab record 3\n";
 
 /// Returns whether a whole entry was there.
 bool read_entry(Reader& reader, FieldRecord& record) {

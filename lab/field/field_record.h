@@ -26,11 +26,41 @@ struct RecordHead {
   }
 };
 
-struct SentFrame {
+/// One that a source was sent, or that an edge output.
+struct SeenFrame {
   Sighting frame;
+  /// At a source: how late its encoder was.
   Duration slack{};
+  std::uint16_t feed = 0;
 
-  static auto fields(auto& self) { return std::tie(self.frame, self.slack); }
+  static auto fields(auto& self) { return std::tie(self.frame, self.slack, self.feed); }
+};
+
+/// The same, of frames that were exactly the scenario's and came in its order (frame_series.h).
+struct FrameSeries {
+  std::uint16_t feed = 0;
+  /// Counted from the encoder's first frame.
+  std::uint32_t first = 0;
+  /// Of the first, after the scenario's time for it.
+  Duration delay{};
+  Bytes timings;
+  /// The frame that came next, if no series could hold it.
+  std::optional<SeenFrame> stray;
+
+  static auto fields(auto& self) {
+    return std::tie(self.feed, self.first, self.delay, self.timings, self.stray);
+  }
+};
+
+/// One of the machine's processors did not run an idle timer.
+struct Stall {
+  /// Shorter ones are only counted.
+  static constexpr Duration kShortest = 4ms;
+
+  TrueTime ended{};
+  Duration length{};
+
+  static auto fields(auto& self) { return std::tie(self.ended, self.length); }
 };
 
 struct LoggedLine {
@@ -47,10 +77,13 @@ struct Pulse {
   Stalls stalls;
   /// In measured time, like `usage.bytes_sent`.
   std::uint64_t bytes_received = 0;
+  /// 0 while the node is not running.
+  std::uint32_t resident_kb = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.when, self.usage.bytes_sent, self.usage.cpu, self.usage.peak_memory_mb,
-                    self.stalls, self.bytes_received);
+                    self.usage.busiest_thread, self.usage.busiest_thread_at_peak, self.stalls,
+                    self.bytes_received, self.resident_kb);
   }
 };
 
@@ -66,14 +99,19 @@ struct Crash {
 struct FieldRecord {
   RecordHead head;
   std::vector<TimeSample> samples;
-  std::vector<SentFrame> sent;
-  std::vector<Sighting> output;
+  std::vector<FrameSeries> series;
   std::vector<LoggedLine> lines;
   std::vector<Pulse> pulses;
   std::vector<Crash> crashes;
+  std::vector<Stall> stalls;
+  /// Not in the file: SeriesReader makes them of `series`.
+  std::vector<SeenFrame> frames;
 
   /// An entry's tag in the file is its list's place here.
-  auto lists() { return std::tie(samples, sent, output, lines, pulses, crashes); }
+  auto lists() { return std::tie(samples, series, lines, pulses, crashes, stalls); }
+  [[nodiscard]] Pulse last_pulse() const {
+    return pulses.empty() ? Pulse{head.booted} : pulses.back();
+  }
 };
 
 /// Reads as far as the entries are whole. Throws if it is not a record of this version.

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/deploy/work_folder.h"
-#include "lab/field/field_record.h"
+#include "lab/field/frame_series.h"
 #include "lab/field/verdict.h"
 
 namespace lockstep::lab {
@@ -59,9 +59,10 @@ class RecordsTest : public testing::Test {
                            .picture_hash = number,
                            .size = 1000,
                            .keyframe = true};
-      if (node == 0) writer.add(SentFrame{frame});
+      if (node == 0) writer.add(FrameSeries{.stray = SeenFrame{frame}});
       const bool is_dark = now >= host.dark && now - host.dark < 1s;
-      if (node >= world.first_edge() && !is_dark) writer.add(frame);
+      if (node >= world.first_edge() && !is_dark)
+        writer.add(FrameSeries{.stray = SeenFrame{frame}});
     }
     writer.flush();
   }
@@ -103,6 +104,55 @@ TEST_F(RecordsTest, ARecordThatBreaksOffIsItsMachinesDeath) {
   ASSERT_EQ(report.faults.size(), 1);
   EXPECT_THAT(report.faults[0].what, testing::HasSubstr("a-relay-0"));
   EXPECT_NEAR(second_of(report.faults[0].begin), 4, 0.1);
+}
+
+TEST_F(RecordsTest, RecordsCopiedMidwayAreJudgedAsFarAsAllGo) {
+  record(0, {.dies = at_second(7)});
+  record(1, {.dies = at_second(8)});
+  record(2, {.dies = at_second(9), .dark = at_second(2)});
+  record(3, {.dies = at_second(8)});
+  std::ostringstream tables;
+  const Report report = judge_records(world, files, {}, &tables);
+  EXPECT_NEAR(report.seconds, 4.3, 0.1);
+  EXPECT_THAT(report.faults, testing::IsEmpty());
+  EXPECT_EQ(report.missed, 50);
+  EXPECT_THAT(report.breaches, testing::Each(testing::Field(&Breach::node, "a-edge-0")));
+  EXPECT_THAT(tables.str(), testing::ContainsRegex("a-edge-0 +21[0-9] +50 "));
+}
+
+TEST_F(RecordsTest, ExactFramesTakeTwoBytesAndEveryWrongOneIsKept) {
+  std::vector<Sighting> played;
+  FeedScript script(world);
+  ASSERT_TRUE(script.next().value().headless);
+  Random random(1);
+  while (played.size() < 1000) {
+    Sighting& frame = played.emplace_back(script.next().value());
+    frame.first_byte += 1200ms + from_ms(random.between(0, played.size() == 50 ? 15 : 2));
+    frame.last_byte = frame.first_byte + (played.size() == 60 ? 14ms : 330us);
+  }
+  played[100].hash ^= 1U;
+  played.erase(played.begin() + 200);
+  Sighting repeated = played[290];
+  repeated.first_byte = repeated.last_byte = played[300].first_byte;
+  played[300] = repeated;
+
+  RecordWriter writer(folder.path() / "edge", {});
+  writer.add(TimeSample{});
+  FrameRecorder recorder(world, Role::kEdge, writer, kNodesStart);
+  for (const Sighting& frame : played) recorder.add(frame);
+  recorder.flush();
+  writer.flush();
+  EXPECT_LT(file_size(folder.path() / "edge"), 2500);
+
+  FieldRecord read = read_record(folder.path() / "edge");
+  SeriesReader(world).expand(read, Role::kEdge);
+  ASSERT_EQ(read.frames.size(), played.size());
+  for (size_t i = 0; i < played.size(); ++i) {
+    const Sighting& frame = read.frames[i].frame;
+    EXPECT_EQ(frame.hash, played[i].hash);
+    EXPECT_LE(std::chrono::abs(frame.first_byte - played[i].first_byte), 25us);
+    EXPECT_LE(std::chrono::abs(frame.last_byte - played[i].last_byte), 75us);
+  }
 }
 
 TEST_F(RecordsTest, AMissingOrForeignRecordIsRefused) {

@@ -81,13 +81,14 @@ void Feeder::play_synthetic(const std::stop_token& stop) {
       const ByteView datagram = encoder.take();
       datagrams.emplace_back(datagram.begin(), datagram.end());
     }
-    if (!wait_until(due, stop)) return;
+    const Duration ahead = plan_.clock_ahead != nullptr ? plan_.clock_ahead->load() : Duration{};
+    if (!wait_until(due + ahead, stop)) return;
     for (const Bytes& datagram : datagrams) send(due, datagram);
     const TrueTime now = clock_.now();
     for (auto& [source, sender] : senders_) sender.flush();
     // This may end the frame before, which is reported with its own slack.
     for (const Bytes& datagram : datagrams) cutter_.add(now, datagram);
-    slack_ = now - due;
+    slack_ = now - ahead - due;
   }
 }
 

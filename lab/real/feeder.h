@@ -23,6 +23,8 @@ class Feeder {
     std::string command;
     /// Called on a thread of this object's, with how much earlier the frame may have been captured.
     std::function<void(const Sighting&, Duration slack)> on_frame;
+    /// How far the clock has run ahead of true time, if it can. The synthetic feed allows for it.
+    const std::atomic<Duration>* clock_ahead = nullptr;
   };
 
   /// A command starts at once, and the synthetic feed at kFeedStart.
