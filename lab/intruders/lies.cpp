@@ -253,7 +253,7 @@ class Catalogue {
     add<ClockReport>("clock-report", ClockMessage::kReport, true);
     add<NodeReport>("report", TelemetryMessage::kReport, true);
     add<Receipt>("receipt", TelemetryMessage::kReceipt, true);
-    add<QuietChildren>("quiet-children", TelemetryMessage::kQuietChildren, true);
+    add<std::vector<NodeId>>("quiet-children", TelemetryMessage::kQuietChildren, true);
   }
 
   std::vector<Lie> lies;

@@ -481,7 +481,7 @@ void ClusterView::review_site(UtcTime date, const std::string& name) {
   account_.set_dark(name, is_dark ? std::optional(date - here_.latency) : std::nullopt);
 }
 
-void ClusterView::suspect(const QuietChildren& quiet) {
+void ClusterView::suspect(NodeId witness, const std::vector<NodeId>& quiet) {
   std::vector<NodeId> servers;
   const auto doubt = [&](Known& known, NodeId server, LocalTime ask_at) {
     const std::optional<PathStatus>& parent = known.summary->parent;
@@ -490,8 +490,8 @@ void ClusterView::suspect(const QuietChildren& quiet) {
     known.ask_at = std::min(known.ask_at, ask_at);
     if (known.summary->role != Role::kEdge) servers.push_back(node_id(known.summary->name));
   };
-  for (const NodeId child : quiet.children) {
-    if (Known* known = find(child)) doubt(*known, quiet.parent, here_.now);
+  for (const NodeId child : quiet) {
+    if (Known* known = find(child)) doubt(*known, witness, here_.now);
   }
   // Nobody is left to speak for the children of a server that is cut off with them. Those that can
   // move to another parent get the time to do so first.
@@ -550,9 +550,8 @@ void ClusterView::hear_leader() {
 }
 
 void ClusterView::take_silence(const Silence& silence) {
-  const auto found = nodes_.find(silence.node);
-  if (found == nodes_.end() || silence.node == here_.self) return;
-  Known& known = found->second;
+  if (!nodes_.contains(silence.node) || silence.node == here_.self) return;
+  Known& known = nodes_.at(silence.node);
   // The leader may never have heard a node that this source has.
   const bool is_up_to_date =
       !known.was_heard || here_.now > known.heard_at + known.period + kSilentAfter ||

@@ -85,7 +85,7 @@ class ClusterView {
   bool take_entry(NodeEntry& named);
   /// Takes in the keys that `stored` shows edges to have had, and the edges that no plan lists.
   void recall(const std::vector<NodeEntry>& stored);
-  void suspect(const QuietChildren& quiet);
+  void suspect(NodeId witness, const std::vector<NodeId>& quiet);
   /// A server has a link to the holder of this key, which is genuine and expires soon.
   void note_key(const Certificate& key);
   /// At another source: any message of the leader's shows that it is there.

@@ -5,6 +5,8 @@
 namespace lockstep {
 namespace {
 
+using enum TelemetryMessage;
+
 /// For each tick. The leader takes only 100 messages a second from any node, reports included.
 constexpr size_t kPagesFromLeader = 40;
 constexpr size_t kPagesToLeader = 4;
@@ -58,8 +60,7 @@ Harvest Collector::collect(Inbox inbox) {
   for (Parcel& parcel : inbox.parcels) take_parcel(std::move(parcel));
   if (inbox.relays) view_.watch_spare_relays(*std::move(inbox.relays));
   auto [requests, silences, decided, last_words] = view_.end_turn();
-  for (const auto& [carrier, request] : requests)
-    send(carrier, encode_message(TelemetryMessage::kReceipt, request));
+  for (const auto& [carrier, request] : requests) send(carrier, encode_message(kReceipt, request));
   for (NodeEntry& named : last_words) keep(std::move(named), log_.id());
   const std::uint64_t first = std::exchange(entries_made_, entries_made_ + decided.size());
   take_entries(
@@ -73,7 +74,7 @@ Harvest Collector::collect(Inbox inbox) {
 }
 
 void Collector::take_from_node(const Sender& sender, ByteView message) {
-  if (auto report = read<NodeReport>(TelemetryMessage::kReport, message)) {
+  if (auto report = read<NodeReport>(kReport, message)) {
     const NodeSummary& node = report->summary;
     if (node_id(carrier_of(node.name)) != sender.id || node.role != sender.role || !is_valid(node))
       return;
@@ -84,13 +85,13 @@ void Collector::take_from_node(const Sender& sender, ByteView message) {
         as_report_period(report->period_s) == as_report_period(receipt.period_s);
     if ((has_entries || receipt.next_entry < report->first_entry || !keeps_period) &&
         harvest_.errands.size() < kMostReceipts) {
-      send(sender.id, encode_message(TelemetryMessage::kReceipt, receipt));
+      send(sender.id, encode_message(kReceipt, receipt));
     }
     if (node.role != Role::kSource) report->growing.reset();
     if (!report->entries_only) news_[receipt.node] = *std::move(report);
-  } else if (const auto quiet = read<QuietChildren>(TelemetryMessage::kQuietChildren, message)) {
-    if (quiet->parent == sender.id) view_.suspect(*quiet);
-  } else if (const auto key = read<Certificate>(TelemetryMessage::kExpiringKey, message)) {
+  } else if (const auto ids = read<std::vector<NodeId>>(kQuietChildren, message)) {
+    view_.suspect(sender.id, *ids);
+  } else if (const auto key = read<Certificate>(kExpiringKey, message)) {
     if (sender.role != Role::kEdge && credentials_ && key->is_signed_by(credentials_->authority))
       view_.note_key(*key);
   } else if (sender.role == Role::kSource) {
@@ -128,7 +129,7 @@ void Collector::take_parcel(Parcel parcel) {
     if (only_asks && receipt.next_entry >= late.first) return;
     receipt.first_unstored = 0;
   }
-  parcel.bytes = sign_parcel(*credentials_, LateReceipt{receipt});
+  parcel.bytes = sign_parcel(*credentials_, receipt);
   harvest_.errands.emplace_back(std::move(parcel));
 }
 
@@ -148,25 +149,25 @@ void Collector::take_from_leader(ByteView message) {
   const Viewpoint& here = view_.viewpoint();
   if (!here.leader || here.leads()) return;
   view_.hear_leader();
-  for (NodeReport& report : read_list<NodeReport>(TelemetryMessage::kNews, message)) {
+  for (NodeReport& report : read_list<NodeReport>(kNews, message)) {
     if (is_valid(report.summary) && node_id(report.summary.name) != here.self) take_report(report);
   }
-  for (const Silence& silence : read_list<Silence>(TelemetryMessage::kSilences, message)) {
+  for (const Silence& silence : read_list<Silence>(kSilences, message)) {
     view_.take_silence(silence);
   }
-  for (const Certificate& node : read_list<Certificate>(TelemetryMessage::kCertificates, message)) {
+  for (const Certificate& node : read_list<Certificate>(kCertificates, message)) {
     prepare_keys(node);
   }
   take_from_source(*here.leader, message);
 }
 
 void Collector::take_from_source(NodeId source, ByteView message) {
-  if (const auto state = read<LogState>(TelemetryMessage::kLogState, message)) {
+  if (const auto state = read<LogState>(kLogState, message)) {
     std::vector<Bytes> pages;
     (state->age == LogAge::kPast ? past_ : log_)
         .take_state(view_.viewpoint().now, source, *state, pages);
     for (Bytes& page : pages) send(source, std::move(page));
-  } else if (auto page = read<LogPage>(TelemetryMessage::kLogPage, message)) {
+  } else if (auto page = read<LogPage>(kLogPage, message)) {
     for (NodeEntry& named : past_.take_page(source, *page)) keep_past(std::move(named), page->log);
     for (NodeEntry& named : log_.take_page(source, *page)) keep(std::move(named), page->log);
   }
@@ -243,12 +244,12 @@ void Collector::tell_state(NodeId source, size_t most_pages) {
   if (!here.has_date() || disk_is_behind_) most_pages = 0;
   if (const auto state = log_.state_for(here.now, source, most_pages)) {
     most_pages -= state->wanted.size();
-    send(source, encode_message(TelemetryMessage::kLogState, *state));
+    send(source, encode_message(kLogState, *state));
   }
   if (!std::exchange(wants_past_, true)) harvest_.wants_past = true;
   if (!has_past_ || (in_past_.empty() && past_.others(here.now).empty())) return;
   if (const auto state = past_.state_for(here.now, source, std::min(most_pages, kPagesOfThePast))) {
-    send(source, encode_message(TelemetryMessage::kLogState, *state));
+    send(source, encode_message(kLogState, *state));
   }
 }
 
@@ -269,10 +270,9 @@ void Collector::tell_sources(const std::vector<Silence>& silences,
 
   const std::vector<NodeId> sources = log_.others(here.now);
   if (sources.empty()) return;
-  const std::array lists{
-      encode_lists(TelemetryMessage::kSilences, silences, kRoutedMessageBytes),
-      encode_lists(TelemetryMessage::kNews, news, kRoutedMessageBytes),
-      encode_lists(TelemetryMessage::kCertificates, certificates, kRoutedMessageBytes)};
+  const std::array lists{encode_lists(kSilences, silences, kRoutedMessageBytes),
+                         encode_lists(kNews, news, kRoutedMessageBytes),
+                         encode_lists(kCertificates, certificates, kRoutedMessageBytes)};
   for (const NodeId source : sources) {
     for (const Bytes& message : std::views::join(lists)) send(source, message);
     tell_state(source, kPagesToLeader);

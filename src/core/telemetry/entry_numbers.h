@@ -2,8 +2,8 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/icl/interval_set.hpp>
 #include <list>
-#include <map>
 #include <unordered_map>
 
 #include "core/base/identity.h"
@@ -16,31 +16,23 @@ class EntryNumbers {
   /// The first number from `number` on that has not arrived.
   std::uint64_t first_lacking(NodeId node, std::uint32_t boot, std::uint64_t number) {
     const Runs& runs = runs_of(node, boot);
-    const auto after = runs.upper_bound(number);
-    return after == runs.begin() ? number : std::max(number, std::prev(after)->second);
+    const auto run = number == UINT64_MAX ? runs.end() : runs.find(number);
+    return run == runs.end() ? number : boost::icl::last(*run) + 1;
   }
 
   /// Returns whether it is new.
   bool add(NodeId node, std::uint32_t boot, std::uint64_t number) {
     if (number == UINT64_MAX || first_lacking(node, boot, number) != number) return false;
     Runs& runs = runs_of(node, boot);
-    const auto run = runs.emplace(number, number + 1).first;
-    if (std::next(run) != runs.end() && std::next(run)->first == run->second) join(runs, run);
-    if (run != runs.begin() && std::prev(run)->second == number) join(runs, std::prev(run));
-    if (runs.size() > kMaxRuns) join(runs, runs.begin());
+    if (runs.add(number).iterative_size() > kMaxRuns)
+      runs.add(boost::icl::hull(*runs.begin(), *std::next(runs.begin())));
     return true;
   }
 
  private:
-  /// From the first number of each run to the one after its last.
-  using Runs = std::map<std::uint64_t, std::uint64_t>;
+  using Runs = boost::icl::interval_set<std::uint64_t>;
   static constexpr size_t kMaxRuns = 32;
   static constexpr size_t kMaxBoots = 32;
-
-  static void join(Runs& runs, Runs::iterator run) {
-    run->second = std::next(run)->second;
-    runs.erase(std::next(run));
-  }
 
   Runs& runs_of(NodeId node, std::uint32_t boot) {
     auto& boots = nodes_[node];

@@ -28,10 +28,10 @@ void Leftovers::advance(LocalTime now) {
 
 void Leftovers::take_receipt(LocalTime now, const Parcel& parcel) {
   const auto opened =
-      open_parcel<LateReceipt>(parcel.bytes, Role::kSource, host_.links().credentials().authority);
+      open_parcel<Receipt>(parcel.bytes, Role::kSource, host_.links().credentials().authority);
   if (!opened || opened->first.feed != parcel.feed || host_.links().is_revoked(opened->first))
     return;
-  const Receipt& receipt = opened->second.receipt;
+  const Receipt& receipt = opened->second;
   for (Pending& pending : pending_) {
     LateEntries& held = pending.held;
     if (receipt.boot != held.boot || parcel.feed != held.feed) continue;

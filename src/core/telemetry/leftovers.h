@@ -29,15 +29,6 @@ struct LateEntries {
   }
 };
 
-/// A parcel's bytes from a source.
-struct LateReceipt {
-  static constexpr std::string_view kPurpose = "lockstep late receipt";
-
-  Receipt receipt;
-
-  static auto fields(auto& self) { return std::tie(self.receipt); }
-};
-
 template <class Body>
 Bytes sign_parcel(const Credentials& own, Body body) {
   return encode_body(own.certificate, Signed<Body>::by(own.signing_key(), std::move(body)));

@@ -19,7 +19,7 @@ enum class TelemetryMessage : std::uint8_t {
   kReport = static_cast<std::uint8_t>(Channel::kTelemetry),
   /// A Receipt: from the leader to a node.
   kReceipt,
-  /// QuietChildren: to the leader, from a server whose children have gone quiet.
+  /// A list of NodeIds: to the leader, from a server whose children have gone quiet.
   kQuietChildren,
   /// A Certificate: to the leader, from a server, of a peer whose key expires soon.
   kExpiringKey,
@@ -85,6 +85,9 @@ enum class Request : std::uint8_t {
 };
 
 struct Receipt {
+  /// It is signed only in a parcel (leftovers.h).
+  static constexpr std::string_view kPurpose = "lockstep late receipt";
+
   NodeId node{};
   std::uint32_t boot = 0;
   /// The first entry that the leader lacks, of those that the node still has.
@@ -99,13 +102,6 @@ struct Receipt {
     return std::tie(self.node, self.boot, self.next_entry, self.request, self.period_s,
                     self.first_unstored);
   }
-};
-
-struct QuietChildren {
-  NodeId parent{};
-  std::vector<NodeId> children;
-
-  static auto fields(auto& self) { return std::tie(self.parent, self.children); }
 };
 
 /// The leader has asked a node in vain since this report of it, or that was its last word.

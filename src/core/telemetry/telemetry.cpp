@@ -201,13 +201,13 @@ void Telemetry::tell_of_quiet_children(LocalTime now) {
   for (const PathStatus& child : status_.children) children_[node_id(child.name)] = now;
   std::erase_if(children_,
                 [now](const auto& child) { return now > child.second + kQuietAfter + kTellFor; });
-  QuietChildren quiet{self()};
+  std::vector<NodeId> quiet;
   for (const auto& [child, fed_at] : children_) {
     const Duration silence = now - lookups_.last_heard(child).value_or(now);
-    if (silence >= kQuietAfter && silence < kQuietAfter + kTellFor) quiet.children.push_back(child);
-    if (quiet.children.size() == kMaxQuietChildren) break;
+    if (silence >= kQuietAfter && silence < kQuietAfter + kTellFor) quiet.push_back(child);
+    if (quiet.size() == kMaxQuietChildren) break;
   }
-  if (quiet.children.empty()) return;
+  if (quiet.empty()) return;
   router_.send_to_source(now, encode_message(TelemetryMessage::kQuietChildren, quiet));
 }
 

@@ -462,9 +462,8 @@ TEST_F(TelemetryTest, AReportThatWasHeldUpBringsNoDeadEdgeBackToLife) {
 TEST_F(TelemetryTest, ARelaysWordAloneSilencesNobody) {
   cluster_.add("relay", Role::kRelay);
   edge_.status.parent = PathStatus{"relay", 200ms};
-  const Bytes lie =
-      encode_message(TelemetryMessage::kQuietChildren,
-                     QuietChildren{node_id("relay"), {node_id("edge"), node_id("main")}});
+  const Bytes lie = encode_message(TelemetryMessage::kQuietChildren,
+                                   std::vector{node_id("edge"), node_id("main")});
   for (int tick = 0; tick < 200; ++tick) {
     main_.telemetry->handle_from_node(cluster_.now, {node_id("relay"), Role::kRelay}, lie);
     cluster_.run(kTick);
@@ -1070,10 +1069,10 @@ TEST(Collector, TakesLateEntriesOfAClosedFeedOnceAndLeavesThemWithTheEdge) {
          .is_closed = true});
   };
   const auto receipt_in = [&](const Harvest& harvest) {
-    return open_parcel<LateReceipt>(std::get<Parcel>(harvest.errands.at(0)).bytes, Role::kSource,
-                                    source.authority)
+    return open_parcel<Receipt>(std::get<Parcel>(harvest.errands.at(0)).bytes, Role::kSource,
+                                source.authority)
         .value()
-        .second.receipt;
+        .second;
   };
   const Harvest first = hand_in(0, {played});
   ASSERT_EQ(first.entries.size(), 1U);
