@@ -15,7 +15,8 @@
 
 namespace lockstep {
 
-inline constexpr size_t kMaxViewedNodes = 10'000;
+/// As many as can have a route to the leader. A node past this would be in no source's record.
+inline constexpr size_t kMaxViewedNodes = 20'000;
 
 /// A relay that a source has a link to, whether or not it has the feed.
 struct LinkedRelay {
@@ -98,6 +99,7 @@ class ClusterView {
   /// spare the time for.
   [[nodiscard]] std::uint8_t report_period_s() const;
   [[nodiscard]] const Viewpoint& viewpoint() const { return here_; }
+  [[nodiscard]] size_t size() const { return nodes_.size(); }
   ClusterSnapshot snapshot();
 
  private:

@@ -7,8 +7,9 @@ namespace {
 
 using enum TelemetryMessage;
 
-/// For each tick. The leader takes only 100 messages a second from any node, reports included.
-constexpr size_t kPagesFromLeader = 40;
+/// For each tick: five times what edges with no output fill, as far as one request can name them.
+size_t pages_from_leader(size_t nodes) { return std::clamp<size_t>(nodes / 100, 40, 90); }
+/// The leader takes only 100 messages a second from any node, reports included.
 constexpr size_t kPagesToLeader = 4;
 constexpr size_t kPagesOfThePast = 4;
 /// News goes twice while there is little, or each loss would leave a standby's wall a report
@@ -266,7 +267,7 @@ void Collector::tell_sources(const std::vector<Silence>& silences,
       std::exchange(last_news_, news.size() <= kMostRepeated ? news : decltype(news){}),
       std::back_inserter(news));
   if (here.role != Role::kSource || !here.leader) return;
-  if (!here.leads()) return tell_state(*here.leader, kPagesFromLeader);
+  if (!here.leads()) return tell_state(*here.leader, pages_from_leader(view_.size()));
 
   const std::vector<NodeId> sources = log_.others(here.now);
   if (sources.empty()) return;

@@ -591,6 +591,25 @@ TEST_F(TelemetryTest, ASourceThatDropsAFeedSaysThatItsTimeOnAirIsOver) {
   EXPECT_EQ(last->entry.untold, 0s);
 }
 
+TEST(ClusterView, HasRoomForTenThousandSitesAndTheirServers) {
+  ClusterView view;
+  view.begin_turn({.role = Role::kSource});
+  for (int index = 0; index < 11'000; ++index)
+    ASSERT_NE(view.take_report({.summary = {.name = fmt::format("host-{}", index)}}), nullptr);
+}
+
+TEST(EntryNumbers, CountsEachOnceInAnyOrderUpToTheLastNumber) {
+  EntryNumbers numbers;
+  const auto add = [&](std::uint64_t number) { return numbers.add({}, 1, number); };
+  EXPECT_TRUE(add(2) && add(0) && add(UINT64_MAX - 1) && add(UINT64_MAX - 2));
+  EXPECT_FALSE(add(0) || add(2) || add(UINT64_MAX - 1) || add(UINT64_MAX));
+  EXPECT_EQ(numbers.first_lacking({}, 1, 0), 1U);
+  EXPECT_TRUE(add(1));
+  EXPECT_EQ(numbers.first_lacking({}, 1, 0), 3U);
+  EXPECT_EQ(numbers.first_lacking({}, 1, UINT64_MAX - 2), UINT64_MAX);
+  EXPECT_EQ(numbers.first_lacking({}, 2, 0), 0U);
+}
+
 TEST(ClusterView, TheLeaderOverrulesAFormerLeadersClaim) {
   ClusterView view;
   const UtcTime date{1'800'000'000s};
