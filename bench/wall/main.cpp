@@ -34,7 +34,8 @@ void time_pages(TestTournament& cup) {
                                     {"/status.json", ""},
                                     {"/status.json", "most=1000"},
                                     {"/feeds.json", ""},
-                                    {"/feeds.json", "most=100"}}) {
+                                    {"/feeds.json", "most=100"},
+                                    {"/metrics", ""}}) {
     std::array<double, 3> times{};
     size_t bytes = 0;
     for (double& time : times) {
