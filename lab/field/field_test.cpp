@@ -116,7 +116,8 @@ TEST_F(RecordsTest, RecordsCopiedMidwayAreJudgedAsFarAsAllGo) {
   EXPECT_NEAR(report.seconds, 4.3, 0.1);
   EXPECT_THAT(report.faults, testing::IsEmpty());
   EXPECT_EQ(report.missed, 50);
-  EXPECT_THAT(report.breaches, testing::Each(testing::Field(&Breach::node, "a-edge-0")));
+  EXPECT_THAT(report.breaches,
+              testing::Each(testing::Field(&Breach::kind, testing::Ne("corrupt"))));
   EXPECT_THAT(tables.str(), testing::ContainsRegex("a-edge-0 +21[0-9] +50 "));
 }
 
