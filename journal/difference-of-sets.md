@@ -154,3 +154,10 @@ Four splits with a lagging standby showed no time as not owed; it took a slate o
 Terms that were taken back to 1 µs after the guess came before it, as the date drifts against feed time. The shorter absences changed a record of 0.1 by 53 ms, so records up to format 3 keep 0.25 s.
 
 Not built: dating the time on air by the published frames. A new leader has input while it waits for a keyframe, and those frames are lost, not unmade.
+
+## A last sweep
+Simulated at `806728e5`: seeds 3001 to 3120 of the first test and 3201 to 3230 of the second, which are 450 rows. Frames played equalled the decoder's in every row, outside the times that it gives as unrecorded.
+In 448 the frames missed were within what `expect_exact` allows, which is one for each gap that is counted by time and four for each absence.
+
+Both other rows are of seed 3208, where the only source is frozen for the whole of a match. One has 428 missed, where the decoder lacked 426 and one more may have been owed. The source never saw those frames, and
+numbered them once its input was back. The account spreads the numbers over the time on air, and one lands in the 70 ms between the next kick-off and its first frame. The test takes numbered gaps for exact. Left.
