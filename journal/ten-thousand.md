@@ -1,0 +1,34 @@
+# Ten thousand sites that start together
+
+**Problem.** `scenarios/cliffs/many-sites.toml` starts 10,000 edges and 49 relays in one instant. All should play within 8 s and 5 ms of each other, for twice the source's traffic and work at 1,000.
+
+## Where it stood
+
+Simulated at `30ae6113` or just before, one seed, on a shared machine, with no node charged for its work. Counters that were not kept took the leading source's messages by type, and the CPU time of its turns, over the 19 s of a run.
+
+| edges | 1,000 | 3,000 | 10,000 |
+| --- | --- | --- | --- |
+| all playing after | 6.4 s | 10.0 s | 20.0 s |
+| worst skew | 1.6 ms | 2.6 ms | 8.9 ms |
+| received by the source, Mbit; Mbps in its worst 2 s | 239; 28 | 486; 70 | 2,198; 281 |
+| status reports for each edge | 19 | 16 | 23 |
+| clock reports for each edge | 16 | 11 | 16 |
+| the source's core-seconds; the solver's and the collector's among them | 3.3; 0.9, 0.5 | 6.3; 1.8, 1.5 | 26.7; 10.1, 6.5 |
+
+At rest the load is nearly flat, since both kinds of report are spaced by the size of the set: 8 Mbps at 1,000 and 10 at 3,000. The start is the trouble.
+
+- **Rosters are quadratic.** Each one ranks all members, and is made again whenever anybody has joined. At 10,000 an answer cost 0.7 ms, where the solver's budget reckons with 0.14. So it sent 1,500 answers a second and took over a whole core.
+- **Status reports feed on themselves.** A node repeats its entries every second until it has a receipt, and the leader sends 2,000 receipts a second at most. It was still getting 12,000 reports a second after 12 s.
+- **The view held 10,000 nodes**, servers included, so 51 of these would have been in no source's record. It now holds 20,000.
+- **A standby copied at most 400 pages a second.** A thousand edges with no output fill 18, so 10,000 with two outputs each would have left it ever further behind. It now asks for up to 900.
+
+## The other interfaces
+
+Real, on a shared machine.
+
+| | 1,000 sites | 10,000 sites |
+| --- | --- | --- |
+| the wall's opening page, 48 feeds and eight for each site (`wall-bench SITES 48 8`) | 4 to 7 ms | 54 to 61 ms |
+| `/metrics` of the same | 18 MB in 131 to 148 ms | 178 MB in 1.3 to 1.7 s |
+| `report --match` for 90 minutes, with one output a site (`make-record`); one run | 2.7 s and 45 MB, from a record of 244 MB | 33 s and 167 MB, from 2.4 GB |
+| collecting one feed (`collect-bench`, with 9,900 sites): the feed's thread; the collector and the writer | 0.4%; 3.1% | 1.2%; 41% under a profiler |
