@@ -81,6 +81,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Where two streams of frames meet: eleven open cases, by cause](joins.md)
 - [The failures of two sources, sorted by cause](two-sources-by-kind.md)
 - [Two sources' wrong answers, traced a second time](two-sources-traced.md)
+- [What a source spends on each feed](a-sources-cost.md)
 
 ## RTP and HLS numbers
 

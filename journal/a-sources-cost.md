@@ -32,3 +32,14 @@ We had expected hashing and the content watch to lead. The watch is 0.3%.
 
 Four feeds with a standby ran for 230 s. The leader's resident memory was 68.8 MB at 20 s, 72.1 at 110 s and 72.6 at 230 s, and the standby's 75.3, 78.3 and 79.4.
 The framer's memory of a loop fills for 273 s at 60 pictures a second, which is 0.2 MB of that last rise. So short a run cannot show that the rest ends.
+
+## Designed, and not built
+
+None of these has been tried, so none has a measured gain.
+
+- **Let the feed's thread read its UDP socket in each turn**, where the latency and the socket's buffer can spare 10 ms. The input thread would read only when that one stalls.
+  A nap in the input thread is simpler, but the splicer could take unread datagrams for a silence, and borrow the whole feed.
+- **Keep the ledger's heads in hashed buckets**, and leave them alone when an entry is replaced by one of the same head. `Ledger::from` also searches for each new number, which lies past the end.
+- **Keep `PictureCheck`'s pictures and `Steps` in contiguous memory.**
+- **Begin a follower's walks over its frames after the last that is settled**, and use the packet logs' blocks again.
+- **Store a frame's bytes at their exact size, and pass dropped symbols' buffers on.** The ring's size is a power of two, and each of its slots keeps a buffer.
