@@ -73,6 +73,33 @@ Charging writes without offload, at 4 ns a byte, made `one-site-4-feeds` miss 3 
 
 A courier for each 1.5 Gbps, waking at every tick, took 2.0 to 2.2 cores and starved the senders. Packets that come singly cost far more: 2 Gbps took 1.2 cores before the change.
 
+Under `package` each of three couriers took 25 to 31% of a core while a collapsed source sent almost nothing, and waking was nearly half of the lab's profile.
+So the tick now grows with the couriers that the load needs. Three runs each of 5 Gbps, in turn, on twelve shared cores:
+
+| tick | cores | mean lateness, ms | overflowed |
+| --- | --- | --- | --- |
+| 100 µs | 1.33, 1.39, 1.35 | 0.18 | 0, 0, 0 |
+| **100 µs for each courier** | 1.12, 1.20, 1.28 | 0.29 to 0.30 | 0, 0, 402 |
+
+The overflow was not traced. It was at the sockets of the reading thread, which has no tick.
+
+## The whole tournament
+
+At `9ed41520`, 942 hosts cost the simulator about 250 core-seconds for each second, and 64 GB, which rose past 90 when the twins died.
+With 74 edges and 8 relays it took 1,070 core-seconds and 12 GB in all, and missed none of 688,800 frames. No function had over 6% of that profile, so no cheap gain was left in the lab.
+
+At full size no edge logged a gap when Asia's relays died, but some did at the takeover: up to 0.7 s of four feeds late in the order, at the centres, and up to four frames of two others in Africa.
+The leader had given its spare uplink to further relays, so that 27 of 30 drew `hd-1` straight from it. They all moved to the standby within 0.65 s, each with that much to catch up.
+That their copies starved the later feeds is inferred from the log, and was not shown by a trial.
+
+## Records of a match
+
+`field` knew one feed, and wrote 55 bytes for each frame: 18 MB for each feed and host in 90 minutes. Hashes do not compress. Now each machine makes the feed from the seed, compares on the spot, and writes two bytes.
+In a trial of 68 s with four feeds, in twelve namespaces, an edge's record was 61 kB with its log, and 24 kB after gzip.
+
+Each source plays its own copy of the encoder, and went by one reading of the reference. At 20 ppm two copies would part by 108 ms in a match, so encoders and faults now follow the reference throughout.
+One machine has one oscillator, so that trial did not test it.
+
 ## 256 feeds
 
 A host's limit was 64, because a hello named all its feeds in one packet. Hellos now come in pages. One simulated run of 256 feeds of 0.2 Mbps at 10 fps, through two relays

@@ -19,6 +19,7 @@ void add_run(CLI::App& app) {
     std::string encoder;
     bool video = false;
     std::filesystem::path program;
+    std::filesystem::path keys;
   };
   const auto options = std::make_shared<Options>();
   CLI::App* command =
@@ -34,11 +35,16 @@ void add_run(CLI::App& app) {
       ->excludes(video);
   command->add_option("--program", options->program, "Another build of lockstep")
       ->check(CLI::ExistingFile);
+  command
+      ->add_option("--keys", options->keys,
+                   "For an older build: a folder that its own lab wrote with `run --keep`")
+      ->check(CLI::ExistingDirectory);
   command->callback([options] {
     const World world(options->scenario.load());
     RigOptions rig{
         .keep = options->keep, .encoder_command = options->encoder, .video = options->video};
     if (!options->program.empty()) rig.program = absolute(options->program);
+    rig.keys = options->keys;
     rig.on_interim_report = [&](const Report& report) {
       fmt::print(stderr, "{:5.0f} s  {}\n", report.seconds, to_line(report));
       // A full disk must not end the run, whose last report says so.

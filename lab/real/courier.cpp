@@ -9,13 +9,6 @@
 namespace lockstep::lab {
 namespace {
 
-/// Waking for every packet would cost more than sending it. This is the emulator's own jitter.
-constexpr Duration kTick = 100us;
-
-TrueTime end_of_tick(TrueTime time) {
-  return kNodesStart + ((((time - kNodesStart) / kTick) + 1) * kTick);
-}
-
 /// Parcels are large, so they stay where they are.
 std::vector<Parcel*> in_order(std::vector<Parcel>& parcels, const auto& key) {
   std::vector<Parcel*> order(parcels.size());
@@ -33,8 +26,11 @@ void Lateness::add(const Lateness& other) {
   worst = std::max(worst, other.worst);
 }
 
-Courier::Courier(const TrueClock& clock, Admit admit)
-    : clock_(clock), admit_(std::move(admit)), thread_(std::bind_front(&Courier::work, this)) {}
+Courier::Courier(const TrueClock& clock, Duration tick, Admit admit)
+    : clock_(clock),
+      tick_(tick),
+      admit_(std::move(admit)),
+      thread_(std::bind_front(&Courier::work, this)) {}
 
 void Courier::take(std::vector<Parcel>& parcels) {
   if (parcels.empty()) return;
@@ -51,6 +47,10 @@ void Courier::take(std::vector<Parcel>& parcels) {
 Lateness Courier::lateness() {
   const std::scoped_lock lock(mutex_);
   return lateness_;
+}
+
+TrueTime Courier::end_of_tick(TrueTime time) const {
+  return kNodesStart + ((((time - kNodesStart) / tick_) + 1) * tick_);
 }
 
 void Courier::work(const std::stop_token& stop) {
@@ -72,7 +72,7 @@ void Courier::await_parcels(const std::stop_token& stop) {
   const TrueTime now = clock_.now();
   const TrueTime next = held_.empty() ? now + 1s : held_.begin()->first;
   if (next <= now) return;
-  const TrueTime planned = waking_at_ = std::max(next, now + kTick);
+  const TrueTime planned = waking_at_ = std::max(next, now + tick_);
   const Duration nap = planned - now;
   woken_.wait_for(lock, stop, nap > 1ms ? safe_sleep(nap) : nap,
                   [&] { return waking_at_ < planned; });

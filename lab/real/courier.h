@@ -47,13 +47,15 @@ class Courier {
   /// Asked as a parcel reaches its node's link: when it gets through, or nothing if it is lost.
   using Admit = std::function<std::optional<TrueTime>(const Parcel&)>;
 
-  Courier(const TrueClock& clock, Admit admit);
+  /// It wakes once in a `tick` at most, as waking for every packet would cost more than sending it.
+  Courier(const TrueClock& clock, Duration tick, Admit admit);
 
   /// Empties `parcels`.
   void take(std::vector<Parcel>& parcels);
   [[nodiscard]] Lateness lateness();
 
  private:
+  [[nodiscard]] TrueTime end_of_tick(TrueTime time) const;
   void work(const std::stop_token& stop);
   void await_parcels(const std::stop_token& stop);
   void hold(Parcel&& parcel);
@@ -61,6 +63,7 @@ class Courier {
   void send_due();
 
   TrueClock clock_;
+  Duration tick_;
   Admit admit_;
 
   std::mutex mutex_;

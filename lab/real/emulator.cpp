@@ -13,16 +13,17 @@ namespace {
 /// Sockets are read in sweeps, which spares the nodes the cost of waking us for each packet.
 /// Two of these are the shortest one-way delay that is kept exactly.
 constexpr Duration kSweepGap = 200us;
+/// The emulator's own jitter, unless the load needs several couriers.
+constexpr Duration kTick = 100us;
 constexpr NodeIndex kNodesForEachCourier = 24;
 constexpr double kMbpsForEachCourier = 3000;
 
-size_t couriers_for(const World& world) {
+size_t couriers_for_load(const World& world) {
   double mbps = 0;
   for (size_t feed = 0; feed < world.feeds(); ++feed)
     mbps +=
         world.feed_spec(feed).mbps * static_cast<double>(world.takers(feed) + world.first_edge());
-  return 1 + std::max<size_t>(world.size() / kNodesForEachCourier,
-                              static_cast<size_t>(mbps / kMbpsForEachCourier));
+  return 1 + static_cast<size_t>(mbps / kMbpsForEachCourier);
 }
 
 }  // namespace
@@ -47,9 +48,12 @@ Emulator::Emulator(const World& world, const TrueClock& clock, Loopback& loopbac
       show_face({node, line}, fresh_address());
     }
   }
-  outboxes_.resize(couriers_for(world));
+  const size_t for_load = couriers_for_load(world);
+  outboxes_.resize(std::max<size_t>(for_load, 1 + (world.size() / kNodesForEachCourier)));
+  // Under such a load every tick has packets, and the couriers together wake as often as one.
+  const Duration tick = kTick * static_cast<int>(for_load);
   while (couriers_.size() < outboxes_.size()) {
-    couriers_.emplace_back(clock, std::bind_front(&Emulator::admit, this));
+    couriers_.emplace_back(clock, tick, std::bind_front(&Emulator::admit, this));
   }
   thread_ = std::jthread(std::bind_front(&Emulator::work, this));
 }

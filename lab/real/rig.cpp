@@ -119,6 +119,10 @@ Command Rig::prepare_node(const Placement& place) {
   files_[place.node] = file;
   write_node(folder_.path(), file_at(place.node, kNodesStart),
              world_.credentials(place.node, clock_.date_at_zero));
+  for (const std::string& name : {file.name + ".key", file.name + ".rights"}) {
+    if (!options_.keys.empty() && remove(folder_.path() / name))
+      copy_file(options_.keys / name, folder_.path() / name);
+  }
   Command command = node_command(folder_.path(), file.name);
   if (!options_.program.empty()) command.words[0] = options_.program;
   if (options_.adjust_command) options_.adjust_command(place.node, command);

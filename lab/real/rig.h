@@ -39,6 +39,8 @@ struct RigOptions {
   bool video = false;
   /// Another build of `lockstep` than the one beside this program.
   std::filesystem::path program;
+  /// A folder of keys and rights that that build can read, if it cannot read this one's.
+  std::filesystem::path keys;
 
   // All optional.
   /// Changes a node's file before it is written.
