@@ -32,3 +32,18 @@ Real, on a shared machine.
 | `/metrics` of the same | 18 MB in 131 to 148 ms | 178 MB in 1.3 to 1.7 s |
 | `report --match` for 90 minutes, with one output a site (`make-record`); one run | 2.7 s and 45 MB, from a record of 244 MB | 33 s and 167 MB, from 2.4 GB |
 | collecting one feed (`collect-bench`, with 9,900 sites): the feed's thread; the collector and the writer | 0.4%; 3.1% | 1.2%; 41% under a profiler |
+
+## Designs that follow from this, none of them built
+
+The gains are arithmetic.
+
+| design | what it should gain at 10,000 |
+| --- | --- |
+| Sort the edges by a hash once a round, in all and by region, and rank only the 128 nearest the chooser in each ring | Most of the solver's 10 core-seconds. Without its allowance for the walk, it could answer 5,000 a second. Small sets keep their rosters |
+| Send a newcomer its roster before the round's solve | It measures while the round runs, and is not settled on its relays alone |
+| Repeat entries after half the period that the leader asks for, and take a starting node's changes of parent for no news | Reports would come about as fast as receipts leave, and not six times faster |
+| Review only the nodes that are due in `end_turn`, and space snapshots further | Those two walks are most of the collector's time |
+| Relays hold reports for 100 ms, to share datagrams | Little. A report is over 400 bytes, so two or three fit, and at rest the source gets only 1,400 a second |
+| One report for each host | It saves what its feeds repeat, such as names and keys. The period already holds all feeds together to 1,500 reports a second, up to 12,000 pairs of a host and a feed |
+
+A start takes at least two rounds, one for rosters and one to settle. With one solver on a fifth of a thread that is still over 8 s, so that aim needs a solver for each region.
