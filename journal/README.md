@@ -24,6 +24,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Coming back within two seconds](coming-back.md)
 - [What a node remembers](memory.md)
 - [Many feeds on one set of nodes](many-feeds.md)
+- [What each further feed costs a host](once-for-each-host.md)
 
 ## Lines and their capacity
 
