@@ -34,6 +34,10 @@ other hosts' parts may depend on its own. An edge's file that another copy of th
 At first only a file that had set a part aside counted as edited. That missed every new taker, whose file is later than any part. Now the edge's settings are also compared with its folder
 beside the plan. Such an early edit is still overridden by an operator who lacks the folders, or if `lockstep plan` has rewritten that one first.
 
+All of that rested on the survey, so an edge that was off, or slow to answer, lost its edit. The edge now decides for itself. The plan writes a checksum of the settings into the file, as a comment,
+so that the last release still reads it. An edge whose file no longer matches takes only the key from a part, unless that was forced or says the same as the edit. A longer survey
+would only have moved the limit. The mark of a forced part is a comment in its settings, since parts are stored and have no room for another field.
+
 ## A site's own key
 
 The key file could have been joined with the secret by a command at the site. Then each new folder would overwrite the secret, or need that command again.

@@ -411,6 +411,7 @@ class Application {
       const NodeId id = node_id(host.name);
       unchanged_.erase(id);
       HostPart part = part_of(host);
+      if (given_.force) *part.settings += HostPart::kForced;
       if (with_own_file_.contains(id)) {
         part.settings.reset();
         // By this part, every later run knows of the edit. Another folder's file is no edit.

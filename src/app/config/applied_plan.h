@@ -11,6 +11,9 @@ namespace lockstep {
 
 /// What is sealed to one host.
 struct HostPart {
+  /// Ends the settings that `apply --force` gives. No others replace an edge's edited file.
+  static constexpr std::string_view kForced = "\n# forced\n";
+
   /// As settings_in() gives them. If there are none, those of the own file hold.
   std::optional<std::string> settings;
   /// For the secret that the host has: renewed, or for a source with other feeds.

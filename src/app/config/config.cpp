@@ -1,6 +1,6 @@
 #include "app/config/config.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <functional>
@@ -18,6 +18,8 @@ namespace {
 /// What an applied plan leaves to the host's own file.
 constexpr std::array<std::string_view, 6> kLocalKeys{"key",        "rights",    "revocations",
                                                      "planned_at", "state_dir", "allow_paths"};
+
+constexpr std::string_view kChecksumMark = " # checksum of the planned settings: ";
 
 constexpr size_t kMostJoins = 64;
 constexpr size_t kMostOutputs = 64;
@@ -584,10 +586,16 @@ Digest meaning_of(std::string_view text) {
   }
 }
 
+std::string checksum_comment(const Digest& settings) {
+  return fmt::format("{}{:02x}", kChecksumMark, fmt::join(std::span(settings).first(4), ""));
+}
+
 Config read_config(const std::filesystem::path& file, std::span<const std::string> granted) {
   Document document(file);
   Config config = ConfigReader(document, std::filesystem::absolute(file), nullptr).read(granted);
   document.throw_complaints();
+  config.is_edited = document.text().find(kChecksumMark) != std::string::npos &&
+                     document.text().find(checksum_comment(config.settings)) == std::string::npos;
   return config;
 }
 

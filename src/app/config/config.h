@@ -70,6 +70,8 @@ struct Config {
   UtcTime planned_at{};
   /// See meaning_of().
   Digest settings;
+  /// They are not those that `lockstep plan` wrote into this file; see checksum_comment().
+  bool is_edited = false;
 
   /// Its `join` is left empty, since names are looked up while the node runs.
   NodeSettings node;
@@ -113,6 +115,8 @@ struct Config {
 std::string settings_in(std::string_view text);
 /// The same for two files that differ only in those keys, or in how they are laid out.
 Digest meaning_of(std::string_view text);
+/// What a plan writes into a file with these settings, so that its host can tell an edit by itself.
+std::string checksum_comment(const Digest& settings);
 
 /// Throws std::runtime_error, with a line for each mistake that gives its place and its cure.
 /// `granted` has the passes with which to open sealed feeds.

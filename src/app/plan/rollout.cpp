@@ -440,7 +440,8 @@ class Roller {
     const std::string old_text = text_or_nothing(file);
     text += old_text.ends_with(host.text) && meaning_of(old_text) == meaning_of(host.text)
                 ? stamp_in(old_text)
-                : fmt::format("{}{}\n", kStamp, new_stamp().time_since_epoch().count());
+                : fmt::format("{}{}{}\n", kStamp, new_stamp().time_since_epoch().count(),
+                              checksum_comment(meaning_of(host.text)));
     text += host.text;
     if (text != old_text) {
       if (!old_text.ends_with(host.text) || changed.empty()) changed.emplace_back("its file");

@@ -44,6 +44,12 @@ void keep_renewed_key(const Config& own, const Credentials& key) {
   }
 }
 
+/// `apply` leaves such an edge alone too, but only if that has answered its survey.
+bool would_undo_edit(const Config& own, const AppliedPlan& applied, const HostPart& part) {
+  return own.role() == Role::kEdge && own.is_edited && !applied.part.settings && part.settings &&
+         !part.settings->ends_with(HostPart::kForced) && meaning_of(*part.settings) != own.settings;
+}
+
 }  // namespace
 
 PlanFollower::PlanFollower(AppliedPlan& applied, const Config& config, Host& host,
@@ -79,6 +85,7 @@ PlanFollower::Reading PlanFollower::read(const std::filesystem::path& file, Appl
       opened = part->open(*former);
     content = decode<HostPart>(opened.value_or(Bytes{}));
     if (!content) throw std::runtime_error("it is for another key; give this host its new folder");
+    if (would_undo_edit(own, applied, *content)) content->settings.reset();
   }
   // Only the fall of an operator's part leads back to an earlier one.
   const bool goes_back = part && part->version <= applied.version;

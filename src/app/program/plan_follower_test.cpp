@@ -147,6 +147,26 @@ TEST_F(PlanFollowerTest, OnlyAChangeOfMeaningInTheOwnFileSetsAnAppliedPlanAside)
   EXPECT_TRUE(edited.is_just_set_aside);
 }
 
+TEST_F(PlanFollowerTest, OnlyAForcedPartReplacesAnEdgesEditedFile) {
+  const std::string planned = "join = '192.0.2.1:7000'\n";
+  const std::string edited = "join = '192.0.2.3:7000'\n";
+  const std::string next = "join = '192.0.2.2:7000'\n";
+  const auto runs_by = [&](const std::string& own, const std::string& sent) {
+    std::ofstream(file) << "key = 'node.key'\nplanned_at = 1"
+                        << checksum_comment(meaning_of(planned)) << "\n"
+                        << own;
+    const Config config = read_config(file);
+    const Certificate& key = config.credentials.certificate;
+    const auto pages = seal_part(encode(HostPart{sent, key}), key, seed_of("part"),
+                                 Signer(test_authority()), kTestDate);
+    return PlanFollower::read(file, AppliedPlan::load(config), SealedPart::from_pages(pages))
+        .config.settings;
+  };
+  EXPECT_EQ(runs_by(planned, next), meaning_of(next));
+  EXPECT_EQ(runs_by(edited, next), meaning_of(edited));
+  EXPECT_EQ(runs_by(edited, next + std::string(HostPart::kForced)), meaning_of(next));
+}
+
 TEST_F(PlanFollowerTest, ASourceRunsWithAKeyThatHasLostAFeedOfItsOldFile) {
   const std::string kept = "feeds.final.input = 'udp://127.0.0.1:5000'\n";
   std::ofstream(file) << "key = 'node.key'\nplanned_at = 1\n"
