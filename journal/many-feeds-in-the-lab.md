@@ -88,6 +88,9 @@ The overflow was not traced. It was at the sockets of the reading thread, which 
 At `9ed41520`, 942 hosts cost the simulator about 250 core-seconds for each second, and 64 GB, which rose past 90 when the twins died.
 With 74 edges and 8 relays it took 1,070 core-seconds and 12 GB in all, and missed none of 688,800 frames. No function had over 6% of that profile, so no cheap gain was left in the lab.
 
+The full run took 9,620 core-seconds. Sites missed 269 of 7,285,500 frames, and 45 of 1,800 at the worst site and feed.
+`tournament-takeover.toml` shows the same with 41 edges: 232 of 50,340, and 46 at the worst.
+
 At full size no edge logged a gap when Asia's relays died, but some did at the takeover: up to 0.7 s of four feeds late in the order, at the centres, and up to four frames of two others in Africa.
 The leader had given its spare uplink to further relays, so that 27 of 30 drew `hd-1` straight from it. They all moved to the standby within 0.65 s, each with that much to catch up.
 That their copies starved the later feeds is inferred from the log, and was not shown by a trial.
