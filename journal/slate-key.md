@@ -31,8 +31,14 @@ pictures, and the slate's stamps stepped by one picture through every loop that 
 Other clips of ffmpeg's looped for 8 s each with no gap: MPEG-2, a constant rate, HEVC with AC-3, 59.94 fps, and a single picture. One of 1 fps lost no picture, but after
 30 fps the edge logged a stall in each pause, and the wall counted 399 frames as missed. So a clip with under 5 pictures a second is refused.
 
+**The tables.** At first the input came back at its keyframe's first packet, and so without the tables just before it. If its muxer set no random-access flag, that one frame
+was not marked as a keyframe. Now the leg's last PAT and PMT go first, with the counters that they had, as a frame of their own. To start a few packets earlier instead would help only with
+muxers that put their tables just there.
+
+**Without a plan.** A `slate on` that nobody can vouch for now says so. To refuse it was the other choice, but an operator who cannot reach the source needs the slate most,
+and a source with no clip only plays on.
+
 **Left.**
 
 - The clip keeps its own PIDs and codecs, and nothing warns if they are not the feed's.
-- The input comes back at its keyframe's first packet, and so without the tables just before it. If its muxer sets no random-access flag, that one frame is not marked as a keyframe.
 - The lab's worlds still use the looped leg, since its checker knows a slate's frames by their stamps.

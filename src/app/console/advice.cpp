@@ -35,22 +35,28 @@ bool sets_latency(const DeskRequest& order, const std::string& feed) {
          order.records.front().in_force && (order.name.empty() || order.name == feed);
 }
 
-void require_slates(const Host& host, const DeskRequest& order) {
-  if (order.records.front().kind != RecordKind::kSlateOn || !order.records.front().in_force) return;
+std::string vouch_for_slates(const Host& host, const DeskRequest& order) {
+  std::vector<std::string> names;
   for (const Node* feed : host.feeds()) {
-    if (feed->has_slate() || (!order.name.empty() && order.name != feed->feed())) continue;
+    if (!order.name.empty() && order.name != feed->feed()) continue;
+    names.push_back(feed->feed());
+    if (feed->has_slate()) continue;
     throw std::runtime_error(fmt::format(
         "nothing was changed, since the feed {} has no slate that can be played; name a clip in "
         "its `slate` key, and try it with `lockstep check`",
         feed->feed()));
   }
+  return names.empty() ? ""
+                       : fmt::format("This source has a slate for {}.\n", fmt::join(names, ", "));
 }
 
 }  // namespace
 
 std::string advice_on(Host& host, const DeskRequest& order) {
   if (order.records.empty()) return {};
-  if (host.links().credentials().certificate.role == Role::kSource) require_slates(host, order);
+  if (order.records.front().kind == RecordKind::kSlateOn && order.records.front().in_force &&
+      host.links().credentials().certificate.role == Role::kSource)
+    return vouch_for_slates(host, order);
   for (const std::string& feed : host.listed_feeds()) {
     const Duration least = host.least_latency(feed);
     if (sets_latency(order, feed) && order.records.front().latency < least) {

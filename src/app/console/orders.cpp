@@ -10,6 +10,9 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kWaitForEffect = 10s;
+constexpr std::string_view kSlateUnknown =
+    "Without a plan, only a source knows whether it has a slate, and one that has none plays on. "
+    "`lockstep status` there says if the slate is up.\n";
 
 /// Away from a source, only a plan says which feeds have a slate.
 void require_planned_slates(const FactMap& facts, std::string_view only) {
@@ -46,8 +49,10 @@ OrderChannel::Advised OrderChannel::give_control(const DeskRequest& request) {
   const ControlRecord& control = request.records.front();
   std::string advice = ask_beside(Verb::kAdvise, request);
   DeskAnswer answer = decide(request, [&](const LogClient& client, const std::string& author) {
-    if (control.kind == RecordKind::kSlateOn && control.in_force)
+    if (control.kind == RecordKind::kSlateOn && control.in_force) {
       require_planned_slates(client.log().facts(), request.name);
+      if (advice.empty() && client.log().facts().under(fact::kFeed).empty()) advice = kSlateUnknown;
+    }
     const Period period = request.period(client.date());
     return Change{
         .summary = describe(control) + period_text({.until = period.until}),

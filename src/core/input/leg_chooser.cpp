@@ -490,6 +490,12 @@ void LegChooser::lead_with(Leg& leg, std::optional<Start> start, LocalTime not_b
   merge_.untie_all();
   if (start) leg.cleared_ = start->number;
   handover_ = handover_to(leg, start);
+  // Decoders still have the slate's tables, and would not know the keyframe without the input's.
+  if (slate_ != nullptr && on_air_ == slate_ && &leg != slate_ && handover_->sender && start &&
+      leg.lane_.waiting.front().position == start->position) {
+    handover_->tables = leg.pictures_.last_tables();
+    handover_->sender->under_way &= handover_->tables.empty();
+  }
   has_new_leader_ = true;
   if (&leg == slate_) is_slate_cued_ = false;
   if (leg.home_ || &leg != on_air_) stream_ = leg.home_ ? *leg.home_ : ++last_stream_;
@@ -593,6 +599,7 @@ void LegChooser::hand_over(LocalTime now, const Chunk& chunk, InputSink& sink) {
   const size_t lost_bytes = handover.lost_bytes + (chunk.lost * largest_datagram_);
   if (lost_bytes > 0) sink.handle_loss(now, std::min(lost_bytes, InputSink::kUnknownLoss));
   if (chunk.bytes.empty()) return;
+  if (!handover.tables.empty()) sink.handle_bytes(now, chunk.arrived, handover.tables, chunk.doubt);
   sink.handle_bytes(now, chunk.arrived, chunk.bytes, chunk.doubt);
   position_ += chunk.bytes.size();
   last_time_ = chunk.arrived;

@@ -100,6 +100,8 @@ class LegChooser {
   struct Handover {
     std::optional<InputSender> sender;
     size_t lost_bytes = 0;
+    /// They go first.
+    Bytes tables;
   };
 
   struct Successor {

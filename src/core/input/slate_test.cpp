@@ -131,6 +131,27 @@ TEST_P(Slate, GoesUpAtOnceByCommandAndDownAtTheNextKeyframe) {
   EXPECT_EQ(test_.events.count("leg_trouble"), 0);
 }
 
+TEST_P(Slate, IsFollowedByTheInputsTablesAndAMarkedKeyframe) {
+  run(3s, Encoder::kWell);
+  run(2s, Encoder::kWell, true);
+  const auto since = std::ssize(test_.cuts);
+  run(2s, Encoder::kWell);
+  const auto first = std::find_if(test_.cuts.begin() + since, test_.cuts.end(), [&](auto& cut) {
+    return match_pictures_.contains(ts::picture_of(cut.bytes));
+  });
+  ASSERT_NE(first, test_.cuts.end());
+  EXPECT_TRUE(first->traits.keyframe);
+  ts::Tables tables;
+  ts::for_each_packet(first[-1].bytes, [&](const ts::Packet& one) { tables.add(one); });
+  EXPECT_NE(tables.main_program(), nullptr);
+  std::map<ts::Pid, ts::Counter> counters;
+  for (auto cut = first - 1; cut != test_.cuts.end(); ++cut) {
+    ts::for_each_packet(cut->bytes, [&](const ts::Packet& one) {
+      EXPECT_NE(counters[one.pid()].add(one), ts::Counter::Step::kJump);
+    });
+  }
+}
+
 TEST_P(Slate, ThatIsOnFromTheStartLetsNoPictureOfTheInputBy) {
   run(4s, Encoder::kWell, true);
   EXPECT_THAT(stretches(), ElementsAre(slate(199, 200)));
