@@ -16,7 +16,10 @@ void watch(std::vector<std::string> overrides,
   const World world(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/one-path.toml", overrides));
   simulate(world, {.on_views = [&](TrueTime now, std::vector<FeedView> views) {
              if (now < kMeasuredStart || now > world.measured_end()) return;
-             look(second_of(now), {.own = views.at(0).status, .cluster = views.at(0).cluster});
+             Snapshot snapshot;
+             snapshot.own = views.at(0).status;
+             snapshot.cluster = views.at(0).cluster;
+             look(second_of(now), snapshot);
            }});
 }
 

@@ -41,6 +41,7 @@ function facts(node) {
     fed && ["Failovers", count(node.failovers)],
     edge && ["Time to spare", ms(valueOf(readings.spare, node))],
     edge && ["Lowest latency", ms(valueOf(readings.lowest, node))],
+    now && node.channel != null && ["Channel", node.channel ? `carries ${node.channel}` : "silent"],
     edge && now && ["Viewers", count(node.viewers)],
     now && ["Clock error", node.clock_locked
       ? `about ${ms(node.clock_error_ms, 1)}, at most ${ms(node.clock_bound_ms, 1)}` : "not locked"],

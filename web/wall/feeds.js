@@ -1,6 +1,7 @@
 // All feeds together: a card for each, their alarms as one list, and which site plays which.
 
 import { element, lamp, titled } from "./dom.js";
+import { thumbnail } from "./monitors.js";
 import { alarmItem } from "./panels.js";
 import { alignmentOf, groupBy, levelOf, levelOfFeed, stateOf, troubleFirst, WORST_FIRST, worstOf } from "./readings.js";
 import { byRegion } from "./sites.js";
@@ -23,8 +24,9 @@ export function feedCards(all, chosen, isSought) {
   const found = all.feeds.filter(({ feed }) => isSought(feed));
   const card = (feed) => titled(feed.headline,
     linkToFeed(feed, `card.${levelOfFeed(feed)}.${feed.feed === chosen ? "chosen" : ""}`, [
+      chosen === null && thumbnail(feed),
       element("strong", lamp(levelOfFeed(feed)), `${all.feeds.indexOf(feed) + 1} ${feed.feed}`),
-      element("span.note", feed.headline), chosen === null && element("span.note", alignmentOf(feed))]));
+      element("span.note", feed.headline, feed.input?.slate && " · slate"), chosen === null && element("span.note", alignmentOf(feed))]));
   const together = element(`a.card.${levelOfAll(all)}.${chosen === null ? "chosen" : ""}`,
     element("strong", lamp(levelOfAll(all)), "All feeds"), element("span.note", all.headline));
   return [Object.assign(together, { href: "." }), ...troubleFirst(found.length > 0 ? found : all.feeds, levelOfFeed).map(card)];
@@ -64,9 +66,14 @@ export function sitesByFeed(all, matches, isSought) {
   const everySite = [...new Map(sitesOf.flatMap((sites) => [...sites])).values()];
   const tile = (feed, site) =>
     titled(`${site.name}, ${feed.feed}: ${stateOf(site)}`, linkToFeed(feed, `tile.${levelOf(site)}`, [], site.name));
+  const channelOf = (name) => sitesOf.map((sites) => sites.get(name)?.channel).find((channel) => channel != null);
+  const hasChannels = feeds.some(({ sites }) => sites.some(({ channel }) => channel != null));
+  const channelCell = (channel) => element("td.name.channel", channel === "" ? "silent" : channel);
   const row = ({ name }) => element("tr", element("td.name", name),
-    feeds.map((feed, index) => element("td", sitesOf[index].has(name) && tile(feed, sitesOf[index].get(name)))));
-  const headings = () => feeds.map((feed) => titled(feed.feed, element("th", all.feeds.indexOf(feed) + 1)));
+    feeds.map((feed, index) => element("td", sitesOf[index].has(name) && tile(feed, sitesOf[index].get(name)))),
+    hasChannels && channelCell(channelOf(name)));
+  const headings = () => [...feeds.map((feed) => titled(feed.feed, element("th", all.feeds.indexOf(feed) + 1))),
+    hasChannels && element("th.name.channel", "Channel")];
   const inEachFeed = groupBy(feeds.flatMap(({ sites }) => sites), ({ name }) => name);
   const levelOfSite = ({ name }) => worstOf(inEachFeed.get(name).map(levelOf));
   const rows = troubleFirst(found.length > 0 ? everySite : everySite.filter(matches), levelOfSite);

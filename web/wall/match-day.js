@@ -5,18 +5,23 @@ import {
   alarmsBeforeKickOff, alarmsOfPlan, bannerBeforeKickOff, matchCards, matchHeading, matchIncidents, matchTable, planHeading, planTable,
 } from "./matches.js";
 import { offerOrders } from "./operator.js";
+import { slateCards, SLATES, slatesHeading, slatesTable } from "./slates.js";
+import { alarmsOfSwitches, switchCards, switchHeading, switchTable } from "./switches.js";
 
-/** @typedef {{date: ?string, plan: ?import("./matches.js").Plan, matches: import("./matches.js").Match[]}} Board */
+/**
+ * @typedef {{date: ?string, plan: ?import("./matches.js").Plan, matches: import("./matches.js").Match[],
+ *   slates: import("./slates.js").Slate[], switches: import("./switches.js").Switch[]}} Board
+ */
 
 /** An answer's date is older than it seems by less than this. */
 const DATE_STEP_MS = 3000;
 
 export class MatchDay {
   /** @type {Board} */
-  #board = { date: null, plan: null, matches: [] };
+  #board = { date: null, plan: null, matches: [], slates: [], switches: [] };
   /** The source's date less this page's steady clock, since the browser's own date may be anything. */
   #dateOffset = -Infinity;
-  /** The match in the dialog, or "" for the plan. */
+  /** What the dialog shows: a match's name, a switch's id, SLATES, or "" for the plan. */
   #opened = "";
   #dialog = /** @type {HTMLDialogElement} */ (byId("match"));
   #find = /** @type {HTMLInputElement} */ (byId("match-find"));
@@ -47,7 +52,8 @@ export class MatchDay {
   }
 
   get alarms() {
-    return this.#board.plan ? [...alarmsBeforeKickOff(this.#matches, this.#now), ...alarmsOfPlan(this.#board.plan)] : [];
+    const { plan, switches } = this.#board;
+    return plan ? [...alarmsBeforeKickOff(this.#matches, this.#now), ...alarmsOfSwitches(switches, this.#now), ...alarmsOfPlan(plan)] : [];
   }
 
   get banner() {
@@ -55,7 +61,7 @@ export class MatchDay {
   }
 
   get incidents() {
-    return this.#board.plan ? matchIncidents(this.#matches, this.#board.plan) : [];
+    return this.#board.plan ? matchIncidents(this.#matches, this.#board.plan, this.#now) : [];
   }
 
   async refresh() {
@@ -72,16 +78,24 @@ export class MatchDay {
   }
 
   draw() {
-    const { plan, matches } = this.#board;
-    show(byId("matches"), plan && matchCards(this.#matches, plan, this.#now));
+    const { plan, matches, slates, switches } = this.#board;
+    show(byId("matches"),
+      plan && [...matchCards(this.#matches, plan, this.#now), ...slateCards(slates), ...switchCards(switches, this.#now)]);
     if (!this.#dialog.open) return;
     const match = matches.find(({ name }) => name === this.#opened);
-    const [heading, rows] = match ? [matchHeading(match, this.#now), matchTable(match)]
-      : plan && this.#opened === "" ? [planHeading(plan), planTable(plan)] : [element("p", `${this.#opened} is neither on nor next.`), []];
+    const [heading, rows] = match ? [matchHeading(match, this.#now), matchTable(match)] : this.#otherContent();
     show(byId("match-heading"), heading);
     show(byId("match-sites"), rows);
     this.#find.hidden = !match || match.phase === "over";
-    offerOrders(match);
+    offerOrders(match, slates.filter(({ feed }) => this.#opened === SLATES || match?.feeds.includes(feed)));
+  }
+
+  #otherContent() {
+    const { plan, slates, switches } = this.#board;
+    const chosen = switches.find(({ id }) => id === this.#opened);
+    if (chosen) return [switchHeading(chosen, this.#now), switchTable(chosen, this.#now)];
+    if (this.#opened === SLATES) return [slatesHeading(slates), slatesTable(slates)];
+    return plan && this.#opened === "" ? [planHeading(plan), planTable(plan)] : [element("p", `${this.#opened} is neither on nor next.`), []];
   }
 
   /** @param {string} name */

@@ -10,7 +10,7 @@ import { count, counted, ms, stateOf, timeOfDay, troubleFirst } from "./readings
  *   share_percent: ?number, hosts: Host[]}} Site
  * @typedef {{name: string, feeds: string[], from: string, until: ?string, phase: "next" | "on" | "over", site_count: number,
  *   ready: number, awaited: number, at_risk: number, not_ready: number, playing: ?number, not_playing: ?number,
- *   least_share_percent: ?number, sites_found: number, sites: Site[]}} Match
+ *   least_share_percent: ?number, extra_time_from: ?string, sites_found: number, sites: Site[]}} Match
  * @typedef {{date: ?string, entry: number, host_count: number, in_force: number,
  *   lacking: {name: string, role: string, why: string}[]}} Plan
  * @typedef {{severity: string, text: string, cause: string, match?: string}} Alarm
@@ -25,10 +25,10 @@ const shareText = (percent) => (percent === null ? "–" : `${percent}%`);
 /** @type {(utc: string) => string} */
 export const dateText = (utc) => `${utc.slice(0, 10)} ${timeOfDay(utc)}`;
 /** @type {(parts: unknown[]) => string} */
-const joined = (parts) => parts.filter(Boolean).join(" · ");
+export const joined = (parts) => parts.filter(Boolean).join(" · ");
 
 /** @type {(span: number) => string} */
-function clockText(span) {
+export function clockText(span) {
   const seconds = Math.max(0, Math.ceil(span / 1000));
   const days = Math.floor(seconds / 86_400);
   const time = timeOfDay(new Date(seconds * 1000).toISOString());
@@ -36,10 +36,11 @@ function clockText(span) {
 }
 
 /** @type {(match: Match, now: number) => string} */
-function countdown({ phase, from, until }, now) {
+function countdown({ phase, from, until, extra_time_from }, now) {
   if (phase === "over") return "over";
   if (phase === "next") return `in ${clockText(Date.parse(from) - now)}`;
-  return until ? `on, ${clockText(Date.parse(until) - now)} left` : `on for ${clockText(now - Date.parse(from))}`;
+  const stage = !extra_time_from ? "on" : now < Date.parse(extra_time_from) ? "extended" : "extra time";
+  return until ? `${stage}, ${clockText(Date.parse(until) - now)} left` : `on for ${clockText(now - Date.parse(from))}`;
 }
 
 /** @type {(match: Match, now: number) => boolean} */
@@ -67,7 +68,7 @@ function tally({ site_count, playing, ready, not_ready, at_risk, least_share_per
 }
 
 /** @type {(label: string, some: {name: string}[], total: number) => string} */
-function firstNames(label, some, total) {
+export function firstNames(label, some, total) {
   const names = some.slice(0, 3).map(({ name }) => name);
   return names.length === 0 ? "" : `${label}: ${names.join(", ")}${total > names.length ? ` and ${count(total - names.length)} more` : ""}`;
 }
@@ -79,14 +80,14 @@ function worstSites({ sites, not_playing, not_ready, at_risk }) {
     || firstNames("At risk", sites.filter(({ readiness }) => readiness === "at_risk"), at_risk);
 }
 
-/** The plan opens by the empty name, which no match has. @type {(match: string, target: HTMLElement) => HTMLElement} */
-function opening(match, target) {
+/** What is no match opens by a name that none can have: the empty one, or one with a slash. @type {(match: string, target: HTMLElement) => HTMLElement} */
+export function opening(match, target) {
   target.dataset.match = match;
   return target;
 }
 
 /** @type {(level: string, name: string, state: string, notes: string[]) => HTMLElement} */
-const card = (level, name, state, notes) => titled(joined([name, ...notes]), element(`button.card.${level}`,
+export const card = (level, name, state, notes) => titled(joined([name, ...notes]), element(`button.card.${level}`,
   element("span.head", lamp(level), element("strong", name), element("time", state)),
   element("span.note", notes[0]), element(`span.note.${level}`, notes[1])));
 
@@ -133,17 +134,19 @@ export function alarmsOfPlan(plan) {
 export const matchAlarmItem = ({ severity, text, cause, match = "" }) =>
   opening(match, element(`li.${severity}`, text, element("div.names", cause)));
 
-/** As the timeline takes them. @type {(matches: Match[], plan: Plan) => {from: string}[]} */
-export function matchIncidents(matches, plan) {
+/** As the timeline takes them. @type {(matches: Match[], plan: Plan, now: number) => {from: string}[]} */
+export function matchIncidents(matches, plan, now) {
   /** @type {(from: string | null | false, text: string) => {from: string}[]} */
   const moment = (from, text) =>
     (from ? [Object.assign({ from }, { to: from, kind: "match", severity: "info", text, nodes: [], node_count: 0 })] : []);
-  return [...moment(plan.date, "The plan was signed"), ...matches.flatMap(({ name, phase, from, until }) =>
-    [...moment(phase !== "next" && from, `${name} began`), ...moment(phase === "over" && until, `${name} ended`)])];
+  return [...moment(plan.date, "The plan was signed"), ...matches.flatMap(({ name, phase, from, until, extra_time_from }) =>
+    [...moment(phase !== "next" && from, `${name} began`),
+      ...moment(Date.parse(extra_time_from ?? "") <= now && extra_time_from, `${name} went into extra time`),
+      ...moment(phase === "over" && until, `${name} ended`)])];
 }
 
 /** @type {(name: string, level: string, state: string) => HTMLElement} */
-const title = (name, level, state) => element("h2.title", name, element(`span.${level}`, state));
+export const title = (name, level, state) => element("h2.title", name, element(`span.${level}`, state));
 
 /** @type {(site: Site) => (Node | string)[]} */
 function siteCells(site) {

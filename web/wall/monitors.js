@@ -20,6 +20,12 @@ function loadHlsJs() {
   return (loading ??= new Promise(attempt));
 }
 
+/** A still of what this source sends, if it has ffmpeg. */
+export function thumbnail({ feed, input, port }) {
+  if (port || input?.thumbnail == null || !input.receiving) return false;
+  return Object.assign(element("img.thumbnail"), { alt: "", src: `thumbnail.jpg?${new URLSearchParams({ feed, number: input.thumbnail })}` });
+}
+
 export function monitor({ name, url }) {
   const video = Object.assign(element("video"), { muted: true, playsInline: true });
   const frame = element("figure.frozen", video, linkTo(name, element("figcaption", name)));

@@ -1,10 +1,12 @@
-// The buttons that extend and end a match. The status port changes nothing, so they call the API (docs/api.md) with a token
-// that the operator types. The token stays in this tab, and goes nowhere else.
+// The buttons that extend and end a match, and turn slates on and off. The status port changes nothing, so they call the API
+// (docs/api.md) with a token that the operator types. The token stays in this tab, and goes nowhere else.
 
-import { byId } from "./dom.js";
+import { byId, element, show } from "./dom.js";
 import { dateText } from "./matches.js";
 
 /** @typedef {import("./matches.js").Match} Match */
+/** @typedef {import("./slates.js").Slate} Slate */
+/** @typedef {{path: string, body: object, done: string}} Order */
 /** @typedef {{address: string, token: string, name?: string}} Login */
 
 /** Longer than the API waits for the keepers' vote. */
@@ -14,8 +16,10 @@ const PATIENCE_MS = 60_000;
 let login = JSON.parse(sessionStorage.getItem("login") ?? "null");
 /** @type {Match | undefined} */
 let match;
-/** What waits for the operator's second press. @type {?{path: string, body: object}} */
-let order = null;
+/** @type {Slate[]} */
+let slates = [];
+/** What waits for the operator's second press. @type {Order[]} */
+let orders = [];
 
 /** @type {(id: string) => HTMLInputElement} */
 const field = (id) => /** @type {HTMLInputElement} */ (byId(id));
@@ -48,32 +52,43 @@ function keep(fresh) {
   sessionStorage.setItem("login", JSON.stringify(login));
 }
 
+/** A match's feeds go to their slates together. */
+const slateGroups = () => (match ? [slates] : slates.map((slate) => [slate])).filter((group) => group.length > 0);
+/** @type {(group: Slate[]) => string} */
+const nextStateOf = (group) => (group.every(({ on }) => on) ? "off" : "on");
+
+/** @type {(group: Slate[], place: number) => HTMLElement} */
+const slateButton = (group, place) =>
+  Object.assign(element("button", `Slate ${nextStateOf(group)}${match ? "" : `: ${group[0].feed}`}`), { type: "button", value: place });
+
 function draw() {
-  const isOpen = match !== undefined && match.phase !== "over";
+  const isOpen = match ? match.phase !== "over" : slates.length > 0;
   field("sign-in").hidden = !isOpen || login !== null;
-  field("orders").hidden = !isOpen || login === null || order !== null;
-  field("confirmation").hidden = !isOpen || order === null;
+  field("orders").hidden = !isOpen || login === null || orders.length > 0;
+  field("confirmation").hidden = !isOpen || orders.length === 0;
+  for (const id of ["extend", "extension", "end"]) field(id).hidden = !match;
   field("extend").disabled = field("minutes").disabled = !match?.until;
   field("end").disabled = match?.phase !== "on";
+  show(field("slates"), slateGroups().map(slateButton));
   field("signed-in").textContent = login?.name ?? "";
 }
 
-/** The buttons are for this match from now on. @type {(shown?: Match) => void} */
-export function offerOrders(shown) {
-  const isAnother = shown?.name !== match?.name;
-  match = shown;
+/** The buttons are for this match and these slates from now on. @type {(shown?: Match, itsSlates?: Slate[]) => void} */
+export function offerOrders(shown, itsSlates = []) {
+  const isAnother = shown?.name !== match?.name || itsSlates.length !== slates.length;
+  [match, slates] = [shown, itsSlates];
   if (isAnother) cancel();
   else draw();
 }
 
 function cancel() {
-  order = null;
+  orders = [];
   say("");
 }
 
-/** @type {(question: string, path: string, body: object) => void} */
-function propose(question, path, body) {
-  order = { path, body };
+/** @type {(question: string, ...proposed: Order[]) => void} */
+function propose(question, ...proposed) {
+  orders = proposed;
   field("question").textContent = question;
   say("");
   field("cancel").focus();
@@ -93,18 +108,29 @@ async function signIn() {
 function proposeExtension() {
   if (!match?.until) return;
   const until = new Date(Date.parse(match.until) + field("minutes").valueAsNumber * 60_000).toISOString();
-  propose(`Extend ${match.name} until ${dateText(until)} UTC?`, "extend", { match: match.name, until });
+  propose(`Extend ${match.name} until ${dateText(until)} UTC?`,
+    { path: "extend", body: { match: match.name, until }, done: `${match.name} is extended` });
 }
 
-async function sendOrder() {
-  if (!login || !order) return;
-  const { path, body } = order;
-  const name = match?.name;
-  order = null;
+/** @type {(group: Slate[]) => void} */
+function proposeSlate(group) {
+  const [state, feeds] = [nextStateOf(group), group.map(({ feed }) => feed)];
+  propose(state === "on" ? `Show the slate in place of ${feeds.join(", ")} at every site?` : `Go back to the input of ${feeds.join(", ")}?`,
+    ...feeds.map((feed) => ({ path: "slate", body: { feed, state }, done: `the slate of ${feed} is ${state}` })));
+}
+
+async function sendOrders() {
+  const [sent, by, done] = [orders, login, /** @type {string[]} */ ([])];
+  if (!by) return;
+  orders = [];
   say("Sending…");
-  const { outcome, error } = await call(login, path, body);
-  if (!error) say(`Done: ${name} is ${path}ed`, "good");
-  else say(`${outcome === "refused" ? "Refused" : "It may have taken effect"}: ${error}`, "error");
+  for (const order of sent) {
+    const { outcome, error } = await call(by, order.path, order.body);
+    const soFar = done.length > 0 ? `Only this is done: ${done.join("; ")}. ` : "";
+    if (error) return say(`${soFar}${outcome === "refused" ? "Refused" : "It may have taken effect"}: ${error}`, "error");
+    done.push(order.done);
+  }
+  say(`Done: ${done.join("; ")}`, "good");
 }
 
 /** @type {(id: string, act: () => unknown) => void} */
@@ -116,9 +142,13 @@ const onSubmit = (id, act) => field(id).addEventListener("submit", (event) => {
 field("api").value = localStorage.getItem("api") ?? "";
 onSubmit("sign-in", signIn);
 onSubmit("orders", proposeExtension);
-onSubmit("confirmation", sendOrder);
+onSubmit("confirmation", sendOrders);
 field("cancel").addEventListener("click", cancel);
-field("end").addEventListener("click", () => propose(`End ${match?.name} now, and the rights to it?`, "end", { match: match?.name }));
+field("end").addEventListener("click", () => propose(`End ${match?.name} now, and the rights to it?`,
+  { path: "end", body: { match: match?.name }, done: `${match?.name} is ended` }));
+field("slates").addEventListener("click", ({ target }) => {
+  if (target instanceof HTMLButtonElement) proposeSlate(slateGroups()[Number(target.value)]);
+});
 field("sign-out").addEventListener("click", () => {
   keep(null);
   cancel();

@@ -1,6 +1,7 @@
 // Who feeds whom: the sources, then each region's relays, each with the edges whose main supplier it is.
 
 import { element, lamp, linkTo, titled } from "./dom.js";
+import { thumbnail } from "./monitors.js";
 import {
   answers, count, counted, grade, groupBy, levelOf, missedText, ms, percent, readings, stateOf, troubleFirst, valueOf, worstOf,
 } from "./readings.js";
@@ -78,10 +79,11 @@ const streamNote = ({ pid, codec, language, kbps }) =>
 function sourceRow(sources, cardOf, status) {
   const faults = sources.find((source) => source.name === status.node)?.input_faults;
   const [level, words] = !status.input?.receiving ? [status.state === "off_air" ? "idle" : "error", "no input"]
-    : faults ? ["warning", faults] : ["good", status.input.format];
-  const input = status.input && element(`div.card.input.${level}`,
+    : status.input.slate ? ["warning", "the slate is up"] : faults ? ["warning", faults] : ["good", status.input.format];
+  const input = status.input && element(`div.card.input.${level}`, thumbnail(status),
     element("div.head", lamp(level), element("strong", "Encoder"), element("span", words)),
-    status.input.receiving && status.input.streams.length > 0 && element("div.foot.streams", status.input.streams.map(streamNote)));
+    status.input.receiving && !status.input.slate && status.input.streams.length > 0
+      && element("div.foot.streams", status.input.streams.map(streamNote)));
   return element("div.sources", input, sources.map(cardOf));
 }
 

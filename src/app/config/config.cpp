@@ -530,6 +530,9 @@ class ConfigReader {
     if (config_.status.others.size() > kMostOtherPorts) {
       others->reject(fmt::format("a list of at most {}", kMostOtherPorts));
     }
+    if (const auto setting = section.find("check_content", "false")) {
+      assign(config_.status.checks_content, setting->flag());
+    }
     if (const auto setting = section.find("monitors", R"({ oslo = "http://oslo:8080/live.ts" })")) {
       config_.status.monitors.clear();
       for (const auto& [name, url] : setting->entries()) {

@@ -27,6 +27,8 @@ struct StatusSettings {
   /// The status ports of the sources of other feeds.
   std::vector<HostPort> others;
   std::vector<Monitor> monitors;
+  /// A source has ffmpeg look at its inputs.
+  bool checks_content = true;
 };
 
 }  // namespace lockstep

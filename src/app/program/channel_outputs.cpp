@@ -9,6 +9,7 @@
 #include "core/account/entry.h"
 #include "core/base/utc_text.h"
 #include "core/log/format.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep {
 namespace {
@@ -33,17 +34,19 @@ ChannelMarks::Step step_of(Switcher::Choice choice, bool has_twin) {
 Event receipt_for(const Turn& turn, const std::string& from, const Frame& frame, bool is_exact) {
   // An edge that starts in the middle of a turn has missed no cut.
   const bool is_late = !is_exact && !from.empty();
-  return {is_late ? Severity::kWarning : Severity::kInfo,
-          "switch",
-          fmt::format("the channel {} {} at frame {}, for the switch at {}{}",
-                      is_exact ? "cut to" : "joined", turn.feed, frame.number, utc_text(turn.at),
-                      is_late ? "; other sites may have cut sooner" : ""),
-          {{"feed", turn.feed},
-           {"from", from},
-           {"at", utc_text(turn.at)},
-           {"epoch", frame.epoch},
-           {"number", frame.number},
-           {"captured", utc_text(frame.capture_utc)}}};
+  const std::string occasion =
+      turn.at == UtcTime{} ? "as its first feed" : "for the switch at " + utc_text(turn.at);
+  return {
+      is_late ? Severity::kWarning : Severity::kInfo,
+      "switch",
+      fmt::format("the channel {} {} at frame {}, {}{}", is_exact ? "cut to" : "joined", turn.feed,
+                  frame.number, occasion, is_late ? "; other sites may have cut sooner" : ""),
+      {{"feed", turn.feed},
+       {"from", from},
+       {"at", utc_text(turn.at)},
+       {"epoch", frame.epoch},
+       {"number", frame.number},
+       {"captured", utc_text(frame.capture_utc)}}};
 }
 
 }  // namespace
@@ -106,6 +109,7 @@ void ChannelOutputs::write(const std::string& feed, Release release) {
     }
     given_.push_front({feed, frame->number, frame->capture});
     if (given_.size() > kMaxUnreadDeliveries) given_.pop_back();
+    given_at_ = release.due;
   }
   if (!choice.passes() && release.shift == 0s)
     note_delivery(unread_[feed].withheld, *frame, choice.verdict == kNotItsTurn);
@@ -114,6 +118,11 @@ void ChannelOutputs::write(const std::string& feed, Release release) {
     receipts_.emplace_back(feed,
                            receipt_for(switcher.turn(), from, *frame, choice.verdict != kJoins));
   }
+}
+
+std::string ChannelOutputs::feed() const {
+  const std::scoped_lock lock(mutex_);
+  return local_now() < given_at_ + 1s ? given_.front().feed : "";
 }
 
 void ChannelOutputs::share_out_deliveries() {

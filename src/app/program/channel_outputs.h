@@ -36,6 +36,8 @@ class ChannelOutputs {
   void take_deliveries(const std::string& feed, std::vector<OutputDeliveries>& all);
   /// An event for each cut since the last call, with its feed.
   std::vector<std::pair<std::string, Event>> take_receipts();
+  /// The feed that it carries now. Empty while it is silent.
+  [[nodiscard]] std::string feed() const;
   [[nodiscard]] std::vector<OutputStatus> status() const { return outputs_.status(); }
   [[nodiscard]] std::optional<std::string> trouble() const;
 
@@ -77,6 +79,7 @@ class ChannelOutputs {
   std::map<Duration, Lane> lanes_;
   /// The latest frames that the outputs have had, newest first.
   std::deque<Given> given_;
+  LocalTime given_at_ = kLongAgo;
   /// By feed.
   std::map<std::string, Unread> unread_;
   std::vector<std::pair<std::string, Event>> receipts_;

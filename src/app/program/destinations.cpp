@@ -188,6 +188,7 @@ HostStatus Destinations::status() const {
   std::vector<OutputStatus> outputs = outputs_.status();
   if (channel_ != nullptr) {
     std::ranges::move(channel_->status(), std::back_inserter(outputs));
+    status.channel = channel_->feed();
     if (const auto trouble = channel_->trouble()) status.troubles.push_back(*trouble);
   }
   add_outputs(status, outputs);

@@ -75,6 +75,8 @@ HostStatus Runtime::review_content(const std::string& feed) {
   });
   HostStatus status{.streams = content.streams()};
   if (const auto& trouble = content.trouble()) status.troubles.push_back(*trouble);
+  if (config_.status.checks_content)
+    content_checks_.review(now, feed, content.sampler(), content.was_on_air(), status);
   return status;
 }
 

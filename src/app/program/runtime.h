@@ -9,6 +9,7 @@
 #include "app/config/config.h"
 #include "app/console/console.h"
 #include "app/program/address_book.h"
+#include "app/program/content_checks.h"
 #include "app/program/exit_timer.h"
 #include "app/program/feed_ends.h"
 #include "app/program/host_troubles.h"
@@ -102,6 +103,7 @@ class Runtime final : private Platform {
   HelperThreads helpers_;
   Mailbox mailbox_{helpers_};
   HostTroubles host_troubles_{helpers_, log_};
+  ContentChecks content_checks_{helpers_, log_};
   Port port_;
   FeedEnds ends_;
   Host host_;

@@ -71,7 +71,8 @@ struct SiteRow {
 class BoardPage {
  public:
   BoardPage(const Snapshots& feeds, const Snapshot::Tournament& tournament)
-      : sheet_(*tournament.attendance),
+      : decisions_(*tournament.decisions),
+        sheet_(*tournament.attendance),
         hosts_(sheet_.plan->hosts),
         date_(tournament.date),
         now_(tournament.attendance_at),
@@ -124,10 +125,13 @@ class BoardPage {
 
   [[nodiscard]] Json heading_json(const Match& match) const {
     const auto [from, until] = match.period;
+    const auto planned = decisions_.facts().get<MatchFact>(fact::key(fact::kMatch, match.name));
+    const bool is_extended = planned && planned->period.until < until;
     return {{"name", match.name},
             {"feeds", match.feeds},
             {"from", utc_text(from)},
             {"until", match.period.has_end() ? Json(utc_text(until)) : Json()},
+            {"extra_time_from", is_extended ? Json(utc_text(planned->period.until)) : Json()},
             {"phase", date_ >= until  ? "over"
                       : date_ >= from ? "on"
                                       : "next"}};
@@ -155,6 +159,26 @@ class BoardPage {
             {"host_count", count},
             {"in_force", in_force},
             {"lacking", std::move(lacking)}};
+  }
+
+  [[nodiscard]] Json slates_json() const {
+    const auto shows_slate = [](const NodeView& node) {
+      return node.answers() && node.summary->state != NodeState::kStandby &&
+             is_slate_up(node.summary->legs);
+    };
+    Json slates = Json::array();
+    for (const std::string& name : sheet_.plan->slates) {
+      const auto command = decisions_.control(name, RecordKind::kSlateOn);
+      const auto feed = feeds_.find(name);
+      const Json is_up = feed == feeds_.end()
+                             ? Json()
+                             : Json(std::ranges::any_of(feed->second->cluster.nodes, shows_slate));
+      slates.push_back({{"feed", name},
+                        {"on", command && command->in_force},
+                        {"up", is_up},
+                        {"off_air", decisions_.is_off_air(name, date_)}});
+    }
+    return slates;
   }
 
  private:
@@ -246,6 +270,7 @@ class BoardPage {
             {"hosts", std::move(hosts)}};
   }
 
+  const Decisions& decisions_;
   const AttendanceSheet& sheet_;
   const std::vector<Rights::Host>& hosts_;
   UtcTime date_;
@@ -275,7 +300,12 @@ const std::vector<Taker>& MatchBoard::takers_of(const Match& match, const Rights
 
 Json MatchBoard::json(const Snapshots& feeds, const Query& query) {
   const Snapshot::Tournament& tournament = feeds.front()->tournament;
-  Json board{{"version", 1}, {"date", nullptr}, {"plan", nullptr}, {"matches", Json::array()}};
+  Json board{{"version", 1},
+             {"date", nullptr},
+             {"plan", nullptr},
+             {"matches", Json::array()},
+             {"slates", Json::array()},
+             {"switches", Json::array()}};
   if (!tournament.attendance || tournament.attendance->rows.empty()) return board;
   if (std::exchange(plan_, tournament.attendance->plan) != tournament.attendance->plan)
     takers_.clear();
@@ -283,6 +313,8 @@ Json MatchBoard::json(const Snapshots& feeds, const Query& query) {
   const BoardPage page(feeds, tournament);
   board["date"] = utc_text(tournament.date);
   board["plan"] = page.plan_json(tournament.decisions->position());
+  board["slates"] = page.slates_json();
+  board["switches"] = switches_.json(feeds, query.match);
 
   const std::vector<const Match*> matches = current_matches(*plan_, tournament.date);
   // Each host's line has to carry all the matches that are on at once.

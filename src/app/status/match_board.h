@@ -5,6 +5,7 @@
 
 #include "app/record/json.h"
 #include "app/status/snapshot.h"
+#include "app/status/switch_board.h"
 #include "core/host/check_in.h"
 
 namespace lockstep {
@@ -32,6 +33,7 @@ class MatchBoard {
   /// Finding a match's takers asks the rights about every host, so it is done once for each plan.
   std::shared_ptr<const Rights> plan_;
   std::map<const Rights::Match*, std::vector<Taker>> takers_;
+  SwitchBoard switches_;
 };
 
 }  // namespace lockstep

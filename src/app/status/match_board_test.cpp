@@ -4,6 +4,7 @@
 
 #include "app/status/status_json.h"
 #include "app/status/test_tournament.h"
+#include "core/base/utc_text.h"
 
 namespace lockstep {
 namespace {
@@ -105,6 +106,31 @@ TEST(MatchBoard, CountsEverySiteListsTheWorstAndFindsAnyOther) {
   match = match_of(cup, "on-0", "EDGE-999");
   ASSERT_EQ(match["sites"].size(), 1);
   EXPECT_EQ(match["sites"][0]["share_percent"], 100);
+}
+
+TEST(MatchBoard, SaysOfASwitchWhoCutTogetherAndWhoMayNotHave) {
+  TestTournament cup(6, 1, 1);
+  Snapshot& feed = *cup.feeds.front();
+  FactMap facts = feed.tournament.decisions->facts();
+  facts.apply(change_of_switch(facts, {"feed-0", {"*"}, kTestDate}, kTestDate - 1min).edits);
+  feed.tournament.decisions =
+      std::make_shared<Decisions>(feed.tournament.decisions->position(), facts);
+  const std::map<std::string, int> frames{{"edge-0", 60}, {"edge-1", 75}, {"edge-2", 60}};
+  for (NodeView& node : feed.cluster.nodes) {
+    const std::string name = node.summary->name;
+    if (name != "edge-5") change(feed, name, [](NodeSummary& edge) { edge.channel = "feed-0"; });
+    if (!frames.contains(name)) continue;
+    const std::string receipt =
+        fmt::format("frame {}, for {}", frames.at(name), utc_text(kTestDate));
+    node.history.add({.kind = "switch", .from = kTestDate, .message = receipt}, 10);
+  }
+  cup.kill("edge-3");
+  const Json shown = MatchBoard().json(cup.snapshots(), {})["switches"].at(0);
+  for (const char* state : {"apart", "uninformed", "informed", "no_channel"})
+    EXPECT_EQ(shown[state], 1) << state;
+  EXPECT_EQ(shown["cut"], 2);
+  EXPECT_EQ(shown["edges"][0]["name"], "edge-1");
+  EXPECT_EQ(shown["edges"][1]["name"], "edge-3");
 }
 
 TEST(Excerpt, HasTheTroubledTheWorstAndTheSoughtAndTheSumsOfAll) {

@@ -22,6 +22,13 @@ struct Figure {
   double value = 0;
 };
 
+/// A small picture of what a source has lately sent.
+struct Thumbnail {
+  std::string jpeg;
+  /// It differs from the last one's.
+  std::uint64_t number = 0;
+};
+
 /// What the program knows of one feed and the Node does not.
 struct HostStatus {
   /// In plain words, such as an output that fails.
@@ -30,8 +37,11 @@ struct HostStatus {
   bool lacks_playlist = false;
   std::optional<std::uint32_t> viewers;
   std::vector<Figure> figures;
-  /// Of a source's input.
+  /// As in NodeSummary.
+  std::optional<std::string> channel;
+  // Of a source's input.
   std::vector<CarriedStream> streams;
+  std::shared_ptr<const Thumbnail> thumbnail;
 };
 
 /// By site: the capture times that it has a right to.
@@ -56,6 +66,7 @@ struct Snapshot {
   bool lacks_playlist = false;
   std::vector<Figure> figures;
   std::vector<CarriedStream> streams;
+  std::shared_ptr<const Thumbnail> thumbnail;
   /// The feeds of the whole set that the plan has on air now.
   std::set<std::string> feeds_due;
   Tournament tournament;

@@ -122,6 +122,7 @@ Json node_json(const NodeView& node, Severity severity, bool has_match) {
        {"children", summary.children},
        {"spare_children", or_null(summary.spare_children)},
        {"viewers", or_null(summary.viewers)},
+       {"channel", or_null(summary.channel)},
        {"frames_output", node.tally.frames_played},
        {"input_faults", summary.input_faults.empty() ? Json() : Json(summary.input_faults)},
        {"stalls", summary.stalls},
@@ -225,12 +226,18 @@ Json sites_json(const ClusterSnapshot& cluster, const Severities& worst,
     hosts.reserve(site.hosts.size());
     for (const size_t host : site.hosts) hosts.push_back(cluster.nodes[host].summary->name);
     std::ranges::sort(hosts);
+    std::optional<std::string> channel;
+    for (const size_t host : site.hosts) {
+      const NodeView& node = cluster.nodes[host];
+      if (node.answers()) channel = std::max(channel, node.summary->channel);
+    }
     list.push_back(with_tally(site.tally, cluster.match.has_value(),
                               {{"name", site.name},
                                {"region", cluster.nodes[site.hosts.front()].summary->region},
                                {"state", state_name(site, cluster)},
                                {"severity", severity_name(worst.sites[index])},
                                {"hosts", hosts},
+                               {"channel", or_null(channel)},
                                {"hosts_delivering", count_hosts(site, cluster).delivering},
                                {"frames_played", site.tally.frames_played},
                                {"outages", site.tally.losses.outages()}}));
@@ -351,6 +358,8 @@ Json input_json(const Snapshot& snapshot) {
           {"damaged_frames", input->damaged_frames},
           {"budget_eaten_ms", ms(input->budget_eaten)},
           {"streams", streams_json(snapshot.streams)},
+          {"slate", is_slate_up(input->legs)},
+          {"thumbnail", snapshot.thumbnail ? Json(snapshot.thumbnail->number) : Json()},
           {"legs", legs_json(input->legs)}};
 }
 
@@ -449,7 +458,10 @@ Json incidents_json(const Snapshots& feeds) {
   for (const auto& feed : feeds) {
     const size_t most = list.size() + kIncidentsOfEachFeed;
     for (const Incident& incident : timeline_of(feed->cluster)) {
-      if (incident.severity() == Severity::kInfo || list.size() == most) continue;
+      const std::string& kind = incident.first().kind;
+      const bool is_notable =
+          incident.severity() != Severity::kInfo || kind == "switch" || kind == "control";
+      if (!is_notable || list.size() == most) continue;
       list.push_back({{"feed", feed->own.feed},
                       {"from", utc_text(incident.first().from)},
                       {"severity", severity_name(incident.severity())},

@@ -52,7 +52,8 @@ class FeedWatch {
             .own = telemetry_.status(),
             .lacks_playlist = host_.lacks_playlist,
             .figures = host_.figures,
-            .streams = host_.streams};
+            .streams = host_.streams,
+            .thumbnail = host_.thumbnail};
   }
 
  private:
@@ -63,6 +64,7 @@ class FeedWatch {
       };
     lookups.amend = [this](NodeSummary& summary) {
       summary.viewers = host_.viewers;
+      summary.channel = host_.channel;
       summary.version = LOCKSTEP_VERSION;
     };
     return lookups;

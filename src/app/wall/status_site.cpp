@@ -29,9 +29,13 @@ const Snapshot* feed_for(const HttpRequest& request, const Snapshots& feeds) {
   return named ? nullptr : feeds.front().get();
 }
 
-/// A feed's own page shows no other feed's picture. A URL that names no feed is made to name it.
+/// A feed's own page shows no other feed's picture. A URL that names no feed, or the channel, is
+/// made to name it.
 std::optional<std::string> url_for_feed(std::string url, const std::string& feed) {
   const std::string part = "/feeds/" + feed;
+  constexpr std::string_view kChannel = "/feeds/channel/";
+  if (const size_t place = url.find(kChannel); place != std::string::npos)
+    url.erase(place, kChannel.size() - 1);
   if (url.find("/feeds/") == std::string::npos)
     url.insert(std::min(url.rfind('/', url.find('?')), url.size()), part);
   return url.find(part + '/') != std::string::npos ? std::optional(url) : std::nullopt;
@@ -95,6 +99,7 @@ HttpResponse StatusSite::answer(const HttpRequest& request, const Snapshots& fee
     return {.status = 405, .body = "this port only shows\n", .headers = {{"Allow", "GET, HEAD"}}};
   }
   if (request.path == "/health") return health(request, feeds, now);
+  if (request.path == "/thumbnail.jpg") return thumbnail(request, feeds);
   if (!request.path.ends_with(".json") && request.path != "/metrics") return file(request.path);
   // An old picture of a healthy cluster is worse than none.
   if (frozen(*feeds.front(), now))
@@ -140,10 +145,18 @@ HttpResponse StatusSite::feed_page(const HttpRequest& request, const Snapshots& 
       const auto url = is_chosen ? url_for_feed(monitor.url, feed.own.feed) : monitor.url;
       if (url) monitors.push_back({{"name", monitor.name}, {"url", *url}});
     }
-    status["monitors_withheld"] = !with_tokens && !settings_.monitors.empty();
+    status["monitors_withheld"] = !with_tokens && (!settings_.monitors.empty() || feed.thumbnail);
     status["has_other_feeds"] = feeds.size() > 1 || !settings_.others.empty();
     return json_text(status);
   });
+}
+
+HttpResponse StatusSite::thumbnail(const HttpRequest& request, const Snapshots& feeds) const {
+  if (!may_see_tokens(request))
+    return {.status = 403, .body = "ask by address, or add this name to [status] names\n"};
+  const Snapshot* feed = feed_for(request, feeds);
+  if (feed == nullptr || !feed->thumbnail) return not_found("recent picture of that feed");
+  return {.content_type = "image/jpeg", .body = feed->thumbnail->jpeg};
 }
 
 Json StatusSite::overview(const Snapshots& feeds, bool own_only, const Excerpt& excerpt) const {

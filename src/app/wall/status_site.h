@@ -32,6 +32,7 @@ class StatusSite {
                      const std::function<std::string()>& render);
   HttpResponse feed_page(const HttpRequest& request, const Snapshots& feeds, const Snapshot& feed,
                          const Excerpt& excerpt, LocalTime now);
+  [[nodiscard]] HttpResponse thumbnail(const HttpRequest& request, const Snapshots& feeds) const;
   [[nodiscard]] Json overview(const Snapshots& feeds, bool own_only, const Excerpt& excerpt) const;
   [[nodiscard]] bool may_see_tokens(const HttpRequest& request) const;
   [[nodiscard]] static HttpResponse file(std::string_view path);

@@ -115,15 +115,20 @@ std::vector<Turn> schedule_of(const Decisions& decisions, std::string_view edge,
   return turns;
 }
 
-std::string listing_of_switches(const FactMap& facts) {
-  std::map<std::pair<UtcTime, std::string>, std::vector<std::string_view>> edges;
+SwitchedEdges switches_in(const FactMap& facts) {
+  SwitchedEdges edges;
   for (const auto& [key, value] : facts.under(fact::kForHost)) {
     if (fact::word(key, 2) != kSwitches) continue;
     const std::string_view edge = fact::word(key, 1);
-    for (const Turn& turn : switches_of(facts, edge)) edges[{turn.at, turn.feed}].push_back(edge);
+    for (const Turn& turn : switches_of(facts, edge))
+      edges[{turn.at, turn.feed}].emplace_back(edge);
   }
+  return edges;
+}
+
+std::string listing_of_switches(const FactMap& facts) {
   std::string lines;
-  for (const auto& [turn, names] : edges) {
+  for (const auto& [turn, names] : switches_in(facts)) {
     lines += fmt::format("a switch of {} to {} at {}\n", fmt::join(names, ", "), turn.second,
                          date_text(turn.first));
   }

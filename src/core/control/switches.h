@@ -26,6 +26,10 @@ Change change_of_switch(const FactMap& facts, const SwitchOrder& order, UtcTime 
 std::vector<Turn> schedule_of(const Decisions& decisions, std::string_view edge,
                               std::span<const std::string> feeds, const std::string& first_feed);
 
+/// The edges of each switch that the facts hold, by its time and feed.
+using SwitchedEdges = std::map<std::pair<UtcTime, std::string>, std::vector<std::string>>;
+SwitchedEdges switches_in(const FactMap& facts);
+
 /// A line for each switch that the facts hold.
 std::string listing_of_switches(const FactMap& facts);
 

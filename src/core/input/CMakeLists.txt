@@ -1,1 +1,1 @@
-lockstep_module(input lockstep_ledger)
+lockstep_module(input lockstep_content lockstep_ledger)

@@ -76,6 +76,7 @@ void ContentWatch::Tap::handle_bytes(LocalTime now, LocalTime arrived, ByteView 
                                      Duration doubt) {
   next_.handle_bytes(now, arrived, bytes, doubt);
   watch_.now_ = now;
+  watch_.sampler_.add(now, bytes);
   if (!watch_.is_on_slate_) watch_.aligner_.add(bytes);
 }
 
@@ -83,6 +84,8 @@ void ContentWatch::Tap::handle_restart(LocalTime now, InputSender sender) {
   next_.handle_restart(now, sender);
   watch_.aligner_.reset();
   watch_.is_on_slate_ = sender.is_slate;
+  watch_.sampler_.note_break();
+  watch_.sampler_.note_slate(sender.is_slate);
 }
 
 void ContentWatch::take_packet(const ts::Packet& packet) {

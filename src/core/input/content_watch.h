@@ -9,6 +9,7 @@
 
 #include "core/base/event.h"
 #include "core/base/rate_limit.h"
+#include "core/content/sampler.h"
 #include "core/input/carried_stream.h"
 #include "core/ts/aligner.h"
 #include "core/ts/input_sink.h"
@@ -27,6 +28,7 @@ class ContentWatch {
     void handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt) override;
     void handle_loss(LocalTime now, size_t most_bytes) override {
       next_.handle_loss(now, most_bytes);
+      watch_.sampler_.note_break();
     }
     void handle_restart(LocalTime now, InputSender sender) override;
     void expect_hidden_loss() override { next_.expect_hidden_loss(); }
@@ -49,6 +51,10 @@ class ContentWatch {
   [[nodiscard]] const std::vector<CarriedStream>& streams() const { return streams_; }
   /// How the list differs from that before a recent change on air, if it still does.
   [[nodiscard]] const std::optional<std::string>& trouble() const { return trouble_; }
+  /// It is shown slates too.
+  ContentSampler& sampler() { return sampler_; }
+  /// As of the last review.
+  [[nodiscard]] bool was_on_air() const { return was_on_air_; }
 
  private:
   /// A line for each stream, without its rate.
@@ -66,6 +72,7 @@ class ContentWatch {
   void note_listing(LocalTime now, bool is_alarming);
 
   EventSink& events_;
+  ContentSampler sampler_;
   LocalTime now_ = kLongAgo;
   ts::Aligner aligner_{[this](ByteView packets) {
                          ts::for_each_packet(packets,

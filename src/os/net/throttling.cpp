@@ -1,7 +1,9 @@
 #include "os/net/throttling.h"
 
+#include <cmath>
 #include <fstream>
 #include <string>
+#include <vector>
 
 namespace lockstep {
 namespace {
@@ -17,10 +19,8 @@ void add_count(const fs::path& group, std::optional<Duration>& total) {
   }
 }
 
-}  // namespace
-
-std::optional<Duration> time_throttled(const fs::path& root) {
-  std::optional<Duration> total;
+std::vector<fs::path> own_groups(const fs::path& root) {
+  std::vector<fs::path> all;
   std::ifstream groups(root / "proc/self/cgroup");
   std::string controllers;
   std::string path;
@@ -30,10 +30,32 @@ std::optional<Duration> time_throttled(const fs::path& root) {
     if (!controllers.empty() && ("," + controllers + ",").find(",cpu,") == std::string::npos)
       continue;
     fs::path group = root / "sys/fs/cgroup" / controllers;
-    add_count(group, total);
-    for (const fs::path& part : fs::path(path).relative_path()) add_count(group /= part, total);
+    all.push_back(group);
+    for (const fs::path& part : fs::path(path).relative_path()) all.push_back(group /= part);
   }
+  return all;
+}
+
+}  // namespace
+
+std::optional<Duration> time_throttled(const fs::path& root) {
+  std::optional<Duration> total;
+  for (const fs::path& group : own_groups(root)) add_count(group, total);
   return total;
+}
+
+double processor_quota(const fs::path& root) {
+  double cores = HUGE_VAL;
+  for (const fs::path& group : own_groups(root)) {
+    // No limit is "max" in version 2, and -1 in version 1.
+    double quota = 0;
+    double period = 0;
+    std::ifstream(group / "cpu.max") >> quota >> period;
+    std::ifstream(group / "cpu.cfs_quota_us") >> quota;
+    std::ifstream(group / "cpu.cfs_period_us") >> period;
+    if (quota > 0 && period > 0) cores = std::min(cores, quota / period);
+  }
+  return cores;
 }
 
 }  // namespace lockstep

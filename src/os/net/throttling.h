@@ -13,5 +13,7 @@ namespace lockstep {
 /// How long this process's control group, and those above it, have been stopped in all. Nothing if
 /// no count can be read. `root` holds /proc and /sys.
 std::optional<Duration> time_throttled(const std::filesystem::path& root = "/");
+/// The least of those groups' limits, in cores. Infinite if they have none.
+double processor_quota(const std::filesystem::path& root = "/");
 
 }  // namespace lockstep

@@ -3,42 +3,17 @@
 the match is extended and ended by the buttons. Right outcome: the wall says each of these things, and one report has both matches.
 PICTURES=FOLDER saves pictures of it."""
 import csv
-import os
 import signal
 import time
-from pathlib import Path
 
 from tests.rig import case
 from tests.rig.case import verdict
-from tests.rig.loopback.api import PORT, await_keepers, configure, expect, require, serve, token
-from tests.rig.loopback.browser import Browser
+from tests.rig.loopback.api import await_keepers, configure, expect, require, serve, token
 from tests.rig.loopback.clips import looped
 from tests.rig.loopback.desk import date, deploy, nodes, run, start, until, write
 from tests.rig.loopback.encoders import encode
 from tests.rig.loopback.sandbox import sh
-
-
-def text(selector):
-    return browser.run(f"document.querySelector({selector!r})?.innerText") or ""
-
-
-def shows(selector, words, picture=None, patience_s=60):
-    ends = time.time() + patience_s
-    while words not in text(selector) and time.time() < ends:
-        time.sleep(0.2)
-    require(words in text(selector), f"{selector} never showed {words}, but: {text(selector) or text('body')}")
-    require(not any(word in text("body") for word in ("undefined", "NaN", "null")), text("body"))
-    if picture and "PICTURES" in os.environ:
-        Path(os.environ["PICTURES"], f"{picture}.png").write_bytes(browser.picture())
-
-
-def click(selector):
-    browser.run(f"document.querySelector({selector!r}).click()", as_user=True)
-
-
-def sign_in(secret):
-    browser.run(f"api.value = 'https://localhost:{PORT}'; token.value = '{secret}'")
-    click("#sign-in button")
+from tests.rig.loopback.wall import Wall
 
 
 def rows(options):
@@ -46,7 +21,8 @@ def rows(options):
 
 
 clip = looped(300, 25, 300)
-browser = Browser(options="--ignore-certificate-errors --window-size=1366,900")
+browser = Wall()
+text, shows, click, sign_in = browser.text, browser.shows, browser.click, browser.sign_in
 kick_off = int(time.time()) + 80
 plan = f"""name = "cup"
 operators = ["api"]

@@ -1,0 +1,1 @@
+lockstep_module(content lockstep_ts)

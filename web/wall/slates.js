@@ -1,0 +1,37 @@
+// The feeds that have a slate, and whether it is up.
+
+import { element, lamp, table } from "./dom.js";
+import { card, firstNames, opening, title } from "./matches.js";
+import { count, counted } from "./readings.js";
+
+/** `on` is the command, and `up` what its source shows, if that is this one. @typedef {{feed: string, on: boolean, up: ?boolean, off_air: boolean}} Slate */
+
+export const SLATES = "/slates";
+
+/** @type {(slate: Slate) => boolean} */
+const isUp = ({ on, up }) => up ?? on;
+/** @type {(slates: Slate[]) => string} */
+const levelOf = (slates) => (slates.some(({ on, up, off_air }) => on || (up && !off_air)) ? "warning" : "idle");
+/** @type {(slates: Slate[]) => string} */
+const tally = (slates) => `${count(slates.filter(isUp).length)} up`;
+
+/** @type {(slate: Slate) => string} */
+function stateOf({ on, up }) {
+  if (up === null) return `turned ${on ? "on" : "off"}; its own source's wall says whether it is up`;
+  if (on) return up ? "up, by command" : "turned on, but not up";
+  return up ? "up, since the input brings no pictures" : "down";
+}
+
+/** @type {(slates: Slate[]) => HTMLElement[]} */
+export function slateCards(slates) {
+  const up = slates.filter(isUp).map(({ feed, on }) => ({ name: `${feed} (${on ? "by command" : "no input"})` }));
+  const notes = [`For ${counted(slates.length, "feed")}`, firstNames("Up", up, up.length)];
+  return slates.length > 0 ? [opening(SLATES, card(levelOf(slates), "Slates", tally(slates), notes))] : [];
+}
+
+/** @type {(slates: Slate[]) => HTMLElement[]} */
+export const slatesHeading = (slates) => [title("Slates", levelOf(slates), tally(slates))];
+
+/** @type {(slates: Slate[]) => HTMLElement[]} */
+export const slatesTable = (slates) =>
+  [table(["Feed", ""], slates.map((slate) => [element("span", lamp(levelOf([slate])), slate.feed), stateOf(slate)]))];
