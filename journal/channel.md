@@ -66,6 +66,7 @@ Frames that an edge lacks while their feed waits still count as missed. It canno
   showed every picture after the first group.
 - `Switches.*` in `lab/sim` (simulated) runs the switcher over what ten edges played on the tournament's paths while a relay dies. The schedule there is the test's own, and not the log's.
   In two seeds of five cuts each, all sites gave out the same frames.
+- That test has since given way to `scenarios/switches.toml`. There a switch goes through the log's vote, and the checker works out the cut from the encoders' own times, so sites that all agree on a wrong frame no longer pass.
 
 Two wrong guesses showed in the first real run. An edge with `[viewers]` and nobody watching was reported to have missed 3 to 5 frames at each cut: the frames that
 only waited were left to the viewers' output, which does not speak for an edge that has others. Two more were missed as it joined, while the earliest output spoke for the

@@ -40,10 +40,13 @@ class Checker {
   void frame_remuxed(const Sighting& frame, const Sighting& copy, size_t feed = 0);
   /// That frame may be played at any time, in the place of any feed's.
   void slate_has(const Sighting& frame);
+  /// Likewise, whatever follows its picture, as the input's tables do at a slate's end.
+  void slate_has_picture(const Sighting& frame);
   [[nodiscard]] bool is_slate(std::uint64_t hash) const;
   void frame_output(NodeIndex edge, const Sighting& frame, size_t feed = 0);
   /// The site of `edge`, its first host, is then judged by these frames alone.
   void frame_merged(NodeIndex edge, const Sighting& frame, size_t feed = 0);
+  void channel_output(NodeIndex edge, const ChannelSighting& seen);
   void logged(NodeIndex node, TrueTime when, const LogLine& line);
   /// One that the caller saw for itself.
   void breach(NodeIndex node, Breach breach);

@@ -38,6 +38,14 @@ struct Output {
   [[nodiscard]] Duration delay() const { return std::chrono::microseconds(delay_us); }
 };
 
+struct ChannelFrame {
+  size_t feed = 0;
+  size_t slot = 0;
+  std::optional<std::uint16_t> sequence;
+  /// That which follows its last datagram.
+  std::uint16_t next_sequence = 0;
+};
+
 /// A "gap" line; or a "playing" line, whose frame is `first`.
 struct NumberedLine {
   TrueTime when{};
@@ -66,6 +74,8 @@ struct NodeRecord {
   std::set<size_t> doubled_slots;
   /// From first byte to last, for the frames that took more than a moment.
   std::unordered_map<size_t, Duration> slow_writes;
+  /// In the main feed's record alone. It lacks the frames of a slate.
+  std::vector<ChannelFrame> channel;
   Breaches breaches;
 
   std::vector<NumberedLine> gaps;
@@ -116,6 +126,7 @@ struct Record {
   /// For each of those hashes of a second muxer's frame, that of the first muxer's.
   std::unordered_map<std::uint64_t, std::uint64_t> remuxed;
   std::set<std::uint64_t> slate;
+  std::set<std::uint64_t> slate_pictures;
   std::vector<NodeRecord> nodes;
   std::vector<Fault> faults;
   /// What came out of a real merge of two hosts' RTP, by the site's first host.
@@ -179,6 +190,8 @@ void audit_floods(const Record& record, Report& report, Breaches& breaches);
 void add_line_figures(const Record& record, Measured measured, Report& report);
 /// That each edge logged exactly the frames that it skipped.
 void audit_gaps(const Record& record, Breaches& breaches);
+/// That each channel gave every feed in its turn, and cut where the others did. Takes all feeds.
+void audit_switches(const World& world, const std::vector<Record>& records, Report& report);
 
 /// The main feed's report comes first.
 Report sum_up_feeds(std::vector<Report> feeds);

@@ -30,6 +30,7 @@ LOCKSTEP_TO_JSON(EdgeReport, name, due, missed, undeliverable, most_to_spare_ms,
                  within_1ms, first_frame_s, parent_changes, gap_causes)
 LOCKSTEP_TO_JSON(FaultReport, what, begin, missed, missed_at_worst_edge, failovers, clean_failovers,
                  orphans_taken)
+LOCKSTEP_TO_JSON(SwitchReport, feed, at, edges, cut_together)
 LOCKSTEP_TO_JSON(OutageReport, node, begin, end, lost_contact_ms, stall_ms, recovery_ms)
 LOCKSTEP_TO_JSON(LineReport, node, line, begin, end, mbps, offered_in, offered_out,
                  offered_in_busiest_second, dropped, played, decodable)
@@ -47,8 +48,8 @@ LOCKSTEP_TO_JSON(Report, scenario, seed, seconds, latency_ms, feed, feed_mbps, f
                  first_frame_s, lost_contact_ms, stall_ms, recovery_ms, two_leaders_ms,
                  parent_changes_a_minute, most_parent_changes_a_minute, download_mbps, most_offered,
                  most_offered_in_5s, wire, account, floor, source_feeds, most_received_feeds,
-                 clock_traffic, breaches, edges, sites, feeds, faults, outages, lines, downloads,
-                 roles, warnings, troubles, extras, lab_fell_behind)
+                 clock_traffic, breaches, edges, sites, feeds, faults, switches, outages, lines,
+                 downloads, roles, warnings, troubles, extras, lab_fell_behind)
 
 std::string to_json(const Report& report) {
   nlohmann::json json = report;

@@ -51,6 +51,11 @@ std::string describe_fault(const FaultReport& fault) {
   return text;
 }
 
+std::string describe_switch(const SwitchReport& order) {
+  return fmt::format("{:.1f} s, to {}: {} of {} edges cut on the same frame", second_of(order.at),
+                     order.feed, order.cut_together, order.edges);
+}
+
 std::string describe_line(const LineReport& line) {
   std::string text = fmt::format(
       "{} line {}, {:.1f} Mbps from {:.1f} s: offered {:.2f} of that ({:.2f} in its busiest "
@@ -210,6 +215,7 @@ std::string to_text(const Report& report) {
     std::ranges::stable_sort(faults, std::greater{}, &FaultReport::missed_at_worst_edge);
   }
   text += listing("faults", faults, describe_fault);
+  text += listing("switches", report.switches, describe_switch);
   text += listing("lines", report.lines, describe_line);
   if (report.most_offered_in_5s > 0) {
     text += fmt::format("pressure the fullest line was offered {:.2f} of its rate for 5 s\n",

@@ -34,6 +34,13 @@ struct Sighting {
   }
 };
 
+/// A frame on an edge's channel.
+struct ChannelSighting {
+  Sighting frame;
+  /// Its first datagram's RTP number, if that was read.
+  std::optional<std::uint16_t> sequence;
+};
+
 /// Cuts any transport stream with one video at its PES starts. What comes before the first
 /// start is a frame too. It shares no code with the product.
 class FrameCutter {

@@ -45,6 +45,9 @@ toml::table to_table(const NodeFile& file) {
     if (file.feed.standby) feed.insert("standby", true);
   }
   if (!extra_feeds.empty()) table.insert("feeds", extra_feeds);
+  if (!file.slate.empty()) table.insert("slate", file.slate);
+  if (!file.channel.empty())
+    table.insert("channel", toml::table{{"outputs", file.channel}, {"feed", kMainFeed}});
   if (file.status.listen) table.insert("status", to_table(file.status));
   if (file.viewers_listen) {
     table.insert(

@@ -24,6 +24,10 @@ struct NodeFile {
   /// A source's inputs, or an edge's outputs, by the feed's name. The main feed comes first.
   std::vector<std::pair<std::string, std::string>> feeds;
   std::vector<std::string> priority;
+  /// The output of an edge's channel, which begins with the main feed; or empty.
+  std::string channel;
+  /// A source's clip for the main feed, or empty.
+  std::string slate;
   /// For a source: the table of rights, if there is one.
   RightsFile rights;
   StatusSettings status;

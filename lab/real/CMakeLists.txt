@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
-lockstep_module(real lockstep_audience lockstep_check lockstep_console lockstep_deploy lockstep_net CLI11::CLI11 Threads::Threads)
+lockstep_module(real lockstep_audience lockstep_check lockstep_console lockstep_deploy lockstep_io lockstep_net CLI11::CLI11 Threads::Threads)
 add_dependencies(lockstep_real lockstep_preload)
 if(TARGET real_test)
   add_dependencies(real_test programs)

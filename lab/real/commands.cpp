@@ -60,10 +60,13 @@ void add_run(CLI::App& app) {
 
 void add_demo(CLI::App& app) {
   const auto options = std::make_shared<DemoOptions>();
-  CLI::App* command = app.add_subcommand("demo", "Shows a small cluster with real video, live");
+  CLI::App* command =
+      app.add_subcommand("demo", "Plays a short match on a small cluster, with real video");
   command->add_option("--seconds", options->seconds, "Ends it after this long, 15 at the least")
       ->check(CLI::Range(0, 7 * 24 * 3600));
-  command->callback([options] { ScenarioOptions().finish(run_demo(*options)); });
+  command->callback([options] {
+    if (!run_demo(*options).promises_kept()) throw CLI::RuntimeError(1);
+  });
 }
 
 void add_deploy(CLI::App& app) {

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "lab/real/demo_match.h"
 #include "lab/real/rig.h"
+#include "os/io/slate_file.h"
 
 namespace lockstep::lab {
 namespace {
@@ -14,8 +16,9 @@ seconds = 1
 seed = 1
 latency_ms = 1200
 feed = { mbps = 8, fps = 60, keyframe_every = 60, keyframe_weight = 6, size_spread = 0.3 }
+extra_feed = [{ name = "studio", regions = ["eu"], mbps = 1 }]
 clocks = { offset_ms = [-2000, 2000], drift_ppm = [-50, 50] }
-source = { region = "na", uplink_mbps = 100 }
+source = { region = "na", uplink_mbps = 100, leg = [{ at = "source", slate = true }] }
 region = [
   { name = "na", relays = 1, edges = 1 },
   { name = "eu", relays = 1, edges = 2 },
@@ -46,13 +49,7 @@ Scenario demo_scenario(double seconds) {
   }
   const Duration warm_up = kMeasuredStart - kNodesStart;
   scenario.length = std::max<Duration>(from_seconds(seconds) - warm_up - scenario.latency, 2s);
-  const TrueTime first = kMeasuredStart + std::min<Duration>(5s, scenario.length / 4);
-  for (TrueTime at = first; at < kMeasuredStart + scenario.length; at += 45s) {
-    scenario.faults.push_back({.kind = FaultKind::kKill,
-                               .begin = at,
-                               .end = at + 15s,
-                               .node = std::string(kBusiestRelay)});
-  }
+  scenario.faults = RunningOrder(scenario.length).faults();
   return scenario;
 }
 
@@ -124,7 +121,8 @@ class Display {
 };
 
 std::string stream_url(const Placement& edge) {
-  return fmt::format("http://{}/live.ts", edge.listen.to_string());
+  return fmt::format("http://{}{}/live.ts", edge.listen.to_string(),
+                     edge.channel ? "/feeds/channel" : "");
 }
 
 void add_viewing(const World& world, const std::vector<Placement>& places, NodeIndex node,
@@ -141,7 +139,8 @@ std::string introduction(const World& world, const std::vector<Placement>& place
       "ffmpeg is encoding 1080p60 H.264 and audio at 8 Mbps. A source, two relays and five edges\n"
       "carry it over emulated paths of up to 340 ms, with 3 to 7% loss and bursts of 30%, on "
       "clocks\n"
-      "that are up to 2 s wrong. A relay will be killed as you watch. Ctrl-C ends the demo.\n\n"
+      "that are up to 2 s wrong. They play a short match: a slate, kick-off, a relay's death, a\n"
+      "switch to the studio in Europe, and extra time. Ctrl-C ends the demo.\n\n"
       "The operator's wall:  http://{}/\n"
       "To watch an edge (VLC opens the same addresses):",
       places.front().feed.to_string());
@@ -151,6 +150,84 @@ std::string introduction(const World& world, const std::vector<Placement>& place
   }
   return text;
 }
+
+void make_slate(const std::filesystem::path& file) {
+  const std::string command =
+      "exec ffmpeg -nostdin -loglevel error -f lavfi -i color=0x123a63:size=640x360:rate=60 "
+      "-f lavfi -i anullsrc=sample_rate=48000:channel_layout=mono -t 2 "
+      "-vf 'drawtext=text=The final begins shortly:fontsize=36:fontcolor=white:x=(w-tw)/2:"
+      "y=(h-th)/2' -c:v libx264 -preset ultrafast -g 60 -c:a aac -pes_payload_size 0 \"$0\"";
+  if (ChildProcess({.words = {"sh", "-c", command, file}, .errors = STDERR_FILENO}).wait() != 0)
+    throw std::runtime_error("ffmpeg could not make the slate");
+}
+
+/// A slate's stamps run on from round to round, so each round has frames of its own.
+void tell_of_slate(const std::filesystem::path& file, Duration longest, Checker& checker) {
+  io::SlatePlayer player(std::make_shared<io::SlateClip>(io::read_slate(file)), {});
+  FrameCutter cutter([&checker](const Sighting& frame) {
+    frame.headless ? checker.slate_has(frame) : checker.slate_has_picture(frame);
+  });
+  while (player.next_wake() < LocalTime{longest})
+    cutter.add({}, player.take(player.next_wake()).value().bytes);
+}
+
+/// Runs the match as its operator would, and says what happens.
+class Commentary {
+ public:
+  Commentary(const RunningOrder& order, Display& display) : order_(order), display_(display) {}
+
+  void follow(Rig& rig, const std::filesystem::path& source_file) {
+    clock_ = &rig.clock();
+    rig.agenda().at(order_.kick_off, [this] { say("kick-off"); });
+    rig.agenda().at(order_.extended, [this, source_file] {
+      const std::string more = fmt::format("{}s", extra_time() / 1s);
+      say(fmt::format("extra time: lockstep extend source.toml {} {}", kDemoMatch, more));
+      extension_.emplace(Command{
+          .words = {beside_this_program("lockstep"), "extend", source_file, kDemoMatch, more},
+          .errors = STDERR_FILENO});
+    });
+  }
+
+  void note_fault(const Fault& fault, bool ended) {
+    if (fault.kind == FaultKind::kSwitch) {
+      say(fmt::format(
+          "Europe's decoders change feed in {} s: lockstep switch KEY source.toml {} eu",
+          fault.add / 1s, fault.feed));
+    } else if (fault.kind == FaultKind::kKill) {
+      say(fault.node + (ended ? " is back, with an empty disk and a new clock"
+                              : " is killed; watch its edges move"));
+    }
+  }
+
+  void note_line(NodeIndex /*node*/, std::string_view line) {
+    const std::string event = LogLine::parse(line).value_or(LogLine{}).event;
+    if (event == "slate_up" && !slate_since_) {
+      slate_since_ = clock_->now();
+      say("the stadium sends nothing yet, so the slate is up");
+    } else if (event == "slate_down" && slate_since_ && notes_.slate == 0s) {
+      notes_.slate = clock_->now() - *slate_since_;
+      say("the stadium's pictures have come, and the slate is down");
+    }
+  }
+
+  MatchNotes notes() {
+    if (extension_ && extension_->exit_code() == 0) notes_.extra_time = extra_time();
+    return notes_;
+  }
+
+ private:
+  [[nodiscard]] Duration extra_time() const { return order_.end - order_.planned_end; }
+  void say(std::string_view words) {
+    display_.say(fmt::format("{:.0f} s: {}", to_seconds(clock_->now() - kNodesStart), words));
+  }
+
+  const RunningOrder& order_;
+  Display& display_;
+  const TrueClock* clock_ = nullptr;
+  std::optional<TrueTime> slate_since_;
+  std::optional<ChildProcess> extension_;
+  MatchNotes notes_;
+};
 
 }  // namespace
 
@@ -163,20 +240,33 @@ std::string_view edge_state(const EdgeProgress& progress, Duration quiet_for) {
 
 Report run_demo(const DemoOptions& options) {
   const World world(demo_scenario(options.seconds));
+  const RunningOrder order(world.scenario().length);
+  const WorkFolder folder;
+  const std::filesystem::path slate = folder.path() / "slate.ts";
+  make_slate(slate);
   Display display(world);
-  RigOptions rig_options{.video = true};
-  rig_options.adjust_file = std::bind_front(add_viewing, std::cref(world));
-  rig_options.on_fault = [&](const Fault& fault, bool ended) {
-    display.say(fmt::format(
-        "{:.0f} s: {} {}", to_seconds((ended ? fault.end : fault.begin) - kNodesStart), fault.node,
-        ended ? "is back, with an empty disk and a new clock" : "is killed; watch its edges move"));
+  Commentary commentary(order, display);
+  RigOptions rig_options{.keep = folder.path()};
+  rig_options.encoder_of = [&world](size_t feed) {
+    return feed == 0 ? test_picture_encoder(world.feed_spec(feed))
+                     : test_picture_encoder(world.feed_spec(feed), "640x360", "smptehdbars");
   };
+  rig_options.adjust_file = [&](const auto& places, NodeIndex node, NodeFile& file) {
+    add_viewing(world, places, node, file);
+    if (file.role == Role::kSource) file.slate = slate;
+  };
+  rig_options.rights = std::bind_front(demo_plan, std::cref(world), order);
+  rig_options.on_fault = std::bind_front(&Commentary::note_fault, &commentary);
+  rig_options.on_log = std::bind_front(&Commentary::note_line, &commentary);
   Rig rig(world, rig_options);
+  rig.checker().tell(std::bind_front(tell_of_slate, slate, order.kick_off + 30s - kNodesStart));
+  commentary.follow(rig, folder.path() / "source.toml");
   display.say(introduction(world, rig.places()));
   rig.agenda().every(53ms, kFeedStart, [&] { display.look(rig); });
   rig.agenda().every(display.period(), kFeedStart, [&] { display.draw(rig.clock().now()); });
   Report report = rig.run();
-  fmt::print("\n");
+  fmt::print("\n{}\n{}", match_summary(report, commentary.notes()),
+             report.promises_kept() ? "Every promise was kept.\n" : to_text(report));
   return report;
 }
 

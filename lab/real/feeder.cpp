@@ -32,18 +32,19 @@ bool is_input_cut(const World& world, NodeIndex source, TrueTime now) {
 
 }  // namespace
 
-std::string test_picture_encoder(const FeedSpec& feed, std::string_view size) {
+std::string test_picture_encoder(const FeedSpec& feed, std::string_view size,
+                                 std::string_view pattern) {
   constexpr double kAudioAndMuxKbps = 350;
   const int kbps = static_cast<int>(std::max(100.0, (feed.mbps * 1000) - kAudioAndMuxKbps));
   return fmt::format(
-      "ffmpeg -nostdin -loglevel error -re -f lavfi -i testsrc2=size={0}:rate={1} "
+      "ffmpeg -nostdin -loglevel error -re -f lavfi -i {5}=size={0}:rate={1} "
       "-re -f lavfi -i sine=frequency=440:beep_factor=2:sample_rate=48000 "
       R"(-vf "drawtext=timecode='00\:00\:00\:00':rate={1}:font=monospace:fontsize=h/6:)"
       R"(fontcolor=white:box=1:boxcolor=black:boxborderw=12:x=(w-tw)/2:y=(h-th)/2" )"
       "-c:v libx264 -preset ultrafast -tune zerolatency -threads 4 -pix_fmt yuv420p -g {2} "
       "-b:v {3}k -maxrate {3}k -bufsize {4}k -c:a aac -b:a 128k "
       "-f mpegts -flush_packets 1 '{{url}}?pkt_size=1316'",
-      size, feed.fps, feed.keyframe_every, kbps, kbps / 4);
+      size, feed.fps, feed.keyframe_every, kbps, kbps / 4, pattern);
 }
 
 Feeder::Feeder(const World& world, const TrueClock& clock, Plan plan)

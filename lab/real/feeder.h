@@ -10,7 +10,8 @@
 namespace lockstep::lab {
 
 /// A command for ffmpeg to encode H.264 and audio live, with a running timecode, at `feed`'s rates.
-std::string test_picture_encoder(const FeedSpec& feed, std::string_view size = "1920x1080");
+std::string test_picture_encoder(const FeedSpec& feed, std::string_view size = "1920x1080",
+                                 std::string_view pattern = "testsrc2");
 
 /// Plays one encoder into its sources, and reports each frame as it goes.
 class Feeder {

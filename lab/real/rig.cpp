@@ -9,6 +9,7 @@
 #include "app/keys/key_file.h"
 #include "lab/real/lab_lag.h"
 #include "lab/world/new_plan.h"
+#include "lab/world/switch_order.h"
 #include "os/net/socket_address.h"
 
 namespace lockstep::lab {
@@ -43,6 +44,7 @@ Rig::Rig(const World& world, RigOptions options)
   }
   place_nodes();
   start_taps();
+  start_channel_taps();
   agenda_.watch(stall_meter_.pipe());
   for (Machine& machine : machines_) agenda_.at(kNodesStart, [&machine] { machine.boot(); });
   agenda_.at(kFeedStart - 100ms, [this] { start_feeders(); });
@@ -81,6 +83,7 @@ void Rig::place_nodes() {
                        .feed = loopback_.next_host()});
     std::generate_n(back_inserter(places_.back().extra_feeds), world_.feeds() - 1,
                     [this] { return loopback_.next_host(); });
+    if (world_.has_channel(node)) places_.back().channel = loopback_.next_host();
   }
   for (const Placement& place : places_) {
     Machine& machine =
@@ -110,11 +113,14 @@ Command Rig::prepare_node(const Placement& place) {
     file.lines.emplace_back(HostPort::parse(inside)->host,
                             spec.behind_nat ? "" : places_of(place.node)[line]);
   }
+  if (place.channel) file.channel = "udp://" + place.channel->to_string();
   // The usual port would do for only one node of this machine.
   file.status.listen = place.feed;
   if (world_.nodes()[place.node].viewers > 0) file.viewers_listen = place.listen;
-  if (spec.role == Role::kSource)
-    file.rights = world_.rights(world_.authority(), clock_.date_at_zero);
+  if (spec.role == Role::kSource) {
+    file.rights = options_.rights ? options_.rights(clock_.date_at_zero)
+                                  : world_.rights(world_.authority(), clock_.date_at_zero);
+  }
   if (options_.adjust_file) options_.adjust_file(places_, place.node, file);
   files_[place.node] = file;
   write_node(folder_.path(), file_at(place.node, kNodesStart),
@@ -167,6 +173,21 @@ void Rig::start_taps() {
   taps_.emplace(outputs, clock_, listener, pairs);
 }
 
+void Rig::start_channel_taps() {
+  std::vector<Address> outputs;
+  std::vector<NodeIndex> edges;
+  for (const Placement& place : places_) {
+    if (!place.channel) continue;
+    outputs.push_back(*place.channel);
+    edges.push_back(place.node);
+  }
+  const auto pass_on = [this, edges](size_t tap, const Sighting& frame) {
+    checker_.tell(
+        [edge = edges[tap], frame](Checker& checker) { checker.channel_output(edge, {frame}); });
+  };
+  if (!edges.empty()) channel_taps_.emplace(outputs, clock_, Taps::Listener{.on_frame = pass_on});
+}
+
 void Rig::tell_of_breach(NodeIndex node, std::string kind, TrueTime when, std::string detail) {
   const Breach breach{std::move(kind), world_.nodes()[node].name, 1, when, std::move(detail)};
   checker_.tell([node, breach](Checker& checker) { checker.breach(node, breach); });
@@ -185,6 +206,7 @@ void Rig::start_feeder(size_t feed, std::uint32_t encoder) {
   Feeder::Plan plan{.encoder = encoder,
                     .command = options_.video ? test_picture_encoder(part.scenario().feed)
                                               : options_.encoder_command};
+  if (options_.encoder_of) plan.command = options_.encoder_of(feed);
   for (NodeIndex source = 0; world_.nodes()[source].role == Role::kSource; ++source) {
     if (world_.nodes()[source].encoder == encoder) {
       plan.inputs[source] = places_[source].address_for(feed);
@@ -254,9 +276,9 @@ void Rig::begin_fault(Fault fault) {
     if (is_control(subject.kind)) give_order(subject, !ended);
     if (options_.on_fault) options_.on_fault(subject, ended);
   };
-  // The feeders keep the time of their own faults.
+  // The feeders keep the time of their own faults, and a switch names its time.
   const bool of_input = fault.kind == FaultKind::kStopEncoder || fault.kind == FaultKind::kCutInput;
-  if (!of_input) fault.begin = clock_.now();
+  if (!of_input && fault.kind != FaultKind::kSwitch) fault.begin = clock_.now();
   emulator_.begin_fault(fault);
   machines_[fault.target].begin_fault(fault);
   announce(fault, false);
@@ -284,12 +306,16 @@ void Rig::apply(const Fault& plan) const {
   LocalDesk desk(read_config(folder_.path() / (plan.via + ".toml")).state_dir);
   LogClient client(desk, checker_for(world_.authority()));
   client.decide(world_.authority(), [&] {
+    if (plan.kind == FaultKind::kSwitch) {
+      return change_of_switch(client.log().facts(), switch_order(world_, plan, clock_.date_at_zero),
+                              clock_.date(plan.begin));
+    }
     return new_plan(world_, plan, client.log().facts(), clock_.date_at_zero, part_of);
   });
 }
 
 void Rig::give_order(const Fault& control, bool begins) {
-  if (control.kind == FaultKind::kPlan)
+  if (control.kind == FaultKind::kPlan || control.kind == FaultKind::kSwitch)
     return plans_.push_back(std::async(std::launch::async, &Rig::apply, this, control));
   std::vector<std::string> words;
   if (control.kind == FaultKind::kPin) {
@@ -371,6 +397,7 @@ Report Rig::conclude(TrueTime ended) {
   for (Machine& machine : machines_) machine.power_off();
   for (Machine& machine : machines_) machine.log().drain();
   taps_->finish();
+  if (channel_taps_) channel_taps_->finish();
   tell_of_usage();
   Report report = checker_.ask([ended](const Checker& checker) { return checker.report(ended); });
   judge_audience(report);

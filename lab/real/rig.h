@@ -24,6 +24,8 @@ struct Placement {
   /// Where a source reads the main feed, or an edge writes it; and likewise each extra feed.
   Address feed;
   std::vector<Address> extra_feeds;
+  /// Where an edge writes its channel, if it has one.
+  std::optional<Address> channel;
 
   [[nodiscard]] const Address& address_for(size_t number) const {
     return number == 0 ? feed : extra_feeds[number - 1];
@@ -43,6 +45,10 @@ struct RigOptions {
   std::filesystem::path keys;
 
   // All optional.
+  /// Gives each feed its own `encoder_command`.
+  std::function<std::string(size_t feed)> encoder_of;
+  /// The sources' table in place of the world's, for the date at which measured time begins.
+  std::function<RightsFile(UtcTime)> rights;
   /// Changes a node's file before it is written.
   std::function<void(const std::vector<Placement>&, NodeIndex, NodeFile&)> adjust_file;
   /// Changes how a node is started, such as to pin it to a core.
@@ -78,11 +84,13 @@ class Rig {
   [[nodiscard]] const TrueClock& clock() const { return clock_; }
   [[nodiscard]] const std::vector<Placement>& places() const { return places_; }
   [[nodiscard]] EdgeProgress progress(NodeIndex edge);
+  LiveChecker& checker() { return checker_; }
 
  private:
   void place_nodes();
   Command prepare_node(const Placement& place);
   void start_taps();
+  void start_channel_taps();
   void start_feeders();
   void start_feeder(size_t feed, std::uint32_t encoder);
   void plan_audience();
@@ -126,6 +134,7 @@ class Rig {
 
   std::deque<Machine> machines_;
   std::optional<Taps> taps_;
+  std::optional<Taps> channel_taps_;
   std::deque<Feeder> feeders_;
   std::optional<Audience> audience_;
   /// The operator's commands, which the agenda must not wait for.

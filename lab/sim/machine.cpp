@@ -4,6 +4,7 @@
 
 #include "lab/world/encoder.h"
 #include "lab/world/new_plan.h"
+#include "lab/world/switch_order.h"
 
 namespace lockstep::lab {
 namespace {
@@ -57,6 +58,8 @@ void SimulatedMachine::start_program(TrueTime now) {
   stop_program();
   now_ = timer_ = listen_at_ = now;
   for (InputLegs& legs : legs_) legs.open(now);
+  const NodeSpec& spec = world_.nodes()[index_];
+  if (world_.has_channel(index_)) channel_.emplace(spec.name, spec.twin.has_value());
   make_program({});
 }
 
@@ -187,6 +190,7 @@ void SimulatedMachine::take_turn() {
   timer_ = oscillator_.when(program_->take_turn([this](Host& host) {
     read_sockets(host);
     follow_plan(host);
+    if (channel_) channel_->follow(host);
   }));
   listen_at_ = std::min(listen_at_, now_ + program_->host().patience());
   if (processor_.takes_time()) {
@@ -253,6 +257,10 @@ void SimulatedMachine::report(Event event) {
   log_.push_back({now_, index_, std::move(event)});
 }
 
+void SimulatedMachine::foresee(const std::string& feed, const Frame& frame) {
+  if (channel_) channel_->foresee(feed, frame);
+}
+
 void SimulatedMachine::play(const std::string& feed, const FramePtr& frame) {
   feed_being_cut_ = world_.feed_named(feed);
   cutter_.cut_at(main_pid_of(world_.feed_spec(feed_being_cut_)));
@@ -263,6 +271,11 @@ void SimulatedMachine::play(const std::string& feed, const FramePtr& frame) {
   cutter_.flush();
   played_.emplace_back(feed_being_cut_, outputs_[feed_being_cut_].add(now_, *frame));
   played_.back().second.frame = frame;
+  if (const auto sequence = channel_ ? channel_->offer(feed, *frame) : std::nullopt) {
+    Sighting seen = sighting_of(frame->bytes, main_pid_of(world_.feed_spec(feed_being_cut_)));
+    seen.first_byte = now_;
+    checker_.channel_output(index_, {seen, sequence});
+  }
 }
 
 void SimulatedMachine::add_input(TrueTime when, size_t feed, ByteView bytes) {
@@ -362,27 +375,32 @@ void SimulatedMachine::issue(TrueTime now, const Fault& control, bool begins) {
                         world_.nodes()[index_].name + ", which is not running then");
   }
   now_ = timer_ = now;
-  if (control.kind == FaultKind::kPlan) return apply(control);
+  if (control.kind == FaultKind::kPlan || control.kind == FaultKind::kSwitch)
+    return propose(control);
   program_->host().control().issue(oscillator_.read(now),
                                    world_.order(control, begins, kSimulatedDate));
 }
 
-void SimulatedMachine::apply(const Fault& plan) {
+void SimulatedMachine::propose(const Fault& order) {
   Control& control = program_->host().control();
-  const auto try_again = [this, plan](LocalTime /*at*/, const DeskAnswer& answer) {
-    if (answer.outcome.kind == Outcome::Kind::kOvertaken) apply(plan);
+  const auto try_again = [this, order](LocalTime /*at*/, const DeskAnswer& answer) {
+    if (answer.outcome.kind == Outcome::Kind::kOvertaken) propose(order);
   };
-  const auto propose = [=, this, &control](LocalTime at, const DeskAnswer& settled) {
+  const auto draft = [=, this, &control](LocalTime at, const DeskAnswer& settled) {
     if (settled.outcome.kind != Outcome::Kind::kDone) return;
     const DecisionLog& log = *control.log();
-    const Change change = new_plan(world_, plan, log.facts(), kSimulatedDate,
-                                   [](NodeIndex, const Credentials&) { return Bytes(kPartBytes); });
+    const Change change =
+        order.kind == FaultKind::kSwitch
+            ? change_of_switch(log.facts(), switch_order(world_, order, kSimulatedDate),
+                               kSimulatedDate + (order.begin - kMeasuredStart))
+            : new_plan(world_, order, log.facts(), kSimulatedDate,
+                       [](NodeIndex, const Credentials&) { return Bytes(kPartBytes); });
     control.serve(
         at, {.kind = DeskRequest::Kind::kPropose, .entry = log.draft(change, world_.authority())},
         try_again);
   };
   control.serve(now(), {.kind = DeskRequest::Kind::kSettle, .have = control.log()->position()},
-                propose);
+                draft);
 }
 
 std::vector<FeedSettings> SimulatedMachine::planned_feeds() const {

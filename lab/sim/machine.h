@@ -4,6 +4,7 @@
 
 #include "lab/check/checker.h"
 #include "lab/check/numbers.h"
+#include "lab/sim/channel.h"
 #include "lab/sim/input_legs.h"
 #include "lab/sim/input_path.h"
 #include "lab/sim/network.h"
@@ -70,6 +71,8 @@ class SimulatedMachine final : public VirtualMachine {
   void report(Event event) override;
   [[nodiscard]] LocalTime now() const override { return oscillator_.read(present()); }
   [[nodiscard]] UtcTime date() const override { return oscillator_.date(now_); }
+  [[nodiscard]] bool has_channel() const override { return channel_.has_value(); }
+  void foresee(const std::string& feed, const Frame& frame) override;
   void play(const std::string& feed, const FramePtr& frame) override;
 
   [[nodiscard]] TrueTime present() const { return now_ + processor_.writing(); }
@@ -84,7 +87,8 @@ class SimulatedMachine final : public VirtualMachine {
   [[nodiscard]] bool is_addressed_by(const Packet& packet) const;
   [[nodiscard]] Face face_towards(const Address& peer);
   void receive(PacketPtr packet);
-  void apply(const Fault& plan);
+  /// Puts a plan or a switch to the vote.
+  void propose(const Fault& order);
   /// By its part of the last plan.
   [[nodiscard]] std::vector<FeedSettings> planned_feeds() const;
   void follow_plan(Host& host);
@@ -138,6 +142,7 @@ class SimulatedMachine final : public VirtualMachine {
   /// By feed.
   std::map<size_t, NumberedOutputs> outputs_;
   std::vector<std::pair<size_t, NumberedFrame>> played_;
+  std::optional<SimulatedChannel> channel_;
   /// When the new program of an upgrade is ready to take over.
   TrueTime upgrade_at_ = kEndOfTime;
   /// The old one, while it plays out.

@@ -116,6 +116,7 @@ void VirtualHost::feed_closing(LocalTime now, Node& node) {
 
 std::vector<TakenCue> VirtualHost::Output::play(LocalTime now, Duration /*shift*/,
                                                 std::vector<Cue> cues) {
+  for (const Cue& cue : cues) machine_.foresee(feed_, *cue.frame);
   return play_due(now, cues, [this](const Cue& cue) {
     if (machine_.now() > cue.latest) return false;
     machine_.play(feed_, cue.frame);

@@ -16,6 +16,10 @@ class VirtualMachine : public DatagramSink, public EventSink {
  public:
   [[nodiscard]] virtual LocalTime now() const = 0;
   [[nodiscard]] virtual UtcTime date() const = 0;
+  /// Such an edge begins to play only when it has the latest decisions.
+  [[nodiscard]] virtual bool has_channel() const { return false; }
+  /// A frame that is soon due. It may be shown several times.
+  virtual void foresee(const std::string& /*feed*/, const Frame& /*frame*/) {}
   /// A frame that leaves inside its window.
   virtual void play(const std::string& feed, const FramePtr& frame) = 0;
 };
@@ -93,6 +97,9 @@ class VirtualHost final : public Platform {
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;
   void report(Event event) override { machine_.report(std::move(event)); }
   FrameOutput& output_for(const std::string& feed) override;
+  bool are_outputs_current(LocalTime now) override {
+    return !machine_.has_channel() || host_.control().has_caught_up(now);
+  }
   void feed_opened(LocalTime now, Node& node) override;
   void feed_closing(LocalTime now, Node& node) override;
 

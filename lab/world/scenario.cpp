@@ -13,13 +13,13 @@
 namespace lockstep::lab {
 namespace {
 
-constexpr std::array<std::string_view, 31> kFaultNames{
+constexpr std::array<std::string_view, 32> kFaultNames{
     "kill",         "pause",        "isolate",    "mute",        "deafen",   "cut",
     "degrade",      "reroute",      "clock_step", "clock_drift", "drain",    "upgrade",
     "new_port",     "new_address",  "drop_large", "throttle",    "download", "stall",
     "line_down",    "stop_encoder", "cut_input",  "cut_leg",     "hold_leg", "reconnect_leg",
     "lose_address", "pin",          "ban",        "revoke",      "latency",  "off_air",
-    "plan"};
+    "plan",         "switch"};
 constexpr std::array<std::string_view, 3> kAttachmentNames{"one", "two", "forwarded"};
 constexpr std::array<std::string_view, 2> kFaceNames{"usual", "named"};
 constexpr std::array<std::string_view, 4> kHiccupNames{"falter", "stutter", "pause", "rewind"};
@@ -299,6 +299,12 @@ LineLimit read_limit(Section& section) {
   return limit;
 }
 
+void read_switch(Section& section, FaultSpec& fault) {
+  if (section.has("for_s")) section.fail("for_s", "cannot undo a switch; give another");
+  fault.feed = section.text("feed");
+  fault.add = from_seconds(section.number("notice_s", {4, kSeconds.high}, 5));
+}
+
 void read_fault_details(Section& section, FaultSpec& fault) {
   switch (fault.kind) {
     case FaultKind::kCut:
@@ -355,6 +361,9 @@ void read_fault_details(Section& section, FaultSpec& fault) {
     case FaultKind::kPlan:
       if (section.has("for_s")) section.fail("for_s", "cannot undo a plan");
       if (section.has("adds")) fault.adds = section.text("adds");
+      break;
+    case FaultKind::kSwitch:
+      read_switch(section, fault);
       break;
     case FaultKind::kRevoke:
       if (section.has("for_s")) section.fail("for_s", "cannot undo a revocation");

@@ -307,6 +307,8 @@ enum class FaultKind : std::uint8_t {
   kOffAir,
   /// A new table of rights, and a new part for every host.
   kPlan,
+  /// The channels of the edges `node` change to `feed`, `add` later.
+  kSwitch,
 };
 
 /// For any control to be logged and obeyed.

@@ -26,6 +26,14 @@ bool is_of_paths(FaultKind kind) {
          kind == FaultKind::kDropLarge;
 }
 
+bool is_rightful_switch(const World& world, const Fault& order) {
+  const size_t feed = world.feed_named(order.feed);
+  for (NodeIndex node = 0; node < world.size(); ++node) {
+    if (order.nodes[node] && !world.may_have(node, feed)) return false;
+  }
+  return world.feed_name(feed) == order.feed && order.target >= world.first_edge();
+}
+
 std::uint64_t zipf_share(const RegionSpec& region, std::uint32_t rank) {
   if (region.viewers == 0) return 0;
   double total = 0;
@@ -62,7 +70,8 @@ void World::add_faults(const FaultSpec& spec, Random draws) {
     faults_.push_back(std::move(fault));
   };
   const Fault whole = look_up(spec);
-  if (spec.node == kBusiestRelay || (is_of_paths(spec.kind) && spec.scatter == Duration{})) {
+  if (spec.node == kBusiestRelay || spec.kind == FaultKind::kSwitch ||
+      (is_of_paths(spec.kind) && spec.scatter == Duration{})) {
     add(whole);
     return;
   }
@@ -153,7 +162,9 @@ std::vector<bool> World::nodes_named(const std::string& name, bool allow_region)
 Fault World::look_up(const FaultSpec& spec) const {
   Fault fault{spec, std::vector<bool>(size()), std::vector<bool>(size())};
   if (spec.node != kBusiestRelay) {
-    fault.nodes = nodes_named(spec.node, is_of_paths(spec.kind));
+    const bool is_switch = spec.kind == FaultKind::kSwitch;
+    fault.nodes = nodes_named(spec.node, is_of_paths(spec.kind) || is_switch);
+    if (is_switch) std::fill_n(fault.nodes.begin(), first_edge_, false);
     const auto first = std::ranges::find(fault.nodes, true);
     fault.target = first == fault.nodes.end() ? 0 : first - fault.nodes.begin();
   } else if (nodes_[first_edge_ - 1].role != Role::kRelay) {
@@ -190,6 +201,8 @@ void World::check_target(const Fault& fault) const {
     const auto via = find(fault.via);
     require(via && nodes_[*via].role == Role::kSource, "a source as `via`");
   }
+  if (fault.kind == FaultKind::kSwitch)
+    require(is_rightful_switch(*this, fault), "a feed, and edges that have a right to it");
   require(fault.adds.empty() || (feed_named(fault.adds) > 0 && encoders() == 1),
           "an [[extra_feed]] with one encoder as `adds`");
   if (fault.kind == FaultKind::kLoseAddress) {
@@ -256,6 +269,12 @@ bool World::may_have(NodeIndex node, size_t feed) const {
                             scenario_.regions[nodes_[node].region].name) > 0;
 }
 
+bool World::has_channel(NodeIndex edge) const {
+  return std::ranges::any_of(faults_, [edge](const Fault& fault) {
+    return fault.kind == FaultKind::kSwitch && fault.nodes[edge];
+  });
+}
+
 size_t World::takers(size_t feed) const {
   size_t edges = 0;
   for (const RegionSpec& region : scenario_.regions) {
@@ -298,6 +317,7 @@ std::optional<NodeIndex> World::own_index(NodeIndex origin) const {
 }
 
 std::optional<Fault> World::own_fault(Fault fault) const {
+  if (fault.kind == FaultKind::kSwitch) return std::nullopt;
   if (!fault.feed.empty() && fault.feed != feed_name(feed_)) return std::nullopt;
   if (feed_ == 0) return fault;
   if (is_control(fault.kind) && fault.kind != FaultKind::kRevoke) return std::nullopt;

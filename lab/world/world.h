@@ -111,6 +111,8 @@ class World {
   [[nodiscard]] bool may_have(NodeIndex node, size_t feed) const;
   /// Whether the hosts have been told of it by `time`. A plan may add it later.
   [[nodiscard]] bool is_planned(size_t feed, TrueTime time) const;
+  /// Whether any switch names it. Its channel begins with the main feed.
+  [[nodiscard]] bool has_channel(NodeIndex edge) const;
   /// How many edges of the whole world have a right to it.
   [[nodiscard]] size_t takers(size_t feed) const;
   /// The order in which feeds get a short line: the file's. It is empty if there is only one.

@@ -1,0 +1,24 @@
+#include "lab/sim/channel.h"
+
+#include "core/control/switches.h"
+#include "core/ts/packet.h"
+#include "lab/world/scenario.h"
+
+namespace lockstep::lab {
+
+void SimulatedChannel::follow(Host& host) {
+  if (scheduled_ == host.control().decisions()) return;
+  scheduled_ = host.control().decisions();
+  switcher_.set_schedule(
+      schedule_of(*scheduled_, edge_, host.listed_feeds(), std::string(kMainFeed)));
+}
+
+std::optional<std::uint16_t> SimulatedChannel::offer(const std::string& feed, const Frame& frame) {
+  const Switcher::Choice choice = switcher_.choose(feed, frame);
+  if (!choice.passes()) return std::nullopt;
+  const io::RtpHeader header =
+      rtp_.header(numbering_.renumber(frame, switcher_.turn(), choice, has_twin_), 0);
+  return ts::big_endian(ByteView(header).subspan(2, 2));
+}
+
+}  // namespace lockstep::lab
