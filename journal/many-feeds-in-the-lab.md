@@ -93,7 +93,18 @@ The full run took 9,620 core-seconds. Sites missed 269 of 7,285,500 frames, and 
 
 At full size no edge logged a gap when Asia's relays died, but some did at the takeover: up to 0.7 s of four feeds late in the order, at the centres, and up to four frames of two others in Africa.
 The leader had given its spare uplink to further relays, so that 27 of 30 drew `hd-1` straight from it. They all moved to the standby within 0.65 s, each with that much to catch up.
-That their copies starved the later feeds is inferred from the log, and was not shown by a trial.
+The guess was that their copies starve the later feeds, since a server takes its guests in the feeds' order. [Four trials](trials/one-copy-first.patch) on the smaller world did not bear that out as the only cause.
+
+| missed of 50,340 | seed 1 | seed 2 |
+| --- | --- | --- |
+| **unchanged** (seed 3: 31) | 232 | 12 |
+| K: a source keeps a third of its uplink from further seats | 10 | 83 |
+| A: each feed's first copy, or else the nearest relay that asks, is served before any guest | 0 | 167 |
+| A, and B: before all other seats too | 0 | 364 |
+| A, B and K | 192 | 128 |
+
+Each helped one seed and hurt the other, so none was kept. In the failing feeds, relays go on changing parents for two seconds, and the standby sends some away for lack of room.
+Not tried: letting only a feed's nearest relays ask the standby, while the rest wait for those.
 
 ## Records of a match
 
