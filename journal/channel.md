@@ -71,3 +71,12 @@ Frames that an edge lacks while their feed waits still count as missed. It canno
 Two wrong guesses showed in the first real run. An edge with `[viewers]` and nobody watching was reported to have missed 3 to 5 frames at each cut: the frames that
 only waited were left to the viewers' output, which does not speak for an edge that has others. Two more were missed as it joined, while the earliest output spoke for the
 waiting frames; now the deadline does. And both decoders showed about 30 of 932 pictures too few. Those were the first group, which came before any table, and no cut's doing.
+
+## An edge that was cut off
+
+The lab's checker found that an edge which was cut off while a switch was given and made showed the old feed when it was back, once for 24 frames: the feeds reach it before the log does.
+In a blackout those are the pictures that it may not show. Now an edge that has heard no server for 2 s asks for the log's head when it is back. Until it has that, its channel gives out nothing that was
+captured over 3 s after it lost touch, since a switch needs that much notice. What it had buffered still plays.
+
+`scenarios/found/switch-while-cut-off.toml` (simulated) showed the wrong feed on 12 of 12 seeds before, and on none after. The price is the time to ask, even if there was no switch, and the checker allows 2 s for it.
+A switch that is given in the last moments before the edge loses touch, and has not reached it, can still be late there by up to 3 s.

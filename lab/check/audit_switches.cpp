@@ -13,6 +13,9 @@ namespace {
 
 /// A source's date for a frame may be this far from the time of its sending, besides the slack.
 constexpr Duration kDating = 2ms;
+/// An edge that was without the feed for so long may have missed a switch, and has time to ask.
+constexpr Duration kLongAbsence = 2s;
+constexpr Duration kTimeToAsk = 2s;
 
 /// A feed's turn on a channel.
 struct Stint {
@@ -137,8 +140,16 @@ class SwitchAudit {
       if (frame.feed == feed) given[frame.slot] = true;
     }
     bool is_owed = false;
+    size_t before = stints[turn].first;
+    while (before > 0 && !had(edge, feed, before, before)) --before;
+    TrueTime had_at = sent(feed, before).time;
+    TrueTime informed_at = kNodesStart;
     for (size_t slot = stints[turn].first; sent(feed, slot).time < end; ++slot) {
-      is_owed = had(edge, feed, slot, slot) && (is_owed || sent(feed, slot).keyframe);
+      const Slot::Sent frame = sent(feed, slot);
+      const bool has_it = had(edge, feed, slot, slot);
+      if (has_it && frame.time > std::exchange(had_at, frame.time) + kLongAbsence)
+        informed_at = frame.time + kTimeToAsk;
+      is_owed = has_it && (is_owed || (frame.keyframe && frame.time >= informed_at));
       if (is_owed && !given[slot]) add("withheld", edge, feed, slot, "was not on its channel");
     }
   }

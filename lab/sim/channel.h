@@ -13,7 +13,7 @@ class SimulatedChannel {
   SimulatedChannel(std::string edge, bool has_twin) : edge_(std::move(edge)), has_twin_(has_twin) {}
 
   /// In each turn, before the host plays.
-  void follow(Host& host);
+  void follow(LocalTime now, Host& host);
   void foresee(const std::string& feed, const Frame& frame) { switcher_.foresee(feed, frame); }
   /// Returns the frame's first RTP number, if the channel gives it out.
   std::optional<std::uint16_t> offer(const std::string& feed, const Frame& frame);
@@ -21,6 +21,8 @@ class SimulatedChannel {
  private:
   std::string edge_;
   bool has_twin_;
+  LocalTime now_{};
+  LocalTime out_of_touch_since_ = kNever;
   std::shared_ptr<const Decisions> scheduled_;
   Switcher switcher_;
   ChannelNumbering numbering_;

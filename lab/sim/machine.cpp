@@ -190,7 +190,7 @@ void SimulatedMachine::take_turn() {
   timer_ = oscillator_.when(program_->take_turn([this](Host& host) {
     read_sockets(host);
     follow_plan(host);
-    if (channel_) channel_->follow(host);
+    if (channel_) channel_->follow(now(), host);
   }));
   listen_at_ = std::min(listen_at_, now_ + program_->host().patience());
   if (processor_.takes_time()) {

@@ -27,5 +27,11 @@ TEST(Switches, HoldAtAnEdgeThatRebootsWithAnEmptyDisk) {
   EXPECT_TRUE(report.promises_kept()) << to_text(report);
 }
 
+TEST(Switches, HoldAtAnEdgeThatWasCutOffMeanwhile) {
+  const Report report = simulate(
+      World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/found/switch-while-cut-off.toml")));
+  EXPECT_TRUE(report.promises_kept()) << to_text(report);
+}
+
 }  // namespace
 }  // namespace lockstep::lab

@@ -8,6 +8,7 @@
 
 #include "core/account/entry.h"
 #include "core/base/utc_text.h"
+#include "core/control/switches.h"
 #include "core/log/format.h"
 #include "os/net/os_clock.h"
 
@@ -97,7 +98,10 @@ void ChannelOutputs::write(const std::string& feed, Release release) {
   auto& [switcher, numbering, marks] = lane->second;
   const FramePtr frame = release.frame;
   const std::string from = switcher.turn().feed;
-  const Switcher::Choice choice = switcher.choose(feed, *frame);
+  const Switcher::Choice choice =
+      may_be_switched_unheard(out_of_touch_since_, release.due - release.shift - frame->latency)
+          ? Switcher::Choice{kUnsure}
+          : switcher.choose(feed, *frame);
   if (choice.passes()) {
     release.frame =
         std::make_shared<Frame>(numbering.renumber(*frame, switcher.turn(), choice, has_twin_));

@@ -3,6 +3,7 @@
 // A site's channel: the outputs that change feed. Every feed's playout offers it each frame, and it
 // writes those that core/egress/switcher.h chooses.
 
+#include <atomic>
 #include <deque>
 #include <map>
 
@@ -25,6 +26,8 @@ class ChannelOutputs {
   /// `viewers` may be null. If it `has_twin`, its numbers must be those of another edge.
   void set_outputs(const std::vector<StreamUrl>& outputs, ViewerServer* viewers, bool has_twin);
   void set_schedule(std::vector<Turn> turns);
+  /// It gives out no frame for which the schedule may lack a switch. kNever while in touch.
+  void set_out_of_touch_since(LocalTime since) { out_of_touch_since_ = since; }
   /// Those of its outputs.
   [[nodiscard]] std::vector<Duration> shifts() const;
 
@@ -76,6 +79,7 @@ class ChannelOutputs {
   bool has_outputs_ = false;
   bool has_twin_ = false;
   std::vector<Turn> turns_;
+  std::atomic<LocalTime> out_of_touch_since_ = kNever;
   std::map<Duration, Lane> lanes_;
   /// The latest frames that the outputs have had, newest first.
   std::deque<Given> given_;

@@ -69,6 +69,10 @@ class Control {
   [[nodiscard]] std::optional<SealedPart> own_part() const;
   /// At an edge, whether that is the last that its servers have. It asks them.
   bool has_caught_up(LocalTime now) { return !view_ || view_->is_current(now); }
+  /// As OwnView's.
+  LocalTime out_of_touch_since(LocalTime now) {
+    return view_ ? view_->out_of_touch_since(now) : kNever;
+  }
   PlanDesk& desk() { return desk_; }
 
   /// What is in force, a line each.

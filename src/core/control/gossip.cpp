@@ -228,6 +228,7 @@ void Gossip::handle_sums(LocalTime now, const Peer& from, ByteView body, bool is
   known.sums = sums;
   known.word = word;
   known.has_told_sums = true;
+  if (from.role() != Role::kEdge) servers_word_at_ = now;
   known.is_established = told->is_established;
   if (is_answer) {
     if (!may_lead_) review_awaited(now);

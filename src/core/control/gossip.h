@@ -53,6 +53,8 @@ class Gossip {
   [[nodiscard]] bool may_lead() const { return may_lead_; }
   /// Nothing until the peer has said. Two nodes with nothing to tell say nothing unless asked.
   [[nodiscard]] std::optional<Word> word_of(const Peer& peer) const;
+  /// When any server last said it.
+  [[nodiscard]] LocalTime servers_word_at() const { return servers_word_at_; }
   /// The servers whose whole log this node has held at some time since it started. What it stored
   /// or promised before then may be lost, since an old or empty disk looks like any other.
   [[nodiscard]] const std::set<NodeId>& caught_up_with() const { return caught_up_with_; }
@@ -111,6 +113,7 @@ class Gossip {
   /// source's lead, never a peer's word.
   LocalTime learned_at_ = kLongAgo;
   LocalTime look_at_ = kLongAgo;
+  LocalTime servers_word_at_ = kLongAgo;
 
   LocalTime first_link_at_ = kNever;
   /// At a source, those of its first peers that may have something that it lacks.

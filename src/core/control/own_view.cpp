@@ -11,6 +11,8 @@ constexpr Duration kAskForWord = 50ms;
 constexpr Duration kLongestFetch = 5s;
 /// A server that is merely behind catches up sooner.
 constexpr Duration kBeforeGoingBack = 10s;
+/// A shorter silence leaves time to hear of a switch, which is given 3 s before.
+constexpr Duration kAloneAfter = 2s;
 
 }  // namespace
 
@@ -215,6 +217,23 @@ bool OwnView::is_current(LocalTime now) {
     if (peer->role() != Role::kEdge) around_.gossip.ask(now, *peer, kAskForWord);
   }
   return false;
+}
+
+LocalTime OwnView::out_of_touch_since(LocalTime now) {
+  if (now < heard_at_ + kAskForWord) return alone_from_;
+  if (heard_at_ != kLongAgo && now > heard_at_ + kAloneAfter) {
+    alone_from_ = std::min(alone_from_, heard_at_);
+    alone_until_ = now;
+  }
+  const bool has_word = around_.gossip.servers_word_at() >= alone_until_;
+  for (const Peer* peer : around_.links.peers()) {
+    if (peer->role() == Role::kEdge) continue;
+    heard_at_ = std::max(heard_at_, peer->last_heard);
+    if (!has_word && now < peer->last_heard + kAloneAfter)
+      around_.gossip.ask(now, *peer, kAskForWord);
+  }
+  if (alone_from_ != kNever && has_word && is_current(now)) alone_from_ = kNever;
+  return alone_from_;
 }
 
 }  // namespace lockstep

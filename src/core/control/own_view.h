@@ -99,6 +99,9 @@ class OwnView {
   [[nodiscard]] FactMap facts() const { return view_.facts(); }
   /// Whether a server has said where the log stands, and no server is known to be further.
   bool is_current(LocalTime now);
+  /// When it lost touch with all servers, if it has yet to learn what was decided since; otherwise
+  /// kNever. Call it many times a second. It asks them.
+  LocalTime out_of_touch_since(LocalTime now);
 
   /// After the peer's word has changed.
   void review(LocalTime now, const Peer& peer);
@@ -141,6 +144,10 @@ class OwnView {
   std::map<NodeId, Server> servers_;
   NodeId asked_{};
   LocalTime asked_at_ = kLongAgo;
+  LocalTime heard_at_ = kLongAgo;
+  /// The first and the last moment of its time without any server.
+  LocalTime alone_from_ = kNever;
+  LocalTime alone_until_ = kLongAgo;
   std::optional<std::uint64_t> lost_entry_;
   bool has_changed_ = false;
 };

@@ -115,6 +115,10 @@ std::vector<Turn> schedule_of(const Decisions& decisions, std::string_view edge,
   return turns;
 }
 
+bool may_be_switched_unheard(LocalTime out_of_touch_since, LocalTime captured) {
+  return captured - kLeastNotice > out_of_touch_since;
+}
+
 SwitchedEdges switches_in(const FactMap& facts) {
   SwitchedEdges edges;
   for (const auto& [key, value] : facts.under(fact::kForHost)) {

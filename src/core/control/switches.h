@@ -26,6 +26,10 @@ Change change_of_switch(const FactMap& facts, const SwitchOrder& order, UtcTime 
 std::vector<Turn> schedule_of(const Decisions& decisions, std::string_view edge,
                               std::span<const std::string> feeds, const std::string& first_feed);
 
+/// Whether a switch that an edge has missed, by being out of touch since then, could apply to a
+/// frame.
+bool may_be_switched_unheard(LocalTime out_of_touch_since, LocalTime captured);
+
 /// The edges of each switch that the facts hold, by its time and feed.
 using SwitchedEdges = std::map<std::pair<UtcTime, std::string>, std::vector<std::string>>;
 SwitchedEdges switches_in(const FactMap& facts);
