@@ -1,9 +1,9 @@
 # What each further feed costs a host
 
 **The problem.** Each feed keeps its own clock and measures its own paths. The aim was that an edge with eight feeds sends at most 1.5 times the packets
-of one with a single feed. **It sends 3.1 times as many.** The designs below were not built, since known wrong answers came before speed work.
+of one with a single feed. It sent 3.1 times as many, and **now sends 1.51 times**. Its messages, and the work of making and reading them, still go by the feed.
 
-## What an edge sends
+## What an edge sent
 
 Simulated, one seed: `tournament`'s paths with no fault, 30 edges, five relays and feeds of 1 Mbps. Each figure is for one edge and second, over 20 s.
 
@@ -19,8 +19,8 @@ Simulated, one seed: `tournament`'s paths with no fault, 30 edges, five relays a
 | **all packets** | **74.1** | **138.5** | **226.9** |
 | kbit | 71 | 292 | 433 |
 
-[Bundles](routes.md) already serve orders and suppliers' probes well. They serve the clocks badly: the feeds share a beat of 90 ms, but each draws by chance
-the beats on which it probes a peer, so a packet holds under two probes. The middle column looked nearly good enough only because of a bug.
+[Bundles](routes.md) already serve orders and suppliers' probes well. They served the clocks badly: the feeds shared a beat of 90 ms, but each drew by chance
+the beats on which it probed a peer, so a packet held under two probes. The middle column looked nearly good enough only because of a bug.
 
 ## Where the fixed cost goes
 
@@ -42,7 +42,29 @@ on a shared machine. No function of the clock was among the 30 dearest of any ro
 | --- | --- |
 | One timeline and one solver for feeds with the same sources | The lead is taken feed by feed, so two sources could each solve a part of one mesh for good. A source also moves a feed's time by that feed's encoder |
 | One `PeerClock` for each host and path | It would save the bytes too. But a path's bias is learned from one feed's mesh, and a wrong mapping looks like a jump of the oscillator. So one feed could unlock the others |
-| Each feed keeps its clock, and all probe a path at the same instants | It changes no rule and shares no state. **Try this first.** We calculate about 115 packets, or 1.55 times |
+| Each feed keeps its clock, and all probe a path at the same instants | It changes no rule and shares no state. **Chosen.** The other two were not built |
 
-For the last: let beat *n* fall at 130 *n* ms plus up to four ticks, by a hash of *n*, so that it keeps no step with frames. Probe a settled path on every first, second or fourth
-beat, at a phase that follows from the path. To get under 1.5, the intervals of orders must also be multiples of each other; they now follow each feed's gathering.
+## One beat for all feeds
+
+[`beat.h`](../src/core/clock/beat.h) derives the instants from the oscillator and the path. A host with one feed does not use it, and that world's summary came out the same.
+
+| with eight feeds, one seed | an edge's packets | over one feed | its orders | its kbit | a relay's packets | the source's |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 226.9 | 3.06 | 158 | 433 | 7,727 | 7,334 |
+| **the beat** | 111.9 | 1.51 | 157 | 389 | 7,491 | 7,146 |
+| and [orders' intervals that divide each other](trials/nested-order-grids.patch) | 110.4 | 1.49 | 187 | 406 | 7,492 | 7,136 |
+
+The last meets the aim, but lost: it makes a fifth more orders to save one packet in a hundred. We had guessed that unlike intervals kept many orders apart.
+
+The beat did the clocks no harm that these runs could show. All but the first had a light second feed added, and the same seeds broke a promise before and after.
+
+| simulated | skew at most, ms: before | after | missed in all: before | after |
+| --- | --- | --- | --- | --- |
+| `match-day`, 60 s | 2.55, 1.48, 2.87 | 2.46, 1.50, 3.26 | 0, 0, 0 | 0, 0, 0 |
+| `clocks`, with light feeds and four edges in each region | 4.06, 4.89 | 3.79, 4.77 | 0, 0 | 0, 0 |
+| `takeover` | 1.94 | 2.01 | 0 | 0 |
+| `shared-lines` | 2.13, 2.28 | 2.52, 2.13 | 5, 0 | 3, 0 |
+| `found/jitter-30` | 4.46, 4.05, 6.91 | 5.18, 5.44, 3.64 | 0, 2, 0 | 0, 3, 0 |
+| `found/restart-behind-download` | 0.37, 0.36, 0.53 | 0.42, 0.44, 0.51 | 20, 36, 62 | 19, 67, 34 |
+
+Real processes were not timed.
