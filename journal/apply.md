@@ -71,6 +71,16 @@ that does not fit now misses 483 frames itself and costs the first none. Hosts h
 
 Relays whose processors are far overloaded (`relay_core_mbps=110`) do not get to vote, so no plan is applied at all. The simulator charges nothing for working out views.
 
+**Real processes.** `bench/changes_on_air.py` was written to ask this of many machines, for a grant and an upgrade too. It was tried twice on loopback, on three cores of a shared machine. Frames missed:
+
+| edges | quiet before | `apply` | `grant` | servers' upgrade | edges' upgrade | quiet after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 45 | 2.7% | 1.8% | 2.3% | 5.6% | 9.9% | 10.1% |
+
+The second run shared those cores with a source of 2,000 sites and its benchmark, so it shows only that misses are counted. Of its 9,609 logged gaps, 9,552 were `this host woke too late`.
+In both runs every host was upgraded, and no frame was wrong or repeated.
+
 ## A new feed needs a new key
 A source's certificate names its feeds. Sending a new secret would let a stolen key read its own replacement, and would fail if `plan` had
 been run first. So `plan` now keeps a host's secret when it renews or widens its certificate, and a part carries only certificates. A secret

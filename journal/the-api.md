@@ -68,6 +68,28 @@ the routing, roles, checks and OpenAPI description. The schemas of the answers a
   the site, though nothing was left to undo. It now goes on if the rights in force are again those that its folder last signed.
 - The description's case caught its first fault at the first merge: `apply --json` had gained the key `local`.
 
+## Two thousand sites, traced
+
+The full main thread did not come back. The plan of `bench/api.py 2000 48 192` ran with a source, two relays and one edge, and nothing playing, on three cores of a shared machine.
+
+| the source's threads, by `/proc/PID/task` | first 15 s of one run | first 10 s of another |
+| --- | --- | --- |
+| main | 8% of a core | 8% |
+| the two busiest others | 33% and 17% | 35% and 14% |
+
+`perf` also gave 8% for the main thread. In a profile of a lone source, most time went to the collector's `ClusterView::snapshot` and the record's `AsRunFiles::recall`.
+`top -H -p` showed 22% in the main thread's row, which looks like the sum of all threads. The earlier 100% may have been read that way; that was not checked.
+
+The 503 did come back, in one run of the benchmark that shared its three cores with 49 other nodes. The API asks the source for every site of every feed, and waits 3 s.
+A second run, of a slightly later build and without those nodes, passed. Median and worst of nine, in ms:
+
+| `status` (8.9 MB) | `site-status` | `grant` by the API | all sites' report |
+| --- | --- | --- | --- |
+| 537, 1,302 | 37, 910 | 273, 334 | 2,270, 2,988 |
+
+Its edge logged one gap, `damaged before the source`, which was not traced. Asking the source for only the one site is left to try.
+For those 4,000 edges a first `plan` took 23.5 s, with 6.3 s of processor time. `apply --check` took 5.3 s, of which it waits 3 s for the hosts that were not running. Each was timed once.
+
 ## Left as it is
 
 A right that the API gives is not in the plan, so `apply` stops until the plan has it too, as it does after `lockstep grant`. A flag to keep the rights in force
