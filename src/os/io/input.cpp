@@ -21,12 +21,15 @@ constexpr size_t kMostQueuedBytes = 4 * kMaxFrameBytes;
 /// frames that nobody can play.
 constexpr Duration kOverdueBy = 1s;
 constexpr size_t kSmallQueueBytes = size_t{1} << 20U;
+/// With less, datagrams cannot spare the wait for the next drain().
+constexpr Duration kLeastSlackToGather = 600ms;
 
-void read(const StreamUrl& url, io::Worker& worker, const io::ChunkHandler& deliver) {
+void read(const StreamUrl& url, io::Worker& worker, const io::ChunkHandler& deliver,
+          io::LentSocket& lent) {
   switch (url.transport) {
     case Transport::kUdp:
     case Transport::kRtp:
-      return read_udp(url, worker, deliver);
+      return read_udp(url, worker, deliver, lent);
     case Transport::kSrt:
       return read_srt(url, worker, deliver);
     case Transport::kRist:
@@ -87,9 +90,11 @@ class Input::State {
   void drain(InputSink& sink, std::optional<Duration> slack) {
     open_.remove_if([](const Leg& leg) { return leg.is_closed && leg.worker.finished(); });
     for (Leg& leg : open_) leg.worker.start_if_refused();
+    if (slack >= kLeastSlackToGather) read_lent_sockets();
     {
       const std::lock_guard lock(mutex_);
-      if (!queue_.empty()) doorbell_.clear();
+      is_draining_ = false;
+      if (std::exchange(has_rung_, false)) doorbell_.clear();
       draining_.swap(queue_);
       queued_bytes_ = 0;
       if (slack) longest_wait_ = *slack + kOverdueBy;
@@ -125,8 +130,16 @@ class Input::State {
     bool is_closed = false;
     /// How its next chunk joins the last one that the queue kept.
     io::Join dropped = io::Join::kFollows;
+    io::LentSocket socket;
     io::Worker worker;
   };
+
+  void read_lent_sockets() {
+    is_draining_ = true;
+    for (Leg& leg : open_) {
+      if (leg.socket.read(local_now())) leg.worker.wake();
+    }
+  }
 
   void close_unneeded(LocalTime now) {
     for (Leg& leg : open_) {
@@ -140,7 +153,7 @@ class Input::State {
     leg.is_closed = true;
     leg.worker.request_stop();
     std::erase_if(queue_, [&leg](const auto& queued) { return queued.first == &leg; });
-    if (queue_.empty()) doorbell_.clear();
+    if (queue_.empty() && std::exchange(has_rung_, false)) doorbell_.clear();
   }
 
   io::Legs::Id open(const StreamUrl& url, const std::string& name) {
@@ -159,7 +172,7 @@ class Input::State {
     Leg& leg = open_.emplace_back(url, legs_.open(name, kind), name, events_);
     if (!url.caution.empty()) leg.worker.warn(url.caution);
     const io::ChunkHandler deliver = [this, &leg](io::Chunk chunk) { push(leg, std::move(chunk)); };
-    leg.worker.start([&leg, deliver] { read(leg.url, leg.worker, deliver); },
+    leg.worker.start([&leg, deliver] { read(leg.url, leg.worker, deliver, leg.socket); },
                      std::move(in_the_way));
     return leg.id;
   }
@@ -184,10 +197,8 @@ class Input::State {
       chunk.under_way = true;
     }
     dropped = io::Join::kFollows;
-    if (queue_.empty()) {
-      doorbell_.ring();
-      queued_since_ = local_now();
-    }
+    if (queue_.empty()) queued_since_ = local_now();
+    if (!is_draining_ && !std::exchange(has_rung_, true)) doorbell_.ring();
     queued_bytes_ += cost;
     queue_.emplace_back(&leg, std::move(chunk));
   }
@@ -199,6 +210,9 @@ class Input::State {
   std::shared_ptr<const io::SlateClip> clip_;
   bool is_slate_on_ = false;
   Doorbell doorbell_;
+  bool has_rung_ = false;
+  /// The queue is about to be taken, so nobody need be woken for it.
+  std::atomic<bool> is_draining_ = false;
   InheritingMutex mutex_;
   std::vector<std::pair<Leg*, io::Chunk>> queue_;
   LocalTime queued_since_{};

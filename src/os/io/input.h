@@ -40,7 +40,8 @@ class Input {
   [[nodiscard]] int fd() const;
   /// Hands over what has arrived, with its arrival times. Never blocks. Call it every 10 ms or so
   /// even if nothing has, to end the wait for what one leg lost. `slack` is what the latency
-  /// leaves for such waits.
+  /// leaves for such waits. Where that is ample, UDP waits in its socket for this call, and does
+  /// not make fd() readable.
   void drain(InputSink& sink, std::optional<Duration> slack = {});
 
  private:

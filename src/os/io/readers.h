@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/input/chunk.h"
+#include "os/io/lent_socket.h"
 #include "os/io/stream_url.h"
 #include "os/io/worker.h"
 
@@ -13,7 +14,7 @@ inline constexpr std::string_view kHostDrops =
 // Each opens its kind of input and reads until the worker stops or the input is over. They throw
 // when it fails.
 
-void read_udp(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver);
+void read_udp(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver, LentSocket& lent);
 void read_srt(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver);
 void read_rist(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver);
 /// A file, a named pipe or standard input.

@@ -19,6 +19,10 @@ namespace {
 /// looks an encoder's silence would pass for a freeze.
 constexpr Duration kLookEvery = 20ms;
 constexpr Duration kReportEvery = 200ms;
+/// The fastest feed takes longer to fill this than a stall of the feed's thread goes unnoticed.
+constexpr int kLeastBufferToLend = 4 << 20;
+/// About a millisecond's work, so that a flood of one input delays no other feed.
+constexpr size_t kMostReadInTurn = 1024;
 
 /// Comes before each datagram's bytes in a socket's history. Later releases must read it.
 struct PastDatagram {
@@ -45,28 +49,49 @@ class UdpReader {
     fec_.emplace(url, place_, worker, [this](Chunk chunk) { unwrapper_.add(std::move(chunk)); });
   }
 
-  void run() {
+  void run(LentSocket& lent) {
     report_state();
     raise_priority(Priority::kForwarding);
     replay_history();
+    LocalTime wake = next_wake();
+    std::optional<LentSocket::Loan> loan;
+    // FEC has sockets of its own, which must be read in step with this one.
+    if (!fec_ && socket_.buffer_bytes() >= kLeastBufferToLend)
+      loan.emplace(lent, [this] { return worker_.stopping() || read(kMostReadInTurn); });
     while (!worker_.stopping()) {
-      worker_.wait(next_wake(), socket_.descriptor(), POLLIN);
-      const LocalTime before_reading = local_now();
-      while (const ReceivedDatagram* datagram = receiver_.next()) {
-        if (is_history_wanted()) remember(*datagram);
-        if (worker_.stopping()) return remember_rest();
-        take(*datagram);
+      if (lent.is_being_read(local_now())) {
+        worker_.wait(local_now() + LentSocket::kLongestRest);
+      } else {
+        worker_.wait(wake, socket_.descriptor(), POLLIN);
+        const std::lock_guard lock(lent.mutex());
+        read(SIZE_MAX);
+        wake = next_wake();
       }
-      lock_.advance(before_reading);
-      if (fec_) fec_->advance(local_now());
-      unwrapper_.advance(before_reading);
-      if (const auto warning = lock_.take_warning()) worker_.warn(*warning);
-      if (before_reading >= next_report_) report_state();
-      worker_.leave_if_moved();
+      if (!worker_.stopping()) worker_.leave_if_moved();
     }
   }
 
  private:
+  /// Returns false if it has left datagrams in the socket, beyond the first `most`.
+  bool read(size_t most) {
+    const LocalTime before_reading = local_now();
+    for (size_t count = 1; const ReceivedDatagram* datagram = receiver_.next(); ++count) {
+      if (is_history_wanted()) remember(*datagram);
+      if (worker_.stopping()) {
+        remember_rest();
+        return true;
+      }
+      take(*datagram);
+      if (count >= most && !receiver_.holds_more()) return false;
+    }
+    lock_.advance(before_reading);
+    if (fec_) fec_->advance(local_now());
+    unwrapper_.advance(before_reading);
+    if (const auto warning = lock_.take_warning()) worker_.warn(*warning);
+    if (before_reading >= next_report_) report_state();
+    return true;
+  }
+
   [[nodiscard]] LocalTime next_wake() {
     return std::min({lock_.next_wake(), unwrapper_.next_wake(), local_now() + kLookEvery,
                      fec_ ? fec_->decoder().next_wake() : kNever});
@@ -153,8 +178,8 @@ class UdpReader {
 
 }  // namespace
 
-void read_udp(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver) {
-  UdpReader(url, worker, deliver).run();
+void read_udp(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver, LentSocket& lent) {
+  UdpReader(url, worker, deliver).run(lent);
 }
 
 }  // namespace lockstep::io
