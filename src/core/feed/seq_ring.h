@@ -29,10 +29,21 @@ class SeqRing {
     for (; added < end; ++added) (*this)[added] = T{};
   }
 
-  /// New values are whatever was there, so buffers are used again.
+  /// New values are whatever was there.
   void make_room_to(Seq end) {
     if (end > begin_ + values_.size()) reallocate(std::bit_ceil(end - begin_));
     end_ = std::max(end_, end);
+  }
+
+  /// New values are those that were dropped, so that no more buffers are kept than the window has
+  /// needed at once.
+  void reuse_to(Seq end) {
+    Seq added = end_;
+    make_room_to(end);
+    dropped_ = std::max(dropped_, end_ - std::min<Seq>(end_, values_.size()));
+    for (; added < end && dropped_ < begin_; ++added) {
+      if ((*this)[added].capacity() == 0) std::swap((*this)[added], (*this)[dropped_++]);
+    }
   }
 
   void drop_before(Seq begin) {
@@ -68,6 +79,8 @@ class SeqRing {
 
   Seq begin_;
   Seq end_;
+  /// The oldest before the window whose value has not been used again.
+  Seq dropped_ = 0;
   std::vector<T> values_;
 };
 

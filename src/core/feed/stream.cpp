@@ -55,7 +55,7 @@ void Stream::extend_to(Seq end) {
   for (Seq seq = end_seq(); seq < end; ++seq) holes_.push_back(seq);
   slots_.extend_to(end);
   held_.extend_to(end);
-  bytes_.make_room_to(end);
+  bytes_.reuse_to(end);
 }
 
 bool Stream::store(NodeId supplier, Seq seq, ByteView symbol) {

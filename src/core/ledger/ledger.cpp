@@ -15,13 +15,29 @@ constexpr Duration kLongestJitter = 200ms;
 }  // namespace
 
 bool Ledger::has(std::uint64_t head) const {
-  const auto found = heads_.lower_bound({head, 0});
-  return found != heads_.end() && found->first == head;
+  return std::ranges::binary_search(heads_[head % kBuckets], head, {}, &Head::first);
+}
+
+std::optional<Ledger::Number> Ledger::list_head(const Picture& picture) {
+  const Head head{picture.id.head, picture.number};
+  Bucket& bucket = heads_[head.first % kBuckets];
+  auto at = std::ranges::lower_bound(bucket, head);
+  if (at == bucket.end() || *at != head) at = bucket.insert(at, head);
+  if (at == bucket.begin() || std::prev(at)->first != head.first) return std::nullopt;
+  return std::prev(at)->second;
+}
+
+void Ledger::unlist_head(const Picture& picture) {
+  Bucket& bucket = heads_[picture.id.head % kBuckets];
+  std::erase(bucket, Head{picture.id.head, picture.number});
+  // A still without stamps fills one bucket, and the next still another.
+  if (bucket.capacity() > 4 * (bucket.size() + 16)) bucket.shrink_to_fit();
 }
 
 Ledger::Iterator Ledger::from(Number number) const {
+  if (entries_.empty() || number > entries_.back().number) return entries_.end();
   // Mostly no number is left out.
-  if (const Number back = entries_.empty() ? 0 : entries_.back().number - number;
+  if (const Number back = entries_.back().number - number;
       back < entries_.size() && entries_[entries_.size() - 1 - back].number == number)
     return entries_.end() - 1 - static_cast<std::ptrdiff_t>(back);
   return std::ranges::lower_bound(entries_, number, {}, &Entry::number);
@@ -36,7 +52,7 @@ void Ledger::add(const Picture& picture) {
   const auto at = from(picture.number);
   const auto index = static_cast<size_t>(at - entries_.begin());
   if (at != entries_.end() && at->number == picture.number) {
-    heads_.erase({at->id.head, at->number});
+    if (at->id.head != picture.id.head || !picture.id.has_content) unlist_head(*at);
     static_cast<Picture&>(entries_[index]) = picture;
   } else {
     entries_.insert(at, Entry{picture});
@@ -45,13 +61,13 @@ void Ledger::add(const Picture& picture) {
   if (index > 0) relate(index);
   if (index + 1 < entries_.size()) relate(index + 1);
   if (picture.id.has_content) {
-    const auto added = heads_.emplace(picture.id.head, picture.number).first;
+    const std::optional<Number> last = list_head(picture);
     Entry& entry = entries_[index];
-    entry.recurs = added != heads_.begin() && std::prev(added)->first == picture.id.head;
-    entry.recurs_in_sender = entry.recurs && std::prev(added)->second >= entry.sender_began;
-    if (entry.recurs) {
+    entry.recurs = last.has_value();
+    entry.recurs_in_sender = last >= entry.sender_began;
+    if (last) {
       // However short a clip is, each round opens as the last one did.
-      const Entry& earlier = *from(std::prev(added)->second);
+      const Entry& earlier = *from(*last);
       entry.is_seam |= earlier.is_seam && entry.step.value_or(0s) < 0s;
       entry.opens_round = entry.step.value_or(0s) < 0s && entry.step == earlier.step;
     }
@@ -59,14 +75,14 @@ void Ledger::add(const Picture& picture) {
 
   while (entries_.size() > kMostEntries ||
          entries_.front().time < entries_.back().time - (2 * kMemory)) {
-    heads_.erase({entries_.front().id.head, entries_.front().number});
+    unlist_head(entries_.front());
     entries_.pop_front();
   }
 }
 
 void Ledger::forget_from(Number first) {
   for (; !entries_.empty() && entries_.back().number >= first; entries_.pop_back())
-    heads_.erase({entries_.back().id.head, entries_.back().number});
+    unlist_head(entries_.back());
 }
 
 Ledger Ledger::restamped(Number first, ts::Ticks later) const {
@@ -75,7 +91,7 @@ Ledger Ledger::restamped(Number first, ts::Ticks later) const {
   for (Entry& entry : ledger.entries_) {
     entry.id = entry.id.restamped(later);
     if (entry.clock) entry.clock = ts::wrapped(*entry.clock + later);
-    if (entry.id.has_content) ledger.heads_.emplace(entry.id.head, entry.number);
+    if (entry.id.has_content) ledger.list_head(entry);
   }
   return ledger;
 }

@@ -4,9 +4,11 @@
 // gone on air, and one for each copy that might go on from it: a leg of an input, or a source's own
 // input beside the other source's frames. join.h compares the two.
 
+#include <algorithm>
+#include <array>
 #include <deque>
-#include <set>
 #include <utility>
+#include <vector>
 
 #include "core/ledger/picture_id.h"
 
@@ -93,16 +95,26 @@ class Ledger {
   /// Calls `visit` with each entry that has content and that head, oldest first.
   template <class Visit>
   void for_each_with(std::uint64_t head, Visit visit) const {
-    for (auto at = heads_.lower_bound({head, 0}); at != heads_.end() && at->first == head; ++at)
+    const Bucket& bucket = heads_[head % kBuckets];
+    for (auto at = std::ranges::lower_bound(bucket, Head{head, 0});
+         at != bucket.end() && at->first == head; ++at)
       visit(*from(at->second));
   }
 
  private:
+  using Head = std::pair<std::uint64_t, Number>;
+  /// In order. A tree would miss the cache at each level, once a host has many feeds.
+  using Bucket = std::vector<Head>;
+  static constexpr size_t kBuckets = 127;
+
+  /// Returns the last entry before it with the same head.
+  std::optional<Number> list_head(const Picture& picture);
+  void unlist_head(const Picture& picture);
   /// Works out what follows from the entry before it.
   void relate(size_t index);
 
   Entries entries_;
-  std::set<std::pair<std::uint64_t, Number>> heads_;
+  std::array<Bucket, kBuckets> heads_;
 };
 
 }  // namespace lockstep

@@ -23,6 +23,7 @@ struct Front {
 
 Front front_of(ByteView frame, ts::Pid pid) {
   Front front;
+  front.data.reserve(kMostBytesRead + ts::kPacketBytes);
   for (; frame.size() >= ts::kPacketBytes && front.data.size() < kMostBytesRead;
        frame = frame.subspan(ts::kPacketBytes)) {
     const ts::Packet packet(frame);

@@ -20,7 +20,8 @@ void Intake::begin_frame(LocalTime now, LocalTime capture, bool follows_loss) {
   newest_at_ = now;
   open_ = {.capture = capture,
            .follows_loss = follows_loss || skipped_ > 0,
-           .follows_pause = capture > last_capture_ + kPause};
+           .follows_pause = capture > last_capture_ + kPause,
+           .bytes = std::exchange(buffer_, {})};
 }
 
 void Intake::add_bytes(LocalTime /*now*/, ByteView bytes, bool keyframe) {
@@ -47,6 +48,8 @@ void Intake::add_bytes(LocalTime /*now*/, ByteView bytes, bool keyframe) {
 
 void Intake::end_frame(LocalTime now, const FrameTraits& traits) {
   Piece& piece = open_ ? *open_ : frames_.back();
+  buffer_ = std::exchange(piece.bytes, Bytes(piece.bytes));
+  buffer_.clear();
   const std::uint16_t lost_before = piece.traits.lost_before;
   piece.traits = traits;
   piece.traits.lost_before = lost_before;

@@ -104,6 +104,8 @@ class Intake final : public FrameSink {
   std::deque<Piece> frames_;
   /// The frame that has begun, until it is known to need a place of its own.
   std::optional<Piece> open_;
+  /// Each frame grows in this, and is then kept at its exact size.
+  Bytes buffer_;
   Openings openings_;
   Serial begin_ = 0;
   std::optional<Serial> last_picture_;

@@ -62,7 +62,7 @@ PacketLog::Entry& PacketLog::append(LocalTime arrived, std::optional<Break> befo
   }
   last_arrival_ = arrived;
   if ((end_++ - first_in_blocks_) % kEntriesInBlock == 0)
-    blocks_.emplace_back().reserve(kEntriesInBlock);
+    blocks_.emplace_back(std::exchange(spare_block_, {})).reserve(kEntriesInBlock);
   Entry& entry = blocks_.back().emplace_back();
   entry.arrived = arrived;
   if (before) entry.break_before = &breaks_.emplace_back(end_ - 1, *before).second;
@@ -104,6 +104,8 @@ void PacketLog::trim(Serial keep) {
   begin_ = first;
   for (; first_in_blocks_ + kEntriesInBlock <= begin_; first_in_blocks_ += kEntriesInBlock) {
     trail_before_blocks_ = blocks_.front().back().trail;
+    spare_block_ = std::move(blocks_.front());
+    spare_block_.clear();
     blocks_.pop_front();
   }
   while (!breaks_.empty() && breaks_.front().first < begin_) breaks_.pop_front();

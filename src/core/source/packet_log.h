@@ -138,6 +138,8 @@ class PacketLog {
   const ts::Anchors& anchors_;
   /// Packets lie in blocks of a fixed size, the first of which holds `begin_`.
   std::deque<std::vector<Entry>> blocks_;
+  /// The last block that was dropped, emptied.
+  std::vector<Entry> spare_block_;
   Serial first_in_blocks_ = 0;
   Fingerprint trail_before_blocks_ = 0;
   Serial begin_ = 0;

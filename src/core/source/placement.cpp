@@ -118,7 +118,8 @@ void Placement::admit(const Frame& frame, Intake::Serial serial) {
 }
 
 void Placement::keep(const FramePtr& frame, std::optional<Intake::Serial> twin) {
-  frames_[frame->number] = {frame, twin};
+  if (frame->number <= settled_) settled_ = 0;
+  frames_.insert_or_assign(frames_.end(), frame->number, Entry{frame, twin});
   while (frames_.begin()->second.frame->deadline() < frame->capture) frames_.erase(frames_.begin());
 }
 
@@ -149,6 +150,7 @@ void Placement::restart_ledger() {
 
 void Placement::forget_from(FrameNumber first) {
   frames_.erase(frames_.lower_bound(first), frames_.end());
+  settled_ = 0;
   feed_.forget_from(first);
   if (joint_.pair && joint_.pair->feed >= first) joint_.pair.reset();
   landmarks_.clear();
@@ -158,6 +160,7 @@ void Placement::forget_from(FrameNumber first) {
 
 void Placement::forget() {
   frames_.clear();
+  settled_ = 0;
   joint_ = {};
   restart_ledger();
 }
@@ -195,7 +198,7 @@ std::vector<Placement::Sighting> Placement::compare(LocalTime now, FeedTime inpu
 
   own_run_ = run_;
   const FrameNumber reached = joint_.pair->feed;
-  for (auto& [number, kept] : frames_) {
+  for (auto& [number, kept] : std::ranges::subrange(frames_.lower_bound(settled_), frames_.end())) {
     if (number > reached) break;
     if (const Ledger::Entry* twin = kept.twin ? nullptr : pair_up(number)) kept.twin = twin->number;
   }
@@ -295,9 +298,14 @@ bool Placement::holds_more_between(Frames::const_iterator first,
 
 void Placement::find_losses() {
   auto previous = frames_.cend();
-  for (auto entry = frames_.cbegin(); entry != frames_.end(); ++entry) {
+  bool is_settled = true;
+  for (auto entry = frames_.lower_bound(settled_); entry != frames_.end(); ++entry) {
     const Frame& frame = *entry->second.frame;
-    if (!entry->second.twin || frame.traits.damaged) continue;
+    const std::optional<Intake::Serial> twin = entry->second.twin;
+    is_settled = is_settled && twin && !frame.traits.damaged && !frame.bytes.empty() &&
+                 (previous == frames_.end() || previous->second.twin == *twin - 1);
+    if (is_settled) settled_ = entry->first;
+    if (!twin || frame.traits.damaged) continue;
     if (previous != frames_.end() && holds_more_between(previous, entry))
       losses_.emplace_back(previous->first, entry->first);
     // Our own frames may be what the other source has put right.

@@ -118,6 +118,8 @@ class Placement {
   Ledger input_;
   Joint joint_;
   Frames frames_;
+  /// Up to this one, frames are undamaged and their twins follow each other, so no loss lies there.
+  FrameNumber settled_ = 0;
   /// The twins on either side of each stretch that the feed lacks and our input holds whole.
   std::vector<std::pair<FrameNumber, FrameNumber>> losses_;
   /// The feed time that LocalTime{} stands for in the feed's ledger.

@@ -343,11 +343,11 @@ bool PictureCheck::is_stray() const {
   return may_hide_loss_ && open_.dts &&
          std::ranges::any_of(recent_, [this](const Picture& earlier) {
            if (!earlier.dts) return false;
-           const Duration after = to_duration(ticks_between(*earlier.dts, *open_.dts));
+           if (earlier.first_packet_hash == open_.first_packet_hash) return true;
            // Where B-frames come without a DTS, the stamps go back and forth by habit.
-           const bool left_hole = earlier.is_broken && habits_.shortest_step > 0s;
-           return (left_hole && after > 0s && after < earlier.step) ||
-                  earlier.first_packet_hash == open_.first_packet_hash;
+           if (!earlier.is_broken || habits_.shortest_step <= 0s) return false;
+           const Duration after = to_duration(ticks_between(*earlier.dts, *open_.dts));
+           return after > 0s && after < earlier.step;
          });
 }
 
@@ -355,11 +355,13 @@ void PictureCheck::learn() {
   if (!open_.is_broken && !is_odd() && open_.step > 0s) {
     sound_steps_[size_class(*open_.step)] = arrived_;
   }
+  if (recent_.size() == kMemory) recent_.erase(recent_.begin());
   recent_.push_back(open_);
-  if (recent_.size() > kMemory) recent_.pop_front();
   habits_ = {};
   std::vector<Duration> steps;
   std::vector<Duration> silences;
+  steps.reserve(kMemory);
+  silences.reserve(kMemory);
   int without_tables = 0;
   for (const Picture& picture : recent_) {
     if (picture.is_broken) continue;

@@ -11,11 +11,11 @@
 // counts if the stream's recent pictures show it by habit. A whole picture's frame is harmed too if
 // it has taken in packets that may be a lost picture's.
 
-#include <deque>
 #include <limits>
 #include <map>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "core/ts/aligner.h"
 #include "core/ts/counter.h"
@@ -220,7 +220,8 @@ class PictureCheck {
   Harm harm_ = Harm::kNone;
   Picture open_;
   std::optional<Opening> opening_;
-  std::deque<Picture> recent_;
+  /// Each picture walks them all, so they lie together.
+  std::vector<Picture> recent_;
   Habits habits_;
   /// When the DTS last made a step of each size after a picture that was not odd.
   std::map<long, LocalTime> sound_steps_;

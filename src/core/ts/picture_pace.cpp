@@ -22,13 +22,13 @@ constexpr int kStrictnessOfPcr = 1000;
 }  // namespace
 
 void Steps::add(Ticks step) {
+  if (all_.size() == kStepsKept) all_.erase(all_.begin());
   all_.push_back(step);
-  if (all_.size() > kStepsKept) all_.pop_front();
 }
 
 std::optional<Ticks> Steps::period(int strictness) const {
   if (all_.empty()) return std::nullopt;
-  std::vector<Ticks> steps(all_.begin(), all_.end());
+  std::vector<Ticks> steps = all_;
   const auto middle = steps.begin() + (std::ssize(steps) / 2);
   std::ranges::nth_element(steps, middle);
   std::erase_if(steps, [strictness, median = *middle](Ticks step) {

@@ -7,8 +7,8 @@
 
 #include <array>
 #include <cstdint>
-#include <deque>
 #include <optional>
+#include <vector>
 
 #include "core/ts/packet.h"
 
@@ -26,7 +26,7 @@ class Steps {
   [[nodiscard]] Ticks longest() const;
 
  private:
-  std::deque<Ticks> all_;
+  std::vector<Ticks> all_;
 };
 
 class PicturePace {
