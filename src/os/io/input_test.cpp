@@ -34,6 +34,24 @@ TEST(UdpInput, TakesAnyDatagramSizeFromAnEncoderThatKeepsRestarting) {
   EXPECT_EQ(input.having(&FrameTraits::discontinuity).size(), 4);
 }
 
+TEST(UdpInput, KeepsEveryByteInOrderWhileTwoThreadsTakeTurnsToRead) {
+  const std::string address = "127.0.0.1:" + free_port();
+  TestInput input("udp://" + address);
+  input.slack = 800ms;
+  ASSERT_TRUE(input.logs("input_open"));
+  const TestSocket encoder;
+  const std::vector<Bytes> frames = small_frames(45);
+  Bytes sent;
+  for (auto first = frames.begin(); first != frames.end(); first += 15) {
+    const Bytes stream = joined(std::vector(first, first + 15));
+    encoder.send(address, stream);
+    sent.insert(sent.end(), stream.begin(), stream.end());
+    // The feed's thread stalls, so the leg's own takes the socket back.
+    if (first == frames.begin() + 15) std::this_thread::sleep_for(150ms);
+    ASSERT_TRUE(input.receives(sent));
+  }
+}
+
 // A sink would take such bytes to have come at the time that it is given, and so too early.
 TEST(UdpInput, HandsOverNothingThatArrivedAfterTheTimeThatItGives) {
   struct Sink : InputSink {
