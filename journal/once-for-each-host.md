@@ -1,9 +1,9 @@
 # What each further feed costs a host
 
 **The problem.** Each feed keeps its own clock and measures its own paths. The aim was that an edge with eight feeds sends at most 1.5 times the packets
-of one with a single feed. It sent 3.1 times as many, and **now sends 1.51 times**. Its messages, and the work of making and reading them, still go by the feed.
+of one with a single feed. **It sends 3.1 times as many.** A trial reached 1.51, and was taken out again since a fault test failed with it.
 
-## What an edge sent
+## What an edge sends
 
 Simulated, one seed: `tournament`'s paths with no fault, 30 edges, five relays and feeds of 1 Mbps. Each figure is for one edge and second, over 20 s.
 
@@ -19,8 +19,8 @@ Simulated, one seed: `tournament`'s paths with no fault, 30 edges, five relays a
 | **all packets** | **74.1** | **138.5** | **226.9** |
 | kbit | 71 | 292 | 433 |
 
-[Bundles](routes.md) already serve orders and suppliers' probes well. They served the clocks badly: the feeds shared a beat of 90 ms, but each drew by chance
-the beats on which it probed a peer, so a packet held under two probes. The middle column looked nearly good enough only because of a bug.
+[Bundles](routes.md) already serve orders and suppliers' probes well. They serve the clocks badly: the feeds share a beat of 90 ms, but each draws by chance
+the beats on which it probes a peer, so a packet holds under two probes. The middle column looked nearly good enough only because of a bug.
 
 ## Where the fixed cost goes
 
@@ -42,11 +42,11 @@ on a shared machine. No function of the clock was among the 30 dearest of any ro
 | --- | --- |
 | One timeline and one solver for feeds with the same sources | The lead is taken feed by feed, so two sources could each solve a part of one mesh for good. A source also moves a feed's time by that feed's encoder |
 | One `PeerClock` for each host and path | It would save the bytes too. But a path's bias is learned from one feed's mesh, and a wrong mapping looks like a jump of the oscillator. So one feed could unlock the others |
-| Each feed keeps its clock, and all probe a path at the same instants | It changes no rule and shares no state. **Chosen.** The other two were not built |
+| Each feed keeps its clock, and all probe a path at the same instants | It changes no rule and shares no state. **Tried, below.** The other two were not built |
 
 ## One beat for all feeds
 
-[`beat.h`](../src/core/clock/beat.h) derives the instants from the oscillator and the path. A host with one feed does not use it, and that world's summary came out the same.
+[The trial](trials/one-beat-for-all-feeds.patch) derives the instants from the oscillator and the path. A host with one feed does not use it, and that world's summary came out the same.
 
 | with eight feeds, one seed | an edge's packets | over one feed | its orders | its kbit | a relay's packets | the source's |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -68,3 +68,7 @@ The beat did the clocks no harm that these runs could show. All but the first ha
 | `found/restart-behind-download` | 0.37, 0.36, 0.53 | 0.42, 0.44, 0.51 | 20, 36, 62 | 19, 67, 34 |
 
 Real processes were not timed.
+
+**Why it is out.** With it `Scenarios.ManyFeedsOnScarceLinesStayExact` fails: in `feeds` world 9500002, an edge whose line is throttled misses 33 frames of feeds that fit, and none without it.
+Of 26 such worlds with neighbouring seeds, 16 kept every promise without the beat and 15 with it, and 2,723 and 3,565 frames were missed.
+The cause was not traced. It may be chance, as any change of timing moves such worlds, or the larger bundles may fare worse on a full line. No packet is saved at the cost of a frame.

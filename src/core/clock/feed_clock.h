@@ -63,8 +63,6 @@ class FeedClock {
   void set_membership(std::shared_ptr<const Membership> known) { membership_ = std::move(known); }
   void set_rights(KnowsRight knows_right) { knows_right_ = std::move(knows_right); }
 
-  void set_shares_datagrams(bool shares) { neighbours_.set_shares_datagrams(shares); }
-
   /// Whether to_feed and to_local are roughly right: good for repair deadlines, not for playout.
   [[nodiscard]] bool has_mapping() const { return estimate_.has_mapping(); }
   /// Whether the skew promise holds.

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "core/base/codec.h"
-#include "core/clock/beat.h"
 
 namespace lockstep {
 namespace {
@@ -291,20 +290,16 @@ void Neighbours::probe_if_due(LocalTime now, Path path, Neighbour& neighbour) {
   const auto about = [&](Duration span) {
     return now + from_seconds(to_seconds(span) * random_.between(0.8, 1.2));
   };
-  const bool is_on_beat = shares_datagrams_ && !quick;
-  const Duration tick = quick ? kQuickProbeEvery : kTick;
-  if (neighbour.next_probe <= now + (is_on_beat ? 0ns : tick / 2)) {
+  if (neighbour.next_probe <= now + (quick ? kQuickProbeEvery : kTick) / 2) {
     // An edge whose right may have ended is only answered.
     if (neighbour.chosen || neighbour.unanswered || neighbour.role != Role::kEdge ||
         knows_right_(now, path.peer))
       send(now, path, neighbour, quick);
     neighbour.quick_probes += quick ? 1 : 0;
-    const Duration every = quick ? soonest : neighbour.clock.probe_every();
-    neighbour.next_probe =
-        is_on_beat ? next_beat(now, every, std::hash<Path>()(path)) : about(every);
+    neighbour.next_probe = about(quick ? soonest : neighbour.clock.probe_every());
   }
-  const LocalTime next = is_on_beat ? next_beat(now) : about(tick);
-  next_tick_ = std::min(next_tick_, std::max(neighbour.next_probe, next));
+  next_tick_ =
+      std::min(next_tick_, std::max(neighbour.next_probe, about(quick ? kQuickProbeEvery : kTick)));
 }
 
 void Neighbours::send(LocalTime now, Path path, Neighbour& neighbour, bool answer_at_once) {

@@ -60,8 +60,6 @@ class Neighbours {
   /// Feed time has been replaced by another timeline.
   void forget_feed_time() { bracket_ = widest_ = {}; }
 
-  /// The host has other feeds, so settled paths are probed on its beat; see beat.h.
-  void set_shares_datagrams(bool shares) { shares_datagrams_ = shares; }
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const { return next_tick_; }
 
@@ -147,7 +145,6 @@ class Neighbours {
   FeedLinks& links_;
   const KnowsRight& knows_right_;
   Random random_;
-  bool shares_datagrams_ = false;
   std::vector<NodeId> chosen_peers_;
   std::map<Path, Neighbour> neighbours_;
   std::array<OwnLine, kMaxLines> lines_;
