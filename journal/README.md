@@ -14,6 +14,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Limits that were not there](false-limits.md)
 - [Who bears a backlog](backlog.md)
 - [Thin lines in heavy jitter](clumps.md)
+- [Spares, dead ends and full processors](scarce-servers.md)
 
 ## Relays and routes
 

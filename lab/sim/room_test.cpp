@@ -53,6 +53,17 @@ TEST(Room, ASickRelayGivesUpTheOnlySeat) {
   EXPECT_GE(clean_runs(10, "found/sick-relay-keeps-seat", {"seconds=18"}), 7);
 }
 
+// Before that rule, these runs missed 473 frames.
+TEST(Room, ARelayThatCannotPassAFeedOnGivesUpTheOnlySeat) {
+  std::uint64_t missed = 0;
+  for (int seed = 1; seed <= 6; ++seed) {
+    missed += simulate(World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/found/dead-end.toml",
+                                           {"seed=" + std::to_string(seed)})))
+                  .missed;
+  }
+  EXPECT_LT(missed, 250);
+}
+
 TEST(Room, EveryFeedStaysWholeWhenTheSourceHasRoomForLittleMoreThanOneCopy) {
   EXPECT_EQ(clean_runs(2, "cliffs/feeds-source-sags", {"seconds=8", "region.*.edges=1"}), 2);
 }

@@ -166,15 +166,19 @@ TEST(Scenarios, ManyFeedsOnScarceLinesStayExact) {
   for (const int seed : {1, 5, 8, 9, 9500002}) {
     const Report report = simulate(World(parse_scenario(random_world("feeds", seed), "feeds")));
     EXPECT_LT(report.missed, report.due);
-    // World 5 has so little room at its takeover that any change of a message's size can tip it.
-    EXPECT_TRUE(seed != 5 || report.missed < report.due / 20) << to_text(report);
-    const bool is_mended = seed == 9 || seed == 9500002;
+    const bool is_mended = seed == 5 || seed == 9 || seed == 9500002;
     EXPECT_TRUE(!is_mended || report.promises_kept()) << to_text(report);
     for (const Breach& breach : report.breaches) {
       EXPECT_THAT(breach.kind, testing::AnyOf("missed", "slow_recovery", "flooded"))
           << to_text(report);
     }
   }
+}
+
+TEST(Scenarios, ARestartedLeaderSoonTakesOverFromAnUnderstudyThatIsCutOff) {
+  const Report report =
+      simulate(World(parse_scenario(random_world("takeover", 9600017, Lines::kReal), "takeover")));
+  EXPECT_EQ(report.missed, 0) << to_text(report);
 }
 
 TEST(Scenarios, SplitsWithSoundAloneOrFewStampsKeepEveryPromise) {

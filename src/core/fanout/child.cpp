@@ -162,6 +162,10 @@ double Child::send(const SendTurn& turn, const Feed& feed, double allowance) {
   const auto ended = std::ranges::remove_if(senders_, [&](StreamSender& sender) {
     const auto stream = std::ranges::find(feed.streams(), sender.epoch(), &Stream::epoch);
     if (stream == feed.streams().end()) return true;
+    const Stream& newest = feed.streams().back();
+    const bool is_ahead =
+        is_subscribed() && &*stream != &newest && senders_.back().epoch() == newest.epoch();
+    service.waiting_behind = is_ahead ? senders_.back().unsent(newest) : 0;
     sender.send(*stream, service, outlet);
     if (!outlet.has_room()) {
       pressed_ |= sender.is_pressed(*stream, service, turn.feed_now);

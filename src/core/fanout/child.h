@@ -58,6 +58,9 @@ class Child {
   /// Since when it has taken the feed without a break, and in good health.
   [[nodiscard]] LocalTime senior_since() const { return senior_since_; }
   void lose_seniority(LocalTime now) { senior_since_ = now; }
+  /// By its own word, it has no room to pass the feed on.
+  [[nodiscard]] bool is_dead_end() const { return is_dead_end_; }
+  void set_dead_end(bool is_dead_end) { is_dead_end_ = is_dead_end; }
   /// Whether its orders show that it has the start of `epoch`.
   [[nodiscard]] bool knows(Epoch epoch) const { return newest_reported_ >= epoch; }
 
@@ -86,6 +89,7 @@ class Child {
   TokenBucket steady_;
   Place place_ = Place::kGuest;
   bool pressed_ = false;
+  bool is_dead_end_ = false;
   LocalTime last_chance_ = kNever;
   double share_bps_ = 1e12;
   bool backlogged_ = false;

@@ -36,6 +36,8 @@ void Fanout::handle_probe(LocalTime now, LocalTime arrived, const Peer& from, Pa
   Watchers::Watcher* watcher = watchers_.handle_probe(arrived, path, from.role(), probe);
   if (watcher == nullptr) return;
   watcher->may_feed = may_feed;
+  if (const auto child = children_.find(path); child != children_.end())
+    child->second->set_dead_end(probe.is_dead_end);
   context_.note_heard(arrived - probe.heard_ago);
   const Millis16 held = to_millis16(std::chrono::floor<std::chrono::milliseconds>(now - arrived));
   send_offer(now, path, *watcher, Offer::Echo{probe.number, held});
@@ -190,6 +192,8 @@ void Fanout::seat_children(LocalTime now) {
   for (size_t line = 0; line < seats_.size(); ++line) {
     seats_[line].seat(now, by_line[line], lacks_way_out);
   }
+  context_.is_dead_end = std::ranges::all_of(seats_, &Seating::is_empty) &&
+                         std::ranges::any_of(seats_, &Seating::keeps_relay_waiting);
   patience_ = std::min<Duration>(count * kPatiencePerChild, kPatienceWithoutSlack);
   for (const Duration longer : kPatiencesWithSlack) {
     if (3 * longer <= least_gathering) patience_ = longer;

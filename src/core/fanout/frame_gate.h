@@ -21,6 +21,8 @@ struct Service {
   std::chrono::duration<double> byte_time{};
   /// It takes the feed all the time, but its orders have stopped.
   bool is_unheard = false;
+  /// The symbols of later streams, which wait for all that this one sends.
+  Seq waiting_behind = 0;
 
   /// From sending a symbol to being able to send it again.
   [[nodiscard]] Duration round() const { return terms.round_trip + terms.gathering + kReportDelay; }

@@ -30,6 +30,8 @@ constexpr size_t kFewGuests = 4;
 constexpr Duration kRush = 2s;
 /// A line may have room for many during a slate, and hearing this many takes a fiftieth of a core.
 constexpr size_t kGuestsOfAFullLine = 100;
+/// The load at which a processor has no room left for a dead relay's children.
+constexpr double kBusyProcessor = 0.6;
 
 using Place = Child::Place;
 
@@ -74,6 +76,7 @@ double Seating::bps_for(Role child) const {
 
 bool Seating::is_sick(const Child& child) const {
   if (child.role() == Role::kEdge || (given_ && given_->has_overflowed)) return false;
+  if (child.is_dead_end()) return true;
   const Terms& terms = child.terms();
   // A backup is given only what its child's line has left, which says nothing of the line.
   const double its_bps =
@@ -224,7 +227,8 @@ Room Seating::room_for(Role asker, const Child* child) const {
                                                                 : is_crowded()),
           .thin_line_kbps =
               static_cast<std::uint32_t>(is_thin ? kShareForOneChild * most.whole / 1e3 : 0),
-          .is_narrow_place = is_narrow_place(asker)};
+          .is_narrow_place = is_narrow_place(asker),
+          .is_short_of_time = is_bound_by_processor() && load > kBusyProcessor};
 }
 
 bool Seating::is_narrow_place(Role asker) const {
@@ -235,6 +239,13 @@ bool Seating::is_narrow_place(Role asker) const {
 bool Seating::gives_way(LocalTime now, const Child& child) const {
   return child.is_subscribed() && child.is_waiting(now) && is_needed(child.role()) && given_ &&
          given_->needed < given_->whole;
+}
+
+bool Seating::keeps_relay_waiting() const {
+  return std::ranges::any_of(guests_, [&](const Seat& seat) {
+    return seat.child->role() == Role::kRelay && seat.child->is_subscribed() &&
+           seat.child->is_waiting(seated_at_);
+  });
 }
 
 std::optional<std::uint32_t> Seating::room_for_orphans() const {

@@ -16,8 +16,8 @@
 // nearest that merely asks is sent the whole feed.
 //
 // A relay holds its seat by delivering. One whose own orders show that the feed does not get
-// through to it goes to the back of the queue, behind any relay that merely asks. Nobody else's
-// word can unseat it.
+// through to it, or which says that it has no room to pass the feed on, goes to the back of the
+// queue, behind any relay that merely asks. Nobody else's word can unseat it.
 
 #include "core/fanout/child.h"
 #include "core/fanout/rate_cap.h"
@@ -121,6 +121,9 @@ class Seating {
   [[nodiscard]] bool is_overloaded() const { return is_overloaded_; }
   [[nodiscard]] bool is_bound_by_processor() const { return given_ && given_->is_processors; }
   [[nodiscard]] const Load& load() const { return load_; }
+  [[nodiscard]] bool is_empty() const { return members_.empty(); }
+  /// Whether a relay that subscribes has no seat, and gets less than it asks for.
+  [[nodiscard]] bool keeps_relay_waiting() const;
   /// Whether some needed copy does not fit.
   [[nodiscard]] bool lacks_room() const { return lacks_room_; }
   /// What each subscriber has of the line when all have a keyframe to take.
@@ -158,7 +161,7 @@ class Seating {
   [[nodiscard]] double feed_bps() const;
   /// What its subscribers would take in comfort.
   [[nodiscard]] double wanted_bps() const { return relay_bps_ + edge_bps_; }
-  /// Whether a relay's line would bring it less than the feed, even from a seat.
+  /// Whether a relay would get or pass on less than the feed, even from a seat.
   [[nodiscard]] bool is_sick(const Child& child) const;
   /// Whether a child could get the feed from none of those that have been seated.
   [[nodiscard]] bool is_needed(Role child) const {

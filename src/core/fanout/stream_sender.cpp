@@ -356,7 +356,7 @@ void StreamSender::plan_guard(const Stream& stream, const Service& service, cons
 }
 
 bool StreamSender::is_backlogged(const Stream& stream, const Service& service) const {
-  Seq waiting = stream.end_seq() - next_new_;
+  Seq waiting = unsent(stream) + service.waiting_behind;
   // Most of what a backup lists is not due.
   if (!service.terms.stripe.empty()) {
     waiting += std::ranges::count_if(wanted_, [&](Seq seq) { return stream.find(seq) != nullptr; });

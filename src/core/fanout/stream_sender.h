@@ -52,6 +52,9 @@ class StreamSender {
   /// The last moment for sending the oldest symbol that is waiting.
   [[nodiscard]] std::optional<FeedTime> last_chance(const Stream& stream,
                                                     const Service& service) const;
+  [[nodiscard]] Seq unsent(const Stream& stream) const {
+    return stream.end_seq() - std::max(next_new_, stream.begin_seq());
+  }
   /// When send() must next be called if nothing arrives.
   [[nodiscard]] FeedTime next_due() const { return std::min(next_guard_, next_fill_); }
 

@@ -240,6 +240,11 @@ void UplinkMeter::judge_trial(LocalTime now) {
   if (passage->whole_loss > kLossOfAFlood || passage->rise > kQueue) {
     confirmed_at_ = now;
     next_trial_ = trial.from + kTrialEvery;
+    // The line's rate then lies between those of two trials, and its queue shows where.
+    if (trials_passed_ > 0 && passage->rise > kQueue) {
+      limit_->bps = limit_->full_bps = std::clamp((1 - kShortfall) * passage->carried_bps(),
+                                                  limit_->bps, kGains.front() * limit_->bps);
+    }
     trials_passed_ = 0;
     drain(now, passage->rise);
   } else if (passage->carried_bps() > (1 + (2 * kShortfall)) * limit_->bps &&

@@ -8,6 +8,18 @@ constexpr size_t kMaxEpochs = 3;
 constexpr Duration kJoining = 1s;
 /// Longer than a stream of spares goes without a beacon.
 constexpr Duration kSparesStopped = 1200ms;
+/// Two sources' times for one picture differ by less, and the fastest feed's pictures by more.
+constexpr Duration kSamePicture = 4ms;
+
+/// The last symbol of the frame that was captured then, or null. The search moves `seq` on.
+const Stream::Slot* find_end(const Stream& stream, Seq& seq, FeedTime capture) {
+  for (; seq < stream.end_seq(); ++seq) {
+    const Stream::Slot* slot = stream.find(seq);
+    if (slot != nullptr && slot->last && slot->capture > capture - kSamePicture)
+      return slot->capture < capture + kSamePicture ? slot : nullptr;
+  }
+  return nullptr;
+}
 
 }  // namespace
 
@@ -146,6 +158,26 @@ FeedTime Feed::expire(FeedTime now) {
     if (!stream.is_of_spares()) whole = std::min(whole, stream.whole_until());
   }
   return whole;
+}
+
+void Feed::drop_needless_spares(FeedTime now) {
+  if (spares() == nullptr) return;
+  Stream& held = *std::prev(streams_.end(), 2);
+  const Stream& leaders = streams_.back();
+  Seq theirs = leaders.begin_seq();
+  for (Seq seq = held.begin_seq(); seq < held.end_seq(); ++seq) {
+    const Stream::Slot* spare = held.find(seq);
+    if (spare == nullptr || !spare->last) continue;
+    if (spare->deadline() >= now) {
+      // A spare of which nothing has come may be one that the leader's input lost.
+      if (seq - spare->index > held.begin_seq()) return;
+      const Stream::Slot* end = find_end(leaders, theirs, spare->capture);
+      // A copy of another size was damaged by such a loss.
+      if (end == nullptr || end->deadline() > leaders.whole_until() || end->index != spare->index)
+        return;
+    }
+    held.drop_before(seq + 1);
+  }
 }
 
 Frontier Feed::frontier() const {

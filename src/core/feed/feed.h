@@ -82,6 +82,9 @@ class Feed {
   /// Stops wanting what is due by `now`. Every frame that is due by the time returned is whole, or
   /// past help. Spares do not count, so they are asked for while the leader's frames are lacking.
   FeedTime expire(FeedTime now);
+  /// For a relay, after expire(): drops the oldest spares for as long as the leader's copy of each
+  /// is whole here. Passing on both would double the load on every line below.
+  void drop_needless_spares(FeedTime now);
 
   /// Of the current epoch, or null.
   [[nodiscard]] const Stream* spares() const;

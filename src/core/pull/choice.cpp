@@ -26,6 +26,8 @@ constexpr Duration kWorthLosingFrames = 2s;
 constexpr Duration kWorthChangingBackup = 80ms;
 /// A gain that calls for a move within a second, and not some time in the next ten.
 constexpr Duration kPressingGain = 350ms;
+/// A server whose spares are ahead of the leader's frames looks fresh, but sends everything twice.
+constexpr Duration kLivesOnSpares = 1500ms;
 /// More than any backup that answers can cost.
 constexpr Duration kUnheard = 2min;
 constexpr size_t kBackups = 2;
@@ -222,8 +224,10 @@ void Choice::consider_better(const Situation& situation) {
   if (is_line_full && !current.offer.draining) return;
   const Fitness least_fitness = lacks_seat(current) ? Fitness::kResting : Fitness::kFit;
   const auto cost_of = [&](const Supplier& supplier) {
+    const Frontier& frontier = supplier.offer.frontier;
     return cost_as_main(context_, situation, supplier) +
-           cost_of_cover(context_, situation, suppliers_, supplier);
+           cost_of_cover(context_, situation, suppliers_, supplier) +
+           (frontier.spared > frontier.capture ? kLivesOnSpares : 0ms);
   };
   Supplier* best = cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
     if (&supplier == &current || supplier.fitness(now, context_) < least_fitness ||

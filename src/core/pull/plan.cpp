@@ -101,7 +101,9 @@ void spend_slack(const Situation& situation, const Supplier& carrier, bool is_al
       std::max<Duration>(carrier.offer.repaired_age, carrier.offer.age + (2 * round));
   const Duration worthwhile =
       std::clamp(from_seconds(8 * kLargestSendBytes / bps), kTickGathering, kLongestGathering);
-  terms.gathering = to_millis16(std::min((latency - wanted - repaired) / 5, worthwhile));
+  // A full processor loses frames for certain, and a dropout only may.
+  const Duration kept = carrier.offer.room.is_short_of_time ? wanted - kDropout : wanted;
+  terms.gathering = to_millis16(std::min((latency - kept - repaired) / 5, worthwhile));
 }
 
 /// What each carrier may send: what its path carries, within what those before it leave of its

@@ -216,6 +216,7 @@ FeedTime Puller::whole_until(FeedTime now) {
 
 void Puller::place_orders(LocalTime now, FeedTime feed_now) {
   const Duration whole_for = whole_until(feed_now) - feed_now;
+  if (context_.role == Role::kRelay) context_.feed.drop_needless_spares(feed_now);
   const Duration latency = context_.feed.beacon().latency;
   for (auto& [path, supplier] : scout_.suppliers()) {
     const auto planned = std::ranges::find(plan_, &supplier, &Rung::supplier);
@@ -341,7 +342,8 @@ void Puller::send_probe(LocalTime now, Supplier& supplier) {
               .capture = frontier.capture,
               .holes = frontier.holes,
               .spared = frontier.spared,
-              .is_joining = context_.feed.is_joining(now)};
+              .is_joining = context_.feed.is_joining(now),
+              .is_dead_end = context_.is_dead_end};
   if (const Stream* spares = context_.feed.spares())
     probe.spares_beacon = spares->signed_epoch().beacon.body.time;
   if (const auto rung = std::ranges::find(plan_, &supplier, &Rung::supplier); rung != plan_.end()) {

@@ -25,6 +25,8 @@ constexpr Duration kTellPartingFor = 700ms;
 /// Just short of where microseconds wrap on the wire, so that every run crosses it.
 constexpr FeedTime kFirstReading{std::chrono::microseconds(std::int64_t{1} << 32U) - 5s};
 
+/// The newest spare, or beacon of spares, is never so old while a follower goes on signing.
+constexpr Duration kSparesStopped = 650ms;
 /// An input that lags by more goes on for long after the encoder has paused, so what it brings
 /// until it has caught up does not show that the leader has failed.
 constexpr Duration kFarBehind = 500ms;
@@ -420,7 +422,8 @@ bool Source::has_understudy(LocalTime now) const {
   if (spares == nullptr || !clock_.has_mapping()) return false;
   const auto& [start, beacon] = spares->signed_epoch();
   return start.body.source.id() != context_.self && beacon.body.oldest_seq < beacon.body.next_seq &&
-         clock_.to_feed(now) < beacon.body.time + kLongestAnswer;
+         clock_.to_feed(now) <
+             std::max(beacon.body.time, spares->newest_capture()) + kSparesStopped;
 }
 
 std::optional<FeedTime> Source::time_by_encoder(LocalTime now) const {

@@ -46,6 +46,8 @@ struct TreeContext {
   bool leading = false;
   /// While this node is a source that signs what the leader fails to: how old its frames leave.
   std::optional<Duration> spare_age;
+  /// As in Probe.
+  bool is_dead_end = false;
   /// The main supplier, through which messages go to the source.
   std::optional<NodeId> parent;
   /// When this node last sent something that is known to have arrived.

@@ -70,11 +70,13 @@ struct Probe {
   FeedTime spares_beacon{};
   /// The asker has only just found the feed, and would still take an earlier epoch.
   bool is_joining = false;
+  /// Relays wait for the feed from the asker, and it has room to pass it on to none of them.
+  bool is_dead_end = false;
 
   static auto fields(auto& self) {
     return std::tie(self.number, self.use, self.full_size, self.epoch, self.beacon, self.last_lead,
                     self.main, self.site, self.heard_ago, self.capture, self.holes, self.spared,
-                    self.spares_beacon, self.is_joining);
+                    self.spares_beacon, self.is_joining, self.is_dead_end);
   }
 };
 
@@ -107,11 +109,13 @@ struct Room {
   /// Among how many nodes, the asker counted, a relay's own copy of the feed would be shared. Zero
   /// if it has the feed whether or not anybody asks.
   std::uint16_t takers = 0;
+  /// Its processor is nearly full, and fewer, larger sends would make room.
+  bool is_short_of_time = false;
 
   static auto fields(auto& self) {
     return std::tie(self.spare, self.load_percent, self.children, self.claims_ahead,
                     self.serves_twin, self.spacing, self.turns_away, self.thin_line_kbps,
-                    self.is_narrow_place, self.takers);
+                    self.is_narrow_place, self.takers, self.is_short_of_time);
   }
 };
 
