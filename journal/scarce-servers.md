@@ -38,6 +38,7 @@ The first two rows are within chance by themselves.
 | A free move waits for a fresh offer (`FRESH`) | 33 to 95. `feeds` 9600004: 180 to 757 |
 | Needed copies leave room for offers and orders (`OTH`) | 33 to 234, and 180 to 1,405 |
 | No reserve from a server that is full (`FULLRES`), or short of time (`NORES`) | Eight hard runs: 12,183 to 12,463. No change |
+| `GATH` for feeds of any rate. It now holds only where the longest gathering does not fill a send | At 8 Mbps, a sudden crowd cost the earlier edges 5,102 in eight seeds, from 2,273 |
 | A backup stays while the main supplier fails (`STICK`) | `found/keyframes-on-narrow-lines`, four seeds: 72 to 79 |
 | On a choppy line, distance counts thrice (`RT`) | Eight broken worlds with thin edges: 153 to 233 |
 | There, the main supplier's losses keep no room from backups (`CLAIM`); 35% of the headroom for parity (`PAR`); both | The same: 163; 125; 76 |

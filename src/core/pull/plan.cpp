@@ -101,8 +101,10 @@ void spend_slack(const Situation& situation, const Supplier& carrier, bool is_al
       std::max<Duration>(carrier.offer.repaired_age, carrier.offer.age + (2 * round));
   const Duration worthwhile =
       std::clamp(from_seconds(8 * kLargestSendBytes / bps), kTickGathering, kLongestGathering);
-  // A full processor loses frames for certain, and a dropout only may.
-  const Duration kept = carrier.offer.room.is_short_of_time ? wanted - kDropout : wanted;
+  // Short sends are what fills a processor. That loses frames for certain, and a dropout only may.
+  const bool are_sends_short = bps * to_seconds(kLongestGathering) < 8 * kLargestSendBytes;
+  const Duration kept =
+      carrier.offer.room.is_short_of_time && are_sends_short ? wanted - kDropout : wanted;
   terms.gathering = to_millis16(std::min((latency - kept - repaired) / 5, worthwhile));
 }
 
