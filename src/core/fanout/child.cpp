@@ -108,6 +108,12 @@ StreamSender& Child::sender_for(const Stream& stream) {
   return *senders_.emplace(sender, stream);
 }
 
+Seq Child::waiting_behind(const Stream& stream, const Stream& newest) const {
+  const bool is_ahead =
+      is_subscribed() && &stream != &newest && senders_.back().epoch() == newest.epoch();
+  return is_ahead ? senders_.back().unsent(newest) : 0;
+}
+
 double Child::steady_bytes(LocalTime now, double steady_bps) {
   steady_.refill(now, steady_bps * (is_subscribed() ? terms().stripe.share() : 1),
                  kLongestGathering);
@@ -162,10 +168,7 @@ double Child::send(const SendTurn& turn, const Feed& feed, double allowance) {
   const auto ended = std::ranges::remove_if(senders_, [&](StreamSender& sender) {
     const auto stream = std::ranges::find(feed.streams(), sender.epoch(), &Stream::epoch);
     if (stream == feed.streams().end()) return true;
-    const Stream& newest = feed.streams().back();
-    const bool is_ahead =
-        is_subscribed() && &*stream != &newest && senders_.back().epoch() == newest.epoch();
-    service.waiting_behind = is_ahead ? senders_.back().unsent(newest) : 0;
+    service.waiting_behind = waiting_behind(*stream, feed.streams().back());
     sender.send(*stream, service, outlet);
     if (!outlet.has_room()) {
       pressed_ |= sender.is_pressed(*stream, service, turn.feed_now);

@@ -69,6 +69,7 @@ class Child {
   [[nodiscard]] bool is_unheard(LocalTime now) const;
   [[nodiscard]] Duration time_for_parity(const SendTurn& turn, Duration latency,
                                          double pace_bps) const;
+  [[nodiscard]] Seq waiting_behind(const Stream& stream, const Stream& newest) const;
   StreamSender& sender_for(const Stream& stream);
 
   Path path_;

@@ -45,6 +45,10 @@ Supplier* cheapest(Suppliers& suppliers, auto cost_of) {
   return best;
 }
 
+Duration cost_of_spares(const Frontier& frontier) {
+  return frontier.spared > frontier.capture ? kLivesOnSpares : 0ms;
+}
+
 bool lacks_seat(const Supplier& supplier) {
   return supplier.offer.room.spare == 0 || supplier.offer.gives_way;
 }
@@ -224,10 +228,9 @@ void Choice::consider_better(const Situation& situation) {
   if (is_line_full && !current.offer.draining) return;
   const Fitness least_fitness = lacks_seat(current) ? Fitness::kResting : Fitness::kFit;
   const auto cost_of = [&](const Supplier& supplier) {
-    const Frontier& frontier = supplier.offer.frontier;
     return cost_as_main(context_, situation, supplier) +
            cost_of_cover(context_, situation, suppliers_, supplier) +
-           (frontier.spared > frontier.capture ? kLivesOnSpares : 0ms);
+           cost_of_spares(supplier.offer.frontier);
   };
   Supplier* best = cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
     if (&supplier == &current || supplier.fitness(now, context_) < least_fitness ||
