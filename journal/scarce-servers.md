@@ -45,3 +45,15 @@ The first two rows are within chance by themselves.
 
 **A wrong guess:** that the last row halved the loss. Worlds that were picked for breaking do better after almost any change. On all 200, with the rules for spares, 176 then kept
 every promise where 182 had, and one missed 1,044 frames.
+
+## Where it stands
+
+[The results](../docs/results.md#hard-cases) have the figures on fresh seeds. They were measured just before `GATH` was confined to slow feeds.
+On those `takeover` seeds, the code before this work kept 91 of 100 and missed 119 per million; now 94, and 253.
+
+## What is left
+
+- Thin edges in heavy jitter are still the commonest breach, and nothing above helps them.
+- In `takeover` 9600077 a source leads 0.4 s after its restart, and waits for a keyframe. The last leader is back 0.1 s later, and could go on at once if it took the lead again.
+- In `feeds` 3, four full relays form a chain, and each adds a backlog. It misses a third of its frames.
+- With a core of speed 0.03 for three feeds, an edge misses half of each, and a source all. An edge could give `Downlinks` its processor's rate, as a relay gives `Uplinks`. That was not tried.
