@@ -161,3 +161,8 @@ In 448 the frames missed were within what `expect_exact` allows, which is one fo
 
 Both other rows are of seed 3208, where the only source is frozen for the whole of a match. One has 428 missed, where the decoder lacked 426 and one more may have been owed. The source never saw those frames, and
 numbered them once its input was back. The account spreads the numbers over the time on air, and one lands in the 70 ms between the next kick-off and its first frame. The test takes numbered gaps for exact. Left.
+
+### The wait after a break
+Seed 3208's gap had 863 numbers, one for each 40 ms from the match's first frame to the next match's first, since the encoder's stamps ran on through the break. The break's share was excused, and that of the wait after it was not.
+Now a time with no input that begins where a break ends holds no missed frames. It is still billed as time with no input. The rows have 427, and the seed is a test.
+That is one more than the decoder lacked. It is the place between the kick-off and the first frame, which the frozen source did not see, so no record can say that no frame was made there.

@@ -33,7 +33,7 @@ Real, on a shared machine.
 | `report --match` for 90 minutes, with one output a site (`make-record`); one run | 2.7 s and 45 MB, from a record of 244 MB | 33 s and 167 MB, from 2.4 GB |
 | collecting one feed (`collect-bench`, with 9,900 sites): the feed's thread; the collector and the writer | 0.4%; 3.1% | 1.2%; 41% under a profiler |
 
-## Designs that follow from this, none of them built
+## Designs that follow from this, none of them in the product
 
 The gains are arithmetic.
 
@@ -47,3 +47,17 @@ The gains are arithmetic.
 | One report for each host | It saves what its feeds repeat, such as names and keys. The period already holds all feeds together to 1,500 reports a second, up to 12,000 pairs of a host and a feed |
 
 A start takes at least two rounds, one for rosters and one to settle. With one solver on a fifth of a thread that is still over 8 s, so that aim needs a solver for each region.
+
+## Two of them, tried
+
+Simulated at `2a284623`, one seed, on a shared machine. No run missed a frame.
+
+| | 1,000: all playing; worst skew | 3,000 |
+| --- | --- | --- |
+| as it is | 6.36 s; 1.57 ms | 10.00 s; 2.61 ms |
+| [rosters from the nearest 256 of a ring](trials/roster-rings.patch) | 5.92 s; 1.71 ms | 9.80 s; 3.74 ms |
+| those, and repeats after half the period | not run | 9.80 s; 2.42 ms |
+
+At 3,000 the rings also left 99.73% of frames within 1 ms of the deadline, where all had been. With both changes all were again, so that may be chance. One seed and 0.2 s do not settle it, and they were left out. Their gain should be at 10,000, where the runs were stopped for lack of time. The solver's own CPU time was not taken.
+
+[Repeating entries after half the period](trials/repeat-at-half-the-period.patch) was left out too. At 3,000 it only moves a repeat from 1 s to 1.5 s, and the start was no sooner. At 10,000 an entry whose report was lost would wait 3.5 s, and no test yet shows what that costs the record of a host that dies.

@@ -216,9 +216,7 @@ TEST(Record, OwesNoneOfABreakThatASourceWasAwayFor) {
   for (const int seed : {1165, 1295}) expect_true_of_each_match(seed);
 }
 
-TEST(Record, DISABLED_CountsAMatchThatItsSourceWasFrozenForExactly) {
-  expect_true_of_each_match(3208);
-}
+TEST(Record, CountsAMatchThatItsSourceWasFrozenForExactly) { expect_true_of_each_match(3208); }
 
 TEST(Record, CountsAShortLossWhereAMatchARightOrTheInputTurns) {
   for (const int seed : {2267, 2358}) expect_true(seed);

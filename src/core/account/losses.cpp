@@ -161,7 +161,11 @@ Runs with_guesses(const Coverage& frames, Stalls stalls, const Air& air) {
 /// that no source had are missed only where frames were owed, and were being made.
 Runs owed_of(const Runs& gaps, const Air& air, const Entitlement& entitlement) {
   if (gaps.empty()) return {};
-  const Spans unowed = entitlement.excused | air.off_air;
+  // An encoder's stamps run on through a break, so they show no loss in the wait for its first
+  // frame after one. That wait is billed as time with no input.
+  const Spans awaited = air.no_input.where(
+      [&](const Span& span) { return air.off_air.meets({span.from - kShortestFrame, span.from}); });
+  const Spans unowed = entitlement.excused | air.off_air | awaited;
   const Spans unmade = unowed | air.no_input | air.unknown;
   Runs owed;
   for (const Run& gap : gaps) {
