@@ -25,6 +25,8 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Coming back within two seconds](coming-back.md)
 - [What a node remembers](memory.md)
 - [Many feeds on one set of nodes](many-feeds.md)
+- [Feeds on several threads](feeds-on-threads.md)
+- [Two questions for separate machines](separate-machines.md)
 - [What each further feed costs a host](once-for-each-host.md)
 
 ## Lines and their capacity
