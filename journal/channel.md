@@ -80,3 +80,7 @@ captured over 3 s after it lost touch, since a switch needs that much notice. Wh
 
 `scenarios/found/switch-while-cut-off.toml` (simulated) showed the wrong feed on 12 of 12 seeds before, and on none after. The price is the time to ask, even if there was no switch, and the checker allows 2 s for it.
 A switch that is given in the last moments before the edge loses touch, and has not reached it, can still be late there by up to 3 s.
+
+## A twin that asks
+
+`trials/twin-asks-twin.patch` lets a twin that missed a cut ask the other for its numbers. It passes the tests in virtual time and `channel-changes-feed`, but has not run under sanitizers, and is not applied.
