@@ -270,7 +270,8 @@ void LegChooser::replace_silent(LocalTime now) {
   merge_.untie_untrusted();
   if (std::ranges::all_of(legs_, [](const Leg& leg) { return leg.lane_.waiting.empty(); })) return;
   // The tables of a slate's next round would come after a keyframe that is waiting, and delay it.
-  if (const auto next = on_air_ != nullptr && on_air_->is_slate ? successor(now) : std::nullopt)
+  if (const auto next =
+          on_air_ != nullptr && on_air_->is_slate ? successor(now, *on_air_) : std::nullopt)
     return lead_with(*next->leg, next->start, picture_time_);
   const std::vector<Leg*> legs = by_rank();
   for (Leg* leg : legs) {
@@ -366,7 +367,7 @@ bool LegChooser::take_over_without_pictures(LocalTime now, Leg& leg) {
   return true;
 }
 
-std::optional<LegChooser::Successor> LegChooser::successor(LocalTime now) {
+std::optional<LegChooser::Successor> LegChooser::successor(LocalTime now, const Leg& playing) {
   if (slate_ != nullptr && (is_slate_cued_ || is_slate_held_)) return cued_slate();
   if (legs_.size() == 1) return std::nullopt;
   for (Leg* leg : by_rank()) {
@@ -375,19 +376,20 @@ std::optional<LegChooser::Successor> LegChooser::successor(LocalTime now) {
       continue;
     }
     if (leg->lane_.waiting.empty() || now >= leg->lane_.works_until) continue;
-    if (const Start* start = start_beside_working(now, *leg)) return Successor{leg, *start};
+    if (const Start* start = start_beside_working(now, *leg, playing))
+      return Successor{leg, *start};
     // A slip has untied it, but it still works.
-    if (leg == on_air_) break;
+    if (leg == &playing) break;
   }
   return std::nullopt;
 }
 
-const Start* LegChooser::start_beside_working(LocalTime now, Leg& leg) {
+const Start* LegChooser::start_beside_working(LocalTime now, Leg& leg, const Leg& playing) {
   const Joint& joint = ask(leg);
-  const bool is_steady = now >= leg.heard_since_ + LegTimes::kSteadyFor || !on_air_->rank;
+  const bool is_steady = now >= leg.heard_since_ + LegTimes::kSteadyFor || !playing.rank;
   // Another stream has only filled the pause before a slow leg came to where its own had ended.
   const bool resumes = leg.home_ != stream_;
-  const bool ends_slate = slate_ != nullptr && on_air_ == slate_;
+  const bool ends_slate = &playing == slate_;
   if (joint.verdict == kNext && (resumes || is_steady) && !ends_slate) {
     const Start* start = first_start(leg, resumes ? now - kSilence : kLongAgo, false);
     if (start != nullptr && start->number == joint.first) return start;
@@ -403,7 +405,7 @@ const Start* LegChooser::start_beside_working(LocalTime now, Leg& leg) {
   const bool awaits_keyframe = leg.pictures_.has_keyframes(now) ||
                                (ends_slate && now < leg.heard_since_ + kLongestWaitForKeyframe);
   // A picture on air that comes a little late must not hide a keyframe from just after the last.
-  const Duration period = on_air_->pictures_.period();
+  const Duration period = playing.pictures_.period();
   const Start* start = first_start(
       leg, std::clamp(picture_passed_at_, now - (2 * period), now - period), awaits_keyframe);
   // It may have waited in its transport since before the last picture on air.
@@ -552,8 +554,11 @@ void LegChooser::note_losses_before(Leg& leg, const Datagram& datagram) {
 
 void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
   Datagram datagram = merge_.take(leg.lane_);
+  // A reload may have closed the leg on air. This one is tied to it, and takes its role.
+  const Leg& playing = on_air_ != nullptr ? *on_air_ : leg;
   // What lies beyond a hole must not go on air before another leg's pictures from within it.
-  if (const auto next = datagram.chunk.lost > 0 && !handover_ ? successor(now) : std::nullopt;
+  if (const auto next =
+          datagram.chunk.lost > 0 && !handover_ ? successor(now, playing) : std::nullopt;
       next && next->leg->joint_.verdict == kNext && next->leg->lane_.time->is_timed()) {
     link_ = std::max(link_, Link::kAfterLoss);
     merge_.put_back(leg.lane_, std::move(datagram));
@@ -562,7 +567,8 @@ void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
   note_losses_before(leg, datagram);
   for (const Start& start : datagram.starts) {
     const bool goes_back = has_passed(now, leg, start);
-    const std::optional<Successor> next = goes_back || handover_ ? std::nullopt : successor(now);
+    const std::optional<Successor> next =
+        goes_back || handover_ ? std::nullopt : successor(now, leg);
     if (!goes_back && !next) {
       admit(leg, start.number, datagram.chunk.arrived);
       picture_time_ = datagram.chunk.arrived;

@@ -123,9 +123,9 @@ class LegChooser {
   [[nodiscard]] bool awaits_slower_leg(LocalTime now, Leg& leg);
   bool take_over_without_pictures(LocalTime now, Leg& leg);
   [[nodiscard]] std::optional<Successor> cued_slate() const;
-  /// An earlier leg in the list that takes over before the next picture.
-  std::optional<Successor> successor(LocalTime now);
-  const Datagram::Start* start_beside_working(LocalTime now, Leg& leg);
+  /// An earlier leg in the list that takes over from `playing` before the next picture.
+  std::optional<Successor> successor(LocalTime now, const Leg& playing);
+  const Datagram::Start* start_beside_working(LocalTime now, Leg& leg, const Leg& playing);
   /// The leg's first start that waits, may go on air and came at `since` or later; or null.
   [[nodiscard]] static const Datagram::Start* first_start(const Leg& leg, LocalTime since,
                                                           bool keyframe);

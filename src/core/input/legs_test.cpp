@@ -443,6 +443,21 @@ TEST_P(Reload, ToALegOfTheSameStreamLosesNoPicture) {
   EXPECT_THAT(test_.having(&FrameTraits::discontinuity), IsEmpty());
 }
 
+TEST_F(TwoLegs, AReloadThatClosesTheLegOnAirCostsOnlyWhatTheOtherLosesThen) {
+  const Duration reload = 5s + (kFrameTime / 2);
+  send(0, frames_, {.loses = [=](size_t, Duration at) { return at > reload; }});
+  send(1, frames_, {.delay = 5ms, .loses = [=](size_t, Duration at) {
+                      return at > reload && at < reload + (4 * kFrameTime);
+                    }});
+  run_until(reload);
+  const Legs::Id added = legs_.open("new", {});
+  legs_.list(test_.now, {added, 1});
+  legs_.close(0);
+  send(added, frames_,
+       {.delay = 1500ms, .loses = [=](size_t, Duration at) { return at + 1500ms < reload; }});
+  EXPECT_THAT(missed(), testing::IsSubsetOf({300, 301, 302, 303, 304}));
+}
+
 TEST_F(TwoLegs, TheSlowerRepeatsNothingOfTheSecondOfTwoOutagesInARow) {
   frames_ = ts::TestStream().frames(1200);
   const Duration brief = kFrameTime * 600;
