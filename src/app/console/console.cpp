@@ -105,19 +105,31 @@ Console::~Console() {
   save(local_now());
 }
 
-Console::OpenedFolder Console::open_folder() const {
+Console::OpenedFolder Console::read_decisions(StoreSet stores) const {
   OpenedFolder folder;
-  for (size_t store = 0; store < decision_files_.size(); ++store) {
-    try {
-      folder.decisions.at(store) = decision_files_.at(store).read();
-    } catch (const std::runtime_error& error) {
-      folder.problem = fmt::format(
-          "{}; revocations and controls will be learned again from other nodes", error.what());
+  for (size_t store = 0; store < stores.size(); ++store) {
+    if (!stores[store]) continue;
+    const auto& found = folder.decisions.at(store).emplace(decision_files_.at(store).recover());
+    if (!found.content) {
+      folder.problem = found.problem +
+                       "; until it can be read or is moved away, this node does not replace it, "
+                       "and takes no part in decisions";
+    } else if (folder.problem.empty() && !found.problem.empty()) {
+      folder.problem = found.problem + "; what it held will be learned again from other nodes";
     }
   }
+  // Votes mean nothing without the log that they were given on.
+  auto& [revocations, log, votes] = folder.decisions;
+  if (log && !log->content) votes.emplace();
+  return folder;
+}
+
+Console::OpenedFolder Console::open_folder() const {
+  OpenedFolder folder = read_decisions(StoreSet().set());
   try {
     folder.listener = std::make_unique<LocalListener>(state_dir_);
   } catch (const std::runtime_error& error) {
+    folder.listener = nullptr;
     folder.problem = fmt::format(
         "{}; until that is mended or state_dir is changed, commands cannot reach this node, and it "
         "stores no revocations",
@@ -127,8 +139,15 @@ Console::OpenedFolder Console::open_folder() const {
 }
 
 void Console::take_up(LocalTime now, OpenedFolder folder) {
-  listener_ = std::move(folder.listener);
-  control_.restore(now, folder.decisions);
+  if (folder.listener) listener_ = *std::move(folder.listener);
+  Control::Stored stored;
+  for (size_t store = 0; store < stored.size(); ++store) {
+    std::optional<StateFile::Found>& found = folder.decisions.at(store);
+    if (!found) continue;
+    unread_[store] = !found->content;
+    stored.at(store) = std::move(found->content).value_or(Bytes{});
+  }
+  control_.restore(now, stored);
   if (std::exchange(problem_, folder.problem) == folder.problem) return;
   if (problem_.empty()) {
     events_.report({.name = "state_usable", .message = state_dir_.string() + " can be used again"});
@@ -143,11 +162,13 @@ void Console::watch_folder(LocalTime now) {
   }
   if (look_.valid() || now < next_look_) return;
   next_look_ = now + kLookEvery;
-  look_ = helpers_.run([this, listener = listener_.get()]() -> std::optional<OpenedFolder> {
-    if (listener == nullptr) return open_folder();
-    // One that is lost must first let go of the folder's lock.
-    return listener->can_be_found() ? std::nullopt : std::optional(OpenedFolder{});
-  });
+  look_ = helpers_.run(
+      [this, listener = listener_.get(), unread = unread_]() -> std::optional<OpenedFolder> {
+        if (listener == nullptr) return open_folder();
+        // One that is lost must first let go of the folder's lock.
+        if (!listener->can_be_found()) return OpenedFolder{.listener = nullptr};
+        return unread.any() ? std::optional(read_decisions(unread)) : std::nullopt;
+      });
 }
 
 void Console::serve(LocalTime now) {
@@ -223,6 +244,7 @@ void Console::handle(LocalTime now, const NodeCommand& command, const Reply& rep
 void Console::store_decisions(LocalTime now) {
   if (!listener_) return;
   for (const Control::Store store : Control::kStores) {
+    if (unread_[static_cast<size_t>(store)]) continue;
     StateFile& file = decision_files_.at(static_cast<size_t>(store));
     try {
       file.save(now, control_.take_unsaved(store));
@@ -241,7 +263,7 @@ LocalTime Console::next_wake(LocalTime now) const {
 
 bool Console::is_at_rest() const {
   const std::array others{&memory_file_, &clocks_file_, &receivers_file_, &senders_file_};
-  return !look_.valid() && std::ranges::none_of(decision_files_, &StateFile::is_writing) &&
+  return !look_.valid() && std::ranges::all_of(decision_files_, &StateFile::is_stored) &&
          std::ranges::none_of(others, &StateFile::is_writing);
 }
 

@@ -2,7 +2,9 @@
 
 // A running node's side of the operator's commands. It keeps the decisions and the host's memory in
 // the state folder. Without a usable folder it warns and keeps trying, and the node still obeys
-// what it hears from others.
+// what it hears from others. A file of decisions that it cannot read is never replaced.
+
+#include <bitset>
 
 #include "app/config/config.h"
 #include "app/console/local_socket.h"
@@ -36,7 +38,7 @@ class Console {
   /// Call it on every turn, since votes wait for the disk. It never blocks.
   void store_decisions(LocalTime now);
   [[nodiscard]] LocalTime next_wake(LocalTime now) const;
-  /// Whether nothing is at work in the folder.
+  /// Whether nothing is at work in the folder, and no decision waits for another try.
   [[nodiscard]] bool is_at_rest() const;
   /// While it is at rest: frees the folder for another process. Call nothing else afterwards.
   void leave_folder() { listener_.reset(); }
@@ -46,15 +48,20 @@ class Console {
   std::string take_signed_files(LocalTime now, const Config& config);
 
  private:
+  /// By Control::Store.
+  using StoreSet = std::bitset<Control::kStores.size()>;
+
   struct OpenedFolder {
-    /// Null if the folder is unusable.
-    std::unique_ptr<LocalListener> listener;
-    Control::Stored decisions;
+    /// Null if the folder is unusable, and nothing if the present one still serves.
+    std::optional<std::unique_ptr<LocalListener>> listener;
+    /// Those that were looked for.
+    std::array<std::optional<StateFile::Found>, Control::kStores.size()> decisions;
     /// What failed, and what follows from that.
     std::string problem;
   };
 
-  /// It may block, and any thread may call it.
+  /// These two may block, and any thread may call them.
+  [[nodiscard]] OpenedFolder read_decisions(StoreSet stores) const;
   [[nodiscard]] OpenedFolder open_folder() const;
   void take_up(LocalTime now, OpenedFolder folder);
   /// Opens the folder again whenever commands cannot find the socket in it.
@@ -67,6 +74,8 @@ class Console {
   HelperThreads& helpers_;
   /// By Control::Store.
   std::array<StateFile, Control::kStores.size()> decision_files_;
+  /// Those that may hold what this node does not know.
+  StoreSet unread_ = StoreSet().set();
   StateFile memory_file_;
   StateFile clocks_file_;
   StateFile receivers_file_;

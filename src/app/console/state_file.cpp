@@ -1,5 +1,7 @@
 #include "app/console/state_file.h"
 
+#include <fmt/format.h>
+
 #include <utility>
 
 namespace lockstep {
@@ -11,6 +13,26 @@ constexpr Duration kSaveRetry = 1s;
 
 Bytes StateFile::read() const {
   return std::filesystem::exists(path_) ? read_wrapped(path_, kind_) : Bytes{};
+}
+
+StateFile::Found StateFile::recover() const {
+  std::error_code failure;
+  Found found{.exists = std::filesystem::exists(path_, failure)};
+  try {
+    found.content = read();
+  } catch (const std::system_error& error) {
+    found.problem = error.what();
+  } catch (const std::runtime_error& error) {
+    found.problem = error.what();
+    std::string aside = path_.string() + ".damaged";
+    for (int number = 2; std::filesystem::exists(aside, failure); ++number)
+      aside = fmt::format("{}.damaged-{}", path_.string(), number);
+    std::filesystem::rename(path_, aside, failure);
+    if (failure) return found;
+    found.problem += ", and is kept as " + aside;
+    found.content.emplace();
+  }
+  return found;
 }
 
 void StateFile::save(LocalTime now, std::optional<Bytes> content) {

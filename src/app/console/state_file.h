@@ -29,6 +29,18 @@ class StateFile {
 
   /// Empty if there is no such file. Throws std::runtime_error if it is unusable.
   [[nodiscard]] Bytes read() const;
+
+  struct Found {
+    /// Nothing if it cannot be read now. It must then not be replaced.
+    std::optional<Bytes> content;
+    std::string problem;
+    /// It is certain that there was a file, whatever it held.
+    bool exists = false;
+  };
+  /// For a file that may be the only copy of something. A damaged one is kept under another name,
+  /// and then counts as empty.
+  [[nodiscard]] Found recover() const;
+
   /// Takes the new content, if there is any, and starts a write when none is under way. It never
   /// blocks. Throws std::runtime_error when writes begin to fail, and keeps trying.
   void save(LocalTime now, std::optional<Bytes> content);
@@ -36,6 +48,7 @@ class StateFile {
   [[nodiscard]] std::uint64_t last_taken() const { return last_taken_; }
   [[nodiscard]] std::uint64_t last_stored() const { return last_stored_; }
   [[nodiscard]] bool is_writing() const { return saving_.valid(); }
+  [[nodiscard]] bool is_stored() const { return last_stored_ == last_taken_; }
   /// Why the last write failed, if it did.
   [[nodiscard]] const std::string& trouble() const { return trouble_; }
   /// Waits for the write that is under way, so that the next save() starts one at once.

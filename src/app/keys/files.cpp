@@ -57,7 +57,12 @@ Contents read_file(const fs::path& file) {
   checked(fstat(descriptor.get(), &status), what);
   if (!S_ISREG(status.st_mode)) refuse(file, "is not a file");
   std::string text(std::min<size_t>(status.st_size, kLargestFile), '\0');
-  text.resize(checked(read(descriptor.get(), text.data(), text.size()), what));
+  // A disk's error first shows as a short read, which must not pass for a damaged file.
+  for (size_t done = 0; done < text.size();) {
+    const size_t more = checked(read(descriptor.get(), &text[done], text.size() - done), what);
+    if (more == 0) text.resize(done);
+    done += more;
+  }
   std::ranges::replace(text, '\r', '\n');
   if (text.starts_with("\xef\xbb\xbf")) text.erase(0, 3);
 
@@ -79,9 +84,13 @@ std::string wrapped(FileKind kind, std::string_view remark, ByteView content) {
   return fmt::format("{}{}\n# {}\n{}", heading_of(kind), kFormat, remark, to_base64_lines(summed));
 }
 
+/// Until then, a power cut may undo a renaming.
 void sync_folder_of(const fs::path& file) {
   const fs::path folder = fs::absolute(file).parent_path();
-  fsync(FileDescriptor(open(folder.c_str(), O_RDONLY | O_CLOEXEC)).get());
+  const std::string what = "cannot write " + file.string();
+  const FileDescriptor descriptor(checked(open(folder.c_str(), O_RDONLY | O_CLOEXEC), what));
+  // Some file systems cannot sync a folder at all.
+  if (fsync(descriptor.get()) != 0 && errno != EINVAL) checked(-1, what);
 }
 
 /// Takes no new room on the disk, as the two files only change names.
