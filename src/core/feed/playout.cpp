@@ -28,6 +28,8 @@ constexpr Duration kBookmarkLasts = 30s;
 constexpr Duration kWindow = 8ms;
 /// A receiver that merges two edges' RTP waits for the slower for no longer.
 constexpr Duration kMergeRemembers = 500ms;
+/// What an edge may need to read and verify a frame that comes among a backlog.
+constexpr Duration kTimeToVerify = 10ms;
 
 using enum Cause;
 
@@ -203,6 +205,10 @@ std::optional<FeedTime> Playout::add(LocalTime now, LocalTime arrived, const Fra
       now > due_of(*frame) + safe_lateness(now)) {
     return std::nullopt;
   }
+  came_late_.erase(came_late_.begin(), came_late_.lower_bound(gaps_.next()));
+  if (clock_.has_mapping() && !ready_.contains(frame->number) &&
+      arrived + kTimeToVerify > std::max(due_of(*frame), now - kLatestWriteStart))
+    came_late_.insert(frame->number);
   newest_held_[frame->epoch] = std::max(newest_held_[frame->epoch], frame->number);
   const std::optional<FeedTime> covered = covered_until(*frame);
   set_aside_.erase(set_aside_.begin(), set_aside_.lower_bound(gaps_.next()));
@@ -514,15 +520,19 @@ void Playout::note_released(LocalTime now, const TakenCue& taken) {
   if (taken.in_time) {
     note_played(taken.cue.due, frame);
   } else {
-    const Cause own = taken.was_queued ? kWritesQueued : kTooLate;
-    const Cause cause = follows_late_keyframe(*frame) ? kSourceChanged : own;
-    gaps_.skip_to(now, frame->number + 1, cause, frame->epoch);
+    gaps_.skip_to(now, frame->number + 1, why_late(now, taken), frame->epoch);
   }
   order_.note_released(frame, ready_);
   missed_at_release_ = gaps_.missed();
   last_released_ = frame;
   last_due_ = taken.cue.due;
   first_barred_.reset();
+}
+
+Cause Playout::why_late(LocalTime now, const TakenCue& taken) const {
+  if (follows_late_keyframe(*taken.cue.frame)) return kSourceChanged;
+  if (came_late_.contains(taken.cue.frame->number)) return why_missing(now);
+  return taken.was_queued ? kWritesQueued : kTooLate;
 }
 
 void Playout::note_played(LocalTime at, const FramePtr& frame) {

@@ -13,6 +13,7 @@
 
 #include <limits>
 #include <map>
+#include <set>
 #include <variant>
 
 #include "core/base/freeze_watch.h"
@@ -133,6 +134,8 @@ class Playout {
   /// Logs the first waiting frame, and those missing before it, as gaps.
   void pass_over_first(LocalTime now);
   void note_released(LocalTime now, const TakenCue& taken);
+  /// Why a frame that was released has missed its window.
+  [[nodiscard]] Cause why_late(LocalTime now, const TakenCue& taken) const;
   void note_played(LocalTime at, const FramePtr& frame);
 
   /// Whether a freeze of this host explains whatever is missing now.
@@ -156,6 +159,8 @@ class Playout {
   Duration shift_;
 
   std::map<FrameNumber, FramePtr> ready_;
+  /// Those that reached the host so near their deadlines that a sound host could miss them.
+  std::set<FrameNumber> came_late_;
   /// Frames that would count back.
   std::map<FrameNumber, FramePtr> set_aside_;
   /// The highest number that has arrived, of the epoch that is playing and of later ones.

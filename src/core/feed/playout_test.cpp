@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/base/random.h"
 #include "core/feed/playouts.h"
 #include "core/feed/test_feed.h"
 #include "core/marks/marks.h"
@@ -319,6 +320,34 @@ TEST_F(PlayoutTest, AFrameThatIsReadLateIsBlamedOnTheHostOnlyIfItCameInTime) {
   EXPECT_THAT(told("gap"), ElementsAre("skipped frames 1 to 1: this host woke too late",
                                        "skipped frames 2 to 2: not received in time"));
   EXPECT_THAT(released[0s], ElementsAre(0, 1, 3));
+}
+
+TEST_F(PlayoutTest, AFrameThatComesAtItsLastMomentAfterACutIsTheCutsLoss) {
+  add(0);
+  run_for(1206ms, false);
+  add(50);
+  add(51);
+  // The rest of the backlog is verified first.
+  now += 2ms;
+  run_for(30ms);
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 1 to 50: cut off from the feed"));
+}
+
+TEST_F(PlayoutTest, AHostThatNeverStallsIsNeverBlamedForAFrameThatComesLate) {
+  Random random(1);
+  add(0);
+  run_for(210ms);
+  for (FrameNumber number = 1; number < 30; ++number) {
+    const Duration comes = 1ms * (8 + random.below(9));
+    const Duration work = 1ms * random.below(12);
+    const LocalTime next = clock.to_local(kStart + 210ms + (kFrameTime * number));
+    run_for(next - kFrameTime + comes - now);
+    add(number);
+    now += work;
+    run_for(std::max<Duration>(next - now, 1ms));
+  }
+  EXPECT_GT(playout.counters().missed, 0);
+  EXPECT_THAT(told("gap"), testing::Each(testing::Not(testing::HasSubstr("woke too late"))));
 }
 
 TEST_F(PlayoutTest, AnEdgeListensWhileItLacksTheNextFrame) {
