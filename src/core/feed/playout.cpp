@@ -98,10 +98,11 @@ std::optional<Bookmark> Playout::bookmark() const {
 }
 
 const Frame* Playout::last_in_hand() const {
-  if (!has_played() || stalled()) return nullptr;
-  const Frame* last = last_released_.get();
+  const Frame* last = stalled() ? nullptr : last_released_.get();
   for (const auto& [number, frame] : ready_) {
-    if (frame->first_lost() > last->number + 1) break;
+    if (last != nullptr ? frame->first_lost() > last->number + 1
+                        : !clock_.has_mapping() || !clock_.locked(due_of(*frame)))
+      break;
     last = frame.get();
   }
   return last;
@@ -206,9 +207,7 @@ std::optional<FeedTime> Playout::add(LocalTime now, LocalTime arrived, const Fra
     return std::nullopt;
   }
   came_late_.erase(came_late_.begin(), came_late_.lower_bound(gaps_.next()));
-  if (clock_.has_mapping() && !ready_.contains(frame->number) &&
-      arrived + kTimeToVerify > std::max(due_of(*frame), now - kLatestWriteStart))
-    came_late_.insert(frame->number);
+  if (comes_late(now, arrived, *frame)) came_late_.insert(frame->number);
   newest_held_[frame->epoch] = std::max(newest_held_[frame->epoch], frame->number);
   const std::optional<FeedTime> covered = covered_until(*frame);
   set_aside_.erase(set_aside_.begin(), set_aside_.lower_bound(gaps_.next()));
@@ -222,6 +221,13 @@ std::optional<FeedTime> Playout::add(LocalTime now, LocalTime arrived, const Fra
   }
   if (clock_.has_mapping() && has_played() && !stalled()) note_time_to_spare(now, *frame);
   return covered;
+}
+
+bool Playout::comes_late(LocalTime now, LocalTime arrived, const Frame& frame) const {
+  if (!clock_.has_mapping() || ready_.contains(frame.number)) return false;
+  // But for an outage, the frame would have been cued long ago, however late it is read now.
+  if (is_stalled_by(kCutOff) || is_stalled_by(kSourceSilent)) arrived = now;
+  return arrived + kTimeToVerify > std::max(due_of(frame), now - kLatestWriteStart);
 }
 
 void Playout::hold(const FramePtr& frame, bool is_covered) {
@@ -344,7 +350,7 @@ void Playout::advance(LocalTime now, bool in_contact) {
     pass_over_first(now);
   }
   // A gap that is still open in a stall is the next run's to log.
-  if (is_ending_ && last_in_hand() != nullptr) gaps_.start_from(gaps_.next());
+  if (is_ending_ && std::holds_alternative<Playing>(state_)) gaps_.start_from(gaps_.next());
   if (is_ending_) return;
 
   // The beacon vouches that these frames are past, unless an earlier epoch's are still to play.

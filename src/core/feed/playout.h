@@ -52,7 +52,8 @@ class Playout {
   [[nodiscard]] std::optional<Bookmark> bookmark() const;
   /// Before the feed is heard of: what bookmark() gave before a restart.
   void recall(const Bookmark& bookmark) { recalled_ = bookmark; }
-  /// The last frame that it can play without a break if no more come. Null unless it is playing.
+  /// The last frame that it can play without a break if no more come. Null if it is neither
+  /// playing nor about to.
   [[nodiscard]] const Frame* last_in_hand() const;
   /// From now on it plays only the frames before `end`, and leaves the rest for another to log.
   void end_before(FrameNumber end);
@@ -95,6 +96,8 @@ class Playout {
   /// Whether it does so after an earlier epoch that this edge can still go on playing. Each
   /// edge would then count on by itself from wherever it changed over, and twins would differ.
   [[nodiscard]] bool would_count_back(const Frame& frame) const;
+  /// Whether it reached the host so near its deadline that a sound host could miss it.
+  [[nodiscard]] bool comes_late(LocalTime now, LocalTime arrived, const Frame& frame) const;
   /// Lets `frame` wait for its turn, unless a better one has its number.
   void hold(const FramePtr& frame, bool is_covered);
   [[nodiscard]] std::optional<FeedTime> covered_until(const Frame& frame) const;
@@ -159,7 +162,6 @@ class Playout {
   Duration shift_;
 
   std::map<FrameNumber, FramePtr> ready_;
-  /// Those that reached the host so near their deadlines that a sound host could miss them.
   std::set<FrameNumber> came_late_;
   /// Frames that would count back.
   std::map<FrameNumber, FramePtr> set_aside_;

@@ -196,6 +196,38 @@ TEST_F(JoiningAfterATakeover, KeepsTheNumbersOfALaterEpochThatCountsLower) {
   EXPECT_THAT(played, ElementsAre(Name{8, 2}));
 }
 
+TEST_F(PlayoutTest, AnUpgradeBeforeTheFirstFramePlaysThoseThatAreHeld) {
+  for (FrameNumber number = 0; number < 3; ++number) add(number);
+  run_for(100ms);
+  EXPECT_EQ(playouts.hand_over().value().next, 3);
+  run_for(200ms);
+  EXPECT_THAT(released[0s], ElementsAre(0, 1, 2));
+}
+
+TEST_F(PlayoutTest, AnUpgradeAtTheEndOfAStallPlaysTheFramesThatAreHeld) {
+  add(0);
+  run_for(1100ms);
+  for (const FrameNumber number : {50, 51}) add(number);
+  ASSERT_TRUE(playout.stalled());
+  EXPECT_EQ(playouts.hand_over().value().next, 52);
+  run_for(200ms);
+  EXPECT_THAT(released[0s], ElementsAre(0, 50, 51));
+  EXPECT_EQ(playout.counters().missed, 49);
+}
+
+TEST_F(PlayoutTest, AnUpgradeInAStallLeavesALateOutputItsLastFrames) {
+  output_shifts = {2s};
+  run_for(1ms);
+  add(0);
+  run_for(1s);
+  ASSERT_TRUE(playout.stalled());
+  playouts.hand_over();
+  EXPECT_FALSE(playouts.holds_frames(0s));
+  EXPECT_TRUE(playouts.holds_frames(2s));
+  run_for(1300ms);
+  EXPECT_THAT(released[2s], ElementsAre(0));
+}
+
 TEST_F(PlayoutTest, AnotherEpochsBookmarkCostsNoFrame) {
   playouts.recall({.epoch = 6, .next = 400, .time = feed.beacon().time});
   add(10);
@@ -329,7 +361,7 @@ TEST_F(PlayoutTest, AFrameThatComesAtItsLastMomentAfterACutIsTheCutsLoss) {
   add(51);
   // The rest of the backlog is verified first.
   now += 2ms;
-  run_for(30ms);
+  run_for(30ms, false);
   EXPECT_THAT(told("gap"), ElementsAre("skipped frames 1 to 50: cut off from the feed"));
 }
 

@@ -42,7 +42,8 @@ std::optional<Bookmark> Playouts::hand_over() {
       last == nullptr
           ? bookmark()
           : Bookmark{last->epoch, last->number + 1, feed_.beacon().time, last->deadline()};
-  const FrameNumber end = last == nullptr ? 0 : last->number + 1;
+  // Even in a stall, an output that leaves late may have frames yet to play.
+  const FrameNumber end = place ? place->next : 0;
   at_deadline_.end_before(end);
   for (auto& [shift, playout] : shifted_) playout.end_before(end);
   return place;
@@ -52,6 +53,11 @@ bool Playouts::has_played_out(LocalTime now) const {
   return at_deadline_.has_played_out(now) && std::ranges::all_of(shifted_, [&](const auto& entry) {
            return entry.second.has_played_out(now);
          });
+}
+
+bool Playouts::holds_frames(Duration shift) const {
+  const auto shifted = shifted_.find(shift);
+  return !(shifted != shifted_.end() ? shifted->second : at_deadline_).waiting().empty();
 }
 
 void Playouts::set_held(LocalTime now, bool is_held) {

@@ -41,6 +41,8 @@ class Playouts {
   /// Ends the run after the frames that are in hand, and says where the next run is to begin.
   std::optional<Bookmark> hand_over();
   [[nodiscard]] bool has_played_out(LocalTime now) const;
+  /// Whether any wait to leave at that shift.
+  [[nodiscard]] bool holds_frames(Duration shift) const;
 
   [[nodiscard]] const Playout& at_deadline() const { return at_deadline_; }
 
