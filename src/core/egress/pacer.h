@@ -26,6 +26,10 @@ class Pacer {
     bool is_rtp = false;
     /// Sends null packets at the last constant rate while no frame comes.
     bool fills = false;
+
+    static auto fields(auto& self) {
+      return std::tie(self.datagram_bytes, self.is_rtp, self.fills);
+    }
   };
   struct Datagram {
     LocalTime due{};
@@ -54,6 +58,13 @@ class Pacer {
   [[nodiscard]] LocalTime after_twins(LocalTime now) const;
   /// From here on frames are due so much `later`, as after a reload.
   void go_on(Duration later);
+
+  static auto fields(auto& self) {
+    return std::tie(self.settings_, self.packets_in_datagram_, self.place_, self.feed_place_,
+                    self.source_ends_, self.room_, self.has_filled_, self.open_,
+                    self.filler_in_open_, self.frame_begins_, self.frame_ends_, self.begins_at_,
+                    self.ends_at_, self.pace_, self.last_stamp_);
+  }
 
  private:
   /// Counts packets. It is the source's count, but for the room that another size of datagram

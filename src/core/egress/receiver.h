@@ -45,12 +45,17 @@ class Cutter {
 
     /// Whether the one can go on in the middle of a datagram of the other's.
     [[nodiscard]] bool cuts_like(const Settings& other) const;
+    static auto fields(auto& self) {
+      return std::tie(self.datagrams, self.paced, self.shift, self.is_merged);
+    }
   };
 
+  Cutter() : Cutter(Settings{}) {}
   explicit Cutter(const Settings& settings);
 
-  /// Another output takes over.
+  /// Another output takes over. Unless it cuts alike, finish() must come first.
   void hand_to(const Settings& settings);
+  [[nodiscard]] const Settings& settings() const { return settings_; }
 
   /// Before the first frame: an earlier run, which cut as `before` does, sent no number above
   /// `sequence`, and no frame beyond `count`. It may be called beside hand_to().
@@ -69,6 +74,11 @@ class Cutter {
   [[nodiscard]] LocalTime after_twins(LocalTime now) const { return pacer_.after_twins(now); }
   std::vector<Pacer::Datagram> finish(LocalTime now);
 
+  /// In an upgrade it passes to the next release, so it and its parts can only grow.
+  static auto fields(auto& self) {
+    return std::tie(self.settings_, self.pacer_, self.numbering_, self.seam_, self.earlier_run_);
+  }
+
  private:
   void follow_earlier_run(const Frame& frame);
   std::vector<Pacer::Datagram> joined(std::vector<Pacer::Datagram> datagrams);
@@ -78,7 +88,7 @@ class Cutter {
   RtpNumbering numbering_;
   RtpSeam seam_;
   /// From go_on_after(), until the first frame.
-  std::optional<std::pair<std::uint16_t, FeedCount>> earlier_run_;
+  std::optional<std::tuple<std::uint16_t, FeedCount>> earlier_run_;
 };
 
 }  // namespace lockstep

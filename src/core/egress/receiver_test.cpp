@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "core/base/message.h"
+#include "core/base/random.h"
 #include "core/marks/marker.h"
 #include "core/ts/test_stream.h"
 
@@ -207,6 +208,50 @@ TEST(Cutter, ATwinThatHasFilledALongerLatencyComesBackToTheFeedsNumbers) {
   const Headers sent = play_filled(feed, true);
   expect_only_forward(sent);
   EXPECT_EQ(sent.back(), play_filled(std::span(feed).last(5), true).back());
+}
+
+using Wire = std::vector<std::tuple<LocalTime, io::RtpHeader, Bytes>>;
+
+/// Before each frame and each filler, the cutter passes to another process with that chance.
+Wire play_with_upgrades(std::span<const Frame> feed, const Cutter::Settings& settings,
+                        double chance) {
+  Random random(1);
+  Wire sent;
+  Cutter cutter(settings);
+  const auto send = [&](const std::vector<Pacer::Datagram>& datagrams) {
+    for (const Pacer::Datagram& one : datagrams) sent.emplace_back(one.due, one.header, one.bytes);
+    if (!random.chance(chance)) return;
+    cutter = decode_body<Cutter>(encode_body(cutter)).value();
+    cutter.hand_to(settings);
+  };
+  send({});
+  for (const Frame& frame : feed) {
+    const LocalTime due{frame.deadline().time_since_epoch()};
+    while (cutter.next_wake() < due) send(cutter.go_without_frame(cutter.next_wake()));
+    if (frame.number % 37 == 0) continue;
+    if (!settings.paced) {
+      for (const io::RtpHeader& header : cutter.headers(frame))
+        sent.emplace_back(due, header, Bytes{});
+    }
+    send(settings.paced ? cutter.cut(frame, due) : std::vector<Pacer::Datagram>{});
+  }
+  return sent;
+}
+
+TEST(Cutter, UpgradesAtAnyMomentChangeNothingThatAReceiverGets) {
+  for (const std::vector<Frame>& feed : {feed_at({}), feed_at(3e6), feed_with_pauses(400ms)}) {
+    for (Cutter::Settings settings : all_settings()) {
+      for (const bool fills : {false, true}) {
+        settings.datagrams.fills = fills && settings.paced;
+        EXPECT_TRUE(play_with_upgrades(feed, settings, 0.3) ==
+                    play_with_upgrades(feed, settings, 0));
+      }
+    }
+  }
+}
+
+TEST(Cutter, OneThatHasHadNoFramePassesToAnotherProcessToo) {
+  EXPECT_EQ(decode_body<Cutter>(encode_body(Cutter())).value().next_wake(), kNever);
 }
 
 TEST(LastGiven, CoversAPictureUnderAnotherSourcesNumberButNotANewCount) {

@@ -35,6 +35,8 @@ class RtpNumbering {
   /// The count of the last frame's first datagram, of which its header has the low 16 bits.
   [[nodiscard]] DatagramNumber first_number() const { return last_ ? last_->sent_first : 0; }
 
+  static auto fields(auto& self) { return std::tie(self.payload_bytes_, self.last_); }
+
  private:
   struct Numbered {
     Epoch epoch = 0;
@@ -50,6 +52,11 @@ class RtpNumbering {
     /// The feed's datagrams in this second of its time, and in the last that had any.
     DatagramNumber in_second = 0;
     DatagramNumber in_last_second = 0;
+
+    static auto fields(auto& self) {
+      return std::tie(self.epoch, self.number, self.capture, self.stamp, self.shift, self.feed_end,
+                      self.sent_first, self.sent_end, self.in_second, self.in_last_second);
+    }
   };
 
   [[nodiscard]] Numbered number(const Frame& frame) const;

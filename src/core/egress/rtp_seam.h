@@ -6,6 +6,7 @@
 
 #include <optional>
 #include <span>
+#include <tuple>
 
 #include "core/input/rtp.h"
 
@@ -21,10 +22,17 @@ class RtpSeam {
   /// Every header passes through here, in order, and a frame's together.
   void pass(std::span<io::RtpHeader> headers);
 
+  static auto fields(auto& self) {
+    return std::tie(self.last_, self.is_open_, self.has_twins_, self.is_last_a_bound_,
+                    self.holds_stamp_, self.shift_);
+  }
+
  private:
   struct Numbers {
     std::uint16_t sequence = 0;
     std::uint32_t stamp = 0;
+
+    static auto fields(auto& self) { return std::tie(self.sequence, self.stamp); }
   };
 
   std::optional<Numbers> last_;

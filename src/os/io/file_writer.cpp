@@ -6,6 +6,7 @@
 
 #include "os/io/recording.h"
 #include "os/io/writer.h"
+#include "os/net/inheritance.h"
 
 namespace lockstep::io {
 namespace {
@@ -13,8 +14,11 @@ namespace {
 /// The most that Linux grants without privilege. It lets a keyframe go in one call.
 constexpr int kPipeBytes = 1 << 20;
 
+std::string lasting_name(const StreamUrl& url) { return "pipe to " + url.path.string(); }
+
 int open_output(const StreamUrl& url) {
   if (url.transport != Transport::kFile) return fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0);
+  if (FileDescriptor pipe = take_inherited(lasting_name(url)).socket) return pipe.release();
   // A recording is added to, so that a restart loses none of it.
   const int file = open(url.path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK | O_CLOEXEC,
                         S_IRUSR | S_IWUSR | S_IRGRP);
@@ -22,11 +26,15 @@ int open_output(const StreamUrl& url) {
   return file;
 }
 
-/// Links give a file many names, and only this shows that two are one. It locks a byte that no file
-/// reaches, since some shares keep readers out of what is locked.
+/// It locks a byte that no file reaches, since some shares keep readers out of what is locked.
+bool set_lock(int file, short type) {
+  struct flock byte{.l_type = type, .l_start = off_t{1} << 62U, .l_len = 1};
+  return fcntl(file, F_OFD_SETLK, &byte) == 0;
+}
+
+/// Links give a file many names, and only a lock shows that two are one.
 void claim(int file) {
-  struct flock byte{.l_type = F_WRLCK, .l_start = off_t{1} << 62U, .l_len = 1};
-  if (fcntl(file, F_OFD_SETLK, &byte) != 0 && (errno == EAGAIN || errno == EACCES)) {
+  if (!set_lock(file, F_WRLCK) && (errno == EAGAIN || errno == EACCES)) {
     throw FileInUse("another output or node is writing to this file");
   }
 }
@@ -63,12 +71,18 @@ class FileWriter : public OutputWriter {
     is_pipe_ = S_ISFIFO(about.st_mode);
     const bool is_named = url.transport == Transport::kFile;
     if (is_named && (recording_ || is_pipe_)) claim(file_.get());
+    // Its reader would take a moment with no writer for the end of the stream.
+    if (is_named && is_pipe_) make_lasting(lasting_name(url), file_.get());
     keeps_notes_ = recording_ && (flags_ & O_APPEND) != 0;
     if (keeps_notes_) mend(worker);
     fcntl(file_.get(), F_SETFL, flags_ | O_NONBLOCK);
     if (is_pipe_) fcntl(file_.get(), F_SETPIPE_SZ, kPipeBytes);
   }
-  ~FileWriter() override { fcntl(file_.get(), F_SETFL, flags_); }
+  ~FileWriter() override {
+    fcntl(file_.get(), F_SETFL, flags_);
+    // The next program's copy of a pipe would keep the lock.
+    set_lock(file_.get(), F_UNLCK);
+  }
   FileWriter(const FileWriter&) = delete;
   FileWriter& operator=(const FileWriter&) = delete;
 

@@ -3,6 +3,7 @@
 // An edge's outputs. No call but the destructor blocks, and no output can delay another: plain UDP
 // and RTP leave at once, and all others have a queue and a thread. Never make two calls at once.
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -48,7 +49,8 @@ Event late_event(const FrameLabel& frame, Duration late);
 class Outputs {
  public:
   /// `events` is called from the outputs' own threads too.
-  explicit Outputs(EventSink& events);
+  /// In an upgrade, they follow the last program's outputs of the same `feed`.
+  explicit Outputs(EventSink& events, std::string feed = "");
   /// Gives recordings and pipes a moment to finish.
   ~Outputs();
   Outputs(const Outputs&) = delete;
@@ -64,6 +66,10 @@ class Outputs {
   /// The same two for the outputs' names.
   void recall_names(const std::vector<OutputName>& names);
   [[nodiscard]] std::vector<OutputName> names() const;
+  /// Before the next program is started: has its outputs wait for these. Throws std::system_error.
+  void prepare_handover();
+  /// Passes each output to the next program, unless it `has_more` frames to come at its shift.
+  void hand_over(const std::function<bool(Duration shift)>& has_more);
   /// Sends the frame to unpaced UDP and RTP outputs, in one system call each, and queues it for the
   /// rest, and for any that would keep the caller long.
   void write(const Release& release);

@@ -34,9 +34,11 @@ Sockets& sockets() {
   return all;
 }
 
-ino_t inode_of_socket(int descriptor) {
+/// 0 unless it is a socket or a pipe.
+ino_t inode_of(int descriptor) {
   struct stat about{};
-  return fstat(descriptor, &about) == 0 && S_ISSOCK(about.st_mode) ? about.st_ino : 0;
+  if (fstat(descriptor, &about) != 0) return 0;
+  return S_ISSOCK(about.st_mode) || S_ISFIFO(about.st_mode) ? about.st_ino : 0;
 }
 
 FileDescriptor copy_of(int descriptor) {
@@ -67,7 +69,7 @@ bool has_inherited(const std::string& name) {
 
 void make_lasting(const std::string& name, int socket, const FileDescriptor& history) {
   const std::scoped_lock lock(sockets().mutex);
-  sockets().listed[socket] = {name, inode_of_socket(socket), copy_of(history.get())};
+  sockets().listed[socket] = {name, inode_of(socket), copy_of(history.get())};
 }
 
 bool is_history_wanted() { return sockets().is_history_wanted; }
@@ -97,7 +99,7 @@ const std::vector<LastingSocket>& begin_handover() {
   for (auto& [descriptor, listed] : sockets().listed) {
     FileDescriptor copy = copy_of(descriptor);
     if (!copy && errno != EBADF) checked(-1, "cannot hand a socket over");
-    if (inode_of_socket(copy.get()) != listed.inode) continue;
+    if (inode_of(copy.get()) != listed.inode) continue;
     FileDescriptor history(
         checked(memfd_create("history", MFD_CLOEXEC), "cannot hand a socket over"));
     listed.history = copy_of(history.get());

@@ -1,8 +1,8 @@
 #pragma once
 
-// Sockets that outlive the process. In an upgrade the new program inherits them, so that no port is
-// ever closed and no datagram or waiting client is lost. Descriptors belong to the whole process,
-// and so does this list. Any thread may call any of it.
+// Sockets and named pipes that outlive the process. In an upgrade the new program inherits them, so
+// that no port is ever closed and no datagram or waiting client is lost. Descriptors belong to the
+// whole process, and so does this list. Any thread may call any of it.
 
 #include <atomic>
 #include <memory>
