@@ -119,6 +119,8 @@ class Node final : public LinkListener {
   FeedHandover hand_over();
   void take_over(LocalTime now, const FeedHandover& handed);
   [[nodiscard]] bool has_played_out(LocalTime now) const;
+  /// Whether an edge has any that wait to leave at that shift.
+  [[nodiscard]] bool holds_frames(Duration shift) const;
   /// Whether it hears from the source, and at an edge has frames to play and a clock to play by.
   [[nodiscard]] bool carries_feed(LocalTime now) const;
   [[nodiscard]] FeedClock& clock();
