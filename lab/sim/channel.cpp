@@ -8,7 +8,7 @@ namespace lockstep::lab {
 
 void SimulatedChannel::follow(LocalTime now, Host& host) {
   now_ = now;
-  out_of_touch_since_ = host.control().out_of_touch_since(now);
+  freshness_ = host.control().freshness(now);
   if (scheduled_ == host.control().decisions()) return;
   scheduled_ = host.control().decisions();
   switcher_.set_schedule(
@@ -16,7 +16,7 @@ void SimulatedChannel::follow(LocalTime now, Host& host) {
 }
 
 std::optional<std::uint16_t> SimulatedChannel::offer(const std::string& feed, const Frame& frame) {
-  if (may_be_switched_unheard(out_of_touch_since_, now_ - frame.latency)) return std::nullopt;
+  if (!freshness_.covers(frame, now_)) return std::nullopt;
   const Switcher::Choice choice = switcher_.choose(feed, frame);
   if (!choice.passes()) return std::nullopt;
   const io::RtpHeader header =

@@ -22,7 +22,7 @@ class SimulatedChannel {
   std::string edge_;
   bool has_twin_;
   LocalTime now_{};
-  LocalTime out_of_touch_since_ = kNever;
+  Freshness freshness_;
   std::shared_ptr<const Decisions> scheduled_;
   Switcher switcher_;
   ChannelNumbering numbering_;

@@ -8,7 +8,6 @@
 
 #include "core/account/entry.h"
 #include "core/base/utc_text.h"
-#include "core/control/switches.h"
 #include "core/log/format.h"
 #include "os/net/os_clock.h"
 
@@ -79,6 +78,12 @@ void ChannelOutputs::set_schedule(std::vector<Turn> turns) {
   for (auto& [shift, lane] : lanes_) lane.switcher.set_schedule(turns_);
 }
 
+void ChannelOutputs::set_freshness(const Freshness& freshness) {
+  if (freshness == freshness_) return;
+  const std::scoped_lock lock(mutex_);
+  freshness_ = freshness;
+}
+
 std::vector<Duration> ChannelOutputs::shifts() const {
   const auto keys = std::views::keys(lanes_);
   return {keys.begin(), keys.end()};
@@ -91,17 +96,16 @@ void ChannelOutputs::foresee(const std::string& feed, Duration shift, const Fram
   lane->second.switcher.foresee(feed, frame);
 }
 
-void ChannelOutputs::write(const std::string& feed, Release release) {
+bool ChannelOutputs::write(const std::string& feed, Release release) {
   const std::scoped_lock lock(mutex_);
   const auto lane = lanes_.find(release.shift);
-  if (lane == lanes_.end()) return;
+  if (lane == lanes_.end()) return true;
   auto& [switcher, numbering, marks] = lane->second;
   const FramePtr frame = release.frame;
   const std::string from = switcher.turn().feed;
+  const bool is_known = freshness_.covers(*frame, release.due - release.shift);
   const Switcher::Choice choice =
-      may_be_switched_unheard(out_of_touch_since_, release.due - release.shift - frame->latency)
-          ? Switcher::Choice{kUnsure}
-          : switcher.choose(feed, *frame);
+      is_known ? switcher.choose(feed, *frame) : Switcher::Choice{kUnsure};
   if (choice.passes()) {
     release.frame =
         std::make_shared<Frame>(numbering.renumber(*frame, switcher.turn(), choice, has_twin_));
@@ -122,6 +126,7 @@ void ChannelOutputs::write(const std::string& feed, Release release) {
     receipts_.emplace_back(feed,
                            receipt_for(switcher.turn(), from, *frame, choice.verdict != kJoins));
   }
+  return is_known;
 }
 
 std::string ChannelOutputs::feed() const {

@@ -3,11 +3,11 @@
 // A site's channel: the outputs that change feed. Every feed's playout offers it each frame, and it
 // writes those that core/egress/switcher.h chooses.
 
-#include <atomic>
 #include <deque>
 #include <map>
 
 #include "app/viewers/viewer_server.h"
+#include "core/control/notice.h"
 #include "core/egress/channel_numbering.h"
 #include "core/hls/channel_marks.h"
 #include "os/io/outputs.h"
@@ -26,13 +26,14 @@ class ChannelOutputs {
   /// `viewers` may be null. If it `has_twin`, its numbers must be those of another edge.
   void set_outputs(const std::vector<StreamUrl>& outputs, ViewerServer* viewers, bool has_twin);
   void set_schedule(std::vector<Turn> turns);
-  /// It gives out no frame for which the schedule may lack a switch. kNever while in touch.
-  void set_out_of_touch_since(LocalTime since) { out_of_touch_since_ = since; }
+  /// That of the schedule, so call it after set_schedule().
+  void set_freshness(const Freshness& freshness);
   /// Those of its outputs.
   [[nodiscard]] std::vector<Duration> shifts() const;
 
   void foresee(const std::string& feed, Duration shift, const Frame& frame);
-  void write(const std::string& feed, Release release);
+  /// Returns false if the schedule is too old to say whether the frame is the channel's.
+  bool write(const std::string& feed, Release release);
   [[nodiscard]] Duration write_time(const Frame& frame) const { return outputs_.write_time(frame); }
 
   /// Adds what became of that feed's frames here to what its own outputs did.
@@ -79,7 +80,7 @@ class ChannelOutputs {
   bool has_outputs_ = false;
   bool has_twin_ = false;
   std::vector<Turn> turns_;
-  std::atomic<LocalTime> out_of_touch_since_ = kNever;
+  Freshness freshness_;
   std::map<Duration, Lane> lanes_;
   /// The latest frames that the outputs have had, newest first.
   std::deque<Given> given_;

@@ -76,12 +76,13 @@ void Destinations::set_outputs(const std::vector<StreamUrl>& outputs) {
   std::erase_if(lanes_, [&](const auto& lane) { return !is_listed(lane.first); });
   const std::scoped_lock lock(writing_);
   outputs_.set(outputs);
+  takers_.set_outputs(outputs);
 }
 
 void Destinations::set_rights(TakersRights rights) {
-  if (rights == rights_) return;
+  if (rights == takers_.rights()) return;
   const std::scoped_lock lock(writing_);
-  rights_.swap(rights);
+  takers_.set_rights(std::move(rights));
 }
 
 void Destinations::recall(const std::vector<ReceiverNote>& notes,
@@ -154,13 +155,13 @@ void Destinations::note_stall(Duration shift, Cause cause) {
 bool Destinations::output(const Cue& cue) {
   const auto& [frame, due, latest, shift] = cue;
   const std::scoped_lock lock(writing_);
-  std::vector<std::string_view> sites;
-  for (const auto& [site, times] : rights_) {
-    if (times.meets({frame->capture_utc, frame->capture_utc + 1ns})) sites.push_back(site);
-  }
+  std::vector<std::string_view> sites = takers_.admit(*frame, due - shift, shift);
   const bool is_late = local_now() > latest;
   outputs_.write({frame, due, shift, is_late, latest, std::move(sites)});
-  if (channel_ != nullptr) channel_->write(feed_, {frame, due, shift, is_late, latest});
+  if (channel_ != nullptr) {
+    const bool is_held = !channel_->write(feed_, {frame, due, shift, is_late, latest});
+    channel_holds_.try_emplace(shift, "the channel").first->second.note(events_, *frame, is_held);
+  }
   if (viewers_feed_ && shift == 0s) {
     viewers_feed_->publish(frame, due);
     note_delivery(given_to_viewers_, *frame, true);
@@ -176,6 +177,7 @@ bool Destinations::output(const Cue& cue) {
 std::vector<OutputDeliveries> Destinations::take_deliveries() {
   const std::scoped_lock lock(writing_);
   std::vector<OutputDeliveries> all = outputs_.take_deliveries();
+  if (takers_.has_held()) takers_.add_held(outputs_.names(), all);
   if (channel_ != nullptr) channel_->take_deliveries(feed_, all);
   if (viewers_feed_)
     all.push_back(

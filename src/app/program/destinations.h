@@ -10,6 +10,7 @@
 #include "app/config/config.h"
 #include "app/program/backup_playout.h"
 #include "app/program/channel_outputs.h"
+#include "app/program/taker_gate.h"
 #include "app/status/snapshot.h"
 #include "app/viewers/viewer_server.h"
 #include "os/io/outputs.h"
@@ -61,7 +62,9 @@ class Destinations final : public FrameOutput {
   Outputs outputs_;
   ChannelOutputs* channel_ = nullptr;
   std::string feed_;
-  TakersRights rights_;
+  /// By shift.
+  std::map<Duration, HoldLog> channel_holds_;
+  TakerGate takers_{events_};
   std::vector<Duration> shifts_;
   struct Serving {
     ViewerServer* server;

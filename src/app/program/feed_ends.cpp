@@ -123,7 +123,7 @@ void FeedEnds::run_channel(Host& host, const Config& config) {
     channel_.set_schedule(schedule_of(*scheduled_, key_name(config.name()), host.listed_feeds(),
                                       config.channel.feed));
   }
-  channel_.set_out_of_touch_since(host.control().out_of_touch_since(local_now()));
+  channel_.set_freshness(host.control().freshness(local_now()));
   for (auto& [feed, receipt] : channel_.take_receipts()) {
     if (Node* node = host.feed(feed)) node->observe(receipt);
     log_.report(std::move(receipt));

@@ -87,7 +87,10 @@ void Runtime::feed_opened(LocalTime now, Node& node) {
     destinations.open();
     readers = {.status = std::bind_front(&Destinations::status, &destinations),
                .take_deliveries = std::bind_front(&Destinations::take_deliveries, &destinations),
-               .set_rights = std::bind_front(&Destinations::set_rights, &destinations)};
+               .set_rights = [this, &destinations](TakersRights rights) {
+                 rights.freshness = host_.control().freshness(local_now());
+                 destinations.set_rights(std::move(rights));
+               }};
   } else if (config_.role() == Role::kSource) {
     readers.status = std::bind_front(&Runtime::review_content, this, node.feed());
   }

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "core/control/notice.h"
 #include "core/input/carried_stream.h"
 #include "core/telemetry/cluster_snapshot.h"
 
@@ -44,8 +45,13 @@ struct HostStatus {
   std::shared_ptr<const Thumbnail> thumbnail;
 };
 
-/// By site: the capture times that it has a right to.
-using TakersRights = std::map<std::string, Spans>;
+struct TakersRights {
+  /// By site: the capture times that it has a right to.
+  std::map<std::string, Spans> times;
+  Freshness freshness;
+
+  bool operator==(const TakersRights&) const = default;
+};
 
 /// Everything that the status port shows of one feed, as of one tick of the node's loop.
 struct Snapshot {

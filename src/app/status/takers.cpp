@@ -143,17 +143,18 @@ void Takers::observe_frame(const Frame& frame) {
   edge_.observe_frame(frame);
   note_delivery(on_offer_, frame, true);
   for (const auto& [site, taker] : running_) {
-    const auto times = rights_.find(site);
-    if (times != rights_.end() && times->second.meets({frame.capture_utc, frame.capture_utc + 1ns}))
+    const auto times = rights_.times.find(site);
+    if (times != rights_.times.end() &&
+        times->second.meets({frame.capture_utc, frame.capture_utc + 1ns}))
       taker->observe_frame(frame);
   }
 }
 
 void Takers::tick(LocalTime now) {
   edge_.tick(now);
-  if (outputs_.empty() && rights_.empty() && running_.empty()) return;
+  if (outputs_.empty() && rights_.times.empty() && running_.empty()) return;
   const Viewpoint here = edge_.viewpoint(now);
-  rights_.clear();
+  rights_.times.clear();
   for (const auto& [site, outputs] : outputs_) {
     if (std::ranges::all_of(outputs, &OutputDeliveries::is_closing)) continue;
     const Spans times(here.periods_of(taker_name(site, edge_.status().name)));
@@ -164,7 +165,7 @@ void Takers::tick(LocalTime now) {
       }
       running_[site]->note_right(now);
     }
-    if (running_.contains(site)) rights_[site] = times;
+    if (running_.contains(site)) rights_.times[site] = times;
   }
   set_rights_(rights_);
   for (const auto& [site, taker] : running_) {

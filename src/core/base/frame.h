@@ -10,6 +10,7 @@
 #include <tuple>
 
 #include "core/base/bytes.h"
+#include "core/base/log_rank.h"
 #include "core/base/time.h"
 
 namespace lockstep {
@@ -117,6 +118,8 @@ struct Frame {
   bool is_spare = false;
   /// Its epoch's, once verified.
   TimelineId timeline{};
+  /// The decisions that an edge must know to say who gets it (control/notice.h).
+  LogRank bound_by;
 
   [[nodiscard]] FeedTime deadline() const { return capture + latency; }
   [[nodiscard]] FrameNumber first_lost() const { return traits.first_lost(number); }

@@ -153,6 +153,8 @@ void Control::put_into_force(LocalTime now, const Position& position, const Fact
   const std::shared_ptr<const Decisions> before = decisions_;
   decisions_ = std::make_shared<Decisions>(position, facts, before.get());
   if (table() != before->table() || has_lost_rights_) index_rights();
+  if (around_.own().role == Role::kSource)
+    notices_.note_log(now, around_.date(now), log()->entries());
   log_changes(now, *before);
   hooks_.obey();
   tell_peers(now);
@@ -168,6 +170,12 @@ void Control::index_rights() {
   // What those rights forbid is unknown, so nothing is allowed.
   rights_ = std::make_shared<RightsIndex>(has_lost_rights_ ? RightsIndex(Rights{})
                                                            : decisions_->rights().with(latencies_));
+}
+
+Policy Control::policy_for(const std::string& feed, UtcTime date) const {
+  Policy policy = decisions_->policy_for(around_.own().name, feed, date);
+  policy.notices = notices_;
+  return policy;
 }
 
 void Control::note_latency(const std::string& feed, Duration latency) {

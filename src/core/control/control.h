@@ -57,9 +57,7 @@ class Control {
   /// Null at an edge.
   [[nodiscard]] const DecisionLog* log() const { return replica_ ? &replica_->log() : nullptr; }
 
-  [[nodiscard]] Policy policy_for(const std::string& feed, UtcTime date = {}) const {
-    return decisions_->policy_for(around_.own().name, feed, date);
-  }
+  [[nodiscard]] Policy policy_for(const std::string& feed, UtcTime date = {}) const;
   /// Whether this edge's right to `feed` is running out at `date` because its match is over.
   [[nodiscard]] bool has_seen_match_out(const std::string& feed, UtcTime date) const;
   /// The latency that the feed's source signs, on which the end of a right to a match depends.
@@ -69,9 +67,9 @@ class Control {
   [[nodiscard]] std::optional<SealedPart> own_part() const;
   /// At an edge, whether that is the last that its servers have. It asks them.
   bool has_caught_up(LocalTime now) { return !view_ || view_->is_current(now); }
-  /// As OwnView's.
-  LocalTime out_of_touch_since(LocalTime now) {
-    return view_ ? view_->out_of_touch_since(now) : kNever;
+  /// That of decisions(). An edge that goes by it calls this many times a second.
+  Freshness freshness(LocalTime now) {
+    return {decisions_->position().rank(), view_ ? view_->out_of_touch_since(now) : kNever};
   }
   PlanDesk& desk() { return desk_; }
 
@@ -143,6 +141,7 @@ class Control {
   std::shared_ptr<const Decisions> decisions_ = std::make_shared<Decisions>();
   std::shared_ptr<const RightsIndex> rights_ = std::make_shared<RightsIndex>();
   RightsIndex::Latencies latencies_;
+  Notices notices_;
   /// Null until it is asked for.
   mutable std::shared_ptr<const Revocations> revocations_;
   /// By page, the last part that came as a notice.

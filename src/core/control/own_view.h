@@ -100,7 +100,7 @@ class OwnView {
   /// Whether a server has said where the log stands, and no server is known to be further.
   bool is_current(LocalTime now);
   /// When it lost touch with all servers, if it has yet to learn what was decided since; otherwise
-  /// kNever. Call it many times a second. It asks them.
+  /// kNever. It starts out of touch. Call it many times a second. It asks them.
   LocalTime out_of_touch_since(LocalTime now);
 
   /// After the peer's word has changed.
@@ -146,7 +146,7 @@ class OwnView {
   LocalTime asked_at_ = kLongAgo;
   LocalTime heard_at_ = kLongAgo;
   /// The first and the last moment of its time without any server.
-  LocalTime alone_from_ = kNever;
+  LocalTime alone_from_ = kLongAgo;
   LocalTime alone_until_ = kLongAgo;
   std::optional<std::uint64_t> lost_entry_;
   bool has_changed_ = false;

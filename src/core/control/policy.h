@@ -8,6 +8,7 @@
 #include "core/base/identity.h"
 #include "core/base/membership.h"
 #include "core/base/time.h"
+#include "core/control/notice.h"
 
 namespace lockstep {
 
@@ -28,6 +29,8 @@ struct Policy {
   std::optional<std::string> warning_of_end;
   /// Never null. All of a host's feeds share it.
   std::shared_ptr<const Membership> membership = std::make_shared<Membership>();
+  /// At a source.
+  Notices notices;
 
   [[nodiscard]] bool bans(NodeId relay) const { return std::ranges::count(banned, relay) > 0; }
 };

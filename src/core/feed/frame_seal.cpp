@@ -24,11 +24,12 @@ struct Seal {
   Bytes marks;
   Bytes opening;
   bool is_in_shorthand = false;
+  LogRank bound_by;
 
   static auto fields(auto& self) {
     return std::tie(self.number, self.first_datagram, self.first_packet, self.stamp, self.capture,
                     self.latency, self.capture_utc, self.traits, self.run, self.previous,
-                    self.marks, self.opening, self.is_in_shorthand);
+                    self.marks, self.opening, self.is_in_shorthand, self.bound_by);
   }
 };
 
@@ -56,7 +57,8 @@ Bytes seal_frame(const Frame& frame, ByteView packed, FrameStart start, const st
                   frame.previous,
                   frame.marks,
                   frame.opening,
-                  packed.size() != frame.bytes.size()};
+                  packed.size() != frame.bytes.size(),
+                  frame.bound_by};
   Bytes trailer = encode_body(seal);
   const Bytes text = signed_text(feed, frame.epoch, start, trailer, frame.digest);
   Writer(trailer).put(key.sign(kPurpose, text));
@@ -101,7 +103,8 @@ FramePtr open_frame(ByteView sealed, FrameStart start, const EpochStart& epoch_s
                                              .bytes = *std::move(bytes),
                                              .digest = digest,
                                              .is_spare = epoch_start.stands_in_for.has_value(),
-                                             .timeline = epoch_start.timeline});
+                                             .timeline = epoch_start.timeline,
+                                             .bound_by = seal.bound_by});
 }
 
 }  // namespace lockstep

@@ -4,6 +4,7 @@
 // It says nothing of the change, so an edge may be shown headers as proof.
 
 #include "core/base/address.h"
+#include "core/base/log_rank.h"
 #include "core/crypto/record.h"
 #include "core/log/facts.h"
 #include "core/log/vote.h"
@@ -25,6 +26,7 @@ struct Position {
   std::uint64_t index = 0;
   Digest hash{};
 
+  [[nodiscard]] LogRank rank() const { return {generation, has_keepers, edition, decisions}; }
   /// Whether it lacks nothing of `other` but what servers have signed.
   [[nodiscard]] bool has_edition_of(const Position& other) const {
     return std::tie(generation, edition) >= std::tie(other.generation, other.edition) &&

@@ -268,7 +268,8 @@ void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
                      .number = next_.first_number,
                      .capture = capture,
                      .latency = latency(),
-                     .capture_utc = UtcTime{capture.time_since_epoch() + beacon_.utc_offset}},
+                     .capture_utc = UtcTime{capture.time_since_epoch() + beacon_.utc_offset},
+                     .bound_by = context_.policy.notices.binding(context_.clock.to_local(capture))},
            .start{stream().end_seq()}};
   if (beacon_.input == InputState::kNoInput) next_beacon_ = std::min(next_beacon_, now);
 }

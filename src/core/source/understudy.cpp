@@ -121,6 +121,7 @@ void Understudy::sign_overdue(Stream& stream, FeedTime input_zero, Duration offs
       previous.latency = latency();
       previous.capture_utc = UtcTime{capture.time_since_epoch() + leader.utc_offset};
       previous.run = run;
+      previous.bound_by = context_.policy.notices.binding(context_.clock.to_local(capture));
       if (previous.deadline() > feed_now) sign_frame(stream, previous);
       ++spares_in_a_row_;
     }
