@@ -9,6 +9,8 @@ lockstep_embed(wall app/wall/web_files.h web_file ${wall_files})
 if(BUILD_TESTING AND NOT CMAKE_BUILD_TYPE STREQUAL Sanitized)
   add_test(NAME wall.Guide COMMAND ${PROJECT_SOURCE_DIR}/packaging/test/guide ${CMAKE_BINARY_DIR})
   set_tests_properties(wall.Guide PROPERTIES SKIP_RETURN_CODE 77 RUN_SERIAL ON)
+  add_test(NAME wall.orders COMMAND ${PROJECT_SOURCE_DIR}/web/test/run orders ${CMAKE_BINARY_DIR})
+  set_tests_properties(wall.orders PROPERTIES SKIP_RETURN_CODE 77)
   # These take longest, and a COST starts them first.
   foreach(name IN ITEMS live region sites thousand)
     add_test(NAME wall.${name} COMMAND ${PROJECT_SOURCE_DIR}/web/test/run ${name} ${CMAKE_BINARY_DIR})
