@@ -5,12 +5,15 @@
 #include <algorithm>
 
 #include "core/base/host_name.h"
+#include "core/crypto/record.h"
 #include "core/link/message_type.h"
 
 namespace lockstep {
 namespace {
 
 constexpr size_t kMaxLinks = 8192;
+/// Of one operator's key. A visit that has ended says nothing, and stays until kSilenceLimit.
+constexpr size_t kMostVisits = 256;
 constexpr Duration kSilenceLimit = 30s;
 constexpr Duration kTendingInterval = 20ms;
 /// Longer than an idle link is silent. After it, a second host with the key takes the place.
@@ -20,7 +23,10 @@ constexpr Duration kLongestJourney = 2s;
 
 NodeId id_of(const wire::Hello& hello) {
   const NodeId id = hello.certificate.id();
-  return hello.visitor ? NodeId{mix(~static_cast<std::uint64_t>(id))} : id;
+  if (!hello.visitor) return id;
+  // An operator's commands run side by side, and each must get its own answers.
+  const std::uint64_t visit = is_operator(hello.certificate.name) ? hello.boot : 0;
+  return Reader(digest_of(encode(id, visit))).take<NodeId>();
 }
 
 /// The hello's journey can only make this later than the truth.
@@ -49,6 +55,7 @@ LinkTable::Installed LinkTable::install(LocalTime now, LinkAgreement agreement, 
   }
   const bool is_new = link == nullptr;
   if (is_new) {
+    if (hello.visitor) note_visit(now, hello.certificate.id(), id);
     link = (links_[id] = std::make_unique<Link>(endpoint_, id, agreement)).get();
     link->running_by = running_by(now, hello);
   }
@@ -58,6 +65,14 @@ LinkTable::Installed LinkTable::install(LocalTime now, LinkAgreement agreement, 
   if (starts_afresh || !path.works(now)) move(now, *link, path, agreement.from.address);
   if (starts_afresh) link->set_main(path);
   return {&link->add_session(now, std::move(agreement), confirmed, replaces_broken), is_new};
+}
+
+void LinkTable::note_visit(LocalTime now, NodeId key, NodeId visit) {
+  std::vector<NodeId>& visits = visits_[key];
+  visits.push_back(visit);
+  if (visits.size() <= kMostVisits) return;
+  const auto last_heard = [this](NodeId one) { return find(one)->peer.last_heard; };
+  remove(now, *find(std::ranges::min(std::span(visits).first(kMostVisits), {}, last_heard)));
 }
 
 LinkListener* LinkTable::listener_of(const Link& link) const {
@@ -229,6 +244,10 @@ void LinkTable::remove(LocalTime now, Link& link) {
     if (const std::optional<Address>& address = path.address.proved()) unlist(link, *address);
   }
   with_choice_.erase(id);
+  if (const auto visits = visits_.find(link.peer.certificate.id()); visits != visits_.end()) {
+    std::erase(visits->second, id);
+    if (visits->second.empty()) visits_.erase(visits);
+  }
   // The peer stays readable during the call, but can no longer be found.
   const std::unique_ptr<Link> removed = std::move(links_.at(id));
   links_.erase(id);

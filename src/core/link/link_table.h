@@ -62,6 +62,8 @@ class LinkTable {
   void unlist(const Link& link, const Address& address);
   /// Tells the peer if another host is linked with its key.
   void tell_of_duplicates(LocalTime now, Link& link);
+  /// Before a visit's link is made. If the key has too many, the one that is longest silent ends.
+  void note_visit(LocalTime now, NodeId key, NodeId visit);
   void remove(LocalTime now, Link& link);
 
   Endpoint& endpoint_;
@@ -73,6 +75,8 @@ class LinkTable {
   std::unordered_map<Address, Link*> by_address_;
   /// The links that have several paths.
   std::map<NodeId, Link*> with_choice_;
+  /// The visitors' links, by the id of their key.
+  std::map<NodeId, std::vector<NodeId>> visits_;
   LocalTime next_tending_ = kLongAgo;
   RateLimit notices_out_{20ms, 32};
   /// Each may cost the check of a signature.

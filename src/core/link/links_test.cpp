@@ -268,6 +268,26 @@ TEST_F(LinksTest, VisitorDoesNotDisplaceItsNode) {
   EXPECT_EQ(relay->links.peers().size(), 1);
 }
 
+TEST_F(LinksTest, EachVisitOfAnOperatorHasItsOwnLinkUpToABound) {
+  LinkHost desk(network, "unused");
+  relay->links.receive_visitors(desk);
+  std::deque<LinkHost> visits;
+  const auto visit = [&, key = test_credentials("@anna", Role::kEdge)](int count) {
+    for (; count > 0; --count) {
+      visits.emplace_back(network, key, std::nullopt, Presence::kVisitor).dialling = {
+          relay->address};
+    }
+    network.run_for(200ms);
+  };
+  visit(6);
+  for (LinkHost& one : visits) one.links.send(network.now, relay->id(), numbered(7));
+  network.run_for(20ms);
+  EXPECT_EQ(desk.messages.size(), 6);
+  EXPECT_EQ(desk.downs, 0);
+  visit(300);
+  EXPECT_EQ(desk.ups - desk.downs, 256);
+}
+
 TEST(LinksAtScale, AThousandNodesConnectInOneRoundTrip) {
   TestNetwork network;
   LinkHost relay(network, "relay");
