@@ -29,6 +29,8 @@ struct ApiCall {
   ApiBackend& backend;
   ApiToken token;
   Json given;
+  /// Whether the caller still waits. Nothing is proposed for one that has hung up.
+  std::function<bool()> is_awaited;
 
   /// Each is empty if the field is not given.
   [[nodiscard]] std::string text(const char* name) const { return given.value(name, ""); }

@@ -12,6 +12,9 @@ namespace {
 
 using enum ApiFailure::Status;
 
+/// A running node answers within a fraction of this.
+constexpr auto kWaitForAdvice = 2s;
+
 /// A program that misspells a feed must not be told that it is done.
 void refuse_unplanned_feeds(const FactMap& facts, std::span<const Edit> edits) {
   if (std::ranges::empty(facts.under(fact::kFeed))) return;
@@ -28,11 +31,13 @@ class TokensChannel final : public OrderChannel {
  public:
   explicit TokensChannel(const ApiCall& call) : call_(call) {}
 
-  /// The API goes on through other servers while the node beside it is down.
+  /// The API goes on through other servers while the node beside it is down or frozen.
   std::string ask_beside(Verb verb, const DeskRequest& request) override {
     const ApiSettings& settings = call_.backend.settings;
     try {
-      return settings.node.empty() ? "" : ask_node(settings.node_state_dir, {verb, request});
+      return settings.node.empty()
+                 ? ""
+                 : ask_node(settings.node_state_dir, {verb, request}, kWaitForAdvice);
     } catch (const NodeRefusal& refusal) {
       throw ApiFailure(kRefused, refusal.what());
     } catch (const std::runtime_error&) {
@@ -42,13 +47,14 @@ class TokensChannel final : public OrderChannel {
 
   DeskAnswer decide(const DeskRequest& /*request*/, const Drafter& draft) override {
     const ApiToken& token = call_.token;
-    return call_.backend.log.decide([&](const LogClient& client, const std::string& key) {
+    const auto draft_for_token = [&](const LogClient& client, const std::string& key) {
       Change change = draft(client, fmt::format("{} through {}", token.name, key));
       require_own_edits(token, client.log().facts(), change.edits);
       refuse_unplanned_feeds(client.log().facts(), change.edits);
       change.summary = with_remark(change.summary, std::string(kTokenRemark) + token.name);
       return change;
-    });
+    };
+    return call_.backend.log.decide(draft_for_token, call_.is_awaited);
   }
 
  private:
@@ -115,11 +121,7 @@ HttpResponse extend_match(const ApiCall& call) {
       TokensChannel(call).decide({}, [&](const LogClient& client, const std::string& /*author*/) {
         const FactMap& facts = client.log().facts();
         require_match(call.token, facts, name);
-        Duration step = more.value_or(0ns);
-        for (const Rights::Match& match : matches_in_force(facts)) {
-          if (until && match.name == name) step = *until - match.period.until;
-        }
-        if (step < 0ns) throw RefusedChange(name + " ends later than that already");
+        const auto step = request_to_move_end(name, more, until).extension(facts);
         return change_of_end(facts, name, step, client.date());
       }));
 }

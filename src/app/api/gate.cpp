@@ -109,8 +109,8 @@ HttpResponse ApiGate::answer(const ApiEndpoint& endpoint, const HttpRequest& req
   try {
     // The token may have been revoked while its body came.
     ApiToken token = log_in(request);
-    return finished(
-        endpoint.answer({backend_, std::move(token), arguments_of(request, endpoint.fields)}));
+    return finished(endpoint.answer(
+        {backend_, std::move(token), arguments_of(request, endpoint.fields), request.is_awaited}));
   } catch (const ApiFailure& failure) {
     return refusal(failure.status, failure.what());
   } catch (const std::exception& error) {

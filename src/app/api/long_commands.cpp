@@ -30,7 +30,7 @@ CommandResult run_in_turn(const ApiCall& call, Words words) {
     throw ApiFailure(kUnavailable, "the API is busy with other reports");
   const auto give_back = [](std::counting_semaphore<>* held) { held->release(); };
   const std::unique_ptr<std::counting_semaphore<>, decltype(give_back)> place(&places);
-  return run_own_command(std::move(words));
+  return run_own_command(std::move(words), call.is_awaited);
 }
 
 Words report_words(const ApiCall& call) {
@@ -93,7 +93,7 @@ HttpResponse apply_in_turn(const ApiCall& call) {
   for (const char* flag : {"check", "force"}) {
     if (call.flag(flag)) words.push_back(fmt::format("--{}", flag));
   }
-  const CommandResult result = run_own_command(std::move(words));
+  const CommandResult result = run_own_command(std::move(words), call.is_awaited);
   if (file != settings.plan) fs::remove(file);
   const Json standing = Json::parse(result.output, nullptr, false);
   if (!standing.is_object())

@@ -4,6 +4,7 @@
 // for each, which can be ended, and which gives its memory back.
 
 #include <filesystem>
+#include <functional>
 #include <vector>
 
 #include "os/net/file_descriptor.h"
@@ -32,7 +33,9 @@ struct CommandResult {
   std::string complaint;
 };
 
-/// Throws ApiFailure if the command is killed or takes two minutes.
-CommandResult run_own_command(std::vector<std::string> words);
+/// Throws ApiFailure if the command is killed or takes two minutes. It proposes a change only while
+/// that `is_awaited`.
+CommandResult run_own_command(std::vector<std::string> words,
+                              const std::function<bool()>& is_awaited);
 
 }  // namespace lockstep

@@ -75,12 +75,14 @@ void RemoteLog::read(DeskRequest::Kind how, const std::function<void(const Decis
   use(client_.log());
 }
 
-DeskAnswer RemoteLog::decide(const OrderChannel::Drafter& draft) {
+DeskAnswer RemoteLog::decide(const OrderChannel::Drafter& draft,
+                             const std::function<bool()>& is_awaited) {
   DeskAnswer answer;
   change([&](const Turn& turn) {
     answer = visit(turn, [&](const Signer& key) {
       return client_.decide(
-          key, [&] { return failing_as(kRefused, [&] { return draft(client_, name_of(key)); }); });
+          key, [&] { return failing_as(kRefused, [&] { return draft(client_, name_of(key)); }); },
+          is_awaited);
     });
   });
   return answer;

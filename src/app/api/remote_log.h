@@ -1,7 +1,7 @@
 #pragma once
 
 // The API's copy of the log of decisions, which any thread may use. It fetches only what it lacks.
-// A server takes one visit at a time from each key, so requests take turns.
+// Requests take turns at it.
 
 #include <atomic>
 
@@ -31,9 +31,9 @@ class RemoteLog final : ServerDesk {
 
   std::shared_ptr<const InForce> in_force();
   void read(DeskRequest::Kind how, const std::function<void(const DecisionLog&)>& use);
-  DeskAnswer decide(const OrderChannel::Drafter& draft);
+  DeskAnswer decide(const OrderChannel::Drafter& draft, const std::function<bool()>& is_awaited);
   DeskAnswer revoke(const ControlRecord& revocation);
-  /// Runs `work`, which may change the log, while nothing else visits a server with this key.
+  /// Runs `work`, which may change the log, in a turn of its own.
   void change(const std::function<void(const Turn&)>& work);
 
  private:

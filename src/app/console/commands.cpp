@@ -68,7 +68,19 @@ void set_slate(const Arguments& given) {
 
 void move_end(const Arguments& given) {
   const auto more = given.length.empty() ? std::nullopt : std::optional(length_of(given.length));
-  tell(CommandLine(given).move_end(given.subject, more));
+  tell(CommandLine(given).move_end(given.subject, more, parse_utc(given.until)),
+       more ? "a repeat would add the length twice, so to be sure, name the new end with --until "
+              "in its place"
+            : kRunAgain);
+}
+
+void extend(const Arguments& given) {
+  if (given.length.empty() && given.until.empty()) throw CLI::RequiredError("LENGTH");
+  move_end(given);
+}
+
+std::string check_date(const std::string& text) {
+  return parse_utc(text) ? "" : "write a date in UTC, as 2027-06-14T19:00";
 }
 
 void revoke(const Arguments& given) {
@@ -190,16 +202,17 @@ void add_control_commands(CLI::App& app) {
       set.add_control("off-air", "Quiet the alarms until the next match, or a stated end",
                       RecordKind::kOffAir, true);
   resting->add_option("--until", arguments.until, "In UTC, as 2027-06-14T19:00")
-      ->check([](const std::string& text) {
-        return parse_utc(text) ? "" : "write a date in UTC, as 2027-06-14T19:00";
-      })
+      ->check(check_date)
       ->excludes(resting->add_option("--for", arguments.length, "Such as 15m"));
   set.add_control("on-air", "Arm the alarms again", RecordKind::kOffAir, false);
   CLI::App* extending = set.add_remote(
-      "extend", "Put off a match's end, with its rights, alarms and report", "NODE.toml", move_end);
+      "extend", "Put off a match's end, with its rights, alarms and report", "NODE.toml", extend);
   CommandSet::add_name(extending, "MATCH", arguments.subject);
   extending->add_option("LENGTH", arguments.length, "Such as 30m")
-      ->required()
+      ->excludes(extending
+                     ->add_option("--until", arguments.until,
+                                  "Or the new end in UTC, which is safe to repeat")
+                     ->check(check_date))
       ->check([](const std::string& text) {
         return text.empty() ? "write a length, such as 30m" : "";
       });

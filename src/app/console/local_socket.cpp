@@ -12,6 +12,7 @@
 #include <memory>
 
 #include "os/net/control_message.h"
+#include "os/net/hang_up.h"
 
 namespace lockstep {
 namespace {
@@ -75,9 +76,8 @@ ssize_t receive_whole(const FileDescriptor& socket, std::string& bytes) {
   return size;
 }
 
-Reply reply_to(FileDescriptor caller) {
-  return [socket = std::make_shared<FileDescriptor>(std::move(caller))](bool succeeded,
-                                                                        std::string_view answer) {
+Reply reply_to(std::shared_ptr<FileDescriptor> caller) {
+  return [socket = std::move(caller)](bool succeeded, std::string_view answer) {
     send_whole(*socket, fmt::format("{}{}", succeeded ? '+' : '-', answer), MSG_DONTWAIT);
   };
 }
@@ -126,9 +126,11 @@ void LocalListener::serve(const std::function<void(const NodeCommand&, Reply)>& 
     if (size < 0 && errno == EAGAIN) {
       callers_.push_back(std::move(caller));
     } else if (size > 0) {
-      Reply reply = reply_to(std::move(caller));
-      const std::optional<NodeCommand> request = decode_body<NodeCommand>(bytes_of(packet));
+      const auto socket = std::make_shared<FileDescriptor>(std::move(caller));
+      Reply reply = reply_to(socket);
+      std::optional<NodeCommand> request = decode_body<NodeCommand>(bytes_of(packet));
       if (request) {
+        request->request.is_awaited = [socket] { return !has_hung_up(socket->get()); };
         handle(*request, std::move(reply));
       } else {
         reply(false, "the node runs another release; use that release's command");
@@ -137,12 +139,12 @@ void LocalListener::serve(const std::function<void(const NodeCommand&, Reply)>& 
   }
 }
 
-std::string ask_node(const std::filesystem::path& state_dir, const NodeCommand& request) {
+std::string ask_node(const std::filesystem::path& state_dir, const NodeCommand& request,
+                     std::optional<std::chrono::seconds> limit) {
   const std::string what = "cannot reach the node through " + state_dir.string();
   const FileDescriptor node(checked(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0), what));
-  const timeval patience{.tv_sec = request.verb == Verb::kUpgrade ? 60
-                                   : request.verb == Verb::kDesk  ? 15
-                                                                  : 10};
+  const auto usual = request.verb == Verb::kUpgrade ? 60s : request.verb == Verb::kDesk ? 15s : 10s;
+  const timeval patience{.tv_sec = limit.value_or(usual).count()};
   setsockopt(node.get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
   setsockopt(node.get(), SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof patience);
   const FileDescriptor folder(open_folder(state_dir));
@@ -158,7 +160,7 @@ std::string ask_node(const std::filesystem::path& state_dir, const NodeCommand& 
   checked(send_whole(node, text_of(encode_body(request)), 0), what);
   std::string answer;
   if (receive_whole(node, answer) <= 0) {
-    throw std::runtime_error("the node gave no answer, so what it did is unknown; see its log");
+    throw NodeSilence("the node gave no answer, so what it did is unknown; see its log");
   }
   if (answer.front() != '+') throw NodeRefusal(answer.substr(1));
   return answer.substr(1);

@@ -71,8 +71,14 @@ struct NodeRefusal : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// The node's answer. Throws one of those, or std::runtime_error if there is no answer.
-std::string ask_node(const std::filesystem::path& state_dir, const NodeCommand& request);
+struct NodeSilence : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// The node's answer. Throws one of those, or std::runtime_error if the node cannot be reached. By
+/// default it waits for as long as the verb can take.
+std::string ask_node(const std::filesystem::path& state_dir, const NodeCommand& request,
+                     std::optional<std::chrono::seconds> limit = {});
 
 template <class Answer>
 Answer ask_node_for(const std::filesystem::path& state_dir, const NodeCommand& request) {

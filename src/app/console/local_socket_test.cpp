@@ -25,6 +25,17 @@ TEST(LocalSocket, CarriesMegabytesEitherWay) {
   EXPECT_TRUE(ask_node(folder.path(), {.request = {.name = text}}) == text);
 }
 
+TEST(LocalSocket, TheNodeKnowsThatACommandHasGivenUp) {
+  const lab::WorkFolder folder;
+  LocalListener listener(folder.path());
+  EXPECT_THROW(ask_node(folder.path(), {}, 1s), NodeSilence);
+  std::optional<bool> is_awaited;
+  listener.serve([&](const NodeCommand& command, const Reply& /*reply*/) {
+    is_awaited = command.request.is_awaited();
+  });
+  EXPECT_EQ(is_awaited, false);
+}
+
 // A handled signal interrupts the wait just as Ctrl-Z and `fg` do.
 TEST(LocalSocket, ACommandThatIsInterruptedStillGetsItsAnswer) {
   const lab::WorkFolder folder;

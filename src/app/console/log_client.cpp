@@ -14,6 +14,8 @@ namespace {
 /// For which a command goes on trying while others come first.
 constexpr Duration kContention = 20s;
 
+DeskAnswer abandoned() { return {.outcome = {Outcome::Kind::kRefused, "its caller has gone"}}; }
+
 }  // namespace
 
 bool is_node_file(const std::string& where) { return where.ends_with(".toml"); }
@@ -61,6 +63,7 @@ std::string name_of(const Signer& signer) {
 
 DeskAnswer LogClient::read(DeskRequest::Kind how) {
   DeskAnswer answer = desk_.ask({.kind = how, .have = log_.position()});
+  if (how == DeskRequest::Kind::kSettle) lacks_votes_ = answer.outcome.kind != Outcome::Kind::kDone;
   require_done(answer);
   // A client that lives long can outlast a set that has begun again with empty disks.
   if (answer.head && *answer.head < log_.position())
@@ -74,21 +77,45 @@ DeskAnswer LogClient::read(DeskRequest::Kind how) {
   return answer;
 }
 
-DeskAnswer LogClient::decide(const Signer& signer, const std::function<Change()>& draft) {
+DeskAnswer LogClient::propose(const DeskRequest& request, std::string summary) {
+  DeskAnswer answer = desk_.ask(request);
+  answer.summary = std::move(summary);
+  const Position own = request.entry->position();
+  if (answer.outcome.kind == Outcome::Kind::kDone) {
+    // The first entry of a generation bears no votes.
+    log_.merge(own.index == 1 ? std::vector{*request.entry} : answer.entries);
+    answer.outcome.index = own.index;
+    if (!log_.contains(own))
+      answer.outcome = {Outcome::Kind::kUnknown, "the server did not show the keepers' votes"};
+  } else if (std::ranges::count(answer.entries, own, &SignedEntry::position) > 0) {
+    answer.outcome.kind = Outcome::Kind::kUnknown;
+  }
+  return answer;
+}
+
+DeskAnswer LogClient::decide(const Signer& signer, const std::function<Change()>& draft,
+                             const std::function<bool()>& is_awaited) {
   for (const LocalTime end = local_now() + kContention;;) {
     read(DeskRequest::Kind::kSettle);
     Change change = draft();
+    // A caller that is here now was here when the head was read, so its later commands follow this.
+    if (!is_awaited()) return abandoned();
     change.date = date_;
     change.nonce = SecretSource(random_seed()).next_number();
-    DeskAnswer answer =
-        desk_.ask({.kind = DeskRequest::Kind::kPropose, .entry = log_.draft(change, signer)});
-    answer.summary = change.summary;
-    if (answer.outcome.kind == Outcome::Kind::kDone) log_.merge(answer.entries);
+    DeskAnswer answer = propose(
+        {.kind = DeskRequest::Kind::kPropose, .entry = log_.draft(change, signer)}, change.summary);
     if (answer.outcome.kind != Outcome::Kind::kOvertaken || local_now() > end) return answer;
   }
 }
 
 DeskAnswer LogClient::renew(const Authority& key, const std::function<Change()>& draft) {
+  for (const LocalTime end = local_now() + kContention;;) {
+    DeskAnswer answer = try_to_renew(key, draft);
+    if (answer.outcome.kind != Outcome::Kind::kOvertaken || local_now() > end) return answer;
+  }
+}
+
+DeskAnswer LogClient::try_to_renew(const Authority& key, const std::function<Change()>& draft) {
   DeskAnswer survey = read(DeskRequest::Kind::kSurvey);
   if (survey.keepers.empty())
     throw std::runtime_error("nothing was changed: that server cannot write to its disk");
@@ -105,26 +132,36 @@ DeskAnswer LogClient::renew(const Authority& key, const std::function<Change()>&
   // Rights that were lost must not turn into every feed for everyone.
   if (survey.has_lost_rights && change.edits.empty())
     change.edits = edits_for_table({}, facts_of({}), {date_, name_of(key)});
-  const SignedEntry first =
-      log_.draft_generation(generation, change, key, std::move(survey.keepers));
-  DeskAnswer answer = desk_.ask({.kind = DeskRequest::Kind::kPropose, .entry = first});
-  answer.summary = change.summary;
-  if (answer.outcome.kind == Outcome::Kind::kDone) log_.merge({&first, 1});
-  return answer;
+  DeskRequest request{
+      .kind = DeskRequest::Kind::kPropose,
+      .entry = log_.draft_generation(generation, change, key, std::move(survey.keepers)),
+      .is_forced = lacks_votes_,
+      .made_from = log_.position()};
+  DeskAnswer voted = propose(request, change.summary);
+  if (request.is_forced || !voted.entries.empty() || voted.outcome.kind == Outcome::Kind::kDone ||
+      voted.outcome.kind == Outcome::Kind::kOvertaken) {
+    return voted;
+  }
+  request.is_forced = true;
+  DeskAnswer forced = propose(request, change.summary);
+  // A keeper may still hold its vote for the entry.
+  if (forced.outcome.kind == Outcome::Kind::kRefused) forced.outcome.kind = voted.outcome.kind;
+  return forced;
 }
 
-void require_done(const DeskAnswer& answer) {
+void require_done(const DeskAnswer& answer, std::string_view if_unknown) {
   if (answer.outcome.kind == Outcome::Kind::kDone) return;
   if (answer.outcome.kind != Outcome::Kind::kUnknown)
     throw std::runtime_error("nothing was changed: " + answer.outcome.reason);
   throw std::runtime_error(fmt::format(
       "it is unknown whether {}: {}.\nIt may yet take effect, but never over a later change. "
-      "`lockstep controls` lists what is in force; to be sure, run this again",
-      answer.summary.empty() ? "the change was made" : answer.summary, answer.outcome.reason));
+      "`lockstep controls` lists what is in force; {}",
+      answer.summary.empty() ? "the change was made" : answer.summary, answer.outcome.reason,
+      if_unknown));
 }
 
-void tell(const DeskAnswer& answer) {
-  require_done(answer);
+void tell(const DeskAnswer& answer, std::string_view if_unknown) {
+  require_done(answer, if_unknown);
   fmt::print("Done: {}.\n", answer.summary);
   if (answer.outcome.index > 0)
     fmt::print("It is entry {} of the log, and most of its keepers have stored it.\n",

@@ -4,6 +4,7 @@
 // trust that server. It signs each change for one place, and so never overwrites what it has not
 // seen.
 
+#include "app/console/caller_line.h"
 #include "app/console/server_desk.h"
 #include "core/control/rules.h"
 
@@ -35,11 +36,14 @@ class LogClient {
 
   /// Brings log() up to the server's. Throws std::runtime_error if that fails.
   DeskAnswer read(DeskRequest::Kind how);
-  /// Calls `draft` on the newest head, and again whenever another change comes first.
-  DeskAnswer decide(const Signer& signer, const std::function<Change()>& draft);
+  /// Calls `draft` on the newest head, and again whenever another change comes first, but only for
+  /// as long as the change `is_awaited`. It is done only once the entry is back with its votes.
+  DeskAnswer decide(const Signer& signer, const std::function<Change()>& draft,
+                    const std::function<bool()>& is_awaited = is_this_command_awaited);
 
   /// Begins a new generation with what the server has in force and with that change, and with the
-  /// keepers that it suggests. It needs no vote, so it loses what only other servers have.
+  /// keepers that it suggests. It takes its turn like any change. If the old keepers cannot vote it
+  /// does without them, and then loses what only other servers have.
   DeskAnswer renew(const Authority& key, const std::function<Change()>& draft);
 
   [[nodiscard]] const DecisionLog& log() const { return log_; }
@@ -47,15 +51,23 @@ class LogClient {
   [[nodiscard]] UtcTime date() const { return date_; }
 
  private:
+  DeskAnswer propose(const DeskRequest& request, std::string summary);
+  DeskAnswer try_to_renew(const Authority& key, const std::function<Change()>& draft);
+
   ServerDesk& desk_;
   Credentials ours_;
   DecisionLog log_;
   UtcTime date_{};
+  /// The keepers could not vote when they were last asked.
+  bool lacks_votes_ = false;
 };
 
+inline constexpr std::string_view kRunAgain = "to be sure, run this again";
+
 /// Throws std::runtime_error, which says whether anything may have changed, unless it is done.
-void require_done(const DeskAnswer& answer);
+/// `if_unknown` says how the request can safely be repeated.
+void require_done(const DeskAnswer& answer, std::string_view if_unknown = kRunAgain);
 /// The same, and prints that it is done.
-void tell(const DeskAnswer& answer);
+void tell(const DeskAnswer& answer, std::string_view if_unknown = kRunAgain);
 
 }  // namespace lockstep

@@ -45,6 +45,14 @@ ControlRecord latency_record(const std::string& text) {
   return {.kind = RecordKind::kLatency, .latency = *latency};
 }
 
+DeskRequest request_to_move_end(const std::string& match, std::optional<Duration> more,
+                                std::optional<UtcTime> until) {
+  return {.kind = until ? DeskRequest::Kind::kExtendUntil : DeskRequest::Kind::kMoveEnd,
+          .name = match,
+          .length = more,
+          .until = until};
+}
+
 OrderChannel::Advised OrderChannel::give_control(const DeskRequest& request) {
   const ControlRecord& control = request.records.front();
   std::string advice = ask_beside(Verb::kAdvise, request);
@@ -71,11 +79,13 @@ OrderChannel::Advised OrderChannel::give_control(const DeskRequest& request) {
   return {std::move(answer), std::move(advice)};
 }
 
-DeskAnswer OrderChannel::move_end(const std::string& match, std::optional<Duration> more) {
-  return decide({.kind = DeskRequest::Kind::kMoveEnd, .name = match, .length = more},
-                [&](const LogClient& client, const std::string& /*author*/) {
-                  return change_of_end(client.log().facts(), match, more, client.date());
-                });
+DeskAnswer OrderChannel::move_end(const std::string& match, std::optional<Duration> more,
+                                  std::optional<UtcTime> until) {
+  const DeskRequest request = request_to_move_end(match, more, until);
+  return decide(request, [&](const LogClient& client, const std::string& /*author*/) {
+    const FactMap& facts = client.log().facts();
+    return change_of_end(facts, match, request.extension(facts), client.date());
+  });
 }
 
 DeskAnswer OrderChannel::undo(const Credentials& ours, const std::string& author,

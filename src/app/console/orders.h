@@ -12,6 +12,9 @@ namespace lockstep {
 Duration length_of(const std::string& text);
 ControlRecord latency_record(const std::string& text);
 
+DeskRequest request_to_move_end(const std::string& match, std::optional<Duration> more,
+                                std::optional<UtcTime> until);
+
 /// The control is in the log, but a feed does not obey it.
 struct Disobeyed : std::runtime_error {
   using std::runtime_error::runtime_error;
@@ -35,8 +38,9 @@ class OrderChannel {
 
   /// May throw Disobeyed.
   Advised give_control(const DeskRequest& request);
-  /// With nothing `more`, the match ends now.
-  DeskAnswer move_end(const std::string& match, std::optional<Duration> more);
+  /// With neither `more` nor `until`, the match ends now.
+  DeskAnswer move_end(const std::string& match, std::optional<Duration> more,
+                      std::optional<UtcTime> until);
   /// `ours` is any key of the set.
   DeskAnswer undo(const Credentials& ours, const std::string& author, std::uint64_t since);
 };

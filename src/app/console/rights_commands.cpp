@@ -82,9 +82,24 @@ void edit_rights(const RightsArguments& given) {
 
 void hand_over(const RightsArguments& given) {
   const std::unique_ptr<ServerDesk> desk = desk_at(given.target, given.admitting_key);
-  tell(desk->ask({.kind = DeskRequest::Kind::kFile,
-                  .file = load_rights(given.file),
-                  .is_forced = given.is_forced}));
+  const RightsFile file = load_rights(given.file);
+  // Only a server on this machine can tell whether the command still waits, so no other may sign.
+  if (dynamic_cast<LocalDesk*>(desk.get()) != nullptr) {
+    return tell(
+        desk->ask({.kind = DeskRequest::Kind::kFile, .file = file, .is_forced = given.is_forced}));
+  }
+  const Signer signer = load_signer(given.admitting_key);
+  LogClient client(*desk, checker_for(signer));
+  try {
+    tell(client.decide(signer, [&] {
+      Change change = change_of_file(file, given.is_forced);
+      // The entry then only shows that the keepers have stored the file.
+      if (is_in_force(file, client.log().facts())) change.document.clear();
+      return change;
+    }));
+  } catch (const RefusedChange& refusal) {
+    tell({.outcome = {Outcome::Kind::kRefused, refusal.what()}});
+  }
 }
 
 }  // namespace

@@ -12,6 +12,14 @@ class ServerDesk {
 
   /// For each request; see DeskRequest::admitted.
   std::vector<AdmittedServer> admitted;
+
+ protected:
+  static DeskAnswer unanswered(DeskRequest::Kind asked, std::string why) {
+    using enum DeskRequest::Kind;
+    const bool only_reads = asked == kRead || asked == kSettle || asked == kSurvey;
+    return {.outcome = {only_reads ? Outcome::Kind::kRefused : Outcome::Kind::kUnknown,
+                        std::move(why)}};
+  }
 };
 
 /// A node on this machine.
@@ -21,7 +29,12 @@ class LocalDesk final : public ServerDesk {
 
   DeskAnswer ask(DeskRequest request) override {
     request.admitted = admitted;
-    return ask_node_for<DeskAnswer>(state_dir_, {Verb::kDesk, std::move(request)});
+    const DeskRequest::Kind asked = request.kind;
+    try {
+      return ask_node_for<DeskAnswer>(state_dir_, {Verb::kDesk, std::move(request)});
+    } catch (const NodeSilence&) {
+      return unanswered(asked, "the node gave no answer; see its log");
+    }
   }
 
  private:

@@ -62,7 +62,8 @@ DeskVisit::DeskVisit(const Signer& signer, std::span<const HostPort> places)
 }
 
 DeskAnswer DeskVisit::ask(DeskRequest request) {
-  request.number = ++requests_;
+  // Drawn at random, so that no answer to another visit can pass for this one's.
+  request.number = asked_ = SecretSource(random_seed()).next_number();
   request.admitted = admitted;
   answer_.reset();
   courier_.send(local_now(), server_, Letter::kRequest, request);
@@ -77,10 +78,8 @@ DeskAnswer DeskVisit::ask(DeskRequest request) {
            now > heard_at + DeskRequest::kPatience + kPatience;
   });
   if (answer_) return *std::move(answer_);
-  const bool may_change =
-      request.kind != DeskRequest::Kind::kRead && request.kind != DeskRequest::Kind::kSettle;
-  return {.outcome = {may_change ? Outcome::Kind::kUnknown : Outcome::Kind::kRefused,
-                      refusal_of_server().empty() ? "the server stopped answering" : refusal_}};
+  return unanswered(request.kind,
+                    refusal_of_server().empty() ? "the server stopped answering" : refusal_);
 }
 
 std::string DeskVisit::refusal_of_server() const {
@@ -178,7 +177,7 @@ void DeskVisit::handle_message(LocalTime now, LocalTime /*arrived*/, const Peer&
                       std::back_inserter(receipts_));
   } else if (const auto letter = courier_.handle_message(now, from, message)) {
     std::optional<DeskAnswer> answer = decode_body<DeskAnswer>(letter->body);
-    if (answer && from.id == server_ && answer->number == requests_) answer_ = std::move(answer);
+    if (answer && from.id == server_ && answer->number == asked_) answer_ = std::move(answer);
   }
 }
 

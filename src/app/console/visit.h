@@ -82,7 +82,8 @@ class DeskVisit final : public ServerDesk, DatagramSink, LinkListener, EventSink
   std::vector<PlanReceipt> receipts_;
   Courier courier_{links_};
   NodeId server_{};
-  std::uint64_t requests_ = 0;
+  /// The number of the last request.
+  std::uint64_t asked_ = 0;
   std::optional<DeskAnswer> answer_;
 };
 

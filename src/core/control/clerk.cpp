@@ -11,7 +11,8 @@ using enum Outcome::Kind;
 
 constexpr size_t kMostJobs = 64;
 constexpr Duration kAskAgain = 1s;
-/// Proposers that outbid each other wait at random, for up to this times their losses.
+/// Proposers that outbid each other wait at random, for up to this times their earlier losses. A
+/// first loss costs no wait, since it is mostly to a ballot that has long been given up.
 constexpr Duration kBackOff = 400ms;
 /// For the servers that could be seated to say so, unless two relays have.
 constexpr Duration kWaitForCandidates = 2s;
@@ -32,8 +33,8 @@ void Clerk::submit(LocalTime now, Drafter drafter, Duration patience, Report rep
   jobs_.push_back({std::move(drafter), std::move(report), now + patience});
 }
 
-void Clerk::submit(LocalTime now, SignedEntry entry, Duration patience, Report report) {
-  const Digest parent = entry.read_header().place.hash;
+void Clerk::submit(LocalTime now, SignedEntry entry, const Digest& parent, Duration patience,
+                   Report report) {
   const size_t waiting = jobs_.size();
   const auto check = [this, entry = std::move(entry)](LocalTime /*now*/) {
     log_.check_proposal(entry);
@@ -99,7 +100,12 @@ bool Clerk::settle_job(LocalTime now) {
     jobs_.pop_front();
     return true;
   }
-  if (job.entry && job.entry->read_header().place.hash != log_.position().hash) job.entry.reset();
+  if (job.entry && !log_.contains(job.head)) {
+    // The entry may have been chosen, and be part of what a new generation begins with.
+    finish(now, {kUnknown, "the log was renewed or replaced during the vote"});
+    return true;
+  }
+  if (job.head != log_.position()) job.entry.reset();
   if (job.only_after && job.only_after != log_.position().hash) {
     finish(now, {kOvertaken, "another change came first"});
   } else if (now >= job.deadline) {
@@ -116,7 +122,8 @@ bool Clerk::advance(LocalTime now, bool is_log_stored) {
   review_storing(now, is_log_stored);
   if (round_ && round_->question.head != log_.position()) {
     round_.reset();
-    highest_round_ = rounds_lost_ = 0;
+    highest_round_ = 0;
+    if (!jobs_.empty()) jobs_.front().rounds_lost = 0;
   }
   if (jobs_.empty()) return false;
 
@@ -216,6 +223,7 @@ std::optional<SignedEntry> Clerk::draft_job(LocalTime now) {
   std::optional<SignedEntry> entry = job.drafter(now);
   const std::string objection = entry ? voter_.objection_to(now, *entry) : "";
   if (!objection.empty()) throw RefusedChange(objection);
+  job.head = log_.position();
   return job.entry = std::move(entry);
 }
 
@@ -266,8 +274,9 @@ void Clerk::handle_answer(LocalTime now, NodeId from, VoteAnswer answer) {
     // One voter's word must not put the next ballot beyond what the others will promise.
     highest_round_ = std::clamp(answer.box.promised.round, highest_round_, highest_round_ + 1000);
     if (round.retry_at != kNever) return;
-    const auto longest = static_cast<std::uint64_t>((kBackOff * ++rounds_lost_).count());
-    round.retry_at = now + Duration(secrets_.next_number() % longest);
+    const auto longest =
+        static_cast<std::uint64_t>((kBackOff * jobs_.front().rounds_lost++).count());
+    round.retry_at = now + Duration(secrets_.next_number() % (longest + 1));
     return;
   }
   const auto index = static_cast<size_t>(voter - round.voters.begin());
@@ -298,8 +307,9 @@ void Clerk::commit(LocalTime now) {
   SignedEntry entry = round.question.entry.value();
   entry.ballot = round.question.ballot;
   entry.votes.clear();
+  const bool bears_votes = !entry.read_header().is_unvoted;
   for (const auto& [voter, answer] : round.answers) {
-    if (!round.question.is_on_seating && entry.votes.size() < majority_of(round.voters.size()))
+    if (bears_votes && entry.votes.size() < majority_of(round.voters.size()))
       entry.votes.push_back({static_cast<std::uint8_t>(voter), answer.vote, answer.candidacy});
   }
   hooks_.commit(now, entry);

@@ -56,8 +56,9 @@ class Clerk {
 
   /// `report` is called once, within `patience`.
   void submit(LocalTime now, Drafter drafter, Duration patience, Report report);
-  /// For an entry that is signed already.
-  void submit(LocalTime now, SignedEntry entry, Duration patience, Report report);
+  /// For an entry that is signed already, and may follow only the head with the hash `parent`.
+  void submit(LocalTime now, SignedEntry entry, const Digest& parent, Duration patience,
+              Report report);
   /// Reports once a majority has stored an entry that needed no vote.
   void await_storing(LocalTime now, const Position& entry, Duration patience, Report report);
   /// Those that have yet to store the log up to there, for it to be confirmed.
@@ -81,9 +82,12 @@ class Clerk {
     LocalTime deadline;
     /// The parent of an entry that cannot be drafted again.
     std::optional<Digest> only_after;
-    /// The last entry that was put to the vote.
+    /// The last entry that was put to the vote, and the head that it was to follow.
     std::optional<SignedEntry> entry;
+    Position head;
     std::string objection;
+    /// Since the head last moved.
+    unsigned rounds_lost = 0;
   };
   struct Storing {
     Position entry;
@@ -134,7 +138,6 @@ class Clerk {
   std::optional<Round> round_;
   /// The highest that has been seen in the vote on this head.
   std::uint64_t highest_round_ = 0;
-  unsigned rounds_lost_ = 0;
   std::string doubt_;
   RateLimit pleas_{1s};
 };

@@ -18,9 +18,11 @@ struct DeskRequest {
     kRevoke,
     /// As kRead, and who could keep a new generation.
     kSurvey,
-    // These two are signed by the source itself, so no visitor may ask for them.
+    // These are signed by the source itself, so no visitor may ask for them.
     kControl,
     kMoveEnd,
+    /// As kMoveEnd, but to `until`, so that a repeat adds nothing.
+    kExtendUntil,
   };
 
   /// How long a server works on one.
@@ -31,7 +33,7 @@ struct DeskRequest {
   Position have;
   std::optional<SignedEntry> entry;
   RightsFile file;
-  /// Even a file that changes other rights, or the server's own revocation.
+  /// Even a file that changes other rights, the server's own revocation, or a renewal with no vote.
   bool is_forced = false;
   /// Revocations, or one control.
   std::vector<ControlRecord> records;
@@ -39,11 +41,18 @@ struct DeskRequest {
   std::string name;
   /// By how much to extend the match, which otherwise ends now; or how long off-air is to last.
   std::optional<Duration> length;
-  /// Or when off-air is to end.
+  /// Or when off-air or the match is to end.
   std::optional<UtcTime> until;
   /// The servers that the admitting key's folder knows of, if the command can see that.
   std::vector<AdmittedServer> admitted;
+  /// If the entry begins a generation: the head that it was made from, and alone may follow.
+  std::optional<Position> made_from;
+  /// Whether the caller still waits. It does not travel: the socket that took the request sets it.
+  /// The server signs nothing for a caller that has gone, who may have given a later command since.
+  std::function<bool()> is_awaited;
 
+  /// By how much the match is to be extended, or nothing if it ends now. Throws RefusedChange.
+  [[nodiscard]] std::optional<Duration> extension(const FactMap& facts) const;
   /// Of a control that is given at `date`. Throws RefusedChange if it has ended already.
   [[nodiscard]] Period period(UtcTime date) const {
     const Period lasting{date, length ? date + *length : until.value_or(Period{}.until)};
@@ -52,7 +61,8 @@ struct DeskRequest {
   }
   static auto fields(auto& self) {
     return std::tie(self.kind, self.number, self.have, self.entry, self.file, self.is_forced,
-                    self.records, self.name, self.length, self.until, self.admitted);
+                    self.records, self.name, self.length, self.until, self.admitted,
+                    self.made_from);
   }
 };
 
@@ -80,6 +90,10 @@ struct DeskAnswer {
                     self.has_lost_rights, self.head);
   }
 };
+
+/// What handing over a rights file comes to, whoever signs the entry.
+Change change_of_file(const RightsFile& file, bool is_forced);
+[[nodiscard]] bool is_in_force(const RightsFile& file, const FactMap& facts);
 
 using DeskReply = std::function<void(LocalTime, DeskAnswer)>;
 

@@ -85,13 +85,6 @@ void Replica::take(LocalTime now, std::span<const SignedEntry> entries) {
   for (const Peer* peer : around_.live_servers(now)) exchange_.review(now, *peer);
 }
 
-Change Replica::change_for(const RightsFile& file, bool is_forced) const {
-  const TableStamp stamp = file.read().value_or(FiledTable{}).stamp;
-  return {.summary = fmt::format("the rights signed {} by {} are in force", date_text(stamp.serial),
-                                 stamp.signed_by),
-          .document = pack(FiledDocument{file, is_forced})};
-}
-
 void Replica::add_documents(LocalTime now) {
   const Position before = log_.position();
   const auto add = [&](const Change& change) {
@@ -109,7 +102,7 @@ void Replica::add_documents(LocalTime now) {
   }
   if (filed_) standing_ = FileStanding::of(*filed_, log_.facts());
   if (log_.keepers().empty() && standing_.kind == FileStanding::Kind::kSuccessor) {
-    add(change_for(file_, false));
+    add(change_of_file(file_, false));
     standing_ = FileStanding::of(*filed_, log_.facts());
   }
   if (log_.position() == before) return;
@@ -162,7 +155,7 @@ void Replica::propose_file(LocalTime now) {
   }
   const auto draft = [this](LocalTime at) -> std::optional<SignedEntry> {
     if (standing_.kind != FileStanding::Kind::kSuccessor) return std::nullopt;
-    return clerk_.draft(at, change_for(file_, false));
+    return clerk_.draft(at, change_of_file(file_, false));
   };
   clerk_.submit(now, draft, 3s, [this](LocalTime /*at*/, const Outcome& outcome) {
     const std::string complaint = "the file's rights are not in force yet: " + outcome.reason;
@@ -197,8 +190,8 @@ Change Replica::change_for(LocalTime now, const DeskRequest& request) const {
   const UtcTime date = around_.date(now);
   Change change;
   std::vector<std::string> feeds{request.name};
-  if (request.kind == Asked::kMoveEnd) {
-    change = change_of_end(log_.facts(), request.name, request.length, date);
+  if (request.kind != Asked::kControl) {
+    change = change_of_end(log_.facts(), request.name, request.extension(log_.facts()), date);
     feeds = log_.facts().get<MatchFact>(fact::key(fact::kMatch, request.name)).value().feeds;
   } else {
     if (request.name.empty()) feeds = own.published_feeds();
@@ -231,27 +224,59 @@ DeskAnswer Replica::answer_with_log(LocalTime now, const DeskRequest& request) c
   return answer;
 }
 
-void Replica::propose(LocalTime now, SignedEntry entry, Duration patience, const DeskReply& reply) {
+void Replica::propose(LocalTime now, DeskRequest request, Duration patience,
+                      const DeskReply& reply) {
+  SignedEntry& entry = *request.entry;
   const Position place = entry.position();
   // The command gets its entry back with the votes, and so holds the log that it has made.
   const auto report = [=, this](LocalTime at, const Outcome& outcome) {
     DeskAnswer answer{.outcome = outcome};
-    if (place.index > 1 && log_.contains(place))
+    if (place.index > 0 && log_.contains(place))
       answer.entries = {log_.entries().at(place.index - 1)};
     reply(at, std::move(answer));
   };
-  const bool begins_generation = !entry.author && place.index == 1;
-  if (!begins_generation) return clerk_.submit(now, std::move(entry), patience, report);
+  if (place.index > 0 && log_.contains(place))
+    return clerk_.await_storing(now, place, patience, report);
+  if (entry.author || place.index != 1) {
+    const Digest parent = entry.read_header().place.hash;
+    return clerk_.submit(now, std::move(entry), parent, patience, report);
+  }
+  if (request.made_from && request.made_from != log_.position())
+    return report(now, {Outcome::Kind::kOvertaken, "another change came first"});
+  if (request.made_from && !request.is_forced && !log_.keepers().empty())
+    return clerk_.submit(now, std::move(entry), request.made_from->hash, patience, report);
   take(now, {&entry, 1});
   if (!log_.contains(place))
     return report(now, {Outcome::Kind::kRefused, "the server has a later generation"});
   clerk_.await_storing(now, place, patience, report);
 }
 
-void Replica::serve(LocalTime now, DeskRequest request, Duration patience, DeskReply reply) {
+void Replica::sign_for(LocalTime now, const DeskRequest& request, Duration patience,
+                       const DeskReply& reply) {
   const auto summary = std::make_shared<std::string>();
   const auto report = [reply, summary](LocalTime at, const Outcome& outcome) {
     reply(at, {.outcome = outcome, .summary = *summary});
+  };
+  const auto draft = [=, this](LocalTime at) -> std::optional<SignedEntry> {
+    if (request.is_awaited && !request.is_awaited()) throw RefusedChange("its caller has gone");
+    const bool is_file = request.kind == Asked::kFile;
+    const Change change =
+        is_file ? change_of_file(request.file, request.is_forced) : change_for(at, request);
+    *summary = change.summary;
+    if (is_file && is_in_force(request.file, log_.facts())) return std::nullopt;
+    return clerk_.draft(at, change);
+  };
+  const LocalTime deadline = now + patience;
+  clerk_.submit(now, draft, patience, [=, this](LocalTime at, const Outcome& outcome) {
+    if (outcome.kind != Outcome::Kind::kDone || outcome.index > 0) return report(at, outcome);
+    // The file is in force already, but perhaps only here.
+    clerk_.await_storing(at, log_.position(), deadline - at, report);
+  });
+}
+
+void Replica::serve(LocalTime now, DeskRequest request, Duration patience, DeskReply reply) {
+  const auto report = [reply](LocalTime at, const Outcome& outcome) {
+    reply(at, {.outcome = outcome});
   };
   if (request.kind == Asked::kRead) return reply(now, answer_with_log(now, request));
   if (request.kind == Asked::kSurvey) {
@@ -262,26 +287,11 @@ void Replica::serve(LocalTime now, DeskRequest request, Duration patience, DeskR
       reply(at, answer_with_log(at, request));
     });
   } else if (request.kind == Asked::kPropose && request.entry) {
-    propose(now, *std::move(request.entry), patience, reply);
+    propose(now, std::move(request), patience, reply);
   } else if (request.kind == Asked::kFile || request.kind == Asked::kMoveEnd ||
+             request.kind == Asked::kExtendUntil ||
              (request.kind == Asked::kControl && request.records.size() == 1)) {
-    const auto draft = [=, this](LocalTime at) -> std::optional<SignedEntry> {
-      const bool is_file = request.kind == Asked::kFile;
-      const Change change =
-          is_file ? change_for(request.file, request.is_forced) : change_for(at, request);
-      *summary = change.summary;
-      const auto stamp = log_.facts().get<TableStamp>(fact::kStamp);
-      if (is_file && stamp &&
-          stamp->serial == request.file.read().value_or(FiledTable{}).stamp.serial)
-        return std::nullopt;
-      return clerk_.draft(at, change);
-    };
-    const LocalTime deadline = now + patience;
-    clerk_.submit(now, draft, patience, [=, this](LocalTime at, const Outcome& outcome) {
-      if (outcome.kind != Outcome::Kind::kDone || outcome.index > 0) return report(at, outcome);
-      // The file is in force already, but perhaps only here.
-      clerk_.await_storing(at, log_.position(), deadline - at, report);
-    });
+    sign_for(now, request, patience, reply);
   } else {
     report(now, {Outcome::Kind::kRefused, "the server's release does not know this request"});
   }

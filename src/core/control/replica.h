@@ -50,11 +50,13 @@ class Replica {
   void add_documents(LocalTime now);
   void propose_file(LocalTime now);
   [[nodiscard]] std::string complaint_about(const FileStanding& standing) const;
-  [[nodiscard]] Change change_for(const RightsFile& file, bool is_forced) const;
   [[nodiscard]] Change change_for(LocalTime now, const DeskRequest& request) const;
   [[nodiscard]] std::string doubt(LocalTime now) const;
   /// For an entry that a command has signed.
-  void propose(LocalTime now, SignedEntry entry, Duration patience, const DeskReply& reply);
+  void propose(LocalTime now, DeskRequest request, Duration patience, const DeskReply& reply);
+  /// For a change that this server drafts and signs.
+  void sign_for(LocalTime now, const DeskRequest& request, Duration patience,
+                const DeskReply& reply);
   void review_seats(LocalTime now);
   void answer_surveys(LocalTime now);
   [[nodiscard]] DeskAnswer answer_with_log(LocalTime now, const DeskRequest& request) const;

@@ -125,7 +125,9 @@ VoteAnswer Voter::consider(LocalTime now, const VoteQuestion& question) {
 
 std::string Voter::objection_to(LocalTime now, const VoteQuestion& question) const {
   const SignedEntry& entry = *question.entry;
-  if (question.is_on_seating != entry.read_header().is_unvoted ||
+  // A renewal needs no votes, but by winning them it keeps any other entry from following the head.
+  const bool is_seating = entry.read_header().is_unvoted && !log_.is_renewed_by(entry);
+  if (question.is_on_seating != is_seating ||
       (question.is_on_seating &&
        !entry.is_certified(log_.keepers(), around_.links.credentials()))) {
     return "the keepers may not be replaced without their votes";

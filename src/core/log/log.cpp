@@ -24,6 +24,12 @@ bool DecisionLog::contains(const Position& position) const {
                                  entries_[position.index - 1].hash() == position.hash);
 }
 
+bool DecisionLog::is_renewed_by(const SignedEntry& entry) const {
+  const Position place = entry.position();
+  return !entries_.empty() && !entry.author && place.index == 1 &&
+         place.generation > position_.generation && entry.is_certified({}, ours_);
+}
+
 std::span<const SignedEntry> DecisionLog::entries_after(const Position& position) const {
   return std::span(entries_).subspan(contains(position) ? position.index : 0);
 }
@@ -101,6 +107,7 @@ Digest DecisionLog::views_after(std::span<const Edit> edits) const {
 }
 
 void DecisionLog::check_proposal(const SignedEntry& entry) const {
+  if (is_renewed_by(entry)) return DecisionLog(ours_, *rules_).check_proposal(entry);
   const Step step = checked_step(entry);
   require(entry.header == true_header_ || views_after(step.edits) == entry.read_header().views,
           "it misstates what the edges are to be told");

@@ -59,6 +59,8 @@ class DecisionLog {
     return keepers_.size() == 1 && keepers_.front().name == ours_.certificate.name;
   }
   [[nodiscard]] bool contains(const Position& position) const;
+  /// Whether the entry is the first of a later generation.
+  [[nodiscard]] bool is_renewed_by(const SignedEntry& entry) const;
   /// What a log that is at `position` lacks: the rest, or all if it is not on this chain.
   [[nodiscard]] std::span<const SignedEntry> entries_after(const Position& position) const;
   /// The first entry, each that changes the keepers or has no votes, and the last, as proofs. Each

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -20,6 +21,8 @@ struct HttpRequest {
   std::vector<std::pair<std::string, std::string>> headers;
   std::string body;
   Address peer;
+  /// Whether the client still waits. Only an HttpsServer sets it, for as long as the job runs.
+  std::function<bool()> is_awaited;
 
   /// Empty if there is none; `name` is in lower case.
   [[nodiscard]] std::string_view header(std::string_view name) const;

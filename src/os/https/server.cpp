@@ -15,6 +15,7 @@
 
 #include "core/base/time.h"
 #include "os/http/listener.h"
+#include "os/net/hang_up.h"
 #include "os/net/socket_address.h"
 
 namespace lockstep {
@@ -182,6 +183,9 @@ class HttpsServer::State {
     co_await http::async_read(client.stream, client.buffer, parser, noting_error);
     if (error) co_return refusal(error, job.longest_body);
     request.body = std::move(parser.get().body());
+    request.is_awaited = [socket = client.stream.next_layer().socket().native_handle()] {
+      return !has_hung_up(socket);
+    };
     co_return co_await asio::co_spawn(workers_, work(job, request), use_awaitable);
   }
 

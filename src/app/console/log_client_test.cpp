@@ -1,0 +1,100 @@
+#include "app/console/log_client.h"
+
+#include <gtest/gtest.h>
+
+#include "core/control/test_member.h"
+
+namespace lockstep::test {
+namespace {
+
+using enum Outcome::Kind;
+using Asked = DeskRequest::Kind;
+
+Command::Draft granting(const std::string& site) {
+  return editing([site](Rights& table) { table.grant("cup", site, {}); });
+}
+
+/// The commands' own client, at a relay of a set in virtual time.
+class LogClientTest : public testing::Test, public MemberSet, public ServerDesk {
+ public:
+  DeskAnswer ask(DeskRequest request) override {
+    if (request.kind == Asked::kPropose && at_next_proposal) {
+      if (const auto answer = std::exchange(at_next_proposal, {})(request)) return *answer;
+    }
+    return MemberSet::ask(north, std::move(request));
+  }
+
+ protected:
+  LogClientTest() {
+    network.run_for(3s);
+    run(source, granting("lima"));
+    network.run_for(1s);
+  }
+
+  Outcome::Kind grant(const std::string& site, bool is_awaited = true) {
+    const auto draft = [&] { return granting(site)(client.log().facts()); };
+    return client.decide(test_authority(), draft, [=] { return is_awaited; }).outcome.kind;
+  }
+  Outcome::Kind renew() {
+    return client.renew(test_authority(), [] { return Change{}; }).outcome.kind;
+  }
+
+  Member& source = add("source", Role::kSource);
+  Member& north = add("north", Role::kRelay);
+  Member& south = add("south", Role::kRelay);
+  LogClient client{*this, source.links.credentials()};
+  /// It may answer in the server's place.
+  std::function<std::optional<DeskAnswer>(const DeskRequest&)> at_next_proposal;
+};
+
+TEST_F(LogClientTest, IsNotDoneByAnotherRequestsAnswerOrWithoutVotes) {
+  at_next_proposal = [&](const DeskRequest&) {
+    return DeskAnswer{.outcome = run(north, granting("rome")),
+                      .entries = north.control.log()->entries()};
+  };
+  EXPECT_EQ(grant("oslo"), kUnknown);
+  at_next_proposal = [](const DeskRequest& request) {
+    return DeskAnswer{.outcome = {kDone}, .entries = {*request.entry}};
+  };
+  EXPECT_EQ(grant("oslo"), kUnknown);
+  EXPECT_EQ(grant("oslo"), kDone);
+}
+
+TEST_F(LogClientTest, ARequestThatArrivesTwiceIsOneEntry) {
+  const size_t before = north.control.log()->entries().size();
+  at_next_proposal = [&](const DeskRequest& request) {
+    MemberSet::ask(north, request);
+    return std::nullopt;
+  };
+  EXPECT_EQ(grant("oslo"), kDone);
+  EXPECT_EQ(north.control.log()->entries().size(), before + 1);
+}
+
+TEST_F(LogClientTest, ProposesNothingForACallerThatHasGone) {
+  EXPECT_EQ(grant("oslo", false), kRefused);
+  network.run_for(10s);
+  EXPECT_FALSE(north.allows("oslo"));
+}
+
+TEST_F(LogClientTest, ARenewalKeepsWhatItsServerHadNotYetHeardOf) {
+  at_next_proposal = [&](const DeskRequest&) {
+    cut_off = {north.address};
+    EXPECT_EQ(run(source, granting("rome")).kind, kDone);
+    cut_off.clear();
+    return std::nullopt;
+  };
+  EXPECT_EQ(renew(), kDone);
+  network.run_for(3s);
+  EXPECT_EQ(source.control.log()->entries().size(), 1);
+  EXPECT_TRUE(source.allows("rome"));
+}
+
+TEST_F(LogClientTest, ARenewalDoesWithoutKeepersThatAreLost) {
+  cut_off = {north.address};
+  network.run_for(10s);
+  EXPECT_EQ(renew(), kDone);
+  EXPECT_TRUE(north.allows("lima"));
+}
+
+}  // namespace
+}  // namespace lockstep::test
