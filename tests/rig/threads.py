@@ -1,6 +1,7 @@
-"""Threads that do not keep a finished test from ending."""
+"""Threads that do not keep a finished test from ending, and waiting."""
 
 import threading
+import time
 from collections.abc import Callable
 
 
@@ -14,3 +15,12 @@ def later(seconds: float, action: Callable[[], object]) -> None:
     timer = threading.Timer(seconds, action)
     timer.daemon = True
     timer.start()
+
+
+def comes_about(holds: Callable[[], object], patience_s: float, every_s: float = 0.2) -> bool:
+    ends = time.time() + patience_s
+    while not holds():
+        if time.time() >= ends:
+            return False
+        time.sleep(every_s)
+    return True

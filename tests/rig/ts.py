@@ -5,7 +5,9 @@ import time
 from collections.abc import Iterable
 
 PACKET, DATAGRAM = 188, 1316
-VIDEO_PID = 0x100
+VIDEO_PID, PMT_PID = 0x100, 0x1000
+# The section that lists one program, whose table has that PID.
+PAT = bytes([0, 0xB0, 13, 0, 1, 0xC1, 0, 0, 0, 1, 0xF0, 0])
 NULL = b"\x47\x1f\xff\x10" + b"\xff" * 184
 # Each frame's time in seconds, and its bytes.
 Frames = list[tuple[float, bytes]]
@@ -29,6 +31,21 @@ def stamp(field: bytes) -> int:
     """The PTS or DTS in these five bytes."""
     high = (field[0] >> 1 & 7) << 30 | field[1] << 22 | field[2] >> 1 << 15
     return high | field[3] << 7 | field[4] >> 1
+
+
+def stamp_field(prefix: int, ticks: int) -> bytes:
+    """The five bytes of a PTS or DTS."""
+    ticks %= 2**33
+    return struct.pack(">BHH", prefix << 4 | ticks >> 29 & 14 | 1, ticks >> 14 & 0xFFFF | 1, ticks << 1 & 0xFFFF | 1)
+
+
+def pcr_field(ticks: int, is_key: bool) -> bytes:
+    """An adaptation field that opens a picture, without its length."""
+    return bytes([0x50 if is_key else 0x10]) + (ticks % 2**33 << 15 | 0x7E00).to_bytes(6, "big")
+
+
+def video_of(data: bytes) -> bytes:
+    return b"".join(packet for packet in packets(data) if pid(packet) == VIDEO_PID)
 
 
 def frames(data: bytes, video: int = VIDEO_PID) -> Frames:
@@ -119,5 +136,6 @@ def dying(feed: Frames, after: float, keep_the_rest: bool) -> Frames:
     return [(at, data if at < after else b"".join(map(emptied, packets(data)))) for at, data in feed]
 
 
-def rtp_header(sequence: int, ssrc: int = 7) -> bytes:
-    return struct.pack(">BBHII", 0x80, 33, sequence & 0xFFFF, int(time.time() * 90000) % 2**32, ssrc)
+def rtp_header(sequence: int, ssrc: int = 7, at: float | None = None) -> bytes:
+    ticks = int((time.time() if at is None else at) * 90000)
+    return struct.pack(">BBHII", 0x80, 33, sequence & 0xFFFF, ticks % 2**32, ssrc)

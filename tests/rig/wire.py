@@ -1,6 +1,7 @@
 """Starts native/wire.c, which carries packets between network namespaces, and commands it."""
 
 import json
+import os
 import subprocess
 from typing import Any
 
@@ -74,6 +75,10 @@ class Wire:
 
     def set_outside(self, line: str) -> None:
         self._write("outside", self.lines.index(line))
+
+    def set_priority(self, priority: int) -> None:
+        for thread in os.listdir(f"/proc/{self._process.pid}/task"):
+            os.sched_setscheduler(int(thread), os.SCHED_FIFO, os.sched_param(priority))
 
     def totals(self) -> dict[str, Any]:
         """The counts so far. Every earlier command is in force when this returns."""

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from tests.rig.case import CONTROL, verdict
 from tests.rig.loopback.situations.upgrades import Upgrades
+from tests.rig.loopback.successors import processes
 from tests.rig.threads import in_background
 
 rig = Upgrades(22)
@@ -21,9 +22,9 @@ def must_fail(name, words):
 
 
 def kill_successor(name):
-    while len(rig.processes(name)) == 1:
+    while len(processes(name)) == 1:
         time.sleep(0.002)
-    os.kill(rig.processes(name)[1], signal.SIGKILL)
+    os.kill(processes(name)[1], signal.SIGKILL)
 
 
 if not CONTROL:

@@ -10,6 +10,7 @@ from tests.rig.case import CONTROL, verdict
 from tests.rig.loopback.decoders import Sink, gets
 from tests.rig.loopback.sandbox import spawn
 from tests.rig.loopback.situations.upgrades import LATER, Upgrades
+from tests.rig.loopback.successors import processes
 from tests.rig.threads import in_background
 
 rig = Upgrades(32, "srt://:9000?passphrase=correct-horse")
@@ -29,7 +30,7 @@ in_background(knock)
 steps = [] if CONTROL else [("relay", LATER), ("source", LATER), ("edge", LATER), ("edge", case.BIN)]
 for name, program in steps:
     code, said = rig.upgrade(name, program)
-    if code or str(rig.processes(name)[-1]) not in said:
+    if code or str(processes(name)[-1]) not in said:
         verdict(False, f"the {name}'s upgrade exited with {code}: {said}")
     time.sleep(0.5)
 (by_srt,) = gets(3, srt)

@@ -12,16 +12,14 @@ import numpy as np
 from ..case import SEED
 from ..sockets import receive_stamped, stamp_arrivals
 from ..threads import in_background
-from ..ts import DATAGRAM, PACKET, table_packet
+from ..ts import DATAGRAM, PACKET, PAT, PMT_PID, pcr_field, stamp_field, table_packet
 from .playout import Playout
 from .ports import DECODER_PORT, INPUT_PORT
 from .world import World
 
 # Gives a frame's size in bytes, and whether it is a keyframe.
 Shape = Callable[[int], tuple[float, bool]]
-_PAT = bytes([0, 0xB0, 13, 0, 1, 0xC1, 0, 0, 0, 1, 0xF0, 0])
 _PMT = bytes([2, 0xB0, 18, 0, 1, 0xC1, 0, 0, 0xE1, 0, 0xF0, 0, 0x1B, 0xE1, 0, 0xF0, 0])
-_PMT_PID = 0x1000
 _TAG_AT = 180  # A video packet ends in its own number, seven bits to a byte.
 
 
@@ -33,13 +31,9 @@ def steady(mbps: float, frame: int, fps: int = 60, weight: int = 6) -> tuple[flo
 
 def _opening(pcr: int, is_key: bool) -> list[int]:
     """What follows the header of a frame's first packet."""
-    pts = (pcr + 9000) % 2**33
-    adaptation = [7, 0x50 if is_key else 0x10, pcr >> 25, pcr >> 17, pcr >> 9, pcr >> 1]
-    adaptation += [pcr << 7 | 0x7E, 0]
-    pes = [0, 0, 1, 0xE0, 0, 0, 0x84, 0x80, 5]
-    pes += [0x21 | pts >> 29 & 14, pts >> 22, pts >> 14 | 1, pts >> 7, pts << 1 | 1]
+    pes = [0, 0, 1, 0xE0, 0, 0, 0x84, 0x80, 5, *stamp_field(2, pcr + 9000)]
     h264 = [0, 0, 0, 1, 9, 0xF0, 0, 0, 0, 1, 0x65 if is_key else 0x41]
-    return [byte & 255 for byte in adaptation + pes + h264]
+    return [7, *pcr_field(pcr, is_key), *pes, *h264]
 
 
 class Feed:
@@ -66,7 +60,7 @@ class Feed:
             first[3] |= 0x20
             first[4 : 4 + len(opening)] = opening
             if is_key or n % 6 == 0:
-                pat, pmt = table_packet(0, counter, _PAT), table_packet(_PMT_PID, counter, _PMT)
+                pat, pmt = table_packet(0, counter, PAT), table_packet(PMT_PID, counter, _PMT)
                 self.tables.append(pat + pmt)
                 counter += 1
             else:

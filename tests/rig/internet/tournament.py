@@ -17,7 +17,7 @@ import time
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 from .. import native
 from ..case import BIN, SEED, CannotJudge
@@ -92,7 +92,7 @@ class Tournament(contextlib.ExitStack):
             loss *= 0.3 if a in self.nodes and b in self.nodes else 0
         return Link(round_trip_ms / 2, loss, self._draw.getrandbits(48), lossy and near != far)
 
-    def __enter__(self) -> "Tournament":
+    def __enter__(self) -> Self:
         for ending in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
             signal.signal(ending, lambda number, _: sys.exit(128 + number))
         self.callback(shutil.rmtree, self.dir, ignore_errors=True)
@@ -175,8 +175,7 @@ class Tournament(contextlib.ExitStack):
 
     def start_nodes(self, **plan: Any) -> None:
         """Writes the plan, starts the nodes, and waits for time 0. It starts no encoder."""
-        lines = (f"{key} = {to_toml(value)}\n" for key, value in self._plan(**plan).items())
-        (self.dir / "cup.toml").write_text("".join(lines))
+        self._write_plan(self._plan(**plan))
         self.command(self.sources[0], "plan", "cup.toml")
         for node in self.nodes:
             self.boot(node)
@@ -185,6 +184,10 @@ class Tournament(contextlib.ExitStack):
             if self.world.has_exited(node):
                 said = (self.dir / f"{node}.log").read_text()[-300:]
                 raise CannotJudge(f"{node} did not start: {said}")
+
+    def _write_plan(self, plan: Table) -> None:
+        lines = (f"{key} = {to_toml(value)}\n" for key, value in plan.items())
+        (self.dir / "cup.toml").write_text("".join(lines))
 
     def _plan(
         self,
@@ -277,7 +280,7 @@ class Tournament(contextlib.ExitStack):
 
     # Observing
 
-    def command(self, host: str, *words: str) -> str:
+    def command(self, host: str, *words: str, patience_s: float = 30) -> str:
         """Runs `lockstep WORDS` on a host, in the plan's folder, and returns what it printed."""
         done = subprocess.run(
             [*self.world.enter(host), BIN, *words],
@@ -285,7 +288,7 @@ class Tournament(contextlib.ExitStack):
             stdin=subprocess.DEVNULL,
             capture_output=True,
             text=True,
-            timeout=30,
+            timeout=patience_s,
         )
         if done.returncode:
             said = (done.stderr or done.stdout)[-300:]

@@ -73,6 +73,9 @@ class World:
     def ip(self, line: str) -> str:
         return self._wire.address(line)
 
+    def set_carriers_priority(self, priority: int) -> None:
+        self._wire.set_priority(priority)
+
     def change(self, changes: Iterable[tuple[str, str, str, float]]) -> None:
         """Returns once these are in force:
 

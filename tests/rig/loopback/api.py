@@ -12,6 +12,7 @@ from typing import Any
 
 from .. import case
 from ..case import VERBOSE, verdict
+from ..threads import comes_about
 from .desk import date, log, nodes, run
 from .sandbox import sh, spawn
 
@@ -53,10 +54,7 @@ def require(good: object, otherwise: object) -> None:
 
 
 def await_that(what: str, holds: Callable[[], object], patience_s: float = 60) -> None:
-    ends = time.time() + patience_s
-    while not holds():
-        require(time.time() < ends, f"it never came about that {what}")
-        time.sleep(0.2)
+    require(comes_about(holds, patience_s), f"it never came about that {what}")
 
 
 def configure(keys: str = BESIDE_SOURCE) -> None:

@@ -28,6 +28,12 @@ def looped(seconds: float, fps: int, kbps: int) -> Frames:
     return frames(sh(f"ffmpeg -v error {repeat} -omit_video_pes_length 0 -f mpegts -"))
 
 
+def constant_rate(seconds: float) -> Frames:
+    """A feed as hardware decoders want it: 50 pictures a second, in 2 Mbps with padding."""
+    video = "-c:v libx264 -preset ultrafast -g 50 -b:v 1M -maxrate 1M -bufsize 500k"
+    return frames(clip(seconds, video, "-omit_video_pes_length 0 -muxrate 2M", rate=50))
+
+
 def muxed_twice(seconds: float, other_options: str) -> tuple[Frames, Frames]:
     """One encoder's pictures and sound from two muxers, of which the second has these options."""
     inputs = "-f lavfi -i testsrc2=s=320x180:r=30 -f lavfi -i sine=r=48000"

@@ -8,7 +8,7 @@ import time
 from ..case import verdict
 from ..sockets import SO_RCVBUFFORCE, receive_stamped, stamp_arrivals
 from ..threads import in_background
-from ..ts import PACKET, VIDEO_PID, Frames, frames, packets, pid
+from ..ts import PACKET, VIDEO_PID, Frames, frames, packets, pid, video_of
 
 
 class Sink:
@@ -55,6 +55,19 @@ def sink_at(address: str, port: int) -> Sink:
     sock = socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET, socket.SOCK_DGRAM)
     sock.bind((address, port))
     return Sink(port, sock)
+
+
+def datagrams(sink: Sink) -> list[bytes]:
+    # The sink may be taking one in meanwhile.
+    data = bytes(sink.data)
+    offsets = [offset for offset in sink.offsets if offset < len(data)]
+    return [data[begin:end] for begin, end in zip(offsets, [*offsets[1:], len(data)])]
+
+
+def rtp_leaps(sink: Sink) -> list[int]:
+    """The steps of its RTP numbers that are not 1."""
+    numbers = [int.from_bytes(each[2:4], "big") for each in datagrams(sink) if each]
+    return [step for a, b in zip(numbers, numbers[1:]) if (step := (b - a + 32768) % 65536 - 32768) != 1]
 
 
 class Result:
@@ -112,12 +125,25 @@ def lacks(sent: Frames, sink: Sink, begins: float, ends: float) -> int:
     return owed - had
 
 
+def got_frames(sent: Frames, sink: Sink, begins: float, ends: float) -> tuple[int, int]:
+    """As `got`, but nothing else may lie between a frame and the next picture."""
+    came = {frame for _, frame in frames(bytes(sink.data))}
+    owed = _sent_between(sent, begins, ends)
+    return sum(frame in came for frame in owed), len(owed)
+
+
 def got_pictures(sent: Frames, sink: Sink, begins: float, ends: float) -> tuple[int, int]:
     """As `got`, but a frame counts if its video is whole."""
-
-    def video_of(frame: bytes) -> bytes:
-        return b"".join(packet for packet in packets(frame) if pid(packet) == VIDEO_PID)
-
     came = {video_of(frame) for _, frame in frames(bytes(sink.data))}
     owed = _sent_between(sent, begins, ends)
     return sum(video_of(frame) in came for frame in owed), len(owed)
+
+
+def lacking_pictures(feed: Frames, data: bytes) -> list[int]:
+    """The indexes of the frames whose video is not whole in `data`. Packets with only a PCR do not count."""
+
+    def carried(stream: bytes) -> bytes:
+        return b"".join(packet for packet in packets(video_of(stream)) if packet[3] & 0x10)
+
+    came = carried(bytes(data))
+    return [index for index, (_, frame) in enumerate(feed) if carried(frame) not in came]

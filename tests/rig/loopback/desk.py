@@ -9,19 +9,21 @@ from pathlib import Path
 from typing import Any
 
 from .. import case
-from ..case import VERBOSE, verdict
+from ..case import VERBOSE, cannot_judge, given, verdict
 from ..logs import Event, read_events
-from .sandbox import Process, sh, spawn_node
+from ..threads import comes_about
+from .sandbox import Process, sh, spawn, spawn_node
 
 # How long a command may take. A case whose commands wait for hosts that are away may raise it.
 PATIENCE_S = 30
+KEY = "desk/cup.admitting-key"
 Row = dict[str, Any]
 nodes: dict[str, Process] = {}
 
 
 def run(*words: str, date: str | None = None) -> tuple[int, str]:
     """Runs a command, if need be on a machine with a wrong date. Returns its exit code and output."""
-    done = subprocess.run(
+    ended = subprocess.run(
         [*(["faketime", "-f", date] if date else []), case.BIN, *words],
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
@@ -31,9 +33,9 @@ def run(*words: str, date: str | None = None) -> tuple[int, str]:
         env=os.environ | {"DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"},
     )
     if VERBOSE:
-        print("$", date or "", *words[:12], "->", done.returncode)
-        print(done.stdout[:1800], end="", flush=True)
-    return done.returncode, done.stdout
+        print("$", date or "", *words[:12], "->", ended.returncode)
+        print(ended.stdout[:1800], end="", flush=True)
+    return ended.returncode, ended.stdout
 
 
 def run_in_one_line(*words: str, date: str | None = None) -> tuple[int, str]:
@@ -45,6 +47,37 @@ def must(*words: str) -> None:
     code, said = run(*words)
     if code:
         verdict(False, f"{words} said {said!r}")
+
+
+def done(*words: str, patience: float = 20) -> str:
+    """Repeats a command of the set-up until it is done."""
+    ends = time.time() + patience
+    while True:
+        code, said = run_in_one_line(*words)
+        if code == 0:
+            return said
+        if time.time() > ends:
+            cannot_judge(f"{words[0]} said {said!r}")
+        time.sleep(0.5)
+
+
+def done_at_once(*words: str) -> str:
+    return done(*words, patience=0)
+
+
+def begin(*words: str) -> Process:
+    """Starts a command, and does not wait for its `outcome`."""
+    return spawn([case.BIN, *words], stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+
+
+def outcome(command: Process) -> tuple[int, str]:
+    said = command.communicate(timeout=90)[0].decode()
+    return command.returncode, " ".join(said.split())
+
+
+def order(command: str, *words: str) -> None:
+    """Gives a command with the plan's admitting key, at the host `source`."""
+    must(command, KEY, file("source"), *words)
 
 
 def write(plan: str, folder: str = "desk") -> None:
@@ -97,16 +130,19 @@ def start(*hosts: str) -> None:
 
 def await_start() -> None:
     """Waits until every host has logged its first start, which is slow on a busy machine."""
-    ends = time.time() + PATIENCE_S
-    while not all(log(name, "started") for name in nodes):
-        if time.time() > ends:
-            verdict(False, "could not judge: the hosts did not start")
-        time.sleep(0.1)
+    have_started = comes_about(lambda: all(log(name, "started") for name in nodes), PATIENCE_S, 0.1)
+    given(have_started, "the hosts did not start")
 
 
 def stop(*hosts: str) -> None:
     for name in hosts:
         nodes[name].terminate()
+        nodes[name].wait()
+
+
+def kill(*hosts: str) -> None:
+    for name in hosts:
+        nodes[name].kill()
         nodes[name].wait()
 
 

@@ -56,9 +56,7 @@ def _to_each(*ports: int) -> Send:
     return lambda datagram: [send(datagram) for send in sends]
 
 
-def encode(feed: Frames, *ports: int) -> Frames:
-    """Plays it in the background. Returns the list that the frames are noted in as they are sent."""
-    send, zero = _to_each(*ports or [5000]), time.time()
+def _encode_from(zero: float, feed: Frames, send: Send) -> Frames:
     sent: Frames = []
 
     def run() -> None:
@@ -68,6 +66,40 @@ def encode(feed: Frames, *ports: int) -> Frames:
 
     in_background(run)
     return sent
+
+
+def encode(feed: Frames, *ports: int) -> Frames:
+    """Plays it in the background. Returns the list that the frames are noted in as they are sent."""
+    return _encode_from(time.time(), feed, _to_each(*ports or [5000]))
+
+
+def encode_rtp(feed: Frames, port: int, zero: float) -> Frames:
+    """The same by RTP, from that time on."""
+    return _encode_from(zero, feed, rtp(udp(port)))
+
+
+def await_end(sent: Frames, feed: Frames, wait: float = 3) -> None:
+    while len(sent) < len(feed):
+        time.sleep(0.1)
+    time.sleep(wait)
+
+
+def play_evenly(feed: Frames, send: Send) -> tuple[Frames, threading.Thread]:
+    """Spreads each frame's datagrams over half its time, in the background. Returns the frames sent so far, and the thread."""
+    sent: Frames = []
+
+    def run() -> None:
+        zero, span = time.time() - feed[0][0], (feed[-1][0] - feed[0][0]) / len(feed) / 2
+        for due, data in feed:
+            for at in range(0, len(data), DATAGRAM):
+                wait = zero + due + span * at / len(data) - time.time()
+                if wait > 0.001 or (wait > 0 and not at):
+                    time.sleep(wait)
+                if not at:
+                    sent.append((time.time(), data))
+                send(data[at : at + DATAGRAM])
+
+    return sent, in_background(run)
 
 
 def encode_clip(seconds: float, *ports: int) -> threading.Thread:

@@ -53,6 +53,27 @@ feeds = ["final"]
 to = ["oslo", "rome"]
 """
 
+# Oslo has a right to feed a, and Rome to b. Their decoders for b are on ports 6001 and 6003.
+TWO_FEEDS = """name = "cup"
+[feeds]
+a = { sources = ["source"], input = "udp://127.0.0.1:5000", outputs = "udp://127.0.0.1:6000" }
+b = { sources = ["source"], input = "udp://127.0.0.1:5001", outputs = "udp://127.0.0.1:6001" }
+[sources]
+source = { address = "127.0.0.1:7000", status.listen = 7080 }
+[relays]
+north = { address = "127.0.0.1:7001", status.listen = 7081 }
+south = { address = "127.0.0.1:7002", status.listen = 7082 }
+[edges]
+oslo = { status.listen = 7083 }
+rome = { status.listen = 7084, feeds.b.outputs = "udp://127.0.0.1:6003" }
+[[rights]]
+feeds = ["a"]
+to = ["oslo"]
+[[rights]]
+feeds = ["b"]
+to = ["rome"]
+"""
+
 
 def plan(top: str = "", oslo: str = "", rome: str = "", port: int = 6001, tail: str = "") -> str:
     """TWO_SITES with more keys at the top or in an edge, another port for Rome, or more tables."""
@@ -61,3 +82,7 @@ def plan(top: str = "", oslo: str = "", rome: str = "", port: int = 6001, tail: 
         f'rome = {{ feeds.final.outputs = "udp://127.0.0.1:{port}", status.listen = 7083 {rome} }}\n'
     )
     return ONE_RELAY.replace("[feeds", f"{top}\n[feeds", 1) + f"{edges}{tail}\n"
+
+
+def without_relays(text: str) -> str:
+    return text[: text.index("[relays]")] + text[text.index("[edges]") :]

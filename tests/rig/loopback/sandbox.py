@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Sequence
 from typing import Any
 
@@ -54,8 +55,18 @@ def spawn_node(name: str, file: str, prefix: Sequence[str] = ()) -> Process:
         return spawn([*prefix, case.BIN, "run", file], stderr=log)
 
 
+def stall(process: Process, seconds: float) -> None:
+    process.send_signal(signal.SIGSTOP)
+    time.sleep(seconds)
+    process.send_signal(signal.SIGCONT)
+
+
 def firewall(*rules: str) -> None:
     """Replaces the input rules; with none, the network is whole again."""
     chain = ["chain i {", "type filter hook input priority 0", *rules, "}"]
     text = "\n".join(["flush ruleset", "table inet t {", *chain, "}\n"])
     subprocess.run(["nft", "-f", "-"], input=text, text=True, check=True)
+
+
+def cut_off(*ports: int) -> None:
+    firewall(*[f"udp {side} {port} drop" for port in ports for side in ("sport", "dport")])

@@ -5,10 +5,11 @@ import os
 import re
 import threading
 import time
+import urllib.error
 import urllib.request
 from pathlib import Path
 
-from ..threads import later
+from ..threads import in_background, later
 from .sandbox import Process, spawn
 
 WEB = "http://127.0.0.1:8080/"
@@ -25,6 +26,37 @@ def get(name: str, timeout: float = 16, base: str = WEB) -> bytes | None:
 
 def fetch(port: int, path: str) -> bytes | None:
     return get(path, 2, f"http://127.0.0.1:{port}")
+
+
+def ask(port: int, path: str, timeout: float = 3, **headers: str) -> tuple[int, bytes]:
+    """The status and body of an answer. The status is 0 if none came."""
+    named = {key.replace("_", "-"): value for key, value in headers.items()}
+    request = urllib.request.Request(f"http://127.0.0.1:{port}/{path}", headers=named)
+    try:
+        return 200, open_url(request, timeout=timeout).read()
+    except urllib.error.HTTPError as error:
+        return error.code, b""
+    except OSError:
+        return 0, b""
+
+
+def segments_in(playlist: bytes) -> list[str]:
+    return [line for line in playlist.decode().splitlines() if line and not line.startswith("#")]
+
+
+def follow(port: int, folder: str = "feeds/channel/") -> dict[str, bytes]:
+    """Fetches each segment that the playlist comes to list. Returns the dictionary that they are put in."""
+    got: dict[str, bytes] = {}
+
+    def run() -> None:
+        while True:
+            for name in segments_in(ask(port, folder + "live.m3u8")[1]):
+                if name not in got and (body := ask(port, folder + name)[1]):
+                    got[name] = body
+            time.sleep(0.3)
+
+    in_background(run)
+    return got
 
 
 def playlist_faults(playlist: bytes | None) -> list[str]:

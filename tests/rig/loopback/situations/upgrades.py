@@ -1,10 +1,6 @@
 """A chain under load whose nodes are upgraded, with every kind of output that should not notice."""
 
-import atexit
-import contextlib
 import json
-import os
-import signal
 import time
 from pathlib import Path
 
@@ -16,6 +12,7 @@ from ..decoders import Result, Sink
 from ..desk import PATIENCE_S
 from ..encoders import encode
 from ..sandbox import sh, spawn
+from ..successors import running
 
 LATER = str(Path(case.BIN).parent / "tests/lockstep-later")
 
@@ -24,27 +21,9 @@ class Upgrades:
     def __init__(self, seconds: int, *outputs: str) -> None:
         self.rtp = Sink(6002)
         self.chain = Chain(outputs=["rtp://127.0.0.1:6002", "match.ts", *outputs])
-        atexit.register(self._end_successors)
         self._feed = looped(seconds, 50, 4000)
         self.sent: Frames = encode(self._feed)
         time.sleep(4)
-
-    def processes(self, name: str) -> list[int]:
-        """All that have run the node, in order."""
-        return [line["pid"] for line in self.chain.log(name, "started")]
-
-    def running(self, name: str) -> list[int]:
-        def runs(pid: int) -> bool:
-            with contextlib.suppress(OSError):
-                return os.readlink(f"/proc/{pid}/cwd") == os.getcwd()
-            return False
-
-        return list(filter(runs, self.processes(name)))
-
-    def _end_successors(self) -> None:
-        for name in self.chain.nodes:
-            for pid in self.running(name):
-                os.kill(pid, signal.SIGKILL)
 
     def upgrade(self, name: str, program: str = LATER) -> tuple[int, str]:
         with open("said", "w") as said:
@@ -62,7 +41,7 @@ class Upgrades:
         steps = sum((after - before) % 65536 != 1 for before, after in zip(numbers, numbers[1:]))
         rows = [json.loads(sh(f"'{case.BIN}' report {name}.toml --json"))["sites"][0] for name in ("source", "edge")]
         billed = [(row["frames_played"], row["frames_missed"], row["unrecorded_seconds"]) for row in rows]
-        left = [len(self.running(name)) for name in chain.nodes]
+        left = [len(running(name)) for name in chain.nodes]
         late = chain.excused()
         frames = result.sent + 1  # The tables before the first picture are a frame of their own.
         good = (
