@@ -2,7 +2,6 @@
 """ristreceiver calls an edge's RIST listener. For 15 s nothing from the edge reaches it, while its own packets still reach the edge.
 Right outcome: the report has the frames that the decoder lacks as missed.
 With the argument `srt` or `rist`, the edge calls such a receiver, and the path drops only IP packets of over 1,300 bytes, as a tunnel does.
-An SRT receiver acknowledges what it has given up, so there the right outcome is that the output's row claims only `sent in time`.
 With the argument `control`, the path to the listener is cut both ways."""
 import sys, time
 
@@ -37,7 +36,6 @@ firewall()
 until(zero + 28 + 20)
 lacked, row = lacks(sent, sink, zero + 2, zero + 29), report("source")["rome"]
 warnings = [line for line in log("rome") if line["event"].startswith("output_") and line["level"] != "info"]
-means = row["hosts"][0]["outputs"][0]["played_means"]
-verdict(lacked > 300 and (means == "sent in time" if "srt" in sys.argv else row["frames_missed"] > lacked - 60),
-        f"the decoder lacks {lacked} of {len(sent)} frames; the report has {row['frames_played']} played ({means}), {row['frames_missed']} missed and "
+verdict(lacked > 300 and row["frames_missed"] > lacked - 60,
+        f"the decoder lacks {lacked} of {len(sent)} frames; the report has {row['frames_played']} played, {row['frames_missed']} missed and "
         f"{row['unrecorded_seconds']} s unrecorded; the edge logged {len(warnings)} warnings of its output")
