@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A taker is invited, starts the image, names its decoder, gets a match by curl, loses its line, reads its report and is removed.
-The commands and files are cut from docs/takers.md, your-site.md and api.md as it runs. The image is built first if it is older than the program.
+The commands and files are cut from docs/takers.md, your-site.md and api.md as it runs. It needs the image, which `./run image amd64` builds.
 Right outcome: each step works as written, the taker's report agrees with its decoder, and it learns nothing of Rome, which plays on."""
 import csv
 import json
@@ -12,12 +12,7 @@ import textwrap
 import time
 from pathlib import Path
 
-from tests.rig.case import BIN, PROGRAMS_TREE, VERBOSE, verdict
-
-# This needs the network, which the next import leaves.
-if not any(image.stat().st_mtime > os.path.getmtime(BIN) for image in PROGRAMS_TREE.glob("dist/*.oci.tar")):
-    subprocess.run([PROGRAMS_TREE / "run", "image", "amd64"], check=True, umask=0o022)
-
+from tests.rig.case import BIN, PROGRAMS_TREE, VERBOSE, skip, verdict
 from tests.rig.loopback.api import await_that, configure, require, serve
 from tests.rig.loopback.clips import looped
 from tests.rig.loopback.decoders import Sink, gets, playing, sink_at
@@ -29,6 +24,9 @@ from tests.rig.namespaces import inside
 from tests.rig.ts import frames
 
 FPS = 25
+# To build the image here would replace the program under the cases that run beside this one.
+if not any(image.stat().st_mtime > os.path.getmtime(BIN) for image in PROGRAMS_TREE.glob("dist/*.oci.tar")):
+    skip("it needs an image that is newer than the program; build that with ./run image amd64")
 
 
 def block(page, words):

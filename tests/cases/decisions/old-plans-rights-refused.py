@@ -2,19 +2,17 @@
 """A set runs on the last release ($LOCKSTEP_OLD, built from f0c82e3). It is stopped for the upgrade. That release's `plan` has taken the feed from rome, and
 the folders are in place. No `grant` was ever given. The hosts start on the new release, and the files must mean what they did: rome stays dark.
 With the argument `control`, they start on the old release."""
-import json, os, time
+import json, time
 
 from tests.rig import case
-from tests.rig.case import BIN, CONTROL, verdict
+from tests.rig.case import BIN, CONTROL, other_program, verdict
 from tests.rig.loopback.decoders import Sink, gets
 from tests.rig.loopback.desk import nodes, run, start
 from tests.rig.loopback.encoders import encode_clip
 from tests.rig.loopback.plans import THREE_SITES_WITH_RIGHTS
 
 open("cup.toml", "w").write(THREE_SITES_WITH_RIGHTS)
-if "LOCKSTEP_OLD" not in os.environ:
-    verdict(False, "could not judge: LOCKSTEP_OLD must name the program of f0c82e3")
-case.BIN = os.path.abspath(os.environ["LOCKSTEP_OLD"])
+case.BIN = other_program("LOCKSTEP_OLD", "f0c82e3")
 HOSTS = "source", "north", "south", "oslo", "rome"
 run("plan", "cup.toml")
 sinks = Sink(6000), Sink(6001)
