@@ -6,6 +6,7 @@
 #include "app/console/visit.h"
 #include "app/keys/key_file.h"
 #include "app/keys/server_list.h"
+#include "core/control/past.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -101,6 +102,7 @@ DeskAnswer LogClient::decide(const Signer& signer, const std::function<Change()>
     // A caller that is here now was here when the head was read, so its later commands follow this.
     if (!is_awaited()) return abandoned();
     change.date = date_;
+    keep_past(log_.facts(), change.edits, date_);
     change.nonce = SecretSource(random_seed()).next_number();
     DeskAnswer answer = propose(
         {.kind = DeskRequest::Kind::kPropose, .entry = log_.draft(change, signer)}, change.summary);
@@ -127,6 +129,7 @@ DeskAnswer LogClient::try_to_renew(const Authority& key, const std::function<Cha
       fmt::format("{}generation {} of the log is kept by {}",
                   change.summary.empty() ? "" : ", and ", generation, names_of(survey.keepers));
   change.date = date_;
+  keep_past(log_.facts(), change.edits, date_);
   change.nonce = SecretSource(random_seed()).next_number();
   change.candidacies = std::move(survey.candidacies);
   // Rights that were lost must not turn into every feed for everyone.

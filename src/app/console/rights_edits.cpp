@@ -100,7 +100,7 @@ void mind_endless_matches(const RightsOrder& given, const std::string& feed, con
   std::string lines;
   for (const Rights::MatchGrant& held : rights.match_grants) {
     const Rights::Match* match = rights.find_match(held.match);
-    if (match == nullptr || match->period.has_end() || !contains(match->feeds, feed)) continue;
+    if (match == nullptr || !match->waits_for_end() || !contains(match->feeds, feed)) continue;
     std::vector<std::string> others = match->feeds;
     std::erase_if(others, [&](const std::string& other) { return contains(named, other); });
     for (const std::string& holder : given.members) {

@@ -91,18 +91,18 @@ bool Decisions::is_in_match(const std::string& feed, UtcTime date) const {
                              [date](const auto* match) { return match->period.contains(date); });
 }
 
-bool Decisions::lasts(const ControlFact& air, const std::string& feed, UtcTime date) const {
-  const auto has_come = [&](UtcTime turn) { return air.period.from <= turn && turn <= date; };
-  return date < air.period.until && std::ranges::none_of(
-                                        matches_on(feed),
-                                        [&](const auto* match) {
-                                          return has_come(match->period.from) ||
-                                                 has_come(match->period.until);
-                                        });
+UtcTime Decisions::end_of(const ControlFact& air, const std::string& feed) const {
+  UtcTime end = air.period.until;
+  for (const Rights::Match* match : matches_on(feed)) {
+    for (const UtcTime turn : {match->period.from, match->period.until}) {
+      if (turn >= air.period.from) end = std::min(end, turn);
+    }
+  }
+  return end;
 }
 
 bool Decisions::is_off_air(const std::string& feed, UtcTime date) const {
-  if (const auto air = control(feed, RecordKind::kOffAir); air && lasts(*air, feed, date))
+  if (const auto air = control(feed, RecordKind::kOffAir); air && date < end_of(*air, feed))
     return air->in_force;
   return !matches_on(feed).empty() && !is_in_match(feed, date);
 }
@@ -173,7 +173,7 @@ std::string Decisions::line_for(const std::string& key, const DateOfFeed& date_o
   const auto holds_in = [&](const std::string& feed) {
     return (feed == scope ||
             !facts_.contains(fact::control(feed, record->kind, record->subject))) &&
-           (record->kind != RecordKind::kOffAir || !date_of || lasts(given, feed, date_of(feed)));
+           (record->kind != RecordKind::kOffAir || !date_of || date_of(feed) < end_of(given, feed));
   };
   if (!holds_in(scope)) return {};
   std::string line = describe(*record) + period_text({.until = given.period.until});

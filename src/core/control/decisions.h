@@ -37,6 +37,8 @@ class Decisions {
   /// A feed that has matches is off air between them. `off-air` and `on-air` overrule that until
   /// their stated end, or until a match begins or ends.
   [[nodiscard]] bool is_off_air(const std::string& feed, UtcTime date) const;
+  /// When that `off-air` or `on-air` lapses.
+  [[nodiscard]] UtcTime end_of(const ControlFact& air, const std::string& feed) const;
   /// In order and apart. Of `off-air` and `on-air`, it knows only the last.
   [[nodiscard]] std::vector<Period> off_air_periods(const std::string& feed) const;
   /// Whether the plan has `feed` off air, and whatever still plays is no match.
@@ -68,8 +70,6 @@ class Decisions {
   };
 
   [[nodiscard]] bool is_in_match(const std::string& feed, UtcTime date) const;
-  /// Whether `off-air` or `on-air` still holds.
-  [[nodiscard]] bool lasts(const ControlFact& air, const std::string& feed, UtcTime date) const;
 
   Position position_;
   FactMap facts_;

@@ -195,8 +195,13 @@ std::vector<Rights::Match> matches_in_force(const FactMap& facts) {
       const auto next = kick_offs[feed].upper_bound(period.from);
       if (next != kick_offs[feed].end()) period.until = std::min(period.until, *next);
     }
+    match.yields = period.has_end();
   }
   return matches;
+}
+
+std::vector<Period> breaks_in(const FactMap& facts, std::string_view feed, std::string_view match) {
+  return facts.get<std::vector<Period>>(fact::breaks(feed, match)).value_or(std::vector<Period>{});
 }
 
 std::vector<Edit> edits_for_table(const FactMap& facts, const FactMap& table,

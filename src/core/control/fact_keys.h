@@ -18,6 +18,8 @@
 //   seen/STAMP                 a table that the one in force was made from
 //   end/MATCH                  where `extend` or `end` has put a match's end
 //   control/FEED/KIND/SUBJECT  ControlFact; the feed is * for all that have none of their own
+//   control/FEED/breaks/MATCH  the Periods in which it was over, until an `extend` came
+//   host/EDGE/past             PastFact
 //   host/HOST/...              for that host alone, such as its part of the plan
 //   all/...                    for every node
 //   salt                       keeps an edge from guessing another's view by its hash
@@ -65,6 +67,10 @@ std::string_view word(std::string_view key, size_t place);
 std::string seen(UtcTime stamp);
 std::string_view word_for(RecordKind control);
 std::string control(std::string_view feed, RecordKind kind, std::string_view subject = {});
+/// It is among the controls, since a source may sign those and edges are told them.
+inline std::string breaks(std::string_view feed, std::string_view match) {
+  return key(kControl, feed, key("breaks/", match));
+}
 /// The pages of a host's part. The admitting key's last one is kept beside an operator's later one.
 inline std::string part(std::string_view host, bool is_by_operator) {
   return key(kForHost, host, is_by_operator ? "operators-part" : "part");
@@ -159,6 +165,8 @@ std::optional<Rights> table_in(const FactMap& facts);
 /// Its matches, with the ends that are in force. One that waits for its `end` gives way to the next
 /// match on any of its feeds, so that a forgotten command does not give that one away.
 std::vector<Rights::Match> matches_in_force(const FactMap& facts);
+/// In order.
+std::vector<Period> breaks_in(const FactMap& facts, std::string_view feed, std::string_view match);
 
 /// Makes `table` the one in force. A match keeps an end that a command has moved, unless the table
 /// changes that match.

@@ -191,6 +191,7 @@ struct RightsIndex::Table {
   std::map<std::string, Holder> holders;
   /// By feed: the place of each of its matches, and what a right to it lasts for.
   std::map<std::string, std::vector<std::pair<size_t, Period>>, std::less<>> matches;
+  std::unordered_map<std::string, size_t> places;
   std::unordered_map<NodeId, Edge> edges;
   /// It has only what is granted to everyone, as all the others have too.
   Edge stranger;
@@ -204,7 +205,7 @@ struct RightsIndex::Table {
 RightsIndex::RightsIndex(const Rights& rights, Latencies latencies)
     : latencies_(std::move(latencies)) {
   auto table = std::make_shared<Table>();
-  std::unordered_map<std::string_view, size_t> places;
+  auto& places = table->places;
   for (size_t place = 0; const Rights::Match& match : rights.matches) {
     for (const std::string& feed : match.feeds)
       table->matches[feed].emplace_back(place, match.right());
@@ -322,6 +323,25 @@ std::vector<Period> RightsIndex::periods(NodeId edge, std::string_view feed) con
     joined.back().until = std::max(joined.back().until, period.until);
   }
   return joined;
+}
+
+std::vector<Period> RightsIndex::grants_of_feed(NodeId edge, std::string_view feed) const {
+  std::vector<Period> all;
+  for (const Table::Holder* holder : table_->find(edge).holders) {
+    for (const auto& [name, period, exceptions] : holder->feeds) {
+      if ((name == feed || name == kEvery) && !exceptions.leave_out(edge, feed))
+        all.push_back(period);
+    }
+  }
+  return all;
+}
+
+bool RightsIndex::has_match(NodeId edge, const std::string& match) const {
+  const auto place = table_->places.find(match);
+  return place != table_->places.end() &&
+         std::ranges::any_of(table_->find(edge).holders, [&](const Table::Holder* holder) {
+           return !holder->matches.empty() && holder->matches[place->second];
+         });
 }
 
 }  // namespace lockstep

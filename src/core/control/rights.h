@@ -103,6 +103,10 @@ struct Rights {
     /// How long after the deadline an edge's last output leaves.
     Duration lag{};
 
+    /// A taker without an edge has none, and its host's name is none that a key could bear.
+    [[nodiscard]] bool may_have_channel() const {
+      return role == Role::kEdge && is_valid_name(name);
+    }
     bool operator==(const Host&) const = default;
   };
 
@@ -111,10 +115,13 @@ struct Rights {
     std::vector<std::string> feeds;
     /// With no end, the match waits for `lockstep end`.
     Period period;
+    /// It waits for `lockstep end`, and `period` ends where the next kick-off would end it anyway.
+    bool yields = false;
 
     /// An edge takes up to 4 s to start.
     static constexpr Duration kLead = 5s;
 
+    [[nodiscard]] bool waits_for_end() const { return yields || !period.has_end(); }
     /// What a right to the match lasts for.
     [[nodiscard]] Period right() const { return {period.from - kLead, period.until}; }
     /// What the right to the match before or after it leaves of it.
@@ -200,6 +207,10 @@ class RightsIndex {
   [[nodiscard]] std::set<std::string> timed_feeds(NodeId edge) const;
   /// The capture times of the feed that the edge has a right to, in order and apart.
   [[nodiscard]] std::vector<Period> periods(NodeId edge, std::string_view feed) const;
+  /// The times of its grants of the feed itself, and not of matches on it.
+  [[nodiscard]] std::vector<Period> grants_of_feed(NodeId edge, std::string_view feed) const;
+  /// Whether it is granted that match by name.
+  [[nodiscard]] bool has_match(NodeId edge, const std::string& match) const;
 
  private:
   struct Table;

@@ -16,6 +16,8 @@ using Context = LogRules::Context;
 /// A source's controls are few and short, and every node must store them.
 constexpr size_t kMostControlsOfAFeed = 2048;
 constexpr size_t kLongestSourcesEdit = 512;
+/// So many fit into that.
+constexpr size_t kMostBreaks = 16;
 
 void check_sources_edits(const Change& change, const Context& context) {
   const Certificate& author = *context.author;
@@ -204,15 +206,24 @@ Change change_of_end(const FactMap& facts, const std::string& match, std::option
   const Period& period = found->period;
   const UtcTime end = more ? period.until + *more : date;
   const std::string key = fact::key(fact::kEnd, match);
-  if (more && !period.has_end())
+  if (more && found->waits_for_end() && date < period.until)
     throw RefusedChange(match + " has no end to move; it lasts until `lockstep end`");
   if (more && end <= date)
     throw RefusedChange(fmt::format("{} would still have ended, at {}", match, date_text(end)));
   if (!more && !period.contains(date))
     throw RefusedChange(fmt::format("{} is not on now, but{}", match, period_text(period)));
-  return {.summary = fmt::format("the match {} ends at {}", match, date_text(end)),
-          .date = date,
-          .edits = {{key, pack(std::min(end, Period{}.until - 1ns))}}};
+  Change change{.summary = fmt::format("the match {} ends at {}", match, date_text(end)),
+                .date = date,
+                .edits = {{key, pack(std::min(end, Period{}.until - 1ns))}}};
+  if (date < period.until) return change;
+  // Channels have left the match, and can all go back to it only once they have drawn it again.
+  for (const std::string& feed : found->feeds) {
+    std::vector<Period> breaks = breaks_in(facts, feed, match);
+    if (breaks.size() >= kMostBreaks) breaks.erase(breaks.begin());
+    breaks.push_back({period.until, date + Rights::Match::kLead});
+    change.edits.push_back({fact::breaks(feed, match), pack(breaks)});
+  }
+  return change;
 }
 
 }  // namespace lockstep

@@ -13,26 +13,36 @@ constexpr std::string_view kSwitches = "switches";
 /// An entry takes up to 2.5 s to reach every site over bad lines.
 constexpr Duration kLeastNotice = 3s;
 constexpr Duration kUsualNotice = 5s;
-/// By then every site has played the cut, and the switches before it no longer matter.
+/// By then every site has played the cut.
 constexpr Duration kSettledAfter = 2min;
 constexpr size_t kMostSwitches = 64;
 
 std::string key_of(std::string_view edge) { return fact::key(fact::kForHost, edge, kSwitches); }
-
-std::vector<Turn> switches_of(const FactMap& facts, std::string_view edge) {
-  return facts.get<std::vector<Turn>>(key_of(edge)).value_or(std::vector<Turn>{});
-}
 
 void put(std::vector<Turn>& turns, const Turn& turn) {
   std::erase_if(turns, [&](const Turn& other) { return other.at == turn.at; });
   turns.insert(std::ranges::upper_bound(turns, turn.at, {}, &Turn::at), turn);
 }
 
+/// Those whose successors came before `time`.
+void forget_replaced(std::vector<Turn>& turns, UtcTime time) {
+  while (turns.size() > 1 && turns[1].at < time) turns.erase(turns.begin());
+}
+
+/// The table lists a region among its sites only while that has rights.
+std::vector<std::string> edges_of_region(const Rights& table, const std::string& region) {
+  std::vector<std::string> edges;
+  for (const Rights::Host& host : table.hosts) {
+    if (host.may_have_channel() && !region.empty() && host.region == region)
+      edges.push_back(host.name);
+  }
+  return edges;
+}
+
 std::set<std::string> edges_named(const Rights& table, std::span<const std::string> holders) {
   std::set<std::string> planned;
   for (const Rights::Host& host : table.hosts) {
-    // A taker without an edge has no channel, and its host's name is none that a key could bear.
-    if (host.role == Role::kEdge && is_valid_name(host.name)) planned.insert(host.name);
+    if (host.may_have_channel()) planned.insert(host.name);
   }
   std::set<std::string> edges;
   for (const std::string& holder : holders) {
@@ -41,13 +51,27 @@ std::set<std::string> edges_named(const Rights& table, std::span<const std::stri
     std::erase_if(its, [&](const std::string& edge) {
       return table.hosts.empty() ? !is_valid_name(edge) : !planned.contains(edge);
     });
+    if (its.empty()) its = edges_of_region(table, holder);
     if (its.empty()) throw RefusedChange(holder + " stands for no edge of the plan");
     edges.insert(its.begin(), its.end());
   }
   return edges;
 }
 
+/// A switch keeps off the matches that had kicked off by then, for as long as they are on.
+UtcTime settled_before(const Rights& table, UtcTime date) {
+  UtcTime settled = date - kSettledAfter;
+  for (const Rights::Match& match : table.matches) {
+    if (match.period.until > date - kSettledAfter) settled = std::min(settled, match.period.from);
+  }
+  return settled;
+}
+
 }  // namespace
+
+std::vector<Turn> switches_of(const FactMap& facts, std::string_view edge) {
+  return facts.get<std::vector<Turn>>(key_of(edge)).value_or(std::vector<Turn>{});
+}
 
 Change change_of_switch(const FactMap& facts, const SwitchOrder& order, UtcTime date) {
   const UtcTime at =
@@ -56,6 +80,8 @@ Change change_of_switch(const FactMap& facts, const SwitchOrder& order, UtcTime 
     throw RefusedChange(fmt::format("it is {} now, and every site must hear of a switch 3 s before",
                                     date_text(date)));
   }
+  if (at >= Period{}.until)
+    throw RefusedChange(date_text(at) + " is too far ahead; check the year");
   const Decisions decisions({}, facts);
   const Rights table = decisions.table() ? *decisions.table() : Rights{};
   if (!is_valid_name(order.feed) ||
@@ -70,6 +96,7 @@ Change change_of_switch(const FactMap& facts, const SwitchOrder& order, UtcTime 
     return turn.feed == order.feed && turn.at >= date + kLeastNotice &&
            turn.at == order.at.value_or(turn.at);
   };
+  const UtcTime settled = settled_before(table, date);
   for (const std::string& edge : edges_named(table, order.holders)) {
     std::vector<Turn> turns = switches_of(facts, edge);
     if (order.cancels) {
@@ -80,39 +107,14 @@ Change change_of_switch(const FactMap& facts, const SwitchOrder& order, UtcTime 
       throw RefusedChange(fmt::format("{} has no right to {} at {}; run `lockstep grant` first",
                                       edge, order.feed, date_text(at)));
     }
-    while (turns.size() > 1 && turns[1].at < date - kSettledAfter) turns.erase(turns.begin());
+    forget_replaced(turns, settled);
+    if (turns.size() > kMostSwitches) forget_replaced(turns, date - kSettledAfter);
     if (turns.size() > kMostSwitches)
       throw RefusedChange(fmt::format("{} has {} switches already", edge, kMostSwitches));
     change.edits.push_back({key_of(edge), pack(turns)});
   }
   if (change.edits.empty()) throw RefusedChange("no such switch is 3 s or more away");
   return change;
-}
-
-std::vector<Turn> schedule_of(const Decisions& decisions, std::string_view edge,
-                              std::span<const std::string> feeds, const std::string& first_feed) {
-  std::vector<Turn> matches;
-  for (const std::string& feed : feeds) {
-    for (const Rights::Match* match : decisions.matches_on(feed)) {
-      if (decisions.rights().allows_some(node_id(edge), feed, match->own_time()))
-        matches.push_back({match->period.from, feed, match->period.until});
-    }
-  }
-  std::ranges::stable_sort(matches, {}, &Turn::at);
-  std::vector<Turn> turns;
-  for (Turn& match : matches) {
-    const UtcTime free_at = turns.empty() ? UtcTime{} : turns.back().until;
-    if (match.until <= free_at) continue;
-    match.at = std::max(match.at, free_at);
-    if (!turns.empty() && match.at == free_at && match.feed == turns.back().feed) {
-      turns.back().until = match.until;
-    } else {
-      turns.push_back(match);
-    }
-  }
-  if (!first_feed.empty()) put(turns, {.feed = first_feed});
-  for (const Turn& turn : switches_of(decisions.facts(), edge)) put(turns, turn);
-  return turns;
 }
 
 bool may_be_switched_unheard(LocalTime out_of_touch_since, LocalTime captured) {

@@ -3,8 +3,7 @@
 // What each site's channel is to carry, and when. `lockstep switch` gives every edge that it names
 // the fact host/EDGE/switches, so no site learns of another's.
 
-#include "core/base/turn.h"
-#include "core/control/decisions.h"
+#include "core/control/schedule.h"
 
 namespace lockstep {
 
@@ -21,10 +20,8 @@ struct SwitchOrder {
 /// Throws RefusedChange if the time is too near, or if an edge would have no right to the feed.
 Change change_of_switch(const FactMap& facts, const SwitchOrder& order, UtcTime date);
 
-/// The turns of an edge that takes `feeds`: `first_feed` unless that is empty, then each match that
-/// it has a right to, and each switch. A match waits for the one before it to end.
-std::vector<Turn> schedule_of(const Decisions& decisions, std::string_view edge,
-                              std::span<const std::string> feeds, const std::string& first_feed);
+/// In the order of their times.
+std::vector<Turn> switches_of(const FactMap& facts, std::string_view edge);
 
 /// Whether a switch that an edge has missed, by being out of touch since then, could apply to a
 /// frame.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/control/schedule.h"
 #include "core/log/log.h"
 
 namespace lockstep {
@@ -46,10 +47,19 @@ TEST(Switches, ACommandReachesItsGroupAloneAndCanBeTakenBack) {
   EXPECT_TRUE(turns_of(facts, "bergen").empty());
 }
 
+TEST(Switches, ARegionNeedsNoRightsOfItsOwn) {
+  Rights table = table_in(tournament()).value();
+  table.hosts[0].region = table.hosts[1].region = "north";
+  FactMap facts = facts_of(table);
+  facts.apply(change_of_switch(facts, {"studio", {"north"}}, kNoon).edits);
+  EXPECT_TRUE(listing_of_switches(facts).starts_with("a switch of bergen, oslo to studio at"));
+}
+
 TEST(Switches, OneThatCouldNotBeKeptIsRefused) {
   for (const SwitchOrder& order :
        {SwitchOrder{"studio", {"rome"}}, SwitchOrder{"studio", {"olso"}},
-        SwitchOrder{"c", {"oslo"}}, SwitchOrder{"studio", {"oslo"}, kNoon + 1s}}) {
+        SwitchOrder{"c", {"oslo"}}, SwitchOrder{"studio", {"oslo"}, kNoon + 1s},
+        SwitchOrder{"studio", {"oslo"}, kNoon + (45 * 365 * 24h)}}) {
     EXPECT_THROW(change_of_switch(tournament(), order, kNoon), RefusedChange);
   }
 }

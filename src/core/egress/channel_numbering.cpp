@@ -28,7 +28,7 @@ std::uint32_t stamp_of(UtcTime date) {
 void ChannelNumbering::begin_turn(const Frame& frame, const Turn& turn, Switcher::Choice choice,
                                   bool has_twin) {
   if (!end_) {
-    if (leads_.turn.is(turn)) return;
+    if (leads_.turn.is_part_of(turn)) return;
     leads_ = {};
     leads_.may_differ_from_twin = has_twin && !choice.follows_pause;
     return;
@@ -45,7 +45,7 @@ void ChannelNumbering::begin_turn(const Frame& frame, const Turn& turn, Switcher
 Frame ChannelNumbering::renumber(Frame frame, const Turn& turn, Switcher::Choice choice,
                                  bool has_twin) {
   if (choice.verdict != kGoesOn) begin_turn(frame, turn, choice, has_twin);
-  leads_.turn = {turn.at, turn.feed};
+  if (!leads_.turn.is_part_of(turn)) leads_.turn = {turn.at, turn.feed};
   if (seeks_feeds_count_) {
     leads_.whole += jump_towards_zero(leads_.whole);
     leads_.paced += jump_towards_zero(leads_.paced);
@@ -58,7 +58,7 @@ Frame ChannelNumbering::renumber(Frame frame, const Turn& turn, Switcher::Choice
 
   // By this, an output that restarts knows whether it goes on with the same count.
   frame.timeline = static_cast<TimelineId>(static_cast<std::uint64_t>(frame.timeline) ^
-                                           mix(turn.at.time_since_epoch().count()));
+                                           mix(leads_.turn.at.time_since_epoch().count()));
   frame.stamp = stamp_of(frame.capture_utc);
   if (std::optional<Marks> marks = marks_of(frame); marks && marks->pace) {
     marks->pace->stamp = frame.stamp;

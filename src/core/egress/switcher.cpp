@@ -8,12 +8,12 @@
 namespace lockstep {
 namespace {
 
-/// After so long without a frame, a decoder has to start afresh anyway.
-constexpr Duration kLongPause = 30s;
-
-/// A segment begins with a keyframe, so any frame of it shows that one has passed.
+/// A segment begins with a keyframe, so any frame of it shows that one has passed. But where groups
+/// are very long, segments are also opened by time.
 bool follows_keyframe_since(const Frame& frame, UtcTime since) {
   const Marks marks = marks_of(frame).value_or(Marks{});
+  if (marks.target_seconds >= kLongestGroup.count())
+    return frame.capture_utc > since + kLongestWaitForKeyframe;
   return marks.start == Marks::Start::kKnown &&
          UtcTime{date_of(frame) - Milliseconds{marks.date_offset_ms}} >= since;
 }
@@ -32,29 +32,35 @@ void Switcher::set_schedule(const std::vector<Turn>& turns) {
   }
 }
 
-Switcher::Slots::iterator Switcher::slot_of(const std::string& feed, UtcTime capture) {
-  auto slot =
-      std::ranges::upper_bound(slots_, capture, {}, [](const Slot& one) { return one.turn.at; });
-  while (slot != slots_.begin()) {
-    if ((--slot)->turn.feed == feed) return slot;
-  }
-  return slots_.end();
-}
-
 void Switcher::foresee(const std::string& feed, const Frame& frame) {
   const auto [newest, is_first] = newest_.try_emplace(feed);
   const Seen before = newest->second;
   if (!is_first && std::pair(frame.epoch, frame.number) <= std::pair(before.epoch, before.number))
     return;
   newest->second = seen_of(frame);
-  const auto slot = slot_of(feed, frame.capture_utc);
-  if (slot == slots_.end() || slot->first || slot->has_hole) return;
-  const bool has_watched = before.capture < slot->turn.at || slot->not_before != UtcTime{};
-  // Pictures that never reached the source are missing at every site.
-  slot->has_hole = is_first || !has_watched || frame.first_lost() > before.number + 1;
-  if (slot->has_hole) return;
-  if (frame.traits.may_cut_in()) slot->first = frame.number;
-  slot->not_before = due_date(frame) + (slot->first ? 0s : frame.traits.span);
+  for (Slot& slot : slots_) {
+    if (slot.turn.at > frame.capture_utc) break;
+    if (slot.first || slot.has_hole || slot.turn.feed != feed) continue;
+    const bool has_watched = before.capture < slot.turn.at || slot.not_before != UtcTime{};
+    // Pictures that never reached the source are missing at every site.
+    slot.has_hole = is_first || !has_watched || frame.first_lost() > before.number + 1;
+    if (slot.has_hole) continue;
+    if (frame.traits.may_cut_in()) slot.first = seen_of(frame);
+    slot.not_before = due_date(frame) + (slot.first ? 0s : frame.traits.span);
+  }
+}
+
+Switcher::Verdict Switcher::judge_start(const Slot& slot, const Frame& frame) const {
+  const bool has_begun = slot.turn.is(on_) || slot.has_begun_by(seen_of(frame));
+  if (!has_begun && !slot.has_hole && slot.not_before != UtcTime{}) return Verdict::kNotItsTurn;
+  // An edge that heard of a change too late has passed over frames that the decoder would need.
+  const auto passed_over = passed_over_.find(slot.turn.feed);
+  const bool is_behind = passed_over != passed_over_.end() &&
+                         passed_over->second >= (slot.first ? slot.first->capture : slot.turn.at);
+  const bool may_start = frame.traits.may_cut_in() ||
+                         (is_behind ? follows_keyframe_since(frame, passed_over->second + 1ns)
+                                    : has_begun || follows_keyframe_since(frame, slot.turn.at));
+  return may_start ? Verdict::kGoesOn : Verdict::kUnsure;
 }
 
 Switcher::Verdict Switcher::judge_end(Slots::const_iterator slot, const Seen& frame) const {
@@ -63,11 +69,22 @@ Switcher::Verdict Switcher::judge_end(Slots::const_iterator slot, const Seen& fr
   const UtcTime gone = frame.capture + frame.latency + kSameMoment;
   Verdict verdict = Verdict::kGoesOn;
   for (auto next = std::next(slot); next != slots_.end() && next->turn.at < gone; ++next) {
-    if (next->turn.feed == slot->turn.feed || gone <= next->not_before) continue;
-    if (next->first) return Verdict::kNotItsTurn;
+    const bool is_same_feed = next->turn.feed == slot->turn.feed;
+    if (is_same_feed || next->turn.until <= next->turn.at) {
+      if ((is_same_feed && next->has_begun_by(frame)) || frame.capture >= next->turn.until)
+        return Verdict::kNotItsTurn;
+      continue;
+    }
     const auto its = newest_.find(next->turn.feed);
-    const Duration latency = its != newest_.end() ? its->second.latency : frame.latency;
-    if (gone > next->turn.at + latency) verdict = Verdict::kUnsure;
+    const Seen newest = its != newest_.end() ? its->second : Seen{.latency = frame.latency};
+    const UtcTime capture_due = gone - newest.latency;
+    // A turn that is over has ended those before it, even if it never had a keyframe.
+    if (capture_due > next->turn.until) return Verdict::kNotItsTurn;
+    if (gone <= next->not_before) continue;
+    if (next->first) return Verdict::kNotItsTurn;
+    const bool is_to_come =
+        newest.capture < next->turn.at && capture_due <= newest.capture + newest.span;
+    if (capture_due > next->turn.at && !is_to_come) verdict = Verdict::kUnsure;
   }
   return verdict;
 }
@@ -75,34 +92,65 @@ Switcher::Verdict Switcher::judge_end(Slots::const_iterator slot, const Seen& fr
 bool Switcher::has_given_last_of(Slots::const_iterator slot) const {
   Seen next = given_;
   next.capture += given_.span;
-  return judge_end(slot, next) == Verdict::kNotItsTurn;
+  ++next.number;
+  return judge_end(slot, given_) != Verdict::kNotItsTurn &&
+         judge_end(slot, next) == Verdict::kNotItsTurn;
+}
+
+bool Switcher::never_began(Slots::const_iterator slot) const {
+  if (slot->turn.until <= slot->turn.at) return true;
+  if (!newest_.contains(slot->turn.feed)) return false;
+  const Duration latency = newest_.at(slot->turn.feed).latency;
+  const Seen earliest{.capture = std::max(slot->turn.at, slot->not_before - latency),
+                      .latency = latency};
+  return judge_end(slot, slot->first.value_or(earliest)) == Verdict::kNotItsTurn;
+}
+
+Switcher::Choice Switcher::enter(Slots::const_iterator on, Slots::const_iterator slot,
+                                 const Frame& frame) const {
+  const bool is_same_feed = slot->turn.feed == on_.feed;
+  auto earliest = slot;
+  const auto follows_break = [&] {
+    return earliest == slots_.begin() ||
+           std::prev(earliest)->turn.breaks_off_before(earliest->turn);
+  };
+  while (!follows_break() && std::prev(earliest) != on && never_began(std::prev(earliest)))
+    --earliest;
+  const bool follows_pause = follows_break();
+  if (on != slots_.end() && std::next(on) == slot && is_same_feed &&
+      on->turn.until >= slot->turn.at)
+    return {Verdict::kRenews, false, follows_pause};
+  if (!slot->first || slot->first->number != frame.number)
+    return {Verdict::kJoins, false, follows_pause};
+  const bool follows_last =
+      on != slots_.end() && std::next(on) == earliest && has_given_last_of(on);
+  return {Verdict::kCutsIn, follows_last, follows_pause};
 }
 
 Switcher::Choice Switcher::choose(const std::string& feed, const Frame& frame) {
   foresee(feed, frame);
-  const auto slot = slot_of(feed, frame.capture_utc);
   const auto on = std::ranges::find_if(slots_, [&](const Slot& one) { return one.turn.is(on_); });
-  if (slot == slots_.end() || (on != slots_.end() && slot < on)) return {};
-  Choice choice{judge_end(slot, seen_of(frame))};
-  if (!choice.passes()) return choice;
-
-  // A change to the past of the schedule is no reason to cut the feed that is on.
-  const bool goes_on = slot == on || (on == slots_.end() && feed == on_.feed);
-  const bool is_next = on != slots_.end() && std::next(on) == slot;
-  if (is_next && feed == on_.feed && on->turn.until >= slot->turn.at) {
-    choice = {Verdict::kRenews};
-  } else if (!goes_on && slot->first == frame.number) {
-    choice = {Verdict::kCutsIn, is_next && has_given_last_of(on)};
-  } else if (!goes_on) {
-    if (!frame.traits.may_cut_in() && !follows_keyframe_since(frame, slot->turn.at))
-      return {slot->has_hole ? Verdict::kUnsure : Verdict::kNotItsTurn};
-    choice = {Verdict::kJoins};
+  // A turn that is dated anew, as when `channel.feed` changes, is no reason to cut its feed.
+  const bool runs_on = on == slots_.end() && feed == on_.feed && !passed_over_.contains(feed);
+  Verdict refusal = Verdict::kNotItsTurn;
+  // Until the keyframe of the feed's latest turn, the frame may belong to an earlier one.
+  for (auto slot = slots_.end(); slot != (on != slots_.end() ? on : slots_.begin());) {
+    if ((--slot)->turn.at > frame.capture_utc || slot->turn.feed != feed) continue;
+    Verdict verdict = judge_end(slot, seen_of(frame));
+    if (verdict != Verdict::kNotItsTurn && !runs_on)
+      verdict = std::min(verdict, judge_start(*slot, frame));
+    if (verdict != Verdict::kGoesOn) {
+      refusal = std::max(refusal, verdict);
+      continue;
+    }
+    const Choice choice = slot == on || runs_on ? Choice{verdict} : enter(on, slot, frame);
+    on_ = slot->turn;
+    given_ = seen_of(frame);
+    passed_over_.erase(feed);
+    return choice;
   }
-  choice.follows_pause =
-      slot == slots_.begin() || std::prev(slot)->turn.until < slot->turn.at - kLongPause;
-  on_ = slot->turn;
-  given_ = seen_of(frame);
-  return choice;
+  if (refusal == Verdict::kNotItsTurn) passed_over_[feed] = frame.capture_utc;
+  return {refusal};
 }
 
 }  // namespace lockstep

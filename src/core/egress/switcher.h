@@ -37,7 +37,7 @@ class Switcher {
     Verdict verdict = Verdict::kNotItsTurn;
     /// Of a cut: the frame given out before it was the last of its turn at every site.
     bool follows_last = false;
-    /// Of a turn's first frame here: by the schedule, the channel had long been silent before it.
+    /// Of a turn's first frame here: by the schedule, the turn before it broke off.
     bool follows_pause = false;
 
     [[nodiscard]] bool passes() const { return verdict >= Verdict::kGoesOn; }
@@ -69,19 +69,30 @@ class Switcher {
     /// Its first frame is known not to be due before this.
     UtcTime not_before{};
     /// That frame, if nothing is missing between the turn's time and it.
-    std::optional<FrameNumber> first;
+    std::optional<Seen> first;
     bool has_hole = false;
+
+    [[nodiscard]] bool has_begun_by(const Seen& frame) const {
+      return first && (frame.number == first->number || frame.capture > first->capture);
+    }
   };
   using Slots = std::vector<Slot>;
 
   static Seen seen_of(const Frame& frame);
-  Slots::iterator slot_of(const std::string& feed, UtcTime capture);
+  /// Whether that turn has begun by a frame of its feed, and this edge may show it from there on.
+  [[nodiscard]] Verdict judge_start(const Slot& slot, const Frame& frame) const;
   /// Whether a frame of `slot`'s feed comes before the end of that turn.
   [[nodiscard]] Verdict judge_end(Slots::const_iterator slot, const Seen& frame) const;
   [[nodiscard]] bool has_given_last_of(Slots::const_iterator slot) const;
+  /// Whether the turn was surely over before its keyframe came.
+  [[nodiscard]] bool never_began(Slots::const_iterator slot) const;
+  [[nodiscard]] Choice enter(Slots::const_iterator on, Slots::const_iterator slot,
+                             const Frame& frame) const;
 
   Slots slots_;
   std::map<std::string, Seen> newest_;
+  /// By feed: the capture of the last frame that was out of turn, unless one has passed since.
+  std::map<std::string, UtcTime> passed_over_;
   Turn on_;
   Seen given_;
 };

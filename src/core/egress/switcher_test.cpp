@@ -215,6 +215,60 @@ TEST(Switcher, ABlackoutHoldsEvenIfTheOtherFeedNeverComes) {
   EXPECT_TRUE(last < kStart + 6s && last > kStart + 5950ms);
 }
 
+TEST(Switcher, ASegmentThatWasOpenedByTimeIsNoPlaceToCut) {
+  Offers all;
+  add_feed(all, "a", 20ms, 50, 1200ms, 1);
+  add_feed(all, "b", 40ms, 300, 1200ms, 2);
+  for (auto& [feed, frame] : all) {
+    if (feed != "b" || frame.capture_utc < kStart + 12s) continue;
+    frame.traits.keyframe &= frame.capture_utc > kStart + 20s;
+    Marks marks = marks_of(frame).value();
+    marks.target_seconds = 12;
+    frame.marks = encode_body(marks);
+  }
+  for (const size_t lost : {0, 10}) {
+    Site site({{{}, "a"}, {kStart + 2s, "b"}});
+    site.play(all, [&](size_t index) { return index >= 400 && index < 400 + lost; });
+    const auto first = std::ranges::find_if(
+        site.whole, [&](const auto& one) { return all[one.first].feed == "b"; });
+    ASSERT_NE(first, site.whole.end());
+    EXPECT_TRUE(all[first->first].frame.traits.keyframe);
+  }
+}
+
+TEST(Switcher, ATurnThatItHearsOfTooLateBeginsAtTheNextKeyframe) {
+  const Offers all = two_feeds();
+  Site site({Turn{.feed = "a"}});
+  site.play(all, [](size_t index) { return index >= 900; });
+  site.switcher.set_schedule({{{}, "a"}, {kStart + 6s, "b"}});
+  site.play(all, [](size_t index) { return index < 900; });
+  const Offered& first = all[site.whole.lower_bound(900)->first];
+  EXPECT_EQ(first.feed, "b");
+  EXPECT_TRUE(first.frame.traits.keyframe);
+}
+
+TEST(Switcher, ASwitchToTheSameFeedRenewsItAtAKeyframeAndLosesNothing) {
+  Switcher switcher;
+  switcher.set_schedule({{{}, "b"}, {kStart + 6s, "b"}});
+  int renewals = 0;
+  for (const auto& [feed, frame] : two_feeds()) {
+    const Switcher::Choice choice = switcher.choose(feed, frame);
+    ASSERT_EQ(choice.passes(), feed == "b");
+    if (choice.verdict != Switcher::Verdict::kRenews) continue;
+    EXPECT_TRUE(frame.traits.keyframe);
+    ++renewals;
+  }
+  EXPECT_EQ(renewals, 1);
+}
+
+TEST(Switcher, AnEdgeThatStartsAfterAMatchKnowsThatItsFirstFeedOnlyWaits) {
+  const Offers all = two_feeds();
+  Site site({{{}, "a"}, {kStart + 2s, "b", kStart + 5s}});
+  site.play(all, [&](size_t index) { return index < 900 || all[index].feed == "b"; });
+  EXPECT_TRUE(site.whole.empty());
+  EXPECT_TRUE(site.unsure.empty());
+}
+
 TEST(Switcher, NumbersRunOnFromAMatchThatHasEnded) {
   Site site({{kStart + 1s, "a", kStart + 5s}, {kStart + 6s, "b", kStart + 9s}});
   site.play(two_feeds());

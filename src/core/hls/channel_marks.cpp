@@ -39,17 +39,19 @@ void ChannelMarks::cut(const Frame& frame, const Marks& marks, std::optional<Utc
 
 Frame ChannelMarks::remark(Frame frame, const Turn& turn, Step step) {
   Marks marks = marks_of(frame).value_or(Marks{});
-  if (!last_ && turn.at == UtcTime{}) {
+  const bool is_new =
+      last_ ? step != Step::kGoOn && !leads_.turn.is(turn) : !leads_.turn.is_part_of(turn);
+  if (is_new && !last_ && turn.at == UtcTime{}) {
     // The channel's first feed has had no cut, so edges agree on its counts whenever they start.
     leads_ = {};
-  } else if (last_ ? step != Step::kGoOn : !leads_.turn.is(turn)) {
+  } else if (is_new) {
     const bool runs_on = last_ && step != Step::kCountAfresh;
     if (step != Step::kCut) leads_.may_differ_from_twin = step == Step::kJoin;
     cut(frame, marks, runs_on ? std::nullopt : std::optional(frame.capture_utc));
     frame.traits.discontinuity = true;
     marks.skip = Marks::Skip::kNone;
   }
-  leads_.turn = turn;
+  if (!leads_.turn.is_part_of(turn)) leads_.turn = turn;
 
   // Twins that have come to count differently must not give one name to two contents.
   const auto variant = static_cast<std::uint32_t>(mix(leads_.segments));

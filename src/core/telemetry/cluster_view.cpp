@@ -52,6 +52,7 @@ constexpr Duration kRepeatTermsEvery = 1h;
 constexpr size_t kMaxEntryBytes = kRoutedMessageBytes - 160;
 constexpr size_t kMaxEpisodesInAll = 200'000;
 constexpr Duration kWeek = 7 * 24h;
+constexpr Duration kStepOfOpenMatch = 10min;
 /// For a source that has lost the lead to find a supplier, by which it can be asked.
 constexpr Duration kTimeToFollow = 1500ms;
 
@@ -656,24 +657,37 @@ void ClusterView::tell_silence(const Known& known, bool even_if_old) {
   }
 }
 
+void ClusterView::record_match(const std::string& name, Period period) {
+  if (!here_.leads() || period.until < here_.date - kWeek ||
+      std::exchange(recorded_matches_[name], period) == period) {
+    return;
+  }
+  findings_.decided.push_back({.kind = std::string(kMatchEntry),
+                               .from = period.from,
+                               .to = period.until,
+                               .subject = name,
+                               .dating = here_.dating,
+                               .issued = here_.date});
+}
+
 // A match goes on record once it has begun, so that its report needs no plan.
 void ClusterView::follow_matches() {
   if (!here_.roll.plan || !here_.has_date()) return;
   const Rights::Match* newest = nullptr;
   for (const Rights::Match& match : here_.roll.plan->matches) {
-    const auto [from, until] = match.period;
+    auto [from, until] = match.period;
     if (from > here_.date || std::ranges::count(match.feeds, here_.feed) == 0) continue;
     if (newest == nullptr || from > newest->period.from) newest = &match;
-    if (!here_.leads() || until < here_.date - kWeek || until > from + kLongestEntry ||
-        std::exchange(recorded_matches_[match.name], match.period) == match.period) {
-      continue;
+    // An entry needs an end, so that of a match with none in sight is kept just ahead.
+    if (until > from + kLongestEntry) {
+      const auto steps = 1 + ((here_.date - from) / kStepOfOpenMatch);
+      until = from + std::min(steps * kStepOfOpenMatch, kLongestEntry);
     }
-    findings_.decided.push_back({.kind = std::string(kMatchEntry),
-                                 .from = from,
-                                 .to = until,
-                                 .subject = match.name,
-                                 .dating = here_.dating,
-                                 .issued = here_.date});
+    record_match(match.name, {from, until});
+  }
+  for (const auto& [name, period] : recorded_matches_) {
+    if (period.contains(here_.date) && here_.roll.plan->find_match(name) == nullptr)
+      record_match(name, {period.from, here_.date});
   }
   match_ = newest != nullptr ? decltype(match_)({newest->name, newest->period.from}) : std::nullopt;
   account_.set_match_start(match_ ? match_->second : UtcTime{});

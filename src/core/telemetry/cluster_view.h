@@ -195,6 +195,7 @@ class ClusterView {
   Entry& record(std::string_view kind);
   void record_terms(Known& known, bool even_if_repeated);
   void tell_silence(const Known& known, bool even_if_old);
+  void record_match(const std::string& name, Period period);
   void follow_matches();
   void tell_if_dropped();
   void mark(Known& known, UtcTime date, std::string_view kind);

@@ -1,0 +1,1 @@
+lockstep_module(schedule lockstep_control lockstep_egress)

@@ -1,0 +1,109 @@
+#include "core/control/offers.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/account/spans.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kLead = Rights::Match::kLead;
+
+Spans spans_of(std::span<const Period> periods) {
+  std::vector<Span> spans;
+  spans.reserve(periods.size());
+  for (const Period& period : periods) spans.push_back({period.from, period.until});
+  return Spans(std::move(spans));
+}
+
+Spans trimmed(const Spans& times, Duration at_start, Duration at_end) {
+  std::vector<Span> spans;
+  for (const Span& span : times) spans.push_back({span.from + at_start, span.to - at_end});
+  return Spans(std::move(spans));
+}
+
+/// Adds the edge's matches on the feed, and returns the times in which it draws that feed.
+Spans add_matches(const Decisions& decisions, NodeId edge, const std::string& feed,
+                  std::vector<ChannelOffer>& offers) {
+  Spans drawn = spans_of(decisions.rights().grants_of_feed(edge, feed));
+  // Only a right to a match begins early by itself.
+  const Spans in_hand = trimmed(drawn, kLead, 0s);
+  for (const Rights::Match* match : decisions.matches_on(feed)) {
+    const bool is_bought = decisions.rights().has_match(edge, match->name);
+    if (!is_bought && in_hand.empty()) continue;
+    const std::vector<Period> breaks = breaks_in(decisions.facts(), feed, match->name);
+    const Spans off = spans_of(breaks);
+    const Spans on = spans_of(std::array{match->period}) - off;
+    if (is_bought) drawn = drawn | (spans_of(std::array{match->right()}) - trimmed(off, 0s, kLead));
+    for (const auto& [from, to] : is_bought ? on : on& in_hand) {
+      const bool resumes = std::ranges::count(breaks, from, &Period::until) > 0;
+      offers.push_back({match->name, match->period.from, feed, {from, to}, resumes});
+    }
+  }
+  return drawn;
+}
+
+/// A feed that was to carry a match anyway is in hand at every site.
+UtcTime start_after(const PastFact& past, const ChannelOffer& offer) {
+  const UtcTime from = std::max(offer.period.from, past.date);
+  if (!offer.is_match()) return from;
+  UtcTime in_hand = past.date + kLead;
+  for (const ChannelOffer& former : past.offers) {
+    if (former.is_match() && former.feed == offer.feed && former.period.until > from)
+      in_hand = std::min(in_hand, former.period.from);
+  }
+  return std::max(from, in_hand);
+}
+
+}  // namespace
+
+std::vector<ChannelOffer> offers_by_table(const Decisions& decisions, std::string_view edge,
+                                          std::span<const std::string> feeds,
+                                          std::span<const Turn> switches) {
+  std::set<std::string> all(feeds.begin(), feeds.end());
+  for (const Turn& order : switches) all.insert(order.feed);
+  std::vector<ChannelOffer> offers;
+  std::vector<ChannelOffer> not_taken;
+  for (const std::string& feed : all) {
+    const Spans drawn = add_matches(decisions, node_id(edge), feed,
+                                    std::ranges::count(feeds, feed) > 0 ? offers : not_taken);
+    if (std::ranges::count(switches, feed, &Turn::feed) == 0) continue;
+    for (const auto& [from, to] : drawn) offers.push_back({.feed = feed, .period = {from, to}});
+  }
+  return offers;
+}
+
+std::vector<ChannelOffer> offers_after(const PastFact& past, std::span<const ChannelOffer> by_table,
+                                       std::span<const Turn> switches) {
+  // A feed's own past matters only from a switch to it on, and is not stored before that.
+  const auto has_past = [&](const ChannelOffer& offer) {
+    return offer.is_match() || std::ranges::any_of(switches, [&](const Turn& order) {
+             return order.feed == offer.feed && order.at <= past.date;
+           });
+  };
+  std::vector<ChannelOffer> offers;
+  for (ChannelOffer offer : past.offers) {
+    offer.period.until = std::min(offer.period.until, past.date);
+    if (has_past(offer) && offer.period.from < offer.period.until) offers.push_back(offer);
+  }
+  for (ChannelOffer offer : by_table) {
+    const UtcTime start = has_past(offer) ? start_after(past, offer) : offer.period.from;
+    if (std::exchange(offer.period.from, start) != start) offer.resumes = false;
+    if (offer.period.from >= offer.period.until) continue;
+    const auto goes_on = [&](const ChannelOffer& former) {
+      return former.period.until == offer.period.from && former.feed == offer.feed &&
+             former.match == offer.match && former.kick_off == offer.kick_off;
+    };
+    if (const auto former = std::ranges::find_if(offers, goes_on); former != offers.end()) {
+      former->period.until = offer.period.until;
+      former->is_withdrawn = false;
+    } else {
+      offers.push_back(std::move(offer));
+    }
+  }
+  std::ranges::sort(offers);
+  return offers;
+}
+
+}  // namespace lockstep

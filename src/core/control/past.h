@@ -1,0 +1,14 @@
+#pragma once
+
+// No change alters what has begun or ended. The table says nothing of when it was made, so whatever
+// is worked out from it would change with it, back to the first day. A change therefore carries the
+// facts that keep the past as it was. Most changes need none.
+
+#include "core/log/entry.h"
+
+namespace lockstep {
+
+/// Adds those to `edits`, which are to be made to `facts` at `date`.
+void keep_past(const FactMap& facts, std::vector<Edit>& edits, UtcTime date);
+
+}  // namespace lockstep

@@ -1,0 +1,137 @@
+#include "core/control/schedule.h"
+
+#include <algorithm>
+
+#include "core/control/switches.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kLead = Rights::Match::kLead;
+
+const ChannelOffer* first_of(std::span<const ChannelOffer* const> offers, const auto& suits) {
+  const auto found =
+      std::ranges::find_if(offers, [&](const ChannelOffer* one) { return suits(*one); });
+  return found != offers.end() ? *found : nullptr;
+}
+
+const ChannelOffer* right_to(std::span<const ChannelOffer* const> offers, const std::string& feed) {
+  return first_of(offers,
+                  [&](const ChannelOffer& one) { return !one.is_match() && one.feed == feed; });
+}
+
+UtcTime end_of(const Period& period) { return period.has_end() ? period.until : UtcTime::max(); }
+
+}  // namespace
+
+Schedule::Schedule(std::span<const ChannelOffer> offers, std::span<const Turn> switches,
+                   std::span<const std::string> feeds, UtcTime end) {
+  std::set<UtcTime> times;
+  std::vector<const ChannelOffer*> ranked;
+  for (const ChannelOffer& offer : offers) {
+    times.insert({offer.period.from, offer.period.until});
+    if (!offer.is_match()) times.insert(offer.period.from + kLead);
+    ranked.push_back(&offer);
+  }
+  for (const Turn& order : switches) times.insert(order.at);
+  std::ranges::stable_sort(ranked, {}, [&](const ChannelOffer* offer) {
+    return std::pair(offer->kick_off, std::ranges::find(feeds, offer->feed) - feeds.begin());
+  });
+  std::vector<const ChannelOffer*> live;
+  for (const UtcTime now : times) {
+    if (now > end) break;
+    live.clear();
+    std::ranges::copy_if(ranked, std::back_inserter(live),
+                         [now](const ChannelOffer* offer) { return offer->period.contains(now); });
+    if (const auto order = std::ranges::find(switches, now, &Turn::at); order != switches.end())
+      obey(*order, live);
+    review(now, live);
+  }
+}
+
+void Schedule::obey(const Turn& order, Live live) {
+  const auto is_on_already = [&](const ChannelOffer& offer) {
+    return offer.is_match() && offer.match == standing_.match && offer.feed == order.feed;
+  };
+  // A switch to the match that is on only joins twins, so the matches that wait go on waiting.
+  const bool stays = was_on(order.feed, order.at);
+  if (!stays || first_of(live, is_on_already) == nullptr) standing_.blackout = order;
+  standing_.held = order;
+  const ChannelOffer* right = right_to(live, order.feed);
+  // A blackout holds even if its feed has been withdrawn since it was booked.
+  if (right == nullptr)
+    return turns_.push_back({order.at, order.feed, order.at, /*is_withdrawn=*/true});
+  // The old turn lasts until the new one's keyframe.
+  if (stays) carry(*right, order.at);
+  turns_.push_back(order);
+  carry(*right, order.at);
+}
+
+bool Schedule::hold(const Turn& order, UtcTime now, Live live) {
+  const ChannelOffer* right = right_to(live, order.feed);
+  const ChannelOffer* match = first_of(live, [&](const ChannelOffer& offer) {
+    return offer.is_match() && offer.feed == order.feed && offer.kick_off <= order.at;
+  });
+  const auto takes_over = [&](const ChannelOffer& offer) {
+    return may_air(offer) && (offer.kick_off > order.at || right == nullptr);
+  };
+  standing_.match = match != nullptr ? match->match : "";
+  if (match == nullptr && first_of(live, takes_over) != nullptr) return false;
+  if (right != nullptr && now >= right->period.from + kLead) carry(*right, now);
+  return true;
+}
+
+void Schedule::review(UtcTime now, Live live) {
+  if (standing_.held && hold(*standing_.held, now, live)) return;
+  standing_.held.reset();
+  const auto is_on = [&](const ChannelOffer& offer) {
+    return may_air(offer) && offer.match == standing_.match;
+  };
+  const bool is_free = first_of(live, is_on) == nullptr;
+  const ChannelOffer* next = first_of(live, [&](const ChannelOffer& offer) {
+    return is_on(offer) ||
+           (may_air(offer) && (is_free || (offer.resumes && offer.period.from == now)));
+  });
+  standing_.match = next != nullptr ? next->match : "";
+  if (next != nullptr) carry(*next, now);
+}
+
+bool Schedule::may_air(const ChannelOffer& offer) const {
+  return offer.is_match() &&
+         (offer.kick_off > standing_.blackout.at || offer.feed == standing_.blackout.feed);
+}
+
+bool Schedule::was_on(const std::string& feed, UtcTime now) const {
+  return !turns_.empty() && turns_.back().feed == feed && turns_.back().until >= now;
+}
+
+void Schedule::carry(const ChannelOffer& offer, UtcTime now) {
+  if (!was_on(offer.feed, now)) turns_.push_back({now, offer.feed});
+  turns_.back().until = end_of(offer.period);
+  turns_.back().is_withdrawn = offer.is_withdrawn;
+}
+
+std::vector<Turn> schedule_of(const Decisions& decisions, std::string_view edge,
+                              std::span<const std::string> feeds, const std::string& first_feed) {
+  const std::vector<Turn> switches = switches_of(decisions.facts(), edge);
+  const std::vector<ChannelOffer> offers =
+      offers_after(PastFact::of(decisions.facts(), edge),
+                   offers_by_table(decisions, edge, feeds, switches), switches);
+  std::vector<Turn> turns = Schedule(offers, switches, feeds).turns();
+  if (first_feed.empty()) return turns;
+
+  Turn first{.feed = first_feed, .until = {}};
+  for (const Period& right : decisions.rights().periods(node_id(edge), first_feed)) {
+    if (turns.empty() || right.from <= turns.front().at) first.until = end_of(right);
+  }
+  const bool runs_into_match = !turns.empty() && turns.front().feed == first_feed &&
+                               (switches.empty() || switches.front().at != turns.front().at);
+  if (runs_into_match) {
+    turns.front().at = {};
+  } else if (turns.empty() || turns.front().at > first.at) {
+    turns.insert(turns.begin(), first);
+  }
+  return turns;
+}
+
+}  // namespace lockstep
