@@ -1,11 +1,13 @@
 """No way for a case to go wrong may pass for its expected failure."""
 
 import json
+import re
 import unittest
+from pathlib import Path
 
 from .endings import of_script, of_simulation, of_test
 from .judgement import Judgement, judge
-from .lists import Case, mistakes
+from .lists import ROOT, Case, listed, mistakes, scripts
 
 
 def script(code: int, said: str, breach: str = "N of ... were lost | got 0 bytes") -> Judgement:
@@ -57,3 +59,8 @@ class Judging(unittest.TestCase):
 
     def test_the_lists_are_sound(self) -> None:
         self.assertEqual(mistakes(), [])
+
+    def test_the_known_issues_name_the_open_scripts_and_no_others(self) -> None:
+        named = set(re.findall(r"`([\w-]+)`", (ROOT / "docs/known-issues.md").read_text()))
+        still_open = {Path(case.words[0]).stem for case in listed("open.txt") if not case.is_simulated}
+        self.assertEqual(named & {Path(script).stem for script in scripts()}, still_open)
