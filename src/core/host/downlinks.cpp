@@ -11,6 +11,8 @@ constexpr double kFits = 1.32;
 constexpr double kLeastToReturn = 1.13;
 constexpr double kLeastToStay = 1.05;
 constexpr double kLeastToKeep = 1.3;
+/// With room to catch up after a failover.
+constexpr double kAmple = 2;
 /// In feeds: how fast a supplier can be counted on to send.
 constexpr double kTrialPace = 5;
 /// By then a backup has been asked, and has shown whose the limit is, if there is any to ask.
@@ -36,6 +38,15 @@ double weight_of(std::span<Taker* const> takers, auto counts) {
   double weight = 0;
   for (const Taker* taker : takers) weight += counts(*taker) ? taker->weight : 0;
   return weight;
+}
+
+/// A rate that a feed merely could return to is given only the room that no flowing feed needs.
+void keep_room_for_returns(std::span<Taker* const> takers, double bps) {
+  double return_bps = 0;
+  for (const Taker* taker : takers) return_bps += runs(*taker) ? taker->appetite.return_bps : 0;
+  if (return_bps == 0) return;
+  const double part = std::clamp(((bps / kAmple) - need_of(takers, runs)) / return_bps, 0.0, 1.0);
+  for (Taker* taker : takers) taker->weight += part * taker->appetite.return_bps;
 }
 
 /// A feed that is not among those that weigh `all` is told what it would get by joining them. One
@@ -68,6 +79,7 @@ void Downlinks::share(LocalTime now, std::span<Taker* const> takers,
   }
   const Budget host = stated_budget(host_bps, other_bps);
   admit(now, takers, std::ranges::min(all, host, {}, &Budget::bps), overflows);
+  keep_room_for_returns(takers, std::min(all.bps, host.bps));
 
   is_starved_ = all.bps < kLeastToStay * need_of(takers, runs);
   const double weight = weight_of(takers, runs);

@@ -55,6 +55,15 @@ TEST_F(DownlinksTest, TheSharesAddUpToTheBudgetInAnyMix) {
   }
 }
 
+TEST_F(DownlinksTest, ARateThatAFeedCouldReturnToGetsOnlyTheRoomThatIsSpare) {
+  add_feeds({3, 3});
+  takers[0].appetite.return_bps = 6e6;
+  EXPECT_EQ(share(9e6), "++");
+  EXPECT_NEAR(bps_of(0) / bps_of(1), 1, 0.05);
+  EXPECT_EQ(share(100e6), "++");
+  EXPECT_GT(bps_of(0) / bps_of(1), 2.5);
+}
+
 TEST_F(DownlinksTest, AFeedWithNoInputTakesNothingButHasRoomToStart) {
   add_feeds({0, 8});
   EXPECT_EQ(share(100e6), "++");

@@ -77,6 +77,7 @@ void Puller::tick(LocalTime now, const Demand& children) {
   if (is_quiet_now != quiet_since_.has_value()) next_plan_ = now;
   quiet_since_ = is_quiet_now ? std::optional(quiet_since_.value_or(now)) : std::nullopt;
   const bool searching = is_searching(now);
+  if (!context_.is_dead_end) passed_on_at_ = now;
 
   // Exploring may drop a supplier that the plan points to.
   const bool has_explored = scout_.explore(now, searching);
@@ -315,7 +316,10 @@ Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool se
   // Quick probes and their answers would fill such a line by themselves.
   if (context_.ration.lines.at(supplier.path.line).is_clogged) return is_in_use ? 200ms : 1s;
   if (searching) return now > *quiet_since_ + 2s ? 100ms : is_in_use ? 18ms : 48ms;
-  if (is_open_question(now, supplier, main())) return quick_probe_interval(supplier);
+  // Others may be waiting for this node's seat.
+  const bool has_news =
+      supplier.use == Use::kMain && context_.is_dead_end && now < passed_on_at_ + kFarewell;
+  if (has_news || is_open_question(now, supplier, main())) return quick_probe_interval(supplier);
   if (supplier.use == Use::kMain) return supplier.last_terms.gathering > 20ms ? 200ms : 100ms;
   if (context_.duty == Duty::kIdle) return 1s;
   // Two sources that both lead must find that out soon.
@@ -356,7 +360,8 @@ void Puller::send_probe(LocalTime now, Supplier& supplier) {
 
 Appetite Puller::appetite(LocalTime now) const {
   const Beacon& beacon = context_.feed.beacon();
-  Appetite appetite{.feed_bps = beacon.full_bps()};
+  Appetite appetite{.feed_bps = beacon.bits_per_second,
+                    .return_bps = beacon.full_bps() - beacon.bits_per_second};
   appetite.seals_bps = std::min(kBitsOfASeal * beacon.frames_per_second, appetite.feed_bps / 10);
   if (main() == nullptr) return appetite;
   const MainState state = choice_.ladder().main_state;

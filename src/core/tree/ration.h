@@ -13,7 +13,7 @@
 namespace lockstep {
 
 struct Appetite {
-  /// The rate that the feed can return to, without headers. Zero unless it flows and is wanted.
+  /// The feed's present rate, without headers. Zero unless it flows and is wanted.
   double feed_bps = 0;
   /// The lines that lead to a server that has it, and those that lead to several.
   std::bitset<kMaxLines> reaches;
@@ -24,6 +24,8 @@ struct Appetite {
   bool is_pressed = false;
   /// The part of `feed_bps` that the frames' signatures add to what the encoder sends.
   double seals_bps = 0;
+  /// How much more it could take at any moment, as after a slate.
+  double return_bps = 0;
 };
 
 struct Ration {
