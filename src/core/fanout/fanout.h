@@ -57,6 +57,7 @@ class Fanout {
   [[nodiscard]] bool is_serving() const;
   /// Whether some node takes the feed from here, or some edge counts on it as a backup.
   [[nodiscard]] bool is_wanted() const { return watchers_.has_takers(); }
+  [[nodiscard]] bool leads() const { return context_.leading; }
   [[nodiscard]] bool draining() const { return draining_; }
   [[nodiscard]] const SendCounters& counters() const { return counters_; }
 
@@ -67,6 +68,8 @@ class Fanout {
                   std::optional<Offer::Echo> echo);
   [[nodiscard]] bool can_afford_offer(LocalTime now, Path path, size_t bytes);
   [[nodiscard]] int voices_of(const Child& child) const;
+  /// Whether a seat at its own supplier would bring the feed to nobody else in good time.
+  [[nodiscard]] bool is_dead_end(LocalTime now) const;
   void seat_children(LocalTime now);
   void gather_demand();
   void repeat_announcement(LocalTime now);

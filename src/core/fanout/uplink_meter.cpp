@@ -38,6 +38,8 @@ constexpr double kIdleLimit = 3;
 /// Time for a trial, and for word of it from the far side of the world.
 constexpr Duration kStaleAfter = 1500ms;
 constexpr Duration kForgetAfter = 2s;
+/// The longest dropout that costs no frame.
+constexpr Duration kLongestDip = 650ms;
 
 }  // namespace
 
@@ -92,7 +94,8 @@ void UplinkMeter::drain(LocalTime now, Duration queue) {
   }
 }
 
-void UplinkMeter::review(LocalTime now) {
+void UplinkMeter::review(LocalTime now, double needed_bps) {
+  needed_bps_ = needed_bps;
   if (limit_ && now > in_use_at_ + kForgetAfter) {
     limit_.reset();
     cut_.reset();
@@ -127,7 +130,10 @@ void UplinkMeter::judge(LocalTime now, const Passage& passage) {
       limit_->bps = limit_->full_bps = again->carried_bps();
     cut_.reset();
   }
-  if (is_full(passage) && (passage.is_borne_out || limit_)) return note_full(now, passage);
+  if (is_full(passage) && (passage.is_borne_out || limit_)) {
+    if (!may_be_dip(now, passage)) note_full(now, passage);
+    return;
+  }
   full_steps_ = 0;
   // What left before the cut puts it to the test: a line that has just overflowed has nothing
   // saved up, and cannot pass more than its rate.
@@ -170,6 +176,16 @@ bool UplinkMeter::is_full(const Passage& passage) const {
   const std::optional<Passage> latest =
       deliveries_.between(known_until_ - (kSpan / 2), known_until_);
   return !latest || latest->loss > passage.loss / 3;
+}
+
+bool UplinkMeter::may_be_dip(LocalTime now, const Passage& passage) {
+  const bool had_room = !limit_ || limit_->bps >= needed_bps_;
+  if (had_room && passage.carried_bps() < needed_bps_ && now > dipped_at_ + kStaleAfter) {
+    dipped_at_ = cut_ ? cut_->at : now;
+    // The first span took in some time before the dip.
+    if (cut_) withdraw_cut();
+  }
+  return now < dipped_at_ + kLongestDip;
 }
 
 void UplinkMeter::note_full(LocalTime now, const Passage& passage) {

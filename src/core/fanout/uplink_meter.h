@@ -8,6 +8,10 @@
 // limit is withdrawn if sending less does not lessen the loss. The word of a few sets no limit:
 // their trouble may be their own, and each keeps within what it receives by itself.
 //
+// A source's line that dips below what its feeds need is at first treated like one that has dropped
+// out. News of a short dip comes when it is over, and a limit would then hold the backlog up for
+// nothing.
+//
 // While a limit holds something back, the host tries a higher rate for a moment, and waits to hear
 // what came of it. A trial that fails costs a few hundredths of the line. One that passes is
 // followed at once by a bolder one. A limit that holds nothing back fades, and one that all but
@@ -24,8 +28,8 @@ class UplinkMeter {
   enum class Held : std::uint8_t { kNobody, kThoseWhoCanGoElsewhere, kThoseInNeed };
   /// After each turn of sending. `bytes_sent` is the line's running total.
   void note_turn(LocalTime now, std::uint64_t bytes_sent, Held held);
-  /// Weighs what has been reported.
-  void review(LocalTime now);
+  /// Weighs what has been reported. A limit below `needed_bps` would cost frames.
+  void review(LocalTime now, double needed_bps = 0);
 
   /// What the line carries, if it has shown a limit.
   [[nodiscard]] std::optional<double> bps() const {
@@ -75,6 +79,8 @@ class UplinkMeter {
   void judge(LocalTime now, const Passage& passage);
   void withdraw_cut();
   [[nodiscard]] bool is_full(const Passage& passage) const;
+  /// Whether a full line may only be dipping for a moment, and is not to be limited for that.
+  bool may_be_dip(LocalTime now, const Passage& passage);
   void note_full(LocalTime now, const Passage& passage);
   /// Whether a line that one server alone has found full at that rate may yet be wider.
   [[nodiscard]] bool is_in_doubt(LocalTime now, double carried_bps) const;
@@ -93,6 +99,9 @@ class UplinkMeter {
   std::optional<Trial> trial_;
   std::optional<Cut> cut_;
   Drain drain_;
+  double needed_bps_ = 0;
+  /// When the line last began to carry less than that.
+  LocalTime dipped_at_ = kLongAgo;
   int trials_passed_ = 0;
   int full_steps_ = 0;
   LocalTime cut_at_ = kLongAgo;
