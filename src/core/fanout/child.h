@@ -58,7 +58,7 @@ class Child {
   /// Since when it has taken the feed without a break, and in good health.
   [[nodiscard]] LocalTime senior_since() const { return senior_since_; }
   void lose_seniority(LocalTime now) { senior_since_ = now; }
-  /// By its own word, it has no room to pass the feed on.
+  /// By its own word, it passes the feed on to nobody.
   [[nodiscard]] bool is_dead_end() const { return is_dead_end_; }
   void set_dead_end(bool is_dead_end) { is_dead_end_ = is_dead_end; }
   /// Whether its orders show that it has the start of `epoch`.

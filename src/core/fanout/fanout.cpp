@@ -23,6 +23,8 @@ constexpr std::array<Duration, 2> kPatiencesWithSlack{5ms, 10ms};
 constexpr Duration kFarthestChild = 260ms;
 /// A few frames, or each would count as a peak.
 constexpr Duration kLeastSlack = 50ms;
+/// A process that has run for so long since a freeze is well again.
+constexpr Duration kLongestThaw = 500ms;
 
 }  // namespace
 
@@ -144,6 +146,7 @@ void Fanout::peer_down(LocalTime now, NodeId peer) {
 void Fanout::tick(LocalTime now, Supply supply) {
   supply_ = std::move(supply);
   if (!context_.feed.has_epoch()) return;
+  context_.is_dead_end = is_dead_end(now);
   if (now >= next_stocktaking_) {
     next_stocktaking_ = now + kStocktakingEvery;
     const auto routed = context_.routed_bytes - routed_bytes_;
@@ -155,6 +158,15 @@ void Fanout::tick(LocalTime now, Supply supply) {
     gather_demand();
   }
   repeat_announcement(now);
+}
+
+bool Fanout::is_dead_end(LocalTime now) const {
+  // A process that stands still for longer than it runs holds up all that it passes on.
+  const auto [began, ended] = context_.freeze;
+  if (now < ended + std::min(ended - began, kLongestThaw)) return true;
+  return std::ranges::all_of(seats_, &Seating::is_empty) &&
+         (std::ranges::any_of(seats_, &Seating::keeps_relay_waiting) ||
+          !watchers_.is_counted_on(now));
 }
 
 // The announcement of a new epoch can be lost, and its symbols are no use without the epoch start.
@@ -192,8 +204,6 @@ void Fanout::seat_children(LocalTime now) {
   for (size_t line = 0; line < seats_.size(); ++line) {
     seats_[line].seat(now, by_line[line], lacks_way_out);
   }
-  context_.is_dead_end = std::ranges::all_of(seats_, &Seating::is_empty) &&
-                         std::ranges::any_of(seats_, &Seating::keeps_relay_waiting);
   patience_ = std::min<Duration>(count * kPatiencePerChild, kPatienceWithoutSlack);
   for (const Duration longer : kPatiencesWithSlack) {
     if (3 * longer <= least_gathering) patience_ = longer;

@@ -16,7 +16,7 @@
 // nearest that merely asks is sent the whole feed.
 //
 // A relay holds its seat by delivering. One whose own orders show that the feed does not get
-// through to it, or which says that it has no room to pass the feed on, goes to the back of the
+// through to it, or which says that it passes the feed on to nobody, goes to the back of the
 // queue, behind any relay that merely asks. Nobody else's word can unseat it.
 
 #include "core/fanout/child.h"

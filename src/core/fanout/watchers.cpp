@@ -4,6 +4,8 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kForgetAfter = 3s;
+/// A node probes its main supplier and its first backup more often, and all of them in need.
+constexpr Duration kHeardLately = 250ms;
 
 /// Only an edge keeps a relay drawing the feed as its backup. Relays that woke backups of their own
 /// would soon have woken all.
@@ -51,6 +53,12 @@ void Watchers::take_stock(LocalTime now) {
   claims_.clear();
   first_of_site_.clear();
   for (const auto& [since, path] : by_seniority) rank(path.peer, watchers_.at(path));
+}
+
+bool Watchers::is_counted_on(LocalTime now) const {
+  return std::ranges::any_of(watchers_, [now](const auto& entry) {
+    return entry.second.probe.use != Use::kCandidate && now < entry.second.probed_at + kHeardLately;
+  });
 }
 
 std::uint16_t Watchers::takers_with(const Watcher& watcher) const {

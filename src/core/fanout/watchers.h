@@ -31,6 +31,8 @@ class Watchers {
 
   void describe_rivals(Path path, const Watcher& watcher, Room& room) const;
   [[nodiscard]] bool has_takers() const { return takers_ > 0; }
+  /// Whether a node that is in reach just now has this server as its supplier or a backup.
+  [[nodiscard]] bool is_counted_on(LocalTime now) const;
   /// How many would depend on this server for the feed, if `watcher` did.
   [[nodiscard]] std::uint16_t takers_with(const Watcher& watcher) const;
   [[nodiscard]] const FlatMap<Path, Watcher>& all() const { return watchers_; }

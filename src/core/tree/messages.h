@@ -70,7 +70,7 @@ struct Probe {
   FeedTime spares_beacon{};
   /// The asker has only just found the feed, and would still take an earlier epoch.
   bool is_joining = false;
-  /// Relays wait for the feed from the asker, and it has room to pass it on to none of them.
+  /// The asker passes the feed on to nobody, or only in fits and starts.
   bool is_dead_end = false;
 
   static auto fields(auto& self) {
