@@ -62,6 +62,15 @@ TEST(PartialFault, NorWithSeveralFeeds) {
   });
 }
 
+TEST(PartialFault, APathWithHeavyLossIsLeftLikeOneThatIsCut) {
+  expect_harmless("one-seat", [](Random& random) -> Overrides {
+    return {"seconds=8", "feed.mbps=1", "source.uplink_mbps=100",
+            fmt::format(
+                "fault=[{{at_s=1, do='degrade', node='as-relay-0', peer='as-edge-0', loss={}}}]",
+                random.between(0.5, 0.7))};
+  });
+}
+
 TEST(PartialFault, ARateThatIsPastShutsNoOtherFeedOut) {
   const auto stated_line = [](Random& random) -> Overrides {
     return {fmt::format("region.eu.edge_downlink_mbps={}", random.between(6.5, 9))};

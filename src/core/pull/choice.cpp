@@ -13,6 +13,8 @@ constexpr unsigned kProbesForDeath = 4;
 constexpr Duration kCutOff = 600ms;
 constexpr double kLossWorthLeaving = 0.2;
 constexpr double kLossOnFullLine = 0.15;
+constexpr double kWorseThanABurst = 0.37;
+constexpr double kLossByChance = 0.05;
 constexpr Duration kTimeToAnswer = 150ms;
 constexpr Duration kTallyTime = 700ms;
 constexpr std::uint64_t kLeastToTally = 20;
@@ -136,12 +138,22 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
     return "its path runs through this node";
   }
   if (current.meter.drops_large()) return "the path drops large packets";
+  if (loses_alone(now)) return "the path loses too much";
   if (has_lost_the_lead(context_.feed, current) && !current.rest.holds(now))
     return "it has lost the lead";
   const bool would_bring_nothing = context_.duty == Duty::kIdle && is_left_behind && is_starved;
   if (!brings_too_little(now) && !would_bring_nothing) return {};
   if (is_starved) return "it has lost the feed";
   return is_silent ? "it does not hear this node" : "it brings too little of the feed";
+}
+
+// Heavy loss looks like a full line, which no move would cure. But that would lose the backup's
+// probes as well.
+bool Choice::loses_alone(LocalTime now) const {
+  if (ladder_.backups.empty() || now < main_since_ + kTallyTime) return false;
+  const Supplier& backup = *ladder_.backups.front();
+  return main()->arrivals.recent_loss() > kWorseThanABurst && !backup.meter.has_missed(now, 1) &&
+         main()->meter.loss() > (2 * backup.meter.loss()) + kLossByChance;
 }
 
 MainState Choice::judge_flow(const Situation& situation, bool is_quiet, bool is_left_behind) const {

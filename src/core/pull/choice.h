@@ -50,6 +50,8 @@ class Choice {
   [[nodiscard]] bool brings_too_little(LocalTime now);
   [[nodiscard]] MainState judge_flow(const Situation& situation, bool is_quiet,
                                      bool is_left_behind) const;
+  /// Whether the main supplier's own path has heavy loss.
+  [[nodiscard]] bool loses_alone(LocalTime now) const;
   [[nodiscard]] bool lags(const Situation& situation) const;
   [[nodiscard]] Tally tally_until(LocalTime end) const;
   [[nodiscard]] bool is_further_on(const Supplier& other) const;
