@@ -179,6 +179,8 @@ bool UplinkMeter::is_full(const Passage& passage) const {
 }
 
 bool UplinkMeter::may_be_dip(LocalTime now, const Passage& passage) {
+  // One server's word paces nobody until it has lasted.
+  if (passage.is_hearsay) return false;
   const bool had_room = !limit_ || limit_->bps >= needed_bps_;
   if (had_room && passage.carried_bps() < needed_bps_ && now > dipped_at_ + kStaleAfter) {
     dipped_at_ = cut_ ? cut_->at : now;

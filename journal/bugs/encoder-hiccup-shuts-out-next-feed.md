@@ -1,0 +1,14 @@
+# One stall of an encoder shut the next feed out
+
+Found by an independent check of transport.
+
+**Showed.** After a backlog of 1.5 s, an edge with room for both feeds missed all 2,833 frames of the second.
+
+**Cause.** Edges admitted feeds by the highest rate of the last hours.
+
+**Fix.** They admit them by their present rates. A past rate only weighs in sharing what is spare.
+
+**Tests.** `PartialFault.ARateThatIsPastShutsNoOtherFeedOut`, `DownlinksTest.ARateThatAFeedCouldReturnToGetsOnlyTheRoomThatIsSpare`, and
+the script of this name.
+
+**Cost.** [Partial faults](../partial-faults.md) has the figures, what failed and the wrong guesses.
