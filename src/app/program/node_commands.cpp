@@ -102,8 +102,7 @@ void run_node(const std::string& file) {
     }
     if (!handover.is_committed()) return;
     io::stop_srt_library();
-    const auto is_told_to_stop = [&] { return signals.next().value_or(SIGHUP) != SIGHUP; };
-    if (!handover.finish(is_told_to_stop))
+    if (!handover.finish([&] { return signals.next(); }))
       throw std::runtime_error("no program has taken the node over");
   } catch (const std::exception& error) {
     takeover.note_failure(error.what());

@@ -28,6 +28,8 @@ enum class UpgradeStep : std::uint8_t {
   kWorking,
   /// New, at any time: why it is about to exit.
   kFailed,
+  /// Old, again and again after kWorking. The new program's main loop says it back.
+  kAlive,
 };
 
 struct UpgradeMessage {

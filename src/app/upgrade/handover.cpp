@@ -74,11 +74,12 @@ void Handover::go(Bytes state) {
   has_gone_ = true;
 }
 
-bool Handover::finish(const std::function<bool()>& is_told_to_stop) {
+bool Handover::finish(const std::function<std::optional<int>()>& next_signal) {
   has_gone_ = true;
   has_ended_ = true;
   while (is_under_way_) {
-    if (is_told_to_stop()) is_stopping_ = true;
+    if (const std::optional<int> number = next_signal())
+      (number == SIGHUP ? must_reload_ : is_stopping_) = true;
     std::this_thread::sleep_for(10ms);
   }
   return !has_failed_;
@@ -129,7 +130,8 @@ void Handover::install(Successor& next, bool needs_proof) {
   next.send({.step = UpgradeStep::kGo, .state = state_});
   bool has_told_end = false;
   const auto tend = [&] {
-    if (is_stopping_) kill(next.id(), SIGTERM);
+    if (is_stopping_) next.signal(SIGTERM);
+    if (must_reload_.exchange(false)) next.signal(SIGHUP);
     if (has_ended_ && !std::exchange(has_told_end, true))
       next.send({.step = UpgradeStep::kEnded, .state = last_entries_});
     return has_told_end;
@@ -139,6 +141,8 @@ void Handover::install(Successor& next, bool needs_proof) {
       throw std::runtime_error("it did not get the feed in time");
     listen_until(next, kForever, tend);
     listen_until(next, kProbation, [&] { return !tend(); });
+    const int answers = next.answers();
+    listen_until(next, kForever, [&] { return tend() && next.answers() > answers; });
   }
   listen_until(next, kForever, tend);
   next.let_go();

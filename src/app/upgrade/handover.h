@@ -45,8 +45,8 @@ class Handover {
   /// It has played its last frame.
   void note_played_out(Bytes last_entries);
   /// The node has closed all that it held. Returns, when this process may end, whether another runs
-  /// the node. `is_told_to_stop` is asked meanwhile, and stops that one too.
-  bool finish(const std::function<bool()>& is_told_to_stop);
+  /// the node. That one gets each signal that comes meanwhile.
+  bool finish(const std::function<std::optional<int>()>& next_signal);
 
  private:
   void run(const std::stop_token& stop, const std::filesystem::path& program, Duration history,
@@ -67,6 +67,7 @@ class Handover {
   std::atomic<bool> is_committed_ = false;
   std::atomic<bool> has_ended_ = false;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> must_reload_ = false;
   std::atomic<bool> has_failed_ = false;
   // Each of these flags is set after the member that follows it.
   std::atomic<bool> is_called_off_ = false;

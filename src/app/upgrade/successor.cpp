@@ -12,6 +12,7 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kListenFor = 2ms;
+constexpr Duration kHungAfter = 3s;
 
 std::pair<FileDescriptor, FileDescriptor> socket_pair() {
   std::array<int, 2> ends{};
@@ -64,13 +65,23 @@ Successor::~Successor() {
   waitpid(id_, nullptr, 0);
 }
 
+void Successor::signal(int number) {
+  is_told_to_stop_ = is_told_to_stop_ || number != SIGHUP;
+  kill(id_, number);
+}
+
 void Successor::listen() {
   if (const std::optional<UpgradeMessage> message = channel_.receive(kListenFor)) {
     if (message->step == UpgradeStep::kFailed) throw std::runtime_error(message->text);
     if (message->step == UpgradeStep::kReady) version_ = message->text;
-    is_working_ = is_working_ || message->step == UpgradeStep::kWorking;
-    return;
+    if (message->step != UpgradeStep::kWorking && message->step != UpgradeStep::kAlive) return;
+    is_working_ = true;
+    ++answers_;
+    unanswered_for_ = {};
+    return send({UpgradeStep::kAlive});
   }
+  if (is_working_ && !is_told_to_stop_) unanswered_for_ += kListenFor;
+  if (unanswered_for_ > kHungAfter) throw std::runtime_error("it stopped answering");
   int status = 0;
   if (waitpid(id_, &status, WNOHANG) != id_) return;
   is_ours_ = false;

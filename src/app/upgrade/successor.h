@@ -20,6 +20,7 @@ class Successor {
   Successor& operator=(const Successor&) = delete;
 
   void send(const UpgradeMessage& message) const { channel_.send(message); }
+  void signal(int number);
   /// Waits a few ms for a message. Throws std::runtime_error, with the reason, if it has failed.
   void listen();
   void let_go() { is_ours_ = false; }
@@ -28,6 +29,8 @@ class Successor {
   /// Set once it is ready.
   [[nodiscard]] const std::optional<std::string>& version() const { return version_; }
   [[nodiscard]] bool is_working() const { return is_working_; }
+  /// How often it has shown since then that it still runs.
+  [[nodiscard]] int answers() const { return answers_; }
   /// It was told to stop, and has.
   [[nodiscard]] bool has_stopped() const { return has_stopped_; }
 
@@ -41,6 +44,10 @@ class Successor {
   bool is_ours_ = false;
   std::optional<std::string> version_;
   bool is_working_ = false;
+  int answers_ = 0;
+  /// Time spent listening, which a stall of the whole host does not add to.
+  Duration unanswered_for_{};
+  bool is_told_to_stop_ = false;
   bool has_stopped_ = false;
 };
 

@@ -57,6 +57,7 @@ void Takeover::note_failure(const std::string& why) const {
 std::optional<Bytes> Takeover::take_last_entries() {
   if (!channel_) return std::nullopt;
   std::optional<UpgradeMessage> message = channel_->receive(0ns);
+  if (message && message->step == UpgradeStep::kAlive) channel_->send(*message);
   const bool has_ended = message && message->step == UpgradeStep::kEnded;
   if (has_ended || channel_->is_closed()) note_predecessor_ended();
   if (channel_->is_closed()) {

@@ -18,6 +18,7 @@ class Takeover {
   void note_working();
   void note_failure(const std::string& why) const;
   /// Gives the old program's last entries for the record, once, when it has ended. It never blocks.
+  /// The old program goes back to its own version unless this is called every second or so.
   std::optional<Bytes> take_last_entries();
   /// Whether the old program is still there.
   [[nodiscard]] bool is_under_way() const { return channel_.has_value(); }

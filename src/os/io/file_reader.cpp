@@ -10,6 +10,7 @@
 #include "os/io/backlog.h"
 #include "os/io/pipe_queue.h"
 #include "os/io/readers.h"
+#include "os/net/inheritance.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep::io {
@@ -149,18 +150,24 @@ void play_file(int descriptor, bool loop, Worker& worker, const ChunkHandler& de
 
 void read_file(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver) {
   const bool named = url.transport == Transport::kFile;
+  const std::string lasting_name = "pipe from " + url.path.string();
   bool again = true;
   while (again && !worker.stopping()) {
-    const FileDescriptor file(
-        checked(named ? open(url.path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)
-                      : fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0),
-                "cannot open it"));
+    FileDescriptor file = take_inherited(lasting_name).socket;
+    if (!file) {
+      file =
+          FileDescriptor(checked(named ? open(url.path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)
+                                       : fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0),
+                                 "cannot open it"));
+    }
     struct stat about{};
     checked(fstat(file.get(), &about), "cannot open it");
     if (S_ISDIR(about.st_mode)) throw std::runtime_error("it is a folder");
     if (S_ISREG(about.st_mode)) {
       play_file(file.get(), url.loop, worker, deliver);
     } else {
+      // An encoder that writes in a moment with no reader is ended for that.
+      if (named && S_ISFIFO(about.st_mode)) make_lasting(lasting_name, file.get());
       worker.report_working("reading");
       PipeReader(file.get(), worker).run(url.path, deliver);
     }
