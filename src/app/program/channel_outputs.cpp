@@ -7,7 +7,9 @@
 #include <ranges>
 
 #include "core/account/entry.h"
+#include "core/base/message.h"
 #include "core/base/utc_text.h"
+#include "core/egress/near_cut.h"
 #include "core/log/format.h"
 #include "os/net/os_clock.h"
 
@@ -23,6 +25,21 @@ struct StoredLane {
 
   static auto fields(auto& self) { return std::tie(self.shift, self.leads, self.marks); }
 };
+
+/// It passes from one release to the next, so it can only grow.
+struct PassedLane {
+  Duration shift{};
+  Switcher::Position position;
+  ChannelNumbering numbering;
+  ChannelMarks::Leads marks;
+
+  static auto fields(auto& self) {
+    return std::tie(self.shift, self.position, self.numbering, self.marks);
+  }
+};
+
+/// Later releases must spell it alike.
+constexpr const char* kBatonName = "channel's turn";
 
 ChannelMarks::Step step_of(Switcher::Choice choice, bool has_twin) {
   using enum ChannelMarks::Step;
@@ -67,8 +84,54 @@ void ChannelOutputs::set_outputs(const std::vector<StreamUrl>& outputs, ViewerSe
     Lane& lane = lanes_[shift] = kept != old.end() ? kept->second : Lane{};
     lane.switcher.set_schedule(turns_);
   }
+  take_over();
   outputs_.set(outputs);
   has_outputs_ = !outputs.empty();
+}
+
+void ChannelOutputs::take_over() {
+  using Passed = std::vector<PassedLane>;
+  const Bytes state = Baton::from_predecessor(kBatonName).take();
+  for (const PassedLane& passed : decode_body<Passed>(state).value_or(Passed{})) {
+    const auto lane = lanes_.find(passed.shift);
+    if (lane == lanes_.end()) continue;
+    lane->second.switcher.resume(passed.position);
+    lane->second.numbering = passed.numbering;
+    lane->second.marks.recall(passed.marks);
+    has_taken_over_ = true;
+  }
+}
+
+bool ChannelOutputs::is_near_cut(UtcTime date, const LatencyOf& latency_of) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(lanes_, [&](const auto& lane) {
+    const auto held_for = [&](const std::string& feed) {
+      const std::optional<Duration> latency = latency_of(feed, lane.first);
+      return latency ? std::optional(*latency + lane.first) : std::nullopt;
+    };
+    return lockstep::is_near_cut(turns_, lane.second.switcher.turn(), date, held_for);
+  });
+}
+
+void ChannelOutputs::prepare_handover() {
+  const std::scoped_lock lock(mutex_);
+  next_baton_ = Baton::for_successor(kBatonName);
+  outputs_.prepare_handover();
+}
+
+void ChannelOutputs::hand_over(
+    const std::function<bool(const std::string& feed, Duration shift)>& has_more) {
+  const std::scoped_lock lock(mutex_);
+  // No cut lies among the frames that are left, so none of this will change.
+  if (const Baton baton = std::exchange(next_baton_, {})) {
+    std::vector<PassedLane> lanes;
+    lanes.reserve(lanes_.size());
+    for (const auto& [shift, lane] : lanes_)
+      lanes.push_back({shift, lane.switcher.position(), lane.numbering, lane.marks.leads()});
+    baton.pass(encode_body(lanes));
+  }
+  outputs_.hand_over(
+      [&](Duration shift) { return has_more(lanes_.at(shift).switcher.turn().feed, shift); });
 }
 
 void ChannelOutputs::set_schedule(std::vector<Turn> turns) {
@@ -203,7 +266,7 @@ void ChannelOutputs::recall(Memory memory) {
   outputs_.recall_names(memory.names);
   using Stored = std::vector<StoredLane>;
   const Stored stored = unpack<Stored>(memory.leads).value_or(Stored{});
-  if (stored.empty()) return;
+  if (stored.empty() || has_taken_over_) return;
   for (auto& [shift, lane] : lanes_) {
     const auto own = std::ranges::find(stored, shift, &StoredLane::shift);
     const StoredLane& former = own != stored.end() ? *own : stored.front();

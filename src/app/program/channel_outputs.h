@@ -11,6 +11,7 @@
 #include "core/egress/channel_numbering.h"
 #include "core/hls/channel_marks.h"
 #include "os/io/outputs.h"
+#include "os/net/baton.h"
 #include "os/net/inheriting_mutex.h"
 
 namespace lockstep {
@@ -54,6 +55,14 @@ class ChannelOutputs {
   [[nodiscard]] Memory memory() const;
   void recall(Memory memory);
 
+  /// Nothing if no frame of the feed waits to leave at that shift.
+  using LatencyOf = std::function<std::optional<Duration>(const std::string& feed, Duration shift)>;
+  /// It cannot be handed over then.
+  [[nodiscard]] bool is_near_cut(UtcTime date, const LatencyOf& latency_of) const;
+  // As in Outputs.
+  void prepare_handover();
+  void hand_over(const std::function<bool(const std::string& feed, Duration shift)>& has_more);
+
  private:
   /// Outputs that leave at different times pass the cut at different times.
   struct Lane {
@@ -72,6 +81,8 @@ class ChannelOutputs {
     std::vector<FrameFate> withheld;
   };
 
+  /// Goes on with the last program's turn and numbers, if it has passed them.
+  void take_over();
   void share_out_deliveries();
 
   mutable InheritingMutex mutex_;
@@ -82,6 +93,8 @@ class ChannelOutputs {
   std::vector<Turn> turns_;
   Freshness freshness_;
   std::map<Duration, Lane> lanes_;
+  Baton next_baton_;
+  bool has_taken_over_ = false;
   /// The latest frames that the outputs have had, newest first.
   std::deque<Given> given_;
   LocalTime given_at_ = kLongAgo;

@@ -54,13 +54,12 @@ void add_viewers(HostStatus& status, const ViewerCounters& viewers, const Viewer
 
 }  // namespace
 
-Destinations::Destinations(EventSink& events, BackupPlayout* backup)
-    : events_(events), outputs_(events), backup_(backup) {}
+Destinations::Destinations(const std::string& feed, EventSink& events, BackupPlayout* backup)
+    : events_(events), outputs_(events, feed), feed_(feed), backup_(backup) {}
 
-void Destinations::set_channel(ChannelOutputs* channel, const std::string& feed) {
+void Destinations::set_channel(ChannelOutputs* channel) {
   const std::scoped_lock lock(writing_);
   channel_ = channel;
-  feed_ = feed;
 }
 
 void Destinations::set_outputs(const std::vector<StreamUrl>& outputs) {
@@ -100,6 +99,16 @@ std::vector<ReceiverNote> Destinations::notes() {
 std::vector<OutputName> Destinations::names() {
   const std::scoped_lock lock(writing_);
   return outputs_.names();
+}
+
+void Destinations::prepare_handover() {
+  const std::scoped_lock lock(writing_);
+  outputs_.prepare_handover();
+}
+
+void Destinations::hand_over(const std::function<bool(Duration shift)>& has_more) {
+  const std::scoped_lock lock(writing_);
+  outputs_.hand_over(has_more);
 }
 
 void Destinations::set_viewers(ViewerServer& server, const std::string& feed) {

@@ -22,10 +22,10 @@ namespace lockstep {
 class Destinations final : public FrameOutput {
  public:
   /// `backup` may be null.
-  Destinations(EventSink& events, BackupPlayout* backup);
+  Destinations(const std::string& feed, EventSink& events, BackupPlayout* backup);
 
   /// Before set_outputs(): the frames are offered to the site's channel too, unless that is null.
-  void set_channel(ChannelOutputs* channel, const std::string& feed);
+  void set_channel(ChannelOutputs* channel);
   /// Leaves the outputs that have not changed undisturbed.
   void set_outputs(const std::vector<StreamUrl>& outputs);
   /// An output that names a site gets only the frames that were captured in that site's times.
@@ -34,6 +34,8 @@ class Destinations final : public FrameOutput {
   void recall(const std::vector<ReceiverNote>& notes, const std::vector<OutputName>& names);
   std::vector<ReceiverNote> notes();
   std::vector<OutputName> names();
+  void prepare_handover();
+  void hand_over(const std::function<bool(Duration shift)>& has_more);
   /// Where to serve the feed from the next open() on.
   void set_viewers(ViewerServer& server, const std::string& feed);
 

@@ -36,7 +36,7 @@ class NextMatch : public testing::Test, EventSink {
   const LocalTime end = local_now();
   TestSource source;
   ViewerServer server{{.listen = kAnyLoopbackPort, .access = {.tokens = {token}}, .threads = 1}};
-  Destinations destinations{*this, nullptr};
+  Destinations destinations{"main", *this, nullptr};
 };
 
 TEST_F(NextMatch, LeavesViewersTheirTimeToPlayTheLastToItsEnd) {

@@ -26,7 +26,7 @@ void FeedEnds::prepare(const Config& config) {
     if (feeds_.contains(name)) continue;
     auto ends = std::make_unique<Ends>(FeedEvents(log_, name));
     if (config.role() == Role::kEdge) {
-      ends->destinations.emplace(ends->events, backup_ ? &*backup_ : nullptr);
+      ends->destinations.emplace(name, ends->events, backup_ ? &*backup_ : nullptr);
     } else if (config.role() == Role::kSource) {
       ends->input.emplace(std::vector<StreamUrl>{}, ends->events);
       ends->content.emplace(ends->events);
@@ -52,7 +52,7 @@ void FeedEnds::add(const Config& config) {
     if (ends->input) ends->input->set(feed.inputs);
     if (ends->input) ends->input->set_slate(feed.slate);
     if (!ends->destinations) continue;
-    ends->destinations->set_channel(config.channel.exists ? &channel_ : nullptr, name);
+    ends->destinations->set_channel(config.channel.exists ? &channel_ : nullptr);
     ends->destinations->set_outputs(feed.outputs);
     if (viewers_) ends->destinations->set_viewers(*viewers_, name);
   }

@@ -39,6 +39,13 @@ class FeedEnds {
   /// What to store of the outputs' receivers, if enough has changed since the last call.
   std::optional<Bytes> take_unsaved_receivers();
 
+  /// Before the next program is started: has its outputs wait for these. Throws std::system_error.
+  void prepare_handover();
+  /// Whether the channel is too near a cut to be handed over.
+  [[nodiscard]] bool is_near_cut(LocalTime now, Host& host) const;
+  /// Once the host has been handed over: passes on each output that has had its last frame.
+  void hand_over_finished(Host& host);
+
   /// Only of an edge's feed.
   Destinations& destinations(const std::string& feed) { return *feeds_.at(feed)->destinations; }
   /// Gives an edge's channel its schedule, and records the cuts that it has made.

@@ -69,6 +69,8 @@ class Runtime final : private Platform {
   void upgrade(const std::filesystem::path& program, const Reply& reply);
   /// Hands over when the new program is ready and the moment is good, and reports to an old one.
   void follow_upgrade(LocalTime now);
+  /// Empty if there is none.
+  std::string_view obstacle_to_handover(LocalTime now);
   void leave_network();
   /// Plays the frames in hand, and closes the record.
   void play_out();

@@ -13,6 +13,7 @@ void Runtime::upgrade(const std::filesystem::path& program, const Reply& reply) 
   if (stop_at_ != kNever) throw std::runtime_error("the node is stopping");
   report({.name = "upgrading", .message = "starting " + program.string() + " beside this node"});
   reloads_before_upgrade_ = reloads_ - (reloading_ ? 1 : 0);
+  ends_.prepare_handover();
   handover_.begin(program, config_.role() == Role::kSource ? Host::kReplayedInput : 0s, reply);
 }
 
@@ -25,14 +26,20 @@ void Runtime::follow_upgrade(LocalTime now) {
   if (ready_at == kNever || stop_at_ != kNever) return;
   if (reloads_ != reloads_before_upgrade_) {
     handover_.call_off("the node's settings changed meanwhile, so try again");
+  } else if (const std::string_view obstacle = obstacle_to_handover(now); obstacle.empty()) {
+    if (handover_.commit()) leave_network();
   } else if (now > ready_at + Host::kLongestWaitToHandOver) {
-    handover_.call_off(host_.can_hand_over(now)
-                           ? "the node's disk is too slow"
-                           : "that would cost frames, as this edge holds too few to play while it "
-                             "joins again. Raise the latency meanwhile, or restart it off air");
-  } else if (console_.is_at_rest() && host_.can_hand_over(now) && handover_.commit()) {
-    leave_network();
+    handover_.call_off(std::string(obstacle));
   }
+}
+
+std::string_view Runtime::obstacle_to_handover(LocalTime now) {
+  if (!host_.can_hand_over(now)) {
+    return "that would cost frames, as this edge holds too few to play while it joins again. Raise "
+           "the latency meanwhile, or restart it off air";
+  }
+  if (ends_.is_near_cut(now, host_)) return "the channel is changing feed, so try again after that";
+  return console_.is_at_rest() ? "" : "the node's disk is too slow, or full";
 }
 
 void Runtime::leave_network() {
@@ -41,13 +48,16 @@ void Runtime::leave_network() {
   if (config_.role() != Role::kEdge) operations_.stop(local_now());
   port_.leave();
   console_.leave_folder();
-  handover_.go(host_.hand_over(local_now(), utc_now()));
+  Bytes state = host_.hand_over(local_now(), utc_now());
+  ends_.hand_over_finished(host_);
+  handover_.go(std::move(state));
 }
 
 void Runtime::play_out() {
   for (LocalTime now = local_now(); !host_.has_played_out(now); now = local_now()) {
     ends_.output_due();
     host_.advance(now);
+    ends_.hand_over_finished(host_);
     std::this_thread::sleep_for(
         safe_sleep(std::max<Duration>(host_.next_wake() - local_now(), 0ns)));
   }

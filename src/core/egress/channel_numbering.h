@@ -35,10 +35,17 @@ class ChannelNumbering {
   /// Before the first frame.
   void recall(Leads leads) { leads_ = std::move(leads); }
 
+  /// In an upgrade it passes to the next release, so it can only grow.
+  static auto fields(auto& self) {
+    return std::tie(self.leads_, self.end_, self.seeks_feeds_count_);
+  }
+
  private:
   struct End {
     std::uint64_t whole = 0;
     std::uint64_t paced = 0;
+
+    static auto fields(auto& self) { return std::tie(self.whole, self.paced); }
   };
 
   void begin_turn(const Frame& frame, const Turn& turn, Switcher::Choice choice, bool has_twin);

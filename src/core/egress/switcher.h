@@ -56,14 +56,23 @@ class Switcher {
   /// That of the last frame which passed. Before any, its feed is empty.
   [[nodiscard]] const Turn& turn() const { return on_; }
 
- private:
   struct Seen {
     Epoch epoch = 0;
     FrameNumber number = 0;
     UtcTime capture{};
     Duration span{};
     Duration latency{};
+
+    static auto fields(auto& self) {
+      return std::tie(self.epoch, self.number, self.capture, self.span, self.latency);
+    }
   };
+  /// The last frame that passed, with its turn. The next program goes on from there in an upgrade.
+  using Position = std::tuple<Turn, Seen>;
+  [[nodiscard]] Position position() const { return {on_, given_}; }
+  void resume(const Position& position) { std::tie(on_, given_) = position; }
+
+ private:
   struct Slot {
     Turn turn;
     /// Its first frame is known not to be due before this.

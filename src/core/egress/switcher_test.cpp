@@ -1,11 +1,13 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <ranges>
 #include <set>
 
 #include "core/base/message.h"
 #include "core/base/random.h"
 #include "core/egress/channel_numbering.h"
+#include "core/egress/near_cut.h"
 #include "core/egress/receiver.h"
 
 namespace lockstep {
@@ -111,6 +113,57 @@ int longest_step(const Site& site) {
 
 std::vector<Turn> there_and_back() {
   return {{{}, "a"}, {kStart + 6s, "b"}, {kStart + 19500ms, "a"}};
+}
+
+std::vector<std::vector<io::RtpHeader>> headers_in(const Site::Sent& sent) {
+  const auto headers = std::views::values(sent);
+  return {headers.begin(), headers.end()};
+}
+
+TEST(Switcher, AnUpgradeAtAnyMomentThatIsAllowedChangesNothing) {
+  int allowed = 0;
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    Random random(seed);
+    const Duration latency_of_b = from_ms(random.between(500, 3000));
+    const Offers all = two_feeds(seed, latency_of_b);
+    std::vector<Turn> turns = there_and_back();
+    if (random.chance(0.5)) turns[1].until = kStart + 14s;
+    Site twin(turns);
+    twin.play(all);
+
+    const UtcTime date = kStart + from_seconds(random.between(4, 25));
+    Offers past;
+    Offers in_hand;
+    Offers to_come;
+    for (const Offered& one : all) {
+      const bool has_come = one.frame.capture_utc < date - (one.feed == "a" ? 50ms : 250ms);
+      (due_date(one.frame) < date ? past : has_come ? in_hand : to_come).push_back(one);
+    }
+    Site site(turns);
+    std::vector<std::vector<io::RtpHeader>> sent;
+    const auto play = [&](const Offers& some) {
+      site.play(some);
+      std::ranges::move(headers_in(std::exchange(site.whole, {})), std::back_inserter(sent));
+    };
+    play(past);
+    const auto held_for = [&](const std::string& feed) {
+      return feed == "a" ? 1200ms : latency_of_b;
+    };
+    if (is_near_cut(turns, site.switcher.turn(), date, held_for)) continue;
+    ++allowed;
+    using Passed = std::tuple<Switcher::Position, ChannelNumbering>;
+    const Passed passed =
+        decode_body<Passed>(encode_body(site.switcher.position(), site.numbering)).value();
+    play(in_hand);
+    site.switcher = {};
+    site.switcher.resume(std::get<0>(passed));
+    site.switcher.set_schedule(turns);
+    site.numbering = std::get<1>(passed);
+    play(to_come);
+    EXPECT_TRUE(sent == headers_in(twin.whole))
+        << "at " << to_seconds(date - kStart) << " s, with b at " << to_ms(latency_of_b) << " ms";
+  }
+  EXPECT_GT(allowed, 25);
 }
 
 TEST(Switcher, CutsAtTheFirstKeyframeFromTheNamedTimeAndNumbersRunOn) {

@@ -1,0 +1,42 @@
+// The part of FeedEnds that passes an edge's outputs to the next program, in an upgrade.
+
+#include "app/program/feed_ends.h"
+
+namespace lockstep {
+namespace {
+
+bool holds_frames(Host& host, const std::string& feed, Duration shift) {
+  const Node* node = host.feed(feed);
+  return node != nullptr && node->holds_frames(shift);
+}
+
+}  // namespace
+
+void FeedEnds::prepare_handover() {
+  channel_.prepare_handover();
+  for (const auto& [name, ends] : feeds_) {
+    if (ends->destinations) ends->destinations->prepare_handover();
+  }
+}
+
+bool FeedEnds::is_near_cut(LocalTime now, Host& host) const {
+  const auto latency_of = [&](const std::string& feed, Duration shift) -> std::optional<Duration> {
+    if (!holds_frames(host, feed, shift)) return std::nullopt;
+    return host.feed(feed)->signed_epoch()->beacon.body.latency;
+  };
+  // Each feed bears the date of its own source.
+  return std::ranges::any_of(host.feeds(), [&](const Node* node) {
+    const std::optional<UtcTime> date = node->signed_date(now);
+    return date && channel_.is_near_cut(*date, latency_of);
+  });
+}
+
+void FeedEnds::hand_over_finished(Host& host) {
+  channel_.hand_over(std::bind_front(holds_frames, std::ref(host)));
+  for (const auto& [name, ends] : feeds_) {
+    if (ends->destinations)
+      ends->destinations->hand_over(std::bind_front(holds_frames, std::ref(host), name));
+  }
+}
+
+}  // namespace lockstep
