@@ -174,10 +174,10 @@ HttpResponse edit_rights(RightsEditor editor, const char* name, const char* memb
 }
 
 HttpResponse file_rights(const ApiCall& call) {
-  const FiledDocument document{file_in<RightsFile>(call, "file", load_rights), call.flag("force")};
-  return done(TokensChannel(call).decide(
-      {}, [&](const LogClient& /*client*/, const std::string& /*author*/) {
-        return Change{.summary = "the rights of a file are in force", .document = pack(document)};
+  const auto file = file_in<RightsFile>(call, "file", load_rights);
+  return done(
+      TokensChannel(call).decide({}, [&](const LogClient& client, const std::string& /*author*/) {
+        return change_of_file(client.log().facts(), file, call.flag("force"));
       }));
 }
 
@@ -200,6 +200,8 @@ HttpResponse revoke_key(const ApiCall& call) {
 HttpResponse order_node(Verb verb, const ApiCall& call) {
   const ApiSettings& settings = call.backend.settings;
   require_setting(settings.node, "node");
+  // The node asks for no key, so a server must show first that the API's still counts.
+  call.backend.log.read(DeskRequest::Kind::kRead, [](const DecisionLog& /*log*/) {});
   try {
     return done(verb == Verb::kReload ? "the node is reloaded" : "the relay is draining", 0,
                 ask_node(settings.node_state_dir, {verb}));

@@ -1,6 +1,7 @@
 // `lockstep apply` first does what `lockstep plan` does, if it has the admitting key. From the list
 // of admitted hosts it then makes the hosts' parts and a new table. What differs from the running
-// set becomes one entry of the log, so the plan is applied whole or not at all.
+// set becomes one entry of the log, so the plan is applied whole or not at all. That entry carries
+// the revocations too, and the folder has none of them until it is confirmed.
 
 #include "app/apply/commands.h"
 
@@ -19,8 +20,9 @@
 #include "core/base/codec.h"
 #include "core/base/taker_name.h"
 #include "core/control/decisions.h"
-#include "core/control/rights_change.h"
+#include "core/control/plan_revocations.h"
 #include "core/control/rules.h"
+#include "core/control/undoing.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -120,6 +122,7 @@ class Application {
       }
     }
     if (!given_.force) require_sound_date(utc_now(), visit_.dates());
+    recall_unconfirmed_revocations();
     const std::string notes = admit();
     const UtcTime version = publish();
     const Outcome revoked = revoke();
@@ -285,17 +288,30 @@ class Application {
            !describe_rights_changes(last, running_).empty();
   }
 
+  /// This folder's last plan may have come into force after its command had ended.
+  void recall_unconfirmed_revocations() {
+    const Authority* authority = std::get_if<Authority>(&signer_);
+    if (authority == nullptr) return;
+    const std::vector<ControlRecord> known = admitted_.revocations;
+    for (const auto& [record, plan] : PlanRevocation::all_in(client_.log().facts())) {
+      if (plan == admitted_.unconfirmed && record.kind == RecordKind::kRevocation &&
+          record.is_genuine(checker_for(signer_)))
+        admitted_.revoke(*authority, record.subject, record.version);
+    }
+    if (admitted_.revocations != known) admitted_.save(list_file());
+  }
+
   /// Makes, renews and revokes keys, if it can do so without shutting a running host out. Returns
   /// what to tell the operator.
   std::string admit() {
     std::string notes;
     std::string hindrance = "only the admitting key can change that";
     if (std::holds_alternative<Authority>(signer_) && exists(layout_.admitting_key)) {
-      const Rollout keys = roll_out(plan_, layout_, utc_now(), Writing::kKeys);
-      keeps_folders_ = keys.lost.empty();
-      if (keeps_folders_) {
+      auto [keys, list, finish] = plan_keys(plan_, layout_, utc_now());
+      if (keys.lost.empty()) {
+        finish_keys_ = std::move(finish);
         for (const std::string& note : keys.notes) notes += note + "\n";
-        notes += note_renewals(std::exchange(admitted_, load_admitted()));
+        notes += note_renewals(std::exchange(admitted_, std::move(list)));
       }
       hindrance = fmt::format(
           "the key files of {} are missing; put them back, or replace them with "
@@ -398,6 +414,16 @@ class Application {
            running.part_pages(host.name, true).empty();
   }
 
+  /// Says which file of the host's own its settings may replace.
+  [[nodiscard]] std::string ending_for(const PlannedHost& host) const {
+    if (given_.force) return std::string(HostPart::kForced);
+    const auto receipt = receipts_.find(node_id(host.name));
+    const bool runs_by_part = receipt != receipts_.end() && !receipt->second.file_stamp;
+    if (host.role != Role::kEdge || runs_by_part) return {};
+    return std::string(HostPart::kReplaces) +
+           former_checksum_in(text_or_nothing(layout_.stem_of(host.name) += ".toml"));
+  }
+
   std::vector<Edit> edits_for_parts(UtcTime version) {
     const FactMap& facts = client_.log().facts();
     const Decisions running(client_.log().position(), facts);
@@ -411,7 +437,7 @@ class Application {
       const NodeId id = node_id(host.name);
       unchanged_.erase(id);
       HostPart part = part_of(host);
-      if (given_.force) *part.settings += HostPart::kForced;
+      *part.settings += ending_for(host);
       if (with_own_file_.contains(id)) {
         part.settings.reset();
         // By this part, every later run knows of the edit. Another folder's file is no edit.
@@ -446,7 +472,7 @@ class Application {
     return next_serial(client_.log().facts(), serial_after(previous, date));
   }
 
-  /// A revocation cannot be taken back, so it waits until the plan is in the log.
+  /// Has the revocations confirmed, and hands them to a server that did not take them from the log.
   Outcome revoke() {
     std::vector<ControlRecord> news = new_revocations();
     if (news.empty()) return {Outcome::Kind::kDone};
@@ -468,10 +494,13 @@ class Application {
     const UtcTime version = table.applied_at = next_version(previous);
     RightsFile file = RightsFile::sign(table, signer_, version, previous);
     const FiledTable filed = file.read().value();
-    const std::vector<Edit> parts = edits_for_parts(version);
+    std::vector<Edit> parts = edits_for_parts(version);
+    for (const ControlRecord& record : new_revocations())
+      parts.push_back(PlanRevocation{record, version}.edit());
     // It is noted first, so that a run that is cut short does not look like someone else's.
-    admitted_.unconfirmed = version;
-    admitted_.save(list_file());
+    Admissions stored = load_admitted();
+    stored.unconfirmed = admitted_.unconfirmed = version;
+    stored.save(list_file());
     const auto draft = [&] {
       const FactMap& facts = client_.log().facts();
       const TableStamp now = facts.get<TableStamp>(fact::kStamp).value_or(TableStamp{});
@@ -489,9 +518,10 @@ class Application {
     };
     require_done(renews_ ? client_.renew(std::get<Authority>(signer_), draft)
                          : client_.decide(signer_, draft));
+    if (finish_keys_) finish_keys_();
     admitted_.rights = std::move(file);
     admitted_.save(list_file());
-    if (keeps_folders_) {
+    if (finish_keys_) {
       roll_out(plan_, layout_, utc_now(), Writing::kFiles);
       write_inventory(plan_, layout_);
     }
@@ -528,7 +558,8 @@ class Application {
   DeskVisit::Receipts receipts_;
   /// The plan begins a new generation of the log, since no vote can be had.
   bool renews_ = false;
-  bool keeps_folders_ = false;
+  /// Empty unless this folder has the hosts' keys.
+  std::function<void()> finish_keys_;
 };
 
 void run_apply(const Arguments& given) {

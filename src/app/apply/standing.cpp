@@ -5,9 +5,6 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "app/plan/names.h"
-#include "core/control/rights_change.h"
-
 namespace lockstep {
 namespace {
 
@@ -166,43 +163,6 @@ std::optional<PlanReceipt> choose_server(const std::map<NodeId, UtcTime>& revoke
       best = receipts.at(server);
   }
   return best;
-}
-
-std::string describe_rights_changes(const Rights& running, const Rights& wanted) {
-  const std::string lines = describe_changes(running, wanted);
-  return lines.empty() ? describe_hidden_changes(running, wanted) : lines;
-}
-
-std::string describe_plan_changes(const Rights& running, const Rights& wanted) {
-  std::string lines = describe_rights_changes(running, wanted);
-  const auto list_lacking = [&](const Rights& from, const Rights& other, std::string_view verb) {
-    for (const std::string& feed : from.feeds) {
-      if (!contains(other.feeds, feed)) lines += fmt::format("  the feed {} is {}\n", feed, verb);
-    }
-    for (const Rights::Match& match : from.matches) {
-      if (other.find_match(match.name) == nullptr)
-        lines += fmt::format("  the match {} is {}\n", match.name, verb);
-    }
-    std::set<std::string_view> others;
-    for (const Rights::Host& host : other.hosts) others.insert(host.name);
-    std::vector<std::string> names;
-    for (const Rights::Host& host : from.hosts) {
-      if (!others.contains(host.name)) names.push_back(host.name);
-    }
-    if (!names.empty()) lines += fmt::format("  hosts {}: {}\n", verb, fmt::join(names, ", "));
-  };
-  for (const Rights::Match& match : wanted.matches) {
-    if (std::ranges::count(running.matches, match) > 0) continue;
-    lines += fmt::format("  the match {} is on {}{}\n", match.name, fmt::join(match.feeds, ", "),
-                         period_text(match.period));
-  }
-  list_lacking(wanted, running, "added");
-  list_lacking(running, wanted, "removed");
-  if (lines.empty() && (running.hosts != wanted.hosts || running.groups != wanted.groups ||
-                        !describe_changes(wanted, running).empty())) {
-    lines = "  the hosts' groups, sites, regions, feeds, offsets or trusted clocks change\n";
-  }
-  return lines;
 }
 
 }  // namespace lockstep

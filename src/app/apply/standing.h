@@ -76,9 +76,4 @@ std::optional<PlanReceipt> choose_server(const std::map<NodeId, UtcTime>& revoke
                                          const std::vector<NodeId>& servers,
                                          const DeskVisit::Receipts& receipts);
 
-/// As describe_changes(), or else what changes no right today.
-std::string describe_rights_changes(const Rights& running, const Rights& wanted);
-/// The same, and with the hosts and feeds that come and go.
-std::string describe_plan_changes(const Rights& running, const Rights& wanted);
-
 }  // namespace lockstep

@@ -13,6 +13,9 @@ namespace lockstep {
 struct HostPart {
   /// Ends the settings that `apply --force` gives. No others replace an edge's edited file.
   static constexpr std::string_view kForced = "\n# forced\n";
+  /// Ends other settings, with the checksum of the file that the plan gave the edge, if that is
+  /// known. They replace no other file that lacks a checksum of its own.
+  static constexpr std::string_view kReplaces = "\n# replaces ";
 
   /// As settings_in() gives them. If there are none, those of the own file hold.
   std::optional<std::string> settings;

@@ -590,15 +590,22 @@ Digest meaning_of(std::string_view text) {
 }
 
 std::string checksum_comment(const Digest& settings) {
-  return fmt::format("{}{:02x}", kChecksumMark, fmt::join(std::span(settings).first(4), ""));
+  return std::string(kChecksumMark) + checksum_of(settings);
 }
+
+std::string checksum_of(const Digest& settings) {
+  return fmt::format("{:02x}", fmt::join(std::span(settings).first(4), ""));
+}
+
+bool has_checksum(std::string_view text) { return text.find(kChecksumMark) != std::string::npos; }
 
 Config read_config(const std::filesystem::path& file, std::span<const std::string> granted) {
   Document document(file);
   Config config = ConfigReader(document, std::filesystem::absolute(file), nullptr).read(granted);
   document.throw_complaints();
-  config.is_edited = document.text().find(kChecksumMark) != std::string::npos &&
+  config.is_edited = has_checksum(document.text()) &&
                      document.text().find(checksum_comment(config.settings)) == std::string::npos;
+  config.may_be_edited = config.planned_at != UtcTime{} && !has_checksum(document.text());
   return config;
 }
 

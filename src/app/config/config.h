@@ -72,6 +72,8 @@ struct Config {
   Digest settings;
   /// They are not those that `lockstep plan` wrote into this file; see checksum_comment().
   bool is_edited = false;
+  /// The plan wrote it with no checksum, so an edit does not show.
+  bool may_be_edited = false;
 
   /// Its `join` is left empty, since names are looked up while the node runs.
   NodeSettings node;
@@ -117,6 +119,8 @@ std::string settings_in(std::string_view text);
 Digest meaning_of(std::string_view text);
 /// What a plan writes into a file with these settings, so that its host can tell an edit by itself.
 std::string checksum_comment(const Digest& settings);
+std::string checksum_of(const Digest& settings);
+bool has_checksum(std::string_view text);
 
 /// Throws std::runtime_error, with a line for each mistake that gives its place and its cure.
 /// `granted` has the passes with which to open sealed feeds.

@@ -65,6 +65,11 @@ class PlanTest : public testing::Test {
                     now, writing, tell)
         .text();
   }
+  PlannedKeys make_keys() {
+    Document document(folder.path() / "cup.toml", text);
+    const Plan plan = read_plan(document);
+    return plan_keys(plan, layout_of(plan, folder.path() / "cup.toml", hosts), now += 1s);
+  }
   [[nodiscard]] Config node(const std::string& host) const {
     return read_config(hosts / host / "node.toml");
   }
@@ -333,6 +338,43 @@ TEST_F(PlanTest, RevokesEveryKeyThatItReplacesForBeingMissing) {
   EXPECT_FALSE(is_revoked(node("oslo").credentials.certificate));
 }
 
+TEST_F(PlanTest, APlanThatIsRefusedRevokesNobody) {
+  const std::string first = text = "operators = ['anna']\n" + text;
+  run();
+  const Certificate lima = node("lima").credentials.certificate;
+  const auto make_mistaken_keys = [&] {
+    edit("operators", "# ");
+    edit("lima = {", "# ");
+    edit("relay-2 = {", "# ");
+    edit("[edges]\n", "[edges]\nrelay-2 = { region = 'europe' }\n");
+    return make_keys();
+  };
+  EXPECT_EQ(make_mistaken_keys().list.revocations.size(), 3U);
+  text = first;
+  EXPECT_EQ(run(), "Reload (rights): north south relay-1 relay-2\n");
+  EXPECT_TRUE(node("north").revocations.empty());
+  EXPECT_EQ(node("lima").credentials.certificate, lima);
+
+  make_mistaken_keys().finish();
+  EXPECT_FALSE(exists(hosts / "lima"));
+  run();
+  EXPECT_TRUE(is_revoked(lima));
+  EXPECT_FALSE(is_revoked(node("relay-2").credentials.certificate));
+}
+
+TEST_F(PlanTest, RemembersAFileThatBoreNoChecksum) {
+  run();
+  const fs::path file = hosts / "lima/node.toml";
+  EXPECT_EQ(former_checksum_in(text_or_nothing(file)), "");
+  const std::string old = "key = 'node.key'\nplanned_at = 1\njoin = '192.0.2.9:7000'\n";
+  write_whole(file, old, IfExists::kReplace);
+  run();
+  edit("6100", "6102");
+  run();
+  EXPECT_EQ(former_checksum_in(text_or_nothing(file)), checksum_of(meaning_of(old)));
+  EXPECT_FALSE(node("lima").is_edited);
+}
+
 TEST_F(PlanTest, HandsOutNoKeyThatWasReplacedAndRevokedByHand) {
   run();
   const fs::path file = hosts / "lima/node.key";
@@ -343,9 +385,8 @@ TEST_F(PlanTest, HandsOutNoKeyThatWasReplacedAndRevokedByHand) {
   const Credentials next = load_authority(admitting_key)
                                .admit("lima", Role::kEdge, {}, issued + 1s, issued + (24h * 365));
   KeyDates(admitting_key).note("lima", next.certificate.issued, {});
-  for (const Writing writing : {Writing::kFiles, Writing::kKeys}) {
-    EXPECT_THAT([&] { run(writing); }, refuses("has made another key for lima"));
-  }
+  EXPECT_THAT([&] { run(); }, refuses("has made another key for lima"));
+  EXPECT_THAT([&] { make_keys(); }, refuses("has made another key for lima"));
   save_credentials(file, next);
   EXPECT_EQ(run(), "No host's files change.\n");
   EXPECT_EQ(node("lima").credentials.certificate, next.certificate);

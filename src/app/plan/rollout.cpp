@@ -21,6 +21,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kStamp = "planned_at = ";
 constexpr std::string_view kFromThePlan = ", from the plan ";
+constexpr std::string_view kFormerly = ", formerly ";
 constexpr size_t kMostStamps = 10'000;
 constexpr Duration kKeyLife = 24h * 365;
 /// So that a key outlasts any tournament that begins after this run.
@@ -65,10 +66,11 @@ std::vector<std::string> needing_restart(const Credentials& key, const std::stri
 
 class Roller {
  public:
-  Roller(const Plan& plan, const Layout& layout, UtcTime now)
-      : plan_(plan), layout_(layout), now_(now) {
+  Roller(const Plan& plan, Layout layout, UtcTime now)
+      : plan_(plan), layout_(std::move(layout)), now_(now) {
     open_authority();
     take_in_files();
+    earlier_revocations_ = next_.revocations;
     for (const PlannedHost& host : plan.hosts) {
       const Credentials& key = keys_.emplace_back(key_for(host)).credentials;
       next_.hosts.push_back(key.certificate);
@@ -121,9 +123,32 @@ class Roller {
     meanwhile.rights = next_.rights;
     meanwhile.stamps = next_.stamps;
     meanwhile.save(list_file());
+    for (const auto& write_one : revoking_writes_) write_one();
     for (const auto& write_one : writes_) write_one();
     next_.save(list_file());
   }
+
+  /// Whoever this run revokes stays on the list as before, and keeps its files.
+  void write_all_but_revocations() const {
+    Admissions meanwhile = next_;
+    meanwhile.revocations = earlier_revocations_;
+    const auto is_revoked = [this](const Certificate& key) { return revoked_.contains(key.name); };
+    for (const auto keys : {&Admissions::hosts, &Admissions::feeds, &Admissions::operators}) {
+      std::erase_if(meanwhile.*keys, is_revoked);
+      std::ranges::copy_if(last_.*keys, std::back_inserter(meanwhile.*keys), is_revoked);
+    }
+    for (const auto& write_one : writes_) write_one();
+    meanwhile.save(list_file());
+  }
+
+  void write_revocations() const {
+    Admissions meanwhile = Admissions::load(list_file()).value_or(last_);
+    meanwhile.revocations = next_.revocations;
+    meanwhile.save(list_file());
+    for (const auto& write_one : revoking_writes_) write_one();
+  }
+
+  [[nodiscard]] const Admissions& list() const { return next_; }
 
   Rollout rollout;
 
@@ -221,6 +246,7 @@ class Roller {
   }
 
   void revoke(const Certificate& key) {
+    revoked_.insert(key.name);
     next_.revoke(authority_, key.name, std::max({now_, key.issued, by_hand_.latest_key(key.name)}));
   }
 
@@ -320,7 +346,8 @@ class Roller {
   }
 
   HostKey written(const fs::path& file, const Credentials& key) {
-    writes_.emplace_back([file, key] {
+    auto& writes = revoked_.contains(key.certificate.name) ? revoking_writes_ : writes_;
+    writes.emplace_back([file, key] {
       fs::create_directories(file.parent_path());
       save_credentials(file, key);
     });
@@ -353,7 +380,8 @@ class Roller {
     for (const std::string& person : plan_.operators) {
       const std::string name = kOperatorMark + person;
       const Certificate* before = last_.find(name);
-      if (before != nullptr && before->expires > now_ + kLeastOperatorLifeLeft) {
+      if (before != nullptr && before->issued > next_.revoked_until(name) &&
+          before->expires > now_ + kLeastOperatorLifeLeft) {
         next_.operators.push_back(*before);
         continue;
       }
@@ -374,7 +402,7 @@ class Roller {
       revoke(key);
       rollout.changes.push_back(
           {key.name, Step::kStop, "removed; it is shut out once a source or relay is reloaded"});
-      writes_.emplace_back([this, name = key.name] {
+      revoking_writes_.emplace_back([this, name = key.name] {
         for (const char* ending : {".toml", ".key", ".rights", ".revocations"}) {
           fs::remove(file_of(name, ending));
         }
@@ -423,6 +451,12 @@ class Roller {
     return next_.stamps.back();
   }
 
+  std::string stamp_for(const PlannedHost& host, const std::string& former_checksum) {
+    return fmt::format("{}{}{}{}{}\n", kStamp, new_stamp().time_since_epoch().count(),
+                       checksum_comment(meaning_of(host.text)),
+                       former_checksum.empty() ? "" : kFormerly, former_checksum);
+  }
+
   void compare_files(size_t index) {
     const PlannedHost& host = plan_.hosts[index];
     const HostKey& key = keys_[index];
@@ -440,8 +474,7 @@ class Roller {
     const std::string old_text = text_or_nothing(file);
     text += old_text.ends_with(host.text) && meaning_of(old_text) == meaning_of(host.text)
                 ? stamp_in(old_text)
-                : fmt::format("{}{}{}\n", kStamp, new_stamp().time_since_epoch().count(),
-                              checksum_comment(meaning_of(host.text)));
+                : stamp_for(host, former_checksum_in(old_text));
     text += host.text;
     if (text != old_text) {
       if (!old_text.ends_with(host.text) || changed.empty()) changed.emplace_back("its file");
@@ -467,7 +500,7 @@ class Roller {
   }
 
   const Plan& plan_;
-  const Layout& layout_;
+  Layout layout_;
   UtcTime now_;
   bool is_first_run_ = false;
   Authority authority_;
@@ -477,6 +510,10 @@ class Roller {
   /// One for each of the plan's hosts.
   std::vector<HostKey> keys_;
   std::vector<std::function<void()>> writes_;
+  std::vector<ControlRecord> earlier_revocations_;
+  /// The names that this run revokes, and what it does to their files.
+  std::set<std::string> revoked_;
+  std::vector<std::function<void()>> revoking_writes_;
 };
 
 }  // namespace
@@ -501,6 +538,15 @@ std::optional<UtcTime> planned_at_in(const std::string& text) {
   const std::string line = stamp_in(text);
   if (line.empty()) return std::nullopt;
   return UtcTime{Duration{std::strtoll(&line[kStamp.size()], nullptr, 10)}};
+}
+
+std::string former_checksum_in(const std::string& text) {
+  const std::string stamp = stamp_in(text);
+  if (!stamp.empty() && !has_checksum(stamp)) return checksum_of(meaning_of(text));
+  const size_t mark = stamp.find(kFormerly);
+  if (mark == std::string::npos) return {};
+  const size_t start = mark + kFormerly.size();
+  return stamp.substr(start, stamp.find('\n') - start);
 }
 
 Layout layout_of(const Plan& plan, const fs::path& file, fs::path out) {
@@ -528,13 +574,15 @@ RightsFile planned_rights(const fs::path& admitting_key) {
   return Admissions::load(Admissions::file_beside(admitting_key)).value_or(Admissions{}).rights;
 }
 
+PlannedKeys plan_keys(const Plan& plan, const Layout& layout, UtcTime now) {
+  const auto roller = std::make_shared<Roller>(plan, layout, now);
+  if (roller->rollout.lost.empty()) roller->write_all_but_revocations();
+  return {roller->rollout, roller->list(), [roller] { roller->write_revocations(); }};
+}
+
 Rollout roll_out(const Plan& plan, const Layout& layout, UtcTime now, Writing writing,
                  const std::function<void(const Rollout&)>& tell) {
   Roller roller(plan, layout, now);
-  if (writing == Writing::kKeys) {
-    if (roller.rollout.lost.empty()) roller.write();
-    return roller.rollout;
-  }
   roller.compare_files();
   roller.recall_untold();
   if (writing == Writing::kFiles) {

@@ -7,6 +7,7 @@
 // Everything is worked out before anything is written. The revocations and the operator's steps are
 // written first, so a run that fails halfway forgets neither.
 
+#include "app/keys/admissions.h"
 #include "app/keys/files.h"
 #include "app/plan/plan.h"
 #include "core/control/rights_file.h"
@@ -30,6 +31,9 @@ Layout layout_of(const Plan& plan, const std::filesystem::path& file, std::files
 
 /// From the text of a node's file, as the plan wrote it.
 std::optional<UtcTime> planned_at_in(const std::string& text);
+/// Likewise: that of the host's last file that bore none, as those of 0.2.0 do, or nothing. Only by
+/// this can a copy of that file be told from an edited one.
+std::string former_checksum_in(const std::string& text);
 
 enum class Step : std::uint8_t { kNone, kReload, kRestart, kStart, kStop };
 
@@ -52,12 +56,20 @@ struct Rollout {
   [[nodiscard]] std::string text() const;
 };
 
-enum class Writing : std::uint8_t {
-  kNothing,
-  /// Only the keys and their list, which is quick, and nothing if some key is lost.
-  kKeys,
-  kFiles,
+enum class Writing : std::uint8_t { kNothing, kFiles };
+
+/// The keys for a plan that may yet be refused.
+struct PlannedKeys {
+  Rollout rollout;
+  /// As it is to be once the plan is in force.
+  Admissions list;
+  /// Then, this stores the revocations, and removes and replaces the keys that they cover.
+  std::function<void()> finish;
 };
+
+/// Writes only the keys that are new or renewed, and nothing if some key is lost. It throws as
+/// roll_out() does.
+PlannedKeys plan_keys(const Plan& plan, const Layout& layout, UtcTime now);
 
 /// Lists the hosts in Ansible's format, which a shell reads easily too, and each site's on its
 /// page.

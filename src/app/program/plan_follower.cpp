@@ -44,10 +44,17 @@ void keep_renewed_key(const Config& own, const Credentials& key) {
   }
 }
 
+bool is_edited(const Config& own, const std::string& settings) {
+  const size_t mark = settings.rfind(HostPart::kReplaces);
+  if (!own.may_be_edited || mark == std::string::npos) return own.is_edited;
+  return settings.substr(mark + HostPart::kReplaces.size()) != checksum_of(own.settings);
+}
+
 /// `apply` leaves such an edge alone too, but only if that has answered its survey.
 bool would_undo_edit(const Config& own, const AppliedPlan& applied, const HostPart& part) {
-  return own.role() == Role::kEdge && own.is_edited && !applied.part.settings && part.settings &&
-         !part.settings->ends_with(HostPart::kForced) && meaning_of(*part.settings) != own.settings;
+  return own.role() == Role::kEdge && !applied.part.settings && part.settings &&
+         is_edited(own, *part.settings) && !part.settings->ends_with(HostPart::kForced) &&
+         meaning_of(*part.settings) != own.settings;
 }
 
 }  // namespace

@@ -151,10 +151,9 @@ TEST_F(PlanFollowerTest, OnlyAForcedPartReplacesAnEdgesEditedFile) {
   const std::string planned = "join = '192.0.2.1:7000'\n";
   const std::string edited = "join = '192.0.2.3:7000'\n";
   const std::string next = "join = '192.0.2.2:7000'\n";
+  std::string checksum = checksum_comment(meaning_of(planned));
   const auto runs_by = [&](const std::string& own, const std::string& sent) {
-    std::ofstream(file) << "key = 'node.key'\nplanned_at = 1"
-                        << checksum_comment(meaning_of(planned)) << "\n"
-                        << own;
+    std::ofstream(file) << "key = 'node.key'\nplanned_at = 1" << checksum << "\n" << own;
     const Config config = read_config(file);
     const Certificate& key = config.credentials.certificate;
     const auto pages = seal_part(encode(HostPart{sent, key}), key, seed_of("part"),
@@ -164,6 +163,14 @@ TEST_F(PlanFollowerTest, OnlyAForcedPartReplacesAnEdgesEditedFile) {
   };
   EXPECT_EQ(runs_by(planned, next), meaning_of(next));
   EXPECT_EQ(runs_by(edited, next), meaning_of(edited));
+  EXPECT_EQ(runs_by(edited, next + std::string(HostPart::kForced)), meaning_of(next));
+
+  // A file of 0.2.0 has none.
+  checksum.clear();
+  const std::string unsure = next + std::string(HostPart::kReplaces);
+  EXPECT_EQ(runs_by(planned, unsure + checksum_of(meaning_of(planned))), meaning_of(next));
+  EXPECT_EQ(runs_by(edited, unsure + checksum_of(meaning_of(planned))), meaning_of(edited));
+  EXPECT_EQ(runs_by(edited, unsure), meaning_of(edited));
   EXPECT_EQ(runs_by(edited, next + std::string(HostPart::kForced)), meaning_of(next));
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/control/plan_revocations.h"
 #include "core/link/wire.h"
 
 namespace lockstep {
@@ -155,9 +156,25 @@ void Control::put_into_force(LocalTime now, const Position& position, const Fact
   if (table() != before->table() || has_lost_rights_) index_rights();
   if (around_.own().role == Role::kSource)
     notices_.note_log(now, around_.date(now), log()->entries());
+  has_revocations_to_review_ |=
+      !before->facts().edits_towards(facts, PlanRevocation::kPrefix).empty();
   log_changes(now, *before);
   hooks_.obey();
   tell_peers(now);
+}
+
+// A server that the plan removes leaves this to the others. It would shut itself out, and perhaps
+// before any of them has the plan.
+void Control::take_up_plans_revocations(LocalTime now) {
+  const std::vector<PlanRevocation> all = PlanRevocation::all_in(decisions_->facts());
+  const Certificate& own = around_.own();
+  const auto is_own = [&](const ControlRecord& record) {
+    return record.subject == key_name(own.name) && own.issued <= record.version;
+  };
+  if (std::ranges::any_of(all, is_own, &PlanRevocation::record)) return;
+  for (const auto& [record, plan] : all) {
+    if (revoked_.is_news(record)) offer(now, record);
+  }
 }
 
 void Control::tell_peers(LocalTime now) {
@@ -355,6 +372,8 @@ void Control::peer_down(NodeId peer) {
 }
 
 void Control::tick(LocalTime now) {
+  // It ends links, so it is not done while a peer's message is in hand.
+  if (std::exchange(has_revocations_to_review_, false)) take_up_plans_revocations(now);
   is_revoked_ = around_.links.is_revoked(around_.own());
   courier_.tick(now);
   gossip_.tick(now);

@@ -117,6 +117,7 @@ class Control {
   void answer_revokers(LocalTime now);
 
   void put_into_force(LocalTime now, const Position& position, const FactMap& facts);
+  void take_up_plans_revocations(LocalTime now);
   void tell_peers(LocalTime now);
   void note_fork(LocalTime now, std::span<const SignedEntry> lost);
   void note_loss(LocalTime now, const std::string& what);
@@ -142,6 +143,8 @@ class Control {
   std::shared_ptr<const RightsIndex> rights_ = std::make_shared<RightsIndex>();
   RightsIndex::Latencies latencies_;
   Notices notices_;
+  /// The log may have brought some.
+  bool has_revocations_to_review_ = false;
   /// Null until it is asked for.
   mutable std::shared_ptr<const Revocations> revocations_;
   /// By page, the last part that came as a notice.

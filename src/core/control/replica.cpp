@@ -4,6 +4,7 @@
 
 #include "core/control/old_records.h"
 #include "core/control/rules.h"
+#include "core/control/undoing.h"
 
 namespace lockstep {
 namespace {
@@ -100,10 +101,10 @@ void Replica::add_documents(LocalTime now) {
     add({.summary = "what was stored before the log is adopted",
          .document = pack(FiledDocument{.old_records = old_records_})});
   }
-  if (filed_) standing_ = FileStanding::of(*filed_, log_.facts());
+  if (filed_) standing_ = standing_of_proposal(*filed_, log_.facts());
   if (log_.keepers().empty() && standing_.kind == FileStanding::Kind::kSuccessor) {
-    add(change_of_file(file_, false));
-    standing_ = FileStanding::of(*filed_, log_.facts());
+    add(change_of_file(log_.facts(), file_, false));
+    standing_ = standing_of_proposal(*filed_, log_.facts());
   }
   if (log_.position() == before) return;
   saving_.note_change();
@@ -155,7 +156,7 @@ void Replica::propose_file(LocalTime now) {
   }
   const auto draft = [this](LocalTime at) -> std::optional<SignedEntry> {
     if (standing_.kind != FileStanding::Kind::kSuccessor) return std::nullopt;
-    return clerk_.draft(at, change_of_file(file_, false));
+    return clerk_.draft(at, change_of_file(log_.facts(), file_, false));
   };
   clerk_.submit(now, draft, 3s, [this](LocalTime /*at*/, const Outcome& outcome) {
     const std::string complaint = "the file's rights are not in force yet: " + outcome.reason;
@@ -260,8 +261,8 @@ void Replica::sign_for(LocalTime now, const DeskRequest& request, Duration patie
   const auto draft = [=, this](LocalTime at) -> std::optional<SignedEntry> {
     if (request.is_awaited && !request.is_awaited()) throw RefusedChange("its caller has gone");
     const bool is_file = request.kind == Asked::kFile;
-    const Change change =
-        is_file ? change_of_file(request.file, request.is_forced) : change_for(at, request);
+    const Change change = is_file ? change_of_file(log_.facts(), request.file, request.is_forced)
+                                  : change_for(at, request);
     *summary = change.summary;
     if (is_file && is_in_force(request.file, log_.facts())) return std::nullopt;
     return clerk_.draft(at, change);

@@ -1,11 +1,14 @@
 #include "core/control/rights_file.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <functional>
 
 #include "core/base/random.h"
 #include "core/control/old_records.h"
 #include "core/control/rights_change.h"
+#include "core/log/log.h"
 
 namespace lockstep {
 namespace {
@@ -75,16 +78,21 @@ bool RightsFile::is_genuine(const Credentials& ours) const {
          verify(author->key, kPurpose, table, signature);
 }
 
+void FileStanding::refuse_if_unforeseen() const {
+  if (kind != Kind::kUnforeseen) return;
+  throw RefusedChange(fmt::format(
+      "the file was not made from the rights in force, and would change them:\n{}If that is "
+      "meant, add --force",
+      changes));
+}
+
 FileStanding FileStanding::of(const FiledTable& file, const FactMap& in_force) {
   const auto held = in_force.get<TableStamp>(fact::kStamp);
   if (!held) return {Kind::kSuccessor};
   if (held->serial == file.stamp.serial) return {Kind::kNothingNew};
   const bool is_seen = in_force.contains(fact::seen(file.stamp.serial)) ||
                        (file.stamp.is_from_before_log && file.stamp.serial < held->covers_before);
-  if (!is_seen && (file.is_or_follows(held->serial) ||
-                   (held->is_from_before_log && held->serial < file.stamp.covers_before))) {
-    return {Kind::kSuccessor};
-  }
+  if (!is_seen && file.succeeds(*held)) return {Kind::kSuccessor};
   const Rights running = table_in(in_force).value_or(Rights{});
   const Rights filed = file.rights();
   if (is_seen) {

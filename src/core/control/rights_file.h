@@ -2,7 +2,7 @@
 
 // A rights file is a whole table that was signed away from the running set. It is only a proposal:
 // a server hands it to the log, which takes it once, and only if it was made from the table in
-// force or changes no right. So a file that turns up late undoes nothing.
+// force or changes none of it. So a file that turns up late undoes nothing.
 
 #include "core/control/fact_keys.h"
 
@@ -31,6 +31,10 @@ struct FiledTable {
   [[nodiscard]] Rights rights() const { return table_in(facts()).value_or(Rights{}); }
   [[nodiscard]] bool is_or_follows(UtcTime serial) const {
     return serial == stamp.serial || std::ranges::count(made_from, serial) > 0;
+  }
+  [[nodiscard]] bool succeeds(const TableStamp& held) const {
+    return is_or_follows(held.serial) ||
+           (held.is_from_before_log && held.serial < stamp.covers_before);
   }
   static auto fields(auto& self) {
     return std::tie(self.stamp, self.made_from, self.edition, self.content);
@@ -88,6 +92,8 @@ struct FileStanding {
   std::string changes;
 
   static FileStanding of(const FiledTable& file, const FactMap& in_force);
+  /// Throws RefusedChange.
+  void refuse_if_unforeseen() const;
 };
 
 }  // namespace lockstep

@@ -1,0 +1,127 @@
+#include "core/control/undoing.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/control/rights_change.h"
+
+namespace lockstep {
+namespace {
+
+/// It leaves out a site of the host's own name, which need not be stated, and regions, which are
+/// sites only while they have rights.
+std::map<std::string_view, std::set<std::string_view>> sites_by_host(const Rights& table) {
+  std::set<std::string_view> regions;
+  for (const Rights::Host& host : table.hosts) regions.insert(host.region);
+  for (const Rights::Host& host : table.hosts) regions.erase(host.site);
+  std::map<std::string_view, std::set<std::string_view>> sites;
+  for (const Rights::Site& site : table.sites) {
+    for (const std::string& host : site.nodes) {
+      if (host != site.name && !regions.contains(site.name)) sites[host].insert(site.name);
+    }
+  }
+  return sites;
+}
+
+std::string describe_hosts_places(const Rights& running, const Rights& wanted,
+                                  const FactMap& before) {
+  const auto is_known = [&](std::string_view host) {
+    return running.hosts.empty() || before.contains(fact::key(fact::kHost, host));
+  };
+  std::string lines;
+  auto had = sites_by_host(running);
+  for (const auto& [host, sites] : sites_by_host(wanted)) {
+    for (const std::string_view site : sites) {
+      if (had[host].erase(site) == 0 && is_known(host))
+        lines += fmt::format("  {} becomes a host of {}\n", host, site);
+    }
+  }
+  for (const auto& [host, sites] : had) {
+    for (const std::string_view site : sites)
+      lines += fmt::format("  {} is no longer a host of {}\n", host, site);
+  }
+  for (const Rights::TrustedClock& clock : wanted.trusted_clocks) {
+    if (is_known(clock.node) && std::ranges::count(running.trusted_clocks, clock) == 0)
+      lines += fmt::format("  the clock of {} is trusted\n", clock.node);
+  }
+  return lines;
+}
+
+/// Whether the file's maker knew the last plan, so that only commands have changed the table since.
+bool knows_last_plan(const FiledTable& file, const Rights& filed, const Rights& running) {
+  return std::ranges::all_of(std::array{running.planned_at, running.applied_at}, [&](UtcTime plan) {
+    return plan == UtcTime{} || plan == filed.planned_at || plan == filed.applied_at ||
+           file.is_or_follows(plan);
+  });
+}
+
+}  // namespace
+
+std::string describe_rights_changes(const Rights& running, const Rights& wanted) {
+  std::string lines = describe_changes(running, wanted);
+  if (lines.empty()) lines = describe_hidden_changes(running, wanted);
+  if (!lines.empty()) return lines;
+  const FactMap before = facts_of(running);
+  lines = describe_hosts_places(running, wanted, before);
+  for (const Edit& edit : before.edits_towards(facts_of(wanted), fact::kGrants)) {
+    // An edge's rights have been compared, but a group or site can get other members.
+    const std::string_view holder = fact::word(edit.key, 2);
+    if (before.contains(fact::key(fact::kGroup, holder, "")) ||
+        before.contains(fact::key(fact::kSite, holder, "")))
+      lines += fmt::format("  what is granted to {} changes\n", holder);
+  }
+  return lines;
+}
+
+std::string describe_plan_changes(const Rights& running, const Rights& wanted) {
+  std::string lines = describe_rights_changes(running, wanted);
+  const auto list_lacking = [&](const Rights& from, const Rights& other, std::string_view verb) {
+    for (const std::string& feed : from.feeds) {
+      if (std::ranges::count(other.feeds, feed) == 0)
+        lines += fmt::format("  the feed {} is {}\n", feed, verb);
+    }
+    for (const Rights::Match& match : from.matches) {
+      if (other.find_match(match.name) == nullptr)
+        lines += fmt::format("  the match {} is {}\n", match.name, verb);
+    }
+    std::set<std::string_view> others;
+    for (const Rights::Host& host : other.hosts) others.insert(host.name);
+    std::vector<std::string> names;
+    for (const Rights::Host& host : from.hosts) {
+      if (!others.contains(host.name)) names.push_back(host.name);
+    }
+    if (!names.empty()) lines += fmt::format("  hosts {}: {}\n", verb, fmt::join(names, ", "));
+  };
+  for (const Rights::Match& match : wanted.matches) {
+    if (std::ranges::count(running.matches, match) > 0) continue;
+    lines += fmt::format("  the match {} is on {}{}\n", match.name, fmt::join(match.feeds, ", "),
+                         period_text(match.period));
+  }
+  list_lacking(wanted, running, "added");
+  list_lacking(running, wanted, "removed");
+  if (lines.empty() && (running.hosts != wanted.hosts || running.groups != wanted.groups ||
+                        !describe_changes(wanted, running).empty())) {
+    lines = "  the hosts' groups, sites, regions, feeds, offsets or trusted clocks change\n";
+  }
+  return lines;
+}
+
+FileStanding standing_of_proposal(const FiledTable& file, const FactMap& in_force) {
+  FileStanding standing = FileStanding::of(file, in_force);
+  const auto held = in_force.get<TableStamp>(fact::kStamp);
+  if (standing.kind != FileStanding::Kind::kSuccessor || !held || file.succeeds(*held))
+    return standing;
+  const Rights running = table_in(in_force).value_or(Rights{});
+  const Rights filed = file.rights();
+  if (knows_last_plan(file, filed, running)) {
+    standing.changes = describe_rights_changes(running, filed);
+  } else {
+    standing.changes = describe_plan_changes(running, filed);
+    if (running.slates != filed.slates) standing.changes += "  the feeds' slates change\n";
+  }
+  if (!standing.changes.empty()) standing.kind = FileStanding::Kind::kUnforeseen;
+  return standing;
+}
+
+}  // namespace lockstep
