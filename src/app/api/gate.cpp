@@ -109,6 +109,7 @@ HttpResponse ApiGate::answer(const ApiEndpoint& endpoint, const HttpRequest& req
   try {
     // The token may have been revoked while its body came.
     ApiToken token = log_in(request);
+    backend_.log.refuse_if_revoked();
     return finished(endpoint.answer(
         {backend_, std::move(token), arguments_of(request, endpoint.fields), request.is_awaited}));
   } catch (const ApiFailure& failure) {

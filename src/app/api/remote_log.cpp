@@ -2,6 +2,7 @@
 
 #include "app/api/failure.h"
 #include "app/console/visit.h"
+#include "core/link/admission.h"
 
 namespace lockstep {
 namespace {
@@ -12,6 +13,10 @@ constexpr Duration kWaitForTurn = 20s;
 constexpr Duration kReadersWait = 100ms;
 /// No further server is tried after this.
 constexpr Duration kSearch = 10s;
+constexpr Duration kAskAfterKeyEvery = 2s;
+/// A request waits a little for the servers' word on the key, if their last is older.
+constexpr Duration kWordOnKeyLasts = 4s;
+constexpr Duration kWaitForWordOnKey = 1s;
 
 }  // namespace
 
@@ -36,17 +41,38 @@ DeskAnswer RemoteLog::visit(const Turn& /*turn*/,
     try {
       const Signer key = settings_.load_key();
       visit_ = std::make_unique<DeskVisit>(key, servers.subspan(failures_ % servers.size(), 1));
-      return work(key);
+      DeskAnswer answer = work(key);
+      is_revoked_ = false;
+      visited_at_ = local_now();
+      return answer;
     } catch (const ApiFailure&) {
       throw;
     } catch (const RefusedChange& refusal) {
       throw ApiFailure(kRefused, refusal.what());
     } catch (const std::runtime_error& error) {
+      if (std::string_view(error.what()).find(explain(wire::Reason::kRevoked)) !=
+          std::string_view::npos)
+        is_revoked_ = true;
+      visited_at_ = local_now();
       ++failures_;
       if (tried == servers.size() || local_now() > end)
         throw ApiFailure(kUnavailable, error.what());
     }
   }
+}
+
+void RemoteLog::refuse_if_revoked() {
+  const LocalTime now = local_now();
+  std::unique_lock lock(asking_mutex_);
+  if (now > asked_at_ + kAskAfterKeyEvery &&
+      (!asking_.valid() || asking_.wait_for(0s) == std::future_status::ready)) {
+    asked_at_ = now;
+    asking_ = std::async(std::launch::async, [this] { in_force(); });
+  }
+  const auto [asking, patience] = std::pair(asking_, asked_at_ + kWaitForWordOnKey - now);
+  lock.unlock();
+  if (is_revoked_ || now > visited_at_.load() + kWordOnKeyLasts) asking.wait_for(patience);
+  if (is_revoked_) throw ApiFailure(kForbidden, "the API's own key is revoked");
 }
 
 std::shared_ptr<const InForce> RemoteLog::in_force() {

@@ -4,6 +4,7 @@
 // Requests take turns at it.
 
 #include <atomic>
+#include <future>
 
 #include "app/api/recent.h"
 #include "app/api/settings.h"
@@ -29,6 +30,9 @@ class RemoteLog final : ServerDesk {
   explicit RemoteLog(const ApiSettings& settings)
       : settings_(settings), client_(*this, settings.load_key()) {}
 
+  /// For requests that need no key. It goes by what the servers last said, and asks them again
+  /// meanwhile, so that an operator still sees the status while they are down.
+  void refuse_if_revoked();
   std::shared_ptr<const InForce> in_force();
   void read(DeskRequest::Kind how, const std::function<void(const DecisionLog&)>& use);
   DeskAnswer decide(const OrderChannel::Drafter& draft, const std::function<bool()>& is_awaited);
@@ -49,11 +53,19 @@ class RemoteLog final : ServerDesk {
   /// Since that was read. Whoever has made a change must see it.
   std::atomic<bool> has_changed_ = false;
 
-  /// Guards the rest.
+  std::atomic<bool> is_revoked_ = false;
+  std::atomic<LocalTime> visited_at_ = kLongAgo;
+
+  /// Guards the next three.
   std::timed_mutex turns_;
   std::unique_ptr<ServerDesk> visit_;
   size_t failures_ = 0;
   LogClient client_;
+
+  std::mutex asking_mutex_;
+  LocalTime asked_at_ = kLongAgo;
+  /// Last, so that it ends before the rest goes.
+  std::shared_future<void> asking_;
 };
 
 }  // namespace lockstep
