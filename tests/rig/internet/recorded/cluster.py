@@ -12,14 +12,14 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 from ...namespaces import libc
 from ...threads import comes_about
 from ...toml import to_toml
 from ..ports import DECODER_PORT, PORTS_A_FEED, RTP_PORT, VIEWER_PORT
 from ..probe import FPS
-from ..tournament import LATENCY_S, Regions, Table, Tournament
+from ..tournament import Regions, Table, Tournament
 from .encoder import CUT, LIFE, STOPPED, encode
 from .frames import SLATE, Muxer
 from .record import Record, Start
@@ -41,9 +41,9 @@ class Cluster(Tournament):
         feeds: dict[str, float],
         lossy: bool = False,
         rtp_in: bool = True,
-        latency_s: float = LATENCY_S,
+        **more: Any,
     ) -> None:
-        super().__init__(sources, relays, edges, feeds, lossy, latency_s=latency_s)
+        super().__init__(sources, relays, edges, feeds, lossy, **more)
         self._rtp_in, self._lock = rtp_in, threading.Lock()
         self._flags = {feed: mmap.mmap(-1, CUT + len(sources)) for feed in feeds}
         self._viewed: dict[str, list[str]] = defaultdict(list)
