@@ -75,7 +75,8 @@ void LineMeter::add_packet(LocalTime arrived, Path from, const Arrivals::Packet&
   feed_bits_in_step_ += 8 * static_cast<double>(packet.wire_bytes);
 }
 
-void LineMeter::leave_out(Path from) {
+void LineMeter::leave_out(Path from, size_t wire_bytes) {
+  feed_bits_in_step_ += 8 * static_cast<double>(wire_bytes);
   const bool was_counted = servers_.erase(from) > 0;
   if (limit_ && (limit_->only_path == from || (was_counted && limit_->is_rough))) limit_.reset();
 }

@@ -53,7 +53,7 @@ class LineMeter {
   /// Then, if that was a feed's data or parity.
   void add_packet(LocalTime arrived, Path from, const Arrivals::Packet& packet);
   /// In place of that, where the server says that the narrow place is its own line.
-  void leave_out(Path from);
+  void leave_out(Path from, size_t wire_bytes);
   /// Or if it was a server's answer to a probe, which took `queue` longer than those before it.
   void add_answer(Path from, Duration queue);
   /// Called every few hundredths of a second.

@@ -205,5 +205,15 @@ TEST_F(LineMeterTest, AnotherServersAnswersShowWhoseQueueItIs) {
   EXPECT_EQ(meter.limit()->only_path, std::nullopt);
 }
 
+TEST(LineMeter, AFeedFromAServerWithAFullLineIsNotAlsoCountedAsOtherTraffic) {
+  LineMeter meter;
+  for (LocalTime now{1h}; now < LocalTime{1h + 5s}; now += 2ms) {
+    meter.add_datagram(now, 1250);
+    meter.leave_out({}, 1250);
+    meter.advance(now, {});
+  }
+  EXPECT_LT(meter.other_bps(), 50e3);
+}
+
 }  // namespace
 }  // namespace lockstep

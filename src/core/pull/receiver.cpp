@@ -47,7 +47,7 @@ void Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, B
   if (was_dark && from.arrivals.last_outage_at() == arrived) from.returned_at = now;
   packet.pair_gap = from.pairs.add(arrived, head.sent);
   if (from.offer.room.is_narrow_place) {
-    meters_[from.path.line].leave_out(from.path);
+    meters_[from.path.line].leave_out(from.path, packet.wire_bytes);
   } else {
     meters_[from.path.line].add_packet(arrived, from.path, packet);
   }
