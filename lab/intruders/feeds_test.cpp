@@ -477,7 +477,28 @@ TEST_F(FeedsTest, ARightToAMatchLastsUntilItsLastFrameHasPlayedAndNoLonger) {
   network.run_for(30s);
   ASSERT_FALSE(rome.played["a"].empty());
   EXPECT_GT(rome.played["a"].back()->capture_utc, match.period.until - 17ms);
-  EXPECT_LT(rome.played["a"].back()->capture_utc, match.period.until + 300ms);
+  EXPECT_LT(rome.played["a"].back()->capture_utc, match.period.until);
+}
+
+TEST_F(FeedsTest, WhatIsLeftOfARightToAMatchEndsOnTheSameFrame) {
+  const Rights::Match match{"final", {"a", "b"}, {date() + 15s, date() + 25s}};
+  Rights rights{.matches = {match}, .match_grants = {{"final", {"oslo", "rome"}}}};
+  rights.withdraw("b", "rome");
+  state_rights(rights);
+  network.run_for(30s);
+  ASSERT_FALSE(rome.played["a"].empty() || oslo.played["a"].empty());
+  EXPECT_EQ(rome.played["a"].back()->number, oslo.played["a"].back()->number);
+}
+
+TEST_F(FeedsTest, TimedRightsJoinWithoutAHoleAndEndByAFramesDate) {
+  const UtcTime end = date() + 20s;
+  state_rights(
+      {.grants = {{"a", {"rome"}, {.until = end - 5s}}, {"a", {"rome"}, {end - 5s, end}}}});
+  network.run_for(25s);
+  const std::vector<FramePtr>& played = rome.played["a"];
+  ASSERT_FALSE(played.empty());
+  EXPECT_EQ(played.back()->number - played.front()->number + 1, played.size());
+  EXPECT_TRUE((Period{end - 167ms, end - 150ms}.contains(played.back()->capture_utc + 1200ms)));
 }
 
 TEST_F(FeedsTest, ATimedRightBeginsBelowARelayThatHasNoPathToTheSource) {

@@ -46,7 +46,9 @@ Duration match_played(const Account& account) {
 /// The share of the match's time that the site played, rounded down so that 100 means all. Nothing
 /// for a site that was owed none of it.
 std::optional<double> availability_percent(const Report& report, const Account& account) {
-  if (account.owed == 0s) return std::nullopt;
+  // The last frame of the match before may reach into this one.
+  if (account.owed == 0s || (account.frames_played == 0 && account.owed == account.played))
+    return std::nullopt;
   const Duration length = std::max(report.match_length.value(), account.owed);
   // A match may begin or end within a frame that nobody was owed.
   const Duration frame = account.played / std::max<std::int64_t>(account.frames_played, 1);

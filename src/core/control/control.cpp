@@ -196,8 +196,7 @@ Policy Control::policy_for(const std::string& feed, UtcTime date) const {
 }
 
 void Control::note_latency(const std::string& feed, Duration latency) {
-  if (std::exchange(latencies_[feed], latency) != latency && !decisions_->matches_on(feed).empty())
-    index_rights();
+  if (std::exchange(latencies_[feed], latency) != latency) index_rights();
 }
 
 void Control::note_fork(LocalTime now, std::span<const SignedEntry> lost) {

@@ -4,14 +4,16 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 
 #include "core/base/host_name.h"
 
 namespace lockstep {
 namespace {
 
-/// An edge lets go of a feed up to 250 ms before its right ends.
-constexpr Duration kAfterLastFrame = 300ms;
+/// An edge lets go of a feed up to so long before its right ends.
+constexpr Duration kLetGoBefore = 150ms;
+constexpr Duration kAfterLastFrame = 2 * kLetGoBefore;
 
 /// A name stands for a group if there is one, or else for a site, or else for an edge.
 class Names {
@@ -186,6 +188,12 @@ struct RightsIndex::Table {
   struct Edge {
     std::vector<const Holder*> holders;
     Duration lag{};
+
+    [[nodiscard]] bool has_match(size_t place) const {
+      return std::ranges::any_of(holders, [place](const Holder* holder) {
+        return !holder->matches.empty() && holder->matches[place];
+      });
+    }
   };
 
   std::map<std::string, Holder> holders;
@@ -199,6 +207,12 @@ struct RightsIndex::Table {
   [[nodiscard]] const Edge& find(NodeId id) const {
     const auto found = edges.find(id);
     return found != edges.end() ? found->second : stranger;
+  }
+  /// Such a grant is what the withdrawal of one of a match's feeds leaves of the others.
+  [[nodiscard]] bool is_that_of_a_match(std::string_view feed, const Period& period) const {
+    const auto found = matches.find(feed);
+    return found != matches.end() &&
+           std::ranges::count(std::views::values(found->second), period) > 0;
   }
 };
 
@@ -250,24 +264,38 @@ RightsIndex RightsIndex::with(Latencies latencies) const {
 bool RightsIndex::has_any(NodeId edge, std::string_view feed, bool with_tail,
                           const auto& suits) const {
   const Table::Edge& known = table_->find(edge);
+  const auto latency = latencies_.find(feed);
+  const Duration tail = with_tail && latency != latencies_.end()
+                            ? latency->second + kAfterLastFrame + known.lag
+                            : 0ns;
+  const auto suits_grant = [&](Period period) {
+    if (tail > 0ns && period.has_end() && table_->is_that_of_a_match(feed, period))
+      period.until += tail;
+    return suits(period);
+  };
   for (const Table::Holder* holder : known.holders) {
     for (const auto& [name, period, exceptions] : holder->feeds) {
-      if ((name == feed || name == kEvery) && !exceptions.leave_out(edge, feed) && suits(period))
+      if ((name == feed || name == kEvery) && !exceptions.leave_out(edge, feed) &&
+          suits_grant(period))
         return true;
     }
   }
   const auto matches = table_->matches.find(feed);
   if (matches == table_->matches.end()) return false;
-  const auto latency = with_tail ? latencies_.find(feed) : latencies_.end();
-  const Duration tail =
-      latency != latencies_.end() ? latency->second + kAfterLastFrame + known.lag : 0ns;
-  for (const Table::Holder* holder : known.holders) {
-    if (holder->matches.empty()) continue;
-    for (const auto& [place, right] : matches->second) {
-      if (holder->matches[place] && suits(Period{right.from, right.until + tail})) return true;
-    }
-  }
-  return false;
+  return std::ranges::any_of(matches->second, [&](const auto& match) {
+    const auto& [place, right] = match;
+    return known.has_match(place) && suits(Period{right.from, right.until + tail});
+  });
+}
+
+bool RightsIndex::covers(NodeId edge, std::string_view feed, UtcTime captured) const {
+  const auto latency = latencies_.find(feed);
+  const auto has_it = [&](const Period& period) {
+    return period == Period{} || period.contains(captured);
+  };
+  return has_any(edge, feed, false, has_it) &&
+         (latency == latencies_.end() ||
+          allows(edge, feed, captured + latency->second + kLetGoBefore));
 }
 
 bool RightsIndex::allows(NodeId edge, std::string_view feed, std::optional<UtcTime> date) const {
@@ -338,10 +366,7 @@ std::vector<Period> RightsIndex::grants_of_feed(NodeId edge, std::string_view fe
 
 bool RightsIndex::has_match(NodeId edge, const std::string& match) const {
   const auto place = table_->places.find(match);
-  return place != table_->places.end() &&
-         std::ranges::any_of(table_->find(edge).holders, [&](const Table::Holder* holder) {
-           return !holder->matches.empty() && holder->matches[place->second];
-         });
+  return place != table_->places.end() && table_->find(edge).has_match(place->second);
 }
 
 }  // namespace lockstep

@@ -190,13 +190,15 @@ class RightsIndex {
   using Latencies = std::map<std::string, Duration, std::less<>>;
 
   /// A match is a span of capture times, so a right to one lasts until its last frame has left
-  /// the edge by every output.
+  /// the edge by every output. A timed right has only the frames that are due before it ends.
   explicit RightsIndex(const Rights& rights = Rights::open_to_all(), Latencies latencies = {});
   /// It shares the table with this one.
   [[nodiscard]] RightsIndex with(Latencies latencies) const;
 
   /// Without a date, whether it may at any time.
   [[nodiscard]] bool allows(NodeId edge, std::string_view feed, std::optional<UtcTime> date) const;
+  /// Whether it may give out the frame that was captured then.
+  [[nodiscard]] bool covers(NodeId edge, std::string_view feed, UtcTime captured) const;
   /// Whether it may at some time in `period`. kEvery stands for any feed.
   [[nodiscard]] bool allows_some(NodeId edge, std::string_view feed, Period period = {}) const;
   /// Whether one right lasts all through `period`. kEvery stands for every feed.

@@ -37,6 +37,7 @@ class OpenFeed final : NodeHost {
         control_(shared.control),
         dates_(shared.dates),
         id_(feed_id(feed.name)),
+        self_(shared.links.credentials().certificate.id()),
         platform_(shared.platform) {
     node.clock().set_rights(std::bind_front(&OpenFeed::has_right, this));
   }
@@ -71,11 +72,15 @@ class OpenFeed final : NodeHost {
   bool may_feed(LocalTime now, const Peer& peer) override { return control_.may_feed(now, peer); }
   [[nodiscard]] bool may_lead() const override { return control_.may_lead(); }
   bool may_begin(LocalTime now) override { return platform_.are_outputs_current(now); }
+  [[nodiscard]] bool may_play(const Frame& frame) const override {
+    return control_.rights().covers(self_, view.feed(), frame.capture_utc);
+  }
   std::span<LineMeter> line_meters() override { return meters_; }
 
   Control& control_;
   const FeedDates& dates_;
   FeedId id_;
+  NodeId self_;
   Platform& platform_;
 };
 

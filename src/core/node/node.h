@@ -35,6 +35,8 @@ class NodeHost : public EventSink {
   [[nodiscard]] virtual bool may_lead() const = 0;
   /// While it says no, an edge does not begin to play.
   virtual bool may_begin(LocalTime now) = 0;
+  /// Whether an edge has a right to that frame.
+  [[nodiscard]] virtual bool may_play(const Frame& frame) const = 0;
   /// One for each of the host's lines, which all its feeds tell of their packets.
   virtual std::span<LineMeter> line_meters() = 0;
 };
