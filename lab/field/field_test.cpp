@@ -116,8 +116,14 @@ TEST_F(RecordsTest, RecordsCopiedMidwayAreJudgedAsFarAsAllGo) {
   EXPECT_NEAR(report.seconds, 4.3, 0.1);
   EXPECT_THAT(report.faults, testing::IsEmpty());
   EXPECT_EQ(report.missed, 50);
-  EXPECT_THAT(report.breaches,
-              testing::Each(testing::Field(&Breach::kind, testing::Ne("corrupt"))));
+  EXPECT_THAT(report.breaches, testing::Contains(testing::Field(&Breach::kind, "unfinished")));
+  for (const Breach& breach : report.breaches) {
+    // These hosts write no log, so each has an unlogged gap.
+    EXPECT_TRUE(breach.node == "a-edge-0" || breach.kind == "unlogged" ||
+                breach.kind == "unfinished")
+        << to_text(report);
+    EXPECT_NE(breach.kind, "corrupt");
+  }
   EXPECT_THAT(tables.str(), testing::ContainsRegex("a-edge-0 +21[0-9] +50 "));
 }
 

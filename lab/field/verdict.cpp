@@ -70,9 +70,13 @@ class Judge {
     }
     for (NodeIndex node = 0; node < world_.size(); ++node) tell_of_node(node);
     Report report = checker_.report(ended_);
-    if (ended_ != kEndOfTime)
-      report.extras["seconds_not_yet_recorded"] =
-          to_seconds(world_.scenario().length) - report.seconds;
+    if (ended_ != kEndOfTime) {
+      const double left = to_seconds(world_.scenario().length) - report.seconds;
+      report.extras["seconds_not_yet_recorded"] = left;
+      // A run that is still going cannot be told from one whose machines all stopped.
+      report.breaches.push_back({"unfinished", "every machine", 1, ended_,
+                                 fmt::format("the records lack the last {:.1f} s", left)});
+    }
     std::ranges::copy(crashes_, std::back_inserter(report.breaches));
     for (const Stalls& stalls : stalls_) add_stalls(stalls, report);
     if (report.hosts) sites_.add_figures(report);
