@@ -69,6 +69,18 @@ TEST_F(RightsCommands, WithdrawingAFeedOfAMatchWithNoEndGivesNoOtherForGood) {
   EXPECT_FALSE(may_have("oslo"));
 }
 
+TEST_F(RightsCommands, ASitesOnlyHostMovesToAnotherOnlyByForce) {
+  const Rights table{
+      .hosts = {{"oslo", Role::kEdge, "", "oslo"}, {"rome", Role::kEdge, "", "rome"}}};
+  save_rights(folder.path() / "rights", RightsFile::sign(table, test_authority(), kTestDate));
+  run("grant", "final oslo");
+  refuses("site", "oslo oslo rome", "rome is no longer a site of its own");
+  EXPECT_FALSE(may_have("rome"));
+  run("site", "oslo oslo rome --force");
+  run("site", "oslo oslo rome");
+  EXPECT_TRUE(may_have("rome"));
+}
+
 TEST_F(RightsCommands, AGroupsMembersHaveItsRightsForAsLongAsTheyAreInIt) {
   run("site", "oslo oslo-1 oslo-2");
   run("group", "nordic oslo bergen");

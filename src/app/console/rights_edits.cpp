@@ -207,6 +207,13 @@ std::string define_site(const RightsOrder& given, Rights& rights) {
   std::erase_if(rights.sites, [&](const Rights::Site& site) { return site.name == given.name; });
   std::string moves;
   for (const std::string& edge : given.members) {
+    // A site whose only host bears its name is stated in the plan's hosts alone.
+    const auto host = std::ranges::find(before.hosts, edge, &Rights::Host::name);
+    if (host != before.hosts.end() && host->site == edge && edge != given.name &&
+        Rights(before).leave_sites(edge).empty() &&
+        std::ranges::count(before.sites, edge, &Rights::Site::name) == 0) {
+      moves += fmt::format("  {} is no longer a site of its own\n", edge);
+    }
     for (const std::string& site : rights.leave_sites(edge)) {
       moves += fmt::format("  {} is no longer a host of {}, and loses its rights\n", edge, site);
     }
