@@ -153,7 +153,7 @@ HttpResponse StatusSite::feed_page(const HttpRequest& request, const Snapshots& 
 
 HttpResponse StatusSite::thumbnail(const HttpRequest& request, const Snapshots& feeds) const {
   if (!may_see_tokens(request))
-    return {.status = 403, .body = "ask by address, or add this name to [status] names\n"};
+    return {.status = 403, .body = "add the name or address that you ask by to [status] names\n"};
   const Snapshot* feed = feed_for(request, feeds);
   if (feed == nullptr || !feed->thumbnail) return not_found("recent picture of that feed");
   return {.content_type = "image/jpeg", .body = feed->thumbnail->jpeg};
@@ -170,7 +170,8 @@ Json StatusSite::overview(const Snapshots& feeds, bool own_only, const Excerpt& 
 }
 
 // Any web page can point a name of its own at this port, and then read the answers through the
-// operator's browser. It cannot do that with an address, or with a name that the operator owns.
+// operator's browser. It cannot do that with an address, or with a name that the operator owns. But
+// anyone on the internet can ask by address, so that is enough only on the operator's own networks.
 bool StatusSite::may_see_tokens(const HttpRequest& request) const {
   std::string host(request.header("host"));
   if (const size_t colon = host.rfind(':'); colon != std::string::npos && !host.ends_with(']')) {
@@ -179,7 +180,11 @@ bool StatusSite::may_see_tokens(const HttpRequest& request) const {
   const auto is = [&](const std::string& name) {
     return strcasecmp(name.c_str(), host.c_str()) == 0;
   };
-  return Address::parse(host + ":1") || is("localhost") || std::ranges::any_of(settings_.names, is);
+  const Address& peer = request.peer;
+  const bool is_this_host = std::count(peer.ip.begin(), peer.ip.end() - 1, 0) == 15;
+  const bool is_direct = Address::parse(host + ":1") || is("localhost");
+  return (is_direct && (is_this_host || peer.is_private())) ||
+         std::ranges::any_of(settings_.names, is);
 }
 
 HttpResponse StatusSite::file(std::string_view path) {

@@ -52,6 +52,20 @@ TEST(StatusSite, GivesMonitorsTokensOnlyUnderANameOfTheOperators) {
   }
 }
 
+TEST(StatusSite, GivesNoPictureToAStrangerOnTheInternet) {
+  StatusSite site({.names = {"wall.example.net"}});
+  const auto is_refused = [&](const char* peer, const char* host) {
+    HttpRequest request{.method = "GET", .path = "/thumbnail.jpg", .headers = {{"host", host}}};
+    request.peer = Address::parse(peer).value();
+    return site.answer(request, only(healthy_cluster(1, 1)), {}).status == 403;
+  };
+  EXPECT_TRUE(is_refused("198.51.100.7:1", "192.0.2.1:7080"));
+  EXPECT_TRUE(is_refused("[2001:db8::7]:1", "localhost"));
+  EXPECT_FALSE(is_refused("198.51.100.7:1", "wall.example.net"));
+  EXPECT_FALSE(is_refused("10.0.0.7:1", "10.0.0.1:7080"));
+  EXPECT_FALSE(is_refused("[::1]:1", "localhost"));
+}
+
 TEST(StatusSite, AFeedsOwnPageShowsNoOtherFeedsPicture) {
   StatusSite site({.monitors = {{"lima", "http://lima/T/live.ts"},
                                 {"oslo", "http://oslo/T/feeds/other/live.ts"}}});
