@@ -33,5 +33,15 @@ TEST(Switches, HoldAtAnEdgeThatWasCutOffMeanwhile) {
   EXPECT_TRUE(report.promises_kept()) << to_text(report);
 }
 
+TEST(Switches, HoldWhereTheFeedIsBackBeforeTheLog) {
+  for (int seed = 1; seed <= seeds_to_run(4); ++seed) {
+    const Report report = simulate(
+        World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/found/switch-out-of-touch.toml",
+                            {"seed=" + std::to_string(seed)})));
+    EXPECT_TRUE(report.promises_kept()) << to_text(report);
+    EXPECT_EQ(report.switches.size(), 1U);
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::lab
