@@ -49,8 +49,13 @@ void FeedEnds::add(const Config& config) {
   for (const FeedConfig& feed : config.feeds) {
     const std::string& name = names.emplace_back(feed.settings.name);
     const std::unique_ptr<Ends>& ends = feeds_.at(name);
-    if (ends->input) ends->input->set(feed.inputs);
-    if (ends->input) ends->input->set_slate(feed.slate);
+    if (ends->input) {
+      ends->input->set(feed.inputs);
+      ends->input->set_slate(feed.slate);
+      for (const FeedConfig& other : config.feeds) {
+        if (&other != &feed) ends->input->give_way_to(other.inputs);
+      }
+    }
     if (!ends->destinations) continue;
     ends->destinations->set_channel(config.channel.exists ? &channel_ : nullptr);
     ends->destinations->set_outputs(feed.outputs);

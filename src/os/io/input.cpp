@@ -70,6 +70,13 @@ class Input::State {
     close_unneeded(local_now());
   }
 
+  void give_way_to(const std::vector<StreamUrl>& urls) {
+    for (Leg& leg : open_) {
+      const auto collides = [&leg](const StreamUrl& url) { return leg.url.may_collide(url); };
+      if (!leg.is_listed && !leg.is_closed && std::ranges::any_of(urls, collides)) close(leg);
+    }
+  }
+
   void set_slate(const std::filesystem::path& file) {
     if (!slate_ && !file.empty()) slate_.emplace(events_);
     if (slate_) slate_->set(file);
@@ -230,6 +237,7 @@ Input::Input(const std::vector<StreamUrl>& legs, EventSink& events)
 Input::~Input() = default;
 
 void Input::set(const std::vector<StreamUrl>& legs) { state_->set(legs); }
+void Input::give_way_to(const std::vector<StreamUrl>& legs) { state_->give_way_to(legs); }
 void Input::set_slate(const std::filesystem::path& file) { state_->set_slate(file); }
 void Input::hold_slate(bool is_on) { state_->hold_slate(is_on); }
 bool Input::has_slate() const { return state_->has_slate(); }

@@ -25,6 +25,8 @@ class Input {
   /// is on air is read until another can take over, for 10 s at most, unless a new one needs its
   /// port. Never blocks.
   void set(const std::vector<StreamUrl>& legs);
+  /// Stops reading a dropped leg at once if it may bring what another feed's `legs` are meant for.
+  void give_way_to(const std::vector<StreamUrl>& legs);
   /// Names the feed's slate, or with an empty path none, and reads it afresh. Never blocks.
   void set_slate(const std::filesystem::path& file);
   /// Whether the slate is up even while a leg works.
