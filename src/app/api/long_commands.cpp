@@ -7,6 +7,7 @@
 #include "app/api/own_command.h"
 #include "app/api/readings.h"
 #include "app/api/scope.h"
+#include "app/api/seen_plans.h"
 #include "app/config/document.h"
 #include "app/keys/files.h"
 #include "app/plan/plan.h"
@@ -72,14 +73,27 @@ void refuse_new_secrets(const std::string& stored, const std::string& sent) {
   }
 }
 
+void refuse_to_undo_unseen(const ApiCall& call, const std::string& sent) {
+  const ApiSettings& settings = call.backend.settings;
+  const std::string stored = text_in(settings.plan);
+  if (call.flag("force") || call.flag("check") || sent == stored ||
+      SeenPlans(settings.state_dir).knows(call.token.name, stored))
+    return;
+  throw ApiFailure(kRefused,
+                   "nothing was changed, since someone else has changed the plan, and this token "
+                   "has not fetched it since. Edit the one that `plan` gives now, or add `force`");
+}
+
 /// Beside the plan, where the list of admitted hosts and the secrets are.
-fs::path write_draft(const fs::path& plan, const std::string& text) {
+fs::path write_draft(const ApiCall& call, const std::string& text) {
+  const fs::path& plan = call.backend.settings.plan;
   fs::path draft = fs::path(plan).replace_extension(".draft.toml");
   failing_as(kBadRequest, [&] {
     Document sent(plan, text);
     refuse_new_secrets(plain_text_of(Document(plan)), plain_text_of(sent));
     read_plan(sent);
   });
+  refuse_to_undo_unseen(call, text);
   write_whole(draft, text, IfExists::kReplace);
   return draft;
 }
@@ -87,7 +101,7 @@ fs::path write_draft(const fs::path& plan, const std::string& text) {
 HttpResponse apply_in_turn(const ApiCall& call) {
   const ApiSettings& settings = call.backend.settings;
   const std::string text = call.text("plan");
-  const fs::path file = text.empty() ? settings.plan : write_draft(settings.plan, text);
+  const fs::path file = text.empty() ? settings.plan : write_draft(call, text);
   Words words{"apply", file, "--json", "--key=" + settings.key.string(),
               fmt::format("--remark={}{}", kTokenRemark, call.token.name)};
   for (const char* flag : {"check", "force"}) {
@@ -100,7 +114,10 @@ HttpResponse apply_in_turn(const ApiCall& call) {
     throw ApiFailure(result.complaint.starts_with("nothing was changed") ? kRefused : kUnknown,
                      result.complaint);
   const bool is_applied = standing.value("applied", false);
-  if (is_applied && !text.empty()) write_whole(settings.plan, text, IfExists::kReplace);
+  if (is_applied && !text.empty()) {
+    write_whole(settings.plan, text, IfExists::kReplace);
+    SeenPlans(settings.state_dir).note_applied(call.token.name, text);
+  }
   if (result.code == 0 || call.flag("check")) return json_response(standing);
   Json failure = failure_json(is_applied ? kPartial : kRefused, result.complaint);
   failure["standing"] = standing;
@@ -138,8 +155,11 @@ HttpResponse examine_node(const char* command, const ApiCall& call) {
 }
 
 HttpResponse show_plan(const ApiCall& call) {
-  require_setting(call.backend.settings.plan, "plan");
-  return json_response({{"plan", text_in(call.backend.settings.plan)}});
+  const ApiSettings& settings = call.backend.settings;
+  require_setting(settings.plan, "plan");
+  const std::string text = text_in(settings.plan);
+  SeenPlans(settings.state_dir).note_fetched(call.token.name, text);
+  return json_response({{"plan", text}});
 }
 
 HttpResponse apply_plan(const ApiCall& call) {

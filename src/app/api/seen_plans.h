@@ -1,0 +1,28 @@
+#pragma once
+
+// All tokens apply from the API's one folder, so `lockstep apply` takes each of them to know what
+// the others have applied. This notes which plan each token last fetched or sent, so that one which
+// was edited from an older copy undoes nobody's change unasked.
+
+#include <filesystem>
+#include <string>
+
+namespace lockstep {
+
+class SeenPlans {
+ public:
+  explicit SeenPlans(const std::filesystem::path& state_dir)
+      : file_(state_dir / "seen-plans.json") {}
+
+  // These throw std::runtime_error if the file cannot be read or written.
+
+  void note_fetched(const std::string& token, std::string_view plan) const;
+  void note_applied(const std::string& token, std::string_view plan) const;
+  /// A token that has seen no plan keeps its own, and knows any that no token has sent.
+  [[nodiscard]] bool knows(const std::string& token, std::string_view plan) const;
+
+ private:
+  std::filesystem::path file_;
+};
+
+}  // namespace lockstep
