@@ -130,7 +130,8 @@ Config combine(const Config& own, const AppliedPlan& applied, const std::string&
   config.credentials = key;
   lay_local_text_over(config, local_text,
                       {.may_add_feeds = own.planned_at == UtcTime{} && !part.settings,
-                       .is_new = local_text != applied.local_text});
+                       .is_new = local_text != applied.local_text,
+                       .has_fallback = applied.local_text && local_text != applied.local_text});
   check_paths(config, opened);
   for (const FeedConfig& feed : config.feeds) {
     if (!key.for_feed(feed.settings.name)) {

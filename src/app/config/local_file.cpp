@@ -64,7 +64,16 @@ std::string read_local_text(const fs::path& node_file) {
 void lay_local_text_over(Config& config, const std::string& text, LocalTerms terms) {
   try {
     Document document(local_file_beside(config.file), text);
+    // The port may be in a plan that the host can fetch only once it runs.
+    const auto viewers = document.root()["viewers"];
+    const bool awaits_port =
+        !terms.has_fallback && !config.viewers && viewers && !viewers["listen"];
+    if (awaits_port) config.viewers.emplace();
     const LocalOutputs local = read_local_keys(document, config);
+    if (awaits_port) {
+      config.viewers.reset();
+      config.local.cautions.emplace_back("has [viewers], for which nothing gives a listen yet");
+    }
     for (const FeedConfig& feed : local.feeds) {
       const std::string& name = feed.settings.name;
       if (config.find_feed(name) != nullptr) continue;

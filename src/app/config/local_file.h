@@ -24,6 +24,8 @@ struct LocalTerms {
   /// The text has just been edited, so what cannot have been meant is refused. Later, the same may
   /// follow from a change of the plan.
   bool is_new = false;
+  /// There is another text that the host can run with, if this one is refused.
+  bool has_fallback = false;
 };
 
 /// Throws BadLocalFile.

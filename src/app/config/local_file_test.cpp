@@ -64,6 +64,15 @@ TEST_F(LocalFileTest, KeepsAnotherFeedOffItsDecoder) {
   EXPECT_EQ(config.local.text(), "sets outputs; leaves news with no output");
 }
 
+TEST_F(LocalFileTest, ItsViewersWaitForThePlansPort) {
+  const std::string text = "viewers.tokens = 'only-for-this-test'";
+  plan("");
+  EXPECT_FALSE(with(text).viewers);
+  EXPECT_THAT(with(text).local.text(), HasSubstr("nothing gives a listen yet"));
+  plan("viewers = { listen = ':8080', open = true }");
+  EXPECT_THAT(with(text).viewers->access.tokens, ElementsAre("only-for-this-test"));
+}
+
 TEST_F(LocalFileTest, ReplacesSingleKeysButAllOfWhoMayWatch) {
   const Config config =
       with("viewers = { listen = ':9000', tokens = 'only-for-this-test' }\nstatus.others = []");
