@@ -20,6 +20,7 @@
 #include "core/base/codec.h"
 #include "core/base/taker_name.h"
 #include "core/control/decisions.h"
+#include "core/control/known_operators.h"
 #include "core/control/plan_revocations.h"
 #include "core/control/rules.h"
 #include "core/control/undoing.h"
@@ -101,7 +102,7 @@ class Application {
     if (!new_revocations().empty()) {
       standing.changes += "  keys are revoked\n";
     }
-    if (const std::string need = need_for_operators(); !need.empty()) {
+    if (const std::string need = need_for_revocations(); !need.empty()) {
       standing.changes += "  " + need + "\n";
     }
     print(standing, false,
@@ -257,7 +258,12 @@ class Application {
       if (host.state == State::kInForce) unchanged_.insert(node_id(host.name));
       if (host.state == State::kOwnFile && !given_.force) with_own_file_.insert(node_id(host.name));
     }
-    return {changes(), hosts};
+    std::string lines = changes();
+    for (const auto& [name, issued] : unlisted()) {
+      if (is_operator(name) && admitted_.find(name) == nullptr)
+        lines += fmt::format("  the operator {} is revoked\n", name.substr(1));
+    }
+    return {lines, hosts};
   }
 
   /// What applying the plan would undo unawares, or nothing.
@@ -301,22 +307,19 @@ class Application {
     if (admitted_.revocations != known) admitted_.save(list_file());
   }
 
-  /// Makes, renews and revokes keys, if it can do so without shutting a running host out. Returns
-  /// what to tell the operator.
+  /// Makes, renews and revokes keys, if it has the admitting key. Returns what to tell the
+  /// operator.
   std::string admit() {
     std::string notes;
     std::string hindrance = "only the admitting key can change that";
     if (std::holds_alternative<Authority>(signer_) && exists(layout_.admitting_key)) {
-      auto [keys, list, finish] = plan_keys(plan_, layout_, utc_now());
-      if (keys.lost.empty()) {
-        finish_keys_ = std::move(finish);
-        for (const std::string& note : keys.notes) notes += note + "\n";
-        notes += note_renewals(std::exchange(admitted_, std::move(list)));
-      }
-      hindrance = fmt::format(
-          "the key files of {} are missing; put them back, or replace them with "
-          "`lockstep plan`",
-          fmt::join(keys.lost, ", "));
+      auto [keys, list, finish] = plan_keys(plan_, layout_, utc_now(), revoked_);
+      finish_keys_ = std::move(finish);
+      for (const std::string& note : keys.notes) notes += note + "\n";
+      notes += note_renewals(std::exchange(admitted_, std::move(list)));
+      hindrance =
+          "its key file is missing or revoked; put the right one back, or replace it with "
+          "`lockstep plan`";
     }
     if (const std::string need = need_for_keys(); !need.empty()) {
       throw std::runtime_error(
@@ -341,25 +344,37 @@ class Application {
         fmt::join(hosts, ", "));
   }
 
-  /// A folder that came back from a copy has never heard of the hosts that were added since.
+  /// A folder that came back from a copy has never heard of the hosts and operators that were added
+  /// since. With each name goes the latest date that its key may bear.
+  [[nodiscard]] std::map<std::string, UtcTime> unlisted() const {
+    std::map<std::string, UtcTime> names;
+    const UtcTime planned = std::max(running_.planned_at, running_.applied_at);
+    for (const Rights::Host& host : running_.hosts) {
+      if (!is_taker(host.name) &&
+          !std::ranges::binary_search(wanted_.hosts, host.name, {}, &Rights::Host::name) &&
+          !has_revoked_listed(admitted_, running_, host.name))
+        names[host.name] = planned;
+    }
+    for (const auto& [name, key] : known_operators(client_.log(), admitted_.authority, revoked_)) {
+      if (std::ranges::count(plan_.operators, name.substr(1)) == 0 &&
+          key.issued > admitted_.revoked_until(name))
+        names[name] = std::max(planned, key.issued);
+    }
+    return names;
+  }
+
   std::string revoke_the_unlisted() {
     std::string notes;
-    for (const Rights::Host& host : running_.hosts) {
-      if (is_taker(host.name) ||
-          std::ranges::binary_search(wanted_.hosts, host.name, {}, &Rights::Host::name) ||
-          has_revoked_listed(admitted_, running_, host.name)) {
-        continue;
-      }
+    for (const auto& [name, issued] : unlisted()) {
       const Authority* authority = std::get_if<Authority>(&signer_);
       if (authority == nullptr) {
         throw std::runtime_error(fmt::format(
             "nothing was changed, since {} would leave the plan, and only the admitting key can "
             "revoke it",
-            host.name));
+            name));
       }
-      admitted_.revoke(*authority, host.name,
-                       std::max({utc_now(), running_.planned_at, running_.applied_at}));
-      notes += fmt::format("{} is not in this plan, so its key is revoked.\n", host.name);
+      admitted_.revoke(*authority, name, std::max(utc_now(), issued));
+      notes += fmt::format("{} is not in this plan, so its key is revoked.\n", name);
     }
     return notes;
   }
@@ -388,10 +403,15 @@ class Application {
         return key.name + " has left the plan and is not revoked";
       }
     }
-    return need_for_operators();
+    return need_for_revocations();
   }
 
-  [[nodiscard]] std::string need_for_operators() const {
+  [[nodiscard]] std::string need_for_revocations() const {
+    for (const PlannedHost& host : plan_.hosts) {
+      const Certificate* key = admitted_.find(host.name);
+      if (key != nullptr && host.public_key && *host.public_key != PublicHalf::of(*key))
+        return fmt::format("{} has a new public_key and its last is not revoked", host.name);
+    }
     for (const Certificate& key : admitted_.operators) {
       if (std::ranges::count(plan_.operators, key.name.substr(1)) == 0) {
         return fmt::format("the operator {} has left the plan and is not revoked",
@@ -497,6 +517,11 @@ class Application {
     std::vector<Edit> parts = edits_for_parts(version);
     for (const ControlRecord& record : new_revocations())
       parts.push_back(PlanRevocation{record, version}.edit());
+    // An operator's copy of the list may be an old one.
+    if (finish_keys_) {
+      std::ranges::move(edits_for_operators(client_.log().facts(), admitted_.operators),
+                        std::back_inserter(parts));
+    }
     // It is noted first, so that a run that is cut short does not look like someone else's.
     Admissions stored = load_admitted();
     stored.unconfirmed = admitted_.unconfirmed = version;
@@ -522,7 +547,7 @@ class Application {
     admitted_.rights = std::move(file);
     admitted_.save(list_file());
     if (finish_keys_) {
-      roll_out(plan_, layout_, utc_now(), Writing::kFiles);
+      write_folders(plan_, layout_, utc_now(), revoked_);
       write_inventory(plan_, layout_);
     }
     return version;
@@ -558,7 +583,7 @@ class Application {
   DeskVisit::Receipts receipts_;
   /// The plan begins a new generation of the log, since no vote can be had.
   bool renews_ = false;
-  /// Empty unless this folder has the hosts' keys.
+  /// Empty unless this folder has the admitting key.
   std::function<void()> finish_keys_;
 };
 

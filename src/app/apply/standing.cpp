@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "app/config/applied_plan.h"
+
 namespace lockstep {
 namespace {
 
@@ -61,7 +63,12 @@ HostStanding Expectation::judge(const PlanReceipt& receipt) const {
                         printable(receipt.local)};
   };
   if (receipt.settings != expected.settings && !receipt.failure.empty()) {
-    return stands(State::kRefused, receipt.failure);
+    if (!receipt.failure.starts_with(HostPart::kForAnotherKey))
+      return stands(State::kRefused, receipt.failure);
+    const std::string_view cure = receipt.key_issued > expected.key_issued
+                                      ? "this host's is newer, so copy it to its folder here"
+                                      : "give this host its new folder";
+    return stands(State::kRefused, fmt::format("{}; {}", HostPart::kForAnotherKey, cure));
   }
   const bool has_old_key = receipt.key_issued < expected.key_issued;
   if (receipt.settings != expected.settings && has_unknown_file(receipt)) {

@@ -16,6 +16,8 @@ struct HostPart {
   /// Ends other settings, with the checksum of the file that the plan gave the edge, if that is
   /// known. They replace no other file that lacks a checksum of its own.
   static constexpr std::string_view kReplaces = "\n# replaces ";
+  /// Why a host refuses one that it cannot open. Only `apply` can tell which key is the newer.
+  static constexpr std::string_view kForAnotherKey = "it is for another key";
 
   /// As settings_in() gives them. If there are none, those of the own file hold.
   std::optional<std::string> settings;
@@ -52,6 +54,8 @@ struct AppliedPlan {
   /// Why the present one is not in force, and whether the text has changed. These are not stored.
   std::string local_failure;
   bool has_new_local_text = false;
+  /// `local_text` when the node started. It is not stored.
+  std::optional<std::string> first_local_text;
   /// By review(), for a file that is no later run of the plan. It is not stored.
   bool is_just_set_aside = false;
 

@@ -185,8 +185,12 @@ std::string name_in_key(const Arguments& given) {
   const fs::path file =
       fs::path(given.admitting_key).replace_filename(given.name + ".operator-key");
   const bool is_operators = list.find(marked) != nullptr || exists(file);
-  if (is_operators && list.find(given.name) != nullptr) {
-    fmt::print("This is for the host {}. For the operator, write {}.\n", given.name, marked);
+  const bool is_hosts =
+      list.find(given.name) != nullptr ||
+      (!is_operators && KeyDates(given.admitting_key).latest_key(given.name) != UtcTime{});
+  if (is_operators == is_hosts) {
+    fmt::print("This is for the host {}. For {} operator, write {}.\n", given.name,
+               is_operators ? "the" : "an", marked);
     return given.name;
   }
   return is_operators ? marked : given.name;

@@ -65,10 +65,10 @@ class PlanTest : public testing::Test {
                     now, writing, tell)
         .text();
   }
-  PlannedKeys make_keys() {
+  PlannedKeys make_keys(const RevocationSet& revoked = {}) {
     Document document(folder.path() / "cup.toml", text);
     const Plan plan = read_plan(document);
-    return plan_keys(plan, layout_of(plan, folder.path() / "cup.toml", hosts), now += 1s);
+    return plan_keys(plan, layout_of(plan, folder.path() / "cup.toml", hosts), now += 1s, revoked);
   }
   [[nodiscard]] Config node(const std::string& host) const {
     return read_config(hosts / host / "node.toml");
@@ -93,6 +93,21 @@ class PlanTest : public testing::Test {
   fs::path admitting_key = folder.path() / "cup.admitting-key";
   UtcTime now = parse_utc("2027-06-01").value();
 };
+
+TEST_F(PlanTest, ApplyingRenewsEveryKeyButOneThatIsLostOrThatTheSetHasRevoked) {
+  run();
+  const UtcTime made = now;
+  fs::remove(hosts / "lima/node.key");
+  RevocationSet revoked;
+  revoked.add(ControlRecord::revocation(load_authority(admitting_key), "oslo-b", made));
+  now += 24h * 360;
+  const PlannedKeys keys = make_keys(revoked);
+  EXPECT_EQ(node("oslo").credentials.certificate.issued, now);
+  for (const char* host : {"lima", "oslo-b"}) EXPECT_EQ(keys.list.find(host)->issued, made) << host;
+  EXPECT_TRUE(keys.list.revocations.empty());
+  EXPECT_THAT(keys.rollout.notes, ElementsAre(HasSubstr("oslo-b/node.key, so do not install it"),
+                                              HasSubstr("key files of lima are missing")));
+}
 
 TEST_F(PlanTest, ASiteThatAnOutputNamesHasItsOwnRightsAndNotItsEdges) {
   edit(R"(oslo = { region = "europe" })",

@@ -66,8 +66,8 @@ std::vector<std::string> needing_restart(const Credentials& key, const std::stri
 
 class Roller {
  public:
-  Roller(const Plan& plan, Layout layout, UtcTime now)
-      : plan_(plan), layout_(std::move(layout)), now_(now) {
+  Roller(const Plan& plan, Layout layout, UtcTime now, std::optional<RevocationSet> running = {})
+      : plan_(plan), layout_(std::move(layout)), now_(now), running_(std::move(running)) {
     open_authority();
     take_in_files();
     earlier_revocations_ = next_.revocations;
@@ -77,7 +77,12 @@ class Roller {
       next_.feeds.insert(next_.feeds.end(), key.feeds.begin(), key.feeds.end());
     }
     admit_operators();
-    if (!rollout.lost.empty()) {
+    if (!rollout.lost.empty() && running_) {
+      rollout.notes.push_back(fmt::format(
+          "The key files of {} are missing, so those keys are not renewed, nor those folders "
+          "written. Put them back, or replace them with `lockstep plan`.",
+          fmt::join(rollout.lost, ", ")));
+    } else if (!rollout.lost.empty()) {
       rollout.notes.push_back(fmt::format(
           "The last key of {} is missing, so it is replaced and revoked. A host that still runs "
           "with it is shut out once any source or relay is reloaded: give it its new key first.",
@@ -156,6 +161,7 @@ class Roller {
   struct HostKey {
     Credentials credentials;
     bool is_new = false;
+    bool is_left_alone = false;
   };
 
   [[nodiscard]] fs::path list_file() const {
@@ -306,6 +312,19 @@ class Roller {
     return true;
   }
 
+  [[nodiscard]] HostKey left_alone(const Certificate& listed) const {
+    Credentials key{last_.authority, listed};
+    std::ranges::copy_if(last_.feeds, std::back_inserter(key.feeds),
+                         [&](const Certificate& feed) { return feed.name == listed.name; });
+    return {.credentials = key, .is_left_alone = true};
+  }
+
+  /// As when the folder has come back from a copy.
+  [[nodiscard]] bool is_revoked_unawares(const Certificate& key) const {
+    return running_ && running_->covers(key.name, key.issued) &&
+           key.issued > revoked_until(key.name);
+  }
+
   HostKey key_for(const PlannedHost& host) {
     const fs::path file = file_of(host.name, ".key");
     std::optional<Credentials> held = held_key(host, file);
@@ -324,8 +343,21 @@ class Roller {
     const bool is_lost =
         before != nullptr && !is_replaced && (!held || held->certificate != *before);
     if (is_lost) rollout.lost.push_back(host.name);
+    if (is_lost && running_) return left_alone(*before);
     if (is_lost || (before != nullptr && before->role != host.role)) revoke(*before);
+    if (held && is_revoked_unawares(held->certificate)) {
+      rollout.notes.push_back(fmt::format(
+          "The set has revoked {0}, so do not install it. Copy the key that {1} runs with there, "
+          "and apply again; or delete the file and run `lockstep plan`, to give {1} another.",
+          file.string(), host.name));
+      return {.credentials = *held, .is_left_alone = true};
+    }
     if (held && !is_lost && fits(*held, host)) return {*held};
+    return written(file, next_key(host, held, before));
+  }
+
+  Credentials next_key(const PlannedHost& host, const std::optional<Credentials>& held,
+                       const Certificate* before) {
     if (held && host.role == Role::kSource) note_lost_feeds(*held, host);
     const UtcTime issued = std::max(
         {now_, revoked_until(host.name) + 1ns, before != nullptr ? before->issued + 1ns : now_});
@@ -334,15 +366,11 @@ class Roller {
     const SecretSeed secret = is_sound ? held->secret : random_seed();
     // On a machine whose date is behind, the new key must not end before the old one.
     const UtcTime expires = std::max(now_ + kKeyLife, before != nullptr ? before->expires : now_);
-    if (host.public_key) {
-      return written(file, admit_public_half(authority_, host.name, host.role, *host.public_key,
-                                             issued, expires));
-    }
-    const Credentials key =
-        host.role == Role::kSource
-            ? authority_.admit_source(host.name, host.feeds, secret, issued, expires)
-            : authority_.admit(host.name, host.role, secret, issued, expires);
-    return written(file, key);
+    if (host.public_key)
+      return admit_public_half(authority_, host.name, host.role, *host.public_key, issued, expires);
+    return host.role == Role::kSource
+               ? authority_.admit_source(host.name, host.feeds, secret, issued, expires)
+               : authority_.admit(host.name, host.role, secret, issued, expires);
   }
 
   HostKey written(const fs::path& file, const Credentials& key) {
@@ -460,6 +488,7 @@ class Roller {
   void compare_files(size_t index) {
     const PlannedHost& host = plan_.hosts[index];
     const HostKey& key = keys_[index];
+    if (key.is_left_alone) return;
     const fs::path file = file_of(host.name, ".toml");
     const fs::path key_file = file_of(host.name, ".key");
     std::vector<std::string> changed;
@@ -502,6 +531,8 @@ class Roller {
   const Plan& plan_;
   Layout layout_;
   UtcTime now_;
+  /// The revocations of the set that the plan is applied to, if it is.
+  std::optional<RevocationSet> running_;
   bool is_first_run_ = false;
   Authority authority_;
   KeyDates by_hand_{layout_.admitting_key};
@@ -515,6 +546,18 @@ class Roller {
   std::set<std::string> revoked_;
   std::vector<std::function<void()>> revoking_writes_;
 };
+
+Rollout roll(Roller roller, Writing writing, const std::function<void(const Rollout&)>& tell) {
+  roller.compare_files();
+  roller.recall_untold();
+  if (writing == Writing::kFiles) {
+    roller.keep_until_told();
+    roller.write();
+  }
+  if (tell) tell(roller.rollout);
+  if (writing == Writing::kFiles) fs::remove(roller.untold_file());
+  return roller.rollout;
+}
 
 }  // namespace
 
@@ -574,24 +617,21 @@ RightsFile planned_rights(const fs::path& admitting_key) {
   return Admissions::load(Admissions::file_beside(admitting_key)).value_or(Admissions{}).rights;
 }
 
-PlannedKeys plan_keys(const Plan& plan, const Layout& layout, UtcTime now) {
-  const auto roller = std::make_shared<Roller>(plan, layout, now);
-  if (roller->rollout.lost.empty()) roller->write_all_but_revocations();
+PlannedKeys plan_keys(const Plan& plan, const Layout& layout, UtcTime now,
+                      const RevocationSet& revoked) {
+  const auto roller = std::make_shared<Roller>(plan, layout, now, revoked);
+  roller->write_all_but_revocations();
   return {roller->rollout, roller->list(), [roller] { roller->write_revocations(); }};
+}
+
+void write_folders(const Plan& plan, const Layout& layout, UtcTime now,
+                   const RevocationSet& revoked) {
+  roll(Roller(plan, layout, now, revoked), Writing::kFiles, {});
 }
 
 Rollout roll_out(const Plan& plan, const Layout& layout, UtcTime now, Writing writing,
                  const std::function<void(const Rollout&)>& tell) {
-  Roller roller(plan, layout, now);
-  roller.compare_files();
-  roller.recall_untold();
-  if (writing == Writing::kFiles) {
-    roller.keep_until_told();
-    roller.write();
-  }
-  if (tell) tell(roller.rollout);
-  if (writing == Writing::kFiles) fs::remove(roller.untold_file());
-  return roller.rollout;
+  return roll(Roller(plan, layout, now), writing, tell);
 }
 
 }  // namespace lockstep

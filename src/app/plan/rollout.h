@@ -10,6 +10,7 @@
 #include "app/keys/admissions.h"
 #include "app/keys/files.h"
 #include "app/plan/plan.h"
+#include "core/control/revocations.h"
 #include "core/control/rights_file.h"
 
 namespace lockstep {
@@ -67,9 +68,15 @@ struct PlannedKeys {
   std::function<void()> finish;
 };
 
-/// Writes only the keys that are new or renewed, and nothing if some key is lost. It throws as
-/// roll_out() does.
-PlannedKeys plan_keys(const Plan& plan, const Layout& layout, UtcTime now);
+// For a running set, which has `revoked` some keys. These two shut out no host whose key file is
+// lost, and renew no key that the set has revoked: such a host's folder stays as it is. They throw
+// as roll_out() does.
+
+/// Writes only the keys that are new or renewed.
+PlannedKeys plan_keys(const Plan& plan, const Layout& layout, UtcTime now,
+                      const RevocationSet& revoked);
+void write_folders(const Plan& plan, const Layout& layout, UtcTime now,
+                   const RevocationSet& revoked);
 
 /// Lists the hosts in Ansible's format, which a shell reads easily too, and each site's on its
 /// page.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/control/control.h"
+#include "core/control/known_operators.h"
 
 namespace lockstep {
 namespace {
@@ -16,6 +17,14 @@ constexpr Duration kCutShows = 1s;
 
 void Control::revoke(LocalTime now, std::span<const ControlRecord> revocations, bool may_be_own) {
   const Certificate& own = around_.own();
+  const auto is_operator_alone = [this](const std::string& name) {
+    const bool is_host =
+        around_.links.find(node_id(name)) != nullptr || revoked_.find(name) != nullptr ||
+        (table() && std::ranges::count(table()->hosts, name, &Rights::Host::name) > 0);
+    return !is_host && log() != nullptr &&
+           known_operators(*log(), around_.links.credentials().authority, revoked_)
+               .contains(kOperatorMark + name);
+  };
   for (const ControlRecord& record : revocations) {
     if (record.kind != RecordKind::kRevocation || !record.is_genuine(around_.links.credentials()))
       throw std::runtime_error("it was not signed with the admitting key of the set " + own.feed);
@@ -25,6 +34,11 @@ void Control::revoke(LocalTime now, std::span<const ControlRecord> revocations, 
     }
     if (!may_be_own && record.subject == key_name(own.name) && own.issued <= record.version)
       throw std::runtime_error("it revokes this very node; hand it to another");
+    if (!may_be_own && is_operator_alone(record.subject)) {
+      throw std::runtime_error(fmt::format(
+          "it is for a host, and {0} is an operator; run `lockstep keys revoke` for {1}{0}",
+          record.subject, kOperatorMark));
+    }
   }
   for (const ControlRecord& record : revocations) {
     if (revoked_.is_news(record)) accept(now, record);
