@@ -365,6 +365,71 @@ TEST_F(ApplyTest, AHostThatLosesItsDiskComesBackWithAllThatWasApplied) {
   EXPECT_TRUE(comes_to_match());
 }
 
+TEST_F(ApplyTest, ASourceThatLosesItsDiskAirsNothingOfItsFormerInput) {
+  constexpr ts::Pid kNewPid = 0x200;
+  ts::TestStream encoder(
+      {.video_pid = kNewPid, .pcr_pid = kNewPid, .picture_bytes = 500, .keyframe_bytes = 2000});
+  std::ofstream(path("main/new.ts")) << text_of(ts::joined(encoder.frames(240)));
+  const auto has_aired = [this](ts::Pid pid, size_t since) {
+    const std::string aired = text_in(path("oslo/final.ts"));
+    const ByteView bytes = bytes_of(aired);
+    for (size_t at = since - (since % 188); at + 188 <= bytes.size(); at += 188) {
+      if (((bytes[at + 1] % 32) * 256) + bytes[at + 2] == pid) return true;
+    }
+    return false;
+  };
+  edit("../clip.ts", "new.ts");
+  command("apply cup.toml");
+  ASSERT_TRUE(eventually([&] { return has_aired(kNewPid, 0); }));
+  hosts.erase("main");
+  const size_t at_loss = text_in(path("oslo/final.ts")).size();
+  fs::remove_all(path("main/node.state"));
+  // Alone, it takes the lead with the input of its own file.
+  for (auto& [name, host] : hosts) host.signal(SIGSTOP);
+  start("main");
+  std::this_thread::sleep_for(3s);
+  for (auto& [name, host] : hosts) host.signal(SIGCONT);
+  EXPECT_TRUE(comes_to_match());
+  std::this_thread::sleep_for(1500ms);
+  const size_t at_match = text_in(path("oslo/final.ts")).size();
+  EXPECT_TRUE(eventually([&] { return has_aired(kNewPid, at_match); }));
+  EXPECT_FALSE(has_aired(ts::TestStreamShape{}.video_pid, at_loss));
+}
+
+TEST_F(ApplyTest, AChannelThatAPlanAddsPlaysWithoutARestart) {
+  edit("oslo = {", "oslo = { channel = { feed = 'final', outputs = 'file:channel.ts' },");
+  command("apply cup.toml");
+  EXPECT_TRUE(grows("oslo/channel.ts"));
+}
+
+TEST_F(ApplyTest, ARestoredFolderRevokesAnOperatorWhoWasAddedSince) {
+  fs::copy(path("desk"), path("second"), fs::copy_options::recursive);
+  const std::string earlier = plan;
+  edit(R"(["alice"])", "['alice', 'temp']");
+  command("apply cup.toml");
+  plan = earlier;
+  EXPECT_THAT(command("keys revoke cup.admitting-key temp", 0, "second"), HasSubstr("@temp"));
+  EXPECT_THAT(command("revoke ../main/node.toml temp.revocation", 1, "second"),
+              HasSubstr("temp is an operator"));
+  EXPECT_THAT(command("apply cup.toml", 1, "second"), HasSubstr("the operator temp is revoked"));
+  command("apply cup.toml --force", 0, "second");
+  EXPECT_THAT(command("withdraw temp.operator-key ../main/node.toml final europe", 1),
+              HasSubstr("revoked"));
+}
+
+TEST_F(ApplyTest, OnlyTheAdmittingKeyAppliesANewPublicKey) {
+  open_second_desk();
+  const std::string made = command("keys make");
+  const std::string line = made.substr(made.find("public_key"));
+  edit("oslo = {", "oslo = { " + line.substr(0, line.find('\n')) + ",");
+  EXPECT_THAT(command("apply cup.toml", 1, "second"), HasSubstr("oslo has a new public_key"));
+  command("apply cup.toml --check", 1, "second");
+  fs::remove(path("desk/hosts/rome/node.key"));
+  EXPECT_THAT(command("apply cup.toml"), HasSubstr("key files of rome are missing"));
+  EXPECT_THAT(command("controls ../main/node.toml"),
+              AllOf(HasSubstr("keys of oslo"), Not(HasSubstr("keys of rome"))));
+}
+
 TEST_F(ApplyTest, AnOperatorAdmitsNoHostAndCanBeRevoked) {
   open_second_desk();
   const std::string sound = plan;

@@ -18,6 +18,8 @@ constexpr Duration kFoundAgainWithin = kLostAfter / 2;
 constexpr Duration kTrial = 15s;
 /// A revocation spreads sooner than the plan that was handed in before it.
 constexpr Duration kWaitForSuccessor = 5s;
+/// A disk that takes longer may hang, and a node cannot start again before it answers.
+constexpr Duration kWaitForDisk = 3s;
 
 bool bears_on_links(const std::string& key) {
   return key == "listen" || key == "lines" || key == "public_address";
@@ -57,6 +59,36 @@ bool would_undo_edit(const Config& own, const AppliedPlan& applied, const HostPa
          meaning_of(*part.settings) != own.settings;
 }
 
+bool drops_an_input(const Config& running, const Config& fresh) {
+  return std::ranges::any_of(running.feeds, [&](const FeedConfig& old) {
+    const FeedConfig* feed = fresh.find_feed(old.settings.name);
+    return feed != nullptr && std::ranges::any_of(old.inputs, [feed](const StreamUrl& leg) {
+             return std::ranges::count(feed->inputs, leg) == 0;
+           });
+  });
+}
+
+std::optional<Config> before_local_edits(AppliedPlan applied, const Config& own) {
+  if (std::exchange(applied.local_text, applied.first_local_text) == applied.first_local_text)
+    return std::nullopt;
+  try {
+    return applied.config_over(own);
+  } catch (const std::runtime_error&) {
+    // The plan runs only with the edits, so it needs what they need.
+    return std::nullopt;
+  }
+}
+
+/// When to restart for an edit of local.toml is the site's affair.
+std::vector<std::string> plans_keys_needing_restart(const Config& running,
+                                                    const PlanFollower::Reading& reading) {
+  std::vector<std::string> keys = keys_needing_restart(running, reading.config);
+  if (!reading.before_local_edits) return keys;
+  const std::vector<std::string> plans = keys_needing_restart(running, *reading.before_local_edits);
+  std::erase_if(keys, [&](const std::string& key) { return std::ranges::count(plans, key) == 0; });
+  return keys;
+}
+
 }  // namespace
 
 PlanFollower::PlanFollower(AppliedPlan& applied, const Config& config, Host& host,
@@ -66,15 +98,15 @@ PlanFollower::PlanFollower(AppliedPlan& applied, const Config& config, Host& hos
       events_(events),
       file_(helpers, AppliedPlan::file_in(config.state_dir), FileKind::kApplied,
             "Secret: what `lockstep apply` gave this host. It overrides the host's own file."),
+      role_(config.role()),
       settings_(config.settings),
       has_sealed_feeds_(config.has_sealed_feeds),
-      first_local_text_(applied.local_text),
-      first_local_keys_(config.local.keys),
       join_(config.join),
       file_stamp_(config.planned_at),
       started_at_(local_now()),
       started_on_(utc_now()),
       trial_began_(applied.may_cut_off ? started_at_ : kLongAgo) {
+  applied_.first_local_text = applied_.local_text;
   tell_if_set_aside();
   tell_of_local_file(config.local);
   update_receipt();
@@ -91,7 +123,7 @@ PlanFollower::Reading PlanFollower::read(const std::filesystem::path& file, Appl
     if (const auto former = opened ? std::nullopt : load_key_notes(own.key_file).former)
       opened = part->open(*former);
     content = decode<HostPart>(opened.value_or(Bytes{}));
-    if (!content) throw std::runtime_error("it is for another key; give this host its new folder");
+    if (!content) throw std::runtime_error(std::string(HostPart::kForAnotherKey));
     if (would_undo_edit(own, applied, *content)) content->settings.reset();
   }
   // Only the fall of an operator's part leads back to an earlier one.
@@ -109,7 +141,7 @@ PlanFollower::Reading PlanFollower::read(const std::filesystem::path& file, Appl
   if (content) applied.take(*std::move(content));
   Config config = applied.take_local_file(own);
   keep_renewed_key(own, config.credentials);
-  return {std::move(config), std::move(applied)};
+  return {std::move(config), applied, before_local_edits(applied, own)};
 }
 
 bool PlanFollower::has_revoked_signer() const {
@@ -145,22 +177,29 @@ bool PlanFollower::learn_feeds(const Config& running) {
   return true;
 }
 
+bool PlanFollower::has_sets_log(LocalTime now) {
+  // A source may be the only server, and must not wait for another.
+  return role_ == Role::kSource ? !host_.links().peers().empty() && host_.control().may_lead()
+                                : host_.control().has_caught_up(now);
+}
+
 bool PlanFollower::has_caught_up(LocalTime now) {
-  const std::optional<SealedPart> part = new_part();
-  return host_.control().has_caught_up(now) && !(part && part->version > file_stamp_) &&
-         !must_start_again_;
+  if (!has_sets_log(now) || wants_fresh_start_) return false;
+  if (const auto part = new_part(); part && part->version > file_stamp_) return false;
+  is_catching_up_ = false;
+  return true;
+}
+
+bool PlanFollower::is_catching_up() {
+  // The second of a source's first peers may know more than the first.
+  is_catching_up_ |= role_ == Role::kSource && !host_.control().may_lead();
+  return is_catching_up_ || wants_fresh_start_;
 }
 
 std::string PlanFollower::note_reload(const Reading& reading, const std::optional<SealedPart>& part,
-                                      std::vector<std::string> for_restart) {
+                                      const Config& running) {
   const LocalTime now = local_now();
-  // When to restart for an edit of local.toml is the site's affair.
-  std::erase_if(for_restart, [&](const std::string& key) {
-    const auto is_it = [&](const std::string& local) { return key.starts_with(local); };
-    return reading.applied.local_text != first_local_text_ &&
-           (std::ranges::any_of(reading.config.local.keys, is_it) ||
-            std::ranges::any_of(first_local_keys_, is_it));
-  });
+  const std::vector<std::string> for_restart = plans_keys_needing_restart(running, reading);
   has_feeds_to_open_ = false;
   const Digest& settings = reading.config.settings;
   const bool is_change = std::exchange(settings_, settings) != settings;
@@ -173,8 +212,12 @@ std::string PlanFollower::note_reload(const Reading& reading, const std::optiona
     applied_.may_cut_off = true;
   }
   applied_.may_cut_off |= std::ranges::any_of(for_restart, bears_on_links);
-  must_start_again_ = part && !for_restart.empty() && part->version < started_on_ &&
-                      now - kLostAfter < first_heard_at_;
+  // Its first peers may have been behind too, and then only the dates can tell.
+  const bool was_missed = part && (is_catching_up() || part->version < started_on_) &&
+                          now - kLostAfter < first_heard_at_;
+  // What a source holds from inputs that were no longer its own may be another feed's.
+  if (was_missed && (!for_restart.empty() || drops_an_input(running, reading.config)))
+    wants_fresh_start_ = now;
   file_stamp_ = reading.config.planned_at;
   has_sealed_feeds_ = reading.config.has_sealed_feeds;
   if (part && is_change && !part->box.empty()) {
@@ -225,7 +268,7 @@ void PlanFollower::note_refusal(const SealedPart& part, const std::string& why) 
 }
 
 void PlanFollower::tick(LocalTime now) {
-  const bool is_source = host_.links().credentials().certificate.role == Role::kSource;
+  const bool is_source = role_ == Role::kSource;
   for (const Peer* peer : host_.links().peers()) {
     if (is_source || peer->role() != Role::kEdge) heard_at_ = std::max(heard_at_, peer->last_heard);
     if (peer->last_heard > trial_began_ && std::ranges::count(host_.join(), peer->address) > 0)
@@ -245,6 +288,14 @@ void PlanFollower::tick(LocalTime now) {
       applied_.fallback && !is_on_trial && !has_lost_set_ && for_restart_.empty();
   if (has_passed) applied_.fallback.reset();
   save(now, has_passed || has_changed);
+  review_fresh_start(now);
+  if (is_catching_up()) has_caught_up(now);
+}
+
+void PlanFollower::review_fresh_start(LocalTime now) {
+  if (!wants_fresh_start_) return;
+  must_start_again_ |= !file_.is_writing();
+  if (!must_start_again_ && now > *wants_fresh_start_ + kWaitForDisk) wants_fresh_start_.reset();
 }
 
 std::vector<HostPort> PlanFollower::join(LocalTime now) const {

@@ -23,6 +23,8 @@ class PlanFollower {
   struct Reading {
     Config config;
     AppliedPlan applied;
+    /// What `config` would be if local.toml had not been edited since the start, if it has.
+    std::optional<Config> before_local_edits;
   };
   /// Throws std::runtime_error if the host cannot run with the result.
   static Reading read(const std::filesystem::path& file, AppliedPlan applied,
@@ -36,12 +38,14 @@ class PlanFollower {
   bool learn_feeds(const Config& running);
   /// Whether no reload has succeeded since it did.
   [[nodiscard]] bool has_feeds_to_open() const { return has_feeds_to_open_; }
-  /// Whether an edge runs with the last part that the set has for it. It asks the servers.
+  /// Whether the host runs with the last part that the set has for it. An edge asks the servers.
   bool has_caught_up(LocalTime now);
-  /// The host now runs with `reading`, but for the settings in `for_restart`.
+  /// Whether it may still lack one that was applied before it started. This is quick.
+  bool is_catching_up();
+  /// The host now runs with `reading`, but for the settings of `running` that need a restart.
   /// Returns what to tell the operator, if anything.
   std::string note_reload(const Reading& reading, const std::optional<SealedPart>& part,
-                          std::vector<std::string> for_restart);
+                          const Config& running);
   void note_refusal(const SealedPart& part, const std::string& why);
 
   /// Call it a few times a second.
@@ -56,6 +60,8 @@ class PlanFollower {
 
  private:
   [[nodiscard]] bool has_revoked_signer() const;
+  bool has_sets_log(LocalTime now);
+  void review_fresh_start(LocalTime now);
   /// Returns whether `applied_` has changed.
   bool note_first_contact(LocalTime now);
   std::string tell_if_set_aside();
@@ -67,12 +73,11 @@ class PlanFollower {
   Host& host_;
   EventSink& events_;
   StateFile file_;
+  Role role_;
   Digest settings_;
   bool has_sealed_feeds_;
   bool has_feeds_to_open_ = false;
-  /// Of local.toml: its text and keys at the start, and what it does now.
-  std::optional<std::string> first_local_text_;
-  std::vector<std::string> first_local_keys_;
+  /// What local.toml does now.
   std::string local_effect_;
   std::shared_ptr<const Rights> learned_from_;
   std::string for_restart_;
@@ -83,6 +88,9 @@ class PlanFollower {
   LocalTime trial_began_;
   LocalTime first_heard_at_ = kNever;
   LocalTime signer_revoked_at_ = kNever;
+  bool is_catching_up_ = true;
+  /// Since when it waits for its disk, to start again.
+  std::optional<LocalTime> wants_fresh_start_;
   bool must_start_again_ = false;
   LocalTime heard_at_ = kLongAgo;
   bool has_lost_set_ = false;

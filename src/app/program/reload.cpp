@@ -31,6 +31,7 @@ void Runtime::take_new_part() {
 }
 
 bool Runtime::are_outputs_current(LocalTime now) {
+  if (config_.role() == Role::kSource && !plan_.is_catching_up()) return true;
   // Frames wait for it, so it does not wait for the next chores.
   take_new_part();
   return plan_.has_caught_up(now);
@@ -109,7 +110,7 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
   if (!part) report({.name = "reloaded", .message = "read " + config_.file.string() + " again"});
   std::string remark;
   const std::vector<std::string> waiting = keys_needing_restart(config_, fresh);
-  const std::string plans_remark = plan_.note_reload(reading, part, waiting);
+  const std::string plans_remark = plan_.note_reload(reading, part, config_);
   address_book_.set_join(plan_.join(local_now()));
   if (!waiting.empty()) {
     remark = fmt::format("only a restart changes {}", fmt::join(waiting, ", "));
@@ -129,6 +130,8 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
     if (const FeedConfig* kept = config_.find_feed(feed.settings.name)) feed = *kept;
   }
   config_.feeds = std::move(running);
+  config_.channel = fresh.channel;
+  config_.status.checks_content = fresh.status.checks_content;
   reply(refusals.empty(), refusals.empty() ? remark : remark + "reloaded, but " + refusals);
   finish_reload();
 }

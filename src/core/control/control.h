@@ -65,8 +65,11 @@ class Control {
 
   /// This host's latest part of the plan, but for one by an operator who is revoked.
   [[nodiscard]] std::optional<SealedPart> own_part() const;
-  /// At an edge, whether that is the last that its servers have. It asks them.
-  bool has_caught_up(LocalTime now) { return !view_ || view_->is_current(now); }
+  /// At an edge, whether that is the last that its servers have. It asks them. At a server, whether
+  /// it has held all that another does, at some time since it started.
+  bool has_caught_up(LocalTime now) {
+    return view_ ? view_->is_current(now) : !gossip_.caught_up_with().empty();
+  }
   /// That of decisions(). An edge that goes by it calls this many times a second.
   Freshness freshness(LocalTime now) {
     return {decisions_->position().rank(), view_ ? view_->out_of_touch_since(now) : kNever};

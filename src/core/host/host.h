@@ -23,7 +23,8 @@ class Platform : public DatagramSink, public EventSink {
  public:
   /// Where an edge's frames of `feed` go, from now until feed_closing().
   virtual FrameOutput& output_for(const std::string& feed) = 0;
-  /// While it says no, an edge begins to play no feed. It is asked many times a second.
+  /// While it says no, an edge begins to play no feed, and a source feeds nobody. It is asked many
+  /// times a second.
   virtual bool are_outputs_current(LocalTime /*now*/) { return true; }
   /// The time to attach services to the node.
   virtual void feed_opened(LocalTime /*now*/, Node& /*node*/) {}

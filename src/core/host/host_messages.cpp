@@ -1,6 +1,7 @@
 // The part of a Host that answers its peers, and hands each feed the messages that are for it.
 
 #include "core/base/codec.h"
+#include "core/feed/messages.h"
 #include "core/host/host_state.h"
 #include "core/tree/messages.h"
 
@@ -83,6 +84,10 @@ void Host::State::handle_feed_message(LocalTime now, LocalTime arrived, const Pe
   feed->has_been_answered |= type == TreeMessage::kOffer && from.role() == Role::kSource;
   if (type == TreeMessage::kShow && role() == Role::kRelay && !feed->has_been_answered &&
       !feed->node.signed_date(now))
+    return;
+  // A source that has missed a plan may be reading another feed's encoder. Orders are repeated.
+  if (role() == Role::kSource && static_cast<FeedMessage>(message[0]) == FeedMessage::kOrder &&
+      !platform_.are_outputs_current(now))
     return;
   if (is_from_edge) feed->wanted_at = now;
   schedule_[feed->place].wake = kLongAgo;
