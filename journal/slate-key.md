@@ -1,5 +1,7 @@
 # A slate is a leg that is open only while it is needed
 
+The slate has since moved out of the legs: see [slate-at-the-leader.md](slate-at-the-leader.md).
+
 **Problem** (issue 61). A slate was a looped file as a second leg. It ran all the time, so it stood on the wall as "only a fallback" while the encoder was well.
 Each round was a new sender, which could cost a frame. No command could put it up.
 

@@ -167,8 +167,7 @@ void tell_of_slate(const std::filesystem::path& file, Duration longest, Checker&
   FrameCutter cutter([&checker](const Sighting& frame) {
     frame.headless ? checker.slate_has(frame) : checker.slate_has_picture(frame);
   });
-  while (player.next_wake() < LocalTime{longest})
-    cutter.add({}, player.take(player.next_wake()).value().bytes);
+  while (player.next_capture() < LocalTime{longest}) cutter.add({}, player.take().bytes);
 }
 
 /// Runs the match as its operator would, and says what happens.

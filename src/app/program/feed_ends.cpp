@@ -139,8 +139,9 @@ void FeedEnds::review_slates(Host& host) {
   for (const auto& [name, ends] : feeds_) {
     if (!ends->input) continue;
     Node& node = *host.feed(name);
-    ends->input->hold_slate(node.is_slate_on());
-    node.set_has_slate(ends->input->has_slate());
+    const std::shared_ptr<const io::SlateClip> clip = ends->input->poll_slate();
+    node.set_slate(clip, ends->input->is_slate_awaited());
+    ends->content->show_slate(local_now(), node.is_slate_up() ? clip : nullptr);
   }
 }
 

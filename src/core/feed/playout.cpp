@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
+#include "core/marks/marks.h"
+
 namespace lockstep {
 namespace {
 
@@ -200,7 +204,8 @@ void Playout::forget_revoked_source(LocalTime now) {
 std::optional<FeedTime> Playout::add(LocalTime now, LocalTime arrived, const FramePtr& frame) {
   follow_epoch(now);
   order_.note_arrival(*frame, ready_);
-  if (frame->number < gaps_.next() || leaps_waiting_leader(*frame)) return std::nullopt;
+  if (frame->number < gaps_.next() || leaps_waiting_leader(*frame) || is_outranked(*frame))
+    return std::nullopt;
   // One that came in time is kept however late it is read: the host is then the cause of its gap.
   if (clock_.has_mapping() && arrived > due_of(*frame) &&
       now > due_of(*frame) + safe_lateness(now)) {
@@ -260,6 +265,25 @@ bool Playout::would_count_back(const Frame& frame) const {
     before = held.get();
   }
   return false;
+}
+
+bool Playout::is_outranked(const Frame& frame) const {
+  if (!has_played() || frame.epoch <= last_released_->epoch) return false;
+  const auto all = std::views::reverse(std::views::values(ready_));
+  const auto newest =
+      std::ranges::find_if(all, [&](const FramePtr& any) { return any->epoch < frame.epoch; });
+  const Frame& held = *(newest != all.end() ? *newest : last_released_);
+  const auto ours = std::ranges::find(feed_.streams(), held.epoch, &Stream::epoch);
+  const auto theirs = std::ranges::find(feed_.streams(), frame.epoch, &Stream::epoch);
+  if (ours == feed_.streams().end() || theirs == feed_.streams().end()) return false;
+  // Only a source that has gone on beside the other is there to move above it.
+  const bool has_gone_on = frame.capture <= held.capture ||
+                           theirs->signed_epoch().epoch_start.body.first_frame <= held.number;
+  if (held.is_spare || !has_gone_on || frame.capture > held.capture + kSourceUnheard) return false;
+  if (ours->signed_epoch().beacon.body.slate == SlateState::kHeld)
+    return is_slate(held) && !is_slate(frame);
+  const SlateState slate = theirs->signed_epoch().beacon.body.slate;
+  return is_up(slate) && slate != SlateState::kHeld && is_slate(frame) && !is_slate(held);
 }
 
 bool Playout::leaps_waiting_leader(const Frame& frame) const {

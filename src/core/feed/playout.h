@@ -113,6 +113,9 @@ class Playout {
   /// Whether to play this frame of an earlier epoch would give up numbers that the leader is yet to
   /// send, once its input has come so far.
   [[nodiscard]] bool leaps_waiting_leader(const Frame& frame) const;
+  /// When a split heals, a later epoch's match does not replace a slate that is held by command,
+  /// nor does any other slate replace the match. The source of what waits here moves above it.
+  [[nodiscard]] bool is_outranked(const Frame& frame) const;
   /// Whether that picture, or a later one, has just been played under another name.
   [[nodiscard]] bool is_repeat(const Frame& frame) const;
   /// A decoder cannot follow one run's picture with another's, unless that is a keyframe.

@@ -76,6 +76,18 @@ struct EpochStart {
 
 enum class InputState : std::uint8_t { kReceiving, kNoInput, kOffAir };
 
+enum class SlateState : std::uint8_t {
+  kNoClip,
+  kDown,
+  /// It is up, since the input brings no pictures.
+  kFallback,
+  /// It is up until the input's next keyframe.
+  kEnding,
+  /// It is up by command.
+  kHeld,
+};
+constexpr bool is_up(SlateState slate) { return slate > SlateState::kDown; }
+
 /// Proves that the source is alive, and says where the feed stands.
 struct Beacon {
   static constexpr std::string_view kPurpose = "lockstep beacon";
@@ -122,6 +134,9 @@ struct Beacon {
   /// The source could not keep the last one's times, and has not heard it since. If that one plays
   /// on beyond a split, sites are not in step.
   bool may_be_apart = false;
+  SlateState slate = SlateState::kNoClip;
+  /// The capture time of the newest frame of a slate, for a source that has missed all of that.
+  std::optional<FeedTime> slate_until;
 
   /// The rate that the feed can return to at any moment, as after a slate. Room is kept for this.
   [[nodiscard]] double full_bps() const { return std::max(bits_per_second, past_bps); }
@@ -136,12 +151,12 @@ struct Beacon {
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.epoch, self.time, self.utc_offset, self.oldest_frame, self.oldest_seq,
-                    self.next_frame, self.next_seq, self.latency, self.age, self.input,
-                    self.bits_per_second, self.past_bps, self.frames_per_second,
-                    self.newest_capture, self.newest_run, self.numbers, self.stamp_at_zero,
-                    self.landmark, self.lacks_pictures, self.unseen_since, self.samples,
-                    self.unlike, self.lacks_keyframes, self.may_be_apart);
+    return std::tie(
+        self.epoch, self.time, self.utc_offset, self.oldest_frame, self.oldest_seq, self.next_frame,
+        self.next_seq, self.latency, self.age, self.input, self.bits_per_second, self.past_bps,
+        self.frames_per_second, self.newest_capture, self.newest_run, self.numbers,
+        self.stamp_at_zero, self.landmark, self.lacks_pictures, self.unseen_since, self.samples,
+        self.unlike, self.lacks_keyframes, self.may_be_apart, self.slate, self.slate_until);
   }
 };
 

@@ -76,7 +76,7 @@ void ContentWatch::Tap::handle_bytes(LocalTime now, LocalTime arrived, ByteView 
                                      Duration doubt) {
   next_.handle_bytes(now, arrived, bytes, doubt);
   watch_.now_ = now;
-  watch_.sampler_.add(now, bytes);
+  if (!watch_.slate_) watch_.sampler_.add(now, bytes);
   if (!watch_.is_on_slate_) watch_.aligner_.add(bytes);
 }
 
@@ -84,8 +84,20 @@ void ContentWatch::Tap::handle_restart(LocalTime now, InputSender sender) {
   next_.handle_restart(now, sender);
   watch_.aligner_.reset();
   watch_.is_on_slate_ = sender.is_slate;
+  if (watch_.slate_) return;
   watch_.sampler_.note_break();
   watch_.sampler_.note_slate(sender.is_slate);
+}
+
+void ContentWatch::show_slate(LocalTime now, const std::shared_ptr<const SlateClip>& clip) {
+  if (clip != clip_) {
+    clip_ = clip;
+    slate_ = clip ? std::optional(SlatePlayer(clip, now)) : std::nullopt;
+    sampler_.note_break();
+    sampler_.note_slate(clip || is_on_slate_);
+  }
+  if (slate_ && now > slate_->next_capture() + kReviewEvery) slate_->resume_at(now);
+  while (slate_ && slate_->next_capture() <= now) sampler_.add(now, slate_->take().bytes);
 }
 
 void ContentWatch::take_packet(const ts::Packet& packet) {

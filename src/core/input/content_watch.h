@@ -11,6 +11,7 @@
 #include "core/base/rate_limit.h"
 #include "core/content/sampler.h"
 #include "core/input/carried_stream.h"
+#include "core/input/slate.h"
 #include "core/ts/aligner.h"
 #include "core/ts/input_sink.h"
 #include "core/ts/tables.h"
@@ -28,7 +29,7 @@ class ContentWatch {
     void handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt) override;
     void handle_loss(LocalTime now, size_t most_bytes) override {
       next_.handle_loss(now, most_bytes);
-      watch_.sampler_.note_break();
+      if (!watch_.slate_) watch_.sampler_.note_break();
     }
     void handle_restart(LocalTime now, InputSender sender) override;
     void expect_hidden_loss() override { next_.expect_hidden_loss(); }
@@ -51,7 +52,9 @@ class ContentWatch {
   [[nodiscard]] const std::vector<CarriedStream>& streams() const { return streams_; }
   /// How the list differs from that before a recent change on air, if it still does.
   [[nodiscard]] const std::optional<std::string>& trouble() const { return trouble_; }
-  /// It is shown slates too.
+  /// Call it every 10 ms or so, with the feed's slate while that is up and otherwise with null.
+  void show_slate(LocalTime now, const std::shared_ptr<const SlateClip>& clip);
+  /// While the slate is up, it is shown that instead of the input.
   ContentSampler& sampler() { return sampler_; }
   /// As of the last review.
   [[nodiscard]] bool was_on_air() const { return was_on_air_; }
@@ -73,13 +76,15 @@ class ContentWatch {
 
   EventSink& events_;
   ContentSampler sampler_;
+  std::shared_ptr<const SlateClip> clip_;
+  std::optional<SlatePlayer> slate_;
   LocalTime now_ = kLongAgo;
   ts::Aligner aligner_{[this](ByteView packets) {
                          ts::for_each_packet(packets,
                                              [this](const auto& one) { take_packet(one); });
                        },
                        [](ByteView /*junk*/) {}};
-  /// A slate has tracks of its own, which are no change of the input's.
+  /// A looped file has tracks of its own, which are no change of the input's.
   bool is_on_slate_ = false;
   ts::Tables tables_;
   std::map<ts::Pid, Cues> cues_;

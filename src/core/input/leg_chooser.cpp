@@ -98,34 +98,8 @@ void LegChooser::close(const Leg& leg) {
   for (auto& [id, stream] : streams_) {
     if (stream.leg == &leg) stream.leg = nullptr;
   }
-  if (slate_ == &leg) {
-    // The next time it goes up, its pictures are no repeat.
-    if (leg.home_) streams_.erase(*leg.home_);
-    slate_ = nullptr;
-    is_slate_cued_ = false;
-  }
   merge_.close(leg.lane_);
   legs_.remove_if([&leg](const Leg& any) { return &any == &leg; });
-}
-
-void LegChooser::cut_to_slate(Leg& leg) {
-  slate_ = &leg;
-  is_slate_cued_ = true;
-}
-
-std::optional<LegChooser::Successor> LegChooser::cued_slate() const {
-  const Start* start = is_slate_cued_ ? first_start(*slate_, kLongAgo, false) : nullptr;
-  return start != nullptr ? std::optional(Successor{slate_, *start}) : std::nullopt;
-}
-
-bool LegChooser::has_pictures(LocalTime now, Duration within) const {
-  return std::ranges::any_of(legs_, [&](const Leg& leg) {
-    const Ledger::Entries& pictures = leg.pictures_.ledger().entries();
-    if (&leg == slate_ || pictures.empty()) return false;
-    // A leg that is held back has pictures to give after its last has come.
-    const LocalTime last = pictures.back().time + std::max<Duration>(leg.lane_.time->shift, 0s);
-    return now < last + std::max(within, silence_of(leg));
-  });
 }
 
 void LegChooser::set_slack(Duration slack) {
@@ -146,7 +120,7 @@ void LegChooser::add(LocalTime now, Leg& leg, Chunk chunk) {
     if (was_silent) leg.heard_since_ = chunk.arrived;
     if (was_silent || chunk.join == Join::kNewSender) leg.lane_.time->note_away();
     leg.heard_ = now;
-    leg.lane_.works_until = now + (&leg == slate_ ? kLongestSlide : silence_of(leg));
+    leg.lane_.works_until = now + silence_of(leg);
   }
   Datagram datagram = leg.pictures_.add(now, std::move(chunk), legs_.size() > 1);
   leg.is_joint_stale_ |= !datagram.starts.empty();
@@ -154,7 +128,7 @@ void LegChooser::add(LocalTime now, Leg& leg, Chunk chunk) {
   merge_.add(leg.lane_, std::move(datagram));
   // A clip that starts again brings the same datagrams too, but the ledger lets that go on.
   if (merge_.can_tie(leg.lane_) && ask(leg).verdict == kWait) merge_.tie(leg.lane_);
-  if (&leg != slate_) trim(now, leg);
+  trim(now, leg);
 }
 
 void LegChooser::measure(Leg& leg, const Ledger::Entry& picture) {
@@ -252,8 +226,6 @@ std::vector<LegChooser::Leg*> LegChooser::by_rank() {
 
 void LegChooser::advance(LocalTime now, InputSink& sink) {
   merge_.times().set_company(sink.company());
-  if (const auto slate = cued_slate(); slate && !(merge_.works(now) && has_pictures(now, kSilence)))
-    lead_with(*slate->leg, slate->start, now);
   for (bool has_passed_on = true; std::exchange(has_passed_on, false);) {
     if (!merge_.works(now)) replace_silent(now);
     while (const LegMerge::Lane* lane = merge_.next(now)) {
@@ -368,7 +340,6 @@ bool LegChooser::take_over_without_pictures(LocalTime now, Leg& leg) {
 }
 
 std::optional<LegChooser::Successor> LegChooser::successor(LocalTime now, const Leg& playing) {
-  if (slate_ != nullptr && (is_slate_cued_ || is_slate_held_)) return cued_slate();
   if (legs_.size() == 1) return std::nullopt;
   for (Leg* leg : by_rank()) {
     if (!leg->rank || leg->lane_.offset || !leg->lane_.ready.empty()) {
@@ -389,8 +360,7 @@ const Start* LegChooser::start_beside_working(LocalTime now, Leg& leg, const Leg
   const bool is_steady = now >= leg.heard_since_ + LegTimes::kSteadyFor || !playing.rank;
   // Another stream has only filled the pause before a slow leg came to where its own had ended.
   const bool resumes = leg.home_ != stream_;
-  const bool ends_slate = &playing == slate_;
-  if (joint.verdict == kNext && (resumes || is_steady) && !ends_slate) {
+  if (joint.verdict == kNext && (resumes || is_steady)) {
     const Start* start = first_start(leg, resumes ? now - kSilence : kLongAgo, false);
     if (start != nullptr && start->number == joint.first) return start;
   }
@@ -402,8 +372,7 @@ const Start* LegChooser::start_beside_working(LocalTime now, Leg& leg, const Leg
            other.lane_.time->shift > leg.lane_.time->shift + kSameMoment;
   };
   if (resumes && leg.home_ && std::ranges::any_of(legs_, is_faster)) return nullptr;
-  const bool awaits_keyframe = leg.pictures_.has_keyframes(now) ||
-                               (ends_slate && now < leg.heard_since_ + kLongestWaitForKeyframe);
+  const bool awaits_keyframe = leg.pictures_.has_keyframes(now);
   // A picture on air that comes a little late must not hide a keyframe from just after the last.
   const Duration period = playing.pictures_.period();
   const Start* start = first_start(
@@ -492,14 +461,7 @@ void LegChooser::lead_with(Leg& leg, std::optional<Start> start, LocalTime not_b
   merge_.untie_all();
   if (start) leg.cleared_ = start->number;
   handover_ = handover_to(leg, start);
-  // Decoders still have the slate's tables, and would not know the keyframe without the input's.
-  if (slate_ != nullptr && on_air_ == slate_ && &leg != slate_ && handover_->sender && start &&
-      leg.lane_.waiting.front().position == start->position) {
-    handover_->tables = leg.pictures_.last_tables();
-    handover_->sender->under_way &= handover_->tables.empty();
-  }
   has_new_leader_ = true;
-  if (&leg == slate_) is_slate_cued_ = false;
   if (leg.home_ || &leg != on_air_) stream_ = leg.home_ ? *leg.home_ : ++last_stream_;
 
   const Datagram& first = leg.lane_.waiting.front();
@@ -586,7 +548,7 @@ void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
     merge_.put_back(leg.lane_, std::move(rest));
     if (!next) return;
     const bool is_on_line = next->leg->home_ != stream_ || next->leg->lane_.time->is_timed();
-    lead_with(*next->leg, next->start, is_on_line && next->leg != slate_ ? picture_time_ : now);
+    lead_with(*next->leg, next->start, is_on_line ? picture_time_ : now);
     return;
   }
   hand_over(now, datagram.chunk, sink);
@@ -605,7 +567,6 @@ void LegChooser::hand_over(LocalTime now, const Chunk& chunk, InputSink& sink) {
   const size_t lost_bytes = handover.lost_bytes + (chunk.lost * largest_datagram_);
   if (lost_bytes > 0) sink.handle_loss(now, std::min(lost_bytes, InputSink::kUnknownLoss));
   if (chunk.bytes.empty()) return;
-  if (!handover.tables.empty()) sink.handle_bytes(now, chunk.arrived, handover.tables, chunk.doubt);
   sink.handle_bytes(now, chunk.arrived, chunk.bytes, chunk.doubt);
   position_ += chunk.bytes.size();
   last_time_ = chunk.arrived;

@@ -57,15 +57,6 @@ class LegChooser {
   /// A leg stays where it is until it is closed.
   Leg& open() { return legs_.emplace_back(merge_.open()); }
   void close(const Leg& leg);
-  /// That leg is the feed's slate, and opens with a keyframe. It goes on air as soon as that cuts
-  /// no picture short, and gives way only at a keyframe.
-  void cut_to_slate(Leg& leg);
-  /// While it is held, it gives way to nothing.
-  void hold_slate(bool is_held) { is_slate_held_ = is_held; }
-  /// Whether it has yet to go on air.
-  [[nodiscard]] bool is_slate_cued() const { return is_slate_cued_; }
-  /// Whether a leg other than that has begun a picture in so long, or in its own usual time.
-  [[nodiscard]] bool has_pictures(LocalTime now, Duration within) const;
   /// What the latency leaves for waits on this side of the source.
   void set_slack(Duration slack);
 
@@ -100,8 +91,6 @@ class LegChooser {
   struct Handover {
     std::optional<InputSender> sender;
     size_t lost_bytes = 0;
-    /// They go first.
-    Bytes tables;
   };
 
   struct Successor {
@@ -122,7 +111,6 @@ class LegChooser {
   bool take_over_in_silence(LocalTime now, Leg& leg);
   [[nodiscard]] bool awaits_slower_leg(LocalTime now, Leg& leg);
   bool take_over_without_pictures(LocalTime now, Leg& leg);
-  [[nodiscard]] std::optional<Successor> cued_slate() const;
   /// An earlier leg in the list that takes over from `playing` before the next picture.
   std::optional<Successor> successor(LocalTime now, const Leg& playing);
   const Datagram::Start* start_beside_working(LocalTime now, Leg& leg, const Leg& playing);
@@ -152,9 +140,6 @@ class LegChooser {
   StreamId stream_ = 0;
   StreamId last_stream_ = 0;
   Leg* on_air_ = nullptr;
-  Leg* slate_ = nullptr;
-  bool is_slate_cued_ = false;
-  bool is_slate_held_ = false;
   /// The position in that leg's bytes from which all have gone on air.
   std::uint64_t on_air_from_ = 0;
   std::optional<Handover> handover_;

@@ -55,17 +55,6 @@ bool LegPictures::has_several_programs() const {
                                [](const ts::Program& one) { return !one.pmt.empty(); }) > 1;
 }
 
-Bytes LegPictures::last_tables() const {
-  const ts::Program* program = tables_.main_program();
-  if (program == nullptr) return {};
-  Bytes packets;
-  unsigned counter = pat_counter_;
-  ts::append_section(packets, ts::kPatPid, counter, tables_.pat_of(*program));
-  counter = pmt_counter_;
-  ts::append_section(packets, program->pmt_pid, counter, program->pmt);
-  return packets;
-}
-
 void LegPictures::take_packets(ByteView packets) {
   if (aligner_.gap().bytes > 0) link_ = std::max(link_, Link::kAfterLoss);
   std::uint64_t position = position_ - aligner_.bytes_from_run();
@@ -80,7 +69,6 @@ void LegPictures::choose_pid(const ts::Packet& packet) {
       program != nullptr && !program->streams.empty()) {
     const std::optional<ts::Stream> video = program->video();
     pcr_pid_ = program->pcr_pid;
-    pmt_pid_ = program->pmt_pid;
     is_listed_ = video.has_value();
     // The tables may not name the codec of a video that the PES headers have shown.
     if (video || !codec_ || picture_at_ == kLongAgo) {
@@ -103,12 +91,6 @@ void LegPictures::choose_pid(const ts::Packet& packet) {
   }
 }
 
-void LegPictures::note_table(const ts::Packet& packet) {
-  if (!packet.starts_unit()) return;
-  if (packet.pid() == ts::kPatPid) pat_counter_ = packet.counter();
-  if (packet.pid() == pmt_pid_) pmt_counter_ = packet.counter();
-}
-
 void LegPictures::follow_counter(const ts::Packet& packet, std::uint64_t position) {
   auto& [counter, last] = counters_[packet.pid()];
   if (counter.add(packet) == ts::Counter::Step::kJump && counter.is_believed()) {
@@ -121,7 +103,6 @@ void LegPictures::follow_counter(const ts::Packet& packet, std::uint64_t positio
 
 void LegPictures::take_packet(const ts::Packet& packet, std::uint64_t position) {
   choose_pid(packet);
-  note_table(packet);
   if (lead_in_) lead_in_->add(packet);
   if (follows_counters_) follow_counter(packet, position);
   if (packet.pid() == pcr_pid_ || packet.pid() == pid_) {

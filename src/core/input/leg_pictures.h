@@ -69,13 +69,10 @@ class LegPictures {
   [[nodiscard]] bool has_several_programs() const;
   /// Whether the video's counter ran on into its newest picture.
   [[nodiscard]] bool counts_on() const { return counts_on_; }
-  /// Its last PAT and its main program's PMT, as packets. Empty if they have yet to come.
-  [[nodiscard]] Bytes last_tables() const;
 
  private:
   void take_packets(ByteView packets);
   void choose_pid(const ts::Packet& packet);
-  void note_table(const ts::Packet& packet);
   void follow_counter(const ts::Packet& packet, std::uint64_t position);
   void take_packet(const ts::Packet& packet, std::uint64_t position);
   void begin_picture(const ts::Packet& packet, std::uint64_t position);
@@ -83,10 +80,6 @@ class LegPictures {
   Ledger ledger_;
   ts::Aligner aligner_{[this](ByteView packets) { take_packets(packets); }, [](ByteView) {}};
   ts::Tables tables_;
-  ts::Pid pmt_pid_ = ts::kNullPid;
-  // Those of their last first packets.
-  unsigned pat_counter_ = 0;
-  unsigned pmt_counter_ = 0;
   /// Until a new sender's first picture.
   std::optional<ts::LeadIn> lead_in_;
   bool is_under_way_ = false;

@@ -16,8 +16,6 @@ constexpr Duration kStoppedAfter = 1s;
 /// As long as the merge waits for a silent leg.
 constexpr Duration kPicturesOverdue = 300ms;
 constexpr Duration kMostApart = 500ms;
-/// By then another source that still has the match has taken the lead.
-constexpr Duration kSlateAfter = 1s;
 constexpr Duration kLosingFor = 10s;
 constexpr Duration kReportErrorsEvery = 1min;
 
@@ -87,59 +85,14 @@ void Legs::add(LocalTime now, Id id, Chunk chunk) {
 
 bool Legs::is_outdone(LocalTime now, const Leg& leg) const {
   return std::ranges::any_of(std::views::values(legs_), [&](const Leg& other) {
-    // A feed of sound alone could otherwise never end its slate.
-    if (slate_ && &other == &legs_.at(slate_->leg) && !leg.health.has_had_pictures()) return false;
     const Duration without = other.health.time_without_pictures() + (now - other.heard);
     return other.health.has_had_pictures() && without < kPicturesOverdue &&
            leg.health.time_without_pictures() > without + kPicturesOverdue;
   });
 }
 
-void Legs::set_slate(std::shared_ptr<const SlateClip> clip, bool is_on) {
-  if (clip != clip_) close_slate();
-  clip_ = std::move(clip);
-  is_slate_on_ = is_on;
-  chooser_.hold_slate(is_on);
-}
-
-void Legs::play_slate(LocalTime now) {
-  // After a freeze of this host, the legs' threads have yet to read what came meanwhile.
-  if (now > std::exchange(advanced_at_, now) + kMostApart) awake_since_ = now;
-  if (!clip_) return;
-  if (!slate_) {
-    if (!is_slate_on_ &&
-        (now < awake_since_ + kSlateAfter || chooser_.has_pictures(now, kSlateAfter)))
-      return;
-    slate_ = Slate{open(std::string(kSlateLeg), {.is_slate = true}), SlatePlayer(clip_, now)};
-    chooser_.cut_to_slate(*legs_.at(slate_->leg).copy);
-  }
-  Slate& slate = *slate_;
-  while (std::optional<Chunk> chunk = slate.player.take(now))
-    add(now, slate.leg, *std::move(chunk));
-}
-
-void Legs::review_slate() {
-  if (!slate_ || chooser_.is_slate_cued()) return;
-  if (chooser_.on_air() != legs_.at(slate_->leg).copy) return close_slate();
-  if (std::exchange(slate_->is_up, true)) return;
-  review_at_ = kLongAgo;
-  events_.report({is_slate_on_ ? Severity::kInfo : Severity::kWarning, "slate_up",
-                  is_slate_on_ ? "the slate is up, by command"
-                               : "the slate is up, since the input brings no pictures"});
-}
-
-void Legs::close_slate() {
-  const std::optional<Slate> slate = std::exchange(slate_, std::nullopt);
-  if (!slate) return;
-  close(slate->leg);
-  review_at_ = kLongAgo;
-  if (slate->is_up) events_.report({Severity::kInfo, "slate_down", "the slate is down"});
-}
-
 void Legs::advance(LocalTime now, InputSink& sink) {
-  play_slate(now);
   chooser_.advance(now, sink);
-  review_slate();
   if (now < review_at_) return;
   review_at_ = now + kReviewEvery;
   std::vector<LegStatus> all;
@@ -147,20 +100,19 @@ void Legs::advance(LocalTime now, InputSink& sink) {
     review(now, legs_.at(id));
     all.push_back(legs_.at(id).status);
   }
-  if (slate_ && slate_->is_up)
-    all.push_back({.name = std::string(kSlateLeg), .receiving = true, .plays_slate = true});
   sink.handle_legs(std::move(all));
 }
 
 void Legs::review(LocalTime now, Leg& leg) {
   LegStatus& status = leg.status;
   status.receiving = now < leg.heard + kStoppedAfter;
+  // The feed's slate waits for this.
+  if (status.receiving) review_at_ = std::min(review_at_, leg.heard + kStoppedAfter);
   status.lacks_pictures = status.receiving && leg.health.time_without_pictures() > kStoppedAfter &&
                           std::ranges::any_of(std::views::values(legs_), [](const Leg& any) {
                             return any.health.has_had_pictures();
                           });
-  status.is_fallback =
-      status.receiving && !leg.was_skipped && !slate_ && chooser_.is_fallback(*leg.copy);
+  status.is_fallback = status.receiving && !leg.was_skipped && chooser_.is_fallback(*leg.copy);
   status.plays_slate = leg.copy->is_slate && chooser_.on_air() == leg.copy;
   status.is_losing = now < leg.lost_at + kLosingFor;
   status.errors = leg.health.errors();

@@ -5,9 +5,6 @@
 //
 // A leg is alive only while pictures come. While one leg has them, another that brings only
 // padding, sound or tables is kept from the merge, which then treats it like a silent one.
-//
-// The feed's slate is one more leg, which is open only from when it is called for until another has
-// taken over from it.
 
 #include <algorithm>
 #include <map>
@@ -16,7 +13,6 @@
 
 #include "core/base/event.h"
 #include "core/input/leg_chooser.h"
-#include "core/input/slate.h"
 #include "core/input/stream_health.h"
 #include "core/ts/input_sink.h"
 
@@ -48,15 +44,11 @@ class Legs {
   /// What the latency leaves for waits on this side of the source. Until then no leg keeps
   /// another's times.
   void set_slack(Duration slack) { chooser_.set_slack(slack); }
-  /// The clip goes up when no leg brings pictures, and while it `is_on`. Null if there is none.
-  void set_slate(std::shared_ptr<const SlateClip> clip, bool is_on);
 
   void add(LocalTime now, Id id, Chunk chunk);
   /// Hands over what is ready. Call it after adding, at next_wake(), and every 10 ms or so.
   void advance(LocalTime now, InputSink& sink);
-  [[nodiscard]] LocalTime next_wake() const {
-    return std::min(chooser_.next_wake(), slate_ ? slate_->player.next_wake() : kNever);
-  }
+  [[nodiscard]] LocalTime next_wake() const { return chooser_.next_wake(); }
 
  private:
   struct Leg {
@@ -76,15 +68,6 @@ class Legs {
     LocalTime errors_reported_at = kLongAgo;
   };
 
-  struct Slate {
-    Id leg;
-    SlatePlayer player;
-    bool is_up = false;
-  };
-
-  void play_slate(LocalTime now);
-  void review_slate();
-  void close_slate();
   [[nodiscard]] bool is_outdone(LocalTime now, const Leg& leg) const;
   void review(LocalTime now, Leg& leg);
   void report_errors(LocalTime now, Leg& leg);
@@ -95,11 +78,6 @@ class Legs {
   Id next_id_ = 0;
   LegChooser chooser_;
   LocalTime review_at_ = kLongAgo;
-  LocalTime advanced_at_ = kLongAgo;
-  LocalTime awake_since_ = kLongAgo;
-  std::shared_ptr<const SlateClip> clip_;
-  bool is_slate_on_ = false;
-  std::optional<Slate> slate_;
 };
 
 }  // namespace lockstep::io

@@ -19,8 +19,6 @@ constexpr ts::Ticks kShortestStep = ts::kTicksPerSecond / 1000;
 constexpr ts::Ticks kStepOfStill = ts::kTicksPerSecond / 25;
 /// From the PCR to the DTS, as ffmpeg has it. A clip's own PCRs need not span one round.
 constexpr ts::Ticks kDtsLead = ts::kTicksPerSecond * 7 / 10;
-/// After a longer stall the clip goes on from where it was, as there is no catching up in time.
-constexpr Duration kMostLag = 500ms;
 
 ts::PesStart head_of(const ts::Packet& packet) {
   return ts::pes_start(packet).value_or(ts::PesStart{});
@@ -155,6 +153,7 @@ SlateClip SlateClip::of(ByteView file) {
   const std::vector<bool> overhang = overhang_in(
       {pictures.front().data(), std::to_address(pictures.back().end())}, video.pid, clip.length);
   for (size_t index = 0, place = 0; index < pictures.size(); ++index) {
+    clip.pictures[index].keyframe = is_keyframe(pictures[index], video.video_codec().value());
     Bytes& kept = clip.pictures[index].packets;
     for (const ts::Packet& packet : pictures[index]) {
       if (!overhang[place++]) kept.insert(kept.end(), packet.bytes().begin(), packet.bytes().end());
@@ -163,23 +162,29 @@ SlateClip SlateClip::of(ByteView file) {
   return clip;
 }
 
-LocalTime SlatePlayer::next_wake() const {
+LocalTime SlatePlayer::next_capture() const {
+  if (counters_.empty()) return start_ - 1us;
   return start_ + ts::to_duration(played_ + clip_->pictures[next_].at);
 }
 
-std::optional<Chunk> SlatePlayer::take(LocalTime now) {
-  const Duration lag = now - next_wake();
-  if (lag < 0s) return std::nullopt;
-  if (lag > kMostLag) start_ += lag;
-  Chunk chunk{.arrived = next_wake(),
-              .join = counters_.empty() ? Join::kNewSender : Join::kFollows};
-  if (next_ == 0) append(chunk.bytes, clip_->tables, 0, 0);
+SlatePlayer::Played SlatePlayer::take() {
   const SlateClip::Picture& picture = clip_->pictures[next_];
-  next_ = (next_ + 1) % clip_->pictures.size();
-  append(chunk.bytes, picture.packets, picture.at,
-         next_ == 0 ? clip_->length : clip_->pictures[next_].at);
-  if (next_ == 0) played_ += clip_->length;
-  return chunk;
+  const bool ends_round = next_ + 1 == clip_->pictures.size();
+  const ts::Ticks end = ends_round ? clip_->length : clip_->pictures[next_ + 1].at;
+  Played played{.capture = next_capture(), .traits = {.span = ts::to_duration(end - picture.at)}};
+  if (counters_.empty()) {
+    append(played.bytes, clip_->tables, 0, 0);
+    return played;
+  }
+  played.traits.keyframe = picture.keyframe;
+  played.traits.discontinuity = played_ == 0 && next_ == 0;
+  append(played.bytes, picture.packets, picture.at, end);
+  next_ = ends_round ? 0 : next_ + 1;
+  if (ends_round) {
+    played_ += clip_->length;
+    append(played.bytes, clip_->tables, 0, 0);
+  }
+  return played;
 }
 
 void SlatePlayer::append(Bytes& out, ByteView packets, ts::Ticks from, ts::Ticks to) {

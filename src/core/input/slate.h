@@ -8,7 +8,7 @@
 #include <memory>
 #include <vector>
 
-#include "core/input/chunk.h"
+#include "core/base/frame.h"
 #include "core/ts/packet.h"
 
 namespace lockstep::io {
@@ -22,6 +22,7 @@ struct SlateClip {
     /// From the first picture's DTS.
     ts::Ticks at = 0;
     Bytes packets;
+    bool keyframe = false;
 
     bool operator==(const Picture&) const = default;
   };
@@ -40,12 +41,19 @@ struct SlateClip {
 
 class SlatePlayer {
  public:
+  struct Played {
+    LocalTime capture;
+    Bytes bytes;
+    FrameTraits traits;
+  };
+
   SlatePlayer(std::shared_ptr<const SlateClip> clip, LocalTime start)
       : clip_(std::move(clip)), start_(start) {}
 
-  /// The next picture, if it is due.
-  std::optional<Chunk> take(LocalTime now);
-  [[nodiscard]] LocalTime next_wake() const;
+  /// The next frame. The first has only the tables, and each later one a picture.
+  Played take();
+  [[nodiscard]] LocalTime next_capture() const;
+  void resume_at(LocalTime capture) { start_ += capture - next_capture(); }
 
  private:
   /// Spreads the packets' PCRs over that span of the round.

@@ -1,6 +1,7 @@
 #include "core/marks/marker.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "core/base/ensure.h"
 #include "core/base/message.h"
@@ -116,12 +117,43 @@ void Marker::follow_last(Entry& entry, bool is_unchecked) {
   if (gap >= Break::kLoss) entry.skip = Marks::Skip::kLoss;
 }
 
+void Marker::forget_from(FrameNumber first) {
+  for (; recent_.size() > 1 && recent_.back().number >= first; recent_.pop_back()) {
+    const Numbering& numbers = recent_.back().numbers;
+    if (!numbers.is_signed) continue;
+    // The first that was committed at a takeover has moved above the last source's numbers.
+    if (!recent_.rbegin()[1].numbers.is_signed) return;
+    least_counts_ = numbers.counts;
+  }
+}
+
+void Marker::forget_stamps() {
+  if (recent_.empty()) return;
+  Numbering::Clock& clock = recent_.back().numbers.clock;
+  clock = {.stamp = clock.stamp, .capture = clock.capture};
+}
+
+void Marker::doubt_all() {
+  if (!recent_.empty()) recent_.back().numbers.is_guess = true;
+  // An input that lags must not be made sure again by a frame from before the slate.
+  for (Numbering& theirs : unmatched_) theirs.fingerprint = 0;
+}
+
+void Marker::ignore_followers_from(std::optional<FeedTime> capture) {
+  ignored_from_ = capture;
+  if (capture) std::erase_if(unmatched_, std::bind_front(&Marker::is_ignored, this));
+}
+
+bool Marker::is_ignored(const Numbering& theirs) const {
+  return ignored_from_ && !theirs.is_signed && theirs.clock.capture >= *ignored_from_;
+}
+
 void Marker::hear(ByteView news, bool is_another_source) {
   has_peer_ |= is_another_source;
   if (std::ranges::equal(news, last_news_)) return;
   last_news_.assign(news.begin(), news.end());
   const std::optional<Numbering> theirs = decode_body<Numbering>(news);
-  if (!theirs || !theirs->is_sound()) return;
+  if (!theirs || !theirs->is_sound() || is_ignored(*theirs)) return;
   // An old beacon that is still going round says nothing of how far its source is now.
   has_news_ |= is_another_source && (!last_heard_ || theirs->time_since(*last_heard_) > 0s);
   is_apart_ &= !has_news_;
@@ -352,7 +384,8 @@ void Marker::move_above_others(size_t index, double bits_per_second, bool is_alo
   // Edges may have played these, though our input never had their frames.
   std::erase_if(unmatched_, [&](const Numbering& theirs) {
     const Duration since = own.time_since(theirs);
-    if (since <= kUsualLag && since >= -kMostInputLag) return false;
+    const bool may_yet_come = since <= kUsualLag && since >= -kMostInputLag;
+    if (may_yet_come && !(must_move_above_ && theirs.is_signed)) return false;
     // A follower may have our pictures from another muxer, and no edge plays what it counts.
     if (!theirs.is_signed && has_had_picture_of(theirs)) return true;
     if (theirs.marks.tag != own.marks.tag && theirs.marks.segment >= own.marks.segment &&
@@ -367,6 +400,7 @@ void Marker::move_above_others(size_t index, double bits_per_second, bool is_alo
     counts.raise_to(clear);
     return true;
   });
+  must_move_above_ = false;
   own.counts = counts;
   // A frame without a time stamp does not show how long the loss was.
   if (own.shortfall) own.shortfall = Numbering::Shortfall{};

@@ -42,6 +42,18 @@ class Marker {
   /// it.
   void sign_again(FrameNumber number, const Frame& theirs);
 
+  // At the ends of a slate.
+  /// The frames from `first` on have not gone to edges, and never will.
+  void forget_from(FrameNumber first);
+  /// The next frame's time stamps have nothing to do with the last one's.
+  void forget_stamps();
+  /// While we follow: the leader has counted other frames than ours, so its next numbers stand.
+  void doubt_all();
+  /// While we lead: our input will never bring the frames whose signed numbers were heard.
+  void move_above_heard() { must_move_above_ = true; }
+  /// While we lead: no edge plays what a follower counts from that capture time on.
+  void ignore_followers_from(std::optional<FeedTime> capture);
+
   /// Sets the numbers of a frame that was added, and clears its opening unless a viewer may start
   /// there.
   void mark(Frame& frame, bool is_slate = false) const;
@@ -80,6 +92,7 @@ class Marker {
     bool is_complete = false;
   };
 
+  [[nodiscard]] bool is_ignored(const Numbering& theirs) const;
   void follow_last(Entry& entry, bool is_unchecked);
   /// Counts again from `theirs` if it is for the entry's frame, or one that our input lost just
   /// before. Returns whether it is the former.
@@ -105,6 +118,7 @@ class Marker {
   std::deque<Numbering> unmatched_;
   std::optional<Numbering> last_heard_;
   Bytes last_news_;
+  std::optional<FeedTime> ignored_from_;
   /// The fingerprint of the frame that hear_last_word() has told of.
   std::optional<std::uint32_t> last_word_;
   /// That has raised our count, which may still be below what edges have played.
@@ -130,6 +144,7 @@ class Marker {
   /// How many margins it has moved by since another source was last heard.
   int margins_unheard_ = 0;
   bool is_cutting_in_ = false;
+  bool must_move_above_ = false;
 };
 
 }  // namespace lockstep

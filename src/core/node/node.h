@@ -21,6 +21,10 @@
 
 namespace lockstep {
 
+namespace io {
+struct SlateClip;
+}  // namespace io
+
 struct FeedHandover;
 class Fanout;
 class LineMeter;
@@ -80,11 +84,10 @@ class Node final : public LinkListener {
   InputSink& input();
   /// What the latency leaves for waits in front of that.
   [[nodiscard]] Duration input_slack() const;
-  /// Whether `slate on` is in force.
-  [[nodiscard]] bool is_slate_on() const;
-  /// Whether a source's input has a clip with which to obey that.
+  /// Gives a source the feed's slate, or null. It `is_awaited` until its file has first been read.
+  void set_slate(std::shared_ptr<const io::SlateClip> clip, bool is_awaited = false);
   [[nodiscard]] bool has_slate() const;
-  void set_has_slate(bool has_slate);
+  [[nodiscard]] bool is_slate_up() const;
 
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const;

@@ -104,12 +104,12 @@ void find_unsigned_claims(const TreeContext& context, std::vector<std::string>& 
   }
 }
 
-void find_slate_troubles(const TreeContext& context, const InputStatus& input,
+void find_slate_troubles(const TreeContext& context, const InputStatus& input, bool has_clip,
                          std::vector<std::string>& found) {
   const bool is_up = is_slate_up(input.legs);
   if (!context.policy.slate) {
     if (is_up) found.emplace_back("this source's input has failed, so its slate is up");
-  } else if (!is_up) {
+  } else if (!has_clip) {
     found.emplace_back("`slate on` is in force, but this source shows no slate");
   } else if (context.leading) {
     found.emplace_back("the slate is on by command, until `lockstep slate` turns it off");
@@ -120,8 +120,10 @@ void find_input_troubles(LocalTime now, const NodeParts& parts, std::vector<std:
   const Beacon& beacon = parts.context.feed.beacon();
   const InputStatus input = parts.source->input_status(now);
   // In a break the encoder may rest, and the slate is what is expected.
-  if (parts.context.policy.off_air && !parts.context.policy.slate && is_slate_up(input.legs))
-    return;
+  const bool has_clip = parts.source->slate().has_clip();
+  const bool rests =
+      is_slate_up(input.legs) || (has_clip && (!input.receiving || input.lacks_pictures()));
+  if (parts.context.policy.off_air && !parts.context.policy.slate && rests) return;
   // A leader's state says so, and at once.
   if (!input.receiving && !parts.context.leading) found.emplace_back("no input at this source");
   if (input.receiving && parts.context.leading && parts.context.policy.off_air &&
@@ -132,7 +134,7 @@ void find_input_troubles(LocalTime now, const NodeParts& parts, std::vector<std:
   }
   if (input.receiving && parts.context.leading && parts.context.policy.warning_of_end)
     found.push_back(*parts.context.policy.warning_of_end);
-  find_slate_troubles(parts.context, input, found);
+  find_slate_troubles(parts.context, input, has_clip, found);
   if (input.lacks_pictures()) found.emplace_back("no pictures in this source's input");
   for (const LegStatus& leg : input.legs) {
     if (input.legs.size() == 1 || input.lacks_pictures() || leg.trouble().empty()) continue;

@@ -20,6 +20,8 @@ enum class SourceMessage : std::uint8_t {
   kInput,
   /// Marker::news(), which is no part of a loan.
   kNumbers,
+  /// From a follower whose input brings pictures, to a leader that has a slate to fall back on.
+  kHasPictures,
 };
 
 class InputLoans {

@@ -60,6 +60,7 @@ void Intake::end_frame(LocalTime now, const FrameTraits& traits) {
   piece.opening = openings_.add(piece.bytes, traits.keyframe);
   piece.ended = true;
   piece.is_slate = is_on_slate_;
+  piece.is_cut = traits.discontinuity && std::exchange(awaits_cut_, false);
   last_capture_ = piece.capture;
   last_was_damaged_ = traits.damaged;
   if (open_ && !traits.damaged) place_open_piece();
@@ -148,6 +149,22 @@ std::optional<bool> Intake::shows_loss_from(Serial serial, LocalTime now) const 
     if ((*this)[serial].traits.is_flawed()) return true;
   }
   return holds(serial) || now > tables_due + kPause ? std::optional(false) : std::nullopt;
+}
+
+void Intake::start_afresh() {
+  pace_ = {};
+  sound_steps_.clear();
+  last_picture_.reset();
+  last_sound_.reset();
+  last_was_damaged_ = false;
+  awaits_cut_ = true;
+}
+
+void Intake::clear() {
+  begin_ = end_serial();
+  frames_.clear();
+  open_.reset();
+  skipped_.reset();
 }
 
 void Intake::drop_before(LocalTime capture, Serial keep) {

@@ -32,6 +32,8 @@ class Intake final : public FrameSink {
     bool ended = false;
     /// Each source plays its own slate in its own time, so such a picture places nothing.
     bool is_slate = false;
+    /// It is the first picture at either end of the feed's slate.
+    bool is_cut = false;
     /// None for a picture that never came.
     Bytes bytes;
     /// As in a Frame, once it has ended.
@@ -61,6 +63,10 @@ class Intake final : public FrameSink {
   /// The feed has long had no keyframe. If this input has shown none either, none is to be awaited.
   void expect_no_keyframes();
 
+  /// What follows is another stream, whatever its time stamps may suggest.
+  void start_afresh();
+  /// Drops every frame, the open one too.
+  void clear();
   /// Keeps the open frame and those from `keep` on, however old.
   void drop_before(LocalTime capture, Serial keep);
 
@@ -122,6 +128,7 @@ class Intake final : public FrameSink {
   Duration without_keyframe_{};
   bool has_had_keyframe_ = false;
   bool is_on_slate_ = false;
+  bool awaits_cut_ = false;
   bool last_was_damaged_ = false;
   LocalTime newest_at_ = kLongAgo;
   LocalTime damaged_at_ = kLongAgo;

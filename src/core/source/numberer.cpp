@@ -72,6 +72,7 @@ void Numberer::add_next(const Conditions& conditions) {
   const bool is_checked = conditions.is_leading && !is_alone_;
   const bool goes_own_way = !std::exchange(is_on_slate_, piece.is_slate) && piece.is_slate;
   const Break loss = piece.follows_loss ? Break::kLoss : skip;
+  if (piece.is_cut) marker_.forget_stamps();
   marker_.add(frame, goes_own_way ? Break::kSeam : loss,
               conditions.input_may_hide_loss && !is_checked);
   // The wait for sound has run out. A margin in the RTP count would show receivers a false loss

@@ -40,6 +40,13 @@ class Numberer {
   void sign_again(Intake::Serial serial, const Frame& theirs) {
     marker_.sign_again(serial, theirs);
   }
+  // As the Marker's.
+  void forget_from(Intake::Serial first) { marker_.forget_from(first); }
+  void move_above_heard() { marker_.move_above_heard(); }
+  void doubt_all() { marker_.doubt_all(); }
+  void ignore_followers_from(std::optional<FeedTime> capture) {
+    marker_.ignore_followers_from(capture);
+  }
 
   /// Whether the other source may have had input that it could not lend, before the newest frames.
   [[nodiscard]] bool is_alone() const { return is_alone_; }

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "core/marks/marks.h"
+#include "core/source/line_of_time.h"
 #include "core/ts/picture_stamp.h"
 
 namespace lockstep {
@@ -59,8 +60,13 @@ void Placement::take_input() {
 
 void Placement::add(const FramePtr& frame) {
   if (frames_.contains(frame->number)) return;
-  keep(frame, std::nullopt);
-  if (is_slate(*frame)) return;
+  if (is_slate(*frame)) {
+    keep(frame, std::nullopt);
+    // The leader's looped file can be replaced by our input only until its first frame is due.
+    if (is_slate(*frames_.begin()->second.frame)) note_slate(frame->capture);
+    return;
+  }
+  if (frame->capture > slate_until_) keep(frame, std::nullopt);
   note_flaws(frame->traits);
   enter(frame->epoch, frame->run,
         {.number = frame->number,
@@ -72,20 +78,23 @@ void Placement::add(const SignedEpoch& followed) {
   const Beacon& beacon = followed.beacon.body;
   const auto last = std::exchange(last_beacon_, {beacon.epoch, beacon.time});
   if (last == last_beacon_) return;
+  if (last.first != beacon.epoch && slate_until_ > beacon.newest_capture)
+    slate_until_ = beacon.newest_capture;
+  if (beacon.slate_until) note_slate(std::min(*beacon.slate_until, beacon.newest_capture));
   // Spares for an epoch's first frames are needed most, and no later beacon tells where those are.
   const std::optional<Landmark>& opening = followed.epoch_start.body.landmark;
   if (last.first != beacon.epoch && opening && opening->capture > beacon.time - beacon.latency)
-    add(beacon.epoch, beacon.newest_run, *opening);
-  if (beacon.landmark) add(beacon.epoch, beacon.newest_run, *beacon.landmark);
+    add(beacon, *opening);
+  if (beacon.landmark) add(beacon, *beacon.landmark);
   if (beacon.newest_run != run_) return;
   samples_ = beacon.samples;
   // Its source has seen that our encoder is another, which our own input may be too late to show.
   if (beacon.unlike && beacon.unlike == own_run_ && !joint_.pair) joint_.is_told_apart = true;
 }
 
-void Placement::add(Epoch epoch, RunId run, const Landmark& landmark) {
-  if (feed_.find(landmark.number) == nullptr || run != run_) {
-    enter(epoch, run,
+void Placement::add(const Beacon& beacon, const Landmark& landmark) {
+  if (feed_.find(landmark.number) == nullptr || beacon.newest_run != run_) {
+    enter(beacon.epoch, beacon.newest_run,
           {.number = landmark.number,
            .time = local(landmark.capture),
            .id = {.head = landmark.head,
@@ -95,7 +104,7 @@ void Placement::add(Epoch epoch, RunId run, const Landmark& landmark) {
                   .keyframe = landmark.keyframe,
                   .whole = true}});
   }
-  if (!landmark.numbers_hash ||
+  if (!landmark.numbers_hash || landmark.capture <= slate_until_ ||
       (!landmarks_.empty() && landmarks_.back().number >= landmark.number))
     return;
   landmarks_.push_back(landmark);
@@ -141,6 +150,21 @@ void Placement::enter(Epoch epoch, RunId run, const Ledger::Picture& picture) {
   has_changed_ = true;
 }
 
+void Placement::note_slate(FeedTime until) {
+  if (until <= slate_until_) return;
+  slate_until_ = until;
+  // The newest frame tells a successor where to go on.
+  while (frames_.size() > 1 && frames_.begin()->second.frame->capture <= until)
+    frames_.erase(frames_.begin());
+  std::erase_if(landmarks_, [until](const Landmark& any) { return any.capture <= until; });
+  losses_.clear();
+}
+
+bool Placement::has_slate_after(FrameNumber number) const {
+  const Ledger::Entry* picture = feed_.find(number);
+  return slate_until_ && (picture == nullptr || capture_of(*picture) <= *slate_until_);
+}
+
 void Placement::restart_ledger() {
   feed_ = {};
   joint_.pair.reset();
@@ -159,6 +183,7 @@ void Placement::forget_from(FrameNumber first) {
 }
 
 void Placement::forget() {
+  slate_until_.reset();
   frames_.clear();
   settled_ = 0;
   joint_ = {};

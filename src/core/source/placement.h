@@ -71,6 +71,16 @@ class Placement {
   /// equal picture.
   [[nodiscard]] std::optional<FeedTime> feeds_zero() const;
 
+  /// The capture time of the newest frame of a slate that is not to be taken back. Nothing from
+  /// before it is signed again, stood in for or counted on from.
+  [[nodiscard]] std::optional<FeedTime> slate_until() const { return slate_until_; }
+  /// Whether such a slate has come after the feed's picture of that number.
+  [[nodiscard]] bool has_slate_after(FrameNumber number) const;
+  /// Whether one has come after them all.
+  [[nodiscard]] bool ends_in_slate() const {
+    return has_slate_after(feed_.entries().empty() ? 0 : feed_.entries().back().number);
+  }
+
   [[nodiscard]] const Ledger& feed() const { return feed_; }
   [[nodiscard]] const Ledger& input() const { return input_; }
   [[nodiscard]] FeedTime capture_of(const Ledger::Entry& of_feed) const {
@@ -93,9 +103,10 @@ class Placement {
  private:
   enum class Relation : std::uint8_t { kUnknown, kSameBytes, kSamePictures, kOther };
 
-  void add(Epoch epoch, RunId run, const Landmark& landmark);
+  void add(const Beacon& beacon, const Landmark& landmark);
   void enter(Epoch epoch, RunId run, const Ledger::Picture& picture);
   void keep(const FramePtr& frame, std::optional<Intake::Serial> twin);
+  void note_slate(FeedTime until);
   void restart_ledger();
   /// A loss of sound or tables shows only in a later frame than the one that it has changed.
   void note_flaws(const FrameTraits& traits) {
@@ -128,6 +139,7 @@ class Placement {
   Epoch epoch_ = 0;
   RunId run_{};
   std::optional<RunId> own_run_;
+  std::optional<FeedTime> slate_until_;
   Relation relation_ = Relation::kUnknown;
   int unexplained_ = 0;
   /// Those that our input has yet to reach.

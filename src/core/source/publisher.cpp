@@ -22,13 +22,14 @@ constexpr float kAssumedBps = 10e6;
 
 Publisher::Publisher(const SourceSettings& settings, TreeContext& context, Intake& intake,
                      Placement& placement, Numberer& numberer, const Framer& framer,
-                     LineOfTime& line)
+                     const SlateSwitch& slate, LineOfTime& line)
     : settings_(settings),
       context_(context),
       intake_(intake),
       placement_(placement),
       numberer_(numberer),
       framer_(framer),
+      slate_(slate),
       line_(line) {}
 
 FeedTime Publisher::input_zero(LocalTime now) const {
@@ -108,6 +109,11 @@ void Publisher::go_on(const Start& start, Epoch epoch, bool may_be_apart) {
   run_ = own != run_ ? own : static_cast<RunId>(epoch);
 }
 
+void Publisher::set_slate(SlateState state, bool is_due) {
+  if (std::exchange(slate_state_, state) != state) next_beacon_ = kLongAgo;
+  is_slate_due_ = is_due;
+}
+
 void Publisher::step_line(Duration offset) {
   has_stepped_back_ = offset < line_.offset();
   line_.keep(offset);
@@ -128,7 +134,7 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, cons
              .next_frame = next_.first_number,
              .next_seq = kFirstCount,
              .latency = to_millis16(latency()),
-             .input = framer_.status(now).receiving ? InputState::kReceiving : InputState::kNoInput,
+             .input = input_status(now).receiving ? InputState::kReceiving : InputState::kNoInput,
              .bits_per_second = kAssumedBps};
   if (last != nullptr) {
     beacon_.bits_per_second = last->bits_per_second;
@@ -138,7 +144,10 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, cons
     beacon_.samples = last->samples;
     beacon_.unlike = last->unlike;
     beacon_.lacks_keyframes = last->lacks_keyframes;
+    beacon_.slate_until = std::min(last->slate_until, std::optional(newest_.capture));
   }
+  beacon_.slate = slate_state_;
+  if (is_up(slate_state_)) beacon_.slate_until = newest_.capture;
   beacon_.note_newest(newest_);
   beacon_.unseen_since = unseen_since_;
   beacon_.numbers = numberer_.news();
@@ -185,7 +194,10 @@ bool Publisher::may_clash_with_spares() const {
   const Intake::Piece& piece = intake_[next_.first_serial];
   const bool is_within_slate =
       piece.is_slate && is_slate(newest_) && newest_.epoch == beacon_.epoch;
-  if (!numberer_.is_alone() || is_within_slate) return false;
+  // The cut to the feed's slate has opened an epoch if it needed one.
+  if (!numberer_.is_alone() || is_within_slate || piece.is_cut ||
+      slate_.has_made(next_.first_serial))
+    return false;
   if (context_.feed.spares() != nullptr) return piece.may_differ();
   // A follower's spares may be unheard of, and only a hidden loss would shift their names.
   return input_may_hide_loss_ && piece.skipped > 0 && !piece.traits.discontinuity &&
@@ -193,7 +205,7 @@ bool Publisher::may_clash_with_spares() const {
 }
 
 bool Publisher::find_usable_frame(LocalTime now) {
-  if (is_waiting_) return false;
+  if (is_waiting_ || is_slate_due_) return false;
   // Skipped frames keep their numbers, so edges account for them and a standby stays in step.
   for (; next_.first_serial < intake_.end_serial(); ++next_.first_serial, ++next_.first_number) {
     if (next_.first_serial < intake_.begin_serial()) continue;
@@ -301,8 +313,11 @@ void Publisher::close_frame(Intake::Piece& piece) {
   if (frame.run != beacon_.newest_run) beacon_.unlike = unlike_;
   beacon_.note_newest(frame);
   beacon_.lacks_keyframes = frame.traits.lacks_keyframes;
-  if (const std::optional<ts::Ticks> stamp = stamp_of(frame.bytes, frame.traits))
+  if (slate_.has_made(next_.first_serial)) {
+    beacon_.slate_until = frame.capture;
+  } else if (const std::optional<ts::Ticks> stamp = stamp_of(frame.bytes, frame.traits)) {
     beacon_.stamp_at_zero = stamp_at_zero(*stamp, frame.capture);
+  }
   piece.bytes = std::exchange(frame.bytes, {});
   newest_ = frame;
   placement_.add_own(frame, next_.first_serial);
@@ -315,7 +330,7 @@ void Publisher::close_frame(Intake::Piece& piece) {
 
 void Publisher::sign_beacon(LocalTime now) {
   next_beacon_ = now + kBeaconEvery;
-  const InputStatus input = framer_.status(now);
+  const InputStatus input = input_status(now);
   beacon_.time = std::max(context_.clock.to_feed(now), beacon_.time + 1ns);
   beacon_.utc_offset = utc_offset(now);
   beacon_.next_frame = next_.first_number;
@@ -331,6 +346,7 @@ void Publisher::sign_beacon(LocalTime now) {
   beacon_.input = input.receiving           ? InputState::kReceiving
                   : context_.policy.off_air ? InputState::kOffAir
                                             : InputState::kNoInput;
+  beacon_.slate = slate_state_;
   beacon_.lacks_pictures = input.lacks_pictures();
   // After a break that the operator has announced, the encoder need not be running.
   if (context_.policy.off_air) unseen_since_.reset();

@@ -7,6 +7,7 @@
 #include "core/feed/shorthand.h"
 #include "core/source/numberer.h"
 #include "core/source/recent_frames.h"
+#include "core/source/slate_switch.h"
 #include "core/source/splicer.h"
 #include "core/source/start.h"
 #include "core/tree/context.h"
@@ -23,7 +24,8 @@ struct SourceSettings {
 class Publisher {
  public:
   Publisher(const SourceSettings& settings, TreeContext& context, Intake& intake,
-            Placement& placement, Numberer& numberer, const Framer& framer, LineOfTime& line);
+            Placement& placement, Numberer& numberer, const Framer& framer,
+            const SlateSwitch& slate, LineOfTime& line);
 
   /// At a takeover. Until go_on(), epochs stand at the last source's newest picture.
   void wait_at(const Reached& reached);
@@ -40,6 +42,15 @@ class Publisher {
   /// Adds `offset` to the times of the next frames, and skips those that would not be later than
   /// the last.
   void step_line(Duration offset);
+  /// The next frame is the intake's `serial`, and those before it get no numbers. None may be open.
+  void go_on_at(Intake::Serial serial) {
+    next_.first_serial = serial;
+    next_.leap = 0;
+  }
+  /// For the beacons. While the slate `is_due`, no further frame is opened.
+  void set_slate(SlateState state, bool is_due);
+  [[nodiscard]] bool has_open_frame() const { return open_.has_value(); }
+  [[nodiscard]] const Frame& newest() const { return newest_; }
   [[nodiscard]] const Start& next() const { return next_; }
   [[nodiscard]] bool is_waiting() const { return is_waiting_; }
   void note_skip_counted() { next_.counts_skip = true; }
@@ -75,6 +86,9 @@ class Publisher {
   };
 
   [[nodiscard]] Stream& stream() const { return context_.feed.streams().back(); }
+  [[nodiscard]] InputStatus input_status(LocalTime now) const {
+    return slate_.describe(framer_.status(now));
+  }
   [[nodiscard]] Duration utc_offset(LocalTime now) const;
   /// The same as input_zero(), by the feed's times. Sources know each other's numbers by the frame
   /// and its time, since a clip may loop.
@@ -97,6 +111,7 @@ class Publisher {
   Placement& placement_;
   Numberer& numberer_;
   const Framer& framer_;
+  const SlateSwitch& slate_;
   LineOfTime& line_;
   std::optional<SigningKey> key_;
 
@@ -106,6 +121,8 @@ class Publisher {
   std::optional<FeedTime> unseen_since_;
   std::optional<RunId> unlike_;
   bool may_be_apart_ = false;
+  SlateState slate_state_ = SlateState::kNoClip;
+  bool is_slate_due_ = false;
   /// Since the last frame was opened.
   bool has_stepped_back_ = false;
   bool is_last_leader_gone_ = false;

@@ -59,12 +59,13 @@ Source::Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
       context_(context),
       clock_(clock),
       freezes_(freezes),
-      framer_(intake_, *this),
+      framer_(slate_, *this),
       splicer_(framer_),
       loans_(context.links, splicer_),
-      publisher_(settings_, context, intake_, placement_, numberer_, framer_, line_),
+      publisher_(settings_, context, intake_, placement_, numberer_, framer_, slate_, line_),
       understudy_(context, intake_, placement_, inflow_, line_),
-      watch_(now, settings.standby) {}
+      watch_(now, settings.standby),
+      awake_since_(now) {}
 
 void Source::handle_frame(LocalTime now, const FramePtr& frame) {
   if (!clock_check_.is_in_doubt()) understudy_.handle_frame(now, *frame);
@@ -77,7 +78,9 @@ void Source::handle_message(LocalTime now, const Peer& from, ByteView message) {
   if (from.role() != Role::kSource) return;
   other_source_heard_at_ = now;
   loans_.handle_message(now, from.id, message);
-  if (static_cast<SourceMessage>(message[0]) != SourceMessage::kNumbers) return;
+  const auto type = static_cast<SourceMessage>(message[0]);
+  if (type == SourceMessage::kHasPictures) others_picture_at_ = now;
+  if (type != SourceMessage::kNumbers) return;
   if (const auto numbers = decode_body<Bytes>(message.subspan(1))) {
     numberer_.hear(*numbers, /*is_another_source=*/true);
     // It goes on numbering our encoder's frames, but its input is too far from ours to lend.
@@ -92,14 +95,17 @@ void Source::share_numbers(LocalTime now) {
   }
   if (now < next_telling_) return;
   next_telling_ = now + kTellNumbersEvery;
+  const bool may_have_missed_slate =
+      feeds_slate() != SlateState::kNoClip && now > context_.feed.beacon_rose_at() + kLongestAnswer;
   for (const Peer* peer : context_.links.peers()) {
     if (peer->role() != Role::kSource) continue;
+    tell_of_pictures(now, peer->id);
     const auto tell = [&](const Bytes& numbers) {
       context_.links.send(now, peer->id, encode_message(SourceMessage::kNumbers, numbers));
     };
     if (now < parted_at_ + kTellPartingFor) tell(parting_numbers_);
     // A follower's numbers for its slate, or another encoder's or muxer's frames, mean nothing.
-    if (intake_.is_on_slate()) continue;
+    if (intake_.is_on_slate() || may_have_missed_slate) continue;
     if (placement_.has_same_bytes() || loans_.shares_stream_with(peer->id)) tell(numberer_.news());
   }
 }
@@ -107,7 +113,7 @@ void Source::share_numbers(LocalTime now) {
 InputStatus Source::input_status(LocalTime now) const {
   InputStatus status = framer_.status(now);
   status.receiving &= !loans_.has_lost_input();
-  return status;
+  return slate_.describe(std::move(status));
 }
 
 bool Source::has_hidden_input_loss(LocalTime now) const {
@@ -144,10 +150,15 @@ void Source::hear(LocalTime now, const PeerNews& news) {
 void Source::yield(LocalTime now) {
   // A source that led while it was cut off, from the encoder too, has nothing to offer.
   const Feed& feed = context_.feed;
-  if (context_.leading && feed.streams().size() > 1 &&
-      feed.beacon().input != InputState::kReceiving && input_status(now).receiving &&
+  const bool is_outranking = own_rank(now) > rank_of(feed.beacon().slate);
+  const bool alone_has_input =
+      feed.beacon().input != InputState::kReceiving && input_status(now).receiving;
+  if (context_.leading && feed.streams().size() > 1 && (alone_has_input || is_outranking) &&
       !is_former_source(context_.links.credentials().certificate, context_.links)) {
     must_move_above_ = true;
+    if (alone_has_input) return;
+    leave_numbers_of(feed.beacon());
+    hear_numbers(feed.signed_epoch());
     return;
   }
   follow(now, "there is a newer record from " +
@@ -176,6 +187,7 @@ void Source::follow(LocalTime now, std::string_view reason) {
   if (!std::exchange(context_.leading, false)) return;
   parting_numbers_ = numberer_.news();
   parted_at_ = now;
+  slate_.drop();
   clock_.set_leading(now, false);
   context_.events.report(
       {Severity::kWarning, "standby", fmt::format("no longer leading: {}", reason)});
@@ -185,6 +197,8 @@ void Source::hear_numbers(const SignedEpoch& other) {
   const bool is_another_source = other.epoch_start.body.source.id() != context_.self;
   if (context_.leading) {
     numberer_.hear_last_word(other.beacon.body.numbers, is_another_source);
+    if (is_another_source && (slate_.is_up() || is_up(other.beacon.body.slate)))
+      numberer_.move_above_heard();
   } else {
     numberer_.hear(other.beacon.body.numbers, is_another_source);
   }
@@ -197,6 +211,11 @@ void Source::hear_predecessor(const SignedEpoch& other) {
       is_within_reason(beacon) && other.is_of_former_source(context_.links)) {
     predecessor_ = other;
   }
+}
+
+void Source::leave_numbers_of(const Beacon& dropped) {
+  const FrameNumber unreached = dropped.next_frame + frames_in(1s, dropped.frames_per_second);
+  number_floor_ = std::max(number_floor_, unreached);
 }
 
 void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
@@ -213,11 +232,7 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
   const bool is_level = context_.leading && std::chrono::abs(ahead) < kLongestAnswer;
   const bool gives_way = other.timeline() != own.timeline() &&
                          (is_level ? other.timeline() > own.timeline() : ahead > 0ns);
-  // Our next epoch must start above the numbers of the one that is dropped, whose source may still
-  // be running and using more.
-  const Beacon& dropped = (gives_way ? own : other).beacon.body;
-  const FrameNumber unreached = dropped.next_frame + frames_in(1s, dropped.frames_per_second);
-  number_floor_ = std::max(number_floor_, unreached);
+  leave_numbers_of((gives_way ? own : other).beacon.body);
   hear_numbers(other);
   if (gives_way) {
     context_.feed.open(now, other);
@@ -227,6 +242,8 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
     must_move_above_ = context_.leading;
     is_rival_better_ = other.timeline() == own.timeline() && other.epoch() < own.epoch() &&
                        other.beacon.body.input == InputState::kReceiving;
+    if (own_rank(now) < rank_of(other.beacon.body.slate) && deferred_to_.first != other.epoch())
+      deferred_to_ = {other.epoch(), now};
   }
 }
 
@@ -244,6 +261,7 @@ void Source::advance_loans(LocalTime now) {
 }
 
 bool Source::advance(LocalTime now, bool may_lead) {
+  advance_slate(now);
   advance_loans(now);
   // The framer would take a wait for a loan for the input's silence.
   if (!splicer_.has_own()) framer_.advance(now);
@@ -255,9 +273,11 @@ bool Source::advance(LocalTime now, bool may_lead) {
   std::vector<Placement::Sighting> sightings;
   if (!context_.leading) {
     if (clock_.has_mapping()) sightings = compare(now);
+    follow_slate();
     if (const auto reason = watch_leader(now); reason && may_lead) take_lead(now, *reason);
   } else if (const EpochStart& epoch_start = context_.feed.signed_epoch().epoch_start.body;
-             must_move_above_ && (!is_rival_better_ || input_status(now).receiving)) {
+             must_move_above_ && now > deferred_to_.second + kLongestAnswer &&
+             (!is_rival_better_ || input_status(now).receiving)) {
     open_epoch(now, next_epoch(), epoch_start.timeline, "a node holds a newer record");
   } else if (epoch_start.source.signature != context_.links.credentials().certificate.signature) {
     open_epoch(now, next_epoch(), epoch_start.timeline, "this source has a new key");
@@ -286,7 +306,7 @@ void Source::stand_in(LocalTime now, std::span<const Placement::Sighting> sighti
     if (!understudy_.is_contradicted()) line_.note(sighting.capture, sighting.landmark);
   }
   understudy_.advance(now, publisher_.input_zero(now),
-                      may_lead && first_locked_at_ <= now - kTimeToSettle);
+                      may_lead && !is_slate_held() && first_locked_at_ <= now - kTimeToSettle);
 }
 
 bool Source::check_clock(LocalTime now) {
@@ -372,7 +392,10 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
   // An input that keeps the feed's times has none to lose once the leader has fallen silent.
   const bool is_behind = is_catching_up(now);
   const bool is_in_time = placement_.is_placed() && lag(now) <= most_lag_in(publisher_.latency());
-  watch_.note_input(intake_.newest_at(), is_behind && !is_in_time);
+  const bool offers_slate = could_lead_with_slate(now);
+  if (offers_slate) slate_offered_at_ = now;
+  watch_.note_input(std::max(intake_.newest_at(), slate_offered_at_),
+                    is_behind && !is_in_time && !offers_slate);
   const bool is_slow = inflow_.is_under(kLeastShare, kSilence);
   watch_.note_freeze(freezes_.last(now));
   watch_.observe(now, context_.feed.frontier(), /*is_flowing=*/!is_slow);
@@ -393,7 +416,7 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
        .leader_is_behind = feed.has_epoch() && feed.beacon().unseen_since,
        .has_nothing_new =
            (is_behind || is_held_back(now)) && now < feed.beacon_rose_at() + kSilence,
-       .lacks_keyframe = lacks_keyframe(now),
+       .lacks_keyframe = !offers_slate && lacks_keyframe(now),
        .signs_spares = understudy_.is_ready(),
        .is_contradicted = understudy_.is_contradicted(),
        .has_understudy = has_understudy(now),
@@ -441,6 +464,10 @@ bool Source::has_match_beside_slate(LocalTime now) const {
       now > intake_.newest_at() + kSilence || newest == placement_.frames().rend() ||
       !is_slate(*newest->second.frame) ||
       newest->second.frame->epoch != context_.feed.beacon().epoch)
+    return false;
+  // Its own input has the match too, and has come or is coming to a keyframe.
+  if (feeds_slate() != SlateState::kFallback &&
+      (is_up(feeds_slate()) || newest->second.frame->capture <= context_.feed.beacon().slate_until))
     return false;
   // If the encoder has stopped or has come back, the leader's input does the same within its lag.
   const Ledger::Entries& own = placement_.input().entries();
@@ -525,7 +552,10 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
   if (intake_.begin_serial() == intake_.end_serial())
     leave_numbers_until(clock_.to_feed(now) - settings_.encoder_delay, placement_, legacy_.beacon);
   publisher_.wait_at(reached_by(placement_, legacy_.beacon));
-  if (signed_epoch == nullptr) {
+  publisher_.set_slate(own_slate(now), is_slate_due(now));
+  if (is_slate_due(now)) {
+    start_on_slate(now, epoch);
+  } else if (signed_epoch == nullptr) {
     go_on({.first_serial = intake_.begin_serial()}, epoch, std::nullopt);
   } else if (understudy_.is_ready() && keeps_timeline && !understudy_.has_overtaken_spares() &&
              (understudy_.is_contradicted() || !could_mend_leaders_loss(now))) {
@@ -579,6 +609,7 @@ void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
     legacy_.beacon.input = InputState::kOffAir;
     legacy_.beacon.unseen_since.reset();
   }
+  if (is_slate_due(now)) return start_on_slate(now, epoch);
   if (intake_.is_on_slate()) placement_.forget();
   const std::optional<Duration> offset = offset_to_keep(now);
   std::optional<Start> start =
@@ -604,7 +635,7 @@ void Source::smooth_first_frames() {
 }
 
 void Source::go_on(const Start& start, Epoch epoch, std::optional<Duration> offset) {
-  if (offset && !placement_.is_placed()) smooth_first_frames();
+  if (offset && !placement_.is_placed() && !slate_.is_up()) smooth_first_frames();
   awaits_match_ = !offset && intake_.is_on_slate();
   offset ? line_.keep(*offset) : line_.start_afresh(epoch);
   const bool leaves_line =
@@ -632,6 +663,16 @@ void Source::take_up_line(LocalTime now) {
 void Source::publish(LocalTime now) {
   if (awaits_match_) take_up_line(now);
   publisher_.note_last_leader_gone(last_leader_ && is_former_source(*last_leader_, context_.links));
+  const bool is_due = is_slate_due(now);
+  publisher_.set_slate(own_slate(now), is_due);
+  publish_frames(now);
+  if (!is_due || !slate_.has_clip() || publisher_.has_open_frame()) return;
+  cut_to_slate(now);
+  publisher_.number_input(now, splicer_, other_source_heard_at_);
+  publish_frames(now);
+}
+
+void Source::publish_frames(LocalTime now) {
   while (!publisher_.advance(now)) {
     const Start& next = publisher_.next();
     const SignedEpoch& own = context_.feed.signed_epoch();
@@ -640,17 +681,23 @@ void Source::publish(LocalTime now) {
                           next.first_number == own.epoch_start.body.first_frame;
     publisher_.note_skip_counted();
     if (is_first) continue;
-    // Only just above, so as not to unseat a source that has taken over meanwhile.
-    open_epoch(now, context_.feed.unused_epoch_above(own.epoch(), context_.random), own.timeline(),
-               "the input broke while the other source was out of touch");
+    move_just_above(now, "the input broke while the other source was out of touch",
+                    Severity::kWarning);
   }
+}
+
+void Source::move_just_above(LocalTime now, std::string_view reason, Severity severity) {
+  const SignedEpoch& own = context_.feed.signed_epoch();
+  open_epoch(now, context_.feed.unused_epoch_above(own.epoch(), context_.random), own.timeline(),
+             reason, severity);
 }
 
 Epoch Source::next_epoch() {
   return epoch_after(std::max(epoch_floor_, context_.feed.frontier().epoch), context_.random);
 }
 
-void Source::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, std::string_view reason) {
+void Source::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, std::string_view reason,
+                        Severity severity) {
   publisher_.renumber_from(number_floor_);
   const FrameNumber first = publisher_.next().first_number;
   const std::optional<Beacon> rates =
@@ -658,7 +705,7 @@ void Source::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, std::st
   publisher_.open_epoch(now, epoch, timeline, rates ? &*rates : nullptr);
   must_move_above_ = false;
   changed_epoch_ = true;
-  context_.events.report({rates ? Severity::kWarning : Severity::kInfo,
+  context_.events.report({rates ? severity : Severity::kInfo,
                           "epoch",
                           fmt::format("leading from frame {}: {}", first, reason),
                           {{"epoch", epoch}, {"first", first}}});

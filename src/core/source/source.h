@@ -30,6 +30,10 @@ class Source : EventSink {
   /// Whether that input has lately lost packets that edges need not lack.
   [[nodiscard]] bool has_hidden_input_loss(LocalTime now) const;
 
+  /// Null if there is none. Under `slate on`, nothing is signed while the clip `is_awaited`.
+  void set_slate(std::shared_ptr<const io::SlateClip> clip, bool is_awaited);
+  [[nodiscard]] const SlateSwitch& slate() const { return slate_; }
+
   /// Whether that input is too far behind to keep the feed's times in a takeover.
   [[nodiscard]] bool lags_beyond_slack(LocalTime now) const;
 
@@ -59,7 +63,7 @@ class Source : EventSink {
   /// Takes the lead only if `may_lead`. Returns whether the node's epoch changed.
   bool advance(LocalTime now, bool may_lead);
   [[nodiscard]] LocalTime next_wake() const {
-    return splicer_.has_own() ? kNever : framer_.next_wake();
+    return std::min(splicer_.has_own() ? kNever : framer_.next_wake(), slate_.next_wake());
   }
 
  private:
@@ -68,6 +72,9 @@ class Source : EventSink {
     SignedEpoch before;
     LocalTime since;
   };
+
+  /// Of two leaders that meet, the higher stays, whichever has the higher epoch.
+  enum class Rank : std::uint8_t { kOnSlate, kOnInput, kHoldsSlate };
 
   /// Takes the framer's events, which speak as if this source led.
   void report(Event event) override;
@@ -126,15 +133,46 @@ class Source : EventSink {
   void withdraw_claim(LocalTime now);
   void follow(LocalTime now, std::string_view reason);
   void publish(LocalTime now);
+  void publish_frames(LocalTime now);
+  /// Our next epoch must start above those, and their source may still be running and using more.
+  void leave_numbers_of(const Beacon& dropped);
   /// Above every epoch that this source knows of.
   Epoch next_epoch();
-  void open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, std::string_view reason);
+  void open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, std::string_view reason,
+                  Severity severity = Severity::kWarning);
+  /// Opens an epoch that does not unseat a source which has taken over meanwhile.
+  void move_just_above(LocalTime now, std::string_view reason, Severity severity);
+
+  // In source_slate.cpp.
+  [[nodiscard]] bool is_slate_held() const;
+  /// By the newest beacon.
+  [[nodiscard]] SlateState feeds_slate() const;
+  [[nodiscard]] SlateState own_slate(LocalTime now) const;
+  /// Whether no picture has come for a while, and none is to be expected.
+  [[nodiscard]] bool has_input_failed(LocalTime now) const;
+  /// While leading. No further frame of the input is signed then.
+  [[nodiscard]] bool is_slate_due(LocalTime now) const;
+  /// While following: whether our slate is as good as input, should the leader's frames stop.
+  [[nodiscard]] bool could_lead_with_slate(LocalTime now) const;
+  [[nodiscard]] static Rank rank_of(SlateState slate);
+  [[nodiscard]] Rank own_rank(LocalTime now) const;
+  void advance_slate(LocalTime now);
+  /// While following: gives up our place in the leader's counts whenever its slate has moved on.
+  void follow_slate();
+  void tell_of_pictures(LocalTime now, NodeId source);
+  /// Its first picture gets that capture time, once `offset` has been added to ours.
+  void raise_slate(LocalTime now, FeedTime capture, Duration offset);
+  /// Ends the publisher's wait.
+  void start_on_slate(LocalTime now, Epoch epoch);
+  /// The publisher must be between two frames.
+  void cut_to_slate(LocalTime now);
 
   SourceSettings settings_;
   TreeContext& context_;
   FeedClock& clock_;
   const FreezeWatch& freezes_;
   Intake intake_;
+  SlateSwitch slate_{intake_, context_.events};
   Framer framer_;
   Splicer splicer_;
   InputLoans loans_;
@@ -168,9 +206,19 @@ class Source : EventSink {
   Bytes others_numbers_;
   /// It has led only with its slate, which cannot show where the line of time is.
   bool awaits_match_ = false;
+  bool is_clip_awaited_ = false;
+  /// Since the start, or the last long freeze.
+  LocalTime awake_since_;
+  /// When a follower last told of its input's pictures.
+  LocalTime others_picture_at_ = kLongAgo;
+  /// When this source last could have led with its slate.
+  LocalTime slate_offered_at_ = kLongAgo;
+  std::optional<FeedTime> slate_followed_until_;
   bool must_move_above_ = false;
   /// The source to move above has input, so that waits until this one has too.
   bool is_rival_better_ = false;
+  /// The last epoch of a higher rank to be met, and when. It is given time to move above ours.
+  std::pair<Epoch, LocalTime> deferred_to_{0, kLongAgo};
   bool changed_epoch_ = false;
 };
 

@@ -21,6 +21,10 @@ Reached reached_at(const Frame& frame, bool had_input) {
   return {frame.number + 1, frame.capture, frame, ts::stamped(frame).stamp, had_input};
 }
 
+bool has_begun(const Reached& reached) {
+  return reached.had_input || reached.newest.run != RunId{};
+}
+
 class Finder {
  public:
   Finder(const Intake& intake, const Placement& placement, const Legacy& legacy, FeedTime now,
@@ -66,17 +70,18 @@ class Finder {
          lead_of_stamps(intake_, last_, input_zero_).value_or(-kForever) < -kLongestBacklog);
     if (joint.verdict == kWait && !needs_no_ledger) return std::nullopt;
 
-    const bool has_begun = reached_.had_input || reached_.newest.run != RunId{};
-    const bool is_cut = has_begun && !is_placed && !legacy_.is_own;
+    const bool follows_slate = placement_.ends_in_slate();
+    const bool is_cut = follows_slate || (has_begun(reached_) && !is_placed && !legacy_.is_own);
+    const bool is_next = joint.verdict == kNext && !follows_slate;
     const Reached reached = is_cut ? last_of_use() : reached_;
-    const Intake::Serial first = joint.verdict == kNext && intake_.holds(joint.first)
+    const Intake::Serial first = is_next && intake_.holds(joint.first)
                                      ? joint.first
                                      : first_to_send(needs_no_ledger ? 0 : joint.first, reached);
     if (!intake_.holds(first) || intake_[first].bytes.empty()) return std::nullopt;
     Start start{.first_serial = first,
                 .first_number = reached.next_number,
                 .is_cut = is_cut,
-                .discontinuity = joint.verdict != kNext || first != joint.first,
+                .discontinuity = !is_next || first != joint.first,
                 .previous = reached.newest};
     if (!start.discontinuity) return start;
 
@@ -175,7 +180,7 @@ class Finder {
     if (!period && last_.frames_per_second > 1)
       period = std::llround(ts::kTicksPerSecond / last_.frames_per_second);
     if (!period || !reached.stamp || reached.until != reached.newest.capture ||
-        placement_.joint().is_told_apart)
+        placement_.joint().is_told_apart || placement_.ends_in_slate())
       return std::nullopt;
     for (Intake::Serial serial = intake_.begin_serial(); intake_.holds(serial); ++serial) {
       if (intake_[serial].traits.discontinuity && capture_of(serial) >= reached.until) break;
@@ -253,7 +258,7 @@ std::optional<Start> find_start(const Intake& intake, const Placement& placement
   // Another muxer's bytes must not go out under names that the last source has used.
   const Joint& joint = placement.joint();
   std::optional<Start> start;
-  if (keeps_times && placement.is_placed() &&
+  if (keeps_times && placement.is_placed() && !placement.has_slate_after(joint.pair->feed) &&
       !(joint.is_remuxed && joint.verdict == Joint::Verdict::kWait))
     start = finder.count_on();
   if (!start) start = finder.go_past_tip();
@@ -262,6 +267,29 @@ std::optional<Start> find_start(const Intake& intake, const Placement& placement
     start->discontinuity |= joint.restamp != 0;
   }
   return start;
+}
+
+FeedTime time_for_slate(const Placement& placement, const Legacy& legacy, FeedTime now,
+                        Duration encoder_delay) {
+  const Frame newest = reached_by(placement, legacy.beacon).newest;
+  const Duration usual = from_seconds(1 / std::max(legacy.beacon.frames_per_second, 5.0F));
+  const FeedTime next = newest.capture + (newest.traits.span > 0s ? newest.traits.span : usual);
+  const bool goes_on = legacy.has_times && is_up(legacy.beacon.slate) &&
+                       next + legacy.beacon.latency > worth_going_back_after(now, legacy.beacon);
+  return goes_on ? next : now - encoder_delay;
+}
+
+Start start_with_slate(const Intake& intake, const Placement& placement, const Legacy& legacy,
+                       FeedTime capture) {
+  const Reached reached = reached_by(placement, legacy.beacon);
+  const FrameNumber missed =
+      reached.had_input ? frames_by_time(capture - reached.until, legacy.beacon.frames_per_second)
+                        : 0;
+  return {.first_serial = intake.begin_serial(),
+          .first_number = reached.next_number + missed,
+          .is_cut = has_begun(reached) && !legacy.is_own,
+          .counts_skip = true,
+          .previous = reached.newest};
 }
 
 }  // namespace lockstep

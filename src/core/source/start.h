@@ -68,5 +68,12 @@ inline FeedTime worth_going_back_after(FeedTime now, const Beacon& last) {
 std::optional<Start> find_start(const Intake& intake, const Placement& placement,
                                 const Legacy& legacy, FeedTime now, FeedTime input_zero,
                                 bool keeps_times);
+/// The capture time at which a new leader's slate begins. It goes straight on from the last
+/// source's slate, if there is time to send that.
+FeedTime time_for_slate(const Placement& placement, const Legacy& legacy, FeedTime now,
+                        Duration encoder_delay);
+/// For an intake that holds nothing but the feed's slate, which begins at `capture`.
+Start start_with_slate(const Intake& intake, const Placement& placement, const Legacy& legacy,
+                       FeedTime capture);
 
 }  // namespace lockstep

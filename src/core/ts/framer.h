@@ -27,6 +27,7 @@ class FrameSink {
   /// picture began, and the stream has run on meanwhile.
   virtual void begin_frame(LocalTime now, LocalTime capture, bool follows_loss) = 0;
   /// So many frames are missing before the one that begins next, whatever pictures' stamps say.
+  /// It is called before each picture and each cut of a stream without video, and no other frame.
   virtual void note_skipped(size_t /*frames*/) {}
   /// The same stream goes on from a muxer whose time stamps are so much later.
   virtual void note_restamp(ts::Ticks /*later*/) {}

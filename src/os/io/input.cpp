@@ -81,8 +81,8 @@ class Input::State {
     if (!slate_ && !file.empty()) slate_.emplace(events_);
     if (slate_) slate_->set(file);
   }
-  void hold_slate(bool is_on) { is_slate_on_ = is_on; }
-  [[nodiscard]] bool has_slate() const { return clip_ != nullptr; }
+  std::shared_ptr<const io::SlateClip> poll_slate() { return slate_ ? slate_->poll() : nullptr; }
+  [[nodiscard]] bool is_slate_awaited() const { return slate_ && slate_->is_awaited(); }
 
   void request_stop() {
     for (Leg& leg : open_) leg.worker.request_stop();
@@ -109,12 +109,6 @@ class Input::State {
     // Read only now, since the sink takes no chunk to have arrived after it.
     const LocalTime now = local_now();
     if (slack) legs_.set_slack(*slack);
-    if (slate_) {
-      clip_ = slate_->poll();
-      // A source that starts under `slate on` must not show the input while it reads the clip.
-      if (is_slate_on_ && slate_->is_awaited()) draining_.clear();
-      legs_.set_slate(clip_, is_slate_on_);
-    }
     for (auto& [leg, chunk] : draining_) legs_.add(now, leg->id, std::move(chunk));
     draining_.clear();
     legs_.advance(now, sink);
@@ -214,8 +208,6 @@ class Input::State {
   std::vector<StreamUrl> urls_;
   io::Legs legs_;
   std::optional<io::SlateFile> slate_;
-  std::shared_ptr<const io::SlateClip> clip_;
-  bool is_slate_on_ = false;
   Doorbell doorbell_;
   bool has_rung_ = false;
   /// The queue is about to be taken, so nobody need be woken for it.
@@ -239,8 +231,8 @@ Input::~Input() = default;
 void Input::set(const std::vector<StreamUrl>& legs) { state_->set(legs); }
 void Input::give_way_to(const std::vector<StreamUrl>& legs) { state_->give_way_to(legs); }
 void Input::set_slate(const std::filesystem::path& file) { state_->set_slate(file); }
-void Input::hold_slate(bool is_on) { state_->hold_slate(is_on); }
-bool Input::has_slate() const { return state_->has_slate(); }
+std::shared_ptr<const io::SlateClip> Input::poll_slate() { return state_->poll_slate(); }
+bool Input::is_slate_awaited() const { return state_->is_slate_awaited(); }
 
 void Input::request_stop() { state_->request_stop(); }
 bool Input::reads_udp() const { return state_->reads_udp(); }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/base/event.h"
+#include "core/input/slate.h"
 #include "core/ts/input_sink.h"
 #include "os/io/stream_url.h"
 
@@ -29,10 +30,10 @@ class Input {
   void give_way_to(const std::vector<StreamUrl>& legs);
   /// Names the feed's slate, or with an empty path none, and reads it afresh. Never blocks.
   void set_slate(const std::filesystem::path& file);
-  /// Whether the slate is up even while a leg works.
-  void hold_slate(bool is_on);
-  /// Whether the last drain() had a clip to show.
-  [[nodiscard]] bool has_slate() const;
+  /// Null if there is none. Call it now and then.
+  std::shared_ptr<const io::SlateClip> poll_slate();
+  /// Whether, as of that call, its first reading has yet to succeed or fail.
+  [[nodiscard]] bool is_slate_awaited() const;
   /// Stops all legs for good. Never blocks.
   void request_stop();
   /// Whether a thread may still take datagrams from a UDP or RTP socket.

@@ -4,6 +4,8 @@
 
 #include <fstream>
 
+#include "core/ts/leg_status.h"
+
 namespace lockstep::io {
 
 SlateClip read_slate(const std::filesystem::path& file) {

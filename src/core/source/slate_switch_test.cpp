@@ -1,5 +1,7 @@
 // A feed's slate, from its file to frames, in virtual time.
 
+#include "core/source/slate_switch.h"
+
 #include <gmock/gmock.h>
 
 #include "core/input/legs.h"
@@ -23,6 +25,27 @@ std::vector<Bytes> clip_of(size_t pictures) {
       .frames(pictures);
 }
 
+/// A leading source's way from its legs to its intake.
+struct Leader : ts::FrameCollector {
+  void wait_until(LocalTime time) {
+    now = time;
+    framer.advance(now);
+    for (next = std::max(next, intake.begin_serial()); intake.holds(next) && intake[next].ended;
+         ++next) {
+      const Intake::Piece& piece = intake[next];
+      cuts.push_back({piece.capture, piece.bytes, piece.traits, piece.follows_loss});
+    }
+  }
+  [[nodiscard]] InputStatus status() const { return slate.describe(framer.status(now)); }
+
+  LocalTime now{1000s};
+  ts::EventCollector events;
+  Intake intake;
+  SlateSwitch slate{intake, events};
+  Framer framer{slate, events};
+  Intake::Serial next = 0;
+};
+
 /// The parameter is the clip's length in pictures.
 class Slate : public testing::TestWithParam<size_t> {
  protected:
@@ -34,10 +57,18 @@ class Slate : public testing::TestWithParam<size_t> {
   enum class Encoder : std::uint8_t { kWell, kSilent, kPadding };
 
   void run(Duration length, Encoder encoder, bool is_on = false) {
-    legs_.set_slate(clip_, is_on);
+    SlateSwitch& slate = test_.slate;
+    slate.set_clip(clip_);
+    slate.hold(is_on && clip_);
     for (Duration passed{}; passed < length; passed += 5ms) {
       if (passed % kFrameTime == 10ms) send(encoder);
       legs_.advance(test_.now, test_.framer);
+      const size_t before = test_.cuts.size();
+      test_.wait_until(test_.now);
+      const bool is_due = is_on ? test_.cuts.size() > before || before == 0
+                                : before > 0 && !slate.has_pictures(test_.now, 1s);
+      if (is_due && clip_ && !slate.is_up()) slate.raise(test_.now, test_.now, kLongAgo);
+      slate.advance(test_.now, 800ms);
       test_.wait_until(test_.now + 5ms);
     }
   }
@@ -93,7 +124,7 @@ class Slate : public testing::TestWithParam<size_t> {
   Join join_ = Join::kNewSender;
   std::shared_ptr<const SlateClip> clip_ =
       std::make_shared<SlateClip>(SlateClip::of(ts::joined(clip_of(GetParam()))));
-  ts::TestFramer test_;
+  Leader test_;
   Legs legs_{{"encoder"}, test_.events};
 };
 
@@ -102,7 +133,7 @@ INSTANTIATE_TEST_SUITE_P(Pictures, Slate, testing::Values(4, 37, 499));
 TEST_P(Slate, IsSilentWhileTheInputIsWell) {
   run(5s, Encoder::kWell);
   EXPECT_THAT(stretches(), ElementsAre(match(249, 250)));
-  EXPECT_EQ(test_.framer.status(test_.now).legs.size(), 1);
+  EXPECT_EQ(test_.status().legs.size(), 1);
   EXPECT_EQ(test_.events.count("slate") + test_.events.count("leg"), 0);
 }
 
@@ -110,7 +141,7 @@ TEST_P(Slate, CoversEachFailureOfTheInput) {
   run(3s, Encoder::kWell);
   for (const Encoder failure : {Encoder::kSilent, Encoder::kPadding}) {
     run(42'200ms, failure);
-    EXPECT_TRUE(test_.framer.status(test_.now).legs.back().plays_slate);
+    EXPECT_TRUE(test_.status().legs.back().plays_slate);
     run(5800ms, Encoder::kWell);
   }
   EXPECT_THAT(stretches(), ElementsAre(match(150, 150), slate(2079, 2081), match(270, 270),
@@ -161,7 +192,8 @@ TEST_P(Slate, StaysWhenItIsTurnedOffWithNoInput) {
   run(3s, Encoder::kWell);
   run(1s, Encoder::kWell, true);
   run(2s, Encoder::kSilent, true);
-  run(2s, Encoder::kSilent);
+  // A slate that may have to give way plays each picture 50 ms after its time.
+  run(2050ms, Encoder::kSilent);
   EXPECT_THAT(stretches(), ElementsAre(match(150, 150), slate(248, 250)));
 }
 
@@ -179,7 +211,7 @@ TEST_P(Slate, MayBeReplacedOrRemovedWhileItIsUp) {
   run(1s, Encoder::kWell, true);
   clip_ = std::make_shared<SlateClip>(*clip_);
   run(1s, Encoder::kWell, true);
-  EXPECT_TRUE(is_slate_up(test_.framer.status(test_.now).legs));
+  EXPECT_TRUE(is_slate_up(test_.status().legs));
   clip_.reset();
   run(1s, Encoder::kWell, true);
   EXPECT_TRUE(match_pictures_.contains(ts::picture_of(test_.cuts.back().bytes)));
@@ -190,15 +222,15 @@ TEST_P(Slate, CountsOnInEveryPidFromRoundToRound) {
   SlatePlayer player(clip_, {});
   std::map<ts::Pid, ts::Counter> counters;
   ts::Ticks last_pcr = 0;
-  for (size_t count = 0; count < 3 * GetParam(); ++count) {
-    ts::for_each_packet(player.take(player.next_wake()).value().bytes, [&](const ts::Packet& one) {
+  for (size_t count = 0; count <= 3 * GetParam(); ++count) {
+    ts::for_each_packet(player.take().bytes, [&](const ts::Packet& one) {
       EXPECT_NE(counters[one.pid()].add(one), ts::Counter::Step::kJump);
       if (const auto pcr = one.pcr()) {
         EXPECT_LT(std::exchange(last_pcr, *pcr), *pcr);
       }
     });
   }
-  EXPECT_EQ(player.next_wake(), LocalTime{} + (3 * static_cast<int>(GetParam()) * kFrameTime));
+  EXPECT_EQ(player.next_capture(), LocalTime{} + (3 * static_cast<int>(GetParam()) * kFrameTime));
 }
 
 TEST(SlateClip, ThatIsCutAnywhereKeepsItsWholePicturesFromAKeyframeOn) {

@@ -1,0 +1,151 @@
+// When a source cuts to the feed's slate. The leader alone does, and says so in its beacons. A
+// follower keeps to its own input, and neither stands in nor counts on across a slate. If it takes
+// the lead in one, it raises its own, so that the input comes back as it does after any slate.
+
+#include "core/source/source.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kSlateAfter = 1s;
+/// A follower tells of a picture twice.
+constexpr Duration kTellOfPictureFor = 200ms;
+/// Long enough for one message of several to get through.
+constexpr Duration kBelieveOtherFor = 600ms;
+
+}  // namespace
+
+void Source::set_slate(std::shared_ptr<const io::SlateClip> clip, bool is_awaited) {
+  slate_.set_clip(std::move(clip));
+  is_clip_awaited_ = is_awaited;
+}
+
+bool Source::is_slate_held() const {
+  return context_.policy.slate && (slate_.has_clip() || is_clip_awaited_);
+}
+
+SlateState Source::feeds_slate() const {
+  return context_.feed.has_epoch() ? context_.feed.beacon().slate : SlateState::kNoClip;
+}
+
+SlateState Source::own_slate(LocalTime now) const {
+  // It lasts until a frame of the input has been signed.
+  const bool is_on_air = publisher_.is_waiting()
+                             ? slate_.is_up()
+                             : slate_.has_made(publisher_.next().first_serial - 1);
+  if (!is_on_air) return slate_.has_clip() ? SlateState::kDown : SlateState::kNoClip;
+  if (is_slate_held()) return SlateState::kHeld;
+  return slate_.has_pictures(now, kSlateAfter) ? SlateState::kEnding : SlateState::kFallback;
+}
+
+bool Source::has_input_failed(LocalTime now) const {
+  // An input that is ahead has pictures to give after its last has come.
+  const Duration ahead = context_.leading && !publisher_.is_waiting()
+                             ? publisher_.delay_of_input()
+                             : std::max<Duration>(-lag(now), 0s);
+  // After a start or a freeze of this host, what came meanwhile has yet to be read.
+  if (now < awake_since_ + kSlateAfter || slate_.has_pictures(now, kSlateAfter + ahead))
+    return false;
+  if (now > slate_.picture_at() + Ledger::kMemory) return true;
+  // A slower leg, or the other source's slower input, may yet go on from the last picture.
+  return now >= others_picture_at_ + kBelieveOtherFor &&
+         std::ranges::none_of(framer_.status(now).legs, [](const LegStatus& leg) {
+           return leg.receiving && !leg.lacks_pictures;
+         });
+}
+
+bool Source::is_slate_due(LocalTime now) const {
+  if (slate_.is_up()) return false;
+  const bool takes_over_in_slate = publisher_.is_waiting() && is_up(legacy_.beacon.slate);
+  return is_slate_held() || (slate_.has_clip() && (takes_over_in_slate || has_input_failed(now)));
+}
+
+bool Source::could_lead_with_slate(LocalTime now) const {
+  if (!slate_.has_clip() || !context_.feed.has_epoch()) return false;
+  if (is_slate_held() || is_up(feeds_slate())) return true;
+  // A leader that speaks, and has a clip, knows best when to show it.
+  const bool leader_cannot = now > context_.feed.beacon_rose_at() + kSilence ||
+                             (feeds_slate() == SlateState::kNoClip &&
+                              context_.feed.beacon().input != InputState::kReceiving);
+  return leader_cannot && has_input_failed(now);
+}
+
+Source::Rank Source::rank_of(SlateState slate) {
+  if (slate == SlateState::kHeld) return Rank::kHoldsSlate;
+  return is_up(slate) ? Rank::kOnSlate : Rank::kOnInput;
+}
+
+Source::Rank Source::own_rank(LocalTime now) const {
+  if (is_slate_held()) return Rank::kHoldsSlate;
+  const bool will_fall_back = slate_.has_clip() && !slate_.has_pictures(now, kSlateAfter);
+  return slate_.is_up() || will_fall_back ? Rank::kOnSlate : Rank::kOnInput;
+}
+
+void Source::advance_slate(LocalTime now) {
+  if (const auto [began, ended] = freezes_.last(now); ended > began + kLongestUsualPause)
+    awake_since_ = ended;
+  slate_.hold(is_slate_held());
+  slate_.advance(now, most_lag_in(publisher_.latency() - settings_.encoder_delay));
+  if (!slate_.is_up()) numberer_.ignore_followers_from(std::nullopt);
+}
+
+void Source::follow_slate() {
+  const std::optional<FeedTime> until = placement_.slate_until();
+  if (std::exchange(slate_followed_until_, until) == until || intake_.is_on_slate()) return;
+  understudy_.stop();
+  numberer_.doubt_all();
+}
+
+void Source::tell_of_pictures(LocalTime now, NodeId source) {
+  if (!context_.leading && feeds_slate() == SlateState::kDown && clock_.locked(now) &&
+      !intake_.is_on_slate() && slate_.has_pictures(now, kTellOfPictureFor))
+    context_.links.send(now, source, encode_message(SourceMessage::kHasPictures, true));
+}
+
+void Source::raise_slate(LocalTime now, FeedTime capture, Duration offset) {
+  // An input that lags must not come back with pictures that the feed had before the slate.
+  const Ledger::Entries& had = placement_.feed().entries();
+  const LocalTime passed_at = had.empty() ? kLongAgo : had.back().time + lag(now);
+  const LocalTime start{capture - offset - publisher_.input_zero(now)};
+  slate_.raise(now, start, passed_at);
+  numberer_.ignore_followers_from(capture - kSameMoment);
+  publisher_.set_slate(own_slate(now), /*is_due=*/false);
+}
+
+void Source::start_on_slate(LocalTime now, Epoch epoch) {
+  if (!slate_.has_clip()) return;
+  intake_.note_slate(true);
+  const std::optional<Duration> offset = offset_to_keep(now);
+  const FeedTime capture =
+      time_for_slate(placement_, legacy_, clock_.to_feed(now), settings_.encoder_delay);
+  raise_slate(now, capture, offset.value_or(0ms));
+  Start start = start_with_slate(intake_, placement_, legacy_, capture);
+  start.first_number = std::max(start.first_number, publisher_.next().first_number);
+  go_on(start, epoch, offset);
+}
+
+void Source::cut_to_slate(LocalTime now) {
+  // It follows the last picture at once, unless the input has paused since.
+  const Frame& last = publisher_.newest();
+  const FeedTime present = clock_.to_feed(now) - settings_.encoder_delay;
+  const FeedTime next =
+      last.capture + std::clamp(last.traits.span, kSameMoment, kLongestUsualPause);
+  const bool runs_on = slate_.has_pictures(now, kSilence) &&
+                       next > present - most_lag_in(publisher_.latency() - settings_.encoder_delay);
+  numberer_.forget_from(publisher_.next().first_serial);
+  raise_slate(now, runs_on ? next : std::max(present, last.capture + kSameMoment), line_.offset());
+  publisher_.go_on_at(intake_.begin_serial());
+
+  // A follower may sign the input's next pictures as spares, under the numbers that the slate
+  // takes. Edges play no frame of an epoch once they have one of the next.
+  const Stream* spares = context_.feed.spares();
+  if (spares != nullptr)
+    number_floor_ = std::max(number_floor_, spares->signed_epoch().beacon.body.next_frame);
+  const bool is_alone = spares == nullptr && other_source_heard_at_ == kLongAgo;
+  const bool has_encoder_stopped = !is_slate_held() && !publisher_.is_parted(now) &&
+                                   now >= others_picture_at_ + kBelieveOtherFor;
+  if ((is_alone || has_encoder_stopped) && number_floor_ <= publisher_.next().first_number) return;
+  move_just_above(now, "it cuts to the slate", Severity::kInfo);
+}
+
+}  // namespace lockstep
