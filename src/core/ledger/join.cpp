@@ -318,10 +318,29 @@ class Comparison {
     return unlike >= kUnlikeToTellApart;
   }
 
+  /// An entry without a clock, such as the tables that open a stream, takes its place from the next
+  /// that has one.
+  [[nodiscard]] bool is_ruled_out_by_next_stamp(const Entry& entry, const Entry& picture) const {
+    bool has_had_picture = std::any_of(feed_.entries().begin(), feed_.from(entry.number),
+                                       [](const Entry& any) { return any.id.has_content; });
+    bool may_have_restarted = false;
+    for (const Entry& next : Run(feed_.from(entry.number), feed_.entries().end())) {
+      may_have_restarted |= has_had_picture && (next.hole > 0s || breaks(next));
+      has_had_picture |= next.id.has_content;
+      if (!next.clock) continue;
+      const std::optional<Duration> before = past(next, picture);
+      if (!before) return false;
+      if (may_have_restarted) return *before < -kLongestUsualPause && *before > -Ledger::kMemory;
+      return *before < (picture.id.stamp ? 0s : -kLongestUsualPause) ||
+             *before + (picture.time - next.time) >= Ledger::kMemory;
+    }
+    return false;
+  }
+
   /// Whether by its stamp the picture may be one that the feed lacks just before the entry.
   [[nodiscard]] bool may_lie_before(const Entry& entry, const Entry& picture, Duration run) const {
     const std::optional<Duration> before = past(entry, picture);
-    if (!before) return run <= entry.hole;
+    if (!before) return run <= entry.hole && !is_ruled_out_by_next_stamp(entry, picture);
     const Duration doubt = entry.id.stamp && picture.id.stamp ? 0s : kLongestUsualPause;
     // Any picture may lie before the first entry, however long ago the copy had it.
     const bool fits = *before < entry.hole + doubt || &entry == &feed_.entries().front();

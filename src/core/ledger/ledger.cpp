@@ -98,7 +98,7 @@ Ledger Ledger::restamped(Number first, ts::Ticks later) const {
 
 void Ledger::relate(size_t index) {
   Entry& entry = entries_[index];
-  entry.clock = entry.id.stamp;
+  entry.clock = entry.id.stamp ? entry.id.stamp : entry.near_stamp;
   if (index == 0) {
     entry.is_seam = true;
     entry.hole = kMostLag;

@@ -47,6 +47,8 @@ class Ledger {
     bool is_open = false;
     /// It has passed an input's legs, which drop whatever a slower sender brings again.
     bool has_passed_legs = false;
+    /// Roughly what its stamp would be, if it has none and something else tells.
+    std::optional<ts::Ticks> near_stamp;
   };
 
   struct Entry : Picture {

@@ -11,6 +11,7 @@
 
 #include <deque>
 #include <optional>
+#include <utility>
 
 #include "core/source/placement.h"
 
@@ -48,6 +49,8 @@ class LineOfTime {
   void start_afresh(Epoch epoch);
   /// Moves the line towards our own input, by as much as it may for `elapsed` of the feed.
   void gain(Duration elapsed);
+  /// Moves it all the way at once, which is a pause.
+  void give_up_lag() { base_.moved -= std::exchange(base_.offset, {}); }
 
   [[nodiscard]] const TimeBase& base() const { return base_; }
   /// While this source leads.

@@ -94,6 +94,8 @@ void Placement::add(const SignedEpoch& followed) {
 
 void Placement::add(const Beacon& beacon, const Landmark& landmark) {
   if (feed_.find(landmark.number) == nullptr || beacon.newest_run != run_) {
+    // After a restart it may be all that is known of the feed, and it need not have a stamp.
+    const bool is_newest = landmark.capture > beacon.newest_capture - kLongestUsualPause;
     enter(beacon.epoch, beacon.newest_run,
           {.number = landmark.number,
            .time = local(landmark.capture),
@@ -102,7 +104,8 @@ void Placement::add(const Beacon& beacon, const Landmark& landmark) {
                   .bytes = landmark.bytes,
                   .stamp = landmark.stamp,
                   .keyframe = landmark.keyframe,
-                  .whole = true}});
+                  .whole = true},
+           .near_stamp = is_newest ? newest_stamp(beacon) : std::nullopt});
   }
   if (!landmark.numbers_hash || landmark.capture <= slate_until_ ||
       (!landmarks_.empty() && landmarks_.back().number >= landmark.number))

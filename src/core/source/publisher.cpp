@@ -167,6 +167,11 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, cons
 }
 
 bool Publisher::advance(LocalTime now) {
+  // A shorter latency may leave no time to make up for our input's lag.
+  if (!is_waiting_ && line_.offset() < -most_lag_in(latency() - settings_.encoder_delay)) {
+    line_.give_up_lag();
+    may_be_apart_ = true;
+  }
   const size_t payload_bytes = stream().symbol_bytes() - SymbolHeader::kBytes;
   while (true) {
     if (!open_ && !find_usable_frame(now)) break;
