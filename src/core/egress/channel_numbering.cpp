@@ -11,6 +11,7 @@ using enum Switcher::Verdict;
 
 /// A receiver takes a jump of half the circle for a step back.
 constexpr std::uint16_t kLongestJump = 30'000;
+constexpr int kMostJumps = 1 + (UINT16_MAX / kLongestJump);
 
 std::uint16_t jump_towards_zero(std::uint64_t lead) {
   return std::min(static_cast<std::uint16_t>(-lead), kLongestJump);
@@ -36,7 +37,9 @@ void ChannelNumbering::begin_turn(const Frame& frame, const Turn& turn, Switcher
   const bool is_fresh = choice.joins_twins();
   leads_.may_differ_from_twin =
       has_twin && !is_fresh && (leads_.may_differ_from_twin || !choice.follows_last);
-  seeks_feeds_count_ = has_twin && (is_fresh || !choice.follows_last);
+  // A turn can be over before twins have come together.
+  seeks_feeds_count_ = has_twin && (is_fresh || !choice.follows_last || jumps_left_ > 0);
+  jumps_left_ = seeks_feeds_count_ ? kMostJumps : 0;
   if (choice.verdict == kRenews) return;
   leads_.whole = end_->whole - frame.first_datagram;
   leads_.paced = end_->paced - (frame.first_packet / kRtpPackets);
@@ -47,6 +50,7 @@ Frame ChannelNumbering::renumber(Frame frame, const Turn& turn, Switcher::Choice
   if (choice.verdict != kGoesOn) begin_turn(frame, turn, choice, has_twin);
   if (!leads_.turn.is_part_of(turn)) leads_.turn = {turn.at, turn.feed};
   if (seeks_feeds_count_) {
+    jumps_left_ = std::max(jumps_left_ - 1, 0);
     leads_.whole += jump_towards_zero(leads_.whole);
     leads_.paced += jump_towards_zero(leads_.paced);
   }

@@ -53,6 +53,7 @@ class ChannelNumbering {
   Leads leads_;
   std::optional<End> end_;
   bool seeks_feeds_count_ = false;
+  int jumps_left_ = 0;
 };
 
 }  // namespace lockstep

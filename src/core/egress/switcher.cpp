@@ -8,6 +8,11 @@
 namespace lockstep {
 namespace {
 
+/// Two sources' dates may differ by so much, though each is taken to be right.
+constexpr Duration kSameDate = 5s;
+/// Longer than a frame is cued ahead, or a feed pauses between two.
+constexpr Duration kWhile = 1s;
+
 /// A segment begins with a keyframe, so any frame of it shows that one has passed. But where groups
 /// are very long, segments are also opened by time.
 bool follows_keyframe_since(const Frame& frame, UtcTime since) {
@@ -21,7 +26,8 @@ bool follows_keyframe_since(const Frame& frame, UtcTime since) {
 }  // namespace
 
 Switcher::Seen Switcher::seen_of(const Frame& frame) {
-  return {frame.epoch, frame.number, frame.capture_utc, frame.traits.span, frame.latency};
+  return {frame.epoch,   frame.number,   frame.capture_utc,  frame.traits.span,
+          frame.latency, frame.timeline, frame.first_lost(), frame.traits.may_cut_in()};
 }
 
 void Switcher::set_schedule(const std::vector<Turn>& turns) {
@@ -33,21 +39,56 @@ void Switcher::set_schedule(const std::vector<Turn>& turns) {
 }
 
 void Switcher::foresee(const std::string& feed, const Frame& frame) {
+  const Seen seen = seen_of(frame);
+  auto& ahead = ahead_[feed];
+  if (const auto newest = newest_.find(feed); newest != newest_.end()) {
+    const bool is_behind = seen.name() <= newest->second.name();
+    // A source that has replaced another may count from anywhere.
+    if (seen.timeline != newest->second.timeline ||
+        (is_behind && seen.capture > newest->second.capture + kSameDate)) {
+      newest_.erase(newest);
+      ahead.clear();
+    } else if (is_behind) {
+      return;
+    }
+  }
+  ahead[seen.name()] = seen;
+  const Seen& oldest = ahead.begin()->second;
+  catch_up(feed, abs(seen.capture - oldest.capture) > kWhile ? oldest.name() : Seen{}.name());
+}
+
+void Switcher::catch_up(const std::string& feed, std::pair<Epoch, FrameNumber> due) {
+  for (auto& ahead = ahead_[feed]; !ahead.empty(); ahead.erase(ahead.begin())) {
+    const Seen& next = ahead.begin()->second;
+    if (next.name() > due && newest_.contains(feed) && next.first_lost > newest_[feed].number + 1)
+      return;
+    watch(feed, next);
+  }
+}
+
+void Switcher::watch(const std::string& feed, const Seen& frame) {
   const auto [newest, is_first] = newest_.try_emplace(feed);
-  const Seen before = newest->second;
-  if (!is_first && std::pair(frame.epoch, frame.number) <= std::pair(before.epoch, before.number))
-    return;
-  newest->second = seen_of(frame);
+  const Seen before = std::exchange(newest->second, frame);
   for (Slot& slot : slots_) {
-    if (slot.turn.at > frame.capture_utc) break;
+    if (slot.turn.at > frame.capture) break;
     if (slot.first || slot.has_hole || slot.turn.feed != feed) continue;
     const bool has_watched = before.capture < slot.turn.at || slot.not_before != UtcTime{};
     // Pictures that never reached the source are missing at every site.
-    slot.has_hole = is_first || !has_watched || frame.first_lost() > before.number + 1;
+    slot.has_hole = is_first || !has_watched || frame.first_lost > before.number + 1;
     if (slot.has_hole) continue;
-    if (frame.traits.may_cut_in()) slot.first = seen_of(frame);
-    slot.not_before = due_date(frame) + (slot.first ? 0s : frame.traits.span);
+    if (frame.may_cut_in) slot.first = frame;
+    slot.not_before = frame.capture + frame.latency + (slot.first ? 0s : frame.span);
   }
+}
+
+// The channel never goes back to an earlier turn, unless it came to this one by a wrong date.
+void Switcher::mind_corrected_date(const std::string& feed, const Frame& frame) {
+  if (due_date(frame) + kSameDate >= on_.at) return;
+  if (frame.capture_utc < set_back_.try_emplace(feed, frame.capture_utc).first->second + kWhile)
+    return;
+  for (Slot& slot : slots_) slot = {slot.turn};
+  passed_over_[feed] = frame.capture_utc;
+  on_ = {};
 }
 
 Switcher::Verdict Switcher::judge_start(const Slot& slot, const Frame& frame) const {
@@ -128,14 +169,18 @@ Switcher::Choice Switcher::enter(Slots::const_iterator on, Slots::const_iterator
 }
 
 Switcher::Choice Switcher::choose(const std::string& feed, const Frame& frame) {
+  mind_corrected_date(feed, frame);
   foresee(feed, frame);
+  catch_up(feed, {frame.epoch, frame.number});
   const auto on = std::ranges::find_if(slots_, [&](const Slot& one) { return one.turn.is(on_); });
   // A turn that is dated anew, as when `channel.feed` changes, is no reason to cut its feed.
   const bool runs_on = on == slots_.end() && feed == on_.feed && !passed_over_.contains(feed);
   Verdict refusal = Verdict::kNotItsTurn;
   // Until the keyframe of the feed's latest turn, the frame may belong to an earlier one.
   for (auto slot = slots_.end(); slot != (on != slots_.end() ? on : slots_.begin());) {
-    if ((--slot)->turn.at > frame.capture_utc || slot->turn.feed != feed) continue;
+    // A turn that has begun holds when another source takes over, whose date is a little behind.
+    const Duration leeway = --slot == on ? kSameDate : 0s;
+    if (slot->turn.at > frame.capture_utc + leeway || slot->turn.feed != feed) continue;
     Verdict verdict = judge_end(slot, seen_of(frame));
     if (verdict != Verdict::kNotItsTurn && !runs_on)
       verdict = std::min(verdict, judge_start(*slot, frame));
@@ -147,6 +192,7 @@ Switcher::Choice Switcher::choose(const std::string& feed, const Frame& frame) {
     on_ = slot->turn;
     given_ = seen_of(frame);
     passed_over_.erase(feed);
+    set_back_.clear();
     return choice;
   }
   if (refusal == Verdict::kNotItsTurn) passed_over_[feed] = frame.capture_utc;

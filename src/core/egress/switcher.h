@@ -49,7 +49,7 @@ class Switcher {
 
   /// In the order of their times, no two of which are equal.
   void set_schedule(const std::vector<Turn>& turns);
-  /// Shows it each feed's frames in order, as soon as they are cued. It ignores repeats.
+  /// Shows it each feed's frames as soon as they are cued. It ignores repeats.
   void foresee(const std::string& feed, const Frame& frame);
   /// For each frame, when it is due.
   Choice choose(const std::string& feed, const Frame& frame);
@@ -62,7 +62,11 @@ class Switcher {
     UtcTime capture{};
     Duration span{};
     Duration latency{};
+    TimelineId timeline{};
+    FrameNumber first_lost = 0;
+    bool may_cut_in = false;
 
+    [[nodiscard]] std::pair<Epoch, FrameNumber> name() const { return {epoch, number}; }
     static auto fields(auto& self) {
       return std::tie(self.epoch, self.number, self.capture, self.span, self.latency);
     }
@@ -88,6 +92,10 @@ class Switcher {
   using Slots = std::vector<Slot>;
 
   static Seen seen_of(const Frame& frame);
+  /// Takes the frames that follow on, and those up to `due` whatever is missing before them.
+  void catch_up(const std::string& feed, std::pair<Epoch, FrameNumber> due);
+  void watch(const std::string& feed, const Seen& frame);
+  void mind_corrected_date(const std::string& feed, const Frame& frame);
   /// Whether that turn has begun by a frame of its feed, and this edge may show it from there on.
   [[nodiscard]] Verdict judge_start(const Slot& slot, const Frame& frame) const;
   /// Whether a frame of `slot`'s feed comes before the end of that turn.
@@ -100,6 +108,10 @@ class Switcher {
 
   Slots slots_;
   std::map<std::string, Seen> newest_;
+  /// By feed: frames that were cued beyond one that may yet be repaired.
+  std::map<std::string, std::map<std::pair<Epoch, FrameNumber>, Seen>> ahead_;
+  /// By feed: the capture of the first frame since any passed that is dated well before that one.
+  std::map<std::string, UtcTime> set_back_;
   /// By feed: the capture of the last frame that was out of turn, unless one has passed since.
   std::map<std::string, UtcTime> passed_over_;
   Turn on_;

@@ -64,7 +64,9 @@ struct Site {
     for (size_t index = 0, cued = 0; index < all.size(); ++index) {
       const auto& [feed, frame] = all[index];
       for (; cued < all.size() && due_date(all[cued].frame) < due_date(frame) + 200ms; ++cued) {
-        if (!lacks(cued)) switcher.foresee(all[cued].feed, all[cued].frame);
+        if (!lacks(cued) && cued != comes_late) switcher.foresee(all[cued].feed, all[cued].frame);
+        if (comes_late && cued == *comes_late + 4)
+          switcher.foresee(all[*comes_late].feed, all[*comes_late].frame);
       }
       if (lacks(index)) continue;
       const Switcher::Choice choice = switcher.choose(feed, frame);
@@ -81,6 +83,8 @@ struct Site {
 
   using Sent = std::map<size_t, std::vector<io::RtpHeader>>;
   bool has_twin;
+  /// It is cued after the next frame of its feed.
+  std::optional<size_t> comes_late;
   Switcher switcher;
   ChannelNumbering numbering;
   Cutter cutter{Cutter::Settings{.datagrams{.is_rtp = true}}};
@@ -320,6 +324,54 @@ TEST(Switcher, AnEdgeThatStartsAfterAMatchKnowsThatItsFirstFeedOnlyWaits) {
   site.play(all, [&](size_t index) { return index < 900 || all[index].feed == "b"; });
   EXPECT_TRUE(site.whole.empty());
   EXPECT_TRUE(site.unsure.empty());
+}
+
+TEST(Switcher, AFrameThatIsRepairedInTimeIsNoHole) {
+  const Offers all = two_feeds();
+  Site sound(there_and_back());
+  sound.play(all);
+  Site repaired(there_and_back());
+  repaired.comes_late = sound.cuts[0] - 3;
+  ASSERT_EQ(all[*repaired.comes_late].feed, "b");
+  repaired.play(all);
+  EXPECT_EQ(repaired.whole, sound.whole);
+}
+
+TEST(Switcher, AFeedThatANewSourceCountsAfreshIsCutToLikeAnyOther) {
+  Offers all = two_feeds();
+  for (auto& [feed, frame] : all) {
+    if (feed == "b" && frame.capture_utc < kStart + 3s)
+      std::tie(frame.epoch, frame.timeline) = std::pair(9, TimelineId{9});
+  }
+  Site site(there_and_back());
+  site.play(all);
+  EXPECT_EQ(site.cuts.size(), 2U);
+  EXPECT_TRUE(site.unsure.empty());
+}
+
+TEST(Switcher, ATurnHoldsWhenTheDateStepsALittleBack) {
+  Offers all = two_feeds();
+  const std::vector<Turn> turns{{{}, "a"}, {kStart + 6s, "b"}};
+  Site sound(turns);
+  sound.play(all);
+  Switcher switcher;
+  switcher.set_schedule(turns);
+  for (size_t index = 0; index < all.size(); ++index) {
+    if (index > sound.cuts[0]) all[index].frame.capture_utc -= 1900ms;
+    const bool passes = switcher.choose(all[index].feed, all[index].frame).passes();
+    ASSERT_TRUE(index < sound.cuts[0] || passes == sound.whole.contains(index));
+  }
+}
+
+TEST(Switcher, ItGoesBackToTheRightTurnWhenAWrongDateIsCorrected) {
+  Switcher switcher;
+  switcher.set_schedule({{kStart, "a", kStart + 1h}, {kStart + 3h, "b"}});
+  for (auto& [feed, frame] : two_feeds()) {
+    const Duration since = frame.capture_utc - kStart;
+    if (since < 10s) frame.capture_utc += 3h;
+    const bool passes = switcher.choose(feed, frame).passes();
+    ASSERT_TRUE(since < 13s || passes == (feed == "a"));
+  }
 }
 
 TEST(Switcher, NumbersRunOnFromAMatchThatHasEnded) {
