@@ -12,4 +12,6 @@ report has the dark time as `standby_seconds`. The control passes.
 **Cause** (by reading). `Switcher::choose` (src/core/egress/switcher.cpp) refuses any `slot < on`. Frames with the wrong date move `on_` to the later
 match, and nothing moves it back, so the channel should stay dark until that match begins.
 
-**Not yet mended.** `tests/cases/matchday/corrected-date-darkens-channel.py` shows it.
+**Fix.** When frames have been dated over 5 s before the turn that is on for a second, and none has passed, the switcher forgets its place.
+
+**Tests.** `tests/cases/matchday/corrected-date-darkens-channel.py`, and `Switcher.ItGoesBackToTheRightTurnWhenAWrongDateIsCorrected`.

@@ -17,4 +17,6 @@ still being repaired. `Switcher::foresee` (src/core/egress/switcher.cpp) assumes
 a repeat. So `first` is never set, the old feed is `kUnsure`, and the cut is `kJoins`. Any repair in the last 200 ms should do it. A hole is one only
 once its deadline has passed.
 
-**Not yet mended.** `tests/cases/record/late-repair-breaks-channels-cut.py` shows it.
+**Fix.** Frames that are cued beyond a missing one wait. It is a hole only once a later frame is due.
+
+**Tests.** `tests/cases/record/late-repair-breaks-channels-cut.py`, and `Switcher.AFrameThatIsRepairedInTimeIsNoHole`.

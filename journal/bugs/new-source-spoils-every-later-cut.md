@@ -17,4 +17,6 @@ whose (epoch, number) is not above it. The new source's timeline starts at a low
 never set, until the edge restarts. `newest_` should be dropped when the timeline changes. The trigger is that of
 new-source-between-matches-parts-twins; the stale state is another.
 
-**Not yet mended.** `tests/cases/record/new-source-spoils-every-later-cut.py` shows it.
+**Fix.** The switcher forgets a feed's newest frame when the timeline changes, or a lower number comes with a much later date.
+
+**Tests.** `tests/cases/record/new-source-spoils-every-later-cut.py`, and `Switcher.AFeedThatANewSourceCountsAfreshIsCutToLikeAnyOther`.

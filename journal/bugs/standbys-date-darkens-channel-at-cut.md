@@ -14,4 +14,7 @@ picture that is no keyframe (once). docs/feeds.md asks for agreeing dates only f
 2 s of difference in silence. So `capture_utc` steps back, and `Switcher::slot_of` (src/core/egress/switcher.cpp) finds no turn for frames of the feed
 that is already on. A turn that has begun should hold by frame order, or the new leader should carry the feed's date on.
 
-**Not yet mended.** `tests/cases/record/standbys-date-darkens-channel-at-cut.py` shows it.
+**Fix.** The turn that is on also takes frames that are dated up to 5 s before its time. The cut at no keyframe after a step forward was not looked
+into.
+
+**Tests.** `tests/cases/record/standbys-date-darkens-channel-at-cut.py`, and `Switcher.ATurnHoldsWhenTheDateStepsALittleBack`.

@@ -212,7 +212,11 @@ TEST(RandomDays, TwinsAirWhatTheModelSaysUnderTheSameNumbers) {
     const std::array twins{trial.edge(250ms).given, trial.edge(250ms).given};
     bool was_all_owed = true;
     for (size_t index = 0; index < trial.frames.size(); ++index) {
-      was_all_owed &= trial.aired[index] == trial.is_owed(index);
+      // Twins that had yet to draw a feed cannot know that none of it aired.
+      const auto& hasty = trial.day.model().hasty_switches();
+      was_all_owed &=
+          trial.aired[index] == trial.is_owed(index) &&
+          (hasty.empty() || seconds_at(due_date(trial.frames[index].second)) < hasty.front());
       for (const auto& given : twins) {
         ASSERT_TRUE(given.contains(index) ? trial.may_air(index) : !trial.is_owed(index))
             << (trial.aired[index] ? "lacks " : "gave ") << trial.story(index);

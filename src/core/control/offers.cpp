@@ -38,7 +38,9 @@ Spans add_matches(const Decisions& decisions, NodeId edge, const std::string& fe
     if (is_bought) drawn = drawn | (spans_of(std::array{match->right()}) - trimmed(off, 0s, kLead));
     for (const auto& [from, to] : is_bought ? on : on& in_hand) {
       const bool resumes = std::ranges::count(breaks, from, &Period::until) > 0;
-      offers.push_back({match->name, match->period.from, feed, {from, to}, resumes});
+      // A timed right lacks its last frames, so no twin can tell that it has stopped on the last.
+      const bool is_cut_short = to != on.after(from)->to;
+      offers.push_back({match->name, match->period.from, feed, {from, to}, resumes, is_cut_short});
     }
   }
   return drawn;
