@@ -15,6 +15,7 @@
 #include "lab/excuses/gap_judge.h"
 #include "lab/real/child_process.h"
 #include "lab/real/loopback.h"
+#include "os/io/test_tools.h"
 #include "os/net/test_helpers.h"
 
 namespace lockstep {
@@ -366,34 +367,55 @@ TEST_F(ApplyTest, AHostThatLosesItsDiskComesBackWithAllThatWasApplied) {
 }
 
 TEST_F(ApplyTest, ASourceThatLosesItsDiskAirsNothingOfItsFormerInput) {
-  constexpr ts::Pid kNewPid = 0x200;
-  ts::TestStream encoder(
-      {.video_pid = kNewPid, .pcr_pid = kNewPid, .picture_bytes = 500, .keyframe_bytes = 2000});
-  std::ofstream(path("main/new.ts")) << text_of(ts::joined(encoder.frames(240)));
-  const auto has_aired = [this](ts::Pid pid, size_t since) {
+  constexpr std::array<ts::Pid, 2> kPids{0x200, 0x201};
+  const std::array ports{loopback.next_host().to_string(), loopback.next_host().to_string()};
+  const auto encode_to = [&](const std::stop_token& stop, size_t which) {
+    const ts::Pid pid = kPids.at(which);
+    ts::TestStream stream(
+        {.video_pid = pid, .pcr_pid = pid, .picture_bytes = 500, .keyframe_bytes = 2000});
+    const io::TestSocket socket;
+    for (const LocalTime began = local_now(); !stop.stop_requested();) {
+      socket.send(ports.at(which), stream.next_frame());
+      std::this_thread::sleep_for(began + stream.time() - local_now());
+    }
+  };
+  const std::array encoders{std::jthread(encode_to, 0), std::jthread(encode_to, 1)};
+  const auto has_aired = [&](size_t which, size_t since) {
     const std::string aired = text_in(path("oslo/final.ts"));
     const ByteView bytes = bytes_of(aired);
     for (size_t at = since - (since % 188); at + 188 <= bytes.size(); at += 188) {
-      if (((bytes[at + 1] % 32) * 256) + bytes[at + 2] == pid) return true;
+      if (((bytes[at + 1] % 32) * 256) + bytes[at + 2] == kPids.at(which)) return true;
     }
     return false;
   };
-  edit("../clip.ts", "new.ts");
+  edit("file:../clip.ts?loop=1", "udp://" + ports[0]);
+  command("plan cup.toml");
+  push("main");
+  edit(ports[0], ports[1]);
   command("apply cup.toml");
-  ASSERT_TRUE(eventually([&] { return has_aired(kNewPid, 0); }));
+  ASSERT_TRUE(eventually([&] { return has_aired(1, 0); }));
   hosts.erase("main");
   const size_t at_loss = text_in(path("oslo/final.ts")).size();
   fs::remove_all(path("main/node.state"));
-  // Alone, it takes the lead with the input of its own file.
-  for (auto& [name, host] : hosts) host.signal(SIGSTOP);
   start("main");
-  std::this_thread::sleep_for(3s);
-  for (auto& [name, host] : hosts) host.signal(SIGCONT);
   EXPECT_TRUE(comes_to_match());
+  // By then, what it sent before it matched has been played.
   std::this_thread::sleep_for(1500ms);
   const size_t at_match = text_in(path("oslo/final.ts")).size();
-  EXPECT_TRUE(eventually([&] { return has_aired(kNewPid, at_match); }));
-  EXPECT_FALSE(has_aired(ts::TestStreamShape{}.video_pid, at_loss));
+  EXPECT_TRUE(eventually([&] { return has_aired(1, at_match); }));
+  EXPECT_FALSE(has_aired(0, at_loss));
+}
+
+TEST_F(ApplyTest, ASitesEditOfItsViewersHidesNoRestartThatThePlanNeeds) {
+  edit("oslo = {", "oslo = { viewers = { listen = '127.0.0.1:0', open = true, threads = 1 },");
+  command("apply cup.toml");
+  start("oslo");
+  ASSERT_TRUE(comes_to_match());
+  std::ofstream(path("oslo/local.toml")) << "viewers.max_connections = 9\n";
+  command("reload ../oslo/node.toml");
+  command("apply cup.toml --check");
+  edit("threads = 1", "threads = 2");
+  EXPECT_THAT(command("apply cup.toml"), ContainsRegex("Restart ..viewers.*: oslo\n"));
 }
 
 TEST_F(ApplyTest, AChannelThatAPlanAddsPlaysWithoutARestart) {
