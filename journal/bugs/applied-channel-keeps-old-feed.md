@@ -11,4 +11,6 @@ afterwards.
 **Cause** (by reading). As applied-channel-stays-dark: `Runtime::apply` (src/app/program/reload.cpp) leaves `config_.channel` as it was at the start,
 and `FeedEnds::run_channel` schedules from that.
 
-**Not yet mended.** `tests/cases/plans/applied-channel-keeps-old-feed.py` shows it.
+**Fix.** See [applied-channel-stays-dark](applied-channel-stays-dark.md).
+
+`tests/cases/plans/applied-channel-keeps-old-feed.py` shows it.

@@ -14,4 +14,7 @@ control, a restart, passes.
 channel. applied-channel-keeps-old-feed and thumbnails-outlast-their-ban have the same cause. A mend for all: take the fresh config, and keep only the
 keys that need a restart.
 
-**Not yet mended.** `tests/cases/plans/applied-channel-stays-dark.py` shows it.
+**Fix.** A reload takes up the channel and `status.check_content`. They were the only settings that the running node read from its first
+configuration, and that `keys_needing_restart` does not list.
+
+`ApplyTest.AChannelThatAPlanAddsPlaysWithoutARestart` and `tests/cases/plans/applied-channel-stays-dark.py` show it.

@@ -12,4 +12,7 @@ leaked key plays on. The control passes.
 **Cause** (by reading). `Application::admit` (src/app/apply/commands.cpp) makes no keys without the admitting key, or if any key file is lost.
 `need_for_keys`, which should then refuse, does not compare `public_key`. Nor does `Expectation` (standing.cpp).
 
-**Not yet mended.** `tests/cases/plans/applied-public-key-revokes-nothing.py` shows it.
+**Fix.** `apply` and `--check` compare each `public_key` with the admitted one, so an operator is refused. For the owner, another host's missing file
+no longer stops the revocation; see [missing-key-file-stops-renewals](missing-key-file-stops-renewals.md).
+
+`ApplyTest.OnlyTheAdmittingKeyAppliesANewPublicKey` and `tests/cases/plans/applied-public-key-revokes-nothing.py` show it.

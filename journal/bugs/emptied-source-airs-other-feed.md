@@ -12,4 +12,9 @@ controls got none.
 **Cause** (by reading). As returning-source-airs-other-feed. The source leads from its own old file before its part arrives
 (`PlanFollower::has_caught_up` holds back only edges), and `Input::set` (src/os/io/input.cpp) then keeps the old leg.
 
-**Not yet mended.** `tests/cases/plans/emptied-source-airs-other-feed.py` shows it.
+**Fix** and cost: see [returning-source-airs-other-feed](returning-source-airs-other-feed.md).
+
+**A wrong guess.** The first test gave the source looped files, and let it start while its peers were paused. `4bfc606f` passed that too, so it now
+has two encoders on UDP and running peers.
+
+`ApplyTest.ASourceThatLosesItsDiskAirsNothingOfItsFormerInput` and `tests/cases/plans/emptied-source-airs-other-feed.py` show it.

@@ -12,4 +12,7 @@ its decoder plays from 15 s on. With the argument `control`, the plan only adds 
 holds its outputs. Closing the `Runtime` waits for the hung disk, so the `ExitTimer` in `run_once` (src/app/program/node_commands.cpp) ends the
 process, and the part is forgotten. Each new start repeats that.
 
-**Not yet mended.** `tests/cases/plans/hung-disk-and-plan-end-edge.py` shows it.
+**Fix.** A node starts again only once its disk has answered the write of the new part. After 3 s without that, it plays on with what a reload can
+change, and its receipt asks for a restart. The decoder then got 900 of 900 frames.
+
+`tests/cases/plans/hung-disk-and-plan-end-edge.py` shows it.

@@ -11,4 +11,6 @@ from the start.
 **Cause** (by reading). `PlanFollower::note_reload` (src/app/program/plan_follower.cpp) drops every waiting key of a table that local.toml names, once
 that file has changed since the start. It does not ask whether the plan changed the key.
 
-**Not yet mended.** `tests/cases/plans/local-edit-hides-restart.py` shows it.
+**Fix.** A waiting key counts against the plan if it would also differ with local.toml as it was at the start.
+
+`ApplyTest.ASitesEditOfItsViewersHidesNoRestartThatThePlanNeeds` and `tests/cases/plans/local-edit-hides-restart.py` show it.

@@ -14,4 +14,9 @@ viewers, and oslo is given its new folder.
 `AppliedPlan::take_local_file` then throws `BadLocalFile`, also for the last good text, and `run_once` ends the node before it can fetch its part.
 Such keys could wait, as outputs wait for their feed.
 
-**Not yet mended.** `tests/cases/plans/lost-disk-makes-local-file-fatal.py` shows it.
+**Fix.** Where the node has no other local.toml to run with, a `[viewers]` without a port waits for one, with a caution.
+
+**A wrong guess.** At first it always waited, and `plans/bad-local-file-costs-frames` failed: a fresh edit that names no port is a mistake, and a
+reload still refuses it.
+
+`LocalFileTest.ItsViewersWaitForThePlansPort` and `tests/cases/plans/lost-disk-makes-local-file-fatal.py` show it.

@@ -13,4 +13,8 @@ passes. The nodes' own warnings of expiry should still show.
 (src/app/apply/commands.cpp) then drops its notes, and tells of the hindrance only if `need_for_keys` finds something. Akin to
 applied-public-key-revokes-nothing.
 
-**Not yet mended.** `tests/cases/plans/missing-key-file-stops-renewals.py` shows it.
+**Fix.** `apply` leaves alone only the host whose key file is missing, and names it. All other keys and folders are made as usual. That host's key is
+not renewed, since a key that is not where it was put may be anywhere. Refusing the whole plan was the other option, but owners who move each key file
+to its host could then apply nothing.
+
+`PlanTest.ApplyingRenewsEveryKeyButOneThatIsLostOrThatTheSetHasRevoked` and `tests/cases/plans/missing-key-file-stops-renewals.py` show it.

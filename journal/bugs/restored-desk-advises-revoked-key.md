@@ -12,4 +12,8 @@ revoked key. Installing it overwrites the only copy of the good one, and after a
 **Cause** (by reading). `Application::admit` (src/app/apply/commands.cpp) and `Roller::fits` (src/app/plan/rollout.cpp) go by the folder's revocations
 alone, though `read_running_table` has just fetched the set's into `revoked_`. The host's part is also sealed to the revoked key.
 
-**Not yet mended.** `tests/cases/plans/restored-desk-advises-revoked-key.py` shows it.
+**Fix.** `apply` judges the folder's keys by the set's revocations too. It names a revoked file, and does not renew it, which would have admitted the
+revoked secret again. A host now says only that its part is for another key, and `apply` gives the advice, by which of the two keys is newer. The part
+is still sealed to the revoked key, since a key that was replaced by hand relies on that (docs/security.md).
+
+`PlanTest.ApplyingRenewsEveryKeyButOneThatIsLostOrThatTheSetHasRevoked` and `tests/cases/plans/restored-desk-advises-revoked-key.py` show it.

@@ -12,4 +12,9 @@ after the backup withdraws a right, with `Done`, and oslo goes dark. The control
 **Cause** (by reading). `Application::revoke_the_unlisted` (src/app/apply/commands.cpp) revokes hosts that the running table lists. Operators are
 listed only in `.admitted`, and not in the log, so a restored folder never learns of them.
 
-**Not yet mended.** `tests/cases/decisions/restored-desk-keeps-operator.py` shows it.
+**Fix.** The owner's `apply` lists the operators' certificates in the log, in facts that stay with the servers. Whoever is listed there or has signed
+an entry, and is not in the plan, is revoked as an unlisted host is. An operator's `apply` is refused for it.
+
+**Left.** The log does not know of an operator who has signed nothing, and whom no `apply` of this release has listed.
+
+`ApplyTest.ARestoredFolderRevokesAnOperatorWhoWasAddedSince` and `tests/cases/decisions/restored-desk-keeps-operator.py` show it.

@@ -10,4 +10,7 @@ Right outcome: it "catches up when it returns, and restarts itself if it has to"
 **Cause** (by reading). `PlanFollower::note_reload` (src/app/program/plan_follower.cpp) sets `must_start_again_` only if `part->version <
 started_on_`, which compares the desk's date with the host's.
 
-**Not yet mended.** `tests/cases/plans/slow-date-skips-restart.py` shows it.
+**Fix.** A part counts as missed if it comes before the host has first caught up with its peers. The dates still count too, for a host whose first
+peers were behind as well.
+
+`tests/cases/plans/slow-date-skips-restart.py` shows it.

@@ -12,4 +12,11 @@ then withdraws oslo's right, and oslo goes dark. The control passes.
 **Cause** (by reading). `name_in_key` (src/app/keys/commands.cpp) adds the mark `@` only if `.admitted` or `ann.operator-key` lies beside the
 admitting key. Otherwise it revokes a host `ann` in silence. The node does not object either, though its log has entries by `@ann`.
 
-**Not yet mended.** `tests/cases/decisions/spare-key-revokes-no-operator.py` shows it.
+**Fix.** A server refuses the revocation of a name that it knows only as an operator's, and says to write `@NAME`. `keys revoke` says so too whenever
+its folder does not know the name. Revoking both names was the other option, but a host and an operator may share one, and a revocation cannot be
+taken back.
+
+**Left.** An edge holds no log, and a server may not know of the operator ([restored-desk-keeps-operator](restored-desk-keeps-operator.md)). Then only
+`keys revoke` tells.
+
+`ApplyTest.ARestoredFolderRevokesAnOperatorWhoWasAddedSince` and `tests/cases/decisions/spare-key-revokes-no-operator.py` show it.

@@ -11,4 +11,6 @@ the source is restarted afterwards.
 **Cause** (by reading). As applied-channel-stays-dark: `Runtime::review_content` (src/app/program/runtime.cpp) reads `config_.status.checks_content`,
 which no reload changes, and `keys_needing_restart` (src/app/config/config.cpp) does not compare it.
 
-**Not yet mended.** `tests/cases/plans/thumbnails-outlast-their-ban.py` shows it.
+**Fix.** See [applied-channel-stays-dark](applied-channel-stays-dark.md).
+
+`tests/cases/plans/thumbnails-outlast-their-ban.py` shows it.
