@@ -10,8 +10,6 @@ namespace lockstep {
 namespace {
 
 constexpr std::string_view kSwitches = "switches";
-/// An entry takes up to 2.5 s to reach every site over bad lines.
-constexpr Duration kLeastNotice = 3s;
 constexpr Duration kUsualNotice = 5s;
 /// By then every site has played the cut.
 constexpr Duration kSettledAfter = 2min;
@@ -76,7 +74,7 @@ std::vector<Turn> switches_of(const FactMap& facts, std::string_view edge) {
 Change change_of_switch(const FactMap& facts, const SwitchOrder& order, UtcTime date) {
   const UtcTime at =
       order.at.value_or(std::chrono::ceil<std::chrono::seconds>(date + kUsualNotice));
-  if (at < date + kLeastNotice) {
+  if (at < date + kNotice) {
     throw RefusedChange(fmt::format("it is {} now, and every site must hear of a switch 3 s before",
                                     date_text(date)));
   }
@@ -93,7 +91,7 @@ Change change_of_switch(const FactMap& facts, const SwitchOrder& order, UtcTime 
                 .date = date};
   if (order.at || !order.cancels) change.summary += " at " + date_text(at);
   const auto is_cancelled = [&](const Turn& turn) {
-    return turn.feed == order.feed && turn.at >= date + kLeastNotice &&
+    return turn.feed == order.feed && turn.at >= date + kNotice &&
            turn.at == order.at.value_or(turn.at);
   };
   const UtcTime settled = settled_before(table, date);
@@ -115,10 +113,6 @@ Change change_of_switch(const FactMap& facts, const SwitchOrder& order, UtcTime 
   }
   if (change.edits.empty()) throw RefusedChange("no such switch is 3 s or more away");
   return change;
-}
-
-bool may_be_switched_unheard(LocalTime out_of_touch_since, LocalTime captured) {
-  return captured - kLeastNotice > out_of_touch_since;
 }
 
 SwitchedEdges switches_in(const FactMap& facts) {

@@ -23,10 +23,6 @@ Change change_of_switch(const FactMap& facts, const SwitchOrder& order, UtcTime 
 /// In the order of their times.
 std::vector<Turn> switches_of(const FactMap& facts, std::string_view edge);
 
-/// Whether a switch that an edge has missed, by being out of touch since then, could apply to a
-/// frame.
-bool may_be_switched_unheard(LocalTime out_of_touch_since, LocalTime captured);
-
 /// The edges of each switch that the facts hold, by its time and feed.
 using SwitchedEdges = std::map<std::pair<UtcTime, std::string>, std::vector<std::string>>;
 SwitchedEdges switches_in(const FactMap& facts);
