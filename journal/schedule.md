@@ -3,7 +3,7 @@
 ## The problem
 
 A channel's turns, and the end of a match with no `until`, were worked out from today's table of rights. The table does not say when it was made, so each grant,
-withdrawal or plan rewrote the day from its start. Eighteen scripts showed it with no fault at all: blackouts that ended or never did, dark channels, matches given away.
+withdrawal or plan rewrote the day from its start. Many scripts showed it with no fault at all: blackouts that ended or never did, dark channels, matches given away.
 
 ## Where the past is kept
 
@@ -16,6 +16,9 @@ withdrawal or plan rewrote the day from its start. Eighteen scripts showed it wi
 
 `keep_past` stores that fact only where the channel would otherwise stand differently, and doubles how far back it reaches until the replay gives the same standing.
 A source may sign `extend` but no fact of an edge's, so an `extend` after the end stores the break among the feed's controls.
+
+A rights file is signed beforehand, and its entry may hold no edits. So there each server works the facts out from the entry's date. A server of an earlier release would not, and
+would then fail to prove its views. Servers therefore tell each other whether they hear one, and until none does, a file stores no past.
 
 What a change brings counts from 5 s after its date, the time in which every site can draw a feed. What it takes goes at once. A notice for `end` would make the next
 cut alike even at a site that hears late, but would put seconds of silence between two matches. Such a site waits for the next keyframe instead.

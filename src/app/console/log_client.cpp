@@ -97,8 +97,8 @@ DeskAnswer LogClient::propose(const DeskRequest& request, std::string summary) {
 DeskAnswer LogClient::decide(const Signer& signer, const std::function<Change()>& draft,
                              const std::function<bool()>& is_awaited) {
   for (const LocalTime end = local_now() + kContention;;) {
-    read(DeskRequest::Kind::kSettle);
-    Change change = draft();
+    const bool can_all_keep_past = read(DeskRequest::Kind::kSettle).can_all_keep_past;
+    Change change = keeping_past(draft(), can_all_keep_past);
     // A caller that is here now was here when the head was read, so its later commands follow this.
     if (!is_awaited()) return abandoned();
     change.date = date_;

@@ -331,6 +331,21 @@ TEST_F(ControlTest, AFileNeedsNoVoteUntilThereAreKeepersAndNeverUndoesACommand) 
   EXPECT_TRUE(source.allows("rome") && !source.allows("oslo"));
 }
 
+TEST_F(ControlTest, AFileThatDropsAPlayedMatchReopensNoOther) {
+  const UtcTime kick_off = kTestDate - 2h;
+  Rights table{.matches = {{"semi", {"cup"}, {kTestDate - 4h}},
+                           {"friendly", {"cup"}, {kick_off, kTestDate - 1h}}},
+               .match_grants = {{"semi", {"rome"}}}};
+  const RightsFile first = RightsFile::sign(table, test_authority(), kTestDate);
+  ASSERT_EQ(ask(source, {.kind = Asked::kFile, .file = first}).outcome.kind, kDone);
+  table.matches.pop_back();
+  north.control.file(network.now,
+                     RightsFile::sign(table, test_authority(), kTestDate, first.as_previous()));
+  network.run_for(3s);
+  EXPECT_EQ(south.control.table()->matches.size(), 1U);
+  for (const Member* member : {&source, &south, &rome}) EXPECT_FALSE(member->allows("rome"));
+}
+
 TEST_F(ControlTest, AFileDropsAndRestoresNoGrantThatAWiderOneCovers) {
   run(source, editing([](Rights& table) { table.grants = {{"cup", {"*", "oslo"}}}; }));
   const auto file_for = [&](std::vector<std::string> holders) {

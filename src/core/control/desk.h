@@ -83,11 +83,13 @@ struct DeskAnswer {
   bool has_lost_rights = false;
   /// Of the server's log, beside its entries.
   std::optional<Position> head;
+  /// See FiledDocument::keeps_past.
+  bool can_all_keep_past = false;
 
   static auto fields(auto& self) {
     return std::tie(self.number, self.outcome, self.date, self.entries, self.revocations,
                     self.summary, self.keepers, self.candidacies, self.generation,
-                    self.has_lost_rights, self.head);
+                    self.has_lost_rights, self.head, self.can_all_keep_past);
   }
 };
 

@@ -17,10 +17,11 @@ struct SumsMessage {
   Position position;
   bool is_unstored = false;
   bool has_open_vote = false;
+  Gossip::Release release = Gossip::Release::kEarlier;
 
   static auto fields(auto& self) {
     return std::tie(self.buckets, self.sums, self.is_established, self.position, self.is_unstored,
-                    self.has_open_vote);
+                    self.has_open_vote, self.release);
   }
 };
 
@@ -171,6 +172,23 @@ void Gossip::review_catching_up() {
   });
 }
 
+bool Gossip::hears_below(Release release) const {
+  return std::ranges::any_of(links_.peers(), [&](const Peer* peer) {
+    const auto known = neighbours_.find(peer->id);
+    return is_between_servers(*peer) && known != neighbours_.end() &&
+           known->second.release < release;
+  });
+}
+
+void Gossip::review_release(LocalTime now) {
+  const Release own =
+      hears_below(Release::kBesideEarlier) ? Release::kBesideEarlier : Release::kAmongItsLike;
+  if (std::exchange(release_, own) == own) return;
+  for (const Peer* peer : links_.peers()) {
+    if (is_between_servers(*peer)) ask(now, *peer, 0ns);
+  }
+}
+
 void Gossip::tick(LocalTime now) {
   review_awaited(now);
   review_catching_up();
@@ -230,6 +248,9 @@ void Gossip::handle_sums(LocalTime now, const Peer& from, ByteView body, bool is
   known.has_told_sums = true;
   if (from.role() != Role::kEdge) servers_word_at_ = now;
   known.is_established = told->is_established;
+  known.release = told->release;
+  const bool is_upgrading = std::min(known.release, release_) != Release::kAmongItsLike;
+  if (is_upgrading && is_between_servers(from)) review_release(now);
   if (is_answer) {
     if (!may_lead_) review_awaited(now);
     return;
@@ -242,7 +263,8 @@ void Gossip::send_sums(LocalTime now, const Peer& to, bool is_answer) {
   SumsMessage told{.is_established = now - kEstablishedAfter > first_link_at_,
                    .position = word_.position,
                    .is_unstored = !word_.is_stored,
-                   .has_open_vote = word_.has_open_vote};
+                   .has_open_vote = word_.has_open_vote,
+                   .release = release_};
   for (size_t bucket = 0; const std::uint32_t sum : revocations_.sums()) {
     if (sum != 0) told.sums.push_back(sum);
     told.buckets |= std::uint64_t{sum != 0 ? 1U : 0U} << bucket++;

@@ -3,6 +3,9 @@
 // No change alters what has begun or ended. The table says nothing of when it was made, so whatever
 // is worked out from it would change with it, back to the first day. A change therefore carries the
 // facts that keep the past as it was. Most changes need none.
+//
+// For a rights file each server works them out as it reads the log, and all must come to the same
+// bytes. So a change to what is stored needs a new field in FiledDocument.
 
 #include "core/log/entry.h"
 

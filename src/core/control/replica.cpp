@@ -156,7 +156,8 @@ void Replica::propose_file(LocalTime now) {
   }
   const auto draft = [this](LocalTime at) -> std::optional<SignedEntry> {
     if (standing_.kind != FileStanding::Kind::kSuccessor) return std::nullopt;
-    return clerk_.draft(at, change_of_file(log_.facts(), file_, false));
+    return clerk_.draft(at, keeping_past(change_of_file(log_.facts(), file_, false),
+                                         around_.gossip.can_all_keep_past()));
   };
   clerk_.submit(now, draft, 3s, [this](LocalTime /*at*/, const Outcome& outcome) {
     const std::string complaint = "the file's rights are not in force yet: " + outcome.reason;
@@ -222,6 +223,7 @@ DeskAnswer Replica::answer_with_log(LocalTime now, const DeskRequest& request) c
                     .head = log_.position()};
   for (const auto& [name, held] : around_.revocations.all())
     answer.revocations.push_back(held.record);
+  answer.can_all_keep_past = around_.gossip.can_all_keep_past();
   return answer;
 }
 
@@ -265,7 +267,7 @@ void Replica::sign_for(LocalTime now, const DeskRequest& request, Duration patie
                                   : change_for(at, request);
     *summary = change.summary;
     if (is_file && is_in_force(request.file, log_.facts())) return std::nullopt;
-    return clerk_.draft(at, change);
+    return clerk_.draft(at, keeping_past(change, around_.gossip.can_all_keep_past()));
   };
   const LocalTime deadline = now + patience;
   clerk_.submit(now, draft, patience, [=, this](LocalTime at, const Outcome& outcome) {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "core/control/old_records.h"
+#include "core/control/past.h"
 #include "core/control/views.h"
 
 namespace lockstep {
@@ -103,6 +104,7 @@ LogRules::Effect effect_of(const Change& change, const Context& context) {
     if (!document || !change.edits.empty()) throw RefusedChange("its document cannot be read");
     effect = document->file.empty() ? effect_of_old_records(document->old_records, context)
                                     : effect_of_file(*document, context);
+    if (document->keeps_past) keep_past(context.facts, effect.edits, change.date);
   } else if (!change.edits.empty() && context.author != nullptr &&
              !is_operator(context.author->name)) {
     check_sources_edits(change, context);
@@ -144,6 +146,14 @@ void carry_over_grants(const FactMap& before, const FactMap& after, Edit& undoin
 }
 
 }  // namespace
+
+Change keeping_past(Change change, bool are_servers_able) {
+  if (change.document.empty() || !are_servers_able) return change;
+  FiledDocument document = unpack<FiledDocument>(change.document).value();
+  document.keeps_past = true;
+  change.document = pack(document);
+  return change;
+}
 
 const LogRules& rules_of_decisions() {
   static constexpr LogRules kRules{effect_of,

@@ -16,9 +16,17 @@ struct FiledDocument {
   bool is_forced = false;
   /// What a server stored before the log. It counts only until there are keepers.
   std::vector<ControlRecord> old_records;
+  /// The file's edits are followed by those of keep_past(), at the Change's date. Earlier releases
+  /// would not make those.
+  bool keeps_past = false;
 
-  static auto fields(auto& self) { return std::tie(self.file, self.is_forced, self.old_records); }
+  static auto fields(auto& self) {
+    return std::tie(self.file, self.is_forced, self.old_records, self.keeps_past);
+  }
 };
+
+/// If the change is a rights file, and no server is of such a release.
+Change keeping_past(Change change, bool are_servers_able);
 
 const LogRules& rules_of_decisions();
 
