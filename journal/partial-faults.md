@@ -21,7 +21,21 @@ meanwhile, it is then left with too few to measure its line by, and they come ba
 The first version also held off one server's word on a source with two lines. `Room.ASourcesTwoThinLinesAddUp` failed with no frame
 missed. That word paces nobody until it has lasted anyway, so it is left alone.
 
-**Cost.** A source whose line falls below its feeds for good floods it for 650 ms longer. `feeds-source-sags` and
+An independent check of this change found that a sag of 1.5 s now cost more than before, since its limit came later and so held for
+longer. Frames not played in 20 such sags:
+
+| rule | frames |
+| --- | --- |
+| before | 1,779 |
+| no limit for 650 ms | 3,469 |
+| and trials without a pause for 4 s | 2,711 |
+| and the first trial at 1.8 times the limit | 1,503 |
+| the same, with no limit for 400 ms; for 250 ms | 2,049; 2,182 |
+
+With such trials for 2.5 s, which was chosen, 20 other seeds lost 1,212, against 2,267 before.
+
+**Cost.** With three feeds on a line that falls for good to room for two, frames not played in 12 seeds rose from 7,279 to 8,534. Of those
+that the line could have carried, 456 were missed instead of 70. A source whose line falls below its feeds for good floods it for 650 ms longer. `feeds-source-sags` and
 `source-sags-to-the-least` missed nothing in 10 seeds, before or after.
 
 ## A seat that is not used

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "core/base/random.h"
 #include "lab/sim/test_seeds.h"
 
@@ -60,6 +62,17 @@ TEST(PartialFault, NorWithSeveralFeeds) {
     return {"seconds=5", "feed.mbps=2", "extra_feed=[{name='b', regions=['na', 'eu']}]",
             fmt::format("fault.0.mbps={}", random.between(0.3, 3.5))};
   });
+}
+
+TEST(PartialFault, TheCostOfALongerSagEndsWithIt) {
+  const auto sag = [](Random& /*random*/) -> Overrides {
+    return {"seconds=8", "feed.mbps=3", "source={region='na'}",
+            "fault=[{at_s=1, scatter_s=1, for_s=[1, 2], do='throttle', node='source', mbps=2.5}]",
+            "fault.0.queue_ms=100"};
+  };
+  const std::vector<std::uint64_t> counts = not_played("one-seat", 16, sag);
+  // Three sites may lose half of the mean sag each.
+  EXPECT_LT(std::reduce(counts.begin(), counts.end()), 16 * 3 * 45);
 }
 
 TEST(PartialFault, APathWithHeavyLossIsLeftLikeOneThatIsCut) {

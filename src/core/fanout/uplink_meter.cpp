@@ -40,6 +40,8 @@ constexpr Duration kStaleAfter = 1500ms;
 constexpr Duration kForgetAfter = 2s;
 /// The longest dropout that costs no frame.
 constexpr Duration kLongestDip = 650ms;
+/// For so long after a dip began, its limit is tried boldly and without a pause.
+constexpr Duration kLongestSag = 2500ms;
 
 }  // namespace
 
@@ -53,6 +55,10 @@ void UplinkMeter::note_turn(LocalTime now, std::uint64_t bytes_sent, Held held) 
       held == Held::kThoseInNeed || (held != Held::kNobody && now > confirmed_at_ + kTrialEvery);
   deliveries_.note_sent(now, bytes_sent);
   (is_held ? in_use_at_ : unheld_at_) = now;
+  if (now < dipped_at_ + kLongestSag) {
+    trials_passed_ = std::max(trials_passed_, 1);
+    next_trial_ = now;
+  }
   if (!limit_ || trial_ || cut_ || is_stale(now) ||
       now < std::max({next_trial_, unheld_at_ + kHeldBeforeTrial, drain_.until()}))
     return;
