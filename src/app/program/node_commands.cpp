@@ -54,7 +54,7 @@ bool run_once(const std::string& file, AppliedPlan& applied, const Signals& sign
   ExitTimer exit_timer([&](const char* awaited) {
     log.report({Severity::kWarning, "stop_cut_short",
                 fmt::format("ending without waiting longer for {}", awaited)});
-    if (handover.is_committed()) was_told_to_stop = handover.finish([] { return false; });
+    if (handover.is_committed()) was_told_to_stop = handover.finish([&] { return signals.next(); });
     // The service starts a node again only if it has failed.
     log.end_process(was_told_to_stop ? 0 : 1);
   });

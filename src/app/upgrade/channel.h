@@ -45,9 +45,11 @@ struct UpgradeMessage {
   std::string text;
   Bytes state;
   std::vector<Socket> sockets;
+  /// With kReady: it will say kAlive back.
+  bool answers = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.step, self.text, self.state, self.sockets);
+    return std::tie(self.step, self.text, self.state, self.sockets, self.answers);
   }
 };
 

@@ -141,8 +141,8 @@ void Handover::install(Successor& next, bool needs_proof) {
       throw std::runtime_error("it did not get the feed in time");
     listen_until(next, kForever, tend);
     listen_until(next, kProbation, [&] { return !tend(); });
-    const int answers = next.answers();
-    listen_until(next, kForever, [&] { return tend() && next.answers() > answers; });
+    const LocalTime proved_at = local_now();
+    listen_until(next, kForever, [&] { return tend() && !next.may_have_hung_by(proved_at); });
   }
   listen_until(next, kForever, tend);
   next.let_go();

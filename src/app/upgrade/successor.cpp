@@ -8,6 +8,8 @@
 #include <array>
 #include <csignal>
 
+#include "os/net/os_clock.h"
+
 namespace lockstep {
 namespace {
 
@@ -73,14 +75,17 @@ void Successor::signal(int number) {
 void Successor::listen() {
   if (const std::optional<UpgradeMessage> message = channel_.receive(kListenFor)) {
     if (message->step == UpgradeStep::kFailed) throw std::runtime_error(message->text);
-    if (message->step == UpgradeStep::kReady) version_ = message->text;
+    if (message->step == UpgradeStep::kReady) {
+      version_ = message->text;
+      can_answer_ = message->answers;
+    }
     if (message->step != UpgradeStep::kWorking && message->step != UpgradeStep::kAlive) return;
     is_working_ = true;
-    ++answers_;
+    heard_at_ = local_now();
     unanswered_for_ = {};
     return send({UpgradeStep::kAlive});
   }
-  if (is_working_ && !is_told_to_stop_) unanswered_for_ += kListenFor;
+  if (is_working_ && can_answer_ && !is_told_to_stop_) unanswered_for_ += kListenFor;
   if (unanswered_for_ > kHungAfter) throw std::runtime_error("it stopped answering");
   int status = 0;
   if (waitpid(id_, &status, WNOHANG) != id_) return;

@@ -29,8 +29,10 @@ class Successor {
   /// Set once it is ready.
   [[nodiscard]] const std::optional<std::string>& version() const { return version_; }
   [[nodiscard]] bool is_working() const { return is_working_; }
-  /// How often it has shown since then that it still runs.
-  [[nodiscard]] int answers() const { return answers_; }
+  /// Whether it has yet to show that it still ran at that time.
+  [[nodiscard]] bool may_have_hung_by(LocalTime time) const {
+    return can_answer_ && heard_at_ < time;
+  }
   /// It was told to stop, and has.
   [[nodiscard]] bool has_stopped() const { return has_stopped_; }
 
@@ -44,7 +46,8 @@ class Successor {
   bool is_ours_ = false;
   std::optional<std::string> version_;
   bool is_working_ = false;
-  int answers_ = 0;
+  bool can_answer_ = false;
+  LocalTime heard_at_ = kLongAgo;
   /// Time spent listening, which a stall of the whole host does not add to.
   Duration unanswered_for_{};
   bool is_told_to_stop_ = false;

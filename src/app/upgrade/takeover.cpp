@@ -42,7 +42,7 @@ Takeover::Takeover() {
 
 Bytes Takeover::await_turn(const std::string& version) {
   if (!channel_ || std::exchange(has_had_turn_, true)) return {};
-  channel_->send({UpgradeStep::kReady, version});
+  channel_->send({.step = UpgradeStep::kReady, .text = version, .answers = true});
   return await(*channel_, UpgradeStep::kGo).state;
 }
 

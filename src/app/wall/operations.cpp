@@ -266,7 +266,7 @@ LocalTime Operations::next_wake(LocalTime now) const {
 }
 
 Bytes Operations::unconfirmed_entries() const {
-  std::vector<LateEntries> all;
+  std::vector<LateEntries> all = state_->leftovers_.held();
   for (const auto& [node, feed] : state_->feeds_)
     std::ranges::move(feed->leftovers(), std::back_inserter(all));
   return encode_body(all);

@@ -170,6 +170,15 @@ TEST(Switcher, AnUpgradeAtAnyMomentThatIsAllowedChangesNothing) {
   EXPECT_GT(allowed, 25);
 }
 
+TEST(Switcher, AnUpgradeWaitsForAFeedThatStartsLongAfterItsTurnBegan) {
+  const auto held_for = [](const std::string& /*feed*/) { return 1200ms; };
+  const std::vector<Turn> turns{{{}, "a"}, {kStart, "b"}};
+  EXPECT_TRUE(is_near_cut(turns, {}, kStart - 1h, held_for));
+  EXPECT_FALSE(is_near_cut(turns, turns[0], kStart - 1h, held_for));
+  EXPECT_TRUE(is_near_cut(turns, turns[0], kStart + 1h, held_for));
+  EXPECT_FALSE(is_near_cut(turns, turns[1], kStart + 1h, held_for));
+}
+
 TEST(Switcher, CutsAtTheFirstKeyframeFromTheNamedTimeAndNumbersRunOn) {
   for (const Duration latency : {500ms, 1200ms, 3000ms}) {
     const Offers all = two_feeds(1, latency);

@@ -26,6 +26,13 @@ void Leftovers::advance(LocalTime now) {
   }
 }
 
+std::vector<LateEntries> Leftovers::held() const {
+  std::vector<LateEntries> all;
+  for (const Pending& pending : pending_)
+    all.emplace_back(pending.held).first = pending.held.oldest;
+  return all;
+}
+
 void Leftovers::take_receipt(LocalTime now, const Parcel& parcel) {
   const auto opened =
       open_parcel<Receipt>(parcel.bytes, Role::kSource, host_.links().credentials().authority);

@@ -55,6 +55,8 @@ class Leftovers {
   void add(LocalTime now, LateEntries held);
   /// Call it some times a second.
   void advance(LocalTime now);
+  /// What no source is yet known to have on disk, as add() takes it.
+  [[nodiscard]] std::vector<LateEntries> held() const;
 
  private:
   struct Pending {
