@@ -16,3 +16,7 @@ which only fall_silent() and boot_of() call. The edge itself is refused from the
 **Fix.** The leader records the growing entry of a revoked edge, as it does of a silent one.
 
 **Test.** `TelemetryTest.WhatARevokedEdgeWasLastHeardToPlayIsOnRecord`.
+
+**It came back** when a plan's entry began to carry its revocations, and this script found that. The edge is now cut off before it hears
+that its right has gone, and plays the 1.2 s that it holds. The record took those frames for not owed, so about 33 were in no column. They are
+owed if the edge's last terms covered the moment of its revocation. `RevokedEdge.IsOwedAllThatItWasSent` shows it. It costs nothing.

@@ -641,7 +641,12 @@ void ClusterView::record_terms(Known& known, bool even_if_repeated) {
   // But one whose key has only just been read from the record was owed nothing meanwhile.
   if (is_revoked && before)
     entry.from -= known.key_guessed_at ? here_.feed_now() - *known.key_guessed_at : 1us;
-  if (is_revoked && here_.roll.allows(node.name, here_.feed, here_.date)) entry.untold = 1us;
+  // It never hears of a withdrawal that comes with its revocation.
+  const bool was_owed = before && std::ranges::any_of(before->periods, [&](const Span& period) {
+                          return period.from <= here_.date && here_.date < period.to;
+                        });
+  if (is_revoked && (was_owed || here_.roll.allows(node.name, here_.feed, here_.date)))
+    entry.untold = 1us;
   const bool is_guess = !is_revoked && node.key_issued == UtcTime{} && here_.roll.has_revoked(node);
   known.key_guessed_at = is_guess ? std::optional(here_.feed_now() + 10us) : std::nullopt;
 }

@@ -511,9 +511,14 @@ TEST_F(TelemetryTest, WhatARevokedEdgeWasLastHeardToPlayIsOnRecord) {
   EXPECT_EQ(played(), before + 1);
 }
 
-TEST_F(TelemetryTest, ARevokedEdgeIsOwedAllThatItWasSent) {
+/// Whether it loses its right in the same decision, as when a plan drops it.
+class RevokedEdge : public TelemetryTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Telemetry, RevokedEdge, testing::Bool());
+
+TEST_P(RevokedEdge, IsOwedAllThatItWasSent) {
   main_.status.latency = 1200ms;
   broadcast(8s, {&edge_});
+  if (GetParam()) cluster_.grants = {Rights::Grant{}};
   cluster_.revoked = "edge";
   edge_.cut_off = true;
   broadcast(15s, {&edge_});
