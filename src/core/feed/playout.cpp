@@ -230,7 +230,8 @@ std::optional<FeedTime> Playout::add(LocalTime now, LocalTime arrived, const Fra
 
 bool Playout::comes_late(LocalTime now, LocalTime arrived, const Frame& frame) const {
   if (!clock_.has_mapping() || ready_.contains(frame.number)) return false;
-  // But for an outage, the frame would have been cued long ago, however late it is read now.
+  if (now > arrived + FreezeWatch::kLongestRest) return false;
+  // But for an outage, the frame would have been cued, and played through so short a delay.
   if (is_stalled_by(kCutOff) || is_stalled_by(kSourceSilent)) arrived = now;
   return arrived + kTimeToVerify > std::max(due_of(frame), now - kLatestWriteStart);
 }

@@ -365,6 +365,15 @@ TEST_F(PlayoutTest, AFrameThatComesAtItsLastMomentAfterACutIsTheCutsLoss) {
   EXPECT_THAT(told("gap"), ElementsAre("skipped frames 1 to 50: cut off from the feed"));
 }
 
+TEST_F(PlayoutTest, AFrameThatWaitedThroughAFreezeAfterACutIsTheHostsLoss) {
+  add(0);
+  run_for(1s, false);
+  now += unread_for = 500ms;
+  add(50);
+  run_for(1s, false);
+  EXPECT_THAT(told("gap"), testing::Contains("skipped frames 50 to 50: this host woke too late"));
+}
+
 TEST_F(PlayoutTest, AHostThatNeverStallsIsNeverBlamedForAFrameThatComesLate) {
   Random random(1);
   add(0);
