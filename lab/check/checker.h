@@ -42,6 +42,8 @@ class Checker {
   void slate_has(const Sighting& frame);
   /// Likewise, whatever follows its picture, as the input's tables do at a slate's end.
   void slate_has_picture(const Sighting& frame);
+  /// The slate is these frames, in a loop with so long between two pictures.
+  void slate_loops(const std::vector<Sighting>& frames, Duration step);
   [[nodiscard]] bool is_slate(std::uint64_t hash) const;
   void frame_output(NodeIndex edge, const Sighting& frame, size_t feed = 0);
   /// The site of `edge`, its first host, is then judged by these frames alone.

@@ -46,6 +46,15 @@ struct ChannelFrame {
   std::uint16_t next_sequence = 0;
 };
 
+/// A picture of a looped file, as an edge played it.
+struct LoopOutput {
+  TrueTime time{};
+  /// Its place in the clip.
+  size_t picture = 0;
+  /// How many of the feed's own frames the edge had played by then.
+  std::uint64_t feeds_frames = 0;
+};
+
 /// A "gap" line; or a "playing" line, whose frame is `first`.
 struct NumberedLine {
   TrueTime when{};
@@ -68,6 +77,7 @@ struct NodeRecord {
   std::optional<size_t> first_slot;
   /// When it played a frame of the slate.
   std::vector<TrueTime> slate_outputs;
+  std::vector<LoopOutput> loop_outputs;
   /// When it played, under a number of its own, the very bytes that the frame before had lacked.
   std::vector<TrueTime> rest_outputs;
   /// Where it played both encoders' frames; `outputs` has the second.
@@ -127,6 +137,9 @@ struct Record {
   std::unordered_map<std::uint64_t, std::uint64_t> remuxed;
   std::set<std::uint64_t> slate;
   std::set<std::uint64_t> slate_pictures;
+  /// Of a slate that is a looped file: each picture's place by its hash, and the time between two.
+  std::unordered_map<std::uint64_t, size_t> loop_pictures;
+  Duration loop_step{};
   std::vector<NodeRecord> nodes;
   std::vector<Fault> faults;
   /// What came out of a real merge of two hosts' RTP, by the site's first host.
@@ -190,6 +203,8 @@ void audit_floods(const Record& record, Report& report, Breaches& breaches);
 void add_line_figures(const Record& record, Measured measured, Report& report);
 /// That each edge logged exactly the frames that it skipped.
 void audit_gaps(const Record& record, Breaches& breaches);
+/// The order and the pace of a slate's pictures.
+void audit_slates(const Record& record, Breaches& breaches);
 /// That each channel gave every feed in its turn, and cut where the others did. Takes all feeds.
 void audit_switches(const World& world, const std::vector<Record>& records, Report& report);
 

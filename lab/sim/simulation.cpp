@@ -36,8 +36,10 @@ class Simulation {
       }
     }
     if (world.scenario().source.input.has_slate()) {
+      std::vector<Sighting> frames;
       for (const Bytes& frame : Encoder::slate(world))
-        checker_.slate_has(sighting_of(frame, video_pid_of(0)));
+        frames.push_back(sighting_of(frame, video_pid_of(0)));
+      checker_.slate_loops(frames, Duration(1s) / Encoder::kSlateFps);
     }
     for (const Fault& fault : world.faults()) plan_fault(fault);
     plan_clock_readings();
