@@ -13,4 +13,6 @@ A race: the script failed 3 of 3 (it tries three times); control passed 2 of 2.
 process's numbering `is_in_hole`, because `Numbering::time_since` compares the match's DTS with the slate's, and `carry_on` adopts the old numbers.
 `Packager::follow` then refuses them for 10 s.
 
-**Not yet mended.** `tests/cases/viewers/restart-onto-slate-steps-hls-back.py` shows it.
+**Fix.** The slate has left the legs ([slate-at-the-leader.md](../slate-at-the-leader.md)). The numbering forgets the stream's stamps at each of its ends. The script passed afterwards, but the race was not traced again.
+
+**Test.** `tests/cases/viewers/restart-onto-slate-steps-hls-back.py` shows it.

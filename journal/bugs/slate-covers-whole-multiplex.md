@@ -12,4 +12,6 @@ no slate none is lost (2 of 2).
 (`LegPictures::choose_pid`). `Tables::note_unit_start` (src/core/ts/tables.cpp) moves to the next program only after 120 of its pictures, which is 4.8
 s at 25 a second, while the slate waits 1 s. `StreamHealth::time_without_pictures` already counts every program's video.
 
-**Not yet mended.** `tests/cases/inputs/slate-covers-whole-multiplex.py` shows it.
+**Fix.** The slate has left the legs ([slate-at-the-leader.md](../slate-at-the-leader.md)). It stays down while any program of any leg brings pictures.
+
+**Test.** `tests/cases/inputs/slate-covers-whole-multiplex.py` shows it.

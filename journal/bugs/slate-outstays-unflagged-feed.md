@@ -10,4 +10,6 @@ never seen a keyframe in this feed, so it does not wait for one, and the match i
 **Cause (by reading).** `LegChooser::start_beside_working` (src/core/input/leg_chooser.cpp) waits `kLongestWaitForKeyframe` from `heard_since_`, which
 each silence resets, even if the leg had already run for 40 s with no keyframe.
 
-**Not yet mended.** `tests/cases/inputs/slate-outstays-unflagged-feed.py` shows it.
+**Fix.** The slate has left the legs ([slate-at-the-leader.md](../slate-at-the-leader.md)). The wait for a keyframe counts the time for which the input has run without one, which no pause resets.
+
+**Test.** `tests/cases/inputs/slate-outstays-unflagged-feed.py` shows it.

@@ -13,4 +13,6 @@ stamps is documented, but not that a slate takes part in it.
 **Cause (by reading).** `renditions_of` in src/app/viewers/programme.cpp ignores `Marks::is_slate`. A slate keeps the playlist moving, so the feed is
 not `kStopped`, and its stamps win the tie as the first listed. Rule: a rendition on its slate counts as stopped while another has the match.
 
-**Not yet mended.** `tests/cases/viewers/slate-takes-over-programme.py` shows it.
+**Fix.** A feed on its slate is left out while another has the match, and after 1.5 s its players are told to change. `Programme.LeavesOutAFeedOnItsSlateOnlyWhileAnotherHasTheMatch` tests that.
+
+**Test.** `tests/cases/viewers/slate-takes-over-programme.py` shows it.

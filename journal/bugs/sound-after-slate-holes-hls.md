@@ -11,4 +11,6 @@ one audio frame in each PES it did not show.
 **Cause (by reading, not traced).** The framer marks the seam only on the first frame that `starts_frame` (`begin_frame`, src/core/ts/framer.cpp), one
 frame after the new segment has opened. `Numbering::advance` compares that step with the slate's `last_step`, and takes it for a loss (`skip_loss`).
 
-**Not yet mended.** `tests/cases/viewers/sound-after-slate-holes-hls.py` shows it.
+**Fix.** The slate has left the legs ([slate-at-the-leader.md](../slate-at-the-leader.md)). The first frame after it bears the seam, and the numbering starts afresh there.
+
+**Test.** `tests/cases/viewers/sound-after-slate-holes-hls.py` shows it.

@@ -63,6 +63,14 @@ std::vector<Rendition> renditions_of(std::span<const std::shared_ptr<const Serve
       one.standing = Standing::kStopped;
     }
   }
+  // A slate has stamps of its own, and must not put a feed that has the match out of the programme.
+  const bool has_match = std::ranges::any_of(all, [](const Rendition& one) {
+    return one.standing == Standing::kOffered && !one.catalog->description.on_slate_for;
+  });
+  for (Rendition& one : all) {
+    if (has_match && one.standing == Standing::kOffered && one.catalog->description.on_slate_for)
+      one.standing = Standing::kOnSlate;
+  }
   // The stamps that most feeds share stand, or else those of the feed that is listed first.
   const auto model = std::ranges::max_element(all, {}, [&all](const Rendition& one) {
     return std::ranges::count_if(all, [&one](const Rendition& other) {
@@ -103,7 +111,10 @@ void ProgrammeWatch::review(const SharedLineup& shared, LocalTime now) {
         renditions_of(lineup->select({.programme = programme}).feeds);
     find_faults(programme, renditions, faults);
     for (const Rendition& one : renditions) {
-      if (one.standing == Standing::kStopped) stopped.insert(one.feed.get());
+      // One command does not cut all feeds to their slates at quite the same moment.
+      const bool is_alone_on_slate = one.standing == Standing::kOnSlate &&
+                                     one.catalog->description.on_slate_for > kStoppedAfter;
+      if (one.standing == Standing::kStopped || is_alone_on_slate) stopped.insert(one.feed.get());
     }
   }
   for (const auto& [name, feed] : lineup->feeds)
@@ -121,6 +132,10 @@ void ProgrammeWatch::find_faults(const std::string& programme,
       faults[{programme, feed, "stopped"}] =
           fmt::format("the programme {} leaves out {}, which has stopped while the others go on",
                       programme, feed);
+    } else if (one.standing == Standing::kOnSlate) {
+      faults[{programme, feed, "stopped"}] = fmt::format(
+          "the programme {} leaves out {}, which shows its slate while the others go on", programme,
+          feed);
     } else if (one.standing == Standing::kOtherStamps) {
       faults[{programme, feed, "stamps"}] = fmt::format(
           "the programme {} leaves out {}, whose time stamps are {:.1f} s from those of {}. "

@@ -12,7 +12,7 @@
 namespace lockstep {
 
 struct Rendition {
-  enum class Standing : std::uint8_t { kOffered, kNoPlaylist, kStopped, kOtherStamps };
+  enum class Standing : std::uint8_t { kOffered, kNoPlaylist, kStopped, kOnSlate, kOtherStamps };
 
   std::shared_ptr<const ServedFeed> feed;
   std::shared_ptr<const Catalog> catalog;

@@ -36,6 +36,7 @@ class Programme : public testing::Test {
         // So near the wrap that some leads lie beyond it.
         catalog->description.stamps_lead =
             ts::ticks_between(0, (ts::kTickWrap / 2) + (lead.value_or(0s) / 1us * 27));
+        catalog->description.on_slate_for = on_slate_for.at(index);
         if (index == 2) catalog->playlist.target = last_target;
         if (lead) feeds[index]->post({.catalog = catalog});
         ++index;
@@ -58,6 +59,7 @@ class Programme : public testing::Test {
   }
 
   Catalog model;
+  std::array<std::optional<Duration>, 3> on_slate_for;
   std::chrono::seconds last_target = 2s;
   SharedLineup shared;
   std::vector<std::shared_ptr<ServedFeed>> feeds;
@@ -93,6 +95,17 @@ TEST_F(Programme, OffersTheFeedsWhoseStampsMostShareAndWarnsOfTheRest) {
   EXPECT_EQ(offered(), "a");
   play(5s, {std::nullopt, 1h, 400ms});
   EXPECT_EQ(offered(), "b");
+}
+
+TEST_F(Programme, LeavesOutAFeedOnItsSlateOnlyWhileAnotherHasTheMatch) {
+  on_slate_for = {1s, 2s};
+  play(5s, {1h, 1h, 0s});
+  EXPECT_EQ(offered(), "c");
+  EXPECT_TRUE(!feeds[0]->is_left_behind && feeds[1]->is_left_behind);
+  EXPECT_EQ(events.count("which shows its slate"), 2);
+  on_slate_for[2] = 1s;
+  play(1s, {1h, 1h, 1h});
+  EXPECT_EQ(offered(), "abc");
 }
 
 TEST_F(Programme, WarnsOfTargetDurationsThatDiffer) {

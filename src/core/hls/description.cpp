@@ -82,6 +82,9 @@ void Describer::add(const Frame& frame) {
     picture_dts_ = sound_pts_ = std::nullopt;
   }
   if (!frame.opening.empty()) read_opening(frame);
+  known_.on_slate_for = is_slate(frame)
+                            ? std::optional(known_.on_slate_for.value_or(0s) + frame.traits.span)
+                            : std::nullopt;
   const ts::Packet first(frame.bytes);
   if (const auto start = ts::pes_start(first); start && start->dts) {
     known_.stamps_lead =

@@ -31,6 +31,8 @@ struct FeedDescription {
   Duration sound_lag{};
   /// The time stamps less the dates. It is the same for feeds that a player can change between.
   std::optional<ts::Ticks> stamps_lead;
+  /// How long the feed has been showing a slate, if it is.
+  std::optional<Duration> on_slate_for;
   BandwidthMeter::Rates rates;
 };
 
