@@ -34,3 +34,27 @@ They had one root. The slate was a leg ([slate-key.md](slate-key.md)), so everyt
 - A source that moved above its rival left the rival's numbers only when some node objected. Its edges saw a third epoch, and RTP counts that were too low for 400 ms. It now leaves them at once.
 - An edge seemed safe if it kept the frames that it held. But once it had played those, it asked for the next number, and a relay had the rival's match under it.
 - The beacon said that the slate was down when its last frame had been signed. A standby that saw that beacon and that frame took the slate for a looped file, and took the lead.
+
+An independent check of the change then found three more, all where the two sources differ: [an epoch war](bugs/standbys-slate-starts-epoch-war.md) and
+[a missing slate](bugs/standbys-slate-ignores-dead-video.md) if only the standby has the clip, and [a dark spell](bugs/new-standby-unseats-old-slate.md) if only it is upgraded.
+
+**Cost.** These are simulated, on the same seeds before and after.
+
+| `lockstep-lab worlds` | frames missed before | after |
+| --- | --- | --- |
+| `mixed`, 150 from 31100001 | 89 | 89 |
+| `takeover`, 150 from 31200001 | 1,992 | 1,992 |
+| `splits --slate-legs --input-dropouts --input-lag`, 100 from 1 | 7,939 | 8,896 |
+
+The last row's slates are looped files. We put its rise down to the wait for a keyframe after one, but did not trace it.
+
+- When the encoder stops, the slate comes later by about the standby's lag.
+- A slate that may give way hands over each picture 50 ms after its time.
+- The match never returns within a takeover: the new leader's slate first runs to the next keyframe.
+
+**Left.**
+
+- Beacons do not say how new a command is. A parted leader that has missed `slate off` wins when the split heals, and shows the slate until it has the log and a keyframe.
+- A source that is cut off from the log with some sites shows them the match until it hears of `slate on`.
+- While one source runs the last release, its own faults remain. In one run each, an old leader's slate lost its keyframe beside a new standby that was 100 ms ahead, and an old standby took over at no keyframe.
+- A looped file as a leg is still each source's own, and the legs still judge a keyframe by its first packet.

@@ -30,7 +30,11 @@ struct Encoder {
     while (made.size() <= picture) {
       const Bytes next = stream.next_frame();
       places[name_of(next)] = made.size();
-      made.push_back(is_resting ? Bytes{} : next);
+      Bytes& sent = made.emplace_back();
+      ts::for_each_packet(next, [&](const ts::Packet& packet) {
+        if (!is_resting && (has_video || packet.pid() != stream.shape.video_pid))
+          Writer(sent).raw(packet.bytes());
+      });
     }
     return made[picture];
   }
@@ -38,6 +42,7 @@ struct Encoder {
   LocalTime start;
   ts::TestStream stream;
   bool is_resting = false;
+  bool has_video = true;
   std::deque<Bytes> made;
   std::map<std::string, size_t> places;
 };

@@ -150,7 +150,7 @@ void Source::hear(LocalTime now, const PeerNews& news) {
 void Source::yield(LocalTime now) {
   // A source that led while it was cut off, from the encoder too, has nothing to offer.
   const Feed& feed = context_.feed;
-  const bool is_outranking = own_rank(now) > rank_of(feed.beacon().slate);
+  const bool is_outranking = std::is_gt(rank_beside(now, feed.beacon()));
   const bool alone_has_input =
       feed.beacon().input != InputState::kReceiving && input_status(now).receiving;
   if (context_.leading && feed.streams().size() > 1 && (alone_has_input || is_outranking) &&
@@ -242,7 +242,7 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
     must_move_above_ = context_.leading;
     is_rival_better_ = other.timeline() == own.timeline() && other.epoch() < own.epoch() &&
                        other.beacon.body.input == InputState::kReceiving;
-    if (own_rank(now) < rank_of(other.beacon.body.slate) && deferred_to_.first != other.epoch())
+    if (std::is_lt(rank_beside(now, other.beacon.body)) && deferred_to_.first != other.epoch())
       deferred_to_ = {other.epoch(), now};
   }
 }
@@ -422,7 +422,9 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
        .has_understudy = has_understudy(now),
        .is_falling_behind = understudy_.is_ready() ? understudy_.is_busy()
                                                    : feed.frontier().holes >= kSilence && is_slow,
-       .alone_has_pictures = alone_has_pictures(now),
+       .alone_has_pictures =
+           alone_has_pictures(now) ||
+           (offers_slate && feeds_slate() == SlateState::kNoClip && feed.beacon().lacks_pictures),
        .could_mend_loss = could_mend_leaders_loss(now)});
 }
 
@@ -468,6 +470,9 @@ bool Source::has_match_beside_slate(LocalTime now) const {
   // Its own input has the match too, and has come or is coming to a keyframe.
   if (feeds_slate() != SlateState::kFallback &&
       (is_up(feeds_slate()) || newest->second.frame->capture <= context_.feed.beacon().slate_until))
+    return false;
+  // A leader whose beacons do not say why its slate is up may be waiting for a keyframe.
+  if (feeds_slate() == SlateState::kNoClip && now < slate_commanded_at_ + Ledger::kMemory)
     return false;
   // If the encoder has stopped or has come back, the leader's input does the same within its lag.
   const Ledger::Entries& own = placement_.input().entries();

@@ -7,6 +7,8 @@
 // follows again as soon as it sees a higher epoch. Names never clash, because each spell in the
 // lead has an epoch of its own.
 
+#include <compare>
+
 #include "core/base/freeze_watch.h"
 #include "core/source/clock_check.h"
 #include "core/source/input_loans.h"
@@ -74,7 +76,7 @@ class Source : EventSink {
   };
 
   /// Of two leaders that meet, the higher stays, whichever has the higher epoch.
-  enum class Rank : std::uint8_t { kOnSlate, kOnInput, kHoldsSlate };
+  enum class Rank : std::uint8_t { kNoPictures, kOnSlate, kOnInput, kHoldsSlate };
 
   /// Takes the framer's events, which speak as if this source led.
   void report(Event event) override;
@@ -154,8 +156,11 @@ class Source : EventSink {
   [[nodiscard]] bool is_slate_due(LocalTime now) const;
   /// While following: whether our slate is as good as input, should the leader's frames stop.
   [[nodiscard]] bool could_lead_with_slate(LocalTime now) const;
-  [[nodiscard]] static Rank rank_of(SlateState slate);
+  [[nodiscard]] static Rank rank_of(const Beacon& beacon);
+  /// Never more than its next beacon will show, or two leaders could each outrank the other.
   [[nodiscard]] Rank own_rank(LocalTime now) const;
+  /// Equal unless one of the two shows a slate.
+  [[nodiscard]] std::strong_ordering rank_beside(LocalTime now, const Beacon& other) const;
   void advance_slate(LocalTime now);
   /// While following: gives up our place in the leader's counts whenever its slate has moved on.
   void follow_slate();
@@ -213,6 +218,7 @@ class Source : EventSink {
   LocalTime others_picture_at_ = kLongAgo;
   /// When this source last could have led with its slate.
   LocalTime slate_offered_at_ = kLongAgo;
+  LocalTime slate_commanded_at_ = kLongAgo;
   std::optional<FeedTime> slate_followed_until_;
   bool must_move_above_ = false;
   /// The source to move above has input, so that waits until this one has too.

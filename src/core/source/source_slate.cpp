@@ -56,7 +56,9 @@ bool Source::has_input_failed(LocalTime now) const {
 
 bool Source::is_slate_due(LocalTime now) const {
   if (slate_.is_up()) return false;
-  const bool takes_over_in_slate = publisher_.is_waiting() && is_up(legacy_.beacon.slate);
+  const bool takes_over_in_slate =
+      publisher_.is_waiting() &&
+      (is_up(legacy_.beacon.slate) || (placement_.ends_in_slate() && !intake_.is_on_slate()));
   return is_slate_held() || (slate_.has_clip() && (takes_over_in_slate || has_input_failed(now)));
 }
 
@@ -66,24 +68,36 @@ bool Source::could_lead_with_slate(LocalTime now) const {
   // A leader that speaks, and has a clip, knows best when to show it.
   const bool leader_cannot = now > context_.feed.beacon_rose_at() + kSilence ||
                              (feeds_slate() == SlateState::kNoClip &&
-                              context_.feed.beacon().input != InputState::kReceiving);
+                              rank_of(context_.feed.beacon()) == Rank::kNoPictures);
   return leader_cannot && has_input_failed(now);
 }
 
-Source::Rank Source::rank_of(SlateState slate) {
-  if (slate == SlateState::kHeld) return Rank::kHoldsSlate;
-  return is_up(slate) ? Rank::kOnSlate : Rank::kOnInput;
+Source::Rank Source::rank_of(const Beacon& beacon) {
+  if (beacon.slate == SlateState::kHeld) return Rank::kHoldsSlate;
+  if (is_up(beacon.slate)) return Rank::kOnSlate;
+  const bool has_pictures = beacon.input == InputState::kReceiving && !beacon.lacks_pictures;
+  return has_pictures ? Rank::kOnInput : Rank::kNoPictures;
 }
 
 Source::Rank Source::own_rank(LocalTime now) const {
-  if (is_slate_held()) return Rank::kHoldsSlate;
-  const bool will_fall_back = slate_.has_clip() && !slate_.has_pictures(now, kSlateAfter);
-  return slate_.is_up() || will_fall_back ? Rank::kOnSlate : Rank::kOnInput;
+  if (is_slate_held() && slate_.has_clip()) return Rank::kHoldsSlate;
+  if (is_up(own_slate(now))) return slate_.has_clip() ? Rank::kOnSlate : Rank::kNoPictures;
+  const InputStatus input = input_status(now);
+  const bool has_pictures =
+      input.receiving && !input.lacks_pictures() && slate_.has_pictures(now, kSlateAfter);
+  return has_pictures ? Rank::kOnInput : Rank::kNoPictures;
+}
+
+std::strong_ordering Source::rank_beside(LocalTime now, const Beacon& other) const {
+  if (!is_slate_held() && !slate_.is_up() && !is_up(other.slate))
+    return std::strong_ordering::equal;
+  return own_rank(now) <=> rank_of(other);
 }
 
 void Source::advance_slate(LocalTime now) {
   if (const auto [began, ended] = freezes_.last(now); ended > began + kLongestUsualPause)
     awake_since_ = ended;
+  if (context_.policy.slate) slate_commanded_at_ = now;
   slate_.hold(is_slate_held());
   slate_.advance(now, most_lag_in(publisher_.latency() - settings_.encoder_delay));
   if (!slate_.is_up()) numberer_.ignore_followers_from(std::nullopt);
