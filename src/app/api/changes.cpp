@@ -45,6 +45,10 @@ class TokensChannel final : public OrderChannel {
     }
   }
 
+  Obedience check_latency(const DeskRequest& order) override {
+    return call_.backend.log.check_latency(order);
+  }
+
   DeskAnswer decide(const DeskRequest& /*request*/, const Drafter& draft) override {
     const ApiToken& token = call_.token;
     const auto draft_for_token = [&](const LogClient& client, const std::string& key) {
@@ -165,8 +169,7 @@ HttpResponse edit_rights(RightsEditor editor, const char* name, const char* memb
           require_feed_or_match(call.token, client.log().facts(), one);
         notes.clear();
         Rights rights;
-        Change change =
-            change_of_rights(client, author, std::bind_front(editor, order), {}, rights);
+        Change change = change_of_rights(client, author, editor, order, {}, rights);
         notes += warning_of_open_rights(rights);
         return change;
       });

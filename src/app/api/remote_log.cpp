@@ -114,6 +114,15 @@ DeskAnswer RemoteLog::decide(const OrderChannel::Drafter& draft,
   return answer;
 }
 
+Obedience RemoteLog::check_latency(const DeskRequest& order) {
+  Obedience seen;
+  visit(take_turn(), [&](const Signer& /*key*/) {
+    seen = obedience_seen_at(*visit_, client_, order);
+    return DeskAnswer{};
+  });
+  return seen;
+}
+
 DeskAnswer RemoteLog::revoke(const ControlRecord& revocation) {
   DeskAnswer answer;
   change([&](const Turn& turn) {

@@ -36,6 +36,7 @@ class RemoteLog final : ServerDesk {
   std::shared_ptr<const InForce> in_force();
   void read(DeskRequest::Kind how, const std::function<void(const DecisionLog&)>& use);
   DeskAnswer decide(const OrderChannel::Drafter& draft, const std::function<bool()>& is_awaited);
+  Obedience check_latency(const DeskRequest& order);
   DeskAnswer revoke(const ControlRecord& revocation);
   /// Runs `work`, which may change the log, in a turn of its own.
   void change(const std::function<void(const Turn&)>& work);

@@ -43,13 +43,21 @@ class CommandLine final : public OrderChannel {
     if (given_.admitting_key.empty())
       return desk_at(given_.node_file, given_.admitting_key)->ask(request);
     const Signer signer = load_signer(given_.admitting_key);
-    const std::unique_ptr<ServerDesk> desk = desk_at(given_.node_file, given_.admitting_key);
-    LogClient client(*desk, checker_for(signer));
-    return client.decide(signer, [&] { return draft(client, name_of(signer)); });
+    desk_ = desk_at(given_.node_file, given_.admitting_key);
+    client_.emplace(*desk_, checker_for(signer));
+    return client_->decide(signer, [&] { return draft(*client_, name_of(signer)); });
+  }
+
+  Obedience check_latency(const DeskRequest& order) override {
+    return is_node_file(given_.node_file) ? Obedience{ask_beside(Verb::kCheck, order)}
+                                          : obedience_seen_at(*desk_, *client_, order);
   }
 
  private:
   const Arguments& given_;
+  /// Those of the last decision that this command has signed.
+  std::unique_ptr<ServerDesk> desk_;
+  std::optional<LogClient> client_;
 };
 
 void issue_control(const Arguments& given, const ControlRecord& control) {

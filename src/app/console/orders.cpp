@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "app/config/config.h"
 #include "app/config/units.h"
 #include "os/net/os_clock.h"
@@ -10,6 +12,9 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kWaitForEffect = 10s;
+/// For a source to hear of a latency, and to have the keepers vote on its objection.
+constexpr Duration kWaitForObjection = 4s;
+constexpr Duration kLookEvery = 200ms;
 constexpr std::string_view kSlateUnknown =
     "Without a plan, only a source knows whether it has a slate, and one that has none plays on. "
     "`lockstep status` there says if the slate is up.\n";
@@ -21,6 +26,27 @@ void require_planned_slates(const FactMap& facts, std::string_view only) {
     if ((only.empty() || only == feed) && !facts.contains(fact::key(fact::kSlate, feed)))
       throw RefusedChange(fmt::format("the plan gives the feed {} no `slate`", feed));
   }
+}
+
+/// See Change::stated. What an order takes away is always there, so its edits show all of that.
+std::vector<Edit> stated_by(RightsEditor editor, const RightsOrder& order, const Rights& table) {
+  Rights stated;
+  if (editor == define_site) stated.sites = {{order.name, order.members}};
+  if (editor == define_group && !order.removes) stated.groups = {{order.name, order.members}};
+  if (editor == trust_clocks) {
+    for (const std::string& node : order.members)
+      stated.trusted_clocks.push_back({node, order.name});
+  }
+  if (editor == grant_rights) {
+    for (const std::string& name : split_at_commas(order.name)) {
+      if (table.find_match(name) != nullptr) {
+        stated.match_grants.push_back({name, order.members});
+      } else {
+        stated.grants.push_back({name, order.members, order.period});
+      }
+    }
+  }
+  return facts_of({}).edits_towards(facts_of(stated));
 }
 
 }  // namespace
@@ -53,6 +79,21 @@ DeskRequest request_to_move_end(const std::string& match, std::optional<Duration
           .until = until};
 }
 
+std::string OrderChannel::await_latency(const DeskRequest& order) {
+  for (const LocalTime began = local_now();; std::this_thread::sleep_for(kLookEvery)) {
+    Obedience seen;
+    try {
+      seen = check_latency(order);
+    } catch (const std::runtime_error&) {
+      seen.failure = "It is in the log, but no node says whether the feeds have taken it.";
+    }
+    const Duration limit = !seen.failure.empty() ? kWaitForEffect
+                           : seen.is_unseen      ? kWaitForObjection
+                                                 : 0s;
+    if (local_now() >= began + limit) return seen.failure;
+  }
+}
+
 OrderChannel::Advised OrderChannel::give_control(const DeskRequest& request) {
   const ControlRecord& control = request.records.front();
   std::string advice = ask_beside(Verb::kAdvise, request);
@@ -67,13 +108,9 @@ OrderChannel::Advised OrderChannel::give_control(const DeskRequest& request) {
         .edits = edits_for_control(client.log().facts(), control,
                                    request.name.empty() ? kEvery : request.name, period, author)};
   });
-  // Only its source knows how little latency a feed can have.
-  const bool sets_latency = control.kind == RecordKind::kLatency && control.in_force;
-  for (const LocalTime end = local_now() + kWaitForEffect;
-       sets_latency && answer.outcome.kind == Outcome::Kind::kDone;) {
-    const std::string failure = ask_beside(Verb::kCheck, request);
-    if (failure.empty()) break;
-    if (local_now() > end)
+  if (control.kind == RecordKind::kLatency && control.in_force &&
+      answer.outcome.kind == Outcome::Kind::kDone) {
+    if (const std::string failure = await_latency(request); !failure.empty())
       throw Disobeyed(fmt::format("not done: {}.\n{}", answer.summary, failure));
   }
   return {std::move(answer), std::move(advice)};
@@ -95,12 +132,14 @@ DeskAnswer OrderChannel::undo(const Credentials& ours, const std::string& author
   });
 }
 
-Change change_of_rights(const LogClient& client, const std::string& author, const RightsEdit& edit,
-                        std::span<const FiledTable> planned, Rights& rights) {
+Change change_of_rights(const LogClient& client, const std::string& author, RightsEditor editor,
+                        const RightsOrder& order, std::span<const FiledTable> planned,
+                        Rights& rights) {
   const FactMap& facts = client.log().facts();
   rights =
       table_in(facts).value_or(planned.empty() ? Rights::open_to_all() : planned.front().rights());
-  Change change{.summary = edit_by_present_times(facts, rights, edit)};
+  Change change{.summary = edit_by_present_times(facts, rights, std::bind_front(editor, order))};
+  change.stated = stated_by(editor, order, rights);
   std::vector<UtcTime> made_from;
   if (!planned.empty()) made_from = {planned.front().stamp.serial};
   change.edits = edits_for_table(facts, facts_of(rights),

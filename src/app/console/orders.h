@@ -3,8 +3,8 @@
 // The changes that the commands and the API both make. They differ only in how they reach a server,
 // and in who signs.
 
-#include "app/console/log_client.h"
-#include "core/control/rights_change.h"
+#include "app/console/latency_check.h"
+#include "app/console/rights_edits.h"
 
 namespace lockstep {
 
@@ -33,6 +33,8 @@ class OrderChannel {
 
   /// Only a node on this machine is asked. Without one, the answer is empty.
   virtual std::string ask_beside(Verb verb, const DeskRequest& request) = 0;
+  /// After a latency is ordered. Throws std::runtime_error if nobody answers.
+  virtual Obedience check_latency(const DeskRequest& order) = 0;
   /// `request` asks a source to sign the change that `draft` would make.
   virtual DeskAnswer decide(const DeskRequest& request, const Drafter& draft) = 0;
 
@@ -43,10 +45,15 @@ class OrderChannel {
                       std::optional<UtcTime> until);
   /// `ours` is any key of the set.
   DeskAnswer undo(const Credentials& ours, const std::string& author, std::uint64_t since);
+
+ private:
+  /// Returns why a feed does not take it, or nothing.
+  std::string await_latency(const DeskRequest& order);
 };
 
 /// Leaves the new table in `rights`. It starts from the first of `planned` if the log has none.
-Change change_of_rights(const LogClient& client, const std::string& author, const RightsEdit& edit,
-                        std::span<const FiledTable> planned, Rights& rights);
+Change change_of_rights(const LogClient& client, const std::string& author, RightsEditor editor,
+                        const RightsOrder& order, std::span<const FiledTable> planned,
+                        Rights& rights);
 
 }  // namespace lockstep

@@ -46,7 +46,8 @@ Rights edit_file(const RightsArguments& given, const Signer& signer, const Right
   return rights;
 }
 
-Rights edit_running(const RightsArguments& given, const Signer& signer, const RightsEdit& edit) {
+Rights edit_running(const RightsArguments& given, const Signer& signer, RightsEditor editor,
+                    const RightsOrder& order) {
   const std::unique_ptr<ServerDesk> desk = desk_at(given.target, given.admitting_key);
   LogClient client(*desk, checker_for(signer));
   Rights rights;
@@ -55,7 +56,7 @@ Rights edit_running(const RightsArguments& given, const Signer& signer, const Ri
     const std::vector<FiledTable> planned = client.log().facts().contains(fact::kPlan)
                                                 ? std::vector<FiledTable>{}
                                                 : planned_rights(given.admitting_key).as_previous();
-    return change_of_rights(client, name_of(signer), edit, planned, rights);
+    return change_of_rights(client, name_of(signer), editor, order, planned, rights);
   }));
   return rights;
 }
@@ -75,7 +76,7 @@ void edit_rights(const RightsArguments& given) {
   order.note = [](const std::string& lines) { fmt::print("{}", lines); };
   const RightsEdit edit = std::bind_front(Editor, order);
   const Signer signer = load_signer(given.admitting_key);
-  const Rights rights = names_a_node(given.target) ? edit_running(given, signer, edit)
+  const Rights rights = names_a_node(given.target) ? edit_running(given, signer, Editor, order)
                                                    : edit_file(given, signer, edit);
   fmt::print("{}", warning_of_open_rights(rights));
 }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "app/console/local_socket.h"
 
 namespace lockstep {
@@ -9,6 +12,9 @@ class ServerDesk {
  public:
   virtual ~ServerDesk() = default;
   virtual DeskAnswer ask(DeskRequest request) = 0;
+  using Latencies = std::map<std::string, std::optional<Duration>>;
+  /// A feed has one only if the server says that it carries that feed now.
+  virtual Latencies latencies_of(const std::set<std::string>& /*feeds*/) { return {}; }
 
   /// For each request; see DeskRequest::admitted.
   std::vector<AdmittedServer> admitted;

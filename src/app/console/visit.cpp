@@ -9,6 +9,7 @@
 #include "app/keys/key_file.h"
 #include "core/base/codec.h"
 #include "core/base/host_name.h"
+#include "core/host/reception.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -80,6 +81,22 @@ DeskAnswer DeskVisit::ask(DeskRequest request) {
   if (answer_) return *std::move(answer_);
   return unanswered(request.kind,
                     refusal_of_server().empty() ? "the server stopped answering" : refusal_);
+}
+
+DeskVisit::Latencies DeskVisit::latencies_of(const std::set<std::string>& feeds) {
+  latencies_.clear();
+  RateLimit questions(kAskAgain);
+  const bool is_answered = run(kPatience, [&](LocalTime now) {
+    if (questions.allow(now)) {
+      for (const std::string& feed : feeds) {
+        if (!latencies_.contains(feed))
+          links_.send(now, server_, encode_message(VisitType::kDescribe, feed));
+      }
+    }
+    return latencies_.size() >= feeds.size();
+  });
+  if (!is_answered) throw std::runtime_error("the server stopped answering");
+  return latencies_;
 }
 
 std::string DeskVisit::refusal_of_server() const {
@@ -175,6 +192,12 @@ void DeskVisit::handle_message(LocalTime now, LocalTime /*arrived*/, const Peer&
     std::ranges::move(decode_body<std::vector<PlanReceipt>>(message.subspan(1))
                           .value_or(std::vector<PlanReceipt>{}),
                       std::back_inserter(receipts_));
+  } else if (VisitType{message[0]} == VisitType::kDescribe) {
+    const auto answer = decode_body<std::tuple<std::string, Description>>(message.subspan(1));
+    if (!answer) return;
+    const auto& [feed, seen] = *answer;
+    const bool carries_it = seen.state == NodeState::kLive || seen.state == NodeState::kStandby;
+    latencies_[feed] = carries_it ? std::optional(seen.latency) : std::nullopt;
   } else if (const auto letter = courier_.handle_message(now, from, message)) {
     std::optional<DeskAnswer> answer = decode_body<DeskAnswer>(letter->body);
     if (answer && from.id == server_ && answer->number == asked_) answer_ = std::move(answer);

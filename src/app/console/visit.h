@@ -28,6 +28,7 @@ class DeskVisit final : public ServerDesk, DatagramSink, LinkListener, EventSink
   DeskVisit(const Signer& signer, std::span<const HostPort> places);
 
   DeskAnswer ask(DeskRequest request) override;
+  Latencies latencies_of(const std::set<std::string>& feeds) override;
   /// The server that ask() goes to, in place of the first that answered.
   void turn_to(NodeId server) { server_ = server; }
 
@@ -80,6 +81,7 @@ class DeskVisit final : public ServerDesk, DatagramSink, LinkListener, EventSink
   std::map<NodeId, NodeId> renamed_;
 
   std::vector<PlanReceipt> receipts_;
+  Latencies latencies_;
   Courier courier_{links_};
   NodeId server_{};
   /// The number of the last request.

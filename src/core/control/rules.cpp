@@ -116,35 +116,6 @@ LogRules::Effect effect_of(const Change& change, const Context& context) {
   return effect;
 }
 
-/// One fact has all of a holder's grants, so another author's change to some of them must not
-/// shield the rest from being undone.
-void carry_over_grants(const FactMap& before, const FactMap& after, Edit& undoing) {
-  const auto read = [&](const FactMap& facts) {
-    return facts.get<GrantsFact>(undoing.key).value_or(GrantsFact{});
-  };
-  FactMap undone;
-  undone.apply({&undoing, 1});
-  GrantsFact wanted = read(undone);
-  const GrantsFact from = read(before);
-  const GrantsFact to = read(after);
-  const auto carry_over = [&](auto list) {
-    const auto lacks = [](const auto& all, const auto& one) {
-      return std::ranges::count(all, one) == 0;
-    };
-    for (const auto& one : from.*list) {
-      if (lacks(to.*list, one)) std::erase(wanted.*list, one);
-    }
-    for (const auto& one : to.*list) {
-      if (lacks(from.*list, one) && lacks(wanted.*list, one)) (wanted.*list).push_back(one);
-    }
-    std::ranges::sort(wanted.*list);
-  };
-  carry_over(&GrantsFact::feeds);
-  carry_over(&GrantsFact::matches);
-  const bool has_none = wanted.feeds.empty() && wanted.matches.empty();
-  undoing = has_none ? Edit{undoing.key} : Edit{undoing.key, pack(wanted)};
-}
-
 }  // namespace
 
 Change keeping_past(Change change, bool are_servers_able) {
@@ -166,46 +137,6 @@ std::vector<Edit> edits_for_part(const std::string& host, const std::vector<Cont
   std::vector<Edit> edits{{fact::part(host, is_by_operator), pack(pages)}};
   if (!is_by_operator) edits.push_back({fact::part(host, true)});
   return edits;
-}
-
-Change change_to_undo(const DecisionLog& log, const Credentials& ours, const std::string& author,
-                      std::uint64_t since, UtcTime date) {
-  DecisionLog replayed(ours, rules_of_decisions());
-  std::map<std::string, Edit> undoings;
-  for (const SignedEntry& entry : log.entries()) {
-    if (entry.position().index < since) {
-      replayed.merge({&entry, 1});
-      continue;
-    }
-    const FactMap before = replayed.facts();
-    replayed.merge({&entry, 1});
-    const Bytes document = unpack<Change>(entry.change).value_or(Change{}).document;
-    const RightsFile file = unpack<FiledDocument>(document).value_or(FiledDocument{}).file;
-    const std::optional<Certificate>& signer = file.empty() ? entry.author : file.signer();
-    for (Edit& back : replayed.facts().edits_towards(before)) {
-      if (signer && signer->name == author) {
-        undoings.try_emplace(back.key, back);
-      } else if (back.key.starts_with(fact::kGrants) && undoings.contains(back.key)) {
-        carry_over_grants(before, replayed.facts(), undoings.at(back.key));
-      } else {
-        undoings.erase(back.key);
-      }
-    }
-  }
-  FactMap wanted = log.facts();
-  for (const auto& [key, back] : undoings) {
-    // Serial numbers only rise, and a host itself drops a revoked operator's part.
-    const bool is_undone = key.starts_with(fact::kControl) || key.starts_with(fact::kEnd) ||
-                           (key.starts_with(fact::kTable) && key != fact::kPlan);
-    if (is_undone) wanted.apply({&back, 1});
-  }
-  Change change{.summary = fmt::format("what {} changed from entry {} on is undone", author, since),
-                .edits = log.facts().edits_towards(wanted)};
-  if (!log.facts().edits_towards(wanted, fact::kTable).empty()) {
-    const TableStamp stamp{next_serial(wanted, date), "the undoing of " + author};
-    std::ranges::move(edits_for_table(wanted, wanted, stamp), std::back_inserter(change.edits));
-  }
-  return change;
 }
 
 Change change_of_end(const FactMap& facts, const std::string& match, std::optional<Duration> more,

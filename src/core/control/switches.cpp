@@ -101,6 +101,7 @@ Change change_of_switch(const FactMap& facts, const SwitchOrder& order, UtcTime 
       if (std::erase_if(turns, is_cancelled) == 0) continue;
     } else if (decisions.rights().allows(node_id(edge), order.feed, at)) {
       put(turns, {at, order.feed});
+      change.stated.push_back({key_of(edge), pack(std::vector<Turn>{{at, order.feed}})});
     } else {
       throw RefusedChange(fmt::format("{} has no right to {} at {}; run `lockstep grant` first",
                                       edge, order.feed, date_text(at)));

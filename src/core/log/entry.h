@@ -111,10 +111,13 @@ struct Change {
   std::vector<Candidacy> candidacies;
   /// Something that was signed beforehand, such as a rights file. The LogRules turn it into edits.
   Bytes document;
+  /// What its author has asked for, even if that held already. It has no effect but to outlast the
+  /// undoing of another's work. A list holds only the items that were asked for.
+  std::vector<Edit> stated;
 
   static auto fields(auto& self) {
     return std::tie(self.summary, self.date, self.nonce, self.edits, self.feeds, self.candidacies,
-                    self.document);
+                    self.document, self.stated);
   }
 };
 

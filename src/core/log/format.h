@@ -45,7 +45,8 @@ class LogPacker {
     for (; count >= 0x80; count >>= 7U) out_.push_back(static_cast<std::uint8_t>(count | 0x80U));
     out_.push_back(static_cast<std::uint8_t>(count));
   }
-  void put_counted(ByteView bytes) {
+  /// Where it is inlined, GCC 12 may warn of an overflow that cannot happen.
+  [[gnu::noinline]] void put_counted(ByteView bytes) {
     put_count(bytes.size());
     Writer(out_).raw(bytes);
   }
