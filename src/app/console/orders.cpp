@@ -138,7 +138,9 @@ Change change_of_rights(const LogClient& client, const std::string& author, Righ
   const FactMap& facts = client.log().facts();
   rights =
       table_in(facts).value_or(planned.empty() ? Rights::open_to_all() : planned.front().rights());
-  Change change{.summary = edit_by_present_times(facts, rights, std::bind_front(editor, order))};
+  RightsOrder dated = order;
+  dated.date = client.date();
+  Change change{.summary = edit_by_present_times(facts, rights, std::bind_front(editor, dated))};
   change.stated = stated_by(editor, order, rights);
   std::vector<UtcTime> made_from;
   if (!planned.empty()) made_from = {planned.front().stamp.serial};

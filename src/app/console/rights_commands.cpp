@@ -73,6 +73,7 @@ template <RightsEditor Editor>
 void edit_rights(const RightsArguments& given) {
   RightsOrder order = static_cast<const RightsOrder&>(given);
   order.period = period_of(given);
+  order.date = utc_now();
   order.note = [](const std::string& lines) { fmt::print("{}", lines); };
   const RightsEdit edit = std::bind_front(Editor, order);
   const Signer signer = load_signer(given.admitting_key);

@@ -48,6 +48,18 @@ TEST_F(RightsCommands, WithdrawingEveryFeedFailsWhileAnyWouldBeLeft) {
   run("withdraw", "* rome");
 }
 
+TEST_F(RightsCommands, AGroupsRightThatHasEndedBlocksNoWithdrawal) {
+  run("group", "europe rome");
+  run("grant", "final europe --until 2020-01-01");
+  run("grant", "final rome");
+  run("withdraw", "final rome");
+  EXPECT_FALSE(may_have("rome"));
+}
+
+TEST_F(RightsCommands, AGrantWhoseStartCouldNotBeStoredIsRefused) {
+  refuses("grant", "final rome --from 2098-01-01 --until 2099-01-01", "check the year");
+}
+
 TEST_F(RightsCommands, WithdrawingAMatchTakesNoFeedOfAnotherAtTheSameTime) {
   const Period evening{kTestDate, kTestDate + 2h};
   const Rights table{

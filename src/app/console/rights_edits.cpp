@@ -72,6 +72,8 @@ void grant_one(const RightsOrder& given, const std::string& name, Rights& rights
   if (is_match && given.period != Period{}) {
     throw std::runtime_error("a match has its own times; name a feed to give others");
   }
+  if (given.period.from >= Period{}.until)
+    throw std::runtime_error(date_text(given.period.from) + " is too far ahead; check the year");
   if (is_match) return rights.match_grants.push_back({name, given.members});
   rights.grants.push_back({name, given.members, given.period});
 }
@@ -119,7 +121,7 @@ void withdraw_feed(const RightsOrder& given, const std::string& feed, Rights& ri
     if (!rights.withdraw(feed, holder)) unknown.push_back(holder);
   }
   for (const std::string& holder : given.members) {
-    if (!rights.leaves_some_of({feed, {holder}})) continue;
+    if (!rights.leaves_some_of({feed, {holder}, {.from = given.date}})) continue;
     throw std::runtime_error(
         fmt::format("nothing was changed, since {} would still have {} by a grant of '*', to "
                     "'*', or to its group, site or node{}",

@@ -18,6 +18,8 @@ struct RightsOrder {
   bool lists_others = true;
   /// Is given whole lines for the operator.
   std::function<void(const std::string&)> note;
+  /// The set's, or this machine's for a file. Rights that had ended by then stand in nobody's way.
+  UtcTime date{};
 };
 
 std::vector<std::string> split_at_commas(const std::string& text);
