@@ -30,7 +30,7 @@ empty list. And some are races: in one run of all 204 on the released program, t
 the next time, and `pause-puts-backup-before-srt-leg` failed on four processors. `reboot-after-download-stays-dark` has passed
 [before](cases-of-e880e01e.md), and no mend is known.
 
-**A script that lacks a program says `SKIP`.** Four need 0.2.0, one needs `f0c82e3`, and `takers-life` needs the image. That one used to
+**A script that lacks a program says `SKIP`.** Some need an earlier release, and `takers-life` needs the image. That one used to
 build it, and so replaced the program under the cases beside it.
 
 ## Time in CI
@@ -38,6 +38,9 @@ build it, and so replaced the program under the cases beside it.
 On a busy machine, the 204 scripts took 8,400 s in all, and 2,300 s of processor time. Six at once, as before, would take 23 minutes. With
 16 at once that is 9 minutes, by arithmetic. The simulations have a queue of their own, of four; the longest takes 141 s of one processor.
 The steady cases run at a niceness of -10, the open scripts at -5, and the simulations with the compilers at 0.
+
+25 scripts joined `steady.txt`. Each was read, and passed three times of three on two processors with four busy loops, 11 or 16 at once.
+`upgrade-swallows-sighup` and `upgrade-trusts-hung-successor` passed there too, but stayed out: each must act within about two seconds of an upgrade's start.
 
 ## What came back
 
