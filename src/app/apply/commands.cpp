@@ -92,6 +92,8 @@ class Application {
         wanted_(table_in(facts_of(table_to_sign(plan))).value()),
         visit_(signer_, places_of(given, plan)),
         client_(visit_, checker_for(signer_)) {
+    visit_.mind_admitting_key(layout_.admitting_key, admitted_.authority);
+    visit_.mind_key(key_file_for(given, layout_, folder), admitted_.authority);
     read_running_table();
     for (const PlannedHost& host : plan.hosts) visit_.allow_for_renaming(host.name);
   }

@@ -108,7 +108,7 @@ Credentials renewed(const Credentials& own, const HostPart& part) {
       !is_genuine(fresh) || !std::ranges::all_of(part.feeds, is_genuine)) {
     return own;
   }
-  return {own.authority, fresh, own.secret, part.feeds};
+  return {own.authority, fresh, own.secret, part.feeds, own.sources_secret};
 }
 
 Config combine(const Config& own, const AppliedPlan& applied, const std::string& local_text) {

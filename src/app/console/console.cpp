@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "app/console/advice.h"
+#include "app/keys/mark_file.h"
 #include "app/keys/stored_decisions.h"
 #include "core/base/codec.h"
 #include "os/net/os_clock.h"
@@ -17,29 +18,32 @@ constexpr Duration kSaveClocksEvery = 8s;
 constexpr Duration kLookEvery = 1s;
 constexpr Duration kLookAtWrite = 5ms;
 constexpr Duration kLongestFirstLook = 2s;
+constexpr auto kLogStore = static_cast<size_t>(Control::Store::kLog);
 
 }  // namespace
 
-Console::Console(const std::filesystem::path& state_dir, Host& host, HelperThreads& helpers,
-                 EventSink& events, Hooks hooks)
-    : state_dir_(state_dir),
+Console::Console(const Config& config, Host& host, HelperThreads& helpers, EventSink& events,
+                 Hooks hooks)
+    : state_dir_(config.state_dir),
+      key_file_(config.key_file),
+      authority_(config.credentials.authority),
       helpers_(helpers),
       decision_files_{
-          StateFile(helpers, state_dir / kRevocationsFile, FileKind::kControls,
+          StateFile(helpers, state_dir_ / kRevocationsFile, FileKind::kControls,
                     "The revocations. `lockstep controls` lists them."),
-          StateFile(helpers, state_dir / kLogFile, FileKind::kLog,
+          StateFile(helpers, state_dir_ / kLogFile, FileKind::kLog,
                     "`lockstep controls` lists what is in force."),
-          StateFile(helpers, state_dir / "votes", FileKind::kVotes,
+          StateFile(helpers, state_dir_ / "votes", FileKind::kVotes,
                     "Secret: this server's voting key and votes. Never put back an older copy.")},
-      memory_file_(helpers, state_dir / "memory", FileKind::kMemory,
+      memory_file_(helpers, state_dir_ / "memory", FileKind::kMemory,
                    "The servers and feeds that this node knew. It runs without.",
                    StateFile::Room::kHeld),
-      clocks_file_(helpers, state_dir / "clocks", FileKind::kMemory,
+      clocks_file_(helpers, state_dir_ / "clocks", FileKind::kMemory,
                    "The feeds' time on this boot of the host. The node runs without."),
-      receivers_file_(helpers, state_dir / "receivers", FileKind::kMemory,
+      receivers_file_(helpers, state_dir_ / "receivers", FileKind::kMemory,
                       "What this edge's decoders have had. It runs without.",
                       StateFile::Room::kHeld),
-      senders_file_(helpers, state_dir / "senders", FileKind::kMemory,
+      senders_file_(helpers, state_dir_ / "senders", FileKind::kMemory,
                     "The encoders that are connected to this source. It runs without."),
       boot_id_(boot_id()),
       save_clocks_at_(local_now() + kSaveClocksEvery),
@@ -63,7 +67,7 @@ Console::Console(const std::filesystem::path& state_dir, Host& host, HelperThrea
     take_up(local_now(), {.problem = fmt::format(
                               "the disk of {} does not answer; until it does, commands cannot "
                               "reach this node, and it stores no revocations",
-                              state_dir.string())});
+                              state_dir_.string())});
   }
   try {
     if (comes(read_memory_)) host.restore_memory(read_memory_.get());
@@ -92,6 +96,7 @@ Console::Console(const std::filesystem::path& state_dir, Host& host, HelperThrea
 
 Console::~Console() {
   if (look_.valid()) look_.wait();
+  if (marking_.valid()) marking_.wait();
   if (read_memory_.valid()) read_memory_.wait();
   if (read_clocks_.valid()) read_clocks_.wait();
   if (read_receivers_.valid()) read_receivers_.wait();
@@ -126,6 +131,7 @@ Console::OpenedFolder Console::read_decisions(StoreSet stores) const {
 
 Console::OpenedFolder Console::open_folder() const {
   OpenedFolder folder = read_decisions(StoreSet().set());
+  folder.mark = mark_beside(key_file_, authority_);
   try {
     folder.listener = std::make_unique<LocalListener>(state_dir_);
   } catch (const std::runtime_error& error) {
@@ -140,6 +146,12 @@ Console::OpenedFolder Console::open_folder() const {
 
 void Console::take_up(LocalTime now, OpenedFolder folder) {
   if (folder.listener) listener_ = *std::move(folder.listener);
+  if (const auto& log = folder.decisions.at(kLogStore)) {
+    has_log_file_ = log->exists;
+    // What a damaged log held is unknown, so it may have confirmed something.
+    if (log->content && !log->problem.empty()) control_.note_mark({});
+  }
+  if (folder.mark) control_.note_mark(*folder.mark);
   Control::Stored stored;
   for (size_t store = 0; store < stored.size(); ++store) {
     std::optional<StateFile::Found>& found = folder.decisions.at(store);
@@ -147,6 +159,8 @@ void Console::take_up(LocalTime now, OpenedFolder folder) {
     unread_[store] = !found->content;
     stored.at(store) = std::move(found->content).value_or(Bytes{});
   }
+  const Unread unread = unread_[kLogStore] && has_log_file_ ? Unread::kLog : Unread::kSomething;
+  control_.note_unread(unread_.any() ? unread : Unread::kNothing);
   control_.restore(now, stored);
   if (std::exchange(problem_, folder.problem) == folder.problem) return;
   if (problem_.empty()) {
@@ -182,6 +196,14 @@ void Console::serve(LocalTime now) {
     }
   });
   save(now);
+  leave_mark();
+}
+
+void Console::leave_mark() {
+  if (marking_.valid() && !is_done(marking_)) return;
+  const std::optional<LogMark> mark = control_.mark();
+  if (mark && std::exchange(mark_, mark) != mark)
+    marking_ = helpers_.run([this, mark] { leave_mark_beside(key_file_, authority_, *mark); });
 }
 
 std::string Console::take_signed_files(LocalTime now, const Config& config) {
@@ -196,7 +218,7 @@ std::string Console::take_signed_files(LocalTime now, const Config& config) {
       refusals += message + '\n';
     }
   }
-  control_.note_admitted(config.servers);
+  control_.note_admitted(config.servers, config.revocations);
   const std::string refusal = control_.file(now, config.rights);
   return refusal.empty() ? refusals : refusals + refusal + '\n';
 }

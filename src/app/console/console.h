@@ -27,8 +27,7 @@ class Console {
     std::function<std::optional<Bytes>()> take_unsaved_senders;
   };
 
-  Console(const std::filesystem::path& state_dir, Host& host, HelperThreads& helpers,
-          EventSink& events, Hooks hooks);
+  Console(const Config& config, Host& host, HelperThreads& helpers, EventSink& events, Hooks hooks);
   ~Console();
   Console(const Console&) = delete;
   Console& operator=(const Console&) = delete;
@@ -56,6 +55,7 @@ class Console {
     std::optional<std::unique_ptr<LocalListener>> listener;
     /// Those that were looked for.
     std::array<std::optional<StateFile::Found>, Control::kStores.size()> decisions;
+    std::optional<LogMark> mark;
     /// What failed, and what follows from that.
     std::string problem;
   };
@@ -68,14 +68,21 @@ class Console {
   void watch_folder(LocalTime now);
   void handle(LocalTime now, const NodeCommand& command, const Reply& reply);
   void save(LocalTime now);
+  void leave_mark();
   void warn(const std::exception& error, std::string_view consequence);
 
   std::filesystem::path state_dir_;
+  std::filesystem::path key_file_;
+  PublicKey authority_;
   HelperThreads& helpers_;
   /// By Control::Store.
   std::array<StateFile, Control::kStores.size()> decision_files_;
   /// Those that may hold what this node does not know.
   StoreSet unread_ = StoreSet().set();
+  bool has_log_file_ = false;
+  /// The last that was left beside the key.
+  std::optional<LogMark> mark_;
+  std::future<void> marking_;
   StateFile memory_file_;
   StateFile clocks_file_;
   StateFile receivers_file_;

@@ -5,7 +5,6 @@
 #include "app/config/applied_plan.h"
 #include "app/console/visit.h"
 #include "app/keys/key_file.h"
-#include "app/keys/server_list.h"
 #include "core/control/past.h"
 #include "os/net/os_clock.h"
 
@@ -42,8 +41,11 @@ std::unique_ptr<ServerDesk> desk_at(const std::string& where, const std::string&
   if (!key_file.empty()) {
     const Signer signer = load_signer(key_file);
     std::unique_ptr<ServerDesk> desk = desk_at(where, signer);
-    if (std::holds_alternative<Authority>(signer))
-      desk->admitted = servers_admitted_by(key_file, checker_for(signer).authority);
+    if (std::holds_alternative<Authority>(signer)) {
+      desk->mind_admitting_key(key_file, checker_for(signer).authority);
+    } else {
+      desk->mind_key(key_file, checker_for(signer).authority);
+    }
     return desk;
   }
   if (names_a_node(where) && !is_node_file(where))
@@ -52,8 +54,9 @@ std::unique_ptr<ServerDesk> desk_at(const std::string& where, const std::string&
   auto desk = std::make_unique<LocalDesk>(config.state_dir);
   // On one machine, the admitting key is beside the node's.
   const Credentials& own = config.credentials;
-  desk->admitted = servers_admitted_by(
+  desk->mind_admitting_key(
       config.key_file.parent_path() / (own.certificate.feed + ".admitting-key"), own.authority);
+  desk->mind_key(config.key_file, own.authority);
   return desk;
 }
 

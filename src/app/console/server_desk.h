@@ -16,16 +16,26 @@ class ServerDesk {
   /// A feed has one only if the server says that it carries that feed now.
   virtual Latencies latencies_of(const std::set<std::string>& /*feeds*/) { return {}; }
 
-  /// For each request; see DeskRequest::admitted.
-  std::vector<AdmittedServer> admitted;
+  /// Requests then bring the LogMark that lies beside this key, and answers leave one there.
+  void mind_key(const std::filesystem::path& key_file, const PublicKey& authority);
+  /// The same, if it is there, and they bring the servers that its folder knows of.
+  void mind_admitting_key(const std::filesystem::path& key_file, const PublicKey& authority);
 
  protected:
+  void add_notes(DeskRequest& request) const;
+  DeskAnswer noted(DeskAnswer answer);
   static DeskAnswer unanswered(DeskRequest::Kind asked, std::string why) {
     using enum DeskRequest::Kind;
     const bool only_reads = asked == kRead || asked == kSettle || asked == kSurvey;
     return {.outcome = {only_reads ? Outcome::Kind::kRefused : Outcome::Kind::kUnknown,
                         std::move(why)}};
   }
+
+ private:
+  PublicKey authority_{};
+  std::vector<std::filesystem::path> key_files_;
+  std::vector<KnownServer> admitted_;
+  std::optional<LogMark> mark_;
 };
 
 /// A node on this machine.
@@ -34,10 +44,10 @@ class LocalDesk final : public ServerDesk {
   explicit LocalDesk(std::filesystem::path state_dir) : state_dir_(std::move(state_dir)) {}
 
   DeskAnswer ask(DeskRequest request) override {
-    request.admitted = admitted;
+    add_notes(request);
     const DeskRequest::Kind asked = request.kind;
     try {
-      return ask_node_for<DeskAnswer>(state_dir_, {Verb::kDesk, std::move(request)});
+      return noted(ask_node_for<DeskAnswer>(state_dir_, {Verb::kDesk, std::move(request)}));
     } catch (const NodeSilence&) {
       return unanswered(asked, "the node gave no answer; see its log");
     }

@@ -65,7 +65,7 @@ DeskVisit::DeskVisit(const Signer& signer, std::span<const HostPort> places)
 DeskAnswer DeskVisit::ask(DeskRequest request) {
   // Drawn at random, so that no answer to another visit can pass for this one's.
   request.number = asked_ = SecretSource(random_seed()).next_number();
-  request.admitted = admitted;
+  add_notes(request);
   answer_.reset();
   courier_.send(local_now(), server_, Letter::kRequest, request);
   // The server's own time begins once it has the whole request.
@@ -78,7 +78,7 @@ DeskAnswer DeskVisit::ask(DeskRequest request) {
     return answer_ || !refusal_of_server().empty() ||
            now > heard_at + DeskRequest::kPatience + kPatience;
   });
-  if (answer_) return *std::move(answer_);
+  if (answer_) return noted(*std::move(answer_));
   return unanswered(request.kind,
                     refusal_of_server().empty() ? "the server stopped answering" : refusal_);
 }

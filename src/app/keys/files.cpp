@@ -20,12 +20,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array<std::string_view, 17> kTitles{
+constexpr std::array<std::string_view, 18> kTitles{
     "admitting key",    "node key",       "revocation",          "list of controls",
     "table of rights",  "node's memory",  "list of revocations", "list of admitted hosts",
     "part of a plan",   "list of steps",  "list of keys' dates", "rights file",
     "log of decisions", "keeper's votes", "list of servers",     "node secret",
-    "node certificate"};
+    "node certificate", "mark of a log"};
 constexpr std::string_view kFormat = "1";
 constexpr size_t kLargestFile = size_t{256} << 20U;
 constexpr size_t kLineBytes = 54;

@@ -32,7 +32,8 @@ enum class FileKind : std::uint8_t {
   kServers,
   /// The two halves of a node key. See own_secret.h.
   kNodeSecret,
-  kCertificate
+  kCertificate,
+  kMark
 };
 
 std::string to_base64_lines(ByteView bytes);

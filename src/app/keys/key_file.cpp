@@ -58,6 +58,10 @@ Credentials load_as_admitted(const std::filesystem::path& file) {
   auto credentials = reader.take<Credentials>();
   if (!reader.rest().empty()) reader.get(credentials.feeds);
   if (!reader.ok()) throw std::runtime_error(file.string() + " is damaged");
+  // The files of earlier releases end before one of these.
+  reader.take<KeyNotes>();
+  const auto sources_secret = reader.take<std::optional<SecretSeed>>();
+  if (reader.ok()) credentials.sources_secret = sources_secret;
   if (lacks_secret(credentials) && credentials.certificate.is_signed_by(credentials.authority))
     return credentials;
   const auto is_whole = [&](const std::string& feed) {
@@ -81,7 +85,8 @@ void save_credentials(const std::filesystem::path& file, const Credentials& cred
                          encode(credentials, credentials.feeds, KeyNotes{}), if_exists);
   }
   write_wrapped(file, FileKind::kNodeKey, "Secret: " + describe(credentials.certificate),
-                encode(credentials, credentials.feeds, notes), if_exists);
+                encode(credentials, credentials.feeds, notes, credentials.sources_secret),
+                if_exists);
 }
 
 KeyNotes load_key_notes(const std::filesystem::path& file) {

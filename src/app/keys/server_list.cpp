@@ -12,8 +12,9 @@ struct Listed {
   AdmittedServer server;
   /// From the admitting key's folder.
   std::string key_file;
+  UtcTime issued{};
 
-  static auto fields(auto& self) { return std::tie(self.server, self.key_file); }
+  static auto fields(auto& self) { return std::tie(self.server, self.key_file, self.issued); }
 };
 
 std::vector<Listed> load_list(const fs::path& file) {
@@ -34,7 +35,8 @@ std::vector<fs::path> list_server(fs::path admitting_key, const Credentials& key
   std::vector<Listed> list = load_list(list_file);
   const auto is_own = [&](const Listed& one) { return one.server.name == own.name; };
   if (std::erase_if(list, is_own) == 0 && own.role == Role::kEdge) return {};
-  if (own.role != Role::kEdge) list.push_back({own, fs::proximate(file, folder)});
+  if (own.role != Role::kEdge)
+    list.push_back({own, fs::proximate(file, folder), key.certificate.issued});
   std::ranges::sort(list, {}, &Listed::server);
   write_wrapped(list_file, FileKind::kServers,
                 "Keep it with the admitting key. It holds no secret.", pack(list),
@@ -56,16 +58,16 @@ std::vector<fs::path> list_server(fs::path admitting_key, const Credentials& key
   return changed;
 }
 
-std::vector<AdmittedServer> servers_admitted_by(const fs::path& admitting_key,
-                                                const PublicKey& authority) {
-  std::set<AdmittedServer> servers;
+std::vector<KnownServer> servers_admitted_by(const fs::path& admitting_key,
+                                             const PublicKey& authority) {
+  std::vector<KnownServer> servers;
   const auto note = [&](const Certificate& key) {
-    if (key.role != Role::kEdge) servers.insert({key.role, key.name});
+    if (key.role != Role::kEdge) add_server(servers, {key.role, key.name, key.issued});
   };
   try {
     if (!exists(admitting_key)) return {};
     for (const Listed& one : load_list(fs::path(admitting_key).replace_extension(".servers")))
-      servers.insert(one.server);
+      add_server(servers, {one.server.role, one.server.name, one.issued});
     if (const auto planned = Admissions::load(Admissions::file_beside(admitting_key)))
       std::ranges::for_each(planned->hosts, note);
     for (const fs::path& file : fs::directory_iterator(absolute(admitting_key).parent_path())) {
@@ -77,7 +79,8 @@ std::vector<AdmittedServer> servers_admitted_by(const fs::path& admitting_key,
     // Part of the list would pass for the whole, and a server can do without it.
     return {};
   }
-  return {servers.begin(), servers.end()};
+  std::ranges::sort(servers);
+  return servers;
 }
 
 }  // namespace lockstep

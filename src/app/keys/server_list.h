@@ -6,7 +6,7 @@
 
 #include <filesystem>
 
-#include "core/control/rights_file.h"
+#include "core/control/log_mark.h"
 
 namespace lockstep {
 
@@ -19,7 +19,7 @@ std::vector<std::filesystem::path> list_server(std::filesystem::path admitting_k
 
 /// All that this folder knows of: by that list, by the plan's, and by the key files that an earlier
 /// release has left in it. None if there is no such admitting key.
-std::vector<AdmittedServer> servers_admitted_by(const std::filesystem::path& admitting_key,
-                                                const PublicKey& authority);
+std::vector<KnownServer> servers_admitted_by(const std::filesystem::path& admitting_key,
+                                             const PublicKey& authority);
 
 }  // namespace lockstep

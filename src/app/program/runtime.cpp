@@ -43,7 +43,7 @@ Runtime::Runtime(Config config, AppliedPlan& applied, const Signals& signals, Ex
       closing_ends_(exit_timer, kLongestClosing, "an input or output"),
       operations_(config_.status, config_.state_dir, host_, log),
       console_(
-          config_.state_dir, host_, helpers_, log,
+          config_, host_, helpers_, log,
           {.reload = std::bind_front(&Runtime::reload, this),
            .drain = std::bind_front(&Runtime::drain, this),
            .upgrade = std::bind_front(&Runtime::upgrade, this),

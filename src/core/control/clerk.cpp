@@ -64,7 +64,7 @@ void Clerk::finish(LocalTime now, const Outcome& outcome) {
 
 std::string Clerk::hindrance() const {
   if (!jobs_.front().objection.empty()) return jobs_.front().objection;
-  if (!round_) return doubt_;
+  if (!round_ || !doubt_.empty()) return doubt_;
   for (const auto& [voter, answer] : round_->answers) {
     if (!round_->proposer.awaits(voter) ||
         round_->answers.size() < majority_of(round_->voters.size()))
@@ -73,7 +73,8 @@ std::string Clerk::hindrance() const {
         "{} has not heard from {} since it started, and may lack a change that was confirmed. If "
         "that server is gone for good, {}run `lockstep keepers --renew`",
         round_->voters[voter].name, names_of(unheard_by(voter)),
-        round_->voters.size() == 1 ? "revoke it, or " : "");
+        round_->voters.size() == 1 ? "revoke it, or "
+                                   : "revoke it and name the admitting key, or ");
   }
   std::vector<std::string> silent;
   for (size_t index = 0; const Keeper& voter : round_->voters) {
@@ -135,6 +136,8 @@ bool Clerk::advance(LocalTime now, bool is_log_stored) {
     doubt_ = hooks_.doubt(now);
   } else if (is_on_seating) {
     doubt_ = "no source answers this node, and one is needed to seat the log's keepers";
+    if (now < sources_doubt_.first + (3 * kAskAgain))
+      doubt_ = "the source cannot seat the log's keepers: " + sources_doubt_.second;
     ask_source_to_seat(now);
   }
   if (lacks_keepers && !is_on_seating && round_ && now > round_->began + kAskAgain) {
@@ -157,7 +160,8 @@ bool Clerk::advance(LocalTime now, bool is_log_stored) {
 void Clerk::ask_source_to_seat(LocalTime now) {
   if (!pleas_.allow(now)) return;
   for (const Peer* peer : around_.live_servers(now)) {
-    if (peer->role() == Role::kSource) around_.courier.send(now, peer->id, Letter::kAskSeating);
+    if (peer->role() == Role::kSource)
+      around_.courier.send(now, peer->id, Letter::kAskSeating, census_.folder(), census_.mark());
   }
 }
 
@@ -176,12 +180,16 @@ void Clerk::begin_round(LocalTime now, bool is_on_seating) {
 }
 
 std::vector<Keeper> Clerk::unheard_by(size_t voter) const {
-  if (round_->answers.at(voter).is_founder) return {};
+  if (round_->answers.at(voter).has_forgotten_nothing) return {};
   const std::vector<NodeId>& heard = round_->answers.at(voter).caught_up_with;
   std::vector<Keeper> unheard = round_->witnesses;
   std::erase_if(unheard, [&](const Keeper& witness) {
     const auto is_it = [&](size_t one) { return round_->voters[one].name == witness.name; };
-    return std::ranges::count(heard, witness.id()) > 0 || seats_.holds_nothing(witness.name) ||
+    // A log begins only once so many have answered that they would know of a server that has run.
+    const bool is_spare = log_.keepers().empty() ? !census_.has_run(witness.name)
+                                                 : census_.holds_nothing(witness.name);
+    return std::ranges::count(heard, witness.id()) > 0 || is_spare ||
+           census_.is_surely_gone(witness.name) ||
            std::ranges::any_of(std::views::keys(round_->answers), is_it);
   });
   if (1 + unheard.size() < majority_of(round_->witnesses.size())) unheard.clear();
@@ -230,7 +238,6 @@ std::optional<SignedEntry> Clerk::draft_job(LocalTime now) {
 bool Clerk::propose(LocalTime now) {
   Round& round = *round_;
   VoteQuestion& question = round.question;
-  if (round.witnesses.size() == 1) seats_.note_alone();
   if (const std::optional<Digest> bound = round.proposer.bound_value()) {
     for (const auto& [voter, answer] : round.answers) {
       if (!answer.box.accepted || answer.box.accepted->value != *bound) continue;
@@ -239,6 +246,8 @@ bool Clerk::propose(LocalTime now) {
       question.earlier_ballot = answer.box.accepted->ballot;
     }
   } else {
+    if (doubt_ = hooks_.doubt_of_head(now); !doubt_.empty()) return false;
+    if (round.witnesses.size() == 1) census_.note_alone();
     try {
       question.entry = question.is_on_seating ? draft_seating(now) : draft_job(now);
     } catch (const RefusedChange& refusal) {
@@ -317,13 +326,14 @@ void Clerk::commit(LocalTime now) {
 }
 
 std::vector<Keeper> Clerk::awaited(LocalTime now, const Position& entry, bool is_log_stored) {
-  return seats_.awaited(now, [&](const Keeper& keeper) {
+  const std::vector<Keeper> servers = seats_.awaited(now, [&](const Keeper& keeper) {
     if (keeper.id() == around_.own().id()) return is_log_stored;
     around_.reach(now, keeper.id(), keeper.address);
     const Peer* peer = around_.links.find(keeper.id());
     const auto word = peer != nullptr ? around_.gossip.word_of(*peer) : std::nullopt;
     return word && word->is_stored && word->position >= entry && log_.contains(word->position);
   });
+  return servers.empty() ? hooks_.awaited_edges(entry) : servers;
 }
 
 void Clerk::review_storing(LocalTime now, bool is_log_stored) {
@@ -337,7 +347,7 @@ void Clerk::review_storing(LocalTime now, bool is_log_stored) {
               ? "another branch of the log has replaced it here"
               : fmt::format(
                     "it is in force at this node, but one disk's loss could undo it until {} has "
-                    "stored it too. If a server is gone for good, revoke it",
+                    "stored it too. If a host is gone for good, revoke it",
                     names_of(lacking));
       waiting.report(now, {kUnknown, reason, waiting.entry.index});
     } else {

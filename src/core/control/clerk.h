@@ -43,13 +43,18 @@ class Clerk {
     std::function<void(LocalTime, const SignedEntry&)> commit;
     /// Why this source must not yet seat keepers or decide alone, or nothing.
     std::function<std::string(LocalTime)> doubt;
+    /// Why the head may not be the newest, though the voters say so; or nothing.
+    std::function<std::string(LocalTime)> doubt_of_head;
+    /// The edges for want of which an only server's entry is not yet confirmed.
+    std::function<std::vector<Keeper>(const Position&)> awaited_edges;
   };
 
-  Clerk(Neighbourhood& around, const DecisionLog& log, Voter& voter, Seats& seats, Hooks hooks,
-        const SecretSeed& seed)
+  Clerk(Neighbourhood& around, const DecisionLog& log, Voter& voter, Census& census, Seats& seats,
+        Hooks hooks, const SecretSeed& seed)
       : around_(around),
         log_(log),
         voter_(voter),
+        census_(census),
         seats_(seats),
         hooks_(std::move(hooks)),
         secrets_(seed) {}
@@ -66,6 +71,12 @@ class Clerk {
   /// In a new ballot.
   void begin_again() { round_.reset(); }
   [[nodiscard]] bool is_idle() const { return jobs_.empty(); }
+  /// What the first job waits for.
+  [[nodiscard]] std::string hindrance() const;
+  /// The same, at a source that was asked to seat keepers.
+  void note_sources_doubt(LocalTime now, const std::string& why) {
+    sources_doubt_ = {now, why.substr(0, 1000)};
+  }
 
   /// The next entry, signed by this server.
   SignedEntry draft(LocalTime now, Change change, std::optional<DecisionLog::Seating> seating = {});
@@ -125,11 +136,11 @@ class Clerk {
   void commit(LocalTime now);
   void ask_source_to_seat(LocalTime now);
   void review_storing(LocalTime now, bool is_log_stored);
-  [[nodiscard]] std::string hindrance() const;
 
   Neighbourhood& around_;
   const DecisionLog& log_;
   Voter& voter_;
+  Census& census_;
   Seats& seats_;
   Hooks hooks_;
   SecretSource secrets_;
@@ -139,6 +150,7 @@ class Clerk {
   /// The highest that has been seen in the vote on this head.
   std::uint64_t highest_round_ = 0;
   std::string doubt_;
+  std::pair<LocalTime, std::string> sources_doubt_{kLongAgo, ""};
   RateLimit pleas_{1s};
 };
 

@@ -100,7 +100,7 @@ void Control::serve(LocalTime now, DeskRequest request, DeskReply reply, Duratio
   const auto refuse = [&](std::string why) {
     reply(now, {.outcome = {Outcome::Kind::kRefused, std::move(why)}});
   };
-  if (replica_) replica_->note_all_admitted(request.admitted);
+  if (replica_) replica_->note_folder(now, request.admitted, request.mark);
   if (request.kind == DeskRequest::Kind::kRevoke) {
     try {
       revoke(now, request.records, request.is_forced);
@@ -123,7 +123,11 @@ void Control::serve(LocalTime now, DeskRequest request, DeskReply reply, Duratio
   }
   if (!replica_) return refuse("an edge holds no log; run this beside a source or relay");
   if (is_revoked_) return refuse("this server's key is revoked");
-  replica_->serve(now, std::move(request), patience, std::move(reply));
+  replica_->serve(now, std::move(request), patience,
+                  [this, reply = std::move(reply)](LocalTime at, DeskAnswer answer) {
+                    answer.mark = mark();
+                    reply(at, std::move(answer));
+                  });
 }
 
 void Control::issue(LocalTime now, const ControlRecord& record, const std::string& feed) {
@@ -178,8 +182,11 @@ void Control::take_up_plans_revocations(LocalTime now) {
 }
 
 void Control::tell_peers(LocalTime now) {
-  gossip_.set_word(now, {decisions_->position(), !replica_ || log_saving_.is_stored(),
-                         replica_ && replica_->voter().has_open_vote()});
+  // Nobody has caught up with a server that cannot say what its disk holds.
+  const bool is_unread = replica_ && replica_->unread != Unread::kNothing;
+  gossip_.set_word(now,
+                   {decisions_->position(), !replica_ || (log_saving_.is_stored() && !is_unread),
+                    replica_ && (replica_->voter().has_open_vote() || is_unread)});
 }
 
 void Control::index_rights() {
@@ -293,7 +300,10 @@ std::vector<std::string> Control::troubles(LocalTime now) const {
   if (now < change_lost_at_ + 10min) found.push_back(lost_change_);
   if (decisions_->wire_level() > wire::Levels{}.newest)
     found.emplace_back("the set has gone on to a later level of the wire; upgrade this host");
-  if (has_lost_rights_) {
+  if (replica_ && replica_->unread != Unread::kNothing) {
+    found.emplace_back(
+        "this server cannot read its state folder, so it takes no part in decisions");
+  } else if (has_lost_rights_) {
     found.emplace_back(
         "the edges know of rights that no server has any more, so none is given a feed: reload a "
         "source with a rights file, or run `lockstep keepers --renew`");

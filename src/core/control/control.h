@@ -42,8 +42,22 @@ class Control {
   /// The rights that this node's own file names. It proposes them for as long as they are news and
   /// undo nothing. Returns why they are refused, if they are, which it has logged too.
   std::string file(LocalTime now, RightsFile file);
-  /// The servers that this node's key file lists. They stand in for a plan's.
-  void note_admitted(std::vector<AdmittedServer> servers) { around_.admitted = std::move(servers); }
+  /// The servers that this node's key file lists, and the revocations that came with its plan.
+  void note_admitted(const std::vector<AdmittedServer>& servers,
+                     std::span<const ControlRecord> revocations = {}) {
+    if (replica_) replica_->census().note_files(servers, revocations);
+  }
+  /// What a server leaves beside its key, and has found there.
+  [[nodiscard]] std::optional<LogMark> mark() const {
+    return replica_ ? replica_->census().mark() : std::nullopt;
+  }
+  void note_mark(const LogMark& mark) {
+    if (replica_) replica_->census().note_mark(mark);
+  }
+  /// Call it before restore().
+  void note_unread(Unread unread) {
+    if (replica_) replica_->unread = unread;
+  }
 
   /// Never null. A change makes a new one, here and below, so other threads may keep these.
   [[nodiscard]] const std::shared_ptr<const Decisions>& decisions() const { return decisions_; }

@@ -122,6 +122,30 @@ TEST_F(ControlTest, KeepersReplaceOneThatLosesItsDiskOrStaysAway) {
   EXPECT_EQ(run(west, granting("oslo")).kind, kDone);
 }
 
+TEST_F(ControlTest, AKeeperWhoseDiskIsFullIsReplaced) {
+  give(source, kSlower);
+  Member& west = add("west", Role::kRelay);
+  network.run_for(3s);
+  source.is_disk_full = true;
+  ASSERT_EQ(run(north, granting("oslo")).kind, kDone);
+  network.run_for(35s);
+  EXPECT_THAT(keepers_at(west), testing::ElementsAre("north", "south", "west"));
+}
+
+TEST_F(ControlTest, AVoteThatIsLeftOpenIsClosedUnasked) {
+  give(source, kSlower);
+  network.run_for(1s);
+  source.control.issue(network.now, {.kind = RecordKind::kBan, .subject = "south"});
+  // The promises are on their way back, and the question that follows them is lost.
+  network.run_for(15ms);
+  cut_off = {source.address};
+  network.run_for(35s);
+  ASSERT_FALSE(source.policy().bans(south.id()));
+  cut_off.clear();
+  network.run_for(10s);
+  EXPECT_TRUE(north.policy().bans(south.id()));
+}
+
 TEST_F(ControlTest, AKeeperWithAnOldDiskVotesOnlyOnceItHasCaughtUp) {
   give(source, kSlower);
   network.run_for(1s);
@@ -138,18 +162,39 @@ TEST_F(ControlTest, AKeeperWithAnOldDiskVotesOnlyOnceItHasCaughtUp) {
   EXPECT_TRUE(south.allows("oslo"));
 }
 
-TEST_F(ControlTest, AForkByTwoOldDisksEndsAndNamesWhatItLost) {
-  give(source, kSlower);
-  network.run_for(1s);
-  const std::array old{north.disk, south.disk};
-  run(source, editing([](Rights&) {}, "the lost one"));
-  network.run_for(1s);
-  const Control::Stored kept = source.disk;
-  north.restart(old[0]);
-  south.restart(old[1]);
-  source.restart({});
+/// Two keepers have old disks, and the third has none for now.
+class ThreeLostDisks : public ControlTest {
+ protected:
+  void lose_disks() {
+    give(source, kSlower);
+    network.run_for(1s);
+    const std::array old{north.disk, south.disk};
+    run(source, editing([](Rights&) {}, "the lost one"));
+    network.run_for(1s);
+    kept = source.disk;
+    north.restart(old[0]);
+    south.restart(old[1]);
+    source.restart({});
+  }
+
+  Control::Stored kept;
+};
+
+TEST_F(ThreeLostDisks, NothingIsDecidedOnceAnEdgeHasShownALaterEntry) {
+  lose_disks();
+  oslo.dialling = rome.dialling = {south.address};
+  network.run_for(3s);
+  EXPECT_THAT(run(north, granting("oslo")).reason, HasSubstr("an edge has seen entry 3"));
+  source.restart(kept);
+  EXPECT_EQ(run(north, granting("oslo")).index, 4);
+}
+
+TEST_F(ThreeLostDisks, AForkThatNoNodeCouldSeeEndsAndNamesWhatItLost) {
+  lose_disks();
+  cut_off = {oslo.address, rome.address};
   network.run_for(3s);
   for (const char* site : {"oslo", "rome"}) ASSERT_EQ(run(north, granting(site)).kind, kDone);
+  cut_off.clear();
   source.restart(kept);
   network.run_for(15s);
   for (const Member& member : members)
@@ -369,6 +414,18 @@ TEST_F(ControlTest, IfEveryServerLosesItsDiskNoEdgeGainsARight) {
       network.now, RightsFile::sign({.grants = {{"cup", {"rome"}}}}, test_authority(), kTestDate));
   network.run_for(15s);
   EXPECT_TRUE(north.allows("rome") && rome.allows("rome"));
+}
+
+TEST_F(ControlTest, AServerThatNoEdgeReachesLearnsThatTheRightsAreLost) {
+  run(source, granting("oslo"));
+  network.run_for(1s);
+  oslo.dialling = rome.dialling = {north.address};
+  for (Member& member : members)
+    member.restart(member.control.log() == nullptr ? member.disk : Control::Stored{});
+  network.run_for(3s);
+  EXPECT_FALSE(source.allows("rome"));
+  EXPECT_TRUE(ask(source, {.kind = Asked::kSurvey}).has_lost_rights);
+  EXPECT_EQ(run(source, for_all_feeds(kSlower)).kind, kRefused);
 }
 
 TEST_F(ControlTest, AnEdgeHoldsNothingOfAnotherSite) {
@@ -599,10 +656,67 @@ TEST_F(SmallSet, ARenewalGivesAServerUpOnlyUntilTheKeeperRestarts) {
   EXPECT_EQ(run(source, granting("lima")).kind, kDone);
 }
 
-TEST_F(SmallSet, NoCommandWaitsForSparesThatHaveNeverRun) {
-  source.control.note_admitted(
-      {{Role::kSource, "studio"}, {Role::kRelay, "relay"}, {Role::kRelay, "spare"}});
-  EXPECT_EQ(run(add("relay", Role::kRelay), granting("oslo")).kind, kDone);
+TEST_F(SmallSet, OnlyTheAdmittingKeyBeginsALogWithoutASpareAndNoLaterCommandWaitsForIt) {
+  source.control.note_admitted({{Role::kRelay, "relay"}, {Role::kRelay, "spare"}});
+  Member& relay = add("relay", Role::kRelay);
+  EXPECT_THAT(run(relay, granting("oslo")).reason, HasSubstr("source has not heard from spare"));
+  ask(relay,
+      {.admitted = {{Role::kSource, "source"}, {Role::kRelay, "relay"}, {Role::kRelay, "spare"}}});
+  EXPECT_EQ(run(relay, granting("oslo")).kind, kDone);
+  network.run_for(20s);
+  for (const Control::Stored& disk : {source.disk, {}}) {
+    source.restart(disk);
+    source.control.note_admitted({{Role::kSource, "studio"}, {Role::kRelay, "spare"}});
+    EXPECT_EQ(run(relay, granting("rome")).kind, kDone);
+  }
+}
+
+TEST_F(SmallSet, AnOnlyServerConfirmsAndCatchesUpByItsEdges) {
+  const Member& oslo = add("oslo", Role::kEdge);
+  const Member& rome = add("rome", Role::kEdge);
+  run(source, granting("oslo"));
+  const Control::Stored old = source.disk;
+  cut_off = {rome.address};
+  ASSERT_EQ(run(source, granting("lima")).kind, kDone);
+  cut_off = {oslo.address};
+  source.restart(old);
+  EXPECT_THAT(run(source, granting("rome")).reason, HasSubstr("has not heard from oslo"));
+  cut_off.clear();
+  EXPECT_EQ(run(source, granting("rome")).kind, kDone);
+  EXPECT_TRUE(source.allows("lima"));
+  cut_off = {source.address};
+  EXPECT_EQ(run(source, granting("quito")).kind, kUnknown) << "it is on one disk";
+}
+
+TEST_F(SmallSet, AKeeperThatGivesWayToAShorterBranchGoesOnWithANewKey) {
+  Member& relay = add("relay", Role::kRelay);
+  run(source, granting("oslo"));
+  const Control::Stored old = source.disk;
+  run(source, granting("rome"));
+  cut_off = {relay.address};
+  source.restart(old);
+  network.run_for(1s);
+  source.control.issue(network.now, revocation_of("relay"));
+  for (const char* site : {"lima", "quito", "kyiv"})
+    ASSERT_EQ(run(source, granting(site)).kind, kDone);
+  relay.links.replace_credentials(network.now,
+                                  test_credentials("relay", Role::kRelay, kTestDate + 1s));
+  cut_off.clear();
+  network.run_for(15s);
+  ASSERT_TRUE(source.allows("rome"));
+  EXPECT_EQ(run(source, granting("lima")).kind, kDone);
+}
+
+TEST_F(SmallSet, ASpareThatStartsAfterAKeepersDeathTakesThatSeat) {
+  add("standby", Role::kSource);
+  const Member& north = add("north", Role::kRelay);
+  run(source, granting("oslo"));
+  cut_off = {north.address};
+  network.run_for(5s);
+  add("south", Role::kRelay);
+  network.run_for(35s);
+  EXPECT_THAT(keepers_at(source), testing::ElementsAre("source", "south", "standby"));
+  EXPECT_EQ(run(source, granting("rome")).kind, kDone);
 }
 
 TEST_F(SmallSet, TheSuccessorOfARevokedSourceGoesOnWithItsLog) {

@@ -24,6 +24,7 @@ struct Slice {
 /// A letter of so few slices is not paced. A letter's last few are repeated before their receipts
 /// can be due.
 constexpr size_t kShort = 4;
+constexpr size_t kLongestTail = 64;
 constexpr Duration kRepeatShort = 150ms;
 constexpr Duration kRepeatLong = 500ms;
 /// Each receipt lets two more go, so a long letter doubles its pace with each round trip.
@@ -64,7 +65,8 @@ bool Courier::take_room_for_slice(LocalTime now) {
 
 void Courier::send_slices(LocalTime now, const Key& key, Outgoing& letter, size_t most) {
   const size_t count = letter.is_received.size();
-  const Duration repeat = count - letter.received <= kShort ? kRepeatShort : kRepeatLong;
+  const size_t last_few = std::clamp(count / 16, kShort, kLongestTail);
+  const Duration repeat = count - letter.received <= last_few ? kRepeatShort : kRepeatLong;
   for (; most > 0; --most) {
     auto& sent = letter.sent;
     while (!sent.empty() && letter.is_received[sent.front().second]) sent.pop_front();
@@ -86,7 +88,7 @@ void Courier::send_slices(LocalTime now, const Key& key, Outgoing& letter, size_
 std::optional<Courier::Delivery> Courier::handle_message(LocalTime now, const Peer& from,
                                                          ByteView message) {
   std::optional<Slice> slice = decode_body<Slice>(message.subspan(1));
-  if (!slice || slice->kind > Letter::kAnswer || slice->index >= slice->count) return std::nullopt;
+  if (!slice || slice->kind > kLastLetter || slice->index >= slice->count) return std::nullopt;
   const Key key{from.id, slice->kind};
   if (ControlMessage{message[0]} == ControlMessage::kSliceReceived) {
     const auto found = out_.find(key);
@@ -138,8 +140,7 @@ void Courier::tick(LocalTime now) {
 
 void Courier::forget(NodeId peer) {
   const auto erase = [peer](auto& letters) {
-    letters.erase(letters.lower_bound({peer, Letter{}}),
-                  letters.upper_bound({peer, Letter::kAnswer}));
+    letters.erase(letters.lower_bound({peer, Letter{}}), letters.upper_bound({peer, kLastLetter}));
   };
   erase(out_);
   erase(in_);

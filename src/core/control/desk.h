@@ -44,7 +44,9 @@ struct DeskRequest {
   /// Or when off-air or the match is to end.
   std::optional<UtcTime> until;
   /// The servers that the admitting key's folder knows of, if the command can see that.
-  std::vector<AdmittedServer> admitted;
+  std::vector<KnownServer> admitted;
+  /// What it has found beside its key.
+  std::optional<LogMark> mark;
   /// If the entry begins a generation: the head that it was made from, and alone may follow.
   std::optional<Position> made_from;
   /// Whether the caller still waits. It does not travel: the socket that took the request sets it.
@@ -61,8 +63,8 @@ struct DeskRequest {
   }
   static auto fields(auto& self) {
     return std::tie(self.kind, self.number, self.have, self.entry, self.file, self.is_forced,
-                    self.records, self.name, self.length, self.until, self.admitted,
-                    self.made_from);
+                    self.records, self.name, self.length, self.until, self.admitted, self.made_from,
+                    self.mark);
   }
 };
 
@@ -85,11 +87,13 @@ struct DeskAnswer {
   std::optional<Position> head;
   /// See FiledDocument::keeps_past.
   bool can_all_keep_past = false;
+  /// To leave beside the key.
+  std::optional<LogMark> mark;
 
   static auto fields(auto& self) {
     return std::tie(self.number, self.outcome, self.date, self.entries, self.revocations,
                     self.summary, self.keepers, self.candidacies, self.generation,
-                    self.has_lost_rights, self.head, self.can_all_keep_past);
+                    self.has_lost_rights, self.head, self.can_all_keep_past, self.mark);
   }
 };
 

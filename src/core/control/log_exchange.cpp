@@ -1,7 +1,5 @@
 #include "core/control/log_exchange.h"
 
-#include "core/crypto/cipher.h"
-
 namespace lockstep {
 namespace {
 
@@ -14,8 +12,7 @@ constexpr Duration kAskAnother = 600ms;
 constexpr Duration kAskAgain = 1s;
 /// However steadily its answer trickles in.
 constexpr Duration kLongestAnswer = 20s;
-constexpr size_t kCopies = 3;
-constexpr size_t kLongestCopy = 1'900'000;
+constexpr Duration kWaitForProof = 3s;
 
 struct Entries {
   std::vector<SignedEntry> entries;
@@ -85,6 +82,10 @@ void LogExchange::review(LocalTime now, const Peer& peer) {
   if (peer.role() == Role::kEdge) return;
   const Position theirs = word.value_or(Gossip::Word{}).position;
   Contact& contact = peers_[peer.id];
+  if (std::max(theirs, log_.position()) < shown_head_ &&
+      std::exchange(contact.shown, shown_head_) != shown_head_) {
+    around_.courier.send(now, peer.id, Letter::kProofOfLog, shown_);
+  }
   const bool may_have_strayed = log_.is_kept_here_alone() && theirs.has_keepers &&
                                 theirs.generation == log_.position().generation &&
                                 !log_.contains(theirs);
@@ -123,18 +124,44 @@ void LogExchange::handle_letter(LocalTime now, const Peer& from, Letter kind, By
     if (log_.position() != before) asked_at_ = peers_[from.id].asked_at = kLongAgo;
   } else if (kind == Letter::kAskView && is_from_edge) {
     if (const auto question = decode_body<ViewQuestion>(body)) send_view(now, from, *question);
-  } else if (kind == Letter::kProofOfLog && !knows_of_rights_) {
-    const auto proof = decode_body<std::vector<SignedEntry>>(body);
-    knows_of_rights_ = proof && is_proof_of_head(*proof, around_.links.credentials()) &&
-                       proof->back().position().edition > 0;
-  } else if (kind == Letter::kSealedLog) {
-    std::optional<SealedLog> copy = decode_body<SealedLog>(body);
-    if (!copy || copy->head <= log_.position() || copy->box.size() < kTagBytes ||
-        !Cipher(key_of_copy(copy->digest)).open(0, copy->box)) {
-      return;
-    }
-    if (const auto entries = unpack<std::vector<SignedEntry>>(copy->box)) take_(now, *entries);
+  } else if (kind == Letter::kProofOfLog) {
+    take_proof(body);
   }
+}
+
+void LogExchange::take_proof(ByteView body) {
+  auto proof = decode_body<std::vector<SignedEntry>>(body).value_or(std::vector<SignedEntry>{});
+  if (proof.empty()) return;
+  const Position head = proof.back().position();
+  const bool is_higher = head > std::max(shown_head_, log_.position());
+  const bool tells_of_rights = head.edition > 0 && !log_with_rights_;
+  if ((!is_higher && !tells_of_rights) || !is_proof_of_head(proof, around_.links.credentials()))
+    return;
+  if (tells_of_rights) log_with_rights_ = proof.front().position();
+  if (!is_higher) return;
+  shown_ = std::move(proof);
+  shown_head_ = head;
+}
+
+bool LogExchange::knows_of_other_rights() const {
+  const Position& own = log_.position();
+  return log_with_rights_ && (own.edition == 0 || (log_with_rights_->generation >= own.generation &&
+                                                   !log_.contains(*log_with_rights_)));
+}
+
+bool LogExchange::awaits_proof(LocalTime now) {
+  bool awaits = false;
+  for (const Peer* peer : around_.links.peers()) {
+    const Position theirs = around_.gossip.word_of(*peer).value_or(Gossip::Word{}).position;
+    if (peer->role() != Role::kEdge || !theirs.has_keepers ||
+        theirs <= std::max(shown_head_, log_.position())) {
+      continue;
+    }
+    LocalTime& since = peers_[peer->id].ahead_since;
+    since = std::min(since, now);
+    awaits |= now < since + kWaitForProof;
+  }
+  return awaits;
 }
 
 void LogExchange::send_view(LocalTime now, const Peer& edge, const ViewQuestion& question) {
@@ -153,36 +180,6 @@ void LogExchange::send_view(LocalTime now, const Peer& edge, const ViewQuestion&
     if (known.insert(short_name(name)).second) view.pieces.push_back({views_->piece(name)});
   }
   around_.courier.send(now, edge.id, Letter::kView, view);
-}
-
-SecretSeed LogExchange::key_of_copy(const Digest& digest) const {
-  return keyed_digest(around_.links.credentials().secret,
-                      encode(std::string("lockstep log copy"), digest));
-}
-
-void LogExchange::leave_copies(LocalTime now) {
-  const std::vector<const Peer*> peers = around_.links.peers();
-  const auto edges = std::ranges::count(peers, Role::kEdge, &Peer::role);
-  if (around_.own().role != Role::kSource || log_.entries().empty() ||
-      std::ssize(peers) - edges > 1) {
-    return;
-  }
-  const auto is_edge = [](const Peer* peer) { return peer->role() == Role::kEdge; };
-  for (const Peer* edge : peers | std::views::filter(is_edge) | std::views::take(kCopies)) {
-    const std::optional<Gossip::Word> word = around_.gossip.word_of(*edge);
-    // An edge that is ahead may have the only copy of a later log.
-    if (!word || word->position != log_.position() ||
-        std::exchange(peers_[edge->id].pushed, log_.position()) == log_.position()) {
-      continue;
-    }
-    SealedLog copy{.head = log_.position(), .box = pack(log_.entries())};
-    if (copy.box.size() > kLongestCopy) return;
-    // The key follows from the content, so no nonce is used for two.
-    copy.digest = digest_of(copy.box);
-    copy.box.resize(copy.box.size() + kTagBytes);
-    Cipher(key_of_copy(copy.digest)).seal(0, copy.box);
-    around_.courier.send(now, edge->id, Letter::kSealedLog, copy);
-  }
 }
 
 void LogExchange::tick(LocalTime now) {

@@ -4,8 +4,8 @@
 // unasked to one that is behind. The change of a long one comes from a Swarm. It gives each edge
 // its view.
 //
-// Edges hold no log, so a set with one server would lose it with that disk. Such a source leaves a
-// sealed copy with some of its edges.
+// A server that comes back behind an edge is shown that edge's proof. It passes the proof on to the
+// servers that are behind it too, since they may have no link to any edge.
 
 #include "core/control/own_view.h"
 #include "core/control/swarm.h"
@@ -26,18 +26,24 @@ class LogExchange {
   /// For the Swarm. Returns whether that has completed an entry.
   bool handle_message(LocalTime now, const Peer& from, ByteView message);
   void tick(LocalTime now);
-  /// Call it while there are fewer than three keepers, and the head is confirmed.
-  void leave_copies(LocalTime now);
   void forget(NodeId peer) { peers_.erase(peer); }
 
-  /// Whether an edge has proved that rights were stated in some log.
-  [[nodiscard]] bool knows_of_rights() const { return knows_of_rights_; }
+  /// Whether it is proved that rights may have been stated, in a log of which this one has nothing.
+  [[nodiscard]] bool knows_of_other_rights() const;
+  /// The highest head that was proved while this server was behind it. See proof_of_head().
+  [[nodiscard]] std::span<const SignedEntry> shown() const { return shown_; }
+  /// Whether an edge has only just said that it is ahead, so that its proof may be on the way.
+  bool awaits_proof(LocalTime now);
 
  private:
   struct Contact {
     /// The head that it was last sent unasked.
     Position pushed;
     LocalTime asked_at = kLongAgo;
+    /// The proof that it was last sent.
+    Position shown;
+    /// An edge's.
+    LocalTime ahead_since = kNever;
     RateLimit letters{100ms, 32};
   };
 
@@ -45,7 +51,7 @@ class LogExchange {
   bool send_entries(LocalTime now, NodeId to, const Position& theirs, size_t room, bool is_whole);
   void take_entries(LocalTime now, NodeId from, ByteView body);
   void send_view(LocalTime now, const Peer& edge, const ViewQuestion& question);
-  [[nodiscard]] SecretSeed key_of_copy(const Digest& digest) const;
+  void take_proof(ByteView body);
 
   Neighbourhood& around_;
   const DecisionLog& log_;
@@ -62,7 +68,10 @@ class LogExchange {
   std::optional<Views> views_;
   std::vector<SignedEntry> proof_;
   Position views_of_;
-  bool knows_of_rights_ = false;
+  std::vector<SignedEntry> shown_;
+  Position shown_head_;
+  /// The first entry of a proof by which a person has signed something.
+  std::optional<Position> log_with_rights_;
 };
 
 }  // namespace lockstep

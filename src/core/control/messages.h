@@ -44,6 +44,9 @@ enum class Letter : std::uint8_t {
   /// Between a command and a server.
   kRequest,
   kAnswer,
+  /// In answer to kAskSeating.
+  kWhyNoSeating,
 };
+inline constexpr Letter kLastLetter = Letter::kWhyNoSeating;
 
 }  // namespace lockstep

@@ -40,7 +40,6 @@ struct Neighbourhood {
   /// This host's own, at `date_at`.
   UtcTime host_date{};
   LocalTime date_at{};
-  std::vector<AdmittedServer> admitted;
 
   [[nodiscard]] const Certificate& own() const { return links.credentials().certificate; }
   /// The linked servers that have been heard lately. A second host with one key is left out.

@@ -131,12 +131,18 @@ void OwnView::review(LocalTime now, const Peer& peer) {
     server.asked_at = kLongAgo;
   }
   Courier& courier = around_.courier;
-  if (copy_ && copy_of_ == peer.name() && theirs < copy_->head &&
+  // A server that is behind from the first moment of a link may have an old or empty disk.
+  const bool is_new = !server.has_moved;
+  if (copy_ && peer.role() == Role::kSource && is_new && theirs < copy_->head &&
+      (copy_of_ == peer.name() || copy_->head >= position_) &&
       !std::exchange(server.was_given_copy, true)) {
     courier.send(now, peer.id, Letter::kSealedLog, *copy_);
   }
-  if (theirs.edition == 0 && position_.edition > 0 && !std::exchange(server.was_shown_proof, true))
+  const bool lacks_rights = theirs.edition == 0 && position_.edition > 0;
+  if ((lacks_rights || (is_new && theirs < position_)) &&
+      !std::exchange(server.was_shown_proof, true)) {
     courier.send(now, peer.id, Letter::kProofOfLog, view_.proof);
+  }
 
   // A source often has an entry first, and its uplink is the scarcest.
   if (peer.role() == Role::kSource && now < server.since + kWaitForRelays && server.has_moved &&

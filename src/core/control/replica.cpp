@@ -14,9 +14,33 @@ using Asked = DeskRequest::Kind;
 /// For the running nodes to find a source that has just started, and to show it their log.
 constexpr Duration kFirstLinks = 2s;
 constexpr Duration kLongestSurvey = 3s;
+/// By then its proposer has finished it, or is gone.
+constexpr Duration kLongestVote = 5s;
+constexpr std::string_view kUnread =
+    "{} cannot read its state folder, which may hold a change that was confirmed. Its log says why";
 
 std::optional<SignedEntry> no_entry(LocalTime /*now*/) { return std::nullopt; }
 void ignore(LocalTime /*now*/, const Outcome& /*outcome*/) {}
+
+std::string unheard_text(const std::string& own, std::span<const Keeper> unheard) {
+  return fmt::format(
+      "{} has not heard from {} since it started, and may lack a change that was confirmed. If "
+      "that "
+      "host is gone for good, revoke it, or run `lockstep keepers --renew`",
+      own, names_of(unheard));
+}
+
+/// What to say if `proof` is of a later head of this very log, or nothing.
+std::string later_entry_in(std::span<const SignedEntry> proof, const DecisionLog& log) {
+  if (proof.empty() || log.keepers().empty() || proof.back().position() <= log.position() ||
+      !log.contains(proof.front().position())) {
+    return {};
+  }
+  return fmt::format(
+      "an edge has seen entry {} of the log, which no server that answers has. Start one that has "
+      "it. If it is lost for good, run `lockstep keepers --renew`",
+      proof.back().position().index);
+}
 
 bool hears_only_of_log(const Neighbourhood& around, LocalTime now) {
   return around.live_servers(now).empty() &&
@@ -34,30 +58,45 @@ Replica::Replica(Neighbourhood& around, Saving& saving, const SecretSeed& seed,
       note_change_(std::move(note_change)),
       log_(around.links.credentials(), rules_of_decisions()),
       voter_(around, log_, saving, keyed_digest(seed, bytes_of("voting key"))),
+      census_(around, log_, voter_),
       exchange_(around, log_, voter_, std::bind_front(&Replica::take, this)),
-      seats_(around, log_, voter_),
-      clerk_(around, log_, voter_, seats_,
-             {[this](LocalTime now, const SignedEntry& entry) { take(now, {&entry, 1}); },
-              std::bind_front(&Replica::doubt, this)},
-             keyed_digest(seed, bytes_of("ballots"))) {}
+      copies_(around, log_, voter_),
+      seats_(around, log_, voter_, census_),
+      clerk_(
+          around, log_, voter_, census_, seats_,
+          {[this](LocalTime now, const SignedEntry& entry) { take(now, {&entry, 1}); },
+           std::bind_front(&Replica::doubt, this), std::bind_front(&Replica::doubt_of_head, this),
+           [this](const Position& entry) {
+             const bool is_only = log_.is_kept_here_alone() && !census_.has_witness();
+             return is_only ? copies_.awaited(entry) : std::vector<Keeper>{};
+           }},
+          keyed_digest(seed, bytes_of("ballots"))) {}
 
 bool Replica::has_lost_rights() const {
-  return exchange_.knows_of_rights() && log_.position().edition == 0;
+  if (unread == Unread::kLog && log_.keepers().empty() && around_.gossip.caught_up_with().empty())
+    return true;
+  return !log_.facts().contains(fact::kStamp) && exchange_.knows_of_other_rights();
 }
 
-void Replica::note_all_admitted(std::span<const AdmittedServer> servers) {
-  if (std::ranges::count(servers, around_.own().name, &AdmittedServer::name) == 0) return;
-  knows_set_ = true;
-  if (std::ranges::equal(servers, around_.admitted)) return;
-  around_.admitted.assign(servers.begin(), servers.end());
-  clerk_.begin_again();
+void Replica::note_folder(LocalTime now, std::span<const KnownServer> admitted,
+                          const std::optional<LogMark>& mark) {
+  if (mark) census_.note_mark(*mark);
+  if (census_.note_folder(now, admitted) && seats_.are_vacant(now)) clerk_.begin_again();
 }
 
-bool Replica::may_be_cut_off() const {
-  return !knows_set_ && log_.facts().under(fact::kHost).empty() &&
-         std::ranges::none_of(around_.links.peers(), [this](const Peer* peer) {
-           return peer->role() != Role::kEdge || around_.gossip.word_of(*peer);
-         });
+void Replica::note_proof() {
+  LogMark mark;
+  if (exchange_.shown().empty()) return;
+  for (const Keeper& keeper : exchange_.shown().back().read_header().keepers)
+    mark.servers.push_back({.name = keeper.name});
+  if (!mark.servers.empty()) census_.note_mark(mark);
+}
+
+void Replica::note_log(LocalTime now, const Position& before) {
+  vote_open_since_ = kNever;
+  voter_.note_log(before);
+  census_.note_log(now, before);
+  saving_.note_change();
 }
 
 void Replica::restore(LocalTime now, ByteView log, ByteView votes,
@@ -67,6 +106,7 @@ void Replica::restore(LocalTime now, ByteView log, ByteView votes,
   // The disk may be another than the one that has the rest.
   if (!log_.entries().empty()) saving_.note_change();
   voter_.restore(votes);
+  census_.merge_lists();
   add_documents(now);
 }
 
@@ -74,14 +114,13 @@ void Replica::take(LocalTime now, std::span<const SignedEntry> entries) {
   const Position before = log_.position();
   DecisionLog::Merged merged = log_.merge(entries);
   if (merged.added == 0) return;
-  if (log_.position().generation != before.generation) {
-    // It begins with all that was in force.
-    merged.lost.clear();
-    seats_.note_generation(now);
-  }
-  saving_.note_change();
+  // A generation begins with all that was in force.
+  if (log_.position().generation != before.generation) merged.lost.clear();
+  note_log(now, before);
   // The documents come first, so that no node obeys a fork that lacks them.
   add_documents(now);
+  // An edge should have the copy of an entry before it obeys that.
+  if (voter_.has_forgotten_nothing()) leave_copies(now);
   note_change_(now, merged.lost);
   for (const Peer* peer : around_.live_servers(now)) exchange_.review(now, *peer);
 }
@@ -107,7 +146,7 @@ void Replica::add_documents(LocalTime now) {
     standing_ = standing_of_proposal(*filed_, log_.facts());
   }
   if (log_.position() == before) return;
-  saving_.note_change();
+  note_log(now, before);
   note_change_(now, {});
 }
 
@@ -137,6 +176,7 @@ std::string Replica::complaint_about(const FileStanding& standing) const {
 std::string Replica::file(LocalTime now, RightsFile file) {
   file_ = std::move(file);
   filed_ = file_.read();
+  census_.note_filed_plan(filed_ ? filed_->facts() : FactMap{});
   standing_ = {FileStanding::Kind::kNothingNew};
   add_documents(now);
   complaint_ = complaint_about(standing_);
@@ -166,18 +206,63 @@ void Replica::propose_file(LocalTime now) {
   });
 }
 
+std::string Replica::doubt_of_lone_log(LocalTime now) const {
+  if (log_.is_kept_here_alone() && voter_.has_forgotten_nothing()) return {};
+  std::vector<Keeper> unheard = census_.unheard(now, seats_.witnesses(now));
+  if (unheard.empty() && !census_.has_witness()) {
+    if (std::string later = later_entry_in(exchange_.shown(), log_); !later.empty()) return later;
+    unheard = copies_.unheard();
+  }
+  if (!unheard.empty()) return unheard_text(around_.own().name, unheard);
+  // To revoke the other server is to say that the set goes on without what that holds.
+  if (census_.has_heard_a_node() || census_.had_witness()) return {};
+  return "this source has heard no other node since it started, so it cannot tell whether its disk "
+         "is old. Start an edge, or run `lockstep keepers --renew`";
+}
+
+std::string Replica::doubt_of_vote(LocalTime now) const {
+  if (unread != Unread::kNothing) return fmt::format(kUnread, around_.own().name);
+  return log_.is_kept_here_alone() ? doubt_of_lone_log(now) : "";
+}
+
+std::string Replica::doubt_of_head(LocalTime now) {
+  const auto is_level_source = [&](const Peer* peer) {
+    return peer->role() == Role::kSource && census_.is_level_with(now, peer->id);
+  };
+  if (seats_.are_in_question() && around_.own().role != Role::kSource &&
+      std::ranges::none_of(around_.live_servers(now), is_level_source)) {
+    return "most keepers' keys were revoked, and no source has said that it has not replaced them";
+  }
+  if (exchange_.awaits_proof(now)) return "an edge has a later log, whose proof has yet to come";
+  std::string later = later_entry_in(exchange_.shown(), log_);
+  // An edge may have seen what a lone keeper never confirmed, and another server knows better.
+  if (!later.empty() && exchange_.shown().back().read_header().keepers.size() == 1 &&
+      census_.has_witness())
+    return {};
+  return later;
+}
+
 std::string Replica::doubt(LocalTime now) const {
   if (started_at_ == kNever || now < started_at_ + kFirstLinks)
     return "this source has just started";
+  if (unread != Unread::kNothing) return doubt_of_vote(now);
   const bool seats = seats_.are_vacant(now);
   for (const Peer* peer : around_.live_servers(now)) {
     if (seats && around_.gossip.word_of(*peer).value_or(Gossip::Word{}).position > log_.position())
       return peer->name() + " has a later log, which has yet to come";
   }
-  if (may_be_cut_off() && !voter_.is_founder() && seats_.witnesses(now).size() == 1) {
-    return "this source has heard no other node, so it cannot tell whether another server has the "
-           "log. Start an edge, or name the admitting key with --key";
+  std::string objection = log_.keepers().empty()       ? census_.objection_to_beginning(now)
+                          : log_.keepers().size() == 1 ? doubt_of_lone_log(now)
+                                                       : "";
+  if (!objection.empty() && (seats || log_.is_kept_here_alone())) return objection;
+  for (const Keeper& keeper : log_.keepers()) {
+    if (seats && keeper.name != around_.own().name && !census_.is_struck_off(keeper.name) &&
+        !census_.is_level_with(now, keeper.id())) {
+      return unheard_text(around_.own().name, {&keeper, 1});
+    }
   }
+  if (log_.keepers().empty() && census_.servers().size() == 1 && !copies_.unheard().empty())
+    return unheard_text(around_.own().name, copies_.unheard());
   if (log_.keepers().empty() && hears_only_of_log(around_, now)) {
     return "this source has no log, and hears none of the servers that may have one. If they are "
            "lost for good, run `lockstep keepers --renew`";
@@ -281,6 +366,13 @@ void Replica::serve(LocalTime now, DeskRequest request, Duration patience, DeskR
   const auto report = [reply](LocalTime at, const Outcome& outcome) {
     reply(at, {.outcome = outcome});
   };
+  if (unread != Unread::kNothing) return report(now, {Outcome::Kind::kRefused, doubt_of_vote(now)});
+  // Whichever server is to replace that keeper must know that it has no new key.
+  const auto is_gone = [this](const Keeper& keeper) { return census_.is_surely_gone(keeper.name); };
+  if (!request.admitted.empty() && std::ranges::any_of(log_.keepers(), is_gone)) {
+    for (const Peer* peer : around_.live_servers(now))
+      around_.courier.send(now, peer->id, Letter::kAskSeating, census_.folder(), census_.mark());
+  }
   if (request.kind == Asked::kRead) return reply(now, answer_with_log(now, request));
   if (request.kind == Asked::kSurvey) {
     if (surveys_.size() < 16) surveys_.push_back({std::move(request), std::move(reply), now});
@@ -323,7 +415,10 @@ void Replica::answer_surveys(LocalTime now) {
       continue;
     }
     DeskAnswer answer = answer_with_log(now, survey.request);
-    answer.has_lost_rights = has_lost_rights();
+    const LogMark mark = census_.mark().value_or(LogMark{});
+    answer.has_lost_rights =
+        has_lost_rights() || (mark.has_rights && !log_.facts().contains(fact::kStamp));
+    answer.generation = mark.generation;
     if (!candidates.empty()) {
       Seats::Proposal proposal = seat_first_of(candidates);
       answer.keepers = std::move(proposal.seating.keepers);
@@ -338,7 +433,13 @@ void Replica::answer_surveys(LocalTime now) {
 }
 
 void Replica::review_seats(LocalTime now) {
-  if (!reviews_.allow(now) || !seats_.review(now) || !clerk_.is_idle() || !own_changes_.allow(now))
+  if (!reviews_.allow(now)) return;
+  // Nobody can catch up with a server that has an open vote, and any round closes it.
+  vote_open_since_ = voter_.has_open_vote() ? std::min(vote_open_since_, now) : kNever;
+  const bool wants_round = vote_open_since_ < now - kLongestVote ||
+                           (around_.own().role == Role::kSource && seats_.are_in_question() &&
+                            seats_.are_vacant(now) && log_.keepers().size() > 1);
+  if ((!seats_.review(now) && !wants_round) || !clerk_.is_idle() || !own_changes_.allow(now))
     return;
   const auto draft = [this](LocalTime at) -> std::optional<SignedEntry> {
     const std::optional<Seats::Proposal> proposal = seats_.review(at);
@@ -350,8 +451,11 @@ void Replica::review_seats(LocalTime now) {
 
 void Replica::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteView body) {
   const bool is_from_server = from.role() != Role::kEdge;
-  if (kind < Letter::kVoteQuestion) {
+  if (kind == Letter::kSealedLog) {
+    take(now, copies_.open(from.id, body));
+  } else if (kind < Letter::kVoteQuestion) {
     exchange_.handle_letter(now, from, kind, body);
+    if (kind == Letter::kProofOfLog) note_proof();
   } else if (!is_from_server) {
     return;
   } else if (kind == Letter::kVoteQuestion) {
@@ -362,21 +466,31 @@ void Replica::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteVi
       clerk_.handle_answer(now, from.id, *std::move(answer));
   } else if (kind == Letter::kAskCandidacy || kind == Letter::kCandidacy) {
     if (seats_.handle_letter(from, kind, body)) clerk_.begin_again();
-  } else if (kind == Letter::kAskSeating && around_.own().role == Role::kSource &&
-             seats_.are_vacant(now) && clerk_.is_idle()) {
-    clerk_.submit(now, no_entry, 5s, ignore);
+  } else if (kind == Letter::kAskSeating) {
+    using Told = std::tuple<std::vector<KnownServer>, std::optional<LogMark>>;
+    auto [admitted, mark] = decode_body<Told>(body).value_or(Told{});
+    if (around_.gossip.differs_in_revocations(from)) admitted.clear();
+    note_folder(now, admitted, mark);
+    if (around_.own().role != Role::kSource || !seats_.are_vacant(now)) return;
+    if (clerk_.is_idle()) return clerk_.submit(now, no_entry, 5s, ignore);
+    around_.courier.send(now, from.id, Letter::kWhyNoSeating, std::tuple(clerk_.hindrance()));
+  } else if (kind == Letter::kWhyNoSeating && from.role() == Role::kSource) {
+    const auto [why] = decode_body<std::tuple<std::string>>(body).value_or(std::tuple(""));
+    clerk_.note_sources_doubt(now, why);
   }
 }
 
 void Replica::forget(NodeId peer) {
   exchange_.forget(peer);
+  copies_.forget(peer);
   seats_.forget(peer);
 }
 
 void Replica::advance(LocalTime now) {
   if (std::exchange(is_advancing_, true)) return;
   for (bool has_moved = true; has_moved;) {
-    for (auto& [proposer, answer] : voter_.take_answers(now)) {
+    for (auto& [proposer, answer] :
+         voter_.take_answers(now, [this](LocalTime at) { return doubt_of_vote(at); })) {
       if (proposer == around_.own().id()) {
         clerk_.handle_answer(now, proposer, std::move(answer));
       } else {
@@ -385,20 +499,31 @@ void Replica::advance(LocalTime now) {
     }
     has_moved = clerk_.advance(now, saving_.is_stored());
   }
-  seats_.advance(now);
+  // A candidacy would make a voting key, in place of the one on the disk.
+  if (unread == Unread::kNothing) seats_.advance(now);
   answer_surveys(now);
   is_advancing_ = false;
+}
+
+void Replica::leave_copies(LocalTime now) {
+  if (around_.own().role != Role::kSource || around_.live_servers(now).size() > 1) return;
+  // An edge's copy must not be replaced before this source has heard of it, nor later win over what
+  // the other server has confirmed.
+  const bool is_only = log_.keepers().size() < 3 && !census_.has_witness();
+  if (is_only ? voter_.has_forgotten_nothing() || copies_.unheard().empty()
+              : clerk_.awaited(now, log_.position(), true).empty()) {
+    copies_.leave(now);
+  }
 }
 
 void Replica::tick(LocalTime now) {
   started_at_ = std::min(started_at_, now);
   if (!log_.keepers().empty() && saving_.is_stored()) old_records_.clear();
-  knows_set_ = knows_set_ ||
-               (!may_be_cut_off() && !(log_.keepers().empty() && hears_only_of_log(around_, now)));
+  census_.tick(now);
   exchange_.tick(now);
-  if (log_.keepers().empty() ||
-      (log_.is_kept_here_alone() && clerk_.awaited(now, log_.position(), true).empty()))
-    exchange_.leave_copies(now);
+  copies_.tick();
+  if (unread != Unread::kNothing) return;
+  leave_copies(now);
   propose_file(now);
   review_seats(now);
 }

@@ -2,10 +2,19 @@
 
 // A server's copy of the log, and its part in adding to it.
 
+#include "core/control/copies.h"
 #include "core/control/desk.h"
 #include "core/control/log_exchange.h"
 
 namespace lockstep {
+
+/// What a server has yet to read of its disk.
+enum class Unread : std::uint8_t {
+  kNothing,
+  kSomething,
+  /// A log is there.
+  kLog,
+};
 
 class Replica {
  public:
@@ -17,14 +26,16 @@ class Replica {
   LogExchange& exchange() { return exchange_; }
   Voter& voter() { return voter_; }
   [[nodiscard]] const Seats& seats() const { return seats_; }
-  /// Whether edges show that rights were stated, which no server that this one hears has.
+  Census& census() { return census_; }
+  [[nodiscard]] const Census& census() const { return census_; }
+  /// Whether rights may have been stated that this server cannot get at.
   [[nodiscard]] bool has_lost_rights() const;
 
-  /// From a command; see DeskRequest::admitted.
-  void note_all_admitted(std::span<const AdmittedServer> servers);
-  /// A source that is cut off with an old or empty disk must not take itself for a set of one. Its
-  /// key file cannot tell it, since that may be older than the other servers.
-  [[nodiscard]] bool may_be_cut_off() const;
+  /// See DeskRequest::admitted and DeskRequest::mark.
+  void note_folder(LocalTime now, std::span<const KnownServer> admitted,
+                   const std::optional<LogMark>& mark);
+  /// Until it is nothing, the server gives no vote and takes no request.
+  Unread unread = Unread::kNothing;
 
   /// `old_records` are what a release before the log stored.
   void restore(LocalTime now, ByteView log, ByteView votes, std::vector<ControlRecord> old_records);
@@ -51,7 +62,15 @@ class Replica {
   void propose_file(LocalTime now);
   [[nodiscard]] std::string complaint_about(const FileStanding& standing) const;
   [[nodiscard]] Change change_for(LocalTime now, const DeskRequest& request) const;
+  /// These two are the Clerk's hooks.
   [[nodiscard]] std::string doubt(LocalTime now) const;
+  std::string doubt_of_head(LocalTime now);
+  [[nodiscard]] std::string doubt_of_vote(LocalTime now) const;
+  /// Why a log that has one keeper may have gone on elsewhere, or nothing.
+  [[nodiscard]] std::string doubt_of_lone_log(LocalTime now) const;
+  void note_proof();
+  void note_log(LocalTime now, const Position& before);
+  void leave_copies(LocalTime now);
   /// For an entry that a command has signed.
   void propose(LocalTime now, DeskRequest request, Duration patience, const DeskReply& reply);
   /// For a change that this server drafts and signs.
@@ -72,7 +91,9 @@ class Replica {
   std::function<void(LocalTime, std::span<const SignedEntry>)> note_change_;
   DecisionLog log_;
   Voter voter_;
+  Census census_;
   LogExchange exchange_;
+  Copies copies_;
   Seats seats_;
   Clerk clerk_;
   std::vector<ControlRecord> old_records_;
@@ -83,10 +104,9 @@ class Replica {
   std::string complaint_;
   std::vector<Survey> surveys_;
   LocalTime started_at_ = kNever;
+  LocalTime vote_open_since_ = kNever;
   RateLimit own_changes_{1s, 2};
   RateLimit reviews_{500ms};
-  /// Since it started, the admitting key's folder or another node has shown it what the set is.
-  bool knows_set_ = false;
   bool is_advancing_ = false;
 };
 

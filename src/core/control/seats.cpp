@@ -1,7 +1,5 @@
 #include "core/control/seats.h"
 
-#include "core/control/fact_keys.h"
-
 namespace lockstep {
 namespace {
 
@@ -33,7 +31,7 @@ bool Seats::handle_letter(const Peer& from, Letter kind, ByteView body) {
     known_[from.id].wants_ours = true;
     return false;
   }
-  const auto read = decode_body<std::tuple<Candidacy, std::vector<AdmittedServer>>>(body);
+  const auto read = decode_body<std::tuple<Candidacy, std::vector<KnownServer>>>(body);
   if (!read) return false;
   const auto& [candidacy, servers] = *read;
   if (candidacy.certificate.name != from.name() ||
@@ -41,30 +39,7 @@ bool Seats::handle_letter(const Peer& from, Letter kind, ByteView body) {
     return false;
   }
   known_[from.id].candidacy = candidacy;
-  bool is_news = voter_.note_server({from.role(), from.name()});
-  for (const AdmittedServer& server : servers)
-    is_news |= is_valid_name(server.name) && voter_.note_server(server);
-  return !std::exchange(is_informed_, true) || is_news;
-}
-
-bool Seats::holds_nothing(const std::string& server) const {
-  if (server == around_.own().name || std::ranges::count(log_.keepers(), server, &Keeper::name) > 0)
-    return false;
-  if (voter_.is_founder()) return !heard_in_generation_.contains(node_id(server));
-  return is_informed_ && std::ranges::count(voter_.servers(), server, &AdmittedServer::name) == 0;
-}
-
-void Seats::note_live_servers(LocalTime now) {
-  for (const Peer* peer : around_.live_servers(now)) {
-    voter_.note_server({peer->role(), peer->name()});
-    heard_in_generation_.insert(peer->id);
-  }
-}
-
-void Seats::note_generation(LocalTime now) {
-  voter_.note_generation();
-  heard_in_generation_.clear();
-  note_live_servers(now);
+  return census_.note_met_by(from, servers) && (log_.keepers().size() < 3 || are_in_question());
 }
 
 void Seats::advance(LocalTime now) {
@@ -123,61 +98,36 @@ std::vector<ControlRecord> Seats::revocations_of_keepers() const {
   return revocations;
 }
 
+bool Seats::are_in_question() const {
+  return !log_.keepers().empty() && are_mostly_revoked(log_.keepers(), revocations_of_keepers());
+}
+
 bool Seats::are_vacant(LocalTime now) const {
   const std::vector<Keeper>& keepers = log_.keepers();
   if (keepers.empty()) return true;
   if (keepers.size() == 1 && keepers.front().name == around_.own().name)
     return !is_own(keepers.front());
-  // A keeper that has a new key since the revocation still votes.
-  const std::vector<const Peer*> live = around_.live_servers(now);
-  const auto is_here = [&](const Keeper& keeper) {
-    return is_own(keeper) || std::ranges::count(live, keeper.id(), &Peer::id) > 0;
+  // A keeper that has a new key since the revocation still votes, and may be doing so out of sight.
+  // One that is alone can confirm nothing there.
+  const auto may_vote = [&](const Keeper& keeper) {
+    if (keeper.name == around_.own().name) return is_own(keeper) || !keeper.has_key();
+    const auto known = known_.find(keeper.id());
+    if (known == known_.end() || !known->second.candidacy ||
+        !census_.is_level_with(now, keeper.id()))
+      return keepers.size() == 1 ? !census_.is_struck_off(keeper.name)
+                                 : !census_.is_surely_gone(keeper.name);
+    return !keeper.has_key() || known->second.candidacy->voting_key == keeper.voting_key;
   };
-  return are_mostly_revoked(keepers, revocations_of_keepers()) &&
-         std::cmp_less(std::ranges::count_if(keepers, is_here), majority_of(keepers.size()));
-}
-
-std::set<AdmittedServer> Seats::unplanned_servers() const {
-  std::set<AdmittedServer> servers;
-  std::map<std::string, Role> roles;
-  for (const auto* list : {&voter_.servers(), &std::as_const(around_.admitted)}) {
-    for (const AdmittedServer& server : *list) {
-      if (!holds_nothing(server.name)) roles[server.name] = server.role;
-    }
-  }
-  for (const Peer* peer : around_.links.peers())
-    roles[std::string(key_name(peer->name()))] = peer->role();
-  roles[std::string(key_name(around_.own().name))] = around_.own().role;
-  for (const auto& [name, role] : roles) {
-    if (role != Role::kEdge) servers.insert({role, name});
-  }
-  return servers;
+  return are_in_question() &&
+         std::cmp_less(std::ranges::count_if(keepers, may_vote), majority_of(keepers.size()));
 }
 
 std::vector<Keeper> Seats::witnesses(LocalTime now) const {
-  const bool is_kept = !are_vacant(now);
-  if (is_kept && log_.keepers().size() > 1) return log_.keepers();
-  std::set<AdmittedServer> servers;
-  for (const auto& [key, value] : log_.facts().under(fact::kHost)) {
-    const Role role = unpack<HostFact>(*value).value_or(HostFact{}).role;
-    if (role != Role::kEdge) servers.insert({role, std::string(fact::word(key, 2))});
-  }
-  // Until there are keepers the plan is only a file's, which may be from before the other servers.
-  const bool is_planned = servers.size() > (log_.keepers().empty() ? 1U : 0U);
-  if (!is_planned) servers.merge(unplanned_servers());
-  std::erase_if(servers, [this](const AdmittedServer& server) {
-    return around_.revocations.find(server.name) != nullptr &&
-           around_.links.find(node_id(server.name)) == nullptr && server.name != around_.own().name;
-  });
-  // Sources come first.
-  std::vector<Keeper> all;
-  for (const AdmittedServer& server : servers) all.push_back({server.name});
-  if (all.empty()) all.push_back({around_.own().name});
-  if (is_kept || !is_planned || all.size() < 3) return all;
-  // Relays run all through a tournament, and a source may not.
-  const auto sources = std::ranges::count(servers, Role::kSource, &AdmittedServer::role);
-  const auto second = std::clamp(sources, std::ptrdiff_t{1}, std::ssize(all) - 2);
-  return {all.front(), all[second], all[second + 1]};
+  if (log_.keepers().size() > 1 && !are_vacant(now)) return log_.keepers();
+  if (log_.keepers().empty()) return census_.first_voters();
+  std::vector<Keeper> all = census_.servers();
+  std::erase_if(all, [this](const Keeper& one) { return census_.holds_nothing(one.name); });
+  return all;
 }
 
 std::vector<Keeper> Seats::awaited(LocalTime now,
@@ -185,7 +135,7 @@ std::vector<Keeper> Seats::awaited(LocalTime now,
   std::vector<Keeper> lacking = witnesses(now);
   const size_t enough = log_.keepers().size() == 1 ? lacking.size() : majority_of(lacking.size());
   if (std::erase_if(lacking, has_it) >= enough) return {};
-  std::erase_if(lacking, [this](const Keeper& one) { return holds_nothing(one.name); });
+  std::erase_if(lacking, [this](const Keeper& one) { return census_.holds_nothing(one.name); });
   return lacking;
 }
 
@@ -208,7 +158,7 @@ std::optional<Seats::Proposal> Seats::fill(LocalTime now) {
   for (const Keeper& witness : witnesses(now)) {
     const Keeper away{witness.name};
     const auto is_it = [&](const auto& one) { return one.first.name == away.name; };
-    if (all.size() < 3 && std::ranges::none_of(all, is_it) && !holds_nothing(away.name) &&
+    if (all.size() < 3 && std::ranges::none_of(all, is_it) && census_.has_run(away.name) &&
         !has_left(away, around_.revocations, log_.facts())) {
       all.emplace_back(away, Candidacy{});
     }
@@ -220,13 +170,21 @@ std::optional<Seats::Proposal> Seats::fill(LocalTime now) {
   return proposal;
 }
 
+Gossip::Word Seats::word_of(const Keeper& server) const {
+  const Peer* peer = around_.links.find(server.id());
+  return (peer != nullptr ? around_.gossip.word_of(*peer) : std::nullopt).value_or(Gossip::Word{});
+}
+
+bool Seats::is_away(LocalTime now, const Keeper& keeper) const {
+  return now > heard_at_.at(keeper.id()) + Neighbourhood::kSilence;
+}
+
 bool Seats::is_first_to_act(LocalTime now) const {
   for (const Keeper& keeper : log_.keepers()) {
     if (is_own(keeper)) return true;
     const auto known = known_.find(keeper.id());
-    const Peer* peer = around_.links.find(keeper.id());
-    const bool can_act = peer != nullptr && now <= peer->last_heard + Neighbourhood::kSilence &&
-                         known != known_.end() && known->second.candidacy &&
+    const bool can_act = !is_away(now, keeper) && known != known_.end() &&
+                         known->second.candidacy &&
                          known->second.candidacy->voting_key == keeper.voting_key;
     if (can_act) return false;
   }
@@ -252,65 +210,90 @@ void Seats::watch_keepers(LocalTime now) {
   for (const Keeper& keeper : keepers) {
     around_.reach(now, keeper.id(), keeper.address);
     LocalTime& heard = heard_at_.try_emplace(keeper.id(), now).first->second;
-    if (const Peer* peer = around_.links.find(keeper.id()))
+    // One whose disk takes nothing gives no vote, and so is as good as silent.
+    if (const Peer* peer = around_.links.find(keeper.id());
+        peer != nullptr && word_of(keeper).is_stored)
       heard = std::max(heard, peer->last_heard);
     if (is_own(keeper)) heard = now;
   }
 }
 
-std::optional<Seats::Proposal> Seats::review(LocalTime now) {
+std::optional<Seats::Proposal> Seats::review_lone_seat(LocalTime now, Candidates all) const {
+  // The log names the other servers before any is seated. So one that vouches for an old disk of
+  // this keeper knows of all that could have gone on without it.
+  all.resize(std::min<size_t>(all.size(), 3));
+  for (const auto& [server, candidacy] : all | std::views::drop(1)) {
+    if (!census_.is_in_log(server.name, server.issued)) {
+      return Proposal{{.summary = server.name + " holds the log too", .candidacies = {candidacy}},
+                      {log_.keepers()}};
+    }
+  }
+  const auto& [own, candidacy] = all.front();
+  if (own.issued > log_.keepers().front().issued) return proposal_for({own}, {candidacy});
+  const auto has_head = [this](const Keeper& witness) {
+    const Gossip::Word word = word_of(witness);
+    return witness.name == around_.own().name ||
+           (word.is_stored && word.position == log_.position());
+  };
+  if (all.size() < 3 || !awaited(now, has_head).empty()) return std::nullopt;
+  Proposal grown = seat_first_of(all);
+  grown.seating.keepers.front() = log_.keepers().front();
+  return grown;
+}
+
+std::optional<Seats::Proposal> Seats::review_three_seats(LocalTime now, Candidates spare) const {
   std::vector<Keeper> keepers = log_.keepers();
-  note_live_servers(now);
+  const bool acts = is_first_to_act(now);
+  const bool is_source = around_.own().role == Role::kSource;
+  const auto own = spare.front();
+  for (Keeper& keeper : keepers) {
+    const auto same =
+        std::ranges::find_if(spare, [&](const auto& one) { return one.first.name == keeper.name; });
+    if (same == spare.end()) continue;
+    if (acts &&
+        (same->first.voting_key != keeper.voting_key || same->first.issued > keeper.issued)) {
+      keeper = same->first;
+      return proposal_for(keepers, {same->second});
+    }
+    spare.erase(same);
+  }
+  std::erase_if(spare, [this](const auto& one) { return !word_of(one.first).is_stored; });
+  const auto is_missed = std::bind_front(&Seats::is_away, this, now);
+  for (Keeper& keeper : keepers) {
+    const bool is_gone = !is_own(keeper) && has_left(keeper, around_.revocations, log_.facts());
+    if (spare.empty()) {
+      // Only a source may make this change, so it does not wait for its turn.
+      if (is_gone && is_missed(keeper) && is_source) return proposal_for({own.first}, {own.second});
+      continue;
+    }
+    // Two sources may fail together, and would take the majority with them. But the spare is better
+    // kept for a keeper that is missed.
+    const Peer* peer = around_.links.find(keeper.id());
+    const bool is_second_source = is_source && peer != nullptr && peer->role() == Role::kSource &&
+                                  spare.front().second.certificate.role == Role::kRelay &&
+                                  std::ranges::none_of(keepers, is_missed);
+    if (acts && (is_gone || is_second_source || now > heard_at_.at(keeper.id()) + kLongSilence)) {
+      keeper = spare.front().first;
+      return proposal_for(keepers, {spare.front().second});
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Seats::Proposal> Seats::review(LocalTime now) {
+  const std::vector<Keeper>& keepers = log_.keepers();
   if (keepers.empty()) meet_witnesses(now);
+  if (are_in_question()) gather(now);
   if (std::ranges::none_of(keepers, std::bind_front(&Seats::is_own, this))) {
     heard_at_.clear();
     return relieve_lone_relay(now);
   }
   watch_keepers(now);
   gather(now);
-  if (!is_first_to_act(now)) return std::nullopt;
-  auto spare = candidates(now);
-  if (spare.empty() || spare.front().first.name != around_.own().name) return std::nullopt;
-  if (keepers.size() == 1 && spare.size() >= 3) {
-    // One that misses this could later tell the source's old disk that it still keeps the log
-    // alone.
-    const auto is_here = [&](const Keeper& witness) {
-      return std::ranges::any_of(spare,
-                                 [&](const auto& one) { return one.first.name == witness.name; });
-    };
-    if (!awaited(now, is_here).empty()) return std::nullopt;
-    Proposal grown = seat_first_of(spare);
-    grown.seating.keepers.front() = keepers.front();
-    return grown;
-  }
-  const auto own = spare.front();
-  for (Keeper& keeper : keepers) {
-    const auto same =
-        std::ranges::find_if(spare, [&](const auto& one) { return one.first.name == keeper.name; });
-    if (same == spare.end()) continue;
-    if (same->first.voting_key != keeper.voting_key || same->first.issued > keeper.issued) {
-      keeper = same->first;
-      return proposal_for(keepers, {same->second});
-    }
-    spare.erase(same);
-  }
-  for (Keeper& keeper : keepers) {
-    const bool is_gone = !is_own(keeper) && has_left(keeper, around_.revocations, log_.facts());
-    // Two sources may fail together, and would take the majority with them.
-    const Peer* peer = around_.links.find(keeper.id());
-    const bool is_second_source = around_.own().role == Role::kSource && peer != nullptr &&
-                                  peer->role() == Role::kSource && !spare.empty() &&
-                                  spare.front().second.certificate.role == Role::kRelay;
-    if (!spare.empty() &&
-        (is_gone || is_second_source || now > heard_at_[keeper.id()] + kLongSilence)) {
-      keeper = spare.front().first;
-      return proposal_for(keepers, {spare.front().second});
-    }
-    const bool is_away = now > heard_at_[keeper.id()] + Neighbourhood::kSilence;
-    if (is_gone && is_away && around_.own().role == Role::kSource)
-      return proposal_for({own.first}, {own.second});
-  }
-  return std::nullopt;
+  Candidates all = candidates(now);
+  if (all.empty() || all.front().first.name != around_.own().name) return std::nullopt;
+  return keepers.size() == 1 ? review_lone_seat(now, std::move(all))
+                             : review_three_seats(now, std::move(all));
 }
 
 }  // namespace lockstep

@@ -7,7 +7,7 @@
 // Any one disk may be old or empty. So a change is confirmed only once it is on the disks of other
 // witnesses, and a server that has started catches up with those before its vote counts.
 
-#include "core/control/voter.h"
+#include "core/control/census.h"
 
 namespace lockstep {
 
@@ -18,8 +18,8 @@ class Seats {
     DecisionLog::Seating seating;
   };
 
-  Seats(Neighbourhood& around, const DecisionLog& log, Voter& voter)
-      : around_(around), log_(log), voter_(voter) {}
+  Seats(Neighbourhood& around, const DecisionLog& log, Voter& voter, Census& census)
+      : around_(around), log_(log), voter_(voter), census_(census) {}
 
   /// Returns whether the witnesses may have changed.
   bool handle_letter(const Peer& from, Letter kind, ByteView body);
@@ -36,16 +36,12 @@ class Seats {
   /// The servers that hold whatever was confirmed: three keepers, or every server if one keeps the
   /// log alone, or else those that vote on a seating. Only the first have keys.
   [[nodiscard]] std::vector<Keeper> witnesses(LocalTime now) const;
-  /// Whether no server has ever met it, as with a spare, or it has been away ever since the
-  /// admitting key gave it up for lost.
-  [[nodiscard]] bool holds_nothing(const std::string& server) const;
+  /// Whether most of the keepers' keys are revoked, so that a source may have replaced them.
+  [[nodiscard]] bool are_in_question() const;
   /// The witnesses for want of which a change is not yet confirmed. That takes most of them, or all
   /// if one keeps the log alone.
   [[nodiscard]] std::vector<Keeper> awaited(LocalTime now,
                                             const std::function<bool(const Keeper&)>& has_it) const;
-  /// This server has found that it is the only one, so it will meet any other that runs.
-  void note_alone() { is_informed_ = true; }
-  void note_generation(LocalTime now);
   /// At a source. Nothing while its voting key is not on disk, or it lacks a second of three.
   std::optional<Proposal> fill(LocalTime now);
 
@@ -59,25 +55,28 @@ class Seats {
     bool wants_ours = false;
   };
 
-  [[nodiscard]] std::set<AdmittedServer> unplanned_servers() const;
+  using Candidates = std::vector<std::pair<Keeper, Candidacy>>;
+
   [[nodiscard]] bool is_own(const Keeper& keeper) const;
   [[nodiscard]] std::vector<ControlRecord> revocations_of_keepers() const;
   [[nodiscard]] bool is_first_to_act(LocalTime now) const;
   std::optional<Proposal> relieve_lone_relay(LocalTime now);
-  void note_live_servers(LocalTime now);
+  /// Both are given this server's candidacy first.
+  [[nodiscard]] std::optional<Proposal> review_lone_seat(LocalTime now, Candidates all) const;
+  [[nodiscard]] std::optional<Proposal> review_three_seats(LocalTime now, Candidates spare) const;
+  [[nodiscard]] bool is_away(LocalTime now, const Keeper& keeper) const;
+  [[nodiscard]] Gossip::Word word_of(const Keeper& server) const;
   void watch_keepers(LocalTime now);
   void meet_witnesses(LocalTime now);
 
   Neighbourhood& around_;
   const DecisionLog& log_;
   Voter& voter_;
+  Census& census_;
   std::map<NodeId, Known> known_;
-  /// When each keeper was last heard, or else first missed.
+  /// When each keeper was last heard with its log on disk, or else first missed.
   std::map<NodeId, LocalTime> heard_at_;
   LocalTime meet_at_ = kLongAgo;
-  std::set<NodeId> heard_in_generation_;
-  /// It knows which servers have run, whatever its disk held.
-  bool is_informed_ = false;
 };
 
 /// The first of `candidates`, and two more if there are, with their candidacies.

@@ -15,7 +15,7 @@ constexpr Duration kPromptAnswer = 450ms;
 constexpr Duration kLongestAnswer = 600ms;
 constexpr Duration kStalled = 2s;
 /// The last slices are asked of several partners, since each loss would cost a round trip.
-constexpr size_t kLastSlices = 32;
+constexpr size_t kLastSlices = 128;
 constexpr size_t kCopiesOfLast = 3;
 
 struct Stock {

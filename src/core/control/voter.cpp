@@ -9,7 +9,6 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kQuestionLasts = 10s;
-constexpr size_t kMostServers = 2000;
 
 }  // namespace
 
@@ -29,7 +28,8 @@ void Voter::restore(ByteView saved) {
     std::swap(stored_, other);
     if (stored_.secret) key_.emplace(*stored_.secret);
   }
-  for (const AdmittedServer& server : other.servers) note_server(server);
+  for (const KnownServer& server : other.servers) note_server(server);
+  for (const KnownServer& edge : other.copy_holders) add_server(stored_.copy_holders, edge);
 }
 
 const SigningKey& Voter::key() {
@@ -55,9 +55,29 @@ std::uint64_t Voter::run() const {
   return SecretSource(keyed_digest(fresh_secret_, bytes_of("run"))).next_number();
 }
 
-void Voter::note_generation() {
-  const Change first = unpack<Change>(log_.entries().front().change).value_or(Change{});
-  is_founder_ = std::ranges::count(first.candidacies, run(), &Candidacy::run) > 0;
+void Voter::empty_boxes(const Position& head) {
+  stored_.head = head;
+  stored_.on_entry = stored_.on_seating = {};
+}
+
+void Voter::note_log(const Position& before) {
+  if (!log_.contains(before)) has_forgotten_nothing_ = is_founder_ = false;
+  if (stored_.head <= log_.position()) return;
+  // The log has gone back to places on which this key may have voted, so the key must not count.
+  empty_boxes({});
+  stored_.secret.reset();
+  key_.reset();
+  asked_.clear();
+  fresh_secret_ = keyed_digest(fresh_secret_, bytes_of("next voting key"));
+  saving.note_change();
+}
+
+void Voter::note_candidacy(const Candidacy& candidacy, bool begins_generation) {
+  if (candidacy.run != run()) return;
+  has_forgotten_nothing_ = true;
+  if (!begins_generation) return;
+  is_founder_ = true;
+  note_copy_holders({});
 }
 
 const Keeper* Voter::seat() const {
@@ -67,13 +87,15 @@ const Keeper* Voter::seat() const {
   return counts ? &*own : nullptr;
 }
 
-bool Voter::note_server(const AdmittedServer& server) {
-  std::vector<AdmittedServer>& known = stored_.servers;
-  const auto place = std::ranges::lower_bound(known, server);
-  if (known.size() == kMostServers || (place != known.end() && *place == server)) return false;
-  known.insert(place, server);
+bool Voter::note_server(const KnownServer& server) {
+  if (!add_server(stored_.servers, server)) return false;
   saving.note_change();
   return true;
+}
+
+void Voter::note_copy_holders(std::vector<KnownServer> edges) {
+  if (edges != stored_.copy_holders) saving.note_change();
+  stored_.copy_holders = std::move(edges);
 }
 
 bool Voter::has_open_vote() const {
@@ -85,11 +107,15 @@ void Voter::ask(LocalTime now, NodeId proposer, VoteQuestion question) {
   asked_[proposer] = {std::move(question), now};
 }
 
-std::vector<std::pair<NodeId, VoteAnswer>> Voter::take_answers(LocalTime now) {
+std::vector<std::pair<NodeId, VoteAnswer>> Voter::take_answers(
+    LocalTime now, const std::function<std::string(LocalTime)>& doubt) {
   std::erase_if(asked_, [now](const auto& one) { return now > one.second.at + kQuestionLasts; });
   for (auto& [proposer, asked] : asked_) {
-    if (!asked.answer && asked.question.head == log_.position() && log_saving_.is_stored())
-      asked.answer = consider(now, asked.question);
+    const VoteQuestion& question = asked.question;
+    if (asked.answer || question.head != log_.position() || !log_saving_.is_stored()) continue;
+    asked.answer = {question.head, question.is_on_seating, question.ballot};
+    asked.answer->objection = doubt(now);
+    if (asked.answer->objection.empty()) asked.answer = consider(now, question);
   }
   std::vector<std::pair<NodeId, VoteAnswer>> answers;
   if (!saving.is_stored()) return answers;
@@ -103,12 +129,11 @@ std::vector<std::pair<NodeId, VoteAnswer>> Voter::take_answers(LocalTime now) {
 VoteAnswer Voter::consider(LocalTime now, const VoteQuestion& question) {
   VoteAnswer answer{question.head, question.is_on_seating, question.ballot};
   answer.voting_key = key().public_key();
-  answer.is_founder = is_founder_;
+  answer.has_forgotten_nothing = has_forgotten_nothing_;
   if (seat() != nullptr && !seat()->has_key())
     answer.candidacy = Candidacy::of(around_.links.credentials(), answer.voting_key);
   ensure(stored_.head <= question.head, "a voter never returns to a place that it has forgotten");
-  if (stored_.head != question.head)
-    stored_ = {stored_.secret, question.head, {}, {}, std::move(stored_.servers)};
+  if (stored_.head != question.head) empty_boxes(question.head);
   Box& box = question.is_on_seating ? stored_.on_seating : stored_.on_entry;
   const BallotBox before = box.votes;
   if (!question.entry) {

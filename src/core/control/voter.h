@@ -4,6 +4,7 @@
 // answers only about the place after its own head, and only once its log and its answer are on
 // disk. Its voting key is made when it is first needed, and is stored with its votes.
 
+#include "core/control/log_mark.h"
 #include "core/control/neighbourhood.h"
 #include "core/control/saving.h"
 #include "core/log/log.h"
@@ -43,15 +44,15 @@ struct VoteAnswer {
   std::string objection;
   /// With a promise. See Gossip::caught_up_with().
   std::vector<NodeId> caught_up_with;
-  /// See Voter::is_founder().
-  bool is_founder = false;
+  /// See Voter::has_forgotten_nothing().
+  bool has_forgotten_nothing = false;
   /// If it was seated with no key.
   std::optional<Candidacy> candidacy;
 
   static auto fields(auto& self) {
     return std::tie(self.head, self.is_on_seating, self.ballot, self.box, self.voting_key,
-                    self.vote, self.entry, self.objection, self.caught_up_with, self.is_founder,
-                    self.candidacy);
+                    self.vote, self.entry, self.objection, self.caught_up_with,
+                    self.has_forgotten_nothing, self.candidacy);
   }
 };
 
@@ -71,16 +72,24 @@ class Voter {
   /// Nothing if it has never needed one.
   [[nodiscard]] std::optional<PublicKey> voting_key() const;
 
-  /// Call it when the log has a new generation.
-  void note_generation();
-  /// Whether it has run ever since the admitting key began this generation, and so can have
-  /// forgotten nothing of it.
+  /// Call it after each change of the log.
+  void note_log(const Position& before);
+  /// For each that the log has gained.
+  void note_candidacy(const Candidacy& candidacy, bool begins_generation);
+  /// Whether it has run ever since the log took its candidacy. Its disk then cannot be old.
+  [[nodiscard]] bool has_forgotten_nothing() const { return has_forgotten_nothing_; }
+  /// Whether that was when the admitting key began this generation.
   [[nodiscard]] bool is_founder() const { return is_founder_; }
 
   /// Those that are known to have run. They are stored with the votes.
-  [[nodiscard]] const std::vector<AdmittedServer>& servers() const { return stored_.servers; }
+  [[nodiscard]] const std::vector<KnownServer>& servers() const { return stored_.servers; }
   /// Returns whether that is news.
-  bool note_server(const AdmittedServer& server);
+  bool note_server(const KnownServer& server);
+  /// Likewise, the edges that were left Copies.
+  [[nodiscard]] const std::vector<KnownServer>& copy_holders() const {
+    return stored_.copy_holders;
+  }
+  void note_copy_holders(std::vector<KnownServer> edges);
   /// The last that it has accepted as a keeper.
   [[nodiscard]] const std::optional<SignedEntry>& accepted() const {
     return stored_.on_entry.entry;
@@ -90,8 +99,9 @@ class Voter {
 
   /// It replaces the last question of that proposer, which may be this node.
   void ask(LocalTime now, NodeId proposer, VoteQuestion question);
-  /// The answers that may now be given, and to whom.
-  std::vector<std::pair<NodeId, VoteAnswer>> take_answers(LocalTime now);
+  /// The answers that may now be given, and to whom. It refuses while `doubt` gives a reason.
+  std::vector<std::pair<NodeId, VoteAnswer>> take_answers(
+      LocalTime now, const std::function<std::string(LocalTime)>& doubt);
 
   /// Why no keeper should vote for it now, though the log would take it. Empty if there is no
   /// reason.
@@ -109,10 +119,12 @@ class Voter {
     Position head;
     Box on_entry;
     Box on_seating;
-    std::vector<AdmittedServer> servers;
+    std::vector<KnownServer> servers;
+    std::vector<KnownServer> copy_holders;
 
     static auto fields(auto& self) {
-      return std::tie(self.secret, self.head, self.on_entry, self.on_seating, self.servers);
+      return std::tie(self.secret, self.head, self.on_entry, self.on_seating, self.servers,
+                      self.copy_holders);
     }
   };
   struct Asked {
@@ -122,6 +134,7 @@ class Voter {
   };
 
   const SigningKey& key();
+  void empty_boxes(const Position& head);
   [[nodiscard]] std::uint64_t run() const;
   /// Null unless its vote counts.
   [[nodiscard]] const Keeper* seat() const;
@@ -135,6 +148,7 @@ class Voter {
   Stored stored_;
   std::optional<SigningKey> key_;
   std::map<NodeId, Asked> asked_;
+  bool has_forgotten_nothing_ = false;
   bool is_founder_ = false;
 };
 

@@ -83,6 +83,8 @@ Credentials Authority::admit(std::string name, Role role, const SecretSeed& node
   Credentials credentials =
       admit_public_half(*this, std::move(name), role, PublicHalf::of(node_secret), issued, expires);
   credentials.secret = node_secret;
+  if (role == Role::kSource)
+    credentials.sources_secret = keyed_digest(secret, bytes_of("lockstep secret of the sources"));
   return credentials;
 }
 

@@ -62,6 +62,8 @@ struct Credentials {
   SecretSeed secret{};
   /// A source's certificate for each further feed that it may publish. A key file has them last.
   std::vector<Certificate> feeds;
+  /// What all sources of the set share, so that one can open the log that another left with edges.
+  std::optional<SecretSeed> sources_secret;
 
   /// A source's.
   [[nodiscard]] std::vector<std::string> published_feeds() const;

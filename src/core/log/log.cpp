@@ -176,7 +176,13 @@ bool DecisionLog::loses_to(const DecisionLog& rival) const {
       return std::ranges::count(from.entries_[place].read_header().keepers,
                                 lone.keepers_.front().name, &Keeper::name) > 0;
     };
+    // One that has replaced revoked keepers confirms changes without them.
+    const auto ousts_them = [&](size_t place) {
+      const SignedEntry& entry = lone.entries_[place];
+      return entry.read_header().revocations.size() > 1 && !from.contains(entry.position());
+    };
     return lone.keepers_.size() == 1 && lone.position_.generation == from.position_.generation &&
+           std::ranges::none_of(lone.charters_, ousts_them) &&
            std::ranges::any_of(from.charters_, seats_it);
   };
   const bool is_stray = has_strayed(*this, rival);

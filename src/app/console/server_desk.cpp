@@ -1,0 +1,34 @@
+#include "app/console/server_desk.h"
+
+#include "app/keys/mark_file.h"
+#include "app/keys/server_list.h"
+
+namespace lockstep {
+
+void ServerDesk::mind_key(const std::filesystem::path& key_file, const PublicKey& authority) {
+  authority_ = authority;
+  key_files_.push_back(key_file);
+  if (!mark_) mark_ = mark_beside(key_file, authority);
+}
+
+void ServerDesk::mind_admitting_key(const std::filesystem::path& key_file,
+                                    const PublicKey& authority) {
+  if (std::error_code unknown; !exists(key_file, unknown)) return;
+  admitted_ = servers_admitted_by(key_file, authority);
+  mind_key(key_file, authority);
+}
+
+void ServerDesk::add_notes(DeskRequest& request) const {
+  request.admitted = admitted_;
+  request.mark = mark_;
+}
+
+DeskAnswer ServerDesk::noted(DeskAnswer answer) {
+  if (!answer.mark) return answer;
+  mark_ = answer.mark;
+  for (const std::filesystem::path& file : key_files_)
+    leave_mark_beside(file, authority_, *answer.mark);
+  return answer;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,290 @@
+#include "core/control/census.h"
+
+#include <fmt/format.h>
+
+namespace lockstep {
+namespace {
+
+/// A server works on no request for longer.
+constexpr Duration kCommandLasts = 10s;
+
+std::vector<KnownServer> servers_in_plan(const FactMap& facts) {
+  std::vector<KnownServer> servers;
+  for (const auto& [key, value] : facts.under(fact::kHost)) {
+    const Role role = unpack<HostFact>(*value).value_or(HostFact{}).role;
+    if (role != Role::kEdge) servers.push_back({role, std::string(fact::word(key, 2))});
+  }
+  return servers;
+}
+
+KnownServer server_of(const Certificate& key) {
+  return {key.role, std::string(key_name(key.name)), key.issued};
+}
+
+bool names(std::span<const KnownServer> servers, const std::string& name) {
+  return std::ranges::count(servers, name, &KnownServer::name) > 0;
+}
+
+}  // namespace
+
+void Census::note_files(std::span<const AdmittedServer> admitted,
+                        std::span<const ControlRecord> revocations) {
+  in_key_file_.clear();
+  for (const AdmittedServer& server : admitted) in_key_file_.push_back({server.role, server.name});
+  revoked_by_plan_.clear();
+  for (const ControlRecord& record : revocations) revoked_by_plan_[record.subject] = record.version;
+  merge_lists();
+}
+
+void Census::note_filed_plan(const FactMap& plan) {
+  in_filed_plan_ = servers_in_plan(plan);
+  merge_lists();
+}
+
+bool Census::note_folder(LocalTime now, std::span<const KnownServer> admitted) {
+  if (!names(admitted, own_name())) return false;
+  const bool is_news = !folder_seen_at_ || !std::ranges::equal(admitted, in_folder_);
+  folder_seen_at_ = now;
+  revoked_by_then_ = around_.revocations.sums();
+  in_folder_.assign(admitted.begin(), admitted.end());
+  merge_lists();
+  return is_news;
+}
+
+std::vector<KnownServer> Census::folder() const {
+  return has_fresh_folder() ? in_folder_ : std::vector<KnownServer>{};
+}
+
+void Census::note_mark(const LogMark& mark) {
+  LogMark& all = told_mark_ ? *told_mark_ : told_mark_.emplace();
+  for (const KnownServer& server : mark.servers) add_server(all.servers, server);
+  all.generation = std::max(all.generation, mark.generation);
+  all.has_rights |= mark.has_rights;
+  merge_lists();
+}
+
+bool Census::note_met_by(const Peer& peer, std::span<const KnownServer> servers) {
+  bool is_news = voter_.note_server(server_of(peer.certificate));
+  for (const KnownServer& server : servers) is_news |= voter_.note_server(server);
+  merge_lists();
+  return (informants_.insert(peer.name()).second && log_.keepers().size() == 1) || is_news;
+}
+
+void Census::read_candidacies(const Position& before) {
+  if (!log_.contains(before)) in_log_.clear();
+  for (const SignedEntry& entry : log_.entries_after(before)) {
+    const Change change = unpack<Change>(entry.change).value_or(Change{});
+    for (const Candidacy& candidacy : change.candidacies) {
+      if (!candidacy.is_genuine(around_.links.credentials().authority)) continue;
+      in_log_[candidacy.certificate.name] = server_of(candidacy.certificate);
+      voter_.note_candidacy(candidacy, !entry.author && entry.position().index == 1);
+    }
+  }
+}
+
+void Census::note_log(LocalTime now, const Position& before) {
+  read_candidacies(before);
+  in_plan_ = servers_in_plan(log_.facts());
+  if (log_.position().generation != before.generation) heard_in_generation_.clear();
+  merge_lists();
+  if (!around_.links.peers().empty()) tick(now);
+}
+
+void Census::tick(LocalTime now) {
+  bool is_news = servers_.empty();
+  for (const Peer* peer : around_.live_servers(now)) {
+    is_news |= voter_.note_server(server_of(peer->certificate));
+    heard_in_generation_.insert(peer->name());
+  }
+  if (is_news) merge_lists();
+  if (folder_seen_at_ && now > *folder_seen_at_ + kCommandLasts) folder_seen_at_.reset();
+  had_witness_ = had_witness_ || has_witness();
+  has_heard_a_node_ =
+      has_heard_a_node_ || std::ranges::any_of(around_.links.peers(), [this](const Peer* peer) {
+        return peer->role() != Role::kEdge || around_.gossip.word_of(*peer);
+      });
+}
+
+void Census::merge_lists() {
+  servers_.clear();
+  const bool has_log = !log_.keepers().empty();
+  const auto add = [&](const KnownServer& known, bool has_run) {
+    if (known.role == Role::kEdge || !is_valid_name(known.name)) return;
+    Server& server = servers_[known.name];
+    if (known.issued >= server.issued) server = {known.role, known.issued, server.ran_with};
+    // Nothing waits for the disk of a server that the plan in force leaves out.
+    if (has_run && (!has_log || in_plan_.empty() || names(in_plan_, known.name)))
+      server.ran_with = std::max(server.ran_with.value_or(UtcTime{}), known.issued);
+  };
+  // It comes first, since it may not know their roles.
+  if (told_mark_) {
+    for (const KnownServer& server : told_mark_->servers) add(server, !has_log);
+  }
+  for (const auto* list : {&in_key_file_, &in_plan_, &in_folder_}) {
+    for (const KnownServer& server : *list) add(server, false);
+  }
+  for (KnownServer server : in_filed_plan_) {
+    if (revoked_by_plan_.contains(server.name))
+      server.issued = revoked_by_plan_.at(server.name) + 1ns;
+    add(server, false);
+  }
+  for (const KnownServer& server : voter_.servers()) add(server, true);
+  for (const auto& [name, server] : in_log_) add(server, true);
+  add(server_of(around_.own()), true);
+}
+
+std::optional<LogMark> Census::mark() const {
+  if (log_.keepers().empty()) return told_mark_;
+  LogMark mark{.generation = log_.position().generation,
+               .has_rights = log_.facts().contains(fact::kStamp)};
+  for (const Keeper& keeper : log_.keepers()) add_server(mark.servers, {.name = keeper.name});
+  for (const auto& [name, server] : in_log_) add_server(mark.servers, server);
+  return mark;
+}
+
+bool Census::is_struck_off(const std::string& server) const {
+  if (server == own_name()) return false;
+  if (const Peer* peer = around_.links.find(node_id(server))) return peer->role() == Role::kEdge;
+  const auto known = servers_.find(server);
+  return around_.revocations.covers(server,
+                                    known != servers_.end() ? known->second.issued : UtcTime{});
+}
+
+bool Census::is_surely_gone(const std::string& server) const {
+  const auto lacks_it = [&](std::span<const KnownServer> plan) {
+    return !plan.empty() && !names(plan, server);
+  };
+  const bool has_left_plan =
+      lacks_it(in_plan_) || (lacks_it(in_filed_plan_) && revoked_by_plan_.contains(server));
+  return is_struck_off(server) &&
+         (has_fresh_folder() || has_left_plan || around_.links.find(node_id(server)) != nullptr);
+}
+
+std::vector<Keeper> Census::servers() const {
+  std::vector<Keeper> all;
+  for (const Role role : {Role::kSource, Role::kRelay}) {
+    for (const auto& [name, server] : servers_) {
+      if (server.role == role && !is_struck_off(name)) all.push_back({name});
+    }
+  }
+  if (all.empty()) all.push_back({own_name()});
+  return all;
+}
+
+bool Census::may_begin_with_few() const {
+  // Only the source that was admitted first may, so no two do. It must not be a replacement.
+  const auto is_as_old = [this](const auto& other) {
+    return other.first != own_name() && other.second.role == Role::kSource &&
+           other.second.issued <= around_.own().issued;
+  };
+  return folder_seen_at_ && !told_mark_ && in_plan_.empty() &&
+         around_.revocations.find(own_name()) == nullptr &&
+         std::ranges::none_of(servers_, is_as_old);
+}
+
+std::vector<Keeper> Census::first_voters() const {
+  std::vector<Keeper> all = servers();
+  if (may_begin_with_few())
+    std::erase_if(all, [this](const Keeper& one) { return holds_nothing(one.name); });
+  std::vector<Keeper> planned = all;
+  std::erase_if(planned, [this](const Keeper& one) { return !names(in_plan_, one.name); });
+  if (planned.size() < 3) return all;
+  // Relays run all through a tournament, and a source may not.
+  const auto sources = std::ranges::count_if(
+      planned, [this](const Keeper& one) { return servers_.at(one.name).role == Role::kSource; });
+  const auto second = std::clamp(sources, std::ptrdiff_t{1}, std::ssize(planned) - 2);
+  return {planned.front(), planned[second], planned[second + 1]};
+}
+
+bool Census::has_run(const std::string& server) const {
+  const auto known = servers_.find(server);
+  const auto ran_with = known != servers_.end() ? known->second.ran_with : std::nullopt;
+  return ran_with && !around_.revocations.covers(server, *ran_with);
+}
+
+bool Census::is_in_log(const std::string& server, UtcTime issued) const {
+  return in_log_.contains(server) && in_log_.at(server).issued >= issued;
+}
+
+bool Census::is_witness(const std::string& server) const {
+  return server != own_name() && is_in_log(server) && has_run(server) && !is_struck_off(server) &&
+         (!voter_.is_founder() || heard_in_generation_.contains(server));
+}
+
+bool Census::has_witness() const {
+  return std::ranges::any_of(std::views::keys(in_log_), std::bind_front(&Census::is_witness, this));
+}
+
+bool Census::holds_nothing(const std::string& server) const {
+  if (server == own_name() || std::ranges::count(log_.keepers(), server, &Keeper::name) > 0)
+    return false;
+  if (voter_.is_founder()) return !heard_in_generation_.contains(server);
+  if (has_run(server)) return false;
+  if (!log_.keepers().empty()) {
+    return has_decided_alone_ || voter_.has_forgotten_nothing() ||
+           std::ranges::any_of(informants_, std::bind_front(&Census::is_witness, this));
+  }
+  if (!folder_seen_at_ || told_mark_) return false;
+  // A source that was admitted before this one may have been a set of its own.
+  const auto known = servers_.find(server);
+  return known == servers_.end() || known->second.role != Role::kSource ||
+         known->second.issued >= around_.own().issued;
+}
+
+bool Census::may_be_cut_off() const {
+  return !has_heard_a_node_ && in_folder_.empty() && in_plan_.empty();
+}
+
+bool Census::is_level_with(LocalTime now, NodeId server) const {
+  const Peer* peer = around_.links.find(server);
+  if (peer == nullptr || now > peer->last_heard + Neighbourhood::kSilence) return false;
+  const std::optional<Gossip::Word> word = around_.gossip.word_of(*peer);
+  return word && word->is_stored && word->position <= log_.position() &&
+         !around_.gossip.differs_in_revocations(*peer);
+}
+
+std::vector<Keeper> Census::unheard(LocalTime now, std::vector<Keeper> servers) const {
+  std::erase_if(servers, [&](const Keeper& one) {
+    return one.name == own_name() || around_.gossip.caught_up_with().contains(one.id()) ||
+           is_level_with(now, one.id());
+  });
+  return servers;
+}
+
+std::string Census::objection_to_beginning(LocalTime now) const {
+  std::vector<Keeper> all;
+  for (const auto& [name, server] : servers_) {
+    if (!is_surely_gone(name)) all.push_back({name});
+  }
+  std::vector<Keeper> away = unheard(now, all);
+  if (told_mark_) {
+    // If all that held it are here without it, it is lost. But edges may have an only server's.
+    const auto held_it = [this](const Keeper& one) { return names(told_mark_->servers, one.name); };
+    if (std::ranges::count_if(all, held_it) < 2 || std::ranges::any_of(away, held_it)) {
+      return "this set has had a log, which this source lacks. Start a server or an edge that has "
+             "it. If it is lost for good, run `lockstep keepers --renew`";
+    }
+  }
+  if (all.size() == 1 && may_be_cut_off()) {
+    return "this source has heard no other node, so it cannot tell whether another server has the "
+           "log. Start an edge, or name the admitting key with --key";
+  }
+  // Two beginnings must have two servers in common, since one of them may have lost its disk.
+  const bool are_most_here = all.size() - away.size() >= majority_of(all.size());
+  if (are_most_here || (all.size() - away.size() > 1 && may_begin_with_few()))
+    std::erase_if(away, [this](const Keeper& one) { return holds_nothing(one.name); });
+  const auto may_have_begun = [this](const Keeper& one) {
+    return servers_.at(one.name).role == Role::kSource && !has_run(one.name);
+  };
+  if (away.empty() ||
+      (1 + away.size() < majority_of(all.size()) && std::ranges::none_of(away, may_have_begun))) {
+    return {};
+  }
+  return fmt::format(
+      "{} has not heard from {}, which may have the log. If the set is new, start them{}, or begin "
+      "without them by `lockstep keepers --renew`",
+      own_name(), names_of(away),
+      are_most_here && !folder_seen_at_ ? ", name the admitting key with --key" : "");
+}
+
+}  // namespace lockstep
