@@ -41,6 +41,8 @@ lost with its proposer's disk. A receipt of the last `Done` beside each key was 
   For those two steps a server now counts as gone only by the plan, or by the admitting key's folder.
 - An edge's proof of what a lone keeper had never confirmed stopped the set once it had grown to three.
 
+`RandomOperators` then showed an edge going back to a rights file, beside servers that had been cut off at the first command. It now does so only if one of its keepers has lost the log.
+
 ## A test that hung on the draw
 The plan for 1,000 hosts through 49 relays took 5.4 s after this change, against its limit of 5 s. I guessed that news of a server restarted the vote, wrongly. Longer letters had only moved the losses.
 

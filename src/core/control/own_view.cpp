@@ -100,6 +100,16 @@ bool OwnView::is_wanted(LocalTime now, const Position& position) const {
 bool OwnView::replaces_own(LocalTime now, const View& lower) const {
   const Position position = lower.position();
   if (!position_.has_keepers) return true;
+  // Servers that were cut off at the first command have lost nothing. They have yet to get it.
+  const auto has_lost_it = [&](const Keeper& keeper) {
+    const auto known = servers_.find(keeper.id());
+    return around_.revocations.covers(keeper.name, keeper.issued) ||
+           (keeper.has_key() && known != servers_.end() && known->second.position == position);
+  };
+  if (!position.has_keepers &&
+      std::ranges::none_of(view_.proof.back().read_header().keepers, has_lost_it)) {
+    return false;
+  }
   if (!position.has_keepers || position.generation < position_.generation) {
     // Every disk is lost, and a source has begun again.
     return std::ranges::any_of(servers_, [&](const auto& known) {
