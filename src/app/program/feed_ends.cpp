@@ -1,7 +1,7 @@
 #include "app/program/feed_ends.h"
 
 #include "core/base/host_name.h"
-#include "core/control/switches.h"
+#include "core/control/schedule.h"
 #include "os/net/os_clock.h"
 #include "os/net/scheduling.h"
 
@@ -41,7 +41,7 @@ void FeedEnds::add(const Config& config) {
       viewers_ && config.channel.exists && config.find_feed(kChannelName) == nullptr;
   channel_.set_outputs(config.channel.outputs, serves_channel ? &*viewers_ : nullptr,
                        config.node.site.has_value());
-  scheduled_.reset();
+  scheduled_.ask_again();
   // Taking [viewers] out of the file shuts everyone out at once, though the port stays open.
   if (viewers_) viewers_->set_access(config.viewers.value_or(ViewerSettings{}).access);
   const std::string& set = config.credentials.certificate.feed;
@@ -123,12 +123,17 @@ void FeedEnds::tick(LocalTime now) {
 
 void FeedEnds::run_channel(Host& host, const Config& config) {
   if (!config.channel.exists) return;
-  if (scheduled_ != host.control().decisions()) {
-    scheduled_ = host.control().decisions();
-    channel_.set_schedule(schedule_of(*scheduled_, key_name(config.name()), host.listed_feeds(),
-                                      config.channel.feed));
+  const LocalTime now = local_now();
+  std::optional<UtcTime> date;
+  for (const auto& [name, ends] : feeds_) {
+    const Node* node = host.feed(name);
+    if (node != nullptr && node->has_fresh_beacon(now))
+      date = std::max(date, node->signed_date(now));
   }
-  channel_.set_freshness(host.control().freshness(local_now()));
+  const std::string edge(key_name(config.name()));
+  if (const auto facts = scheduled_.follow(host.control().decisions(), edge, date))
+    channel_.set_schedule(schedule_of(*facts, edge, host.listed_feeds(), config.channel.feed));
+  channel_.set_freshness(host.control().freshness(now));
   for (auto& [feed, receipt] : channel_.take_receipts()) {
     if (Node* node = host.feed(feed)) node->observe(receipt);
     log_.report(std::move(receipt));

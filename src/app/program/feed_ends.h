@@ -11,6 +11,7 @@
 
 #include "app/program/destinations.h"
 #include "app/program/feed_events.h"
+#include "core/control/channel_facts.h"
 #include "core/host/host.h"
 #include "core/input/content_watch.h"
 #include "os/io/input.h"
@@ -84,7 +85,7 @@ class FeedEnds {
   std::optional<ViewerServer> viewers_;
   ChannelOutputs channel_{log_};
   /// What the channel's schedule was last made from.
-  std::shared_ptr<const Decisions> scheduled_;
+  ChannelFacts scheduled_;
   std::optional<BackupPlayout> backup_;
   std::map<std::string, std::unique_ptr<Ends>> feeds_;
   std::vector<ReceiverNote> saved_notes_;
