@@ -32,9 +32,9 @@ cut alike even at a site that hears late, but would put seconds of silence betwe
 ## The model
 
 `lab/schedule/model.cpp` lives through a day a second at a time, so it cannot rewrite its past. `RandomDays.*` gives the same random orders to it and to the product's facts,
-views, schedule, switcher and RTP numbering, and compares every frame (simulated). Frames are not owed for 2.2 s after a withdrawal or a moved match, or for 8 s after a switch to a feed
+views, schedule, switcher and RTP numbering, and compares every frame (simulated). Frames are not owed for 2.2 s after a withdrawal or a moved match, or for 8 s after a cut to a feed
 that the site has had for under 5 s. Twins may differ in the two frames in which they leap to the same numbers.
-The 2,000 days from `FIRST_DAY=900001`, which were run once, all agree. One author wrote both, so it finds slips and not wrong rules. It found these in the new code:
+The 2,000 days from `FIRST_DAY=900001` all agree. One author wrote both, so it finds slips and not wrong rules. It found these in the new code:
 
 - A blackout whose feed was withdrawn did not stop `channel.feed`.
 - Pruning compared the standing 5 s after the change. A source's `end` within those seconds then brought back a switch that had long been replaced.

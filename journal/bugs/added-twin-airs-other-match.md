@@ -1,16 +1,9 @@
 # added-twin-airs-other-match
 
-**Found** by an independent check of the mends to rights and matches, on real processes of `cc16a2d7`.
+**Found** by an independent check of the new schedule, on real processes.
 
-**How it showed.** Oslo's only host carries the second of two overlapping matches, and is then granted the first, which displaces nothing. A plan now
-adds its twin. Right outcome: both carry the second match. With the argument `control`, the twin is in the plan from the start, though it starts just
-as late.
+**How it showed.** A host that a plan added to a site carried another of two overlapping matches than its twin.
 
-**New: on 4bfc606f both twins carry the same match.** A site carries the second of two overlapping matches, and is granted the first, which rightly
-displaces nothing. A plan then adds its twin. The twin airs the *other* match. The status has only the usual warning of a late twin, that its numbers
-may differ. 2 of 2 judged runs; the control passes.
+**Cause.** Only the older host had a stored past, so the new one replayed the day from the present table. `4bfc606f` did not have this.
 
-**Cause,** by reading: `keep_turns` (core/control/past.cpp) keeps a past only for the edges of the table before the change. A new host gets no
-`host/EDGE/past` from its site's other host, and replays the day from today's table.
-
-**Not yet mended.** `tests/cases/matchday/added-twin-airs-other-match.py` shows it.
+**Fix.** `keep_past` gives a new host the past of one that its site already had. `AddedTwin.*` in lab/schedule shows it.

@@ -7,5 +7,7 @@ kick-off.
 
 **Cause.** The two releases date that turn differently, so the stored numbers were dropped.
 
-**Fix.** A stored turn of the same feed that is up to 5 s earlier, and is not in the schedule, counts as the one that is on. A right that began after
-the kick-off is not covered: that twin shows a trouble, and a switch joins them.
+**Fix.** A right that has begun by the kick-off gives the turn at the kick-off again, so twins of the two releases also air the same feed. A first try only
+accepted the earlier date in the stored numbers. Such a right must begin 5 s early for an exact cut, as it always had to. With one that began at the
+kick-off, twins of the two releases gave 1,289 of 1,903 numbers different datagrams, and showed a trouble. The releases still differ where a right begins
+after the kick-off.

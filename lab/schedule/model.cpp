@@ -126,7 +126,8 @@ void Site::review_showings() {
     if (now_ < std::max(match.from, match.back_at) || now_ >= end_of(match)) continue;
     for (const std::string& feed : match.feeds) {
       bool has_feed = true;
-      for (Second at = now_ - kNotice; at <= now_; ++at) has_feed &= is_granted(feed, at);
+      for (Second at = std::max(now_ - kNotice, match.from); at <= now_; ++at)
+        has_feed &= is_granted(feed, at);
       const bool is_ready = showings_.contains({name, feed}) || !expected_.contains(now_) ||
                             expected_.at(now_).contains(feed);
       if (is_ready && (has_feed || bought_.contains(name))) showings.insert({name, feed});
@@ -162,6 +163,7 @@ void Site::put_on(const std::string& feed, const std::string& match, bool is_new
     ends_with_.back() = match;
   }
   if (stays && !is_new) return;
+  if (now_ > 0 && now_ < drawn_since_.at(feed) + kNotice) hasty_.push_back(now_);
   turns_.push_back({now_, feed});
   ends_with_.push_back(match);
 }
@@ -170,7 +172,6 @@ void Site::obey_switch(const std::string& feed) {
   switch_ = {now_, feed};
   if (!showings_.contains({on_, feed}) || turns_.back().feed != feed) blackout_ = *switch_;
   if (has_right(feed, now_)) {
-    if (now_ < drawn_since_.at(feed) + kNotice) hasty_.push_back(now_);
     put_on(feed, "", true);
   } else {
     for (Turn& turn : turns_) turn.until = std::min(turn.until, now_);

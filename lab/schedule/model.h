@@ -62,8 +62,8 @@ class Site {
   void tick();
 
   [[nodiscard]] const std::vector<Turn>& turns() const { return turns_; }
-  /// The times of switches to a feed that the site had not had the time to draw.
-  [[nodiscard]] const std::vector<Second>& hasty_switches() const { return hasty_; }
+  /// The times of turns of a feed that the site had not had the time to draw.
+  [[nodiscard]] const std::vector<Second>& hasty_turns() const { return hasty_; }
   /// Which of the day's pictures go out. They are in the order in which they are due.
   [[nodiscard]] std::vector<bool> aired(const std::vector<Picture>& pictures) const;
 

@@ -157,7 +157,7 @@ struct Trial {
       return [=](model::Second from) { return due >= from && due < from + length; };
     };
     return aired[index] && std::ranges::none_of(day.withdrawals(), is_within(2.2)) &&
-           std::ranges::none_of(day.model().hasty_switches(), is_within(8));
+           std::ranges::none_of(day.model().hasty_turns(), is_within(8));
   }
 
   /// An edge that has had no frame of the next feed cannot know that its latency is shorter. So it
@@ -168,7 +168,7 @@ struct Trial {
              return Period{frame.capture_utc, due_date(frame)}.contains(
                         RandomDay::date_of(next.at)) &&
                     (has_just_started ||
-                     std::ranges::count(day.model().hasty_switches(), next.at) > 0);
+                     std::ranges::count(day.model().hasty_turns(), next.at) > 0);
            });
   }
 
@@ -213,7 +213,7 @@ TEST(RandomDays, TwinsAirWhatTheModelSaysUnderTheSameNumbers) {
     bool was_all_owed = true;
     for (size_t index = 0; index < trial.frames.size(); ++index) {
       // Twins that had yet to draw a feed cannot know that none of it aired.
-      const auto& hasty = trial.day.model().hasty_switches();
+      const auto& hasty = trial.day.model().hasty_turns();
       was_all_owed &=
           trial.aired[index] == trial.is_owed(index) &&
           (hasty.empty() || seconds_at(due_date(trial.frames[index].second)) < hasty.front());

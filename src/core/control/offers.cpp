@@ -23,20 +23,25 @@ Spans trimmed(const Spans& times, Duration at_start, Duration at_end) {
   return Spans(std::move(spans));
 }
 
+/// A right that begins during a match counts once every site has had the time to draw the feed.
+Spans usable_for(const Rights::Match& match, const Spans& granted) {
+  const auto has_kick_off = [&](const Span& span) { return span.from <= match.period.from; };
+  return granted.where(has_kick_off) | trimmed(granted, kLead, 0s);
+}
+
 /// Adds the edge's matches on the feed, and returns the times in which it draws that feed.
 Spans add_matches(const Decisions& decisions, NodeId edge, const std::string& feed,
                   std::vector<ChannelOffer>& offers) {
-  Spans drawn = spans_of(decisions.rights().grants_of_feed(edge, feed));
-  // Only a right to a match begins early by itself.
-  const Spans in_hand = trimmed(drawn, kLead, 0s);
+  const Spans granted = spans_of(decisions.rights().grants_of_feed(edge, feed));
+  Spans drawn = granted;
   for (const Rights::Match* match : decisions.matches_on(feed)) {
     const bool is_bought = decisions.rights().has_match(edge, match->name);
-    if (!is_bought && in_hand.empty()) continue;
+    if (!is_bought && granted.empty()) continue;
     const std::vector<Period> breaks = breaks_in(decisions.facts(), feed, match->name);
     const Spans off = spans_of(breaks);
     const Spans on = spans_of(std::array{match->period}) - off;
     if (is_bought) drawn = drawn | (spans_of(std::array{match->right()}) - trimmed(off, 0s, kLead));
-    for (const auto& [from, to] : is_bought ? on : on& in_hand) {
+    for (const auto& [from, to] : is_bought ? on : (on & usable_for(*match, granted))) {
       const bool resumes = std::ranges::count(breaks, from, &Period::until) > 0;
       // A timed right lacks its last frames, so no twin can tell that it has stopped on the last.
       const bool is_cut_short = to != on.after(from)->to;

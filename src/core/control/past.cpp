@@ -143,19 +143,36 @@ PastFact whole_past_of(const std::string& edge, std::span<const std::string> fee
   return past;
 }
 
+/// By edge, a host that its site had before the change. One that is new takes on that host's past.
+std::map<std::string, std::string> elder_twins(const Decisions& before, const Decisions& changed) {
+  if (!before.table() || !changed.table()) return {};
+  std::map<std::string, std::string> by_site;
+  for (const Rights::Host& host : before.table()->hosts) {
+    if (host.may_have_channel() && !host.site.empty()) by_site.try_emplace(host.site, host.name);
+  }
+  std::map<std::string, std::string> by_edge;
+  for (const Rights::Host& host : changed.table()->hosts) {
+    if (by_site.contains(host.site)) by_edge[host.name] = by_site.at(host.site);
+  }
+  return by_edge;
+}
+
 void keep_turns(const Decisions& before, const Decisions& changed, FactMap& after, UtcTime date) {
+  const auto former = feeds_of_edges(before);
   const auto staying = feeds_of_edges(changed);
+  for (const auto& [edge, feeds] : former) {
+    if (!staying.contains(edge)) after.apply(std::array{Edit{PastFact::key(edge)}});
+  }
+  const std::map<std::string, std::string> elders = elder_twins(before, changed);
   std::map<Digest, std::optional<PastFact>> worked_out;
-  for (const auto& [edge, former_feeds] : feeds_of_edges(before)) {
-    const auto feeds = staying.find(edge);
-    if (feeds == staying.end()) {
-      after.apply(std::array{Edit{PastFact::key(edge)}});
-      continue;
-    }
-    Channel channel{.feeds = feeds->second,
+  for (const auto& [edge, feeds] : staying) {
+    auto own = former.find(edge);
+    if (own == former.end() && elders.contains(edge)) own = former.find(elders.at(edge));
+    if (own == former.end()) continue;
+    Channel channel{.feeds = feeds,
                     .switches = switches_of(after, edge),
                     .stored = PastFact::of(after, edge),
-                    .whole_past = whole_past_of(edge, former_feeds, before, changed, date)};
+                    .whole_past = whole_past_of(own->first, own->second, before, changed, date)};
     channel.by_table = offers_by_table(changed, edge, channel.feeds, channel.switches);
     const auto [known, is_new] = worked_out.try_emplace(digest_of(pack(channel)));
     std::optional<PastFact>& past = known->second;

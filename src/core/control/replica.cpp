@@ -142,7 +142,8 @@ void Replica::add_documents(LocalTime now) {
   }
   if (filed_) standing_ = standing_of_proposal(*filed_, log_.facts());
   if (log_.keepers().empty() && standing_.kind == FileStanding::Kind::kSuccessor) {
-    add(change_of_file(log_.facts(), file_, false));
+    add(keeping_past(change_of_file(log_.facts(), file_, false),
+                     around_.gossip.can_all_keep_past()));
     standing_ = standing_of_proposal(*filed_, log_.facts());
   }
   if (log_.position() == before) return;

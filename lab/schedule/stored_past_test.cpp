@@ -29,5 +29,27 @@ TEST(WrongDate, AGrantThatWasDatedAheadHoldsOnceTheDateIsCorrected) {
     ASSERT_EQ(channel.follow(decisions, "oslo", date), nullptr);
 }
 
+TEST(AddedTwin, ItTakesOnThePastOfItsSite) {
+  constexpr UtcTime kNoon{1'800'000'000s};
+  Rights table{.feeds = {"a", "b"},
+               .hosts = {{.name = "oslo-1", .site = "oslo", .feeds = {"a", "b"}}},
+               .matches = {{"first", {"a"}, {kNoon, kNoon + 2h}},
+                           {"second", {"b"}, {kNoon + 1min, kNoon + 2h}}},
+               .match_grants = {{"second", {"*"}}}};
+  FactMap facts = facts_of(table);
+  const auto store_at = [&](UtcTime date) {
+    std::vector<Edit> edits = edits_for_table(facts, facts_of(table), {});
+    keep_past(facts, edits, date);
+    facts.apply(edits);
+  };
+  table.match_grants.push_back({"first", {"*"}});
+  store_at(kNoon + 10min);
+  table.hosts.push_back({.name = "oslo-2", .site = "oslo", .feeds = table.feeds});
+  store_at(kNoon + 20min);
+  const Decisions decisions({}, facts);
+  EXPECT_EQ(schedule_of(decisions, "oslo-2", table.feeds, ""),
+            schedule_of(decisions, "oslo-1", table.feeds, ""));
+}
+
 }  // namespace
 }  // namespace lockstep::lab
