@@ -35,6 +35,8 @@ They had one root. The slate was a leg ([slate-key.md](slate-key.md)), so everyt
 - An edge seemed safe if it kept the frames that it held. But once it had played those, it asked for the next number, and a relay had the rival's match under it.
 - The beacon said that the slate was down when its last frame had been signed. A standby that saw that beacon and that frame took the slate for a looped file, and took the lead.
 
+In 2 of 200 later worlds, an edge went from one leader's match into the middle of the other's slate, since both bore one run. It now waits for a keyframe there.
+
 An independent check of the change then found three more, all where the two sources differ: [an epoch war](bugs/standbys-slate-starts-epoch-war.md) and
 [a missing slate](bugs/standbys-slate-ignores-dead-video.md) if only the standby has the clip, and [a dark spell](bugs/new-standby-unseats-old-slate.md) if only it is upgraded.
 

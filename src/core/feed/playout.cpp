@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "core/marks/marks.h"
+#include "core/ts/picture_stamp.h"
 
 namespace lockstep {
 namespace {
@@ -391,7 +392,12 @@ void Playout::advance(LocalTime now, bool in_contact) {
 }
 
 bool Playout::awaits_keyframe(const Frame& frame, const Frame& last) const {
-  return !frame.traits.may_cut_in() && order_.step(last, frame) == Step::kCut &&
+  // Two leaders of one run may each have cut to a slate. The tables that open one may pass.
+  const bool joins_across_slate =
+      frame.epoch != last.epoch && (is_slate(frame) || is_slate(last)) &&
+      !frame.follows(short_digest(last.digest)) && ts::has_content(frame.bytes);
+  return !frame.traits.may_cut_in() &&
+         (joins_across_slate || order_.step(last, frame) == Step::kCut) &&
          frame.capture < last.capture + kLongestWaitForKeyframe;
 }
 
