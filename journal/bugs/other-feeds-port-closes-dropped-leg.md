@@ -1,18 +1,11 @@
-# other-feeds-port-closes-dropped-leg
+# Another feed's port number closed a dropped leg at once
 
-**Found** by an independent check of the mends to slates and applied plans, on real processes of `cc16a2d7`.
+**Found** by an independent check of the change that stops reading a dropped leg when another feed is given its port. It was never released.
 
-**How it showed.** A source has two feeds, whose inputs are the same port of two addresses. A plan moves one feed to a faster leg of its encoder, on
-another port. The other feed is unchanged, and can never get what the dropped leg brings. That leg is closed at once all the same. Right outcome: the
-dropped leg is read until the new one is placed, and the site loses no picture. In `control` the other feed has another port.
+**How it showed.** A feed moved to a leg that was 1 s faster, while another listened on the old port of another address. The site lost 50 pictures.
 
-**New.** f41458b4 ("Stop reading a dropped leg that another feed is given"). The last release loses nothing (2 of 2).
+**Cause.** The two inputs were compared by port alone.
 
-**Seen.** `final` moves from 127.0.0.1:5000 to a leg that is 1 s faster, on port 5010. `studio` stays on 127.0.0.2:5000. The site loses 50 or 51
-pictures (3 of 3 on quiet cores; 1 of 3 when they were overloaded). With `studio` on another port, none. By reading, multicast groups that share a
-port are alike.
+**Fix.** Inputs that name different addresses or groups leave each other alone.
 
-**Cause (by reading).** `Input::State::give_way_to` (src/os/io/input.cpp) uses `StreamUrl::may_collide`, which ignores a listener's address.
-`FeedEnds::add` passes every other feed's inputs, even those that were open all along.
-
-**Not yet mended.** `tests/cases/inputs/other-feeds-port-closes-dropped-leg.py` shows it.
+**Test.** The script `other-feeds-port-closes-dropped-leg.py`.

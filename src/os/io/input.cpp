@@ -11,6 +11,7 @@
 #include "os/io/slate_file.h"
 #include "os/net/inheritance.h"
 #include "os/net/os_clock.h"
+#include "os/net/socket_address.h"
 
 namespace lockstep {
 namespace {
@@ -23,6 +24,17 @@ constexpr Duration kOverdueBy = 1s;
 constexpr size_t kSmallQueueBytes = size_t{1} << 20U;
 /// With less, datagrams cannot spare the wait for the next drain().
 constexpr Duration kLeastSlackToGather = 600ms;
+
+/// Whether neither can get what is sent to the other. A name may stand for any address.
+bool are_addresses_apart(const StreamUrl& one, const StreamUrl& other) {
+  const auto address_of = [](const std::string& host) { return HostPort{host}.numeric(); };
+  const auto is_one_address = [&](const StreamUrl& url) {
+    const auto address = address_of(url.host);
+    return address && address != address_of("0.0.0.0") && address != address_of("::");
+  };
+  return is_one_address(one) && is_one_address(other) &&
+         address_of(one.host) != address_of(other.host);
+}
 
 void read(const StreamUrl& url, io::Worker& worker, const io::ChunkHandler& deliver,
           io::LentSocket& lent) {
@@ -72,7 +84,9 @@ class Input::State {
 
   void give_way_to(const std::vector<StreamUrl>& urls) {
     for (Leg& leg : open_) {
-      const auto collides = [&leg](const StreamUrl& url) { return leg.url.may_collide(url); };
+      const auto collides = [&leg](const StreamUrl& url) {
+        return leg.url.may_collide(url) && !are_addresses_apart(leg.url, url);
+      };
       if (!leg.is_listed && !leg.is_closed && std::ranges::any_of(urls, collides)) close(leg);
     }
   }
