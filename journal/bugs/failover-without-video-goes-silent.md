@@ -12,4 +12,6 @@ programs, whose first had stopped, lost up to 7.4 s of the second (harness, thre
 the leg on air ended. `trim` has kept up to 11 s of that, as `may_be_ahead`. In the runs, sites resumed about 11.4 s after the video stopped, wherever
 the failover fell. failover-without-video-repeats-sound has the same cause.
 
-**Not yet mended.** `tests/cases/sound/failover-without-video-goes-silent.py` shows it.
+**Fix.** The chooser remembers the heads of the PES packets that have aired in the last 11 s. A leg without pictures goes on at its first that has not.
+
+**Tests.** `DeadVideo` in `legs_test.cpp`. `tests/cases/sound/failover-without-video-goes-silent.py` shows it.

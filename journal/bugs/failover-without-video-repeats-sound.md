@@ -11,4 +11,6 @@ dies. Right outcome: the second leg goes on from the same place, so nothing play
 **Cause (by reading).** As in failover-without-video-goes-silent. `LegChooser::take_over_without_pictures` does not know where the leg on air ended,
 since `LegPictures` follows only the dead PID.
 
-**Not yet mended.** `tests/cases/sound/failover-without-video-repeats-sound.py` shows it.
+**Fix.** The chooser remembers the heads of the PES packets that have aired in the last 11 s. A leg without pictures goes on at its first that has not.
+
+**Tests.** `DeadVideo` in `legs_test.cpp`. `tests/cases/sound/failover-without-video-repeats-sound.py` shows it.

@@ -11,4 +11,11 @@ leg lost 1.4 s (one run).
 **Cause (by reading).** `Legs::is_outdone` (src/core/input/legs.cpp) discards the bytes of the leg on air because the slower leg "still has pictures",
 though those are copies of pictures that have already played.
 
-**Not yet mended.** `tests/cases/sound/second-leg-costs-sound-when-video-stops.py` shows it.
+**Fix.** The faster leg stays aside until the slower has lacked pictures for 1 s. By then that one has gone on with the next sound, as in
+[failover-without-video-goes-silent.md](failover-without-video-goes-silent.md). To let the faster leg play on instead would repeat its sound whenever only that leg had lost the video.
+
+**Cost.** The feed pauses by the slower leg's lag.
+
+**Left.** If the slower leg first connects after the video has stopped on the faster, sound is still lost: 4 s in three runs of the first form of `DeadVideo`. Its video now stops after both legs have begun.
+
+**Tests.** `DeadVideo` in `legs_test.cpp`. `tests/cases/sound/second-leg-costs-sound-when-video-stops.py` shows it.

@@ -322,8 +322,27 @@ bool LegChooser::awaits_slower_leg(LocalTime now, Leg& leg) {
   });
 }
 
-// There is nothing to place it by, and the framer can say what it is.
+std::optional<size_t> LegChooser::count_aired(LocalTime now, const Leg& leg) {
+  const std::deque<Datagram>& waiting = leg.lane_.waiting;
+  size_t first_new = waiting.size();
+  for (size_t index = waiting.size(); index-- > 0 && waiting[index].added > now - kKeptFor;) {
+    const std::optional<bool> has_aired = aired_.has(now, waiting[index].chunk.bytes);
+    if (has_aired == true) return first_new;
+    if (has_aired == false) first_new = index;
+  }
+  return std::nullopt;
+}
+
+// Unless its sound has been on air, there is nothing to place it by, and the framer can say what it
+// is.
 bool LegChooser::take_over_without_pictures(LocalTime now, Leg& leg) {
+  if (const std::optional<size_t> aired = &leg != on_air_ ? count_aired(now, leg) : std::nullopt) {
+    const bool had_pictures = last_time_ < picture_time_ + silence_of(leg);
+    if (had_pictures || aired == leg.lane_.waiting.size()) return false;
+    for (size_t count = 0; count < *aired; ++count) LegMerge::drop_first_waiting(leg.lane_);
+    lead_with(leg, std::nullopt, last_time_);
+    return true;
+  }
   if (leg.pictures_.has_pictures(leg.heard_) || leg.heard_ < last_time_) return false;
   std::deque<Datagram>& waiting = leg.lane_.waiting;
   const auto is_of_past = [](const Datagram& datagram) {
@@ -568,6 +587,7 @@ void LegChooser::hand_over(LocalTime now, const Chunk& chunk, InputSink& sink) {
   if (lost_bytes > 0) sink.handle_loss(now, std::min(lost_bytes, InputSink::kUnknownLoss));
   if (chunk.bytes.empty()) return;
   sink.handle_bytes(now, chunk.arrived, chunk.bytes, chunk.doubt);
+  if (legs_.size() > 1) aired_.add(now, chunk.bytes);
   position_ += chunk.bytes.size();
   last_time_ = chunk.arrived;
   handed_over_at_ = now;

@@ -12,6 +12,7 @@
 #include <map>
 #include <set>
 
+#include "core/input/aired_pieces.h"
 #include "core/input/leg_merge.h"
 #include "core/ledger/join.h"
 
@@ -111,6 +112,9 @@ class LegChooser {
   bool take_over_in_silence(LocalTime now, Leg& leg);
   [[nodiscard]] bool awaits_slower_leg(LocalTime now, Leg& leg);
   bool take_over_without_pictures(LocalTime now, Leg& leg);
+  /// How many of its waiting datagrams lie before the first PES packet that has yet to go on air.
+  /// Nothing if none of them has one that has.
+  std::optional<size_t> count_aired(LocalTime now, const Leg& leg);
   /// An earlier leg in the list that takes over from `playing` before the next picture.
   std::optional<Successor> successor(LocalTime now, const Leg& playing);
   const Datagram::Start* start_beside_working(LocalTime now, Leg& leg, const Leg& playing);
@@ -133,6 +137,7 @@ class LegChooser {
   static void complete_last(Stream& stream);
 
   LegMerge merge_;
+  AiredPieces aired_;
   std::list<Leg> legs_;
   Duration slack_ = kForever;
   std::map<StreamId, Stream> streams_;

@@ -86,7 +86,9 @@ void Legs::add(LocalTime now, Id id, Chunk chunk) {
 bool Legs::is_outdone(LocalTime now, const Leg& leg) const {
   return std::ranges::any_of(std::views::values(legs_), [&](const Leg& other) {
     const Duration without = other.health.time_without_pictures() + (now - other.heard);
-    return other.health.has_had_pictures() && without < kPicturesOverdue &&
+    // If the pictures stop on that leg too, it needs the time to go on with the sound.
+    return other.health.has_had_pictures() && now < other.heard + kPicturesOverdue &&
+           without < kStoppedAfter &&
            leg.health.time_without_pictures() > without + kPicturesOverdue;
   });
 }

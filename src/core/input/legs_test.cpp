@@ -458,6 +458,42 @@ TEST_F(TwoLegs, AReloadThatClosesTheLegOnAirCostsOnlyWhatTheOtherLosesThen) {
   EXPECT_THAT(missed(), testing::IsSubsetOf({300, 301, 302, 303, 304}));
 }
 
+/// The parameters are the second leg's lag, and when the first dies, in seconds.
+class DeadVideo : public TwoLegs, public testing::WithParamInterface<std::tuple<int, int>> {};
+
+INSTANTIATE_TEST_SUITE_P(LagAndDeath, DeadVideo,
+                         testing::Combine(testing::Values(1, 4, 8), testing::Values(12, 18, 23)));
+
+TEST_P(DeadVideo, LeavesTheSlowerLegToGoOnWithTheNextSound) {
+  const auto [lag, dies] = GetParam();
+  frames_ = ts::TestStream().frames(1560);
+  std::map<std::string, int> places;
+  for (size_t number = 0; number < frames_.size(); ++number) {
+    Bytes kept;
+    ts::for_each_packet(frames_[number], [&](const ts::Packet& packet) {
+      if (packet.pid() == ts::TestStream::kAudioPid && packet.starts_unit())
+        places.emplace(text_of(packet.bytes()), places.size());
+      if (number < 540 || packet.pid() != ts::TestStreamShape{}.video_pid)
+        kept.insert(kept.end(), packet.bytes().begin(), packet.bytes().end());
+    });
+    frames_[number] = kept;
+  }
+  legs_.set_slack(800ms);
+  send(0, frames_, {.loses = [dies](size_t, Duration at) { return at > dies * 1s; }});
+  send(1, frames_, {.delay = lag * 1s});
+  run_until(36s);
+  std::vector<int> heard;
+  for (const ts::FrameCollector::Cut& cut : test_.cuts) {
+    ts::for_each_packet(cut.bytes, [&](const ts::Packet& packet) {
+      const auto place = places.find(std::string(text_of(packet.bytes())));
+      if (place != places.end()) heard.push_back(place->second);
+    });
+  }
+  for (size_t index = 1; index < heard.size(); ++index)
+    EXPECT_EQ(heard[index], heard[index - 1] + 1);
+  EXPECT_EQ(heard.size(), places.size());
+}
+
 TEST_F(TwoLegs, TheSlowerRepeatsNothingOfTheSecondOfTwoOutagesInARow) {
   frames_ = ts::TestStream().frames(1200);
   const Duration brief = kFrameTime * 600;
