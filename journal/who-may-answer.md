@@ -41,6 +41,14 @@ lost with its proposer's disk. A receipt of the last `Done` beside each key was 
   For those two steps a server now counts as gone only by the plan, or by the admitting key's folder.
 - An edge's proof of what a lone keeper had never confirmed stopped the set once it had grown to three.
 
+Of 2,000 fresh worlds, three then lost a `Done` and ten ended stuck. In two of the three, a key was rotated just after a command had shown the folder, so the folder now counts only until the next revocation.
+Of 2,000 more, one lost a `Done` and seven ended stuck, six of them because an edge had seen an entry that no server had. Both losses that are left are in sets of two servers, after a
+revocation reached a server that was cut off and did not know of the new key. In those 2,000 worlds 34,069 commands were done, 8,815 refused and 771 unknown, and 319 healings had to start a spare.
+In the 120 worlds of `RandomOperators`, which have no spares, 3,267 were done and 308 refused, against 3,263 and 315 before. All of that is simulated.
+
+An independent check of the change found more refusals. Three have a mend: a damaged file before the first command, an upgraded set of two with a spare, and the last release's command with
+the admitting key while a source has never run. An only server that restarts while one of its edges is dead still refuses even the plan that removes it. A log of over 1.9 MB still has no copy.
+
 `RandomOperators` then showed an edge going back to a rights file, beside servers that had been cut off at the first command. It now does so only if one of its keepers has lost the log.
 
 ## A test that hung on the draw

@@ -128,7 +128,12 @@ void Census::merge_lists() {
       server.issued = revoked_by_plan_.at(server.name) + 1ns;
     add(server, false);
   }
-  for (const KnownServer& server : voter_.servers()) add(server, true);
+  for (const KnownServer& server : voter_.servers()) {
+    add(server, true);
+    // The last release noted a lone keeper's witnesses only with its votes, and with no dates.
+    if (log_.is_kept_here_alone() && server.issued == UtcTime{})
+      in_log_.emplace(server.name, server);
+  }
   for (const auto& [name, server] : in_log_) add(server, true);
   add(server_of(around_.own()), true);
 }
@@ -225,10 +230,11 @@ bool Census::holds_nothing(const std::string& server) const {
            std::ranges::any_of(informants_, std::bind_front(&Census::is_witness, this));
   }
   if (!folder_seen_at_ || told_mark_) return false;
-  // A source that was admitted before this one may have been a set of its own.
+  // A source that was admitted before this one may have been a set of its own. The last
+  // release's commands bring no dates.
   const auto known = servers_.find(server);
   return known == servers_.end() || known->second.role != Role::kSource ||
-         known->second.issued >= around_.own().issued;
+         known->second.issued == UtcTime{} || known->second.issued >= around_.own().issued;
 }
 
 bool Census::may_be_cut_off() const {
@@ -259,7 +265,10 @@ std::string Census::objection_to_beginning(LocalTime now) const {
   std::vector<Keeper> away = unheard(now, all);
   if (told_mark_) {
     // If all that held it are here without it, it is lost. But edges may have an only server's.
-    const auto held_it = [this](const Keeper& one) { return names(told_mark_->servers, one.name); };
+    // A damaged file does not say who held it, so any may have.
+    const auto held_it = [this](const Keeper& one) {
+      return told_mark_->servers.empty() || names(told_mark_->servers, one.name);
+    };
     if (std::ranges::count_if(all, held_it) < 2 || std::ranges::any_of(away, held_it)) {
       return "this set has had a log, which this source lacks. Start a server or an edge that has "
              "it. If it is lost for good, run `lockstep keepers --renew`";
