@@ -46,8 +46,8 @@ Of 2,000 more, one lost a `Done` and seven ended stuck, six of them because an e
 revocation reached a server that was cut off and did not know of the new key. In those 2,000 worlds 34,069 commands were done, 8,815 refused and 771 unknown, and 319 healings had to start a spare.
 In the 120 worlds of `RandomOperators`, which have no spares, 3,267 were done and 308 refused, against 3,263 and 315 before. All of that is simulated.
 
-An independent check of the change found more refusals. Three have a mend: a damaged file before the first command, an upgraded set of two with a spare, and the last release's command with
-the admitting key while a source has never run. An only server that restarts while one of its edges is dead still refuses even the plan that removes it. A log of over 1.9 MB still has no copy.
+An independent check of the change found more refusals. Three have a mend: a damaged file before the first command, an upgraded set of two with a spare, and a first command
+while a planned source has never run. Once the plan has changed, that one still needs the admitting key. An only server that restarts while one of its edges is dead still refuses even the plan that removes it. A log of over 1.9 MB still has no copy.
 
 `RandomOperators` then showed an edge going back to a rights file, beside servers that had been cut off at the first command. It now does so only if one of its keepers has lost the log.
 

@@ -282,8 +282,10 @@ std::string Census::objection_to_beginning(LocalTime now) const {
   const bool are_most_here = all.size() - away.size() >= majority_of(all.size());
   if (are_most_here || (all.size() - away.size() > 1 && may_begin_with_few()))
     std::erase_if(away, [this](const Keeper& one) { return holds_nothing(one.name); });
-  const auto may_have_begun = [this](const Keeper& one) {
-    return servers_.at(one.name).role == Role::kSource && !has_run(one.name);
+  // Under a set's first plan, no source has older files by which it could have begun with fewer.
+  const bool is_first_plan = !in_plan_.empty() && log_.position().edition == 1;
+  const auto may_have_begun = [&](const Keeper& one) {
+    return !is_first_plan && servers_.at(one.name).role == Role::kSource && !has_run(one.name);
   };
   if (away.empty() ||
       (1 + away.size() < majority_of(all.size()) && std::ranges::none_of(away, may_have_begun))) {
