@@ -40,6 +40,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Several lines on one link](lines.md)
 - [Networks as they are](networks.md)
 - [A far edge changes its address](address-change.md)
+- [Partial faults that cost more than whole ones](partial-faults.md)
 
 ## Links and security
 
@@ -86,6 +87,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [The failures of two sources, sorted by cause](two-sources-by-kind.md)
 - [Two sources' wrong answers, traced a second time](two-sources-traced.md)
 - [What a source spends on each feed](a-sources-cost.md)
+- [The leader alone places a slate, after the framer](slate-at-the-leader.md)
 
 ## RTP and HLS numbers
 
@@ -106,6 +108,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [SMPTE 2022-1 FEC](smpte-fec.md)
 - [Other programs' URL options](url-options.md)
 - [An output that changes feed](channel.md)
+- [Passing outputs to the next program](passing-outputs.md)
 
 ## Viewers
 
@@ -122,6 +125,10 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Revocations and controls](controls.md)
 - [One log of decisions](log.md)
 - [The API is a process of its own, and a visitor like any operator](the-api.md)
+- [Frames name the log](frames-name-the-log.md)
+- [Requests and their callers](requests-and-their-callers.md)
+- [A schedule whose past does not change](schedule.md)
+- [Which server may answer](who-may-answer.md)
 
 ## Hosts and takers
 
@@ -164,6 +171,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Tests of real processes on a machine that stalls](stalls-in-tests.md)
 - [Tests that failed now and then](flaky-tests.md)
 - [The code against the manuals of what it uses](assumptions.md)
+- [An expected failure names its breach](expected-failures.md)
 
 ## Checks and past results
 

@@ -409,3 +409,109 @@ The grouping is model-labelled from each entry's first account of its cause, whi
 - **The browser or its player did otherwise than assumed.**
   [watch-long-groups](watch-long-groups.md), [watch-open-groups](watch-open-groups.md),
   [watch-sound-stops-pictures](watch-sound-stops-pictures.md), [watch-steps-back-in-pause](watch-steps-back-in-pause.md)
+
+## Found in 4bfc606f or its mends, by the area of their scripts
+
+- **Alerts.**
+  [freeze-after-cut-blamed-on-source](freeze-after-cut-blamed-on-source.md)
+- **API.**
+  [api-apply-undoes-other-tokens](api-apply-undoes-other-tokens.md), [restarted-api-undoes-applied-plan](restarted-api-undoes-applied-plan.md)
+- **Billing.**
+  [abandoned-call-undoes-later-change](abandoned-call-undoes-later-change.md), [extend-gives-away-next-match](extend-gives-away-next-match.md),
+  [far-switch-erases-switches](far-switch-erases-switches.md), [frozen-source-delays-every-control](frozen-source-delays-every-control.md),
+  [killed-apply-undoes-withdrawal](killed-apply-undoes-withdrawal.md), [latency-done-but-not-obeyed](latency-done-but-not-obeyed.md),
+  [open-match-is-not-on-record](open-match-is-not-on-record.md), [revoked-api-still-drains](revoked-api-still-drains.md),
+  [tidied-plan-reopens-played-match](tidied-plan-reopens-played-match.md), [tidied-plan-revives-on-air](tidied-plan-revives-on-air.md),
+  [two-apis-take-each-others-answers](two-apis-take-each-others-answers.md)
+- **Connectors.**
+  [new-edge-feeds-taker-without-right](new-edge-feeds-taker-without-right.md), [returning-edge-feeds-withdrawn-taker](returning-edge-feeds-withdrawn-taker.md)
+- **Decisions.**
+  [apply-puts-host-back-in-site](apply-puts-host-back-in-site.md), [commands-slow-down-until-they-fail](commands-slow-down-until-they-fail.md),
+  [endless-match-leaves-feed-after-end](endless-match-leaves-feed-after-end.md), [grown-set-confirms-on-old-disk](grown-set-confirms-on-old-disk.md),
+  [keeper-that-gives-way-aborts](keeper-that-gives-way-aborts.md), [killed-command-overrides-later-one](killed-command-overrides-later-one.md),
+  [lost-rights-open-every-feed](lost-rights-open-every-feed.md), [one-operators-commands-swap-answers](one-operators-commands-swap-answers.md),
+  [only-host-changes-site-unforced](only-host-changes-site-unforced.md), [open-vote-blocks-catching-up](open-vote-blocks-catching-up.md),
+  [past-match-blocks-withdrawal](past-match-blocks-withdrawal.md), [reload-undoes-operators-match](reload-undoes-operators-match.md),
+  [renewal-drops-simultaneous-done](renewal-drops-simultaneous-done.md), [replaced-only-source-loses-log](replaced-only-source-loses-log.md),
+  [restored-desk-keeps-operator](restored-desk-keeps-operator.md), [revoked-keeper-keeps-its-seat](revoked-keeper-keeps-its-seat.md),
+  [rotated-relay-is-not-awaited](rotated-relay-is-not-awaited.md), [rotated-relays-undo-done](rotated-relays-undo-done.md),
+  [spare-key-revokes-no-operator](spare-key-revokes-no-operator.md), [spare-relay-stops-all-commands](spare-relay-stops-all-commands.md),
+  [two-replaced-relays-stop-all-commands](two-replaced-relays-stop-all-commands.md), [unconfirmed-plan-revokes-nobody](unconfirmed-plan-revokes-nobody.md),
+  [undo-leaves-thiefs-switch](undo-leaves-thiefs-switch.md), [undo-takes-owners-later-grant](undo-takes-owners-later-grant.md),
+  [unknown-rights-file-undoes-withdrawal](unknown-rights-file-undoes-withdrawal.md),
+  [withdrawing-one-feed-cuts-others-end](withdrawing-one-feed-cuts-others-end.md)
+- **Inputs.**
+  [other-feeds-port-closes-dropped-leg](other-feeds-port-closes-dropped-leg.md), [scrambled-reload-miscounts-gap](scrambled-reload-miscounts-gap.md),
+  [slate-covers-whole-multiplex](slate-covers-whole-multiplex.md), [slate-outstays-unflagged-feed](slate-outstays-unflagged-feed.md)
+- **Leads.**
+  [advised-repeat-extends-twice](advised-repeat-extends-twice.md), [emptied-source-begins-second-log](emptied-source-begins-second-log.md),
+  [full-keeper-keeps-its-seat](full-keeper-keeps-its-seat.md), [new-spare-vouches-for-emptied-source](new-spare-vouches-for-emptied-source.md),
+  [only-server-answers-from-old-disk](only-server-answers-from-old-disk.md), [spares-name-lets-emptied-source-fork](spares-name-lets-emptied-source-fork.md),
+  [two-groups-each-seat-keepers](two-groups-each-seat-keepers.md), [unread-log-is-overwritten](unread-log-is-overwritten.md)
+- **Matchday.**
+  [added-twin-airs-other-match](added-twin-airs-other-match.md), [corrected-date-darkens-channel](corrected-date-darkens-channel.md),
+  [cut-off-region-shows-blackout](cut-off-region-shows-blackout.md), [late-extension-cuts-mid-group](late-extension-cuts-mid-group.md),
+  [later-right-darkens-channel](later-right-darkens-channel.md), [long-group-cuts-without-keyframe](long-group-cuts-without-keyframe.md),
+  [other-match-ends-blackout](other-match-ends-blackout.md), [other-matchs-end-breaks-channel](other-matchs-end-breaks-channel.md),
+  [reloaded-grant-darkens-channel](reloaded-grant-darkens-channel.md), [switch-outlasts-next-kick-off](switch-outlasts-next-kick-off.md),
+  [switch-refuses-region](switch-refuses-region.md)
+- **Network.**
+  [drained-relay-keeps-sources-seat](drained-relay-keeps-sources-seat.md), [encoder-hiccup-shuts-out-next-feed](encoder-hiccup-shuts-out-next-feed.md),
+  [lowered-encoder-shuts-out-next-feed](lowered-encoder-shuts-out-next-feed.md), [sag-of-sources-line-costs-frames](sag-of-sources-line-costs-frames.md),
+  [short-dip-of-sources-line-costs-frames](short-dip-of-sources-line-costs-frames.md), [starved-relay-keeps-sources-seat](starved-relay-keeps-sources-seat.md),
+  [unreachable-relay-keeps-sources-seat](unreachable-relay-keeps-sources-seat.md)
+- **Plans.**
+  [applied-channel-keeps-old-feed](applied-channel-keeps-old-feed.md), [applied-channel-stays-dark](applied-channel-stays-dark.md),
+  [applied-public-key-revokes-nothing](applied-public-key-revokes-nothing.md), [emptied-source-airs-other-feed](emptied-source-airs-other-feed.md),
+  [hung-disk-and-plan-end-edge](hung-disk-and-plan-end-edge.md), [local-edit-hides-restart](local-edit-hides-restart.md),
+  [lost-disk-makes-local-file-fatal](lost-disk-makes-local-file-fatal.md), [missing-key-file-stops-renewals](missing-key-file-stops-renewals.md),
+  [restored-desk-advises-revoked-key](restored-desk-advises-revoked-key.md), [returning-source-airs-other-feed](returning-source-airs-other-feed.md),
+  [slow-date-skips-restart](slow-date-skips-restart.md), [thumbnails-outlast-their-ban](thumbnails-outlast-their-ban.md)
+- **Record.**
+  [ended-right-keeps-channel](ended-right-keeps-channel.md), [grant-darkens-channel](grant-darkens-channel.md),
+  [late-repair-breaks-channels-cut](late-repair-breaks-channels-cut.md), [match-end-parts-twins-hls](match-end-parts-twins-hls.md),
+  [new-source-between-matches-parts-twins](new-source-between-matches-parts-twins.md),
+  [new-source-spoils-every-later-cut](new-source-spoils-every-later-cut.md), [one-way-cut-breaks-blackout](one-way-cut-breaks-blackout.md),
+  [slate-loses-its-keyframe](slate-loses-its-keyframe.md), [slate-on-parts-sources](slate-on-parts-sources.md),
+  [sources-dates-make-channels-rtp-leap](sources-dates-make-channels-rtp-leap.md),
+  [standbys-date-darkens-channel-at-cut](standbys-date-darkens-channel-at-cut.md), [switch-to-same-feed-skips-viewers](switch-to-same-feed-skips-viewers.md),
+  [unbought-match-in-report](unbought-match-in-report.md), [withdrawn-match-airs-old-feed](withdrawn-match-airs-old-feed.md)
+- **Sound.**
+  [failover-without-video-goes-silent](failover-without-video-goes-silent.md), [failover-without-video-repeats-sound](failover-without-video-repeats-sound.md),
+  [second-leg-costs-sound-when-video-stops](second-leg-costs-sound-when-video-stops.md)
+- **Sources.**
+  [early-takeover-by-other-encoder-dark](early-takeover-by-other-encoder-dark.md), [fresh-standby-hides-input-loss](fresh-standby-hides-input-loss.md),
+  [healed-slate-unseats-the-match](healed-slate-unseats-the-match.md), [new-standby-unseats-old-slate](new-standby-unseats-old-slate.md),
+  [reload-at-a-loss-crashes-source](reload-at-a-loss-crashes-source.md), [reload-on-same-port-flashes-slate](reload-on-same-port-flashes-slate.md),
+  [restart-shows-match-under-slate](restart-shows-match-under-slate.md), [restart-with-few-stamps-dark](restart-with-few-stamps-dark.md),
+  [returning-standby-breaks-held-slate](returning-standby-breaks-held-slate.md), [shorter-latency-after-takeover-dark](shorter-latency-after-takeover-dark.md),
+  [slate-beats-lagging-standby](slate-beats-lagging-standby.md), [slate-ends-at-no-keyframe](slate-ends-at-no-keyframe.md),
+  [slate-off-ignores-standbys-match](slate-off-ignores-standbys-match.md), [slate-off-returns-on-slow-leg](slate-off-returns-on-slow-leg.md),
+  [slate-off-shows-backup-encoder](slate-off-shows-backup-encoder.md), [slate-off-with-held-leg-goes-dark](slate-off-with-held-leg-goes-dark.md),
+  [slow-leg-repeats-after-long-slate](slow-leg-repeats-after-long-slate.md), [spares-displace-slates-keyframe](spares-displace-slates-keyframe.md),
+  [standbys-slate-ignores-dead-video](standbys-slate-ignores-dead-video.md), [standbys-slate-starts-epoch-war](standbys-slate-starts-epoch-war.md),
+  [takeover-from-slate-at-no-keyframe](takeover-from-slate-at-no-keyframe.md), [takeover-from-slate-logs-false-gap](takeover-from-slate-logs-false-gap.md),
+  [takeover-with-one-seat-costs-frames](takeover-with-one-seat-costs-frames.md)
+- **Stress.**
+  [refused-apply-revokes-site](refused-apply-revokes-site.md)
+- **Upgrade.**
+  [failed-upgrade-holes-report](failed-upgrade-holes-report.md), [old-files-edit-undone-by-apply](old-files-edit-undone-by-apply.md),
+  [reload-during-upgrade-leaps-rtp](reload-during-upgrade-leaps-rtp.md), [successors-death-vanishes-from-report](successors-death-vanishes-from-report.md),
+  [switch-during-upgrade-breaks-channel](switch-during-upgrade-breaks-channel.md),
+  [twins-of-two-releases-air-different-feeds](twins-of-two-releases-air-different-feeds.md),
+  [upgrade-at-a-cut-breaks-channel](upgrade-at-a-cut-breaks-channel.md), [upgrade-at-kick-off-darkens-channel](upgrade-at-kick-off-darkens-channel.md),
+  [upgrade-at-kick-off-drops-frames](upgrade-at-kick-off-drops-frames.md), [upgrade-empties-rist-receiver](upgrade-empties-rist-receiver.md),
+  [upgrade-empties-simple-rist-receiver](upgrade-empties-simple-rist-receiver.md), [upgrade-ends-pipes-reader](upgrade-ends-pipes-reader.md),
+  [upgrade-ends-pipes-writer](upgrade-ends-pipes-writer.md), [upgrade-holes-recording](upgrade-holes-recording.md),
+  [upgrade-leaps-rtp-numbers](upgrade-leaps-rtp-numbers.md), [upgrade-loses-last-matchs-record](upgrade-loses-last-matchs-record.md),
+  [upgrade-mixes-filler-into-feed](upgrade-mixes-filler-into-feed.md), [upgrade-shuffles-paced-output](upgrade-shuffles-paced-output.md),
+  [upgrade-swallows-sighup](upgrade-swallows-sighup.md), [upgrade-to-last-release-costs-frames](upgrade-to-last-release-costs-frames.md),
+  [upgrade-trusts-hung-successor](upgrade-trusts-hung-successor.md), [upgrade-with-slow-output-stops-edge](upgrade-with-slow-output-stops-edge.md)
+- **Viewers.**
+  [restart-onto-slate-steps-hls-back](restart-onto-slate-steps-hls-back.md), [slate-takes-over-programme](slate-takes-over-programme.md),
+  [sound-after-slate-holes-hls](sound-after-slate-holes-hls.md)
+- **With no script.**
+  [feed-counted-as-other-traffic](feed-counted-as-other-traffic.md), [field-check-passes-unfinished-run](field-check-passes-unfinished-run.md),
+  [late-frame-blamed-on-host](late-frame-blamed-on-host.md), [lossy-path-is-kept](lossy-path-is-kept.md),
+  [revoked-edge-is-sent-bytes](revoked-edge-is-sent-bytes.md), [thumbnails-need-no-right](thumbnails-need-no-right.md),
+  [wall-orders-stray](wall-orders-stray.md)
