@@ -498,7 +498,7 @@ TEST_F(FeedsTest, TimedRightsJoinWithoutAHoleAndEndByAFramesDate) {
   const std::vector<FramePtr>& played = rome.played["a"];
   ASSERT_FALSE(played.empty());
   EXPECT_EQ(played.back()->number - played.front()->number + 1, played.size());
-  EXPECT_TRUE((Period{end - 167ms, end - 150ms}.contains(played.back()->capture_utc + 1200ms)));
+  EXPECT_TRUE((Period{end - 117ms, end - 100ms}.contains(played.back()->capture_utc + 1200ms)));
 }
 
 TEST_F(FeedsTest, ATimedRightBeginsBelowARelayThatHasNoPathToTheSource) {

@@ -7,13 +7,12 @@
 #include <ranges>
 
 #include "core/base/host_name.h"
+#include "core/control/right_end.h"
 
 namespace lockstep {
 namespace {
 
-/// An edge lets go of a feed up to so long before its right ends.
-constexpr Duration kLetGoBefore = 150ms;
-constexpr Duration kAfterLastFrame = 2 * kLetGoBefore;
+constexpr Duration kAfterLastFrame = 3 * kLetGoBefore;
 
 /// A name stands for a group if there is one, or else for a site, or else for an edge.
 class Names {

@@ -1,6 +1,7 @@
 #include "core/host/own_rights.h"
 
 #include "core/base/codec.h"
+#include "core/control/right_end.h"
 
 namespace lockstep {
 namespace {
@@ -11,7 +12,7 @@ constexpr Duration kAskEvery = 1s;
 
 bool OwnRights::may_play(const std::string& feed, UtcTime date) const {
   return control_.rights().allows(self(), feed, date) &&
-         control_.rights().allows(self(), feed, date + kLeavesEarly);
+         control_.rights().allows(self(), feed, date + kLetGoBefore);
 }
 
 bool OwnRights::review(LocalTime now, const std::string& feed) {

@@ -11,8 +11,8 @@
 
 namespace lockstep {
 
-/// An edge lets go of a feed before its suppliers fall silent, which it would take for a fault. Its
-/// host reviews the rights every 100 ms.
+/// A site is owed no frame that is due so near the end of its right. That is before its edge lets
+/// go of the feed, since a frame's signed date can be a little later than its capture.
 inline constexpr Duration kLeavesEarly = 150ms;
 
 class OwnRights {

@@ -192,8 +192,10 @@ TEST_P(Slate, StaysWhenItIsTurnedOffWithNoInput) {
   run(3s, Encoder::kWell);
   run(1s, Encoder::kWell, true);
   run(2s, Encoder::kSilent, true);
-  // A slate that may have to give way plays each picture 50 ms after its time.
-  run(2050ms, Encoder::kSilent);
+  run(2s, Encoder::kSilent);
+  // A slate that may have to give way holds each picture for 50 ms, and must then hand it over.
+  EXPECT_THAT(stretches(), ElementsAre(match(150, 150), slate(245, 250)));
+  run(50ms, Encoder::kSilent);
   EXPECT_THAT(stretches(), ElementsAre(match(150, 150), slate(248, 250)));
 }
 
