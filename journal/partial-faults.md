@@ -49,6 +49,9 @@ I put the 144 down to waiting relays being taken for dead ends, which led to the
 same frames. The news was slow, since a relay probes its supplier only every 200 ms. The second rule stayed, because a relay that is only
 a backup should not lose its seat for that.
 
+Asking at every tick whether a relay waits read the seats of children that had just gone. Only the sanitizers saw that, in the `Copies`
+tests. The answer is now kept from the last seating.
+
 `dead-end` seemed to get worse, from 178 to 832 in 40 seeds. In 120 more it went from 2,233 to 786. About one seed in ten loses frames
 there either way, and that is not mended.
 
@@ -65,3 +68,16 @@ source, and 116 and 334 with a tighter one. A feed without a seat is still sent 
 
 These changes drew other packets for `flapping`, whose one seed then missed 218 frames. That was an old fault which the seed had been
 lucky to escape: see [the bug](bugs/lossy-path-is-kept.md).
+
+## All the mends together
+
+Release 4bfc606f against `e9a9e87e`, which also has the mends to decisions, slates and schedules, on seeds from 42000001:
+
+| worlds | kept every promise | frames missed |
+| --- | --- | --- |
+| 60 `mixed` | 52, then 55 | 282, then 217 |
+| 60 `takeover` | 54, then 56 | 1,456, then 1,215 |
+| 40 `splits --any-options` | 18, then 18 | 2,317, then 1,799 |
+| 20 `feeds` from 41000001, before the bolder trials | 13, then 15 | 5,712, then 7,464 |
+
+`feeds` got worse, mostly in world 41000011, from 2,422 to 4,013. That is not traced.

@@ -427,8 +427,10 @@ The grouping is model-labelled from each entry's first account of its cause, whi
   [new-edge-feeds-taker-without-right](new-edge-feeds-taker-without-right.md), [returning-edge-feeds-withdrawn-taker](returning-edge-feeds-withdrawn-taker.md)
 - **Decisions.**
   [apply-puts-host-back-in-site](apply-puts-host-back-in-site.md), [commands-slow-down-until-they-fail](commands-slow-down-until-they-fail.md),
+  [damaged-file-stops-new-set](damaged-file-stops-new-set.md), [dead-edge-stops-only-server](dead-edge-stops-only-server.md),
   [endless-match-leaves-feed-after-end](endless-match-leaves-feed-after-end.md), [grown-set-confirms-on-old-disk](grown-set-confirms-on-old-disk.md),
-  [keeper-that-gives-way-aborts](keeper-that-gives-way-aborts.md), [killed-command-overrides-later-one](killed-command-overrides-later-one.md),
+  [idle-venue-stops-first-command](idle-venue-stops-first-command.md), [keeper-that-gives-way-aborts](keeper-that-gives-way-aborts.md),
+  [killed-command-overrides-later-one](killed-command-overrides-later-one.md), [long-log-has-no-copy](long-log-has-no-copy.md),
   [lost-rights-open-every-feed](lost-rights-open-every-feed.md), [one-operators-commands-swap-answers](one-operators-commands-swap-answers.md),
   [only-host-changes-site-unforced](only-host-changes-site-unforced.md), [open-vote-blocks-catching-up](open-vote-blocks-catching-up.md),
   [past-match-blocks-withdrawal](past-match-blocks-withdrawal.md), [reload-undoes-operators-match](reload-undoes-operators-match.md),
@@ -437,8 +439,9 @@ The grouping is model-labelled from each entry's first account of its cause, whi
   [rotated-relay-is-not-awaited](rotated-relay-is-not-awaited.md), [rotated-relays-undo-done](rotated-relays-undo-done.md),
   [spare-key-revokes-no-operator](spare-key-revokes-no-operator.md), [spare-relay-stops-all-commands](spare-relay-stops-all-commands.md),
   [two-replaced-relays-stop-all-commands](two-replaced-relays-stop-all-commands.md), [unconfirmed-plan-revokes-nobody](unconfirmed-plan-revokes-nobody.md),
-  [undo-leaves-thiefs-switch](undo-leaves-thiefs-switch.md), [undo-takes-owners-later-grant](undo-takes-owners-later-grant.md),
-  [unknown-rights-file-undoes-withdrawal](unknown-rights-file-undoes-withdrawal.md),
+  [undo-after-renewal-does-nothing](undo-after-renewal-does-nothing.md), [undo-leaves-thiefs-switch](undo-leaves-thiefs-switch.md),
+  [undo-takes-owners-later-grant](undo-takes-owners-later-grant.md), [unknown-rights-file-undoes-withdrawal](unknown-rights-file-undoes-withdrawal.md),
+  [upgrade-with-spare-stops-all-commands](upgrade-with-spare-stops-all-commands.md), [upgraded-only-source-loses-log](upgraded-only-source-loses-log.md),
   [withdrawing-one-feed-cuts-others-end](withdrawing-one-feed-cuts-others-end.md)
 - **Inputs.**
   [other-feeds-port-closes-dropped-leg](other-feeds-port-closes-dropped-leg.md), [scrambled-reload-miscounts-gap](scrambled-reload-miscounts-gap.md),
@@ -450,10 +453,11 @@ The grouping is model-labelled from each entry's first account of its cause, whi
   [two-groups-each-seat-keepers](two-groups-each-seat-keepers.md), [unread-log-is-overwritten](unread-log-is-overwritten.md)
 - **Matchday.**
   [added-twin-airs-other-match](added-twin-airs-other-match.md), [corrected-date-darkens-channel](corrected-date-darkens-channel.md),
-  [cut-off-region-shows-blackout](cut-off-region-shows-blackout.md), [late-extension-cuts-mid-group](late-extension-cuts-mid-group.md),
-  [later-right-darkens-channel](later-right-darkens-channel.md), [long-group-cuts-without-keyframe](long-group-cuts-without-keyframe.md),
-  [other-match-ends-blackout](other-match-ends-blackout.md), [other-matchs-end-breaks-channel](other-matchs-end-breaks-channel.md),
-  [reloaded-grant-darkens-channel](reloaded-grant-darkens-channel.md), [switch-outlasts-next-kick-off](switch-outlasts-next-kick-off.md),
+  [cut-off-region-shows-blackout](cut-off-region-shows-blackout.md), [grant-by-wrong-date-darkens-channel](grant-by-wrong-date-darkens-channel.md),
+  [late-extension-cuts-mid-group](late-extension-cuts-mid-group.md), [later-right-darkens-channel](later-right-darkens-channel.md),
+  [long-group-cuts-without-keyframe](long-group-cuts-without-keyframe.md), [other-match-ends-blackout](other-match-ends-blackout.md),
+  [other-matchs-end-breaks-channel](other-matchs-end-breaks-channel.md), [reloaded-grant-darkens-channel](reloaded-grant-darkens-channel.md),
+  [reloaded-plan-reopens-played-match](reloaded-plan-reopens-played-match.md), [switch-outlasts-next-kick-off](switch-outlasts-next-kick-off.md),
   [switch-refuses-region](switch-refuses-region.md)
 - **Network.**
   [drained-relay-keeps-sources-seat](drained-relay-keeps-sources-seat.md), [encoder-hiccup-shuts-out-next-feed](encoder-hiccup-shuts-out-next-feed.md),
@@ -506,12 +510,13 @@ The grouping is model-labelled from each entry's first account of its cause, whi
   [upgrade-leaps-rtp-numbers](upgrade-leaps-rtp-numbers.md), [upgrade-loses-last-matchs-record](upgrade-loses-last-matchs-record.md),
   [upgrade-mixes-filler-into-feed](upgrade-mixes-filler-into-feed.md), [upgrade-shuffles-paced-output](upgrade-shuffles-paced-output.md),
   [upgrade-swallows-sighup](upgrade-swallows-sighup.md), [upgrade-to-last-release-costs-frames](upgrade-to-last-release-costs-frames.md),
-  [upgrade-trusts-hung-successor](upgrade-trusts-hung-successor.md), [upgrade-with-slow-output-stops-edge](upgrade-with-slow-output-stops-edge.md)
+  [upgrade-trusts-hung-successor](upgrade-trusts-hung-successor.md), [upgrade-under-timed-right-parts-twins](upgrade-under-timed-right-parts-twins.md),
+  [upgrade-with-slow-output-stops-edge](upgrade-with-slow-output-stops-edge.md)
 - **Viewers.**
   [restart-onto-slate-steps-hls-back](restart-onto-slate-steps-hls-back.md), [slate-takes-over-programme](slate-takes-over-programme.md),
   [sound-after-slate-holes-hls](sound-after-slate-holes-hls.md)
 - **With no script.**
   [feed-counted-as-other-traffic](feed-counted-as-other-traffic.md), [field-check-passes-unfinished-run](field-check-passes-unfinished-run.md),
   [late-frame-blamed-on-host](late-frame-blamed-on-host.md), [lossy-path-is-kept](lossy-path-is-kept.md),
-  [revoked-edge-is-sent-bytes](revoked-edge-is-sent-bytes.md), [thumbnails-need-no-right](thumbnails-need-no-right.md),
-  [wall-orders-stray](wall-orders-stray.md)
+  [revoked-edge-is-sent-bytes](revoked-edge-is-sent-bytes.md), [rights-last-frame-lost](rights-last-frame-lost.md),
+  [thumbnails-need-no-right](thumbnails-need-no-right.md), [wall-orders-stray](wall-orders-stray.md)

@@ -165,8 +165,7 @@ bool Fanout::is_dead_end(LocalTime now) const {
   const auto [began, ended] = context_.freeze;
   if (now < ended + std::min(ended - began, kLongestThaw)) return true;
   return std::ranges::all_of(seats_, &Seating::is_empty) &&
-         (std::ranges::any_of(seats_, &Seating::keeps_relay_waiting) ||
-          !watchers_.is_counted_on(now));
+         (keeps_relay_waiting_ || !watchers_.is_counted_on(now));
 }
 
 // The announcement of a new epoch can be lost, and its symbols are no use without the epoch start.
@@ -204,6 +203,7 @@ void Fanout::seat_children(LocalTime now) {
   for (size_t line = 0; line < seats_.size(); ++line) {
     seats_[line].seat(now, by_line[line], lacks_way_out);
   }
+  keeps_relay_waiting_ = std::ranges::any_of(seats_, &Seating::keeps_relay_waiting);
   patience_ = std::min<Duration>(count * kPatiencePerChild, kPatienceWithoutSlack);
   for (const Duration longer : kPatiencesWithSlack) {
     if (3 * longer <= least_gathering) patience_ = longer;

@@ -92,6 +92,8 @@ class Fanout {
   double routed_bps_ = 0;
   bool is_flowing_ = false;
   bool draining_ = false;
+  /// As of the last seating. Until the next, a seat may point to a child that has gone.
+  bool keeps_relay_waiting_ = false;
   Duration patience_{};
   LocalTime next_wake_ = kNever;
   LocalTime next_seating_ = kLongAgo;
