@@ -493,9 +493,9 @@ The grouping is model-labelled from each entry's first account of its cause, whi
   [slate-off-ignores-standbys-match](slate-off-ignores-standbys-match.md), [slate-off-returns-on-slow-leg](slate-off-returns-on-slow-leg.md),
   [slate-off-shows-backup-encoder](slate-off-shows-backup-encoder.md), [slate-off-with-held-leg-goes-dark](slate-off-with-held-leg-goes-dark.md),
   [slow-leg-repeats-after-long-slate](slow-leg-repeats-after-long-slate.md), [spares-displace-slates-keyframe](spares-displace-slates-keyframe.md),
-  [standbys-slate-ignores-dead-video](standbys-slate-ignores-dead-video.md), [standbys-slate-starts-epoch-war](standbys-slate-starts-epoch-war.md),
-  [takeover-from-slate-at-no-keyframe](takeover-from-slate-at-no-keyframe.md), [takeover-from-slate-logs-false-gap](takeover-from-slate-logs-false-gap.md),
-  [takeover-with-one-seat-costs-frames](takeover-with-one-seat-costs-frames.md)
+  [stale-slate-on-unseats-the-match](stale-slate-on-unseats-the-match.md), [standbys-slate-ignores-dead-video](standbys-slate-ignores-dead-video.md),
+  [standbys-slate-starts-epoch-war](standbys-slate-starts-epoch-war.md), [takeover-from-slate-at-no-keyframe](takeover-from-slate-at-no-keyframe.md),
+  [takeover-from-slate-logs-false-gap](takeover-from-slate-logs-false-gap.md), [takeover-with-one-seat-costs-frames](takeover-with-one-seat-costs-frames.md)
 - **Stress.**
   [refused-apply-revokes-site](refused-apply-revokes-site.md)
 - **Upgrade.**
