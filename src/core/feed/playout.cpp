@@ -632,7 +632,8 @@ Cause Playout::why_missing(LocalTime now) const {
 
 std::optional<Cause> Playout::why_stalled(LocalTime now) const {
   const Beacon& beacon = feed_.beacon();
-  if (!is_thawing(now) && in_contact_ && now <= feed_.beacon_rose_at() + kSourceUnheard) {
+  // A freeze explains no stall for which the source has just said that it made no frames.
+  if (in_contact_ && now <= feed_.beacon_rose_at() + kSourceUnheard) {
     if (beacon.input == InputState::kOffAir) return kOffAir;
     if (beacon.input == InputState::kNoInput) return kNoInput;
     // If all that the source has made is here, the network is not why there is nothing to play.

@@ -1079,6 +1079,26 @@ TEST_F(PlayoutTest, AFreezeDuringACutDoesNotTakeTheBlameForIt) {
   EXPECT_THAT(told("gap"), ElementsAre("skipped frames 1 to 10: cut off from the feed"));
 }
 
+TEST_F(PlayoutTest, NoShortFreezeTakesTheBlameForAPauseOfTheInput) {
+  Random random(1);
+  add(0);
+  const SigningKey key = test::TestFeed().key;
+  Beacon beacon = feed.beacon();
+  beacon.next_frame = 1;
+  for (int turn = 0; turn < 100; ++turn) {
+    beacon.time = clock.to_feed(now);
+    if (turn == 30) beacon.input = InputState::kNoInput;
+    if (turn == 60) beacon.input = InputState::kOffAir;
+    feed.offer(now, Signed<Beacon>::by(key, beacon));
+    run_for(100ms);
+    if (turn > 3 && random.below(4) == 0) now += 1ms * random.below(400);
+    run_for(10ms);
+  }
+  EXPECT_THAT(told("stall"),
+              ElementsAre("nothing to play: " + std::string(to_string(Cause::kNoInput)),
+                          "nothing to play: " + std::string(to_string(Cause::kOffAir))));
+}
+
 TEST_F(PlayoutTest, ThePausesOfAFeedThatComesInLumpsAreNoStalls) {
   for (FrameNumber number = 0; number < 80; ++number) {
     add({.epoch = 7,
