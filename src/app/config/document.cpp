@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/locale/encoding_utf.hpp>
 #include <cstring>
 #include <fstream>
@@ -11,27 +12,8 @@
 namespace lockstep {
 namespace {
 
-constexpr size_t kMaxFileBytes = size_t{1} << 20U;
+constexpr size_t kMaxFileBytes = size_t{16} << 20U;
 constexpr size_t kMostKeyParts = 12;
-
-std::string read_text(const std::filesystem::path& path) {
-  std::ifstream file(path, std::ios::binary);
-  std::string bytes(kMaxFileBytes + 1, '\0');
-  file.read(bytes.data(), std::ssize(bytes));
-  if (!file.is_open() || file.bad()) {
-    throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
-  }
-  bytes.resize(file.gcount());
-  if (bytes.size() > kMaxFileBytes) {
-    throw std::runtime_error(path.string() +
-                             ": over 1 MiB, which is more than a node's file or a plan may be");
-  }
-  if (!bytes.starts_with("\xff\xfe")) return bytes;
-  // What Windows PowerShell writes, and Notepad calls Unicode.
-  std::u16string wide(bytes.size() / 2, u'\0');
-  std::memcpy(wide.data(), bytes.data(), wide.size() * 2);
-  return boost::locale::conv::utf_to_utf<char>(wide);
-}
 
 std::string_view syntax_cure(std::string_view description) {
   const auto mentions = [&](std::string_view words) {
@@ -88,6 +70,31 @@ size_t edit_distance(std::string_view from, std::string_view to) {
 }
 
 }  // namespace
+
+std::string read_text(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  std::string bytes;
+  for (std::array<char, 4096> piece{}; file && bytes.size() <= kMaxFileBytes;)
+    bytes.append(piece.data(), file.read(piece.data(), piece.size()).gcount());
+  if (!file.is_open() || file.bad()) {
+    throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
+  }
+  if (bytes.size() > kMaxFileBytes) {
+    throw std::runtime_error(path.string() +
+                             ": over 16 MiB, which is more than a node's file or a plan may be");
+  }
+  if (bytes.starts_with("\xfe\xff")) {
+    for (size_t at = 1; at < bytes.size(); at += 2) std::swap(bytes[at - 1], bytes[at]);
+  }
+  // What Windows PowerShell writes, and Notepad calls Unicode.
+  if (bytes.starts_with("\xff\xfe")) {
+    std::u16string wide(bytes.size() / 2, u'\0');
+    std::memcpy(wide.data(), bytes.data(), wide.size() * 2);
+    bytes = boost::locale::conv::utf_to_utf<char>(wide);
+  }
+  if (bytes.starts_with("\xef\xbb\xbf")) bytes.erase(0, 3);
+  return bytes;
+}
 
 std::optional<std::string_view> nearest_word(std::string_view word,
                                              const std::set<std::string_view>& known) {

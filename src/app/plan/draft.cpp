@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
 #include <set>
 #include <sstream>
 
@@ -44,6 +43,16 @@ bool starts_with(const Draft::Key& key, const Draft::Key& start) {
   return std::ranges::mismatch(key, start).in2 == start.end();
 }
 
+/// Empty if it cannot be read.
+std::string first_line_of(const std::filesystem::path& file) {
+  try {
+    const std::string text = read_text(file);
+    return text.substr(0, text.find_first_of("\r\n"));
+  } catch (const std::runtime_error&) {
+    return {};
+  }
+}
+
 }  // namespace
 
 // NOLINTNEXTLINE(misc-no-recursion): the parser limits the depth.
@@ -71,9 +80,7 @@ void Draft::insert_secrets(Document& plan) {
       const size_t end = value.text.find_first_of("}\"", at);
       const size_t start = at + kOpening.size();
       const std::string name = value.text.substr(start, end - start);
-      std::string secret;
-      std::getline(std::ifstream(plan.folder() / name), secret);
-      if (secret.ends_with('\r')) secret.pop_back();
+      const std::string secret = first_line_of(plan.folder() / name);
       if (secret.empty() || value.text[end] != '}') {
         plan.complain(value.plan_line, fmt::format("cannot read a secret from the file {}", name));
         break;
