@@ -25,6 +25,24 @@ void require_own_grants(const ApiToken& token, const FactMap& facts, const Edit&
     require_match(token, facts, match);
 }
 
+/// A first grant to a region states it as a site of all its edges, which changes nobody's rights.
+bool states_region(const FactMap& facts, std::span<const Edit> edits, std::string_view name) {
+  const std::string site = fact::key(fact::kSite, name, {});
+  if (facts.contains(site) || facts.contains(fact::key(fact::kGrants, name))) return false;
+  std::set<std::string> keys{site};
+  for (const auto& [key, value] : facts.under(fact::kHost)) {
+    const HostFact host = unpack<HostFact>(*value).value_or(HostFact{});
+    if (host.role == Role::kEdge && host.region == name)
+      keys.insert(fact::key(fact::kSite, name, fact::word(key, 2)));
+  }
+  std::set<std::string> stated;
+  for (const Edit& edit : edits) {
+    if (edit.key.starts_with(site)) stated.insert(edit.key);
+  }
+  return stated == keys &&
+         std::ranges::count(edits, fact::key(fact::kGrants, name), &Edit::key) > 0;
+}
+
 }  // namespace
 
 void require_feed(const ApiToken& token, std::string_view feed) {
@@ -48,6 +66,7 @@ void require_feed_or_match(const ApiToken& token, const FactMap& facts, std::str
 
 void require_own_edits(const ApiToken& token, const FactMap& facts, std::span<const Edit> edits) {
   if (!token.is_limited()) return;
+  std::set<std::string_view> sites;
   for (const Edit& edit : edits) {
     if (edit.key.starts_with(fact::kControl)) {
       require_feed(token, fact::word(edit.key, 1));
@@ -55,6 +74,10 @@ void require_own_edits(const ApiToken& token, const FactMap& facts, std::span<co
       require_match(token, facts, fact::word(edit.key, 1));
     } else if (edit.key.starts_with(fact::kGrants)) {
       require_own_grants(token, facts, edit);
+    } else if (edit.key.starts_with(fact::kSite)) {
+      const std::string_view site = fact::word(edit.key, 2);
+      if (sites.insert(site).second && !states_region(facts, edits, site))
+        require_feed(token, kEvery);
     } else if (edit.key != fact::kStamp && fact::word(edit.key, 0) != "seen") {
       require_feed(token, kEvery);
     }
