@@ -22,6 +22,8 @@ struct ApiBackend {
   std::counting_semaphore<> operators_processes{2};
   /// By the hash of a site's name, so that no site has both of those places.
   std::array<std::mutex, 256> sites_turns;
+  /// Guards the SentPlan.
+  std::timed_mutex plan_turns;
 };
 
 /// One request, whose token and fields have been checked.

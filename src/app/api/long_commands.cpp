@@ -8,6 +8,7 @@
 #include "app/api/readings.h"
 #include "app/api/scope.h"
 #include "app/api/seen_plans.h"
+#include "app/api/sent_plan.h"
 #include "app/config/document.h"
 #include "app/keys/files.h"
 #include "app/plan/plan.h"
@@ -84,23 +85,51 @@ void refuse_to_undo_unseen(const ApiCall& call, const std::string& sent) {
                    "has not fetched it since. Edit the one that `plan` gives now, or add `force`");
 }
 
+SentPlan sent_plan(const ApiCall& call) {
+  return {call.backend.settings.state_dir, call.backend.settings.plan};
+}
+
+/// Someone may also have run `lockstep apply` in the API's folder.
+bool is_last_plan(const DecisionLog& log, const std::string& token, UtcTime version) {
+  if (log.facts().get<PlanFact>(fact::kPlan).value_or(PlanFact{}).applied_at != version)
+    return false;
+  return std::ranges::any_of(log.entries(), [&](const SignedEntry& entry) {
+    const Change change = unpack<Change>(entry.change).value_or(Change{});
+    return change.summary.find(with_remark("", std::string(kTokenRemark) + token)) !=
+               std::string::npos &&
+           std::ranges::count(change.edits, fact::seen(version), &Edit::key) > 0;
+  });
+}
+
+void review_sent_plan(const ApiCall& call, DeskRequest::Kind how) {
+  sent_plan(call).review([&](const std::string& token, UtcTime version) {
+    bool is_in_force = false;
+    call.backend.log.read(
+        how, [&](const DecisionLog& log) { is_in_force = is_last_plan(log, token, version); });
+    return is_in_force;
+  });
+}
+
 /// Beside the plan, where the list of admitted hosts and the secrets are.
 fs::path write_draft(const ApiCall& call, const std::string& text) {
   const fs::path& plan = call.backend.settings.plan;
   fs::path draft = fs::path(plan).replace_extension(".draft.toml");
-  failing_as(kBadRequest, [&] {
+  const std::string name = failing_as(kBadRequest, [&] {
     Document sent(plan, text);
     refuse_new_secrets(plain_text_of(Document(plan)), plain_text_of(sent));
-    read_plan(sent);
+    return read_plan(sent).name;
   });
   refuse_to_undo_unseen(call, text);
   write_whole(draft, text, IfExists::kReplace);
+  if (!call.flag("check"))
+    sent_plan(call).note(call.token.name, text, plan.parent_path() / (name + ".admitted"));
   return draft;
 }
 
 HttpResponse apply_in_turn(const ApiCall& call) {
   const ApiSettings& settings = call.backend.settings;
   const std::string text = call.text("plan");
+  if (!call.flag("check")) sent_plan(call).give_up();
   const fs::path file = text.empty() ? settings.plan : write_draft(call, text);
   Words words{"apply", file, "--json", "--key=" + settings.key.string(),
               fmt::format("--remark={}{}", kTokenRemark, call.token.name)};
@@ -114,10 +143,7 @@ HttpResponse apply_in_turn(const ApiCall& call) {
     throw ApiFailure(result.complaint.starts_with("nothing was changed") ? kRefused : kUnknown,
                      result.complaint);
   const bool is_applied = standing.value("applied", false);
-  if (is_applied && !text.empty()) {
-    write_whole(settings.plan, text, IfExists::kReplace);
-    SeenPlans(settings.state_dir).note_applied(call.token.name, text);
-  }
+  if (is_applied) sent_plan(call).store();
   if (result.code == 0 || call.flag("check")) return json_response(standing);
   Json failure = failure_json(is_applied ? kPartial : kRefused, result.complaint);
   failure["standing"] = standing;
@@ -157,6 +183,8 @@ HttpResponse examine_node(const char* command, const ApiCall& call) {
 HttpResponse show_plan(const ApiCall& call) {
   const ApiSettings& settings = call.backend.settings;
   require_setting(settings.plan, "plan");
+  if (const std::unique_lock turn(call.backend.plan_turns, std::try_to_lock); turn)
+    review_sent_plan(call, DeskRequest::Kind::kRead);
   const std::string text = text_in(settings.plan);
   SeenPlans(settings.state_dir).note_fetched(call.token.name, text);
   return json_response({{"plan", text}});
@@ -164,6 +192,12 @@ HttpResponse show_plan(const ApiCall& call) {
 
 HttpResponse apply_plan(const ApiCall& call) {
   require_setting(call.backend.settings.plan, "plan");
+  const std::unique_lock turn(call.backend.plan_turns, 20s);
+  if (!turn)
+    throw ApiFailure(kUnavailable,
+                     "nothing was changed, since another plan is still being applied");
+  review_sent_plan(call,
+                   call.flag("check") ? DeskRequest::Kind::kRead : DeskRequest::Kind::kSettle);
   HttpResponse response;
   call.backend.log.change([&](const RemoteLog::Turn& /*turn*/) { response = apply_in_turn(call); });
   return response;
