@@ -9,7 +9,7 @@
 #include "app/config/secrets.h"
 #include "app/keys/files.h"
 #include "app/keys/own_secret.h"
-#include "core/base/codec.h"
+#include "core/log/format.h"
 
 namespace lockstep {
 namespace {
@@ -141,18 +141,59 @@ Config combine(const Config& own, const AppliedPlan& applied, const std::string&
   return config;
 }
 
+/// The fixed layout holds no text of over 64 KiB, so anything longer has the log's encoding, after
+/// this mark. Nothing in the fixed layout begins with it.
+constexpr std::int64_t kLongForm = INT64_MAX;
+
+Bytes in_either_form(const auto& value) {
+  Bytes fixed = encode(value);
+  return fixed.size() <= UINT16_MAX ? fixed : pack(kLongForm, value);
+}
+
+std::optional<AppliedPlan> applied_plan_from(Bytes stored) {
+  if (Reader reader(stored); reader.take<std::int64_t>() == kLongForm)
+    return unpack<AppliedPlan>(reader.rest());
+  AppliedPlan applied;
+  // An older release's file ends before the last fields.
+  const Bytes padding = encode(applied.given_up_join, applied.granted, applied.local_text);
+  Writer(stored).raw(padding);
+  Reader reader(stored);
+  reader.get(applied);
+  // 0.3.0 stored all of a long local.toml, but only 16 bits of its length.
+  if (const ByteView rest = reader.rest(); applied.local_text && rest.size() > UINT16_MAX)
+    *applied.local_text += text_of(rest.first(rest.size() - padding.size()));
+  return reader.ok() ? std::optional(applied) : std::nullopt;
+}
+
 }  // namespace
 
-AppliedPlan AppliedPlan::load(const Config& own) {
-  AppliedPlan applied;
+Bytes HostPart::bytes() const { return in_either_form(*this); }
+
+std::optional<HostPart> HostPart::from_bytes(ByteView bytes) {
+  Reader reader(bytes);
+  return reader.take<std::int64_t>() == kLongForm ? unpack<HostPart>(reader.rest())
+                                                  : decode<HostPart>(bytes);
+}
+
+Bytes AppliedPlan::bytes() const { return in_either_form(*this); }
+
+AppliedPlan AppliedPlan::stored_in(const fs::path& state_dir) {
+  const fs::path file = file_in(state_dir);
   try {
-    Bytes stored = read_wrapped(file_in(own.state_dir), FileKind::kApplied);
-    // An older release's file ends before the last fields.
-    Writer(stored).raw(encode(applied.given_up_join, applied.granted, applied.local_text));
-    applied = decode<AppliedPlan>(stored).value_or(AppliedPlan{});
-  } catch (const std::runtime_error&) {
-    applied = {};
+    return applied_plan_from(read_wrapped(file, FileKind::kApplied))
+        .value_or(AppliedPlan{.load_failure = file.string() + " is damaged"});
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::no_such_file_or_directory ||
+        error.code() == std::errc::not_a_directory)
+      return {};
+    return {.load_failure = error.what(), .is_unread = true};
+  } catch (const std::runtime_error& error) {
+    return {.load_failure = error.what()};
   }
+}
+
+AppliedPlan AppliedPlan::load(const Config& own) {
+  AppliedPlan applied = stored_in(own.state_dir);
   applied.review(own);
   return applied;
 }

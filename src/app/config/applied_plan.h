@@ -25,6 +25,9 @@ struct HostPart {
   Certificate certificate;
   std::vector<Certificate> feeds;
 
+  [[nodiscard]] Bytes bytes() const;
+  static std::optional<HostPart> from_bytes(ByteView bytes);
+
   static auto fields(auto& self) { return std::tie(self.settings, self.certificate, self.feeds); }
 };
 
@@ -58,12 +61,18 @@ struct AppliedPlan {
   std::optional<std::string> first_local_text;
   /// By review(), for a file that is no later run of the plan. It is not stored.
   bool is_just_set_aside = false;
+  /// Why load() did without the stored one, and whether that may yet be read. They are not stored.
+  std::string load_failure;
+  bool is_unread = false;
 
   static std::filesystem::path file_in(const std::filesystem::path& state_dir) {
     return state_dir / "applied";
   }
   /// As if nothing was ever applied, if the file is missing or unusable: the set sends it again.
   static AppliedPlan load(const Config& own);
+  /// The same, before any review().
+  static AppliedPlan stored_in(const std::filesystem::path& state_dir);
+  [[nodiscard]] Bytes bytes() const;
 
   [[nodiscard]] bool is_worth_storing() const { return version != UtcTime{} || has_new_local_text; }
 

@@ -121,6 +121,15 @@ to = "europe"
   }
 };
 
+TEST_F(ApplyTest, AHostTakesItsPartOnceItsOwnFileIsBack) {
+  edit("file:final.ts", "file:moved.ts");
+  fs::rename(path("rome/node.toml"), path("aside"));
+  EXPECT_THAT(command("apply cup.toml", 1), HasSubstr("node.toml"));
+  fs::rename(path("aside"), path("rome/node.toml"));
+  EXPECT_TRUE(grows("rome/moved.ts"));
+  EXPECT_TRUE(comes_to_match());
+}
+
 TEST_F(ApplyTest, AddsAFeedAndASiteOnAirAndReachesAHostThatWasDown) {
   EXPECT_THAT(command("apply cup.toml --check"), HasSubstr("matches the plan"));
   hosts.erase("rome");

@@ -23,13 +23,11 @@ namespace {
 constexpr Duration kLongestWaitForState = 3s;
 
 /// A node runs without its state folder, and so also while that does not answer.
-AppliedPlan load_applied_plan(const Config& own, Log& log) {
+AppliedPlan load_applied_plan(const Config& own) {
   auto loading = HelperThreads().run([own] { return AppliedPlan::load(own); });
   if (loading.wait_for(kLongestWaitForState) == std::future_status::ready) return loading.get();
-  log.report({Severity::kWarning, "state_unusable",
-              fmt::format("the disk of {} does not answer; the node starts from its own file",
-                          own.state_dir.string())});
-  return {};
+  return {.load_failure = fmt::format("the disk of {} does not answer", own.state_dir.string()),
+          .is_unread = true};
 }
 
 /// The file may name other ports by now, and this must be found while the old program still plays.
@@ -94,7 +92,7 @@ void run_node(const std::string& file) {
   Log log(STDERR_FILENO);
   Handover handover(file, log);
   try {
-    AppliedPlan applied = load_applied_plan(read_config(file), log);
+    AppliedPlan applied = load_applied_plan(read_config(file));
     if (const auto warning = keep_secrets_private(file)) log.report(*warning);
     for (bool again = true; again;) {
       again = run_once(file, applied, signals, handover, takeover, log);

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include "app/keys/key_file.h"
-#include "core/base/codec.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -20,6 +19,7 @@ constexpr Duration kTrial = 15s;
 constexpr Duration kWaitForSuccessor = 5s;
 /// A disk that takes longer may hang, and a node cannot start again before it answers.
 constexpr Duration kWaitForDisk = 3s;
+constexpr Duration kRetryAfter = 1s;
 
 bool bears_on_links(const std::string& key) {
   return key == "listen" || key == "lines" || key == "public_address";
@@ -79,6 +79,16 @@ std::optional<Config> before_local_edits(AppliedPlan applied, const Config& own)
   }
 }
 
+Config config_with_part(AppliedPlan& applied, const Config& own) {
+  try {
+    return applied.take_local_file(own);
+  } catch (const std::system_error&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    throw BadPart(error.what());
+  }
+}
+
 /// When to restart for an edit of local.toml is the site's affair.
 std::vector<std::string> plans_keys_needing_restart(const Config& running,
                                                     const PlanFollower::Reading& reading) {
@@ -95,7 +105,9 @@ PlanFollower::PlanFollower(AppliedPlan& applied, const Config& config, Host& hos
                            HelperThreads& helpers, EventSink& events)
     : applied_(applied),
       host_(host),
+      helpers_(helpers),
       events_(events),
+      state_dir_(config.state_dir),
       file_(helpers, AppliedPlan::file_in(config.state_dir), FileKind::kApplied,
             "Secret: what `lockstep apply` gave this host. It overrides the host's own file."),
       role_(config.role()),
@@ -107,6 +119,9 @@ PlanFollower::PlanFollower(AppliedPlan& applied, const Config& config, Host& hos
       started_on_(utc_now()),
       trial_began_(applied.may_cut_off ? started_at_ : kLongAgo) {
   applied_.first_local_text = applied_.local_text;
+  if (const std::string why = std::exchange(applied_.load_failure, {}); !why.empty())
+    events_.report(
+        {Severity::kWarning, "state_unusable", why + "; the node starts from its own file"});
   tell_if_set_aside();
   tell_of_local_file(config.local);
   update_receipt();
@@ -122,8 +137,8 @@ PlanFollower::Reading PlanFollower::read(const std::filesystem::path& file, Appl
     std::optional<Bytes> opened = part->open(own.credentials);
     if (const auto former = opened ? std::nullopt : load_key_notes(own.key_file).former)
       opened = part->open(*former);
-    content = decode<HostPart>(opened.value_or(Bytes{}));
-    if (!content) throw std::runtime_error(std::string(HostPart::kForAnotherKey));
+    content = HostPart::from_bytes(opened.value_or(Bytes{}));
+    if (!content) throw BadPart(std::string(HostPart::kForAnotherKey));
     if (would_undo_edit(own, applied, *content)) content->settings.reset();
   }
   // Only the fall of an operator's part leads back to an earlier one.
@@ -139,7 +154,7 @@ PlanFollower::Reading PlanFollower::read(const std::filesystem::path& file, Appl
     if (!goes_back || !part->is_outdated) applied.failure.clear();
   }
   if (content) applied.take(*std::move(content));
-  Config config = applied.take_local_file(own);
+  Config config = part ? config_with_part(applied, own) : applied.take_local_file(own);
   keep_renewed_key(own, config.credentials);
   return {std::move(config), applied, before_local_edits(applied, own)};
 }
@@ -160,21 +175,48 @@ std::optional<SealedPart> PlanFollower::new_part() const {
   return part.value_or(SealedPart{});
 }
 
-bool PlanFollower::learn_feeds(const Config& running) {
-  const std::shared_ptr<const Rights>& table = host_.control().table();
-  if (!table || table == learned_from_ || running.role() != Role::kEdge) return false;
-  learned_from_ = table;
+void PlanFollower::learn_feeds(const Config& running) {
+  const std::shared_ptr<const Decisions>& decisions = host_.control().decisions();
+  if (decisions == learned_from_ || running.role() != Role::kEdge) return;
+  learned_from_ = decisions;
   std::set<std::string> passes;
-  for (const auto& [key, pass] : host_.control().decisions()->facts().under(fact::kPass))
+  for (const auto& [key, pass] : decisions->facts().under(fact::kPass))
     passes.insert(unpack<std::string>(*pass).value_or(""));
   for (const std::string& known : applied_.granted) passes.erase(known);
   applied_.granted.insert(applied_.granted.end(), passes.begin(), passes.end());
   const auto is_closed = [&](const std::string& pass) {
     return running.find_feed(std::string(fact::word(pass, 0))) == nullptr;
   };
-  if (!has_sealed_feeds_ || std::ranges::none_of(passes, is_closed)) return false;
-  has_feeds_to_open_ = true;
-  return true;
+  is_behind_ |= has_sealed_feeds_ && std::ranges::any_of(passes, is_closed);
+}
+
+void PlanFollower::read_stored_again(LocalTime now) {
+  if (!stored_.valid() && now >= read_stored_at_)
+    stored_ = helpers_.run([folder = state_dir_] { return AppliedPlan::stored_in(folder); });
+  if (!is_done(stored_)) return;
+  read_stored_at_ = now + kRetryAfter;
+  AppliedPlan stored = stored_.get();
+  if (stored.is_unread) return;
+  applied_.is_unread = false;
+  for (const std::string& pass : stored.granted) {
+    if (std::ranges::count(applied_.granted, pass) > 0) continue;
+    applied_.granted.push_back(pass);
+    is_behind_ = true;
+  }
+  if (stored.version == UtcTime{}) return save(now, applied_.is_worth_storing());
+  stored.granted = applied_.granted;
+  stored.local_text = applied_.local_text;
+  stored.first_local_text = applied_.first_local_text;
+  applied_ = std::move(stored);
+  is_behind_ = was_read_late_ = true;
+}
+
+bool PlanFollower::wants_reload(LocalTime now) {
+  if (applied_.is_unread) read_stored_again(now);
+  if (hindrance_ && now < hindrance_->retry_at) return false;
+  if (is_behind_ || new_part()) return true;
+  if (std::exchange(hindrance_, std::nullopt)) update_receipt();
+  return false;
 }
 
 bool PlanFollower::has_sets_log(LocalTime now) {
@@ -185,7 +227,9 @@ bool PlanFollower::has_sets_log(LocalTime now) {
 
 bool PlanFollower::has_caught_up(LocalTime now) {
   if (!has_sets_log(now) || wants_fresh_start_) return false;
-  if (const auto part = new_part(); part && part->version > file_stamp_) return false;
+  // It plays on by what it has while it cannot take a part, as it does after refusing one.
+  const UtcTime tried = hindrance_ ? std::max(hindrance_->version, file_stamp_) : file_stamp_;
+  if (const auto part = new_part(); part && part->version > tried) return false;
   is_catching_up_ = false;
   return true;
 }
@@ -200,11 +244,14 @@ std::string PlanFollower::note_reload(const Reading& reading, const std::optiona
                                       const Config& running) {
   const LocalTime now = local_now();
   const std::vector<std::string> for_restart = plans_keys_needing_restart(running, reading);
-  has_feeds_to_open_ = false;
+  is_behind_ = false;
+  hindrance_.reset();
   const Digest& settings = reading.config.settings;
   const bool is_change = std::exchange(settings_, settings) != settings;
   const bool was_on_trial = applied_.fallback.has_value();
   applied_ = reading.applied;
+  // The set's part outranks whatever is stored.
+  applied_.is_unread &= !part;
   // A host that had no set cannot lose it.
   if (!was_on_trial && (!is_change || now > heard_at_ + kLostAfter)) applied_.fallback.reset();
   if (std::exchange(join_, reading.config.join) != reading.config.join && part) {
@@ -213,7 +260,8 @@ std::string PlanFollower::note_reload(const Reading& reading, const std::optiona
   }
   applied_.may_cut_off |= std::ranges::any_of(for_restart, bears_on_links);
   // Its first peers may have been behind too, and then only the dates can tell.
-  const bool was_missed = part && (is_catching_up() || part->version < started_on_) &&
+  const bool was_missed = (std::exchange(was_read_late_, false) ||
+                           (part && (is_catching_up() || part->version < started_on_))) &&
                           now - kLostAfter < first_heard_at_;
   // What a source holds from inputs that were no longer its own may be another feed's.
   if (was_missed && (!for_restart.empty() || drops_an_input(running, reading.config)))
@@ -262,9 +310,19 @@ void PlanFollower::note_refusal(const SealedPart& part, const std::string& why) 
     applied_.signer_issued = part.signer_issued;
   }
   applied_.failure = why;
+  hindrance_.reset();
   events_.report({Severity::kError, "plan_refused", "the plan is not in force here: " + why});
   update_receipt();
   save(local_now(), true);
+}
+
+bool PlanFollower::note_hindrance(LocalTime now, const std::optional<SealedPart>& part,
+                                  const std::string& why) {
+  if (!part && !is_behind_) return true;
+  const bool is_news = !hindrance_ || hindrance_->why != why;
+  hindrance_ = {why, part ? part->version : applied_.version, now + kRetryAfter};
+  update_receipt();
+  return is_news;
 }
 
 void PlanFollower::tick(LocalTime now) {
@@ -318,8 +376,7 @@ bool PlanFollower::note_first_contact(LocalTime now) {
 
 std::vector<std::string> PlanFollower::troubles(LocalTime now) const {
   std::vector<std::string> found;
-  if (!applied_.failure.empty())
-    found.push_back("the plan is not in force here: " + applied_.failure);
+  if (!failure().empty()) found.push_back("the plan is not in force here: " + failure());
   if (!applied_.local_failure.empty())
     found.emplace_back("local.toml has a mistake, so the last good one holds");
   if (applied_.part.settings && !for_restart_.empty())
@@ -330,18 +387,19 @@ std::vector<std::string> PlanFollower::troubles(LocalTime now) const {
 
 void PlanFollower::update_receipt() {
   host_.control().desk().set_receipt(
-      {.part_version = applied_.version,
+      {.part_version = hindrance_ ? hindrance_->version : applied_.version,
        .file_stamp = applied_.part.settings ? std::nullopt : std::optional(file_stamp_),
        .program = LOCKSTEP_VERSION,
        .for_restart = for_restart_,
-       .failure = applied_.failure,
+       .failure = failure(),
        .local = local_effect_},
       settings_);
 }
 
 void PlanFollower::save(LocalTime now, bool has_changed) {
+  if (applied_.is_unread) return;
   try {
-    file_.save(now, has_changed ? std::optional(encode(applied_)) : std::nullopt);
+    file_.save(now, has_changed ? std::optional(applied_.bytes()) : std::nullopt);
   } catch (const std::runtime_error& error) {
     events_.report({Severity::kWarning, "state_unusable",
                     std::string(error.what()) + "; the plan holds, but is not stored yet"});

@@ -6,12 +6,19 @@
 // that did not help either, calling the part's servers too, since the old ones may be gone. The
 // trial ends as soon as it hears a server that the part has it join, since a silence after that is
 // the line's.
+//
+// Only a fault of the part itself refuses it for good. If the host's own files or its disk are in
+// the way, the part or the granted feed stays wanted, and is tried again.
 
 #include "app/config/applied_plan.h"
 #include "app/console/state_file.h"
 #include "core/host/host.h"
 
 namespace lockstep {
+
+struct BadPart : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 class PlanFollower {
  public:
@@ -26,7 +33,8 @@ class PlanFollower {
     /// What `config` would be if local.toml had not been edited since the start, if it has.
     std::optional<Config> before_local_edits;
   };
-  /// Throws std::runtime_error if the host cannot run with the result.
+  /// Throws std::runtime_error if the host cannot run with the result, and BadPart if `part` is to
+  /// blame.
   static Reading read(const std::filesystem::path& file, AppliedPlan applied,
                       const std::optional<SealedPart>& part);
 
@@ -34,10 +42,12 @@ class PlanFollower {
   /// One that the host has not yet taken or refused. An empty one takes back what a revoked
   /// operator has applied.
   [[nodiscard]] std::optional<SealedPart> new_part() const;
-  /// Notes the feeds that the edge is told of. Returns whether a reload may open a sealed one.
-  bool learn_feeds(const Config& running);
-  /// Whether no reload has succeeded since it did.
-  [[nodiscard]] bool has_feeds_to_open() const { return has_feeds_to_open_; }
+  /// Notes the feeds that the edge is told of.
+  void learn_feeds(const Config& running);
+  /// Whether applied() holds more than runs: a sealed feed's pass, or a plan that was read late.
+  [[nodiscard]] bool is_behind() const { return is_behind_; }
+  /// Call it only between reloads.
+  bool wants_reload(LocalTime now);
   /// Whether the host runs with the last part that the set has for it. An edge asks the servers.
   bool has_caught_up(LocalTime now);
   /// Whether it may still lack one that was applied before it started. This is quick.
@@ -47,6 +57,8 @@ class PlanFollower {
   std::string note_reload(const Reading& reading, const std::optional<SealedPart>& part,
                           const Config& running);
   void note_refusal(const SealedPart& part, const std::string& why);
+  /// A reload has failed by the host's fault. Returns false if that is only the last failure again.
+  bool note_hindrance(LocalTime now, const std::optional<SealedPart>& part, const std::string& why);
 
   /// Call it a few times a second.
   void tick(LocalTime now);
@@ -61,6 +73,11 @@ class PlanFollower {
  private:
   [[nodiscard]] bool has_revoked_signer() const;
   bool has_sets_log(LocalTime now);
+  void read_stored_again(LocalTime now);
+  /// Why the plan is not in force, or nothing.
+  [[nodiscard]] const std::string& failure() const {
+    return hindrance_ ? hindrance_->why : applied_.failure;
+  }
   void review_fresh_start(LocalTime now);
   /// Returns whether `applied_` has changed.
   bool note_first_contact(LocalTime now);
@@ -69,17 +86,30 @@ class PlanFollower {
   void update_receipt();
   void save(LocalTime now, bool has_changed);
 
+  struct Hindrance {
+    std::string why;
+    /// Of the part that it holds up, or else of the one in force.
+    UtcTime version;
+    LocalTime retry_at;
+  };
+
   AppliedPlan& applied_;
   Host& host_;
+  HelperThreads& helpers_;
   EventSink& events_;
+  std::filesystem::path state_dir_;
   StateFile file_;
+  std::future<AppliedPlan> stored_;
+  LocalTime read_stored_at_ = kLongAgo;
   Role role_;
   Digest settings_;
   bool has_sealed_feeds_;
-  bool has_feeds_to_open_ = false;
+  bool is_behind_ = false;
+  bool was_read_late_ = false;
+  std::optional<Hindrance> hindrance_;
   /// What local.toml does now.
   std::string local_effect_;
-  std::shared_ptr<const Rights> learned_from_;
+  std::shared_ptr<const Decisions> learned_from_;
   std::string for_restart_;
   std::vector<HostPort> join_;
   UtcTime file_stamp_;

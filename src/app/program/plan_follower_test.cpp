@@ -11,6 +11,7 @@
 #include "core/link/test_network.h"
 #include "lab/deploy/work_folder.h"
 #include "os/net/os_clock.h"
+#include "os/net/test_helpers.h"
 
 namespace lockstep::test {
 namespace {
@@ -72,6 +73,13 @@ class PlanFollowerTest : public testing::Test, protected EventSink {
     return follower.has_lost_set();
   }
 
+  void store(ByteView applied) const {
+    const std::filesystem::path state_dir = read_config(file).state_dir;
+    std::filesystem::create_directories(state_dir);
+    write_wrapped(AppliedPlan::file_in(state_dir), FileKind::kApplied, "", applied,
+                  IfExists::kReplace);
+  }
+
   void check() const {
     CLI::App app;
     add_node_commands(app);
@@ -127,6 +135,42 @@ TEST_F(PlanFollowerTest, APlanThatWasStoredWithoutAGivenUpJoinOpens) {
   write_wrapped(AppliedPlan::file_in(own.state_dir), FileKind::kApplied, "", stored,
                 IfExists::kReplace);
   EXPECT_EQ(AppliedPlan::load(own).part.settings, applied.part.settings);
+}
+
+TEST_F(PlanFollowerTest, LongTextsAreStoredWhole) {
+  const Config own = read_config(file);
+  AppliedPlan applied = AppliedPlan::load(own);
+  applied.local_text = std::string(75'000, '#');
+  store(encode(applied));
+  EXPECT_EQ(AppliedPlan::load(own).local_text, applied.local_text) << "as 0.3.0 stored it";
+  const HostPart part{std::string(140'000, '#')};
+  applied.take(HostPart::from_bytes(part.bytes()).value());
+  store(applied.bytes());
+  EXPECT_EQ(AppliedPlan::load(own).part.settings, part.settings);
+  EXPECT_EQ(AppliedPlan::load(own).local_text, applied.local_text);
+}
+
+TEST_F(PlanFollowerTest, AStoredPlanThatCannotBeReadAtFirstIsTakenUpLater) {
+  const Config own = read_config(file);
+  const AppliedPlan stored{.version = kTestDate, .part = {"join = '192.0.2.2:7000'\n"}};
+  std::filesystem::create_directories(own.state_dir);
+  // Not even root can read through a loop of links.
+  std::filesystem::create_symlink("applied", AppliedPlan::file_in(own.state_dir));
+  AppliedPlan applied = AppliedPlan::load(own);
+  TestNetwork network;
+  Edge edge(network);
+  HelperThreads helpers;
+  PlanFollower follower(applied, own, edge.host, helpers, *this);
+  store(stored.bytes());
+  EXPECT_TRUE(eventually([&] { return follower.wants_reload(local_now()); }));
+  EXPECT_EQ(applied.part.settings, stored.part.settings);
+
+  const LocalTime now = local_now();
+  EXPECT_TRUE(follower.note_hindrance(now, std::nullopt, "the file is away"));
+  EXPECT_FALSE(follower.note_hindrance(now, std::nullopt, "the file is away"));
+  EXPECT_THAT(follower.troubles(now), testing::Contains(testing::HasSubstr("the file is away")));
+  EXPECT_FALSE(follower.wants_reload(now));
+  EXPECT_TRUE(follower.wants_reload(now + 2s));
 }
 
 TEST_F(PlanFollowerTest, OnlyAChangeOfMeaningInTheOwnFileSetsAnAppliedPlanAside) {

@@ -14,6 +14,8 @@ constexpr Duration kLongestWaitInLine = 2s;
 constexpr Duration kLongestReading = 7s;
 /// Each that hangs keeps a thread.
 constexpr size_t kMostReadings = 32;
+/// The node leaves the rest to its operator.
+constexpr size_t kMostOwnReadings = kMostReadings / 2;
 
 }  // namespace
 
@@ -26,7 +28,9 @@ void Runtime::follow_plan(LocalTime now) {
 }
 
 void Runtime::take_new_part() {
-  if (!reloading_ && (plan_.learn_feeds(config_) || plan_.new_part()))
+  if (reloading_) return;
+  plan_.learn_feeds(config_);
+  if (plan_.wants_reload(local_now()) && readings_ < kMostOwnReadings)
     reload([](bool /*done*/, std::string_view /*text*/) {});
 }
 
@@ -62,6 +66,10 @@ void Runtime::reload(const Reply& reply) {
         }
         apply(fresh, asked.part, asked.reply);
       };
+    } catch (const BadPart& error) {
+      return [this, why = std::string(error.what())](const Reloading& asked) {
+        refuse_part(why, asked.part.value(), asked.reply);
+      };
     } catch (const std::exception& error) {
       return [this, why = std::string(error.what())](const Reloading& asked) {
         refuse_reload(why, asked.part, asked.reply);
@@ -89,7 +97,7 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
                     const Reply& reply) {
   const Config& fresh = reading.config;
   const std::string& local_failure = reading.applied.local_failure;
-  if (!local_failure.empty() && !part && !plan_.has_feeds_to_open()) {
+  if (!local_failure.empty() && !part && !plan_.is_behind()) {
     refuse_reload(local_failure, part, reply);
     return;
   }
@@ -97,7 +105,10 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
     ends_.prepare(fresh);
     host_.replace_credentials(local_now(), fresh.credentials);
   } catch (const std::invalid_argument& error) {
-    refuse_reload(fmt::format("{}: {}", fresh.key_file.string(), error.what()), part, reply);
+    const std::string why = fmt::format("{}: {}", fresh.key_file.string(), error.what());
+    if (part && fresh.credentials.certificate == reading.applied.part.certificate)
+      return refuse_part(why, *part, reply);
+    refuse_reload(why, part, reply);
     return;
   } catch (const std::system_error& error) {
     refuse_reload(error.what(), part, reply);
@@ -139,12 +150,18 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
 void Runtime::refuse_reload(const std::string& why, const std::optional<SealedPart>& part,
                             const Reply& reply) {
   const std::string message = "nothing was changed: " + why;
-  if (part) {
-    plan_.note_refusal(*part, why);
-  } else {
-    report({.severity = Severity::kError, .name = "reload_failed", .message = message});
+  if (plan_.note_hindrance(local_now(), part, why)) {
+    report(
+        part ? Event{Severity::kError, "plan_refused", "the plan is not in force here yet: " + why}
+             : Event{Severity::kError, "reload_failed", message});
   }
   reply(false, message);
+  finish_reload();
+}
+
+void Runtime::refuse_part(const std::string& why, const SealedPart& part, const Reply& reply) {
+  plan_.note_refusal(part, why);
+  reply(false, "nothing was changed: " + why);
   finish_reload();
 }
 

@@ -86,6 +86,7 @@ class Runtime final : private Platform {
   void instruct_host(const Config& config);
   void refuse_reload(const std::string& why, const std::optional<SealedPart>& part,
                      const Reply& reply);
+  void refuse_part(const std::string& why, const SealedPart& part, const Reply& reply);
   void finish_reload();
   /// A reading that hangs is left behind, and whatever it brings later is ignored.
   void give_up_slow_reload(LocalTime now);

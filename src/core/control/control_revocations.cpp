@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kWaitForNeighbours = 2s;
 /// A line may have been cut too recently for the feed to have stopped.
 constexpr Duration kCutShows = 1s;
+/// They go out in one burst, to an address that nothing has proved.
+constexpr size_t kMostNotices = 64;
 
 }  // namespace
 
@@ -150,6 +152,7 @@ std::vector<Bytes> Control::notices_for(const Certificate& refused) const {
   if (!around_.links.is_revoked(refused)) {
     for (const ControlRecord& page : decisions_->part_pages(name, false))
       notices.push_back(encode(page));
+    if (notices.size() > kMostNotices) notices.clear();
   } else if (const ControlRecord* revocation = revoked_.find(name)) {
     notices.push_back(encode(*revocation));
   }

@@ -8,7 +8,17 @@
 namespace lockstep {
 namespace {
 
-constexpr size_t kMostPages = 32;
+constexpr size_t kMostPages = 4096;
+/// 0.3.0 would cut the settings of a longer part short, so it must not recognise one.
+constexpr size_t kMostPagesOfShortPart = 64;
+constexpr size_t kLongestHeading = 3;
+
+/// Each page begins with how many there are.
+std::string heading_for(size_t count) {
+  return std::string(text_of(count <= kMostPagesOfShortPart
+                                 ? encode(static_cast<std::uint8_t>(count))
+                                 : encode(std::uint8_t{0}, static_cast<std::uint16_t>(count))));
+}
 
 /// As in HPKE's base mode, the key is bound to both public keys and to its purpose.
 std::optional<Cipher> cipher_for(const std::optional<SecretSeed>& agreed, const PublicKey& sender,
@@ -30,8 +40,7 @@ std::vector<ControlRecord> seal_part(ByteView content, const Certificate& host,
       .value()
       .seal(0, MutableBytes(box).subspan(sizeof(PublicKey)));
 
-  // Each page begins with how many there are.
-  const size_t room = page_room(signer) - 1;
+  const size_t room = page_room(signer) - kLongestHeading;
   const size_t count = (box.size() + room - 1) / room;
   if (count > kMostPages) {
     throw std::runtime_error(
@@ -44,7 +53,7 @@ std::vector<ControlRecord> seal_part(ByteView content, const Certificate& host,
         pages.emplace_back(ControlRecord{.kind = RecordKind::kPart,
                                          .subject = fmt::format("{}/{:02}", host.name, number),
                                          .version = version,
-                                         .argument = std::string(1, static_cast<char>(count))});
+                                         .argument = heading_for(count)});
     page.argument += text_of(box).substr(number * room, room);
     page.sign_as(signer);
   }
@@ -56,13 +65,13 @@ std::optional<SealedPart> SealedPart::from_pages(std::span<const ControlRecord> 
   const ControlRecord& first = pages.front();
   SealedPart part{first.version, first.signed_by()};
   if (first.issuer) part.signer_issued = first.issuer->issued;
+  const std::string heading = heading_for(pages.size());
   for (const ControlRecord& page : pages) {
     if (page.kind != RecordKind::kPart || page.version != part.version ||
-        page.issuer != first.issuer || page.argument.empty() ||
-        page.argument[0] != std::ssize(pages)) {
+        page.issuer != first.issuer || !page.argument.starts_with(heading)) {
       return std::nullopt;
     }
-    Writer(part.box).raw(bytes_of(page.argument).subspan(1));
+    Writer(part.box).raw(bytes_of(page.argument).subspan(heading.size()));
   }
   return part;
 }
