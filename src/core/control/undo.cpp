@@ -148,14 +148,21 @@ class Undoing {
   std::map<std::string, Earlier, std::less<>> earlier_;
 };
 
+RightsFile file_in(const Change& change) {
+  return unpack<FiledDocument>(change.document).value_or(FiledDocument{}).file;
+}
+
+bool is_by(const std::string& author, const SignedEntry& entry) {
+  const RightsFile file = file_in(unpack<Change>(entry.change).value_or(Change{}));
+  const std::optional<Certificate>& signer = file.empty() ? entry.author : file.signer();
+  // Handing over someone else's old file is the author's doing too.
+  return (signer && signer->name == author) || (is_operator(author) && entry.signed_by() == author);
+}
+
 void note_entry(Undoing& undoing, const std::string& author, const SignedEntry& entry,
                 const FactMap& before, const FactMap& after) {
   const Change change = unpack<Change>(entry.change).value_or(Change{});
-  const RightsFile file = unpack<FiledDocument>(change.document).value_or(FiledDocument{}).file;
-  const std::optional<Certificate>& signer = file.empty() ? entry.author : file.signer();
-  // Handing over someone else's old file is the author's doing too.
-  const bool is_authors =
-      (signer && signer->name == author) || (is_operator(author) && entry.signed_by() == author);
+  const bool is_authors = is_by(author, entry);
   for (const Edit& edit : before.edits_towards(after)) {
     if (is_authors) {
       undoing.note_authors(edit.key, items_in(before, edit.key), items_of(edit));
@@ -169,7 +176,7 @@ void note_entry(Undoing& undoing, const std::string& author, const SignedEntry& 
     if (edit.key.starts_with(fact::kControl)) undoing.keep_control(edit.key);
   }
   // A file or a plan states the whole table.
-  if (!file.empty() || std::ranges::count(change.edits, fact::kPlan, &Edit::key) > 0)
+  if (!file_in(change).empty() || std::ranges::count(change.edits, fact::kPlan, &Edit::key) > 0)
     undoing.keep_table();
 }
 
@@ -177,6 +184,17 @@ void note_entry(Undoing& undoing, const std::string& author, const SignedEntry& 
 
 Change change_to_undo(const DecisionLog& log, const Credentials& ours, const std::string& author,
                       std::uint64_t since, UtcTime date) {
+  if (since > log.position().index + 1 && log.position().generation == 0)
+    throw RefusedChange(fmt::format("nothing was undone, since the log has no entry {}", since));
+  // Each generation counts from 1, so any other number may be of one that is gone.
+  if (log.position().generation > 0 &&
+      (since < 2 || since > log.position().index || !is_by(author, log.entries().at(since - 1)))) {
+    throw RefusedChange(fmt::format(
+        "nothing was undone, since the log has been renewed, and its entry {0} is not by {1}. Name "
+        "the first by {1} that `lockstep history` lists. What was changed before the renewal must "
+        "be undone by hand: check `lockstep controls`, or run `lockstep apply --force`",
+        since, author));
+  }
   DecisionLog replayed(ours, rules_of_decisions());
   Undoing undoing;
   for (const SignedEntry& entry : log.entries()) {
