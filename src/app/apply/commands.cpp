@@ -17,7 +17,6 @@
 #include "app/keys/key_file.h"
 #include "app/plan/plan_rights.h"
 #include "app/plan/rollout.h"
-#include "core/base/codec.h"
 #include "core/base/taker_name.h"
 #include "core/control/decisions.h"
 #include "core/control/known_operators.h"
@@ -83,18 +82,24 @@ void require_sound_date(UtcTime own, std::span<const UtcTime> of_servers) {
 
 class Application {
  public:
-  Application(const Arguments& given, const Plan& plan, const fs::path& folder)
+  Application(const Arguments& given, const Plan& plan, Document& document)
       : given_(given),
         plan_(plan),
         layout_(layout_of(plan, given.file, given.out)),
-        signer_(load_signer(key_file_for(given, layout_, folder))),
+        signer_(load_signer(key_file_for(given, layout_, document.folder()))),
         admitted_(load_admitted()),
         wanted_(table_in(facts_of(table_to_sign(plan))).value()),
         visit_(signer_, places_of(given, plan)),
         client_(visit_, checker_for(signer_)) {
     visit_.mind_admitting_key(layout_.admitting_key, admitted_.authority);
-    visit_.mind_key(key_file_for(given, layout_, folder), admitted_.authority);
+    visit_.mind_key(key_file_for(given, layout_, document.folder()), admitted_.authority);
+    visit_.mind_signer(signer_);
     read_running_table();
+    // The secret for sealed feeds is the set's, and a folder from 0.2.0 would draw its own.
+    if (running_.seal && running_.seal != plan_.seal) {
+      plan_ = read_plan(document, running_.seal);
+      wanted_.seal = running_.seal;
+    }
     for (const PlannedHost& host : plan.hosts) visit_.allow_for_renaming(host.name);
   }
 
@@ -213,7 +218,8 @@ class Application {
     try {
       if (!given_.check) answer = client_.read(DeskRequest::Kind::kSettle);
     } catch (const std::runtime_error&) {
-      renews_ = std::holds_alternative<Authority>(signer_) && removes_most_keepers();
+      renews_ = std::holds_alternative<Authority>(signer_) &&
+                (removes_most_keepers() || removes_all_awaited());
       if (!renews_) throw;
     }
     for (const ControlRecord& record : answer.revocations) revoked_.add(record);
@@ -238,6 +244,16 @@ class Application {
     const auto leaving = static_cast<size_t>(std::ranges::count_if(running.hosts, leaves));
     if (!keepers.empty()) return leaving >= majority_of(keepers.size());
     return leaving > 0 && std::cmp_equal(leaving, std::ranges::count_if(running.hosts, counts));
+  }
+
+  /// Whether a lone keeper waits for nothing but hosts that this plan revokes.
+  bool removes_all_awaited() {
+    const std::vector<Keeper> awaited = client_.read(DeskRequest::Kind::kRead).awaited;
+    return !awaited.empty() && std::ranges::all_of(awaited, [this](const Keeper& host) {
+      const std::string name(key_name(host.name));
+      return client_.log().facts().contains(fact::key(fact::kHost, name)) &&
+             std::ranges::count(plan_.hosts, name, &PlannedHost::name) == 0;
+    });
   }
 
   [[nodiscard]] std::vector<ControlRecord> new_revocations() const {
@@ -470,7 +486,7 @@ class Application {
           continue;
         }
       }
-      std::ranges::move(edits_for_part(host.name, seal_part(encode(part), part.certificate,
+      std::ranges::move(edits_for_part(host.name, seal_part(part.bytes(), part.certificate,
                                                             random_seed(), signer_, version)),
                         std::back_inserter(edits));
     }
@@ -565,7 +581,7 @@ class Application {
   }
 
   const Arguments& given_;
-  const Plan& plan_;
+  Plan plan_;
   Layout layout_;
   Signer signer_;
   Admissions admitted_;
@@ -594,7 +610,7 @@ void run_apply(const Arguments& given) {
   const Plan plan = read_plan(document);
   const FileDescriptor lock = lock_folder(document.folder());
   try {
-    Application application(given, plan, document.folder());
+    Application application(given, plan, document);
     if (!(given.check ? application.check() : application.apply())) throw CLI::RuntimeError(1);
   } catch (const NoServer&) {
     throw std::runtime_error(

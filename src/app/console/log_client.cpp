@@ -43,6 +43,7 @@ std::unique_ptr<ServerDesk> desk_at(const std::string& where, const std::string&
     std::unique_ptr<ServerDesk> desk = desk_at(where, signer);
     if (std::holds_alternative<Authority>(signer)) {
       desk->mind_admitting_key(key_file, checker_for(signer).authority);
+      desk->mind_signer(signer);
     } else {
       desk->mind_key(key_file, checker_for(signer).authority);
     }

@@ -2,6 +2,7 @@
 
 #include "app/keys/mark_file.h"
 #include "app/keys/server_list.h"
+#include "core/crypto/sources_secret.h"
 
 namespace lockstep {
 
@@ -18,7 +19,13 @@ void ServerDesk::mind_admitting_key(const std::filesystem::path& key_file,
   mind_key(key_file, authority);
 }
 
+void ServerDesk::mind_signer(const Signer& signer) {
+  const Authority* key = std::get_if<Authority>(&signer);
+  if (key != nullptr && admitted_.size() == 1) sources_secret_ = sources_secret_of(*key);
+}
+
 void ServerDesk::add_notes(DeskRequest& request) const {
+  request.sources_secret = sources_secret_;
   request.admitted = admitted_;
   request.mark = mark_;
 }

@@ -20,6 +20,8 @@ class ServerDesk {
   void mind_key(const std::filesystem::path& key_file, const PublicKey& authority);
   /// The same, if it is there, and they bring the servers that its folder knows of.
   void mind_admitting_key(const std::filesystem::path& key_file, const PublicKey& authority);
+  /// After that, they bring an only server the secret for its copies, if this is the admitting key.
+  void mind_signer(const Signer& signer);
 
  protected:
   void add_notes(DeskRequest& request) const;
@@ -36,6 +38,7 @@ class ServerDesk {
   std::vector<std::filesystem::path> key_files_;
   std::vector<KnownServer> admitted_;
   std::optional<LogMark> mark_;
+  std::optional<SecretSeed> sources_secret_;
 };
 
 /// A node on this machine.

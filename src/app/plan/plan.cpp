@@ -119,13 +119,13 @@ class PlanReader {
  public:
   explicit PlanReader(Document& document) : document_(document), top_(document) {}
 
-  Plan read() && {
+  Plan read(const std::optional<SecretSeed>& seal) && {
     if (const auto setting = top_.require("name", R"("cup")")) {
       const std::optional<std::string> name = setting->text();
       if (name && !is_valid_name(*name)) setting->reject(kNameRule);
       plan_.name = name.value_or("");
       if (is_valid_name(plan_.name))
-        plan_.seal = seal_of_set(document_.folder() / (plan_.name + ".admitted"));
+        plan_.seal = seal ? seal : seal_of_set(document_.folder() / (plan_.name + ".admitted"));
     }
     latency_ = top_.find("latency", R"("1200 ms")");
     read_operators();
@@ -563,6 +563,8 @@ class PlanReader {
 
 }  // namespace
 
-Plan read_plan(Document& document) { return PlanReader(document).read(); }
+Plan read_plan(Document& document, const std::optional<SecretSeed>& seal) {
+  return PlanReader(document).read(seal);
+}
 
 }  // namespace lockstep

@@ -63,6 +63,7 @@ struct Plan {
 };
 
 /// Throws std::runtime_error, with a line for each mistake that gives its place and its cure.
-Plan read_plan(Document& document);
+/// `seal` is that of the running set, if the plan's folder may not know it.
+Plan read_plan(Document& document, const std::optional<SecretSeed>& seal = {});
 
 }  // namespace lockstep

@@ -13,6 +13,7 @@
 #include "app/plan/site_pages.h"
 #include "core/base/codec.h"
 #include "core/control/rights_change.h"
+#include "core/crypto/sources_secret.h"
 
 namespace lockstep {
 namespace {
@@ -352,8 +353,15 @@ class Roller {
           file.string(), host.name));
       return {.credentials = *held, .is_left_alone = true};
     }
-    if (held && !is_lost && fits(*held, host)) return {*held};
-    return written(file, next_key(host, held, before));
+    if (!held || is_lost || !fits(*held, host)) return written(file, next_key(host, held, before));
+    // Without that secret, which 0.3.0 did not give, an only server's log is lost with its key.
+    const bool is_only_server =
+        host.role == Role::kSource &&
+        std::ranges::count(plan_.hosts, Role::kEdge, &PlannedHost::role) + 1 ==
+            std::ssize(plan_.hosts);
+    if (!is_only_server || held->sources_secret || lacks_secret(*held)) return {*held};
+    held->sources_secret = sources_secret_of(authority_);
+    return written(file, *held);
   }
 
   Credentials next_key(const PlannedHost& host, const std::optional<Credentials>& held,

@@ -6,11 +6,41 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kCopies = 3;
-constexpr size_t kLongestCopy = 1'900'000;
+/// What an edge of 0.3.0 can give back.
+constexpr size_t kLongestRest = 1'900'000;
 
 /// It follows from the content, so no nonce is used for two.
 SecretSeed key_of_copy(const SecretSeed& secret, const Digest& digest) {
   return keyed_digest(secret, encode(std::string("lockstep log copy"), digest));
+}
+
+SealedLog::Volume sealed(const SecretSeed& secret, Bytes box) {
+  const Digest digest = digest_of(box);
+  box.resize(box.size() + kTagBytes);
+  Cipher(key_of_copy(secret, digest)).seal(0, box);
+  return {digest, std::move(box)};
+}
+
+struct OpenedLog {
+  std::vector<SignedEntry> entries;
+  std::vector<KnownServer> holders;
+};
+
+std::optional<OpenedLog> opened(const SecretSeed& secret, SealedLog copy) {
+  OpenedLog log;
+  copy.volumes.push_back({copy.digest, std::move(copy.box)});
+  for (auto& [digest, box] : copy.volumes) {
+    if (box.size() < kTagBytes || !Cipher(key_of_copy(secret, digest)).open(0, box))
+      return std::nullopt;
+    LogUnpacker unpacker(ByteView(box).first(box.size() - kTagBytes));
+    std::vector<SignedEntry> entries;
+    unpacker.get(entries);
+    if (!unpacker.ok()) return std::nullopt;
+    std::ranges::move(entries, std::back_inserter(log.entries));
+    unpacker.get(log.holders);
+  }
+  if (log.entries.empty() || log.entries.back().position() != copy.head) return std::nullopt;
+  return log;
 }
 
 }  // namespace
@@ -51,7 +81,12 @@ void Copies::tick() {
     if (position && *position <= log_.position()) heard_.insert(edge.name);
   }
   for (auto& [edge, left] : left_) {
-    if (!around_.courier.is_sending(edge, Letter::kSealedLog)) left.received = left.sent;
+    if (around_.courier.has_failed(edge, Letter::kSealedLog)) {
+      left = {.was_given_back = left.was_given_back};
+    } else if (!around_.courier.is_sending(edge, Letter::kSealedLog)) {
+      left.received = left.sent;
+      left.received_digests = left.sent_digests;
+    }
   }
 }
 
@@ -77,47 +112,66 @@ void Copies::choose_holders(LocalTime now) {
   for (auto& [edge, left] : left_) left.sent = {};
 }
 
-std::optional<SealedLog> Copies::sealed() const {
-  SealedLog copy{.head = log_.position(), .box = pack(log_.entries(), voter_.copy_holders())};
-  if (copy.box.size() > kLongestCopy) return std::nullopt;
-  copy.digest = digest_of(copy.box);
-  copy.box.resize(copy.box.size() + kTagBytes);
+SecretSeed Copies::secret() const {
   const Credentials& own = around_.links.credentials();
-  Cipher(key_of_copy(own.sources_secret.value_or(own.secret), copy.digest)).seal(0, copy.box);
-  return copy;
+  return own.sources_secret.value_or(voter_.sources_secret().value_or(own.secret));
+}
+
+SealedLog::Volume Copies::seal_rest() {
+  const auto seal = [this] {
+    const auto rest = log_.entries_after(volumes_.empty() ? Position{} : volumes_.back().second);
+    return sealed(sealed_with_, pack(std::vector(rest.begin(), rest.end()), voter_.copy_holders()));
+  };
+  SealedLog::Volume rest = seal();
+  if (rest.box.size() <= kLongestRest) return rest;
+  volumes_.emplace_back(std::move(rest), log_.position());
+  return seal();
+}
+
+void Copies::send(LocalTime now, NodeId edge, const SealedLog::Volume& rest) {
+  Left& left = left_[edge];
+  SealedLog copy{log_.position(), rest.digest, rest.box};
+  left.sent = copy.head;
+  left.sent_digests.clear();
+  for (const auto& [volume, last] : volumes_) {
+    const bool has_it = std::ranges::count(left.received_digests, volume.digest) > 0;
+    copy.volumes.push_back({volume.digest, has_it ? Bytes{} : volume.box});
+    left.sent_digests.push_back(volume.digest);
+  }
+  around_.courier.send(now, edge, Letter::kSealedLog, copy);
 }
 
 void Copies::leave(LocalTime now) {
   if (around_.own().role != Role::kSource) return;
   choose_holders(now);
-  std::vector<Keeper> lacking = holders();
-  std::erase_if(lacking, [this](const Keeper& edge) {
-    const std::optional<Position> position = position_of(edge.name);
-    return !position || !log_.contains(*position) || left_[edge.id()].sent == log_.position();
-  });
-  if (lacking.empty()) return;
-  const std::optional<SealedLog> copy = sealed();
-  for (const Keeper& edge : lacking) {
-    left_[edge.id()].sent = log_.position();
-    if (copy) around_.courier.send(now, edge.id(), Letter::kSealedLog, *copy);
+  if (std::exchange(sealed_with_, secret()) != secret()) {
+    volumes_.clear();
+    for (auto& [edge, left] : left_) left.sent = {};
   }
+  std::erase_if(volumes_, [this](const auto& volume) { return !log_.contains(volume.second); });
+  const auto is_due = [this](const Keeper& edge) {
+    const std::optional<Position> position = position_of(edge.name);
+    if (!position || !log_.contains(*position)) return false;
+    const Left& left = left_[edge.id()];
+    // A later letter would take the place of one with volumes, and begin them again.
+    return left.sent != log_.position() && left.sent_digests == left.received_digests &&
+           (volumes_.empty() || !around_.gossip.is_of_earlier_release(edge.id()));
+  };
+  const std::vector<Keeper> edges = holders();
+  if (std::ranges::none_of(edges, is_due)) return;
+  const SealedLog::Volume rest = seal_rest();
+  for (const Keeper& edge : edges | std::views::filter(is_due)) send(now, edge.id(), rest);
 }
 
 std::vector<SignedEntry> Copies::open(NodeId edge, ByteView letter) {
   if (std::exchange(left_[edge].was_given_back, true)) return {};
   const std::optional<SealedLog> copy = decode_body<SealedLog>(letter);
-  if (!copy || copy->head <= log_.position() || copy->box.size() < kTagBytes) return {};
-  const Credentials& own = around_.links.credentials();
+  if (!copy || copy->head <= log_.position()) return {};
   // A key from before the sources shared a secret seals with its own.
-  for (const SecretSeed& secret : {own.sources_secret.value_or(own.secret), own.secret}) {
-    Bytes box = copy->box;
-    if (!Cipher(key_of_copy(secret, copy->digest)).open(0, box)) continue;
-    box.resize(box.size() - kTagBytes);
-    LogUnpacker unpacker(box);
-    std::vector<SignedEntry> entries;
-    std::vector<KnownServer> edges;
-    unpacker.get(entries);
-    if (!unpacker.ok() || entries.empty() || entries.back().position() != copy->head) return {};
+  for (const SecretSeed& key : {secret(), around_.links.credentials().secret}) {
+    std::optional<OpenedLog> log = opened(key, *copy);
+    if (!log) continue;
+    auto& [entries, edges] = *log;
     // That of three keepers is left only now and then, so it may be far older than a rights file.
     const auto is_head = [this](const SignedEntry& entry) {
       return entry.hash() == log_.position().hash;
@@ -127,10 +181,9 @@ std::vector<SignedEntry> Copies::open(NodeId edge, ByteView letter) {
       return {};
     }
     // This edge may have been away when the others were left a later one.
-    unpacker.get(edges);
     for (const KnownServer& known : voter_.copy_holders()) add_server(edges, known);
     voter_.note_copy_holders(std::move(edges));
-    return entries;
+    return std::move(entries);
   }
   return {};
 }

@@ -4,6 +4,8 @@
 // fewer than two other servers leaves a sealed copy with a few of its edges, which give it back to
 // any source that is behind.
 //
+// A long log is sealed in volumes, so that a change sends only what follows the last.
+//
 // For an only server, those edges stand in for the other servers. A change is confirmed once one of
 // them has it, and after a start the source decides nothing until it has heard them all.
 
@@ -34,20 +36,28 @@ class Copies {
   struct Left {
     Position sent;
     Position received;
+    /// Of the volumes.
+    std::vector<Digest> sent_digests;
+    std::vector<Digest> received_digests;
     bool was_given_back = false;
   };
 
   [[nodiscard]] std::optional<Position> position_of(const std::string& edge) const;
   [[nodiscard]] std::vector<Keeper> holders() const;
   void choose_holders(LocalTime now);
-  /// Nothing if it is too long for an edge.
-  [[nodiscard]] std::optional<SealedLog> sealed() const;
+  [[nodiscard]] SecretSeed secret() const;
+  /// Closes a volume if that is due, and returns the rest.
+  SealedLog::Volume seal_rest();
+  void send(LocalTime now, NodeId edge, const SealedLog::Volume& rest);
 
   Neighbourhood& around_;
   const DecisionLog& log_;
   Voter& voter_;
   std::map<NodeId, Left> left_;
   std::set<std::string> heard_;
+  /// Each with its last entry.
+  std::vector<std::pair<SealedLog::Volume, Position>> volumes_;
+  SecretSeed sealed_with_{};
 };
 
 }  // namespace lockstep

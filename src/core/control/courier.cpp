@@ -34,16 +34,28 @@ constexpr Duration kPatience = 8s;
 constexpr double kFullPace = 45e6;
 /// The change may be the one that makes room.
 constexpr double kLeastPace = 1e6;
-
-size_t longest_letter(const Peer& from) {
-  const bool is_site = from.role() == Role::kEdge && !is_operator(from.name());
-  return is_site ? 2'000'000 : 2 * DecisionLog::kMostBytes;
-}
+constexpr size_t kMostSlices = 2 * DecisionLog::kMostBytes / Courier::kSliceBytes;
+constexpr size_t kMostSlicesFromSite = 2'000'000 / Courier::kSliceBytes;
 
 }  // namespace
 
+bool Courier::has_room_for(const Peer& from, Letter kind, size_t slices) const {
+  if (slices > kMostSlices) return false;
+  if (slices <= kMostSlicesFromSite || from.role() != Role::kEdge || is_operator(from.name()))
+    return true;
+  // Sites are many, so they give long copies of the log back one at a time.
+  const auto is_anothers = [&](const auto& one) {
+    const auto& [key, letter] = one;
+    return key.first != from.id && key.second == kind && letter.count > kMostSlicesFromSite &&
+           !letter.is_delivered;
+  };
+  return kind == Letter::kSealedLog && links_.credentials().certificate.role == Role::kSource &&
+         std::ranges::none_of(in_, is_anothers);
+}
+
 void Courier::post(LocalTime now, NodeId to, Letter kind, Bytes body) {
   const size_t count = (body.size() / kSliceBytes) + 1;
+  failed_.erase({to, kind});
   Outgoing& letter = out_[{to, kind}] = {.number = ++last_number_,
                                          .body = std::move(body),
                                          .is_received = std::vector<bool>(count),
@@ -108,7 +120,7 @@ std::optional<Courier::Delivery> Courier::handle_message(LocalTime now, const Pe
     return std::nullopt;
   }
 
-  if (slice->count > longest_letter(from) / kSliceBytes) return std::nullopt;
+  if (!has_room_for(from, slice->kind, slice->count)) return std::nullopt;
   Incoming& letter = in_[key];
   if (slice->letter > letter.number) letter = {slice->letter, slice->count};
   Bytes bytes = std::exchange(slice->bytes, {});
@@ -132,7 +144,10 @@ bool Courier::is_receiving(LocalTime now, NodeId from, Letter kind) const {
 }
 
 void Courier::tick(LocalTime now) {
-  std::erase_if(out_, [now](const auto& one) { return now > one.second.progress_at + kPatience; });
+  for (const auto& [key, letter] : out_) {
+    if (now > letter.progress_at + kPatience) failed_.insert(key);
+  }
+  std::erase_if(out_, [this](const auto& one) { return failed_.contains(one.first); });
   std::erase_if(in_,
                 [now](const auto& one) { return now > one.second.progress_at + 2 * kPatience; });
   for (auto& [key, letter] : out_) send_slices(now, key, letter, kBurst);
@@ -144,6 +159,7 @@ void Courier::forget(NodeId peer) {
   };
   erase(out_);
   erase(in_);
+  erase(failed_);
 }
 
 }  // namespace lockstep

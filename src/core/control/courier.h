@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "core/base/message.h"
 #include "core/base/rate_limit.h"
@@ -25,6 +26,10 @@ class Courier {
     post(now, to, kind, encode_body(parts...));
   }
   [[nodiscard]] bool is_sending(NodeId to, Letter kind) const { return out_.contains({to, kind}); }
+  /// Whether the last such letter was given up, since the peer took no more of it.
+  [[nodiscard]] bool has_failed(NodeId to, Letter kind) const {
+    return failed_.contains({to, kind});
+  }
   /// Whether some of such a letter has come in the last second.
   [[nodiscard]] bool is_receiving(LocalTime now, NodeId from, Letter kind) const;
 
@@ -64,10 +69,12 @@ class Courier {
 
   void post(LocalTime now, NodeId to, Letter kind, Bytes body);
   void send_slices(LocalTime now, const Key& key, Outgoing& letter, size_t most);
+  [[nodiscard]] bool has_room_for(const Peer& from, Letter kind, size_t slices) const;
 
   Links& links_;
   std::map<Key, Outgoing> out_;
   std::map<Key, Incoming> in_;
+  std::set<Key> failed_;
   std::uint64_t last_number_ = 0;
   /// For long letters, to all peers together: 45 Mbps, divided by `slowness_`.
   RateLimit slices_{200us, 512};

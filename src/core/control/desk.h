@@ -49,6 +49,8 @@ struct DeskRequest {
   std::optional<LogMark> mark;
   /// If the entry begins a generation: the head that it was made from, and alone may follow.
   std::optional<Position> made_from;
+  /// For an only server, whose key may be from before it had Credentials::sources_secret.
+  std::optional<SecretSeed> sources_secret;
   /// Whether the caller still waits. It does not travel: the socket that took the request sets it.
   /// The server signs nothing for a caller that has gone, who may have given a later command since.
   std::function<bool()> is_awaited;
@@ -64,7 +66,7 @@ struct DeskRequest {
   static auto fields(auto& self) {
     return std::tie(self.kind, self.number, self.have, self.entry, self.file, self.is_forced,
                     self.records, self.name, self.length, self.until, self.admitted, self.made_from,
-                    self.mark);
+                    self.mark, self.sources_secret);
   }
 };
 
@@ -89,11 +91,14 @@ struct DeskAnswer {
   bool can_all_keep_past = false;
   /// To leave beside the key.
   std::optional<LogMark> mark;
+  /// From a lone keeper: all hosts that it has to hear before it decides, if nothing else stops it.
+  std::vector<Keeper> awaited;
 
   static auto fields(auto& self) {
     return std::tie(self.number, self.outcome, self.date, self.entries, self.revocations,
                     self.summary, self.keepers, self.candidacies, self.generation,
-                    self.has_lost_rights, self.head, self.can_all_keep_past, self.mark);
+                    self.has_lost_rights, self.head, self.can_all_keep_past, self.mark,
+                    self.awaited);
   }
 };
 

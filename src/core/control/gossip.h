@@ -55,6 +55,9 @@ class Gossip {
   [[nodiscard]] std::optional<Word> word_of(const Peer& peer) const;
   /// Whether no server that this one or its neighbours hear lacks FiledDocument::keeps_past.
   [[nodiscard]] bool can_all_keep_past() const { return !hears_below(Release::kAmongItsLike); }
+  [[nodiscard]] bool is_of_earlier_release(NodeId peer) const {
+    return neighbours_.contains(peer) && neighbours_.at(peer).release == Release::kEarlier;
+  }
   /// When any server last said it.
   [[nodiscard]] LocalTime servers_word_at() const { return servers_word_at_; }
   /// The servers whose whole log this node has held at some time since it started. What it stored

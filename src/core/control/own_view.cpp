@@ -97,6 +97,18 @@ bool OwnView::is_wanted(LocalTime now, const Position& position) const {
          standing_by(now, position) > 2 * standing_by(now, position_);
 }
 
+bool OwnView::is_lost_for(const View& lower) const {
+  const std::vector<Keeper> theirs = lower.proof.back().read_header().keepers;
+  return std::ranges::all_of(view_.proof.back().read_header().keepers, [&](const Keeper& keeper) {
+    const auto known = servers_.find(keeper.id());
+    const auto seat = std::ranges::find(theirs, keeper.name, &Keeper::name);
+    // A voting key is lost with the disk.
+    if (seat != theirs.end() && seat->has_key()) return seat->voting_key != keeper.voting_key;
+    return around_.revocations.covers(keeper.name, keeper.issued) ||
+           (known != servers_.end() && known->second.position == lower.position());
+  });
+}
+
 bool OwnView::replaces_own(LocalTime now, const View& lower) const {
   const Position position = lower.position();
   if (!position_.has_keepers) return true;
@@ -111,7 +123,9 @@ bool OwnView::replaces_own(LocalTime now, const View& lower) const {
     return false;
   }
   if (!position.has_keepers || position.generation < position_.generation) {
-    // Every disk is lost, and a source has begun again.
+    // Every disk is lost, and a source has begun again. Files from before the loss decide nothing.
+    if ((position.has_keepers || position.edition > position_.edition) && is_lost_for(lower))
+      return true;
     return std::ranges::any_of(servers_, [&](const auto& known) {
       const Peer* peer = around_.links.find(known.first);
       return peer != nullptr && peer->role() == Role::kSource &&
@@ -143,9 +157,10 @@ void OwnView::review(LocalTime now, const Peer& peer) {
   Courier& courier = around_.courier;
   // A server that is behind from the first moment of a link may have an old or empty disk.
   const bool is_new = !server.has_moved;
-  if (copy_ && peer.role() == Role::kSource && is_new && theirs < copy_->head &&
-      (copy_of_ == peer.name() || copy_->head >= position_) &&
-      !std::exchange(server.was_given_copy, true)) {
+  if (copy_ && peer.role() == Role::kSource && (is_new || server.was_given_copy) &&
+      theirs < copy_->head && (copy_of_ == peer.name() || copy_->head >= position_) &&
+      (!std::exchange(server.was_given_copy, true) ||
+       courier.has_failed(peer.id, Letter::kSealedLog))) {
     courier.send(now, peer.id, Letter::kSealedLog, *copy_);
   }
   const bool lacks_rights = theirs.edition == 0 && position_.edition > 0;
@@ -172,13 +187,23 @@ void OwnView::review(LocalTime now, const Peer& peer) {
   courier.send(now, peer.id, Letter::kAskView, question);
 }
 
+void OwnView::keep_copy(SealedLog copy, const Peer& source) {
+  for (size_t place = 0; copy_ && place < std::min(copy.volumes.size(), copy_->volumes.size());
+       ++place) {
+    SealedLog::Volume& volume = copy.volumes[place];
+    if (volume.box.empty() && volume.digest == copy_->volumes[place].digest)
+      volume = std::move(copy_->volumes[place]);
+  }
+  copy_ = std::move(copy);
+  copy_of_ = source.name();
+  has_changed_ = true;
+}
+
 void OwnView::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteView body) {
   const auto server = servers_.find(from.id);
   if (server == servers_.end()) return;
   if (kind == Letter::kSealedLog && from.role() == Role::kSource) {
-    copy_ = decode_body<SealedLog>(body);
-    copy_of_ = from.name();
-    has_changed_ = true;
+    if (auto copy = decode_body<SealedLog>(body)) keep_copy(*std::move(copy), from);
   }
   // An answer costs signatures to check, so none is taken unasked.
   if (kind != Letter::kView || now > server->second.asked_at + 1min) return;

@@ -50,11 +50,24 @@ struct View {
 };
 
 struct SealedLog {
+  /// A run of entries that is sealed once and for all.
+  struct Volume {
+    Digest digest{};
+    /// On the way to an edge, it is empty if the edge has it.
+    Bytes box;
+
+    static auto fields(auto& self) { return std::tie(self.digest, self.box); }
+  };
+
   Position head;
   Digest digest{};
+  /// The entries that follow the volumes.
   Bytes box;
+  std::vector<Volume> volumes;
 
-  static auto fields(auto& self) { return std::tie(self.head, self.digest, self.box); }
+  static auto fields(auto& self) {
+    return std::tie(self.head, self.digest, self.box, self.volumes);
+  }
 };
 
 /// The file in which a server keeps the log, or an edge its view.
@@ -131,6 +144,9 @@ class OwnView {
   [[nodiscard]] bool is_wanted(LocalTime now, const Position& position) const;
   /// Whether a lower view is more than the word of servers that are behind.
   [[nodiscard]] bool replaces_own(LocalTime now, const View& lower) const;
+  /// Whether each keeper of its own log has shown that it no longer has that.
+  [[nodiscard]] bool is_lost_for(const View& lower) const;
+  void keep_copy(SealedLog copy, const Peer& source);
   void consider_offer(LocalTime now);
   void adopt(View view);
 

@@ -125,6 +125,24 @@ void Replica::take(LocalTime now, std::span<const SignedEntry> entries) {
   for (const Peer* peer : around_.live_servers(now)) exchange_.review(now, *peer);
 }
 
+bool Replica::has_seal_to_give() const {
+  // Only another server's word shows what releases the set runs.
+  return has_filed_seal_ && !log_.facts().contains(fact::kSeal) &&
+         around_.gossip.can_all_keep_past() &&
+         (!around_.gossip.caught_up_with().empty() || census_.servers().size() == 1);
+}
+
+std::optional<Change> Replica::change_by_file() const {
+  if (standing_.kind == FileStanding::Kind::kSuccessor) {
+    return keeping_past(change_of_file(log_.facts(), file_, false),
+                        around_.gossip.can_all_keep_past());
+  }
+  if (!has_seal_to_give()) return std::nullopt;
+  // The edges' files are sealed with it, whatever becomes of the rights beside it.
+  return Change{.summary = "the plan's secret for sealed feeds is taken",
+                .document = pack(FiledDocument{.file = file_, .gives_only_seal = true})};
+}
+
 void Replica::add_documents(LocalTime now) {
   const Position before = log_.position();
   const auto add = [&](const Change& change) {
@@ -141,9 +159,8 @@ void Replica::add_documents(LocalTime now) {
          .document = pack(FiledDocument{.old_records = old_records_})});
   }
   if (filed_) standing_ = standing_of_proposal(*filed_, log_.facts());
-  if (log_.keepers().empty() && standing_.kind == FileStanding::Kind::kSuccessor) {
-    add(keeping_past(change_of_file(log_.facts(), file_, false),
-                     around_.gossip.can_all_keep_past()));
+  if (const auto change = log_.keepers().empty() ? change_by_file() : std::nullopt) {
+    add(*change);
     standing_ = standing_of_proposal(*filed_, log_.facts());
   }
   if (log_.position() == before) return;
@@ -177,7 +194,9 @@ std::string Replica::complaint_about(const FileStanding& standing) const {
 std::string Replica::file(LocalTime now, RightsFile file) {
   file_ = std::move(file);
   filed_ = file_.read();
-  census_.note_filed_plan(filed_ ? filed_->facts() : FactMap{});
+  const FactMap facts = filed_ ? filed_->facts() : FactMap{};
+  census_.note_filed_plan(facts);
+  has_filed_seal_ = facts.contains(fact::kSeal);
   standing_ = {FileStanding::Kind::kNothingNew};
   add_documents(now);
   complaint_ = complaint_about(standing_);
@@ -191,14 +210,14 @@ void Replica::propose_file(LocalTime now) {
     complaint_ = complaint_about(standing_);
     around_.events.report({Severity::kError, "control_refused", complaint_});
   }
-  if (standing_.kind != FileStanding::Kind::kSuccessor || log_.keepers().empty() ||
-      !complaint_about(standing_).empty() || !clerk_.is_idle() || !own_changes_.allow(now)) {
-    return;
-  }
+  const bool has_table =
+      standing_.kind == FileStanding::Kind::kSuccessor && !log_.keepers().empty();
+  const bool has_news = has_table ? complaint_about(standing_).empty() : has_seal_to_give();
+  if (!has_news || !clerk_.is_idle() || !own_changes_.allow(now)) return;
+  if (log_.keepers().empty()) return add_documents(now);
   const auto draft = [this](LocalTime at) -> std::optional<SignedEntry> {
-    if (standing_.kind != FileStanding::Kind::kSuccessor) return std::nullopt;
-    return clerk_.draft(at, keeping_past(change_of_file(log_.facts(), file_, false),
-                                         around_.gossip.can_all_keep_past()));
+    const std::optional<Change> change = change_by_file();
+    return change ? std::optional(clerk_.draft(at, *change)) : std::nullopt;
   };
   clerk_.submit(now, draft, 3s, [this](LocalTime /*at*/, const Outcome& outcome) {
     const std::string complaint = "the file's rights are not in force yet: " + outcome.reason;
@@ -219,6 +238,15 @@ std::string Replica::doubt_of_lone_log(LocalTime now) const {
   if (census_.has_heard_a_node() || census_.had_witness()) return {};
   return "this source has heard no other node since it started, so it cannot tell whether its disk "
          "is old. Start an edge, or run `lockstep keepers --renew`";
+}
+
+std::vector<Keeper> Replica::awaited_hosts(LocalTime now) const {
+  if (!log_.is_kept_here_alone() || voter_.has_forgotten_nothing() ||
+      !later_entry_in(exchange_.shown(), log_).empty())
+    return {};
+  std::vector<Keeper> hosts = census_.unheard(now, seats_.witnesses(now));
+  if (!census_.has_witness()) std::ranges::move(copies_.unheard(), std::back_inserter(hosts));
+  return hosts;
 }
 
 std::string Replica::doubt_of_vote(LocalTime now) const {
@@ -310,6 +338,7 @@ DeskAnswer Replica::answer_with_log(LocalTime now, const DeskRequest& request) c
   for (const auto& [name, held] : around_.revocations.all())
     answer.revocations.push_back(held.record);
   answer.can_all_keep_past = around_.gossip.can_all_keep_past();
+  answer.awaited = awaited_hosts(now);
   return answer;
 }
 
@@ -368,6 +397,7 @@ void Replica::serve(LocalTime now, DeskRequest request, Duration patience, DeskR
     reply(at, {.outcome = outcome});
   };
   if (unread != Unread::kNothing) return report(now, {Outcome::Kind::kRefused, doubt_of_vote(now)});
+  if (request.sources_secret) voter_.note_sources_secret(*request.sources_secret);
   // Whichever server is to replace that keeper must know that it has no new key.
   const auto is_gone = [this](const Keeper& keeper) { return census_.is_surely_gone(keeper.name); };
   if (!request.admitted.empty() && std::ranges::any_of(log_.keepers(), is_gone)) {

@@ -60,6 +60,9 @@ class Replica {
   /// Until there are keepers, what was signed beforehand goes into the log without a vote.
   void add_documents(LocalTime now);
   void propose_file(LocalTime now);
+  /// What this server's rights file has to add to the log.
+  [[nodiscard]] bool has_seal_to_give() const;
+  [[nodiscard]] std::optional<Change> change_by_file() const;
   [[nodiscard]] std::string complaint_about(const FileStanding& standing) const;
   [[nodiscard]] Change change_for(LocalTime now, const DeskRequest& request) const;
   /// These two are the Clerk's hooks.
@@ -68,6 +71,8 @@ class Replica {
   [[nodiscard]] std::string doubt_of_vote(LocalTime now) const;
   /// Why a log that has one keeper may have gone on elsewhere, or nothing.
   [[nodiscard]] std::string doubt_of_lone_log(LocalTime now) const;
+  /// See DeskAnswer::awaited.
+  [[nodiscard]] std::vector<Keeper> awaited_hosts(LocalTime now) const;
   void note_proof();
   void note_log(LocalTime now, const Position& before);
   void leave_copies(LocalTime now);
@@ -99,6 +104,7 @@ class Replica {
   std::vector<ControlRecord> old_records_;
   RightsFile file_;
   std::optional<FiledTable> filed_;
+  bool has_filed_seal_ = false;
   /// How the file stood when the log last changed.
   FileStanding standing_{FileStanding::Kind::kNothingNew};
   std::string complaint_;

@@ -64,18 +64,21 @@ LogRules::Effect effect_of_file(const FiledDocument& document, const Context& co
     throw RefusedChange("it was not signed with the admitting key of the set " +
                         context.ours.certificate.feed);
   }
-  const FileStanding standing = FileStanding::of(*table, context.facts);
-  if (standing.kind == FileStanding::Kind::kUnforeseen && !document.is_forced) {
-    throw RefusedChange(fmt::format(
-        "the file was not made from the rights in force, and would change them:\n{}If that is "
-        "meant, add --force",
-        standing.changes));
+  FactMap wanted = table->facts();
+  const bool has_seal = context.facts.contains(fact::kSeal);
+  if (document.gives_only_seal) {
+    if (has_seal || !wanted.contains(fact::kSeal))
+      throw RefusedChange("it brings no secret that the set lacks");
+    return {context.facts.edits_towards(wanted, fact::kSeal)};
   }
+  const FileStanding standing = FileStanding::of(*table, context.facts);
+  if (!document.is_forced) standing.refuse_if_unforeseen();
   if (standing.kind != FileStanding::Kind::kUnforeseen &&
       standing.kind != FileStanding::Kind::kSuccessor) {
     throw RefusedChange("this node holds rights that have replaced the file's");
   }
-  FactMap wanted = table->facts();
+  if (document.keeps_past && has_seal && !wanted.contains(fact::kSeal))
+    wanted.apply(wanted.edits_towards(context.facts, fact::kSeal));
   // The hosts keep the parts that they were last given.
   PlanFact plan = wanted.get<PlanFact>(fact::kPlan).value_or(PlanFact{});
   const PlanFact before = context.facts.get<PlanFact>(fact::kPlan).value_or(PlanFact{});

@@ -16,12 +16,15 @@ struct FiledDocument {
   bool is_forced = false;
   /// What a server stored before the log. It counts only until there are keepers.
   std::vector<ControlRecord> old_records;
-  /// The file's edits are followed by those of keep_past(), at the Change's date. Earlier releases
-  /// would not make those.
+  /// The file's edits are followed by those of keep_past(), at the Change's date, and leave the set
+  /// its Rights::seal. Earlier releases would do neither.
   bool keeps_past = false;
+  /// The file gives only its Rights::seal, to a set that has none. They would not know that either.
+  bool gives_only_seal = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.file, self.is_forced, self.old_records, self.keeps_past);
+    return std::tie(self.file, self.is_forced, self.old_records, self.keeps_past,
+                    self.gives_only_seal);
   }
 };
 

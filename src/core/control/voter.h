@@ -90,6 +90,13 @@ class Voter {
     return stored_.copy_holders;
   }
   void note_copy_holders(std::vector<KnownServer> edges);
+  /// Likewise, what a command has brought to seal those with. See DeskRequest::sources_secret.
+  [[nodiscard]] const std::optional<SecretSeed>& sources_secret() const {
+    return stored_.sources_secret;
+  }
+  void note_sources_secret(const SecretSeed& secret) {
+    if (std::exchange(stored_.sources_secret, secret) != secret) saving.note_change();
+  }
   /// The last that it has accepted as a keeper.
   [[nodiscard]] const std::optional<SignedEntry>& accepted() const {
     return stored_.on_entry.entry;
@@ -121,10 +128,11 @@ class Voter {
     Box on_seating;
     std::vector<KnownServer> servers;
     std::vector<KnownServer> copy_holders;
+    std::optional<SecretSeed> sources_secret;
 
     static auto fields(auto& self) {
       return std::tie(self.secret, self.head, self.on_entry, self.on_seating, self.servers,
-                      self.copy_holders);
+                      self.copy_holders, self.sources_secret);
     }
   };
   struct Asked {

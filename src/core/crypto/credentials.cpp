@@ -7,6 +7,7 @@
 #include "core/base/codec.h"
 #include "core/base/host_name.h"
 #include "core/crypto/public_half.h"
+#include "core/crypto/sources_secret.h"
 
 namespace lockstep {
 namespace {
@@ -83,8 +84,7 @@ Credentials Authority::admit(std::string name, Role role, const SecretSeed& node
   Credentials credentials =
       admit_public_half(*this, std::move(name), role, PublicHalf::of(node_secret), issued, expires);
   credentials.secret = node_secret;
-  if (role == Role::kSource)
-    credentials.sources_secret = keyed_digest(secret, bytes_of("lockstep secret of the sources"));
+  if (role == Role::kSource) credentials.sources_secret = sources_secret_of(*this);
   return credentials;
 }
 

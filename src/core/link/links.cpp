@@ -293,7 +293,10 @@ void Links::replace_credentials(LocalTime now, Credentials credentials) {
                     to_string(old.role), old.name));
   }
   rename(credentials, old.name);
-  if (fresh == old) return;
+  if (fresh == old) {
+    endpoint.credentials.sources_secret = credentials.sources_secret;
+    return;
+  }
   const std::optional<UtcTime> date = endpoint.admission.likeliest_date(now);
   if (date > fresh.expires && fresh.expires < old.expires) {
     throw std::invalid_argument("the new key expired at " + date_text(fresh.expires));

@@ -1,0 +1,187 @@
+// What a set gets back after losing disks, and what it keeps through old files and renewals.
+
+#include <gmock/gmock.h>
+
+#include "core/control/test_member.h"
+#include "core/crypto/sources_secret.h"
+
+namespace lockstep::test {
+namespace {
+
+using enum Outcome::Kind;
+using Asked = DeskRequest::Kind;
+
+Command::Draft granting(const std::string& site) {
+  return editing([site](Rights& table) { table.grant("cup", site, {}); });
+}
+
+class Recovery : public testing::Test, public MemberSet {
+ protected:
+  void renew() {
+    const DeskAnswer survey = ask(source, {.kind = Asked::kSurvey});
+    const SignedEntry first = source.control.log()->draft_generation(
+        1, {.candidacies = survey.candidacies}, test_authority(), survey.keepers);
+    ASSERT_EQ(ask(source, {.kind = Asked::kPropose, .entry = first}).outcome.kind, kDone);
+    network.run_for(3s);
+  }
+  Outcome add_bytes(size_t count) {
+    return run(source,
+               [count](const FactMap&) { return Change{.edits = {{"long", Bytes(count)}}}; });
+  }
+
+  Member& source = add("source", Role::kSource);
+};
+
+TEST_F(Recovery, AnOnlyServerGetsALongLogBackAndAChangeSendsLittleOfIt) {
+  Member& oslo = add("oslo", Role::kEdge);
+  const Member& rome = add("rome", Role::kEdge);
+  for (int count = 0; count < 4; ++count) ASSERT_EQ(add_bytes(1'000'000).kind, kDone);
+  network.run_for(2s);
+  oslo.control_bytes = 0;
+  cut_off = {rome.address};
+  ASSERT_EQ(run(source, granting("lima")).kind, kDone);
+  EXPECT_LT(oslo.control_bytes, 20'000);
+  // The edge with the older copy has the first turn.
+  cut_off = {oslo.address};
+  source.restart({});
+  ASSERT_TRUE(network.run_until([&] { return source.control_bytes > 10'000; }, 20s));
+  cut_off.clear();
+  network.run_for(20s);
+  ASSERT_EQ(run(source, granting("rome")).kind, kDone);
+  EXPECT_TRUE(source.allows("lima"));
+}
+
+TEST_F(Recovery, ACopyThatNeverArrivesConfirmsNothing) {
+  const Member& oslo = add("oslo", Role::kEdge);
+  ASSERT_EQ(add_bytes(10'000).kind, kDone);
+  network.tamper = [&](const Datagram& datagram) {
+    return datagram.to != oslo.address || datagram.bytes.size() < Courier::kSliceBytes;
+  };
+  EXPECT_EQ(add_bytes(1).kind, kUnknown);
+  const DeskRequest again{.kind = Asked::kPropose, .entry = source.control.log()->entries().back()};
+  EXPECT_EQ(ask(source, again).outcome.kind, kUnknown);
+  network.tamper = [](const Datagram&) { return true; };
+  EXPECT_EQ(ask(source, again).outcome.kind, kDone);
+}
+
+TEST_F(Recovery, ACommandBringsTheSecretThatAReleasedKeyLacks) {
+  Credentials key = source.links.credentials();
+  key.sources_secret.reset();
+  source.links.replace_credentials(network.now, key);
+  add("oslo", Role::kEdge);
+  ASSERT_EQ(run(source, granting("lima")).kind, kDone);
+  ask(source, {.sources_secret = sources_secret_of(test_authority())});
+  network.run_for(1s);
+  source.restart(source.disk);
+  network.run_for(5s);
+  source.links.replace_credentials(
+      network.now, test_authority().admit("source", Role::kSource, seed_of("new machine"),
+                                          kTestDate + 1s, kTestDate + 24h));
+  source.restart({});
+  ASSERT_EQ(run(source, granting("rome")).kind, kDone);
+  EXPECT_TRUE(source.allows("lima"));
+}
+
+TEST_F(Recovery, AnOnlyServerNamesAllThatItWaitsFor) {
+  add("oslo", Role::kEdge);
+  const Member& rome = add("rome", Role::kEdge);
+  run(source, granting("oslo"));
+  EXPECT_THAT(ask(source, {}).awaited, testing::IsEmpty());
+  cut_off = {rome.address};
+  source.restart(source.disk);
+  EXPECT_EQ(names_of(ask(source, {}).awaited), "oslo, rome");
+  EXPECT_EQ(run(source, granting("lima")).kind, kRefused);
+  EXPECT_EQ(names_of(ask(source, {}).awaited), "rome");
+}
+
+class ThreeServers : public Recovery {
+ protected:
+  ThreeServers() { network.run_for(3s); }
+
+  [[nodiscard]] bool has_pass() {
+    network.run_for(5s);
+    return rome.control.decisions()->facts().contains(fact::key(fact::kPass, "cup"));
+  }
+
+  Member& north = add("north", Role::kRelay);
+  Member& south = add("south", Role::kRelay);
+  Member& rome = add("rome", Role::kEdge);
+};
+
+TEST_F(ThreeServers, AnEdgeThatWasAwayLeavesAGenerationThatAllKeepersHaveLost) {
+  run(source, granting("oslo"));
+  renew();
+  cut_off = {rome.address};
+  for (Member* server : {&source, &north, &south}) server->restart({});
+  ASSERT_EQ(run(source, granting("rome")).kind, kDone);
+  rome.restart(rome.disk);
+  cut_off.clear();
+  network.run_for(15s);
+  EXPECT_TRUE(rome.allows("rome"));
+}
+
+TEST_F(ThreeServers, ButNotOneThatAKeeperMayStillHave) {
+  run(source, granting("rome"));
+  network.run_for(1s);
+  const std::array old{source.disk, north.disk};
+  renew();
+  run(source, editing([](Rights& table) { table.withdraw("cup", "rome"); }));
+  network.run_for(3s);
+  cut_off = {south.address};
+  source.restart(old[0]);
+  north.restart(old[1]);
+  network.run_for(30s);
+  EXPECT_FALSE(rome.allows("rome"));
+}
+
+TEST_F(ThreeServers, AnUndoingRefusesAnEntryThatARenewalHasRemoved) {
+  const Credentials anna = test_credentials("@anna", Role::kEdge);
+  const auto undo_since = [&](std::uint64_t entry) {
+    return change_to_undo(*source.control.log(), anna, "@anna", entry, kTestDate);
+  };
+  const std::uint64_t first = run(source, granting("oslo"), anna).index;
+  EXPECT_THROW(undo_since(first + 10), RefusedChange);
+  renew();
+  run(source, granting("lima"));
+  const std::uint64_t later = run(source, granting("rome"), anna).index;
+  EXPECT_THROW(undo_since(1), RefusedChange);
+  EXPECT_THROW(undo_since(first), RefusedChange);
+  run(source, [&](const FactMap&) { return undo_since(later); });
+  EXPECT_FALSE(source.allows("rome"));
+}
+
+/// With keepers, or before there are any.
+class SealedFeeds : public ThreeServers, public testing::WithParamInterface<bool> {};
+
+TEST_P(SealedFeeds, TheSecretComesWithARefusedFileAndOutlastsOneThatHasNone) {
+  Rights table{.grants = {{"cup", {"rome"}}}, .feeds = {"cup"}};
+  const RightsFile first = RightsFile::sign(table, test_authority(), kTestDate);
+  source.control.file(network.now, first);
+  if (GetParam()) run(source, [](const FactMap&) { return Change{}; });
+  ASSERT_FALSE(has_pass());
+  const RightsFile planned = RightsFile::sign({.feeds = {"cup"}, .seal = seed_of("seal")},
+                                              test_authority(), kTestDate + 1s);
+  for (Member* server : {&north, &south}) EXPECT_NE(server->control.file(network.now, planned), "");
+  EXPECT_TRUE(has_pass());
+  table.grant("cup", "lima", {});
+  source.control.file(
+      network.now, RightsFile::sign(table, test_authority(), kTestDate + 2s, first.as_previous()));
+  EXPECT_TRUE(has_pass());
+  EXPECT_TRUE(north.allows("lima"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Keepers, SealedFeeds, testing::Bool());
+
+TEST(SealedPart, OpensWholeAtAnyLength) {
+  const Credentials host = test_credentials("oslo", Role::kEdge);
+  for (const size_t length : {0, 40'000, 70'000, 300'000}) {
+    const Bytes content(length, 7);
+    const auto pages =
+        seal_part(content, host.certificate, seed_of("part"), test_authority(), kTestDate);
+    EXPECT_EQ(SealedPart::from_pages(pages).value().open(host), content);
+    EXPECT_FALSE(SealedPart::from_pages(std::span(pages).subspan(1)));
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::test
