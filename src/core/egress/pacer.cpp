@@ -15,6 +15,9 @@ namespace {
 constexpr Duration kLongestWait = 2 * Marks::Pace::kPause;
 /// Filler that is later than this is left out, rather than sent in a burst.
 constexpr Duration kMostFillerAtOnce = 50ms;
+/// A host that wakes so late has stalled. The frames that it held up then come within the grace.
+constexpr Duration kShortestStall = 2ms;
+constexpr Duration kGraceAfterStall = 40ms;
 /// A twin that had the frame before sends this datagram whole, and should be first with it.
 constexpr Duration kShortDatagramWaits = 6ms;
 constexpr Duration kMostSkew = 17ms;
@@ -67,6 +70,7 @@ std::vector<Pacer::Datagram> Pacer::cut(const Frame& frame, LocalTime due) {
   source_ends_ = frame.first_packet + packets;
   room_ = place_of(frame) - frame.first_packet;
   has_filled_ = false;
+  has_had_grace_ = false;
   if (!pace) {
     close_datagram(leaves.value_or(due));
     feed_place_ = round_up(first + packets, kRtpPackets);
@@ -88,6 +92,9 @@ bool Pacer::has_outrun(const Frame& frame) const {
 }
 
 void Pacer::move_to(Place place, LocalTime now) {
+  // No header shows a leap by whole circles, so the open datagram must go on through it.
+  const Place circle = packets_in_datagram_ << 16U;
+  if ((place - place_) % circle == 0) place_ = place;
   const auto skipped = static_cast<std::int64_t>(std::min<Place>(place - place_, INT32_MAX));
   const bool can_fill = settings_.fills && pace_.packet_time != 0;
   if (can_fill && time_of(skipped) <= kMostFillerAtOnce) add_nulls(place, now);
@@ -141,8 +148,12 @@ Duration Pacer::time_of(std::int64_t packets) const {
 }
 
 LocalTime Pacer::next_wake() const {
+  return std::max(end_of_wait(), grace_ends_);
+}
+
+LocalTime Pacer::end_of_wait() const {
   if (!settings_.fills || pace_.packet_time == 0) {
-    return open_.empty() ? kNever : ends_at_ + kLongestWait;
+    return open_.empty() ? kNever : std::max(ends_at_, expected_at_) + kLongestWait;
   }
   const Place full = round_up(place_ + 1, packets_in_datagram_);
   return ends_at_ + Marks::Pace::kFillerLag +
@@ -151,10 +162,17 @@ LocalTime Pacer::next_wake() const {
 
 std::vector<Pacer::Datagram> Pacer::go_without_frame(LocalTime now) {
   if (now < next_wake()) return {};
-  if (!settings_.fills || pace_.packet_time == 0) return finish(now);
+  if (settings_.takes_late && !has_had_grace_ && now - end_of_wait() > kShortestStall) {
+    grace_ends_ = now + kGraceAfterStall;
+    has_had_grace_ = true;
+    return {};
+  }
+  has_had_grace_ = false;
   const Place before = place_;
-  while (next_wake() <= now) {
-    const LocalTime due = next_wake();
+  // Its number has left with it, so the rest of that datagram is given up.
+  if (!settings_.fills || pace_.packet_time == 0) close_datagram(now);
+  while (end_of_wait() <= now) {
+    const LocalTime due = end_of_wait();
     const Place full = round_up(place_ + 1, packets_in_datagram_);
     if (open_.empty() && now - due > kMostFillerAtOnce) place_ = full;
     add_nulls(full, due);
@@ -170,7 +188,8 @@ LocalTime Pacer::after_twins(LocalTime now) const {
   return std::clamp(ends_at_ + filling + kMostSkew, now, now + kLongestWait);
 }
 
-void Pacer::go_on(Duration later) {
+void Pacer::go_on(Duration later, bool takes_late) {
+  settings_.takes_late = takes_late;
   if (ends_at_ == kNever) return;
   begins_at_ += later;
   ends_at_ += later;

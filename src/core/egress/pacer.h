@@ -26,9 +26,11 @@ class Pacer {
     bool is_rtp = false;
     /// Sends null packets at the last constant rate while no frame comes.
     bool fills = false;
+    /// The frames that a stall of the host holds up will still come.
+    bool takes_late = false;
 
     static auto fields(auto& self) {
-      return std::tie(self.datagram_bytes, self.is_rtp, self.fills);
+      return std::tie(self.datagram_bytes, self.is_rtp, self.fills, self.takes_late);
     }
   };
   struct Datagram {
@@ -44,9 +46,11 @@ class Pacer {
 
   /// Frames come in order. The datagrams are in order too, though their times may not be.
   std::vector<Datagram> cut(const Frame& frame, LocalTime due);
-  /// Whether filler has taken numbers that are this frame's. The source leaves room for what its
+  /// Whether a pause has taken numbers that are this frame's. The source leaves room for what its
   /// input lacked, but not for a longer latency, and forgets the room if the rate comes to vary.
   [[nodiscard]] bool has_outrun(const Frame& frame) const;
+  /// The next frame is in hand, so the packets that wait for it do so until it is `due`.
+  void expect_frame(LocalTime due) { expected_at_ = due; }
   /// When to call go_without_frame(), if no frame has come by then.
   [[nodiscard]] LocalTime next_wake() const;
   /// Whether some packets wait for the next frame.
@@ -57,7 +61,7 @@ class Pacer {
   /// When to finish() at a stop. A twin that plays on sends that datagram whole, and must be first.
   [[nodiscard]] LocalTime after_twins(LocalTime now) const;
   /// From here on frames are due so much `later`, as after a reload.
-  void go_on(Duration later);
+  void go_on(Duration later, bool takes_late);
 
   static auto fields(auto& self) {
     return std::tie(self.settings_, self.packets_in_datagram_, self.place_, self.feed_place_,
@@ -77,6 +81,8 @@ class Pacer {
   void add(ByteView packet, LocalTime time);
   void add_nulls(Place until, LocalTime time);
   void close_datagram(LocalTime time);
+  /// When it is to go on without a frame, unless the host has stalled.
+  [[nodiscard]] LocalTime end_of_wait() const;
   [[nodiscard]] Duration time_of(std::int64_t packets) const;
 
   Settings settings_;
@@ -87,7 +93,7 @@ class Pacer {
   /// Of the last frame: the source's count at its end, and the room for filler before it.
   std::uint64_t source_ends_ = 0;
   std::uint64_t room_ = 0;
-  /// Since the last frame.
+  /// It has gone on without a frame since the last.
   bool has_filled_ = false;
   Bytes open_;
   size_t filler_in_open_ = 0;
@@ -99,6 +105,10 @@ class Pacer {
   /// The last frame's, with the latency in its stamp.
   Marks::Pace pace_;
   std::optional<std::uint32_t> last_stamp_;
+  LocalTime expected_at_ = kLongAgo;
+  LocalTime grace_ends_ = kLongAgo;
+  /// It has done nothing since that grace began.
+  bool has_had_grace_ = false;
   std::vector<Datagram> ready_;
 };
 

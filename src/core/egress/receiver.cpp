@@ -28,15 +28,20 @@ Cutter::Cutter(const Settings& settings)
       numbering_(settings.datagrams.datagram_bytes) {}
 
 void Cutter::hand_to(const Settings& settings) {
-  const size_t datagram_bytes = settings.datagrams.datagram_bytes;
   if (settings.cuts_like(settings_)) {
-    pacer_.go_on(settings.shift - settings_.shift);
+    pacer_.go_on(settings.shift - settings_.shift, settings.datagrams.takes_late);
   } else {
-    pacer_ = Pacer(settings.datagrams);
-    numbering_ = RtpNumbering(datagram_bytes);
-    seam_.begin(/*has_twins=*/datagram_bytes == kRtpPayloadBytes);
+    start_afresh(settings);
+    last_.reset();
   }
   settings_ = settings;
+}
+
+void Cutter::start_afresh(const Settings& settings) {
+  const size_t datagram_bytes = settings.datagrams.datagram_bytes;
+  pacer_ = Pacer(settings.datagrams);
+  numbering_ = RtpNumbering(datagram_bytes);
+  seam_.begin(/*has_twins=*/datagram_bytes == kRtpPayloadBytes);
 }
 
 void Cutter::go_on_after(std::uint16_t sequence, std::optional<FeedCount> count,
@@ -58,8 +63,29 @@ void Cutter::follow_earlier_run(const Frame& frame) {
     seam_.begin_after(sequence, /*has_twins=*/true);
 }
 
+// So it is with another feed, or a new source that nobody told of the old one's count. To count on
+// from there would part this output from every other edge's for good.
+bool Cutter::begins_other_count(const Frame& frame) {
+  const DatagramNumber first =
+      settings_.paced ? frame.first_packet / kRtpPackets : frame.first_datagram;
+  const DatagramNumber whole =
+      settings_.paced ? frame.bytes.size() / kRtpPayloadBytes : datagrams_for(frame.bytes.size());
+  const std::optional<Last> last =
+      std::exchange(last_, Last{{frame.timeline, first + whole}, frame.stamp, frame.capture});
+  if (!last) return false;
+  const bool is_lower = first < last->end.datagrams;
+  const bool seems_lower =
+      static_cast<std::uint16_t>(first - last->end.datagrams) > kLongestRtpJump;
+  if (last->end.timeline != frame.timeline)
+    return is_lower || seems_lower ||
+           stamps_apart(frame.stamp, last->stamp) >= RtpSeam::kLongestHold;
+  // Such a source may hear of the old count after all, and leap to it.
+  return !is_lower && seems_lower && frame.capture < last->capture + kLongestUsualPause;
+}
+
 std::vector<io::RtpHeader> Cutter::headers(const Frame& frame) {
   follow_earlier_run(frame);
+  if (begins_other_count(frame)) start_afresh(settings_);
   std::vector<io::RtpHeader> headers;
   const size_t step = settings_.datagrams.datagram_bytes;
   for (size_t offset = 0; offset < frame.bytes.size(); offset += step) {
@@ -73,11 +99,11 @@ std::vector<Pacer::Datagram> Cutter::cut(const Frame& frame, LocalTime due) {
   follow_earlier_run(frame);
   const bool has_twins = settings_.is_merged && settings_.datagrams.is_rtp &&
                          settings_.datagrams.datagram_bytes == kRtpPayloadBytes;
-  if (!has_twins || !pacer_.has_outrun(frame)) return joined(pacer_.cut(frame, due));
+  if (!begins_other_count(frame) && !(has_twins && pacer_.has_outrun(frame)))
+    return joined(pacer_.cut(frame, due));
   // The jumps cost the receiver a moment, but numbers that are not the twin's would spoil all.
   std::vector<Pacer::Datagram> datagrams = joined(pacer_.finish(due));
-  pacer_ = Pacer(settings_.datagrams);
-  seam_.begin(has_twins);
+  start_afresh(settings_);
   std::ranges::move(joined(pacer_.cut(frame, due)), std::back_inserter(datagrams));
   return datagrams;
 }

@@ -68,6 +68,7 @@ class Cutter {
 
   // For a paced output, as in Pacer.
   std::vector<Pacer::Datagram> cut(const Frame& frame, LocalTime due);
+  void expect_frame(LocalTime due) { pacer_.expect_frame(due); }
   [[nodiscard]] LocalTime next_wake() const { return pacer_.next_wake(); }
   [[nodiscard]] bool holds_packets() const { return pacer_.holds_packets(); }
   std::vector<Pacer::Datagram> go_without_frame(LocalTime now);
@@ -76,11 +77,24 @@ class Cutter {
 
   /// In an upgrade it passes to the next release, so it and its parts can only grow.
   static auto fields(auto& self) {
-    return std::tie(self.settings_, self.pacer_, self.numbering_, self.seam_, self.earlier_run_);
+    return std::tie(self.settings_, self.pacer_, self.numbering_, self.seam_, self.earlier_run_,
+                    self.last_);
   }
 
  private:
+  /// The last frame, with the feed's count at its end.
+  struct Last {
+    FeedCount end;
+    std::uint32_t stamp = 0;
+    FeedTime capture{};
+
+    static auto fields(auto& self) { return std::tie(self.end, self.stamp, self.capture); }
+  };
+
   void follow_earlier_run(const Frame& frame);
+  /// Notes the frame, and says whether its numbers have nothing to do with the last one's.
+  bool begins_other_count(const Frame& frame);
+  void start_afresh(const Settings& settings);
   std::vector<Pacer::Datagram> joined(std::vector<Pacer::Datagram> datagrams);
 
   Settings settings_;
@@ -89,6 +103,7 @@ class Cutter {
   RtpSeam seam_;
   /// From go_on_after(), until the first frame.
   std::optional<std::tuple<std::uint16_t, FeedCount>> earlier_run_;
+  std::optional<Last> last_;
 };
 
 }  // namespace lockstep

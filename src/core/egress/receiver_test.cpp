@@ -95,6 +95,67 @@ TEST(Cutter, AnotherOffsetChangesNoHeader) {
   }
 }
 
+/// As another source, or another feed, would number it.
+Frame counted_from(Frame frame, std::uint64_t seed) {
+  Random random(seed);
+  const DatagramNumber datagrams = random.below(1'000'000);
+  const auto stamps = static_cast<std::uint32_t>(random.next());
+  frame.timeline = TimelineId{seed};
+  frame.first_datagram += datagrams;
+  frame.first_packet += datagrams * kRtpPackets;
+  frame.stamp += stamps;
+  Marks marks = marks_of(frame).value_or(Marks{});
+  if (marks.pace) marks.pace->stamp += stamps;
+  frame.marks = encode_body(marks);
+  return frame;
+}
+
+TEST(Cutter, ItGoesForwardToAnyOtherCountAndThenAgreesWithANewEdge) {
+  for (const std::vector<Frame>& feed : {feed_at(std::nullopt), feed_at(2e6)}) {
+    for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+      std::vector<Frame> both;
+      for (const Frame& frame : feed)
+        both.push_back(counted_from(frame, frame.number < 150 ? seed : seed + 1));
+      const Cutter::Settings settings{.datagrams{.is_rtp = true}, .paced = seed % 2 == 0};
+      const Headers sent = play(both, settings, settings);
+      ASSERT_NO_FATAL_FAILURE(expect_only_forward(sent));
+      ASSERT_EQ(sent.back(), play({both.begin() + 160, both.end()}, settings, settings).back());
+    }
+  }
+}
+
+TEST(Cutter, APauseThatArisesAtTheEdgeUsesNoNumberTwice) {
+  const std::vector<Frame> feed = feed_at(2e6);
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const bool stalls = random.chance(0.5);
+    const bool is_foreseen = random.chance(0.7);
+    const Cutter::Settings settings{
+        .datagrams{.is_rtp = true, .fills = stalls && random.chance(0.5), .takes_late = stalls},
+        .paced = true,
+        .is_merged = random.chance(0.5)};
+    Cutter cutter(settings);
+    Headers sent;
+    const auto send = [&sent](const std::vector<Pacer::Datagram>& datagrams) {
+      for (const Pacer::Datagram& datagram : datagrams) sent.push_back(datagram.header);
+    };
+    Duration raised{};
+    LocalTime wakes_at{};
+    for (const Frame& frame : feed) {
+      const Duration pause = from_ms(random.chance(0.03) ? random.between(20, 900) : 0);
+      raised += stalls ? 0s : pause;
+      const LocalTime due{frame.deadline().time_since_epoch() + raised};
+      if (stalls) wakes_at = std::max(wakes_at, due + pause);
+      if (!stalls && is_foreseen) cutter.expect_frame(due);
+      send(cutter.go_without_frame(std::max(due, wakes_at)));
+      send(cutter.cut(frame, due));
+    }
+    ASSERT_NO_FATAL_FAILURE(expect_only_forward(sent));
+    EXPECT_TRUE(sent == play(feed, settings, settings) || (!stalls && !is_foreseen));
+  }
+}
+
 TEST(Cutter, StampsGoOnAfterANightWithoutFrames) {
   for (const bool paced : {false, true}) {
     Cutter cutter({.datagrams{.is_rtp = true}, .paced = paced});

@@ -21,6 +21,8 @@ namespace lockstep {
 
 /// The SSRC, "LOCK". A new one at each takeover would make receivers start afresh.
 inline constexpr std::uint32_t kRtpSource = 0x4c4f'434b;
+/// A receiver takes a jump of half the circle for a step back.
+inline constexpr std::uint16_t kLongestRtpJump = 30'000;
 /// Stamps wrap, so one that is seven hours later seems to be earlier.
 inline constexpr Duration kStampsCompareFor = 3h;
 

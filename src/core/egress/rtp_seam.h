@@ -8,12 +8,17 @@
 #include <span>
 #include <tuple>
 
+#include "core/base/time.h"
 #include "core/input/rtp.h"
 
 namespace lockstep {
 
 class RtpSeam {
  public:
+  /// Paced and unpaced stamps differ by a decoder's buffer at most. One that seems further behind
+  /// has wrapped, or is another feed's.
+  static constexpr Duration kLongestHold = 10s;
+
   /// What follows is another output's. If it `has_twins` it must come to its own numbers, and gets
   /// there by jumping forward, in several goes if need be. Otherwise it counts on from the last.
   void begin(bool has_twins);
