@@ -35,11 +35,11 @@ To run on, a channel's number must be the feed's count plus a lead that depends 
 | --- | --- |
 | Always the feed's own count, reached by forward jumps | It needs no state, but a receiver takes every switch for the loss of thousands of datagrams, just at the keyframe. Not built |
 | Run on, and store the lead | Chosen. A twin that has both frames at the cut has the right lead, and knows that it has |
-| A twin that is unsure asks the other | It would close the open bug below. Not tried yet |
+| A twin that is unsure asks the other | Built later, as [twins that compare](twins-compare.md) |
 
 An unsure twin goes to the feed's own RTP count, and shows a trouble. To run on from its own last frame would put other bytes under numbers that its twin is using at that moment. Its
 HLS tags depend on the lead, so no name has two contents. A switch to the same feed, or a pause of over 30 s between matches, joins them again.
-**Until then such twins do not merge.** That is in the README's known issues.
+**Until then such twins do not merge.** That was an open bug.
 
 RTP stamps need no lead: they are the signed capture date at 90 kHz. A step of a source's date therefore shows in them.
 
@@ -83,4 +83,4 @@ A switch that is given in the last moments before the edge loses touch, and has 
 
 ## A twin that asks
 
-`trials/twin-asks-twin.patch` lets a twin that missed a cut ask the other for its numbers. It passes the tests in virtual time and `channel-changes-feed`, but has not run under sanitizers, and is not applied.
+`trials/twin-asks-twin.patch` lets a twin that missed a cut ask the other for its numbers. It passes the tests in virtual time and `channel-changes-feed`, but has not run under sanitizers, and was never applied. [Twins that compare](twins-compare.md) took its place, and says why.

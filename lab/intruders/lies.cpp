@@ -6,6 +6,7 @@
 #include "core/control/gossip.h"
 #include "core/host/attendance.h"
 #include "core/host/messages.h"
+#include "core/host/twin_notes.h"
 #include "core/link/wire.h"
 #include "core/source/input_loans.h"
 #include "core/telemetry/messages.h"
@@ -249,6 +250,7 @@ class Catalogue {
     add<CheckIn>("check-in", HostMessage::kCheckIn);
     add<CheckInAnswer>("check-in-answer", HostMessage::kCheckInAnswer);
     add<std::vector<PassedCheckIn>>("check-ins", HostMessage::kCheckIns);
+    add<Signed<TwinNote>>("twin-note", HostMessage::kTwinNote);
     add<Announcement>("announce", TreeMessage::kAnnounce, true);
     add<ClockReport>("clock-report", ClockMessage::kReport, true);
     add<NodeReport>("report", TelemetryMessage::kReport, true);

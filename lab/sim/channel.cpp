@@ -19,8 +19,9 @@ std::optional<std::uint16_t> SimulatedChannel::offer(const std::string& feed, co
   if (!freshness_.covers(frame, now_)) return std::nullopt;
   const Switcher::Choice choice = switcher_.choose(feed, frame);
   if (!choice.passes()) return std::nullopt;
-  const io::RtpHeader header =
-      rtp_.header(numbering_.renumber(frame, switcher_.turn(), choice, has_twin_), 0);
+  const auto numbered = numbering_.renumber(frame, switcher_.turn(), choice, {has_twin_});
+  if (!numbered) return std::nullopt;
+  const io::RtpHeader header = rtp_.header(*numbered, 0);
   return ts::big_endian(ByteView(header).subspan(2, 2));
 }
 

@@ -41,12 +41,8 @@ struct PassedLane {
 /// Later releases must spell it alike.
 constexpr const char* kBatonName = "channel's turn";
 
-ChannelMarks::Step step_of(Switcher::Choice choice, bool has_twin) {
-  using enum ChannelMarks::Step;
-  if (choice.verdict == kJoins) return kJoin;
-  if (has_twin && choice.joins_twins()) return kCountAfresh;
-  return choice.verdict == kGoesOn || choice.verdict == kRenews ? kGoOn : kCut;
-}
+/// The words of more would not fit in a datagram.
+constexpr size_t kMostLanesTold = 3;
 
 Event receipt_for(const Turn& turn, const std::string& from, const Frame& frame, bool is_exact) {
   // An edge that starts in the middle of a turn has missed no cut.
@@ -78,10 +74,10 @@ void ChannelOutputs::set_outputs(const std::vector<StreamUrl>& outputs, ViewerSe
   // Viewers and the record go by the deadline itself.
   std::vector<Duration> shifts{0s};
   std::ranges::transform(outputs, std::back_inserter(shifts), &StreamUrl::shift);
-  const std::map<Duration, Lane> old = std::exchange(lanes_, {});
+  const std::map<Duration, ChannelLane> old = std::exchange(lanes_, {});
   for (const Duration shift : shifts) {
     const auto kept = old.contains(shift) ? old.find(shift) : old.begin();
-    Lane& lane = lanes_[shift] = kept != old.end() ? kept->second : Lane{};
+    ChannelLane& lane = lanes_[shift] = kept != old.end() ? kept->second : ChannelLane{};
     lane.switcher.set_schedule(turns_);
   }
   take_over();
@@ -159,25 +155,28 @@ void ChannelOutputs::foresee(const std::string& feed, Duration shift, const Fram
   lane->second.switcher.foresee(feed, frame);
 }
 
+void ChannelOutputs::note_pause(const std::string& feed, Duration shift, LocalTime due) {
+  if (feed == this->feed()) outputs_.expect_frame(shift, due);
+}
+
 bool ChannelOutputs::write(const std::string& feed, Release release) {
   const std::scoped_lock lock(mutex_);
   const auto lane = lanes_.find(release.shift);
   if (lane == lanes_.end()) return true;
-  auto& [switcher, numbering, marks] = lane->second;
+  const Switcher& switcher = lane->second.switcher;
   const FramePtr frame = release.frame;
   const std::string from = switcher.turn().feed;
   const bool is_known = freshness_.covers(*frame, release.due - release.shift);
-  const Switcher::Choice choice =
-      is_known ? switcher.choose(feed, *frame) : Switcher::Choice{kUnsure};
+  auto [choice, numbered, marked] =
+      is_known ? lane->second.offer(feed, *frame, release.due, has_twin_ ? &twins_ : nullptr,
+                                    viewers_ && release.shift == 0s)
+               : ChannelLane::Outcome{{kUnsure}};
   if (choice.passes()) {
-    release.frame =
-        std::make_shared<Frame>(numbering.renumber(*frame, switcher.turn(), choice, has_twin_));
+    release.lacks_numbers = !numbered;
+    if (numbered) release.frame = std::make_shared<Frame>(*std::move(numbered));
     outputs_.write(release);
-    if (viewers_ && release.shift == 0s) {
-      viewers_->publish(std::make_shared<Frame>(
-                            marks.remark(*frame, switcher.turn(), step_of(choice, has_twin_))),
-                        release.due);
-    }
+    if (viewers_ && marked)
+      viewers_->publish(std::make_shared<Frame>(*std::move(marked)), release.due);
     given_.push_front({feed, frame->number, frame->capture});
     if (given_.size() > kMaxUnreadDeliveries) given_.pop_back();
     given_at_ = release.due;
@@ -221,8 +220,9 @@ void ChannelOutputs::take_deliveries(const std::string& feed, std::vector<Output
   const std::scoped_lock lock(mutex_);
   share_out_deliveries();
   Unread unread = std::exchange(unread_[feed], {});
-  // A feed that only waits for its turn has no decoder to be dark.
-  if (all.empty() && has_outputs_ && (!unread.withheld.empty() || unread.by_output.empty()))
+  // A feed that only waits for its turn has no decoder to be dark. A taker's is not the site's.
+  if (std::ranges::count(all, "", &OutputDeliveries::site) == 0 && has_outputs_ &&
+      (!unread.withheld.empty() || unread.by_output.empty()))
     all.push_back({std::string(kStandingBy), std::move(unread.withheld)});
   for (auto& [name, output] : unread.by_output) all.push_back(std::move(output));
 }
@@ -233,18 +233,22 @@ std::vector<std::pair<std::string, Event>> ChannelOutputs::take_receipts() {
 }
 
 std::optional<std::string> ChannelOutputs::trouble() const {
+  return has_twin_ ? twins_.trouble() : std::nullopt;
+}
+
+std::optional<Bytes> ChannelOutputs::talk_to_twins(LocalTime now,
+                                                   const std::map<std::string, Bytes>& notes) {
+  if (!has_twin_ || (notes.empty() && !twins_.is_time_to_speak(now))) return std::nullopt;
   const std::scoped_lock lock(mutex_);
+  for (const auto& [twin, note] : notes) twins_.hear(now, twin, note);
+  if (!twins_.is_time_to_speak(now)) return std::nullopt;
+  ChannelWords words;
+  const ChannelLane& at_deadline = lanes_.at(0s);
+  at_deadline.tell(now, words);
   for (const auto& [shift, lane] : lanes_) {
-    const bool may_differ =
-        lane.numbering.leads().may_differ_from_twin || lane.marks.leads().may_differ_from_twin;
-    if (!has_twin_ || !may_differ) continue;
-    return fmt::format(
-        "the channel missed a cut, so its RTP or HLS numbers may not be its twin's; to join them "
-        "again, "
-        "run `lockstep switch` to {} for this site",
-        lane.numbering.leads().turn.feed);
+    if (shift != 0s && words.numbers.size() < kMostLanesTold) lane.tell(now, words);
   }
-  return std::nullopt;
+  return twins_.speak(now, words, at_deadline.has_frames(now));
 }
 
 ChannelOutputs::Memory ChannelOutputs::memory() const {

@@ -7,9 +7,8 @@
 #include <map>
 
 #include "app/viewers/viewer_server.h"
+#include "core/channel/lane.h"
 #include "core/control/notice.h"
-#include "core/egress/channel_numbering.h"
-#include "core/hls/channel_marks.h"
 #include "os/io/outputs.h"
 #include "os/net/baton.h"
 #include "os/net/inheriting_mutex.h"
@@ -33,6 +32,8 @@ class ChannelOutputs {
   [[nodiscard]] std::vector<Duration> shifts() const;
 
   void foresee(const std::string& feed, Duration shift, const Frame& frame);
+  /// As in FrameOutput.
+  void note_pause(const std::string& feed, Duration shift, LocalTime due);
   /// Returns false if the schedule is too old to say whether the frame is the channel's.
   bool write(const std::string& feed, Release release);
   [[nodiscard]] Duration write_time(const Frame& frame) const { return outputs_.write_time(frame); }
@@ -45,6 +46,8 @@ class ChannelOutputs {
   [[nodiscard]] std::string feed() const;
   [[nodiscard]] std::vector<OutputStatus> status() const { return outputs_.status(); }
   [[nodiscard]] std::optional<std::string> trouble() const;
+  /// Takes its twins' notes, by sender, and returns its own if one is due.
+  std::optional<Bytes> talk_to_twins(LocalTime now, const std::map<std::string, Bytes>& notes);
 
   /// What outlasts a restart.
   struct Memory {
@@ -64,12 +67,6 @@ class ChannelOutputs {
   void hand_over(const std::function<bool(const std::string& feed, Duration shift)>& has_more);
 
  private:
-  /// Outputs that leave at different times pass the cut at different times.
-  struct Lane {
-    Switcher switcher;
-    ChannelNumbering numbering;
-    ChannelMarks marks;
-  };
   struct Given {
     std::string feed;
     FrameNumber number = 0;
@@ -92,7 +89,8 @@ class ChannelOutputs {
   bool has_twin_ = false;
   std::vector<Turn> turns_;
   Freshness freshness_;
-  std::map<Duration, Lane> lanes_;
+  std::map<Duration, ChannelLane> lanes_;
+  TwinTalk twins_;
   Baton next_baton_;
   bool has_taken_over_ = false;
   /// The latest frames that the outputs have had, newest first.

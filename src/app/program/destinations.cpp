@@ -161,6 +161,16 @@ void Destinations::note_stall(Duration shift, Cause cause) {
   if (viewers_feed_ && shift == 0s) viewers_feed_->note_stall(cause);
 }
 
+void Destinations::note_pause(Duration shift, LocalTime due) {
+  outputs_.expect_frame(shift, due);
+  if (channel_ != nullptr) channel_->note_pause(feed_, shift, due);
+}
+
+// It shows a channel that no keyframe lies between a right's start and its first frame.
+void Destinations::note_barred(Duration shift, const Frame& frame) {
+  if (channel_ != nullptr) channel_->foresee(feed_, shift, frame);
+}
+
 bool Destinations::output(const Cue& cue) {
   const auto& [frame, due, latest, shift] = cue;
   const std::scoped_lock lock(writing_);

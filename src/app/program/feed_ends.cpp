@@ -2,6 +2,7 @@
 
 #include "core/base/host_name.h"
 #include "core/control/schedule.h"
+#include "core/host/twin_notes.h"
 #include "os/net/os_clock.h"
 #include "os/net/scheduling.h"
 
@@ -134,6 +135,8 @@ void FeedEnds::run_channel(Host& host, const Config& config) {
   if (const auto facts = scheduled_.follow(host.control().decisions(), edge, date))
     channel_.set_schedule(schedule_of(*facts, edge, host.listed_feeds(), config.channel.feed));
   channel_.set_freshness(host.control().freshness(now));
+  if (std::optional<Bytes> note = channel_.talk_to_twins(now, host.twin_notes().take()))
+    host.twin_notes().send(now, site_id(config.node.site.value_or("")), *std::move(note));
   for (auto& [feed, receipt] : channel_.take_receipts()) {
     if (Node* node = host.feed(feed)) node->observe(receipt);
     log_.report(std::move(receipt));

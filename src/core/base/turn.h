@@ -7,6 +7,9 @@
 
 namespace lockstep {
 
+/// A host that does not know a turn's numbers gives its twin so long to tell them.
+inline constexpr Duration kWaitForTwin = 1s;
+
 /// A feed's turn on a site's channel, which is the set of its outputs that change feed. It begins
 /// with the feed's first keyframe that is captured at or after `at`, and ends when the next begins.
 struct Turn {

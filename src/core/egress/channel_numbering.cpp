@@ -2,19 +2,37 @@
 
 #include "core/base/message.h"
 #include "core/base/random.h"
+#include "core/egress/rtp_numbering.h"
 #include "core/marks/marks.h"
 
 namespace lockstep {
 namespace {
 
 using enum Switcher::Verdict;
+using enum ChannelNumbering::Standing;
 
-/// A receiver takes a jump of half the circle for a step back.
-constexpr std::uint16_t kLongestJump = 30'000;
-constexpr int kMostJumps = 1 + (UINT16_MAX / kLongestJump);
+/// A long leap stops at thirds of the circle, so that twins which set out apart land alike.
+constexpr int kThird = 21'846;
+/// A twin has so many frames' time to hear of an anchor.
+constexpr FrameNumber kNoticeOfAnchor = 120;
 
-std::uint16_t jump_towards_zero(std::uint64_t lead) {
-  return std::min(static_cast<std::uint16_t>(-lead), kLongestJump);
+/// Returns what is left of `distance` after one jump. A receiver sees only the low 16 bits.
+std::uint64_t after_jump(std::uint64_t distance) {
+  const int seen = static_cast<std::uint16_t>(distance);
+  return seen <= kLongestRtpJump ? 0 : distance - 1 - ((seen - 1) % kThird);
+}
+
+std::int64_t apart(std::uint64_t from, std::uint64_t to) {
+  return static_cast<std::int64_t>(to - from);
+}
+
+/// To `goal`, or if that lies behind, to the next count with its low 16 bits.
+std::uint64_t way_forward(std::uint64_t from, std::uint64_t goal) {
+  return apart(from, goal) >= 0 ? goal - from : static_cast<std::uint16_t>(goal - from);
+}
+
+std::uint64_t further(std::uint64_t one, std::uint64_t other) {
+  return apart(one, other) > 0 ? other : one;
 }
 
 std::uint32_t stamp_of(UtcTime date) {
@@ -26,36 +44,135 @@ std::uint32_t stamp_of(UtcTime date) {
 
 }  // namespace
 
-void ChannelNumbering::begin_turn(const Frame& frame, const Turn& turn, Switcher::Choice choice,
-                                  bool has_twin) {
-  if (!end_) {
-    if (leads_.turn.is_part_of(turn)) return;
-    leads_ = {};
-    leads_.may_differ_from_twin = has_twin && !choice.follows_pause;
-    return;
-  }
-  const bool is_fresh = choice.joins_twins();
-  leads_.may_differ_from_twin =
-      has_twin && !is_fresh && (leads_.may_differ_from_twin || !choice.follows_last);
-  // A turn can be over before twins have come together.
-  seeks_feeds_count_ = has_twin && (is_fresh || !choice.follows_last || jumps_left_ > 0);
-  jumps_left_ = seeks_feeds_count_ ? kMostJumps : 0;
-  if (choice.verdict == kRenews) return;
-  leads_.whole = end_->whole - frame.first_datagram;
-  leads_.paced = end_->paced - (frame.first_packet / kRtpPackets);
+ChannelNumbering::Standing ChannelNumbering::standing() const {
+  if (wait_ > 0s) return end_ ? kWaits : kWaitsWithNothing;
+  if (leads_.may_differ_from_twin) return kGuessed;
+  return is_by_agreement_ ? kAgreed : kSure;
 }
 
-Frame ChannelNumbering::renumber(Frame frame, const Turn& turn, Switcher::Choice choice,
-                                 bool has_twin) {
-  if (choice.verdict != kGoesOn) begin_turn(frame, turn, choice, has_twin);
-  if (!leads_.turn.is_part_of(turn)) leads_.turn = {turn.at, turn.feed};
-  if (seeks_feeds_count_) {
-    jumps_left_ = std::max(jumps_left_ - 1, 0);
-    leads_.whole += jump_towards_zero(leads_.whole);
-    leads_.paced += jump_towards_zero(leads_.paced);
+ChannelNumbering::Leads ChannelNumbering::leads() const {
+  // Those that it holds while it waits may be just short of the twin's, which is the worst guess.
+  return wait_ > 0s ? Leads{.turn = leads_.turn, .may_differ_from_twin = true} : leads_;
+}
+
+ChannelNumbering::Word ChannelNumbering::word(bool is_idle) const {
+  return {.turn = turn_.feed.empty() ? leads_.turn : turn_,
+          .standing = standing(),
+          .leads = {leads_.whole, leads_.paced},
+          .anchor = anchor_,
+          .is_idle = is_idle,
+          .end = is_idle ? end_ : std::nullopt};
+}
+
+bool ChannelNumbering::learn_end(std::span<const Word> words) {
+  const auto has_stopped = [&](const Word& word) { return word.is_idle && word.turn.is(turn_); };
+  if (!end_ || words.empty() || !std::ranges::all_of(words, has_stopped)) return false;
+  for (const Word& word : words) {
+    if (word.end)
+      end_ = {further(end_->whole, word.end->whole), further(end_->paced, word.end->paced)};
   }
-  frame.first_datagram += leads_.whole;
-  frame.first_packet += leads_.paced * kRtpPackets;
+  return true;
+}
+
+void ChannelNumbering::aim_at(Counts leads) {
+  if (end_) {
+    const Counts used{leads_.whole - short_by_.whole, leads_.paced - short_by_.paced};
+    short_by_ = {way_forward(used.whole, leads.whole), way_forward(used.paced, leads.paced)};
+    leads = {used.whole + short_by_.whole, used.paced + short_by_.paced};
+  }
+  leads_.whole = leads.whole;
+  leads_.paced = leads.paced;
+}
+
+void ChannelNumbering::begin_turn(const Frame& frame, const Turn& turn, Switcher::Choice choice,
+                                  const Twins& twins) {
+  if (!end_ && leads_.turn.is_part_of(turn)) return;
+  // A turn can be over before twins have come together.
+  const bool was_settled = wait_ <= 0s && short_by_.whole == 0 && short_by_.paced == 0;
+  const bool is_fresh = choice.joins_twins();
+  const bool has_agreed = !is_fresh && was_settled && choice.verdict == kCutsIn &&
+                          !choice.follows_last && learn_end(twins.words);
+  if (!end_) {
+    leads_ = {};
+  } else if (choice.verdict != kRenews) {
+    leads_.whole = end_->whole - frame.first_datagram;
+    leads_.paced = end_->paced - (frame.first_packet / kRtpPackets);
+    short_by_ = {};
+  }
+  if (choice.follows_pause) anchor_.reset();
+  if (anchor_ && choice.verdict != kRenews)
+    anchor_ = {frame.timeline, 0, stamp_of(frame.capture_utc) + ahead_of_date_ - frame.stamp};
+
+  wait_ = 0s;
+  is_by_agreement_ = !is_fresh && (is_by_agreement_ || has_agreed);
+  leads_.may_differ_from_twin &= twins.exist;
+  if (!twins.exist || has_agreed || (end_ && was_settled && choice.follows_last && !is_fresh))
+    return;
+  leads_.may_differ_from_twin = !is_fresh;
+  const bool is_answered =
+      std::ranges::any_of(twins.words, [&](const Word& word) { return word.turn.is(turn); });
+  if (!is_fresh && (twins.may_answer || is_answered)) {
+    wait_ = kWaitForTwin;
+  } else {
+    aim_at({});
+  }
+}
+
+void ChannelNumbering::follow(const Word& word) {
+  const Counts furthest{further(leads_.whole, word.leads.whole),
+                        further(leads_.paced, word.leads.paced)};
+  const auto seem_alike = [](std::uint64_t one, std::uint64_t other) {
+    return static_cast<std::uint16_t>(one - other) == 0;
+  };
+  // FEC goes by the whole count, so twins agree on that too, though no header shows it.
+  if (word.standing > standing()) {
+    aim_at(word.leads);
+  } else if (word.standing == standing() || (seem_alike(leads_.whole, word.leads.whole) &&
+                                             seem_alike(leads_.paced, word.leads.paced))) {
+    aim_at(furthest);
+  }
+  is_by_agreement_ = std::max(word.standing, standing()) < kSure;
+  leads_.may_differ_from_twin = false;
+  wait_ = 0s;
+}
+
+std::uint32_t ChannelNumbering::stamp_for(const Frame& frame, std::span<const Word> words) {
+  const std::uint32_t by_date = stamp_of(frame.capture_utc);
+  if (anchor_ && anchor_->timeline != frame.timeline) anchor_.reset();
+  for (const Word& word : words) {
+    if (!word.turn.is(turn_)) continue;
+    if (!anchor_) anchor_ = {frame.timeline, frame.number + kNoticeOfAnchor, by_date - frame.stamp};
+    const std::optional<Anchor>& its = word.anchor;
+    if (its && its->timeline == frame.timeline &&
+        std::tie(its->from, its->lead) < std::tie(anchor_->from, anchor_->lead))
+      anchor_ = its;
+  }
+  const std::uint32_t stamp =
+      anchor_ && frame.number >= anchor_->from ? frame.stamp + anchor_->lead : by_date;
+  ahead_of_date_ = stamp - by_date;
+  return stamp;
+}
+
+std::optional<Frame> ChannelNumbering::renumber(Frame frame, const Turn& turn,
+                                                Switcher::Choice choice, const Twins& twins) {
+  if (choice.verdict != kGoesOn) begin_turn(frame, turn, choice, twins);
+  turn_ = {turn.at, turn.feed};
+  if (!leads_.turn.is_part_of(turn)) leads_.turn = turn_;
+  for (const Standing standing : {kSure, kAgreed, kGuessed, kWaits, kWaitsWithNothing}) {
+    for (const Word& word : twins.words) {
+      if (word.standing == standing && word.turn.is(turn)) follow(word);
+    }
+  }
+  frame.stamp = stamp_for(frame, twins.words);
+  if (wait_ > 0s) {
+    wait_ -= std::max(frame.traits.span, kSameMoment);
+    if (wait_ > 0s) return std::nullopt;
+    aim_at({});
+  }
+
+  short_by_ = {after_jump(short_by_.whole), after_jump(short_by_.paced)};
+  frame.first_datagram += leads_.whole - short_by_.whole;
+  frame.first_packet += (leads_.paced - short_by_.paced) * kRtpPackets;
   const size_t packets = frame.bytes.size() * kRtpPackets / kRtpPayloadBytes;
   end_ = {frame.first_datagram + datagrams_for(frame.bytes.size()),
           (frame.first_packet + packets + kRtpPackets - 1) / kRtpPackets};
@@ -63,7 +180,6 @@ Frame ChannelNumbering::renumber(Frame frame, const Turn& turn, Switcher::Choice
   // By this, an output that restarts knows whether it goes on with the same count.
   frame.timeline = static_cast<TimelineId>(static_cast<std::uint64_t>(frame.timeline) ^
                                            mix(leads_.turn.at.time_since_epoch().count()));
-  frame.stamp = stamp_of(frame.capture_utc);
   if (std::optional<Marks> marks = marks_of(frame); marks && marks->pace) {
     marks->pace->stamp = frame.stamp;
     frame.marks = encode_body(*marks);

@@ -147,9 +147,7 @@ Duration Pacer::time_of(std::int64_t packets) const {
                       (Marks::Pace::kUnitsInTick * ts::kTicksPerSecond));
 }
 
-LocalTime Pacer::next_wake() const {
-  return std::max(end_of_wait(), grace_ends_);
-}
+LocalTime Pacer::next_wake() const { return std::max(end_of_wait(), grace_ends_); }
 
 LocalTime Pacer::end_of_wait() const {
   if (!settings_.fills || pace_.packet_time == 0) {

@@ -38,6 +38,18 @@ void Switcher::set_schedule(const std::vector<Turn>& turns) {
   }
 }
 
+const Turn* Switcher::next_turn() const {
+  const auto next =
+      std::ranges::upper_bound(slots_, on_.at, {}, [](const Slot& one) { return one.turn.at; });
+  return next != slots_.end() && !on_.feed.empty() ? &next->turn : nullptr;
+}
+
+void Switcher::set_date_lead(const Turn& turn, Duration lead) {
+  for (Slot& slot : slots_) {
+    if (slot.turn.is(turn)) slot.date_lead = lead;
+  }
+}
+
 void Switcher::foresee(const std::string& feed, const Frame& frame) {
   const Seen seen = seen_of(frame);
   auto& ahead = ahead_[feed];
@@ -106,10 +118,11 @@ Switcher::Verdict Switcher::judge_start(const Slot& slot, const Frame& frame) co
 
 Switcher::Verdict Switcher::judge_end(Slots::const_iterator slot, const Seen& frame) const {
   if (frame.capture >= slot->turn.until) return Verdict::kNotItsTurn;
-  // Two feeds' clocks differ a little, so frames that are nearer could leave in either order.
-  const UtcTime gone = frame.capture + frame.latency + kSameMoment;
   Verdict verdict = Verdict::kGoesOn;
-  for (auto next = std::next(slot); next != slots_.end() && next->turn.at < gone; ++next) {
+  for (auto next = std::next(slot); next != slots_.end(); ++next) {
+    // Two feeds' clocks differ a little, so frames that are nearer could leave in either order.
+    const UtcTime gone = frame.capture + frame.latency + kSameMoment + next->date_lead;
+    if (next->turn.at >= gone) break;
     const bool is_same_feed = next->turn.feed == slot->turn.feed;
     if (is_same_feed || next->turn.until <= next->turn.at) {
       if ((is_same_feed && next->has_begun_by(frame)) || frame.capture >= next->turn.until)
@@ -158,11 +171,11 @@ Switcher::Choice Switcher::enter(Slots::const_iterator on, Slots::const_iterator
   while (!follows_break() && std::prev(earliest) != on && never_began(std::prev(earliest)))
     --earliest;
   const bool follows_pause = follows_break();
+  const bool is_first = slot->first && slot->first->number == frame.number;
   if (on != slots_.end() && std::next(on) == slot && is_same_feed &&
       on->turn.until >= slot->turn.at)
-    return {Verdict::kRenews, false, follows_pause};
-  if (!slot->first || slot->first->number != frame.number)
-    return {Verdict::kJoins, false, follows_pause};
+    return {Verdict::kRenews, false, follows_pause, !is_first};
+  if (!is_first) return {Verdict::kJoins, false, follows_pause};
   const bool follows_last =
       on != slots_.end() && std::next(on) == earliest && has_given_last_of(on);
   return {Verdict::kCutsIn, follows_last, follows_pause};

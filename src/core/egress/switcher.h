@@ -39,6 +39,8 @@ class Switcher {
     bool follows_last = false;
     /// Of a turn's first frame here: by the schedule, the turn before it broke off.
     bool follows_pause = false;
+    /// Of a renewal: other sites may have made it sooner.
+    bool is_late = false;
 
     [[nodiscard]] bool passes() const { return verdict >= Verdict::kGoesOn; }
     /// Twins leave their own pasts behind here, so that any which had come to differ agree again.
@@ -55,6 +57,10 @@ class Switcher {
   Choice choose(const std::string& feed, const Frame& frame);
   /// That of the last frame which passed. Before any, its feed is empty.
   [[nodiscard]] const Turn& turn() const { return on_; }
+  /// The one after that in the schedule, or null.
+  [[nodiscard]] const Turn* next_turn() const;
+  /// That turn's feed is dated so far ahead of the one before it, which must end so much sooner.
+  void set_date_lead(const Turn& turn, Duration lead);
 
   struct Seen {
     Epoch epoch = 0;
@@ -84,6 +90,7 @@ class Switcher {
     /// That frame, if nothing is missing between the turn's time and it.
     std::optional<Seen> first;
     bool has_hole = false;
+    Duration date_lead{};
 
     [[nodiscard]] bool has_begun_by(const Seen& frame) const {
       return first && (frame.number == first->number || frame.capture > first->capture);

@@ -73,7 +73,7 @@ struct Site {
       if (choice.verdict == Switcher::Verdict::kUnsure) unsure.insert(index);
       if (choice.verdict == Switcher::Verdict::kCutsIn) cuts.push_back(index);
       if (!choice.passes()) continue;
-      const Frame out = numbering.renumber(frame, switcher.turn(), choice, has_twin);
+      const Frame out = numbering.renumber(frame, switcher.turn(), choice, {has_twin}).value();
       EXPECT_EQ(out.bytes, frame.bytes);
       whole[index] = cutter.headers(out);
       for (const auto& datagram : pacer.cut(out, LocalTime{due_date(frame) - kStart}))
@@ -261,16 +261,6 @@ TEST(Switcher, ATwinThatMissedACutSaysSoAndASwitchToTheSameFeedJoinsThem) {
   EXPECT_EQ(*late.whole.rbegin(), *steady.whole.rbegin());
   EXPECT_EQ(*late.paced.rbegin(), *steady.paced.rbegin());
   EXPECT_LT(longest_step(steady), 32'768);
-}
-
-// An open bug: only its twin could tell it the numbers. tests/cases/open.txt runs this.
-TEST(Switcher, DISABLED_ATwinThatWasDownAtACutSendsTheSameHeaders) {
-  const Offers all = two_feeds();
-  Site steady(there_and_back());
-  steady.play(all);
-  Site late(there_and_back());
-  late.play(all, [&](size_t index) { return index < steady.cuts[0] + 100; });
-  EXPECT_EQ(*late.whole.rbegin(), *steady.whole.rbegin());
 }
 
 TEST(Switcher, ABlackoutHoldsEvenIfTheOtherFeedNeverComes) {

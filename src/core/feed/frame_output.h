@@ -42,6 +42,10 @@ class FrameOutput {
 
   /// The outputs that leave at `shift` have run dry, or their reason has changed.
   virtual void note_stall(Duration /*shift*/, Cause /*cause*/) {}
+  /// The next frame is in hand and follows on, but is not `due` for a while.
+  virtual void note_pause(Duration /*shift*/, LocalTime /*due*/) {}
+  /// It is not cued, since the edge has no right to it.
+  virtual void note_barred(Duration /*shift*/, const Frame& /*frame*/) {}
 
   /// The distinct non-zero offsets of the outputs. Every frame is cued for each.
   [[nodiscard]] virtual std::span<const Duration> shifts() const { return {}; }

@@ -37,21 +37,66 @@ void ChannelMarks::cut(const Frame& frame, const Marks& marks, std::optional<Utc
   leads_.discontinuities = next.discontinuities - marks.discontinuities;
 }
 
-Frame ChannelMarks::remark(Frame frame, const Turn& turn, Step step) {
+bool ChannelMarks::begin_turn(const Frame& frame, const Marks& marks, Step step,
+                              const Twins& twins) {
+  const bool is_exact = step == Step::kCountAfresh || (step == Step::kCut && last_);
+  const auto told =
+      std::ranges::find_if(twins.words, [&](const Leads& its) { return its.turn.is(turn_); });
+  const bool is_told = !is_exact && told != twins.words.end();
+  wait_ -= std::max(frame.traits.span, kSameMoment);
+  if (!is_exact && !is_told && twins.may_answer && wait_ > 0s) return false;
+
+  // A count from today's date would be above the twin's, and make that one leap.
+  const bool runs_on = is_told || (last_ && (step == Step::kCut || step == Step::kJoin));
+  if (step != Step::kCut) leads_.may_differ_from_twin = !is_exact;
+  cut(frame, marks, runs_on ? std::nullopt : std::optional(frame.capture_utc));
+  if (is_told && !last_) leads_ = *told;
+  return true;
+}
+
+// No count may step back, so the higher stands.
+void ChannelMarks::follow(const Leads& its) {
+  leads_.may_differ_from_twin = false;
+  if (static_cast<std::int32_t>(its.discontinuities - leads_.discontinuities) > 0)
+    leads_.discontinuities = its.discontinuities;
+  if (static_cast<std::int32_t>(its.segments - leads_.segments) <= 0) return;
+  leads_.segments = its.segments;
+  leads_.first = its.first;
+  leads_.previous = its.previous;
+  // After a hole longer than any part, the packager takes no part beside it for whole.
+  number_lead_ += Marks::kUncounted;
+}
+
+std::optional<ChannelMarks::Leads> ChannelMarks::word() const {
+  if (leads_.turn.feed.empty() || awaited_) return std::nullopt;
+  Leads word = leads_;
+  if (!turn_.feed.empty()) word.turn = turn_;
+  return word;
+}
+
+std::optional<Frame> ChannelMarks::remark(Frame frame, const Turn& turn, Step step,
+                                          const Twins& twins) {
   Marks marks = marks_of(frame).value_or(Marks{});
   const bool is_new =
       last_ ? step != Step::kGoOn && !leads_.turn.is(turn) : !leads_.turn.is_part_of(turn);
   if (is_new && !last_ && turn.at == UtcTime{}) {
     // The channel's first feed has had no cut, so edges agree on its counts whenever they start.
     leads_ = {};
-  } else if (is_new) {
-    const bool runs_on = last_ && step != Step::kCountAfresh;
-    if (step != Step::kCut) leads_.may_differ_from_twin = step == Step::kJoin;
-    cut(frame, marks, runs_on ? std::nullopt : std::optional(frame.capture_utc));
+  } else if (is_new && !(awaited_ && turn_.is(turn))) {
+    awaited_ = step;
+    wait_ = kWaitForTwin;
+  }
+  turn_ = turn;
+  if (awaited_) {
+    if (!begin_turn(frame, marks, *awaited_, twins)) return std::nullopt;
+    awaited_.reset();
     frame.traits.discontinuity = true;
     marks.skip = Marks::Skip::kNone;
   }
   if (!leads_.turn.is_part_of(turn)) leads_.turn = turn;
+  for (const Leads& its : twins.words) {
+    if (its.turn.is(turn)) follow(its);
+  }
 
   // Twins that have come to count differently must not give one name to two contents.
   const auto variant = static_cast<std::uint32_t>(mix(leads_.segments));

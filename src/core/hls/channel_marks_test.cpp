@@ -12,7 +12,7 @@ using Step = ChannelMarks::Step;
 
 struct ChannelOrigin {
   void add(const Frame& frame, const Turn& turn, Step step = Step::kGoOn) {
-    packager.add(marks.remark(frame, turn, step));
+    packager.add(marks.remark(frame, turn, step).value());
   }
   [[nodiscard]] const Playlist& playlist() const { return packager.playlist(); }
 

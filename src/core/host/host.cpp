@@ -237,6 +237,8 @@ std::vector<Parcel> Host::take_parcels(std::string_view feed) {
   return taken;
 }
 
+TwinNotes& Host::twin_notes() { return state_->twin_notes_; }
+
 const AttendanceSheet& Host::check_in(LocalTime now) {
   State& state = *state_;
   if (state.has_handed_over_) return state.attendance_.sheet();

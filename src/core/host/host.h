@@ -17,6 +17,7 @@
 namespace lockstep {
 
 struct AttendanceSheet;
+class TwinNotes;
 
 /// The world around a host: the program, or the simulator.
 class Platform : public DatagramSink, public EventSink {
@@ -133,6 +134,7 @@ class Host {
 
   Links& links();
   Control& control();
+  TwinNotes& twin_notes();
 
  private:
   class State;

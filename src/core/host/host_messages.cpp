@@ -129,6 +129,8 @@ void Host::State::handle_host_message(LocalTime now, LocalTime arrived, const Pe
     case HostMessage::kCheckInAnswer:
     case HostMessage::kCheckIns:
       return attendance_.handle_message(now, arrived, from, message);
+    case HostMessage::kTwinNote:
+      return handle_twin_note(now, from, message);
     case HostMessage::kBundle:
       return;
   }
@@ -176,6 +178,11 @@ void Host::State::handle_parcel(LocalTime now, const Peer& from, Parcel parcel) 
                                       : peer->id == parcel.edge && from.role() == Role::kSource;
     if (is_next) links_.send(now, peer->id, encode_message(HostMessage::kParcel, parcel));
   }
+}
+
+void Host::State::handle_twin_note(LocalTime now, const Peer& from, ByteView message) {
+  if (may_answer(now, from))
+    twin_notes_.handle_message(now, from, message, *policy_for({}).membership);
 }
 
 void Host::State::tell_dates(LocalTime now, const Peer& edge) {

@@ -13,6 +13,7 @@
 #include "core/host/reception.h"
 #include "core/host/saved_clocks.h"
 #include "core/host/source_date.h"
+#include "core/host/twin_notes.h"
 #include "core/node/feed_handover.h"
 
 namespace lockstep {
@@ -54,6 +55,7 @@ class Host::State final : LinkListener, EventSink {
   void handle_introduction(LocalTime now, const Peer& from, const Introduction& introduction);
   void handle_hello(LocalTime now, const Peer& from, const Hello& hello);
   void handle_parcel(LocalTime now, const Peer& from, Parcel parcel);
+  void handle_twin_note(LocalTime now, const Peer& from, ByteView message);
 
   bool may_answer(LocalTime now, const Peer& peer) {
     return answers_.try_emplace(peer.id, 10ms, 2 * kMaxFeeds).first->second.allow(now);
@@ -113,6 +115,7 @@ class Host::State final : LinkListener, EventSink {
   SavedClocks clocks_;
   Hellos hellos_;
   Attendance attendance_{links_};
+  TwinNotes twin_notes_{links_};
   FeedDates dates_;
   SourceDate source_date_{platform_};
   ProcessorLoad processor_;

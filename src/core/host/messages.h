@@ -52,6 +52,8 @@ enum class HostMessage : std::uint8_t {
   kCheckInAnswer,
   /// A list of PassedCheckIn, on its way to the sources.
   kCheckIns,
+  /// A signed TwinNote; see twin_notes.h.
+  kTwinNote,
 };
 
 /// A feed's name in eight bytes.

@@ -41,6 +41,8 @@ struct Release {
   LocalTime latest = kNever;
   /// Those that have a right to the frame. An output that names any other site is not given it.
   std::vector<std::string_view> sites;
+  /// Its channel waits to hear a twin's RTP numbers, so outputs that need those skip it.
+  bool lacks_numbers = false;
 };
 
 /// For a frame whose write ended so long after its time.
@@ -73,9 +75,11 @@ class Outputs {
   /// Sends the frame to unpaced UDP and RTP outputs, in one system call each, and queues it for the
   /// rest, and for any that would keep the caller long.
   void write(const Release& release);
-  /// How long the slowest output that is timed by the write would take over that frame. This alone
-  /// may be called during a write.
+  /// How long the slowest output that is timed by the write would take over that frame. This and
+  /// the next alone may be called during a write.
   [[nodiscard]] Duration write_time(const Frame& frame) const;
+  /// The frame that follows the last at that shift is in hand, and will be `due` after a pause.
+  void expect_frame(Duration shift, LocalTime due);
 
   /// Call it now and then, as it also starts the threads that the host refused before, and finds
   /// those that are stuck.

@@ -1,0 +1,1 @@
+lockstep_module(channel lockstep_egress lockstep_hls)
