@@ -1,6 +1,7 @@
 #include "core/egress/confirmations.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace lockstep {
 namespace {
@@ -18,7 +19,7 @@ void Confirmations::add(LocalTime now, const FrameLabel& frame, Duration holds_f
   // A receiver that calls later is not sent this one.
   const LocalTime lost_at =
       heard_at_ ? now + std::min(holds_for + kTimeToAnswer, kLongestWait) : kLongAgo;
-  sent_.push_back({frame, now, lost_at, played_at});
+  sent_.push_back({frame, now, lost_at, played_at, false, std::exchange(is_next_given_up_, false)});
   // A group need not answer.
   if (heard_at_ == kNever) mark_answered(now);
 }
@@ -44,6 +45,11 @@ void Confirmations::note_receiver(LocalTime now, std::optional<LocalTime> heard_
   heard_at_ = heard_at;
 }
 
+void Confirmations::note_given_up(LocalTime sent_at) {
+  const auto sent = std::ranges::lower_bound(sent_, sent_at, {}, &Sent::at);
+  (sent != sent_.end() ? sent->is_given_up : is_next_given_up_) = true;
+}
+
 void Confirmations::stop_listening() {
   if (heard_at_ && *heard_at_ != kNever) mark_answered(*heard_at_ + kTimeToAnswer);
 }
@@ -53,7 +59,7 @@ void Confirmations::settle(LocalTime now, bool has_ended, std::vector<FrameFate>
   for (; !sent_.empty(); sent_.pop_front()) {
     const Sent& sent = sent_.front();
     if (!has_ended && now < (sent.is_answered ? sent.played_at : sent.lost_at)) return;
-    fates.push_back({sent.frame, sent.is_answered && now >= sent.played_at});
+    fates.push_back({sent.frame, sent.is_answered && !sent.is_given_up && now >= sent.played_at});
   }
 }
 

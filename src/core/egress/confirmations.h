@@ -18,6 +18,8 @@ class Confirmations {
   /// The frame has left, and is of use to a receiver for `holds_for`. Until `played_at`, hanging up
   /// would take it back.
   void add(LocalTime now, const FrameLabel& frame, Duration holds_for, LocalTime played_at);
+  /// Whatever its receivers answer, they lack some of the frame that was leaving at `sent_at`.
+  void note_given_up(LocalTime sent_at);
   /// No answer is read from here on, so the last frames count as answered if a receiver still was.
   void stop_listening();
   /// Moves the frames whose fate is known to `fates`, in order. Once the output `has_ended`, that
@@ -33,6 +35,7 @@ class Confirmations {
     LocalTime lost_at;
     LocalTime played_at;
     bool is_answered = false;
+    bool is_given_up = false;
   };
 
   void mark_answered(LocalTime until);
@@ -40,6 +43,8 @@ class Confirmations {
   std::optional<LocalTime> heard_at_;
   std::optional<FrameNumber> newest_answered_;
   std::deque<Sent> sent_;
+  /// A paced frame may be given up while its last part has yet to leave.
+  bool is_next_given_up_ = false;
 };
 
 }  // namespace lockstep

@@ -7,6 +7,7 @@
 #include <map>
 #include <vector>
 
+#include "core/egress/arrears.h"
 #include "core/ts/packet.h"
 #include "os/io/srt_listener.h"
 #include "os/io/srt_tuning.h"
@@ -19,6 +20,8 @@ namespace {
 constexpr size_t kMostReceivers = 16;
 constexpr Duration kTimeToRead = 30ms;
 constexpr std::int64_t kPacketsToJudge = 200;
+/// libsrt forgets a packet after this or the latency, as if it had been acknowledged.
+constexpr Duration kLeastKept = 1s;
 
 class SrtWriter : public OutputWriter {
  public:
@@ -37,8 +40,10 @@ class SrtWriter : public OutputWriter {
     const Duration late = std::max(local_now() - piece.due, Duration{});
     source_time_ = std::max(source_time_, srt_time_now() - (late / 1us));
     const ByteView bytes = piece.bytes;
-    std::erase_if(receivers_, [&](const SrtSocket& receiver) { return !send_to(receiver, bytes); });
+    const LocalTime now = local_now();
+    std::erase_if(receivers_, [&](const SrtSocket& one) { return !send_to(now, one, bytes); });
     require_connection();
+    if (!receivers_.empty()) hopes_[now] += receivers_.size();
     return bytes.size();
   }
 
@@ -57,10 +62,13 @@ class SrtWriter : public OutputWriter {
       return std::ranges::count(receivers_, one.first, &SrtSocket::id) == 0;
     });
     stamp_holds_for_ = kForever;
+    LocalTime oldest_open = kNever;
     for (SrtSocket& receiver : receivers_) {
       receiver.tend(local_now());
       review(receiver);
+      oldest_open = std::min(oldest_open, sends_[receiver.id()].arrears.oldest());
     }
+    hopes_.erase(hopes_.begin(), hopes_.lower_bound(oldest_open));
     worker_.report_working(describe());
   }
 
@@ -70,11 +78,15 @@ class SrtWriter : public OutputWriter {
 
   LastMile take_last_mile() override { return std::exchange(last_mile_, {}); }
 
+  std::vector<LocalTime> take_given_up() override { return std::exchange(given_up_, {}); }
+
   /// Most receivers throw away what is not yet due when their sender hangs up.
   [[nodiscard]] LocalTime played_out_at() const override {
     Duration latency{};
     for (const SrtSocket& receiver : receivers_) {
-      latency = std::max(latency, receiver.latency(SRTO_PEERLATENCY) + kTimeToRead);
+      const auto sends = sends_.find(receiver.id());
+      const Duration trip = sends != sends_.end() ? sends->second.round_trip.value_or(0s) : 0s;
+      latency = std::max(latency, receiver.latency(SRTO_PEERLATENCY) + trip + kTimeToRead);
     }
     const Duration since_last = (srt_time_now() - source_time_) * 1us;
     return since_last < latency ? local_now() + latency - since_last : kLongAgo;
@@ -92,8 +104,12 @@ class SrtWriter : public OutputWriter {
   }
 
  private:
-  /// Packets sent to a receiver since it was last judged.
+  /// To one receiver.
   struct Sends {
+    Arrears arrears;
+    /// The shortest, since no queue on the way there moves the receiver's clock.
+    std::optional<Duration> round_trip;
+    // Packets, since it was last judged.
     std::int64_t first = 0;
     std::int64_t again = 0;
   };
@@ -116,6 +132,7 @@ class SrtWriter : public OutputWriter {
     stamp_holds_for_ =
         std::min(stamp_holds_for_, sent_ahead_by_.value_or(receiver.latency(SRTO_PEERLATENCY)));
     note_repairs(receiver, since_last);
+    note_given_up(receiver, since_last);
     // libsrt spaces packets by `maxbw`, or by its guess at the rate if that is 0.
     const int unsent = since_last.pktSndBuf - since_last.pktFlightSize;
     const Duration backlog = from_ms(unsent * since_last.usPktSndPeriod / 1000);
@@ -144,11 +161,22 @@ class SrtWriter : public OutputWriter {
           "there, or lower pkt_size",
           receiver.peer().to_string()));
     }
-    sends = {};
+    sends.first = sends.again = 0;
+  }
+
+  void note_given_up(const SrtSocket& receiver, const SRT_TRACEBSTATS& since_last) {
+    Sends& sends = sends_[receiver.id()];
+    if (since_last.pktRecvACK > 0)
+      sends.round_trip = std::min(sends.round_trip.value_or(kForever), from_ms(since_last.msRTT));
+    const size_t open = receiver.unconfirmed_packets();
+    for (const LocalTime sent_at :
+         sends.arrears.review(local_now(), open, since_last.pktRecvNAK > 0)) {
+      if (--hopes_[sent_at] == 0) given_up_.push_back(sent_at);
+    }
   }
 
   /// Returns false if the receiver is gone, or so far behind that its buffer is full.
-  bool send_to(const SrtSocket& receiver, ByteView bytes) {
+  bool send_to(LocalTime now, const SrtSocket& receiver, ByteView bytes) {
     // Live mode promises its receivers one packet for each message.
     const size_t fitting = receiver.payload_bytes() / ts::kPacketBytes * ts::kPacketBytes;
     const size_t message_bytes = std::clamp(fitting, ts::kPacketBytes, url_.datagram_bytes);
@@ -163,6 +191,12 @@ class SrtWriter : public OutputWriter {
     // libsrt refuses a time from before the connection.
     const std::int64_t stamp =
         std::max(source_time_ - (extra / 1us), srt_connection_time(receiver.id()));
+    Sends& sends = sends_[receiver.id()];
+    const Duration latency = receiver.latency(SRTO_PEERLATENCY);
+    const Duration open_for =
+        std::min(latency + sends.round_trip.value_or(0s), std::max(latency, kLeastKept));
+    sends.arrears.add(now, (bytes.size() + message_bytes - 1) / message_bytes,
+                      local_now() + ((stamp - srt_time_now()) * 1us) + open_for);
     while (!bytes.empty()) {
       const std::string_view message = text_of(bytes).substr(0, message_bytes);
       SRT_MSGCTRL control = srt_msgctrl_default;
@@ -189,6 +223,9 @@ class SrtWriter : public OutputWriter {
   std::optional<SrtListener> listener_;
   std::vector<SrtSocket> receivers_;
   std::map<SRTSOCKET, Sends> sends_;
+  /// By when it was sent: how many receivers may yet get each piece, or have it.
+  std::map<LocalTime, size_t> hopes_;
+  std::vector<LocalTime> given_up_;
   /// On libsrt's clock. A receiver releases a packet its latency after this.
   std::int64_t source_time_ = 0;
   Duration stamp_holds_for_ = kForever;

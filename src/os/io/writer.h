@@ -55,6 +55,8 @@ class OutputWriter {
   /// For a writer with a connection: when a receiver last answered, or nothing if there is none.
   /// kNever if it sends to a group, which need not answer.
   [[nodiscard]] virtual std::optional<LocalTime> heard_at() const { return kNever; }
+  /// When each piece was sent that all its receivers have given up since the last call.
+  virtual std::vector<LocalTime> take_given_up() { return {}; }
   /// With the packets since the last call.
   virtual LastMile take_last_mile() { return {}; }
   /// The errno with which the kernel refused some of the bytes that send() took since the last
