@@ -75,6 +75,44 @@ bool bears_on(const AsRunName& name, const Span& span) {
   return day && *day + 48h > span.from && *day - 24h < span.to;
 }
 
+/// A folder's files with their seals, as they were at one moment.
+struct Listing {
+  struct File {
+    fs::path path;
+    std::optional<AsRunSeal> seal;
+  };
+
+  std::vector<File> files;
+  /// By folder.
+  std::map<fs::path, std::optional<RecordHead>> heads;
+  std::string newest_day;
+};
+
+Listing listing_of(const fs::path& folder, const std::set<fs::path>& paths, const Span& span) {
+  Listing listing;
+  listing.heads[head_path(folder).parent_path()];
+  for (const fs::path& path : paths) {
+    const AsRunName name(path);
+    if (parse_utc(name.day)) listing.newest_day = std::max(listing.newest_day, name.day);
+    if (!bears_on(name, span)) continue;
+    if (name.version == 0) {
+      throw std::runtime_error(path.string() + " was written by a newer lockstep; use that one");
+    }
+    listing.files.push_back({path, read_seal(path)});
+    listing.heads[path.parent_path()];
+  }
+  for (auto& [its_folder, head] : listing.heads) head = read_head(its_folder);
+  return listing;
+}
+
+/// A seal may name a file that was begun after the list was made, which would pass for removed.
+Listing steady_listing_of(const fs::path& folder, const Span& span) {
+  for (std::set<fs::path> paths = as_run_files_in(folder);;) {
+    Listing listing = listing_of(folder, paths, span);
+    if (std::exchange(paths, as_run_files_in(folder)) == paths) return listing;
+  }
+}
+
 class FolderReader {
  public:
   FolderReader(const fs::path& folder, Span span, const Trust& trust, const EntryVisitor& visit)
@@ -84,14 +122,13 @@ class FolderReader {
         visit_(visit),
         inheritances_(read_inheritances(folder)) {}
 
-  AsRunReading read(const std::vector<fs::path>& files, const std::string& newest_day) {
-    std::vector<File> all;
+  AsRunReading read(Listing listing) {
+    std::vector<File>& all = listing.files;
     if (trust_.node) known_keys_.push_back(*trust_.node);
     for (const Inheritance& one : inheritances_) note_key(one.signer, one.authority);
-    for (const fs::path& path : files) {
-      const File& file = all.emplace_back(File{path, read_seal(path)});
+    for (const File& file : all) {
       if (file.seal) note_key(file.seal->signer, file.seal->authority);
-      copies_.emplace(path.filename(), file);
+      copies_.emplace(file.path.filename(), file);
     }
     const auto doubtful =
         std::ranges::stable_partition(all, [this](const File& file) { return !is_doubtful(file); });
@@ -104,17 +141,15 @@ class FolderReader {
       if (const auto& seal = file->seal; seal && needs_head(file->path, *seal))
         by_folder[file->path.parent_path()].push_back(&*file);
     }
-    for (const auto& [folder, its_files] : by_folder) check_head(folder, its_files, newest_day);
+    for (const auto& [folder, its_files] : by_folder)
+      check_head(folder, listing.heads.at(folder), its_files, listing.newest_day);
     // With nothing better, the rows come from these.
     if (!has_proven_file_) reading_.proof = std::max(reading_.proof, outside_span_);
     return std::move(reading_);
   }
 
  private:
-  struct File {
-    fs::path path;
-    std::optional<AsRunSeal> seal;
-  };
+  using File = Listing::File;
 
   [[nodiscard]] bool trusts(const PublicKey& authority) const {
     return trust_.authorities.empty() || trust_.authorities.contains(authority);
@@ -291,9 +326,8 @@ class FolderReader {
   }
 
   /// `files` are those that need it.
-  void check_head(const fs::path& folder, const std::vector<const File*>& files,
-                  const std::string& newest_day) {
-    const std::optional<RecordHead> head = read_head(folder);
+  void check_head(const fs::path& folder, const std::optional<RecordHead>& head,
+                  const std::vector<const File*>& files, const std::string& newest_day) {
     const auto is_its_file = [&](const File* file) {
       const Certificate& sealer = file->seal.value().signer;
       const Certificate& signer = head.value().signer;
@@ -361,18 +395,8 @@ std::string_view proof_name(Proof proof) {
 
 AsRunReading read_entries(const fs::path& folder, UtcTime from, UtcTime to, const Trust& trust,
                           const EntryVisitor& visit) {
-  std::vector<fs::path> files;
-  std::string newest_day;
-  for (const fs::path& path : as_run_files_in(folder)) {
-    const AsRunName name(path);
-    if (parse_utc(name.day)) newest_day = std::max(newest_day, name.day);
-    if (!bears_on(name, {from, to})) continue;
-    if (name.version == 0) {
-      throw std::runtime_error(path.string() + " was written by a newer lockstep; use that one");
-    }
-    files.push_back(path);
-  }
-  return FolderReader(folder, {from, to}, trust, visit).read(files, newest_day);
+  Listing listing = steady_listing_of(folder, {from, to});
+  return FolderReader(folder, {from, to}, trust, visit).read(std::move(listing));
 }
 
 std::optional<std::string> feed_of_folder(const fs::path& folder) {
