@@ -65,11 +65,12 @@ std::vector<std::pair<std::string_view, double>> times_of(const Report& report,
   std::vector<std::pair<std::string_view, double>> times{
       {"played_seconds", to_seconds(match_played(account))},
       {"slate_seconds", to_seconds(account.slate)},
-      {"missed_seconds", to_seconds(account.missed)},
+      {"missed_seconds", to_seconds(account.missed - account.missed_slate)},
       {"joining_seconds", to_seconds(account.joining)},
       {"down_by_dates_seconds", to_seconds(account.down_by_dates)}};
   if (const auto length = report.match_length)
-    times.emplace_back("not_owed_seconds", to_seconds(*length - std::min(*length, account.owed)));
+    times.emplace_back("not_owed_seconds", to_seconds(*length - std::min(*length, account.owed) +
+                                                      account.missed_slate));
   times.emplace_back("may_be_apart_seconds", to_seconds(account.apart));
   times.emplace_back("late_seconds", to_seconds(account.late));
   times.emplace_back("standby_seconds", to_seconds(account.standby));

@@ -25,6 +25,12 @@ Spans time_as(const Runs& played, std::string_view cause) {
   return Spans(std::move(spans));
 }
 
+Boots without_late(Boots boots) {
+  for (auto& [id, boot] : boots)
+    std::erase_if(boot.frames.played, [](const Run& run) { return run.cause == kWrittenLate; });
+  return boots;
+}
+
 /// In a split one host of a site may play a slate while another plays the match.
 Spans slate_in(const Runs& played) { return time_as(played, kSlate) - time_as(played, ""); }
 
@@ -244,12 +250,18 @@ Spans Accountant::may_have_played(const HostRecord& host, const Playback& playba
 void Accountant::add_outputs(HostReport& report, const HostRecord& host, const Playback& playback,
                              const Entitlement& entitlement, const Debt& debt,
                              const Span& dates) const {
+  if (host.outputs.empty()) return;
   const Spans slate = slate_in(playback.frames.played);
+  // A frame that one output took late is still a gap at the others.
+  const Runs gaps =
+      time_as(playback.frames.played, kWrittenLate).empty()
+          ? playback.frames.gaps
+          : playback_of(without_late(host.boots), feed_, axis_, air_, entitlement).frames.gaps;
   for (const auto& [name, boots] : host.outputs) {
     const Spans absent = times_without(host, name, axis_);
     // What the edge never had, its output lacks too.
     Playback its{overlay({playback_of(boots, feed_, axis_, air_, entitlement).frames,
-                          {.gaps = outside(playback.frames.gaps, absent)}}),
+                          {.gaps = outside(gaps, absent)}}),
                  outside(playback.stalls, absent)};
     Account account =
         settle(std::move(its), slate, {debt.owed - absent, debt.joining - absent}, dates);
@@ -300,6 +312,7 @@ Account Accountant::settle(Playback playback, const Spans& slate, const Debt& de
                   .slate = ((output & with_pauses(slate) & asked) - late).total(),
                   .late = (late & asked).total(),
                   .apart = (output & air_.apart & asked).total(),
+                  .missed_slate = (missed & air_.slate & asked).total(),
                   .unrecorded_spans = axis_.dates_of(unrecorded)};
   count_played(account, frames.played, dates);
   count_missed(account, frames.gaps, dates);

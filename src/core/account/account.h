@@ -44,6 +44,8 @@ struct Account {
   /// The part of `played` in which two sources may have led at different times, so that their sites
   /// were not in step.
   Duration apart{};
+  /// The part of `missed` in which the source's slate was up.
+  Duration missed_slate{};
   /// The part of `missed` in which the source had no input, and saw no sign that frames were made.
   Duration without_input{};
   /// That time at the pace of all the frames that were played, in this span or not.

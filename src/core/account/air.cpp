@@ -51,6 +51,7 @@ Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
     : unsettled(axis.when(unsettled_dates)),
       published(axis.place(feed.on_air).closed(kSliver)),
       apart(axis.place(feed.apart)),
+      slate(axis.place(feed.slate) - axis.place(feed.without_slate)),
       watched(axis.place(feed.on_air) | axis.place(feed.no_input)),
       led(watched | axis.place(feed.off_air)),
       off_air(axis.place(feed.off_air)),

@@ -25,6 +25,8 @@ struct Air {
   /// By a source's own word.
   Spans published;
   Spans apart;
+  /// No source published anything but its slate.
+  Spans slate;
   /// A source led, and had input or should have had.
   Spans watched;
   /// The same, or off air.

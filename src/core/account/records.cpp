@@ -68,6 +68,7 @@ void FeedRecord::add_from_source(const Entry& entry) {
   const Spell spell = spell_of(entry);
   if (entry.kind == kOnAirEntry) add_piece(on_air, spell);
   if (entry.kind == kOnAirEntry && entry.may_be_apart) add_piece(apart, spell);
+  if (entry.kind == kOnAirEntry) add_piece(entry.subject == kSlate ? slate : without_slate, spell);
   if (entry.kind == kNoInputEntry) add_piece(no_input, spell);
   if (entry.kind == kOffAirEntry) add_piece(off_air, spell);
   if (entry.kind == kRestedEntry) add_piece(rested, spell);

@@ -37,6 +37,9 @@ struct FeedRecord {
 
   Spells on_air;
   Spells apart;
+  // The parts of `on_air`.
+  Spells slate;
+  Spells without_slate;
   Spells no_input;
   Spells off_air;
   Spells rested;

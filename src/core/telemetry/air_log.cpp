@@ -85,9 +85,11 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, const Roll& roll) {
   if (!open_ && leads(status) && (has_frames || roll.is_off_air))
     open_ = {.kind = std::string(kOffAirEntry), .from = date, .to = date, .dating = dating};
   if (!open_) return;
-  if (has_frames && open_->may_be_apart != status.may_be_apart) {
+  const std::string_view subject = is_slate_up(status.input->legs) ? kSlate : "";
+  if (has_frames && (open_->may_be_apart != status.may_be_apart || open_->subject != subject)) {
     begin_next(open_->kind, open_->to);
     open_->may_be_apart = status.may_be_apart;
+    open_->subject = subject;
   }
   const std::uint64_t frames = status.input->frames - std::min(last_frames, status.input->frames);
   grow(date, has_frames ? frames : 0, now - last_at > kLongestPause, silence);
@@ -116,6 +118,7 @@ void AirLog::grow(UtcTime date, std::uint64_t frames, bool was_frozen, std::stri
 void AirLog::begin_next(std::string_view kind, UtcTime from) {
   Entry next{.kind = std::string(kind), .from = from, .to = from, .dating = open_->dating};
   next.may_be_apart = open_->may_be_apart;
+  next.subject = open_->subject;
   close();
   open_ = std::move(next);
 }

@@ -139,8 +139,8 @@ void LiveAccount::add(NodeEntry named, bool is_own) {
 void LiveAccount::add_from_source(const Entry& entry) {
   if (entry.kind == kMatchEntry) return;
   feed_.add_from_source(entry);
-  for (Spells* spells : {&feed_.on_air, &feed_.apart, &feed_.no_input, &feed_.off_air,
-                         &feed_.rested, &feed_.due, &feed_.led}) {
+  for (Spells* spells : {&feed_.on_air, &feed_.apart, &feed_.slate, &feed_.without_slate,
+                         &feed_.no_input, &feed_.off_air, &feed_.rested, &feed_.due, &feed_.led}) {
     keep_newest(*spells);
   }
   if (entry.says_who_is_owed()) {
