@@ -73,7 +73,7 @@ class BoardPage {
   BoardPage(const Snapshots& feeds, const Snapshot::Tournament& tournament)
       : decisions_(*tournament.decisions),
         sheet_(*tournament.attendance),
-        hosts_(sheet_.plan->hosts),
+        hosts_(sheet_.plan->placed_hosts()),
         date_(tournament.date),
         now_(tournament.attendance_at),
         judge_(sheet_, progress_of(tournament.decisions->position()), now_) {
@@ -272,7 +272,7 @@ class BoardPage {
 
   const Decisions& decisions_;
   const AttendanceSheet& sheet_;
-  const std::vector<Rights::Host>& hosts_;
+  std::vector<Rights::Host> hosts_;
   UtcTime date_;
   LocalTime now_;
   ReadinessJudge judge_;

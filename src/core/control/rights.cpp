@@ -40,6 +40,14 @@ class Names {
   Lists groups_;
 };
 
+/// The table lists a region among its sites once something is granted to it.
+std::set<std::string_view> regions_of(const std::vector<Rights::Host>& hosts) {
+  std::set<std::string_view> regions;
+  for (const Rights::Host& host : hosts) regions.insert(host.region);
+  for (const Rights::Host& host : hosts) regions.erase(host.site);
+  return regions;
+}
+
 size_t take_out(auto& grants, const std::string& holder, const auto& is_meant) {
   size_t removed = 0;
   for (auto& held : grants) removed += is_meant(held) ? std::erase(held.holders, holder) : 0;
@@ -91,13 +99,30 @@ bool Rights::withdraw_match(const std::string& match, const std::string& holder)
   return take_out(match_grants, holder, is_meant) > 0;
 }
 
+std::vector<Rights::Host> Rights::placed_hosts() const {
+  const std::set<std::string_view> regions = regions_of(hosts);
+  std::set<std::string_view> listed;
+  std::map<std::string_view, std::set<std::string_view>> sites_by_edge;
+  for (const Site& site : sites) {
+    if (regions.contains(site.name)) continue;
+    listed.insert(site.name);
+    for (const std::string& edge : site.nodes) sites_by_edge[edge].insert(site.name);
+  }
+  std::vector<Host> placed = hosts;
+  for (Host& host : placed) {
+    const std::set<std::string_view>& its = sites_by_edge[host.name];
+    if (host.role != Role::kEdge || its.contains(host.site)) continue;
+    if (!its.empty() || listed.contains(host.site))
+      host.site = its.empty() ? host.name : *its.begin();
+  }
+  return placed;
+}
+
 std::vector<std::string> Rights::leave_sites(const std::string& edge) {
   std::vector<std::string> left;
+  const std::set<std::string_view> regions = regions_of(hosts);
   for (Site& site : sites) {
-    if (std::ranges::count(site.nodes, edge) == 0) continue;
-    const bool is_region = std::ranges::count(hosts, site.name, &Host::region) > 0 &&
-                           std::ranges::count(hosts, site.name, &Host::site) == 0;
-    if (!is_region && std::erase(site.nodes, edge) > 0) left.push_back(site.name);
+    if (!regions.contains(site.name) && std::erase(site.nodes, edge) > 0) left.push_back(site.name);
   }
   return left;
 }

@@ -161,6 +161,9 @@ struct Rights {
   /// Likewise for a match.
   bool withdraw_match(const std::string& match, const std::string& holder);
 
+  /// `hosts`, each edge with the site whose rights it has, which `lockstep site` may have changed
+  /// since the plan was made.
+  [[nodiscard]] std::vector<Host> placed_hosts() const;
   /// Takes `edge` out of every site, and returns their names. A region is no site here.
   std::vector<std::string> leave_sites(const std::string& edge);
 
