@@ -49,6 +49,11 @@ class FeedEnds {
 
   /// Only of an edge's feed.
   Destinations& destinations(const std::string& feed) { return *feeds_.at(feed)->destinations; }
+  /// Empty once a reload has taken the feed away.
+  std::vector<OutputDeliveries> take_deliveries(const std::string& feed) {
+    return feeds_.contains(feed) ? destinations(feed).take_deliveries()
+                                 : std::vector<OutputDeliveries>{};
+  }
   /// Gives an edge's channel its schedule, and records the cuts that it has made.
   void run_channel(Host& host, const Config& config);
   /// Only of a source's feed.

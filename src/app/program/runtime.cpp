@@ -85,12 +85,14 @@ void Runtime::feed_opened(LocalTime now, Node& node) {
   if (config_.role() == Role::kEdge) {
     Destinations& destinations = ends_.destinations(node.feed());
     destinations.open();
-    readers = {.status = std::bind_front(&Destinations::status, &destinations),
-               .take_deliveries = std::bind_front(&Destinations::take_deliveries, &destinations),
-               .set_rights = [this, &destinations](TakersRights rights) {
-                 rights.freshness = host_.control().freshness(local_now());
-                 destinations.set_rights(std::move(rights));
-               }};
+    readers = {
+        .status = std::bind_front(&Destinations::status, &destinations),
+        .take_deliveries = [this, feed = node.feed()] { return ends_.take_deliveries(feed); },
+        .set_rights =
+            [this, &destinations](TakersRights rights) {
+              rights.freshness = host_.control().freshness(local_now());
+              destinations.set_rights(std::move(rights));
+            }};
   } else if (config_.role() == Role::kSource) {
     readers.status = std::bind_front(&Runtime::review_content, this, node.feed());
   }

@@ -207,18 +207,18 @@ void AsRunFiles::append(std::span<const NodeEntry> entries) {
   days_to_follow_.clear();
 }
 
-std::vector<NodeEntry> AsRunFiles::recall(const std::string& feed, std::uint64_t bytes,
-                                          const std::stop_token& stop) const {
-  if (!fs::exists(folder_)) return {};
+void AsRunFiles::read_back(std::uint64_t bytes, const std::stop_token& stop,
+                           const std::function<bool(const NodeEntry&)>& is_wanted,
+                           const std::function<bool(std::vector<NodeEntry>)>& take) const {
+  if (!fs::exists(folder_)) return;
   // By the time of writing, since entries may bear any date.
   std::multimap<fs::file_time_type, fs::path, std::greater<>> files;
   for (const fs::path& path : as_run_files_in(folder_)) {
     if (fs::exists(path)) files.emplace(fs::last_write_time(path), path);
   }
-  std::vector<NodeEntry> entries;
   for (const auto& [written_at, path] : files) {
     const std::optional<AsRunSeal> seal = bytes > 0 ? read_seal(path) : std::nullopt;
-    if (!seal || !is_own(path, *seal) || seal->signer.role != Role::kSource) continue;
+    if (!seal || !is_own(path, *seal) || seal->signer.role != signer_.certificate.role) continue;
     const std::uint64_t taken = std::min(bytes, seal->written.length);
     std::vector<NodeEntry> tail;
     std::ifstream file(path);
@@ -227,15 +227,59 @@ std::vector<NodeEntry> AsRunFiles::recall(const std::string& feed, std::uint64_t
                            std::getline(file, line);) {
       mark.add_line(line);
       if (mark.length <= seal->written.length - taken || looks_like_stamp(line)) continue;
-      if (auto named = parse_as_run_line(line); named && named->feed == feed)
+      if (auto named = parse_as_run_line(line); named && is_wanted(*named))
         tail.push_back(*std::move(named));
     }
     if (mark != seal->written) continue;
     bytes -= taken;
-    std::ranges::move(std::views::reverse(tail), std::back_inserter(entries));
+    if (!take(std::move(tail))) return;
   }
+}
+
+std::vector<NodeEntry> AsRunFiles::recall(const std::string& feed, std::uint64_t bytes,
+                                          const std::stop_token& stop) const {
+  std::vector<NodeEntry> entries;
+  const auto is_wanted = [&](const NodeEntry& named) { return named.feed == feed; };
+  read_back(bytes, stop, is_wanted, [&](std::vector<NodeEntry> tail) {
+    std::ranges::move(std::views::reverse(tail), std::back_inserter(entries));
+    return true;
+  });
   std::ranges::reverse(entries);
   return entries;
+}
+
+void AsRunFiles::note_undelivered(const std::vector<Undelivered>& all) {
+  fs::create_directories(folder_);
+  write_undelivered(folder_, all, signer_);
+}
+
+std::vector<std::vector<NodeEntry>> AsRunFiles::recall_undelivered(
+    std::uint64_t bytes, const std::stop_token& stop) const {
+  const std::vector<Undelivered> all = read_undelivered(folder_, signer_.certificate);
+  if (all.empty()) return {};
+  std::vector<std::map<std::uint64_t, NodeEntry>> found(all.size());
+  // Those of which no older file can have any.
+  std::set<size_t> complete;
+  const auto place_of = [&](const NodeEntry& named) -> size_t {
+    return std::ranges::find_if(all, [&](const auto& one) { return one.is_of(named); }) -
+           all.begin();
+  };
+  const auto is_wanted = [&](const NodeEntry& named) {
+    const size_t place = place_of(named);
+    if (place == all.size()) return false;
+    if (named.number <= all[place].oldest) complete.insert(place);
+    return named.number >= all[place].oldest;
+  };
+  read_back(bytes, stop, is_wanted, [&](const std::vector<NodeEntry>& tail) {
+    for (const NodeEntry& named : tail) found[place_of(named)].emplace(named.number, named);
+    return complete.size() < all.size();
+  });
+  std::vector<std::vector<NodeEntry>> lists;
+  for (auto& entries : found) {
+    if (!entries.empty())
+      std::ranges::move(std::views::values(entries), std::back_inserter(lists.emplace_back()));
+  }
+  return lists;
 }
 
 void AsRunFiles::change_key(const Credentials& signer) {

@@ -4,6 +4,7 @@
 // so that no file that is copied or restored into the folder can meet another of its name.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <span>
 #include <stop_token>
@@ -31,6 +32,11 @@ class AsRunFiles {
   /// source will seal them as true, so only files that are as this node wrote them count.
   [[nodiscard]] std::vector<NodeEntry> recall(const std::string& feed, std::uint64_t bytes,
                                               const std::stop_token& stop = {}) const;
+  /// At an edge: which of its entries no source is known to have. Throws like append().
+  void note_undelivered(const std::vector<Undelivered>& all);
+  /// Those that were last noted, likewise: a list for each opening of a feed, in order of number.
+  [[nodiscard]] std::vector<std::vector<NodeEntry>> recall_undelivered(
+      std::uint64_t bytes, const std::stop_token& stop = {}) const;
 
  private:
   struct File {
@@ -41,6 +47,11 @@ class AsRunFiles {
     [[nodiscard]] bool is_intact() const;
   };
 
+  /// Gives `take` the `wanted` entries of each such file, the newest file first, until it returns
+  /// false.
+  void read_back(std::uint64_t bytes, const std::stop_token& stop,
+                 const std::function<bool(const NodeEntry&)>& is_wanted,
+                 const std::function<bool(std::vector<NodeEntry>)>& take) const;
   void inherit();
   [[nodiscard]] bool is_own(const std::filesystem::path& file, const AsRunSeal& seal) const;
   File& file_for(const std::string& day);

@@ -21,6 +21,16 @@ constexpr std::string_view kSealPurpose = "lockstep as-run seal 3";
 constexpr std::string_view kStampPurpose = "lockstep as-run stamp";
 constexpr std::string_view kInheritancePurpose = "lockstep as-run inheritance";
 constexpr std::string_view kHeadPurpose = "lockstep as-run head";
+constexpr std::string_view kUndeliveredPurpose = "lockstep as-run undelivered";
+constexpr std::string_view kUndeliveredName = "undelivered";
+
+struct UndeliveredList {
+  std::vector<Undelivered> all;
+  Certificate signer;
+  PublicKey authority{};
+
+  static auto fields(auto& self) { return std::tie(self.all); }
+};
 constexpr std::string_view kInheritanceSuffix = ".inherited";
 constexpr std::string_view kStampStart = R"({"kind":"stamp","signature":")";
 constexpr size_t kDayLetters = std::string_view("2027-06-14").size();
@@ -237,6 +247,19 @@ void write_head(const fs::path& folder, const RecordHead& head, const Credential
 
 std::optional<RecordHead> read_head(const fs::path& folder) {
   return read_signed<RecordHead>(head_path(folder), head_path(folder), kHeadPurpose);
+}
+
+void write_undelivered(const fs::path& folder, std::vector<Undelivered> all,
+                       const Credentials& signer) {
+  const fs::path path = folder / kUndeliveredName;
+  write_signed(path, path, kUndeliveredPurpose, UndeliveredList{std::move(all)}, signer);
+}
+
+std::vector<Undelivered> read_undelivered(const fs::path& folder, const Certificate& node) {
+  const fs::path path = folder / kUndeliveredName;
+  auto list = read_signed<UndeliveredList>(path, path, kUndeliveredPurpose);
+  if (!list || list->signer.name != node.name || list->signer.feed != node.feed) return {};
+  return std::move(list->all);
 }
 
 bool needs_head(const fs::path& file, const AsRunSeal& seal) {

@@ -13,6 +13,7 @@
 #include <optional>
 #include <set>
 
+#include "app/record/undelivered.h"
 #include "core/crypto/credentials.h"
 
 namespace lockstep {
@@ -144,6 +145,13 @@ void write_head(const std::filesystem::path& folder, const RecordHead& head,
 std::optional<RecordHead> read_head(const std::filesystem::path& folder);
 /// Whether a head was written before this file's first line.
 bool needs_head(const std::filesystem::path& file, const AsRunSeal& seal);
+
+/// Replaces an edge's last such list. Returns and throws like write_seal().
+void write_undelivered(const std::filesystem::path& folder, std::vector<Undelivered> all,
+                       const Credentials& signer);
+/// Empty unless that node wrote it, in the same set.
+std::vector<Undelivered> read_undelivered(const std::filesystem::path& folder,
+                                          const Certificate& node);
 
 /// 0 if there is no such file.
 std::uint64_t size_of(const std::filesystem::path& file);

@@ -405,6 +405,29 @@ TEST_F(AsRunTest, ASourceRecallsForOthersOnlyWhatItWroteItself) {
   EXPECT_THAT(numbers(1'000'000), testing::IsEmpty());
 }
 
+TEST_F(AsRunTest, AnEdgeThatRestartsRecallsWhatNoSourceHadStored) {
+  const Credentials lima = key_of("lima", Role::kEdge, 0s);
+  std::vector entries = match();
+  entries.resize(4);
+  AsRunFiles before(root_ / "one", lima);
+  before.append(std::span(entries).first(2));
+  before.note_undelivered({{"final", "lima", 0, 1}, {"final", "lima", 9, 0}});
+  before.append(std::span(entries).subspan(2));
+  const auto lists = AsRunFiles(root_ / "one", lima).recall_undelivered(1'000'000);
+  const auto numbered = [](int number) { return testing::Field(&NodeEntry::number, number); };
+  using testing::ElementsAre;
+  EXPECT_THAT(lists, ElementsAre(ElementsAre(numbered(1), numbered(2), numbered(3))));
+}
+
+TEST_F(AsRunTest, ARecordIsSealedThoughItsNodeBeginsAFileWhileItIsRead) {
+  write("one", match());
+  const auto restart = [this, is_first = true](const NodeEntry&, bool) mutable {
+    if (std::exchange(is_first, false)) write("one", match());
+  };
+  EXPECT_EQ(read_entries(root_ / "one", kStart, kStart + 1h, trust_, restart).proof,
+            Proof::kSealed);
+}
+
 TEST_F(AsRunTest, AWriteThatFailsLeavesNoDraftOfASeal) {
   fs::create_directories(root_ / "one");
   const fs::path draft = root_ / "one/2027-06-14.1.v3.seal.new";

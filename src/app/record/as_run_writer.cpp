@@ -66,6 +66,28 @@ void AsRunWriter::recall_next(const std::stop_token& stop) {
   }
 }
 
+void AsRunWriter::note_undelivered(std::vector<Undelivered> all) {
+  const std::lock_guard lock(mutex_);
+  undelivered_ = std::move(all);
+}
+
+std::optional<std::vector<std::vector<NodeEntry>>> AsRunWriter::take_undelivered() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  return lock ? std::exchange(recalled_, {}) : std::nullopt;
+}
+
+void AsRunWriter::recall_undelivered(const std::stop_token& stop) {
+  std::vector<std::vector<NodeEntry>> found;
+  try {
+    found = files_.recall_undelivered(kRecalledBytes, stop);
+  } catch (const std::system_error&) {
+    // They stay in the edge's own record, and the next write reports the disk.
+    found.clear();
+  }
+  const std::lock_guard lock(mutex_);
+  recalled_ = std::move(found);
+}
+
 std::optional<std::string> AsRunWriter::trouble() const {
   const std::lock_guard lock(mutex_);
   return trouble_;
@@ -74,6 +96,8 @@ std::optional<std::string> AsRunWriter::trouble() const {
 void AsRunWriter::run(const std::stop_token& stop) {
   std::condition_variable_any sleeper;
   std::vector<NodeEntry> batch;
+  std::optional<std::vector<Undelivered>> undelivered;
+  bool has_recalled = false;
   for (bool last = false; !last;) {
     std::deque<NodeEntry> taken;
     std::unique_lock lock(mutex_);
@@ -83,6 +107,7 @@ void AsRunWriter::run(const std::stop_token& stop) {
     if (!last && *is_predecessor_running()) continue;
     if (batch.empty() || last) taken.swap(waiting_);
     const std::optional<Credentials> key = std::exchange(next_key_, {});
+    if (undelivered_) undelivered = std::exchange(undelivered_, {});
     lock.unlock();
 
     if (key) files_.change_key(*key);
@@ -92,6 +117,8 @@ void AsRunWriter::run(const std::stop_token& stop) {
     try {
       files_.append(batch);
       written = std::exchange(batch, {}).size();
+      if (undelivered) files_.note_undelivered(*undelivered);
+      undelivered.reset();
     } catch (const std::exception& error) {
       trouble = std::string("the as-run record is not being kept: ") + error.what();
     }
@@ -99,6 +126,7 @@ void AsRunWriter::run(const std::stop_token& stop) {
     stored_ += written;
     trouble_ = std::move(trouble);
     lock.unlock();
+    if (!last && !std::exchange(has_recalled, true)) recall_undelivered(stop);
     if (!last) recall_next(stop);
   }
   files_.close();

@@ -28,11 +28,17 @@ class AsRunWriter {
   void change_key(const Credentials& signer);
   /// The newest entries of `feed` on disk, or none if they cannot be read.
   std::future<std::vector<NodeEntry>> recall(std::string feed);
+  /// At an edge. It is stored after the entries that have been added.
+  void note_undelivered(std::vector<Undelivered> all);
+  /// What the last run left undelivered, once that has been read, and only once. Until then nothing
+  /// should be noted. It never blocks.
+  std::optional<std::vector<std::vector<NodeEntry>>> take_undelivered();
   /// Why entries are not reaching the disk, if they are not.
   [[nodiscard]] std::optional<std::string> trouble() const;
 
  private:
   void run(const std::stop_token& stop);
+  void recall_undelivered(const std::stop_token& stop);
   void recall_next(const std::stop_token& stop);
 
   /// Only the thread uses it.
@@ -43,6 +49,8 @@ class AsRunWriter {
   std::uint64_t stored_ = 0;
   std::optional<Credentials> next_key_;
   std::deque<std::pair<std::string, std::promise<std::vector<NodeEntry>>>> to_recall_;
+  std::optional<std::vector<Undelivered>> undelivered_;
+  std::optional<std::vector<std::vector<NodeEntry>>> recalled_;
   std::optional<std::string> trouble_;
   /// Last, so that it has written what is waiting before the rest is destroyed.
   std::jthread thread_;

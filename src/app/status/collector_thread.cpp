@@ -34,6 +34,7 @@ void CollectorThread::Work::take(Work& later) {
   move_to(inboxes, later.inboxes);
   move_to(closed, later.closed);
   if (later.key) key = std::exchange(later.key, {});
+  if (later.undelivered) undelivered = std::exchange(later.undelivered, {});
   if (!later.snapshots.empty()) snapshots = std::exchange(later.snapshots, {});
 }
 
@@ -92,6 +93,7 @@ void CollectorThread::run(const std::stop_token& stop) {
     if (work.key) writer_.change_key(*work.key);
     Errands errands;
     for (auto& [desk, inbox] : work.inboxes) collect_now(desk, std::move(inbox), errands);
+    if (work.undelivered) writer_.note_undelivered(*std::move(work.undelivered));
     std::optional<std::string> trouble = writer_.trouble();
     lock.lock();
     if (finished_.size() < kMostErrands) move_to(finished_, errands);

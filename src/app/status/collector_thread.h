@@ -31,6 +31,9 @@ class CollectorThread {
   void close(Desk desk);
   /// The record is sealed with this key from now on.
   void change_key(const Credentials& own) { unpassed_.key = own; }
+  // As in AsRunWriter.
+  void note_undelivered(std::vector<Undelivered> all) { unpassed_.undelivered = std::move(all); }
+  auto take_undelivered() { return writer_.take_undelivered(); }
   /// Each snapshot gets the cluster that its desk sees, if it has one, and they become latest().
   void publish(std::vector<std::pair<Desk, Snapshot>> feeds);
   /// Passes on the calls above, and gives `run` a few of the errands that have come of earlier
@@ -51,9 +54,10 @@ class CollectorThread {
     /// Only the newest are worth making.
     std::vector<std::pair<Desk, Snapshot>> snapshots;
     std::optional<Credentials> key;
+    std::optional<std::vector<Undelivered>> undelivered;
 
     [[nodiscard]] bool empty() const {
-      return inboxes.empty() && closed.empty() && snapshots.empty() && !key;
+      return inboxes.empty() && closed.empty() && snapshots.empty() && !key && !undelivered;
     }
     void take(Work& later);
   };

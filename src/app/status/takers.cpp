@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "core/control/right_end.h"
+
 namespace lockstep {
 namespace {
 
@@ -22,12 +24,15 @@ class Takers::Taker {
                    {.roll = [this](LocalTime now,
                                    auto /*date*/) { return all_.edge_.viewpoint(now).roll; },
                     .take_deliveries = [this] { return outputs(); },
-                    .amend = [this](NodeSummary& summary) { summary.last_mile = last_mile_; }}) {}
+                    .amend = [this](NodeSummary& summary) { summary.last_mile = last_mile_; }}) {
+    telemetry_.begin_beside(all.edge_);
+  }
 
   Telemetry& telemetry() { return telemetry_; }
   void note_right(LocalTime now) { had_right_at_ = now; }
   [[nodiscard]] bool is_over(LocalTime now) const {
-    return now > had_right_at_ + kLinger || !all_.outputs_.contains(site_);
+    const Duration linger = telemetry_.awaits_outputs() ? kLongestHeld : kLinger;
+    return now > had_right_at_ + linger || !all_.outputs_.contains(site_);
   }
 
   void observe_frame(const Frame& frame) {
@@ -40,12 +45,17 @@ class Takers::Taker {
     all_.collector_.close(desk_);
   }
 
- private:
+  void close(LocalTime now) {
+    telemetry_.close(now);
+    all_.collector_.close(desk_);
+  }
+
   [[nodiscard]] std::vector<OutputDeliveries> outputs() const {
     return all_.outputs_.contains(site_) ? all_.outputs_.at(site_)
                                          : std::vector<OutputDeliveries>{};
   }
 
+ private:
   void measure(LocalTime now) {
     last_mile_ = {};
     for (const OutputDeliveries& output : outputs()) {
@@ -157,7 +167,7 @@ void Takers::tick(LocalTime now) {
   rights_.times.clear();
   for (const auto& [site, outputs] : outputs_) {
     if (std::ranges::all_of(outputs, &OutputDeliveries::is_closing)) continue;
-    const Spans times(here.periods_of(taker_name(site, edge_.status().name)));
+    const Spans times(here.periods_of(taker_name(site, edge_.status().name), kLetGoBefore));
     if (times.meets({here.roll.today - here.latency, here.roll.today})) {
       if (!running_.contains(site)) {
         running_[site] = std::make_unique<Taker>(*this, site);
@@ -178,6 +188,38 @@ void Takers::tick(LocalTime now) {
 void Takers::stop(LocalTime now, Farewell farewell) {
   edge_.stop(now, farewell);
   for (const auto& [site, taker] : running_) taker->stop(now, farewell);
+}
+
+void Takers::leave(LocalTime now) {
+  edge_.leave(now);
+  for (const auto& [site, taker] : running_) taker->telemetry().leave(now);
+}
+
+void Takers::follow_outputs(LocalTime now, std::vector<OutputDeliveries> outputs) {
+  edge_.follow_outputs(now, share_out(std::move(outputs)));
+  for (const auto& [site, taker] : running_) {
+    if (outputs_.contains(site)) taker->telemetry().follow_outputs(now, taker->outputs());
+  }
+}
+
+bool Takers::awaits_outputs() const {
+  const auto awaits = [](const auto& one) { return one.second->telemetry().awaits_outputs(); };
+  return edge_.awaits_outputs() || std::ranges::any_of(running_, awaits);
+}
+
+void Takers::close(LocalTime now) {
+  edge_.close(now);
+  for (const auto& [site, taker] : running_) taker->close(now);
+}
+
+void Takers::add_undelivered(std::vector<Undelivered>& all) const {
+  const auto add = [&all](const Telemetry& one) {
+    const NodeStatus& status = one.status();
+    if (!status.name.empty())
+      all.push_back({status.feed, status.name, one.boot(), one.oldest_kept()});
+  };
+  add(edge_);
+  for (const auto& [site, taker] : running_) add(taker->telemetry());
 }
 
 std::vector<LateEntries> Takers::leftovers() const {

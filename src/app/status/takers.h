@@ -29,8 +29,15 @@ class Takers final : public NodeService {
   void observe_frame(const Frame& frame) override;
   void tick(LocalTime now) override;
   void stop(LocalTime now, Farewell farewell);
+  // As in Telemetry, for the edge and each taker.
+  void leave(LocalTime now);
+  void follow_outputs(LocalTime now, std::vector<OutputDeliveries> outputs);
+  [[nodiscard]] bool awaits_outputs() const;
+  void close(LocalTime now);
   /// After stop(): those of the edge, and of each taker.
   [[nodiscard]] std::vector<LateEntries> leftovers() const;
+  /// Where those begin, at any time.
+  void add_undelivered(std::vector<Undelivered>& all) const;
 
  private:
   class Taker;

@@ -26,19 +26,35 @@ class FeedWatch {
             CollectorThread& collector, Leftovers& leftovers)
       : node_(node),
         read_host_(std::move(destinations.status)),
+        take_deliveries_(std::move(destinations.take_deliveries)),
         collector_(collector),
         desk_(collector.open()),
         telemetry_(
             node.router(), [this](LocalTime now) { return amend(node_.status(now)); },
             std::random_device{}(),
             [this](Inbox inbox) { collector_.collect(desk_, std::move(inbox)); },
-            completed(std::move(lookups), std::move(destinations.take_deliveries))),
+            completed(std::move(lookups))),
         takers_(node.router(), telemetry_, collector, leftovers,
                 std::move(destinations.set_rights)) {
     node.attach(Channel::kTelemetry, takers_);
   }
 
   void stop(LocalTime now, Farewell farewell) { takers_.stop(now, farewell); }
+  void leave(LocalTime now) {
+    takers_.leave(now);
+    closes_by_ = now + kLongestHeld;
+  }
+  /// After leave(). Takes what is its own out of `outputs`.
+  void follow_outputs(LocalTime now, std::vector<OutputDeliveries>& outputs) {
+    if (outputs.empty()) closes_by_ = kLongAgo;
+    if (!outputs.empty()) takers_.follow_outputs(now, telemetry_.claim(outputs));
+  }
+  void ask_outputs() { take_deliveries_(); }
+  [[nodiscard]] bool awaits_outputs(LocalTime now) const {
+    return now < closes_by_ && takers_.awaits_outputs();
+  }
+  void add_undelivered(std::vector<Undelivered>& all) const { takers_.add_undelivered(all); }
+  void close(LocalTime now) { takers_.close(now); }
   [[nodiscard]] std::vector<LateEntries> leftovers() const { return takers_.leftovers(); }
   [[nodiscard]] const Telemetry& telemetry() const { return telemetry_; }
   [[nodiscard]] const NodeStatus& status() const { return telemetry_.status(); }
@@ -57,11 +73,9 @@ class FeedWatch {
   }
 
  private:
-  Lookups completed(Lookups lookups, decltype(Lookups::take_deliveries) take_all) {
-    if (take_all)
-      lookups.take_deliveries = [this, take = std::move(take_all)] {
-        return takers_.share_out(take());
-      };
+  Lookups completed(Lookups lookups) {
+    if (take_deliveries_)
+      lookups.take_deliveries = [this] { return takers_.share_out(take_deliveries_()); };
     lookups.amend = [this](NodeSummary& summary) {
       summary.viewers = host_.viewers;
       summary.channel = host_.channel;
@@ -79,6 +93,8 @@ class FeedWatch {
 
   Node& node_;
   std::function<HostStatus()> read_host_;
+  std::function<std::vector<OutputDeliveries>()> take_deliveries_;
+  LocalTime closes_by_ = kNever;
   CollectorThread& collector_;
   Desk desk_;
   HostStatus host_;
@@ -175,6 +191,44 @@ class Operations::State {
     }
   }
 
+  /// Closes the record of each feed that has left, once its outputs have had their say.
+  void follow_leaving(LocalTime now, bool is_stopping = false) {
+    for (const auto& feed : leaving_) {
+      if (host_.feed(feed->status().feed) == nullptr) feed->ask_outputs();
+    }
+    std::erase_if(leaving_, [&](const auto& feed) {
+      if (!is_stopping && feed->awaits_outputs(now)) return false;
+      feed->close(now);
+      hand_in(now, *feed);
+      return true;
+    });
+  }
+
+  void hand_in(LocalTime now, const FeedWatch& feed) {
+    for (const LateEntries& late : feed.leftovers()) leftovers_.add(now, late);
+    collector_.close(feed.desk());
+  }
+
+  void note_undelivered(LocalTime now) {
+    if (host_.links().credentials().certificate.role != Role::kEdge) return;
+    if (!undelivered_) {
+      const auto recalled = collector_.take_undelivered();
+      if (!recalled) return;
+      for (const std::vector<NodeEntry>& entries : *recalled) {
+        // No source may ever take those of a feed that has left the plan.
+        if (entries.back().entry.to + kLongestEntry > utc_now())
+          leftovers_.add(now, late_entries_of(entries));
+      }
+    }
+    std::vector<Undelivered> all;
+    leftovers_.for_each([&](const LateEntries& late) {
+      all.push_back({late.feed, late.node, late.boot, late.oldest});
+    });
+    for (const auto& feed : leaving_) feed->add_undelivered(all);
+    for (const auto& [node, feed] : feeds_) feed->add_undelivered(all);
+    if (std::exchange(undelivered_, all) != all) collector_.note_undelivered(std::move(all));
+  }
+
   /// Past kMaxFeeds, the oldest goes too.
   void forget_closed(const std::string& feed) {
     std::erase_if(closed_, [&](const auto& one) {
@@ -202,8 +256,12 @@ class Operations::State {
   bool record_is_failing_ = false;
   CollectorThread collector_;
   std::map<const Node*, std::unique_ptr<FeedWatch>> feeds_;
+  /// Feeds that have closed while receivers held frames of theirs. Oldest first.
+  std::vector<std::unique_ptr<FeedWatch>> leaving_;
   std::map<Desk, FeedWatch*> by_desk_;
   Leftovers leftovers_{host_, std::random_device{}()};
+  /// As last noted. Nothing until the last run's have been read back.
+  std::optional<std::vector<Undelivered>> undelivered_;
   /// The feeds that this source has closed, by the desks that take their late entries.
   std::map<Desk, Viewpoint> closed_;
   LocalTime publish_at_ = kLongAgo;
@@ -233,6 +291,15 @@ Operations::~Operations() = default;
 
 void Operations::feed_opened(LocalTime /*now*/, Node& node, DestinationReaders destinations) {
   state_->forget_closed(node.feed());
+  if (auto& take = destinations.take_deliveries) {
+    take = [this, take_all = std::move(take), name = node.feed()] {
+      std::vector<OutputDeliveries> outputs = take_all();
+      for (const auto& feed : state_->leaving_) {
+        if (feed->status().feed == name) feed->follow_outputs(local_now(), outputs);
+      }
+      return outputs;
+    };
+  }
   auto& feed = state_->feeds_[&node] =
       std::make_unique<FeedWatch>(node, lookups_in(state_->host_, node), std::move(destinations),
                                   state_->collector_, state_->leftovers_);
@@ -240,13 +307,13 @@ void Operations::feed_opened(LocalTime /*now*/, Node& node, DestinationReaders d
 }
 
 void Operations::feed_closing(LocalTime now, Node& node) {
-  const std::unique_ptr<FeedWatch> feed = std::move(state_->feeds_.extract(&node).mapped());
-  feed->stop(now, Farewell::kLeft);
-  for (const LateEntries& late : feed->leftovers()) state_->leftovers_.add(now, late);
+  std::unique_ptr<FeedWatch> feed = std::move(state_->feeds_.extract(&node).mapped());
+  feed->leave(now);
   if (feed->status().role == Role::kSource && feed->status().date)
     state_->closed_[state_->collector_.open()] = feed->telemetry().viewpoint(now);
   state_->by_desk_.erase(feed->desk());
-  state_->collector_.close(feed->desk());
+  if (!feed->awaits_outputs(now)) return state_->hand_in(now, *feed);
+  state_->leaving_.push_back(std::move(feed));
 }
 
 void Operations::advance(LocalTime now) {
@@ -255,6 +322,8 @@ void Operations::advance(LocalTime now) {
     state_->check_in(now);
     if (state_->server_) state_->publish(now);
     state_->take_late_entries(now);
+    state_->follow_leaving(now);
+    state_->note_undelivered(now);
   }
   state_->leftovers_.advance(now);
   state_->watch_record();
@@ -280,6 +349,8 @@ void Operations::send_on(LocalTime now, ByteView unconfirmed) {
 
 void Operations::stop(LocalTime now) {
   for (const auto& [node, feed] : state_->feeds_) feed->stop(now, Farewell::kStopped);
+  state_->follow_leaving(now, /*is_stopping=*/true);
+  state_->note_undelivered(now);
 }
 
 }  // namespace lockstep

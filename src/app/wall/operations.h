@@ -30,7 +30,9 @@ class Operations {
   Operations(const Operations&) = delete;
   Operations& operator=(const Operations&) = delete;
 
-  // As the Platform's calls of these names. The readers are used until feed_closing() returns.
+  // As the Platform's calls of these names. The readers are used until feed_closing() returns,
+  // but `take_deliveries` for as long as a receiver holds frames. It lists no output once they have
+  // gone.
   void feed_opened(LocalTime now, Node& node, DestinationReaders destinations);
   void feed_closing(LocalTime now, Node& node);
 

@@ -81,12 +81,12 @@ bool takes_part(const Rights::Host& host, const std::string& feed) {
 
 }  // namespace
 
-std::vector<Span> Viewpoint::periods_of(const std::string& edge) const {
+std::vector<Span> Viewpoint::periods_of(const std::string& edge, Duration early) const {
   if (!roll.rights) return {{Period{}.from, Period{}.until}};
   std::vector<Span> periods;
   for (const auto& [from, until] : roll.rights->periods(node_id(key_name(edge)), feed)) {
     // Only the right to a match lasts until its last frame has been played.
-    const UtcTime to = roll.allows(edge, feed, until) ? until : until - latency - kLeavesEarly;
+    const UtcTime to = roll.allows(edge, feed, until) ? until : until - latency - early;
     if (to < date && periods.size() == kMaxPeriods / 3) periods.erase(periods.begin());
     if (to > from && periods.size() < kMaxPeriods) periods.push_back({from, to});
   }
@@ -178,7 +178,7 @@ void ClusterView::follow_plan() {
       set_standing(here_.date, known, Standing::kLeft);
     }
   }
-  for (const Rights::Host& host : followed_plan_->hosts) {
+  for (const Rights::Host& host : followed_plan_->placed_hosts()) {
     if (!takes_part(host, here_.feed)) continue;
     Known* known = find_or_add(
         {.name = host.name, .region = host.region, .given_site = host.site, .role = host.role});
@@ -249,12 +249,13 @@ ClusterView::Known* ClusterView::find_or_add(const NodeSummary& hearsay) {
 // meanwhile.
 NodeSummary ClusterView::placed(NodeSummary node) {
   const auto& sites = here_.roll.membership;
-  if (!sites ||
-      (!node.given_site.empty() && sites->allows_site(node.name, site_id(node.given_site))))
-    return node;
-  const Known* known = find(node_id(node.name));
-  const bool is_planned = known != nullptr && known->is_planned;
-  node.given_site = is_planned && known->planned_site != node.name ? known->planned_site : "";
+  if (!sites) return node;
+  if (const Known* known = find(node_id(node.name)); known != nullptr && known->is_planned) {
+    if (node.site() != known->planned_site)
+      node.given_site = known->planned_site != node.name ? known->planned_site : "";
+  } else if (!sites->allows_site(node.name, site_id(node.given_site))) {
+    node.given_site.clear();
+  }
   return node;
 }
 
@@ -628,7 +629,7 @@ void ClusterView::record_terms(Known& known, bool even_if_repeated) {
   const bool is_same_edge =
       known.terms && known.terms->site == terms.site && known.terms->key == terms.key;
   if (is_same_edge && !has_new_rights_ && !even_if_repeated) return;
-  if (!terms.site.empty()) terms.periods = here_.periods_of(node.name);
+  if (!terms.site.empty()) terms.periods = here_.periods_of(node.name, kLeavesEarly);
   const std::optional<Terms> before = std::exchange(known.terms, terms);
   if (before == terms && !even_if_repeated) return;
   Entry& entry = record(kTermsEntry);

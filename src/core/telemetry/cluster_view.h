@@ -46,7 +46,8 @@ struct Viewpoint {
   [[nodiscard]] FeedTime feed_now() const { return FeedTime{date - UtcTime{dating.offset}}; }
   [[nodiscard]] bool leads() const { return leader == self; }
   /// The capture times around `date` that an edge has a right to.
-  [[nodiscard]] std::vector<Span> periods_of(const std::string& edge) const;
+  /// A timed right ends with the frame that is due so `early` before its end.
+  [[nodiscard]] std::vector<Span> periods_of(const std::string& edge, Duration early) const;
 };
 
 /// Whether there is a plan, and it gives the feed no source.

@@ -10,8 +10,33 @@ constexpr Duration kLongestPause = 8s;
 
 }  // namespace
 
+LateEntries late_entries_of(std::span<const NodeEntry> stored) {
+  const NodeEntry& first = stored.front();
+  LateEntries late{first.feed, first.node,   stored.back().site,
+                   first.boot, first.number, first.number};
+  // Receipts go by unbroken numbers, so one that the record lacks gets an entry that nobody keeps.
+  const Entry unfit{.from = UtcTime{1ns}};
+  for (const NodeEntry& named : stored) {
+    late.entries.resize(named.number - first.number, unfit);
+    late.entries.push_back(named.entry);
+  }
+  return late;
+}
+
+bool Leftovers::has_unsent(const std::string& feed) const {
+  return std::ranges::any_of(pending_, [&](const Pending& one) {
+    return one.held.feed == feed && one.held.first < one.end();
+  });
+}
+
 void Leftovers::add(LocalTime now, LateEntries held) {
   if (held.entries.empty() || host_.links().credentials().certificate.role != Role::kEdge) return;
+  // After an upgrade they come both from the old process and from its record.
+  const auto has_them = [&](const Pending& one) {
+    return one.held.boot == held.boot && one.held.feed == held.feed &&
+           one.end() >= held.oldest + held.entries.size();
+  };
+  if (std::ranges::any_of(pending_, has_them)) return;
   if (pending_.size() == kMaxFeeds) pending_.pop_front();
   const Duration wait = from_seconds(to_seconds(kFirstPause) * random_.between(0.25, 1));
   pending_.push_back({std::move(held), now + kKeepAfterReceipt, now + wait, kFirstPause});

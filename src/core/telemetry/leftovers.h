@@ -29,6 +29,9 @@ struct LateEntries {
   }
 };
 
+/// From one boot's entries as the edge's record has them, in order and not none.
+LateEntries late_entries_of(std::span<const NodeEntry> stored);
+
 template <class Body>
 Bytes sign_parcel(const Credentials& own, Body body) {
   return encode_body(own.certificate, Signed<Body>::by(own.signing_key(), std::move(body)));
@@ -57,6 +60,12 @@ class Leftovers {
   void advance(LocalTime now);
   /// What no source is yet known to have on disk, as add() takes it.
   [[nodiscard]] std::vector<LateEntries> held() const;
+  /// The same, without a copy.
+  void for_each(const auto& visit) const {
+    for (const Pending& pending : pending_) visit(pending.held);
+  }
+  /// Whether some entries of that feed have yet to reach a source.
+  [[nodiscard]] bool has_unsent(const std::string& feed) const;
 
  private:
   struct Pending {

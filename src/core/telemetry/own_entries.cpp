@@ -71,6 +71,8 @@ Entry note_of(const Event& event, UtcTime at, Dating dating) {
 }  // namespace
 
 void OwnEntries::observe_frame(const Frame& frame) {
+  first_released_ = std::min(first_released_, frame.number);
+  last_released_ = label_of(frame);
   unsorted_.emplace_back(
       Waiting{.frame = label_of(frame), .subject = is_slate(frame) ? kSlate : ""});
 }
@@ -200,8 +202,9 @@ void OwnEntries::log_fate(RunLog& output, const FrameFate& fate) {
   const auto& [frame, taken, is_late] = fate;
   if (!taken && !is_late) return output.add_gap(now_, gap_of(frame, kOutputFailed));
   output.add_played(now_, frame, clock_error_, is_late ? kWrittenLate : "");
-  if (is_late && !written_late_.has_passed(frame))
-    written_late_.add_played(now_, frame, clock_error_, kWrittenLate);
+  if (!is_late || !late_frames_.emplace(frame.epoch, frame.number).second) return;
+  written_late_.add_played(now_, frame, clock_error_, kWrittenLate);
+  if (late_frames_.size() > kMaxUnreadDeliveries) late_frames_.erase(late_frames_.begin());
 }
 
 void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
@@ -212,9 +215,9 @@ void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
     // Frames that are only on offer must not hide that the site's decoder gets none.
     const bool speaks_for_edge =
         !is_unwatched || open_outputs_ == 1 || now_ < watched_at_ + kWatchedFor;
-    RunLog& runs =
+    auto& [runs, opened_at, told, holds_more] =
         outputs_.try_emplace(name, Output{RunLog(finished_, shorten(name, kOutputBytes))})
-            .first->second.runs;
+            .first->second;
     for (const auto& [frame, taken, is_late] : deliveries) {
       if (name != kStandingBy) log_fate(runs, {frame, taken, is_late});
       Answers& answers = answers_[frame.number];
@@ -222,6 +225,9 @@ void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
       answers.drops += taken && speaks_for_edge ? 0 : 1;
       if (answers_.size() > kMaxUnreadDeliveries) answers_.erase(answers_.begin());
     }
+    if (!deliveries.empty()) told = deliveries.back().frame.number;
+    holds_more =
+        handed_over >= first_released_ && told < handed_over && told < last_released_.number;
     runs.advance(now_);
   }
   close_outputs_but(outputs);
@@ -304,21 +310,53 @@ bool OwnEntries::delivers_nothing() const {
   return untaken_since_ && now_ >= *untaken_since_ + kDarkAfter;
 }
 
-void OwnEntries::close() {
+void OwnEntries::stop() {
+  if (std::exchange(is_stopped_, true)) return;
   note_waiting({});
   gaps_.close(now_);
+  settle();
+  finish_runs();
+  air_.close();
+  input_.close(finished_);
+  reception_.close(finished_);
+}
+
+void OwnEntries::follow_outputs(LocalTime now, std::span<const OutputDeliveries> outputs) {
+  now_ = now;
+  take_deliveries(outputs);
+  settle();
+}
+
+std::vector<OutputDeliveries> OwnEntries::claim(std::vector<OutputDeliveries>& outputs) const {
+  const auto is_own = [this](const FrameFate& one) {
+    return timelines_.contains(one.frame.epoch) && one.frame.capture <= last_released_.capture;
+  };
+  std::vector<OutputDeliveries> own = outputs;
+  for (OutputDeliveries& output : own) std::erase_if(output.frames, std::not_fn(is_own));
+  for (OutputDeliveries& output : outputs) std::erase_if(output.frames, is_own);
+  return own;
+}
+
+bool OwnEntries::awaits_outputs() const {
+  return !waiting_.empty() ||
+         std::ranges::any_of(outputs_, [](const auto& one) { return one.second.holds_more; });
+}
+
+void OwnEntries::close() {
+  stop();
   // What an output still holds is neither played nor missed, so it stays unrecorded.
   std::erase_if(waiting_, [this](const auto& item) {
     const auto* waiting = std::get_if<Waiting>(&item);
     return waiting != nullptr && !answers_[waiting->frame.number].taken;
   });
   settle();
+  finish_runs();
+}
+
+void OwnEntries::finish_runs() {
   edge_.advance(kNever);
   written_late_.advance(kNever);
   for (auto& [name, output] : outputs_) output.runs.advance(kNever);
-  air_.close();
-  input_.close(finished_);
-  reception_.close(finished_);
 }
 
 }  // namespace lockstep

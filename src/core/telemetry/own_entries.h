@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <span>
 #include <variant>
 
@@ -18,6 +19,8 @@ namespace lockstep {
 
 inline constexpr std::string_view kNoOutputTookIt = "no output took it";
 inline constexpr std::string_view kOutputFailed = "the output was blocked or broken";
+/// No receiver holds a frame for longer before it plays it.
+inline constexpr Duration kLongestHeld = 70s;
 
 /// Turns a node's frames and events into a few entries a second.
 class OwnEntries {
@@ -30,9 +33,20 @@ class OwnEntries {
             std::span<const OutputDeliveries> outputs = {});
   /// Otherwise an edge without outputs is judged by its playout alone, as a simulated one must be.
   void set_needs_output(bool needs_output) { needs_output_ = needs_output; }
+  /// For a taker, which begins while its edge runs.
+  void begin_beside(const OwnEntries& edge) { gaps_.begin_beside(edge.gaps_, edge.due_); }
   /// Ends the edge's run of played frames early.
   void finish_played() { edge_.finish_played(); }
-  /// Ends the entries that are still growing.
+  /// The feed has closed. Ends the entries that are still growing, but awaits the outputs' word.
+  void stop();
+  /// After stop(), in place of tick().
+  void follow_outputs(LocalTime now, std::span<const OutputDeliveries> outputs);
+  /// Takes the fates of its own frames out of `outputs`, which a later opening of the feed may
+  /// share.
+  [[nodiscard]] std::vector<OutputDeliveries> claim(std::vector<OutputDeliveries>& outputs) const;
+  /// Whether an output has yet to say what became of some frame.
+  [[nodiscard]] bool awaits_outputs() const;
+  /// Ends all entries. What an output still holds stays unrecorded.
   void close();
 
   /// The entries finished since the last call.
@@ -57,6 +71,9 @@ class OwnEntries {
     RunLog runs;
     /// Once the record has that.
     std::optional<UtcTime> opened_at;
+    /// The newest frame whose fate it has told.
+    std::optional<FrameNumber> told;
+    bool holds_more = false;
   };
   struct Answers {
     bool taken = false;
@@ -74,6 +91,7 @@ class OwnEntries {
   void tell(std::string_view kind, std::string_view output, UtcTime at);
   void settle();
   void await_receiver();
+  void finish_runs();
   [[nodiscard]] bool is_playing() const { return gaps_.has_played() && !gaps_.is_stalled(); }
   void name_timeline(Entry& entry) const;
 
@@ -107,6 +125,8 @@ class OwnEntries {
 
   RunLog edge_{finished_};
   RunLog written_late_{finished_};
+  /// The newest frames in that. Outputs tell of theirs in any order, and each counts once.
+  std::set<std::pair<Epoch, FrameNumber>> late_frames_;
   std::map<std::string, Output> outputs_;
   /// Those of them that are given frames.
   size_t open_outputs_ = 0;
@@ -115,6 +135,9 @@ class OwnEntries {
   InputLog input_;
   ReceptionLog reception_;
   bool has_told_start_ = false;
+  bool is_stopped_ = false;
+  FrameNumber first_released_ = UINT64_MAX;
+  FrameLabel last_released_;
 };
 
 }  // namespace lockstep

@@ -840,6 +840,23 @@ TEST_F(OwnEntriesTest, AnEdgeSaysWhichFramesWereASlateAndNeedsNoSourcesRecordFor
   EXPECT_EQ(report({kKickOff + 8s, kKickOff + 25s}).account.slate, 17s);
 }
 
+TEST_F(OwnEntriesTest, ASourceSaysWhenItsSlateWasUpSoThatAGapThenIsNoPartOfTheMatch) {
+  status_.input = InputStatus{};
+  for (int tick = 0; tick < 300; ++tick) {
+    status_.input->frames += 5;
+    status_.input->legs = {{}, {.name = tick / 100 == 1 ? std::string(kSlateLeg) : "backup"}};
+    pass(100ms);
+  }
+  for (const Entry& entry : entries(kOnAirEntry)) feed_.add_from_source(entry);
+  HostRecord host;
+  Entry gap = gap_of({.capture = FeedTime{18s}, .capture_utc = kKickOff + 18s}, "cut off");
+  gap.to += 5s;
+  host.add({.site = "lima", .entry = gap});
+  const Account account = Accountant(feed_).site("lima", {{"lima", &host}}, kAllTime).account;
+  EXPECT_EQ(account.missed, 5s);
+  EXPECT_NEAR(to_seconds(account.missed_slate), to_seconds(2s + kLatency), 0.21);
+}
+
 TEST_F(OwnEntriesTest, ASourceIsOnAirOnlyWhileFramesCome) {
   status_.input = InputStatus{};
   roll_.encoder_delay = 1s;

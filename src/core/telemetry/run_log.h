@@ -37,10 +37,6 @@ class RunLog {
   /// Finishes the entries that have stopped growing by `now`. With kNever that is all.
   void advance(LocalTime now);
 
-  [[nodiscard]] bool has_passed(const FrameLabel& frame) const {
-    return last_played_ && last_played_->epoch == frame.epoch &&
-           last_played_->number >= frame.number;
-  }
   /// Every entry about an earlier capture time is finished.
   [[nodiscard]] FeedTime complete_until() const;
   /// The run of played frames that has not ended yet.

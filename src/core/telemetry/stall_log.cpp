@@ -1,5 +1,7 @@
 #include "core/telemetry/stall_log.h"
 
+#include <ranges>
+
 #include "core/telemetry/run_log.h"
 
 namespace lockstep {
@@ -78,6 +80,7 @@ void StallLog::sample(Duration length) {
 
 void StallLog::advance(LocalTime now, UtcTime due) {
   if (!last_) {
+    if (begins_at_) keep_newest_numbers(std::max<Duration>(due - *begins_at_, 0s) / first_pace_);
     const double seconds = frames_in(undated_) * to_seconds(frame_time());
     return date_numbers({due - from_seconds(std::min(seconds, to_seconds(kLongestEntry))), due});
   }
@@ -110,6 +113,15 @@ void StallLog::tell(UtcTime until) {
   }
 }
 
+void StallLog::keep_newest_numbers(std::uint64_t count) {
+  for (Entry& gap : std::views::reverse(undated_)) {
+    gap.frames = std::min(gap.frames, count);
+    gap.first = gap.last + 1 - gap.frames;
+    count -= gap.frames;
+  }
+  std::erase_if(undated_, [](const Entry& gap) { return gap.frames == 0; });
+}
+
 void StallLog::date_numbers(Span span) {
   double left = frames_in(undated_);
   for (Entry& gap : std::exchange(undated_, {})) {
@@ -130,7 +142,7 @@ UtcTime StallLog::gap_start() const { return last_->frame.capture_utc + length_o
 
 Duration StallLog::frame_time() const {
   if (sampled_.frames > 0) return sampled_.mean();
-  return last_ ? length_of(last_->frame) : 20ms;
+  return last_ ? length_of(last_->frame) : first_pace_;
 }
 
 }  // namespace lockstep

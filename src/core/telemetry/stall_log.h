@@ -18,6 +18,12 @@ class StallLog {
   /// `finish` is given gaps and stalls, each kind in order.
   explicit StallLog(std::function<void(Entry)> finish) : finish_(std::move(finish)) {}
 
+  /// It begins at the capture time `from`, perhaps in a gap of `edge`'s, and goes by that one's
+  /// pace until it has played.
+  void begin_beside(const StallLog& edge, UtcTime from) {
+    first_pace_ = std::max<Duration>(edge.frame_time(), 1ms);
+    begins_at_ = from;
+  }
   /// Playout has logged these frames as missed. Their times are not set.
   void note_missed(Entry gap) { undated_.push_back(std::move(gap)); }
   /// Playout has nothing to play.
@@ -51,11 +57,14 @@ class StallLog {
   void sample(Duration length);
   /// Tells all that is known of the time before `until`.
   void tell(UtcTime until);
+  void keep_newest_numbers(std::uint64_t count);
   void date_numbers(Span span);
   [[nodiscard]] UtcTime due_at(LocalTime now) const;
   [[nodiscard]] UtcTime gap_start() const;
   [[nodiscard]] Duration frame_time() const;
 
+  Duration first_pace_ = 20ms;
+  std::optional<UtcTime> begins_at_;
   std::optional<LastPlayed> last_;
   std::vector<Entry> undated_;
   /// One for each cause, from where it has not been told.

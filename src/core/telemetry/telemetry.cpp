@@ -131,6 +131,26 @@ void Telemetry::stop(LocalTime now, Farewell farewell) {
   farewell_ = farewell;
   read_node(now);
   own_entries_.close();
+  say_goodbye(now);
+}
+
+void Telemetry::leave(LocalTime now) {
+  farewell_ = Farewell::kLeft;
+  read_node(now);
+  own_entries_.stop();
+  last_viewpoint_ = viewpoint(now);
+  say_goodbye(now);
+}
+
+void Telemetry::close(LocalTime now) {
+  own_entries_.close();
+  add_own_entries();
+  last_viewpoint_.now = now;
+  inbox_.viewpoint = last_viewpoint_;
+  hand_over_(std::exchange(inbox_, {}));
+}
+
+void Telemetry::say_goodbye(LocalTime now) {
   hand_over(now);
   // There is no time to wait for receipts, so each report goes several times.
   for (int report = 0; report < kMaxLastReports && (report == 0 || first_unsent_ < entries_made());
@@ -153,12 +173,13 @@ NodeReport Telemetry::blank_report() {
     report.made_at = FeedTime{status_.date->time_since_epoch() - status_.date_offset};
     report.timeline = dating_of(status_).timeline;
   }
+  if (lookups_.owes_earlier_entries && lookups_.owes_earlier_entries()) report.complete_until = {};
   report.summary.farewell = farewell_;
   report.summary.delivers_nothing = own_entries_.delivers_nothing();
   return report;
 }
 
-void Telemetry::hand_over(LocalTime now) {
+void Telemetry::add_own_entries() {
   std::vector<Entry> fresh = own_entries_.take();
   for (const Entry& entry : fresh) {
     // Every node ends these at the same instant, so they wait for its next report.
@@ -173,7 +194,10 @@ void Telemetry::hand_over(LocalTime now) {
   inbox_.own.entries = std::move(fresh);
   inbox_.own.growing = own_entries_.growing();
   if (kept_.size() > kMaxUnsentEntries) forget_before(entries_made() - kMaxUnsentEntries);
+}
 
+void Telemetry::hand_over(LocalTime now) {
+  add_own_entries();
   if (status_.role == Role::kSource && lookups_.host != nullptr) {
     inbox_.credentials = lookups_.routes->credentials();
     inbox_.parcels = lookups_.host->take_parcels(status_.feed);

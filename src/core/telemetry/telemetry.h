@@ -32,6 +32,8 @@ struct Lookups {
   Host* host = nullptr;
   /// Adds what only the program knows.
   std::function<void(NodeSummary&)> amend;
+  /// Whether an earlier process's entries of this feed have yet to reach a source.
+  std::function<bool()> owes_earlier_entries;
 };
 
 /// The lookups that the host can answer, for one of its feeds.
@@ -63,6 +65,19 @@ class Telemetry : public NodeService {
   void run(LocalTime now, Errand errand);
   /// Closes the record and says goodbye, as the feed is about to close.
   void stop(LocalTime now, Farewell farewell = Farewell::kStopped);
+  /// As stop(), but the outputs go on, and their receivers may still hold frames. So the record
+  /// stays open until close(). From here on it uses neither the router nor the lookups.
+  void leave(LocalTime now);
+  [[nodiscard]] std::vector<OutputDeliveries> claim(std::vector<OutputDeliveries>& outputs) const {
+    return own_entries_.claim(outputs);
+  }
+  void follow_outputs(LocalTime now, std::span<const OutputDeliveries> outputs) {
+    own_entries_.follow_outputs(now, outputs);
+  }
+  [[nodiscard]] bool awaits_outputs() const { return own_entries_.awaits_outputs(); }
+  void close(LocalTime now);
+  /// For a taker, which begins while its edge runs.
+  void begin_beside(const Telemetry& edge) { own_entries_.begin_beside(edge.own_entries_); }
   /// After stop(): the entries that may not be on a source's disk.
   [[nodiscard]] LateEntries leftover() const {
     return {status_.feed,
@@ -73,6 +88,9 @@ class Telemetry : public NodeService {
             first_kept_,
             {kept_.begin(), kept_.end()}};
   }
+  // Those of leftover().
+  [[nodiscard]] std::uint32_t boot() const { return boot_; }
+  [[nodiscard]] std::uint64_t oldest_kept() const { return first_kept_; }
   [[nodiscard]] Viewpoint viewpoint(LocalTime now) const;
 
   /// As of the last tick.
@@ -81,6 +99,8 @@ class Telemetry : public NodeService {
  private:
   void read_node(LocalTime now);
   void hand_over(LocalTime now);
+  void add_own_entries();
+  void say_goodbye(LocalTime now);
   void tell_of_quiet_children(LocalTime now);
   void review_peers(LocalTime now);
   /// Returns the number of the first entry that it had no room for.
@@ -106,6 +126,8 @@ class Telemetry : public NodeService {
   LocalTime without_input_at_ = kLongAgo;
   LocalTime off_air_at_ = kLongAgo;
   std::optional<Farewell> farewell_;
+  /// As of leave().
+  Viewpoint last_viewpoint_;
   OwnEntries own_entries_;
   Inbox inbox_;
 
