@@ -12,4 +12,8 @@ reload.
 **Cause, from the code.** The baton belongs to the first `Output`. `Output::await_baton` gives up when the reload stops it, and `Legacy` does not
 carry the baton to its replacement.
 
-**Not yet mended.** `tests/cases/upgrade/reload-during-upgrade-leaps-rtp.py` shows it.
+**Fix.** The baton is kept with the receiver's numbers, which every output to that receiver shares.
+
+**Tests.** `OutputHandover.AnOutputThatIsEditedMeanwhileGetsTheNumbers`, and the script of this name.
+
+**Cost.** None.

@@ -14,4 +14,8 @@ one frame. In the simple profile the second is lost about 4 s later, also after 
 src/os/io/output.cpp). An upgrade hands over neither those nor the port, and `RistWriter` has no `played_out_at`. So the receiver sees a new flow from
 the same peer, and drops the old one.
 
-**Not yet mended.** `tests/cases/upgrade/upgrade-empties-rist-receiver.py` shows it.
+**Fix.** The baton also passes the flow's id, its numbers and the packets that may yet be asked for. The receiver then lacked no frame.
+
+**Tests.** `OutputHandover.ARistReceiverKeepsItsFlow`, `RistHandover`, and the script of this name.
+
+**Cost.** Those packets are copied once. 0.3.0 passes no flow, so the upgrade from it still empties the receiver.

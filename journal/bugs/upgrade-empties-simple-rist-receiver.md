@@ -12,4 +12,8 @@ loses the 50 too (12 of 12). A listening main-profile receiver lost 1 frame in 1
 **Cause.** Not traced. Probably the new process sends under a new flow (`Numbers::rist_flow` is not in the baton of `Output::pass_baton`), and librist
 drops a buffer when the old one times out.
 
-**Not yet mended.** `tests/cases/upgrade/upgrade-empties-simple-rist-receiver.py` shows it.
+**Fix.** The baton also passes the flow's id, its numbers and the packets that may yet be asked for. The receiver then lacked no frame.
+
+**Tests.** `OutputHandover.ARistReceiverKeepsItsFlow`, `RistHandover`, and the script of this name.
+
+**Cost.** Those packets are copied once. 0.3.0 passes no flow, so the upgrade from it still empties the receiver.

@@ -28,20 +28,25 @@ Baton Baton::for_successor(const std::string& name) {
 
 Baton Baton::from_predecessor(const std::string& name) {
   Baton baton;
-  baton.taking_end_ = take_inherited(name).socket;
+  LastingSocket inherited = take_inherited(name);
+  baton.taking_end_ = std::move(inherited.socket);
+  baton.bulk_ = std::move(inherited.history);
   return baton;
 }
 
-void Baton::pass(ByteView state) const {
+void Baton::pass(ByteView state, ByteView bulk) const {
+  if (!bulk.empty()) add_to_history(descriptor(), bulk);
   send(passing_end_.get(), state.data(), state.size(), MSG_NOSIGNAL);
   // If the successor takes it and then fails, the program after that must not wait.
   shutdown(passing_end_.get(), SHUT_WR);
 }
 
+Bytes Baton::bulk() const { return read_history(bulk_); }
+
 Bytes Baton::take() {
   Bytes state(kMostStateBytes);
   state.resize(std::max<ssize_t>(recv(descriptor(), state.data(), state.size(), 0), 0));
-  taking_end_ = {};
+  *this = {};
   return state;
 }
 

@@ -21,17 +21,20 @@ class Baton {
 
   explicit operator bool() const { return static_cast<bool>(taking_end_); }
 
-  /// Never blocks. Only the first call counts.
-  void pass(ByteView state) const;
+  /// Never blocks. Only the first call counts. `state` is small, and `bulk` may have any size.
+  void pass(ByteView state, ByteView bulk = {}) const;
 
   /// Becomes readable once it has been passed, or its holder has gone.
   [[nodiscard]] int descriptor() const { return taking_end_.get(); }
+  /// Once it has been passed, and before take().
+  [[nodiscard]] Bytes bulk() const;
   /// What was passed, if anything was. After this there is none.
   Bytes take();
 
  private:
   FileDescriptor passing_end_;
   FileDescriptor taking_end_;
+  FileDescriptor bulk_;
 };
 
 }  // namespace lockstep

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/base/message.h"
 #include "core/input/rtp.h"
 
 namespace lockstep::rist {
@@ -17,6 +18,39 @@ constexpr double kRepairsForEachPacket = 2;
 constexpr size_t kLastByteOfSource = 11;
 
 }  // namespace
+
+/// It passes from one release to the next, so it can only grow.
+struct SentFlow::HandedOver {
+  std::optional<std::uint32_t> id;
+  std::uint32_t packets = 0;
+  std::uint32_t payload_bytes = 0;
+  std::uint16_t next_sequence = 0;
+  std::vector<Kept> kept;
+
+  static auto fields(auto& self) {
+    return std::tie(self.id, self.packets, self.payload_bytes, self.next_sequence, self.kept);
+  }
+};
+
+Bytes SentFlow::hand_over() const {
+  return encode_body(
+      HandedOver{id_, packets_, payload_bytes_, next_sequence_, {kept_.begin(), kept_.end()}});
+}
+
+std::optional<SentFlow> SentFlow::take_over(ByteView handed_over) {
+  std::optional<HandedOver> handed = decode_body<HandedOver>(handed_over);
+  if (!handed || !handed->id) return std::nullopt;
+  SentFlow flow(*handed->id, {});
+  flow.packets_ = handed->packets;
+  flow.payload_bytes_ = handed->payload_bytes;
+  flow.next_sequence_ = handed->next_sequence;
+  for (Kept& kept : handed->kept) {
+    flow.kept_bytes_ += kept.packet.size();
+    flow.kept_.push_back(std::move(kept));
+  }
+  flow.allowance_bytes_ = static_cast<double>(flow.kept_bytes_);
+  return flow;
+}
 
 void SentFlow::advance(LocalTime now) {
   while (!kept_.empty() &&

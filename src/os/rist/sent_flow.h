@@ -26,6 +26,11 @@ class SentFlow {
   SentFlow(std::uint32_t id, Duration buffer, const Tuning& tuning = {})
       : id_(id & ~kRepairBit), buffer_(buffer), tuning_(tuning) {}
 
+  /// For the next program, in an upgrade. It includes the packets that may yet be asked for.
+  [[nodiscard]] Bytes hand_over() const;
+  /// Nothing unless that is what hand_over() gave. It has no limits yet.
+  static std::optional<SentFlow> take_over(ByteView handed_over);
+
   [[nodiscard]] std::uint32_t id() const { return id_; }
   /// Another output goes on with the flow.
   void set_limits(Duration buffer, const Tuning& tuning) {
@@ -50,7 +55,11 @@ class SentFlow {
     std::uint64_t asker = 0;
     int repairs = 0;
     LocalTime repaired = kLongAgo;
+
+    static auto fields(auto& self) { return std::tie(self.sent, self.packet); }
   };
+
+  struct HandedOver;
 
   void advance(LocalTime now);
   [[nodiscard]] bool may_repair(LocalTime now, const Asker& asker, const Kept& kept) const;
