@@ -57,7 +57,7 @@ void Decoder::add(io::Chunk datagram) {
   }
   const std::optional<Place> place = is_media ? follow(datagram, *packet) : std::nullopt;
   if (place) known_.emplace(*place, Known{now, datagram.bytes});
-  hold(place ? std::max(*place, stream_->first) : newest_, std::move(datagram));
+  hold(place.value_or(newest_), std::move(datagram));
   if (place) repair_around(now, *place);
 }
 
@@ -69,7 +69,9 @@ std::optional<Decoder::Place> Decoder::follow(const io::Chunk& datagram,
                                               const io::RtpPacket& packet) {
   const LocalTime now = datagram.arrived;
   const Duration silence = stream_ ? now - stream_->heard : kForever;
+  // One from before the first fills no hole, and so must not overtake what is held.
   const bool fits = stream_ && packet.source == stream_->source &&
+                    place_of(packet.sequence) >= stream_->first &&
                     std::abs(place_of(packet.sequence) - newest_) <= kMostApart;
   if (stream_) stream_->is_interrupted = !fits;
   if (!fits && silence < kSilenceToYield) return std::nullopt;

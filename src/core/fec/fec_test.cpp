@@ -254,6 +254,18 @@ TEST(Fec, FollowsASenderThatCountsAfreshAndMixesNothingOfItsTwoRuns) {
   }
 }
 
+TEST(Fec, ANewCountOvertakesNothingInTheDelay) {
+  for (const DatagramNumber back : {100, 399, 401, 450, 1000, 2900, 3100, 40'000}) {
+    Link link({10, 10}, 500ms);
+    link.play(400);
+    link.next -= back;
+    link.encoder = Encoder({10, 10});
+    link.stream = 2;
+    link.play(2000);
+    EXPECT_TRUE(link.finish() == link.sent) << back;
+  }
+}
+
 TEST(Fec, NothingThatIsRepairedOrLateOvertakesASendersFirstDatagram) {
   Link link({5, 5}, 100ms);
   link.next = 1000;
