@@ -1,17 +1,14 @@
-# stale-slate-on-unseats-the-match
+# A source that missed `slate off` put the slate back
 
-**Found** by an independent check of the mends to slates, on real processes of `cc16a2d7`.
+**Found** by an independent check of slates. `tests/cases/sources/stale-slate-on-unseats-the-match.py` shows it.
 
-**How it showed.** Two sources have one encoder, with a keyframe every 4 s. Under `slate on`, the standby, a relay and rome are parted from the rest.
-The operator turns the slate off, and oslo has the match again. The split heals. That is done up to three times. Right outcome: oslo keeps the match.
-In `control` the slate is turned off before the split.
+**How it showed.** `slate off` was given during a split. When that healed, a site that had the match played over 200 pictures of the slate.
 
-**Not new.** The last release shows it too (2 of 2).
+**Cause.** A slate that is held by command outranks the match, and nothing said how old the command was.
 
-**Seen.** 3 of 3, within three healings. With groups of 4 s, a site that was never parted from the leader plays 211 to 222 pictures of the slate in
-place of the match. The control passes.
+**Fix.** A source with a clip signs the rank of the decisions that its slate goes by, in a new field of its beacons. Sources and edges take a held slate to be ending if
+the other source holds none by later decisions. With a source of the last release, which lacks the field, nothing changes.
 
-**Cause (by reading, not traced).** `Source::own_rank` (src/core/source/source_slate.cpp) gives `kHoldsSlate` by the source's own log, however old. So
-in `Source::yield` the leader with the match gives way, though it knows of the later `slate off`.
+**Test.** `MissedSlateOff.PutsNoSlateBackWhenTheSplitHeals`.
 
-**Not yet mended.** `tests/cases/sources/stale-slate-on-unseats-the-match.py` shows it.
+**Cost.** About ten bytes in each beacon of a feed with a slate.

@@ -59,10 +59,26 @@ class SlateWorld {
       expect(Showing::kEveryFrame, from);
       expect(Showing::kMatch, from);
     }
+    return finish();
+  }
+
+  /// The same, where the standby misses `slate off` and leads an edge with its own slate.
+  std::string run_missed_end() {
+    if (!has_standby_) return "";
+    pass(12s + return_time());
+    turn_slate(true);
+    pass(2s);
+    const size_t leader = studio_.leader();
+    part({1 - leader, Studio::kFirstEdge + 1 - leader});
     pass(3s);
-    for (const size_t side : {0, 1}) judge(side);
-    compare_edges();
-    return fault_.empty() ? "" : fault_ + "\n" + story_ + logs();
+    Host& host = studio_.hosts[leader]->node;
+    host.control().issue(now(), {.kind = RecordKind::kSlateOn, .in_force = false});
+    pass(3s + return_time() + up_to(2s));
+    const LocalTime from = now();
+    part({});
+    pass(5s + apart_);
+    expect(Showing::kMatch, from, leader);
+    return finish();
   }
 
  private:
@@ -301,6 +317,13 @@ class SlateWorld {
   }
 
   // The judge.
+  std::string finish() {
+    pass(3s);
+    for (const size_t side : {0, 1}) judge(side);
+    compare_edges();
+    return fault_.empty() ? "" : fault_ + "\n" + story_ + logs();
+  }
+
   std::vector<Picture> pictures_at(size_t side) {
     std::vector<Picture> all;
     RtpNumbering rtp(kRtpPayloadBytes);
@@ -459,6 +482,11 @@ TEST_P(RandomSlates, HoldAndEndAtKeyframesAlikeAtEveryEdge) {
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kWorlds : 0;
   const std::string fault = SlateWorld(first + GetParam()).run();
   EXPECT_TRUE(fault.empty()) << "seed " << first + GetParam() << ": " << fault;
+}
+
+TEST(MissedSlateOff, PutsNoSlateBackWhenTheSplitHeals) {
+  for (std::uint64_t seed = 0; seed < kWorlds / 4; ++seed)
+    EXPECT_EQ(SlateWorld(seed).run_missed_end(), "") << "seed " << seed;
 }
 
 }  // namespace

@@ -282,9 +282,10 @@ bool Playout::is_outranked(const Frame& frame) const {
   const bool has_gone_on = frame.capture <= held.capture ||
                            theirs->signed_epoch().epoch_start.body.first_frame <= held.number;
   if (held.is_spare || !has_gone_on || frame.capture > held.capture + kSourceUnheard) return false;
-  if (ours->signed_epoch().beacon.body.slate == SlateState::kHeld)
-    return is_slate(held) && !is_slate(frame);
-  const SlateState slate = theirs->signed_epoch().beacon.body.slate;
+  const Beacon& own = ours->signed_epoch().beacon.body;
+  const Beacon& other = theirs->signed_epoch().beacon.body;
+  if (own.slate_beside(other) == SlateState::kHeld) return is_slate(held) && !is_slate(frame);
+  const SlateState slate = other.slate_beside(own);
   return is_up(slate) && slate != SlateState::kHeld && is_slate(frame) && !is_slate(held);
 }
 

@@ -137,6 +137,15 @@ struct Beacon {
   SlateState slate = SlateState::kNoClip;
   /// The capture time of the newest frame of a slate, for a source that has missed all of that.
   std::optional<FeedTime> slate_until;
+  /// The decisions that `slate` goes by, if there is a clip.
+  std::optional<LogRank> slate_by;
+
+  /// A source that knows of later decisions, and holds no slate, shows that the command has ended.
+  [[nodiscard]] SlateState slate_beside(const Beacon& other) const {
+    const bool has_ended = slate == SlateState::kHeld && other.slate != SlateState::kHeld &&
+                           slate_by && other.slate_by > slate_by;
+    return has_ended ? SlateState::kEnding : slate;
+  }
 
   /// The rate that the feed can return to at any moment, as after a slate. Room is kept for this.
   [[nodiscard]] double full_bps() const { return std::max(bits_per_second, past_bps); }
@@ -151,12 +160,13 @@ struct Beacon {
   }
 
   static auto fields(auto& self) {
-    return std::tie(
-        self.epoch, self.time, self.utc_offset, self.oldest_frame, self.oldest_seq, self.next_frame,
-        self.next_seq, self.latency, self.age, self.input, self.bits_per_second, self.past_bps,
-        self.frames_per_second, self.newest_capture, self.newest_run, self.numbers,
-        self.stamp_at_zero, self.landmark, self.lacks_pictures, self.unseen_since, self.samples,
-        self.unlike, self.lacks_keyframes, self.may_be_apart, self.slate, self.slate_until);
+    return std::tie(self.epoch, self.time, self.utc_offset, self.oldest_frame, self.oldest_seq,
+                    self.next_frame, self.next_seq, self.latency, self.age, self.input,
+                    self.bits_per_second, self.past_bps, self.frames_per_second,
+                    self.newest_capture, self.newest_run, self.numbers, self.stamp_at_zero,
+                    self.landmark, self.lacks_pictures, self.unseen_since, self.samples,
+                    self.unlike, self.lacks_keyframes, self.may_be_apart, self.slate,
+                    self.slate_until, self.slate_by);
   }
 };
 

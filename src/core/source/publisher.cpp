@@ -18,6 +18,14 @@ constexpr Duration kLeastLatencyForSound = 1s;
 /// Until the input has shown its rate.
 constexpr float kAssumedBps = 10e6;
 
+void tell_of_slate(Beacon& beacon, SlateState state, const Policy& policy) {
+  beacon.slate = state;
+  beacon.slate_by.reset();
+  // A source that has yet to obey `slate on` must not seem to know of a later `slate off`.
+  if (state != SlateState::kNoClip && policy.slate == (state == SlateState::kHeld))
+    beacon.slate_by = policy.notices.binding(kNever);
+}
+
 }  // namespace
 
 Publisher::Publisher(const SourceSettings& settings, TreeContext& context, Intake& intake,
@@ -146,7 +154,7 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, cons
     beacon_.lacks_keyframes = last->lacks_keyframes;
     beacon_.slate_until = std::min(last->slate_until, std::optional(newest_.capture));
   }
-  beacon_.slate = slate_state_;
+  tell_of_slate(beacon_, slate_state_, context_.policy);
   if (is_up(slate_state_)) beacon_.slate_until = newest_.capture;
   beacon_.note_newest(newest_);
   beacon_.unseen_since = unseen_since_;
@@ -351,7 +359,7 @@ void Publisher::sign_beacon(LocalTime now) {
   beacon_.input = input.receiving           ? InputState::kReceiving
                   : context_.policy.off_air ? InputState::kOffAir
                                             : InputState::kNoInput;
-  beacon_.slate = slate_state_;
+  tell_of_slate(beacon_, slate_state_, context_.policy);
   beacon_.lacks_pictures = input.lacks_pictures();
   // After a break that the operator has announced, the encoder need not be running.
   if (context_.policy.off_air) unseen_since_.reset();

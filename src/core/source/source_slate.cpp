@@ -91,7 +91,12 @@ Source::Rank Source::own_rank(LocalTime now) const {
 std::strong_ordering Source::rank_beside(LocalTime now, const Beacon& other) const {
   if (!is_slate_held() && !slate_.is_up() && !is_up(other.slate))
     return std::strong_ordering::equal;
-  return own_rank(now) <=> rank_of(other);
+  const Beacon own{.slate = own_rank(now) == Rank::kHoldsSlate ? SlateState::kHeld : own_slate(now),
+                   .slate_by = context_.policy.notices.binding(kNever)};
+  const bool is_stale = own.slate_beside(other) != own.slate;
+  const bool is_other_stale = !context_.policy.slate && other.slate_beside(own) != other.slate;
+  return (is_stale ? Rank::kOnSlate : own_rank(now)) <=>
+         (is_other_stale ? Rank::kOnSlate : rank_of(other));
 }
 
 void Source::advance_slate(LocalTime now) {
