@@ -1,15 +1,13 @@
-# scrambled-reload-miscounts-gap
+# A reload that changed an input's buffer miscounted a scrambled feed's gap
 
-**Found** by an independent check of the connectors, on real processes of `4bfc606f`.
+**Found** by an independent check of connectors. `tests/cases/inputs/scrambled-reload-miscounts-gap.py` shows it.
 
-**How it showed.** A scrambled feed, with a PCR on every third picture, comes by RIST. Six times the operator shortens the input's `buffer` from 2 s
-to 0.3 s by a reload, and sets it back. Right outcome: as with a clear feed, the pictures that each reload skips are logged as a gap, give or take an
-estimate's error. With `control` the feed is clear.
+**How it showed.** Shortening a RIST buffer from 2 s to 0.3 s cost 60 pictures, and 9 were logged. The way back cost 9, and 60 were logged.
 
-**Seen.** RIST `buffer` from 2 s to 0.3 s costs 60 pictures, and mostly 9 are logged. The way back costs 9, and mostly 60 are logged. 3 runs of 3. A
-clear feed is exact (2 of 2).
+**Cause.** Where a picture beside the seam shows no clock, the loss is counted by capture times. Those had moved by the change of buffer.
 
-**Cause (by reading, not traced).** If a picture beside the seam has no PCR, the loss is counted by capture times, which ignore the change.
-`comes_sooner` (`Input::State::open`, src/os/io/input.cpp) is never negative, and `Framer::State::handle_restart` applies it only to `last_picture_`.
+**Fix.** The change, in either direction, now reaches `PicturePace`, which moves its last reading by as much.
 
-**Not yet mended.** `tests/cases/inputs/scrambled-reload-miscounts-gap.py` shows it.
+**Test.** `PicturePace.CountsALossByTimeAcrossAChangeOfBuffer`. The script's twelve gaps are now all exact.
+
+**Cost.** None.

@@ -25,6 +25,10 @@ void SlateSwitch::note_restamp(ts::Ticks later) {
   if (!is_up_) intake_.note_restamp(later);
 }
 
+void SlateSwitch::note_other_way(Duration sooner) {
+  if (!is_up_) intake_.note_other_way(sooner);
+}
+
 void SlateSwitch::note_slate(bool is_slate) {
   is_input_a_loop_ = is_slate;
   if (!is_up_) intake_.note_slate(is_slate);

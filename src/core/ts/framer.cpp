@@ -44,6 +44,7 @@ constexpr double kBurstBytes = 4.0 * kMaxFrameBytes;
 constexpr std::string_view kLost = "packets were lost or corrupted on the way from the encoder";
 constexpr std::string_view kJoinedLate = "the source joined the stream in mid-frame";
 constexpr std::string_view kBrokeOff = "the input stopped in mid-frame";
+constexpr std::string_view kLateRest = "the end of a frame came too late to leave with its picture";
 constexpr std::string_view kTooLarge = "a frame is above the limit of 8 MiB";
 constexpr std::string_view kTooFast = "the input is above the limit of 200 Mbps";
 static_assert(kMaxFrameBytes == size_t{8} << 20U && kMaxFeedBps == 200e6, "see the messages");
@@ -78,6 +79,8 @@ struct OpenFrame {
   bool discontinuity = false;
   bool opens_after_loss = false;
   bool has_video = false;
+  /// It goes on from a picture's frame, which could not wait for it.
+  bool is_rest = false;
   /// It has outlasted its time for the rest of a piece of sound.
   bool awaits_sound = false;
   /// Why its bytes go no further, if they do not.
@@ -143,6 +146,7 @@ class Framer::State {
     counters_broke_ = false;
     skipped_frames_ += sender.skipped_frames;
     if (last_picture_) last_picture_->arrived -= sender.comes_sooner;
+    sink_.note_other_way(sender.comes_sooner);
     if (sender.stamps_later != 0s) restamp(sender.stamps_later / 1us * 27);
     has_same_stream_ = sender.is_same_stream;
     slack_ = sender.slack;
@@ -430,6 +434,7 @@ class Framer::State {
   }
 
   void note_picture(const ts::Packet& packet, const Picture& picture, bool afresh) {
+    if (last_picture_) picture_span_ = picture.arrived - last_picture_->arrived;
     last_picture_ = picture;
     flags_keyframes_ |= packet.random_access();
     if (afresh && !has_had(packet)) starts_.clear();
@@ -487,6 +492,14 @@ class Framer::State {
         (frame_->opens_after_loss || cutter_.pictures().may_hide_loss()) &&
         (lost_video_ || verdict.after_lost_start))
       frame_->damage = kLost;
+  }
+
+  /// Takes each picture that runs on from the last. What lies between the pictures of a slide show
+  /// is in time, but what was held up with this one would leave apart from the rest of its frame.
+  void skip_late_rest(const ts::CaptureClock::Stamps& stamps) {
+    if (!frame_ || !frame_->is_rest || !frame_->damage.empty() || !last_picture_) return;
+    const Duration step = step_to(stamps).value_or(picture_span_);
+    if (frame_->arrived > last_picture_->arrived + step + (kIdle / 2)) frame_->damage = kLateRest;
   }
 
   [[nodiscard]] bool is_rest_of_skipped_sound(const ts::Packet& packet,
@@ -548,13 +561,17 @@ class Framer::State {
     const Ending early = fell_silent ? Ending::kSilence : Ending::kTime;
     const std::optional<ts::KeyframeFinder> before = frame_ ? frame_->finder : std::nullopt;
     const bool after_loss = cutter_.pictures().has_any_loss();
-    if (is_picture && !afresh) skip_remains_of_lost_frame(verdict);
+    if (is_picture && !afresh) {
+      skip_remains_of_lost_frame(verdict);
+      skip_late_rest(stamps);
+    }
     end_frame(is_picture ? Ending::kNextPicture : early);
 
     frame_ = OpenFrame{.arrived = piece.arrived,
                        .capture = capture,
                        .discontinuity = afresh,
-                       .opens_after_loss = after_loss};
+                       .opens_after_loss = after_loss,
+                       .is_rest = ended_with_video_ && !verdict.starts_frame && !seam_};
     if (is_rest_of_skipped_sound(packet, verdict)) frame_->damage = kLost;
     if (const auto codec = cutter_.codec(); codec && is_picture) {
       frame_->finder.emplace(*codec, packet.random_access());
@@ -609,7 +626,8 @@ class Framer::State {
                              .discontinuity = frame_->discontinuity,
                              .span = span_,
                              .intra_refresh = frame_->finder && frame_->finder->is_intra_refresh()};
-    lost_video_ |= traits.damaged;
+    lost_video_ |= traits.damaged && frame_->damage != kLateRest;
+    ended_with_video_ = frame_->has_video;
     has_shown_loss_ |= traits.incomplete;
     sound_has_loss_ |= traits.incomplete;
     if (!traits.incomplete) sound_.note_whole_frame(frame_->bytes);
@@ -660,7 +678,11 @@ class Framer::State {
   Duration span_ = 16ms;
   /// Two fields may come together, and then only every other span is a picture's time.
   Duration span_before_{};
+  /// Between the last two pictures.
+  Duration picture_span_ = ts::kLongestLoss;
   bool started_ = false;
+  /// Of the last frame.
+  bool ended_with_video_ = false;
   /// Since the last picture began, and whether that had a DTS.
   bool has_shown_loss_ = false;
   bool was_stamped_ = false;

@@ -31,6 +31,8 @@ class FrameSink {
   virtual void note_skipped(size_t /*frames*/) {}
   /// The same stream goes on from a muxer whose time stamps are so much later.
   virtual void note_restamp(ts::Ticks /*later*/) {}
+  /// It goes on by a way that is so much quicker, or slower.
+  virtual void note_other_way(Duration /*sooner*/) {}
   /// Whether the frames that begin from now on are a slate's.
   virtual void note_slate(bool /*is_slate*/) {}
   /// Whole 188-byte packets, kMaxFrameBytes at most in all. `keyframe` is what is known so far.

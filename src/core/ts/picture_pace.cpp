@@ -19,6 +19,8 @@ constexpr size_t kStepsKept = 64;
 constexpr int kStrictnessOfDts = 4;
 constexpr int kStrictnessOfPcr = 1000;
 
+Ticks ticks_in(Duration span) { return span / 1us * (kTicksPerSecond / 1'000'000); }
+
 }  // namespace
 
 void Steps::add(Ticks step) {
@@ -52,7 +54,7 @@ bool PicturePace::is_picture(const Packet& first, bool keyframe) const {
 
 std::int64_t PicturePace::add(const Packet& first, LocalTime capture, std::int64_t place,
                               bool follows_loss) {
-  const Ticks now = capture.time_since_epoch() / 1us * (kTicksPerSecond / 1'000'000);
+  const Ticks now = ticks_in(capture.time_since_epoch());
   std::array<std::optional<Ticks>, kKinds> shown{picture_stamp(first.bytes()), first.pcr(), now};
   // A second field may bear the stamp of the first.
   if (shown[kDts] && std::exchange(last_dts_, shown[kDts]) == shown[kDts]) shown[kDts].reset();
@@ -122,6 +124,13 @@ void PicturePace::restamp(Ticks later) {
   for (const Kind kind : {kDts, kPcr}) {
     if (std::optional<Reading>& last = clocks_.at(kind).last) last->ticks += later;
   }
+}
+
+void PicturePace::retime(Duration sooner) {
+  for (Clock& clock : clocks_) {
+    if (clock.last) clock.last->capture -= ticks_in(sooner);
+  }
+  if (std::optional<Reading>& last = clocks_[kCapture].last) last->ticks = last->capture;
 }
 
 std::optional<Ticks> PicturePace::period() const {

@@ -43,6 +43,8 @@ class PicturePace {
   void move_last(std::int64_t places);
   /// The stream goes on with stamps that are so much later.
   void restamp(Ticks later);
+  /// It goes on by a way that is so much quicker.
+  void retime(Duration sooner);
 
   /// Whether the last picture's DTS showed that none is missing before it.
   [[nodiscard]] bool has_stepped_as_usual() const { return has_stepped_as_usual_; }

@@ -173,13 +173,14 @@ class Input::State {
 
   io::Legs::Id open(const StreamUrl& url, const std::string& name) {
     io::Legs::Kind kind{.is_slate = url.loop};
+    Duration buffered{};
     std::vector<io::Worker::Running> in_the_way;
     if (!url.is_udp()) in_the_way.push_back(is_predecessor_running());
     for (Leg& old : open_) {
       if (old.is_listed || !old.url.may_collide(url)) continue;
       if (!old.is_closed) {
-        kind.comes_sooner =
-            std::max(kind.comes_sooner, old.url.latency + old.worker.learned_delay() - url.latency);
+        buffered = std::max(buffered, old.url.latency + old.worker.learned_delay());
+        kind.comes_sooner = buffered - url.latency;
         close(old);
       }
       in_the_way.push_back(old.worker.running());

@@ -1,0 +1,43 @@
+// What comes between two pictures, after silence has ended the first one's frame.
+
+#include <gmock/gmock.h>
+
+#include "core/ts/test_stream.h"
+
+namespace lockstep::ts {
+namespace {
+
+/// Sends each frame's picture, and the rest of the one at `held` after `wait`.
+void play(TestFramer& test, const std::vector<Bytes>& frames, Duration period, size_t held,
+          Duration wait) {
+  test.framer.handle_restart(test.now, {.may_hide_loss = false});
+  for (size_t place = 0; place < frames.size(); ++place) {
+    const ByteView frame = frames[place];
+    size_t end = frame.size();
+    while (Packet(frame.subspan(end - kPacketBytes)).pid() != TestStreamShape{}.video_pid)
+      end -= kPacketBytes;
+    ASSERT_TRUE(place != held || end < frame.size());
+    const LocalTime next = test.now + period;
+    test.send(frame.first(end));
+    if (place == held) test.wait_until(test.now + wait);
+    test.send(frame.subspan(end));
+    test.wait_until(next);
+  }
+  test.finish();
+}
+
+TEST(Framer, TheLateRestOfAFrameIsSkipped) {
+  TestFramer test;
+  play(test, TestStream().frames(120), Duration{1s} / 60, 50, 900ms);
+  EXPECT_THAT(test.having(&FrameTraits::damaged), testing::ElementsAre(51));
+  EXPECT_EQ(test.events.count("came too late"), 1);
+}
+
+TEST(Framer, WhatLiesBetweenTwoSlidesIsInTime) {
+  TestFramer test;
+  play(test, TestStream({.frame_ticks = kTicksPerSecond}).frames(60), 1s, 50, 900ms);
+  EXPECT_THAT(test.having(&FrameTraits::damaged), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace lockstep::ts
