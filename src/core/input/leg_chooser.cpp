@@ -66,6 +66,14 @@ Preceding what_precedes(const std::deque<Datagram>& waiting, std::uint64_t posit
   return found;
 }
 
+/// Leaves the datagram with that count first, or without one that which holds the position.
+void drop_before(LegMerge::Lane& lane, std::optional<std::int64_t> count, std::uint64_t position) {
+  const std::deque<Datagram>& waiting = lane.waiting;
+  while (count ? waiting.front().count < *count
+               : waiting.size() > 1 && waiting[1].position <= position)
+    LegMerge::drop_first_waiting(lane);
+}
+
 /// Whether it came together with a picture that was made well before or after it.
 bool is_in_burst(const Ledger& ledger, const Ledger::Entry& picture) {
   return std::ranges::any_of(
@@ -93,13 +101,32 @@ size_t passed_over(const std::deque<Datagram>& waiting, const Ledger& copy, cons
 
 }  // namespace
 
-void LegChooser::close(const Leg& leg) {
-  if (on_air_ == &leg) on_air_ = nullptr;
-  for (auto& [id, stream] : streams_) {
-    if (stream.leg == &leg) stream.leg = nullptr;
+void LegChooser::close(Leg& leg) {
+  leg.is_closed_ = true;
+  leg.rank.reset();
+  leg.lane_.works_until = kLongAgo;
+  forget_closed();
+}
+
+void LegChooser::forget_closed() {
+  legs_.remove_if([this](const Leg& leg) {
+    if (!leg.is_closed_ || !leg.lane_.ready.empty()) return false;
+    if (on_air_ == &leg) {
+      on_air_ = nullptr;
+      closed_at_ = leg.heard_;
+    }
+    for (auto& [id, stream] : streams_) {
+      if (stream.leg == &leg) stream.leg = nullptr;
+    }
+    merge_.close(leg.lane_);
+    return true;
+  });
+}
+
+void LegChooser::note_freeze(LocalTime began, LocalTime now) {
+  for (Leg& leg : legs_) {
+    if (leg.lane_.works_until > began) leg.lane_.works_until += now - began;
   }
-  merge_.close(leg.lane_);
-  legs_.remove_if([&leg](const Leg& any) { return &any == &leg; });
 }
 
 void LegChooser::set_slack(Duration slack) {
@@ -124,7 +151,15 @@ void LegChooser::add(LocalTime now, Leg& leg, Chunk chunk) {
   }
   Datagram datagram = leg.pictures_.add(now, std::move(chunk), legs_.size() > 1);
   leg.is_joint_stale_ |= !datagram.starts.empty();
-  if (!datagram.starts.empty()) measure(leg, leg.pictures_.ledger().entries().back());
+  if (!datagram.starts.empty()) {
+    const Ledger::Entry& picture = leg.pictures_.ledger().entries().back();
+    measure(leg, picture);
+    // An encoder's next run may be the very one that its last was told apart from.
+    if ((picture.is_seam || picture.has_new_sender()) && !picture.recurs) {
+      for (auto& [id, joint] : leg.joints_) joint.is_told_apart = false;
+      leg.run_began_ = picture.number;
+    }
+  }
   merge_.add(leg.lane_, std::move(datagram));
   // A clip that starts again brings the same datagrams too, but the ledger lets that go on.
   if (merge_.can_tie(leg.lane_) && ask(leg).verdict == kWait) merge_.tie(leg.lane_);
@@ -186,7 +221,8 @@ const Joint& LegChooser::ask(Leg& leg) {
   if (!std::exchange(leg.is_joint_stale_, false)) return leg.joint_;
   std::erase_if(leg.joints_, [this](const auto& one) { return !streams_.contains(one.first); });
   const Ledger& own = leg.pictures_.ledger();
-  const std::optional<StreamId> home = std::exchange(leg.home_, std::nullopt);
+  std::optional<StreamId> home = std::exchange(leg.home_, std::nullopt);
+  if (leg.joint_.pair && leg.joint_.pair->copy < leg.run_began_) home.reset();
   leg.joint_ = join({}, own);
   bool waits = leg.joint_.verdict == kWait;
   Ledger::Number first = 0;
@@ -234,6 +270,7 @@ void LegChooser::advance(LocalTime now, InputSink& sink) {
       has_passed_on = true;
     }
   }
+  forget_closed();
   if (const Duration lag = merge_.longest_kept_lag(now); lag > 0s)
     sink.expect_more(handed_over_at_ + lag);
 }
@@ -245,7 +282,8 @@ void LegChooser::replace_silent(LocalTime now) {
   if (const auto next =
           on_air_ != nullptr && on_air_->is_slate ? successor(now, *on_air_) : std::nullopt)
     return lead_with(*next->leg, next->start, picture_time_);
-  const std::vector<Leg*> legs = by_rank();
+  std::vector<Leg*> legs = by_rank();
+  std::erase_if(legs, [&](const Leg* leg) { return awaits_mender(now, *leg); });
   for (Leg* leg : legs) {
     if (!leg->lane_.waiting.empty() && go_on_with_same_sender(*leg)) return;
   }
@@ -257,6 +295,19 @@ void LegChooser::replace_silent(LocalTime now) {
       if (fits && take_over_in_silence(now, *leg)) return;
     }
   }
+}
+
+// A slower leg is untied by each hole that has gone on air. It can only be tied again, or take
+// over, if the stream waits for it at the next.
+bool LegChooser::awaits_mender(LocalTime now, const Leg& leg) {
+  if (&leg != on_air_ || leg.lane_.waiting.empty()) return false;
+  const Datagram& first = leg.lane_.waiting.front();
+  return first.has_slipped && std::ranges::any_of(legs_, [&](Leg& other) {
+           const Duration lag = -merge_.times().shift_of(*other.lane_.time);
+           return &other != &leg && now < other.lane_.works_until && lag > 0s &&
+                  now < first.added + leg.lane_.time->shift + lag + kMostOverlap &&
+                  ask(other).pair && other.home_ == stream_;
+         });
 }
 
 // Nothing has gone on air since its last datagram, so there is nothing to ask.
@@ -288,8 +339,11 @@ bool LegChooser::take_over_in_silence(LocalTime now, Leg& leg) {
     return false;
 
   // Another stream is taken as it is now, and the stream on air from where it was left.
-  const LocalTime recent = std::max(
-      first.added >= last_time_ - kMostOverlap ? first.added : last_time_, now - (2 * kSilence));
+  LocalTime recent = std::max(first.added >= last_time_ - kMostOverlap ? first.added : last_time_,
+                              now - (2 * kSilence));
+  // A leg that has waited for a closed one's backlog has had no picture in common with it.
+  if (joint.may_be_ahead && on_air_ == nullptr && picture_held_ > kSilence)
+    recent = std::min(recent, closed_at_);
   // But what has grown old beyond a hole, while in doubt, would delay all that follows.
   const Duration oldest = std::clamp(slack_ / 4 * 3, kSilence + kMostOverlap, Ledger::kMemory);
   const LocalTime in_time = joint.verdict == kNext
@@ -344,6 +398,8 @@ bool LegChooser::take_over_without_pictures(LocalTime now, Leg& leg) {
     return true;
   }
   if (leg.pictures_.has_pictures(leg.heard_) || leg.heard_ < last_time_) return false;
+  // One that stopped with the stream on air has nothing to add.
+  if (&leg != on_air_ && leg.heard_ < handed_over_at_ + kMostOverlap) return false;
   std::deque<Datagram>& waiting = leg.lane_.waiting;
   const auto is_of_past = [](const Datagram& datagram) {
     return !datagram.starts.empty() || datagram.chunk.join == Join::kNewSender;
@@ -422,6 +478,18 @@ size_t LegChooser::skipped_before(const Leg& leg, const Ledger::Entry& first) co
   return passed_over(leg.lane_.waiting, leg.pictures_.ledger(), *joint.pair, first.number);
 }
 
+// Until its tables came, a leg may have brought what has aired, and that passed for no picture.
+bool LegChooser::opens_with_aired(const Leg& leg, std::optional<std::int64_t> opening,
+                                  std::uint64_t position, const Ledger::Entry& first) {
+  if (!opening || first.link == Link::kNewStream) return false;
+  return std::ranges::any_of(leg.lane_.waiting, [&](const Datagram& early) {
+    const ByteView bytes = early.chunk.bytes;
+    return early.count >= opening && early.position < position &&
+           aired_.has(early.added,
+                      bytes.first(std::min(bytes.size(), position - early.position))) == true;
+  });
+}
+
 LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> start) {
   std::deque<Datagram>& waiting = leg.lane_.waiting;
   const Joint& joint = leg.joint_;
@@ -448,14 +516,13 @@ LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> star
     is_seam = picture->is_seam;
   }
   // A sender that is taken from its first picture keeps the tables that it opens with.
-  const auto [opening, previous] = what_precedes(waiting, position, is_seam);
+  auto [opening, previous] = what_precedes(waiting, position, is_seam);
+  if (picture != nullptr && opens_with_aired(leg, opening, position, *picture)) opening.reset();
   const bool is_next = is_same && joint.verdict == kNext && number == joint.first;
   const bool is_whole = is_next && link_ == Link::kFollows && previous &&
                         position_ - picture_position_ == position - *previous;
   link_ = is_next ? Link::kFollows : Link::kNewSender;
-  while (opening ? waiting.front().count < *opening
-                 : waiting.size() > 1 && waiting[1].position <= position)
-    LegMerge::drop_first_waiting(leg.lane_);
+  drop_before(leg.lane_, opening, position);
   Datagram& first = waiting.front();
   if (opening) {
     sender.under_way = first.chunk.under_way;
@@ -481,10 +548,14 @@ void LegChooser::lead_with(Leg& leg, std::optional<Start> start, LocalTime not_b
   if (start) leg.cleared_ = start->number;
   handover_ = handover_to(leg, start);
   has_new_leader_ = true;
+  const bool is_on_line = leg.lane_.time->stream == stream_;
   if (leg.home_ || &leg != on_air_) stream_ = leg.home_ ? *leg.home_ : ++last_stream_;
 
   const Datagram& first = leg.lane_.waiting.front();
   merge_.times().lead_with(first.added, *leg.lane_.time, stream_, not_before - first.added);
+  if (handover_->sender && !is_on_line)
+    handover_->sender->comes_sooner +=
+        std::max<Duration>(picture_held_ - leg.lane_.time->shift, 0s);
   const bool opens = first.chunk.join != Join::kFollows && handover_->sender && !leg.is_slate;
   on_air_ = &leg;
   merge_.lead_with(leg.lane_, opens);
@@ -554,6 +625,7 @@ void LegChooser::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
       admit(leg, start.number, datagram.chunk.arrived);
       picture_time_ = datagram.chunk.arrived;
       picture_passed_at_ = now;
+      picture_held_ = leg.lane_.time->shift;
       picture_position_ = position_ + start.position - datagram.position;
       continue;
     }

@@ -30,7 +30,7 @@ class LegChooser {
     std::optional<size_t> rank;
     /// It plays a file in a loop, and so is no copy of what an encoder sends.
     bool is_slate = false;
-    /// It replaces a leg whose buffer was longer by this much, and was thrown away.
+    /// It replaces a leg whose buffer was longer by this much, or shorter, and was thrown away.
     Duration comes_sooner{};
 
    private:
@@ -44,6 +44,9 @@ class LegChooser {
     std::optional<StreamId> home_;
     /// Its ledger or a stream's has changed since.
     bool is_joint_stale_ = true;
+    bool is_closed_ = false;
+    /// The picture at which its encoder may last have restarted.
+    Ledger::Number run_began_ = 0;
     LocalTime heard_ = kLongAgo;
     LocalTime heard_since_ = kLongAgo;
     LocalTime trimmed_at_ = kLongAgo;
@@ -57,7 +60,10 @@ class LegChooser {
 
   /// A leg stays where it is until it is closed.
   Leg& open() { return legs_.emplace_back(merge_.open()); }
-  void close(const Leg& leg);
+  /// What it holds for the stream still goes on air.
+  void close(Leg& leg);
+  /// This process has stood still from then until `now`, which is no leg's silence.
+  void note_freeze(LocalTime began, LocalTime now);
   /// What the latency leaves for waits on this side of the source.
   void set_slack(Duration slack);
 
@@ -99,6 +105,7 @@ class LegChooser {
     Datagram::Start start;
   };
 
+  void forget_closed();
   const Joint& ask(Leg& leg);
   /// Measures the leg against the reference, or the others against it, at a picture that it begins.
   void measure(Leg& leg, const Ledger::Entry& picture);
@@ -108,6 +115,7 @@ class LegChooser {
 
   /// Finds a leg to go on with, when none that is tied works.
   void replace_silent(LocalTime now);
+  [[nodiscard]] bool awaits_mender(LocalTime now, const Leg& leg);
   bool go_on_with_same_sender(Leg& leg);
   bool take_over_in_silence(LocalTime now, Leg& leg);
   [[nodiscard]] bool awaits_slower_leg(LocalTime now, Leg& leg);
@@ -126,6 +134,8 @@ class LegChooser {
   void lead_with(Leg& leg, std::optional<Datagram::Start> start, LocalTime not_before);
   /// The frames that a cut to that picture passes over, which no stamp can count.
   [[nodiscard]] size_t skipped_before(const Leg& leg, const Ledger::Entry& first) const;
+  [[nodiscard]] bool opens_with_aired(const Leg& leg, std::optional<std::int64_t> opening,
+                                      std::uint64_t position, const Ledger::Entry& first);
   [[nodiscard]] Handover handover_to(Leg& leg, std::optional<Datagram::Start> start);
 
   /// Takes each datagram as it goes on air.
@@ -162,6 +172,10 @@ class LegChooser {
   LocalTime picture_time_ = kLongAgo;
   /// When that picture went on air, and so when other legs were last asked to take over.
   LocalTime picture_passed_at_ = kLongAgo;
+  /// How long it had been held for that time.
+  Duration picture_held_{};
+  /// When the leg on air was last heard, if it has been closed and no other has taken over.
+  LocalTime closed_at_ = kNever;
   size_t largest_datagram_ = 0;
   /// Of the last bytes on air: their time, and when they were handed over.
   LocalTime last_time_ = kLongAgo;

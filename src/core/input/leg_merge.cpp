@@ -16,6 +16,7 @@ constexpr std::int64_t kRoomBeforeFirst = 64;
 constexpr int kMatchesToTrust = 3;
 /// A leg's lag varies by less.
 constexpr Duration kJitter = 20ms;
+constexpr Duration kLossyFor = 10s;
 
 void keep_waiting(LegMerge::Lane& lane, Datagram datagram, bool at_front) {
   if (!datagram.starts.empty()) lane.starts[datagram.hash] = datagram.count;
@@ -27,6 +28,7 @@ void keep_waiting(LegMerge::Lane& lane, Datagram datagram, bool at_front) {
 
 void LegMerge::close(const Lane& lane) {
   if (pace_ == &lane) pace_ = nullptr;
+  times_.close(*lane.time);
   lanes_.remove_if([&lane](const Lane& any) { return &any == &lane; });
 }
 
@@ -40,6 +42,8 @@ void LegMerge::add(Lane& lane, Datagram datagram) {
   };
   datagram.has_slipped =
       datagram.has_slipped && datagram.chunk.may_hide_loss && std::ranges::any_of(lanes_, can_mend);
+  if (datagram.has_slipped && datagram.added < lane.arrived + kPatience)
+    lane.slipped_at = datagram.added;
   if (datagram.has_slipped && datagram.may_have_slipped_earlier && lane.offset)
     untie_unproven(lane);
   if (!datagram.counts_on()) lane.offset.reset();
@@ -161,7 +165,8 @@ void LegMerge::tie(Lane& lane, std::int64_t count, std::int64_t number) {
           .offset = number - count,
           .matches = wins ? kMatchesToTrust : 0,
           .matched_at = wins ? number : 0,
-          .works_until = lane.works_until};
+          .works_until = lane.works_until,
+          .slipped_at = lane.slipped_at};
   // Before that datagram, legs may differ by a loss or by their datagrams' size, and it says
   // nothing of what lies beyond such a difference. A raw leg's count holds only between two that
   // are equal.
@@ -233,7 +238,8 @@ void LegMerge::lead_with(Lane& lane, bool may_lack_start) {
           .offset = next_ + room - waiting.front().count,
           .matches = kMatchesToTrust,
           .matched_at = std::numeric_limits<std::int64_t>::min(),
-          .works_until = lane.works_until};
+          .works_until = lane.works_until,
+          .slipped_at = lane.slipped_at};
   pace_ = &lane;
   is_at_start_ = true;
   waiting.front().chunk.join = Join::kFollows;
@@ -310,7 +316,10 @@ LocalTime LegMerge::time_of(const Lane& lane) const {
 LocalTime LegMerge::confirmed_by(LocalTime now, const Lane& lane) const {
   const Datagram& datagram = lane.ready.front().second;
   if (!datagram.chunk.may_hide_loss) return kLongAgo;
-  const Duration wait = std::min(kPatience, times_.most_kept_lag());
+  // A leg that shows some losses hides others, so it is worth more of the time for repair.
+  const Duration patience =
+      now < lane.slipped_at + kLossyFor ? std::max(kPatience, times_.slack() / 2) : kPatience;
+  const Duration wait = std::min(patience, times_.most_kept_lag());
   LocalTime by = kLongAgo;
   for (const Lane& other : lanes_) {
     if (&other == &lane || !is_trusted(other)) continue;

@@ -54,6 +54,8 @@ class LegMerge {
     LocalTime arrived = kLongAgo;
     /// It counts as working until then.
     LocalTime works_until = kLongAgo;
+    /// When its stream last showed a loss that its transport had not counted.
+    LocalTime slipped_at = kLongAgo;
   };
 
   /// A lane stays where it is until it is closed.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/base/ensure.h"
+#include "core/base/freeze_watch.h"
 
 namespace lockstep::io {
 namespace {
@@ -64,7 +65,18 @@ void Legs::close(Id id) {
   legs_.erase(id);
 }
 
+// After a freeze some transports hand over what has piled up sooner than others.
+void Legs::note_awake(LocalTime now) {
+  const LocalTime before = std::exchange(awake_at_, now);
+  if (now - FreezeWatch::kLongestRest <= before) return;
+  chooser_.note_freeze(before, now);
+  for (auto& [id, leg] : legs_) {
+    if (before < leg.heard + kStoppedAfter) leg.heard += now - before;
+  }
+}
+
 void Legs::add(LocalTime now, Id id, Chunk chunk) {
+  note_awake(now);
   Leg& leg = legs_.at(id);
   if (chunk.join == Join::kNewSender) leg.health.restart();
   leg.health.add(chunk.arrived, chunk.bytes);
@@ -94,6 +106,7 @@ bool Legs::is_outdone(LocalTime now, const Leg& leg) const {
 }
 
 void Legs::advance(LocalTime now, InputSink& sink) {
+  note_awake(now);
   chooser_.advance(now, sink);
   if (now < review_at_) return;
   review_at_ = now + kReviewEvery;

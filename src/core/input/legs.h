@@ -26,7 +26,7 @@ class Legs {
   struct Kind {
     /// It plays a file in a loop.
     bool is_slate = false;
-    /// It replaces a leg whose buffer was longer by this much, and was thrown away.
+    /// It replaces a leg whose buffer was longer by this much, or shorter, and was thrown away.
     Duration comes_sooner{};
   };
 
@@ -68,6 +68,7 @@ class Legs {
     LocalTime errors_reported_at = kLongAgo;
   };
 
+  void note_awake(LocalTime now);
   [[nodiscard]] bool is_outdone(LocalTime now, const Leg& leg) const;
   void review(LocalTime now, Leg& leg);
   void report_errors(LocalTime now, Leg& leg);
@@ -78,6 +79,7 @@ class Legs {
   Id next_id_ = 0;
   LegChooser chooser_;
   LocalTime review_at_ = kLongAgo;
+  LocalTime awake_at_ = kNever;
 };
 
 }  // namespace lockstep::io

@@ -458,6 +458,62 @@ TEST_F(TwoLegs, AReloadThatClosesTheLegOnAirCostsOnlyWhatTheOtherLosesThen) {
   EXPECT_THAT(missed(), testing::IsSubsetOf({300, 301, 302, 303, 304}));
 }
 
+/// A reload has moved the input to a leg that is 3 s quicker, which is still being held back.
+class HeldLeg : public TwoLegs {
+ protected:
+  HeldLeg() : TwoLegs({"slow"}) {
+    frames_ = ts::TestStream().frames(1200);
+    legs_.set_slack(800ms);
+    send(0, frames_, {.delay = 3s});
+    run_until(5s);
+    replace(0, 5s);
+    run_until(10s);
+  }
+
+  void replace(Legs::Id old, Duration heard_from, bool shares_port = false) {
+    const Legs::Id added = legs_.open("new", {});
+    legs_.list(test_.now, {added});
+    send(added, frames_, {.loses = [=](size_t, Duration at) { return at < heard_from; }});
+    while (!shares_port && legs_.is_needed(test_.now, old)) run_until(test_.now - start_ + 10ms);
+    legs_.close(old);
+    std::erase_if(arrivals_, [old](const auto& arrival) { return arrival.second.first == old; });
+  }
+};
+
+TEST_F(HeldLeg, PlaysItsBacklogWhenAReloadDropsIt) {
+  replace(1, 10s);
+  EXPECT_EQ(played().size(), frames_.size());
+}
+
+TEST_F(HeldLeg, LosesOnlyWhatCameWhileItsPortWasShutAndMarksThat) {
+  replace(1, 10s + (5 * kFrameTime), /*shares_port=*/true);
+  EXPECT_GE(played().size(), frames_.size() - 7);
+  EXPECT_EQ(std::ranges::count(test_.cuts, true, &ts::FrameCollector::Cut::follows_loss), 1);
+}
+
+TEST_F(TwoLegs, AFreezeOfTheProcessPutsNoBackupOnAir) {
+  const std::vector<Bytes> backup =
+      ts::TestStream({.first_dts = 100 * ts::kTicksPerSecond, .seed = 2}).frames(500);
+  send(0, frames_, {});
+  send(1, backup, {});
+  run_until(5s);
+  test_.now += 500ms;
+  // The first leg's thread takes a moment longer to hand over what has piled up.
+  for (auto& [at, arrival] : std::exchange(arrivals_, {}))
+    arrivals_.emplace(arrival.first == 0 ? std::max(at, test_.now + 5ms) : at, std::move(arrival));
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
+TEST_F(TwoLegs, ASlowerRawLegFillsTheHolesOfALossyOne) {
+  frames_ = ts::TestStream({.picture_bytes = 12'000}).frames(600);
+  legs_.set_slack(800ms);
+  send(0, frames_, {.is_rtp = false, .loses = [](size_t place, Duration at) {
+                      return at > 2s && Random(place).chance(0.03);
+                    }});
+  send(1, frames_, {.is_rtp = false, .delay = 200ms});
+  EXPECT_GE(played().size(), frames_.size() * 99 / 100);
+}
+
 /// The parameters are the second leg's lag, and when the first dies, in seconds.
 class DeadVideo : public TwoLegs, public testing::WithParamInterface<std::tuple<int, int>> {};
 

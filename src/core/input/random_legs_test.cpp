@@ -72,17 +72,25 @@ class World {
     std::vector<std::string> names(1 + draw(3), "leg");
     for (size_t leg = 0; leg < names.size(); ++leg) send(leg, is_near);
     legs_.emplace(names, test_.events);
+    for (size_t leg = 0; leg < names.size(); ++leg) ports_.push_back({.leg = leg});
     legs_->set_slack(random_.chance(0.5) ? 800ms : 0ms);
     if (random_.chance(0.3)) add_slate(names.size());
   }
+
+  /// Reloads will drop legs and list them again, mostly just as another leg shows a loss.
+  void add_reloads() { has_reloads_ = true; }
 
   /// Returns what went wrong, if anything.
   std::string run() {
     while (test_.now < time_of(kLength + (15 * kRate))) {
       for (; !arrivals_.empty() && arrivals_.begin()->first <= test_.now;
-           arrivals_.erase(arrivals_.begin()))
-        legs_->add(test_.now, arrivals_.begin()->second.first, arrivals_.begin()->second.second);
+           arrivals_.erase(arrivals_.begin())) {
+        auto& [path, chunk] = arrivals_.begin()->second;
+        if (has_reloads_ && random_.chance(chunk.lost > 0 ? 0.5 : 0.001)) reload();
+        deliver(ports_[path], std::move(chunk));
+      }
       legs_->advance(test_.now, test_.framer);
+      close_unneeded();
       test_.wait_until(test_.now + 10ms);
     }
     for (auto cut = test_.cuts.begin(); cut != test_.cuts.end(); ++cut) {
@@ -101,6 +109,44 @@ class World {
   [[nodiscard]] size_t played() const { return played_; }
 
  private:
+  /// Where a path ends, and the leg that reads there.
+  struct Port {
+    std::optional<Legs::Id> leg;
+    bool is_listed = true;
+    bool is_new = false;
+  };
+
+  void deliver(Port& port, Chunk chunk) {
+    if (!port.leg) return;
+    if (std::exchange(port.is_new, false)) {
+      chunk.under_way |= chunk.join != Join::kNewSender;
+      chunk.join = Join::kNewSender;
+      chunk.lost = 0;
+    }
+    legs_->add(test_.now, *port.leg, std::move(chunk));
+  }
+
+  void reload() {
+    Port& changed = ports_[random_.below(ports_.size())];
+    changed.is_listed = !changed.is_listed;
+    if (!changed.leg) changed = {.leg = legs_->open("leg", {}), .is_new = true};
+    std::vector<Legs::Id> ids;
+    for (const Port& port : ports_) {
+      if (port.is_listed) ids.push_back(port.leg.value());
+    }
+    changed.is_listed |= ids.empty();
+    if (!ids.empty()) legs_->list(test_.now, ids);
+    close_unneeded();
+  }
+
+  void close_unneeded() {
+    for (Port& port : ports_) {
+      if (port.is_listed || !port.leg || legs_->is_needed(test_.now, *port.leg)) continue;
+      legs_->close(*port.leg);
+      port.leg.reset();
+    }
+  }
+
   int draw(int bound) { return static_cast<int>(random_.below(bound)); }
   [[nodiscard]] LocalTime time_of(int tick) const { return start_ + (kPeriod * tick); }
 
@@ -138,6 +184,7 @@ class World {
     std::vector<Legs::Id> ids(leg);
     std::iota(ids.begin(), ids.end(), 0);
     ids.push_back(legs_->open("slate", {.is_slate = random_.chance(0.5)}));
+    ports_.push_back({.leg = ids.back()});
     legs_->list(start_, ids);
     const std::vector<Made> clip = encode(kind_, kLoop, draw(120) * ts::kTicksPerSecond, 2);
     for (const Made& made : clip)
@@ -277,7 +324,9 @@ class World {
   std::optional<Legs> legs_;
   std::vector<Made> made_;
   std::multimap<LocalTime, std::pair<size_t, Chunk>> arrivals_;
+  std::vector<Port> ports_;
   bool has_raw_leg_ = false;
+  bool has_reloads_ = false;
 
   std::unordered_map<std::string, size_t> places_;
   std::set<std::string> slate_;
@@ -294,7 +343,7 @@ INSTANTIATE_TEST_SUITE_P(Streams, RandomLegs,
                          testing::Values(Kind::kClear, Kind::kScrambled, Kind::kFewStamps,
                                          Kind::kSoundAlone, Kind::kLoops));
 
-TEST_P(RandomLegs, PlayNoWrongRepeatedOrReorderedPictureAndMarkEachSkip) {
+void run_worlds(Kind kind, bool has_reloads) {
 #ifdef __SANITIZE_ADDRESS__
   constexpr std::uint64_t kWorlds = 10;
 #else
@@ -305,14 +354,23 @@ TEST_P(RandomLegs, PlayNoWrongRepeatedOrReorderedPictureAndMarkEachSkip) {
   size_t offered = 0;
   size_t played = 0;
   for (std::uint64_t seed = first; seed < first + kWorlds; ++seed) {
-    World world(GetParam(), seed);
+    World world(kind, seed);
+    if (has_reloads) world.add_reloads();
     EXPECT_EQ(world.run(), "") << "seed " << seed;
     offered += world.offered();
     played += world.played();
   }
-  // Playing nothing is no way to pass.
-  EXPECT_GT(played, offered * 9 / 10);
+  // Playing nothing is no way to pass. A reload may have dropped the only leg that had a picture.
+  EXPECT_GT(played, offered * (has_reloads ? 8 : 9) / 10);
   std::cout << played << " of the " << offered << " pictures that some leg had were played\n";
+}
+
+TEST_P(RandomLegs, PlayNoWrongRepeatedOrReorderedPictureAndMarkEachSkip) {
+  run_worlds(GetParam(), /*has_reloads=*/false);
+}
+
+TEST_P(RandomLegs, DoTheSameWhileReloadsDropAndAddLegs) {
+  run_worlds(GetParam(), /*has_reloads=*/true);
 }
 
 }  // namespace

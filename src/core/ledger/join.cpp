@@ -340,10 +340,14 @@ class Comparison {
   /// Whether by its stamp the picture may be one that the feed lacks just before the entry.
   [[nodiscard]] bool may_lie_before(const Entry& entry, const Entry& picture, Duration run) const {
     const std::optional<Duration> before = past(entry, picture);
-    if (!before) return run <= entry.hole && !is_ruled_out_by_next_stamp(entry, picture);
-    const Duration doubt = entry.id.stamp && picture.id.stamp ? 0s : kLongestUsualPause;
     // Any picture may lie before the first entry, however long ago the copy had it.
-    const bool fits = *before < entry.hole + doubt || &entry == &feed_.entries().front();
+    const bool is_first = &entry == &feed_.entries().front();
+    if (!before) {
+      return (run <= entry.hole || (is_first && copy_.entries().back().clock && tip_.clock)) &&
+             !is_ruled_out_by_next_stamp(entry, picture);
+    }
+    const Duration doubt = entry.id.stamp && picture.id.stamp ? 0s : kLongestUsualPause;
+    const bool fits = *before < entry.hole + doubt || is_first;
     // Two muxers may give neighbouring scrambled pictures one PCR. But a sender that takes the
     // place of one that was placed, at the very stamp of an entry, is an encoder that has
     // restarted.
