@@ -16,3 +16,5 @@ also waits for a second copy of each datagram from further behind: up to half th
 through whole.
 
 **What failed.** The wait at holes alone ended the runs, but frames still lost their sound to hidden losses.
+The wait also let a slower leg take over after a loss that all legs shared, and a picture that had taken in another's tail then played. An existing scenario caught it.
+A change of leg now spoils the open picture if only the old leg's next stamp had shown a loss.

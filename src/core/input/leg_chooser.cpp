@@ -478,6 +478,13 @@ size_t LegChooser::skipped_before(const Leg& leg, const Ledger::Entry& first) co
   return passed_over(leg.lane_.waiting, leg.pictures_.ledger(), *joint.pair, first.number);
 }
 
+// Only the stamp of its next picture has shown a loss, and the framer will not see that.
+bool LegChooser::may_have_spliced() const {
+  if (on_air_ == nullptr || on_air_->lane_.waiting.empty()) return false;
+  const Datagram& next = on_air_->lane_.waiting.front();
+  return next.has_slipped && next.may_have_slipped_earlier;
+}
+
 // Until its tables came, a leg may have brought what has aired, and that passed for no picture.
 bool LegChooser::opens_with_aired(const Leg& leg, std::optional<std::int64_t> opening,
                                   std::uint64_t position, const Ledger::Entry& first) {
@@ -501,6 +508,7 @@ LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> star
       .stamps_later = leg.home_ == stream_ && streams_.contains(stream_)
                           ? ts::to_duration(streams_.at(stream_).restamp - joint.restamp)
                           : 0s,
+      .spoils_picture = may_have_spliced(),
       .comes_sooner = std::exchange(leg.comes_sooner, {}),
       .slack = slack_,
       .is_slate = leg.is_slate};

@@ -134,6 +134,8 @@ class LegChooser {
   void lead_with(Leg& leg, std::optional<Datagram::Start> start, LocalTime not_before);
   /// The frames that a cut to that picture passes over, which no stamp can count.
   [[nodiscard]] size_t skipped_before(const Leg& leg, const Ledger::Entry& first) const;
+  /// Whether the open picture may have taken in the tail of another.
+  [[nodiscard]] bool may_have_spliced() const;
   [[nodiscard]] bool opens_with_aired(const Leg& leg, std::optional<std::int64_t> opening,
                                       std::uint64_t position, const Ledger::Entry& first);
   [[nodiscard]] Handover handover_to(Leg& leg, std::optional<Datagram::Start> start);
