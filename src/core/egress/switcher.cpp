@@ -134,6 +134,7 @@ Switcher::Verdict Switcher::judge_end(Slots::const_iterator slot, const Seen& fr
     const UtcTime capture_due = gone - newest.latency;
     // A turn that is over has ended those before it, even if it never had a keyframe.
     if (capture_due > next->turn.until) return Verdict::kNotItsTurn;
+    if (next->has_silenced) verdict = Verdict::kUnsure;
     if (gone <= next->not_before) continue;
     if (next->first) return Verdict::kNotItsTurn;
     const bool is_to_come =
@@ -195,6 +196,10 @@ Switcher::Choice Switcher::choose(const std::string& feed, const Frame& frame) {
     const Duration leeway = --slot == on ? kSameDate : 0s;
     if (slot->turn.at > frame.capture_utc + leeway || slot->turn.feed != feed) continue;
     Verdict verdict = judge_end(slot, seen_of(frame));
+    if (verdict == Verdict::kUnsure) {
+      for (Slot& later : std::span(std::next(slot), slots_.end()))
+        later.has_silenced |= later.turn.at <= due_date(frame) + kSameMoment + later.date_lead;
+    }
     if (verdict != Verdict::kNotItsTurn && !runs_on)
       verdict = std::min(verdict, judge_start(*slot, frame));
     if (verdict != Verdict::kGoesOn) {

@@ -91,6 +91,8 @@ class Switcher {
     std::optional<Seen> first;
     bool has_hole = false;
     Duration date_lead{};
+    /// The feed before it has been withheld for it, and must not come back.
+    bool has_silenced = false;
 
     [[nodiscard]] bool has_begun_by(const Seen& frame) const {
       return first && (frame.number == first->number || frame.capture > first->capture);

@@ -271,6 +271,24 @@ TEST(Switcher, ABlackoutHoldsEvenIfTheOtherFeedNeverComes) {
   EXPECT_TRUE(last < kStart + 6s && last > kStart + 5950ms);
 }
 
+TEST(Switcher, AFeedThatHasLeftStaysOffWhenTheNextComesBackFromAPause) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Random random(seed);
+    const UtcTime stops = kStart + from_seconds(random.between(5, 6));
+    const Duration pause = from_seconds(random.between(1.5, 10));
+    Offers all = two_feeds(seed);
+    for (auto& [feed, frame] : all) {
+      if (feed == "b" && frame.capture_utc > stops) frame.capture_utc += pause;
+    }
+    std::ranges::stable_sort(all, {}, [](const Offered& one) { return due_date(one.frame); });
+    Site site({{{}, "a"}, {kStart + 6s, "b"}});
+    site.play(all);
+    EXPECT_EQ(site.cuts.size(), 1U);
+    for (const auto& [index, headers] : site.whole)
+      ASSERT_TRUE(all[index].feed == "b" || all[index].frame.capture_utc < kStart + 6100ms);
+  }
+}
+
 TEST(Switcher, ASegmentThatWasOpenedByTimeIsNoPlaceToCut) {
   Offers all;
   add_feed(all, "a", 20ms, 50, 1200ms, 1);
