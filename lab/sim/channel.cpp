@@ -21,7 +21,7 @@ std::optional<std::uint16_t> SimulatedChannel::offer(const std::string& feed, co
   if (!choice.passes()) return std::nullopt;
   const auto numbered = numbering_.renumber(frame, switcher_.turn(), choice, {has_twin_});
   if (!numbered) return std::nullopt;
-  const io::RtpHeader header = rtp_.header(*numbered, 0);
+  const io::RtpHeader header = rtp_.headers(*numbered).at(0);
   return ts::big_endian(ByteView(header).subspan(2, 2));
 }
 

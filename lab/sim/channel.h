@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/egress/channel_numbering.h"
-#include "core/egress/rtp_numbering.h"
+#include "core/egress/receiver.h"
 #include "core/host/host.h"
 
 namespace lockstep::lab {
@@ -26,7 +26,7 @@ class SimulatedChannel {
   std::shared_ptr<const Decisions> scheduled_;
   Switcher switcher_;
   ChannelNumbering numbering_;
-  RtpNumbering rtp_{kRtpPayloadBytes};
+  Cutter rtp_{Cutter::Settings{.datagrams{.is_rtp = true}}};
 };
 
 }  // namespace lockstep::lab

@@ -2,7 +2,6 @@
 
 #include "core/base/message.h"
 #include "core/base/random.h"
-#include "core/egress/rtp_numbering.h"
 #include "core/marks/marks.h"
 
 namespace lockstep {
@@ -11,16 +10,8 @@ namespace {
 using enum Switcher::Verdict;
 using enum ChannelNumbering::Standing;
 
-/// A long leap stops at thirds of the circle, so that twins which set out apart land alike.
-constexpr int kThird = 21'846;
 /// A twin has so many frames' time to hear of an anchor.
 constexpr FrameNumber kNoticeOfAnchor = 120;
-
-/// Returns what is left of `distance` after one jump. A receiver sees only the low 16 bits.
-std::uint64_t after_jump(std::uint64_t distance) {
-  const int seen = static_cast<std::uint16_t>(distance);
-  return seen <= kLongestRtpJump ? 0 : distance - 1 - ((seen - 1) % kThird);
-}
 
 std::int64_t apart(std::uint64_t from, std::uint64_t to) {
   return static_cast<std::int64_t>(to - from);
@@ -75,10 +66,9 @@ bool ChannelNumbering::learn_end(std::span<const Word> words) {
 }
 
 void ChannelNumbering::aim_at(Counts leads) {
-  if (end_) {
-    const Counts used{leads_.whole - short_by_.whole, leads_.paced - short_by_.paced};
-    short_by_ = {way_forward(used.whole, leads.whole), way_forward(used.paced, leads.paced)};
-    leads = {used.whole + short_by_.whole, used.paced + short_by_.paced};
+  if (end_ && wait_ <= 0s) {
+    leads = {leads_.whole + way_forward(leads_.whole, leads.whole),
+             leads_.paced + way_forward(leads_.paced, leads.paced)};
   }
   leads_.whole = leads.whole;
   leads_.paced = leads.paced;
@@ -88,7 +78,7 @@ void ChannelNumbering::begin_turn(const Frame& frame, const Turn& turn, Switcher
                                   const Twins& twins) {
   if (!end_ && leads_.turn.is_part_of(turn)) return;
   // A turn can be over before twins have come together.
-  const bool was_settled = wait_ <= 0s && short_by_.whole == 0 && short_by_.paced == 0;
+  const bool was_settled = wait_ <= 0s;
   const bool is_fresh = choice.joins_twins();
   const bool has_agreed = !is_fresh && was_settled && choice.verdict == kCutsIn &&
                           !choice.follows_last && learn_end(twins.words);
@@ -97,7 +87,6 @@ void ChannelNumbering::begin_turn(const Frame& frame, const Turn& turn, Switcher
   } else if (choice.verdict != kRenews) {
     leads_.whole = end_->whole - frame.first_datagram;
     leads_.paced = end_->paced - (frame.first_packet / kRtpPackets);
-    short_by_ = {};
   }
   if (choice.follows_pause) anchor_.reset();
   if (anchor_ && choice.verdict != kRenews)
@@ -114,7 +103,7 @@ void ChannelNumbering::begin_turn(const Frame& frame, const Turn& turn, Switcher
   if (!is_fresh && (twins.may_answer || is_answered)) {
     wait_ = kWaitForTwin;
   } else {
-    aim_at({});
+    leads_.whole = leads_.paced = 0;
   }
 }
 
@@ -167,12 +156,11 @@ std::optional<Frame> ChannelNumbering::renumber(Frame frame, const Turn& turn,
   if (wait_ > 0s) {
     wait_ -= std::max(frame.traits.span, kSameMoment);
     if (wait_ > 0s) return std::nullopt;
-    aim_at({});
+    leads_.whole = leads_.paced = 0;
   }
 
-  short_by_ = {after_jump(short_by_.whole), after_jump(short_by_.paced)};
-  frame.first_datagram += leads_.whole - short_by_.whole;
-  frame.first_packet += (leads_.paced - short_by_.paced) * kRtpPackets;
+  frame.first_datagram += leads_.whole;
+  frame.first_packet += leads_.paced * kRtpPackets;
   const size_t packets = frame.bytes.size() * kRtpPackets / kRtpPayloadBytes;
   end_ = {frame.first_datagram + datagrams_for(frame.bytes.size()),
           (frame.first_packet + packets + kRtpPackets - 1) / kRtpPackets};

@@ -91,7 +91,7 @@ class ChannelNumbering {
 
   /// In an upgrade it passes to the next release, so it can only grow.
   static auto fields(auto& self) {
-    return std::tie(self.leads_, self.end_, self.is_by_agreement_, self.short_by_, self.wait_,
+    return std::tie(self.leads_, self.end_, self.is_by_agreement_, self.wait_,
                     self.anchor_, self.ahead_of_date_, self.turn_);
   }
 
@@ -101,7 +101,7 @@ class ChannelNumbering {
                   const Twins& twins);
   /// Moves `end_` to the furthest of the twins', if all have said where theirs is.
   bool learn_end(std::span<const Word> words);
-  /// The numbers get there by forward jumps.
+  /// Within a turn the count only rises, so it may end whole circles above `leads`.
   void aim_at(Counts leads);
   void follow(const Word& word);
   std::uint32_t stamp_for(const Frame& frame, std::span<const Word> words);
@@ -111,8 +111,6 @@ class ChannelNumbering {
   Turn turn_;
   std::optional<Counts> end_;
   bool is_by_agreement_ = false;
-  /// What the numbers have yet to jump to reach `leads_`.
-  Counts short_by_;
   /// How much more of the feed it would withhold.
   Duration wait_{};
   std::optional<Anchor> anchor_;

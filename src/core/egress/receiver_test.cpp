@@ -64,12 +64,20 @@ std::vector<Cutter::Settings> all_settings() {
   return all;
 }
 
+/// Also for a receiver that takes 100 ms to follow a jump.
 void expect_only_forward(const Headers& sent) {
+  std::uint32_t jumped_at = 0;
+  int unfollowed = 0;
   for (size_t i = 1; i < sent.size(); ++i) {
     const io::RtpPacket last = io::parse_rtp(sent[i - 1]).value();
     const io::RtpPacket next = io::parse_rtp(sent[i]).value();
     ASSERT_GT(static_cast<std::int16_t>(next.sequence - last.sequence), 0) << i;
     ASSERT_GE(stamps_apart(last.stamp, next.stamp), 0s) << i;
+    if (next.stamp - jumped_at > 9000) unfollowed = 0;
+    const auto step = static_cast<std::uint16_t>(next.sequence - last.sequence);
+    if (step > 1) jumped_at = next.stamp;
+    unfollowed += step - 1;
+    ASSERT_LT(unfollowed, 32'768) << i;
   }
 }
 
@@ -115,7 +123,7 @@ TEST(Cutter, ItGoesForwardToAnyOtherCountAndThenAgreesWithANewEdge) {
     for (std::uint64_t seed = 1; seed <= 40; ++seed) {
       std::vector<Frame> both;
       for (const Frame& frame : feed)
-        both.push_back(counted_from(frame, frame.number < 150 ? seed : seed + 1));
+        both.push_back(counted_from(frame, frame.number < 80 ? seed : seed + 1));
       const Cutter::Settings settings{.datagrams{.is_rtp = true}, .paced = seed % 2 == 0};
       const Headers sent = play(both, settings, settings);
       ASSERT_NO_FATAL_FAILURE(expect_only_forward(sent));
@@ -334,7 +342,8 @@ TEST(Cutter, AfterARestartKeepsToTheFeedsCountUnlessThatMayHaveBeenSent) {
       frame.timeline = timeline;
       frame.first_datagram += first;
       const Headers headers = cutter.headers(frame);
-      if (frame.number > 4) {
+      // It rests for 200 ms after each of three jumps.
+      if (frame.number > 40) {
         EXPECT_EQ(io::parse_rtp(headers[0]).value().sequence, frame.first_datagram);
       }
       sent.insert(sent.end(), headers.begin(), headers.end());

@@ -10,10 +10,15 @@ namespace {
 
 /// So that twins which start a little apart land alike.
 constexpr std::uint16_t kGrid = 4096;
+/// A receiver follows a jump only when it has given up what lies between. ffmpeg takes 100 ms.
+constexpr Duration kRestAfterJump = 200ms;
+/// No receiver still holds a datagram that it had so long ago.
+constexpr Duration kLongestWayRound = 1500ms;
 
 }  // namespace
 
 void RtpSeam::begin(bool has_twins) {
+  if (!is_open_) set_out_.reset();
   is_open_ = holds_stamp_ = last_.has_value();
   has_twins_ = has_twins;
 }
@@ -25,20 +30,31 @@ void RtpSeam::begin_after(std::uint16_t sequence, bool has_twins) {
   is_last_a_bound_ = true;
 }
 
+void RtpSeam::move_on(Numbers own, std::uint16_t last) {
+  const auto since = [&](std::uint32_t stamp) { return abs(std::chrono::floor<Duration>(stamps_apart(stamp, own.stamp))); };
+  const auto jump = static_cast<std::uint16_t>(own.sequence - last - 1);
+  if (set_out_) {
+    const bool lands_on_used =
+        jump <= kLongestRtpJump && static_cast<std::uint16_t>(set_out_->sequence - own.sequence) < kGrid;
+    if (since(landed_at_) < kRestAfterJump || (lands_on_used && since(set_out_->stamp) < kLongestWayRound))
+      return;
+  }
+  set_out_ = set_out_.value_or(Numbers{last, own.stamp});
+  landed_at_ = own.stamp;
+  is_open_ = has_twins_ && jump > kLongestRtpJump;
+  shift_ = is_open_ ? -((((jump - kLongestRtpJump) / kGrid) + 1) * kGrid) : 0;
+  if (std::exchange(is_last_a_bound_, false) || !has_twins_) {
+    shift_ = -jump;
+    is_open_ = has_twins_;
+  }
+}
+
 void RtpSeam::pass(std::span<io::RtpHeader> headers) {
   std::uint32_t stamp_shift = 0;
   for (io::RtpHeader& header : headers) {
     const io::RtpPacket own = io::parse_rtp(header).value_or(io::RtpPacket{});
     Numbers numbers{own.sequence, own.stamp};
-    if (last_ && is_open_ && &header == headers.data()) {
-      const auto jump = static_cast<std::uint16_t>(own.sequence - last_->sequence - 1);
-      is_open_ = has_twins_ && jump > kLongestRtpJump;
-      shift_ = is_open_ ? -((((jump - kLongestRtpJump) / kGrid) + 1) * kGrid) : 0;
-      if (std::exchange(is_last_a_bound_, false) || !has_twins_) {
-        shift_ = -jump;
-        is_open_ = has_twins_;
-      }
-    }
+    if (last_ && is_open_ && &header == headers.data()) move_on(numbers, last_->sequence);
     if (last_ && holds_stamp_) {
       const StreamTime behind = stamps_apart(own.stamp, last_->stamp);
       holds_stamp_ = behind > 0s && behind < kLongestHold;

@@ -29,7 +29,7 @@ class RtpSeam {
 
   static auto fields(auto& self) {
     return std::tie(self.last_, self.is_open_, self.has_twins_, self.is_last_a_bound_,
-                    self.holds_stamp_, self.shift_);
+                    self.holds_stamp_, self.shift_, self.set_out_, self.landed_at_);
   }
 
  private:
@@ -40,6 +40,9 @@ class RtpSeam {
     static auto fields(auto& self) { return std::tie(self.sequence, self.stamp); }
   };
 
+  /// Sets `shift_` for a frame whose own first numbers are these, and that follows `last`.
+  void move_on(Numbers own, std::uint16_t last);
+
   std::optional<Numbers> last_;
   bool is_open_ = false;
   bool has_twins_ = false;
@@ -48,6 +51,9 @@ class RtpSeam {
   /// The new stamps have not yet caught up.
   bool holds_stamp_ = false;
   std::uint16_t shift_ = 0;
+  /// The last number before its first jump, and its own stamp then and at its latest jump.
+  std::optional<Numbers> set_out_;
+  std::uint32_t landed_at_ = 0;
 };
 
 }  // namespace lockstep
