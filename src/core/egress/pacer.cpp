@@ -81,8 +81,7 @@ std::vector<Pacer::Datagram> Pacer::cut(const Frame& frame, LocalTime due) {
 }
 
 std::uint64_t Pacer::place_of(const Frame& frame) const {
-  const std::optional<Marks::Pace> pace = marks_of(frame).value_or(Marks{}).pace;
-  return frame.first_packet + (settings_.fills && pace ? pace->room : 0);
+  return frame.first_packet + (settings_.fills ? marks_of(frame).value_or(Marks{}).room() : 0);
 }
 
 bool Pacer::has_outrun(const Frame& frame) const {

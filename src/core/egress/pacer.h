@@ -47,7 +47,7 @@ class Pacer {
   /// Frames come in order. The datagrams are in order too, though their times may not be.
   std::vector<Datagram> cut(const Frame& frame, LocalTime due);
   /// Whether a pause has taken numbers that are this frame's. The source leaves room for what its
-  /// input lacked, but not for a longer latency, and forgets the room if the rate comes to vary.
+  /// input lacked, but not for a longer latency.
   [[nodiscard]] bool has_outrun(const Frame& frame) const;
   /// The next frame is in hand, so the packets that wait for it do so until it is `due`.
   void expect_frame(LocalTime due) { expected_at_ = due; }

@@ -271,6 +271,29 @@ TEST(Cutter, AfterFillerItCountsByOnesAndAsAnEdgeThatHasJustStarted) {
   }
 }
 
+TEST(Cutter, FillerKeepsItsRoomThroughALossThatEndsTheConstantRate) {
+  std::vector<Frame> feed;
+  Marker marker;
+  ts::TestStream stream({.picture_bytes = 1000, .keyframe_bytes = 9000, .mux_bps = 3e6});
+  for (FrameNumber number = 1; number < 700; ++number) {
+    const Duration begins = stream.time();
+    Frame frame{.number = number, .capture = FeedTime{begins}, .bytes = stream.next_frame()};
+    frame.traits.span = stream.time() - begins;
+    frame.traits.keyframe = number % 60 == 1;
+    if (number > 100 && number < 460) continue;
+    marker.add(frame, number == 460 ? Break::kLoss : Break::kNothing);
+    marker.mark(frame);
+    feed.push_back(std::move(frame));
+  }
+  ASSERT_TRUE(
+      std::ranges::any_of(feed, [](const Frame& one) { return !marks_of(one).value().pace; }));
+  const Headers sent = play_filled(feed, true);
+  expect_only_forward(sent);
+  // As the pace ends, the source moves up to an unpaced output's count, by less than one a frame.
+  EXPECT_THAT(io::parse_rtp(sent.back()).value().sequence + 1 - std::ssize(sent),
+              testing::AllOf(testing::Ge(0), testing::Lt(100)));
+}
+
 TEST(Cutter, ATwinThatHasFilledALongerLatencyComesBackToTheFeedsNumbers) {
   std::vector<Frame> feed = feed_at(3e6);
   for (Frame& frame : std::span(feed).last(50)) frame.latency = 800ms;

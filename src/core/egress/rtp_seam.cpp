@@ -31,16 +31,20 @@ void RtpSeam::begin_after(std::uint16_t sequence, bool has_twins) {
 }
 
 void RtpSeam::move_on(Numbers own, std::uint16_t last) {
-  const auto since = [&](std::uint32_t stamp) { return abs(std::chrono::floor<Duration>(stamps_apart(stamp, own.stamp))); };
+  const auto since = [&](std::uint32_t stamp) {
+    return abs(std::chrono::floor<Duration>(stamps_apart(stamp, own.stamp)));
+  };
   const auto jump = static_cast<std::uint16_t>(own.sequence - last - 1);
-  if (set_out_) {
-    const bool lands_on_used =
-        jump <= kLongestRtpJump && static_cast<std::uint16_t>(set_out_->sequence - own.sequence) < kGrid;
-    if (since(landed_at_) < kRestAfterJump || (lands_on_used && since(set_out_->stamp) < kLongestWayRound))
-      return;
+  const bool lands_on_used = set_out_ && jump <= kLongestRtpJump &&
+                             since(set_out_->stamp) < kLongestWayRound &&
+                             static_cast<std::uint16_t>(set_out_->sequence - own.sequence) < kGrid;
+  if (lands_on_used || (landed_at_ && since(*landed_at_) < kRestAfterJump)) {
+    // It may have been begun again meanwhile.
+    if (static_cast<std::uint16_t>(jump + shift_) >= kGrid) shift_ = -jump;
+    return;
   }
   set_out_ = set_out_.value_or(Numbers{last, own.stamp});
-  landed_at_ = own.stamp;
+  if (jump > 0) landed_at_ = own.stamp;
   is_open_ = has_twins_ && jump > kLongestRtpJump;
   shift_ = is_open_ ? -((((jump - kLongestRtpJump) / kGrid) + 1) * kGrid) : 0;
   if (std::exchange(is_last_a_bound_, false) || !has_twins_) {

@@ -53,7 +53,7 @@ class RtpSeam {
   std::uint16_t shift_ = 0;
   /// The last number before its first jump, and its own stamp then and at its latest jump.
   std::optional<Numbers> set_out_;
-  std::uint32_t landed_at_ = 0;
+  std::optional<std::uint32_t> landed_at_;
 };
 
 }  // namespace lockstep

@@ -448,7 +448,12 @@ std::vector<Cue> Playout::next_cues(LocalTime now) const {
   for (const auto& [number, frame] : ready_) {
     if (is_superseded(*frame, previous)) continue;
     const LocalTime due = due_of(*frame);
-    if (due > now + kCueAhead) break;
+    if (due > now + kCueAhead) {
+      if (previous != nullptr && number == previous->number + 1 &&
+          frame->latency > previous->latency)
+        output_.note_pause(shift_, due);
+      break;
+    }
     if (why_barred(now, *frame, previous)) continue;
 
     const bool follows_on =

@@ -114,7 +114,14 @@ struct Marks {
   /// A parted source signed it before the next sound could show whether any was lost. The other
   /// source's copy may have more bytes, or fewer.
   bool sound_may_differ = false;
+  /// Pace::room, while there is no pace.
+  std::uint64_t room_without_pace = 0;
 
+  [[nodiscard]] std::uint64_t room() const { return pace ? pace->room : room_without_pace; }
+  void set_room(std::uint64_t packets) {
+    room_without_pace = 0;
+    (pace ? pace->room : room_without_pace) = packets;
+  }
   [[nodiscard]] bool in_segment() const { return start != Start::kAwaited; }
   [[nodiscard]] size_t part() const { return (position + kStampRounding) / part_length; }
   [[nodiscard]] bool opens_segment() const {
@@ -129,7 +136,7 @@ struct Marks {
     return std::tie(self.segment, self.tag, self.start, self.discontinuities, self.target_seconds,
                     self.position, self.part_length, self.frame_in_part, self.date_offset_ms,
                     self.previous, self.opening_may_differ, self.skip, self.pace, self.is_slate,
-                    self.sound_may_differ);
+                    self.sound_may_differ, self.room_without_pace);
   }
 };
 

@@ -374,8 +374,9 @@ void Numbering::finish(const FrameFacts& frame) {
 void Numbering::keep_pace(const FrameFacts& frame) {
   const bool runs_on = marks.pace && frame.capture - ends <= Marks::Pace::kPause;
   const Marks::Pace before = marks.pace.value_or(Marks::Pace{});
+  const std::uint64_t room = marks.room() + room_for(frame, before, ends);
   marks.pace = rate.advance(frame, clock.stamp);
-  if (marks.pace) marks.pace->room = before.room + room_for(frame, before, ends);
+  marks.set_room(room);
   ends = frame.capture + frame.traits.span;
   if (runs_on && marks.pace) return;
   counts.packets += (kRtpPackets - (counts.packets % kRtpPackets)) % kRtpPackets;
@@ -414,13 +415,12 @@ void Numbering::merge(const Numbering& other) {
   counts.raise_to(loser.counts);
   bytes = std::max(bytes, loser.bytes);
   if (stamps_apart(clock.stamp, loser.clock.stamp) > 0s) clock = loser.clock;
-  const std::uint64_t room = std::max(marks.pace.value_or(Marks::Pace{}).room,
-                                      loser.marks.pace.value_or(Marks::Pace{}).room);
+  const std::uint64_t room = std::max(marks.room(), loser.marks.room());
   if (loser.has_better_pace_than(*this)) {
     rate = loser.rate;
     marks.pace = loser.marks.pace;
   }
-  if (marks.pace) marks.pace->room = room;
+  marks.set_room(room);
   marks.discontinuities = std::max(marks.discontinuities, loser.marks.discontinuities);
   marks.target_seconds = std::max(marks.target_seconds, loser.marks.target_seconds);
 }
