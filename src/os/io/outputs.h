@@ -61,7 +61,16 @@ class Outputs {
   /// Replaces the set. An output that is in both the old set and the new one is not disturbed,
   /// and a new one goes on from where an earlier one to the same receiver ended.
   void set(const std::vector<StreamUrl>& urls);
-  /// Before the first frame: takes up what notes() gave before a restart.
+  /// What a receiver has had, on its way from one feed's outputs to another's.
+  struct Moved;
+  using Moves = std::vector<std::shared_ptr<const Moved>>;
+  /// Before set(`urls`) here or anywhere: gives up the receivers that are not among those, but are
+  /// among `all` of the host's.
+  void give_up(const std::vector<StreamUrl>& urls, const std::vector<StreamUrl>& all, Moves& moves);
+  /// Before set(`urls`): takes those of them that have come from elsewhere. Unless they have had
+  /// the `same_frames` there, their last ones say nothing of which are repeats.
+  void take_on(const std::vector<StreamUrl>& urls, const Moves& moves, bool same_frames);
+  /// Before the first frame: takes up what notes() gave before a restart, here or in other feeds.
   void recall(const std::vector<ReceiverNote>& notes);
   /// Of the receivers that have had a frame. Their feed is left empty.
   [[nodiscard]] std::vector<ReceiverNote> notes() const;
