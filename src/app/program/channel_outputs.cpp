@@ -26,6 +26,10 @@ struct StoredLane {
   static auto fields(auto& self) { return std::tie(self.shift, self.leads, self.marks); }
 };
 
+using Stored = std::vector<StoredLane>;
+/// One for each lane. They follow the lanes, where the last release does not look.
+using StoredAnchors = std::vector<std::optional<ChannelNumbering::Anchor>>;
+
 /// It passes from one release to the next, so it can only grow.
 struct PassedLane {
   Duration shift{};
@@ -43,6 +47,8 @@ constexpr const char* kBatonName = "channel's turn";
 
 /// The words of more would not fit in a datagram.
 constexpr size_t kMostLanesTold = 3;
+/// A turn of the host's loop that takes longer has had a stall in it.
+constexpr Duration kLongestTurn = 100ms;
 
 Event receipt_for(const Turn& turn, const std::string& from, const Frame& frame, bool is_exact) {
   // An edge that starts in the middle of a turn has missed no cut.
@@ -70,7 +76,7 @@ void ChannelOutputs::set_outputs(const std::vector<StreamUrl>& outputs, ViewerSe
   has_twin_ = has_twin && (viewers != nullptr ||
                            std::ranges::count(outputs, Transport::kRtp, &StreamUrl::transport) > 0);
   if (viewers == nullptr) viewers_.reset();
-  if (viewers != nullptr && !viewers_) viewers_.emplace(*viewers, kChannelName);
+  if (viewers != nullptr && !viewers_) viewers_.emplace(*viewers);
   // Viewers and the record go by the deadline itself.
   std::vector<Duration> shifts{0s};
   std::ranges::transform(outputs, std::back_inserter(shifts), &StreamUrl::shift);
@@ -159,14 +165,50 @@ void ChannelOutputs::note_pause(const std::string& feed, Duration shift, LocalTi
   if (feed == this->feed()) outputs_.expect_frame(shift, due);
 }
 
+void ChannelOutputs::note_stall(LocalTime now, const std::string& feed, Cause cause) {
+  const std::scoped_lock lock(mutex_);
+  if (viewers_) viewers_->note_stall(now, turns_, feed, cause);
+}
+
 bool ChannelOutputs::write(const std::string& feed, Release release) {
   const std::scoped_lock lock(mutex_);
   const auto lane = lanes_.find(release.shift);
   if (lane == lanes_.end()) return true;
+  const bool is_known = freshness_.covers(*release.frame, release.due - release.shift);
+  // After a stall each feed comes with all its frames at once, but a cut needs them in order.
+  auto& backlog = backlogs_[release.shift];
+  if (is_known &&
+      (!backlog.empty() || (release.is_late && lane->second.switcher.may_cut_by(*release.frame)))) {
+    lane->second.switcher.foresee(feed, *release.frame);
+    const LocalTime due = release.due;
+    backlog.emplace(due, std::pair(feed, std::move(release)));
+  } else {
+    judge(feed, std::move(release), is_known);
+  }
+  return is_known;
+}
+
+void ChannelOutputs::advance(LocalTime now) {
+  const std::scoped_lock lock(mutex_);
+  // Every feed has written all that was due by then.
+  const LocalTime written = std::exchange(advanced_at_, now);
+  const LocalTime until = now < written + kLongestTurn ? kNever : written;
+  for (auto& [shift, backlog] : backlogs_) {
+    for (; !backlog.empty() && backlog.begin()->first <= until; backlog.erase(backlog.begin())) {
+      auto& [feed, release] = backlog.begin()->second;
+      release.is_late |= local_now() > release.latest;
+      judge(feed, std::move(release), true);
+    }
+  }
+  if (viewers_ && written != kLongAgo) viewers_->tick(written, turns_);
+}
+
+void ChannelOutputs::judge(const std::string& feed, Release release, bool is_known) {
+  const auto lane = lanes_.find(release.shift);
+  if (lane == lanes_.end()) return;
   const Switcher& switcher = lane->second.switcher;
   const FramePtr frame = release.frame;
   const std::string from = switcher.turn().feed;
-  const bool is_known = freshness_.covers(*frame, release.due - release.shift);
   auto [choice, numbered, marked] =
       is_known ? lane->second.offer(feed, *frame, release.due, has_twin_ ? &twins_ : nullptr,
                                     viewers_ && release.shift == 0s)
@@ -176,19 +218,25 @@ bool ChannelOutputs::write(const std::string& feed, Release release) {
     if (numbered) release.frame = std::make_shared<Frame>(*std::move(numbered));
     outputs_.write(release);
     if (viewers_ && marked)
-      viewers_->publish(std::make_shared<Frame>(*std::move(marked)), release.due);
+      viewers_->publish(feed, std::make_shared<Frame>(*std::move(marked)), release.due);
     given_.push_front({feed, frame->number, frame->capture});
     if (given_.size() > kMaxUnreadDeliveries) given_.pop_back();
     given_at_ = release.due;
   }
   if (!choice.passes() && release.shift == 0s)
     note_delivery(unread_[feed].withheld, *frame, choice.verdict == kNotItsTurn);
+  if (!is_known && viewers_ && release.shift == 0s)
+    viewers_->note_stall(release.due, turns_, feed, Cause::kCutOff);
   // The earliest lane has the least time for repair, so it is the likeliest to miss a cut.
   if (choice.passes() && choice.verdict != kGoesOn && lane == lanes_.begin()) {
     receipts_.emplace_back(feed,
                            receipt_for(switcher.turn(), from, *frame, choice.verdict != kJoins));
   }
-  return is_known;
+}
+
+ViewerFeedStatus ChannelOutputs::viewers_of(const std::string& feed) const {
+  const std::scoped_lock lock(mutex_);
+  return viewers_ && viewers_->feed() == feed ? viewers_->status() : ViewerFeedStatus{};
 }
 
 std::string ChannelOutputs::feed() const {
@@ -253,11 +301,13 @@ std::optional<Bytes> ChannelOutputs::talk_to_twins(LocalTime now,
 
 ChannelOutputs::Memory ChannelOutputs::memory() const {
   const std::scoped_lock lock(mutex_);
-  std::vector<StoredLane> lanes;
-  lanes.reserve(lanes_.size());
-  for (const auto& [shift, lane] : lanes_)
+  Stored lanes;
+  StoredAnchors anchors;
+  for (const auto& [shift, lane] : lanes_) {
     lanes.push_back({shift, lane.numbering.leads(), lane.marks.leads()});
-  return {outputs_.notes(), outputs_.names(), lanes.empty() ? Bytes{} : pack(lanes)};
+    anchors.push_back(lane.numbering.anchor());
+  }
+  return {outputs_.notes(), outputs_.names(), lanes.empty() ? Bytes{} : pack(lanes, anchors)};
 }
 
 void ChannelOutputs::recall(Memory memory) {
@@ -268,14 +318,20 @@ void ChannelOutputs::recall(Memory memory) {
   const std::scoped_lock lock(mutex_);
   outputs_.recall(memory.notes);
   outputs_.recall_names(memory.names);
-  using Stored = std::vector<StoredLane>;
-  const Stored stored = unpack<Stored>(memory.leads).value_or(Stored{});
+  LogUnpacker unpacker(memory.leads);
+  Stored stored;
+  unpacker.get(stored);
+  if (!unpacker.ok()) return;
+  StoredAnchors anchors;
+  unpacker.get(anchors);
+  if (!unpacker.ok()) anchors.clear();
+  anchors.resize(stored.size());
   if (stored.empty() || has_taken_over_) return;
   for (auto& [shift, lane] : lanes_) {
     const auto own = std::ranges::find(stored, shift, &StoredLane::shift);
-    const StoredLane& former = own != stored.end() ? *own : stored.front();
-    lane.numbering.recall(former.leads);
-    lane.marks.recall(former.marks);
+    const size_t former = own != stored.end() ? own - stored.begin() : 0;
+    lane.numbering.recall(stored[former].leads, anchors[former]);
+    lane.marks.recall(stored[former].marks);
   }
 }
 

@@ -5,8 +5,9 @@
 
 #include <deque>
 #include <map>
+#include <mutex>
 
-#include "app/viewers/viewer_server.h"
+#include "app/program/channel_viewers.h"
 #include "core/channel/lane.h"
 #include "core/control/notice.h"
 #include "os/io/outputs.h"
@@ -15,9 +16,6 @@
 
 namespace lockstep {
 
-/// Viewers ask for it as for a feed of this name.
-inline constexpr const char* kChannelName = "channel";
-
 /// write() may be called from any playout thread, and the rest only from the host's own.
 class ChannelOutputs {
  public:
@@ -25,6 +23,11 @@ class ChannelOutputs {
 
   /// `viewers` may be null. If it `has_twin`, its numbers must be those of another edge.
   void set_outputs(const std::vector<StreamUrl>& outputs, ViewerServer* viewers, bool has_twin);
+  /// Calls `use` with the outputs, while no frame is written to them.
+  void with_outputs(const std::function<void(Outputs&)>& use) {
+    const std::scoped_lock lock(mutex_);
+    use(outputs_);
+  }
   void set_schedule(std::vector<Turn> turns);
   /// That of the schedule, so call it after set_schedule().
   void set_freshness(const Freshness& freshness);
@@ -32,11 +35,14 @@ class ChannelOutputs {
   [[nodiscard]] std::vector<Duration> shifts() const;
 
   void foresee(const std::string& feed, Duration shift, const Frame& frame);
-  /// As in FrameOutput.
+  // As in FrameOutput.
+  void note_stall(LocalTime now, const std::string& feed, Cause cause);
   void note_pause(const std::string& feed, Duration shift, LocalTime due);
   /// Returns false if the schedule is too old to say whether the frame is the channel's.
   bool write(const std::string& feed, Release release);
   [[nodiscard]] Duration write_time(const Frame& frame) const { return outputs_.write_time(frame); }
+  /// Once in each of the host's turns, before the feeds are advanced.
+  void advance(LocalTime now);
 
   /// Adds what became of that feed's frames here to what its own outputs did.
   void take_deliveries(const std::string& feed, std::vector<OutputDeliveries>& all);
@@ -45,6 +51,8 @@ class ChannelOutputs {
   /// The feed that it carries now. Empty while it is silent.
   [[nodiscard]] std::string feed() const;
   [[nodiscard]] std::vector<OutputStatus> status() const { return outputs_.status(); }
+  /// The channel's viewers count for the feed that it last carried.
+  [[nodiscard]] ViewerFeedStatus viewers_of(const std::string& feed) const;
   [[nodiscard]] std::optional<std::string> trouble() const;
   /// Takes its twins' notes, by sender, and returns its own if one is due.
   std::optional<Bytes> talk_to_twins(LocalTime now, const std::map<std::string, Bytes>& notes);
@@ -80,17 +88,21 @@ class ChannelOutputs {
 
   /// Goes on with the last program's turn and numbers, if it has passed them.
   void take_over();
+  void judge(const std::string& feed, Release release, bool is_known);
   void share_out_deliveries();
 
   mutable InheritingMutex mutex_;
   Outputs outputs_;
-  std::optional<ViewerFeed> viewers_;
+  std::optional<ChannelViewers> viewers_;
   bool has_outputs_ = false;
   bool has_twin_ = false;
   std::vector<Turn> turns_;
   Freshness freshness_;
   std::map<Duration, ChannelLane> lanes_;
   TwinTalk twins_;
+  /// By shift and time: frames that a stall has held up beside a cut, with their feeds.
+  std::map<Duration, std::multimap<LocalTime, std::pair<std::string, Release>>> backlogs_;
+  LocalTime advanced_at_ = kLongAgo;
   Baton next_baton_;
   bool has_taken_over_ = false;
   /// The latest frames that the outputs have had, newest first.

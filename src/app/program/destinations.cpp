@@ -2,14 +2,11 @@
 
 #include <algorithm>
 
-#include "core/control/rights.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
 namespace {
 
-/// A player stays three segments behind, and those last 10 s at most.
-constexpr Duration kServedAfterEnd = 30s;
 /// A frame too large for its window is still begun, since no other would ever fit either.
 constexpr Duration kLeastWindow = 2ms;
 
@@ -50,6 +47,12 @@ void add_viewers(HostStatus& status, const ViewerCounters& viewers, const Viewer
   add_figure(status, "viewer_shed_total", "Clients dropped for being too slow.", viewers.shed);
   add_figure(status, "viewer_dropped_frames_total",
              "Frames that viewers lost because the server was behind.", feed.frames_dropped);
+}
+
+/// Its playlist then does not wait to reach as far back as other edges'.
+FramePtr as_fresh_start(Frame frame) {
+  frame.traits.discontinuity = true;
+  return std::make_shared<Frame>(std::move(frame));
 }
 
 }  // namespace
@@ -112,34 +115,27 @@ void Destinations::hand_over(const std::function<bool(Duration shift)>& has_more
 }
 
 void Destinations::set_viewers(ViewerServer& server, const std::string& feed) {
-  serving_ = {&server, feed};
+  if (!viewers_) viewers_.emplace(server, feed);
 }
 
-void Destinations::open() {
+void Destinations::open(bool has_right_just_begun) {
   set_rights({});
-  if (served_until_ != kNever) finished_feeds_[served_until_] = std::move(viewers_feed_);
-  served_until_ = kNever;
-  begins_by_ = local_now() + Rights::Match::kLead;
-  viewers_feed_.reset();
-  if (serving_) viewers_feed_ = std::make_unique<ViewerFeed>(*serving_->server, serving_->feed);
+  has_no_past_ = has_right_just_begun;
+  if (viewers_) viewers_->open(local_now());
 }
 
 void Destinations::close() {
   lanes_.clear();
-  viewers_feed_.reset();
-  finished_feeds_.clear();
+  if (viewers_) viewers_->close();
 }
 
 void Destinations::finish(LocalTime now) {
   lanes_.clear();
-  if (viewers_feed_) viewers_feed_->finish();
-  served_until_ = now + kServedAfterEnd;
+  if (viewers_) viewers_->finish(now);
 }
 
 void Destinations::tick(LocalTime now) {
-  if (now >= served_until_) viewers_feed_.reset();
-  if (viewers_feed_ && now >= begins_by_) viewers_feed_->note_begun();
-  finished_feeds_.erase(finished_feeds_.begin(), finished_feeds_.upper_bound(now));
+  if (viewers_) viewers_->tick(now);
 }
 
 std::vector<TakenCue> Destinations::play(LocalTime now, Duration shift, std::vector<Cue> cues) {
@@ -158,7 +154,9 @@ std::vector<TakenCue> Destinations::play(LocalTime now, Duration shift, std::vec
 }
 
 void Destinations::note_stall(Duration shift, Cause cause) {
-  if (viewers_feed_ && shift == 0s) viewers_feed_->note_stall(cause);
+  if (shift != 0s) return;
+  if (viewed() != nullptr) viewed()->note_stall(cause);
+  if (channel_ != nullptr) channel_->note_stall(local_now(), feed_, cause);
 }
 
 void Destinations::note_pause(Duration shift, LocalTime due) {
@@ -181,8 +179,8 @@ bool Destinations::output(const Cue& cue) {
     const bool is_held = !channel_->write(feed_, {frame, due, shift, is_late, latest});
     channel_holds_.try_emplace(shift, "the channel").first->second.note(events_, *frame, is_held);
   }
-  if (viewers_feed_ && shift == 0s) {
-    viewers_feed_->publish(frame, due);
+  if (viewed() != nullptr && shift == 0s) {
+    viewed()->publish(std::exchange(has_no_past_, false) ? as_fresh_start(*frame) : frame, due);
     note_delivery(given_to_viewers_, *frame, true);
   }
   if (is_late) return false;
@@ -198,9 +196,8 @@ std::vector<OutputDeliveries> Destinations::take_deliveries() {
   std::vector<OutputDeliveries> all = outputs_.take_deliveries();
   if (takers_.has_held()) takers_.add_held(outputs_.names(), all);
   if (channel_ != nullptr) channel_->take_deliveries(feed_, all);
-  if (viewers_feed_)
-    all.push_back(
-        {"viewers", std::exchange(given_to_viewers_, {}), !viewers_feed_->take_was_watched()});
+  if (viewed() != nullptr)
+    all.push_back({"viewers", std::exchange(given_to_viewers_, {}), !viewed()->take_was_watched()});
   return all;
 }
 
@@ -213,7 +210,14 @@ HostStatus Destinations::status() const {
     if (const auto trouble = channel_->trouble()) status.troubles.push_back(*trouble);
   }
   add_outputs(status, outputs);
-  if (viewers_feed_) add_viewers(status, serving_->server->counters(), viewers_feed_->status());
+  if (viewers_ && viewed() != nullptr) {
+    ViewerFeedStatus all = viewed()->status();
+    const ViewerFeedStatus channels =
+        channel_ != nullptr ? channel_->viewers_of(feed_) : ViewerFeedStatus{};
+    all.viewers += channels.viewers;
+    all.streams += channels.streams;
+    add_viewers(status, viewers_->server().counters(), all);
+  }
   return status;
 }
 

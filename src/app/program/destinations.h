@@ -11,8 +11,8 @@
 #include "app/program/backup_playout.h"
 #include "app/program/channel_outputs.h"
 #include "app/program/taker_gate.h"
+#include "app/program/viewed_feed.h"
 #include "app/status/snapshot.h"
-#include "app/viewers/viewer_server.h"
 #include "os/io/outputs.h"
 #include "os/net/inheriting_mutex.h"
 
@@ -28,6 +28,11 @@ class Destinations final : public FrameOutput {
   void set_channel(ChannelOutputs* channel);
   /// Leaves the outputs that have not changed undisturbed.
   void set_outputs(const std::vector<StreamUrl>& outputs);
+  /// Calls `use` with the outputs, while no frame is written to them.
+  void with_outputs(const std::function<void(Outputs&)>& use) {
+    const std::scoped_lock lock(writing_);
+    use(outputs_);
+  }
   /// An output that names a site gets only the frames that were captured in that site's times.
   void set_rights(TakersRights rights);
   // As in Outputs.
@@ -41,7 +46,7 @@ class Destinations final : public FrameOutput {
 
   // Outputs stay connected while the feed is closed, as for want of a right, but viewers get
   // nothing.
-  void open();
+  void open(bool has_right_just_begun = false);
   void close();
   /// As close(), but viewers are served what has played for a while yet, since players are behind.
   void finish(LocalTime now);
@@ -60,6 +65,7 @@ class Destinations final : public FrameOutput {
  private:
   /// Returns whether it was in time. Either playout thread may call it.
   bool output(const Cue& cue);
+  [[nodiscard]] ViewerFeed* viewed() const { return viewers_ ? viewers_->present() : nullptr; }
 
   EventSink& events_;
   InheritingMutex writing_;
@@ -70,17 +76,9 @@ class Destinations final : public FrameOutput {
   std::map<Duration, HoldLog> channel_holds_;
   TakerGate takers_{events_};
   std::vector<Duration> shifts_;
-  struct Serving {
-    ViewerServer* server;
-    std::string feed;
-  };
-  std::optional<Serving> serving_;
-  std::unique_ptr<ViewerFeed> viewers_feed_;
-  /// Those that it has taken over from, by when they are served no longer.
-  std::map<LocalTime, std::unique_ptr<ViewerFeed>> finished_feeds_;
-  LocalTime served_until_ = kNever;
-  /// When the match begins at the latest, by when the right to it did.
-  LocalTime begins_by_ = kNever;
+  std::optional<ViewedFeed> viewers_;
+  /// Its next frame is the first that any edge with its right has.
+  bool has_no_past_ = false;
   std::vector<FrameFate> given_to_viewers_;
   BackupPlayout* backup_;
   /// By shift. Last, so that they end before what they write to.

@@ -61,6 +61,23 @@ TEST_F(NextMatch, AnEdgeThatGetsNoneOfItDoesNotSayThatItHasEnded) {
   EXPECT_EQ(get(source.name(1)).status, 200);
 }
 
+TEST_F(NextMatch, ItsPlaylistWaitsForNoPastThatNoEdgeHas) {
+  const auto lists = [&](const Frame& frame) {
+    return eventually([&] {
+      const std::string name = source.name(marks_of(frame).value().segment - 1);
+      return get("live.m3u8", "Lockstep-Gaps: refuse\r\n").body.find(name) != std::string::npos;
+    });
+  };
+  destinations.open(/*has_right_just_begun=*/true);
+  play(150);
+  EXPECT_TRUE(lists(source.next()));
+
+  destinations.note_stall(0s, Cause::kSourceSilent);
+  for (int frame = 0; frame < 900; ++frame) source.next();
+  play(120);
+  EXPECT_TRUE(lists(source.next()));
+}
+
 TEST_F(NextMatch, AWithdrawalEndsBoth) {
   EXPECT_EQ(get(source.name(1)).status, 200);
   destinations.close();

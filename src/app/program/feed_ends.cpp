@@ -1,5 +1,6 @@
 #include "app/program/feed_ends.h"
 
+#include "app/program/moved_receivers.h"
 #include "core/base/host_name.h"
 #include "core/control/schedule.h"
 #include "core/host/twin_notes.h"
@@ -38,6 +39,11 @@ void FeedEnds::prepare(const Config& config) {
 
 void FeedEnds::add(const Config& config) {
   feeds_.merge(prepared_);
+  std::map<std::string, Destinations*> destinations;
+  for (const auto& [name, ends] : feeds_) {
+    if (ends->destinations) destinations[name] = &*ends->destinations;
+  }
+  move_receivers(config, channel_, destinations);
   const bool serves_channel =
       viewers_ && config.channel.exists && config.find_feed(kChannelName) == nullptr;
   channel_.set_outputs(config.channel.outputs, serves_channel ? &*viewers_ : nullptr,
@@ -86,10 +92,9 @@ void FeedEnds::restore_receivers(ByteView saved) {
     std::erase_if(all, [&](const auto& one) { return one.feed != feed; });
     return all;
   };
-  channel_.recall({of("", saved_notes_), of("", saved_names_), saved_leads_});
+  channel_.recall({saved_notes_, of("", saved_names_), saved_leads_});
   for (const auto& [name, ends] : feeds_) {
-    if (ends->destinations)
-      ends->destinations->recall(of(name, saved_notes_), of(name, saved_names_));
+    if (ends->destinations) ends->destinations->recall(saved_notes_, of(name, saved_names_));
   }
 }
 
@@ -135,6 +140,7 @@ void FeedEnds::run_channel(Host& host, const Config& config) {
   if (const auto facts = scheduled_.follow(host.control().decisions(), edge, date))
     channel_.set_schedule(schedule_of(*facts, edge, host.listed_feeds(), config.channel.feed));
   channel_.set_freshness(host.control().freshness(now));
+  channel_.advance(now);
   if (std::optional<Bytes> note = channel_.talk_to_twins(now, host.twin_notes().take()))
     host.twin_notes().send(now, site_id(config.node.site.value_or("")), *std::move(note));
   for (auto& [feed, receipt] : channel_.take_receipts()) {

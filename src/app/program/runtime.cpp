@@ -84,7 +84,9 @@ void Runtime::feed_opened(LocalTime now, Node& node) {
   DestinationReaders readers;
   if (config_.role() == Role::kEdge) {
     Destinations& destinations = ends_.destinations(node.feed());
-    destinations.open();
+    const UtcTime just_before = host_.rights_date(now, node.feed()) - Rights::Match::kLead;
+    destinations.open(!host_.control().rights().allows(node_id(key_name(config_.name())),
+                                                       node.feed(), just_before));
     readers = {
         .status = std::bind_front(&Destinations::status, &destinations),
         .take_deliveries = [this, feed = node.feed()] { return ends_.take_deliveries(feed); },

@@ -50,6 +50,8 @@ struct QueuedFeed {
   std::shared_ptr<ServedFeed> served;
   std::atomic<std::uint64_t> frames_dropped = 0;
   std::atomic<LocalTime> has_playlist_until = kLongAgo;
+  /// Since the last frame its source has been silent, though the edge was not cut off.
+  std::atomic<bool> has_paused_everywhere = false;
 
   void prepare_frames() {
     queue.consume_all([this](const FramePtr& frame) {
@@ -193,7 +195,14 @@ ViewerFeed::~ViewerFeed() { server_.remove(feed_); }
 void ViewerFeed::publish(const FramePtr& frame, LocalTime due) {
   feed_->served->is_cut_off = false;
   feed_->served->time.note(*frame, due);
-  if (!feed_->queue.push(frame)) ++feed_->frames_dropped;
+  FramePtr queued = frame;
+  if (feed_->has_paused_everywhere.exchange(false)) {
+    // What a source made while it was cut off reached no edge, so none has a better playlist.
+    auto copy = std::make_shared<Frame>(*frame);
+    copy->traits.lost_before = UINT16_MAX;
+    queued = std::move(copy);
+  }
+  if (!feed_->queue.push(queued)) ++feed_->frames_dropped;
   server_.wake_preparer();
 }
 
@@ -206,7 +215,11 @@ void ViewerFeed::finish() {
 
 void ViewerFeed::note_begun() { feed_->served->has_begun = true; }
 
-void ViewerFeed::note_stall(Cause cause) { feed_->served->is_cut_off = is_local(cause); }
+void ViewerFeed::note_stall(Cause cause) {
+  feed_->served->is_cut_off = is_local(cause);
+  if (cause == Cause::kSourceSilent || cause == Cause::kCutOff)
+    feed_->has_paused_everywhere = cause == Cause::kSourceSilent;
+}
 
 bool ViewerFeed::take_was_watched() {
   return feed_->served->was_asked.exchange(false) || feed_->served->viewers.get() > 0;

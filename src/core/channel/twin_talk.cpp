@@ -26,7 +26,7 @@ void TwinTalk::hear(LocalTime now, const std::string& twin, ByteView note) {
   const bool asks = std::ranges::any_of(words->numbers, [](const Word& word) {
     return !word.is_idle && word.standing < ChannelNumbering::Standing::kGuessed;
   });
-  if (asks || !heard_.contains(twin)) repeat_at_ = now;
+  if (asks || words->asks) repeat_at_ = now;
   heard_[twin] = {now, *std::move(words)};
   unheard_ = 0s;
   gather();
@@ -68,7 +68,7 @@ void TwinTalk::compare(const ChannelWords& own, Duration passed) {
   if (other != all_.numbers.end()) twins_feed_ = other->turn.feed;
 }
 
-std::optional<Bytes> TwinTalk::speak(LocalTime now, const ChannelWords& own, bool has_frames) {
+std::optional<Bytes> TwinTalk::speak(LocalTime now, ChannelWords own, bool has_frames) {
   // A stall says nothing of a twin.
   const LocalTime since = std::max(std::exchange(speak_at_, now + kLookEvery), now - 200ms);
   const Duration passed = now - since + kLookEvery;
@@ -76,6 +76,7 @@ std::optional<Bytes> TwinTalk::speak(LocalTime now, const ChannelWords& own, boo
   const auto is_old = [&](const auto& one) { return one.second.at + kSilentAfter < now; };
   if (std::erase_if(heard_, is_old) > 0) gather();
   compare(own, passed);
+  own.asks = heard_.empty() && may_answer();
 
   if (Bytes note = encode_body(own); note != said_) {
     said_ = std::move(note);
@@ -85,7 +86,8 @@ std::optional<Bytes> TwinTalk::speak(LocalTime now, const ChannelWords& own, boo
   } else {
     return std::nullopt;
   }
-  repeat_at_ = now + (repeats_left_ > 0 ? kRepeatNewsAfter : kRepeatEvery);
+  repeat_at_ =
+      now + (repeats_left_ > 0 || (own.asks && has_frames) ? kRepeatNewsAfter : kRepeatEvery);
   return said_;
 }
 

@@ -24,8 +24,12 @@ struct ChannelWords {
   std::vector<ChannelNumbering::Word> numbers;
   std::vector<ChannelMarks::Leads> marks;
   std::vector<DateLead> dates;
+  /// It has heard no twin lately, and would like an answer at once.
+  bool asks = false;
 
-  static auto fields(auto& self) { return std::tie(self.numbers, self.marks, self.dates); }
+  static auto fields(auto& self) {
+    return std::tie(self.numbers, self.marks, self.dates, self.asks);
+  }
 };
 
 class TwinTalk {
@@ -33,7 +37,7 @@ class TwinTalk {
   void hear(LocalTime now, const std::string& twin, ByteView note);
   [[nodiscard]] bool is_time_to_speak(LocalTime now) const { return now >= speak_at_; }
   /// The note to send, if one is due. A host that `has_frames` is in touch with some server.
-  std::optional<Bytes> speak(LocalTime now, const ChannelWords& own, bool has_frames);
+  std::optional<Bytes> speak(LocalTime now, ChannelWords own, bool has_frames);
 
   [[nodiscard]] const ChannelWords& heard() const { return all_; }
   /// Whether a twin may have begun a turn that it has not yet told of.

@@ -179,7 +179,7 @@ class Day {
     const ChannelLane former = std::exchange(process, {}).lane;
     process.lane.switcher.set_schedule(turns);
     if (loses_disk) return;
-    process.lane.numbering.recall(former.numbering.leads());
+    process.lane.numbering.recall(former.numbering.leads(), former.numbering.anchor());
     process.lane.marks.recall(former.marks.leads());
   }
 
@@ -247,6 +247,7 @@ TEST(ChannelTwins, StampsAreAlikeWhicheverSourcesCopyEachPlays) {
   Day day(1);
   day.turns.resize(1);
   day.twins[1].spares = 0.1;
+  day.twins[1].outages = {{.from = 9s, .until = 9s, .restarts = true}};
   day.play();
   EXPECT_TRUE(day.agree_from(3s));
 }

@@ -88,7 +88,7 @@ void ChannelNumbering::begin_turn(const Frame& frame, const Turn& turn, Switcher
     leads_.whole = end_->whole - frame.first_datagram;
     leads_.paced = end_->paced - (frame.first_packet / kRtpPackets);
   }
-  if (choice.follows_pause) anchor_.reset();
+  if (choice.follows_pause || !end_) anchor_.reset();
   if (anchor_ && choice.verdict != kRenews)
     anchor_ = {frame.timeline, 0, stamp_of(frame.capture_utc) + ahead_of_date_ - frame.stamp};
 

@@ -86,13 +86,17 @@ class ChannelNumbering {
   [[nodiscard]] Word word(bool is_idle) const;
 
   [[nodiscard]] Leads leads() const;
+  [[nodiscard]] const std::optional<Anchor>& anchor() const { return anchor_; }
   /// Before the first frame.
-  void recall(Leads leads) { leads_ = std::move(leads); }
+  void recall(Leads leads, std::optional<Anchor> anchor = {}) {
+    leads_ = std::move(leads);
+    anchor_ = anchor;
+  }
 
   /// In an upgrade it passes to the next release, so it can only grow.
   static auto fields(auto& self) {
-    return std::tie(self.leads_, self.end_, self.is_by_agreement_, self.wait_,
-                    self.anchor_, self.ahead_of_date_, self.turn_);
+    return std::tie(self.leads_, self.end_, self.is_by_agreement_, self.wait_, self.anchor_,
+                    self.ahead_of_date_, self.turn_);
   }
 
  private:

@@ -44,6 +44,11 @@ const Turn* Switcher::next_turn() const {
   return next != slots_.end() && !on_.feed.empty() ? &next->turn : nullptr;
 }
 
+bool Switcher::may_cut_by(const Frame& frame) const {
+  const Turn* next = next_turn();
+  return next != nullptr && next->at <= due_date(frame) + kSameMoment;
+}
+
 void Switcher::set_date_lead(const Turn& turn, Duration lead) {
   for (Slot& slot : slots_) {
     if (slot.turn.is(turn)) slot.date_lead = lead;

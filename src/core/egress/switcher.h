@@ -59,6 +59,8 @@ class Switcher {
   [[nodiscard]] const Turn& turn() const { return on_; }
   /// The one after that in the schedule, or null.
   [[nodiscard]] const Turn* next_turn() const;
+  /// Whether a turn may begin by the time that the frame is due.
+  [[nodiscard]] bool may_cut_by(const Frame& frame) const;
   /// That turn's feed is dated so far ahead of the one before it, which must end so much sooner.
   void set_date_lead(const Turn& turn, Duration lead);
 
