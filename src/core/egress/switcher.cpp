@@ -1,6 +1,8 @@
 #include "core/egress/switcher.h"
 
 #include <algorithm>
+#include <functional>
+#include <span>
 #include <utility>
 
 #include "core/marks/marks.h"
@@ -123,7 +125,9 @@ Switcher::Verdict Switcher::judge_start(const Slot& slot, const Frame& frame) co
 
 Switcher::Verdict Switcher::judge_end(Slots::const_iterator slot, const Seen& frame) const {
   if (frame.capture >= slot->turn.until) return Verdict::kNotItsTurn;
-  Verdict verdict = Verdict::kGoesOn;
+  const bool has_left =
+      std::any_of(std::next(slot), slots_.end(), std::mem_fn(&Slot::has_silenced));
+  Verdict verdict = has_left ? Verdict::kUnsure : Verdict::kGoesOn;
   for (auto next = std::next(slot); next != slots_.end(); ++next) {
     // Two feeds' clocks differ a little, so frames that are nearer could leave in either order.
     const UtcTime gone = frame.capture + frame.latency + kSameMoment + next->date_lead;
@@ -139,7 +143,6 @@ Switcher::Verdict Switcher::judge_end(Slots::const_iterator slot, const Seen& fr
     const UtcTime capture_due = gone - newest.latency;
     // A turn that is over has ended those before it, even if it never had a keyframe.
     if (capture_due > next->turn.until) return Verdict::kNotItsTurn;
-    if (next->has_silenced) verdict = Verdict::kUnsure;
     if (gone <= next->not_before) continue;
     if (next->first) return Verdict::kNotItsTurn;
     const bool is_to_come =

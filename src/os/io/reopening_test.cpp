@@ -82,7 +82,8 @@ TEST(Restart, RtpGoesForwardWhateverItsSizeWasAndIs) {
   for (const auto& [before, after] : {Sizes{"376", "376"}, {"376", "1316"}, {"1316", "1316"}}) {
     TestSocket decoder;
     const std::string url = "rtp://" + decoder.address() + "?pkt_size=";
-    const std::vector<Bytes> bytes = some_frames(12);
+    // The way to the feed's count takes three jumps, with a rest of 200 ms before each.
+    const std::vector<Bytes> bytes = some_frames(38);
     TestOutputs first({url + before});
     size_t datagrams = 0;
     const auto play = [&](TestOutputs& test, size_t from, size_t to, const std::string& size) {
@@ -97,7 +98,7 @@ TEST(Restart, RtpGoesForwardWhateverItsSizeWasAndIs) {
     play(first, 2, 6, before);
     TestOutputs second({url + after});
     second.outputs.recall(notes);
-    play(second, 6, 12, after);
+    play(second, 6, bytes.size(), after);
 
     std::uint16_t last = parse_rtp(decoder.received().front()).value().sequence - 1;
     for (const Bytes& datagram : decoder.received()) {
