@@ -1,18 +1,13 @@
-# twins-of-two-releases-air-different-feeds
+# A right from the kick-off on parted twins of two releases
 
-**Found** by an independent check of the mends to rights and matches, on real processes of `cc16a2d7`.
+**Found by** an independent check of upgrades.
 
-**How it showed.** Oslo's plan, made under the last release, gives it a match's feed from the kick-off on. One twin has been upgraded, and the other
-not yet. The old one cuts at the kick-off, and the new one 5 s later. Right outcome: twins give each RTP number the same datagram, or the status shows
-a trouble. With the argument `control`, the right begins 6 s before the kick-off.
+**Showed.** About 1,270 of 1,900 RTP numbers bore different datagrams. It was a regression of unreleased mends.
 
-**New: it takes one twin of 4bfc606f** (name that program in `LAST`) and one of the new code. The plan gives the site a feed from the kick-off on. The
-old twin cuts at the kick-off, and the new one stays on the studio for 5 s more. From then on they give the same RTP numbers different datagrams
-(about 1,270 in 19 s), and the status names no trouble with twins. 3 of 3; the control passes.
+**Cause.** At first the new twin began the turn 5 s late. With that mended, it still never saw the frame before its right, so it could not know that the first keyframe was the first, and lost 12 frames of the old feed too.
 
-A stored plan that aired the match's first 5 s also loses them after the upgrade.
+**Fix.** The switcher is shown the frames that a right bars. No output gets them. The script then had 0 of 1,946.
 
-**Cause,** by reading: `add_matches` (core/control/offers.cpp) trims 5 s from a timed right whichever release the twin runs. Each twin makes a clean
-cut, so neither sets `may_differ_from_twin`.
+**Tests.** `upgrade/twins-of-two-releases-air-different-feeds`.
 
-**Not yet mended.** `tests/cases/upgrade/twins-of-two-releases-air-different-feeds.py` shows it.
+**Wrong guess.** The script passed as soon as the status named the twin, with 1,270 numbers still wrong. Only its figures showed that.

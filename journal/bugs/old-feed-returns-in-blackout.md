@@ -1,0 +1,13 @@
+# A blacked-out feed came back when the new feed did
+
+**Found by** an independent check of outputs and viewers.
+
+**Showed.** 85 frames of the match aired 9 s after it had left, from no keyframe.
+
+**Cause.** The new feed's input paused across the switch. Its next frame left no hole, which showed that the keyframe was still to come, so the old feed passed again.
+
+**Fix.** A turn remembers that the feed before it has been withheld.
+
+**Tests.** `matchday/old-feed-returns-in-blackout`, `Switcher.AFeedThatHasLeftStaysOffWhenTheNextComesBackFromAPause`.
+
+**Cost.** After a short doubt the channel is now silent until the keyframe. The old feed's decoder had lost a frame by then anyway.

@@ -1,0 +1,52 @@
+# Twins that compare their channels
+
+## The problem
+
+A [channel's](channel.md) RTP and HLS numbers are a feed's own plus a lead that depends on every earlier cut. Independent checks found seven ways for a site's two hosts to
+come to different leads or stamps, or to leap for nothing. In three of them no trouble was shown. Each host judged alone whether it could be sure, and every such rule had a hole.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Mend each rule | A twin that was down at a cut has nothing to go by, and the next hole would be silent again |
+| `trials/twin-asks-twin.patch`: a twin that is unsure asks | It misses twins that are both sure. It also put a site's other hosts into each edge's view. Every entry of the log has the root of all views, so that would have changed what the last release's logs must hash to. Found by reading, as it was being ported |
+| Twins say how they stand, at every change and once a second | Chosen |
+
+A note is signed by its edge, and goes through every server that both are linked to. The server checks that both are of one site, since an edge's view cannot show that. So a relay and an edge together can
+make a site's numbers leap. A server of the last release drops notes, and twins then behave much as they did.
+
+## The rules
+
+- **RTP.** A host that had every cut stands above twins that agreed, those above one that guessed, and that above one that waits. Of equals, the higher count stands. So a twin that comes back never moves one that played on.
+  They agree on all 64 bits, since FEC's matrix goes by those.
+- **Waiting.** A host that is unsure withholds frames from RTP outputs and viewers for up to 1 s. Recordings and other outputs get them. It does not wait for a twin that has said that it is idle, or
+  that it has not heard in 3 s of playing.
+- **A feed that has stopped.** An idle host says where its numbers ended, so both know the furthest end before the cut, and run on from it.
+- **HLS.** No count may step back, so the higher stands.
+- **Stamps** follow the signed date until twins hear each other. They then agree on a frame, 120 ahead, from which stamps are the feed's own plus a lead. To begin so at once would have parted a new twin from one of the last release.
+- **Dates.** If the next feed's dates are ahead by over 6 ms, its keyframe leaves before the old feed's last frames. Twins agree beforehand on the larger of their two measures, and end the old feed so much sooner.
+  To go by local deadlines would leave a race wherever two encoders tick together.
+
+## Measured
+
+`ChannelTwins.WhateverEachMisses...` (simulated) plays days of 30 s with two cuts. One twin has two faults beside them, the other has one on half of the days, and a tenth of the notes are lost.
+On seeds 10,001 to 12,000, no number or name had two contents, the twins always came to agree, and a twin with no fault never waited.
+
+The wait cost 8,480 of 4,572,434 frames at one host or the other, and at most 59 in a day. On 217 days, all with faults at both hosts, 2,467 frames left by RTP from neither. Those used to leave under a guess.
+
+The first 1,500 seeds had 7 days with a number used twice:
+
+| days | cause | mend |
+| --- | --- | --- |
+| 1 | A twin stored the lead that it held while waiting, which was just short of the other's, and restarted | It stores the guess |
+| 1 | A twin restarted 140 ms before a cut between feeds whose dates differ | It goes by its own measure until it hears |
+| 5 | Two that were traced: both leapt, some frames apart, through the same numbers on the way. The other three went with the same mend | Stops on the way lie on a grid about the goal |
+
+## Wrong guesses
+
+The stamps' lead was at first not stored, since a restarted twin was thought to hear the other before its first frame. `channel-changes-feed` then found the twins' datagrams to differ. It passed once the lead was stored and a twin asked sooner.
+
+## Left
+
+A twin that hears nothing from the other still has to guess, also after a feed that has stopped. See [the limits](../docs/limits.md#what-no-lone-twin-can-know).
