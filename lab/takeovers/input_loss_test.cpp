@@ -44,6 +44,23 @@ TEST(Takeover, ALeaderWhoseInputDiesGivesWayAtNoCost) {
   EXPECT_EQ(site.source.count("epoch"), 1);
 }
 
+TEST(Takeover, AStandbyThatSawNoneOfADropoutCountsItByTheStamps) {
+  for (const int lost : {80, 150, 250}) {
+    Site site;
+    const int back = kTrouble - 200 + lost;
+    site.source.arrivals = losing([](int frame) { return frame >= kTrouble - 200; });
+    site.standby.arrivals = losing([=](int frame) { return frame < back; });
+    site.finish();
+    const auto played = [&](const Bytes& picture) {
+      return std::ranges::count(site.edge.played, picture, &Frame::bytes) > 0;
+    };
+    const auto judged =
+        std::span(site.source.input).first(Site::kEndJudged).subspan(kTrouble - 210);
+    EXPECT_NEAR(logged_gaps(site.edge), std::ranges::count_if(judged, std::not_fn(played)), 1)
+        << lost;
+  }
+}
+
 TEST(Takeover, AStandbyThatCannotLendItsInputTakesOverForALoss) {
   for (const int lost : {1, 2, 5, 11, 12, 13, 14, 20}) {
     Site site;
