@@ -95,8 +95,9 @@ void GapLog::flush() {
 }
 
 void GapLog::log(const Gap& gap) {
+  const bool is_loss = last_played_ || (has_taken_over_ && gap.cause != Cause::kJoining);
   events_.report(
-      {last_played_ ? Severity::kWarning : Severity::kInfo,
+      {is_loss ? Severity::kWarning : Severity::kInfo,
        "gap",
        fmt::format("skipped frames {} to {}: {}", gap.first, gap.last, to_string(gap.cause)),
        {{"epoch", gap.epoch},

@@ -25,6 +25,8 @@ class GapLog {
   void forget();
   void begin_epoch(Epoch epoch, FrameNumber first);
 
+  /// The last run played, so gaps are warnings from the start, unless they are the cost of joining.
+  void take_over() { has_taken_over_ = true; }
   void note_played(FrameNumber number);
   /// Everything before `end` that is not yet accounted for is a gap, in epoch `newest` or an
   /// earlier one. Some epoch must have begun.
@@ -68,6 +70,7 @@ class GapLog {
   std::map<FrameNumber, Epoch> epochs_;
   FrameNumber next_ = 0;
   std::optional<FrameNumber> last_played_;
+  bool has_taken_over_ = false;
   std::uint64_t missed_ = 0;
   /// The newest of those that were skipped and logged. An old epoch can play on after them.
   std::deque<Gap> recent_;

@@ -52,6 +52,13 @@ class Playout {
   [[nodiscard]] std::optional<Bookmark> bookmark() const;
   /// Before the feed is heard of: what bookmark() gave before a restart.
   void recall(const Bookmark& bookmark) { recalled_ = bookmark; }
+  /// In an upgrade: the site was playing already, so what this run passes over is a loss.
+  void take_over() { gaps_.take_over(); }
+  /// Whether the process that this one has taken over from still plays the frames that it held.
+  [[nodiscard]] bool is_predecessor_playing(LocalTime now) const {
+    return !has_played() && recalled_ && clock_.has_mapping() &&
+           clock_.to_feed(now) - shift_ - kLongestUsualPause < recalled_->plays_until;
+  }
   /// The last frame that it can play without a break if no more come. Null if it is neither
   /// playing nor about to.
   [[nodiscard]] const Frame* last_in_hand() const;

@@ -153,6 +153,22 @@ TEST_F(PlayoutTest, WhatPassedWhileTheEdgeWasStoppedIsNotBlamedOnTheNetwork) {
   EXPECT_THAT(told("gap"), ElementsAre("skipped frames 4 to 7: the edge was still joining"));
 }
 
+TEST_F(PlayoutTest, AfterAnUpgradeItWaitsItsTurnAndWhatWasLostMeanwhileIsALoss) {
+  playouts.recall({7, 4, feed.beacon().time, kStart + 200ms + (3 * kFrameTime)});
+  playouts.take_over();
+  EXPECT_TRUE(playout.is_predecessor_playing(now));
+  add({.epoch = 7,
+       .number = 10,
+       .capture = kStart + (10 * kFrameTime),
+       .latency = 200ms,
+       .traits = {.span = kFrameTime, .lost_before = 6}});
+  run_for(450ms);
+  EXPECT_FALSE(playout.is_predecessor_playing(now));
+  const auto gap = std::ranges::find(host.events, "gap", &Event::name);
+  ASSERT_NE(gap, host.events.end());
+  EXPECT_EQ(gap->severity, Severity::kWarning);
+}
+
 class JoiningAfterATakeover : public PlayoutTest {
  protected:
   /// Epoch 7 ended 100 ms ago, and half of the ten frames that it had on their way are past.

@@ -29,6 +29,7 @@ class Playouts {
   /// Whether it has taken a frame to play.
   [[nodiscard]] bool has_begun() const { return has_begun_; }
 
+  void take_over() { at_deadline_.take_over(); }
   void recall(const Bookmark& bookmark) {
     recalled_ = bookmark;
     at_deadline_.recall(bookmark);

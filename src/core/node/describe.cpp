@@ -9,6 +9,8 @@ NodeState state_of(LocalTime now, const NodeParts& parts) {
   const Feed& feed = parts.context.feed;
   if (parts.fanout.draining()) return NodeState::kDraining;
   if (parts.context.duty == Duty::kIdle && parts.context.is_server()) return NodeState::kIdle;
+  if (parts.playout != nullptr && parts.playout->is_predecessor_playing(now))
+    return NodeState::kLive;
   if (!feed.has_epoch() || (!parts.context.leading && parts.puller.main() == nullptr)) {
     return NodeState::kStarting;
   }
