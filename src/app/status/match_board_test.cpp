@@ -94,6 +94,12 @@ TEST(MatchBoard, NamesWhoLacksThePlan) {
   EXPECT_THAT(named(plan["lacking"], "relay-0").value("why", ""), HasSubstr("needs a restart"));
 }
 
+TEST(MatchBoard, TimeOnAnotherFeedLowersAShareAsInTheReport) {
+  TestTournament cup(2, 1, 1);
+  cup.feeds[0]->cluster.sites[0].tally.in_match.frames_of_standby = 10'000;
+  EXPECT_EQ(match_of(cup, "on-0")["least_share_percent"], 75);
+}
+
 TEST(MatchBoard, CountsEverySiteListsTheWorstAndFindsAnyOther) {
   TestTournament cup(1000, 1, 1);
   cup.kill("edge-777");

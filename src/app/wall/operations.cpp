@@ -16,6 +16,10 @@ namespace {
 constexpr Duration kSnapshotEvery = 100ms;
 /// The sheet grows with the set, and is copied on the feed's thread.
 constexpr Duration kCopySheetEvery = 500ms;
+/// From a process's start until it has opened the feeds that it has a right to.
+constexpr Duration kOpensWithin = 3s;
+/// And until the wall waits no longer for the last process's entries.
+constexpr Duration kEarlierEntriesWithin = 20s;
 
 using Desk = CollectorThread::Desk;
 
@@ -133,6 +137,9 @@ class Operations::State {
 
   Address listen(const Address& address) {
     server_.emplace(address, [this](const HttpRequest& request) {
+      // In an upgrade, callers come before this process has anything to tell them.
+      while (collector_.latest().front()->own.name.empty() && local_now() < started_at_ + 1s)
+        sleep_until(local_now() + 5ms);
       return site_.answer(request, collector_.latest(), local_now());
     });
     return server_->address();
@@ -210,7 +217,7 @@ class Operations::State {
   }
 
   void note_undelivered(LocalTime now) {
-    if (host_.links().credentials().certificate.role != Role::kEdge) return;
+    if (!is_edge()) return;
     if (!undelivered_) {
       const auto recalled = collector_.take_undelivered();
       if (!recalled) return;
@@ -227,6 +234,14 @@ class Operations::State {
     for (const auto& feed : leaving_) feed->add_undelivered(all);
     for (const auto& [node, feed] : feeds_) feed->add_undelivered(all);
     if (std::exchange(undelivered_, all) != all) collector_.note_undelivered(std::move(all));
+  }
+
+  [[nodiscard]] bool owes_earlier_entries(const std::string& feed) const {
+    return is_edge() && local_now() < started_at_ + kEarlierEntriesWithin &&
+           (!undelivered_ || leftovers_.has_unsent(feed));
+  }
+  [[nodiscard]] bool is_edge() const {
+    return host_.links().credentials().certificate.role == Role::kEdge;
   }
 
   /// Past kMaxFeeds, the oldest goes too.
@@ -253,6 +268,7 @@ class Operations::State {
   Host& host_;
   EventSink& events_;
   Signature sealing_key_;
+  LocalTime started_at_ = local_now();
   bool record_is_failing_ = false;
   CollectorThread collector_;
   std::map<const Node*, std::unique_ptr<FeedWatch>> feeds_;
@@ -289,7 +305,7 @@ Operations::Operations(const StatusSettings& settings, const std::filesystem::pa
 
 Operations::~Operations() = default;
 
-void Operations::feed_opened(LocalTime /*now*/, Node& node, DestinationReaders destinations) {
+void Operations::feed_opened(LocalTime now, Node& node, DestinationReaders destinations) {
   state_->forget_closed(node.feed());
   if (auto& take = destinations.take_deliveries) {
     take = [this, take_all = std::move(take), name = node.feed()] {
@@ -300,9 +316,12 @@ void Operations::feed_opened(LocalTime /*now*/, Node& node, DestinationReaders d
       return outputs;
     };
   }
-  auto& feed = state_->feeds_[&node] =
-      std::make_unique<FeedWatch>(node, lookups_in(state_->host_, node), std::move(destinations),
-                                  state_->collector_, state_->leftovers_);
+  Lookups lookups = lookups_in(state_->host_, node);
+  lookups.owes_earlier_entries =
+      std::bind_front(&State::owes_earlier_entries, state_.get(), node.feed());
+  lookups.opens_with_process = now < state_->started_at_ + kOpensWithin;
+  auto& feed = state_->feeds_[&node] = std::make_unique<FeedWatch>(
+      node, std::move(lookups), std::move(destinations), state_->collector_, state_->leftovers_);
   state_->by_desk_[feed->desk()] = feed.get();
 }
 

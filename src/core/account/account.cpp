@@ -314,6 +314,10 @@ Account Accountant::settle(Playback playback, const Spans& slate, const Debt& de
                   .apart = (output & air_.apart & asked).total(),
                   .missed_slate = (missed & air_.slate & asked).total(),
                   .unrecorded_spans = axis_.dates_of(unrecorded)};
+  account.down_in_standby = axis_.dates_of(unrecorded & absent.where([&](const Span& span) {
+    return standby.meets({span.from - kSliver, span.from}) &&
+           standby.meets({span.to, span.to + kSliver});
+  }));
   count_played(account, frames.played, dates);
   count_missed(account, frames.gaps, dates);
   count_without_input(account, frames, dates);

@@ -56,6 +56,8 @@ struct Account {
   // In order of time, and on the dates that the frames bore.
   Runs gaps;
   Spans unrecorded_spans;
+  /// Those with standby on both sides.
+  Spans down_in_standby;
 };
 
 /// What delivering took, where the record says. A minute that the span cuts counts in part.

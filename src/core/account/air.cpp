@@ -45,6 +45,18 @@ Spans rest_of_match(const FeedRecord& feed, const Axis& axis, UtcTime last_word,
   return rest;
 }
 
+/// The `holes` that a restart explains. A longer one may hold a time without a right.
+Spans restarts_in(const Spans& holes, const FeedRecord& feed, const Axis& axis) {
+  constexpr Duration kLongestRestart = 30s;
+  return holes.where([&](const Span& hole) {
+    return hole.length() <= kLongestRestart &&
+           std::ranges::any_of(feed.restarts, [&](const Spell& start) {
+             const UtcTime at = axis.place(start.span, start.dating).from;
+             return hole.from - kSliver < at && at < hole.to + kSliver;
+           });
+  });
+}
+
 }  // namespace
 
 Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
@@ -98,6 +110,8 @@ Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
     unknown = (untold - known).where([this](const Span& span) {
       return no_input.meets({span.from - kSliver, span.from});
     });
+  } else {
+    owed = owed | restarts_in(between_runs(played), feed, axis);
   }
   owed = owed.closed(kSliver) - unsettled;
 }

@@ -81,6 +81,8 @@ void FeedRecord::add_from_edge(const Entry& entry, bool is_trusted) {
   if (entry.kind == kPlayedEntry) add_roughly(played_by_any, entry);
   if (!is_trusted || !entry.output.empty()) return;
   if (entry.kind == kPlayedEntry && entry.subject != kWrittenLate) played.add(entry, kForever);
+  if (entry.kind == kFeedOpenedEntry && entry.subject == kWithProcess)
+    restarts.push_back(spell_of(entry));
   if (entry.kind == kStalledEntry && entry.subject == to_string(Cause::kNoInput))
     add_piece(heard_no_input, spell_of(entry));
 }

@@ -9,6 +9,9 @@
 
 namespace lockstep {
 
+/// The subject of a kFeedOpenedEntry, if the edge opened the feed as soon as its process started.
+inline constexpr std::string_view kWithProcess = "with the process";
+
 /// A span on the dates of the entry that told of it.
 struct Spell {
   Span span;
@@ -55,6 +58,7 @@ struct FeedRecord {
   // By the word of trusted edges.
   Coverage played;
   Spells heard_no_input;
+  Spells restarts;
 
   /// Dates that are owed whatever the entries say, as those of a match are.
   Span owed_throughout{};

@@ -194,8 +194,23 @@ void ClusterView::follow_plan() {
   }
 }
 
+// A source that restarts in a match must not show the share of only the rest of it.
+void ClusterView::count_match_so_far(const std::vector<NodeEntry>& stored) {
+  if (!match_) return;
+  std::vector<NodeEntry> entries;
+  for (const NodeEntry& named : stored) {
+    const Entry& entry = named.entry;
+    const UtcTime end = entry.span().moved(entry.dating.step_to(here_.dating)).to;
+    if ((end > match_->second || entry.says_who_is_owed()) && is_fit_to_keep(named) &&
+        counted_.add(node_id(named.node), named.boot, named.number))
+      entries.push_back(named);
+  }
+  account_.recall(std::move(entries));
+}
+
 // Terms stand until the next, and a source gives them only for the edges in its view.
 void ClusterView::recall(const std::vector<NodeEntry>& stored) {
+  count_match_so_far(stored);
   std::map<std::string, const Entry*> newest;
   std::map<std::string, UtcTime> keys;
   for (const NodeEntry& named : stored) {
@@ -278,6 +293,8 @@ const NodeSummary* ClusterView::take_report(const NodeReport& report) {
   }
   if (here_.now > plan_came_at_ + kRevocationsFollowIn && !is_excluded(known->standing))
     known->kept_key_under = here_.roll.plan_stamp();
+  known->owes_earlier_entries =
+      summary.state == NodeState::kLive && report.complete_until == FeedTime{};
   known->period = as_report_period(report.period_s);
   take_summary(*known, std::move(summary));
   return known->summary.get();
@@ -403,7 +420,8 @@ bool ClusterView::take_entry(NodeEntry& named) {
     // A source that led in a cut may have lacked a decision or a revocation.
     if (node_id(named.node) != here_.self) edge->terms.reset();
   }
-  account_.add(named, node_id(named.node) == here_.self);
+  if (counted_.add(node_id(named.node), named.boot, named.number))
+    account_.add(named, node_id(named.node) == here_.self);
   if (entry.tells_of_play()) {
     if (entry.output.empty()) note_frames(*known, named);
   } else if ((!entry.describes_feed() || entry.kind == kInputFaultEntry) &&
@@ -426,7 +444,7 @@ void ClusterView::note_frames(Known& known, const NodeEntry& named) {
       std::min(FeedTime{entry.to.time_since_epoch() - entry.dating.offset}, here_.feed_now());
   if (entry.kind != kPlayedEntry && entry.subject != to_string(Cause::kOffAir))
     site->second.newest_gap = std::max(site->second.newest_gap, end);
-  if (named.boot == known.boot.id) {
+  if (named.boot == known.boot.id && !known.owes_earlier_entries) {
     known.told_until = std::max(end - kDisorder, known.told_until.value_or(FeedTime{}));
   }
   review_site(here_.date, site->first);

@@ -10,6 +10,7 @@
 
 #include "core/base/rate_limit.h"
 #include "core/telemetry/cluster_snapshot.h"
+#include "core/telemetry/entry_numbers.h"
 #include "core/telemetry/messages.h"
 #include "core/telemetry/roll.h"
 
@@ -150,6 +151,8 @@ class ClusterView {
     std::optional<Suspicion> suspicion;
     /// Its entries account for all before this. None if this boot has yet to play.
     std::optional<FeedTime> told_until;
+    /// It plays, but vouches for no time yet, as its last process's entries are still to come.
+    bool owes_earlier_entries = false;
     std::optional<Entry> growing;
     /// Its site has a gap that this host has yet to account for.
     bool owes_entries = false;
@@ -198,6 +201,7 @@ class ClusterView {
   void tell_silence(const Known& known, bool even_if_old);
   void record_match(const std::string& name, Period period);
   void follow_matches();
+  void count_match_so_far(const std::vector<NodeEntry>& stored);
   void tell_if_dropped();
   void mark(Known& known, UtcTime date, std::string_view kind);
   void leave_site(const NodeSummary& summary);
@@ -220,6 +224,8 @@ class ClusterView {
   /// That of the terms on record.
   Dating terms_dating_;
   LiveAccount account_;
+  /// The entries in it. One that is recalled from the disk may also be sent again.
+  EntryNumbers counted_;
   decltype(ClusterSnapshot::match) match_;
   /// As this source has put them on record since it took the lead.
   std::map<std::string, Period> recorded_matches_;

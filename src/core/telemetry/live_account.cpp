@@ -21,6 +21,8 @@ constexpr Duration kNoFrameBetween = 10ms;
 /// The sums of a site that is being blamed for passing time are done this often.
 constexpr Duration kGrowsEvery = 500ms;
 
+auto less(auto all, auto part) { return all - std::min(all, part); }
+
 void keep_newest(auto& list) {
   if (list.size() > kMostSpells) list.erase(list.begin());
 }
@@ -32,6 +34,7 @@ void add_counts(FrameCounts& counts, const Account& account) {
   counts.without_input += account.without_input;
   counts.unrecorded += account.unrecorded;
   counts.slate += account.slate;
+  counts.standby += account.standby;
 }
 
 /// A stall's cost depends on all of it, so the runs since the last one played before `until` stay,
@@ -134,6 +137,36 @@ void LiveAccount::add(NodeEntry named, bool is_own) {
   site->second.hosts[named.node].add(named);
   site->second.stale_at = {};
   fold_if_full(*site);
+}
+
+void LiveAccount::recall(std::vector<NodeEntry> entries) {
+  if (entries.empty()) return;
+  add_up();
+  const Sites before = sites_;
+  // Edges' entries are folded as they come, which takes the sources' of that time.
+  std::ranges::stable_sort(entries, {}, [this](const NodeEntry& named) {
+    return std::pair(named.role != Role::kSource,
+                     named.entry.span().moved(named.entry.dating.step_to(steady_)).to);
+  });
+  for (NodeEntry& named : entries) {
+    Entry& entry = named.entry;
+    if (entry.describes_feed() && !entry.says_who_is_owed()) {
+      const Span match = Span{match_date_, kAllTime.to}.moved(dating_.step_to(entry.dating));
+      const Run part = cut(run_of(entry), match);
+      std::tie(entry.from, entry.frames) = std::pair(part.span.from, part.frames);
+    }
+    add(std::move(named), /*is_own=*/false);
+  }
+  add_up();
+  for (auto& [name, site] : sites_) {
+    for (auto& [host, page] : site.pages) {
+      const FrameTally& old = before.at(name).pages.at(host).all.tally;
+      FrameTally& tally = page.all.tally;
+      page.recalled_played += less(tally.frames_played, old.frames_played);
+      page.recalled_missed += less(tally.frames_missed, old.frames_missed);
+      std::tie(tally.most_played, tally.most_missed) = std::tie(old.most_played, old.most_missed);
+    }
+  }
 }
 
 void LiveAccount::add_from_source(const Entry& entry) {
@@ -247,6 +280,10 @@ void LiveAccount::add_to(Sums& sums, const Account& account, bool is_site) const
   for (const Run& gap : account.gaps) add(kGapEntry, gap);
   for (const Span& span : account.unrecorded_spans)
     add(kUnrecordedEpisode, {.span = span, .frames = frames_in(span.length())});
+  // No decoder was dark while the feed only waited.
+  std::erase_if(sums.recent, [&](const Run& loss) {
+    return !loss.is_missed && account.down_in_standby.meets(loss.span);
+  });
   std::erase_if(sums.recent, [this](const Run& loss) { return loss.span.to < due_ - kRecent; });
   for (const Span& span : Spans(std::move(spans), kNoFrameBetween)) {
     if (is_site && span.length() >= kDark)
@@ -264,8 +301,8 @@ void LiveAccount::add_up() {
     const FrameTally last = std::exchange(page.all, page.folded).tally;
     FrameTally& tally = page.all.tally;
     add_to(page.all, account, is_site);
-    tally.most_played = std::max(last.most_played, tally.frames_played);
-    tally.most_missed = std::max(last.most_missed, tally.frames_missed);
+    tally.most_played = std::max(last.most_played, less(tally.frames_played, page.recalled_played));
+    tally.most_missed = std::max(last.most_missed, less(tally.frames_missed, page.recalled_missed));
   };
   const auto is_unheard = [](const auto& host) { return host.second.told_until == kAllTime.to; };
   with_accountant([&](const Accountant& accountant) {
@@ -290,7 +327,6 @@ std::uint64_t LiveAccount::frames_in(Duration time) const {
 FrameTally LiveAccount::of_host(const std::string& site, const std::string& host) const {
   const Page& page = sites_.at(site).pages.at(host);
   FrameTally tally = page.all.tally;
-  const auto less = [](auto all, auto part) { return all - std::min(all, part); };
   const FrameCounts& before = page.before_match;
   tally.in_match = {less(tally.frames_played, before.frames_played),
                     less(tally.frames_missed, before.frames_missed),
@@ -298,10 +334,12 @@ FrameTally LiveAccount::of_host(const std::string& site, const std::string& host
                     less(tally.without_input, before.without_input),
                     less(tally.unrecorded, before.unrecorded),
                     less(tally.slate, before.slate)};
+  tally.in_match.standby = less(tally.standby, before.standby);
   for (FrameCounts* counts : {static_cast<FrameCounts*>(&tally), &tally.in_match}) {
     counts->frames_without_input = frames_in(counts->without_input);
     counts->frames_unrecorded = frames_in(counts->unrecorded);
     counts->frames_of_slate = frames_in(counts->slate);
+    counts->frames_of_standby = frames_in(counts->standby);
   }
   for (const Run& loss : page.all.recent) {
     if (loss.span.to < due_ - kRecent) continue;

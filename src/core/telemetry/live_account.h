@@ -23,6 +23,9 @@ struct FrameCounts {
   std::uint64_t frames_without_input = 0;
   std::uint64_t frames_unrecorded = 0;
   std::uint64_t frames_of_slate = 0;
+  /// Its channel showed another feed.
+  Duration standby{};
+  std::uint64_t frames_of_standby = 0;
 };
 
 /// The counts are since this node's account began.
@@ -57,6 +60,8 @@ class LiveAccount {
 
   /// Takes each entry once. `is_own` says that this node made it.
   void add(NodeEntry named, bool is_own);
+  /// Takes those of the newest match that were stored before this node started.
+  void recall(std::vector<NodeEntry> entries);
   /// The leader's entry that has not ended yet, if it still stands.
   void set_air(std::optional<Entry> growing) { air_ = std::move(growing); }
   /// Lists a host, whose entries for later than `told_until` are on their way. Without that time,
@@ -84,6 +89,9 @@ class LiveAccount {
     /// With the entries that are still held.
     Sums all;
     FrameCounts before_match;
+    // What recall() has added. An earlier process's metrics have counted that.
+    std::uint64_t recalled_played = 0;
+    std::uint64_t recalled_missed = 0;
   };
   struct Site {
     std::map<std::string, HostRecord> hosts;

@@ -64,6 +64,51 @@ TEST(LiveAccount, TwinsThatChangeSourceAtDifferentFramesCountEachOnce) {
   }
 }
 
+NodeEntry told(std::string_view kind, int from_s, int to_s, std::string_view subject = "") {
+  const auto [first, end] = std::pair<FrameNumber, FrameNumber>(from_s * 50, to_s * 50);
+  return {.node = "a",
+          .site = "oslo",
+          .role = kind == kOnAirEntry ? Role::kSource : Role::kEdge,
+          .entry = {.kind = std::string(kind),
+                    .from = kStart + (from_s * 1s),
+                    .to = kStart + (to_s * 1s),
+                    .subject = std::string(subject),
+                    .first = first,
+                    .last = end - 1,
+                    .frames = end - first,
+                    .dating = {1}}};
+}
+
+TEST(LiveAccount, ARestartedSourceCountsTheWholeMatchButItsMetricsDoNot) {
+  Twins site;
+  site.live.advance(kStart + 1000s, {1}, 100);
+  site.live.set_match_start(kStart);
+  std::vector<NodeEntry> stored;
+  for (int at = 0; at < 1000; at += 10) {
+    stored.push_back(told(kGapEntry, at, at + 1));
+    stored.push_back(told(kPlayedEntry, at + 1, at + 10));
+    stored.push_back(told(kOnAirEntry, at - 5, at + 5));
+  }
+  site.live.recall(stored);
+  EXPECT_EQ(site.tally().in_match.frames_played, 45'000U);
+  EXPECT_EQ(site.tally().in_match.frames_missed, 5000U);
+  EXPECT_EQ(site.tally().unrecorded, 0s);
+  EXPECT_EQ(site.tally().most_missed, 0U);
+}
+
+TEST(LiveAccount, ARestartWhileTheFeedOnlyWaitsIsNoAlarm) {
+  for (const std::string_view after : {kStandingBy, std::string_view()}) {
+    Twins site;
+    site.live.advance(kStart + 20s, {1}, 100);
+    for (const NodeEntry& named : {told(kOnAirEntry, 0, 20), told(kPlayedEntry, 0, 8, kStandingBy),
+                                   told(kPlayedEntry, 10, 20, after)})
+      site.live.add(named, false);
+    EXPECT_EQ(site.tally().unrecorded, 2s);
+    EXPECT_EQ(site.tally().frames_of_standby, after.empty() ? 400U : 900U);
+    EXPECT_EQ(site.tally().recently_unrecorded, after.empty() ? 100U : 0U);
+  }
+}
+
 TEST(LiveAccount, ListsASiteWhenTheDateIsTheFirstSecondOf1970) {
   Twins site;
   site.live.advance(UtcTime{-1s}, {1}, 100);

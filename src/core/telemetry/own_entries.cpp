@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "core/account/runs.h"
+#include "core/account/records.h"
 #include "core/marks/marks.h"
 
 namespace lockstep {
@@ -253,6 +253,7 @@ void OwnEntries::close_outputs_but(std::span<const OutputDeliveries> outputs) {
 void OwnEntries::tell_of_outputs(std::span<const OutputDeliveries> outputs) {
   const bool is_start = !std::exchange(has_told_start_, true);
   if (is_start) tell(kFeedOpenedEntry, "", due_);
+  if (is_start && opens_with_process_) finished_.back().subject = kWithProcess;
   for (const OutputDeliveries& output : outputs) {
     std::optional<UtcTime>& opened_at = outputs_.at(output.output).opened_at;
     if (opened_at || (!is_start && is_playing() && output.frames.empty())) continue;
@@ -347,7 +348,9 @@ void OwnEntries::close() {
   // What an output still holds is neither played nor missed, so it stays unrecorded.
   std::erase_if(waiting_, [this](const auto& item) {
     const auto* waiting = std::get_if<Waiting>(&item);
-    return waiting != nullptr && !answers_[waiting->frame.number].taken;
+    if (waiting == nullptr) return false;
+    const Answers& answers = answers_[waiting->frame.number];
+    return !answers.taken && !answers.stands_by;
   });
   settle();
   finish_runs();

@@ -33,6 +33,7 @@ class OwnEntries {
             std::span<const OutputDeliveries> outputs = {});
   /// Otherwise an edge without outputs is judged by its playout alone, as a simulated one must be.
   void set_needs_output(bool needs_output) { needs_output_ = needs_output; }
+  void note_opened_with_process() { opens_with_process_ = true; }
   /// For a taker, which begins while its edge runs.
   void begin_beside(const OwnEntries& edge) { gaps_.begin_beside(edge.gaps_, edge.due_); }
   /// Ends the edge's run of played frames early.
@@ -134,6 +135,7 @@ class OwnEntries {
   AirLog air_{finished_};
   InputLog input_;
   ReceptionLog reception_;
+  bool opens_with_process_ = false;
   bool has_told_start_ = false;
   bool is_stopped_ = false;
   FrameNumber first_released_ = UINT64_MAX;

@@ -669,6 +669,23 @@ TEST_F(OwnEntriesTest, ThePauseBeforeASlateIsNoPartOfTheMatch) {
   EXPECT_EQ(account.owed, 10300ms);
 }
 
+TEST_F(OwnEntriesTest, AnEdgesOwnRecordOwesTheTimeOfARestartButNotOneWithoutARight) {
+  outputs_ = {{"good"}};
+  status_.timeline = TimelineId{0x100000001};
+  for (const bool has_restarted : {true, false, true}) {
+    std::destroy_at(&own_entries_);
+    std::construct_at(&own_entries_);
+    own_entries_.set_needs_output(true);
+    if (has_restarted) own_entries_.note_opened_with_process();
+    is_closed_ = false;
+    play(100);
+    entries(kPlayedEntry);
+    elapsed_ += 2s;
+    next_ += 100;
+  }
+  EXPECT_NEAR(to_seconds(report().account.unrecorded), 2, 0.001);
+}
+
 TEST_F(OwnEntriesTest, AnEdgeWithNoOutputPlaysNothing) {
   own_entries_.set_needs_output(true);
   play(100);

@@ -52,6 +52,7 @@ void StallLog::note_stall(LocalTime now, Duration latency, std::string cause) {
 
 void StallLog::note_played(LocalTime not_before, LocalTime now, const FrameLabel& frame) {
   if (!last_) {
+    if (!begins_at_ && length_of(frame) >= kShortestFrame) first_pace_ = length_of(frame);
     advance(now, frame.capture_utc);
   } else if (!stalls_.empty() || !undated_.empty()) {
     // Feed time can leap when a source starts afresh, and then no gap is longer than the wait was.

@@ -83,6 +83,7 @@ Telemetry::Telemetry(Router& router, StatusReader read_status, std::uint64_t see
       random_(seed),
       boot_(static_cast<std::uint32_t>(random_.next())) {
   own_entries_.set_needs_output(lookups_.take_deliveries != nullptr);
+  if (lookups_.opens_with_process) own_entries_.note_opened_with_process();
 }
 
 void Telemetry::tick(LocalTime now) {

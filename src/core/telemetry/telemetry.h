@@ -34,6 +34,8 @@ struct Lookups {
   std::function<void(NodeSummary&)> amend;
   /// Whether an earlier process's entries of this feed have yet to reach a source.
   std::function<bool()> owes_earlier_entries;
+  /// The feed opens because the process has started, and not because a right has.
+  bool opens_with_process = false;
 };
 
 /// The lookups that the host can answer, for one of its feeds.
