@@ -90,6 +90,40 @@ void Census::note_log(LocalTime now, const Position& before) {
   if (!around_.links.peers().empty()) tick(now);
 }
 
+std::vector<Keeper> Census::possible_successors() const {
+  const ControlRecord* revocation = around_.revocations.find(own_name());
+  if (revocation == nullptr || !log_.is_kept_here_alone()) return {};
+  std::vector<Keeper> sources;
+  for (const auto& [name, server] : in_log_) {
+    const auto clears_it = [&, &its = name](const KnownServer& one) {
+      return one.name == its && one.issued >= revocation->version;
+    };
+    if (server.role == Role::kSource && name != own_name() &&
+        std::ranges::none_of(voter_.cleared(), clears_it))
+      sources.push_back({name});
+  }
+  const auto seats_revoked_key = [&](const SignedEntry& entry) {
+    const std::vector<Keeper> keepers = entry.read_header().keepers;
+    return keepers.size() == 1 && are_mostly_revoked(keepers, {revocation, 1});
+  };
+  if (!sources.empty() && std::ranges::none_of(log_.proof_of_head(), seats_revoked_key))
+    sources.clear();
+  return sources;
+}
+
+void Census::clear_successors(LocalTime now) {
+  for (const Keeper& source : possible_successors()) {
+    const bool knows_new_key =
+        !around_.revocations.covers(own_name(), log_.keepers().front().issued) &&
+        is_level_with(now, source.id()) &&
+        around_.gossip.word_of(*around_.links.find(source.id())).value().position ==
+            log_.position();
+    if (knows_new_key || voter_.is_founder() || is_surely_gone(source.name))
+      voter_.note_cleared(
+          {Role::kSource, source.name, around_.revocations.find(own_name())->version});
+  }
+}
+
 void Census::tick(LocalTime now) {
   bool is_news = servers_.empty();
   for (const Peer* peer : around_.live_servers(now)) {
@@ -97,6 +131,7 @@ void Census::tick(LocalTime now) {
     heard_in_generation_.insert(peer->name());
   }
   if (is_news) merge_lists();
+  clear_successors(now);
   if (folder_seen_at_ && now > *folder_seen_at_ + kCommandLasts) folder_seen_at_.reset();
   had_witness_ = had_witness_ || has_witness();
   has_heard_a_node_ =
@@ -224,7 +259,8 @@ bool Census::holds_nothing(const std::string& server) const {
   if (server == own_name() || std::ranges::count(log_.keepers(), server, &Keeper::name) > 0)
     return false;
   if (voter_.is_founder()) return !heard_in_generation_.contains(server);
-  if (has_run(server)) return false;
+  if (has_run(server) || std::ranges::count(possible_successors(), server, &Keeper::name) > 0)
+    return false;
   if (!log_.keepers().empty()) {
     return has_decided_alone_ || voter_.has_forgotten_nothing() ||
            std::ranges::any_of(informants_, std::bind_front(&Census::is_witness, this));

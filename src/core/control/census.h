@@ -51,6 +51,9 @@ class Census {
   /// Whether it is certain to be a spare, or has been away ever since the admitting key gave it up
   /// for lost.
   [[nodiscard]] bool holds_nothing(const std::string& server) const;
+  /// The sources that may have taken this lone keeper's seat, knowing that its last key was revoked
+  /// and not that it has another. Their own revocations may be just as misleading.
+  [[nodiscard]] std::vector<Keeper> possible_successors() const;
   /// Whether the log has a candidacy of the server, with a key that is as new as `issued`.
   [[nodiscard]] bool is_in_log(const std::string& server, UtcTime issued = {}) const;
   /// Whether the log names another server that must store what is confirmed.
@@ -80,6 +83,7 @@ class Census {
   [[nodiscard]] bool has_fresh_folder() const {
     return folder_seen_at_ && revoked_by_then_ == around_.revocations.sums();
   }
+  void clear_successors(LocalTime now);
   void read_candidacies(const Position& before);
   /// Whether the admitting key lets it begin the log of a set with no plan, though most are away.
   [[nodiscard]] bool may_begin_with_few() const;

@@ -94,6 +94,42 @@ TEST_F(Recovery, AnOnlyServerNamesAllThatItWaitsFor) {
   EXPECT_EQ(names_of(ask(source, {}).awaited), "rome");
 }
 
+/// Each of two sources that are apart gets a new key, and learns only of the other's revocation.
+class RotatedApart : public Recovery {
+ protected:
+  RotatedApart() {
+    run(source, granting("oslo"));
+    cut_off = {standby.address};
+    for (Member* server : {&source, &standby}) {
+      server->links.replace_credentials(
+          network.now, test_credentials(server->name(), Role::kSource, kTestDate + 1s));
+      for (const char* name : {"source", "standby"})
+        server->control.issue(network.now,
+                              ControlRecord::revocation(test_authority(), name, kTestDate));
+    }
+    network.run_for(5s);
+  }
+
+  Member& standby = add("standby", Role::kSource);
+};
+
+TEST_F(RotatedApart, OnlyOneOfThemConfirms) {
+  ASSERT_EQ(run(standby, granting("lima")).kind, kDone);
+  EXPECT_NE(run(source, granting("rome")).kind, kDone);
+  cut_off.clear();
+  network.run_for(25s);
+  EXPECT_EQ(run(source, granting("rome")).kind, kDone);
+  EXPECT_TRUE(source.allows("lima"));
+}
+
+TEST_F(RotatedApart, TheAdmittingKeySaysOnceThatTheOtherIsGone) {
+  add("oslo", Role::kEdge);
+  ask(source, {.admitted = {{Role::kSource, "source", kTestDate + 1s}}});
+  network.run_for(1s);
+  source.restart(source.disk);
+  EXPECT_EQ(run(source, granting("rome")).kind, kDone);
+}
+
 class ThreeServers : public Recovery {
  protected:
   ThreeServers() { network.run_for(3s); }
@@ -132,6 +168,18 @@ TEST_F(ThreeServers, ButNotOneThatAKeeperMayStillHave) {
   north.restart(old[1]);
   network.run_for(30s);
   EXPECT_FALSE(rome.allows("rome"));
+}
+
+TEST_F(ThreeServers, ALogThatIsReadLateOutranksALoneKeepersLongerBranch) {
+  ASSERT_EQ(run(source, granting("oslo")).kind, kDone);
+  MemberSet apart;
+  Member& stray = apart.add("source", Role::kSource);
+  apart.add("rome", Role::kEdge);
+  for (const char* site : {"lima", "quito"}) apart.run(stray, granting(site));
+  Member late(apart.network, test_credentials("north", Role::kRelay), {}, {Bytes{}, stray.disk[1]});
+  ASSERT_TRUE(late.allows("quito"));
+  late.control.restore(apart.network.now, {Bytes{}, source.disk[1]});
+  EXPECT_TRUE(late.allows("oslo"));
 }
 
 TEST_F(ThreeServers, AnUndoingRefusesAnEntryThatARenewalHasRemoved) {

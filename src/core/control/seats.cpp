@@ -127,6 +127,9 @@ std::vector<Keeper> Seats::witnesses(LocalTime now) const {
   if (log_.keepers().empty()) return census_.first_voters();
   std::vector<Keeper> all = census_.servers();
   std::erase_if(all, [this](const Keeper& one) { return census_.holds_nothing(one.name); });
+  for (const Keeper& source : census_.possible_successors()) {
+    if (std::ranges::count(all, source) == 0) all.push_back(source);
+  }
   return all;
 }
 

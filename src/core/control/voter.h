@@ -97,6 +97,12 @@ class Voter {
   void note_sources_secret(const SecretSeed& secret) {
     if (std::exchange(stored_.sources_secret, secret) != secret) saving.note_change();
   }
+  /// Likewise, the sources that have not taken this server's seat, each with the date up to which
+  /// this server's keys were then revoked.
+  [[nodiscard]] const std::vector<KnownServer>& cleared() const { return stored_.cleared; }
+  void note_cleared(const KnownServer& source) {
+    if (add_server(stored_.cleared, source)) saving.note_change();
+  }
   /// The last that it has accepted as a keeper.
   [[nodiscard]] const std::optional<SignedEntry>& accepted() const {
     return stored_.on_entry.entry;
@@ -129,10 +135,11 @@ class Voter {
     std::vector<KnownServer> servers;
     std::vector<KnownServer> copy_holders;
     std::optional<SecretSeed> sources_secret;
+    std::vector<KnownServer> cleared;
 
     static auto fields(auto& self) {
       return std::tie(self.secret, self.head, self.on_entry, self.on_seating, self.servers,
-                      self.copy_holders, self.sources_secret);
+                      self.copy_holders, self.sources_secret, self.cleared);
     }
   };
   struct Asked {

@@ -192,7 +192,8 @@ bool DecisionLog::loses_to(const DecisionLog& rival) const {
 }
 
 DecisionLog::Merged DecisionLog::merge(std::span<const SignedEntry> entries) {
-  if (entries.empty() || (entries.back().position() <= position_ && !is_kept_here_alone()))
+  // A lone keeper's branch may lose to a lower one, whichever of the two a server has first.
+  if (entries.empty() || (entries.back().position() <= position_ && keepers_.size() != 1))
     return {};
   while (!entries.empty() && contains(entries.front().position())) entries = entries.subspan(1);
   if (entries.empty()) return {};
