@@ -91,6 +91,19 @@ TEST_P(Copies, ARelaysCopyCostsNoFrame) {
   EXPECT_THAT(copy.status().troubles, names_both(cluster.north, copy));
 }
 
+TEST_P(Copies, ARelayTakesItsNameBackOnceTheOtherHostHasGone) {
+  VirtualNode& moved =
+      cluster.add("north", Role::kRelay, {.region = "region", .join = {cluster.source.address}});
+  network.run_for(25s);
+  ASSERT_EQ(moved.status().name, "north~2");
+  cluster.north.frozen_until = kNever;
+  if (GetParam() % 2 == 0) cluster.south.frozen_until = kNever;
+  network.run_for(18s);
+  ASSERT_EQ(moved.status().name, "north~2");
+  EXPECT_EQ(count_playing(cluster.edges), 2);
+  EXPECT_EQ(moved.status().name, "north");
+}
+
 TEST_P(Copies, OneKeyFeedsAFewHostsAndItsRevocationEndsThemAll) {
   std::vector<VirtualNode*> hosts{cluster.edges.front()};
   while (hosts.size() < 7) {

@@ -15,6 +15,8 @@ constexpr Duration kDropReportInterval = 10s;
 constexpr Duration kExpiryNotice = 24h * 30;
 /// A host that is refused tries again every few seconds for as long as it runs.
 constexpr Duration kDuplicateMemory = 10s;
+/// For a server to tell of a duplicate, despite some loss.
+constexpr Duration kTimeToTell = 5s;
 
 /// A source's certificates for its other feeds bear its name too.
 void rename(Credentials& credentials, const std::string& name) {
@@ -86,6 +88,16 @@ class Links::State {
   Dialer dialer;
   LocalTime next_sweep = kNever;
   size_t renamings = 0;
+  LocalTime name_free_since = kNever;
+
+  void go_on_as(LocalTime now, const std::string& name) {
+    table.end_all(now);
+    dialer.forget_all();
+    responder.forget_old(kNever);
+    endpoint.name_taken_at = kLongAgo;
+    name_free_since = kNever;
+    rename(endpoint.credentials, name);
+  }
 
  private:
   /// Any packet shows the initiator that its finish has arrived.
@@ -318,10 +330,6 @@ bool Links::is_name_taken(LocalTime now) const {
 
 void Links::take_another_name(LocalTime now) {
   Endpoint& endpoint = state_->endpoint;
-  state_->table.end_all(now);
-  state_->dialer.forget_all();
-  state_->responder.forget_old(kNever);
-  endpoint.name_taken_at = kLongAgo;
   const std::string old = endpoint.credentials.certificate.name;
   const std::string key(key_name(old));
   const size_t held = std::ranges::find(kHostMarks, old.substr(key.size())) - kHostMarks.begin();
@@ -330,11 +338,34 @@ void Links::take_another_name(LocalTime now) {
   const size_t step =
       state_->renamings++ < others ? 1 : 1 + (endpoint.secrets.next_number() % others);
   const std::string name = key + std::string(kHostMarks.at((held + step) % kHostMarks.size()));
-  rename(endpoint.credentials, name);
+  state_->go_on_as(now, name);
   endpoint.events.report(
       {Severity::kWarning,
        "renamed",
        fmt::format("another host runs as {}, so this one goes on as {}", old, name),
+       {{"name", name}}});
+}
+
+bool Links::is_own_name_free(LocalTime now) {
+  const std::string& name = credentials().certificate.name;
+  if (name == key_name(name)) return false;
+  // A server says so for as long as it hears both hosts.
+  LocalTime heard_at = kLongAgo;
+  for (const Peer* peer : peers()) {
+    if (peer->role() != Role::kEdge) heard_at = std::max(heard_at, peer->last_heard);
+  }
+  LocalTime& since = state_->name_free_since;
+  since = duplicate(now) || now > heard_at + kTimeToTell ? kNever : std::min(since, now);
+  return since != kNever && heard_at > since + kTimeToTell;
+}
+
+void Links::take_own_name(LocalTime now) {
+  const std::string name(key_name(credentials().certificate.name));
+  state_->go_on_as(now, name);
+  state_->endpoint.events.report(
+      {Severity::kInfo,
+       "renamed",
+       fmt::format("no other host runs as {} any more, so this one does", name),
        {{"name", name}}});
 }
 

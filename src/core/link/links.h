@@ -267,6 +267,10 @@ class Links final : public FeedLinks {
   [[nodiscard]] bool is_name_taken(LocalTime now) const;
   /// Ends every link, and goes on under another of its key's names; see base/host_name.h.
   void take_another_name(LocalTime now);
+  /// Whether the host that made this one do so has gone. Call it many times a second.
+  bool is_own_name_free(LocalTime now);
+  /// Ends every link, and goes on under the name that its key bears.
+  void take_own_name(LocalTime now);
   /// Visitors go to this listener alone, under ids of their own that only send() knows.
   void receive_visitors(LinkListener& listener);
 
