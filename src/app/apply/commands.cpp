@@ -1,7 +1,7 @@
 // `lockstep apply` first does what `lockstep plan` does, if it has the admitting key. From the list
 // of admitted hosts it then makes the hosts' parts and a new table. What differs from the running
 // set becomes one entry of the log, so the plan is applied whole or not at all. That entry carries
-// the revocations too, and the folder has none of them until it is confirmed.
+// the revocations too, and the folder has none of them until it is in force.
 
 #include "app/apply/commands.h"
 
@@ -559,8 +559,11 @@ class Application {
         change.edits.push_back({std::string(fact::kWireLevel), pack(level)});
       return change;
     };
-    require_done(renews_ ? client_.renew(std::get<Authority>(signer_), draft)
-                         : client_.decide(signer_, draft));
+    const DeskAnswer answer = renews_ ? client_.renew(std::get<Authority>(signer_), draft)
+                                      : client_.decide(signer_, draft);
+    // A server that has the entry obeys it, though a second disk may be lacking. That may be a new
+    // host's, which needs its folder.
+    if (answer.entries.empty()) require_done(answer);
     if (finish_keys_) finish_keys_();
     admitted_.rights = std::move(file);
     admitted_.save(list_file());
@@ -568,6 +571,7 @@ class Application {
       write_folders(plan_, layout_, utc_now(), revoked_);
       write_inventory(plan_, layout_);
     }
+    require_done(answer);
     return version;
   }
 
