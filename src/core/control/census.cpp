@@ -136,7 +136,10 @@ void Census::tick(LocalTime now) {
   had_witness_ = had_witness_ || has_witness();
   has_heard_a_node_ =
       has_heard_a_node_ || std::ranges::any_of(around_.links.peers(), [this](const Peer* peer) {
-        return peer->role() != Role::kEdge || around_.gossip.word_of(*peer);
+        // An edge that is ahead has yet to show what this server lacks.
+        const std::optional<Gossip::Word> word = around_.gossip.word_of(*peer);
+        return peer->role() != Role::kEdge ||
+               (word && (log_.keepers().empty() || word->position <= log_.position()));
       });
 }
 

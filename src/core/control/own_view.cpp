@@ -124,8 +124,8 @@ bool OwnView::replaces_own(LocalTime now, const View& lower) const {
   }
   if (!position.has_keepers || position.generation < position_.generation) {
     // Every disk is lost, and a source has begun again. Files from before the loss decide nothing.
-    if ((position.has_keepers || position.edition > position_.edition) && is_lost_for(lower))
-      return true;
+    const bool has_later_file = position_.generation == 0 && position.edition > position_.edition;
+    if ((position.has_keepers || has_later_file) && is_lost_for(lower)) return true;
     return std::ranges::any_of(servers_, [&](const auto& known) {
       const Peer* peer = around_.links.find(known.first);
       return peer != nullptr && peer->role() == Role::kSource &&
@@ -231,6 +231,9 @@ void OwnView::adopt(View view) {
   if (view.is_other_branch && position_.has_keepers &&
       view.position().generation <= position_.generation)
     lost_entry_ = position_.index;
+  // A copy that a renewal has outdated must not become the latest again.
+  if (copy_ && std::max(copy_->head, view.position()).generation < position_.generation)
+    copy_.reset();
   view_ = std::move(view);
   position_ = view_.position();
   has_changed_ = true;
