@@ -180,7 +180,7 @@ HttpResponse file_rights(const ApiCall& call) {
   const auto file = file_in<RightsFile>(call, "file", load_rights);
   return done(
       TokensChannel(call).decide({}, [&](const LogClient& client, const std::string& /*author*/) {
-        return change_of_file(client.log().facts(), file, call.flag("force"));
+        return change_of_file(client.log(), file, call.flag("force"));
       }));
 }
 

@@ -94,7 +94,7 @@ void hand_over(const RightsArguments& given) {
   LogClient client(*desk, checker_for(signer));
   try {
     tell(client.decide(signer, [&] {
-      Change change = change_of_file(client.log().facts(), file, given.is_forced);
+      Change change = change_of_file(client.log(), file, given.is_forced);
       // The entry then only shows that the keepers have stored the file.
       if (is_in_force(file, client.log().facts())) change.document.clear();
       return change;

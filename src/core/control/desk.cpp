@@ -17,9 +17,10 @@ std::optional<Duration> DeskRequest::extension(const FactMap& facts) const {
   return step;
 }
 
-Change change_of_file(const FactMap& facts, const RightsFile& file, bool is_forced) {
+Change change_of_file(const DecisionLog& log, const RightsFile& file, bool is_forced) {
   const std::optional<FiledTable> table = file.read();
-  if (table && !is_forced) standing_of_proposal(*table, facts).refuse_if_unforeseen();
+  if (table && !is_forced)
+    standing_of_proposal(*table, log.facts(), log.entries()).refuse_if_unforeseen();
   const TableStamp stamp = table ? table->stamp : TableStamp{};
   return {.summary = fmt::format("the rights signed {} by {} are in force", date_text(stamp.serial),
                                  stamp.signed_by),

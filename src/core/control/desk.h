@@ -104,7 +104,7 @@ struct DeskAnswer {
 
 /// What handing over a rights file comes to, whoever signs the entry. Throws RefusedChange if it
 /// would undo a change unawares.
-Change change_of_file(const FactMap& facts, const RightsFile& file, bool is_forced);
+Change change_of_file(const DecisionLog& log, const RightsFile& file, bool is_forced);
 [[nodiscard]] bool is_in_force(const RightsFile& file, const FactMap& facts);
 
 using DeskReply = std::function<void(LocalTime, DeskAnswer)>;

@@ -94,6 +94,42 @@ TEST_F(Recovery, AnOnlyServerNamesAllThatItWaitsFor) {
   EXPECT_EQ(names_of(ask(source, {}).awaited), "rome");
 }
 
+TEST_F(Recovery, AnEdgeThatIsAheadVouchesForNoOldDisk) {
+  ask(source, {.admitted = {{Role::kSource, "source"}}});
+  ASSERT_EQ(run(source, granting("oslo")).kind, kDone);
+  const Control::Stored old = source.disk;
+  const Member& oslo = add("oslo", Role::kEdge);
+  network.run_for(2s);
+  ASSERT_EQ(run(source, granting("lima")).kind, kDone);
+  source.restart(old);
+  // Its word comes, and its copy and proof do not.
+  network.tamper = [&](const Datagram& datagram) {
+    return source.links.find(oslo.id()) == nullptr || datagram.bytes.size() < 400;
+  };
+  network.run_for(15s);
+  ASSERT_GT(source.control_bytes, 0);
+  EXPECT_EQ(run(source, granting("rome")).kind, kRefused);
+}
+
+TEST_F(Recovery, ACopyFromBeforeARenewalReplacesNoLogThatHasBegunAgain) {
+  Member& oslo = add("oslo", Role::kEdge);
+  for (const char* site : {"oslo", "lima", "quito"}) run(source, granting(site));
+  const std::optional<SealedLog> old = StoredLog::read(oslo.disk[1]).copy;
+  renew();
+  StoredLog stored = StoredLog::read(oslo.disk[1]);
+  stored.copy = old;
+  stored.copy_of = "an earlier source";
+  cut_off = {oslo.address};
+  oslo.restart({Bytes{}, pack(stored)});
+  source.restart({});
+  add("rome", Role::kEdge);
+  ASSERT_EQ(run(source, granting("rome")).kind, kDone);
+  cut_off.clear();
+  network.run_for(30s);
+  EXPECT_TRUE(source.allows("rome"));
+  EXPECT_FALSE(oslo.allows("oslo"));
+}
+
 /// Each of two sources that are apart gets a new key, and learns only of the other's revocation.
 class RotatedApart : public Recovery {
  protected:
@@ -180,6 +216,25 @@ TEST_F(ThreeServers, ALogThatIsReadLateOutranksALoneKeepersLongerBranch) {
   ASSERT_TRUE(late.allows("quito"));
   late.control.restore(apart.network.now, {Bytes{}, source.disk[1]});
   EXPECT_TRUE(late.allows("oslo"));
+}
+
+TEST_F(ThreeServers, AFileAddsToAPlanThatItDoesNotKnowButPutsNothingBack) {
+  Rights table{.feeds = {"cup"}, .matches = {{"semi", {"cup"}, {kTestDate + 1h, kTestDate + 2h}}}};
+  const RightsFile first = RightsFile::sign(table, test_authority(), kTestDate);
+  source.control.file(network.now, first);
+  run(source, editing([](Rights& applied) {
+        applied.matches.clear();
+        applied.applied_at = kTestDate + 1s;
+      }));
+  const auto reload = [&] {
+    return source.control.file(network.now, RightsFile::sign(table, test_authority(),
+                                                             kTestDate + 2s, first.as_previous()));
+  };
+  table.matches.push_back({"final", {"cup"}, {kTestDate + 3h, kTestDate + 4h}});
+  table.feeds.emplace_back("studio");
+  EXPECT_THAT(reload(), testing::HasSubstr("semi"));
+  table.matches.erase(table.matches.begin());
+  EXPECT_EQ(reload(), "");
 }
 
 TEST_F(ThreeServers, AnUndoingRefusesAnEntryThatARenewalHasRemoved) {

@@ -134,8 +134,7 @@ bool Replica::has_seal_to_give() const {
 
 std::optional<Change> Replica::change_by_file() const {
   if (standing_.kind == FileStanding::Kind::kSuccessor) {
-    return keeping_past(change_of_file(log_.facts(), file_, false),
-                        around_.gossip.can_all_keep_past());
+    return keeping_past(change_of_file(log_, file_, false), around_.gossip.can_all_keep_past());
   }
   if (!has_seal_to_give()) return std::nullopt;
   // The edges' files are sealed with it, whatever becomes of the rights beside it.
@@ -158,10 +157,10 @@ void Replica::add_documents(LocalTime now) {
     add({.summary = "what was stored before the log is adopted",
          .document = pack(FiledDocument{.old_records = old_records_})});
   }
-  if (filed_) standing_ = standing_of_proposal(*filed_, log_.facts());
+  if (filed_) standing_ = standing_of_proposal(*filed_, log_.facts(), log_.entries());
   if (const auto change = log_.keepers().empty() ? change_by_file() : std::nullopt) {
     add(*change);
-    standing_ = standing_of_proposal(*filed_, log_.facts());
+    standing_ = standing_of_proposal(*filed_, log_.facts(), log_.entries());
   }
   if (log_.position() == before) return;
   note_log(now, before);
@@ -378,8 +377,8 @@ void Replica::sign_for(LocalTime now, const DeskRequest& request, Duration patie
   const auto draft = [=, this](LocalTime at) -> std::optional<SignedEntry> {
     if (request.is_awaited && !request.is_awaited()) throw RefusedChange("its caller has gone");
     const bool is_file = request.kind == Asked::kFile;
-    const Change change = is_file ? change_of_file(log_.facts(), request.file, request.is_forced)
-                                  : change_for(at, request);
+    const Change change =
+        is_file ? change_of_file(log_, request.file, request.is_forced) : change_for(at, request);
     *summary = change.summary;
     if (is_file && is_in_force(request.file, log_.facts())) return std::nullopt;
     return clerk_.draft(at, keeping_past(change, around_.gossip.can_all_keep_past()));

@@ -48,12 +48,46 @@ std::string describe_hosts_places(const Rights& running, const Rights& wanted,
   return lines;
 }
 
-/// Whether the file's maker knew the last plan, so that only commands have changed the table since.
-bool knows_last_plan(const FiledTable& file, const Rights& filed, const Rights& running) {
-  return std::ranges::all_of(std::array{running.planned_at, running.applied_at}, [&](UtcTime plan) {
-    return plan == UtcTime{} || plan == filed.planned_at || plan == filed.applied_at ||
-           file.is_or_follows(plan);
-  });
+bool knows_plan(const FiledTable& file, const Rights& filed, UtcTime plan) {
+  return plan == UtcTime{} || plan == filed.planned_at || plan == filed.applied_at ||
+         file.is_or_follows(plan);
+}
+
+bool only_adds_to(const Rights& running, Rights filed) {
+  const auto is_new = [&](const std::string& feed) {
+    return std::ranges::count(running.feeds, feed) == 0;
+  };
+  for (Rights::Host& host : filed.hosts) std::erase_if(host.feeds, is_new);
+  std::erase_if(filed.feeds, is_new);
+  const FactMap before = facts_of(running);
+  const FactMap after = facts_of(filed);
+  return std::ranges::all_of(
+      std::array{fact::kMatch, fact::kFeed, fact::kSlate, fact::kHost, fact::kGroup},
+      [&](auto kind) {
+        return std::ranges::none_of(before.edits_towards(after, kind),
+                                    [&](const Edit& edit) { return before.contains(edit.key); });
+      });
+}
+
+/// Whether it is certain that the applied plans which the file does not know removed nothing that
+/// it has.
+bool puts_nothing_back(const FiledTable& file, const Rights& filed,
+                       std::span<const SignedEntry> history) {
+  const FactMap facts = file.facts();
+  const auto is_put_back = [&](const Edit& edit) {
+    return !edit.value && facts.contains(edit.key);
+  };
+  for (const SignedEntry& entry : history | std::views::reverse) {
+    const std::vector<Edit> edits = unpack<Change>(entry.change).value_or(Change{}).edits;
+    const auto plan = std::ranges::find(edits, fact::kPlan, &Edit::key);
+    if (plan == edits.end()) continue;
+    if (knows_plan(file, filed,
+                   unpack<PlanFact>(plan->value.value_or(Bytes{})).value_or(PlanFact{}).applied_at))
+      return true;
+    // A renewal keeps no trace of what was removed.
+    if (&entry == history.data() || std::ranges::any_of(edits, is_put_back)) return false;
+  }
+  return !history.empty();
 }
 
 }  // namespace
@@ -107,14 +141,17 @@ std::string describe_plan_changes(const Rights& running, const Rights& wanted) {
   return lines;
 }
 
-FileStanding standing_of_proposal(const FiledTable& file, const FactMap& in_force) {
+FileStanding standing_of_proposal(const FiledTable& file, const FactMap& in_force,
+                                  std::span<const SignedEntry> history) {
   FileStanding standing = FileStanding::of(file, in_force);
   const auto held = in_force.get<TableStamp>(fact::kStamp);
   if (standing.kind != FileStanding::Kind::kSuccessor || !held || file.succeeds(*held))
     return standing;
   const Rights running = table_in(in_force).value_or(Rights{});
   const Rights filed = file.rights();
-  if (knows_last_plan(file, filed, running)) {
+  if (knows_plan(file, filed, running.planned_at) &&
+      (knows_plan(file, filed, running.applied_at) ||
+       (only_adds_to(running, filed) && puts_nothing_back(file, filed, history)))) {
     standing.changes = describe_rights_changes(running, filed);
   } else {
     standing.changes = describe_plan_changes(running, filed);

@@ -5,6 +5,7 @@
 // no right today will once its site or group is granted more.
 
 #include "core/control/rights_file.h"
+#include "core/log/entry.h"
 
 namespace lockstep {
 
@@ -15,7 +16,9 @@ std::string describe_rights_changes(const Rights& running, const Rights& wanted)
 std::string describe_plan_changes(const Rights& running, const Rights& wanted);
 
 /// For whoever hands a file to the log. It is stricter than FileStanding::of(), by which stored
-/// entries are replayed, and which therefore cannot change.
-FileStanding standing_of_proposal(const FiledTable& file, const FactMap& in_force);
+/// entries are replayed, and which therefore cannot change. Without the log's `history`, it cannot
+/// tell what is new from what someone has removed.
+FileStanding standing_of_proposal(const FiledTable& file, const FactMap& in_force,
+                                  std::span<const SignedEntry> history = {});
 
 }  // namespace lockstep
