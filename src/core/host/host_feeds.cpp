@@ -217,17 +217,7 @@ void Host::State::tick(LocalTime now) {
   ticked_at_ = now;
   next_tick_ = next_on_grid(now, kTick);
   give_up_name_if_taken(now);
-  // Only a server that bears its key's own name can vote. Sites ride out a relay's fresh start, but
-  // not that of their source.
-  const auto is_live = [now](const auto& entry) {
-    return entry.second->node.status(now).state == NodeState::kLive;
-  };
-  if (role() != Role::kEdge && !draining_ && links_.is_own_name_free(now) &&
-      (role() == Role::kRelay || std::ranges::none_of(feeds_, is_live))) {
-    close_if(now, [](const OpenFeed& /*feed*/) { return true; });
-    links_.take_own_name(now);
-    for (const FeedSettings& feed : listed_) open(now, feed);
-  }
+  take_name_back_if_free(now);
   control_.tick(now);
   // A source whose date is early must not keep expired keys alive for the others' feeds.
   std::optional<UtcTime> latest;
@@ -302,6 +292,19 @@ void Host::State::give_up_name_if_taken(LocalTime now) {
   links_.take_another_name(now);
   close_if(now, [](const OpenFeed& /*feed*/) { return true; });
   if (role() == Role::kEdge) return follow_rights(now);
+  for (const FeedSettings& feed : listed_) open(now, feed);
+}
+
+// Only a server that bears its key's own name can vote. Sites ride out a relay's fresh start, but
+// not that of their source.
+void Host::State::take_name_back_if_free(LocalTime now) {
+  if (role() == Role::kEdge || draining_ || !links_.is_own_name_free(now)) return;
+  const auto is_live = [now](const auto& entry) {
+    return entry.second->node.status(now).state == NodeState::kLive;
+  };
+  if (role() == Role::kSource && std::ranges::any_of(feeds_, is_live)) return;
+  close_if(now, [](const OpenFeed& /*feed*/) { return true; });
+  links_.take_own_name(now);
   for (const FeedSettings& feed : listed_) open(now, feed);
 }
 

@@ -80,6 +80,7 @@ class Host::State final : LinkListener, EventSink {
   void tick(LocalTime now);
   void review_air(LocalTime now, OpenFeed& feed);
   void give_up_name_if_taken(LocalTime now);
+  void take_name_back_if_free(LocalTime now);
   void drop_presumed_feed(LocalTime now);
   void share_rates(LocalTime now);
   void share_downlinks(LocalTime now);
