@@ -91,19 +91,39 @@ void InputLegs::send(Leg& leg, const MuxedFrame& frame) {
 
 void InputLegs::open(TrueTime now) {
   opened_ = last_read_ = now;
+  takes_over_ = false;
   merge_.emplace(std::vector<std::string>{}, events_);
   std::vector<io::Legs::Id> ids;
   for (Leg& leg : legs_) {
     leg.reader = std::make_unique<Reader>([this, index = ids.size()](io::Chunk chunk) {
       chunks_.emplace_back(index, std::move(chunk));
     });
-    ids.push_back(merge_->open(fmt::format("leg-{}", ids.size()), {.is_slate = leg.spec.slate}));
+    ids.push_back(merge_->open(fmt::format("leg-{}", ids.size()),
+                               {.is_slate = leg.spec.slate, .has_history = !leg.spec.slate}));
     std::erase_if(leg.on_the_way, [now](const Datagram& sent) { return sent.arrives < now; });
     leg.has_overflowed = false;
+    leg.history.reset();
     leg.slate_frame = 0;
     leg.slate_began = now;
   }
   merge_->list({}, ids);
+}
+
+void InputLegs::begin_history() {
+  for (Leg& leg : legs_) leg.history.emplace();
+}
+
+void InputLegs::hand_over(TrueTime now) {
+  std::vector<std::vector<Datagram>> histories;
+  histories.reserve(legs_.size());
+  for (Leg& leg : legs_) histories.push_back(std::move(leg.history).value());
+  open(now);
+  takes_over_ = true;
+  for (size_t index = 0; const std::vector<Datagram>& history : histories) {
+    Leg& leg = legs_[index++];
+    leg.on_the_way.insert(leg.on_the_way.begin(), history.begin(), history.end());
+    leg.replayed = history.size();
+  }
 }
 
 TrueTime InputLegs::Leg::next_slate_time() const {
@@ -132,22 +152,26 @@ void InputLegs::read(TrueTime now, const Oscillator& oscillator, Node& source) {
   // The legs' threads run side by side.
   std::ranges::stable_sort(chunks_, {}, [](const auto& entry) { return entry.second.arrived; });
   const LocalTime local = oscillator.read(now);
+  merge_->set_slack(source.input_slack());
+  if (std::exchange(takes_over_, false))
+    merge_->take_over(local, source.inherited_input(), std::exchange(chunks_, {}), source.input());
   for (auto& [index, chunk] : std::exchange(chunks_, {}))
     merge_->add(local, index, std::move(chunk));
-  merge_->set_slack(source.input_slack());
   merge_->advance(local, source.input());
 }
 
 void InputLegs::read_socket(Leg& leg, TrueTime now, const Oscillator& oscillator) {
   const LocalTime local = oscillator.read(now);
   size_t held = 0;
+  const size_t room = InputPath::kSocketPackets + std::exchange(leg.replayed, 0);
   for (; !leg.on_the_way.empty() && leg.on_the_way.front().arrives <= now;
        leg.on_the_way.pop_front()) {
     Datagram& datagram = leg.on_the_way.front();
-    if (++held > InputPath::kSocketPackets) {
+    if (++held > room) {
       leg.has_overflowed = true;
       continue;
     }
+    if (leg.history) leg.history->push_back(datagram);
     if (std::exchange(leg.has_overflowed, false)) leg.reader->lock.note_loss();
     leg.reader->lock.add(sender_at(datagram.port),
                          {.arrived = std::min(local, oscillator.read(datagram.arrives)),

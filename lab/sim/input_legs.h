@@ -33,6 +33,11 @@ class InputLegs {
   void add(const MuxedFrame& frame);
   /// The program starts, and has missed all that came before.
   void open(TrueTime now);
+  /// From now on it keeps what the program reads.
+  void begin_history();
+  [[nodiscard]] io::InputHandover handover(LocalTime now) const { return merge_->hand_over(now); }
+  /// A new program takes the sockets over, and reads that history first.
+  void hand_over(TrueTime now);
 
   /// When there is next something to read, or to wait no longer for.
   [[nodiscard]] TrueTime next_time(const Oscillator& oscillator) const;
@@ -58,6 +63,9 @@ class InputLegs {
     LegSpec spec;
     std::vector<Fault> faults;
     std::deque<Datagram> on_the_way;
+    std::optional<std::vector<Datagram>> history;
+    /// So many of those on the way are history, and take no room in the socket.
+    size_t replayed = 0;
     TrueTime last_arrival = kNodesStart;
     std::uint16_t port = 0;
     std::uint16_t sequence = 0;
@@ -82,6 +90,7 @@ class InputLegs {
   std::vector<Leg> legs_;
   std::optional<io::Legs> merge_;
   std::vector<std::pair<size_t, io::Chunk>> chunks_;
+  bool takes_over_ = false;
   TrueTime opened_{};
   TrueTime last_read_{};
 };

@@ -47,8 +47,15 @@ void InputPath::lose(size_t feed) { sockets_[feed].lost += tells_of_loss_ ? 1 : 
 void InputPath::hand_over() {
   if (is_srt_ || !history_) return open();
   waiting_.insert(waiting_.begin(), history_->begin(), history_->end());
-  for (Socket& socket : sockets_) socket.merge.reset();
+  for (Socket& socket : sockets_) {
+    socket.merge.reset();
+    socket.past.emplace();
+  }
   replayed_ = std::exchange(history_, std::nullopt)->size();
+}
+
+io::InputHandover InputPath::handover_of(size_t feed, LocalTime now) const {
+  return sockets_[feed].merge ? sockets_[feed].merge->hand_over(now) : io::InputHandover{};
 }
 
 void InputPath::open() {
@@ -78,16 +85,24 @@ void InputPath::read(TrueTime now, const Oscillator& oscillator, Host& host) {
     Socket& socket = sockets_[feed];
     --(replayed_ > 0 ? replayed_ : socket.waiting);
     if (history_) history_->push_back(waiting_.front());
-    if (!socket.merge)
-      socket.merge = std::make_unique<io::Legs>(std::vector<std::string>{"input"}, events_);
+    if (!socket.merge) {
+      socket.merge = std::make_unique<io::Legs>(std::vector<std::string>{}, events_);
+      socket.merge->list({}, {socket.merge->open("input", {.has_history = !is_srt_})});
+    }
     chunk.arrived = std::min(local, oscillator.read(arrived));
-    socket.merge->add(local, 0, std::move(chunk));
+    if (socket.past) {
+      socket.past->emplace_back(0, std::move(chunk));
+    } else {
+      socket.merge->add(local, 0, std::move(chunk));
+    }
   }
   for (size_t feed = 0; feed < sockets_.size(); ++feed) {
     const std::unique_ptr<io::Legs>& merge = sockets_[feed].merge;
     Node* node = merge ? host.feed(world_.feed_name(feed)) : nullptr;
+    auto past = std::exchange(sockets_[feed].past, std::nullopt);
     if (node == nullptr) continue;
     merge->set_slack(node->input_slack());
+    if (past) merge->take_over(local, node->inherited_input(), *std::move(past), node->input());
     merge->advance(local, node->input());
   }
 }

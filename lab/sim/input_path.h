@@ -26,6 +26,7 @@ class InputPath {
   void begin_history() { history_.emplace(); }
   /// A new program takes the sockets over, and reads that history first. An SRT sender calls anew.
   void hand_over();
+  [[nodiscard]] io::InputHandover handover_of(size_t feed, LocalTime now) const;
   void freeze(TrueTime now) { frozen_at_ = now; }
   void thaw(TrueTime now);
 
@@ -50,6 +51,8 @@ class InputPath {
     io::Join join = io::Join::kFollows;
     size_t lost = 0;
     std::unique_ptr<io::Legs> merge;
+    /// Between an upgrade and the first reading.
+    std::optional<std::vector<std::pair<io::Legs::Id, io::Chunk>>> past;
   };
 
   const World& world_;

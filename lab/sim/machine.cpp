@@ -63,14 +63,28 @@ void SimulatedMachine::start_program(TrueTime now) {
   make_program({});
 }
 
+Duration SimulatedMachine::prepare_inputs() {
+  Duration longest{};
+  if (world_.nodes()[index_].role != Role::kSource) return longest;
+  for (Node* node : program_->host().feeds()) {
+    const size_t feed = world_.feed_named(node->feed());
+    longest = std::max(longest,
+                       node->prepare_handover(now(), has_legs() ? legs_[feed].handover(now())
+                                                                : input_.handover_of(feed, now())));
+  }
+  return longest;
+}
+
 void SimulatedMachine::follow_upgrade() {
   if (predecessor_) {
     timer_ = std::min(timer_, oscillator_.when(predecessor_->take_turn([](Host&) {})));
     if (predecessor_->host().has_played_out(now()))
       program_->take_last_entries(*std::exchange(predecessor_, nullptr));
   }
-  if (now_ < upgrade_at_ || predecessor_) return;
-  if (now_ > upgrade_at_ + Host::kLongestWaitToHandOver) {
+  if (upgrade_at_ == kEndOfTime || predecessor_) return;
+  const TrueTime ready_at = upgrade_at_ + prepare_inputs();
+  if (now_ < ready_at) return;
+  if (now_ > ready_at + Host::kLongestWaitToHandOver) {
     upgrade_at_ = kEndOfTime;
     return report({Severity::kError, "upgrade_failed", "that would cost frames"});
   }
@@ -79,7 +93,7 @@ void SimulatedMachine::follow_upgrade() {
   earlier_clock_bytes_ = clock_bytes();
   predecessor_ = std::move(program_);
   input_.hand_over();
-  for (InputLegs& legs : legs_) legs.open(now_);
+  for (InputLegs& legs : legs_) legs.hand_over(now_);
   make_program(predecessor_->hand_over());
   timer_ = now_;
   report({.name = "upgraded", .message = "the new program has taken over"});
@@ -308,6 +322,7 @@ void SimulatedMachine::begin_fault(TrueTime now, const Fault& fault) {
     case FaultKind::kUpgrade:
       if (!program_) break;
       input_.begin_history();
+      for (InputLegs& legs : legs_) legs.begin_history();
       upgrade_at_ =
           now + (world_.nodes()[index_].role == Role::kSource ? Host::kReplayedInput : 0s);
       break;

@@ -79,6 +79,8 @@ class SimulatedMachine final : public VirtualMachine {
   void start_program(TrueTime now);
   void make_program(Bytes handed_over);
   void follow_upgrade();
+  /// Returns the longest that any input waits in the program.
+  Duration prepare_inputs();
   [[nodiscard]] NodeSettings settings() const;
   [[nodiscard]] TrueTime next_readable() const;
   [[nodiscard]] TrueTime next_turn() const;

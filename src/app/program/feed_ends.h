@@ -42,6 +42,10 @@ class FeedEnds {
 
   /// Before the next program is started: has its outputs wait for these. Throws std::system_error.
   void prepare_handover();
+  /// Again and again before a source hands over. Returns the longest that any input waits here.
+  Duration prepare_inputs(LocalTime now, Host& host);
+  /// Before the inputs are first drained, if there was a program before this one.
+  void take_inputs_over(Host& host);
   /// Whether the channel is too near a cut to be handed over.
   [[nodiscard]] bool is_near_cut(LocalTime now, Host& host) const;
   /// Once the host has been handed over: passes on each output that has had its last frame.

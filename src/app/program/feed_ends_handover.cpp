@@ -1,4 +1,4 @@
-// The part of FeedEnds that passes an edge's outputs to the next program, in an upgrade.
+// The part of FeedEnds that passes inputs and outputs to the next program, in an upgrade.
 
 #include "app/program/feed_ends.h"
 
@@ -16,6 +16,21 @@ void FeedEnds::prepare_handover() {
   channel_.prepare_handover();
   for (const auto& [name, ends] : feeds_) {
     if (ends->destinations) ends->destinations->prepare_handover();
+  }
+}
+
+Duration FeedEnds::prepare_inputs(LocalTime now, Host& host) {
+  Duration longest{};
+  for (const auto& [name, ends] : feeds_) {
+    if (ends->input)
+      longest = std::max(longest, host.feed(name)->prepare_handover(now, ends->input->hand_over()));
+  }
+  return longest;
+}
+
+void FeedEnds::take_inputs_over(Host& host) {
+  for (const auto& [name, ends] : feeds_) {
+    if (ends->input) ends->input->take_over(host.feed(name)->inherited_input());
   }
 }
 

@@ -57,6 +57,7 @@ Runtime::Runtime(Config config, AppliedPlan& applied, const Signals& signals, Ex
   host_.handle_date(local_now(), utc_now());
   console_.take_signed_files(local_now(), config_);
   instruct_host(config_);
+  if (takeover_.is_under_way()) ends_.take_inputs_over(host_);
 }
 
 void Runtime::instruct_host(const Config& config) {

@@ -22,19 +22,27 @@ void Runtime::follow_upgrade(LocalTime now) {
     if (host_.has_taken_over(now)) takeover_.note_working();
     if (const auto entries = takeover_.take_last_entries()) operations_.send_on(now, *entries);
   }
+  if (!handover_.is_under_way() || stop_at_ != kNever) return;
+  // The inputs' history must reach back beyond all that waits here.
+  const Duration held = ends_.prepare_inputs(now, host_);
   const LocalTime ready_at = handover_.ready_at();
-  if (ready_at == kNever || stop_at_ != kNever) return;
+  if (now - held < ready_at) return;
   if (reloads_ != reloads_before_upgrade_) {
     handover_.call_off("the node's settings changed meanwhile, so try again");
   } else if (const std::string_view obstacle = obstacle_to_handover(now); obstacle.empty()) {
     if (handover_.commit()) leave_network();
-  } else if (now > ready_at + Host::kLongestWaitToHandOver) {
+  } else if (now > ready_at + held + Host::kLongestWaitToHandOver) {
     handover_.call_off(std::string(obstacle));
   }
 }
 
 std::string_view Runtime::obstacle_to_handover(LocalTime now) {
   if (!host_.can_hand_over(now)) {
+    if (config_.role() == Role::kSource) {
+      return "that would cost frames, as the latency is too short for this source to link up "
+             "again. "
+             "Raise the latency meanwhile, or restart it off air";
+    }
     return "that would cost frames, as this edge holds too few to play while it joins again. Raise "
            "the latency meanwhile, or restart it off air";
   }

@@ -87,15 +87,25 @@ void FeedClock::follow(LocalTime now, TimelineId timeline) {
   review(now);
 }
 
+bool FeedClock::can_use_recalled(LocalTime now) const {
+  if (!recalled_ || recalled_->timeline != own_.timeline || locked(now)) return false;
+  const Measurement& saved = recalled_->known;
+  return is_plausible(saved) && saved.mapping.at <= now && now <= saved.mapping.at + kRecalledFor;
+}
+
+void FeedClock::trust_recalled(LocalTime now) {
+  if (!can_use_recalled(now)) return;
+  estimate_.take(now, recalled_.value().known, "what it knew before its upgrade");
+  recalled_.reset();
+  review(now);
+}
+
 // A machine that is restored from a snapshot keeps its boot's name, and its date may have lost just
 // as much time as its oscillator. Only another machine can show that.
 void FeedClock::check_recalled(LocalTime now) {
   if (!recalled_ || !own_.timeline) return;
+  if (!can_use_recalled(now)) return recalled_.reset();
   const Measurement& saved = recalled_->known;
-  if (recalled_->timeline != own_.timeline || !is_plausible(saved) || saved.mapping.at > now ||
-      now > saved.mapping.at + kRecalledFor || locked(now)) {
-    return recalled_.reset();
-  }
   const auto agrees = [&](const Bracket::Fix& fix) {
     return abs(fix.offset - saved.mapping.offset_at(now)) <= fix.doubt + kLockWithin;
   };

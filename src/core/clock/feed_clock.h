@@ -56,6 +56,8 @@ class FeedClock {
   [[nodiscard]] std::optional<SavedClock> save(LocalTime now) const;
   /// The clock takes `saved` once a peer bears it out, if the feed is still on the same timeline.
   void recall(const SavedClock& saved) { recalled_ = saved; }
+  /// Takes it at once, since the last program went by it a moment ago.
+  void trust_recalled(LocalTime now);
   /// The host has been suspended. The oscillator counts that time, but only roughly.
   void handle_suspension(LocalTime now);
 
@@ -110,6 +112,7 @@ class FeedClock {
   [[nodiscard]] Duration error_without(LocalTime now, Duration shared) const;
   void begin_era(LocalTime now);
   void review(LocalTime now);
+  [[nodiscard]] bool can_use_recalled(LocalTime now) const;
   void check_recalled(LocalTime now);
   void consult_neighbours(LocalTime now);
   void report_holdover(LocalTime now);

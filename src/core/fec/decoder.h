@@ -39,6 +39,11 @@ class Decoder {
   /// With a `delay`, none is learned.
   Decoder(std::optional<Duration> delay, io::ChunkHandler deliver);
 
+  /// The last program had learned this delay, and the feed's times have it in them.
+  void recall_delay(Duration delay) {
+    if (learns_) wanted_delay_ = delay_ = std::clamp(delay, delay_, kMostLearnedDelay);
+  }
+
   /// For every datagram at the media's port, also those of senders that are ignored.
   void note_sender(LocalTime now, const Address& from);
   /// A datagram of the sender that is listened to. One that is not RTP passes through.

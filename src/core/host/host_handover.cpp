@@ -12,9 +12,10 @@ struct HandedOver {
   Bytes clocks;
   std::vector<FeedHandover> feeds;
   std::uint32_t feeds_carried = 0;
+  Position decided;
 
   static auto fields(auto& self) {
-    return std::tie(self.memory, self.clocks, self.feeds, self.feeds_carried);
+    return std::tie(self.memory, self.clocks, self.feeds, self.feeds_carried, self.decided);
   }
 };
 
@@ -32,8 +33,9 @@ Bytes Host::hand_over(LocalTime now, UtcTime date) {
   note_stop();
   HandedOver state{.memory = take_unsaved_memory(),
                    .clocks = save_clocks(now, date),
-                   .feeds_carried = count_carried(now, feeds())};
-  for (Node* node : feeds()) state.feeds.push_back(node->hand_over());
+                   .feeds_carried = count_carried(now, feeds()),
+                   .decided = control().decisions()->position()};
+  for (Node* node : feeds()) state.feeds.push_back(node->hand_over(now));
   state_->has_handed_over_ = true;
   return encode_body(state);
 }
@@ -48,7 +50,11 @@ void Host::take_over(LocalTime now, UtcTime date, ByteView handed_over) {
   if (!state) throw std::invalid_argument("the running node's state cannot be read");
   if (state->memory) restore_memory(*state->memory);
   restore_clocks(now, date, state->clocks);
-  for (FeedHandover& feed : state->feeds) std::swap(state_->inherited_[feed.feed], feed);
+  for (FeedHandover& feed : state->feeds) {
+    // A source whose disk lacks a decision must learn it from others before it signs.
+    if (control().decisions()->position() < state->decided) feed.led_until.reset();
+    std::swap(state_->inherited_[feed.feed], feed);
+  }
   state_->feeds_carried_before_ = state->feeds_carried;
 }
 

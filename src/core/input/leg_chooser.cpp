@@ -248,6 +248,16 @@ bool LegChooser::is_placed(const Leg& leg) const {
   return (leg.lane_.offset && LegMerge::is_trusted(leg.lane_)) || leg.home_ == stream_;
 }
 
+std::optional<Duration> LegChooser::shift_of(const Leg& leg) const {
+  const LegTimes::Leg& time = *leg.lane_.time;
+  return stream_ != 0 && time.stream == stream_ ? std::optional(time.shift) : std::nullopt;
+}
+
+bool LegChooser::keeps_times(const Leg& leg) const {
+  return &leg == on_air_ || (is_placed(leg) && is_timed(leg) &&
+                             leg.lane_.time->shift >= -merge_.times().most_kept_lag());
+}
+
 bool LegChooser::is_fallback(const Leg& leg) const {
   return !streams_.empty() && !is_placed(leg) && leg.joint_.verdict != kWait &&
          !leg.joint_.may_be_ahead && leg.heard_ > leg.heard_since_ + kKeptFor;
@@ -564,6 +574,10 @@ void LegChooser::lead_with(Leg& leg, std::optional<Start> start, LocalTime not_b
   if (handover_->sender && !is_on_line)
     handover_->sender->comes_sooner +=
         std::max<Duration>(picture_held_ - leg.lane_.time->shift, 0s);
+  for (Leg& any : legs_) {
+    if (const std::optional<Duration> shift = std::exchange(any.inherited_shift, std::nullopt))
+      std::tie(any.lane_.time->shift, any.lane_.time->stream) = std::pair(*shift, stream_);
+  }
   const bool opens = first.chunk.join != Join::kFollows && handover_->sender && !leg.is_slate;
   on_air_ = &leg;
   merge_.lead_with(leg.lane_, opens);

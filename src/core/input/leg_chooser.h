@@ -32,6 +32,8 @@ class LegChooser {
     bool is_slate = false;
     /// It replaces a leg whose buffer was longer by this much, or shorter, and was thrown away.
     Duration comes_sooner{};
+    /// What the last program added to its arrivals. It holds for the first stream.
+    std::optional<Duration> inherited_shift;
 
    private:
     friend class LegChooser;
@@ -77,6 +79,10 @@ class LegChooser {
   [[nodiscard]] const Leg* on_air() const { return on_air_; }
   /// Whether it has been found in the stream on air.
   [[nodiscard]] bool is_placed(const Leg& leg) const;
+  /// Nothing unless it has brought the stream on air.
+  [[nodiscard]] std::optional<Duration> shift_of(const Leg& leg) const;
+  /// Whether it has that stream, and in time to keep its times.
+  [[nodiscard]] bool keeps_times(const Leg& leg) const;
   /// Whether it could keep the stream's times.
   [[nodiscard]] static bool is_timed(const Leg& leg) { return leg.lane_.time->is_timed(); }
   /// Whether what it brings is not the stream on air, and cannot be just ahead of it or behind.

@@ -62,6 +62,7 @@ class LegMerge {
   Lane& open() { return lanes_.emplace_back(Lane{.time = &times_.open()}); }
   void close(const Lane& lane);
   LegTimes& times() { return times_; }
+  [[nodiscard]] const LegTimes& times() const { return times_; }
 
   /// Takes each leg's datagrams in that leg's order.
   void add(Lane& lane, Datagram datagram);

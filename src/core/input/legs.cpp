@@ -13,7 +13,6 @@ namespace lockstep::io {
 namespace {
 
 constexpr Duration kReviewEvery = 100ms;
-constexpr Duration kStoppedAfter = 1s;
 /// As long as the merge waits for a silent leg.
 constexpr Duration kPicturesOverdue = 300ms;
 constexpr Duration kMostApart = 500ms;
@@ -32,6 +31,7 @@ Legs::Id Legs::open(std::string name, Kind kind) {
   Leg& leg = legs_[next_id_];
   leg.status.name = std::move(name);
   leg.copy = &chooser_.open();
+  leg.has_history = kind.has_history;
   leg.copy->is_slate = kind.is_slate;
   leg.copy->comes_sooner = kind.comes_sooner;
   return next_id_++;

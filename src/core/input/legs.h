@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "core/base/event.h"
+#include "core/input/input_handover.h"
 #include "core/input/leg_chooser.h"
 #include "core/input/stream_health.h"
 #include "core/ts/input_sink.h"
@@ -28,6 +29,8 @@ class Legs {
     bool is_slate = false;
     /// It replaces a leg whose buffer was longer by this much, or shorter, and was thrown away.
     Duration comes_sooner{};
+    /// In an upgrade the next program gets its socket, and the last of what came by it.
+    bool has_history = false;
   };
 
   /// Opens and lists a leg for each name.
@@ -50,9 +53,17 @@ class Legs {
   void advance(LocalTime now, InputSink& sink);
   [[nodiscard]] LocalTime next_wake() const { return chooser_.next_wake(); }
 
+  [[nodiscard]] InputHandover hand_over(LocalTime now) const;
+  /// Before anything is added: goes on from the last program, by all that its legs have brought.
+  void take_over(LocalTime now, const InputHandover& handed,
+                 std::vector<std::pair<Id, Chunk>> history, InputSink& sink);
+
  private:
+  static constexpr Duration kStoppedAfter = 1s;
+
   struct Leg {
     LegChooser::Leg* copy = nullptr;
+    bool has_history = false;
     LegStatus status;
     StreamHealth health;
     LocalTime heard = kLongAgo;

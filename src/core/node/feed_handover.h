@@ -5,6 +5,7 @@
 
 #include "core/feed/bookmark.h"
 #include "core/feed/stream.h"
+#include "core/input/input_handover.h"
 
 namespace lockstep {
 
@@ -17,9 +18,13 @@ struct FeedHandover {
   std::optional<SignedEpoch> epoch;
   Seq first_seq = 0;
   std::vector<Bytes> symbols;
+  io::InputHandover input;
+  /// If the next process is to lead at once.
+  std::optional<LocalTime> led_until;
 
   static auto fields(auto& self) {
-    return std::tie(self.feed, self.bookmark, self.epoch, self.first_seq, self.symbols);
+    return std::tie(self.feed, self.bookmark, self.epoch, self.first_seq, self.symbols, self.input,
+                    self.led_until);
   }
 };
 

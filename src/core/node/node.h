@@ -22,6 +22,7 @@
 namespace lockstep {
 
 namespace io {
+struct InputHandover;
 struct SlateClip;
 }  // namespace io
 
@@ -119,9 +120,14 @@ class Node final : public LinkListener {
   // Of an edge, as in Playout.
   [[nodiscard]] std::optional<Bookmark> bookmark() const;
   void recall(const Bookmark& bookmark);
+  /// Of a source, again and again before an upgrade. Returns how long its input waits here, which
+  /// is how much more of that the next program needs.
+  Duration prepare_handover(LocalTime now, io::InputHandover input);
+  /// What the last program's input handed over. It is empty if there was none.
+  [[nodiscard]] const io::InputHandover& inherited_input() const;
   // As in Host.
   [[nodiscard]] bool can_hand_over(LocalTime now) const;
-  FeedHandover hand_over();
+  FeedHandover hand_over(LocalTime now);
   void take_over(LocalTime now, const FeedHandover& handed);
   [[nodiscard]] bool has_played_out(LocalTime now) const;
   /// Whether an edge has any that wait to leave at that shift.

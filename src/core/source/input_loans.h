@@ -22,6 +22,8 @@ enum class SourceMessage : std::uint8_t {
   kNumbers,
   /// From a follower whose input brings pictures, to a leader that has a slate to fall back on.
   kHasPictures,
+  /// From a source that is about to be upgraded: whether it means to keep the lead.
+  kUpgrades,
 };
 
 class InputLoans {

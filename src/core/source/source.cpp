@@ -80,6 +80,8 @@ void Source::handle_message(LocalTime now, const Peer& from, ByteView message) {
   loans_.handle_message(now, from.id, message);
   const auto type = static_cast<SourceMessage>(message[0]);
   if (type == SourceMessage::kHasPictures) others_picture_at_ = now;
+  if (type == SourceMessage::kUpgrades)
+    leader_upgrades_at_ = decode_body<bool>(message.subspan(1)) == true ? now : kLongAgo;
   if (type != SourceMessage::kNumbers) return;
   if (const auto numbers = decode_body<Bytes>(message.subspan(1))) {
     numberer_.hear(*numbers, /*is_another_source=*/true);
@@ -134,6 +136,8 @@ bool Source::lags_beyond_slack(LocalTime now) const {
 
 void Source::report(Event event) {
   if (event.name == "input_damaged" && !context_.leading) {
+    // The history begins in mid-frame, and the last program has told of any other damage in it.
+    if (resumes_until_ != kLongAgo) return;
     event.message = "the input is damaged, at a time when this source is not leading";
   }
   context_.events.report(std::move(event));
@@ -272,9 +276,9 @@ bool Source::advance(LocalTime now, bool may_lead) {
   if (claim_ && now > claim_->since + kLongestAnswer) withdraw_claim(now);
   std::vector<Placement::Sighting> sightings;
   if (!context_.leading) {
-    if (clock_.has_mapping()) sightings = compare(now);
+    if (clock_.has_mapping()) sightings = compare(now, /*at_once=*/is_resuming(now));
     follow_slate();
-    if (const auto reason = watch_leader(now); reason && may_lead) take_lead(now, *reason);
+    if (const auto reason = reason_to_lead(now); reason && may_lead) take_lead(now, *reason);
   } else if (const EpochStart& epoch_start = context_.feed.signed_epoch().epoch_start.body;
              must_move_above_ && now > deferred_to_.second + kLongestAnswer &&
              (!is_rival_better_ || input_status(now).receiving)) {
@@ -553,7 +557,12 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
   }
   for (const auto& [landmark, serial, capture] : compare(now, /*at_once=*/true))
     line_.note(capture, landmark);
-  const Epoch epoch = next_epoch();
+  // If the other source has taken over after all, it stays.
+  const Epoch epoch = is_resuming(now)
+                          ? context_.feed.unused_epoch_above(
+                                std::max(epoch_floor_, legacy_.beacon.epoch), context_.random)
+                          : next_epoch();
+  resumes_until_ = kLongAgo;
   if (intake_.begin_serial() == intake_.end_serial())
     leave_numbers_until(clock_.to_feed(now) - settings_.encoder_delay, placement_, legacy_.beacon);
   publisher_.wait_at(reached_by(placement_, legacy_.beacon));

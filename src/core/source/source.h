@@ -62,6 +62,13 @@ class Source : EventSink {
   /// A genuine signed epoch that ours does not supersede, or whose numbers are ahead of ours.
   void handle_conflict(LocalTime now, const SignedEpoch& other);
 
+  /// Again and again before an upgrade. Returns whether the next program is to resume().
+  bool prepare_handover(LocalTime now, bool is_input_replayed);
+  /// How long its input waits for the feed's times. It is negative for one that lags.
+  [[nodiscard]] Duration held_back() const;
+  /// The last program led until then.
+  void resume(LocalTime handed_over_at);
+
   /// Takes the lead only if `may_lead`. Returns whether the node's epoch changed.
   bool advance(LocalTime now, bool may_lead);
   [[nodiscard]] LocalTime next_wake() const {
@@ -145,6 +152,11 @@ class Source : EventSink {
   /// Opens an epoch that does not unseat a source which has taken over meanwhile.
   void move_just_above(LocalTime now, std::string_view reason, Severity severity);
 
+  // In source_handover.cpp.
+  [[nodiscard]] bool is_resuming(LocalTime now) const;
+  /// As watch_leader(), but it allows for either source's upgrade.
+  std::optional<std::string_view> reason_to_lead(LocalTime now);
+
   // In source_slate.cpp.
   [[nodiscard]] bool is_slate_held() const;
   /// By the newest beacon.
@@ -220,6 +232,11 @@ class Source : EventSink {
   LocalTime slate_offered_at_ = kLongAgo;
   LocalTime slate_commanded_at_ = kLongAgo;
   std::optional<FeedTime> slate_followed_until_;
+  LocalTime next_upgrade_notice_ = kLongAgo;
+  /// When the leader last said that it would keep the lead through its upgrade.
+  LocalTime leader_upgrades_at_ = kLongAgo;
+  /// Any later, the other source may have taken over.
+  LocalTime resumes_until_ = kLongAgo;
   bool must_move_above_ = false;
   /// The source to move above has input, so that waits until this one has too.
   bool is_rival_better_ = false;

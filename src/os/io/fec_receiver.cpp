@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "os/net/inheritance.h"
+
 namespace lockstep::io {
 namespace {
 
@@ -32,17 +34,29 @@ FecReceiver::FecReceiver(const StreamUrl& url, const Place& place, Worker& worke
     if (offset > url.fec->last_port_offset()) continue;
     Place for_fec = place;
     for_fec.own.port += offset;
-    ports_.emplace_back(url, for_fec);
+    decoder_.recall_delay(ports_.emplace_back(url, for_fec).history.delay());
   }
 }
 
+void FecReceiver::replay_until(LocalTime time) {
+  for (Port& port : ports_) {
+    while (const auto past = port.history.next(time)) add_fec(*past);
+  }
+}
+
+void FecReceiver::add_fec(const ReceivedDatagram& datagram) {
+  if (!place_.sender || datagram.from.ip == place_.sender->ip)
+    decoder_.add_fec(datagram.arrived, datagram.from, datagram.bytes);
+}
+
 void FecReceiver::read_fec() {
+  if (is_history_wanted()) remember_delay(ports_.front().socket, decoder_.delay());
   for (Port& port : ports_) {
     for (int count = 0; count < kMostReadAtOnce; ++count) {
       const ReceivedDatagram* datagram = port.receiver.next();
       if (datagram == nullptr) break;
-      if (place_.sender && datagram->from.ip != place_.sender->ip) continue;
-      decoder_.add_fec(datagram->arrived, datagram->from, datagram->bytes);
+      if (is_history_wanted()) remember(port.socket, *datagram);
+      add_fec(*datagram);
     }
   }
 }

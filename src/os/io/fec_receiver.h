@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "core/fec/decoder.h"
+#include "os/io/datagram_history.h"
 #include "os/io/worker.h"
 #include "os/net/udp_receiver.h"
 
@@ -19,6 +20,8 @@ class FecReceiver {
   /// Reads the FEC, passes on what is due by `now`, and warns of trouble. Nothing waits on its
   /// ports, since media follows, so call this at least every 20 ms.
   void advance(LocalTime now);
+  /// After an upgrade: gives the decoder the FEC that the last program had read by then.
+  void replay_until(LocalTime time);
   /// To follow "listening on 127.0.0.1:5000". It may be empty.
   [[nodiscard]] std::string describe() const;
 
@@ -28,8 +31,10 @@ class FecReceiver {
 
     UdpSocket socket;
     UdpReceiver receiver{socket};
+    DatagramHistory history{socket};
   };
 
+  void add_fec(const ReceivedDatagram& datagram);
   void read_fec();
   void report(LocalTime now);
 

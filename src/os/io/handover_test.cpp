@@ -3,7 +3,10 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include "core/fec/encoder.h"
 #include "core/input/rtp.h"
+#include "os/io/fec_receiver.h"
+#include "os/io/readers.h"
 #include "os/io/test_tools.h"
 #include "os/net/inheritance.h"
 #include "os/rist/sent_flow.h"
@@ -160,6 +163,77 @@ TEST_F(OutputHandover, AnOldProgramThatEndsWithoutHandingOverKeepsNobodyWaiting)
   EXPECT_THAT(decoder.received(), testing::IsEmpty());
   old.reset();
   EXPECT_TRUE(eventually([&] { return ts::joined(decoder.received()) == bytes[0]; }));
+}
+
+using LegHandover = Inheriting;
+
+TEST_F(LegHandover, KeepsTheDelayAndTheRepairsOfItsFec) {
+  // Only the FEC's own port is opened.
+  const std::uint16_t port = free_pair() - fec::kColumnPortOffset;
+  StreamUrl url = parse_input_url(fmt::format("rtp://127.0.0.1:{}?fec=1", port)).value();
+  url.fec = {.columns = 1, .rows = 4, .has_row_fec = false};
+  TestEvents events;
+  Worker worker(Worker::Kind::kInput, "input", events);
+  const Place place{.address = Address::v4(INADDR_LOOPBACK, port),
+                    .own = Address::v4(INADDR_LOOPBACK, port)};
+
+  std::vector<Bytes> media;
+  fec::Encoder encoder(*url.fec);
+  fec::Encoder::Due due;
+  const Bytes stream = ts::joined(ts::TestStream().frames(2));
+  for (std::uint16_t number = 0; number < 8; ++number) {
+    const RtpHeader header = rtp_header(number, 0, 7);
+    const ByteView payload = ByteView(stream).subspan(number * ts::kPacketBytes, ts::kPacketBytes);
+    encoder.add(number, header, payload, due);
+    media.push_back(
+        ts::joined({Bytes(header.begin(), header.end()), Bytes(payload.begin(), payload.end())}));
+  }
+  const LocalTime came = local_now();
+  const TestSocket sender;
+  {
+    FecReceiver old(url, place, worker, [](const Chunk& /*chunk*/) {});
+    old.decoder().recall_delay(500ms);
+    inherit_copies(begin_handover());
+    sender.send(fmt::format("127.0.0.1:{}", port + fec::kColumnPortOffset), due.columns.at(0));
+    ASSERT_TRUE(eventually([&] {
+      old.advance(local_now());
+      return old.decoder().hears_fec(came);
+    }));
+  }
+
+  std::vector<Bytes> delivered;
+  FecReceiver next(url, place, worker,
+                   [&](Chunk chunk) { delivered.push_back(std::move(chunk.bytes)); });
+  EXPECT_EQ(next.decoder().delay(), 500ms);
+  next.decoder().note_sender(came, Address::parse(sender.address()).value());
+  for (const size_t number : {0, 1, 3, 4, 5, 6, 7})
+    next.decoder().add({.arrived = came, .bytes = media[number]});
+  next.replay_until(kNever);
+  next.decoder().advance(came + 1s);
+  EXPECT_EQ(delivered, media);
+}
+
+TEST_F(LegHandover, AReaderThatIsStoppedInMidBatchLeavesNoDatagramOut) {
+  const std::string address = "127.0.0.1:" + free_port();
+  const StreamUrl url = parse_input_url("udp://" + address).value();
+  const Bytes stream =
+      ts::joined(ts::TestStream({.picture_bytes = 2000, .keyframe_bytes = 8000}).frames(20));
+  {
+    TestEvents events;
+    LentSocket lent;
+    Worker worker(Worker::Kind::kInput, "input", events);
+    worker.start([&] {
+      read_udp(url, worker, [&](const Chunk& /*chunk*/) { worker.request_stop(); }, lent);
+    });
+    ASSERT_TRUE(eventually([&] { return lent.history == LentSocket::History::kRead; }));
+    inherit_copies(begin_handover());
+    {
+      const std::lock_guard all_at_once(lent.mutex());
+      TestSocket().send(address, stream);
+    }
+    ASSERT_TRUE(eventually([&] { return worker.finished(); }));
+  }
+  EXPECT_TRUE(TestInput("udp://" + address).receives(stream));
 }
 
 }  // namespace

@@ -24,6 +24,8 @@ constexpr Duration kOverdueBy = 1s;
 constexpr size_t kSmallQueueBytes = size_t{1} << 20U;
 /// With less, datagrams cannot spare the wait for the next drain().
 constexpr Duration kLeastSlackToGather = 600ms;
+/// A leg that takes longer to find its inherited socket is waiting for a name.
+constexpr Duration kLongestOpening = 200ms;
 
 /// Whether neither can get what is sent to the other. A name may stand for any address.
 bool are_addresses_apart(const StreamUrl& one, const StreamUrl& other) {
@@ -98,6 +100,17 @@ class Input::State {
   std::shared_ptr<const io::SlateClip> poll_slate() { return slate_ ? slate_->poll() : nullptr; }
   [[nodiscard]] bool is_slate_awaited() const { return slate_ && slate_->is_awaited(); }
 
+  [[nodiscard]] io::InputHandover hand_over() const {
+    io::InputHandover handed = legs_.hand_over(local_now());
+    Duration for_fec{};
+    for (const Leg& leg : open_) {
+      if (leg.url.fec) for_fec = std::max(for_fec, leg.url.latency + leg.worker.learned_delay());
+    }
+    handed.held += for_fec;
+    return handed;
+  }
+  void take_over(io::InputHandover handed) { inherited_ = std::move(handed); }
+
   void request_stop() {
     for (Leg& leg : open_) leg.worker.request_stop();
   }
@@ -111,10 +124,11 @@ class Input::State {
   void drain(InputSink& sink, std::optional<Duration> slack) {
     open_.remove_if([](const Leg& leg) { return leg.is_closed && leg.worker.finished(); });
     for (Leg& leg : open_) leg.worker.start_if_refused();
+    if (inherited_ && awaits_history()) return;
     if (slack >= kLeastSlackToGather) read_lent_sockets();
     {
       const std::lock_guard lock(mutex_);
-      is_draining_ = false;
+      is_draining_ = holds_history_ = false;
       if (std::exchange(has_rung_, false)) doorbell_.clear();
       draining_.swap(queue_);
       queued_bytes_ = 0;
@@ -123,6 +137,12 @@ class Input::State {
     // Read only now, since the sink takes no chunk to have arrived after it.
     const LocalTime now = local_now();
     if (slack) legs_.set_slack(*slack);
+    if (const std::optional<io::InputHandover> handed = std::exchange(inherited_, std::nullopt)) {
+      std::vector<std::pair<io::Legs::Id, io::Chunk>> history;
+      for (auto& [leg, chunk] : std::exchange(draining_, {}))
+        history.emplace_back(leg->id, std::move(chunk));
+      legs_.take_over(now, *handed, std::move(history), sink);
+    }
     for (auto& [leg, chunk] : draining_) legs_.add(now, leg->id, std::move(chunk));
     draining_.clear();
     legs_.advance(now, sink);
@@ -149,6 +169,15 @@ class Input::State {
     io::Worker worker;
   };
 
+  [[nodiscard]] bool awaits_history() const {
+    return std::ranges::any_of(open_, [this](const Leg& leg) {
+      using enum io::LentSocket::History;
+      return leg.url.is_udp() &&
+             (leg.socket.history == kBeingRead ||
+              (leg.socket.history == kUnread && local_now() < made_at_ + kLongestOpening));
+    });
+  }
+
   void read_lent_sockets() {
     is_draining_ = true;
     for (Leg& leg : open_) {
@@ -172,7 +201,7 @@ class Input::State {
   }
 
   io::Legs::Id open(const StreamUrl& url, const std::string& name) {
-    io::Legs::Kind kind{.is_slate = url.loop};
+    io::Legs::Kind kind{.is_slate = url.loop, .has_history = url.is_udp()};
     Duration buffered{};
     std::vector<io::Worker::Running> in_the_way;
     if (!url.is_udp()) in_the_way.push_back(is_predecessor_running());
@@ -203,18 +232,19 @@ class Input::State {
     const std::lock_guard lock(mutex_);
     if (leg.is_closed) return;
     io::Join& dropped = leg.dropped;
-    if (queued_bytes_ > kSmallQueueBytes && local_now() - queued_since_ > longest_wait_) {
+    if (!holds_history_ && queued_bytes_ > kSmallQueueBytes &&
+        local_now() - queued_since_ > longest_wait_) {
       for (const auto& [its_leg, old] : std::exchange(queue_, {})) note_dropped(*its_leg, old);
       queued_bytes_ = 0;
     }
-    if (queued_bytes_ + cost > kMostQueuedBytes) return note_dropped(leg, chunk);
+    if (!holds_history_ && queued_bytes_ + cost > kMostQueuedBytes) return note_dropped(leg, chunk);
     if (dropped != io::Join::kFollows && chunk.join != io::Join::kNewSender) {
       chunk.join = dropped;
       chunk.under_way = true;
     }
     dropped = io::Join::kFollows;
     if (queue_.empty()) queued_since_ = local_now();
-    if (!is_draining_ && !std::exchange(has_rung_, true)) doorbell_.ring();
+    if (!is_draining_ && !holds_history_ && !std::exchange(has_rung_, true)) doorbell_.ring();
     queued_bytes_ += cost;
     queue_.emplace_back(&leg, std::move(chunk));
   }
@@ -222,6 +252,11 @@ class Input::State {
   EventSink& events_;
   std::vector<StreamUrl> urls_;
   io::Legs legs_;
+  LocalTime made_at_ = local_now();
+  /// Until the legs have been given their histories.
+  std::optional<io::InputHandover> inherited_;
+  /// The queue takes those whole, and they wake nobody, since all are awaited. It needs the lock.
+  bool holds_history_ = *is_predecessor_running();
   std::optional<io::SlateFile> slate_;
   Doorbell doorbell_;
   bool has_rung_ = false;
@@ -249,6 +284,8 @@ void Input::set_slate(const std::filesystem::path& file) { state_->set_slate(fil
 std::shared_ptr<const io::SlateClip> Input::poll_slate() { return state_->poll_slate(); }
 bool Input::is_slate_awaited() const { return state_->is_slate_awaited(); }
 
+io::InputHandover Input::hand_over() const { return state_->hand_over(); }
+void Input::take_over(io::InputHandover handed) { state_->take_over(std::move(handed)); }
 void Input::request_stop() { state_->request_stop(); }
 bool Input::reads_udp() const { return state_->reads_udp(); }
 

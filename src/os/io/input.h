@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/base/event.h"
+#include "core/input/input_handover.h"
 #include "core/input/slate.h"
 #include "core/ts/input_sink.h"
 #include "os/io/stream_url.h"
@@ -34,6 +35,10 @@ class Input {
   std::shared_ptr<const io::SlateClip> poll_slate();
   /// Whether, as of that call, its first reading has yet to succeed or fail.
   [[nodiscard]] bool is_slate_awaited() const;
+  /// For the next program, in an upgrade.
+  [[nodiscard]] io::InputHandover hand_over() const;
+  /// Before the first drain(), which then waits until the legs have read their histories.
+  void take_over(io::InputHandover handed);
   /// Stops all legs for good. Never blocks.
   void request_stop();
   /// Whether a thread may still take datagrams from a UDP or RTP socket.

@@ -53,6 +53,10 @@ class LentSocket {
     return now < read_at_.load() + kLongestRest;
   }
 
+  /// How far the reader has come with what the last program kept of the socket's datagrams.
+  enum class History : std::uint8_t { kUnread, kBeingRead, kRead };
+  std::atomic<History> history = History::kUnread;
+
  private:
   /// Longer than from one keyframe to the next.
   static constexpr Duration kFloodedFor = 15s;

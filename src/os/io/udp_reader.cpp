@@ -2,9 +2,9 @@
 
 #include <utility>
 
-#include "core/base/codec.h"
 #include "core/input/rtp_unwrapper.h"
 #include "core/input/sender_lock.h"
+#include "os/io/datagram_history.h"
 #include "os/io/fec_receiver.h"
 #include "os/io/readers.h"
 #include "os/net/inheritance.h"
@@ -24,19 +24,6 @@ constexpr int kLeastBufferToLend = 4 << 20;
 /// About a millisecond's work, so that a flood of one input delays no other feed.
 constexpr size_t kMostReadInTurn = 1024;
 
-/// Comes before each datagram's bytes in a socket's history. Later releases must read it.
-struct PastDatagram {
-  Address from;
-  LocalTime arrived;
-  Duration doubt{};
-  std::uint32_t drops = 0;
-  std::uint32_t size = 0;
-
-  static auto fields(auto& self) {
-    return std::tie(self.from, self.arrived, self.doubt, self.drops, self.size);
-  }
-};
-
 class UdpReader {
  public:
   UdpReader(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver)
@@ -52,7 +39,10 @@ class UdpReader {
   void run(LentSocket& lent) {
     report_state();
     raise_priority(Priority::kForwarding);
+    lent.history = LentSocket::History::kBeingRead;
     replay_history();
+    read(kMostReadInTurn);
+    lent.history = LentSocket::History::kRead;
     LocalTime wake = next_wake();
     std::optional<LentSocket::Loan> loan;
     // FEC has sockets of its own, which must be read in step with this one.
@@ -76,7 +66,7 @@ class UdpReader {
   bool read(size_t most) {
     const LocalTime before_reading = local_now();
     for (size_t count = 1; const ReceivedDatagram* datagram = receiver_.next(); ++count) {
-      if (is_history_wanted()) remember(*datagram);
+      if (is_history_wanted()) remember(socket_, *datagram);
       if (worker_.stopping()) {
         remember_rest();
         return true;
@@ -97,42 +87,24 @@ class UdpReader {
                      fec_ ? fec_->decoder().next_wake() : kNever});
   }
 
-  void remember(const ReceivedDatagram& datagram) {
-    Bytes record =
-        encode(PastDatagram{datagram.from, datagram.arrived, datagram.doubt, datagram.drops,
-                            static_cast<std::uint32_t>(datagram.bytes.size())});
-    record.insert(record.end(), datagram.bytes.begin(), datagram.bytes.end());
-    add_to_history(socket_.descriptor(), record);
-  }
-
   /// What has been taken from the socket must reach the next program.
   void remember_rest() {
     while (is_history_wanted() && receiver_.holds_more()) {
-      if (const ReceivedDatagram* datagram = receiver_.next()) remember(*datagram);
+      if (const ReceivedDatagram* datagram = receiver_.next()) remember(socket_, *datagram);
     }
   }
 
   /// After an upgrade, the source finds its place in the feed by pictures that it has had before.
   void replay_history() {
-    Bytes history = read_history(socket_.take_history());
-    for (MutableBytes rest = history; !rest.empty();) {
-      Reader reader(rest);
-      const auto past = reader.take<PastDatagram>();
-      rest = rest.last(reader.rest().size());
-      if (!reader.ok() || past.size > rest.size()) return;
-      if (past.arrived + SenderLock::kSilence < settled_) {
-        settled_ = past.arrived + SenderLock::kSilence;
-        drops_ = past.drops;
+    for (DatagramHistory history(socket_); const auto past = history.next();) {
+      if (past->arrived + SenderLock::kSilence < settled_) {
+        settled_ = past->arrived + SenderLock::kSilence;
+        drops_ = past->drops;
       }
-      ReceivedDatagram datagram;
-      datagram.from = past.from;
-      datagram.arrived = past.arrived;
-      datagram.doubt = past.doubt;
-      datagram.drops = past.drops;
-      datagram.bytes = rest.first(past.size);
-      take(datagram);
-      rest = rest.subspan(past.size);
+      if (fec_) fec_->replay_until(past->arrived);
+      take(*past);
     }
+    if (fec_) fec_->replay_until(kNever);
   }
 
   void report_state() {

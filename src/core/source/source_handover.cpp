@@ -1,0 +1,43 @@
+// How a leader keeps the lead through its upgrade.
+//
+// After a restart a source waits until others bear out its clock and the feed's silence. In an
+// upgrade the old program vouches for both, so the new one signs while its links come up. A standby
+// that signs spares bridges that time by itself. Any other is asked to wait.
+
+#include "core/source/source.h"
+
+namespace lockstep {
+
+bool Source::prepare_handover(LocalTime now, bool is_input_replayed) {
+  const Stream* spares = context_.feed.spares();
+  const bool has_stand_in =
+      spares != nullptr && clock_.has_mapping() && now < other_source_heard_at_ + kLongestAnswer &&
+      spares->signed_epoch().epoch_start.body.source.id() != context_.self &&
+      clock_.to_feed(now) < spares->signed_epoch().beacon.body.time + (3 * kLongestAnswer);
+  const bool keeps_lead =
+      context_.leading && !has_stand_in && (is_input_replayed || slate_.is_up());
+  if (now < next_upgrade_notice_) return keeps_lead;
+  next_upgrade_notice_ = now + (kNewsInterval / 2);
+  for (const Peer* peer : context_.links.peers()) {
+    if (peer->role() == Role::kSource)
+      context_.links.send(now, peer->id, encode_message(SourceMessage::kUpgrades, keeps_lead));
+  }
+  return keeps_lead;
+}
+
+Duration Source::held_back() const { return context_.leading ? line_.offset() : 0s; }
+
+void Source::resume(LocalTime handed_over_at) { resumes_until_ = handed_over_at + kLongestAnswer; }
+
+bool Source::is_resuming(LocalTime now) const { return now < resumes_until_ && is_own_epoch(); }
+
+std::optional<std::string_view> Source::reason_to_lead(LocalTime now) {
+  const std::optional<std::string_view> failure = watch_leader(now);
+  if (!is_resuming(now)) resumes_until_ = kLongAgo;
+  const bool can_go_on =
+      is_up(feeds_slate()) ? slate_.has_clip() : !placement_.input().entries().empty();
+  if (is_resuming(now) && clock_.locked(now) && can_go_on) return "going on after an upgrade";
+  return now < leader_upgrades_at_ + kLongestAnswer + kSilence ? std::nullopt : failure;
+}
+
+}  // namespace lockstep
