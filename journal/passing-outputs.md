@@ -14,7 +14,7 @@ handed over. An independent check of upgrades wrote seven scripts in which both 
 | RTP numbers and stamps, the pacer's place, filler, the packets that wait for the next frame | passed with the baton |
 | a UDP socket, a named pipe, standard output | inherited |
 | a recording and its lock | closed at its own last frame, and opened when the baton comes |
-| a RIST connection | likewise; the receiver connects again |
+| a RIST connection | likewise; the receiver connects again. Its flow, and the packets kept for repair, are passed with the baton |
 | an SRT connection | closed at its last frame, and opened when the old process has ended, since libsrt keeps its ports |
 | the FEC matrix that is being filled | not passed, as in a reload. That matrix has no repair packets |
 | a channel's turn and leads | passed at once, at a moment when no cut lies among the frames in hand |

@@ -48,5 +48,6 @@ Real processes, one run each on a busy machine: that scenario at 4 Mbps with ten
 ## Left
 
 - A lone source is silent for about 280 ms, since it waits for the last leader's silence as after any restart. That would lose frames at a latency much under 500 ms, and it does not refuse.
+  [That has since been mended](passing-inputs.md).
 - HLS segments are not handed over, so players start afresh. FEC matrices that span the switch are not completed.
 - A new program that hangs, where it could have crashed, is given up only after 5 s.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 
+#include "app/upgrade/supervision.h"
 #include "os/net/inheritance.h"
 
 namespace lockstep {
@@ -42,6 +43,9 @@ Takeover::Takeover() {
 
 Bytes Takeover::await_turn(const std::string& version) {
   if (!channel_ || std::exchange(has_had_turn_, true)) return {};
+  // The new program asks this, since the running one may be too old to.
+  if (const std::string_view why = why_no_process_outlives(getppid()); !why.empty())
+    throw std::runtime_error(std::string(why));
   channel_->send({.step = UpgradeStep::kReady, .text = version, .answers = true});
   return await(*channel_, UpgradeStep::kGo).state;
 }

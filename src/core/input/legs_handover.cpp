@@ -82,10 +82,12 @@ void Legs::take_over(LocalTime now, const InputHandover& handed,
   for (auto& [id, chunk] : history) {
     // Until a picture is on air, nothing shows that another leg has the same stream.
     if (id != first && (chooser_.on_air() == nullptr || chunk.arrived < on_air_from)) continue;
-    const LocalTime then = std::min(chunk.arrived, now);
+    // A pause in the history is the input's own, and no freeze.
+    const LocalTime then = awake_at_ = std::min(chunk.arrived, now);
     add(then, id, std::move(chunk));
     chooser_.advance(then, past);
   }
+  awake_at_ = now;
   for (auto& [id, leg] : legs_) leg.copy->inherited_shift.reset();
 }
 
