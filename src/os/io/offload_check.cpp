@@ -21,14 +21,6 @@ constexpr int kTrialDatagramBytes = 1316;
 /// A datagram on loopback has usually arrived before its send returns.
 constexpr int kTrialWaitMs = 20;
 
-/// A shaper cuts a run up and drops what it has no room for, without telling the sender. These take
-/// or refuse a run whole.
-bool queues_runs_whole(int interface) {
-  const std::string queue = queue_of(interface);
-  return queue == "noqueue" || queue == "pfifo_fast" || queue == "fq_codel" || queue == "fq" ||
-         queue == "mq";
-}
-
 /// Sends this host a run of two datagrams, which a firewall may take for one that is too long.
 bool loopback_passes_runs(bool is_v4) {
   constexpr std::string_view kWhat = "cannot try segmentation offload";
@@ -52,9 +44,11 @@ void OffloadCheck::review() {
   try {
     const int interface =
         place_.interface != 0 ? place_.interface : interface_towards(place_.address).value_or(0);
+    if (is_safe_ && !shapers_) shapers_ = ShaperWatch::shared();
+    if (shapers_ && shapers_->is_shaped(interface)) is_safe_ = false;
     if (interface == interface_) return;
     is_safe_ = false;
-    is_safe_ = queues_runs_whole(interface) &&
+    is_safe_ = interface != 0 && !shaped_interfaces().contains(interface) &&
                (interface == kLoopback ? loopback_passes_runs(place_.address.is_v4())
                                        : kernel_segments_for(interface));
     interface_ = interface;

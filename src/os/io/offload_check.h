@@ -9,6 +9,7 @@
 #include <atomic>
 
 #include "os/io/place.h"
+#include "os/io/shaper_watch.h"
 
 namespace lockstep::io {
 
@@ -18,13 +19,14 @@ class OffloadCheck {
 
   /// Any thread may ask.
   [[nodiscard]] bool is_safe() const { return is_safe_; }
-  /// Checks again if the route has moved to another interface. It may block for a moment.
+  /// Heeds a new shaper, and checks again if the route has moved. It may block for a moment.
   void review();
 
  private:
   Place place_;
   /// The index of the interface that was checked, or 0.
   int interface_ = 0;
+  std::shared_ptr<ShaperWatch> shapers_;
   std::atomic<bool> is_safe_ = false;
 };
 

@@ -168,6 +168,20 @@ TEST(Outputs, UseOffloadOnlyWhereNoDriverCanLoseIt) {
   EXPECT_FALSE(moving->uses_offload());
 }
 
+TEST(Outputs, OffloadEndsWhenAShaperIsAdded) {
+  const TestNetwork network("tc qdisc add dev lo ingress");
+  if (!network) GTEST_SKIP() << "needs root and iproute2";
+  ts::EventCollector events;
+  Worker worker(Worker::Kind::kOutput, "output", events);
+  const auto writer = open_udp_writer(parse_output_url("udp://127.0.0.1:6000").value(), worker);
+  EXPECT_TRUE(writer->uses_offload());
+  ASSERT_TRUE(TestNetwork::run("tc qdisc add dev lo root tbf rate 8mbit burst 4k limit 20k"));
+  EXPECT_TRUE(eventually([&] {
+    writer->tend();
+    return !writer->uses_offload();
+  }));
+}
+
 TEST(Outputs, OneThatGetsNoThreadSaysSoAndStartsOnceItCan) {
   pthread_attr_t usual{};
   pthread_attr_t impossible{};

@@ -20,31 +20,34 @@ struct Question {
   decltype(Address::ip) address{};
 };
 
-/// One attribute of the kernel's answer, which is a `Head` in a message of `answer_type`. It is
-/// empty if the answer lacks it, and nothing if the kernel refuses the question.
+constexpr std::string_view kFailure = "cannot read the routing table";
+
+/// The kernel's answers of `answer_type`, each as its `Head` and one attribute, which is empty if
+/// it lacks that. There are none if the kernel refuses the question.
 template <class Head>
-std::optional<std::string> ask_for(const nlmsghdr& question, int answer_type, int attribute) {
-  struct Answer {
-    nlmsghdr header{};
-    Head head{};
-    std::array<char, 4096> attributes{};
-  };
-  constexpr std::string_view kFailure = "cannot read the routing table";
+std::vector<std::pair<Head, std::string>> ask_for(const nlmsghdr& question, int answer_type,
+                                                  int attribute) {
   const FileDescriptor kernel(
       checked(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), kFailure));
   checked(send(kernel.get(), &question, question.nlmsg_len, 0), kFailure);
-  Answer answer;
-  const ssize_t got = checked(recv(kernel.get(), &answer, sizeof answer, 0), kFailure);
-  if (answer.header.nlmsg_type != answer_type) return std::nullopt;
-
-  auto left = static_cast<int>(got - offsetof(Answer, attributes));
-  for (const auto* item = reinterpret_cast<const rtattr*>(answer.attributes.data());
-       RTA_OK(item, left); item = RTA_NEXT(item, left)) {
-    if (item->rta_type == attribute) {
-      return std::string(static_cast<const char*>(RTA_DATA(item)), RTA_PAYLOAD(item));
+  std::vector<std::pair<Head, std::string>> answers;
+  alignas(nlmsghdr) std::array<char, 8192> buffer{};
+  while (true) {
+    ssize_t got = checked(recv(kernel.get(), buffer.data(), buffer.size(), 0), kFailure);
+    for (auto* header = reinterpret_cast<nlmsghdr*>(buffer.data()); NLMSG_OK(header, got);
+         header = NLMSG_NEXT(header, got)) {
+      if (header->nlmsg_type != answer_type) return answers;
+      const auto* head = static_cast<const Head*>(NLMSG_DATA(header));
+      std::string& value = answers.emplace_back(*head, "").second;
+      auto left = static_cast<int>(NLMSG_PAYLOAD(header, sizeof(Head)));
+      for (const auto* item = reinterpret_cast<const rtattr*>(head + 1); RTA_OK(item, left);
+           item = RTA_NEXT(item, left)) {
+        if (item->rta_type == attribute)
+          value.assign(static_cast<const char*>(RTA_DATA(item)), RTA_PAYLOAD(item));
+      }
+      if ((header->nlmsg_flags & NLM_F_MULTI) == 0) return answers;
     }
   }
-  return "";
 }
 
 /// The route's interface, or 0 if it has several.
@@ -59,10 +62,10 @@ std::optional<int> ask(const Address& address, int interface, unsigned flags) {
   question.address_header.rta_len = RTA_LENGTH(size);
   std::memcpy(question.address.data(), &address.ip[address.ip.size() - size], size);
 
-  const std::optional<std::string> index = ask_for<rtmsg>(question.header, RTM_NEWROUTE, RTA_OIF);
-  if (!index) return std::nullopt;
+  const auto routes = ask_for<rtmsg>(question.header, RTM_NEWROUTE, RTA_OIF);
+  if (routes.empty()) return std::nullopt;
   int found = 0;
-  index->copy(reinterpret_cast<char*>(&found), sizeof found);
+  routes.front().second.copy(reinterpret_cast<char*>(&found), sizeof found);
   return found;
 }
 
@@ -75,17 +78,18 @@ bool has_route(const Address& address, int interface) {
   return ask(address, interface, interface != 0 ? RTM_F_FIB_MATCH : 0).has_value();
 }
 
-std::string queue_of(int interface) {
+std::vector<std::pair<int, std::string>> all_queues() {
   struct {
     nlmsghdr header{};
-    ifinfomsg link{};
+    tcmsg queue{};
   } question;
-  question.header = {
-      .nlmsg_len = sizeof question, .nlmsg_type = RTM_GETLINK, .nlmsg_flags = NLM_F_REQUEST};
-  question.link.ifi_index = interface;
-  const std::string name =
-      ask_for<ifinfomsg>(question.header, RTM_NEWLINK, IFLA_QDISC).value_or("");
-  return name.substr(0, name.find('\0'));
+  question.header = {.nlmsg_len = sizeof question,
+                     .nlmsg_type = RTM_GETQDISC,
+                     .nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP};
+  std::vector<std::pair<int, std::string>> all;
+  for (const auto& [queue, kind] : ask_for<tcmsg>(question.header, RTM_NEWQDISC, TCA_KIND))
+    all.emplace_back(queue.tcm_ifindex, kind.substr(0, kind.find('\0')));
+  return all;
 }
 
 }  // namespace lockstep::io

@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "core/base/address.h"
 
@@ -13,7 +14,7 @@ namespace lockstep::io {
 std::optional<int> interface_towards(const Address& address);
 /// Through the interface with that index, or any if it is 0.
 bool has_route(const Address& address, int interface);
-/// The kind of the interface's root queueing discipline, such as "fq_codel". Empty if it has gone.
-std::string queue_of(int interface);
+/// Every queueing discipline: its interface, and its kind, such as "fq_codel".
+std::vector<std::pair<int, std::string>> all_queues();
 
 }  // namespace lockstep::io
