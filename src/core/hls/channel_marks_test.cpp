@@ -47,5 +47,20 @@ TEST(ChannelMarks, ThePlaylistRunsOnAcrossAMarkedCutAndARestartedTwinAgrees) {
   }
 }
 
+TEST(ChannelMarks, TheTargetNeverFallsBelowASegmentThatIsListed) {
+  TestSource a;
+  TestSource b;
+  a.keyframe_every = 240;
+  ChannelOrigin origin;
+  for (int frame = 0; frame < 1000; ++frame) origin.add(a.next(), {{}, "a"});
+  for (int frame = 0; frame < 1201; ++frame) b.next();
+  for (int frame = 0; frame < 2400; ++frame) {
+    origin.add(b.next(), {UtcTime{1'800'000'020s}, "b"}, frame == 0 ? Step::kCut : Step::kGoOn);
+    for (const Segment& segment : origin.playlist().segments)
+      ASSERT_LE(segment.duration(), origin.playlist().target);
+  }
+  EXPECT_EQ(origin.playlist().target, 2s);
+}
+
 }  // namespace
 }  // namespace lockstep

@@ -57,6 +57,14 @@ Segment segment_of(const Frame& frame, const Marks& marks) {
           .part_length = marks.part_length};
 }
 
+/// A channel's next feed may have a lower target than segments that are still listed.
+std::chrono::seconds target_for(const Playlist& playlist, std::chrono::seconds wanted) {
+  const auto is_longer = [&](const Segment& one) { return one.duration() >= wanted + 500ms; };
+  return wanted > 0s && std::ranges::any_of(playlist.segments, is_longer)
+             ? std::max(playlist.target, wanted)
+             : wanted;
+}
+
 StreamTime start_of_part(const Marks& marks) {
   return marks.part_length * static_cast<StreamTime::rep>(marks.part());
 }
@@ -102,7 +110,7 @@ Packager::Step Packager::add(const Frame& frame) {
     segments.back().follows_restart = follows_restart;
     add_gaps(segments.back(), start_of_part(*marks));
   }
-  playlist_.target = std::chrono::seconds{marks->target_seconds};
+  playlist_.target = target_for(playlist_, std::chrono::seconds{marks->target_seconds});
   playlist_.trim();
   has_been_ready_ |= playlist_.ready();
   open_part(frame, *marks);
