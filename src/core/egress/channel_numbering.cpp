@@ -76,6 +76,7 @@ void ChannelNumbering::aim_at(Counts leads) {
 
 void ChannelNumbering::begin_turn(const Frame& frame, const Turn& turn, Switcher::Choice choice,
                                   const Twins& twins) {
+  running_on_.reset();
   if (!end_ && leads_.turn.is_part_of(turn)) return;
   // A turn can be over before twins have come together.
   const bool was_settled = wait_ <= 0s;
@@ -128,6 +129,13 @@ void ChannelNumbering::follow(const Word& word) {
 std::uint32_t ChannelNumbering::stamp_for(const Frame& frame, std::span<const Word> words) {
   const std::uint32_t by_date = stamp_of(frame.capture_utc);
   if (anchor_ && anchor_->timeline != frame.timeline) anchor_.reset();
+  // A step of the source's date must not show in the stamps.
+  const Duration offset = frame.capture_utc.time_since_epoch() - frame.capture.time_since_epoch();
+  if (!anchor_ && running_on_ && running_on_->timeline == frame.timeline &&
+      abs(offset - date_offset_) > kSameMoment)
+    anchor_ = running_on_;
+  date_offset_ = offset;
+  running_on_ = {frame.timeline, frame.number, by_date - frame.stamp};
   for (const Word& word : words) {
     if (!word.turn.is(turn_)) continue;
     if (!anchor_) anchor_ = {frame.timeline, frame.number + kNoticeOfAnchor, by_date - frame.stamp};

@@ -120,6 +120,10 @@ class ChannelNumbering {
   std::optional<Anchor> anchor_;
   /// The last frame's stamp, less that of its date.
   std::uint32_t ahead_of_date_ = 0;
+  /// Of the last frame in this turn: its date less its feed's time, and the anchor that would go on
+  /// from it.
+  Duration date_offset_{};
+  std::optional<Anchor> running_on_;
 };
 
 }  // namespace lockstep

@@ -41,6 +41,8 @@ void add_feed(Offers& all, const std::string& feed, Duration span, int group, Du
     ++frame.number;
     frame.first_datagram += datagrams_for(frame.bytes.size());
     frame.capture_utc += span;
+    frame.capture += span;
+    frame.stamp += std::chrono::floor<StreamTime>(span).count();
   }
   std::ranges::stable_sort(all, {}, [](const Offered& one) { return due_date(one.frame); });
 }
@@ -377,6 +379,19 @@ TEST(Switcher, ATurnHoldsWhenTheDateStepsALittleBack) {
     if (index > sound.cuts[0]) all[index].frame.capture_utc -= 1900ms;
     const bool passes = switcher.choose(all[index].feed, all[index].frame).passes();
     ASSERT_TRUE(index < sound.cuts[0] || passes == sound.whole.contains(index));
+  }
+}
+
+TEST(Switcher, AStepOfTheSourcesDateDoesNotShowInTheStamps) {
+  for (const Duration step : {-1900ms, 60ms, 4000ms}) {
+    Offers all;
+    add_feed(all, "a", 20ms, 50, 1200ms, 1);
+    Site steady({Turn{.feed = "a"}}, false);
+    steady.play(all);
+    for (Offered& one : std::span(all).subspan(500)) one.frame.capture_utc += step;
+    Site stepped({Turn{.feed = "a"}}, false);
+    stepped.play(all);
+    EXPECT_TRUE(stepped.whole == steady.whole);
   }
 }
 
