@@ -118,7 +118,7 @@ class Edge {
     const Switcher::Choice choice = switcher_.choose(feed, frame);
     if (!choice.passes()) return;
     since_joining_ = choice.joins_twins() ? 0 : since_joining_ + 1;
-    const Frame sent = numbering_.renumber(frame, switcher_.turn(), choice, true);
+    const Frame sent = numbering_.renumber(frame, switcher_.turn(), choice, {true}).value();
     given[index] = {static_cast<std::uint16_t>(sent.first_datagram),
                     numbering_.leads().may_differ_from_twin, since_joining_ < 2};
   }
