@@ -8,6 +8,17 @@
 #include "os/net/scheduling.h"
 
 namespace lockstep {
+namespace {
+
+std::map<std::string, Destinations*> destinations_in(const auto& feeds) {
+  std::map<std::string, Destinations*> all;
+  for (const auto& [name, ends] : feeds) {
+    if (ends->destinations) all[name] = &*ends->destinations;
+  }
+  return all;
+}
+
+}  // namespace
 
 FeedEnds::FeedEnds(const Config& config, HelperThreads& helpers, EventSink& log)
     : helpers_(helpers), log_(log) {
@@ -39,11 +50,7 @@ void FeedEnds::prepare(const Config& config) {
 
 void FeedEnds::add(const Config& config) {
   feeds_.merge(prepared_);
-  std::map<std::string, Destinations*> destinations;
-  for (const auto& [name, ends] : feeds_) {
-    if (ends->destinations) destinations[name] = &*ends->destinations;
-  }
-  move_receivers(config, channel_, destinations);
+  move_receivers(config, channel_, destinations_in(feeds_));
   const bool serves_channel =
       viewers_ && config.channel.exists && config.find_feed(kChannelName) == nullptr;
   channel_.set_outputs(config.channel.outputs, serves_channel ? &*viewers_ : nullptr,
