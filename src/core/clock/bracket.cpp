@@ -209,6 +209,9 @@ std::optional<Bracket::Reading> Bracket::read(LocalTime now, std::optional<NodeI
   if (!were_both_high && (clear_before == 2 || (clear_before == 1 && span >= kQueueRestsFor)))
     likely.push_back(gap);
   Reading reading{gap, gap, likely, /*is_at_rest=*/true};
+  const Duration near = kProofs[1].near;
+  reading.is_as_last_seen =
+      !after_move && gap.doubt <= near && most.is_calm(near) && least.is_calm(near);
   if (std::max(most.height, least.height) > Duration{}) {
     reading.fix = after_move.value_or(gap);
     read_as_last_seen(reading, were_both_high);
@@ -267,6 +270,7 @@ void Bracket::read_as_last_seen(Reading& reading, bool may_fix) const {
   if (may_fix && gap.doubt <= near && most.is_calm(near) && least.is_calm(near) &&
       std::min(most.returns(near), least.returns(near)) >= kLongerAfterQueue * needed) {
     reading.fix = {gap.offset, near};
+    reading.is_as_last_seen = true;
   }
 }
 

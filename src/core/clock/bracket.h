@@ -73,6 +73,8 @@ class Bracket {
     std::vector<Fix> likely;
     /// Neither direction has moved as a queue does, so the gap may be a route's.
     bool is_at_rest = false;
+    /// Both rest where running clocks last saw them, so `fix` is no judgement.
+    bool is_as_last_seen = false;
   };
 
   /// `bounds` are on this node's offset from feed time.

@@ -24,7 +24,6 @@ struct ClockStatus {
   /// The error that more measuring could remove, which decides the lock.
   Duration measurable_error{};
   /// With an allowance for unevenness. Assumes that paths are uneven independently of each other.
-  /// After a start behind a queue or on a longer route, it is all that this delay could hide.
   Duration estimated_error{};
   /// Holds however uneven the paths are.
   Duration guaranteed_error{};

@@ -7,8 +7,6 @@
 namespace lockstep {
 namespace {
 
-/// Half of the skew gate.
-constexpr Duration kUnlockBeyond = 8ms;
 /// Beyond this the skew promise is already broken, and slewing would only prolong that.
 constexpr Duration kLargestSlew = 12ms;
 /// In seconds a second.
@@ -168,10 +166,14 @@ void Estimate::unlock(std::string_view cause) {
 
 void Estimate::refute(LocalTime now) {
   doubt("this machine's oscillator has jumped, as when it is paused or moved");
-  if (now - std::exchange(refuted_at_, now) > kSteadyAfter) return;
+  if (now - std::exchange(refuted_at_, now) <= kSteadyAfter) hold_unsteady(now);
+}
+
+void Estimate::hold_unsteady(LocalTime now) {
+  doubt("this machine's oscillator runs fast or slow");
   if (now < std::exchange(steady_from_, now + kSteadyAfter)) return;
   events_.report({Severity::kError, "clock_unsteady",
-                  "this machine's oscillator keeps jumping or changing its rate, so nothing is "
+                  "this machine's oscillator keeps jumping, or runs fast or slow, so nothing is "
                   "played until it has been steady for 10 s; check the kernel's clock source"});
 }
 

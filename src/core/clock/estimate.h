@@ -16,6 +16,8 @@ namespace lockstep {
 
 /// A clock locks when its error is down to this. Two such clocks leave room in the skew gate.
 inline constexpr Duration kLockWithin = 6ms;
+/// It unlocks beyond half of the skew gate.
+inline constexpr Duration kUnlockBeyond = 8ms;
 /// The error of a mapping about which nothing is known.
 inline constexpr Duration kUnknownError = 10s;
 
@@ -51,6 +53,8 @@ class Estimate {
   void doubt(std::string_view cause);
   /// The oscillator has strayed from the mapping. One that does so again soon is not played by.
   void refute(LocalTime now);
+  /// Its rate is not the mapping's, so it is not played by until that has been right for a while.
+  void hold_unsteady(LocalTime now);
   void forget(std::string_view cause);
   /// Each move of the leading source's clock moves every frame, so it makes none on a mere guess.
   void set_leading(bool leading) { leads_ = leading; }

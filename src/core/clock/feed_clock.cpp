@@ -20,6 +20,7 @@ constexpr Duration kHoldoverAfter = 6s;
 constexpr Duration kRecalledFor = 20s;
 /// What the peers that a bracket rests on may be wrong by.
 constexpr Duration kErrorOfPeers = 1ms;
+constexpr Duration kErrorOfEvenRoute = 3ms;
 /// Of the time that a steady encoder's stamps give, if the neighbours' clocks allow it.
 constexpr Duration kErrorOfEncoder = 4ms;
 constexpr Duration kEncoderSteadyFor = 100ms;
@@ -63,6 +64,11 @@ void FeedClock::handle_message(LocalTime now, LocalTime arrived, const Peer& fro
   const auto finding = neighbours_.handle_probe(now, arrived, from, path, *probe);
   if (finding == Neighbours::Finding::kOwnClockIsWrong) {
     estimate_.refute(now);
+    begin_era(now);
+  }
+  // A leader's rate is feed time's.
+  if (finding == Neighbours::Finding::kOwnRateIsWrong && !solver_) {
+    estimate_.hold_unsteady(now);
     begin_era(now);
   }
   if (finding == Neighbours::Finding::kRouteChange) report_route_change(now, from);
@@ -192,7 +198,8 @@ void FeedClock::guess(LocalTime now, FeedTime reading) {
 }
 
 bool FeedClock::is_behind_queue(LocalTime now) const {
-  return !locked(now) && bracket_ && bracket_->fix.doubt > 2 * kLockWithin;
+  return !locked(now) &&
+         (has_refused_guess_ || (bracket_ && bracket_->fix.doubt > 2 * kLockWithin));
 }
 
 Duration FeedClock::estimated_error(LocalTime now) const { return error_without(now, 0ns); }
@@ -204,14 +211,32 @@ Duration FeedClock::error_among_edges(LocalTime now) const {
 Duration FeedClock::error_without(LocalTime now, Duration shared) const {
   const double uneven =
       squared(to_seconds(estimate_.known(now).unevenness)) - squared(to_seconds(shared));
-  const Duration measured =
-      from_seconds(std::sqrt(squared(to_seconds(estimate_.error(now))) + std::max(uneven, 0.0)));
-  return std::max(measured, error_of_guess(now));
+  return from_seconds(std::sqrt(squared(to_seconds(estimate_.error(now))) + std::max(uneven, 0.0)));
 }
 
-Duration FeedClock::error_of_guess(LocalTime now) const {
-  if (!possible_offsets_ || !has_mapping()) return {};
-  return abs(offset_for(now, to_feed(now)) - possible_offsets_->offset) + possible_offsets_->doubt;
+// A source needs none. Its encoder checks its time, and all sites would go dark while it waited.
+void FeedClock::gather_evidence(LocalTime now) {
+  evidence_ = locked(now) || role_ == Role::kSource ? std::nullopt : neighbours_.evidence(now);
+  has_refused_guess_ = has_refused_guess_ && evidence_;
+  if (!evidence_) return;
+  if (bracket_ && bracket_->is_as_last_seen) {
+    evidence_->as_last_seen = bracket_->fix.offset;
+  } else if (bracket_ && evidence_->suggests_route) {
+    bracket_->fix = {bracket_->gap.offset, kErrorOfEvenRoute};
+  }
+  // A date that a daemon is slewing passes through wrong times, and would bear one of them out.
+  const std::optional<DateReport> own = date_.report();
+  if (utc_offset_ && own && std::abs(own->date.rate) <= Measurement{}.drift)
+    evidence_->by_date = own->date.offset_at(now) - *utc_offset_;
+}
+
+void FeedClock::discount_guess(LocalTime now, Measurement& measured) {
+  if (locked(now)) return;
+  if (!solver_ && neighbours_.is_rate_in_doubt(now)) measured.error += kUnlockBeyond;
+  const Duration offset = measured.mapping.offset_at(now);
+  if (!evidence_ || evidence_->bears_out(offset)) return;
+  has_refused_guess_ = has_refused_guess_ || measured.error <= kLockWithin;
+  measured.error = std::max(measured.error, evidence_->could_hide(offset));
 }
 
 void FeedClock::peer_up(LocalTime now, const Peer& peer) {
@@ -241,6 +266,7 @@ void FeedClock::handle_solution(LocalTime now, const Solution& solution) {
   // New paths may hide a queue that the remembered ones show.
   if (bracket_ && !locked(now) && !solver_)
     measured.error = std::max(measured.error, bracket_->fix.doubt);
+  discount_guess(now, measured);
   if (estimate_.weigh_solution(now, measured)) {
     shared_error_ = std::clamp(solution.settled->shared_error, Duration{}, measured.unevenness);
     if (now >= solved_until_) solved_since_ = now;
@@ -308,7 +334,7 @@ void FeedClock::change_timeline(LocalTime now, TimelineId timeline) {
   own_.timeline = timeline;
   estimate_.forget("the source has started a new timeline");
   neighbours_.forget_feed_time();
-  own_.is_proven = false;
+  utc_offset_.reset();
   has_joined_running_set_ = false;
   solver_.reset();
   region_correction_.reset();
@@ -318,7 +344,6 @@ void FeedClock::change_timeline(LocalTime now, TimelineId timeline) {
 void FeedClock::begin_era(LocalTime now) {
   own_.era = static_cast<Era>(random_.next());
   own_.era_began = now;
-  own_.is_proven = false;
   neighbours_.forget_clocks(now);
   date_.forget();
   review(now);
@@ -331,7 +356,7 @@ void FeedClock::review(LocalTime now) {
   if (const auto sure = estimate_.last_sure(now))
     by_oscillator = {sure->mapping.offset, sure->error};
   bracket_ = neighbours_.bracket().read(now, own_.parent, by_oscillator);
-  possible_offsets_ = own_.is_proven ? std::nullopt : neighbours_.possible_offsets();
+  gather_evidence(now);
   check_recalled(now);
   consult_neighbours(now);
   report_holdover(now);
@@ -372,6 +397,7 @@ void FeedClock::consult_neighbours(LocalTime now) {
   }
   const bool has_clear_direction = bracket_ && bracket_->fix.doubt < bracket_->gap.doubt;
   if (!locked(now) && !has_clear_direction && neighbours_.is_route_disputed(now)) return;
+  discount_guess(now, measured);
   // Only paths that a solution has calibrated state an unevenness apart from their error.
   if (estimate_.weigh(now, measured, "its neighbours") && measured.unevenness > Duration{})
     has_joined_running_set_ = true;
@@ -398,6 +424,9 @@ void FeedClock::report_wait(LocalTime now) {
   says_why_it_waits_at_ = kNever;
   const std::string_view cause =
       neighbours_.votes(now).empty() ? "no peer answers"
+      : has_refused_guess_
+          ? "this host's line is slower than it was, and nothing shows in which direction; let the "
+            "line be idle for a moment, or keep this host's date and the source's right by NTP"
       : is_behind_queue(now) ? "this host's line has a queue, and no direction has proved clear"
                              : "its paths have too much jitter, or their delays keep changing";
   const Duration error = estimate_.error(now);
@@ -413,6 +442,7 @@ void FeedClock::publish(LocalTime now) {
   // The feed can fill a direction that would be clear, and in jitter every probe waits behind it.
   const bool feed_may_hide_time =
       is_behind_queue(now) || (own_.parent && neighbours_.has_heavy_jitter(*own_.parent));
+  own_.is_locked = locked(now);
   own_.needs_idle_line = role_ == Role::kEdge && !locked(now) && !own_.is_sure() &&
                          (own_.needs_idle_line || feed_may_hide_time);
   ensure(has_mapping() || !locked(now), "only a clock with a mapping is locked");
@@ -420,9 +450,7 @@ void FeedClock::publish(LocalTime now) {
   const bool is_solved = now >= solved_since_ + kUnheardAfter && now < solved_until_;
   has_joined_running_set_ = has_joined_running_set_ || is_solved;
   own_.standing = has_joined_running_set_ ? ClockStanding::kRunning : ClockStanding::kStarting;
-  // Paths are calibrated only between solved clocks, so that no guess goes into their memory.
-  own_.is_proven |= is_solved && own_.is_sure() && error_of_guess(now) <= kLockWithin;
-  if (is_solved && own_.is_sure() && own_.is_proven) own_.standing = ClockStanding::kSolved;
+  if (is_solved && own_.is_sure()) own_.standing = ClockStanding::kSolved;
 }
 
 void FeedClock::choose_peers(LocalTime now) {

@@ -97,6 +97,8 @@ class FeedClock {
   void handle_from_source(LocalTime now, ByteView message);
   /// The host's date at `now`; called a few times a second.
   void handle_date(LocalTime now, UtcTime date);
+  /// The source's date less feed time, from its newest beacon.
+  void handle_utc_offset(Duration offset) { utc_offset_ = offset; }
 
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const;
@@ -106,9 +108,9 @@ class FeedClock {
   void handle_solution(LocalTime now, const Solution& solution);
   void handle_verdict(DateVerdict verdict);
   void change_timeline(LocalTime now, TimelineId timeline);
-  /// A node that starts behind a queue or on a longer route locks by a guess at how that delay
-  /// divides. This is the most that the guess can be wrong by.
-  [[nodiscard]] Duration error_of_guess(LocalTime now) const;
+  void gather_evidence(LocalTime now);
+  /// Gives a measurement that nothing bears out the whole error that it may have.
+  void discount_guess(LocalTime now, Measurement& measured);
   [[nodiscard]] Duration error_without(LocalTime now, Duration shared) const;
   void begin_era(LocalTime now);
   void review(LocalTime now);
@@ -138,7 +140,10 @@ class FeedClock {
   PeerChoice choice_;
   Estimate estimate_;
   std::optional<Bracket::Reading> bracket_;
-  std::optional<Bracket::Fix> possible_offsets_;
+  /// Only while the clock is not locked.
+  std::optional<Evidence> evidence_;
+  /// The source's date, less feed time.
+  std::optional<Duration> utc_offset_;
   std::optional<SavedClock> recalled_;
   /// The mapping that allows() has been asked about, since it last changed.
   std::optional<Line> offered_;
@@ -156,6 +161,8 @@ class FeedClock {
   LocalTime holdover_from_ = kNever;
   bool has_joined_running_set_ = false;
   bool holdover_ = false;
+  /// But for the lack of evidence, it would have locked.
+  bool has_refused_guess_ = false;
   bool paths_disagree_ = false;
   std::optional<Duration> region_correction_;
   DateVerdict verdict_ = DateVerdict::kUnused;

@@ -517,7 +517,7 @@ TEST_P(FeedClockTest, RememberedQueuesAtRestAreNeverTakenForARoute) {
   }
 }
 
-TEST_P(FeedClockTest, AnEdgeThatLocksByAGuessStatesAllThatTheGuessCouldHide) {
+TEST_P(FeedClockTest, NoEdgeLocksByAGuessAndEachLocksOnceItsLineIsClear) {
   // While it is down, queues come to rest both ways, or its route grows beside an upload.
   const auto fault_at = [this](int world, Random& dice) {
     const Duration inward = from_ms(dice.between(10, 200));
@@ -529,9 +529,9 @@ TEST_P(FeedClockTest, AnEdgeThatLocksByAGuessStatesAllThatTheGuessCouldHide) {
     };
   };
   Random dice(GetParam());
-  double worst_ms = 0;
-  for (int world = 0; world < 4; ++world) {
+  for (int world = 0; world < 12; ++world) {
     start({.edges_per_region = 2, .unevenness = 0});
+    if (world % 3 > 0) cluster->sites.at("edge-1-1").date_error = from_ms(dice.between(250, 2000));
     // The second reboot must not inherit the first one's guess.
     fault_at(world, dice);
     for (int boot = 0; boot < 2; ++boot) {
@@ -540,17 +540,50 @@ TEST_P(FeedClockTest, AnEdgeThatLocksByAGuessStatesAllThatTheGuessCouldHide) {
         cluster->run(250ms);
         if (!host("edge-1-1").locked()) continue;
         const double error_ms = std::abs(ms_between("edge-1-1", "edge-1-0"));
-        worst_ms = std::max(worst_ms, error_ms);
+        ASSERT_LT(error_ms, kGateMs / 2) << "world " << world << ", boot " << boot;
         ASSERT_GE(to_ms(host("edge-1-1").status().estimated_error) + 1, error_ms)
             << "world " << world << ", boot " << boot << ", step " << step;
       }
     }
     delay_line("edge-1-1", 0ms, 0ms);
-    cluster->run(20s);
+    EXPECT_TRUE(locks_within("edge-1-1", 1500ms)) << "world " << world;
+    EXPECT_LT(cluster->run(20s), kGateMs / 2) << "world " << world;
     EXPECT_LT(host("edge-1-1").status().estimated_error, 8ms) << "world " << world;
     EXPECT_NEAR(ms_between("edge-1-1", "edge-1-0"), 0, 3) << "world " << world;
   }
-  EXPECT_GT(worst_ms, kGateMs);
+}
+
+TEST_P(FeedClockTest, ARouteThatGoodClocksHaveMeasuredNeedsNoDate) {
+  for (const Duration since : {3s, 40s}) {
+    start({.edges_per_region = 2, .unevenness = 0, .dates_agree = false});
+    delay_line("edge-1-1", 30ms, 70ms);
+    cluster->run(since);
+    restart("edge-1-1");
+    EXPECT_TRUE(locks_within("edge-1-1", since > 3s ? 2s : 6s)) << to_seconds(since);
+    EXPECT_LT(cluster->run(30s), 4);
+  }
+}
+
+TEST_P(FeedClockTest, NoEdgeThatStartsOnAFaultyOscillatorPlaysOutsideTheGate) {
+  Random dice(GetParam());
+  for (int world = 0; world < 24; ++world) {
+    const double drift = std::pow(10, dice.between(-3.3, -1)) * (world % 2 == 0 ? 1 : -1);
+    SCOPED_TRACE(testing::Message() << "world " << world << ", drift " << drift);
+    const bool is_new = world % 4 < 2;
+    cluster = std::make_unique<ClockCluster>(
+        Layout{.edges_per_region = 2, .unevenness = 0, .seed = dice.next()});
+    const std::string name = world % 3 == 0 ? "edge-0-1" : "edge-1-1";
+    if (is_new) cluster->kill(name);
+    cluster->run(is_new && world % 8 < 4 ? 0s : 20s);
+    restart(name);
+    host(name).set_drift(drift);
+    EXPECT_LT(cluster->run(40s), kGateMs);
+    EXPECT_TRUE(host(name).locked() || host(name).count_events("clock_unsteady") > 0);
+    EXPECT_TRUE(host(name).locked() || std::abs(drift) > 1000e-6);
+    host(name).set_drift(0);
+    EXPECT_LT(cluster->run(40s), kGateMs);
+    EXPECT_TRUE(cluster->all_locked());
+  }
 }
 
 TEST_P(FeedClockTest, ARunningEdgeStatesNoMoreErrorForAQueueOrALongerRoute) {

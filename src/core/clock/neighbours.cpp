@@ -115,7 +115,10 @@ Finding Neighbours::handle_probe(LocalTime now, LocalTime arrived, const Peer& f
   PeerClock& clock = neighbour->clock;
   // Before the era is compared, so that a restarted peer is measured afresh at once.
   const bool was_hungry = clock.hungry();
-  if (std::exchange(neighbour->era, probe.era) != probe.era) clock.forget_clock();
+  if (std::exchange(neighbour->era, probe.era) != probe.era) {
+    clock.forget_clock();
+    neighbour->rate = {};
+  }
   neighbour->may_have_restarted = false;
   neighbour->role = from.role();
   neighbour->last_used = now;
@@ -153,7 +156,12 @@ Finding Neighbours::measure(LocalTime now, LocalTime arrived, const Peer& from, 
   std::optional<Duration> expected;
   if (is_peer_sure && own_.is_sure())
     expected = own_.known->mapping.offset_at(arrived) - reading->offset;
-  const bool is_rerouted = clock.add(exchange, expected);
+  // A guess would spoil the path's floors, which may yet show the time. But all sites would be dark
+  // while a source waited for that.
+  const bool may_guess =
+      !clock.bias() || (from.role() == Role::kSource && !is_peer_sure) ||
+      (links_.credentials().certificate.role == Role::kSource && !own_.is_sure());
+  const bool is_rerouted = clock.add(exchange, expected, may_guess);
 
   const LocalTime before = std::exchange(neighbour.last_exchange, arrived);
   watch_own_line(before, path, neighbour, clock.met_queue(exchange));
@@ -170,6 +178,9 @@ Finding Neighbours::measure(LocalTime now, LocalTime arrived, const Peer& from, 
     note_bounds(path.peer, clock, exchange, reading->offset);
   }
   neighbour.quick_probes = 0;
+  neighbour.rate.add(exchange, (own_.known ? own_.known->mapping.rate : 0) -
+                                   (reading != nullptr ? reading->rate : 0));
+  if (is_own_rate_wrong(now, from, neighbour.rate.straying(now))) return Finding::kOwnRateIsWrong;
   if (is_rerouted) return Finding::kRouteChange;
   if (!expected) return Finding::kNothing;
   const Duration error = own_.known->error + from_seconds(reading->error);
@@ -195,7 +206,30 @@ void Neighbours::note_bounds(NodeId peer, const PeerClock& clock, const Exchange
     bracket.add(exchange.arrived, peer, bounds);
   };
   add(bracket_, clock.bounds_from(exchange));
-  if (!own_.is_proven) add(widest_, clock.widest_bounds_from(exchange));
+  if (own_.is_locked) {
+    widest_ = {};
+    return;
+  }
+  // The floors of a route that has since got shorter bound nothing.
+  const Bounds widest = clock.widest_bounds_from(exchange);
+  if (widest.least.offset <= widest.most.offset + kLockWithin) add(widest_, widest);
+}
+
+std::optional<Evidence> Neighbours::evidence(LocalTime now) const {
+  size_t remembered = 0;
+  size_t tracking = 0;
+  size_t suspecting = 0;
+  for (const auto& [path, neighbour] : neighbours_) {
+    const PeerClock& clock = neighbour.clock;
+    if (!clock.bias() || now - neighbour.last_exchange > kUnheardAfter) continue;
+    ++remembered;
+    if (clock.is_tracking() && !clock.has_guessed_route()) ++tracking;
+    if (clock.suspects_route()) ++suspecting;
+  }
+  const std::optional<Bracket::Fix> possible = widest_.gap();
+  if (!possible || 2 * tracking >= remembered) return std::nullopt;
+  // Of many paths, a few take a queue for a route by chance.
+  return Evidence{.possible = *possible, .suggests_route = 2 * suspecting >= remembered};
 }
 
 // A node's first path is measured before it asks for the feed, and is presumed clear. Any other has
@@ -230,11 +264,30 @@ Finding Neighbours::hear_verdict(LocalTime now, const Peer& peer, Verdict verdic
   std::erase_if(objectors_,
                 [now](const auto& entry) { return now - entry.second > kUnheardAfter; });
   objectors_[peer.id] = now;
+  return objectors_.size() >= objectors_needed(paths.size(), peer) ? Finding::kOwnClockIsWrong
+                                                                   : Finding::kNothing;
+}
+
+size_t Neighbours::objectors_needed(size_t paths, const Peer& peer) const {
   // With one link there is no telling whose clock it was, and the one nearer the source prevails.
   const bool outranked = peer.role() < links_.credentials().certificate.role;
-  const size_t needed =
-      std::clamp<size_t>((paths.size() / 2) + 1, outranked ? 1 : 2, kPeersToShowJump);
-  return objectors_.size() >= needed ? Finding::kOwnClockIsWrong : Finding::kNothing;
+  return std::clamp<size_t>((paths / 2) + 1, outranked ? 1 : 2, kPeersToShowJump);
+}
+
+bool Neighbours::is_own_rate_wrong(LocalTime now, const Peer& peer, int direction) const {
+  if (direction == 0) return false;
+  const std::vector<const Entry*> paths = best_paths(now, kUnheardAfter);
+  const auto objectors = static_cast<size_t>(std::ranges::count_if(
+      paths, [&](const Entry* entry) { return entry->second.rate.straying(now) == direction; }));
+  // A few of a relay's many edges may have faulty oscillators of their own.
+  return objectors >= std::max(objectors_needed(paths.size(), peer), paths.size() / 3);
+}
+
+bool Neighbours::is_rate_in_doubt(LocalTime now) const {
+  const std::vector<const Entry*> paths = best_paths(now, kUnheardAfter);
+  const auto moved = std::ranges::count_if(
+      paths, [now](const Entry* entry) { return entry->second.rate.has_just_moved(now); });
+  return 3 * moved > std::ssize(paths);
 }
 
 void Neighbours::question(LocalTime now) {
@@ -256,6 +309,7 @@ void Neighbours::forget_clocks(LocalTime now) {
   forget_feed_time();
   for (auto& [path, neighbour] : neighbours_) {
     neighbour.clock.forget_clock();
+    neighbour.rate = {};
     neighbour.unanswered.reset();
     hasten(now, neighbour);
   }

@@ -9,7 +9,9 @@
 #include <map>
 
 #include "core/base/random.h"
+#include "core/clock/evidence.h"
 #include "core/clock/peer_clock.h"
+#include "core/clock/rate_watch.h"
 #include "core/clock/votes.h"
 
 namespace lockstep {
@@ -24,9 +26,7 @@ struct OwnClock {
   std::optional<NodeId> parent;
   /// It takes no feed, so that its probes have the line to themselves.
   bool needs_idle_line = false;
-  /// In this era, packets have shown the time with no guess about a queue or a route. From then on
-  /// the oscillator tells a new delay from an offset.
-  bool is_proven = false;
+  bool is_locked = false;
 
   [[nodiscard]] bool is_sure() const { return known && known->error <= kLockWithin; }
   [[nodiscard]] bool keeps_timeline_of(const std::optional<ClockProbe::Reading>& reading) const;
@@ -37,7 +37,7 @@ using KnowsRight = std::function<bool(LocalTime, NodeId)>;
 
 class Neighbours {
  public:
-  enum class Finding : std::uint8_t { kNothing, kRouteChange, kOwnClockIsWrong };
+  enum class Finding : std::uint8_t { kNothing, kRouteChange, kOwnClockIsWrong, kOwnRateIsWrong };
   struct Census {
     size_t servers = 0;
     size_t edges = 0;
@@ -67,8 +67,10 @@ class Neighbours {
   [[nodiscard]] std::vector<Vote> votes(LocalTime now) const;
   [[nodiscard]] Bracket& bracket() { return bracket_; }
   /// Where this node's offset may lie, whatever queues and routes have done since its peers last
-  /// knew it. Nothing if they remember no path. Kept only until the clock is proven.
-  [[nodiscard]] std::optional<Bracket::Fix> possible_offsets() const { return widest_.gap(); }
+  /// knew it. Nothing if they remember no path, or most paths have the time without a guess.
+  [[nodiscard]] std::optional<Evidence> evidence(LocalTime now) const;
+  /// Whether so many offsets have just moved that this node's oscillator may be faulty.
+  [[nodiscard]] bool is_rate_in_doubt(LocalTime now) const;
   [[nodiscard]] bool has_heavy_jitter(NodeId peer) const;
   [[nodiscard]] bool do_most_have_heavy_jitter(LocalTime now) const;
   /// Whether some paths have taken a rise for a route, while most still see a queue in it. They
@@ -106,6 +108,7 @@ class Neighbours {
     /// Some exchange is known to have met no queue on this node's own line.
     bool seen_clear = false;
     PeerClock clock;
+    RateWatch rate;
   };
   /// What the paths with known floors show of one of this node's lines. A new path cannot see a
   /// queue that was there before it, as when an edge catches up on a thin downlink.
@@ -127,6 +130,9 @@ class Neighbours {
                    Duration peers_offset);
   void watch_own_line(LocalTime before, Path path, Neighbour& neighbour, bool met_queue);
   Finding hear_verdict(LocalTime now, const Peer& peer, PeerClock::Verdict verdict);
+  /// How many of `paths` peers must object to this node's clock, if the last of them is `peer`.
+  [[nodiscard]] size_t objectors_needed(size_t paths, const Peer& peer) const;
+  [[nodiscard]] bool is_own_rate_wrong(LocalTime now, const Peer& peer, int direction) const;
   /// Asks every chosen neighbour for an exchange now, since an oscillator may have jumped.
   void check_all(LocalTime now);
   void probe_if_due(LocalTime now, Path path, Neighbour& neighbour);
@@ -149,6 +155,7 @@ class Neighbours {
   std::map<Path, Neighbour> neighbours_;
   std::array<OwnLine, kMaxLines> lines_;
   Bracket bracket_;
+  /// By the least delays ever seen.
   Bracket widest_;
   /// Paths to edges that are being probed only because those chose this node.
   size_t guests_ = 0;

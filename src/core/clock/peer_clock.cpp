@@ -49,7 +49,7 @@ double round_trip_of(std::span<const Exchange> exchanges) {
 
 }  // namespace
 
-bool PeerClock::add(const Exchange& exchange, std::optional<Duration> expected) {
+bool PeerClock::add(const Exchange& exchange, std::optional<Duration> expected, bool may_guess) {
   // In so long a silence, an oscillator may have changed its rate and strayed past any floor.
   if (exchange.arrived - last_exchange_ > kRouteAfter) forget_clock();
   last_exchange_ = exchange.arrived;
@@ -64,7 +64,7 @@ bool PeerClock::add(const Exchange& exchange, std::optional<Duration> expected) 
   }
   if (!filter_) filter_.emplace(Line{exchange.arrived, (exchange.outward - exchange.back) / 2});
   route_.add(exchange);
-  const bool is_rerouted = find_route(expected);
+  const bool is_rerouted = find_route(expected, may_guess);
 
   if (state_ == State::kSearching) {
     while (batch_.size() == kMostSearched ||
@@ -89,7 +89,8 @@ bool PeerClock::add(const Exchange& exchange, std::optional<Duration> expected) 
   return is_rerouted || (path_.detour && !had_detour);
 }
 
-bool PeerClock::find_route(std::optional<Duration> expected) {
+bool PeerClock::find_route(std::optional<Duration> expected, bool may_guess) {
+  suspects_route_ = false;
   if (!has_floors_ || batch_.empty() || state_ == State::kChecking) return false;
   // A line that runs is in no hurry, and a queue that was there before is likely to be there still.
   const double rise = least_of(batch_).sum() - floors().sum();
@@ -109,14 +110,17 @@ bool PeerClock::find_route(std::optional<Duration> expected) {
   const bool may_hide_queue = route->jitter > std::max(kShortestQueue, rise * kSwingOfQueue) &&
                               (route->jitter < 2 * path_.jitter || !stands_still);
   // Only a clock can say how queues divide between the directions.
-  if ((remembers_queue || may_hide_queue) && !is_tracking() && !expected) return false;
+  const bool is_guess = !is_tracking() && !expected;
+  if (is_guess && (remembers_queue || may_hide_queue)) return false;
+  suspects_route_ = is_guess && !may_guess;
+  if (suspects_route_) return false;
 
   // What the line's offset lacks.
   const Delays risen = route->floors - floors();
   double error = is_tracking() ? 0 : (risen.outward - risen.back) / 2;
   if (expected && !is_tracking()) error = lack_of_line(*expected);
   path_.detour = {route->floors.outward - error, route->floors.back + error};
-  has_guessed_route_ = !is_tracking() && !expected;
+  has_guessed_route_ = is_guess;
   path_.jitter = route->jitter;
   path_.was_busy = is_busy_;
   path_.queues = {};
@@ -375,7 +379,7 @@ void PeerClock::forget_clock() {
   trend_.reset();
   route_ = {};
   queue_ = {};
-  has_tracked_ = has_guessed_route_ = false;
+  has_tracked_ = has_guessed_route_ = suspects_route_ = false;
   last_clear_ = kLongAgo;
   unsettled_ = 0;
   calm_batches_ = 0;

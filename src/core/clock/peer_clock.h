@@ -10,8 +10,8 @@
 //   one on its floor                  that one gives the time, however long the other's queue is
 //   both calm, and as far above       the route is longer, and both still give the time
 //   both calm at other heights        the oscillator says what the new route's floors are
-//   steady for long, in any jitter    a new route; with no time to go by, it is taken to be even,
-//                                     unless a queue at rest is remembered
+//   steady for long, in any jitter    a new route; a source with no time to go by takes it to be
+//                                     even, unless a queue at rest is remembered
 //   otherwise                         the oscillator runs on alone
 //
 // A round trip does not depend on either clock, so the floors' sum is known exactly, and is what
@@ -35,8 +35,9 @@ class PeerClock {
   enum class Verdict : std::uint8_t { kOpen, kAgrees, kDoubts, kJumpOrStep, kContradicts };
 
   /// `expected` is the peer's offset by the two nodes' mappings, if both are locked. It tells a
-  /// search where the queue is. Returns whether the route has changed.
-  bool add(const Exchange& exchange, std::optional<Duration> expected);
+  /// search where the queue is. Without it, a longer route is taken up only if it `may_guess` how
+  /// that divides. Returns whether the route has changed.
+  bool add(const Exchange& exchange, std::optional<Duration> expected, bool may_guess = true);
   /// What the exchange that was last added says of `expected`, which is good to within `error`.
   [[nodiscard]] Verdict judge(const Exchange& exchange, Duration expected, Duration error) const;
   /// One of the two oscillators has started a new era. What is known of the path stays.
@@ -65,6 +66,8 @@ class PeerClock {
   [[nodiscard]] bool is_tracking() const { return state_ != State::kSearching; }
   /// Whether it has taken a rise for an even route, with no clock to say how that divides.
   [[nodiscard]] bool has_guessed_route() const { return has_guessed_route_; }
+  /// Whether it would have, but may not guess.
+  [[nodiscard]] bool suspects_route() const { return suspects_route_; }
   /// Whether a packet arrived before it was sent. Only a jump does that.
   [[nodiscard]] bool is_impossible(LocalTime sent_by_peer, LocalTime arrived) const;
   /// Both are nothing until a solution has shown how uneven this path is.
@@ -108,7 +111,7 @@ class PeerClock {
   };
 
   /// Takes up a route on which neither direction meets the floors. Returns whether it has.
-  bool find_route(std::optional<Duration> expected);
+  bool find_route(std::optional<Duration> expected, bool may_guess);
   /// What the line's offset lacks, if the two nodes' mappings are right.
   [[nodiscard]] double lack_of_line(Duration expected) const;
   void search(std::optional<Duration> expected);
@@ -170,6 +173,7 @@ class PeerClock {
   /// In this era of both oscillators.
   bool has_tracked_ = false;
   bool has_guessed_route_ = false;
+  bool suspects_route_ = false;
   bool is_vouched_ = false;
   bool is_inherited_ = false;
   /// The round trip has stayed at this level since then.

@@ -110,6 +110,8 @@ struct Layout {
   double shared_unevenness = 0;
   double loss = 0.05;
   bool trusted_clocks = false;
+  /// Every host knows the source's date, and has the same but for its `date_error`.
+  bool dates_agree = true;
   /// Each machine has been up for a time drawn from up to this.
   Duration longest_uptime = 1'000'000s;
   std::uint64_t seed = 1;
@@ -241,6 +243,11 @@ inline LocalTime ClockHost::advance(LocalTime now) {
     next_tending_ = now + 100ms;
     site.date_error += from_seconds(site.date_drift / 10);
     clock.handle_date(local(), kTestDate + now.time_since_epoch() + site.date_error);
+    if (const auto source = cluster.hosts.find("source");
+        cluster.layout.dates_agree && source != cluster.hosts.end() && source->second->locked()) {
+      clock.handle_utc_offset((kTestDate + now.time_since_epoch()).time_since_epoch() -
+                              source->second->feed_time().time_since_epoch());
+    }
     tend_tree();
   }
   clock.advance(local());

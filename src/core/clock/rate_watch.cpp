@@ -1,0 +1,56 @@
+#include "core/clock/rate_watch.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lockstep {
+namespace {
+
+/// In seconds.
+constexpr double kSmallestMove = 1.5e-3;
+/// The paths' filters follow a rate that is wrong by less.
+constexpr double kFollowedRate = 500e-6;
+constexpr Duration kMovesAgainWithin = 2s;
+/// A rate that could take a clock out of the gate before the next probes moves it again this soon.
+constexpr Duration kGrossRateShows = 250ms;
+
+}  // namespace
+
+void RateWatch::add(const Exchange& exchange, double rate) {
+  const LocalTime now = exchange.arrived;
+  const double round_trip = exchange.round_trip();
+  const auto count = static_cast<double>(++exchanges_);
+  // A quicker exchange shows that all before it had waited longer than was thought.
+  const double fall = exchanges_ > 1 ? std::max(quickest_ - round_trip, 0.0) : 0;
+  quickest_ = std::min(quickest_, round_trip);
+  mean_round_trip_ += (round_trip - mean_round_trip_) / count;
+  // The quickest of a few has waited too.
+  const double unseen = (mean_round_trip_ - quickest_) / std::sqrt(count);
+
+  const double span = exchanges_ > 1 ? to_seconds(now - at_) : 0;
+  at_ = now;
+  least_ += (span * (rate - kFollowedRate)) - (fall / 2);
+  most_ += (span * (rate + kFollowedRate)) + (fall / 2);
+  const double least = (quickest_ / 2) - to_seconds(exchange.back);
+  const double most = to_seconds(exchange.outward) - (quickest_ / 2);
+  if (std::max(least - most_, least_ - most) <= kSmallestMove + unseen) {
+    least_ = std::max(least_, least);
+    most_ = std::min(most_, most);
+    return;
+  }
+  const int direction = least > most_ ? 1 : -1;
+  const bool goes_on =
+      std::exchange(direction_, direction) == direction && now < moved_at_ + kMovesAgainWithin;
+  moved_again_at_ = goes_on ? now : kLongAgo;
+  moved_at_ = now;
+  least_ = least;
+  most_ = most;
+}
+
+bool RateWatch::has_just_moved(LocalTime now) const { return now < moved_at_ + kGrossRateShows; }
+
+int RateWatch::straying(LocalTime now) const {
+  return now < moved_again_at_ + kMovesAgainWithin ? direction_ : 0;
+}
+
+}  // namespace lockstep
