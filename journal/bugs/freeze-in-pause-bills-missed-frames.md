@@ -22,3 +22,7 @@ With the whole rig stopped for about 30 ms every 0.7 s, four runs of four failed
 frames as it joined, eight seconds before the cut. The wall told that truly, and the test counted it as a second report of the cut. Over four seeds the edges logged
 729 lines of `not received in time` while starting with the release, and 703 with main, so it was a new draw and no regression. The test now leaves out a stall
 of under a second at one edge in the first five seconds, and counts every other error.
+
+## Viewers
+
+An independent check of connectors found the same cause a second way: the false stall made HLS answer 503 in a dropout, which ended ffmpeg (`stall-in-dropout-ends-hls-players`).

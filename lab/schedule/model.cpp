@@ -170,7 +170,13 @@ void Site::put_on(const std::string& feed, const std::string& match, bool is_new
 
 void Site::obey_switch(const std::string& feed) {
   switch_ = {now_, feed};
-  if (!showings_.contains({on_, feed}) || turns_.back().feed != feed) blackout_ = *switch_;
+  if (on_.empty() && showings_.contains({left_, feed})) {
+    blackout_ = blackout_before_leaving_;
+    left_.clear();
+  } else if (!showings_.contains({on_, feed}) || turns_.back().feed != feed) {
+    if (!on_.empty()) std::tie(left_, blackout_before_leaving_) = std::tie(on_, blackout_);
+    blackout_ = *switch_;
+  }
   if (has_right(feed, now_)) {
     put_on(feed, "", true);
   } else {
@@ -197,6 +203,7 @@ bool Site::keep_switch() {
 
 void Site::follow_matches() {
   switch_.reset();
+  left_.clear();
   std::vector<Showing> claims = this->claims();
   if (std::ranges::count(claims, on_, &Showing::first) > 0) {
     std::erase_if(claims, [this](const Showing& one) {

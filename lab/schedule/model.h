@@ -101,6 +101,9 @@ class Site {
 
   std::optional<Turn> switch_;
   Turn blackout_{.at = -kEndless};
+  /// The match that the switch took off the channel. A switch back to it undoes that blackout.
+  std::string left_;
+  Turn blackout_before_leaving_;
   std::string on_;
   std::vector<Turn> turns_;
   /// For each turn, the match that it ends with. Without one it ends with the right to its feed.

@@ -29,6 +29,31 @@ TEST(WrongDate, AGrantThatWasDatedAheadHoldsOnceTheDateIsCorrected) {
     ASSERT_EQ(channel.follow(decisions, "oslo", date), nullptr);
 }
 
+TEST(WaitingMatch, ItFollowsOnlyIfTheChannelWasSwitchedBackFromTheStudio) {
+  constexpr UtcTime kNoon{1'800'000'000s};
+  const std::vector<std::string> feeds{"a", "b", "studio"};
+  const std::vector<ChannelOffer> offers{{"early", kNoon, "a", {kNoon, kNoon + 2h}},
+                                         {"late", kNoon + 10min, "b", {kNoon + 10min, kNoon + 3h}},
+                                         {.feed = "a", .period = {kNoon - 5s, kNoon + 2h}},
+                                         {.feed = "studio"}};
+  std::vector<Turn> switches{{kNoon + 45min, "studio"}};
+  EXPECT_EQ(Schedule(offers, switches, feeds).turns().back().feed, "studio");
+  switches.push_back({kNoon + 1h, "a"});
+  EXPECT_EQ(Schedule(offers, switches, feeds).turns().back().feed, "b");
+}
+
+TEST(FirstFeed, ATimedRightThatEndsAtTheKickOffBreaksOffThere) {
+  constexpr UtcTime kNoon{1'800'000'000s};
+  Rights table{.feeds = {"a", "studio"},
+               .hosts = {{.name = "oslo", .feeds = {"a", "studio"}}},
+               .matches = {{"semi", {"a"}, {kNoon, kNoon + 2h}}}};
+  table.match_grants = {{"semi", {"oslo"}}};
+  table.grant("studio", "oslo", {.until = kNoon});
+  const auto turns =
+      schedule_of(Decisions(Position{}, facts_of(table)), "oslo", table.feeds, "studio");
+  EXPECT_TRUE(turns.at(0).breaks_off_before(turns.at(1)));
+}
+
 TEST(AddedTwin, ItTakesOnThePastOfItsSite) {
   constexpr UtcTime kNoon{1'800'000'000s};
   Rights table{.feeds = {"a", "b"},

@@ -50,12 +50,21 @@ Schedule::Schedule(std::span<const ChannelOffer> offers, std::span<const Turn> s
 }
 
 void Schedule::obey(const Turn& order, Live live) {
-  const auto is_on_already = [&](const ChannelOffer& offer) {
-    return offer.is_match() && offer.match == standing_.match && offer.feed == order.feed;
+  const auto names = [&](const std::string& match) {
+    return nullptr != first_of(live, [&](const ChannelOffer& offer) {
+             return offer.is_match() && offer.match == match && offer.feed == order.feed;
+           });
   };
   // A switch to the match that is on only joins twins, so the matches that wait go on waiting.
+  // They also do after a switch back to that match, as from the studio at half-time.
   const bool stays = was_on(order.feed, order.at);
-  if (!stays || first_of(live, is_on_already) == nullptr) standing_.blackout = order;
+  if (standing_.match.empty() && standing_.interrupted && names(standing_.interrupted->first)) {
+    standing_.blackout = standing_.interrupted->second;
+    standing_.interrupted.reset();
+  } else if (!stays || !names(standing_.match)) {
+    if (!standing_.match.empty()) standing_.interrupted = {standing_.match, standing_.blackout};
+    standing_.blackout = order;
+  }
   standing_.held = order;
   const ChannelOffer* right = right_to(live, order.feed);
   // A blackout holds even if its feed has been withdrawn since it was booked.
@@ -84,6 +93,7 @@ bool Schedule::hold(const Turn& order, UtcTime now, Live live) {
 void Schedule::review(UtcTime now, Live live) {
   if (standing_.held && hold(*standing_.held, now, live)) return;
   standing_.held.reset();
+  standing_.interrupted.reset();
   const auto is_on = [&](const ChannelOffer& offer) {
     return may_air(offer) && offer.match == standing_.match;
   };
@@ -124,6 +134,7 @@ std::vector<Turn> schedule_of(const Decisions& decisions, std::string_view edge,
   for (const Period& right : decisions.rights().periods(node_id(edge), first_feed)) {
     if (turns.empty() || right.from <= turns.front().at) first.until = end_of(right);
   }
+  first.is_withdrawn = ends_by_timed_right(decisions, edge, first_feed, first.until);
   const bool runs_into_match = !turns.empty() && turns.front().feed == first_feed &&
                                (switches.empty() || switches.front().at != turns.front().at);
   if (runs_into_match) {

@@ -19,6 +19,8 @@ class Schedule {
     Turn blackout{.at = UtcTime::min()};
     /// The match that has the channel, if any.
     std::string match;
+    /// The match that the held switch took off the channel, and `blackout` as it was before.
+    std::optional<std::pair<std::string, Turn>> interrupted;
 
     bool operator==(const Standing&) const = default;
   };

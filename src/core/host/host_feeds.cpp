@@ -228,7 +228,7 @@ void Host::State::tick(LocalTime now) {
       const Beacon& beacon = feed->node.signed_epoch()->beacon.body;
       const std::optional<UtcTime> date = feed->node.signed_date(now);
       if (dates_.offer(now, feed_id(name), beacon.time, *date)) latest = std::max(latest, date);
-      control_.note_latency(name, beacon.latency);
+      control_.note_latency(name, feed->latency.update(now, beacon.latency));
     }
     if (is_listed(name)) feed->wanted_at = now;
     if (role() == Role::kSource) {

@@ -7,6 +7,7 @@
 #include "core/host/feed_dates.h"
 #include "core/host/feed_view.h"
 #include "core/host/host.h"
+#include "core/host/latency_in_hand.h"
 #include "core/node/node.h"
 
 namespace lockstep {
@@ -47,6 +48,7 @@ class OpenFeed final : NodeHost {
   Downlinks::Taker taker;
   /// When an edge last asked for it, here or at a relay that looks to this one.
   LocalTime wanted_at = kLongAgo;
+  LatencyInHand latency;
   /// By a source, which answers a relay only once that holds all revocations and rights.
   bool has_been_answered = false;
   /// At a source: when it last had no input, or was starting, while the operator had the feed off

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <sys/xattr.h>
 
+#include <map>
+
 #include "core/base/frame.h"
 #include "core/ts/packet.h"
 #include "os/net/file_descriptor.h"
@@ -14,14 +16,16 @@ namespace {
 constexpr const char* kNoteName = "user.lockstep.last-write";
 constexpr off_t kPacketBytes = ts::kPacketBytes;
 constexpr off_t kPageBytes = 4096;
+/// Sound that goes on for longer after a picture is in frames of its own.
+constexpr ts::Ticks kLongestFrame = ts::kTicksPerSecond;
 
 struct Note {
   std::int64_t begins = 0;
   std::int64_t ends = 0;
 };
 
-/// Where the last picture begins, or without one the last whole packet ends. `size` if the file's
-/// end is no transport stream.
+/// Where the last picture begins, or where the last whole packet ends if the last frame has none.
+/// `size` if the file's end is no transport stream.
 off_t start_of_last_picture(int file, off_t size) {
   const FileDescriptor readable(
       open(("/proc/self/fd/" + std::to_string(file)).c_str(), O_RDONLY | O_CLOEXEC));
@@ -30,10 +34,15 @@ off_t start_of_last_picture(int file, off_t size) {
   if (pread(readable.get(), tail.data(), tail.size(), from) != std::ssize(tail)) return size;
   const off_t whole = std::ssize(tail) / kPacketBytes * kPacketBytes;
   if (whole < std::ssize(tail) && tail[whole] != ts::kSyncByte) return size;
+  std::map<ts::Pid, ts::Ticks> last_stamps;
   for (off_t at = whole - kPacketBytes; at >= 0; at -= kPacketBytes) {
     if (tail[at] != ts::kSyncByte) return size;
-    const auto start = ts::pes_start(ts::Packet(ByteView(tail).subspan(at)));
+    const ts::Packet packet(ByteView(tail).subspan(at));
+    const auto start = ts::pes_start(packet);
     if (start && start->is_video()) return from + at;
+    if (!start || !start->pts) continue;
+    const ts::Ticks last = last_stamps.try_emplace(packet.pid(), *start->pts).first->second;
+    if (ts::ticks_between(*start->pts, last) > kLongestFrame) break;
   }
   return whole > 0 ? from + whole : size;
 }

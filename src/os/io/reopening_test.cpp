@@ -352,6 +352,18 @@ TEST(Recording, FindsACutThatFallsOnTheGridOfPackets) {
   EXPECT_TRUE(after_restart(path, frames[1]) == joined({frames[1], frames[1]}));
 }
 
+TEST(Recording, KeepsTheSoundSinceAPictureThatIsLongPast) {
+  const TestFolder folder;
+  const std::vector<Bytes> pictures = some_frames(2);
+  const Bytes sound =
+      joined(ts::TestStream({.video_pid = ts::kNullPid, .pcr_pid = ts::TestStream::kAudioPid})
+                 .frames(600));
+  const Bytes whole = joined({pictures[0], sound});
+  const std::string path = folder / "radio.ts";
+  save_file(path, joined({whole, {sound.begin(), sound.begin() + 100}}));
+  EXPECT_TRUE(after_restart(path, pictures[1]) == joined({whole, pictures[1]}));
+}
+
 TEST(Recording, NeverShortensAFileOfAnotherKind) {
   const TestFolder folder;
   const Bytes notes(1000, 'x');
