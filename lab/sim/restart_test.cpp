@@ -151,7 +151,8 @@ constexpr bool kJudgesRates = true;
 constexpr double kNoFigureMs = 2001;
 
 /// How long each of five edges took to play again, in each world.
-std::vector<double> restarts_behind_an_upload(const std::string& how, size_t worlds) {
+std::vector<double> restarts_behind_an_upload(const std::string& how, size_t worlds,
+                                              const std::string& right_dates = "false") {
   const std::string faults =
       "fault=[{at_s=0, do='throttle', node='*-twin-1', mbps=8, queue_ms=300}, "
       "{at_s=1, do='download', node='*-twin-1', rtt_ms=30, upload=true, for_s=60}, "
@@ -159,8 +160,9 @@ std::vector<double> restarts_behind_an_upload(const std::string& how, size_t wor
       how + "', node='*-twin-1', for_s=3, scatter_s=1}]";
   std::vector<Report> reports(kJudgesRates ? worlds : 1);
   Crew(4).for_each(reports.size(), [&](size_t index) {
-    reports[index] = run("twins.toml", {"region.*.edges=2", "feed.mbps=2", "seconds=17", faults,
-                                        "seed=" + std::to_string(index + 1)});
+    reports[index] = run(
+        "twins.toml", {"region.*.edges=2", "feed.mbps=2", "seconds=17", faults,
+                       "clocks.right_dates=" + right_dates, "seed=" + std::to_string(index + 1)});
   });
   std::vector<double> recoveries_ms;
   for (const Report& report : reports) {
@@ -183,8 +185,26 @@ TEST(Restart, AnEdgeIsBackInTimeBehindAnUpload) {
   EXPECT_GE(count_in_time(restarts_behind_an_upload("drain", 8)), kJudgesRates ? 38 : 0);
 }
 
-TEST(Restart, AnEdgeThatRebootsBehindAnUploadIsNearlyAlwaysBackInTime) {
-  EXPECT_GE(count_in_time(restarts_behind_an_upload("kill", 40)), kJudgesRates ? 169 : 0);
+TEST(Restart, AnEdgeThatRebootsBehindAnUploadIsNearlyAlwaysBackInTimeIfItsDateIsRight) {
+  EXPECT_GE(count_in_time(restarts_behind_an_upload("kill", 40, "true")), kJudgesRates ? 169 : 0);
+}
+
+TEST(Restart, AnEdgeThatRebootsBehindAnUploadOnALongerRoutePlaysOnlyOnceItKnowsTheTime) {
+  const std::string faults =
+      "fault=[{at_s=0, do='throttle', node='*-twin-1', mbps=8, queue_ms=300}, "
+      "{at_s=1, do='download', node='*-twin-1', rtt_ms=30, upload=true, for_s=19}, "
+      "{at_s=9, do='kill', node='*-twin-1', for_s=3}, "
+      "{at_s=10, do='reroute', node='*', peer='*-twin-1', add_ms=40, for_s=10}]";
+  for (size_t seed = 1; seed <= seeds_to_run(3); ++seed) {
+    const Report report = run("twins.toml", {"region.*.edges=2", "feed.mbps=2", "seconds=26",
+                                             faults, "seed=" + std::to_string(seed)});
+    for (const Breach& breach : report.breaches)
+      EXPECT_THAT(breach.kind, testing::AnyOf("slow_recovery", "missed")) << to_text(report);
+    ASSERT_EQ(report.outages.size(), 5);
+    // The line is clear 8 s after the boot.
+    for (const OutageReport& outage : report.outages)
+      EXPECT_LT(outage.recovery_ms.value(), 10'000) << to_text(report);
+  }
 }
 
 TEST(Restart, AnEdgeTrustsItsSavedClockOnlyIfTheDateBearsItOut) {

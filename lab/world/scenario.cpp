@@ -177,7 +177,8 @@ Line read_lines(Section& section, std::string_view key, Attachment attachment) {
 ClockSpec read_clocks(Section section) {
   const ClockSpec clocks{.offset_ms = section.range("offset_ms", kOffsetMs),
                          .drift_ppm = section.range("drift_ppm", kPpm),
-                         .wander_ppm = section.number("wander_ppm", {0, 100}, 0)};
+                         .wander_ppm = section.number("wander_ppm", {0, 100}, 0),
+                         .right_dates = section.flag("right_dates")};
   section.finish();
   return clocks;
 }

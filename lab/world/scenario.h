@@ -111,6 +111,7 @@ struct ClockSpec {
   Range drift_ppm;
   /// The standard deviation of an oscillator's change of rate over an hour.
   double wander_ppm = 0;
+  bool right_dates = false;
 };
 
 /// How a host is attached to the network.

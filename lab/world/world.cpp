@@ -228,7 +228,7 @@ Fault World::aim(Fault fault, const std::function<std::uint64_t(NodeIndex)>& rec
 }
 
 ClockDraw World::clock(NodeIndex node, std::uint32_t boot) const {
-  ClockDraw clock{.disciplined = nodes_[node].trusted_clock};
+  ClockDraw clock{.disciplined = nodes_[node].trusted_clock || scenario_.clocks.right_dates};
   if (node == 0 && boot == 0) return clock;
   Random draws = random("clock", node, boot);
   clock.oscillator_offset = from_ms(scenario_.clocks.offset_ms.draw(draws));

@@ -20,6 +20,8 @@ struct Evidence {
   bool suggests_route = false;
   /// Both directions rest at the delays that two good clocks last measured.
   std::optional<Duration> as_last_seen;
+  /// If the oscillator has run on steadily since the node was last locked.
+  std::optional<Duration> by_oscillator;
   /// If this host's date and the source's are both right.
   std::optional<Duration> by_date;
 
@@ -32,7 +34,8 @@ struct Evidence {
     const auto agrees = [offset](std::optional<Duration> other) {
       return other && abs(*other - offset) <= kLockWithin;
     };
-    return could_hide(offset) <= kUnlockBeyond || agrees(as_last_seen) || agrees(by_date);
+    return could_hide(offset) <= kUnlockBeyond || agrees(as_last_seen) || agrees(by_oscillator) ||
+           agrees(by_date);
   }
 };
 

@@ -112,6 +112,7 @@ void FeedClock::check_recalled(LocalTime now) {
   if (!recalled_ || !own_.timeline) return;
   if (!can_use_recalled(now)) return recalled_.reset();
   const Measurement& saved = recalled_->known;
+  last_locked_ = saved.mapping;
   const auto agrees = [&](const Bracket::Fix& fix) {
     return abs(fix.offset - saved.mapping.offset_at(now)) <= fix.doubt + kLockWithin;
   };
@@ -224,6 +225,7 @@ void FeedClock::gather_evidence(LocalTime now) {
   } else if (bracket_ && evidence_->suggests_route) {
     bracket_->fix = {bracket_->gap.offset, kErrorOfEvenRoute};
   }
+  if (last_locked_) evidence_->by_oscillator = last_locked_->offset_at(now);
   // A date that a daemon is slewing passes through wrong times, and would bear one of them out.
   const std::optional<DateReport> own = date_.report();
   if (utc_offset_ && own && std::abs(own->date.rate) <= Measurement{}.drift)
@@ -335,6 +337,7 @@ void FeedClock::change_timeline(LocalTime now, TimelineId timeline) {
   estimate_.forget("the source has started a new timeline");
   neighbours_.forget_feed_time();
   utc_offset_.reset();
+  last_locked_.reset();
   has_joined_running_set_ = false;
   solver_.reset();
   region_correction_.reset();
@@ -344,6 +347,7 @@ void FeedClock::change_timeline(LocalTime now, TimelineId timeline) {
 void FeedClock::begin_era(LocalTime now) {
   own_.era = static_cast<Era>(random_.next());
   own_.era_began = now;
+  last_locked_.reset();
   neighbours_.forget_clocks(now);
   date_.forget();
   review(now);
@@ -443,6 +447,7 @@ void FeedClock::publish(LocalTime now) {
   const bool feed_may_hide_time =
       is_behind_queue(now) || (own_.parent && neighbours_.has_heavy_jitter(*own_.parent));
   own_.is_locked = locked(now);
+  if (own_.is_locked) last_locked_ = own_.known->mapping;
   own_.needs_idle_line = role_ == Role::kEdge && !locked(now) && !own_.is_sure() &&
                          (own_.needs_idle_line || feed_may_hide_time);
   ensure(has_mapping() || !locked(now), "only a clock with a mapping is locked");

@@ -145,6 +145,8 @@ class FeedClock {
   /// The source's date, less feed time.
   std::optional<Duration> utc_offset_;
   std::optional<SavedClock> recalled_;
+  /// The mapping when it was last locked, in this era or in the process before.
+  std::optional<Line> last_locked_;
   /// The mapping that allows() has been asked about, since it last changed.
   std::optional<Line> offered_;
   std::optional<TimelineId> founded_;

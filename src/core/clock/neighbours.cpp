@@ -178,8 +178,11 @@ Finding Neighbours::measure(LocalTime now, LocalTime arrived, const Peer& from, 
     note_bounds(path.peer, clock, exchange, reading->offset);
   }
   neighbour.quick_probes = 0;
-  neighbour.rate.add(exchange, (own_.known ? own_.known->mapping.rate : 0) -
-                                   (reading != nullptr ? reading->rate : 0));
+  const double rate =
+      (own_.known ? own_.known->mapping.rate : 0) - (reading != nullptr ? reading->rate : 0);
+  // A gross rate also bends the round trip of a probe that the peer has held for long.
+  if (held < kQuickProbeEvery / 4 || !clock.hungry())
+    neighbour.rate.add(exchange, rate, clock.met_queue(exchange));
   if (is_own_rate_wrong(now, from, neighbour.rate.straying(now))) return Finding::kOwnRateIsWrong;
   if (is_rerouted) return Finding::kRouteChange;
   if (!expected) return Finding::kNothing;

@@ -8,6 +8,11 @@ namespace {
 
 /// In seconds.
 constexpr double kSmallestMove = 1.5e-3;
+/// Where exchanges wait longer, even the quickest may hide a delay that can change its direction.
+constexpr double kLongestWait = 10e-3;
+constexpr size_t kMostAveraged = 32;
+/// One queue may fill while the other drains, but they do not keep step for long.
+constexpr int kMovesBehindQueue = 4;
 /// The paths' filters follow a rate that is wrong by less.
 constexpr double kFollowedRate = 500e-6;
 constexpr Duration kMovesAgainWithin = 2s;
@@ -16,14 +21,20 @@ constexpr Duration kGrossRateShows = 250ms;
 
 }  // namespace
 
-void RateWatch::add(const Exchange& exchange, double rate) {
+void RateWatch::add(const Exchange& exchange, double rate, bool met_queue) {
   const LocalTime now = exchange.arrived;
   const double round_trip = exchange.round_trip();
-  const auto count = static_cast<double>(++exchanges_);
+  const auto count = static_cast<double>(std::min(++exchanges_, kMostAveraged));
   // A quicker exchange shows that all before it had waited longer than was thought.
   const double fall = exchanges_ > 1 ? std::max(quickest_ - round_trip, 0.0) : 0;
   quickest_ = std::min(quickest_, round_trip);
   mean_round_trip_ += (round_trip - mean_round_trip_) / count;
+  if (mean_round_trip_ - quickest_ > kLongestWait) {
+    least_ = -INFINITY;
+    most_ = INFINITY;
+    at_ = now;
+    return;
+  }
   // The quickest of a few has waited too.
   const double unseen = (mean_round_trip_ - quickest_) / std::sqrt(count);
 
@@ -39,9 +50,9 @@ void RateWatch::add(const Exchange& exchange, double rate) {
     return;
   }
   const int direction = least > most_ ? 1 : -1;
-  const bool goes_on =
-      std::exchange(direction_, direction) == direction && now < moved_at_ + kMovesAgainWithin;
-  moved_again_at_ = goes_on ? now : kLongAgo;
+  if (std::exchange(direction_, direction) != direction || now >= moved_at_ + kMovesAgainWithin)
+    moves_ = 0;
+  strayed_at_ = ++moves_ >= (met_queue ? kMovesBehindQueue : 2) ? now : kLongAgo;
   moved_at_ = now;
   least_ = least;
   most_ = most;
@@ -50,7 +61,7 @@ void RateWatch::add(const Exchange& exchange, double rate) {
 bool RateWatch::has_just_moved(LocalTime now) const { return now < moved_at_ + kGrossRateShows; }
 
 int RateWatch::straying(LocalTime now) const {
-  return now < moved_again_at_ + kMovesAgainWithin ? direction_ : 0;
+  return now < strayed_at_ + kMovesAgainWithin ? direction_ : 0;
 }
 
 }  // namespace lockstep

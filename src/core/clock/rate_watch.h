@@ -3,7 +3,7 @@
 // Notices two oscillators that part faster than their nodes believe.
 //
 // A round trip does not depend on either clock, and an exchange misleads by at most half of what it
-// took more than the quickest. So this needs no line, no floors and no lock, all of which a faulty
+// took more than the quickest. So this needs no line and no lock, both of which a faulty
 // oscillator spoils. A new route can move the offset once, but only a rate moves it on and on.
 
 #include "core/clock/exchange.h"
@@ -13,7 +13,7 @@ namespace lockstep {
 class RateWatch {
  public:
   /// `rate` is what the peer's oscillator is believed to gain on this one.
-  void add(const Exchange& exchange, double rate);
+  void add(const Exchange& exchange, double rate, bool met_queue);
   /// 1 if the peer's has lately gained more than that, -1 if less, and otherwise 0.
   [[nodiscard]] int straying(LocalTime now) const;
   /// Whether that may be about to show.
@@ -30,8 +30,10 @@ class RateWatch {
   LocalTime at_ = kLongAgo;
 
   int direction_ = 0;
+  /// In a row, in that direction.
+  int moves_ = 0;
   LocalTime moved_at_ = kLongAgo;
-  LocalTime moved_again_at_ = kLongAgo;
+  LocalTime strayed_at_ = kLongAgo;
 };
 
 }  // namespace lockstep

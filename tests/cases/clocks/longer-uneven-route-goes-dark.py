@@ -1,6 +1,6 @@
 #!/usr/bin/python3 -B
 """At 10 s three sites move to a spare line, such as a mobile one: 30 ms longer each way, with 0 to 20 ms of jitter. It has no limit on
-its rate, no queue and no loss. Two of the edges run on, and the third restarts at that moment.
+its rate, no queue and no loss. Two of the edges run on, and the third reboots at that moment, with a right date.
 
 Right outcome: all three play on. From 40 s to 84 s each plays 95% of the frames that a fourth edge plays.
 Control: the three sites are on that line from the start."""
@@ -14,7 +14,7 @@ LONGER_MS, JITTER_MS, MOVE_AT, JUDGED_FROM, END = 30, 20, 10, 40, 84
 
 def check(control):
     with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys((*MOVED, "calm"), "eu"), feeds={"a": 1},
-                    lossy=False) as rig:
+                    lossy=False, right_dates=["restarted"]) as rig:
         spare_line = SpareLine(rig, MOVED, LONGER_MS, JITTER_MS)
         if control:
             spare_line.stay_on(rig.now() + 0.01)

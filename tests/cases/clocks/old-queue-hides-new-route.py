@@ -1,6 +1,6 @@
 #!/usr/bin/python3 -B
 """Two sites have 4 Mbps lines, and from 10 s each sends a TCP upload. At 16 s their power fails, which also ends the uploads. At 19 s the hosts
-are back, on spare lines that are 20 ms longer each way, with no queue, no loss and no other traffic. No route grew before they went down.
+are back with right dates, on spare lines that are 20 ms longer each way, with no queue, no loss and no other traffic. No route grew before they went down.
 
 Right outcome: each plays again within 30 s, and within 16.7 ms of a third site. The new route is even.
 Control: the same, with no upload before the power fails."""
@@ -15,7 +15,7 @@ DOWN_AT, BACK_AT, END = 16, 19, 65
 
 def check(control):
     with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges=dict.fromkeys((*SITES, "calm"), "eu"),
-                    bystanders={"office": "eu"}, feeds={"a": 0.2}, lossy=False) as rig:
+                    bystanders={"office": "eu"}, feeds={"a": 0.2}, lossy=False, right_dates=SITES) as rig:
         for edge in SITES:
             rig.throttle(edge, 4, 100)
         rig.start(seconds=END)

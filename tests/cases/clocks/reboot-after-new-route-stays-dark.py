@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""An edge's route grows by 20 ms each way. A second later an upload fills its line, and two seconds after that the host reboots.
+"""An edge's route grows by 20 ms each way. A second later an upload fills its line, and two seconds after that the host reboots, with a right date.
 The upload ends at 24 s, and from then on the line is idle. No path loses packets.
 
 Right outcome: the edge waits until the queue ends, and then at most about 20 s (docs/clocks.md). Control: there is no upload."""
@@ -11,7 +11,7 @@ LONGER_MS, QUEUE_ENDS, END = 20, 24, 52
 
 def check(control):
     with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"e1": "eu", "e2": "eu"}, feeds={"a": 1}, lossy=False,
-                    bystanders={"far": "eu"}) as rig:
+                    bystanders={"far": "eu"}, right_dates=["e1"]) as rig:
         rig.start(seconds=END)
         rig.throttle("e1", 10, 80)
         rig.wait_until(13)

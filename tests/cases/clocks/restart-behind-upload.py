@@ -1,6 +1,6 @@
 #!/usr/bin/python3 -B
 """Three edges have 20 Mbps lines, with queues of 300, 100 and 50 ms, and a TCP upload fills each line. All three reboot
-ten times, so each must find the time again through a standing queue. A fourth edge has a clear line and stays up.
+ten times with right dates, so each must find the time again through a standing queue. A fourth edge has a clear line and stays up.
 
 Right outcome: each edge plays again within 2 s of its start, and no frame leaves two edges more than 16.7 ms apart.
 Control: the same lines and reboots, with no uploads."""
@@ -16,7 +16,7 @@ BACK_WITHIN_S, MOST_SKEW_MS = 2, 16.7
 
 def check(control):
     with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"eeu": "eu", "e300": "eu", "e100": "as", "e50": "as"},
-                    bystanders={"office-eu": "eu", "office-as": "as"}, feeds={"a": 8}, lossy=True) as rig:
+                    bystanders={"office-eu": "eu", "office-as": "as"}, feeds={"a": 8}, lossy=True, right_dates=list(QUEUE_MS)) as rig:
         rig.start(SECONDS)
         rig.wait_until(10)
         for edge, queue_ms in QUEUE_MS.items():

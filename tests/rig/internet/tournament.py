@@ -46,7 +46,8 @@ class Tournament(contextlib.ExitStack):
     `feeds` maps names to Mbps, and `keys` adds to hosts' tables in the plan. A bystander runs no
     node; it is the far end of an upload. With `lossy`, paths between regions lose 3 to 7%, with
     bursts, and those inside a region 1 to 2%. Every host but the first source has a drifting clock,
-    and every host but the sources a wrong date. With `second_leg_lag_s`, an RTP input has two legs.
+    and every host but the sources and `right_dates` a wrong date. With `second_leg_lag_s`, an RTP
+    input has two legs.
     """
 
     def __init__(
@@ -61,8 +62,10 @@ class Tournament(contextlib.ExitStack):
         latency_s: float = LATENCY_S,
         round_trips_ms: dict[tuple[str, str], tuple[int, int]] | None = None,
         second_leg_lag_s: float | None = None,
+        right_dates: Sequence[str] = (),
     ) -> None:
         super().__init__()
+        self._right_dates = {*sources, *right_dates}
         self.sources, self.relays, self.edges = list(sources), list(relays), list(edges)
         self.nodes = self.sources + self.relays + self.edges
         self.regions = sources | relays | edges | (bystanders or {})
@@ -229,7 +232,7 @@ class Tournament(contextlib.ExitStack):
         if node not in self.clocks:
             self.clocks[node] = WrongClock(self.dir / f"{node}.clock", native.build("clock"))
         offset_ns = int(offset_ms * 1e6)
-        date_offset_ns = 0 if node in self.sources else offset_ns
+        date_offset_ns = 0 if node in self._right_dates else offset_ns
         self.clocks[node].boot(true_oscillator_ns() + offset_ns, drift_ppm, date_offset_ns, uptime_s)
         self.start_process(node)
 
