@@ -25,7 +25,7 @@ An edge with a wrong date that reboots behind an upload is dark until the upload
 With right dates, the 200 reboots behind an upload meet the test's old limits. A process that restarts on the same boot loses nothing.
 A source still locks by a guess, with its encoder as a check: all sites follow it alike, and all would be dark while it waited.
 
-One test and five scripts demanded that an edge with a random date plays by a guess. No sound rule can give that, so those edges now have right dates and the same limits. The new
+One test and six scripts demanded that an edge with a random date plays by a guess. No sound rule can give that, so those edges now have right dates and the same limits. The new
 tests cover wrong dates, and right dates with a wrong guess.
 
 ## Wrong turns

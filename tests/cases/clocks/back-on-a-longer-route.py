@@ -1,6 +1,6 @@
 #!/usr/bin/python3 -B
 """Two sites lose their line at 12 s and come back on a spare one, which is 15 ms longer each way, with no queue and no loss.
-One edge has restarted meanwhile, and is back at 14 s. The other kept running, and is back at 35 s.
+One edge has rebooted meanwhile, and is back at 14 s with a right date. The other kept running, and is back at 35 s.
 
 Right outcome: each plays again within 2 s of being back; this check allows 5 s. It is then in step with a third edge.
 Control: they come back on lines as long as before."""
@@ -12,7 +12,7 @@ LONGER_MS, END = 15, 68
 
 def check(control):
     with Tournament(sources={"s1": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"restarted": "eu", "cut": "eu", "calm": "eu"},
-                    feeds={"a": 1}, lossy=False) as rig:
+                    feeds={"a": 1}, lossy=False, right_dates=["restarted"]) as rig:
         rig.start(seconds=END)
         rig.wait_until(12)
         rig.world.kill("restarted")
