@@ -126,6 +126,10 @@ struct Bracket::End {
     const Duration width = offset + least.offset;
     return {offset - (width / 2), abs(width) / 2};
   }
+  [[nodiscard]] bool rests_beside(const End& least) const {
+    const Duration near = kProofs[1].near;
+    return gap_to(least).doubt <= near && is_calm(near) && least.is_calm(near);
+  }
   /// Both ways were high, as on a route that had just grown, so this one may rest where it was. Not
   /// if the round trip or the oscillator leaves no room for that.
   [[nodiscard]] bool may_be_as_high(const End& other, Duration near) const {
@@ -209,9 +213,7 @@ std::optional<Bracket::Reading> Bracket::read(LocalTime now, std::optional<NodeI
   if (!were_both_high && (clear_before == 2 || (clear_before == 1 && span >= kQueueRestsFor)))
     likely.push_back(gap);
   Reading reading{gap, gap, likely, /*is_at_rest=*/true};
-  const Duration near = kProofs[1].near;
-  reading.is_as_last_seen =
-      !after_move && gap.doubt <= near && most.is_calm(near) && least.is_calm(near);
+  reading.is_as_last_seen = most.rests_beside(least);
   if (std::max(most.height, least.height) > Duration{}) {
     reading.fix = after_move.value_or(gap);
     read_as_last_seen(reading, were_both_high);

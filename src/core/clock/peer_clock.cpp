@@ -90,7 +90,6 @@ bool PeerClock::add(const Exchange& exchange, std::optional<Duration> expected, 
 }
 
 bool PeerClock::find_route(std::optional<Duration> expected, bool may_guess) {
-  suspects_route_ = false;
   if (!has_floors_ || batch_.empty() || state_ == State::kChecking) return false;
   // A line that runs is in no hurry, and a queue that was there before is likely to be there still.
   const double rise = least_of(batch_).sum() - floors().sum();
@@ -186,6 +185,7 @@ bool PeerClock::carry_over(double lack) {
 void PeerClock::start_tracking() {
   state_ = State::kTracking;
   has_floors_ = has_tracked_ = true;
+  suspects_route_ = false;
   batch_.clear();
 }
 

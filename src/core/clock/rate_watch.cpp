@@ -28,15 +28,16 @@ void RateWatch::add(const Exchange& exchange, double rate, bool met_queue) {
   // A quicker exchange shows that all before it had waited longer than was thought.
   const double fall = exchanges_ > 1 ? std::max(quickest_ - round_trip, 0.0) : 0;
   quickest_ = std::min(quickest_, round_trip);
-  mean_round_trip_ += (round_trip - mean_round_trip_) / count;
-  if (mean_round_trip_ - quickest_ > kLongestWait) {
+  // A few exchanges that met a stall of either host must not blind it.
+  mean_wait_ += (std::min(round_trip - quickest_ + fall, 2 * kLongestWait) - mean_wait_) / count;
+  if (mean_wait_ > kLongestWait) {
     least_ = -INFINITY;
     most_ = INFINITY;
     at_ = now;
     return;
   }
   // The quickest of a few has waited too.
-  const double unseen = (mean_round_trip_ - quickest_) / std::sqrt(count);
+  const double unseen = mean_wait_ / std::sqrt(count);
 
   const double span = exchanges_ > 1 ? to_seconds(now - at_) : 0;
   at_ = now;

@@ -22,7 +22,7 @@ class RateWatch {
  private:
   // In seconds.
   double quickest_ = INFINITY;
-  double mean_round_trip_ = 0;
+  double mean_wait_ = 0;
   size_t exchanges_ = 0;
   /// Where the offset lies at `at_`, by the exchanges since it last moved.
   double least_ = -INFINITY;
