@@ -6,6 +6,8 @@ Found by an independent check of connectors.
 
 **Cause.** A timed right lacks its last frames, so neither twin could tell that it had given out the last. Matches allowed for that, but a channel's first feed and a switch's feed did not.
 
-**Fix.** Those turns are marked as breaking off too. The false alarm is gone. The twins still leap alike, over the time in which the site had no right.
+**Fix.** Twins compare their numbers, as for [a switch from a dead feed](switch-from-dead-feed-alarms-twins.md).
 
-**Tests.** `FirstFeed.ATimedRightThatEndsAtTheKickOffBreaksOffThere`. The script also forbids the leap.
+**What failed.** Marking those turns as breaking off, as a match's are, ended the false alarm. But both twins still leapt by 120, so we took it back.
+
+**Tests.** That entry's, and the script.

@@ -42,18 +42,6 @@ TEST(WaitingMatch, ItFollowsOnlyIfTheChannelWasSwitchedBackFromTheStudio) {
   EXPECT_EQ(Schedule(offers, switches, feeds).turns().back().feed, "b");
 }
 
-TEST(FirstFeed, ATimedRightThatEndsAtTheKickOffBreaksOffThere) {
-  constexpr UtcTime kNoon{1'800'000'000s};
-  Rights table{.feeds = {"a", "studio"},
-               .hosts = {{.name = "oslo", .feeds = {"a", "studio"}}},
-               .matches = {{"semi", {"a"}, {kNoon, kNoon + 2h}}}};
-  table.match_grants = {{"semi", {"oslo"}}};
-  table.grant("studio", "oslo", {.until = kNoon});
-  const auto turns =
-      schedule_of(Decisions(Position{}, facts_of(table)), "oslo", table.feeds, "studio");
-  EXPECT_TRUE(turns.at(0).breaks_off_before(turns.at(1)));
-}
-
 TEST(AddedTwin, ItTakesOnThePastOfItsSite) {
   constexpr UtcTime kNoon{1'800'000'000s};
   Rights table{.feeds = {"a", "b"},

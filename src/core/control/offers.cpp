@@ -65,15 +65,6 @@ UtcTime start_after(const PastFact& past, const ChannelOffer& offer) {
 
 }  // namespace
 
-bool ends_by_timed_right(const Decisions& decisions, std::string_view edge, const std::string& feed,
-                         UtcTime end) {
-  return Period{.until = end}.has_end() &&
-         std::ranges::none_of(decisions.matches_on(feed), [&](const Rights::Match* match) {
-           return match->period.until == end &&
-                  decisions.rights().has_match(node_id(edge), match->name);
-         });
-}
-
 std::vector<ChannelOffer> offers_by_table(const Decisions& decisions, std::string_view edge,
                                           std::span<const std::string> feeds,
                                           std::span<const Turn> switches) {
@@ -85,11 +76,7 @@ std::vector<ChannelOffer> offers_by_table(const Decisions& decisions, std::strin
     const Spans drawn = add_matches(decisions, node_id(edge), feed,
                                     std::ranges::count(feeds, feed) > 0 ? offers : not_taken);
     if (std::ranges::count(switches, feed, &Turn::feed) == 0) continue;
-    for (const auto& [from, to] : drawn) {
-      offers.push_back({.feed = feed,
-                        .period = {from, to},
-                        .is_withdrawn = ends_by_timed_right(decisions, edge, feed, to)});
-    }
+    for (const auto& [from, to] : drawn) offers.push_back({.feed = feed, .period = {from, to}});
   }
   return offers;
 }

@@ -53,9 +53,4 @@ std::vector<ChannelOffer> offers_by_table(const Decisions& decisions, std::strin
 std::vector<ChannelOffer> offers_after(const PastFact& past, std::span<const ChannelOffer> by_table,
                                        std::span<const Turn> switches);
 
-/// Whether the edge's right to the feed, which lasts until `end`, lacks the last frames before
-/// that.
-bool ends_by_timed_right(const Decisions& decisions, std::string_view edge, const std::string& feed,
-                         UtcTime end);
-
 }  // namespace lockstep

@@ -134,7 +134,6 @@ std::vector<Turn> schedule_of(const Decisions& decisions, std::string_view edge,
   for (const Period& right : decisions.rights().periods(node_id(edge), first_feed)) {
     if (turns.empty() || right.from <= turns.front().at) first.until = end_of(right);
   }
-  first.is_withdrawn = ends_by_timed_right(decisions, edge, first_feed, first.until);
   const bool runs_into_match = !turns.empty() && turns.front().feed == first_feed &&
                                (switches.empty() || switches.front().at != turns.front().at);
   if (runs_into_match) {
