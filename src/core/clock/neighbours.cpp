@@ -156,12 +156,8 @@ Finding Neighbours::measure(LocalTime now, LocalTime arrived, const Peer& from, 
   std::optional<Duration> expected;
   if (is_peer_sure && own_.is_sure())
     expected = own_.known->mapping.offset_at(arrived) - reading->offset;
-  // A guess would spoil the path's floors, which may yet show the time. But all sites would be dark
-  // while a source waited for that.
-  const bool may_guess =
-      !clock.bias() || (from.role() == Role::kSource && !is_peer_sure) ||
-      (links_.credentials().certificate.role == Role::kSource && !own_.is_sure());
-  const bool is_rerouted = clock.add(exchange, expected, may_guess);
+  const bool is_rerouted =
+      clock.add(exchange, expected, !clock.bias() || is_source_unsure(from, is_peer_sure));
 
   const LocalTime before = std::exchange(neighbour.last_exchange, arrived);
   watch_own_line(before, path, neighbour, clock.met_queue(exchange));
@@ -178,11 +174,7 @@ Finding Neighbours::measure(LocalTime now, LocalTime arrived, const Peer& from, 
     note_bounds(path.peer, clock, exchange, reading->offset);
   }
   neighbour.quick_probes = 0;
-  const double rate =
-      (own_.known ? own_.known->mapping.rate : 0) - (reading != nullptr ? reading->rate : 0);
-  // A gross rate also bends the round trip of a probe that the peer has held for long.
-  if (held < kQuickProbeEvery / 4 || !clock.hungry())
-    neighbour.rate.add(exchange, rate, clock.met_queue(exchange));
+  watch_rate(neighbour, exchange, held);
   if (is_own_rate_wrong(now, from, neighbour.rate.straying(now))) return Finding::kOwnRateIsWrong;
   if (is_rerouted) return Finding::kRouteChange;
   if (!expected) return Finding::kNothing;
@@ -199,6 +191,20 @@ Finding Neighbours::measure(LocalTime now, LocalTime arrived, const Peer& from, 
       verdict >= (clock.is_stepping() ? Verdict::kContradicts : Verdict::kJumpOrStep))
     clock.forget_clock();
   return hear_verdict(now, from, verdict);
+}
+
+bool Neighbours::is_source_unsure(const Peer& peer, bool is_peer_sure) const {
+  return (peer.role() == Role::kSource && !is_peer_sure) ||
+         (links_.credentials().certificate.role == Role::kSource && !own_.is_sure());
+}
+
+void Neighbours::watch_rate(Neighbour& neighbour, const Exchange& exchange, Duration held) const {
+  // A gross rate also bends the round trip of a probe that the peer has held for long.
+  if (held >= kQuickProbeEvery / 4 && neighbour.clock.hungry()) return;
+  const ClockProbe::Reading* reading = reading_of(neighbour);
+  const double rate =
+      (own_.known ? own_.known->mapping.rate : 0) - (reading != nullptr ? reading->rate : 0);
+  neighbour.rate.add(exchange, rate, neighbour.clock.met_queue(exchange));
 }
 
 void Neighbours::note_bounds(NodeId peer, const PeerClock& clock, const Exchange& exchange,
