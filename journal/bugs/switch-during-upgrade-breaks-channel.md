@@ -12,4 +12,11 @@ run). Its RTP numbers leapt by 442, and its datagrams differed from its twin's f
 **Cause, from the code.** `is_near_cut` knows only the turns at the handover. A later switch reaches only the new process. If the two latencies differ
 by more than the notice (3 s at least), the cut lies among the old process's frames. That keeps the baton and plays the old feed on.
 
-**Not yet mended.** `tests/cases/upgrade/switch-during-upgrade-breaks-channel.py` shows it.
+**Fix.** At an edge with a channel, the old process plays only for its shortest latency plus 2 s, which is over before any switch that it has not
+heard of can cut. The new one fetches the rest again. The other way, to ask the old process for the baton at the cut, was not tried: the two would have
+to agree within a frame's time.
+
+**Tests.** `PlayoutTest.AnUpgradeLeavesTheFramesAfterItsLimitToTheNextProgram`, and the script of this name.
+
+**Cost.** Where latencies differ by over 2 s, that much of the slower feed crosses the line twice. A feed that the edge does not carry at the handover is
+not counted.

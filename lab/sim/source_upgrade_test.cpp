@@ -93,6 +93,10 @@ TEST_P(SourceUpgrade, NeedsNoLongLatencyBesideARelay) {
   expect_unseen(seed, {fmt::format("latency_ms={:.0f}", random.between(200, 300))}, {});
 }
 
+TEST_P(SourceUpgrade, NeedsNoRelayOrSecondEdge) {
+  expect_unseen(seed, {"region.na.relays=0", "region.af.edges=1", "latency_ms=500"}, {});
+}
+
 TEST_P(SourceUpgrade, OfAFarSourceCostsNoFrameOrIsRefused) {
   const double round_trip_ms = random.between(100, 380);
   for (const double round_trips : {2.0, random.between(2.5, 3.5), 4.0}) {

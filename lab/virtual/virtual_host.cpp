@@ -63,7 +63,7 @@ Bytes VirtualHost::hand_over() {
   if (role_ != Role::kEdge) close_record();
   has_handed_over_ = true;
   disk_.memory = host_.take_unsaved_memory().value_or(disk_.memory);
-  return host_.hand_over(machine_.now(), machine_.date());
+  return host_.hand_over(machine_.now(), machine_.date(), machine_.has_channel());
 }
 
 void VirtualHost::take_last_entries(VirtualHost& predecessor) {

@@ -220,6 +220,16 @@ TEST_F(PlayoutTest, AnUpgradeBeforeTheFirstFramePlaysThoseThatAreHeld) {
   EXPECT_THAT(released[0s], ElementsAre(0, 1, 2));
 }
 
+TEST_F(PlayoutTest, AnUpgradeLeavesTheFramesAfterItsLimitToTheNextProgram) {
+  for (FrameNumber number = 0; number < 6; ++number) add(number);
+  const LocalTime limit = now + 230ms;
+  run_for(100ms);
+  EXPECT_EQ(playouts.hand_over(limit).value().next, 2);
+  run_for(300ms);
+  EXPECT_THAT(released[0s], ElementsAre(0, 1));
+  EXPECT_EQ(playout.counters().missed, 0);
+}
+
 TEST_F(PlayoutTest, AnUpgradeAtTheEndOfAStallPlaysTheFramesThatAreHeld) {
   add(0);
   run_for(1100ms);

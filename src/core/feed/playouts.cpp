@@ -1,6 +1,7 @@
 #include "core/feed/playouts.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace lockstep {
 namespace {
@@ -36,8 +37,12 @@ std::optional<FeedTime> Playouts::add(LocalTime now, LocalTime arrived, const Fr
   return at_deadline_.add(now, arrived, frame);
 }
 
-std::optional<Bookmark> Playouts::hand_over() {
+std::optional<Bookmark> Playouts::hand_over(LocalTime by) {
   const Frame* last = at_deadline_.last_in_hand();
+  for (const auto& [number, frame] : std::views::reverse(at_deadline_.waiting())) {
+    if (last != nullptr && number < last->number && clock_.to_local(last->deadline()) > by)
+      last = frame.get();
+  }
   const std::optional<Bookmark> place =
       last == nullptr
           ? bookmark()

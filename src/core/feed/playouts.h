@@ -39,8 +39,9 @@ class Playouts {
     const std::optional<Bookmark> own = at_deadline_.bookmark();
     return is_held_ && !own ? recalled_ : own;
   }
-  /// Ends the run after the frames that are in hand, and says where the next run is to begin.
-  std::optional<Bookmark> hand_over();
+  /// Ends the run after the frames that are in hand and due `by` then, and says where the next run
+  /// is to begin.
+  std::optional<Bookmark> hand_over(LocalTime by = kNever);
   [[nodiscard]] bool has_played_out(LocalTime now) const;
   /// Whether any wait to leave at that shift.
   [[nodiscard]] bool holds_frames(Duration shift) const;

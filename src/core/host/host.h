@@ -94,7 +94,7 @@ class Host {
   [[nodiscard]] bool can_hand_over(LocalTime now) const;
   /// Returns what that process needs. This one must get and send no more datagrams, and advance()
   /// only plays the frames in hand, until has_played_out().
-  Bytes hand_over(LocalTime now, UtcTime date);
+  Bytes hand_over(LocalTime now, UtcTime date, bool has_channel);
   [[nodiscard]] bool has_played_out(LocalTime now) const;
   /// After the other restoring, and before any feed is open. Throws std::invalid_argument.
   void take_over(LocalTime now, UtcTime date, ByteView handed_over);

@@ -23,19 +23,31 @@ std::uint32_t count_carried(LocalTime now, const std::vector<Node*>& feeds) {
   return std::ranges::count_if(feeds, [&](const Node* node) { return node->carries_feed(now); });
 }
 
+/// The old process hears of no more switches, so it must have passed the channel on before any of
+/// those can cut to the quickest feed. A second is left for one that is already on its way.
+LocalTime before_unheard_cut(LocalTime now, const std::vector<Node*>& feeds) {
+  LocalTime soonest = kNever;
+  for (const Node* node : feeds) {
+    if (const SignedEpoch* epoch = node->signed_epoch())
+      soonest = std::min(soonest, now + kNotice - 1s + epoch->beacon.body.latency);
+  }
+  return soonest;
+}
+
 }  // namespace
 
 bool Host::can_hand_over(LocalTime now) const {
   return std::ranges::all_of(feeds(), [&](const Node* node) { return node->can_hand_over(now); });
 }
 
-Bytes Host::hand_over(LocalTime now, UtcTime date) {
+Bytes Host::hand_over(LocalTime now, UtcTime date, bool has_channel) {
   note_stop();
   HandedOver state{.memory = take_unsaved_memory(),
                    .clocks = save_clocks(now, date),
                    .feeds_carried = count_carried(now, feeds()),
                    .decided = control().decisions()->position()};
-  for (Node* node : feeds()) state.feeds.push_back(node->hand_over(now));
+  const LocalTime plays_until = has_channel ? before_unheard_cut(now, feeds()) : kNever;
+  for (Node* node : feeds()) state.feeds.push_back(node->hand_over(now, plays_until));
   state_->has_handed_over_ = true;
   return encode_body(state);
 }

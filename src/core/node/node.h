@@ -127,7 +127,7 @@ class Node final : public LinkListener {
   [[nodiscard]] const io::InputHandover& inherited_input() const;
   // As in Host.
   [[nodiscard]] bool can_hand_over(LocalTime now) const;
-  FeedHandover hand_over(LocalTime now);
+  FeedHandover hand_over(LocalTime now, LocalTime plays_until);
   void take_over(LocalTime now, const FeedHandover& handed);
   [[nodiscard]] bool has_played_out(LocalTime now) const;
   /// Whether an edge has any that wait to leave at that shift.
