@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "core/feed/cause.h"
 #include "core/hls/packager.h"
 #include "lab/takeovers/test_site.h"
 
@@ -54,6 +55,9 @@ TEST(Takeover, AStandbyThatSawNoneOfADropoutCountsItByTheStamps) {
     const auto played = [&](const Bytes& picture) {
       return std::ranges::count(site.edge.played, picture, &Frame::bytes) > 0;
     };
+    const std::string cause(to_string(Cause::kDamaged));
+    EXPECT_THAT(site.edge.events,
+                testing::Contains(testing::Field(&Event::message, testing::HasSubstr(cause))));
     const auto judged =
         std::span(site.source.input).first(Site::kEndJudged).subspan(kTrouble - 210);
     EXPECT_NEAR(logged_gaps(site.edge), std::ranges::count_if(judged, std::not_fn(played)), 1)

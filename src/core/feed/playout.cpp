@@ -65,6 +65,15 @@ bool is_copy(const Frame& frame, const Frame& other) {
          std::chrono::abs(frame.deadline() - other.deadline()) < kSameMoment;
 }
 
+/// Whether the pictures that `frame` says were lost fill a long silence since `last`. A source that
+/// saw nothing before it must sign a cut, but they were lost on the way from the encoder all the
+/// same. Numbers that only follow another encoder's stamps have no time to fit in.
+bool ends_dropout(const Frame& frame, const Frame& last) {
+  const Duration silence = frame.capture - last.capture;
+  const Duration lost = frame.traits.lost_before * frame.traits.span;
+  return silence > frame.latency && lost > 0s && lost < silence + (silence / 8);
+}
+
 /// Of two frames with one number, the complete one wins.
 bool is_more_complete(const Frame& frame, const Frame& other) {
   const auto flaws = [](const FrameTraits& traits) {
@@ -349,6 +358,7 @@ std::optional<Duration> Playout::time_to_spare() const {
 
 void Playout::advance(LocalTime now, bool in_contact) {
   in_contact_ = in_contact;
+  if (!in_contact) cut_off_at_ = now;
   if (const Freeze freeze = freezes_.last(now); freeze.ended > freeze.began + kLongFreeze)
     long_freeze_ = freeze;
   next_wake_ = kNever;
@@ -433,7 +443,8 @@ void Playout::account_until(LocalTime now, const Frame& frame) {
     gaps_.start_from(frame.number - std::min(frame.number, unlogged));
   }
   skip_missing(now, frame.first_lost(), frame.epoch);
-  const bool is_cut = has_played() && order_.step(*last_released_, frame) == Step::kCut;
+  const bool is_cut = has_played() && order_.step(*last_released_, frame) == Step::kCut &&
+                      !ends_dropout(frame, *last_released_);
   gaps_.skip_to(now, frame.number, is_cut ? kSourceChanged : kDamaged, frame.epoch);
 }
 
@@ -626,7 +637,13 @@ Cause Playout::why_missing(LocalTime now) const {
   if (is_thawing(now)) return kTooLate;
   if (!in_contact_) return kCutOff;
   if (now < gave_way_at_ + kTimeToJoin) return kGaveWay;
-  if (now > feed_.beacon_rose_at() + kSourceUnheard) return kSourceSilent;
+  // After a cut, a relay's answer comes before the source's next word.
+  const LocalTime heard_at =
+      is_stalled_by(kCutOff)
+          ? std::max({feed_.beacon_rose_at(), cut_off_at_, freezes_.last(now).ended})
+          : feed_.beacon_rose_at();
+  if (now > heard_at + kSourceUnheard) return kSourceSilent;
+  if (now > feed_.beacon_rose_at() + kSourceUnheard) return kCutOff;
   if (has_played() && last_released_->epoch != feed_.beacon().epoch) return kSourceChanged;
   // What went missing in an outage is only accounted for once it is over.
   if (is_stalled_by(kCutOff) || is_stalled_by(kSourceSilent))
@@ -656,10 +673,7 @@ std::optional<Cause> Playout::why_stalled(LocalTime now) const {
 }
 
 bool Playout::is_dry(LocalTime now) {
-  // The old process is still playing.
-  if (!has_played() && recalled_ && clock_.locked(now) &&
-      clock_.to_feed(now) - shift_ - kLongestUsualPause < recalled_->plays_until)
-    return false;
+  if (clock_.locked(now) && is_predecessor_playing(now)) return false;
   if (const auto* starting = std::get_if<Starting>(&state_)) return now > starting->since + 1s;
   if (stalled()) return !has_played() || !ready_.contains(last_released_->number + 1);
   const LocalTime output_at = std::get<Playing>(state_).output_at;

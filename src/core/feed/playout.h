@@ -200,6 +200,7 @@ class Playout {
   /// Logged while it was waiting. The frames that it then finds past are still no loss.
   std::optional<Cause> first_stall_;
   bool in_contact_ = false;
+  LocalTime cut_off_at_ = kLongAgo;
   bool is_ending_ = false;
   LocalTime gave_way_at_ = kLongAgo;
   LocalTime next_wake_ = kNever;

@@ -1094,6 +1094,15 @@ TEST_F(PlayoutTest, ALongFreezeThatBeginsInACutTakesTheBlameForItsOwnFrames) {
                                        "skipped frames 551 to 559: cut off from the feed"));
 }
 
+TEST_F(PlayoutTest, TheSourceIsNotBlamedUntilItHasHadTimeToBeHeardAfterACut) {
+  add(0);
+  run_for(1500ms, false);
+  run_for(500ms);
+  EXPECT_THAT(told("stall"), ElementsAre("nothing to play: cut off from the feed"));
+  run_for(300ms);
+  EXPECT_EQ(told("stall").back(), "nothing to play: no word from the source");
+}
+
 TEST_F(PlayoutTest, AFreezeDuringACutDoesNotTakeTheBlameForIt) {
   add(0);
   run_for(300ms, false);
