@@ -203,6 +203,14 @@ void AsRunFiles::append(std::span<const NodeEntry> entries) {
     inherit();
     renew_head();
   }
+  // A failed batch is tried again whole. A new file is the likelier to fail, so it goes first, and
+  // an open one does not get the same lines at each try.
+  for (auto day = days.begin(); day != days.end();) {
+    const auto open = days_.find(day->first);
+    const bool is_new = open == days_.end() || open->second.seal.written.length == 0;
+    if (is_new) write(file_for(day->first), day->second);
+    day = is_new ? days.erase(day) : std::next(day);
+  }
   for (const auto& [day, its_entries] : days) write(file_for(day), its_entries);
   days_to_follow_.clear();
 }

@@ -428,6 +428,17 @@ TEST_F(AsRunTest, ARecordIsSealedThoughItsNodeBeginsAFileWhileItIsRead) {
             Proof::kSealed);
 }
 
+TEST_F(AsRunTest, ANewDaysFileThatFailsDoesNotSwellTheLastDays) {
+  AsRunFiles files(root_ / "one", key_);
+  files.append(std::vector{entry("lima", kPlayedEntry, 0s, 2s)});
+  const fs::path first_day = file_of("one", "2027-06-14.1");
+  const std::uint64_t size = size_of(first_day);
+  fs::create_directories(root_ / "one/head.seal.new/in the way");
+  EXPECT_THROW(files.append(match()), std::system_error);
+  EXPECT_THROW(files.append(match()), std::system_error);
+  EXPECT_EQ(size_of(first_day), size);
+}
+
 TEST_F(AsRunTest, AWriteThatFailsLeavesNoDraftOfASeal) {
   fs::create_directories(root_ / "one");
   const fs::path draft = root_ / "one/2027-06-14.1.v3.seal.new";
