@@ -32,7 +32,20 @@ Boots without_late(Boots boots) {
 }
 
 /// In a split one host of a site may play a slate while another plays the match.
-Spans slate_in(const Runs& played) { return time_as(played, kSlate) - time_as(played, ""); }
+Spans slate_in(const Runs& played) {
+  return time_as(played, kSlate) - time_as(played, "") - time_as(played, kUnwatched);
+}
+
+/// What one host offers to nobody must not hide that the decoder at another gets nothing.
+void drop_unwatched(std::vector<Coverage>& hosts) {
+  Spans dark;
+  for (const Coverage& host : hosts) dark = dark | time_as(host.gaps, kNoOutputTookIt);
+  if (dark.empty()) return;
+  for (Coverage& host : hosts) {
+    for (const Run& run : std::exchange(host.played, {}))
+      append(host.played, run.cause == kUnwatched ? outside({run}, dark) : Runs{run});
+  }
+}
 
 /// The times between two frames with none lacking between them, as at a change of source or of leg.
 Spans pauses_in(const Runs& played, const Spans& played_by_any) {
@@ -184,6 +197,7 @@ SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const S
   // What one host lacks is the site's loss only once the others have had their say.
   const Span untold{slowest < furthest ? slowest - kDoubt : slowest, kAllTime.to};
   unknown = unknown.longer_than(kSliver) | untold;
+  drop_unwatched(parts);
   whole.frames = overlay(std::move(parts));
   whole.frames.gaps = outside(whole.frames.gaps, unknown);
   whole.stalls = outside(whole.stalls, unknown);

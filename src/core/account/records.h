@@ -12,6 +12,11 @@ namespace lockstep {
 /// The subject of a kFeedOpenedEntry, if the edge opened the feed as soon as its process started.
 inline constexpr std::string_view kWithProcess = "with the process";
 
+/// The cause of a gap whose frames the edge had on time.
+inline constexpr std::string_view kNoOutputTookIt = "no output took it";
+/// The subject of played frames that were only on offer to viewers, none of whom was there.
+inline constexpr std::string_view kUnwatched = "unwatched";
+
 /// A span on the dates of the entry that told of it.
 struct Spell {
   Span span;

@@ -28,7 +28,7 @@ struct Run {
   /// Its frames have no numbers, and were counted by the time that passed.
   bool is_estimate = false;
   bool is_missed = false;
-  /// Of played frames: nothing, kSlate, kWrittenLate or kStandingBy.
+  /// Of played frames: nothing, kSlate, kWrittenLate, kStandingBy or kUnwatched.
   std::string cause;
   /// Time without a sound picture: missed frames, and those after them until a keyframe.
   Duration spoiled{};

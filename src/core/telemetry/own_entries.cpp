@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "core/account/records.h"
 #include "core/marks/marks.h"
 
 namespace lockstep {
@@ -213,8 +212,8 @@ void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
   for (const auto& [name, deliveries, is_unwatched, is_closing, handed_over, site, way] : outputs) {
     handed_over_ = std::max(handed_over_, handed_over);
     // Frames that are only on offer must not hide that the site's decoder gets none.
-    const bool speaks_for_edge =
-        !is_unwatched || open_outputs_ == 1 || now_ < watched_at_ + kWatchedFor;
+    const bool is_seen = !is_unwatched || now_ < watched_at_ + kWatchedFor;
+    const bool speaks_for_edge = is_seen || open_outputs_ == 1;
     auto& [runs, opened_at, told, holds_more] =
         outputs_.try_emplace(name, Output{RunLog(finished_, shorten(name, kOutputBytes))})
             .first->second;
@@ -222,6 +221,7 @@ void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
       if (name != kStandingBy) log_fate(runs, {frame, taken, is_late});
       Answers& answers = answers_[frame.number];
       (name == kStandingBy ? answers.stands_by : answers.taken) |= taken && speaks_for_edge;
+      answers.is_seen |= taken && is_seen;
       answers.drops += taken && speaks_for_edge ? 0 : 1;
       if (answers_.size() > kMaxUnreadDeliveries) answers_.erase(answers_.begin());
     }
@@ -283,7 +283,9 @@ void OwnEntries::settle() {
     const Answers answers = answers_[waiting->frame.number];
     const bool played = answers.taken || (open_outputs_ == 0 && !needs_output_);
     if (played || answers.stands_by) {
-      edge_.add_played(now_, waiting->frame, clock_error_, played ? waiting->subject : kStandingBy);
+      std::string_view subject = played ? waiting->subject : kStandingBy;
+      if (answers.taken && !answers.is_seen && subject.empty()) subject = kUnwatched;
+      edge_.add_played(now_, waiting->frame, clock_error_, subject);
       untaken_since_.reset();
     } else {
       const size_t outputs = std::min(std::max<size_t>(waiting->outputs, 1), outputs_.size());

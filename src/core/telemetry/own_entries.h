@@ -8,6 +8,7 @@
 #include <span>
 #include <variant>
 
+#include "core/account/records.h"
 #include "core/base/rate_limit.h"
 #include "core/telemetry/air_log.h"
 #include "core/telemetry/input_log.h"
@@ -17,7 +18,6 @@
 
 namespace lockstep {
 
-inline constexpr std::string_view kNoOutputTookIt = "no output took it";
 inline constexpr std::string_view kOutputFailed = "the output was blocked or broken";
 /// No receiver holds a frame for longer before it plays it.
 inline constexpr Duration kLongestHeld = 70s;
@@ -78,6 +78,8 @@ class OwnEntries {
   };
   struct Answers {
     bool taken = false;
+    /// By more than a server that nobody watches.
+    bool is_seen = false;
     bool stands_by = false;
     size_t drops = 0;
   };

@@ -385,6 +385,18 @@ TEST_F(OwnEntriesTest, PicturesThatWereLostInATimeWithNoInputAreMissed) {
   EXPECT_EQ(whole_gap(kStalledEntry).to, kKickOff + 6200ms);
 }
 
+TEST_F(OwnEntriesTest, SoAreThoseThatANewSourceThenPassedOverForAKeyframe) {
+  play(100);
+  stall("no input at the source");
+  pass(4s);
+  report_gap(20, "the source restarted or changed");
+  next_ += 20;
+  report_gap(180, "damaged before the source");
+  next_ += 180;
+  play(100);
+  EXPECT_EQ(missed(), 200U);
+}
+
 TEST_F(OwnEntriesTest, PicturesThatAPipeSkippedAreMissedThoughThereWasNoPause) {
   play(100);
   report_gap(200, "damaged before the source");
@@ -505,6 +517,24 @@ TEST_F(OwnEntriesTest, FramesThatNobodyWatchesDoNotHideADeadDecoder) {
   EXPECT_FALSE(own_entries_.delivers_nothing());
   EXPECT_NEAR(static_cast<double>(whole_gap().frames), 100, 5);
   EXPECT_EQ(entries(kPlayedEntry, "good").at(0).frames, 300U);
+}
+
+TEST_F(OwnEntriesTest, NorDoTheyHideOneAtTheSitesOtherHost) {
+  outputs_ = {{.output = "good", .is_unwatched = true}};
+  play(100);
+  outputs_[0].is_unwatched = false;
+  play(100);
+  EXPECT_EQ(report().account.frames_played, 200U);
+  HostRecord origin;
+  for (const Entry& entry : taken_) origin.add({.site = "lima", .entry = entry});
+  Entry gap = gap_of({.epoch = 7, .capture_utc = kKickOff}, kNoOutputTookIt);
+  std::tie(gap.to, gap.last, gap.frames) = std::tuple(kKickOff + 4s, 199U, 200U);
+  gap.dating = entries(kPlayedEntry).front().dating;
+  HostRecord twin;
+  twin.add({.site = "lima", .entry = gap});
+  const SiteReport site = Accountant(feed_).site("lima", {{"a", &origin}, {"b", &twin}}, kAllTime);
+  EXPECT_NEAR(static_cast<double>(site.account.frames_missed), 100, 5);
+  EXPECT_EQ(site.account.frames_played + site.account.frames_missed, 200U);
 }
 
 TEST_F(OwnEntriesTest, FramesThatWaitForTheChannelAreNeitherPlayedNorMissed) {
