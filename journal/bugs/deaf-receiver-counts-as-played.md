@@ -1,4 +1,4 @@
-# Frames count as played at a receiver that answers but gets none (open)
+# Frames count as played at a receiver that answers but gets none
 
 **Found** by an independent check, whose report follows. `tests/cases/account/deaf-receiver-counts-as-played.py` shows it.
 
@@ -22,3 +22,5 @@ that could bill a lossy path which repairs its losses. For RIST, `parse_report` 
 lacks as missed, and 408 of 447 with `rist`. The rest left within a buffer and 0.6 s of the next proof. `srt` is still open.
 
 **For SRT the column is named for what is known.** An output's row has `played_means`, which is `sent in time`. Its requests for repair are not yet beside it.
+
+**Mended for SRT** too, by the timing of its acknowledgements: [starved-srt-receiver-billed-as-played](starved-srt-receiver-billed-as-played.md).

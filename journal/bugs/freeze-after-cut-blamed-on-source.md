@@ -12,3 +12,11 @@ relay a moment before it hears of the source, and calls that the source's silenc
 **Tests.** `PlayoutTest.AFrameThatWaitedThroughAFreezeAfterACutIsTheHostsLoss`. The script stays open.
 
 **Cost.** None.
+
+**Cause.** A relay's answer restores contact before the next beacon comes, and the beacon's age included the cut.
+
+**Fix.** After a cut, the source's silence counts from when the edge could hear again.
+
+**Test.** `PlayoutTest.TheSourceIsNotBlamedUntilItHasHadTimeToBeHeardAfterACut`, and the script.
+
+**Cost.** A source that died during a cut is named 0.7 s later.

@@ -17,3 +17,11 @@ source ran; here one ran throughout, and the RTP input's stamps kept time.
 either.
 
 **Not yet mended.** `tests/cases/sources/fresh-standby-hides-input-loss.py` shows it.
+
+**Cause.** After a latency without input, a new source leaves no numbers, since the encoder may have paused.
+
+**Fix.** None. We tried counting the pictures by the stamps, if those have kept time ([the patch](../trials/dropout-by-stamps.patch)). The script then had 209 logged and billed.
+But seed 2267 of the record's random test has an encoder that pauses for 21 s while its stamps run on, and was billed 548 missed frames for 25.
+A running source tells the two apart by RTP's numbers or the continuity counters. A new one would need the last of those in the beacon.
+
+**Test.** The script, which is expected to fail.

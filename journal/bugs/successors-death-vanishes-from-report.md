@@ -14,3 +14,11 @@ and 0 s unrecorded. The source's showed 1.3 s unrecorded. The control passes. Th
 runs. Start at `Handover::go_back`, which clears the state.
 
 **Not yet mended.** `tests/cases/upgrade/successors-death-vanishes-from-report.py` shows it.
+
+**Cause.** Without a source's record no hole was owed, since it might be a time without a right.
+
+**Fix.** The record says when a feed opened because its process started. A hole of up to 30 s around such a start is owed, as far as frame numbers fill it.
+
+**Test.** `OwnEntriesTest.AnEdgesOwnRecordOwesTheTimeOfARestartButNotOneWithoutARight`, and the script.
+
+**Left.** A longer outage still needs a source's record.

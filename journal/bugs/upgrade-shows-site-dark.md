@@ -1,0 +1,13 @@
+# An upgrade showed a playing site as dark
+
+**Found by** an independent check of the record under load.
+
+**Showed.** The decoder got every frame, while the wall said dark and then down, and `/health` gave 503.
+
+**Cause.** The new process called itself starting while the old one played. Its reports vouched for time whose entries were still on their way, and its port answered before it had a snapshot.
+
+**Fix.** It is live until the old process's last frame is due. It vouches for no time until the last process's entries have reached a source, or for 20 s. A first caller waits for the first snapshot.
+
+**Test.** `PlayoutTest.AfterAnUpgradeItWaitsItsTurnAndWhatWasLostMeanwhileIsALoss`, and the script: red in none of 52 looks.
+
+**Cost.** After a plain restart, the wall counts the outage a few seconds later.
