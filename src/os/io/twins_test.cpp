@@ -68,6 +68,27 @@ Bytes merge(const std::array<Leg, 2>& legs) {
   return stream;
 }
 
+struct Hole {
+  size_t leg = 0;
+  /// In the stream that both legs make.
+  size_t bytes_before = 0;
+};
+
+/// The first hole in the leg that leads, other than that of its restart. While ffmpeg waits at one,
+/// it queues both copies of what follows, and may go on repeating datagrams for good.
+std::optional<Hole> first_unplanned_hole(const std::array<Leg, 2>& legs,
+                                         std::uint16_t last_before_kill) {
+  const std::uint16_t back_at = legs[0].upper_bound(last_before_kill)->first;
+  size_t bytes = 0;
+  for (std::uint16_t next = legs[0].begin()->first; next < legs[0].rbegin()->first; ++next) {
+    const size_t leads = next > last_before_kill && next < back_at ? 1 : 0;
+    const auto datagram = legs.at(leads).find(next);
+    if (datagram == legs.at(leads).end()) return Hole{leads, bytes};
+    bytes += datagram->second.size() - sizeof(RtpHeader);
+  }
+  return std::nullopt;
+}
+
 class Twins : public testing::Test {
  protected:
   /// Sends one clip to both sources, as one encoder.
@@ -104,6 +125,11 @@ class Twins : public testing::Test {
       return std::ranges::all_of(
           twins, [&](size_t at) { return to_gstreamer[at].count() > before[at] + 100; });
     });
+  }
+
+  [[nodiscard]] size_t count_stalls(const std::string& edge) const {
+    return nodes.count_in_log(edge, "woke too late") +
+           nodes.count_in_log(edge, "could not take in time");
   }
 
   /// The MD5 of each picture that ffmpeg has decoded into this file.
@@ -149,6 +175,11 @@ TEST_F(Twins, SendTheSameDatagramsAfterALateJoinAGapATakeoverAndARestart) {
   const std::vector inputs{"rtp://127.0.0.1:" + free_port(), "rtp://127.0.0.1:" + free_port()};
   nodes.start("source", fmt::format("input = '{}'", inputs[0]));
   nodes.start("standby-source", fmt::format("input = '{}'\nstandby = true", inputs[1]));
+  for (const std::string& port : {gstreamer_ports[0], gstreamer_ports[1], ffmpeg_port}) {
+    const std::string bound = fmt::format(":{:04X} 00000000:0000", std::stoi(port));
+    ASSERT_TRUE(
+        eventually([&] { return text_in("/proc/net/udp").find(bound) != std::string::npos; }));
+  }
   ASSERT_NO_FATAL_FAILURE(start_encoder(inputs));
   start_twin(0);
   ASSERT_TRUE(play({0}));
@@ -156,11 +187,13 @@ TEST_F(Twins, SendTheSameDatagramsAfterALateJoinAGapATakeoverAndARestart) {
   ASSERT_TRUE(play({0, 1}));
   nodes.freeze(kEdges[1], 100ms);
   ASSERT_TRUE(play({0, 1}));
+  const size_t stalls_of_second = count_stalls(kEdges[1]);
   nodes.kill("source");
   ASSERT_TRUE(eventually([&] { return nodes.count_in_log(kEdges[1], "playing from frame") == 2; }));
   ASSERT_TRUE(play({0, 1}));
   nodes.kill(kEdges[0]);
   ASSERT_TRUE(play({1}));
+  const std::uint16_t last_before_kill = to_ffmpeg[0].leg().rbegin()->first;
   start_twin(0);
   ASSERT_TRUE(play({0, 1}));
 
@@ -172,25 +205,32 @@ TEST_F(Twins, SendTheSameDatagramsAfterALateJoinAGapATakeoverAndARestart) {
   EXPECT_TRUE(eventually(
       [&] { return text_in(nodes.folder / "merged.ts").find(most) != std::string::npos; }));
 
-  save_file(nodes.folder / "legs.ts", merge(legs));
-  ASSERT_TRUE(Command(fmt::format(fmt::runtime(decode), "-i " + nodes.folder / "legs.ts",
-                                  nodes.folder / "legs.md5"))
-                  .succeeds());
-  std::vector<std::string> expected = pictures("legs.md5");
+  const auto pictures_of = [&](ByteView bytes, const std::string& name) {
+    save_file(nodes.folder / (name + ".ts"), bytes);
+    Command(fmt::format(fmt::runtime(decode), "-i " + nodes.folder / (name + ".ts"),
+                        nodes.folder / (name + ".md5")))
+        .succeeds();
+    return pictures(name + ".md5");
+  };
+  const Bytes both = merge(legs);
+  std::vector<std::string> expected = pictures_of(both, "legs");
   ASSERT_GT(expected.size(), 200);
+  if (const auto hole = first_unplanned_hole(legs, last_before_kill)) {
+    const size_t planned = hole->leg == 0 ? 0 : stalls_of_second;
+    EXPECT_TRUE(eventually([&] { return count_stalls(kEdges.at(hole->leg)) > planned; }))
+        << "only a stall of this machine may make one";
+    expected =
+        pictures_of(ByteView(both).first(std::min(hole->bytes_before, both.size())), "start");
+  }
+  if (expected.size() <= 50) return;
   expected = {expected.begin() + 50, expected.end() - 1};
-  // At each end of a hole in the leading leg ffmpeg takes a datagram twice, which can spoil a
-  // group.
-  const auto holes =
-      std::ranges::count_if(legs[0],
-                            [&](const auto& entry) { return !legs[0].contains(entry.first + 1); }) -
-      1;
+  // At each end of the restart's hole ffmpeg takes a datagram twice, which can spoil a group.
   EXPECT_TRUE(eventually([&] {
     const std::vector<std::string> decoded = pictures("merged.md5");
     const auto is_absent = [&](const std::string& sum) {
       return std::ranges::count(decoded, sum) == 0;
     };
-    return std::ranges::count_if(expected, is_absent) <= 2 * kGroup * holes;
+    return std::ranges::count_if(expected, is_absent) <= 2 * kGroup;
   }));
 }
 
