@@ -33,8 +33,9 @@ namespace fs = std::filesystem;
   for (std::string word; std::getline(words, word, '\0');) folder = word;
   std::ofstream diary(fs::path(folder) / std::to_string(getpid()));
   Takeover takeover;
-  diary << std::unitbuf << "got " << text_of(takeover.await_turn("next")) << ";";
+  const Bytes state = takeover.await_turn("next");
   takeover.note_working();
+  diary << std::unitbuf << "got " << text_of(state) << ";";
   for (const pid_t test = getppid(); getppid() == test;) {
     if (const auto entries = takeover.take_last_entries()) diary << text_of(*entries) << ";";
     const timespec moment{.tv_nsec = 2'000'000};
@@ -88,12 +89,10 @@ class HandingOver : public testing::Test, EventSink {
   bool finish(std::optional<int> signal = {}) {
     return handover.finish([&] { return std::exchange(signal, std::nullopt); });
   }
-  /// The new program gets that signal once the old one has ended.
+  /// The new program gets that signal once it has said that it works.
   void expect_to_go_back_after(int signal) {
     const pid_t next = leave_network();
-    const std::jthread spoiler([&] {
-      if (notes(next, "entries;")) kill(next, signal);
-    });
+    kill(next, signal);
     EXPECT_TRUE(finish());
     EXPECT_THAT(answer, testing::HasSubstr("the old version plays on"));
     std::vector<pid_t> others = successors();

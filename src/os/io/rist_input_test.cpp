@@ -214,6 +214,8 @@ TEST(RistOutput, WithoutAnAnswerGoesOnFromItsPortAndMovesOnlyToOneThatIsAnswered
 TEST(RistInput, NamesASenderThatAsksForAUserName) {
   const std::string place = "127.0.0.1:" + free_port();
   TestInput input("rist://@" + place);
+  // The sender tries to log in only as it starts.
+  ASSERT_TRUE(input.logs("listening on"));
   const Command sender(
       fmt::format("exec ristsender -v -1 -i udp://127.0.0.1:{} -o "
                   "'rist://{}?username=a&password=b' 2> /dev/null",
