@@ -55,6 +55,11 @@ Simulated: frames missed at the worst edge when a lone source is upgraded, in th
   That upgrade is now refused below about 1 s.
 - The refusal leaves no time for repair, so on a far and lossy path the last row's few frames can still be lost.
 
+## Left
+
+- A source that hands over just as it wakes from a pause of 0.8 s lost 3 frames in a simulated seed, as it did before.
+- The lab's checker calls it `two_leaders` when a standby takes over in an upgrade, though only the standby signs.
+
 ## Wrong guesses
 
 - At first any leg that kept the stream's times could begin. In 1 of 60 seeds the slower one then took over from a held leg, and the line

@@ -37,6 +37,7 @@ Going back uses the same steps: the old process starts its own program as the su
 - libsrt keeps a closed listener's port, so the new one could not listen for 2.5 s. The old process now stops the library.
 - An independent check read the code, and found seven more. An old process that hung or threw as it closed never named its successor. A reload or a plan's restart in
   the middle of an upgrade was lost, or found its ports taken. A stopping reader could drop the rest of its batch. And one beacon passed for proof that the new program works. All are mended, but none has a test.
+  Later `HandingOver`, `LegHandover` and the script `reload-before-handover-is-lost` covered the restart, the batch and the reload.
 
 ## Figures
 

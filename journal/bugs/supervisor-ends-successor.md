@@ -2,7 +2,7 @@
 
 Found by an independent reading of the code.
 
-**Showed.** By reading: in a container with an init, or a unit without `NotifyAccess`, the command reports success and the site goes dark.
+**Showed.** In a namespace of processes with a wrapper as its first, 0.3.0 reported success and the site went dark. By reading, a unit without `NotifyAccess` does the same.
 
 **Cause.** Only process 1 refused an upgrade, and nothing checked that systemd would hear of the new process.
 
