@@ -45,6 +45,17 @@ void ContentChecks::decode_oldest(LocalTime now) {
   });
 }
 
+void ContentChecks::Feed::note_undecoded(const std::vector<ts::Pid>& tracks) {
+  std::map<ts::Pid, int> before = std::exchange(track_failures, {});
+  for (const ts::Pid pid : tracks) {
+    track_failures[pid] = std::min(before[pid] + 1, kMostFailures);
+    if (track_failures[pid] != kFailuresToTell) continue;
+    events.report(
+        {Severity::kInfo, "content_unchecked",
+         "the input's PID " + std::to_string(pid) + " is not checked: ffmpeg cannot decode it"});
+  }
+}
+
 void ContentChecks::take_look(LocalTime now) {
   std::future<SampleLook> done = std::move(look_);
   const auto found = feeds_.find(decoding_);
@@ -53,6 +64,7 @@ void ContentChecks::take_look(LocalTime now) {
   try {
     SampleLook look = done.get();
     feed.failures = 0;
+    feed.note_undecoded(look.undecoded);
     feed.seen_at = look.decoded.taken_at;
     look.is_slate ? feed.judge.forget() : feed.judge.add(look.decoded);
     const auto number = static_cast<std::uint64_t>(feed.seen_at.time_since_epoch() / 1ms);

@@ -22,6 +22,7 @@ class ContentChecks {
  private:
   struct Feed {
     Feed(EventSink& log, const std::string& name) : events(log, name) {}
+    void note_undecoded(const std::vector<ts::Pid>& tracks);
 
     FeedEvents events;
     ContentJudge judge{events};
@@ -32,6 +33,8 @@ class ContentChecks {
     std::shared_ptr<const Thumbnail> thumbnail;
     /// In a row.
     int failures = 0;
+    /// Likewise, of each track that the last sample left undecoded.
+    std::map<ts::Pid, int> track_failures;
   };
 
   void take_look(LocalTime now);

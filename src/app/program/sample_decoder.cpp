@@ -27,6 +27,10 @@ constexpr int kFirstOutput = STDERR_FILENO + 1;
 constexpr int kLowestOwnDescriptor = 32;
 constexpr off_t kMostOutputBytes = 4 << 20;
 
+struct Undecodable : std::runtime_error {
+  Undecodable() : std::runtime_error("ffmpeg cannot decode them") {}
+};
+
 FileDescriptor memory_file() {
   const FileDescriptor file(checked(memfd_create("sample", MFD_CLOEXEC), "cannot make a file"));
   return FileDescriptor(
@@ -81,39 +85,65 @@ std::vector<FileDescriptor> run_ffmpeg(ByteView stream, const std::vector<std::s
     std::this_thread::sleep_for(10ms);
   }
   if (status == 0) return files;
-  throw std::runtime_error(WIFEXITED(status) ? "ffmpeg cannot decode them"
-                                             : "ffmpeg did not finish in this host's idle time");
+  if (WIFEXITED(status)) throw Undecodable();
+  throw std::runtime_error("ffmpeg did not finish in this host's idle time");
+}
+
+/// Adds those tracks to `look`, all or none.
+void decode_tracks(ByteView stream, std::optional<ts::Pid> video, std::span<const ts::Pid> sounds,
+                   SampleLook& look) {
+  std::vector<std::string> outputs;
+  outputs.reserve(sounds.size() + 2);
+  for (const ts::Pid pid : sounds) outputs.push_back(fmt::format("-map i:{} -f s16le", pid));
+  if (video) {
+    // At one picture a second, none is repeated or dropped. No option says that to every ffmpeg.
+    outputs.push_back(fmt::format(
+        "-map i:{} -vf scale={}:{}:flags=area,setpts=N/TB -r 1 -pix_fmt gray -f rawvideo", *video,
+        DecodedSample::kWidth, DecodedSample::kHeight));
+    outputs.push_back(fmt::format(
+        "-map i:{} -frames:v 1 -vf scale=320:320/dar:flags=area -pix_fmt yuvj420p -q:v 6 -f mjpeg",
+        *video));
+  }
+  if (outputs.empty()) throw std::runtime_error("it has neither a clear keyframe nor clear sound");
+  const std::vector<FileDescriptor> files = run_ffmpeg(stream, outputs);
+
+  auto file = files.begin();
+  for (const ts::Pid pid : sounds) {
+    const auto levels = content_of<std::vector<std::int16_t>>(*file++);
+    if (levels.empty()) continue;
+    const auto [lowest, highest] = std::ranges::minmax(levels);
+    look.decoded.peaks[pid] = std::max<int>(-lowest, highest);
+  }
+  if (video) {
+    look.decoded.brightness = content_of<Bytes>(*file++);
+    look.jpeg = content_of<std::string>(*file);
+  }
+}
+
+/// One track that ffmpeg cannot decode ends its whole run.
+void decode_each_alone(const ContentSample& sample, SampleLook& look) {
+  std::vector<ts::Pid> tracks = sample.sounds;
+  if (sample.video) tracks.push_back(*sample.video);
+  for (const ts::Pid& pid : tracks) {
+    try {
+      pid == sample.video ? decode_tracks(sample.bytes, pid, {}, look)
+                          : decode_tracks(sample.bytes, std::nullopt, {&pid, 1}, look);
+    } catch (const Undecodable&) {
+      look.undecoded.push_back(pid);
+    }
+  }
+  if (look.undecoded == tracks) throw Undecodable();
 }
 
 }  // namespace
 
 SampleLook decode_sample(const ContentSample& sample) {
   SampleLook look{.decoded = {.taken_at = sample.taken_at}, .is_slate = sample.is_slate};
-  std::vector<std::string> outputs;
-  outputs.reserve(sample.sounds.size() + 2);
-  for (const ts::Pid pid : sample.sounds) outputs.push_back(fmt::format("-map i:{} -f s16le", pid));
-  if (sample.video) {
-    outputs.push_back(
-        fmt::format("-map i:{} -vf scale={}:{}:flags=area -vsync 0 -pix_fmt gray -f rawvideo",
-                    *sample.video, DecodedSample::kWidth, DecodedSample::kHeight));
-    outputs.push_back(fmt::format(
-        "-map i:{} -frames:v 1 -vf scale=320:320/dar:flags=area -pix_fmt yuvj420p -q:v 6 -f mjpeg",
-        *sample.video));
-  }
-  if (outputs.empty()) throw std::runtime_error("it has neither a clear keyframe nor clear sound");
-  const std::vector<FileDescriptor> files = run_ffmpeg(sample.bytes, outputs);
-
-  auto file = files.begin();
   for (const ts::Pid pid : sample.absent_sounds) look.decoded.peaks[pid] = 0;
-  for (const ts::Pid pid : sample.sounds) {
-    const auto levels = content_of<std::vector<std::int16_t>>(*file++);
-    if (levels.empty()) continue;
-    const auto [lowest, highest] = std::ranges::minmax(levels);
-    look.decoded.peaks[pid] = std::max<int>(-lowest, highest);
-  }
-  if (sample.video) {
-    look.decoded.brightness = content_of<Bytes>(*file++);
-    look.jpeg = content_of<std::string>(*file);
+  try {
+    decode_tracks(sample.bytes, sample.video, sample.sounds, look);
+  } catch (const Undecodable&) {
+    decode_each_alone(sample, look);
   }
   return look;
 }

@@ -13,9 +13,11 @@ struct SampleLook {
   bool is_slate = false;
   /// Empty if the sample has no picture.
   std::string jpeg;
+  /// Tracks that ffmpeg cannot decode, such as data in place of sound. They are not judged.
+  std::vector<ts::Pid> undecoded;
 };
 
-/// Blocks. Throws std::runtime_error if ffmpeg is not installed, fails, or gets no time.
+/// Blocks. Throws std::runtime_error if ffmpeg is not installed, decodes no track, or gets no time.
 SampleLook decode_sample(const ContentSample& sample);
 
 }  // namespace lockstep
