@@ -115,6 +115,7 @@ TEST_F(ContentWatchTest, LogsEachCueOnceAndNoHeartbeat) {
   lines.clear();
   const Bytes ten_seconds{0xfe, 0, 0x0d, 0xbb, 0xa0};
   send(500, cue_of(0, {}));
+  send(500, cue_of(7, {}));
   send(500,
        cue_of(5, Bytes{0, 0, 0, 7, 0x7f, 0xef} + ten_seconds + ten_seconds + Bytes{0, 1, 0, 0}));
   send(500, cue_of(5, {0, 0, 0, 8, 0x7f, 0x5f, 0, 1, 0, 0}));

@@ -13,6 +13,7 @@ constexpr std::uint8_t kSpliceTable = 0xfc;
 constexpr std::uint8_t kSpliceNull = 0x00;
 constexpr std::uint8_t kSpliceInsert = 0x05;
 constexpr std::uint8_t kTimeSignal = 0x06;
+constexpr std::uint8_t kBandwidthReservation = 0x07;
 constexpr std::uint8_t kSegmentationTag = 0x02;
 constexpr std::uint32_t kCueIdentifier = 0x43554549;  // "CUEI"
 /// Old equipment gives this in place of the command's length.
@@ -31,7 +32,7 @@ std::string_view command_name(std::uint64_t type) {
       return "splice_insert";
     case kTimeSignal:
       return "time_signal";
-    case 0x07:
+    case kBandwidthReservation:
       return "bandwidth_reservation";
     case 0xff:
       return "private_command";
@@ -117,7 +118,8 @@ std::optional<SpliceCue> read_splice_cue(ByteView section) {
     if (tag == kSegmentationTag) details += segmentation({body});
   }
   if (in.is_cut_short || command.is_cut_short) details = ", cut short";
-  if (type == kSpliceNull && details.empty()) return std::nullopt;
+  if ((type == kSpliceNull || type == kBandwidthReservation) && details.empty())
+    return std::nullopt;
   return SpliceCue{name, std::string(name) + details};
 }
 
