@@ -239,6 +239,11 @@ ViewerFeedStatus ChannelOutputs::viewers_of(const std::string& feed) const {
   return viewers_ && viewers_->feed() == feed ? viewers_->status() : ViewerFeedStatus{};
 }
 
+bool ChannelOutputs::lacks_playlist() const {
+  const std::scoped_lock lock(mutex_);
+  return viewers_ && !viewers_->status().has_playlist;
+}
+
 std::string ChannelOutputs::feed() const {
   const std::scoped_lock lock(mutex_);
   return local_now() < given_at_ + 1s ? given_.front().feed : "";

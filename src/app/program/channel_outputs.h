@@ -53,6 +53,8 @@ class ChannelOutputs {
   [[nodiscard]] std::vector<OutputStatus> status() const { return outputs_.status(); }
   /// The channel's viewers count for the feed that it last carried.
   [[nodiscard]] ViewerFeedStatus viewers_of(const std::string& feed) const;
+  /// It serves viewers, but could not give them HLS yet.
+  [[nodiscard]] bool lacks_playlist() const;
   [[nodiscard]] std::optional<std::string> trouble() const;
   /// Takes its twins' notes, by sender, and returns its own if one is due.
   std::optional<Bytes> talk_to_twins(LocalTime now, const std::map<std::string, Bytes>& notes);

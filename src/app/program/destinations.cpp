@@ -205,8 +205,11 @@ HostStatus Destinations::status() const {
   HostStatus status;
   std::vector<OutputStatus> outputs = outputs_.status();
   if (channel_ != nullptr) {
-    std::ranges::move(channel_->status(), std::back_inserter(outputs));
     status.channel = channel_->feed();
+    status.on_channel = {
+        .only_waits = status.channel != feed_ && outputs.empty() && viewed() == nullptr,
+        .lacks_playlist = channel_->lacks_playlist()};
+    std::ranges::move(channel_->status(), std::back_inserter(outputs));
     if (const auto trouble = channel_->trouble()) status.troubles.push_back(*trouble);
   }
   add_outputs(status, outputs);

@@ -170,6 +170,16 @@ void add_host(Exposition& out, const Snapshot& snapshot) {
   out.add("refused_handshakes_total", "Handshakes refused.", traffic.handshakes_refused);
 }
 
+/// A slate is input to the feed, but it is not the encoder's. Nor is a file that loops in its
+/// place.
+bool hears_encoder(const InputStatus& input) {
+  if (input.legs.size() < 2 || std::ranges::none_of(input.legs, &LegStatus::plays_slate))
+    return input.receiving;
+  return std::ranges::any_of(input.legs, [](const LegStatus& leg) {
+    return leg.receiving && !leg.lacks_pictures && !leg.plays_slate;
+  });
+}
+
 void add_own(Exposition& out, const Snapshot& snapshot) {
   const NodeStatus& own = snapshot.own;
   for (const std::string_view state : kStateNames) {
@@ -183,7 +193,7 @@ void add_own(Exposition& out, const Snapshot& snapshot) {
   out.add("sent_repairs_total", "Pieces sent to repair loss.", own.repairs_sent);
   out.add("frames_rejected_total", "Frames whose signature did not verify.", own.frames_rejected);
   if (own.input) {
-    out.add("input_receiving", "1 while the encoder's stream arrives.", own.input->receiving);
+    out.add("input_receiving", "1 while the encoder's stream arrives.", hears_encoder(*own.input));
     out.add("input_bytes_total", "Bytes from the encoder.", own.input->bytes);
     out.add("input_frames_total", "Frames from the encoder.", own.input->frames);
     out.add("input_damaged_frames_total", "Frames damaged on the way from the encoder.",

@@ -17,11 +17,25 @@ constexpr Duration kPatience = 1500ms;
 /// Of each feed. A port could not list ten thousand in that time.
 constexpr size_t kMostSites = 1000;
 
-/// The leader hears every node first hand, and an edge or a relay knows only itself.
+/// The leader hears every node first hand, and an edge or a relay knows only itself. A source that
+/// is cut off leads too, but has lost its sites.
 auto worth_of(const Json& feed, const PortView& port) {
   const Json& state = feed.at("state");
+  const auto unheard =
+      feed.contains("sites") ? std::ranges::count_if(feed["sites"], std::not_fn(is_heard)) : 0;
+  const Json totals = feed.value("totals", Json());
   return std::tuple(feed.at("role") == "source", port.answers,
-                    state != "stalled" && state != "starting", state != "standby");
+                    state != "stalled" && state != "starting", state != "standby",
+                    totals.is_object() ? totals.value("sites_playing", 0) : 0, -unheard);
+}
+
+/// The keys of feed_summary_json() that mark_unseen() leaves alone.
+Json never_seen(const std::string& name) {
+  Json feed{{"version", 1}, {"feed", name}, {"node", ""}, {"role", "source"}, {"feed_mbps", 0}};
+  for (const char* key :
+       {"state", "date", "epoch", "latency_ms", "input", "counted_since", "match"})
+    feed[key] = nullptr;
+  return feed;
 }
 
 /// An old picture of a healthy feed is worse than none.
@@ -56,6 +70,19 @@ std::string headline_of(const Json& feeds) {
 
 }  // namespace
 
+bool is_from_leader(const Json& feed) {
+  const Json& state = feed.at("state");
+  return feed.at("role") == "source" &&
+         (state == "live" || state == "no_input" || state == "off_air");
+}
+
+bool is_heard(const Json& site) {
+  if (!site.is_object()) return false;
+  const Json state = site.value("state", Json());
+  return state != "silent" && state != "absent" && state != "expected" &&
+         site.value("standing_by", true);
+}
+
 Json overview_json(const std::vector<PortView>& ports, const std::set<std::string>& due) {
   std::map<std::string, std::pair<const Json*, const PortView*>> best;
   Json unreachable = Json::array();
@@ -66,6 +93,11 @@ Json overview_json(const std::vector<PortView>& ports, const std::set<std::strin
       if (worth_of(feed, port) > worth_of(*held.first, *held.second)) held = {&feed, &port};
     }
   }
+  PortView unknown{.answers = false};
+  if (std::ranges::any_of(ports, [](auto& port) { return !port.answers && port.feeds.empty(); })) {
+    for (const std::string& name : due) unknown.feeds.push_back(never_seen(name));
+  }
+  for (const Json& feed : unknown.feeds) best.try_emplace(feed.at("feed"), &feed, &unknown);
   Json feeds = Json::array();
   Severity worst = unreachable.empty() ? Severity::kInfo : Severity::kWarning;
   for (const auto& [name, view] : best) {

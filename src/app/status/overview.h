@@ -21,8 +21,14 @@ struct PortView {
 };
 
 /// /feeds.json: each feed once, as its best-placed node sees it, under one headline. The feeds in
-/// `due` should be on air, whatever their ports last said.
+/// `due` should be on air, whatever their ports last said. If no port has told of one, and
+/// some port has never answered, it is taken to be that port's.
 Json overview_json(const std::vector<PortView>& ports, const std::set<std::string>& due = {});
+
+/// Of a feed in a PortView.
+[[nodiscard]] bool is_from_leader(const Json& feed);
+/// Of one of such a feed's sites.
+[[nodiscard]] bool is_heard(const Json& site);
 
 /// Throws std::runtime_error if the port does not answer as one should. `most` is as in an Excerpt.
 Json fetch_feeds(const Address& port, Duration patience, size_t most = SIZE_MAX);

@@ -30,6 +30,14 @@ struct Thumbnail {
   std::uint64_t number = 0;
 };
 
+/// How one feed stands to its edge's channel.
+struct ChannelStanding {
+  /// The channel does not carry it now, and it goes nowhere else.
+  bool only_waits = false;
+  /// As HostStatus::lacks_playlist, of the channel itself.
+  bool lacks_playlist = false;
+};
+
 /// What the program knows of one feed and the Node does not.
 struct HostStatus {
   /// In plain words, such as an output that fails.
@@ -40,6 +48,7 @@ struct HostStatus {
   std::vector<Figure> figures;
   /// As in NodeSummary.
   std::optional<std::string> channel;
+  ChannelStanding on_channel;
   // Of a source's input.
   std::vector<CarriedStream> streams;
   std::shared_ptr<const Thumbnail> thumbnail;
@@ -70,6 +79,7 @@ struct Snapshot {
   /// The name in the node's key. The feed of that name is the one that needs no naming.
   std::string default_feed;
   bool lacks_playlist = false;
+  ChannelStanding on_channel;
   std::vector<Figure> figures;
   std::vector<CarriedStream> streams;
   std::shared_ptr<const Thumbnail> thumbnail;

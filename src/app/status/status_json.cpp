@@ -216,6 +216,27 @@ void add_attendance(Json& nodes, const Snapshot::Tournament& tournament) {
   }
 }
 
+/// The same of sites. A taker has no edge, and a source that has just started cannot tell yet.
+void add_attendance_of_sites(Json& sites, const Snapshot::Tournament& tournament) {
+  std::unordered_map<std::string, Json*> waiting;
+  for (Json& site : sites) {
+    if (site.at("state") != "no_right") continue;
+    for (const Json& host : site.at("hosts")) waiting[host] = &site;
+  }
+  if (waiting.empty() || !tournament.attendance) return;
+  const auto& [plan, rows] = *tournament.attendance;
+  const LocalTime now = tournament.attendance_at;
+  for (size_t host = 0; host < rows.size(); ++host) {
+    const auto found = waiting.find(plan->hosts[host].name);
+    if (found == waiting.end() || !is_valid_name(found->first)) continue;
+    if (rows[host].is_present(now)) {
+      (*found->second)["standing_by"] = true;
+    } else if (now >= rows[host].listed_at + AttendanceSheet::kGoneAfter) {
+      found->second->emplace("standing_by", false);
+    }
+  }
+}
+
 Json sites_json(const ClusterSnapshot& cluster, const Severities& worst,
                 const std::vector<bool>& is_listed) {
   Json list = Json::array();
@@ -388,6 +409,7 @@ Json fed_json(const ClusterSnapshot& cluster, const NodeView& server) {
 /// What the page of one feed and the page of all feeds have in common.
 Json feed_json(const Snapshot& snapshot, const Assessment& assessment, const Excerpt& excerpt,
                Json sites) {
+  add_attendance_of_sites(sites, snapshot.tournament);
   const NodeStatus& own = snapshot.own;
   const auto first = [&](const std::vector<std::string>& names) {
     const bool is_whole = snapshot.cluster.sites.size() <= excerpt.most;

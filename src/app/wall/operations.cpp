@@ -71,6 +71,7 @@ class FeedWatch {
     return {.taken_at = now,
             .own = telemetry_.status(),
             .lacks_playlist = host_.lacks_playlist,
+            .on_channel = host_.on_channel,
             .figures = host_.figures,
             .streams = host_.streams,
             .thumbnail = host_.thumbnail};

@@ -56,12 +56,35 @@ HttpResponse not_found(const std::string& what) {
   return {404, "application/json", json_text({{"error", "this node knows no " + what}})};
 }
 
+/// A channel is as well as the feed that it carries, but has a playlist of its own.
+HttpResponse health_of_channel(const Snapshots& feeds, LocalTime now) {
+  std::string reason = "no such feed";
+  // Each feed tells which that is, and at a cut they do so a tick apart.
+  for (const auto& teller : feeds) {
+    const NodeView* self = teller->own_view();
+    if (self == nullptr || !self->summary->channel) continue;
+    const auto carried = std::ranges::find_if(
+        feeds, [&](const auto& feed) { return feed->own.feed == self->summary->channel; });
+    reason = "silent";
+    if (carried == feeds.end()) continue;
+    Snapshot channel = **carried;
+    channel.lacks_playlist = channel.on_channel.lacks_playlist;
+    const std::optional<std::string> fault = unhealthy(channel, now);
+    if (!fault) return {.body = std::string(state_name(channel.own.state)) + '\n'};
+    reason = *fault;
+  }
+  return {.status = 503, .body = reason + '\n'};
+}
+
 /// One feed's trouble must not turn a balancer away from the others, unless it asks for that feed.
 HttpResponse health(const HttpRequest& request, const Snapshots& feeds, LocalTime now) {
   const Snapshot* feed = feed_for(request, feeds);
+  if (feed == nullptr && request.parameter("feed") == "channel")
+    return health_of_channel(feeds, now);
   if (feed == nullptr) return {.status = 503, .body = "no such feed\n"};
   const auto is_resting = [](const Snapshot& one) {
-    return one.own.state == NodeState::kNoRight || one.own.state == NodeState::kIdle;
+    return one.own.state == NodeState::kNoRight || one.own.state == NodeState::kIdle ||
+           (one.own.state == NodeState::kLive && one.on_channel.only_waits);
   };
   const auto worth = [&](const Snapshot& one) {
     return std::tuple(!is_resting(one), one.own.state != NodeState::kOffAir, !unhealthy(one, now));

@@ -123,6 +123,79 @@ TEST(Overview, ASourceThatDiedOffAirIsAFaultOnceItsMatchIsDue) {
   EXPECT_EQ(overview_json(ports, {"final"})["feeds"][0]["severity"], "error");
 }
 
+TEST(Overview, AFeedThatIsDueIsListedThoughItsPortHasNeverAnswered) {
+  std::vector<PortView> ports{{"", Json::array({feed_summary_json(healthy_cluster(1, 3))})}};
+  EXPECT_EQ(overview_json(ports, {"final", "semi"})["feeds"].size(), 1);
+  ports.push_back({.address = "far:7080", .answers = false});
+  const Json overview = overview_json(ports, {"final", "semi"});
+  EXPECT_EQ(overview["severity"], "error");
+  EXPECT_THAT(overview_text(overview, false),
+              testing::AllOf(testing::ContainsRegex("final +live"),
+                             testing::ContainsRegex("semi +silent !.*No source of this feed")));
+}
+
+TEST(Overview, OfTwoSourcesThatLeadItBelievesTheOneThatHearsTheSites) {
+  Snapshot cut_off = healthy_cluster(1, 1);
+  change(cut_off, "edge-0").standing = Standing::kSilent;
+  std::vector<PortView> ports{
+      {"cut:7080", Json::array({feed_summary_json(cut_off)})},
+      {"spare:7080", Json::array({feed_summary_json(healthy_cluster(1, 1))})}};
+  EXPECT_EQ(overview_json(ports)["feeds"][0]["port"], "spare:7080");
+  std::ranges::reverse(ports);
+  EXPECT_EQ(overview_json(ports)["feeds"][0]["port"], "spare:7080");
+}
+
+TEST(Metrics, ASlateIsNotTheEncodersStream) {
+  Snapshot feed = healthy_cluster(1, 1);
+  std::vector<LegStatus>& legs = feed.own.input.value().legs;
+  legs.push_back({.name = std::string(kSlateLeg), .receiving = true, .plays_slate = true});
+  EXPECT_THAT(metrics_text(only(feed)), HasSubstr("\nlockstep_input_receiving 1"));
+  legs.front().receiving = false;
+  EXPECT_THAT(metrics_text(only(feed)), HasSubstr("\nlockstep_input_receiving 0"));
+}
+
+/// The channel carries the final, and the studio's feed waits.
+class ChannelHealth : public testing::Test {
+ protected:
+  ChannelHealth() {
+    change(carried, "main", [](NodeSummary& own) { own.channel = "final"; });
+    waiting = carried;
+    waiting.own.feed = "studio";
+    waiting.on_channel.only_waits = true;
+  }
+  [[nodiscard]] int health(const std::string& query) const {
+    const Snapshots feeds{only(waiting)[0], only(carried)[0]};
+    return StatusSite({})
+        .answer({.method = "GET", .path = "/health", .query = query}, feeds, {})
+        .status;
+  }
+
+  Snapshot carried = healthy_cluster(1, 1);
+  Snapshot waiting;
+};
+
+TEST_F(ChannelHealth, AFeedThatOnlyWaitsDoesNotMakeADarkEdgeHealthy) {
+  EXPECT_EQ(health(""), 200);
+  change(carried, "main", [](NodeSummary& own) { own.delivers_nothing = true; });
+  EXPECT_EQ(health(""), 503);
+  waiting.on_channel.only_waits = false;
+  EXPECT_EQ(health(""), 200);
+}
+
+TEST_F(ChannelHealth, GoesByTheFeedThatItCarriesAndByItsOwnPlaylist) {
+  carried.lacks_playlist = true;
+  EXPECT_EQ(health("feed=channel"), 200);
+  carried.on_channel.lacks_playlist = true;
+  EXPECT_EQ(health("feed=channel"), 503);
+  carried.on_channel.lacks_playlist = false;
+  carried.own.state = NodeState::kStalled;
+  EXPECT_EQ(health("feed=channel"), 503);
+  carried.own.state = NodeState::kLive;
+  for (Snapshot* feed : {&carried, &waiting})
+    change(*feed, "main", [](NodeSummary& own) { own.channel = ""; });
+  EXPECT_EQ(health("feed=channel"), 503);
+}
+
 TEST(StatusSite, AFeedThatIsOffAirDoesNotMakeADarkEdgeHealthy) {
   Snapshot dark = healthy_cluster(1, 1);
   Snapshot resting = dark;
