@@ -1,22 +1,36 @@
 #pragma once
 
 #include <semaphore>
+#include <set>
 
+#include "app/api/canvass.h"
 #include "app/api/failure.h"
 #include "app/api/fields.h"
 #include "app/api/remote_log.h"
 #include "app/api/tokens.h"
+#include "app/status/overview.h"
 
 namespace lockstep {
 
+/// What the sources' status ports say, each by itself and all under one headline.
+struct SourcesStatus {
+  std::vector<PortView> ports;
+  Json overview;
+};
+
 /// What all requests share.
 struct ApiBackend {
+  static constexpr Duration kWaitForStatus = 3s;
+
   explicit ApiBackend(ApiSettings given) : settings(std::move(given)) {}
 
   const ApiSettings settings;
   const TokenStore tokens{settings.state_dir};
   RemoteLog log{settings};
-  Recent<Json> overview{2s};
+  Recent<SourcesStatus> status{1500ms};
+  // Only that one's fetches use these two.
+  Canvass<Json> status_ports{settings.status_ports.size(), 2 * kWaitForStatus};
+  std::vector<Json> last_feeds = std::vector<Json>(settings.status_ports.size(), Json::array());
   /// For commands that run as processes. Sites have their own, so that they hold no operator up.
   std::counting_semaphore<> sites_processes{2};
   std::counting_semaphore<> operators_processes{2};
@@ -40,8 +54,14 @@ struct ApiCall {
   [[nodiscard]] std::uint64_t number(const char* name) const {
     return given.value(name, std::uint64_t{});
   }
+  /// Each once, in the order given.
   [[nodiscard]] std::vector<std::string> names(const char* name) const {
-    return given.value(name, std::vector<std::string>{});
+    std::set<std::string> seen;
+    std::vector<std::string> list;
+    for (const std::string& one : given.value(name, std::vector<std::string>{})) {
+      if (seen.insert(one).second) list.push_back(one);
+    }
+    return list;
   }
   [[nodiscard]] std::optional<UtcTime> date(const char* name) const {
     return parse_date(text(name));

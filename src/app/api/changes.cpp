@@ -14,6 +14,8 @@ using enum ApiFailure::Status;
 
 /// A running node answers within a fraction of this.
 constexpr auto kWaitForAdvice = 2s;
+/// The log states each right of each holder, so two lists that fit a body could fill it many times.
+constexpr size_t kMostRightsInAChange = 1'000'000;
 
 /// A program that misspells a feed must not be told that it is done.
 void refuse_unplanned_feeds(const FactMap& facts, std::span<const Edit> edits) {
@@ -163,6 +165,8 @@ HttpResponse edit_rights(RightsEditor editor, const char* name, const char* memb
                           .note = [&notes](const std::string& lines) { notes += lines; }};
   if (order.period.until <= order.period.from)
     throw ApiFailure(kBadRequest, "until must be after from");
+  if (names.size() * order.members.size() > kMostRightsInAChange)
+    throw ApiFailure(kBadRequest, "that is over a million rights; put the sites in a group");
   const DeskAnswer answer =
       TokensChannel(call).decide({}, [&](const LogClient& client, const std::string& author) {
         for (const std::string& one : names)

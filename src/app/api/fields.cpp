@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <ranges>
 #include <set>
 
@@ -18,6 +19,13 @@ bool is_name(const Json& value) {
   return value.is_string() && is_valid_name(value.get<std::string>());
 }
 bool is_name_or_all(const Json& value) { return value == kEvery || is_name(value); }
+
+/// To a JSON schema, 5.0 is an integer.
+bool is_whole_number(const Json& value) {
+  if (!value.is_number_float()) return value.is_number_unsigned() && value != 0;
+  const double number = value;
+  return number >= 1 && number <= 0x1p53 && number == std::floor(number);
+}
 
 template <bool (*Accepts)(const Json&)>
 bool is_list_of(const Json& value) {
@@ -91,7 +99,7 @@ const FieldKind kText{R"({"type": "string", "minLength": 1})", "text", [](const 
 const FieldKind kFlag{R"({"type": "boolean"})", "true or false",
                       [](const Json& value) { return value.is_boolean(); }};
 const FieldKind kNumber{R"({"type": "integer", "minimum": 1})", "a whole number, from 1",
-                        [](const Json& value) { return value.is_number_unsigned() && value != 0; }};
+                        is_whole_number};
 
 }  // namespace field
 
@@ -112,6 +120,11 @@ Json arguments_of(const HttpRequest& request, std::span<const ApiField> fields) 
 }
 
 std::optional<UtcTime> parse_date(std::string_view text) {
+  // RFC 3339 allows small letters.
+  std::string capitals(text);
+  std::ranges::replace(capitals, 't', 'T');
+  std::ranges::replace(capitals, 'z', 'Z');
+  text = capitals;
   const size_t sign = text.find_first_of("+-", text.find('T'));
   if (sign == std::string_view::npos) return parse_utc(text);
   const std::optional<UtcTime> local = parse_utc(text.substr(0, sign));

@@ -1,5 +1,6 @@
 #include "app/api/gate.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include "app/api/built_in.h"
@@ -10,7 +11,9 @@ namespace {
 using enum ApiFailure::Status;
 
 constexpr size_t kPlacesOfASite = 8;
-constexpr size_t kPlacesOfAllSites = HttpsServer::kWorkers / 2;
+/// Of the server's connections. The last third is for sites that have no other call under way.
+constexpr size_t kPlacesOfAllSites = 384;
+constexpr size_t kPlacesForFurtherCalls = 256;
 constexpr size_t kPlacesOfAnOperator = 32;
 
 /// No cookie logs anyone in, so a page from elsewhere, such as the wall, may call with a token.
@@ -18,6 +21,9 @@ HttpResponse finished(HttpResponse response) {
   response.headers.insert(
       response.headers.end(),
       {{"Access-Control-Allow-Origin", "*"},
+       {"Access-Control-Expose-Headers", "Retry-After"},
+       {"Date", fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT",
+                            fmt::gmtime(utc_now().time_since_epoch() / 1s))},
        {"X-Content-Type-Options", "nosniff"},
        {"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"}});
   if (response.status == kNoLogin) response.headers.emplace_back("WWW-Authenticate", "Bearer");
@@ -28,14 +34,21 @@ HttpResponse finished(HttpResponse response) {
 
 std::optional<HttpResponse> without_login(const HttpRequest& head) {
   if (head.method == "OPTIONS")
-    return HttpResponse{
-        .status = 204,
-        .headers = {{"Access-Control-Allow-Headers", "Authorization, Content-Type"}}};
+    return HttpResponse{.status = 204,
+                        .headers = {{"Access-Control-Allow-Headers", "Authorization, Content-Type"},
+                                    {"Access-Control-Max-Age", "600"}}};
   const std::string name = head.path.size() <= 1 ? "index.html" : head.path.substr(1);
   const std::optional<std::string_view> text = built_in_file(name);
   if (!text || name.ends_with(".json") || (head.method != "GET" && head.method != "HEAD"))
     return std::nullopt;
   return HttpResponse{.content_type = content_type_of_page(name), .body = std::string(*text)};
+}
+
+/// Sites hold no operator up, and their reports hold up no site's page.
+HttpsHandler::Lane lane_of(const ApiToken& token, const ApiEndpoint& endpoint) {
+  using enum HttpsHandler::Lane;
+  if (token.role != TokenRole::kSite) return kMain;
+  return std::string_view(endpoint.name) == "report" ? kSlow : kQuick;
 }
 
 }  // namespace
@@ -68,9 +81,11 @@ std::shared_ptr<const ApiToken> ApiGate::take_place(const ApiToken& token) {
     if (holder && holder->role == TokenRole::kSite) ++of_sites;
     return !holder;
   });
-  if (token.role == TokenRole::kSite ? own >= kPlacesOfASite || of_sites >= kPlacesOfAllSites
-                                     : own >= kPlacesOfAnOperator)
+  const bool is_site = token.role == TokenRole::kSite;
+  if (own >= (is_site ? kPlacesOfASite : kPlacesOfAnOperator))
     throw ApiFailure(kTooMany, "too many requests are under way; wait for their answers");
+  if (is_site && of_sites >= (own == 0 ? kPlacesOfAllSites : kPlacesForFurtherCalls))
+    throw ApiFailure(kUnavailable, "the API is busy with other sites' requests");
   auto place = std::make_shared<const ApiToken>(token);
   places_.push_back(place);
   return place;
@@ -93,7 +108,8 @@ std::variant<HttpResponse, HttpsHandler::Job> ApiGate::receive(const HttpRequest
       return Job{endpoint.method == "GET" ? 0 : endpoint.longest_body,
                  [this, &endpoint, place = take_place(token)](const HttpRequest& request) {
                    return noted(place->name, request, answer(endpoint, request));
-                 }};
+                 },
+                 lane_of(token, endpoint)};
     }
     if (allowed.empty())
       return refusal(kNotFound, "there is no such path; /v1/openapi.json lists them");

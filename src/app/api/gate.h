@@ -18,7 +18,7 @@ class ApiGate final : public HttpsHandler {
 
  private:
   ApiToken log_in(const HttpRequest& request);
-  /// Held while the request is under way, so that no token, nor all sites, can take every worker.
+  /// Held while the request is under way, so that no token, nor all sites, can shut others out.
   std::shared_ptr<const ApiToken> take_place(const ApiToken& token);
   HttpResponse answer(const ApiEndpoint& endpoint, const HttpRequest& request);
   /// Logs it, if it is a change or a fault of the server.

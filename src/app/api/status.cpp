@@ -1,7 +1,5 @@
 #include "app/api/status.h"
 
-#include <future>
-
 #include "app/api/readings.h"
 #include "app/api/scope.h"
 #include "app/status/overview.h"
@@ -12,25 +10,34 @@ namespace {
 
 using enum ApiFailure::Status;
 
-PortView view_of(const HostPort& port) {
-  try {
-    return {port.to_string(), fetch_feeds(resolve(port).front(), 3s)};
-  } catch (const std::runtime_error&) {
-    return {.address = port.to_string(), .answers = false};
+/// A port that does not answer keeps the feeds that it last had, as on the wall.
+std::vector<PortView> ask_ports(ApiBackend& backend) {
+  const std::vector<HostPort>& places = backend.settings.status_ports;
+  const auto feeds_at = [&places](size_t port) {
+    return fetch_feeds(resolve(places[port]).front(), ApiBackend::kWaitForStatus);
+  };
+  const LocalTime began = local_now();
+  auto answers = backend.status_ports.ask(feeds_at);
+  // The others' answers have grown old while one port was waited for in vain.
+  if (local_now() >= began + ApiBackend::kWaitForStatus)
+    answers = backend.status_ports.ask(feeds_at);
+  std::vector<PortView> ports;
+  for (size_t port = 0; port < places.size(); ++port) {
+    std::optional<Json>& answer = answers[port];
+    if (answer) backend.last_feeds[port].swap(*answer);
+    ports.push_back({places[port].to_string(), backend.last_feeds[port], answer.has_value()});
   }
+  return ports;
 }
 
-std::shared_ptr<const Json> overview(ApiBackend& backend) {
+std::shared_ptr<const SourcesStatus> status_of_sources(ApiBackend& backend) {
   require_setting(backend.settings.status_ports, "status_ports");
-  return backend.overview.get([&] {
-    std::vector<std::future<PortView>> answers;
-    for (const HostPort& port : backend.settings.status_ports)
-      answers.push_back(std::async(view_of, port));
-    std::vector<PortView> ports;
-    for (auto& answer : answers) ports.push_back(answer.get());
+  return backend.status.get([&] {
+    std::vector<PortView> ports = ask_ports(backend);
     if (std::ranges::none_of(ports, &PortView::answers))
       throw ApiFailure(kUnavailable, "no source's status port answers");
-    return overview_json(ports);
+    Json overview = overview_json(ports);
+    return SourcesStatus{std::move(ports), std::move(overview)};
   });
 }
 
@@ -48,23 +55,39 @@ Json site_row(const std::string& name, const Json& feed, const Json& site) {
   Json row{{"feed", name}};
   row["feed_state"] = feed.is_null() ? Json() : feed.at("state");
   row["counted_since"] = site.is_null() ? Json() : feed.value("counted_since", Json());
-  for (const char* key : {"state", "severity", "hosts", "hosts_delivering", "frames_played",
-                          "frames_missed", "unrecorded_seconds", "outages"}) {
+  for (const char* key : {"state", "standing_by", "severity", "hosts", "hosts_delivering",
+                          "frames_played", "frames_missed", "unrecorded_seconds", "outages"}) {
     row[key] = site.is_null() ? Json() : site.value(key, Json());
   }
   return row;
 }
 
+/// Two sources that are cut off from each other both lead, and each hears only its own sites.
+const Json* as_seen_with(const std::string& site, const Json& feed,
+                         const std::vector<PortView>& ports) {
+  const auto hears_site = [&](const Json& view) {
+    const Json& row = find_in(view.at("sites"), "name", site);
+    return !row.is_null() && is_heard(row);
+  };
+  if (hears_site(feed)) return &feed;
+  for (const PortView& port : ports) {
+    const Json& other = find_in(port.feeds, "feed", feed.at("feed").get_ref<const std::string&>());
+    if (port.answers && !other.is_null() && is_from_leader(other) && hears_site(other))
+      return &other;
+  }
+  return &feed;
+}
+
 }  // namespace
 
 HttpResponse show_status(const ApiCall& call) {
-  const auto all = overview(call.backend);
-  if (!call.token.is_limited()) return json_response(*all);
+  const auto all = status_of_sources(call.backend);
+  if (!call.token.is_limited()) return json_response(all->overview);
   std::vector<PortView> ports(1);
-  for (const Json& feed : all->at("feeds")) {
+  for (const Json& feed : all->overview.at("feeds")) {
     if (call.token.covers(feed.at("feed").get<std::string>())) ports.front().feeds.push_back(feed);
   }
-  for (const Json& address : all->at("unreachable"))
+  for (const Json& address : all->overview.at("unreachable"))
     ports.push_back({.address = address, .answers = false});
   return json_response(overview_json(ports));
 }
@@ -72,10 +95,10 @@ HttpResponse show_status(const ApiCall& call) {
 HttpResponse show_feed(const ApiCall& call) {
   const std::string name = call.text("feed");
   require_feed(call.token, name);
-  const auto all = overview(call.backend);
-  const Json& feed = find_in(all->at("feeds"), "feed", name);
-  if (feed.is_null())
-    throw ApiFailure(all->at("unreachable").empty() ? kNotFound : kUnavailable,
+  const auto all = status_of_sources(call.backend);
+  const Json& feed = find_in(all->overview.at("feeds"), "feed", name);
+  if (feed.is_null() || feed.at("port").is_null())
+    throw ApiFailure(all->overview.at("unreachable").empty() ? kNotFound : kUnavailable,
                      "no source that answers has a feed named " + name);
   const HostPort port = HostPort::parse(feed.at("port").get<std::string>()).value();
   Json status = failing_as(kUnavailable, [&] {
@@ -89,12 +112,13 @@ HttpResponse show_feed(const ApiCall& call) {
 HttpResponse show_site(const ApiCall& call) {
   const std::string site = required_site_in(call);
   const auto rights = rights_of_site(*call.backend.log.in_force(), site, call.token);
-  const auto all = overview(call.backend);
+  const auto all = status_of_sources(call.backend);
   std::map<std::string, Json> rows;
   for (const auto& [name, periods] : rights) {
     if (name != kEvery) rows[name] = site_row(name, {}, {});
   }
-  for (const Json& feed : all->at("feeds")) {
+  for (const Json& on_wall : all->overview.at("feeds")) {
+    const Json& feed = *as_seen_with(site, on_wall, all->ports);
     const std::string name = feed.at("feed");
     const Json& own = find_in(feed.at("sites"), "name", site);
     if (rights.contains(name) || (rights.contains(std::string(kEvery)) && !own.is_null()))

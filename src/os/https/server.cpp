@@ -33,6 +33,9 @@ constexpr size_t kLongestHead = 8192;
 /// For each of the handshake, a request's head and its body.
 constexpr Duration kTimeToSend = 10s;
 constexpr Duration kTimeToReceive = 60s;
+/// Between requests. Pools and balancers keep a connection for a minute, and a POST that crosses
+/// its closing has an unknown outcome.
+constexpr Duration kTimeToIdle = 75s;
 constexpr Duration kTimeToLeave = 1s;
 
 struct Client {
@@ -81,6 +84,13 @@ HttpRequest head_of(const Parser& parser, const Client& client) {
 asio::awaitable<void> send(Client& client, std::string text) {
   client.stream.next_layer().expires_after(kTimeToReceive);
   co_await asio::async_write(client.stream, asio::buffer(text), use_awaitable);
+}
+
+asio::awaitable<void> await_request(Client& client) {
+  client.stream.next_layer().expires_after(kTimeToIdle);
+  const size_t size =
+      co_await client.stream.async_read_some(client.buffer.prepare(1), use_awaitable);
+  client.buffer.commit(size);
 }
 
 /// Closing with a body unread would reset the connection, and the client might lose the answer.
@@ -151,11 +161,16 @@ class HttpsServer::State {
       Parser parser;
       HttpResponse response = co_await answer_next(client, parser);
       goes_on = parser.is_done() && parser.keep_alive() && acceptor_.is_open();
-      if (!goes_on) response.headers.emplace_back("Connection", "close");
+      if (goes_on) {
+        response.headers.emplace_back("Keep-Alive", fmt::format("timeout={}", kTimeToIdle / 1s));
+      } else {
+        response.headers.emplace_back("Connection", "close");
+      }
       std::string text = response.head(response.body.size());
       if (parser.get().method() != http::verb::head) text += response.body;
       client.has_job = false;
       co_await send(client, std::move(text));
+      if (goes_on && client.buffer.size() == 0) co_await await_request(client);
     }
     co_await take_leave(client);
   }
@@ -186,7 +201,8 @@ class HttpsServer::State {
     request.is_awaited = [socket = client.stream.next_layer().socket().native_handle()] {
       return !has_hung_up(socket);
     };
-    co_return co_await asio::co_spawn(workers_, work(job, request), use_awaitable);
+    asio::thread_pool& workers = workers_.at(static_cast<size_t>(job.lane));
+    co_return co_await asio::co_spawn(workers, work(job, request), use_awaitable);
   }
 
   static asio::awaitable<HttpResponse> work(const HttpsHandler::Job& job,
@@ -213,7 +229,9 @@ class HttpsServer::State {
   tcp::acceptor acceptor_{context_};
   asio::signal_set signals_{context_, SIGTERM, SIGINT};
   std::list<std::shared_ptr<Client>> clients_;
-  asio::thread_pool workers_{kWorkers};
+  /// By lane.
+  std::array<asio::thread_pool, 3> workers_{asio::thread_pool(96), asio::thread_pool(16),
+                                            asio::thread_pool(48)};
 };
 
 HttpsServer::HttpsServer(const Address& listen, const std::filesystem::path& certificate,

@@ -14,10 +14,14 @@ namespace lockstep {
 
 class HttpsHandler {
  public:
+  /// Each has threads of its own, so a job waits only behind those of its lane.
+  enum class Lane : std::uint8_t { kMain, kQuick, kSlow };
+
   struct Job {
     size_t longest_body = 0;
-    /// Runs on one of HttpsServer::kWorkers threads, and must not throw.
+    /// Runs on a thread of its lane, and must not throw.
     std::function<HttpResponse(const HttpRequest&)> answer;
+    Lane lane = Lane::kMain;
   };
 
   virtual ~HttpsHandler() = default;
@@ -30,8 +34,6 @@ class HttpsHandler {
 /// It keeps 512 connections, and drops clients that are idle, slow or stuck.
 class HttpsServer {
  public:
-  static constexpr size_t kWorkers = 96;
-
   /// The files are PEM. Throws std::runtime_error if it cannot use them, or cannot listen.
   HttpsServer(const Address& listen, const std::filesystem::path& certificate,
               const std::filesystem::path& private_key, HttpsHandler& handler);
