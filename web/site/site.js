@@ -45,18 +45,22 @@ async function call(path, signal) {
 const read = async (path) => (await call(path, AbortSignal.timeout(PATIENCE_MS))).json();
 
 function stateOf(feed, schedule) {
+  if (feed.standing_by === false) return element("span", lamp("warning"), `${STATES.silent}. ${STATES.no_right}`);
   const holds = (right) => right.feed === feed.feed && !(right.from > schedule.date) && !(right.until <= schedule.date);
   const state = feed.state ?? (schedule.rights.some(holds) ? null : "no_right");
   const level = !state ? "warning" : (feed.severity ?? "info") !== "info" ? feed.severity : state === "live" ? "good" : "idle";
   return element("span", lamp(level), STATES[state] ?? state ?? "Unknown");
 }
 
-function showSite(status, schedule) {
+function showStatus(status, schedule) {
   show(byId("status"), tableOr("You have no feed.",
     ["Feed", "State", "Hosts playing", "Frames played", "Missed", "Unrecorded", "Counted since (UTC)"],
     status.feeds.map((feed) => [feed.feed, stateOf(feed, schedule),
       feed.hosts ? `${feed.hosts_delivering} of ${feed.hosts.length}` : "–", count(feed.frames_played),
       count(feed.frames_missed), seconds(feed.unrecorded_seconds), dateText(feed.counted_since, "–")])));
+}
+
+function showSchedule(schedule) {
   show(byId("matches"), tableOr("You have no match.", ["Match", "Feeds", "From (UTC)", "Until (UTC)", "State"],
     schedule.matches.map((match) => [match.name, match.feeds.join(", "), dateText(match.from),
       dateText(match.until, "it is ended"), match.state])));
@@ -77,12 +81,15 @@ function offerSpan() {
 function showReport({ sites, remarks, record }) {
   const gaps = sites.flatMap((row) => row.gaps.map((gap) =>
     [row.feed, dateText(gap.from), dateText(gap.to), count(gap.frames), gap.cause]));
+  const unrecorded = sites.filter((row) => row.unrecorded_seconds > 0).map((row) => element("p",
+    `Of ${row.feed}, ${seconds(row.unrecorded_seconds)} are unrecorded and do not count as played: your edge was down, or its account has not arrived.`));
   show(byId("report"),
     table(["Feed", "Availability", "Played", "Missed", "Unrecorded", "Frames played", "Frames missed"],
       sites.map((row) => [row.feed, row.availability_percent == null ? "–" : `${row.availability_percent}%`,
         seconds(row.played_seconds), seconds(row.missed_seconds), seconds(row.unrecorded_seconds),
         count(row.frames_played), count(row.frames_missed)])),
-    tableOr("No gap is on record.", ["Gap in", "From (UTC)", "To (UTC)", "Frames", "Cause"], gaps),
+    unrecorded,
+    tableOr(unrecorded.length ? "No other gap is on record." : "No gap is on record.", ["Gap in", "From (UTC)", "To (UTC)", "Frames", "Cause"], gaps),
     [...remarks, `The record is ${record}.`].map((remark) => element("p", remark)));
 }
 
@@ -110,10 +117,14 @@ async function refresh() {
     if (!token.site) return leave("this page needs a site's token");
     document.title = byId("name").textContent = token.site;
     byId("login").textContent = `${token.name}, until ${dateText(token.until)} UTC`;
-    showSite(await read("site-status"), await read("schedule"));
+    // The servers give the schedule even while no source can give the status.
+    const schedule = await read("schedule");
+    showSchedule(schedule);
+    showStatus(await read("site-status"), schedule);
     byId("trouble").textContent = "";
   } catch (error) {
     byId("trouble").textContent = `Out of date: ${error.message}.`;
+    if (!byId("status").hasChildNodes()) show(byId("status"), element("p", "Unknown."));
   }
   document.body.classList.toggle("stale", byId("trouble").textContent !== "");
   setTimeout(refresh, REFRESH_MS);

@@ -23,7 +23,7 @@ export const countInSight = (page, selector) => page.$$eval(selector, (all) => a
   return box.width > 0 && box.right <= frame.right + 1 && box.bottom <= Math.min(frame.bottom, innerHeight) + 1;
 }).length);
 
-export async function withWall(url, check) {
+export async function withPage(url, check) {
   const browser = await chromium.launch({
     executablePath: execSync("command -v chromium").toString().trim(),
     args: ["--disable-gpu", "--disable-quic"],
@@ -35,7 +35,6 @@ export async function withWall(url, check) {
     page.on("pageerror", (error) => errors.push(error.message));
     page.on("console", (line) => line.text().includes("Content Security Policy") && errors.push(line.text()));
     await page.goto(url);
-    await page.waitForSelector("#alarms li");
     await check(page);
     assert.doesNotMatch(await page.textContent("body"), /undefined|NaN/);
     assert.deepEqual(errors, []);
@@ -43,3 +42,8 @@ export async function withWall(url, check) {
     await browser.close();
   }
 }
+
+export const withWall = (url, check) => withPage(url, async (page) => {
+  await page.waitForSelector("#alarms li");
+  await check(page);
+});

@@ -1,0 +1,58 @@
+// node site-page.js
+// A site's own page, with an API whose answers this test gives.
+
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import { test } from "node:test";
+import { waitForText, withPage } from "./browser.js";
+
+const TYPES = { js: "text/javascript", css: "text/css", html: "text/html" };
+const TIMES = { from: "2027-06-14T19:00:00.000Z", until: "2027-06-14T21:00:00.000Z" };
+const ALWAYS = {
+  token: { name: "oslo-desk", site: "oslo", until: "2027-09-01T00:00:00.000Z" },
+  schedule: { date: TIMES.from, matches: [{ name: "final", feeds: ["north"], state: "on", ...TIMES }], rights: [{ feed: "north", ...TIMES }] },
+};
+
+let answers = {};
+const server = createServer(async ({ url }, response) => {
+  if (url.startsWith("/v1/")) {
+    const answer = answers[url.slice("/v1/".length).split("?")[0]];
+    return response.writeHead(answer ? 200 : 503).end(JSON.stringify(answer ?? { error: "no source's status port answers" }));
+  }
+  response.setHeader("Content-Type", TYPES[url.split(".").at(-1)]);
+  response.end(await readFile(new URL(`../${url === "/dom.js" ? "wall" : "site"}${url}`, import.meta.url)));
+});
+await new Promise((listens) => server.listen(0, "127.0.0.1", listens).unref());
+
+const scene = (name, given, check) => test(name, () => withPage(`http://127.0.0.1:${server.address().port}/index.html`, async (page) => {
+  answers = { ...ALWAYS, ...given };
+  await page.fill("#token", "secret");
+  await page.click("#entrance button");
+  await check(page);
+}));
+
+await scene("matches and rights are shown while no source answers", {}, async (page) => {
+  await waitForText(page, "#trouble", "no source");
+  assert.match(await page.textContent("#matches"), /final/);
+  assert.match(await page.textContent("#rights"), /north/);
+  assert.match(await page.textContent("#status"), /Unknown/);
+  assert.equal(await page.inputValue("#match"), "final");
+});
+
+await scene("an edge that is down is told before its right begins", {
+  "site-status": { feeds: [{ feed: "south", state: "no_right", severity: "info", standing_by: false }] },
+}, async (page) => {
+  await waitForText(page, "#status", "south");
+  assert.match(await page.textContent("#status"), /Your edge is down/);
+});
+
+await scene("a report with unrecorded time does not deny a gap", {
+  "site-status": { feeds: [] },
+  report: { sites: [{ feed: "north", unrecorded_seconds: 14, gaps: [] }], remarks: [], record: "sealed" },
+}, async (page) => {
+  await waitForText(page, "#matches", "final");
+  await page.click("#asking [value=json]");
+  await waitForText(page, "#report", "sealed");
+  assert.match(await page.textContent("#report"), /14.0 s are unrecorded.*No other gap/);
+});
