@@ -11,3 +11,5 @@
 **Tests.** `matchday/old-feed-returns-in-blackout`, `Switcher.AFeedThatHasLeftStaysOffWhenTheNextComesBackFromAPause`.
 
 **Cost.** After a short doubt the channel is now silent until the keyframe. The old feed's decoder had lost a frame by then anyway.
+
+**Nearly missed.** At first a date that leapt ahead and came back left the channel silent until the next turn. `Switcher.AFeedThatAWrongDateHasSilencedPlaysWhenThatIsCorrected` shows that.

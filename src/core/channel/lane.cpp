@@ -77,7 +77,7 @@ bool ChannelLane::has_frames(LocalTime now) const { return now < offered_at_ + k
 
 void ChannelLane::tell(LocalTime now, ChannelWords& words) const {
   words.numbers.push_back(numbering.word(now >= passed_at_ + kIdleAfter));
-  if (std::optional<ChannelMarks::Leads> word = marks.word())
+  if (std::optional<ChannelMarks::Leads> word = marks.word(); word && words.marks.empty())
     words.marks.push_back(*std::move(word));
   if (!own_lead_.turn.feed.empty()) words.dates.push_back(own_lead_);
 }

@@ -20,7 +20,7 @@ class ChannelLane {
   /// For each frame of each feed, at its time. `twins` is null at a site with one host.
   Outcome offer(const std::string& feed, const Frame& frame, LocalTime due, const TwinTalk* twins,
                 bool has_viewers);
-  /// Adds what the twins should know of it.
+  /// Adds what the twins should know of it. The lane that has viewers must come first.
   void tell(LocalTime now, ChannelWords& words) const;
   [[nodiscard]] bool has_frames(LocalTime now) const;
 

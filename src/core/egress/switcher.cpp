@@ -1,7 +1,6 @@
 #include "core/egress/switcher.h"
 
 #include <algorithm>
-#include <functional>
 #include <span>
 #include <utility>
 
@@ -125,12 +124,11 @@ Switcher::Verdict Switcher::judge_start(const Slot& slot, const Frame& frame) co
 
 Switcher::Verdict Switcher::judge_end(Slots::const_iterator slot, const Seen& frame) const {
   if (frame.capture >= slot->turn.until) return Verdict::kNotItsTurn;
-  const bool has_left =
-      std::any_of(std::next(slot), slots_.end(), std::mem_fn(&Slot::has_silenced));
+  const bool has_left = std::any_of(std::next(slot), slots_.end(),
+                                    [&](const Slot& later) { return later.silences(frame); });
   Verdict verdict = has_left ? Verdict::kUnsure : Verdict::kGoesOn;
   for (auto next = std::next(slot); next != slots_.end(); ++next) {
-    // Two feeds' clocks differ a little, so frames that are nearer could leave in either order.
-    const UtcTime gone = frame.capture + frame.latency + kSameMoment + next->date_lead;
+    const UtcTime gone = next->gone_at(frame);
     if (next->turn.at >= gone) break;
     const bool is_same_feed = next->turn.feed == slot->turn.feed;
     if (is_same_feed || next->turn.until <= next->turn.at) {
@@ -206,7 +204,7 @@ Switcher::Choice Switcher::choose(const std::string& feed, const Frame& frame) {
     Verdict verdict = judge_end(slot, seen_of(frame));
     if (verdict == Verdict::kUnsure) {
       for (Slot& later : std::span(std::next(slot), slots_.end()))
-        later.has_silenced |= later.turn.at <= due_date(frame) + kSameMoment + later.date_lead;
+        later.has_silenced |= later.turn.at < later.gone_at(seen_of(frame));
     }
     if (verdict != Verdict::kNotItsTurn && !runs_on)
       verdict = std::min(verdict, judge_start(*slot, frame));

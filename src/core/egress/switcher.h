@@ -96,6 +96,14 @@ class Switcher {
     /// The feed before it has been withheld for it, and must not come back.
     bool has_silenced = false;
 
+    /// When a frame of the feed before it has surely left, by this one's dates. Two feeds' clocks
+    /// differ a little, so frames that are nearer could leave in either order.
+    [[nodiscard]] UtcTime gone_at(const Seen& frame) const {
+      return frame.capture + frame.latency + kSameMoment + date_lead;
+    }
+    [[nodiscard]] bool silences(const Seen& frame) const {
+      return has_silenced && turn.at < gone_at(frame);
+    }
     [[nodiscard]] bool has_begun_by(const Seen& frame) const {
       return first && (frame.number == first->number || frame.capture > first->capture);
     }

@@ -406,6 +406,16 @@ TEST(Switcher, ItGoesBackToTheRightTurnWhenAWrongDateIsCorrected) {
   }
 }
 
+TEST(Switcher, AFeedThatAWrongDateHasSilencedPlaysWhenThatIsCorrected) {
+  Switcher switcher;
+  switcher.set_schedule({{{}, "a"}, {kStart + 1h, "c"}});
+  for (auto& [feed, frame] : two_feeds()) {
+    const bool is_wrong = frame.capture_utc > kStart + 5s && frame.capture_utc < kStart + 10s;
+    if (is_wrong) frame.capture_utc += 3h;
+    ASSERT_EQ(switcher.choose(feed, frame).passes(), feed == "a" && !is_wrong);
+  }
+}
+
 TEST(Switcher, NumbersRunOnFromAMatchThatHasEnded) {
   Site site({{kStart + 1s, "a", kStart + 5s}, {kStart + 6s, "b", kStart + 9s}});
   site.play(two_feeds());
