@@ -20,8 +20,8 @@ make a site's numbers leap. A server of the last release drops notes, and twins 
 
 - **RTP.** A host that had every cut stands above twins that agreed, those above one that guessed, and that above one that waits. Of equals, the higher count stands. So a twin that comes back never moves one that played on.
   They agree on all 64 bits, since FEC's matrix goes by those.
-- **Waiting.** A host that is unsure withholds frames from RTP outputs and viewers for up to 1 s. Recordings and other outputs get them. It does not wait for a twin that has said that it is idle, or
-  that it has not heard in 3 s of playing.
+- **Waiting.** A host that is unsure withholds frames from RTP outputs and viewers for up to 1 s. Recordings and other outputs get them. It does not wait for a twin that it has never heard in 3 s of playing,
+  or not in the last 30 s, or that is idle as a feed begins.
 - **A feed that has stopped.** An idle host says where its numbers ended, so both know the furthest end before the cut, and run on from it.
 - **HLS.** No count may step back, so the higher stands.
 - **Stamps** follow the signed date until twins hear each other. They then agree on a frame, 120 ahead, from which stamps are the feed's own plus a lead. To begin so at once would have parted a new twin from one of the last release.
@@ -42,6 +42,16 @@ The first 1,500 seeds had 7 days with a number used twice:
 | 1 | A twin stored the lead that it held while waiting, which was just short of the other's, and restarted | It stores the guess |
 | 1 | A twin restarted 140 ms before a cut between feeds whose dates differ | It goes by its own measure until it hears |
 | 5 | Two that were traced: both leapt, some frames apart, through the same numbers on the way. The other three went with the same mend | Stops on the way lie on a grid about the goal |
+
+An independent check then found [two](bugs/restarted-twin-moves-sound-twin.md) [holes](bugs/returning-twin-guesses-at-long-latency.md). With dead feeds and small datagrams added to the days, 15 of 1,500 failed.
+Those that were traced had these causes:
+
+- A twin's word that it was idle was believed when it was old, and by a host that had a hole of its own.
+- A host ran on from its own end, though its restarted twin had sent more.
+- Two feeds gave the frames on either side of a cut one name, and `RtpNumbering` took the second for the first.
+- The test asked that a host with no fault never wait. After a dead feed it needs its twin's word, so that is now asked only of the other days.
+
+One day is left, seed 878, on which one number comes twice within a second. The costs above were measured before these mends.
 
 ## Wrong guesses
 

@@ -6,7 +6,7 @@
 
 **Cause.** A feed's playlist ends when its node closes. Nothing closed the channel's.
 
-**Fix.** Both now go through `ViewedFeed`. The channel's ends by its schedule, 500 ms after the last frame was due, unless a turn follows within 30 s. A withdrawal closes it at once.
+**Fix.** Both now go through `ViewedFeed`. The channel's ends by its schedule, [6 s](prompt-switch-ends-channels-players.md) after the last frame was due, unless a turn follows within 30 s. A withdrawal closes it at once.
 
 **Tests.** `matchday/channel-viewers-get-no-end`, `SiteChannel.ItsPlaylistEndsWithItsMatchAndBeginsAgainWithTheNext`, `SiteChannel.AWithdrawalShutsItsViewersOutAtOnce`.
 

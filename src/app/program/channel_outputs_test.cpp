@@ -50,8 +50,11 @@ TEST_F(SiteChannel, ItsPlaylistEndsWithItsMatchAndBeginsAgainWithTheNext) {
   play("a", 12s);
   channel.advance(start + 12s);
   channel.advance(start + 12010ms);
+  EXPECT_TRUE(playlist_has("HINT"));
+  channel.advance(start + 17s);
+  channel.advance(start + 17010ms);
   EXPECT_TRUE(playlist_has("#EXT-X-ENDLIST"));
-  channel.advance(start + 43s);
+  channel.advance(start + 48s);
   channel.advance(start + 56s);
   EXPECT_EQ(get("live.m3u8").status, 404);
   channel.advance(start + 57s);

@@ -7,6 +7,10 @@
 namespace lockstep {
 namespace {
 
+/// Players are about so far behind, so an operator has that long to switch before they need the
+/// end.
+constexpr Duration kEndsAfter = 6s;
+
 /// The turn after which the channel is off air at `date`, or null. Players wait through a short
 /// pause.
 const Turn* ended_by(std::span<const Turn> turns, UtcTime date) {
@@ -56,7 +60,7 @@ void ChannelViewers::tick(LocalTime now, std::span<const Turn> turns) {
     if (!feed_.is_open()) feed_.open(now);
   } else if (ended->is_withdrawn) {
     feed_.close();
-  } else if (feed_.is_open()) {
+  } else if (feed_.is_open() && now >= due_ + kEndsAfter) {
     feed_.finish(now);
   }
 }

@@ -22,7 +22,7 @@ void move_receivers(const Config& config, ChannelOutputs& channel,
   const std::string carried = channel.feed();
   const auto feed_of = [&](const std::string& name) { return name.empty() ? carried : name; };
   for_each([&](const std::string& name, Outputs& outputs) {
-    for (const auto& [from, moved] : moves)
+    for (auto& [from, moved] : moves)
       outputs.take_on(urls[name], moved, feed_of(from) == feed_of(name));
   });
 }

@@ -15,6 +15,8 @@ constexpr Duration kRepeatEvery = 1s;
 constexpr int kRepeatsOfNews = 2;
 constexpr Duration kRepeatNewsAfter = 100ms;
 constexpr Duration kSilentAfter = 3s;
+/// A host that is cut off plays on for its latency, so a twin that it has heard gets longer.
+constexpr Duration kGoneAfter = 30s;
 /// Twins' outputs may have different offsets, but by less than this.
 constexpr Duration kLongestApart = 8s;
 
@@ -29,6 +31,7 @@ void TwinTalk::hear(LocalTime now, const std::string& twin, ByteView note) {
   if (asks || words->asks) repeat_at_ = now;
   heard_[twin] = {now, *std::move(words)};
   unheard_ = 0s;
+  heard_at_ = now;
   gather();
 }
 
@@ -42,8 +45,9 @@ void TwinTalk::gather() {
 }
 
 bool TwinTalk::may_answer() const {
-  if (all_.numbers.empty()) return unheard_ < kSilentAfter;
-  return !std::ranges::all_of(all_.numbers, &Word::is_idle);
+  if (all_.numbers.empty()) return unheard_ < (heard_at_ == kLongAgo ? kSilentAfter : kGoneAfter);
+  const bool is_overdue = speak_at_ > heard_at_ + kRepeatEvery + kRepeatNewsAfter;
+  return is_overdue || !std::ranges::all_of(all_.numbers, &Word::is_idle);
 }
 
 void TwinTalk::compare(const ChannelWords& own, Duration passed) {
@@ -76,7 +80,7 @@ std::optional<Bytes> TwinTalk::speak(LocalTime now, ChannelWords own, bool has_f
   const auto is_old = [&](const auto& one) { return one.second.at + kSilentAfter < now; };
   if (std::erase_if(heard_, is_old) > 0) gather();
   compare(own, passed);
-  own.asks = heard_.empty() && may_answer();
+  own.asks = now > heard_at_ + kRepeatEvery + kRepeatNewsAfter && may_answer();
 
   if (Bytes note = encode_body(own); note != said_) {
     said_ = std::move(note);

@@ -36,7 +36,8 @@ class TwinTalk {
  public:
   void hear(LocalTime now, const std::string& twin, ByteView note);
   [[nodiscard]] bool is_time_to_speak(LocalTime now) const { return now >= speak_at_; }
-  /// The note to send, if one is due. A host that `has_frames` is in touch with some server.
+  /// The note to send, if one is due. A host that `has_frames` has lately been in touch with a
+  /// server.
   std::optional<Bytes> speak(LocalTime now, ChannelWords own, bool has_frames);
 
   [[nodiscard]] const ChannelWords& heard() const { return all_; }
@@ -55,6 +56,7 @@ class TwinTalk {
 
   std::map<std::string, Heard> heard_;
   ChannelWords all_;
+  LocalTime heard_at_ = kLongAgo;
   LocalTime speak_at_ = kLongAgo;
   LocalTime repeat_at_ = kLongAgo;
   Bytes said_;

@@ -51,7 +51,10 @@ struct Process {
   TwinTalk talk;
   Cutter cutter{Cutter::Settings{.datagrams{.is_rtp = true}}};
   Cutter pacer{Cutter::Settings{.datagrams{.is_rtp = true}, .paced = true}};
+  Cutter small{Cutter::Settings{.datagrams{.datagram_bytes = 752, .is_rtp = true}, .paced = true}};
+  std::optional<std::uint16_t> small_sequence;
   Packager packager;
+  std::optional<std::uint32_t> segment;
   std::optional<std::uint16_t> sequence;
 };
 
@@ -63,6 +66,7 @@ struct Twin {
   std::map<size_t, Sent> sent;
   std::set<size_t> passed;
   int longest_step = 1;
+  bool has_skipped_segments = false;
   std::multimap<Duration, std::pair<Duration, Bytes>> notes;
   Duration newest_note{};
 
@@ -171,6 +175,9 @@ class Day {
     if (choice.passes()) twin.passed.insert(index);
     if (numbered) send(twin, index, *numbered);
     if (!marked) return;
+    const std::uint32_t segment = marks_of(*marked).value().segment;
+    twin.has_skipped_segments |=
+        segment - std::exchange(process.segment, segment).value_or(segment) > 1;
     for (const auto& [name, bytes] : process.packager.add(*marked).parts)
       EXPECT_EQ(parts_.try_emplace(name, bytes).first->second, bytes) << name.to_string();
   }
@@ -188,6 +195,12 @@ class Day {
     Sent& sent = twin.sent[index] = {process.cutter.headers(frame), process.cutter.first_number()};
     for (const auto& datagram : process.pacer.cut(frame, LocalTime{all_[index].time}))
       sent.paced.push_back(datagram.header);
+    for (const auto& datagram : process.small.cut(frame, LocalTime{all_[index].time})) {
+      const std::uint16_t next = sequence_of(datagram.header);
+      EXPECT_GT(static_cast<std::int16_t>(
+                    next - std::exchange(process.small_sequence, next).value_or(next - 1)),
+                0);
+    }
     for (const io::RtpHeader& header : sent.headers) {
       const std::uint16_t sequence = sequence_of(header);
       const auto step =
@@ -231,6 +244,20 @@ TEST(ChannelTwins, NumbersRunOnFromAFeedThatHasStopped) {
   }
 }
 
+TEST(ChannelTwins, OneThatRestartsWhileTheChannelIsSilentGoesOnFromTheOthersEnd) {
+  for (const bool loses_disk : {false, true}) {
+    Day day(1);
+    day.turns = {{{}, "a"}, {kStart + 9s, "b"}};
+    day.dead = {4s, kLength * 2, "a"};
+    day.twins[1].outages = {{5s, 6s, "", true, loses_disk}};
+    day.play();
+    EXPECT_TRUE(day.agree_from(4s));
+    EXPECT_EQ(day.twins[0].longest_step, 1);
+    EXPECT_FALSE(day.twins[0].has_skipped_segments);
+    day.expect_one_playlist_and_no_trouble();
+  }
+}
+
 TEST(ChannelTwins, NumbersRunOnBetweenFeedsWhoseDatesDiffer) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     SCOPED_TRACE(seed);
@@ -253,7 +280,7 @@ TEST(ChannelTwins, StampsAreAlikeWhicheverSourcesCopyEachPlays) {
 }
 
 Outage random_outage(Random& random) {
-  const Duration from = (random.chance(0.5) ? 6s : 14s) + from_seconds(random.between(-1, 1));
+  const Duration from = (random.chance(0.5) ? 6s : 14s) + from_seconds(random.between(-1.5, 1));
   const Duration until = from + from_seconds(random.between(0, random.chance(0.5) ? 0.4 : 4));
   if (random.chance(0.4)) return {from, until, random.chance(0.5) ? "a" : "b"};
   if (random.chance(0.5)) return {from, until};
@@ -271,6 +298,7 @@ TEST(ChannelTwins, WhateverEachMissesNoNumberHasTwoContentsAndTheyComeToAgree) {
     if (is_withdrawn || random.chance(0.25))
       day.turns[1] = {kStart + 6s, "b", kStart + 12s, is_withdrawn};
     day.b_is_ahead_by = from_ms(random.chance(0.5) ? random.between(-80, 80) : 0);
+    if (random.chance(0.3)) day.dead = {from_seconds(random.between(3, 5)), 10s, "a"};
     day.notes_lost = 0.1;
     day.twins[1].spares = 0.05;
     day.twins[1].outages = {random_outage(random), random_outage(random)};
@@ -281,6 +309,9 @@ TEST(ChannelTwins, WhateverEachMissesNoNumberHasTwoContentsAndTheyComeToAgree) {
     EXPECT_TRUE(day.agree_from(25s));
     day.expect_one_playlist_and_no_trouble();
     if (!is_one_steady) continue;
+    EXPECT_TRUE(!day.twins[0].has_skipped_segments || renews || is_withdrawn);
+    // To run on from a dead feed, it needs the other's word.
+    if (!day.dead.feed.empty()) continue;
     EXPECT_EQ(day.twins[0].sent.size(), day.twins[0].passed.size());
     EXPECT_TRUE(day.twins[0].longest_step == 1 || renews || is_withdrawn);
   }

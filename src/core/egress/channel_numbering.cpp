@@ -52,17 +52,23 @@ ChannelNumbering::Word ChannelNumbering::word(bool is_idle) const {
           .leads = {leads_.whole, leads_.paced},
           .anchor = anchor_,
           .is_idle = is_idle,
-          .end = is_idle ? end_ : std::nullopt};
+          .end = is_idle ? end_ : std::nullopt,
+          .ahead_of_date = is_idle ? ahead_of_date_ : 0};
 }
 
 bool ChannelNumbering::learn_end(std::span<const Word> words) {
-  const auto has_stopped = [&](const Word& word) { return word.is_idle && word.turn.is(turn_); };
-  if (!end_ || words.empty() || !std::ranges::all_of(words, has_stopped)) return false;
+  const auto has_stopped = [&](const Word& word) {
+    return word.is_idle && (!word.end || !end_ || word.turn.is(turn_));
+  };
+  if (words.empty() || !std::ranges::all_of(words, has_stopped)) return false;
   for (const Word& word : words) {
-    if (word.end)
+    if (word.end && end_) {
       end_ = {further(end_->whole, word.end->whole), further(end_->paced, word.end->paced)};
+    } else if (word.end) {
+      std::tie(end_, anchor_, ahead_of_date_) = std::tie(word.end, word.anchor, word.ahead_of_date);
+    }
   }
-  return true;
+  return end_.has_value();
 }
 
 void ChannelNumbering::aim_at(Counts leads) {
@@ -101,7 +107,10 @@ void ChannelNumbering::begin_turn(const Frame& frame, const Turn& turn, Switcher
   leads_.may_differ_from_twin = !is_fresh;
   const bool is_answered =
       std::ranges::any_of(twins.words, [&](const Word& word) { return word.turn.is(turn); });
-  if (!is_fresh && (twins.may_answer || is_answered)) {
+  // Unless the feed itself has only just begun, an idle twin may be making an exact cut right now.
+  const bool may_be_alone =
+      choice.verdict == kJoins && !frame.traits.discontinuity && !twins.words.empty();
+  if (!is_fresh && (twins.may_answer || is_answered || may_be_alone)) {
     wait_ = kWaitForTwin;
   } else {
     leads_.whole = leads_.paced = 0;
@@ -114,11 +123,14 @@ void ChannelNumbering::follow(const Word& word) {
   const auto seem_alike = [](std::uint64_t one, std::uint64_t other) {
     return static_cast<std::uint16_t>(one - other) == 0;
   };
-  // FEC goes by the whole count, so twins agree on that too, though no header shows it.
-  if (word.standing > standing()) {
+  if (std::max(word.standing, standing()) <= kWaits && word.standing != standing()) {
+    // The one that has restarted may have sent more than the other before that.
+    aim_at({});
+  } else if (word.standing > standing()) {
     aim_at(word.leads);
   } else if (word.standing == standing() || (seem_alike(leads_.whole, word.leads.whole) &&
                                              seem_alike(leads_.paced, word.leads.paced))) {
+    // FEC goes by the whole count, so twins agree on that too, though no header shows it.
     aim_at(furthest);
   }
   is_by_agreement_ = std::max(word.standing, standing()) < kSure;

@@ -66,9 +66,11 @@ class ChannelNumbering {
     /// It has given out nothing for a while. Only then does it say where its numbers ended.
     bool is_idle = false;
     std::optional<Counts> end;
+    std::uint32_t ahead_of_date = 0;
 
     static auto fields(auto& self) {
-      return std::tie(self.turn, self.standing, self.leads, self.anchor, self.is_idle, self.end);
+      return std::tie(self.turn, self.standing, self.leads, self.anchor, self.is_idle, self.end,
+                      self.ahead_of_date);
     }
   };
   struct Twins {
@@ -103,7 +105,7 @@ class ChannelNumbering {
   [[nodiscard]] Standing standing() const;
   void begin_turn(const Frame& frame, const Turn& turn, Switcher::Choice choice,
                   const Twins& twins);
-  /// Moves `end_` to the furthest of the twins', if all have said where theirs is.
+  /// Moves `end_` to the furthest of the twins', if all of them have stopped.
   bool learn_end(std::span<const Word> words);
   /// Within a turn the count only rises, so it may end whole circles above `leads`.
   void aim_at(Counts leads);

@@ -44,7 +44,12 @@ std::vector<Pacer::Datagram> Pacer::cut(const Frame& frame, LocalTime due) {
   // While a source counts too low, or after too much filler, this counts on by itself.
   std::uint64_t first = std::max(place_of(frame), feed_place_);
   if (!pace) first = round_up(first, kRtpPackets);
-  Place begins = place_ + (first - feed_place_);
+  std::uint64_t skipped = first - feed_place_;
+  // A leap of the feed's count is measured for full datagrams, and could seem a step back in
+  // others.
+  if (packets_in_datagram_ != kRtpPackets && ends_at_ != kNever)
+    skipped = std::min(skipped % (kRtpPackets << 16U), packets_in_datagram_ * kLongestRtpJump);
+  Place begins = place_ + skipped;
   if (!pace) begins = round_up(begins, packets_in_datagram_);
   move_to(begins, due);
   if (due - begins_at_ > kStampsCompareFor) last_stamp_.reset();

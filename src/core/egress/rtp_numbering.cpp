@@ -49,7 +49,10 @@ RtpNumbering::Numbered RtpNumbering::number(const Frame& frame) const {
 }
 
 io::RtpHeader RtpNumbering::header(const Frame& frame, size_t offset) {
-  if (!last_ || last_->epoch != frame.epoch || last_->number != frame.number) last_ = number(frame);
+  // A channel's feeds may give two frames one name.
+  if (!last_ || last_->epoch != frame.epoch || last_->number != frame.number ||
+      last_->capture != frame.capture)
+    last_ = number(frame);
   const auto sequence = static_cast<std::uint16_t>(last_->sent_first + (offset / payload_bytes_));
   return io::rtp_header(sequence, last_->stamp, kRtpSource);
 }

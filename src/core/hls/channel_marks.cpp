@@ -44,12 +44,16 @@ bool ChannelMarks::begin_turn(const Frame& frame, const Marks& marks, Step step,
       std::ranges::find_if(twins.words, [&](const Leads& its) { return its.turn.is(turn_); });
   const bool is_told = !is_exact && told != twins.words.end();
   wait_ -= std::max(frame.traits.span, kSameMoment);
-  if (!is_exact && !is_told && twins.may_answer && wait_ > 0s) return false;
+  // A twin that is idle is about to cut too, and may have counts that run on.
+  const bool may_be_told =
+      twins.may_answer || (!last_ && !twins.words.empty() && step != Step::kJoinAfresh);
+  if (!is_exact && !is_told && may_be_told && wait_ > 0s) return false;
 
   // A count from today's date would be above the twin's, and make that one leap.
   const bool runs_on = is_told || (last_ && (step == Step::kCut || step == Step::kJoin));
   if (step != Step::kCut) leads_.may_differ_from_twin = !is_exact;
-  cut(frame, marks, runs_on ? std::nullopt : std::optional(frame.capture_utc));
+  const UtcTime date = step == Step::kJoinAfresh ? turn_.at : frame.capture_utc;
+  cut(frame, marks, runs_on ? std::nullopt : std::optional(date));
   if (is_told && !last_) leads_ = *told;
   return true;
 }

@@ -67,9 +67,9 @@ class Outputs {
   /// Before set(`urls`) here or anywhere: gives up the receivers that are not among those, but are
   /// among `all` of the host's.
   void give_up(const std::vector<StreamUrl>& urls, const std::vector<StreamUrl>& all, Moves& moves);
-  /// Before set(`urls`): takes those of them that have come from elsewhere. Unless they have had
+  /// Before set(`urls`): takes those of them out of `moves`. Unless they have had
   /// the `same_frames` there, their last ones say nothing of which are repeats.
-  void take_on(const std::vector<StreamUrl>& urls, const Moves& moves, bool same_frames);
+  void take_on(const std::vector<StreamUrl>& urls, Moves& moves, bool same_frames);
   /// Before the first frame: takes up what notes() gave before a restart, here or in other feeds.
   void recall(const std::vector<ReceiverNote>& notes);
   /// Of the receivers that have had a frame. Their feed is left empty.
