@@ -154,6 +154,10 @@ void OwnView::review(LocalTime now, const Peer& peer) {
     server.since = now;
     server.asked_at = kLongAgo;
   }
+  if (server.first_lacked <= position_) {
+    server.first_lacked = theirs;
+    server.level_as_of = std::exchange(server.lacked_since, server.since);
+  }
   Courier& courier = around_.courier;
   // A server that is behind from the first moment of a link may have an old or empty disk.
   const bool is_new = !server.has_moved;
@@ -170,8 +174,13 @@ void OwnView::review(LocalTime now, const Peer& peer) {
   }
 
   // A source often has an entry first, and its uplink is the scarcest.
-  if (peer.role() == Role::kSource && now < server.since + kWaitForRelays && server.has_moved &&
-      std::ranges::count(around_.live_servers(now), Role::kRelay, &Peer::role) > 0) {
+  const auto may_bring_it = [this](const Peer* other) {
+    const auto known = servers_.find(other->id);
+    return other->role() == Role::kRelay && known != servers_.end() &&
+           known->second.position >= position_;
+  };
+  if (peer.role() == Role::kSource && now < server.lacked_since + kWaitForRelays &&
+      server.has_moved && std::ranges::any_of(around_.live_servers(now), may_bring_it)) {
     return;
   }
   const bool is_being_answered = courier.is_receiving(now, asked_, Letter::kView);
@@ -182,6 +191,7 @@ void OwnView::review(LocalTime now, const Peer& peer) {
   }
   asked_ = peer.id;
   asked_at_ = server.asked_at = now;
+  server.may_answer_until = now + 1min;
   ViewQuestion question{server.asked_after = charter(), {}, position_};
   std::ranges::transform(view_.outline.pieces(), std::back_inserter(question.pieces), short_name);
   courier.send(now, peer.id, Letter::kAskView, question);
@@ -206,7 +216,7 @@ void OwnView::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteVi
     if (auto copy = decode_body<SealedLog>(body)) keep_copy(*std::move(copy), from);
   }
   // An answer costs signatures to check, so none is taken unasked.
-  if (kind != Letter::kView || now > server->second.asked_at + 1min) return;
+  if (kind != Letter::kView || now > server->second.may_answer_until) return;
   std::optional<View> view = decode_body<View>(body);
   if (view) view = completed(*std::move(view), server->second.asked_after);
   if (!view) return;
@@ -253,7 +263,9 @@ void OwnView::tick(LocalTime now) {
 bool OwnView::is_current(LocalTime now) {
   bool has_word = false;
   for (const auto& [id, server] : servers_) {
-    if (server.position > position_ && now < server.since + kLongestFetch) return false;
+    // In a run of commands, each fetch is overtaken by the next entry.
+    const bool keeps_up = server.position <= position_ || now < server.level_as_of + kAloneAfter;
+    if (!keeps_up && now < server.since + kLongestFetch) return false;
     has_word |= server.position.has_value();
   }
   if (has_word) return true;

@@ -110,7 +110,7 @@ class OwnView {
 
   [[nodiscard]] const Position& position() const { return position_; }
   [[nodiscard]] FactMap facts() const { return view_.facts(); }
-  /// Whether a server has said where the log stands, and no server is known to be further.
+  /// Whether a server has said where the log stands, and this edge has what each had a moment ago.
   bool is_current(LocalTime now);
   /// When it lost touch with all servers, if it has yet to learn what was decided since; otherwise
   /// kNever. It starts out of touch. Call it many times a second. It asks them.
@@ -127,9 +127,16 @@ class OwnView {
     std::optional<Position> position;
     /// When it said so first.
     LocalTime since;
+    /// The first of its heads that this edge has yet to reach.
+    Position first_lacked;
+    LocalTime lacked_since = kLongAgo;
+    /// When it told of the last such head that this edge has reached.
+    LocalTime level_as_of = kLongAgo;
     /// It has moved on while this edge was linked to it.
     bool has_moved = false;
+    /// For its present head. An answer about an earlier one is still of use.
     LocalTime asked_at = kLongAgo;
+    LocalTime may_answer_until = kLongAgo;
     Digest asked_after{};
     bool was_shown_proof = false;
     bool was_given_copy = false;
