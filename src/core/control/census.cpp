@@ -317,6 +317,14 @@ std::string Census::objection_to_beginning(LocalTime now) const {
     return "this source has heard no other node, so it cannot tell whether another server has the "
            "log. Start an edge, or name the admitting key with --key";
   }
+  // A revoked relay may have a new key. But it begins no log, and no mark says that a source has.
+  const auto is_revoked_relay = [this](const Keeper& one) {
+    return servers_.at(one.name).role == Role::kRelay && is_struck_off(one.name);
+  };
+  if (!told_mark_ && all.size() - away.size() >= majority_of(all.size())) {
+    std::erase_if(all, is_revoked_relay);
+    std::erase_if(away, is_revoked_relay);
+  }
   // Two beginnings must have two servers in common, since one of them may have lost its disk.
   const bool are_most_here = all.size() - away.size() >= majority_of(all.size());
   if (are_most_here || (all.size() - away.size() > 1 && may_begin_with_few()))

@@ -130,6 +130,45 @@ TEST_F(Recovery, ACopyFromBeforeARenewalReplacesNoLogThatHasBegunAgain) {
   EXPECT_FALSE(oslo.allows("oslo"));
 }
 
+TEST_F(Recovery, AnEdgeKeepsUpWithARunOfCommandsBesideARelayThatIsBehind) {
+  const Member& relay = add("relay", Role::kRelay);
+  add("standby", Role::kSource);
+  const Member& oslo = add("oslo", Role::kEdge);
+  run(source, granting("oslo"));
+  network.run_for(3s);
+  network.tamper = [&](const Datagram& datagram) {
+    const std::set ends{datagram.from, datagram.to};
+    return !ends.contains(relay.address) || ends.contains(oslo.address);
+  };
+  for (int count = 0; count < 8; ++count) {
+    const std::uint64_t entry = run(source, granting("rome")).index;
+    network.run_for(1s);
+    EXPECT_GE(oslo.control.decisions()->position().index + (count < 2 ? 2 : 0), entry);
+  }
+}
+
+TEST_F(Recovery, AFarEdgeCatchesUpDuringARunOfCommands) {
+  network.one_way = 190ms;
+  Member& oslo = add("oslo", Role::kEdge);
+  run(source, granting("oslo"));
+  const LocalTime start = network.now;
+  for (int count = 0; count < 2 || !oslo.control.has_caught_up(network.now); ++count) {
+    ASSERT_LT(network.now, start + 2s);
+    source.control.issue(network.now, {.kind = RecordKind::kOffAir});
+    if (count == 0) oslo.restart(oslo.disk);
+    network.run_for(100ms);
+  }
+}
+
+TEST_F(Recovery, AFirstCommandWaitsForNoRevokedRelay) {
+  source.control.note_admitted({{Role::kRelay, "north"}, {Role::kRelay, "south"}});
+  add("north", Role::kRelay);
+  EXPECT_EQ(run(source, granting("oslo")).kind, kRefused);
+  source.control.issue(network.now,
+                       ControlRecord::revocation(test_authority(), "south", kTestDate));
+  EXPECT_EQ(run(source, granting("oslo")).kind, kDone);
+}
+
 /// Each of two sources that are apart gets a new key, and learns only of the other's revocation.
 class RotatedApart : public Recovery {
  protected:
