@@ -2,6 +2,7 @@
 
 #include "app/api/failure.h"
 #include "app/console/visit.h"
+#include "core/control/already_so.h"
 #include "core/link/admission.h"
 
 namespace lockstep {
@@ -17,6 +18,18 @@ constexpr Duration kAskAfterKeyEvery = 2s;
 /// A request waits a little for the servers' word on the key, if their last is older.
 constexpr Duration kWordOnKeyLasts = 4s;
 constexpr Duration kWaitForWordOnKey = 1s;
+
+Change drafted(const OrderChannel::Drafter& draft, const LogClient& client, const Signer& key) {
+  try {
+    return draft(client, name_of(key));
+  } catch (const AlreadySo&) {
+    throw;
+  } catch (const ApiFailure&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    throw ApiFailure(kRefused, error.what());
+  }
+}
 
 }  // namespace
 
@@ -106,9 +119,7 @@ DeskAnswer RemoteLog::decide(const OrderChannel::Drafter& draft,
   DeskAnswer answer;
   change([&](const Turn& turn) {
     answer = visit(turn, [&](const Signer& key) {
-      return client_.decide(
-          key, [&] { return failing_as(kRefused, [&] { return draft(client_, name_of(key)); }); },
-          is_awaited);
+      return client_.decide(key, [&] { return drafted(draft, client_, key); }, is_awaited);
     });
   });
   return answer;

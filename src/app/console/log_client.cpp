@@ -5,7 +5,9 @@
 #include "app/config/applied_plan.h"
 #include "app/console/visit.h"
 #include "app/keys/key_file.h"
+#include "core/control/already_so.h"
 #include "core/control/past.h"
+#include "core/control/switches.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -102,14 +104,30 @@ DeskAnswer LogClient::decide(const Signer& signer, const std::function<Change()>
                              const std::function<bool()>& is_awaited) {
   for (const LocalTime end = local_now() + kContention;;) {
     const bool can_all_keep_past = read(DeskRequest::Kind::kSettle).can_all_keep_past;
-    Change change = keeping_past(draft(), can_all_keep_past);
+    const LocalTime read_at = local_now();
+    Change change;
+    std::exception_ptr refusal;
+    try {
+      change = keeping_past(draft(), can_all_keep_past);
+    } catch (const AlreadySo& already) {
+      change = already.fence();
+      refusal = std::current_exception();
+    }
     // A caller that is here now was here when the head was read, so its later commands follow this.
     if (!is_awaited()) return abandoned();
     change.date = date_;
     keep_past(log_.facts(), change.edits, date_);
     change.nonce = SecretSource(random_seed()).next_number();
-    DeskAnswer answer = propose(
-        {.kind = DeskRequest::Kind::kPropose, .entry = log_.draft(change, signer)}, change.summary);
+    DeskAnswer answer =
+        propose({.kind = DeskRequest::Kind::kPropose, .entry = log_.draft(change, signer)},
+                refusal ? "" : change.summary);
+    const bool is_done = answer.outcome.kind == Outcome::Kind::kDone;
+    if (is_done && refusal) std::rethrow_exception(refusal);
+    if (is_done && is_overdue(change, date_ + (local_now() - read_at))) {
+      answer.outcome = {Outcome::Kind::kUnknown,
+                        "it is in the log, but was confirmed only after that time"};
+      answer.summary = "every site knew in time of " + answer.summary;
+    }
     if (answer.outcome.kind != Outcome::Kind::kOvertaken || local_now() > end) return answer;
   }
 }

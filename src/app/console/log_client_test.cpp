@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "app/console/rights_edits.h"
+#include "core/control/switches.h"
 #include "core/control/test_member.h"
 
 namespace lockstep::test {
@@ -74,6 +76,37 @@ TEST_F(LogClientTest, ProposesNothingForACallerThatHasGone) {
   EXPECT_EQ(grant("oslo", false), kRefused);
   network.run_for(10s);
   EXPECT_FALSE(north.allows("oslo"));
+}
+
+TEST_F(LogClientTest, AGrantThatIsStillOnItsWayCannotFollowARefusedWithdrawal) {
+  DeskRequest killed;
+  at_next_proposal = [&](const DeskRequest& request) {
+    killed = request;
+    return DeskAnswer{.outcome = {kUnknown}};
+  };
+  grant("rome");
+  const auto withdrawal =
+      editing([](Rights& table) { withdraw_rights({.name = "cup", .members = {"rome"}}, table); });
+  EXPECT_THROW(client.decide(test_authority(), [&] { return withdrawal(client.log().facts()); }),
+               std::runtime_error);
+  EXPECT_EQ(ask(killed).outcome.kind, kOvertaken);
+}
+
+TEST_F(LogClientTest, NoKeeperVotesForASwitchAfterItsTime) {
+  const auto give = [&] {
+    return client
+        .decide(test_authority(),
+                [&] {
+                  return change_of_switch(client.log().facts(), {"cup", {"lima"}}, client.date());
+                })
+        .outcome.kind;
+  };
+  at_next_proposal = [&](const DeskRequest&) {
+    network.run_for(7s);
+    return std::nullopt;
+  };
+  EXPECT_EQ(give(), kRefused);
+  EXPECT_EQ(give(), kDone);
 }
 
 TEST_F(LogClientTest, ARenewalKeepsWhatItsServerHadNotYetHeardOf) {

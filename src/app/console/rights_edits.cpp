@@ -4,6 +4,7 @@
 
 #include "app/config/document.h"
 #include "app/plan/names.h"
+#include "core/control/already_so.h"
 
 namespace lockstep {
 namespace {
@@ -89,7 +90,7 @@ void withdraw_match(const RightsOrder& given, const Rights::Match& match, Rights
       return rest.leaves_some_of({feed, {holder}, match.own_time()});
     };
     if (!was_granted || std::ranges::any_of(match.feeds, still_has_it)) {
-      throw std::runtime_error(
+      throw AlreadySo(
           fmt::format("nothing was changed, since {} is not granted to {} by that name alone{}",
                       match.name, holder, others_in(given, rights)));
     }
@@ -128,7 +129,7 @@ void withdraw_feed(const RightsOrder& given, const std::string& feed, Rights& ri
                     holder, feed == kEvery ? "some feed" : feed, others_in(given, rights)));
   }
   if (!unknown.empty()) {
-    throw std::runtime_error(
+    throw AlreadySo(
         fmt::format("nothing was changed, since {} is not granted to {}; check the spelling", feed,
                     fmt::join(unknown, ", ")));
   }
@@ -192,7 +193,7 @@ std::string define_group(const RightsOrder& given, Rights& rights) {
     if (!given.removes) {
       members.push_back(member);
     } else if (std::erase(members, member) == 0) {
-      throw std::runtime_error(
+      throw AlreadySo(
           fmt::format("nothing was changed, since {} is not in {}", member, given.name));
     }
   }

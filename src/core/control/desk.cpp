@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/control/already_so.h"
 #include "core/control/rules.h"
 #include "core/control/undoing.h"
 
@@ -13,7 +14,7 @@ std::optional<Duration> DeskRequest::extension(const FactMap& facts) const {
   for (const Rights::Match& match : matches_in_force(facts)) {
     if (until && match.name == name && match.period.has_end()) step = *until - match.period.until;
   }
-  if (step < 0ns) throw RefusedChange(name + " ends later than that already");
+  if (step < 0ns) throw AlreadySo(name + " ends later than that already");
   return step;
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/control/already_so.h"
 #include "core/control/old_records.h"
 #include "core/control/rules.h"
 #include "core/control/undoing.h"
@@ -370,24 +371,28 @@ void Replica::propose(LocalTime now, DeskRequest request, Duration patience,
 
 void Replica::sign_for(LocalTime now, const DeskRequest& request, Duration patience,
                        const DeskReply& reply) {
-  const auto summary = std::make_shared<std::string>();
-  const auto report = [reply, summary](LocalTime at, const Outcome& outcome) {
-    reply(at, {.outcome = outcome, .summary = *summary});
-  };
+  const auto answer = std::make_shared<DeskAnswer>();
   const auto draft = [=, this](LocalTime at) -> std::optional<SignedEntry> {
     if (request.is_awaited && !request.is_awaited()) throw RefusedChange("its caller has gone");
     const bool is_file = request.kind == Asked::kFile;
-    const Change change =
-        is_file ? change_of_file(log_, request.file, request.is_forced) : change_for(at, request);
-    *summary = change.summary;
-    if (is_file && is_in_force(request.file, log_.facts())) return std::nullopt;
-    return clerk_.draft(at, keeping_past(change, around_.gossip.can_all_keep_past()));
+    try {
+      Change change =
+          is_file ? change_of_file(log_, request.file, request.is_forced) : change_for(at, request);
+      answer->summary = change.summary;
+      answer->outcome.reason.clear();
+      if (is_file && is_in_force(request.file, log_.facts())) change.document.clear();
+      return clerk_.draft(at, keeping_past(change, around_.gossip.can_all_keep_past()));
+    } catch (const AlreadySo& refusal) {
+      answer->summary.clear();
+      answer->outcome.kind = Outcome::Kind::kRefused;
+      answer->outcome.reason = refusal.what();
+      return clerk_.draft(at, refusal.fence());
+    }
   };
-  const LocalTime deadline = now + patience;
-  clerk_.submit(now, draft, patience, [=, this](LocalTime at, const Outcome& outcome) {
-    if (outcome.kind != Outcome::Kind::kDone || outcome.index > 0) return report(at, outcome);
-    // The file is in force already, but perhaps only here.
-    clerk_.await_storing(at, log_.position(), deadline - at, report);
+  clerk_.submit(now, draft, patience, [reply, answer](LocalTime at, const Outcome& outcome) {
+    if (outcome.kind != Outcome::Kind::kDone || answer->outcome.reason.empty())
+      answer->outcome = outcome;
+    reply(at, *answer);
   });
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/control/already_so.h"
 #include "core/control/old_records.h"
 #include "core/control/past.h"
 #include "core/control/views.h"
@@ -155,7 +156,7 @@ Change change_of_end(const FactMap& facts, const std::string& match, std::option
   if (more && end <= date)
     throw RefusedChange(fmt::format("{} would still have ended, at {}", match, date_text(end)));
   if (!more && !period.contains(date))
-    throw RefusedChange(fmt::format("{} is not on now, but{}", match, period_text(period)));
+    throw AlreadySo(fmt::format("{} is not on now, but{}", match, period_text(period)));
   Change change{.summary = fmt::format("the match {} ends at {}", match, date_text(end)),
                 .date = date,
                 .edits = {{key, pack(std::min(end, Period{}.until - 1ns))}}};

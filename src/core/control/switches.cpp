@@ -4,12 +4,14 @@
 
 #include <algorithm>
 
-#include "core/log/log.h"
+#include "core/control/already_so.h"
 
 namespace lockstep {
 namespace {
 
 constexpr std::string_view kSwitches = "switches";
+/// It is only stated, and is never a fact.
+constexpr std::string_view kDue = "due";
 constexpr Duration kUsualNotice = 5s;
 /// By then every site has played the cut.
 constexpr Duration kSettledAfter = 2min;
@@ -95,10 +97,14 @@ Change change_of_switch(const FactMap& facts, const SwitchOrder& order, UtcTime 
            turn.at == order.at.value_or(turn.at);
   };
   const UtcTime settled = settled_before(table, date);
+  UtcTime due = order.cancels ? Period{}.until : at;
   for (const std::string& edge : edges_named(table, order.holders)) {
     std::vector<Turn> turns = switches_of(facts, edge);
     if (order.cancels) {
-      if (std::erase_if(turns, is_cancelled) == 0) continue;
+      const auto first = std::ranges::find_if(turns, is_cancelled);
+      if (first == turns.end()) continue;
+      due = std::min(due, first->at);
+      std::erase_if(turns, is_cancelled);
     } else if (decisions.rights().allows(node_id(edge), order.feed, at)) {
       put(turns, {at, order.feed});
       change.stated.push_back({key_of(edge), pack(std::vector<Turn>{{at, order.feed}})});
@@ -112,8 +118,14 @@ Change change_of_switch(const FactMap& facts, const SwitchOrder& order, UtcTime 
       throw RefusedChange(fmt::format("{} has {} switches already", edge, kMostSwitches));
     change.edits.push_back({key_of(edge), pack(turns)});
   }
-  if (change.edits.empty()) throw RefusedChange("no such switch is 3 s or more away");
+  if (change.edits.empty()) throw AlreadySo("no such switch is 3 s or more away");
+  change.stated.push_back({std::string(kDue), pack(due)});
   return change;
+}
+
+bool is_overdue(const Change& change, UtcTime date) {
+  const auto due = std::ranges::find(change.stated, kDue, &Edit::key);
+  return due != change.stated.end() && unpack<UtcTime>(due->value.value_or(Bytes{})) < date;
 }
 
 SwitchedEdges switches_in(const FactMap& facts) {

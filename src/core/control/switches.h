@@ -20,6 +20,9 @@ struct SwitchOrder {
 /// Throws RefusedChange if the time is too near, or if an edge would have no right to the feed.
 Change change_of_switch(const FactMap& facts, const SwitchOrder& order, UtcTime date);
 
+/// Whether it gives or cancels a switch whose time has come by `date`.
+bool is_overdue(const Change& change, UtcTime date);
+
 /// In the order of their times.
 std::vector<Turn> switches_of(const FactMap& facts, std::string_view edge);
 

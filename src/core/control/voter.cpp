@@ -4,6 +4,7 @@
 
 #include "core/base/ensure.h"
 #include "core/control/rules.h"
+#include "core/control/switches.h"
 
 namespace lockstep {
 namespace {
@@ -170,8 +171,10 @@ std::string Voter::objection_to(LocalTime now, const VoteQuestion& question) con
 }
 
 std::string Voter::objection_to(LocalTime now, const SignedEntry& entry) const {
-  const Bytes document = unpack<Change>(entry.change).value_or(Change{}).document;
-  const RightsFile file = unpack<FiledDocument>(document).value_or(FiledDocument{}).file;
+  const Change change = unpack<Change>(entry.change).value_or(Change{});
+  if (is_overdue(change, around_.date(now)))
+    return "the switch's time passed before the keepers could vote";
+  const RightsFile file = unpack<FiledDocument>(change.document).value_or(FiledDocument{}).file;
   for (const std::optional<Certificate>& key : {entry.author, file.signer()}) {
     if (key && around_.revocations.covers(key->name, key->issued))
       return fmt::format("the key of {}, which signed it, is revoked", key->name);
