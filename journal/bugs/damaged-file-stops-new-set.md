@@ -14,4 +14,6 @@ instead.
 `Census::objection_to_beginning` refuses while fewer than two servers are named in the mark, which an empty mark can never satisfy. The mark then
 spreads by `kAskSeating` and by answers: `.begun` files appeared beside the healthy source's key and the admitting key.
 
-**Not yet mended.** `tests/cases/decisions/damaged-file-stops-new-set.py` shows it.
+**Fix.** A mark that names no server counts as naming all, so the log begins once all have answered without one.
+
+`tests/cases/decisions/damaged-file-stops-new-set.py` shows it.

@@ -13,4 +13,10 @@ down", where one of two is enough. Until that edge returns, `extend` is refused 
 **Cause.** `Replica::doubt_of_lone_log` awaits all of `Copies::unheard`. The plan's revocation of the edge travels in the entry that this wait blocks,
 and `apply` does not renew for a removed edge as it does for removed keepers.
 
-**Not yet mended.** `tests/cases/decisions/dead-edge-stops-only-server.py` shows it.
+**Fix.** A lone keeper tells a command which hosts it waits for. If the plan removes them all, `apply` renews the log, as it does when it removes lost
+keepers.
+
+**Left.** Other commands still wait for that edge. It may be the only one that has a confirmed change, and the server cannot tell its own disk from an
+old one.
+
+`Recovery.AnOnlyServerNamesAllThatItWaitsFor` and `tests/cases/decisions/dead-edge-stops-only-server.py` show it.

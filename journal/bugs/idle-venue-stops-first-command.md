@@ -15,4 +15,7 @@ that key works.
 is probably why `Census::holds_nothing` takes the venue for an earlier source. Upgrade steps that begin the log, by one real `apply` with the new
 program, would avoid it.
 
-**Not yet mended.** `tests/cases/decisions/idle-venue-stops-first-command.py` shows it.
+**Fix.** Under a set's first plan, no source has older files by which it could have begun a log, so one that has never run is not awaited. Once the
+plan has changed, the first command needs the admitting key.
+
+`tests/cases/decisions/idle-venue-stops-first-command.py` shows it.

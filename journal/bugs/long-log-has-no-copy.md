@@ -13,4 +13,14 @@ of about 5,000 sites is that long by itself.
 **Cause.** `Copies::sealed` (copies.cpp) returns nothing above `kLongestCopy`, 1.9 MB. `Copies::leave` still sets `sent`, and `Copies::tick` turns
 that into `received`, since nothing is being sent. So `Copies::awaited` confirms a copy that was never made.
 
-**Not yet mended.** `tests/cases/decisions/long-log-has-no-copy.py` shows it.
+**Fix.** A log is sealed in volumes of about 2 MB. An edge is sent each once for a link, and with each change only what follows the last. Edges give
+long copies back one at a time, which bounds the source's memory. The same mistake counted a letter that had timed out as received; it is now sent
+again.
+
+**Cost.** After a restart the source sends the whole log to up to three edges again. An edge of 0.3.0 holds no volumes, so with only those a long
+log's changes end as `unknown`.
+
+**Not chosen.** A higher limit alone would send up to 96 MB to three edges at each command.
+
+`Recovery.AnOnlyServerGetsALongLogBackAndAChangeSendsLittleOfIt`, `Recovery.ACopyThatNeverArrivesConfirmsNothing` and
+`tests/cases/decisions/long-log-has-no-copy.py` show it.

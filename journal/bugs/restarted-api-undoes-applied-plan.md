@@ -14,4 +14,10 @@ applies without `force`: 200, and Rome has the match again. 2 of 2 judged runs; 
 **Cause,** by reading: `apply_in_turn` (app/api/long_commands.cpp) stores the plan and `note_applied` only after the command has ended. The folder's
 `.admitted` knows the table sooner, so `has_changed_since` takes it for its own. By the code, an outcome of `unknown` leaves the same state.
 
-**Not yet mended.** `tests/cases/api/restarted-api-undoes-applied-plan.py` shows it.
+**Fix.** The API writes a sent plan down before it applies it. Before it hands out or applies another, it asks the log whether that one is in force,
+and if so stores it. If not, the next `apply` makes the folder forget its version, so that it counts as someone else's change should it land after
+all. The same covers an outcome of `unknown`.
+
+**Cost.** While a sent plan's fate is open, `plan` needs a server to answer.
+
+`SentPlanTest.*` and `tests/cases/api/restarted-api-undoes-applied-plan.py` show it.

@@ -11,4 +11,9 @@ fails and says that the entry is no longer in the log. With the argument `contro
 **Cause.** `change_to_undo` (undo.cpp) replays only the present generation, whose first entry is the admitting key's and holds the thief's facts. It
 finds nothing, accepts a `since` beyond the log's head, and an empty change is confirmed as "is undone".
 
-**Not yet mended.** `tests/cases/decisions/undo-after-renewal-does-nothing.py` shows it.
+**Fix.** Each generation counts from 1, so in a renewed log the entry that is named must be the revoked key's own. Otherwise the undoing is refused,
+and says what to do. So is a number beyond the log's end. The revocation holds either way.
+
+**Not possible.** A renewal keeps the facts and not who stated them, so earlier work cannot be undone.
+
+`ThreeServers.AnUndoingRefusesAnEntryThatARenewalHasRemoved` and `tests/cases/decisions/undo-after-renewal-does-nothing.py` show it.

@@ -14,4 +14,6 @@ passes, and so does the last release upgraded to itself: **a regression**. `appl
 log vouch for the spare. `Seats::review_lone_seat` would write "relay holds the log too", but `Replica::doubt_of_lone_log` blocks that entry on the
 same spare. So it never heals.
 
-**Not yet mended.** `tests/cases/decisions/upgrade-with-spare-stops-all-commands.py` shows it.
+**Fix.** A server that 0.3.0 noted with a lone keeper's votes counts as named by the log, and can vouch for a spare.
+
+`tests/cases/decisions/upgrade-with-spare-stops-all-commands.py` shows it.

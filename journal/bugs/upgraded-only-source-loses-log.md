@@ -14,4 +14,10 @@ reach a set that exists already**. The recipe's `apply` is refused, and the sour
 `Copies::sealed` goes on sealing with the node's own secret, which the recipe deletes. The secret follows from the admitting key, so `plan` could add
 it to a key that it keeps.
 
-**Not yet mended.** `tests/cases/decisions/upgraded-only-source-loses-log.py` shows it.
+**Fix.** An only server gets the sources' secret in two ways. `plan` adds it to the key that it keeps, and any command that names the admitting key
+brings it, to be stored with the votes. The copies are then sealed again.
+
+**Left.** Until one of those has happened, only the old key opens the copies. A key agreed between the old node key and the admitting key would need
+no step, but the new machine would need it from whoever still had the old certificate. That was not built.
+
+`Recovery.ACommandBringsTheSecretThatAReleasedKeyLacks` and `tests/cases/decisions/upgraded-only-source-loses-log.py` show it.
