@@ -203,6 +203,20 @@ void ChannelOutputs::advance(LocalTime now) {
   if (viewers_ && written != kLongAgo) viewers_->tick(written, turns_);
 }
 
+// A twin's numbers run on from those that this host sent, so there is no need to go round to them.
+void ChannelOutputs::keep_to_twins_count(Duration shift, const ChannelLane& lane,
+                                         const Frame& frame) {
+  std::vector<ReceiverNote> notes;
+  for (ReceiverNote& note : std::exchange(recalled_, {})) {
+    if (note.count) note.count->timeline = frame.timeline;
+    (note.url.shift() == shift ? notes : recalled_).push_back(std::move(note));
+  }
+  const ChannelNumbering::Leads leads = lane.numbering.leads();
+  const bool has_run_on = static_cast<std::uint16_t>(leads.whole) != 0;
+  if (has_run_on && !leads.may_differ_from_twin && !twins_.heard().numbers.empty())
+    outputs_.recall(notes);
+}
+
 void ChannelOutputs::judge(const std::string& feed, Release release, bool is_known) {
   const auto lane = lanes_.find(release.shift);
   if (lane == lanes_.end()) return;
@@ -215,6 +229,7 @@ void ChannelOutputs::judge(const std::string& feed, Release release, bool is_kno
                : ChannelLane::Outcome{{kUnsure}};
   if (choice.passes()) {
     release.lacks_numbers = !numbered;
+    if (numbered && !recalled_.empty()) keep_to_twins_count(release.shift, lane->second, *numbered);
     if (numbered) release.frame = std::make_shared<Frame>(*std::move(numbered));
     outputs_.write(release);
     if (viewers_ && marked)
@@ -322,6 +337,10 @@ void ChannelOutputs::recall(Memory memory) {
   }
   const std::scoped_lock lock(mutex_);
   outputs_.recall(memory.notes);
+  recalled_ = memory.notes;
+  std::erase_if(recalled_, [](const ReceiverNote& note) {
+    return !note.feed.empty() || note.url.datagram_bytes != kRtpPayloadBytes;
+  });
   outputs_.recall_names(memory.names);
   LogUnpacker unpacker(memory.leads);
   Stored stored;

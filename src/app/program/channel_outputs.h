@@ -91,6 +91,8 @@ class ChannelOutputs {
   /// Goes on with the last program's turn and numbers, if it has passed them.
   void take_over();
   void judge(const std::string& feed, Release release, bool is_known);
+  /// At the first frame of each shift after a restart.
+  void keep_to_twins_count(Duration shift, const ChannelLane& lane, const Frame& frame);
   void share_out_deliveries();
 
   mutable InheritingMutex mutex_;
@@ -104,6 +106,8 @@ class ChannelOutputs {
   TwinTalk twins_;
   /// By shift and time: frames that a stall has held up beside a cut, with their feeds.
   std::map<Duration, std::multimap<LocalTime, std::pair<std::string, Release>>> backlogs_;
+  /// Of the receivers that have had no frame since the restart.
+  std::vector<ReceiverNote> recalled_;
   LocalTime advanced_at_ = kLongAgo;
   Baton next_baton_;
   bool has_taken_over_ = false;
