@@ -23,7 +23,7 @@ await withWall(url, async (page) => {
   await waitForText(page, "#banner.error #headline", "eu is cut off");
   await page.screenshot({ path: `${build}/wall-region.png` });
   assert.equal(await page.locator("#alarms li.error").count(), 1);
-  assert.match(await page.textContent("#timeline li"), /eu is cut off, for [\d.]+ s so far: 15 sites missed up to \d+ frames/);
+  assert.match(await page.textContent("#timeline li.error"), /eu is cut off, for [\d.]+ s so far: 15 sites missed up to \d+ frames/);
   // The cut is at 19:00:00. Before it 500 edges start at once on lossy paths, and one may stall as it joins.
   const errors = await page.locator("#timeline li.error").allTextContents();
   assert.equal(errors.filter((text) => !/^18:59:5[0-4]\s*\w+-edge-\d+ stalled for 0\.\d s \(not received in time\)$/.test(text)).length, 1, errors.join("\n"));

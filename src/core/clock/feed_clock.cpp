@@ -20,13 +20,25 @@ constexpr Duration kHoldoverAfter = 6s;
 constexpr Duration kRecalledFor = 20s;
 /// What the peers that a bracket rests on may be wrong by.
 constexpr Duration kErrorOfPeers = 1ms;
-constexpr Duration kErrorOfEvenRoute = 3ms;
+constexpr Duration kErrorOnNewRoute = 3ms;
+/// An oscillator whose rate has been measured strays by under 6 ms in this time.
+constexpr Duration kOscillatorHoldsFor = 5min;
 /// Of the time that a steady encoder's stamps give, if the neighbours' clocks allow it.
 constexpr Duration kErrorOfEncoder = 4ms;
 constexpr Duration kEncoderSteadyFor = 100ms;
 
 Duration offset_for(LocalTime now, FeedTime reading) {
   return reading.time_since_epoch() - now.time_since_epoch();
+}
+
+/// Where the time lies in the `gap` that a longer route leaves. A wrong date may fall into a wide
+/// gap by chance, so it counts only for as much unevenness as routes commonly have.
+Duration divide_route(const Bracket::Fix& gap, std::optional<Duration> by_oscillator,
+                      std::optional<Duration> by_date) {
+  const Duration room = gap.doubt + kErrorOnNewRoute;
+  if (by_oscillator && abs(*by_oscillator - gap.offset) <= room) return *by_oscillator;
+  if (by_date && abs(*by_date - gap.offset) <= std::min(room, kLargestStep)) return *by_date;
+  return gap.offset;
 }
 
 template <class Message>
@@ -110,9 +122,11 @@ void FeedClock::trust_recalled(LocalTime now) {
 // as much time as its oscillator. Only another machine can show that.
 void FeedClock::check_recalled(LocalTime now) {
   if (!recalled_ || !own_.timeline) return;
-  if (!can_use_recalled(now)) return recalled_.reset();
   const Measurement& saved = recalled_->known;
-  last_locked_ = saved.mapping;
+  if (recalled_->timeline == own_.timeline && is_plausible(saved) && saved.mapping.at <= now &&
+      !last_locked_)
+    last_locked_ = saved.mapping;
+  if (!can_use_recalled(now)) return recalled_.reset();
   const auto agrees = [&](const Bracket::Fix& fix) {
     return abs(fix.offset - saved.mapping.offset_at(now)) <= fix.doubt + kLockWithin;
   };
@@ -220,16 +234,19 @@ void FeedClock::gather_evidence(LocalTime now) {
   evidence_ = locked(now) || role_ == Role::kSource ? std::nullopt : neighbours_.evidence(now);
   has_refused_guess_ = has_refused_guess_ && evidence_;
   if (!evidence_) return;
-  if (bracket_ && bracket_->is_as_last_seen) {
-    evidence_->as_last_seen = bracket_->fix.offset;
-  } else if (bracket_ && evidence_->suggests_route) {
-    bracket_->fix = {bracket_->gap.offset, kErrorOfEvenRoute};
-  }
   if (last_locked_) evidence_->by_oscillator = last_locked_->offset_at(now);
   // A date that a daemon is slewing passes through wrong times, and would bear one of them out.
   const std::optional<DateReport> own = date_.report();
   if (utc_offset_ && own && std::abs(own->date.rate) <= Measurement{}.drift)
     evidence_->by_date = own->date.offset_at(now) - *utc_offset_;
+  if (bracket_ && bracket_->is_as_last_seen) {
+    evidence_->as_last_seen = bracket_->fix.offset;
+  } else if (bracket_ && evidence_->suggests_route) {
+    const bool has_held = last_locked_ && now < last_locked_->at + kOscillatorHoldsFor;
+    bracket_->fix = {divide_route(bracket_->gap, has_held ? evidence_->by_oscillator : std::nullopt,
+                                  evidence_->by_date),
+                     kErrorOnNewRoute};
+  }
 }
 
 void FeedClock::discount_guess(LocalTime now, Measurement& measured) {

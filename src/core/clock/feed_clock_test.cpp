@@ -564,6 +564,21 @@ TEST_P(FeedClockTest, ARouteThatGoodClocksHaveMeasuredNeedsNoDate) {
   }
 }
 
+TEST_P(FeedClockTest, AnOscillatorOrARightDateDividesAnUnevenRoute) {
+  for (const bool reboots : {true, false}) {
+    start({.edges_per_region = 2, .unevenness = 0, .dates_agree = reboots});
+    if (reboots) {
+      restart("edge-1-1");
+    } else {
+      restart_process("edge-1-1", 40s, 0s, ClockCluster::kTimeline);
+    }
+    delay_line("edge-1-1", 30ms, 0ms);
+    EXPECT_TRUE(locks_within("edge-1-1", 6s)) << reboots;
+    EXPECT_LT(cluster->run(40s), 5) << reboots;
+    EXPECT_TRUE(host("edge-1-1").locked());
+  }
+}
+
 TEST_P(FeedClockTest, NoEdgeThatStartsOnAFaultyOscillatorPlaysOutsideTheGate) {
   Random dice(GetParam());
   for (int world = 0; world < 24; ++world) {

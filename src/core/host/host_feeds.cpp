@@ -104,6 +104,7 @@ OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
 void Host::State::close_if(LocalTime now, const std::function<bool(const OpenFeed&)>& is_done) {
   const size_t closed = std::erase_if(feeds_, [&](const auto& entry) {
     if (!is_done(*entry.second)) return false;
+    clocks_.keep(now, entry.second->node);
     platform_.feed_closing(now, entry.second->node);
     return true;
   });

@@ -38,6 +38,10 @@ void SavedClocks::restore(LocalTime now, UtcTime date, ByteView saved) {
   for (const auto& [feed, clock] : entries.value_or(std::vector<Entry>{})) clocks_[feed] = clock;
 }
 
+void SavedClocks::keep(LocalTime now, Node& node) {
+  if (const auto clock = node.clock().save(now)) clocks_[node.feed()] = *clock;
+}
+
 void SavedClocks::remind(Node& node) {
   if (auto entry = clocks_.extract(node.feed())) node.clock().recall(entry.mapped());
 }

@@ -15,6 +15,8 @@ class SavedClocks {
   static Bytes save(LocalTime now, UtcTime date, const std::vector<Node*>& feeds);
   /// What it cannot read, it leaves. So it does all, unless the date bears the oscillator out.
   void restore(LocalTime now, UtcTime date, ByteView saved);
+  /// Keeps the estimate of a node that is closing, for when its feed is next opened.
+  void keep(LocalTime now, Node& node);
   /// Gives a node that has just been opened its estimate.
   void remind(Node& node);
 
