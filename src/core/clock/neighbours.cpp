@@ -204,7 +204,9 @@ void Neighbours::watch_rate(Neighbour& neighbour, const Exchange& exchange, Dura
   const ClockProbe::Reading* reading = reading_of(neighbour);
   const double rate =
       (own_.known ? own_.known->mapping.rate : 0) - (reading != nullptr ? reading->rate : 0);
-  neighbour.rate.add(exchange, rate, neighbour.clock.met_queue(exchange));
+  // With so few paths, no others check what one of them shows by chance.
+  const bool is_alone = chosen_peers_.size() <= kPeersToShowJump;
+  neighbour.rate.add(exchange, rate, is_alone || neighbour.clock.met_queue(exchange));
 }
 
 void Neighbours::note_bounds(NodeId peer, const PeerClock& clock, const Exchange& exchange,

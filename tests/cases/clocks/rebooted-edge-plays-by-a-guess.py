@@ -2,7 +2,7 @@
 """Four sites lose power at 16 s, and are back at 19 s on lines whose way in is 40 ms longer. At two of them an upload fills the way out.
 One of each kind has a right date. At 45 s the lines are as they were.
 
-Right outcome: no site ever plays over 16.7 ms from a fifth. Each logs what it waits for, and plays within 2 s of its line being clear.
+Right outcome: no site ever plays over 16.7 ms from a fifth. Each that stays dark logs what it waits for, and plays within 2 s of its line being clear.
 Control: the lines do not change."""
 from tests.rig.case import main
 from tests.rig.internet.tournament import Tournament
@@ -34,7 +34,7 @@ def check(control):
         rig.wait_until(CLEAR_AT)
         delay_way_in(0 if control else -40)
         playout = rig.finish()["a"]
-        silent = [edge for edge in SITES if not control and not rig.events(edge, "clock_waiting")]
+        silent = [edge for edge in SITES if playout.first_after(edge, BACK_AT) > CLEAR_AT and not rig.events(edge, "clock_waiting")]
     calm = playout.played["calm"]
     off = {edge: sum(abs(at - calm[n]) > 0.0167 for n, at in playout.played[edge].items() if n in calm) for edge in SITES}
     waits = {edge: round(playout.first_after(edge, CLEAR_AT) - CLEAR_AT, 1) for edge in SITES}
