@@ -289,6 +289,10 @@ class Application {
     if (has_changed_since()) {
       return fmt::format("the change by {} at {}", stamp_->signed_by, date_text(stamp_->serial));
     }
+    // This folder's rights file may have been taken since, but that replaces no host's part.
+    if (!knows_table(admitted_, running_.applied_at) &&
+        admitted_.rights.read().value_or(FiledTable{}).rights().applied_at != running_.applied_at)
+      return "the plan that was applied at " + date_text(running_.applied_at);
     // An edge is left as it is, but the rest of a plan may depend on a server's part.
     for (const PlannedHost& host : plan_.hosts) {
       if (host.role != Role::kEdge && with_own_file_.contains(node_id(host.name)))

@@ -130,6 +130,19 @@ TEST_F(ApplyTest, AHostTakesItsPartOnceItsOwnFileIsBack) {
   EXPECT_TRUE(comes_to_match());
 }
 
+TEST_F(ApplyTest, AReloadedPlanDoesNotMakeAnOperatorsPlanKnown) {
+  open_second_desk();
+  edit("file:final.ts", "file:moved.ts");
+  command("apply cup.toml", 0, "second");
+  edit("file:moved.ts", "file:final.ts");
+  edit("[edges]\n", "[edges]\nlima = {}\n");
+  command("plan cup.toml");
+  push("north");
+  EXPECT_TRUE(eventually(
+      [&] { return command("history ../north/node.toml").ends_with("are in force\n"); }));
+  EXPECT_THAT(command("apply cup.toml", 1), HasSubstr("does not know of the plan"));
+}
+
 TEST_F(ApplyTest, AddsAFeedAndASiteOnAirAndReachesAHostThatWasDown) {
   EXPECT_THAT(command("apply cup.toml --check"), HasSubstr("matches the plan"));
   hosts.erase("rome");
