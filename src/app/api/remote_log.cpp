@@ -53,7 +53,7 @@ DeskAnswer RemoteLog::visit(const Turn& /*turn*/,
   for (size_t tried = 1;; ++tried) {
     try {
       const Signer key = settings_.load_key();
-      visit_ = std::make_unique<DeskVisit>(key, servers.subspan(failures_ % servers.size(), 1));
+      visit_ = std::make_unique<DeskVisit>(key, servers.subspan(server_ % servers.size(), 1));
       DeskAnswer answer = work(key);
       is_revoked_ = false;
       visited_at_ = local_now();
@@ -67,7 +67,7 @@ DeskAnswer RemoteLog::visit(const Turn& /*turn*/,
           std::string_view::npos)
         is_revoked_ = true;
       visited_at_ = local_now();
-      ++failures_;
+      ++server_;
       if (tried == servers.size() || local_now() > end)
         throw ApiFailure(kUnavailable, error.what());
     }
@@ -80,7 +80,7 @@ void RemoteLog::refuse_if_revoked() {
   if (now > asked_at_ + kAskAfterKeyEvery &&
       (!asking_.valid() || asking_.wait_for(0s) == std::future_status::ready)) {
     asked_at_ = now;
-    asking_ = std::async(std::launch::async, [this] { in_force(); });
+    asking_ = std::async(std::launch::async, [this] { read_in_force(); });
   }
   const auto [asking, patience] = std::pair(asking_, asked_at_ + kWaitForWordOnKey - now);
   lock.unlock();
@@ -89,6 +89,29 @@ void RemoteLog::refuse_if_revoked() {
 }
 
 std::shared_ptr<const InForce> RemoteLog::in_force() {
+  std::shared_ptr<const InForce> state = read_in_force();
+  if (settings_.servers.size() == 1) return state;
+  comparison_.get([&] { return leave_if_behind(state->decisions->position()); });
+  return read_in_force();
+}
+
+std::optional<InForce> RemoteLog::last_known() {
+  const std::lock_guard lock(asking_mutex_);
+  return last_read_.decisions ? std::optional(last_read_) : std::nullopt;
+}
+
+bool RemoteLog::leave_if_behind(const Position& have) {
+  // In a vote the servers differ anyway.
+  if (!Turn(turns_, kReadersWait)) return false;
+  const auto [head, server] = others_.highest(server_ % settings_.servers.size(), have);
+  if (head <= have) return false;
+  has_changed_ = true;
+  if (head <= read_in_force()->decisions->position()) return false;
+  change([this, ahead = server](const Turn& /*turn*/) { server_ = ahead; });
+  return true;
+}
+
+std::shared_ptr<const InForce> RemoteLog::read_in_force() {
   return recent_.get(
       [this] {
         // A vote can take seconds, and what was last read says how old it is.
@@ -102,6 +125,7 @@ std::shared_ptr<const InForce> RemoteLog::in_force() {
         std::shared_ptr<const Decisions> decisions = last_read_.decisions;
         if (!decisions || decisions->position() != log.position())
           decisions = std::make_shared<Decisions>(log.position(), log.facts(), decisions.get());
+        const std::lock_guard lock(asking_mutex_);
         last_read_ = {std::move(decisions), std::move(answer.revocations), answer.date};
         return last_read_;
       },
@@ -109,6 +133,7 @@ std::shared_ptr<const InForce> RemoteLog::in_force() {
 }
 
 void RemoteLog::read(DeskRequest::Kind how, const std::function<void(const DecisionLog&)>& use) {
+  if (how == DeskRequest::Kind::kRead && settings_.servers.size() > 1) in_force();
   const Turn turn = take_turn();
   visit(turn, [&](const Signer& /*key*/) { return client_.read(how); });
   use(client_.log());

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <future>
 
+#include "app/api/other_servers.h"
 #include "app/api/recent.h"
 #include "app/api/settings.h"
 #include "app/console/orders.h"
@@ -33,7 +34,10 @@ class RemoteLog final : ServerDesk {
   /// For requests that need no key. It goes by what the servers last said, and asks them again
   /// meanwhile, so that an operator still sees the status while they are down.
   void refuse_if_revoked();
+  /// By the newest log among the servers that answer.
   std::shared_ptr<const InForce> in_force();
+  /// What was last read, however old. It never waits for a server.
+  std::optional<InForce> last_known();
   void read(DeskRequest::Kind how, const std::function<void(const DecisionLog&)>& use);
   DeskAnswer decide(const OrderChannel::Drafter& draft, const std::function<bool()>& is_awaited);
   Obedience check_latency(const DeskRequest& order);
@@ -43,13 +47,19 @@ class RemoteLog final : ServerDesk {
 
  private:
   Turn take_turn();
+  /// By the server that is in use.
+  std::shared_ptr<const InForce> read_in_force();
+  /// Leaves that server if another is ahead of it, and returns whether it did.
+  bool leave_if_behind(const Position& have);
   /// Stays with one server while that works, and otherwise tries the next.
   DeskAnswer visit(const Turn& turn, const std::function<DeskAnswer(const Signer&)>& work);
   DeskAnswer ask(DeskRequest request) override { return visit_->ask(std::move(request)); }
 
   const ApiSettings& settings_;
   Recent<InForce> recent_{500ms};
-  /// Only `recent_` fetches use it.
+  OtherServers others_{settings_};
+  Recent<bool> comparison_{500ms};
+  /// Only `recent_` fetches change it, and they hold `asking_mutex_` to do so.
   InForce last_read_;
   /// Since that was read. Whoever has made a change must see it.
   std::atomic<bool> has_changed_ = false;
@@ -57,10 +67,12 @@ class RemoteLog final : ServerDesk {
   std::atomic<bool> is_revoked_ = false;
   std::atomic<LocalTime> visited_at_ = kLongAgo;
 
-  /// Guards the next three.
+  /// Counts on with each failure, and wraps around the servers.
+  std::atomic<size_t> server_ = 0;
+
+  /// Guards the next two.
   std::timed_mutex turns_;
   std::unique_ptr<ServerDesk> visit_;
-  size_t failures_ = 0;
   LogClient client_;
 
   std::mutex asking_mutex_;

@@ -36,7 +36,13 @@ std::shared_ptr<const SourcesStatus> status_of_sources(ApiBackend& backend) {
     std::vector<PortView> ports = ask_ports(backend);
     if (std::ranges::none_of(ports, &PortView::answers))
       throw ApiFailure(kUnavailable, "no source's status port answers");
-    Json overview = overview_json(ports);
+    std::set<std::string> due;
+    if (const std::optional<InForce> known = backend.log.last_known()) {
+      for (const std::string& feed : known->table().feeds) {
+        if (!known->decisions->is_off_air(feed, known->date)) due.insert(feed);
+      }
+    }
+    Json overview = overview_json(ports, due);
     return SourcesStatus{std::move(ports), std::move(overview)};
   });
 }
