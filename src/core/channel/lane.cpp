@@ -14,6 +14,8 @@ constexpr Duration kMostDateLead = 5s;
 ChannelMarks::Step step_of(Switcher::Choice choice, const TwinTalk* twins) {
   using enum ChannelMarks::Step;
   if (twins != nullptr && choice.joins_twins()) {
+    // Twins that hear each other need no leap, which would cost their viewers a segment.
+    if (choice.verdict == kRenews && !twins->heard().numbers.empty()) return kGoOn;
     if (choice.verdict != kJoins) return choice.is_late ? kJoinAfresh : kCountAfresh;
     // A twin that says nothing may be of a release which runs on here.
     if (!twins->heard().numbers.empty()) return kJoinAfresh;

@@ -270,6 +270,14 @@ TEST(ChannelTwins, NumbersRunOnBetweenFeedsWhoseDatesDiffer) {
   }
 }
 
+TEST(ChannelTwins, ASwitchToTheFeedThatTheyHaveCostsViewersNothing) {
+  Day day(1);
+  day.turns = {{{}, "a"}, {kStart + 9s, "a"}};
+  day.play();
+  EXPECT_FALSE(day.twins[0].has_skipped_segments);
+  day.expect_one_playlist_and_no_trouble();
+}
+
 TEST(ChannelTwins, StampsAreAlikeWhicheverSourcesCopyEachPlays) {
   Day day(1);
   day.turns.resize(1);
