@@ -51,7 +51,8 @@ Those that were traced had these causes:
 - Two feeds gave the frames on either side of a cut one name, and `RtpNumbering` took the second for the first.
 - The test asked that a host with no fault never wait. After a dead feed it needs its twin's word, so that is now asked only of the other days.
 
-One day is left, seed 878, on which one number comes twice within a second. The costs above were measured before these mends.
+One day is left, seed 878, on which one number comes twice within a second. On fresh seeds, 20,001 to 22,000, so did 3 and 4 numbers on two days, 21,317 and 21,914, which were not traced. The twins always came to agree.
+There the wait cost 6,785 of 4,441,114 frames at one host or the other, and 2,925 at both, on 255 days.
 
 ## Wrong guesses
 
