@@ -82,6 +82,18 @@ bool has_lost_the_lead(const Feed& feed, const Supplier& supplier) {
   return is_by_it(feed.oldest_epoch()) && !is_by_it(feed.signed_epoch());
 }
 
+/// A standby that draws from this node has no frame to add while the leader works. But it has its
+/// own input, and would be asked a round trip too late if that waited for its first spare.
+Supplier* standby_below(LocalTime now, Suppliers& suppliers, NodeId self) {
+  return cheapest(suppliers, [&](const Supplier& one) -> std::optional<Duration> {
+    if (one.role != Role::kSource || !one.runs_through(self) || !one.offer.ready ||
+        one.offer.draining || one.meter.has_missed(now, kProbesForDeath) ||
+        one.meter.drops_large() || one.distrust.holds(now))
+      return std::nullopt;
+    return one.meter.distance();
+  });
+}
+
 }  // namespace
 
 void Choice::clear() {
@@ -324,6 +336,10 @@ void Choice::choose_rest_of_ladder(const Situation& situation) {
   // The source is the last rung, in case every relay dies.
   if (!main()->leads() && std::ranges::none_of(ladder_.backups, &Supplier::leads)) {
     add_backup(situation, true);
+  }
+  if (main()->leads() && ladder_.backups.empty()) {
+    Supplier* standby = standby_below(situation.now, suppliers_, context_.self);
+    if (standby != nullptr && standby->id() != main()->id()) ladder_.backups.push_back(standby);
   }
   for (auto& [path, supplier] : suppliers_) supplier.use = Use::kCandidate;
   for (Supplier* backup : ladder_.backups) backup->use = Use::kBackup;
