@@ -20,6 +20,10 @@ constexpr Duration kSilenceToYield = 100ms;
 
 void RtpUnwrapper::add(Chunk datagram) {
   const std::optional<RtpPacket> packet = parse_rtp(datagram.bytes);
+  // A sender that opens with a packet which has passed is a slower way of the last one's.
+  if (datagram.join == Join::kNewSender && is_rtp_ && packet &&
+      recent_.is_copy(datagram.arrived, *packet))
+    return;
   const bool was_rtp = is_rtp_;
   recognize(datagram, packet);
   if (datagram.join == Join::kNewSender) recent_ = RecentPackets(kMemory);

@@ -19,10 +19,11 @@ class Rtp : public testing::Test {
       std::ranges::copy(header, datagram.begin());
       datagram.back() = sequence;
       datagram[20] = content_;
-      unwrapper_.add({.arrived = now_, .bytes = datagram});
+      unwrapper_.add({.arrived = now_, .bytes = datagram, .join = std::exchange(join_, {})});
     }
   }
 
+  Join join_ = Join::kFollows;
   LocalTime now_{5s};
   std::uint8_t content_ = 0;
   /// The low byte of each sequence number, after "?" for each loss, "#" for a new count and "!" for
@@ -38,6 +39,16 @@ class Rtp : public testing::Test {
 TEST_F(Rtp, RestoresTheOrderAcrossTheWrapAndDropsDuplicates) {
   send({65534, 0, 65535, 65535, 2, 2, 1});
   EXPECT_EQ(got_, "!254 255 0 1 2 ");
+}
+
+TEST_F(Rtp, ASlowerSenderOfTheSamePacketsGoesOnWhereTheLastStopped) {
+  send({1, 2, 3});
+  now_ += 2s;
+  join_ = Join::kNewSender;
+  send({1, 2, 3, 4, 5});
+  join_ = Join::kNewSender;
+  send({1, 2}, 8);
+  EXPECT_EQ(got_, "!1 2 3 4 5 !1 2 ");
 }
 
 TEST_F(Rtp, GivesUpOnALostPacketAfterAMoment) {
