@@ -1,0 +1,33 @@
+#pragma once
+
+// A source that is cut off misses `slate on`, and goes on signing the match. Its last second is
+// still in time when it comes back. So an edge that knows of the command takes none of that.
+
+#include "core/feed/signed_epoch.h"
+#include "core/marks/marks.h"
+
+namespace lockstep {
+
+class SlateGate {
+ public:
+  void note_command(FeedTime now, bool is_on) {
+    on_since_ = is_on ? std::optional(std::min(on_since_.value_or(now), now)) : std::nullopt;
+  }
+
+  [[nodiscard]] bool bars(const Frame& frame, const Beacon& beacon) const {
+    if (!on_since_ || beacon.slate == SlateState::kNoClip) return false;
+    const FeedTime since = *on_since_;
+    // What follows the slate is by a `slate off` that this edge has yet to hear of.
+    const bool follows_slate =
+        beacon.slate_until > since - kTimeToHear && beacon.slate_until < frame.capture;
+    return frame.capture > since + kTimeToHear && !follows_slate && !is_slate(frame);
+  }
+
+ private:
+  /// A source that is in touch hears of a command within this of an edge.
+  static constexpr Duration kTimeToHear = 1s;
+
+  std::optional<FeedTime> on_since_;
+};
+
+}  // namespace lockstep
