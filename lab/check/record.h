@@ -78,8 +78,12 @@ struct NodeRecord {
   /// When it played a frame of the slate.
   std::vector<TrueTime> slate_outputs;
   std::vector<LoopOutput> loop_outputs;
-  /// When it played, under a number of its own, the very bytes that the frame before had lacked.
+  /// When it played the input's tables after a slate, under a number of their own.
   std::vector<TrueTime> rest_outputs;
+  /// Where it played a picture without the sound or tables that follow it.
+  std::set<size_t> short_slots;
+  /// When it logged that pictures were lost or never made.
+  std::vector<TrueTime> holes;
   /// Where it played both encoders' frames; `outputs` has the second.
   std::set<size_t> doubled_slots;
   /// From first byte to last, for the frames that took more than a moment.

@@ -11,6 +11,7 @@
 #include "core/base/event.h"
 #include "core/base/frame.h"
 #include "core/feed/cause.h"
+#include "core/feed/hole_log.h"
 
 namespace lockstep {
 
@@ -28,6 +29,8 @@ class GapLog {
   /// The last run played, so gaps are warnings from the start, unless they are the cost of joining.
   void take_over() { has_taken_over_ = true; }
   void note_played(FrameNumber number);
+  /// As HoleLog::add().
+  void note_released(const Frame& frame, bool follows_gap) { holes_.add(frame, follows_gap); }
   /// Everything before `end` that is not yet accounted for is a gap, in epoch `newest` or an
   /// earlier one. Some epoch must have begun.
   void skip_to(LocalTime now, FrameNumber end, Cause cause, Epoch newest);
@@ -66,6 +69,7 @@ class GapLog {
   void log(const Gap& gap);
 
   EventSink& events_;
+  HoleLog holes_{events_};
   /// The recent epochs by their first frames.
   std::map<FrameNumber, Epoch> epochs_;
   FrameNumber next_ = 0;

@@ -561,6 +561,7 @@ void Playout::note_released(LocalTime now, const TakenCue& taken) {
       return entry.first < frame->epoch || entry.first > epoch_;
     });
   }
+  gaps_.note_released(*frame, gaps_.missed() != missed_at_release_);
   if (taken.in_time) {
     note_played(taken.cue.due, frame);
   } else {
