@@ -180,6 +180,29 @@ TEST_P(Lagging, TheTwoSidesOfASplitPlayInStepIfTheInputIsWithinTheSlack) {
               lag_ > 800ms ? to_ms(lag_) : 0, 2);
 }
 
+TEST_P(Lagging, NoPictureHasTwoTimesInASplitThatLeavesEachSourceARelay) {
+  Machine other(site_.network, "other", Role::kRelay);
+  Machine far(site_.network, "far", Role::kEdge);
+  for (Machine* one : {&other, &far}) one->join({site_.source.address});
+  site_.run_until(kFails);
+  for (const Machine* one : {&site_.source, &other, &far}) {
+    for (const Machine* beyond : {&site_.standby, &site_.relay, &site_.edge})
+      site_.cuts.emplace_back(one, beyond);
+  }
+  site_.run_until(kFails + 400);
+  site_.cuts.clear();
+  const Playback playback = finish();
+  EXPECT_EQ(playback.steps_back, 0);
+  EXPECT_EQ(playback.logged, playback.missed);
+  EXPECT_LE(playback.missed, lag_ > 800ms ? 450 : 12);
+  std::map<Digest, FeedTime> times;
+  for (const FramePtr& frame : far.played) times[frame->digest] = frame->capture;
+  for (const FramePtr& frame : site_.edge.played) {
+    const FeedTime theirs = times.try_emplace(frame->digest, frame->capture).first->second;
+    ASSERT_NEAR(to_ms(frame->capture - theirs), 0, 8);
+  }
+}
+
 TEST_P(Lagging, SegmentsAreCountedOnThroughATakeover) {
   site_.run_until(kFails);
   site_.isolate(site_.source);

@@ -143,10 +143,14 @@ void find_input_troubles(LocalTime now, const NodeParts& parts, std::vector<std:
   if (parts.source->has_hidden_input_loss(now)) {
     found.emplace_back("this source's input loses packets, so only the other's protects the feed");
   }
-  if (parts.source->lags_beyond_slack(now)) {
+  if (parts.source->stands_aside(now)) {
+    found.emplace_back(
+        "this source's input is too far behind to take over while it hears only half of the relays "
+        "or fewer; if the leader has died, raise the latency or revoke it");
+  } else if (parts.source->lags_beyond_slack(now)) {
     found.emplace_back(
         "this source's input is too far behind the other's for the latency, so a takeover would "
-        "pause the feed, and the two sides of a split would play apart");
+        "pause the feed, and the two sides of a split would play apart, or one would stall");
   }
   if (beacon.may_be_apart && parts.context.leading) {
     found.emplace_back(

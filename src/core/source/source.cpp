@@ -134,6 +134,27 @@ bool Source::lags_beyond_slack(LocalTime now) const {
          clock_.locked(now) && !offset_to_keep(now);
 }
 
+bool Source::stands_aside(LocalTime now) const {
+  // When a split heals, the leader is heard a while before its frames flow.
+  return !context_.leading && now < stood_aside_at_ + kLongestAnswer && !relays_.has_most();
+}
+
+void Source::review_lag(LocalTime now) {
+  const Feed& feed = context_.feed;
+  if (!feed.has_epoch()) return;
+  const bool is_unheard = now > std::max(feed.beacon_rose_at(), other_source_heard_at_) + kSilence;
+  // The measure goes stale in a long split, and the lag does not end by that.
+  if (lags_beyond_slack(now)) {
+    excess_lag_ = publisher_.input_zero(now) - line_.input_zero(now).value();
+  } else if (!is_unheard) {
+    excess_lag_ = {};
+  }
+  if (is_unheard && !is_own_epoch() &&
+      excess_lag_ > most_lag_in(publisher_.latency() - settings_.encoder_delay) &&
+      !is_former_source(feed.signed_epoch().epoch_start.body.source, context_.links))
+    stood_aside_at_ = now;
+}
+
 void Source::report(Event event) {
   if (event.name == "input_damaged" && !context_.leading) {
     // The history begins in mid-frame, and the last program has told of any other damage in it.
@@ -148,6 +169,7 @@ void Source::hear(LocalTime now, const PeerNews& news) {
   const FeedTime claimed = std::max(news.frontier.capture, news.frontier.beacon);
   if (clock_.has_mapping() && claimed > clock_.to_feed(now) + kMostAhead) return;
   if (news.frontier.epoch == context_.feed.frontier().epoch) claim_.reset();
+  if (news.role == Role::kRelay) relays_.hear(now, news.from);
   watch_.hear(now, news);
 }
 
@@ -254,9 +276,13 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
 void Source::advance_loans(LocalTime now) {
   if (context_.feed.has_epoch())
     loans_.set_uplink(context_.uplink_bps, context_.feed.beacon().full_bps());
+  const bool follows = context_.feed.has_epoch() && !is_own_epoch();
+  relays_.note_other_source(
+      std::max(other_source_heard_at_, follows ? context_.feed.beacon_rose_at() : kLongAgo));
   using enum InputSink::Company;
   if (settings_.standby || last_leader_ || other_source_heard_at_ != kLongAgo) {
-    splicer_.set_company(publisher_.is_parted(now) ? kParted : kInTouch);
+    const InputSink::Company parted = relays_.has_most() ? kParted : kInSplit;
+    splicer_.set_company(publisher_.is_parted(now) ? parted : kInTouch);
   } else {
     splicer_.set_company(line_.offset() < -kSameMoment ? kOwnPast : kAlone);
   }
@@ -406,6 +432,9 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
 
   // Frames that were stamped now would be played early or late at every site.
   if (clock_.is_behind_queue(now) && !time_by_encoder(now)) return std::nullopt;
+
+  review_lag(now);
+  if (stands_aside(now)) return std::nullopt;
 
   const Feed& feed = context_.feed;
   return watch_.reason_to_lead(

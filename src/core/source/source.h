@@ -14,6 +14,7 @@
 #include "core/source/input_loans.h"
 #include "core/source/leader_watch.h"
 #include "core/source/publisher.h"
+#include "core/source/relay_roll.h"
 #include "core/source/understudy.h"
 
 namespace lockstep {
@@ -38,6 +39,8 @@ class Source : EventSink {
 
   /// Whether that input is too far behind to keep the feed's times in a takeover.
   [[nodiscard]] bool lags_beyond_slack(LocalTime now) const;
+  /// Whether it therefore leaves the feed to a leader that may be playing on beyond a split.
+  [[nodiscard]] bool stands_aside(LocalTime now) const;
 
   void handle_date(LocalTime now, UtcTime date) { publisher_.handle_date(now, date); }
   /// A latency that goes with another `encoder_delay` may be too short for ours, so it waits for a
@@ -108,6 +111,8 @@ class Source : EventSink {
   /// Whether our input is another encoder's, and has had no keyframe since the feed's newest frame.
   [[nodiscard]] bool lacks_keyframe(LocalTime now) const;
   void drop_old_input(LocalTime now);
+  /// For stands_aside().
+  void review_lag(LocalTime now);
   /// Returns the reason to lead, if there is one.
   std::optional<std::string_view> watch_leader(LocalTime now);
   [[nodiscard]] bool is_own_epoch() const;
@@ -201,6 +206,10 @@ class Source : EventSink {
   Inflow inflow_;
   Understudy understudy_;
   LeaderWatch watch_;
+  RelayRoll relays_;
+  /// As last measured, if it was too long to keep the feed's times.
+  Duration excess_lag_{};
+  LocalTime stood_aside_at_ = kLongAgo;
 
   std::optional<SignedEpoch> recalled_;
   /// The furthest record of a revoked source, while the node has no other.
