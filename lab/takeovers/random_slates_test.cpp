@@ -393,8 +393,9 @@ class SlateWorld {
       return "has a gap, or a picture out of time";
     if (follows(last, next) || has_logged_gap(side, last, next)) return "";
     if (next.is_slate) return next.place == 0 ? "" : "skips pictures of the slate unlogged";
-    if (!last.is_slate && next.place != last.place + 1)
-      return "skips pictures of the match unlogged";
+    // The encoder's very next picture needs no keyframe, whichever source's run it is in.
+    if (!last.is_slate)
+      return next.place == last.place + 1 ? "" : "skips pictures of the match unlogged";
     return next.place % group_ == 0 ? "" : "cuts to the match at no keyframe";
   }
 
