@@ -580,6 +580,7 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
     const Certificate& source = signed_epoch->epoch_start.body.source;
     legacy_.beacon = signed_epoch->beacon.body;
     legacy_.is_own = source.id() == context_.self && signed_epoch->has_numbered();
+    legacy_.is_handed_over = legacy_.is_own && handed_epoch_ == signed_epoch->epoch();
     legacy_.has_times = keeps_timeline;
     if (source.id() != context_.self) last_leader_ = source;
     if (legacy_.beacon.lacks_keyframes) intake_.expect_no_keyframes();

@@ -71,6 +71,7 @@ class Source : EventSink {
   [[nodiscard]] Duration held_back() const;
   /// The last program led until then.
   void resume(LocalTime handed_over_at);
+  void note_handed_over(Epoch epoch) { handed_epoch_ = epoch; }
 
   /// Takes the lead only if `may_lead`. Returns whether the node's epoch changed.
   bool advance(LocalTime now, bool may_lead);
@@ -246,6 +247,7 @@ class Source : EventSink {
   LocalTime leader_upgrades_at_ = kLongAgo;
   /// Any later, the other source may have taken over.
   LocalTime resumes_until_ = kLongAgo;
+  std::optional<Epoch> handed_epoch_;
   bool must_move_above_ = false;
   /// The source to move above has input, so that waits until this one has too.
   bool is_rival_better_ = false;

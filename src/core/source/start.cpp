@@ -10,6 +10,8 @@ constexpr Duration kLeastTimeLeft = 350ms;
 /// A transport that connects again brings no more. If a source's own stamps are further back after
 /// its restart, the encoder has restarted too.
 constexpr Duration kLongestBacklog = 3s;
+/// A frame can say that so many pictures were lost before it, at the highest rate.
+constexpr Duration kLongestDropout = 9min;
 
 using Place = Placement::Frames::const_iterator;
 
@@ -95,7 +97,7 @@ class Finder {
         : is_cut          ? 0
                           : frames_passed_over(first);
     const std::optional<FrameNumber> by_stamps = frames_by_stamps(first, reached);
-    if (is_cut && by_stamps > by_time)
+    if ((is_cut || follows_dropout(reached)) && by_stamps > by_time)
       start.leap = std::min<FrameNumber>(*by_stamps - by_time, UINT16_MAX);
     start.first_number += by_stamps.value_or(by_time) - start.leap;
     // Another encoder's frames fall between the old ones, and every edge is to log the cut.
@@ -173,22 +175,31 @@ class Finder {
     return first;
   }
 
+  /// Whether this source was upgraded while it had no input. Stamps that have kept time through
+  /// that are taken to show lost pictures (journal/bugs/upgraded-source-hides-dropout.md).
+  [[nodiscard]] bool follows_dropout(const Reached& reached) const {
+    return legacy_.is_handed_over && !reached.had_input && last_.input == InputState::kNoInput &&
+           reached.until != reached.newest.capture &&
+           now_ < reached.newest.capture + kLongestDropout;
+  }
+
   /// How many frames lie between the last numbered one and our frame `first`, if stamps can tell.
   [[nodiscard]] std::optional<FrameNumber> frames_by_stamps(Intake::Serial first,
                                                             const Reached& reached) const {
     std::optional<ts::Ticks> period = intake_.picture_period();
     if (!period && last_.frames_per_second > 1)
       period = std::llround(ts::kTicksPerSecond / last_.frames_per_second);
-    if (!period || !reached.stamp || reached.until != reached.newest.capture ||
+    const FeedTime since = reached.newest.capture;
+    if (!period || !reached.stamp || (reached.until != since && !follows_dropout(reached)) ||
         placement_.joint().is_told_apart || placement_.ends_in_slate())
       return std::nullopt;
     for (Intake::Serial serial = intake_.begin_serial(); intake_.holds(serial); ++serial) {
-      if (intake_[serial].traits.discontinuity && capture_of(serial) >= reached.until) break;
+      if (intake_[serial].traits.discontinuity && capture_of(serial) >= since) break;
       const std::optional<ts::Ticks> stamp = ts::picture_stamp(intake_[serial].bytes);
       if (serial < first || !stamp) continue;
       const ts::Ticks step =
           ts::ticks_between(*reached.stamp, ts::wrapped(*stamp + placement_.joint().restamp));
-      const Duration ahead = ts::to_duration(step) - (capture_of(serial) - reached.until);
+      const Duration ahead = ts::to_duration(step) - (capture_of(serial) - since);
       const std::int64_t frames =
           ts::pictures_between(step, *period) - static_cast<std::int64_t>(serial - first);
       // Stamps that lag may be a restarted encoder's, and must not leave too few numbers.

@@ -38,6 +38,8 @@ struct Legacy {
   /// Feed time has run on since then, so the beacon's times compare with ours.
   bool has_times = false;
   LocalTime taken_at{};
+  /// That epoch was this source's until its upgrade.
+  bool is_handed_over = false;
 };
 
 /// Where the last source is known to have got to. An epoch stands there until it has a Start.

@@ -147,6 +147,27 @@ TEST(Takeover, NumbersAreLeftForThePicturesSeenWhileTheLastSourceHadNoInput) {
   }
 }
 
+TEST(Start, AnUpgradeInADropoutLeavesNumbersByTheStampsAndARestartDoesNot) {
+  const std::vector<Bytes> frames =
+      ts::TestStream({.frame_ticks = ts::kTicksPerSecond / 50}).frames(110);
+  Intake intake;
+  Placement placement{intake};
+  for (int at = 100; at < 110; ++at) take_in(intake, LocalTime{at * kFrameTime}, frames[at]);
+  Beacon last{.time = kZero + (99 * kFrameTime),
+              .next_frame = kFirstNumber + 1,
+              .latency = Millis16{1200},
+              .input = InputState::kNoInput,
+              .frames_per_second = 50};
+  last.newest_capture = kZero;
+  last.stamp_at_zero = stamp_at_zero(frames[0], kZero);
+  for (const bool is_upgrade : {false, true}) {
+    const Start start = start_at(kZero + 2200ms, intake, placement,
+                                 {.beacon = last, .is_own = true, .is_handed_over = is_upgrade});
+    EXPECT_EQ(start.first_number, last.next_frame);
+    EXPECT_EQ(start.leap, is_upgrade ? 99 : 0);
+  }
+}
+
 TEST(LineOfTime, ABacklogThatCameLateDoesNotShiftAllLaterTimes) {
   LineOfTime line;
   for (int at = 0; at < 50; ++at) {
