@@ -16,3 +16,6 @@ With it, 2 of 144 worlds (six seeds) did, at 16.9 and 18.0 ms, both restarted ed
 **What failed.** The first form stopped sound edges for 10 s: one queue filled while the other drained, and heavy jitter hid the quickest round trip. The sim's tests of
 restarts found both. Paths whose round trips scatter by 10 ms now have no say, and one behind a queue must move four times. Judging a queue by the remembered floors instead made
 the watch blind, since the drift had lowered those floors. Stopping without measuring afresh left 4 edges of 24 dark after the oscillator had mended.
+
+**A false alarm.** The random test of sources' upgrades then found a sound edge dark for 10 s, in 1 of 50 simulated seeds. On a link's first exchanges the
+quickest round trip still hides jitter, which passed for a move. Quicker exchanges are now taken off the moves' sum, and none of the 50 fails.

@@ -45,15 +45,22 @@ void RateWatch::add(const Exchange& exchange, double rate, bool met_queue) {
   most_ += (span * (rate + kFollowedRate)) + (fall / 2);
   const double least = (quickest_ / 2) - to_seconds(exchange.back);
   const double most = to_seconds(exchange.outward) - (quickest_ / 2);
-  if (std::max(least - most_, least_ - most) <= kSmallestMove + unseen) {
+  moved_by_ = std::max(moved_by_ - fall, 0.0);
+  const double move = std::max(least - most_, least_ - most);
+  if (move <= kSmallestMove + unseen) {
     least_ = std::max(least_, least);
     most_ = std::min(most_, most);
     return;
   }
   const int direction = least > most_ ? 1 : -1;
-  if (std::exchange(direction_, direction) != direction || now >= moved_at_ + kMovesAgainWithin)
+  if (std::exchange(direction_, direction) != direction || now >= moved_at_ + kMovesAgainWithin) {
     moves_ = 0;
-  strayed_at_ = ++moves_ >= (met_queue ? kMovesBehindQueue : 2) ? now : kLongAgo;
+    moved_by_ = 0;
+  }
+  moved_by_ += move;
+  const int needed = met_queue ? kMovesBehindQueue : 2;
+  strayed_at_ =
+      ++moves_ >= needed && moved_by_ > needed * (kSmallestMove + unseen) ? now : kLongAgo;
   moved_at_ = now;
   least_ = least;
   most_ = most;

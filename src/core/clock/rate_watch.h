@@ -32,6 +32,8 @@ class RateWatch {
   int direction_ = 0;
   /// In a row, in that direction.
   int moves_ = 0;
+  /// Their sum in seconds, less what quicker exchanges have since shown to be jitter.
+  double moved_by_ = 0;
   LocalTime moved_at_ = kLongAgo;
   LocalTime strayed_at_ = kLongAgo;
 };
