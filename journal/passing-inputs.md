@@ -66,3 +66,5 @@ Simulated: frames missed at the worst edge when a lone source is upgraded, in th
   stopped catching up. Preferring the fastest did not help (2 of 60). Other legs now wait until the first picture is on air.
 - At first only the legs on air had their shifts passed. One that came back just afterwards was then believed at its first sample, and
   frames left 15 ms early for half a second in 2 of 60 seeds. With both mends, 300 runs with legs passed.
+- The histories were first sorted by arrival alone. On real processes at 40 Mbps each upgrade then damaged two or three pictures, since arrival times
+  need not rise across the handover, and the sort reordered a leg. The scripts' slower feeds and the simulator had not shown that.

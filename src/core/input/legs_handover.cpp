@@ -4,6 +4,8 @@
 // times. It begins on a leg that was on air, with that leg's shift. The other legs' shifts, the
 // ledgers and all that is held back then follow, as they did the first time.
 
+#include <ranges>
+
 #include "core/input/legs.h"
 
 namespace lockstep::io {
@@ -53,6 +55,12 @@ InputHandover Legs::hand_over(LocalTime now) const {
 void Legs::take_over(LocalTime now, const InputHandover& handed,
                      std::vector<std::pair<Id, Chunk>> history, InputSink& sink) {
   if (history.empty() || listed_.empty()) return;
+  // A time that is in doubt may be too late, and must not change the order within a leg.
+  std::map<Id, LocalTime> next_came;
+  for (auto& [id, chunk] : std::views::reverse(history)) {
+    LocalTime& next = next_came.try_emplace(id, kNever).first->second;
+    next = chunk.arrived = std::min(chunk.arrived, next);
+  }
   std::ranges::stable_sort(history, {}, [](const auto& entry) { return entry.second.arrived; });
   const auto past_of = [&](Id id) {
     const auto was =
