@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 
 #include <map>
 
@@ -50,6 +51,9 @@ class TestNodes {
   void kill(const std::string& name) { running_.erase(name); }
   void freeze(const std::string& name, Duration span) const {
     running_.at(name).signal(SIGSTOP);
+    // On a busy machine its other threads play on until the one that takes the signal has run.
+    siginfo_t stopped{};
+    waitid(P_PID, running_.at(name).id(), &stopped, WSTOPPED | WEXITED | WNOWAIT);
     sleep_until(local_now() + span);
     running_.at(name).signal(SIGCONT);
   }
