@@ -18,7 +18,8 @@ the copy came, and decided. Only an edge that is not ahead counts now. `Recovery
 
 **Figures.** Before these mends, 2,000 worlds lost 1 `Done` and 3 ended stuck, with 33,920 commands done and 8,857 refused. While they were made,
 10,000 more lost 2 and 16 ended stuck. With all three, 2,000 fresh ones lost none and 2 ended stuck, with 33,864 done and 8,902 refused. The next
-2,000 lost one, as follows.
+2,000 lost one, which is described below, and 2 ended stuck.
+On the final code, 2,000 more lost none, and one ended stuck.
 
 **Left: a lost `Done` (1017/99).** In a set of two that is admitted by hand, the source is cut off with an old disk. It is then handed the revocation
 of the relay's last key, and knows of no new one. To revoke the other server is the documented way to go on without it, so it confirms alone. Only a

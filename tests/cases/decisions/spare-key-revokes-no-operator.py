@@ -8,7 +8,7 @@ from pathlib import Path
 
 from tests.rig.case import CONTROL, verdict
 from tests.rig.loopback.decoders import Sink, gets, playing
-from tests.rig.loopback.desk import await_start, deploy, file, must, run_in_one_line, start
+from tests.rig.loopback.desk import await_start, deploy, done, file, run_in_one_line, start
 from tests.rig.loopback.encoders import encode_clip
 from tests.rig.loopback.plans import plan
 
@@ -20,7 +20,7 @@ for kept in filter(Path.exists, (Path(f"desk/cup.{ending}") for ending in ("admi
 await_start()
 encode_clip(40, 5000)
 playing(oslo)
-must("grant", "desk/ann.operator-key", "127.0.0.1:7001", "final", "rome")
+done("grant", "desk/ann.operator-key", "127.0.0.1:7001", "final", "rome", patience=60)
 signed = run_in_one_line("keys", "revoke", f"{'desk' if CONTROL else 'safe'}/cup.admitting-key", "ann")
 handed = run_in_one_line("revoke", file("source"), "ann.revocation")
 was_told = any(code or "operator" in said for code, said in (signed, handed))

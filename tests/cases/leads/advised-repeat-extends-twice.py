@@ -7,17 +7,27 @@ import time
 
 from tests.rig.case import CONTROL, verdict
 from tests.rig.loopback.decoders import Sink, gets, playing
-from tests.rig.loopback.desk import await_start, date, deploy, done, file, kill, run, run_in_one_line, start, until
+from tests.rig.loopback.desk import await_start, date, deploy, done, file, kill, run, run_in_one_line, start, until, write
 from tests.rig.loopback.encoders import encode_clip
 from tests.rig.loopback.plans import ONE_SITE
 
-ends = int(time.time()) + 35
-start(*deploy(ONE_SITE + f'[matches.derby]\nfeeds = ["final"]\nfrom = {date(ends - 600)}\nuntil = {date(ends)}\n[[rights]]\nmatches = ["derby"]\nto = ["oslo"]\n'))
+began = time.time() - 600
+
+
+def plan(end):
+    return ONE_SITE + f'[matches.derby]\nfeeds = ["final"]\nfrom = {date(began)}\nuntil = {date(end)}\n[[rights]]\nmatches = ["derby"]\nto = ["oslo"]\n'
+
+
+start(*deploy(plan(began + 3600)))
 await_start()
+done("on-air", file("source"), patience=60)
 oslo = Sink(6000)
 encode_clip(85, 5000)
 playing(oslo)
-done("on-air", file("source"))
+# The start takes long on a busy machine, so the end is set only now.
+ends = int(time.time()) + 35
+write(plan(ends))
+done("apply", "desk/cup.toml")
 extend = "extend", file("source"), "derby", "20s"
 if not CONTROL:
     kill("relay")
