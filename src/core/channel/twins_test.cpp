@@ -295,34 +295,41 @@ Outage random_outage(Random& random) {
   return {from, until + 500ms, "", true, random.chance(0.5)};
 }
 
+void check_random_day(std::uint64_t seed) {
+  SCOPED_TRACE(seed);
+  Day day(seed);
+  Random& random = day.random;
+  const bool renews = random.chance(0.25);
+  if (renews) day.turns.back().feed = day.turns[1].feed;
+  const bool is_withdrawn = random.chance(0.25);
+  if (is_withdrawn || random.chance(0.25))
+    day.turns[1] = {kStart + 6s, "b", kStart + 12s, is_withdrawn};
+  day.b_is_ahead_by = from_ms(random.chance(0.5) ? random.between(-80, 80) : 0);
+  if (random.chance(0.3)) day.dead = {from_seconds(random.between(3, 5)), 10s, "a"};
+  day.notes_lost = 0.1;
+  day.twins[1].spares = 0.05;
+  day.twins[1].outages = {random_outage(random), random_outage(random)};
+  const bool is_one_steady = random.chance(0.5);
+  if (!is_one_steady)
+    day.twins[0].outages = {random.chance(0.5) ? day.twins[1].outages[0] : random_outage(random)};
+  day.play();
+  EXPECT_TRUE(day.agree_from(25s));
+  day.expect_one_playlist_and_no_trouble();
+  if (!is_one_steady) return;
+  EXPECT_TRUE(!day.twins[0].has_skipped_segments || renews || is_withdrawn);
+  // To run on from a dead feed, it needs the other's word.
+  if (!day.dead.feed.empty()) return;
+  EXPECT_EQ(day.twins[0].sent.size(), day.twins[0].passed.size());
+  EXPECT_TRUE(day.twins[0].longest_step == 1 || renews || is_withdrawn);
+}
+
 TEST(ChannelTwins, WhateverEachMissesNoNumberHasTwoContentsAndTheyComeToAgree) {
-  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
-    SCOPED_TRACE(seed);
-    Day day(seed);
-    Random& random = day.random;
-    const bool renews = random.chance(0.25);
-    if (renews) day.turns.back().feed = day.turns[1].feed;
-    const bool is_withdrawn = random.chance(0.25);
-    if (is_withdrawn || random.chance(0.25))
-      day.turns[1] = {kStart + 6s, "b", kStart + 12s, is_withdrawn};
-    day.b_is_ahead_by = from_ms(random.chance(0.5) ? random.between(-80, 80) : 0);
-    if (random.chance(0.3)) day.dead = {from_seconds(random.between(3, 5)), 10s, "a"};
-    day.notes_lost = 0.1;
-    day.twins[1].spares = 0.05;
-    day.twins[1].outages = {random_outage(random), random_outage(random)};
-    const bool is_one_steady = random.chance(0.5);
-    if (!is_one_steady)
-      day.twins[0].outages = {random.chance(0.5) ? day.twins[1].outages[0] : random_outage(random)};
-    day.play();
-    EXPECT_TRUE(day.agree_from(25s));
-    day.expect_one_playlist_and_no_trouble();
-    if (!is_one_steady) continue;
-    EXPECT_TRUE(!day.twins[0].has_skipped_segments || renews || is_withdrawn);
-    // To run on from a dead feed, it needs the other's word.
-    if (!day.dead.feed.empty()) continue;
-    EXPECT_EQ(day.twins[0].sent.size(), day.twins[0].passed.size());
-    EXPECT_TRUE(day.twins[0].longest_step == 1 || renews || is_withdrawn);
-  }
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) check_random_day(seed);
+}
+
+// An open bug, on about one day in a thousand. tests/cases/open.txt runs this.
+TEST(ChannelTwins, DISABLED_NoNumberComesTwiceAfterSeveralFaultsAtACut) {
+  check_random_day(21'317);
 }
 
 TEST(ChannelTwins, OneWhoseTwinNeverAnswersDoesNotWaitAndSaysSo) {
