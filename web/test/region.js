@@ -27,6 +27,7 @@ await withWall(url, async (page) => {
   // The cut is at 19:00:00. Before it 500 edges start at once on lossy paths, and one may stall as it joins.
   const errors = await page.locator("#timeline li.error").allTextContents();
   assert.equal(errors.filter((text) => !/^18:59:5[0-4]\s*\w+-edge-\d+ stalled for 0\.\d s \(not received in time\)$/.test(text)).length, 1, errors.join("\n"));
+  assert.ok(errors.length <= 2, errors.join("\n"));
   assert.match(await page.textContent("#tree h3"), /^eu$/);
   await waitForText(page, "#tree h3", "sa (no relay)");
 });

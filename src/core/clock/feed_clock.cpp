@@ -21,6 +21,8 @@ constexpr Duration kRecalledFor = 20s;
 /// What the peers that a bracket rests on may be wrong by.
 constexpr Duration kErrorOfPeers = 1ms;
 constexpr Duration kErrorOnNewRoute = 3ms;
+/// One frame, so that no wrong date puts a site on an even route further off.
+constexpr Duration kMostByDate = 16500us;
 /// An oscillator whose rate has been measured strays by under 6 ms in this time.
 constexpr Duration kOscillatorHoldsFor = 5min;
 /// Of the time that a steady encoder's stamps give, if the neighbours' clocks allow it.
@@ -37,7 +39,7 @@ Duration divide_route(const Bracket::Fix& gap, std::optional<Duration> by_oscill
                       std::optional<Duration> by_date) {
   const Duration room = gap.doubt + kErrorOnNewRoute;
   if (by_oscillator && abs(*by_oscillator - gap.offset) <= room) return *by_oscillator;
-  if (by_date && abs(*by_date - gap.offset) <= std::min(room, kLargestStep)) return *by_date;
+  if (by_date && abs(*by_date - gap.offset) <= std::min(room, kMostByDate)) return *by_date;
   return gap.offset;
 }
 

@@ -318,7 +318,7 @@ TEST_P(FeedClockTest, AQueueThatBeganWhileAnEdgeWasDownIsToldByItsWandering) {
 }
 
 TEST_P(FeedClockTest, AnEdgeThatRestartsBehindTwoQueuesWaits) {
-  start({.unevenness = 0});
+  start({.unevenness = 0, .dates_agree = false});
   fill_line("edge-1-3", 200ms, 50ms);
   cluster->run(10s);
   restart("edge-1-3");
@@ -449,7 +449,7 @@ TEST_P(FeedClockTest, AQueueThatHasGoneDoesNotHideANewRoute) {
 }
 
 TEST_P(FeedClockTest, AQueueThatSwungHasNotGoneWhileTheDelayStillMoves) {
-  start({.edges_per_region = 2, .unevenness = 0});
+  start({.edges_per_region = 2, .unevenness = 0, .dates_agree = false});
   fill_line("edge-1-1", 0ms, 170ms);
   cluster->run(20s);
   restart("edge-1-1");
@@ -461,7 +461,7 @@ TEST_P(FeedClockTest, AQueueThatSwungHasNotGoneWhileTheDelayStillMoves) {
 
 TEST_P(FeedClockTest, AQueueThatRestsAtAnotherLengthIsTakenNeitherForTheOldOneNorForARoute) {
   for (const auto& [inward, outward] : {std::pair(20ms, 20ms), {0ms, 40ms}}) {
-    start({.edges_per_region = 2, .unevenness = 0});
+    start({.edges_per_region = 2, .unevenness = 0, .dates_agree = false});
     delay_line("edge-1-1", 0ms, 100ms);
     cluster->run(8s);
     restart("edge-1-1");
@@ -505,7 +505,7 @@ TEST_P(FeedClockTest, RememberedQueuesAtRestAreNeverTakenForARoute) {
   for (const Duration jitter : {0ms, 5ms, 20ms}) {
     for (const Duration since : {2s, 6s, 12s}) {
       SCOPED_TRACE(testing::Message() << to_ms(jitter) << " ms for " << to_seconds(since) << " s");
-      start({.edges_per_region = 3, .unevenness = 0});
+      start({.edges_per_region = 3, .unevenness = 0, .dates_agree = false});
       delay_line("edge-1-1", 200ms, 50ms, jitter);
       cluster->run(since);
       restart("edge-1-1");
@@ -644,7 +644,7 @@ TEST_P(FeedClockTest, ASavedEstimateOutsideTheBoundsOfANewRouteIsNeverPlayedBy) 
 }
 
 TEST_P(FeedClockTest, AShortQueueInHeavyJitterIsNotTakenForARoute) {
-  start({.edges_per_region = 2, .unevenness = 0});
+  start({.edges_per_region = 2, .unevenness = 0, .dates_agree = false});
   const auto with_queue = [this](Duration longest) {
     cluster->fault = [=, this](const Site& from, const Site& to) -> Duration {
       const bool leaves = from.id() == node_id("edge-1-1");

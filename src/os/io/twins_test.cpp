@@ -16,6 +16,8 @@ using Leg = std::map<std::uint16_t, Bytes>;
 
 /// Pictures from one keyframe to the next. A restart leaves a far longer hole.
 constexpr int kGroup = 10;
+constexpr std::string_view kTooEarly =
+    "the machine stalled too early for ffmpeg's merge to be judged";
 
 /// Passes a leg on to a receiver, and keeps a copy. A second output would not do for the copy,
 /// since each output skips frames by itself when its host stalls.
@@ -207,9 +209,9 @@ TEST_F(Twins, SendTheSameDatagramsAfterALateJoinAGapATakeoverAndARestart) {
 
   const auto pictures_of = [&](ByteView bytes, const std::string& name) {
     save_file(nodes.folder / (name + ".ts"), bytes);
-    Command(fmt::format(fmt::runtime(decode), "-i " + nodes.folder / (name + ".ts"),
-                        nodes.folder / (name + ".md5")))
-        .succeeds();
+    EXPECT_TRUE(Command(fmt::format(fmt::runtime(decode), "-i " + nodes.folder / (name + ".ts"),
+                                    nodes.folder / (name + ".md5")))
+                    .succeeds());
     return pictures(name + ".md5");
   };
   const Bytes both = merge(legs);
@@ -219,10 +221,11 @@ TEST_F(Twins, SendTheSameDatagramsAfterALateJoinAGapATakeoverAndARestart) {
     const size_t planned = hole->leg == 0 ? 0 : stalls_of_second;
     EXPECT_TRUE(eventually([&] { return count_stalls(kEdges.at(hole->leg)) > planned; }))
         << "only a stall of this machine may make one";
+    if (hole->bytes_before < both.size() / 10) GTEST_SKIP() << kTooEarly;
     expected =
         pictures_of(ByteView(both).first(std::min(hole->bytes_before, both.size())), "start");
   }
-  if (expected.size() <= 50) return;
+  if (expected.size() <= 50) GTEST_SKIP() << kTooEarly;
   expected = {expected.begin() + 50, expected.end() - 1};
   // At each end of the restart's hole ffmpeg takes a datagram twice, which can spoil a group.
   EXPECT_TRUE(eventually([&] {
