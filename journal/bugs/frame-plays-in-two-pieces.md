@@ -10,6 +10,8 @@ logged.
 **Fix.** What lies between such a frame and the next picture is marked as damaged if it was held up: if it came over 125 ms after that picture was due by its stamps. The
 source logs it, and edges log a gap. The tables between the pictures of a slide show are in time, and sound that goes on without pictures is no rest, so both still play.
 
+That proved too eager, and [the limit is now 700 ms](encoders-hiccup-costs-viewers-a-second.md). A skipped rest also costs HLS viewers its segment.
+
 **Test.** `Framer.TheLateRestOfAFrameIsSkipped`.
 
 **Cost.** A few packets of sound or tables at such a stall, and one frame in the report.

@@ -496,10 +496,12 @@ class Framer::State {
 
   /// Takes each picture that runs on from the last. What lies between the pictures of a slide show
   /// is in time, but what was held up with this one would leave apart from the rest of its frame.
+  /// Less of a delay is usual from an encoder that sends in lumps.
   void skip_late_rest(const ts::CaptureClock::Stamps& stamps) {
     if (!frame_ || !frame_->is_rest || !frame_->damage.empty() || !last_picture_) return;
     const Duration step = step_to(stamps).value_or(picture_span_);
-    if (frame_->arrived > last_picture_->arrived + step + (kIdle / 2)) frame_->damage = kLateRest;
+    if (frame_->arrived > last_picture_->arrived + step + kLongestForTail)
+      frame_->damage = kLateRest;
   }
 
   [[nodiscard]] bool is_rest_of_skipped_sound(const ts::Packet& packet,

@@ -33,6 +33,12 @@ TEST(Framer, TheLateRestOfAFrameIsSkipped) {
   EXPECT_EQ(test.events.count("came too late"), 1);
 }
 
+TEST(Framer, AnEncoderThatSendsInLumpsLosesNothing) {
+  TestFramer test;
+  play(test, TestStream().frames(120), Duration{1s} / 60, 50, 500ms);
+  EXPECT_THAT(test.having(&FrameTraits::damaged), testing::IsEmpty());
+}
+
 TEST(Framer, WhatLiesBetweenTwoSlidesIsInTime) {
   TestFramer test;
   play(test, TestStream({.frame_ticks = kTicksPerSecond}).frames(60), 1s, 50, 900ms);
