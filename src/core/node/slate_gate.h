@@ -12,14 +12,15 @@ class SlateGate {
  public:
   void note_command(FeedTime now, bool is_on) {
     on_since_ = is_on ? std::optional(std::min(on_since_.value_or(now), now)) : std::nullopt;
+    was_held_ &= is_on;
   }
 
-  [[nodiscard]] bool bars(const Frame& frame, const Beacon& beacon) const {
+  [[nodiscard]] bool bars(const Frame& frame, const Beacon& beacon) {
     if (!on_since_ || beacon.slate == SlateState::kNoClip) return false;
     const FeedTime since = *on_since_;
-    // What follows the slate is by a `slate off` that this edge has yet to hear of.
-    const bool follows_slate =
-        beacon.slate_until > since - kTimeToHear && beacon.slate_until < frame.capture;
+    was_held_ |= beacon.slate == SlateState::kHeld;
+    // What follows a held slate is by a `slate off` that this edge has yet to hear of.
+    const bool follows_slate = was_held_ && beacon.slate_until < frame.capture;
     return frame.capture > since + kTimeToHear && !follows_slate && !is_slate(frame);
   }
 
@@ -28,6 +29,7 @@ class SlateGate {
   static constexpr Duration kTimeToHear = 1s;
 
   std::optional<FeedTime> on_since_;
+  bool was_held_ = false;
 };
 
 }  // namespace lockstep

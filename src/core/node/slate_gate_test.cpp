@@ -12,6 +12,8 @@ TEST(SlateGate, BarsTheMatchOfASourceThatMissedTheCommand) {
   gate.note_command(given, true);
   gate.note_command(given + 6s, true);
   EXPECT_TRUE(gate.bars(match, {.slate = SlateState::kDown}));
+  // It has only fallen back to its slate meanwhile.
+  EXPECT_TRUE(gate.bars(match, {.slate = SlateState::kDown, .slate_until = given + 4s}));
   EXPECT_TRUE(gate.bars(match, {.slate = SlateState::kHeld, .slate_until = given + 6s}));
   EXPECT_FALSE(gate.bars({.capture = given + 300ms}, {.slate = SlateState::kDown}));
   EXPECT_FALSE(gate.bars(match, {.slate = SlateState::kNoClip}));
