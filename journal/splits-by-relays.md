@@ -34,6 +34,9 @@ A relay that returns now counts after a second, which with the rule for legs lef
 **What is left.** Without `skew_in_split` the wrong worlds hardly moved: 32 to 30, and 11 to 11. Most are RTP numbers and HLS segments that differ between the sides. Many of those that were looked at have a source
 that restarts during the split, and so has no count of relays. Holding that to the directory's relays is the next thing to try. A held-up input still moves a frame's time, and no guess could be deleted.
 
+**Taken back after those figures.** An independent check found that both halves of the rule could darken every site for good. [The rule for legs](bugs/dead-standby-bars-slow-leg.md) is gone, and a standby
+[stops waiting](bugs/standby-stands-aside-for-good.md) once its input has stopped. The worlds were not measured again, so expect more skew than the table shows.
+
 ## Holes
 
 An edge now logs a `hole` wherever its pictures' stamps skip, or begin afresh after a silence, with no gap logged. It is the last gate, so the cause does not matter.

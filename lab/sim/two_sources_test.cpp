@@ -140,15 +140,14 @@ TEST(TwoSources, ShareNoRtpNumberWhenASlateFollowsABrokenPicture) {
   }
 }
 
-TEST(TwoSources, TakeNoLegBeyondTheSlackInASplitAndPlayALoopOnOnceItHeals) {
+TEST(TwoSources, PlayTheNextRoundOfALoopAtEdgesThatHadFallenBehind) {
   const Report report = run(
       12,
       {"source.leg=[{at='source', rtp=true}, {at='source', rtp=true, lag_ms=2500}, {at='standby'}]",
        "feed.loop={groups=32, stamps_run_on=false}"},
       {split(0, 8.4), "{at_s=2.7, do='cut_leg', node='source', leg=0, for_s=20}"});
-  for (const Breach& breach : report.breaches) EXPECT_EQ(breach.kind, "missed") << to_text(report);
-  // They skip what is made from the leg's failure until the split ends, less what is still in time.
-  EXPECT_LE(report.missed_at_worst_edge, 225 + 25) << to_text(report);
+  // They skip the 2.5 s by which they were behind.
+  EXPECT_LE(report.missed_at_worst_edge, 125 + 25) << to_text(report);
 }
 
 TEST(TwoSources, KeepThePromiseThatEachShrunkWorldBroke) {

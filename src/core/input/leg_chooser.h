@@ -85,10 +85,6 @@ class LegChooser {
   [[nodiscard]] bool keeps_times(const Leg& leg) const;
   /// Whether it could keep the stream's times.
   [[nodiscard]] static bool is_timed(const Leg& leg) { return leg.lane_.time->is_timed(); }
-  /// As LegTimes::would_skew().
-  [[nodiscard]] bool would_skew(const Leg& leg) {
-    return merge_.times().would_skew(*leg.lane_.time);
-  }
   /// Whether what it brings is not the stream on air, and cannot be just ahead of it or behind.
   [[nodiscard]] bool is_fallback(const Leg& leg) const;
 

@@ -78,7 +78,7 @@ void LegTimes::lead_with(LocalTime now, Leg& leg, std::uint64_t stream, Duration
 }
 
 void LegTimes::creep(LocalTime now, Duration passed, const Leg& fastest) {
-  if (company_ >= kParted || now - kSteadyFor < fastest.timed_since) return;
+  if (company_ == kParted || now - kSteadyFor < fastest.timed_since) return;
   // A source that makes up for the lag itself gives that back, and a faster gain would be early.
   const int gain = company_ == kOwnPast ? kGiveBack : kGainInTouch;
   const Duration most_gain = passed / (company_ == kAlone ? kGainAlone : gain);

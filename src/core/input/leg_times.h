@@ -49,10 +49,6 @@ class LegTimes {
   [[nodiscard]] Duration most_kept_lag() const {
     return std::max(company_ < InputSink::Company::kInTouch ? slack_ / 2 : slack_, kLevel);
   }
-  /// Whether going on with that leg would move the line, while another source may keep to it.
-  [[nodiscard]] bool would_skew(const Leg& leg) const {
-    return company_ == InputSink::Company::kInSplit && leg.shift < -most_kept_lag();
-  }
   void set_company(InputSink::Company company) { company_ = company; }
 
   /// Null before the first bytes, and when that leg has been closed.

@@ -87,7 +87,7 @@ void Legs::add(LocalTime now, Id id, Chunk chunk) {
   leg.status.lost_datagrams += lost;
   ++leg.status.datagrams;
   leg.heard = now;
-  if (is_outdone(now, leg) || chooser_.would_skew(*leg.copy)) {
+  if (is_outdone(now, leg)) {
     leg.was_skipped = true;
     return;
   }

@@ -144,7 +144,9 @@ void Source::review_lag(LocalTime now) {
   if (!feed.has_epoch()) return;
   const bool is_unheard = now > std::max(feed.beacon_rose_at(), other_source_heard_at_) + kSilence;
   // The measure goes stale in a long split, and the lag does not end by that.
-  if (lags_beyond_slack(now)) {
+  // It says nothing of the encoder's next run, and must not keep that or the slate off the air.
+  if (is_unheard && now > intake_.newest_at() + kLongestAnswer) excess_lag_ = {};
+  if (lags_beyond_slack(now) && (!is_unheard || excess_lag_ > 0s)) {
     excess_lag_ = publisher_.input_zero(now) - line_.input_zero(now).value();
   } else if (!is_unheard) {
     excess_lag_ = {};
@@ -281,8 +283,7 @@ void Source::advance_loans(LocalTime now) {
       std::max(other_source_heard_at_, follows ? context_.feed.beacon_rose_at() : kLongAgo));
   using enum InputSink::Company;
   if (settings_.standby || last_leader_ || other_source_heard_at_ != kLongAgo) {
-    const InputSink::Company parted = relays_.has_most() ? kParted : kInSplit;
-    splicer_.set_company(publisher_.is_parted(now) ? parted : kInTouch);
+    splicer_.set_company(publisher_.is_parted(now) ? kParted : kInTouch);
   } else {
     splicer_.set_company(line_.offset() < -kSameMoment ? kOwnPast : kAlone);
   }

@@ -45,8 +45,6 @@ class InputSink {
     kOwnPast,
     kInTouch,
     kParted,
-    /// It has lost half of the relays or more too, so the other may well be playing on.
-    kInSplit,
   };
 
   virtual ~InputSink() = default;
