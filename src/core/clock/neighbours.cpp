@@ -157,7 +157,7 @@ Finding Neighbours::measure(LocalTime now, LocalTime arrived, const Peer& from, 
   if (is_peer_sure && own_.is_sure())
     expected = own_.known->mapping.offset_at(arrived) - reading->offset;
   const bool is_rerouted =
-      clock.add(exchange, expected, !clock.bias() || is_source_unsure(from, is_peer_sure));
+      clock.add(exchange, expected, may_guess_route(clock, from, is_peer_sure));
 
   const LocalTime before = std::exchange(neighbour.last_exchange, arrived);
   watch_own_line(before, path, neighbour, clock.met_queue(exchange));
@@ -193,8 +193,8 @@ Finding Neighbours::measure(LocalTime now, LocalTime arrived, const Peer& from, 
   return hear_verdict(now, from, verdict);
 }
 
-bool Neighbours::is_source_unsure(const Peer& peer, bool is_peer_sure) const {
-  return (peer.role() == Role::kSource && !is_peer_sure) ||
+bool Neighbours::may_guess_route(const PeerClock& path, const Peer& peer, bool is_peer_sure) const {
+  return !path.bias() || (peer.role() == Role::kSource && !is_peer_sure) ||
          (links_.credentials().certificate.role == Role::kSource && !own_.is_sure());
 }
 

@@ -126,9 +126,10 @@ class Neighbours {
   Neighbour* admit(LocalTime now, const Peer& peer, Path path);
   Finding measure(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                   Neighbour& neighbour, const ClockProbe& probe);
-  /// Only then may a remembered path guess a route. A guess spoils its floors, which may yet show
+  /// A remembered path may only for an unsure source. A guess spoils its floors, which may yet show
   /// the time, but all sites would be dark while a source waited for that.
-  [[nodiscard]] bool is_source_unsure(const Peer& peer, bool is_peer_sure) const;
+  [[nodiscard]] bool may_guess_route(const PeerClock& path, const Peer& peer,
+                                     bool is_peer_sure) const;
   void watch_rate(Neighbour& neighbour, const Exchange& exchange, Duration held) const;
   void note_bounds(NodeId peer, const PeerClock& clock, const Exchange& exchange,
                    Duration peers_offset);
