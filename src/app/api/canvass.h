@@ -34,7 +34,8 @@ class Canvass {
     std::vector<std::optional<Answer>> answers;
     for (Asked& host : hosts_) {
       const bool was_silent = began < host.missed_at + kSilenceCounts;
-      answers.push_back(host.take(host.asked_at + (was_silent ? kWaitForSilent : patience_)));
+      const LocalTime until = began + (was_silent ? kWaitForSilent : patience_);
+      answers.push_back(host.asked_at == began ? host.take(until) : std::nullopt);
       host.missed_at = answers.back() ? kLongAgo : local_now();
     }
     return answers;
