@@ -58,6 +58,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [One estimate for the clock](one-clock-estimate.md)
 - [A clock that has guessed says so](stated-error.md)
 - [Capture time](capture-time.md)
+- [No lock by a guess](no-lock-by-a-guess.md)
 
 ## The source's input
 
@@ -70,6 +71,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [One line of time for legs, and one count of what is lost](inputs-on-one-line.md)
 - [The failures of one source, sorted by cause](one-source-by-kind.md)
 - [A slate is a leg that is open only while it is needed](slate-key.md)
+- [Passing inputs and the lead to the next program](passing-inputs.md)
 
 ## Two sources
 
@@ -88,6 +90,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Two sources' wrong answers, traced a second time](two-sources-traced.md)
 - [What a source spends on each feed](a-sources-cost.md)
 - [The leader alone places a slate, after the framer](slate-at-the-leader.md)
+- [Who may leave the feed's times in a split, and holes that no gap covers](splits-by-relays.md)
 
 ## RTP and HLS numbers
 
@@ -96,6 +99,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [HLS through a takeover, a split and a restart](hls-takeover.md)
 - [RTP and HLS numbers from the encoder's stream](numbers-from-the-stream.md)
 - [No count that may be short is signed](numbers-at-signing.md)
+- [Twins that compare their channels](twins-compare.md)
 
 ## Outputs
 

@@ -412,32 +412,58 @@ The grouping is model-labelled from each entry's first account of its cause, whi
 
 ## Found in 4bfc606f or its mends, by the area of their scripts
 
+- **Account.**
+  [far-srt-path-bills-false-misses](far-srt-path-bills-false-misses.md), [restart-drops-undelivered-entries](restart-drops-undelivered-entries.md),
+  [wall-and-report-differ-in-share](wall-and-report-differ-in-share.md)
 - **Alerts.**
   [freeze-after-cut-blamed-on-source](freeze-after-cut-blamed-on-source.md)
 - **API.**
-  [api-apply-undoes-other-tokens](api-apply-undoes-other-tokens.md), [restarted-api-undoes-applied-plan](restarted-api-undoes-applied-plan.md)
+  [api-apply-undoes-other-tokens](api-apply-undoes-other-tokens.md), [clients-get-standard-http](clients-get-standard-http.md),
+  [restarted-api-undoes-applied-plan](restarted-api-undoes-applied-plan.md)
 - **Billing.**
-  [abandoned-call-undoes-later-change](abandoned-call-undoes-later-change.md), [extend-gives-away-next-match](extend-gives-away-next-match.md),
-  [far-switch-erases-switches](far-switch-erases-switches.md), [frozen-source-delays-every-control](frozen-source-delays-every-control.md),
-  [killed-apply-undoes-withdrawal](killed-apply-undoes-withdrawal.md), [latency-done-but-not-obeyed](latency-done-but-not-obeyed.md),
-  [open-match-is-not-on-record](open-match-is-not-on-record.md), [revoked-api-still-drains](revoked-api-still-drains.md),
+  [abandoned-call-undoes-later-change](abandoned-call-undoes-later-change.md), [cut-off-source-tells-site-it-is-down](cut-off-source-tells-site-it-is-down.md),
+  [extend-gives-away-next-match](extend-gives-away-next-match.md), [far-switch-erases-switches](far-switch-erases-switches.md),
+  [frozen-source-delays-every-control](frozen-source-delays-every-control.md), [killed-apply-undoes-withdrawal](killed-apply-undoes-withdrawal.md),
+  [latency-done-but-not-obeyed](latency-done-but-not-obeyed.md), [moved-host-bills-its-old-site](moved-host-bills-its-old-site.md),
+  [one-call-each-gets-429](one-call-each-gets-429.md), [open-match-is-not-on-record](open-match-is-not-on-record.md),
+  [operator-cannot-grant-to-region](operator-cannot-grant-to-region.md), [playing-channel-is-unhealthy](playing-channel-is-unhealthy.md),
+  [reads-stay-with-cut-off-server](reads-stay-with-cut-off-server.md), [repeated-names-fill-the-apis-memory](repeated-names-fill-the-apis-memory.md),
+  [report-during-restart-says-edited](report-during-restart-says-edited.md), [revoked-api-still-drains](revoked-api-still-drains.md),
+  [slate-billed-as-missed-match](slate-billed-as-missed-match.md), [slate-silences-no-input-alert](slate-silences-no-input-alert.md),
+  [srt-match-end-billed-as-down](srt-match-end-billed-as-down.md), [status-drops-dead-feed](status-drops-dead-feed.md),
+  [taker-billed-for-gap-before-its-right](taker-billed-for-gap-before-its-right.md),
+  [taker-bills-waiting-feed-as-played](taker-bills-waiting-feed-as-played.md), [taker-stops-before-other-sites](taker-stops-before-other-sites.md),
   [tidied-plan-reopens-played-match](tidied-plan-reopens-played-match.md), [tidied-plan-revives-on-air](tidied-plan-revives-on-air.md),
-  [two-apis-take-each-others-answers](two-apis-take-each-others-answers.md)
+  [two-apis-take-each-others-answers](two-apis-take-each-others-answers.md), [waiting-feed-keeps-dark-edge-healthy](waiting-feed-keeps-dark-edge-healthy.md)
+- **Clocks.**
+  [fast-oscillator-plays-early](fast-oscillator-plays-early.md), [rebooted-edge-plays-by-a-guess](rebooted-edge-plays-by-a-guess.md),
+  [uneven-spare-line-stays-dark](uneven-spare-line-stays-dark.md)
 - **Connectors.**
-  [new-edge-feeds-taker-without-right](new-edge-feeds-taker-without-right.md), [returning-edge-feeds-withdrawn-taker](returning-edge-feeds-withdrawn-taker.md)
+  [adding-pace-darkens-ffmpeg](adding-pace-darkens-ffmpeg.md), [channel-twins-differ-in-fec](channel-twins-differ-in-fec.md),
+  [data-track-blinds-content-checks](data-track-blinds-content-checks.md), [dropout-sends-filled-twin-back](dropout-sends-filled-twin-back.md),
+  [fec-new-count-overtakes-delay](fec-new-count-overtakes-delay.md), [late-filled-output-renumbers](late-filled-output-renumbers.md),
+  [late-output-hides-missed-frames](late-output-hides-missed-frames.md), [new-edge-feeds-taker-without-right](new-edge-feeds-taker-without-right.md),
+  [raised-latency-repeats-rtp-number](raised-latency-repeats-rtp-number.md), [returning-edge-feeds-withdrawn-taker](returning-edge-feeds-withdrawn-taker.md),
+  [stall-at-cut-holes-recording](stall-at-cut-holes-recording.md), [two-late-outputs-bill-false-gaps](two-late-outputs-bill-false-gaps.md),
+  [upgrade-adds-fec-delay-again](upgrade-adds-fec-delay-again.md), [upgrade-forgets-fec-repairs](upgrade-forgets-fec-repairs.md)
 - **Decisions.**
-  [apply-puts-host-back-in-site](apply-puts-host-back-in-site.md), [commands-slow-down-until-they-fail](commands-slow-down-until-they-fail.md),
-  [damaged-file-stops-new-set](damaged-file-stops-new-set.md), [dead-edge-stops-only-server](dead-edge-stops-only-server.md),
+  [apply-puts-host-back-in-site](apply-puts-host-back-in-site.md), [commands-keep-restarted-edge-dark](commands-keep-restarted-edge-dark.md),
+  [commands-slow-down-until-they-fail](commands-slow-down-until-they-fail.md), [damaged-file-stops-new-set](damaged-file-stops-new-set.md),
+  [dead-edge-stops-only-server](dead-edge-stops-only-server.md), [edge-keeps-lost-generation](edge-keeps-lost-generation.md),
   [endless-match-leaves-feed-after-end](endless-match-leaves-feed-after-end.md), [grown-set-confirms-on-old-disk](grown-set-confirms-on-old-disk.md),
   [idle-venue-stops-first-command](idle-venue-stops-first-command.md), [keeper-that-gives-way-aborts](keeper-that-gives-way-aborts.md),
-  [killed-command-overrides-later-one](killed-command-overrides-later-one.md), [long-log-has-no-copy](long-log-has-no-copy.md),
-  [lost-rights-open-every-feed](lost-rights-open-every-feed.md), [one-operators-commands-swap-answers](one-operators-commands-swap-answers.md),
-  [only-host-changes-site-unforced](only-host-changes-site-unforced.md), [open-vote-blocks-catching-up](open-vote-blocks-catching-up.md),
+  [killed-command-overrides-later-one](killed-command-overrides-later-one.md), [killed-grant-outlives-withdrawal](killed-grant-outlives-withdrawal.md),
+  [long-log-has-no-copy](long-log-has-no-copy.md), [lost-rights-open-every-feed](lost-rights-open-every-feed.md),
+  [moved-relay-never-counts-again](moved-relay-never-counts-again.md), [one-operators-commands-swap-answers](one-operators-commands-swap-answers.md),
+  [only-host-changes-site-unforced](only-host-changes-site-unforced.md), [only-server-adds-no-site-at-night](only-server-adds-no-site-at-night.md),
+  [open-vote-blocks-catching-up](open-vote-blocks-catching-up.md), [operators-apply-blocks-reloaded-site](operators-apply-blocks-reloaded-site.md),
   [past-match-blocks-withdrawal](past-match-blocks-withdrawal.md), [reload-undoes-operators-match](reload-undoes-operators-match.md),
-  [renewal-drops-simultaneous-done](renewal-drops-simultaneous-done.md), [replaced-only-source-loses-log](replaced-only-source-loses-log.md),
-  [restored-desk-keeps-operator](restored-desk-keeps-operator.md), [revoked-keeper-keeps-its-seat](revoked-keeper-keeps-its-seat.md),
+  [reloaded-plan-undoes-operators-apply](reloaded-plan-undoes-operators-apply.md), [renewal-drops-simultaneous-done](renewal-drops-simultaneous-done.md),
+  [replaced-only-source-loses-log](replaced-only-source-loses-log.md), [restored-desk-keeps-operator](restored-desk-keeps-operator.md),
+  [revoked-keeper-keeps-its-seat](revoked-keeper-keeps-its-seat.md), [revoked-relay-stops-first-command](revoked-relay-stops-first-command.md),
   [rotated-relay-is-not-awaited](rotated-relay-is-not-awaited.md), [rotated-relays-undo-done](rotated-relays-undo-done.md),
-  [spare-key-revokes-no-operator](spare-key-revokes-no-operator.md), [spare-relay-stops-all-commands](spare-relay-stops-all-commands.md),
+  [slow-vote-makes-switch-late](slow-vote-makes-switch-late.md), [spare-key-revokes-no-operator](spare-key-revokes-no-operator.md),
+  [spare-relay-stops-all-commands](spare-relay-stops-all-commands.md), [stale-relay-darkens-channels](stale-relay-darkens-channels.md),
   [two-replaced-relays-stop-all-commands](two-replaced-relays-stop-all-commands.md), [unconfirmed-plan-revokes-nobody](unconfirmed-plan-revokes-nobody.md),
   [undo-after-renewal-does-nothing](undo-after-renewal-does-nothing.md), [undo-leaves-thiefs-switch](undo-leaves-thiefs-switch.md),
   [undo-takes-owners-later-grant](undo-takes-owners-later-grant.md), [unknown-rights-file-undoes-withdrawal](unknown-rights-file-undoes-withdrawal.md),
@@ -448,17 +474,30 @@ The grouping is model-labelled from each entry's first account of its cause, whi
   [slate-covers-whole-multiplex](slate-covers-whole-multiplex.md), [slate-outstays-unflagged-feed](slate-outstays-unflagged-feed.md)
 - **Leads.**
   [advised-repeat-extends-twice](advised-repeat-extends-twice.md), [emptied-source-begins-second-log](emptied-source-begins-second-log.md),
-  [full-keeper-keeps-its-seat](full-keeper-keeps-its-seat.md), [new-spare-vouches-for-emptied-source](new-spare-vouches-for-emptied-source.md),
-  [only-server-answers-from-old-disk](only-server-answers-from-old-disk.md), [spares-name-lets-emptied-source-fork](spares-name-lets-emptied-source-fork.md),
-  [two-groups-each-seat-keepers](two-groups-each-seat-keepers.md), [unread-log-is-overwritten](unread-log-is-overwritten.md)
+  [frame-plays-in-two-pieces](frame-plays-in-two-pieces.md), [full-keeper-keeps-its-seat](full-keeper-keeps-its-seat.md),
+  [granted-feed-stays-closed](granted-feed-stays-closed.md), [new-spare-vouches-for-emptied-source](new-spare-vouches-for-emptied-source.md),
+  [only-server-answers-from-old-disk](only-server-answers-from-old-disk.md), [passing-fault-refuses-plan-for-good](passing-fault-refuses-plan-for-good.md),
+  [slower-sender-replays-opening](slower-sender-replays-opening.md), [spares-name-lets-emptied-source-fork](spares-name-lets-emptied-source-fork.md),
+  [starved-srt-receiver-billed-as-played](starved-srt-receiver-billed-as-played.md), [two-groups-each-seat-keepers](two-groups-each-seat-keepers.md),
+  [unread-log-is-overwritten](unread-log-is-overwritten.md), [unread-plan-is-never-read-again](unread-plan-is-never-read-again.md)
 - **Matchday.**
-  [added-twin-airs-other-match](added-twin-airs-other-match.md), [corrected-date-darkens-channel](corrected-date-darkens-channel.md),
-  [cut-off-region-shows-blackout](cut-off-region-shows-blackout.md), [grant-by-wrong-date-darkens-channel](grant-by-wrong-date-darkens-channel.md),
-  [late-extension-cuts-mid-group](late-extension-cuts-mid-group.md), [later-right-darkens-channel](later-right-darkens-channel.md),
-  [long-group-cuts-without-keyframe](long-group-cuts-without-keyframe.md), [other-match-ends-blackout](other-match-ends-blackout.md),
-  [other-matchs-end-breaks-channel](other-matchs-end-breaks-channel.md), [reloaded-grant-darkens-channel](reloaded-grant-darkens-channel.md),
-  [reloaded-plan-reopens-played-match](reloaded-plan-reopens-played-match.md), [switch-outlasts-next-kick-off](switch-outlasts-next-kick-off.md),
-  [switch-refuses-region](switch-refuses-region.md)
+  [added-twin-airs-other-match](added-twin-airs-other-match.md), [channel-viewers-get-no-end](channel-viewers-get-no-end.md),
+  [channel-viewers-not-counted](channel-viewers-not-counted.md), [corrected-date-darkens-channel](corrected-date-darkens-channel.md),
+  [cut-off-channel-answers-as-live](cut-off-channel-answers-as-live.md), [cut-off-region-shows-blackout](cut-off-region-shows-blackout.md),
+  [grant-by-wrong-date-darkens-channel](grant-by-wrong-date-darkens-channel.md),
+  [joining-switch-costs-viewers-a-segment](joining-switch-costs-viewers-a-segment.md), [joining-twins-darkens-ffmpeg](joining-twins-darkens-ffmpeg.md),
+  [late-encoder-parts-twins](late-encoder-parts-twins.md), [late-extension-cuts-mid-group](late-extension-cuts-mid-group.md),
+  [later-right-darkens-channel](later-right-darkens-channel.md), [long-group-cuts-without-keyframe](long-group-cuts-without-keyframe.md),
+  [moved-output-shares-its-numbers](moved-output-shares-its-numbers.md), [moved-output-steps-back](moved-output-steps-back.md),
+  [old-feed-returns-in-blackout](old-feed-returns-in-blackout.md), [other-match-ends-blackout](other-match-ends-blackout.md),
+  [other-matchs-end-breaks-channel](other-matchs-end-breaks-channel.md), [prompt-switch-ends-channels-players](prompt-switch-ends-channels-players.md),
+  [raised-latency-ends-channels-playlist-early](raised-latency-ends-channels-playlist-early.md),
+  [reloaded-grant-darkens-channel](reloaded-grant-darkens-channel.md), [reloaded-plan-reopens-played-match](reloaded-plan-reopens-played-match.md),
+  [restarted-twin-moves-sound-twin](restarted-twin-moves-sound-twin.md), [returning-twin-guesses-at-long-latency](returning-twin-guesses-at-long-latency.md),
+  [right-until-kick-off-alarms-twins](right-until-kick-off-alarms-twins.md), [shorter-latency-cuts-matchs-end](shorter-latency-cuts-matchs-end.md),
+  [studio-break-darkens-next-match](studio-break-darkens-next-match.md), [switch-from-dead-feed-alarms-twins](switch-from-dead-feed-alarms-twins.md),
+  [switch-outlasts-next-kick-off](switch-outlasts-next-kick-off.md), [switch-refuses-region](switch-refuses-region.md),
+  [twins-part-in-silence](twins-part-in-silence.md)
 - **Network.**
   [drained-relay-keeps-sources-seat](drained-relay-keeps-sources-seat.md), [encoder-hiccup-shuts-out-next-feed](encoder-hiccup-shuts-out-next-feed.md),
   [lowered-encoder-shuts-out-next-feed](lowered-encoder-shuts-out-next-feed.md), [sag-of-sources-line-costs-frames](sag-of-sources-line-costs-frames.md),
@@ -476,47 +515,71 @@ The grouping is model-labelled from each entry's first account of its cause, whi
   [late-repair-breaks-channels-cut](late-repair-breaks-channels-cut.md), [match-end-parts-twins-hls](match-end-parts-twins-hls.md),
   [new-source-between-matches-parts-twins](new-source-between-matches-parts-twins.md),
   [new-source-spoils-every-later-cut](new-source-spoils-every-later-cut.md), [one-way-cut-breaks-blackout](one-way-cut-breaks-blackout.md),
-  [slate-loses-its-keyframe](slate-loses-its-keyframe.md), [slate-on-parts-sources](slate-on-parts-sources.md),
-  [sources-dates-make-channels-rtp-leap](sources-dates-make-channels-rtp-leap.md),
+  [restart-between-matches-bills-studio](restart-between-matches-bills-studio.md), [slate-loses-its-keyframe](slate-loses-its-keyframe.md),
+  [slate-on-parts-sources](slate-on-parts-sources.md), [sources-dates-make-channels-rtp-leap](sources-dates-make-channels-rtp-leap.md),
   [standbys-date-darkens-channel-at-cut](standbys-date-darkens-channel-at-cut.md), [switch-to-same-feed-skips-viewers](switch-to-same-feed-skips-viewers.md),
-  [unbought-match-in-report](unbought-match-in-report.md), [withdrawn-match-airs-old-feed](withdrawn-match-airs-old-feed.md)
+  [takeover-parts-twins-channel-stamps](takeover-parts-twins-channel-stamps.md), [unbought-match-in-report](unbought-match-in-report.md),
+  [upgrade-shows-site-dark](upgrade-shows-site-dark.md), [withdrawn-match-airs-old-feed](withdrawn-match-airs-old-feed.md)
 - **Sound.**
   [failover-without-video-goes-silent](failover-without-video-goes-silent.md), [failover-without-video-repeats-sound](failover-without-video-repeats-sound.md),
-  [second-leg-costs-sound-when-video-stops](second-leg-costs-sound-when-video-stops.md)
+  [power-cut-erases-recorded-sound](power-cut-erases-recorded-sound.md), [second-leg-costs-sound-when-video-stops](second-leg-costs-sound-when-video-stops.md)
 - **Sources.**
-  [early-takeover-by-other-encoder-dark](early-takeover-by-other-encoder-dark.md), [fresh-standby-hides-input-loss](fresh-standby-hides-input-loss.md),
-  [healed-slate-unseats-the-match](healed-slate-unseats-the-match.md), [new-standby-unseats-old-slate](new-standby-unseats-old-slate.md),
-  [reload-at-a-loss-crashes-source](reload-at-a-loss-crashes-source.md), [reload-on-same-port-flashes-slate](reload-on-same-port-flashes-slate.md),
+  [dead-standby-bars-slow-leg](dead-standby-bars-slow-leg.md), [early-takeover-by-other-encoder-dark](early-takeover-by-other-encoder-dark.md),
+  [encoders-hiccup-costs-viewers-a-second](encoders-hiccup-costs-viewers-a-second.md), [fallback-opens-slate-gate](fallback-opens-slate-gate.md),
+  [fresh-standby-hides-input-loss](fresh-standby-hides-input-loss.md), [healed-slate-unseats-the-match](healed-slate-unseats-the-match.md),
+  [missed-slate-off-keeps-edge-dark](missed-slate-off-keeps-edge-dark.md), [new-standby-unseats-old-slate](new-standby-unseats-old-slate.md),
+  [pause-puts-backup-before-srt-leg](pause-puts-backup-before-srt-leg.md), [raw-legs-holes-stay-unfilled](raw-legs-holes-stay-unfilled.md),
+  [reload-at-a-loss-crashes-source](reload-at-a-loss-crashes-source.md), [reload-drops-held-legs-backlog](reload-drops-held-legs-backlog.md),
+  [reload-of-held-leg-skips-unlogged](reload-of-held-leg-skips-unlogged.md), [reload-on-same-port-flashes-slate](reload-on-same-port-flashes-slate.md),
   [restart-shows-match-under-slate](restart-shows-match-under-slate.md), [restart-with-few-stamps-dark](restart-with-few-stamps-dark.md),
+  [returning-source-airs-match-under-slate](returning-source-airs-match-under-slate.md),
   [returning-standby-breaks-held-slate](returning-standby-breaks-held-slate.md), [shorter-latency-after-takeover-dark](shorter-latency-after-takeover-dark.md),
   [slate-beats-lagging-standby](slate-beats-lagging-standby.md), [slate-ends-at-no-keyframe](slate-ends-at-no-keyframe.md),
   [slate-off-ignores-standbys-match](slate-off-ignores-standbys-match.md), [slate-off-returns-on-slow-leg](slate-off-returns-on-slow-leg.md),
   [slate-off-shows-backup-encoder](slate-off-shows-backup-encoder.md), [slate-off-with-held-leg-goes-dark](slate-off-with-held-leg-goes-dark.md),
   [slow-leg-repeats-after-long-slate](slow-leg-repeats-after-long-slate.md), [spares-displace-slates-keyframe](spares-displace-slates-keyframe.md),
-  [stale-slate-on-unseats-the-match](stale-slate-on-unseats-the-match.md), [standbys-slate-ignores-dead-video](standbys-slate-ignores-dead-video.md),
-  [standbys-slate-starts-epoch-war](standbys-slate-starts-epoch-war.md), [takeover-from-slate-at-no-keyframe](takeover-from-slate-at-no-keyframe.md),
-  [takeover-from-slate-logs-false-gap](takeover-from-slate-logs-false-gap.md), [takeover-with-one-seat-costs-frames](takeover-with-one-seat-costs-frames.md)
+  [stale-slate-on-unseats-the-match](stale-slate-on-unseats-the-match.md), [standby-stands-aside-for-good](standby-stands-aside-for-good.md),
+  [standbys-slate-ignores-dead-video](standbys-slate-ignores-dead-video.md), [standbys-slate-starts-epoch-war](standbys-slate-starts-epoch-war.md),
+  [takeover-from-slate-at-no-keyframe](takeover-from-slate-at-no-keyframe.md), [takeover-from-slate-logs-false-gap](takeover-from-slate-logs-false-gap.md),
+  [takeover-with-one-seat-costs-frames](takeover-with-one-seat-costs-frames.md), [upgrade-drops-held-leg](upgrade-drops-held-leg.md),
+  [upgrade-drops-input-that-is-ahead](upgrade-drops-input-that-is-ahead.md)
 - **Stress.**
-  [refused-apply-revokes-site](refused-apply-revokes-site.md)
+  [large-local-file-is-kept-cut](large-local-file-is-kept-cut.md), [large-plan-is-refused](large-plan-is-refused.md),
+  [many-feeds-block-apply](many-feeds-block-apply.md), [refused-apply-revokes-site](refused-apply-revokes-site.md),
+  [secret-file-with-mark](secret-file-with-mark.md)
 - **Upgrade.**
   [failed-upgrade-holes-report](failed-upgrade-holes-report.md), [old-files-edit-undone-by-apply](old-files-edit-undone-by-apply.md),
-  [reload-during-upgrade-leaps-rtp](reload-during-upgrade-leaps-rtp.md), [successors-death-vanishes-from-report](successors-death-vanishes-from-report.md),
+  [old-grant-goes-dark-after-plan](old-grant-goes-dark-after-plan.md), [old-operator-copy-never-matches](old-operator-copy-never-matches.md),
+  [old-rights-file-opens-no-feed](old-rights-file-opens-no-feed.md), [reload-during-upgrade-leaps-rtp](reload-during-upgrade-leaps-rtp.md),
+  [successors-death-vanishes-from-report](successors-death-vanishes-from-report.md), [supervisor-ends-successor](supervisor-ends-successor.md),
   [switch-during-upgrade-breaks-channel](switch-during-upgrade-breaks-channel.md),
   [twins-of-two-releases-air-different-feeds](twins-of-two-releases-air-different-feeds.md),
-  [upgrade-at-a-cut-breaks-channel](upgrade-at-a-cut-breaks-channel.md), [upgrade-at-kick-off-darkens-channel](upgrade-at-kick-off-darkens-channel.md),
-  [upgrade-at-kick-off-drops-frames](upgrade-at-kick-off-drops-frames.md), [upgrade-empties-rist-receiver](upgrade-empties-rist-receiver.md),
+  [upgrade-after-restart-darkens-rist](upgrade-after-restart-darkens-rist.md), [upgrade-at-a-cut-breaks-channel](upgrade-at-a-cut-breaks-channel.md),
+  [upgrade-at-kick-off-darkens-channel](upgrade-at-kick-off-darkens-channel.md), [upgrade-at-kick-off-drops-frames](upgrade-at-kick-off-drops-frames.md),
+  [upgrade-cuts-to-other-encoder](upgrade-cuts-to-other-encoder.md), [upgrade-empties-rist-receiver](upgrade-empties-rist-receiver.md),
   [upgrade-empties-simple-rist-receiver](upgrade-empties-simple-rist-receiver.md), [upgrade-ends-pipes-reader](upgrade-ends-pipes-reader.md),
-  [upgrade-ends-pipes-writer](upgrade-ends-pipes-writer.md), [upgrade-holes-recording](upgrade-holes-recording.md),
-  [upgrade-leaps-rtp-numbers](upgrade-leaps-rtp-numbers.md), [upgrade-loses-last-matchs-record](upgrade-loses-last-matchs-record.md),
-  [upgrade-mixes-filler-into-feed](upgrade-mixes-filler-into-feed.md), [upgrade-shuffles-paced-output](upgrade-shuffles-paced-output.md),
-  [upgrade-swallows-sighup](upgrade-swallows-sighup.md), [upgrade-to-last-release-costs-frames](upgrade-to-last-release-costs-frames.md),
-  [upgrade-trusts-hung-successor](upgrade-trusts-hung-successor.md), [upgrade-under-timed-right-parts-twins](upgrade-under-timed-right-parts-twins.md),
-  [upgrade-with-slow-output-stops-edge](upgrade-with-slow-output-stops-edge.md)
+  [upgrade-ends-pipes-writer](upgrade-ends-pipes-writer.md), [upgrade-falls-back-to-slow-leg](upgrade-falls-back-to-slow-leg.md),
+  [upgrade-holds-standby-back](upgrade-holds-standby-back.md), [upgrade-holes-recording](upgrade-holes-recording.md),
+  [upgrade-in-dropout-hides-loss](upgrade-in-dropout-hides-loss.md), [upgrade-leaps-rtp-numbers](upgrade-leaps-rtp-numbers.md),
+  [upgrade-loses-last-matchs-record](upgrade-loses-last-matchs-record.md), [upgrade-mixes-filler-into-feed](upgrade-mixes-filler-into-feed.md),
+  [upgrade-of-far-source-loses-frames](upgrade-of-far-source-loses-frames.md), [upgrade-of-only-server-loses-frames](upgrade-of-only-server-loses-frames.md),
+  [upgrade-shuffles-paced-output](upgrade-shuffles-paced-output.md), [upgrade-swallows-sighup](upgrade-swallows-sighup.md),
+  [upgrade-to-last-release-costs-frames](upgrade-to-last-release-costs-frames.md), [upgrade-trusts-hung-successor](upgrade-trusts-hung-successor.md),
+  [upgrade-under-timed-right-parts-twins](upgrade-under-timed-right-parts-twins.md),
+  [upgrade-with-slow-output-stops-edge](upgrade-with-slow-output-stops-edge.md), [upgraded-source-hides-dropout](upgraded-source-hides-dropout.md)
 - **Viewers.**
-  [restart-onto-slate-steps-hls-back](restart-onto-slate-steps-hls-back.md), [slate-takes-over-programme](slate-takes-over-programme.md),
-  [sound-after-slate-holes-hls](sound-after-slate-holes-hls.md)
+  [no-playlist-at-kick-off](no-playlist-at-kick-off.md), [restart-onto-slate-steps-hls-back](restart-onto-slate-steps-hls-back.md),
+  [slate-takes-over-programme](slate-takes-over-programme.md), [sound-after-slate-holes-hls](sound-after-slate-holes-hls.md),
+  [sources-return-ends-hls-players](sources-return-ends-hls-players.md)
 - **With no script.**
+  [bandwidth-reservation-is-logged](bandwidth-reservation-is-logged.md), [channels-target-falls](channels-target-falls.md),
+  [date-step-shows-in-channel-stamps](date-step-shows-in-channel-stamps.md), [failed-day-repeats-entries](failed-day-repeats-entries.md),
   [feed-counted-as-other-traffic](feed-counted-as-other-traffic.md), [field-check-passes-unfinished-run](field-check-passes-unfinished-run.md),
+  [first-rights-stop-relays](first-rights-stop-relays.md), [freeze-in-pause-bills-missed-frames](freeze-in-pause-bills-missed-frames.md),
   [late-frame-blamed-on-host](late-frame-blamed-on-host.md), [lossy-path-is-kept](lossy-path-is-kept.md),
-  [revoked-edge-is-sent-bytes](revoked-edge-is-sent-bytes.md), [rights-last-frame-lost](rights-last-frame-lost.md),
-  [thumbnails-need-no-right](thumbnails-need-no-right.md), [wall-orders-stray](wall-orders-stray.md)
+  [offload-through-a-late-shaper](offload-through-a-late-shaper.md), [random-keepers-lose-done](random-keepers-lose-done.md),
+  [reloads-among-far-legs-repeat](reloads-among-far-legs-repeat.md), [revoked-edge-is-sent-bytes](revoked-edge-is-sent-bytes.md),
+  [rights-last-frame-lost](rights-last-frame-lost.md), [site-page-hides-faults](site-page-hides-faults.md),
+  [systemd-kills-upgraded-node](systemd-kills-upgraded-node.md), [thumbnails-need-no-right](thumbnails-need-no-right.md),
+  [twin-down-at-cut-differs](twin-down-at-cut-differs.md), [twins-test-fails-in-stalls](twins-test-fails-in-stalls.md),
+  [unwatched-twin-hides-dead-decoder](unwatched-twin-hides-dead-decoder.md), [wall-orders-stray](wall-orders-stray.md)

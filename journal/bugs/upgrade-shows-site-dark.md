@@ -11,3 +11,5 @@
 **Test.** `PlayoutTest.AfterAnUpgradeItWaitsItsTurnAndWhatWasLostMeanwhileIsALoss`, and the script: red in none of 52 looks.
 
 **Cost.** After a plain restart, the wall counts the outage a few seconds later.
+
+**Still open.** The wall is mended. On a busy host `/health` still gave two 503s in each of two runs, as `starting` or `frozen`. We guess that the old process answers from its last snapshot, or the new one before it has a clock.
