@@ -494,15 +494,16 @@ The grouping is model-labelled from each entry's first account of its cause, whi
   [raised-latency-ends-channels-playlist-early](raised-latency-ends-channels-playlist-early.md),
   [reloaded-grant-darkens-channel](reloaded-grant-darkens-channel.md), [reloaded-plan-reopens-played-match](reloaded-plan-reopens-played-match.md),
   [restarted-twin-moves-sound-twin](restarted-twin-moves-sound-twin.md), [returning-twin-guesses-at-long-latency](returning-twin-guesses-at-long-latency.md),
-  [right-until-kick-off-alarms-twins](right-until-kick-off-alarms-twins.md), [shorter-latency-cuts-matchs-end](shorter-latency-cuts-matchs-end.md),
+  [right-until-kick-off-alarms-twins](right-until-kick-off-alarms-twins.md), [scrambled-match-darkens-channel](scrambled-match-darkens-channel.md),
+  [short-dropout-at-switch-darkens-channel](short-dropout-at-switch-darkens-channel.md), [shorter-latency-cuts-matchs-end](shorter-latency-cuts-matchs-end.md),
   [studio-break-darkens-next-match](studio-break-darkens-next-match.md), [switch-from-dead-feed-alarms-twins](switch-from-dead-feed-alarms-twins.md),
   [switch-outlasts-next-kick-off](switch-outlasts-next-kick-off.md), [switch-refuses-region](switch-refuses-region.md),
   [twins-part-in-silence](twins-part-in-silence.md)
 - **Network.**
-  [drained-relay-keeps-sources-seat](drained-relay-keeps-sources-seat.md), [encoder-hiccup-shuts-out-next-feed](encoder-hiccup-shuts-out-next-feed.md),
-  [lowered-encoder-shuts-out-next-feed](lowered-encoder-shuts-out-next-feed.md), [sag-of-sources-line-costs-frames](sag-of-sources-line-costs-frames.md),
-  [short-dip-of-sources-line-costs-frames](short-dip-of-sources-line-costs-frames.md), [starved-relay-keeps-sources-seat](starved-relay-keeps-sources-seat.md),
-  [unreachable-relay-keeps-sources-seat](unreachable-relay-keeps-sources-seat.md)
+  [dip-under-slate-costs-next-feed](dip-under-slate-costs-next-feed.md), [drained-relay-keeps-sources-seat](drained-relay-keeps-sources-seat.md),
+  [encoder-hiccup-shuts-out-next-feed](encoder-hiccup-shuts-out-next-feed.md), [lowered-encoder-shuts-out-next-feed](lowered-encoder-shuts-out-next-feed.md),
+  [sag-of-sources-line-costs-frames](sag-of-sources-line-costs-frames.md), [short-dip-of-sources-line-costs-frames](short-dip-of-sources-line-costs-frames.md),
+  [starved-relay-keeps-sources-seat](starved-relay-keeps-sources-seat.md), [unreachable-relay-keeps-sources-seat](unreachable-relay-keeps-sources-seat.md)
 - **Plans.**
   [applied-channel-keeps-old-feed](applied-channel-keeps-old-feed.md), [applied-channel-stays-dark](applied-channel-stays-dark.md),
   [applied-public-key-revokes-nothing](applied-public-key-revokes-nothing.md), [emptied-source-airs-other-feed](emptied-source-airs-other-feed.md),
@@ -559,18 +560,18 @@ The grouping is model-labelled from each entry's first account of its cause, whi
   [upgrade-cuts-to-other-encoder](upgrade-cuts-to-other-encoder.md), [upgrade-empties-rist-receiver](upgrade-empties-rist-receiver.md),
   [upgrade-empties-simple-rist-receiver](upgrade-empties-simple-rist-receiver.md), [upgrade-ends-pipes-reader](upgrade-ends-pipes-reader.md),
   [upgrade-ends-pipes-writer](upgrade-ends-pipes-writer.md), [upgrade-falls-back-to-slow-leg](upgrade-falls-back-to-slow-leg.md),
-  [upgrade-holds-standby-back](upgrade-holds-standby-back.md), [upgrade-holes-recording](upgrade-holes-recording.md),
-  [upgrade-in-dropout-hides-loss](upgrade-in-dropout-hides-loss.md), [upgrade-leaps-rtp-numbers](upgrade-leaps-rtp-numbers.md),
-  [upgrade-loses-last-matchs-record](upgrade-loses-last-matchs-record.md), [upgrade-mixes-filler-into-feed](upgrade-mixes-filler-into-feed.md),
-  [upgrade-of-far-source-loses-frames](upgrade-of-far-source-loses-frames.md), [upgrade-of-only-server-loses-frames](upgrade-of-only-server-loses-frames.md),
-  [upgrade-shuffles-paced-output](upgrade-shuffles-paced-output.md), [upgrade-swallows-sighup](upgrade-swallows-sighup.md),
-  [upgrade-to-last-release-costs-frames](upgrade-to-last-release-costs-frames.md), [upgrade-trusts-hung-successor](upgrade-trusts-hung-successor.md),
-  [upgrade-under-timed-right-parts-twins](upgrade-under-timed-right-parts-twins.md),
+  [upgrade-from-last-release-cuts-encoder](upgrade-from-last-release-cuts-encoder.md), [upgrade-holds-standby-back](upgrade-holds-standby-back.md),
+  [upgrade-holes-recording](upgrade-holes-recording.md), [upgrade-in-dropout-hides-loss](upgrade-in-dropout-hides-loss.md),
+  [upgrade-leaps-rtp-numbers](upgrade-leaps-rtp-numbers.md), [upgrade-loses-last-matchs-record](upgrade-loses-last-matchs-record.md),
+  [upgrade-mixes-filler-into-feed](upgrade-mixes-filler-into-feed.md), [upgrade-of-far-source-loses-frames](upgrade-of-far-source-loses-frames.md),
+  [upgrade-of-only-server-loses-frames](upgrade-of-only-server-loses-frames.md), [upgrade-shuffles-paced-output](upgrade-shuffles-paced-output.md),
+  [upgrade-swallows-sighup](upgrade-swallows-sighup.md), [upgrade-to-last-release-costs-frames](upgrade-to-last-release-costs-frames.md),
+  [upgrade-trusts-hung-successor](upgrade-trusts-hung-successor.md), [upgrade-under-timed-right-parts-twins](upgrade-under-timed-right-parts-twins.md),
   [upgrade-with-slow-output-stops-edge](upgrade-with-slow-output-stops-edge.md), [upgraded-source-hides-dropout](upgraded-source-hides-dropout.md)
 - **Viewers.**
-  [no-playlist-at-kick-off](no-playlist-at-kick-off.md), [restart-onto-slate-steps-hls-back](restart-onto-slate-steps-hls-back.md),
-  [slate-takes-over-programme](slate-takes-over-programme.md), [sound-after-slate-holes-hls](sound-after-slate-holes-hls.md),
-  [sources-return-ends-hls-players](sources-return-ends-hls-players.md)
+  [edges-date-judges-viewers-tokens](edges-date-judges-viewers-tokens.md), [no-playlist-at-kick-off](no-playlist-at-kick-off.md),
+  [restart-onto-slate-steps-hls-back](restart-onto-slate-steps-hls-back.md), [slate-takes-over-programme](slate-takes-over-programme.md),
+  [sound-after-slate-holes-hls](sound-after-slate-holes-hls.md), [sources-return-ends-hls-players](sources-return-ends-hls-players.md)
 - **With no script.**
   [bandwidth-reservation-is-logged](bandwidth-reservation-is-logged.md), [channels-target-falls](channels-target-falls.md),
   [date-step-shows-in-channel-stamps](date-step-shows-in-channel-stamps.md), [failed-day-repeats-entries](failed-day-repeats-entries.md),
@@ -582,4 +583,5 @@ The grouping is model-labelled from each entry's first account of its cause, whi
   [rights-last-frame-lost](rights-last-frame-lost.md), [site-page-hides-faults](site-page-hides-faults.md),
   [systemd-kills-upgraded-node](systemd-kills-upgraded-node.md), [thumbnails-need-no-right](thumbnails-need-no-right.md),
   [twin-down-at-cut-differs](twin-down-at-cut-differs.md), [twins-test-fails-in-stalls](twins-test-fails-in-stalls.md),
-  [unwatched-twin-hides-dead-decoder](unwatched-twin-hides-dead-decoder.md), [wall-orders-stray](wall-orders-stray.md)
+  [two-viewers-tests-race](two-viewers-tests-race.md), [unwatched-twin-hides-dead-decoder](unwatched-twin-hides-dead-decoder.md),
+  [wall-orders-stray](wall-orders-stray.md)

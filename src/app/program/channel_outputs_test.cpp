@@ -58,7 +58,8 @@ TEST_F(SiteChannel, ItsPlaylistEndsWithItsMatchAndBeginsAgainWithTheNext) {
   channel.advance(start + 56s);
   EXPECT_EQ(get("live.m3u8").status, 404);
   channel.advance(start + 57s);
-  EXPECT_EQ(get("live.m3u8").status, 503);
+  // No real time has passed, so the server's thread may not have let the last match go yet.
+  EXPECT_TRUE(eventually([&] { return get("live.m3u8").status == 503; }));
   play("a", 70s);
   EXPECT_TRUE(playlist_has("HINT"));
 }

@@ -369,7 +369,8 @@ TEST_F(ViewerServerTest, AnEdgeThatReturnsFromACutKeepsItsShortPlaylistOnlyFromA
   ASSERT_TRUE(
       eventually([&] { return status_of(kPath + "live.m3u8?_HLS_msn=9&_HLS_part=0") == 200; }));
   EXPECT_EQ(status_of(kPath + "live.m3u8"), 200);
-  EXPECT_EQ(status_of(kPath + "live.m3u8", picky), 503);
+  // Another of the server's threads may not have the new playlist yet.
+  EXPECT_TRUE(eventually([&] { return status_of(kPath + "live.m3u8", picky) == 503; }));
   play(5 * 60);
   EXPECT_TRUE(eventually([&] { return status_of(kPath + "live.m3u8", picky) == 200; }));
 }

@@ -385,6 +385,19 @@ class ChangingSet : public MemberSet {
   std::string story_;
 };
 
+void play_and_check(ChangingSet& set) {
+  for (int round = 0; round < 4 && !testing::Test::HasFailure(); ++round) {
+    set.play_round();
+    set.heal();
+    if (!testing::Test::HasFailure()) set.check();
+  }
+}
+
+TEST(TwoServersAdmittedByHand, DISABLED_OneThatIsCutOffWithAnOldDiskConfirmsNothing) {
+  ChangingSet set(101799);
+  play_and_check(set);
+}
+
 class RandomKeepers : public testing::TestWithParam<int> {};
 
 TEST_P(RandomKeepers, EveryDoneStandsAndAHealedSetTakesACommand) {
@@ -392,11 +405,7 @@ TEST_P(RandomKeepers, EveryDoneStandsAndAHealedSetTakesACommand) {
   const int seed = GetParam() + (100 * more);
   SCOPED_TRACE(seed);
   ChangingSet set(seed);
-  for (int round = 0; round < 4 && !HasFailure(); ++round) {
-    set.play_round();
-    set.heal();
-    if (!HasFailure()) set.check();
-  }
+  play_and_check(set);
   RecordProperty("done", set.count(kDone));
   RecordProperty("refused", set.count(kRefused));
   RecordProperty("unknown", set.count(kUnknown));
