@@ -581,7 +581,7 @@ The grouping is model-labelled from each entry's first account of its cause, whi
   [offload-through-a-late-shaper](offload-through-a-late-shaper.md), [random-keepers-lose-done](random-keepers-lose-done.md),
   [reloads-among-far-legs-repeat](reloads-among-far-legs-repeat.md), [revoked-edge-is-sent-bytes](revoked-edge-is-sent-bytes.md),
   [rights-last-frame-lost](rights-last-frame-lost.md), [site-page-hides-faults](site-page-hides-faults.md),
-  [systemd-kills-upgraded-node](systemd-kills-upgraded-node.md), [thumbnails-need-no-right](thumbnails-need-no-right.md),
-  [twin-down-at-cut-differs](twin-down-at-cut-differs.md), [twins-test-fails-in-stalls](twins-test-fails-in-stalls.md),
-  [two-viewers-tests-race](two-viewers-tests-race.md), [unwatched-twin-hides-dead-decoder](unwatched-twin-hides-dead-decoder.md),
-  [wall-orders-stray](wall-orders-stray.md)
+  [stalled-source-asks-nobody](stalled-source-asks-nobody.md), [systemd-kills-upgraded-node](systemd-kills-upgraded-node.md),
+  [thumbnails-need-no-right](thumbnails-need-no-right.md), [twin-down-at-cut-differs](twin-down-at-cut-differs.md),
+  [twins-test-fails-in-stalls](twins-test-fails-in-stalls.md), [two-viewers-tests-race](two-viewers-tests-race.md),
+  [unwatched-twin-hides-dead-decoder](unwatched-twin-hides-dead-decoder.md), [wall-orders-stray](wall-orders-stray.md)

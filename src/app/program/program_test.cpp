@@ -50,9 +50,13 @@ class Program {
   }
 
   /// The cause of its next stall, leaving out as many late wakings as the machine itself explains.
+  /// A source that has stood still is silent too, until some peer is sure of the time.
   std::string await_stall(lab::GapJudge& judge) {
     std::string cause = await("stall", "cause");
-    for (size_t late = 0; cause == "this host woke too late" && late < judge.stalls_of(8ms); ++late)
+    const auto may_be_stall = [&] {
+      return cause == "this host woke too late" || cause == "no word from the source";
+    };
+    for (size_t late = 0; may_be_stall() && late < judge.stalls_of(8ms); ++late)
       cause = await("stall", "cause");
     return cause;
   }

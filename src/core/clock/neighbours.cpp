@@ -304,8 +304,11 @@ bool Neighbours::is_rate_in_doubt(LocalTime now) const {
 void Neighbours::question(LocalTime now) {
   questioned_at_ = now;
   answers_.clear();
+  // A node chooses its peers only every few seconds, so its first one may not be chosen yet.
+  const bool has_chosen = std::ranges::any_of(std::views::values(neighbours_), &Neighbour::chosen);
   for (auto& [path, neighbour] : neighbours_) {
-    if (neighbour.chosen) send(now, path, neighbour, true);
+    if (has_chosen ? neighbour.chosen : now - neighbour.chose_us < kUnheardAfter)
+      send(now, path, neighbour, true);
   }
 }
 
