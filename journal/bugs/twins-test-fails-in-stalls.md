@@ -11,3 +11,5 @@ Each time the legs were alike byte for byte, and GStreamer's merge was whole. ff
 The comparison of the legs and GStreamer's merge are judged to the end. The test also waits for both receivers to bind, since GStreamer's merge once lacked its start, or so we guess. Under stops, 16 runs of 16 then passed.
 
 **Not traced.** `Nodes.EveryOutputAtOnceCarriesTheFeedBesideOneThatIsBroken` failed in the same run of CI, whose log of it was cut. It passed all 44 runs here under stalls of 12 to 260 ms.
+
+**Our mistake.** The new check looked for the first twin's stall in a log that its restart had emptied, and failed once in CI. It now reads that log before the restart.

@@ -196,6 +196,8 @@ TEST_F(Twins, SendTheSameDatagramsAfterALateJoinAGapATakeoverAndARestart) {
   nodes.kill(kEdges[0]);
   ASSERT_TRUE(play({1}));
   const std::uint16_t last_before_kill = to_ffmpeg[0].leg().rbegin()->first;
+  // A restart begins its log afresh.
+  const bool has_first_stalled = count_stalls(kEdges[0]) > 0;
   start_twin(0);
   ASSERT_TRUE(play({0, 1}));
 
@@ -219,8 +221,9 @@ TEST_F(Twins, SendTheSameDatagramsAfterALateJoinAGapATakeoverAndARestart) {
   ASSERT_GT(expected.size(), 200);
   if (const auto hole = first_unplanned_hole(legs, last_before_kill)) {
     const size_t planned = hole->leg == 0 ? 0 : stalls_of_second;
-    EXPECT_TRUE(eventually([&] { return count_stalls(kEdges.at(hole->leg)) > planned; }))
-        << "only a stall of this machine may make one";
+    EXPECT_TRUE(eventually([&] {
+      return (hole->leg == 0 && has_first_stalled) || count_stalls(kEdges.at(hole->leg)) > planned;
+    })) << "only a stall of this machine may make one";
     if (hole->bytes_before < both.size() / 10) GTEST_SKIP() << kTooEarly;
     expected =
         pictures_of(ByteView(both).first(std::min(hole->bytes_before, both.size())), "start");
