@@ -3,12 +3,15 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include <set>
+
 #include "core/fec/encoder.h"
 #include "core/input/rtp.h"
 #include "os/io/fec_receiver.h"
 #include "os/io/readers.h"
 #include "os/io/test_tools.h"
 #include "os/net/inheritance.h"
+#include "os/net/udp_receiver.h"
 #include "os/rist/sent_flow.h"
 
 namespace lockstep::io {
@@ -108,6 +111,29 @@ TEST_F(OutputHandover, ARistReceiverKeepsItsFlow) {
   TestOutputs next({url});
   upgrade(old, next);
   expect_one_flow(decoder);
+}
+
+TEST_F(OutputHandover, ARistReceiverKeepsItsPeer) {
+  const std::uint16_t port = free_pair();
+  const UdpSocket decoder(Address::v4(INADDR_LOOPBACK, port));
+  TestSocket reports(Address::v4(INADDR_LOOPBACK, port + 1));
+  const std::string url = "rist://" + decoder.address().to_string() + "?profile=simple";
+  TestOutputs old({url});
+  ASSERT_TRUE(eventually([&] { return !reports.received().empty(); }));
+  start_successor(old);
+  TestOutputs next({url});
+  upgrade(old, next);
+  UdpReceiver receiver(decoder);
+  std::set<Address> senders;
+  size_t received = 0;
+  ASSERT_TRUE(eventually([&] {
+    while (const ReceivedDatagram* datagram = receiver.next()) {
+      senders.insert(datagram->from);
+      received += datagram->bytes.size() - sizeof(RtpHeader);
+    }
+    return received == ts::joined(bytes).size();
+  }));
+  EXPECT_EQ(senders.size(), 1);
 }
 
 TEST(RistHandover, TheNextProgramRepairsWhatTheLastHasSent) {

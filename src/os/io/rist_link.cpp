@@ -39,13 +39,13 @@ std::string_view explain(rist::Refusal refusal) {
 
 }  // namespace
 
-RistLink::RistLink(const StreamUrl& url, Worker& worker, Owner& owner,
-                   std::optional<std::uint32_t> id)
+RistLink::RistLink(const StreamUrl& url, Worker& worker, Owner& owner, const rist::SentFlow* flow)
     : url_(url),
       worker_(worker),
       owner_(owner),
-      id_(id.value_or(std::random_device()()) & ~rist::kRepairBit),
-      ports_(std::make_unique<RistPorts>(url, worker.locate(url), polled_)),
+      id_(flow != nullptr ? flow->id() : std::random_device()() & ~rist::kRepairBit),
+      ports_(std::make_unique<RistPorts>(url, worker.locate(url), polled_,
+                                         flow != nullptr ? flow->origin() : rist::Origin{})),
       entry_(url.passphrase, url.key_bytes.value_or(16), url.rist.key_rotation),
       strangers_(url.passphrase),
       opened_(local_now()),

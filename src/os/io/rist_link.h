@@ -56,12 +56,14 @@ class RistLink {
     virtual rist::Report report_for(const Peer* peer) = 0;
   };
 
-  /// Throws if it cannot be opened. Without an `id` it takes a new one.
+  /// Throws if it cannot be opened. It keeps the id and ports of a `flow` that goes on: librist
+  /// takes other ports for another peer, which it may tie to an older flow and then ignore.
   RistLink(const StreamUrl& url, Worker& worker, Owner& owner,
-           std::optional<std::uint32_t> id = {});
+           const rist::SentFlow* flow = nullptr);
 
   /// Our SSRC.
   [[nodiscard]] std::uint32_t id() const { return id_; }
+  [[nodiscard]] rist::Origin origin() const { return ports_->origin(); }
   [[nodiscard]] int descriptor() const { return polled_.descriptor(); }
   /// Writable when a send may find room.
   [[nodiscard]] int sending_descriptor() const { return ports_->feed_descriptor(); }

@@ -34,15 +34,32 @@ RistPorts::Port::Port(const StreamUrl& url, const Place& place, const PollSet& p
   polled.add(socket.descriptor());
 }
 
-RistPorts::RistPorts(const StreamUrl& url, const Place& place, const PollSet& polled)
+RistPorts::RistPorts(const StreamUrl& url, const Place& place, const PollSet& polled,
+                     rist::Origin former)
     : place_(place),
       report_address_(url.rist_simple ? next_port(place.address) : place.address),
       report_port_(url.rist_simple ? 1 : 0) {
-  ports_.emplace_back(url, place, polled);
-  if (!url.rist_simple) return;
+  if (!url.rist_simple) {
+    ports_.emplace_back(url, place, polled);
+    return;
+  }
   Place for_reports = place;
   for_reports.own = next_port(place.own);
-  ports_.emplace_back(url, for_reports, polled);
+  origin_ = {open_port(url, place, polled, former.feed),
+             open_port(url, for_reports, polled, former.reports)};
+}
+
+std::uint16_t RistPorts::open_port(const StreamUrl& url, const Place& place, const PollSet& polled,
+                                   std::uint16_t former) {
+  Place as_before = place;
+  if (place.own.port == 0) as_before.own.port = former;
+  try {
+    ports_.emplace_back(url, as_before, polled);
+  } catch (const std::runtime_error&) {
+    if (as_before == place) throw;
+    ports_.emplace_back(url, place, polled);
+  }
+  return ports_.back().socket.address().port;
 }
 
 void RistPorts::join_group(const StreamUrl& url, const PollSet& polled) {

@@ -9,13 +9,16 @@
 #include "os/io/place.h"
 #include "os/net/poll_set.h"
 #include "os/net/udp_receiver.h"
+#include "os/rist/sent_flow.h"
 
 namespace lockstep::io {
 
 class RistPorts {
  public:
-  /// Throws if they cannot be opened. `polled` has them for as long as they live.
-  RistPorts(const StreamUrl& url, const Place& place, const PollSet& polled);
+  /// Throws if they cannot be opened. `polled` has them for as long as they live. Where any port
+  /// would do, the `former` one is taken if it is free.
+  RistPorts(const StreamUrl& url, const Place& place, const PollSet& polled,
+            rist::Origin former = {});
 
   /// For a sender to a group in the simple profile, whose receivers may report to the group.
   /// Throws.
@@ -23,6 +26,7 @@ class RistPorts {
   void read(const std::function<void(const ReceivedDatagram&)>& take);
 
   [[nodiscard]] const Place& place() const { return place_; }
+  [[nodiscard]] rist::Origin origin() const { return origin_; }
   /// Where the place takes reports.
   [[nodiscard]] const Address& report_address() const { return report_address_; }
   [[nodiscard]] int feed_descriptor() const { return ports_.front().socket.descriptor(); }
@@ -41,7 +45,12 @@ class RistPorts {
     UdpReceiver receiver{socket};
   };
 
+  /// Returns its number.
+  std::uint16_t open_port(const StreamUrl& url, const Place& place, const PollSet& polled,
+                          std::uint16_t former);
+
   Place place_;
+  rist::Origin origin_;
   Address report_address_;
   size_t report_port_;
   std::deque<Port> ports_;

@@ -22,7 +22,7 @@ class RistWriter : public OutputWriter, RistLink::Owner {
       : datagram_bytes_(url.datagram_bytes),
         buffer_(url.latency),
         worker_(worker),
-        link_(url, worker, *this, flow ? std::optional(flow->id()) : std::nullopt),
+        link_(url, worker, *this, flow ? &*flow : nullptr),
         flow_(flow ? *flow : flow.emplace(link_.id(), url.latency, url.rist)) {
     flow_.set_limits(url.latency, url.rist);
   }
@@ -48,6 +48,7 @@ class RistWriter : public OutputWriter, RistLink::Owner {
 
   void tend() override {
     link_.read();
+    flow_.set_origin(link_.origin());
     link_.keep_up();
     if (!link_.report_if_unanswered()) worker_.report_working(describe());
   }

@@ -26,21 +26,24 @@ struct SentFlow::HandedOver {
   std::uint32_t payload_bytes = 0;
   std::uint16_t next_sequence = 0;
   std::vector<Kept> kept;
+  Origin origin;
 
   static auto fields(auto& self) {
-    return std::tie(self.id, self.packets, self.payload_bytes, self.next_sequence, self.kept);
+    return std::tie(self.id, self.packets, self.payload_bytes, self.next_sequence, self.kept,
+                    self.origin);
   }
 };
 
 Bytes SentFlow::hand_over() const {
-  return encode_body(
-      HandedOver{id_, packets_, payload_bytes_, next_sequence_, {kept_.begin(), kept_.end()}});
+  return encode_body(HandedOver{
+      id_, packets_, payload_bytes_, next_sequence_, {kept_.begin(), kept_.end()}, origin_});
 }
 
 std::optional<SentFlow> SentFlow::take_over(ByteView handed_over) {
   std::optional<HandedOver> handed = decode_body<HandedOver>(handed_over);
   if (!handed || !handed->id) return std::nullopt;
   SentFlow flow(*handed->id, {});
+  flow.origin_ = handed->origin;
   flow.packets_ = handed->packets;
   flow.payload_bytes_ = handed->payload_bytes;
   flow.next_sequence_ = handed->next_sequence;

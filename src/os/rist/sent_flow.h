@@ -12,6 +12,14 @@
 
 namespace lockstep::rist {
 
+/// The ports that a caller sends from in the simple profile, or zeros.
+struct Origin {
+  std::uint16_t feed = 0;
+  std::uint16_t reports = 0;
+
+  static auto fields(auto& self) { return std::tie(self.feed, self.reports); }
+};
+
 class SentFlow {
  public:
   /// Returns whether there was room for the packet.
@@ -32,6 +40,8 @@ class SentFlow {
   static std::optional<SentFlow> take_over(ByteView handed_over);
 
   [[nodiscard]] std::uint32_t id() const { return id_; }
+  [[nodiscard]] Origin origin() const { return origin_; }
+  void set_origin(Origin origin) { origin_ = origin; }
   /// Another output goes on with the flow.
   void set_limits(Duration buffer, const Tuning& tuning) {
     buffer_ = buffer;
@@ -65,6 +75,7 @@ class SentFlow {
   [[nodiscard]] bool may_repair(LocalTime now, const Asker& asker, const Kept& kept) const;
 
   std::uint32_t id_;
+  Origin origin_;
   Duration buffer_;
   Tuning tuning_;
   std::uint32_t packets_ = 0;
