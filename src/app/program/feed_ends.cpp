@@ -128,10 +128,13 @@ std::optional<Bytes> FeedEnds::take_unsaved_receivers() {
   return to_stored(saved_notes_, saved_names_, saved_leads_);
 }
 
-void FeedEnds::tick(LocalTime now) {
+void FeedEnds::tick(LocalTime now, const Host& host) {
+  std::optional<UtcTime> date;
   for (const auto& [name, ends] : feeds_) {
     if (ends->destinations) ends->destinations->tick(now);
+    date = std::max(date, host.signed_date(now, name));
   }
+  if (viewers_ && date) viewers_->note_date(now, *date);
 }
 
 void FeedEnds::run_channel(Host& host, const Config& config) {

@@ -68,7 +68,7 @@ class FeedEnds {
   /// Appends a descriptor for each input.
   void watch_inputs(std::vector<pollfd>& watched) const;
   /// Moves the host's own thread off the processor of the one that plays when it is held up.
-  void tick(LocalTime now);
+  void tick(LocalTime now, const Host& host);
 
   /// Writes every feed's frames that are due, so that none waits for the rest of a turn's work.
   void output_due() {

@@ -173,7 +173,7 @@ void Runtime::take_turn() {
     host_troubles_.tick(start, port_.take_drops());
     address_book_.tick(start);
     line_watch_.tick(start);
-    ends_.tick(start);
+    ends_.tick(start, host_);
     console_.serve(local_now());
     follow_plan(start);
   }

@@ -115,6 +115,14 @@ TEST_F(ViewerAccessTest, AProxyMayNotRememberATokenPastItsEnd) {
               testing::ContainsRegex("max-age=[0-8]\r"));
 }
 
+TEST_F(ViewerAccessTest, TheSourcesDateJudgesTokensBeforeAFeedHasPlayed) {
+  server.note_date(local_now(), UtcTime{kNow * 1s});
+  const ViewerFeed next_match(server, "hd");
+  EXPECT_EQ(get(token_for("hd", kNow - 1), "access").status, 401);
+  server.note_date(local_now(), UtcTime{1000s});
+  EXPECT_NE(get(token_for("hd", 5000), "access").status, 401);
+}
+
 TEST_F(ViewerAccessTest, AProgrammeListsItsRenditions) {
   const std::string token = token_for("final");
   EXPECT_THAT(get(token, "programmes/final/live.m3u8").body,

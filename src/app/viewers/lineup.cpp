@@ -5,7 +5,7 @@
 namespace lockstep {
 
 Lineup::Selection Lineup::select(const ViewerTarget& target) const {
-  Selection selected;
+  Selection selected{.date_offset = date_offset};
   const auto add = [&](std::string_view name) {
     const auto served = feeds.find(name);
     selected.names.push_back(name);
@@ -24,7 +24,7 @@ Lineup::Selection Lineup::select(const ViewerTarget& target) const {
 std::optional<UtcTime> Lineup::Selection::date(LocalTime now) const {
   std::optional<UtcTime> latest;
   for (const auto& feed : feeds) latest = std::max(latest, feed->time.date(now));
-  return latest;
+  return latest || !date_offset ? latest : UtcTime{now.time_since_epoch() + *date_offset};
 }
 
 std::optional<UtcTime> Lineup::Selection::due(LocalTime now) const {

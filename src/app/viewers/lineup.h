@@ -20,6 +20,7 @@ struct Lineup {
     std::vector<std::shared_ptr<const ServedFeed>> feeds;
     /// Some of them are served now or will be, as when a match begins.
     bool is_expected = false;
+    std::optional<Duration> date_offset;
 
     [[nodiscard]] std::optional<UtcTime> date(LocalTime now) const;
     /// The newest date that all of them have played.
@@ -34,6 +35,8 @@ struct Lineup {
   std::string default_feed;
   /// All that the edge is set up to take, whether or not it has a right to them now.
   std::vector<std::string> expected_feeds;
+  /// The date that sources sign, less local time, for a feed that has yet to play.
+  std::optional<Duration> date_offset;
   std::map<std::string, std::shared_ptr<const ServedFeed>, std::less<>> feeds;
 };
 

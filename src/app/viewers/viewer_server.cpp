@@ -18,6 +18,8 @@ namespace {
 constexpr size_t kQueuedFrames = 512;
 /// Left for the rest of the program.
 constexpr size_t kReservedFiles = 1024;
+/// Tokens end on whole seconds, and each change wakes the serving threads.
+constexpr Duration kSameDate = 250ms;
 
 /// One core is left to playout.
 unsigned default_threads() { return std::max<unsigned>(usable_cores() - 1, 1); }
@@ -90,6 +92,13 @@ class ViewerServer::State {
 
   void expect_feeds(const std::vector<std::string>& names) {
     change_lineup([&](Lineup& lineup) { lineup.expected_feeds = names; });
+  }
+
+  void note_date(LocalTime now, UtcTime date) {
+    const Duration offset = date.time_since_epoch() - now.time_since_epoch();
+    const std::optional<Duration> known = lineup_.get()->date_offset;
+    if (!known || abs(offset - *known) > kSameDate)
+      change_lineup([&](Lineup& lineup) { lineup.date_offset = offset; });
   }
 
   void add(const std::shared_ptr<QueuedFeed>& feed) {
@@ -180,6 +189,8 @@ void ViewerServer::set_default_feed(const std::string& name) { state_->set_defau
 void ViewerServer::expect_feeds(const std::vector<std::string>& names) {
   state_->expect_feeds(names);
 }
+
+void ViewerServer::note_date(LocalTime now, UtcTime date) { state_->note_date(now, date); }
 
 ViewerCounters ViewerServer::counters() const { return state_->counters(); }
 

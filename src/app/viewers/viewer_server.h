@@ -47,6 +47,8 @@ class ViewerServer {
   void set_default_feed(const std::string& name);
   /// From any thread. The watch page of these feeds waits for them while they are not served.
   void expect_feeds(const std::vector<std::string>& names);
+  /// From any thread. The date that sources sign, which judges tokens until their feed has played.
+  void note_date(LocalTime now, UtcTime date);
 
   /// From any thread; takes no lock.
   [[nodiscard]] ViewerCounters counters() const;
