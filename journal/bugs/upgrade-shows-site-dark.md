@@ -12,4 +12,8 @@
 
 **Cost.** After a plain restart, the wall counts the outage a few seconds later.
 
-**Still open.** The wall is mended. On a busy host `/health` still gave two 503s in each of two runs, as `starting` or `frozen`. We guess that the old process answers from its last snapshot, or the new one before it has a clock.
+**Open for a while.** The wall is mended. On a busy host `/health` still gave two 503s in each of two runs, as `starting` or `frozen`. We guess that the old process answers from its last snapshot, or the new one before it has a clock.
+
+**Second fix.** Both guesses were right. The old process's last snapshot now stands for as long as it plays out. The new one is live, before it has a clock, for as long as the old one had frames in hand.
+
+**Tests.** `Upgrade.LeavesAnEdgeLiveThroughout`, and `upgrade/upgrade-fails-health`, which asks hundreds of times a second. It had 122 `starting` and 619 `frozen` among 6,632 answers, and now has none among 6,773.

@@ -11,6 +11,8 @@ namespace {
 struct Outcome {
   Report report;
   std::map<std::string, int> events;
+  /// The longest that any edge played nothing.
+  Duration dark{};
 };
 
 /// A source with a relay beside it, and two edges 60 ms away.
@@ -24,7 +26,12 @@ Outcome run(int seed, std::vector<std::string> keys, const std::vector<std::stri
   const auto count = [&](TrueTime time, NodeIndex /*node*/, const Event& event) {
     if (time > at_second(0) && time < at_second(20)) ++outcome.events[std::string(event.name)];
   };
-  outcome.report = simulate(world, {.on_event = count});
+  std::map<NodeIndex, TrueTime> played_at;
+  const auto watch = [&](TrueTime time, NodeIndex node, size_t /*feed*/, const Frame& /*frame*/) {
+    TrueTime& last = played_at.try_emplace(node, time).first->second;
+    outcome.dark = std::max<Duration>(outcome.dark, time - std::exchange(last, time));
+  };
+  outcome.report = simulate(world, {.on_event = count, .on_frame = watch});
   return outcome;
 }
 
@@ -87,6 +94,21 @@ TEST_P(SourceUpgrade, KeepsAnInputThatIsAhead) {
 TEST_P(SourceUpgrade, KeepsTheLeadFromAnotherEncoder) {
   expect_unseen(
       seed, {"source.standby=true", "source.second_encoder=true", "feed.keyframe_every=10"}, {});
+}
+
+TEST_P(SourceUpgrade, DoesNotHoldTheStandbyBackWhenTheInputFails) {
+  const std::vector<std::string> keys{"seconds=8", "source.standby=true",
+                                      "source.second_encoder=true", "feed.keyframe_every=5"};
+  for (const double after_s :
+       {random.between(-2.5, -1.6), random.between(-1.6, -1.2), random.between(-1.2, 0)}) {
+    const double cut_at = random.between(3, 4);
+    const std::string cut =
+        fmt::format("{{at_s={:.3f}, do='cut_input', node='source', for_s=20}}", cut_at);
+    const Outcome without = run(seed, keys, {cut});
+    const Outcome with = run(seed, keys, {cut, upgrade_at(cut_at + after_s)});
+    EXPECT_LT(with.dark / 1ms, (without.dark + 400ms) / 1ms) << cut << after_s;
+    EXPECT_TRUE(with.report.promises_kept()) << to_text(with.report);
+  }
 }
 
 TEST_P(SourceUpgrade, NeedsNoLongLatencyBesideARelay) {

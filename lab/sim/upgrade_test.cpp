@@ -10,6 +10,7 @@ namespace {
 struct Outcome {
   Report report;
   std::map<std::string, int> events;
+  int looks_not_live = 0;
 };
 
 /// A source, and two edges 60 ms away over 3% loss.
@@ -21,7 +22,11 @@ Outcome upgrade(std::vector<std::string> overrides) {
   const auto count = [&](TrueTime time, NodeIndex /*node*/, const Event& event) {
     if (time > at_second(0) && time < at_second(9)) ++outcome.events[std::string(event.name)];
   };
-  outcome.report = simulate(world, {.on_event = count});
+  const auto look = [&](TrueTime time, NodeIndex node, const NodeStatus& status, auto /*delay*/) {
+    if (time > at_second(0) && time < at_second(9) && node >= world.first_edge())
+      outcome.looks_not_live += status.state != NodeState::kLive ? 1 : 0;
+  };
+  outcome.report = simulate(world, {.on_event = count, .on_status = look, .status_every = 20ms});
   return outcome;
 }
 
@@ -49,6 +54,8 @@ TEST(Upgrade, NorWithSeveralFeeds) {
           {R"(extra_feed=[{name="b",regions=["af"]},{name="c",regions=["af"],fps=25}])", kOfEdges}),
       2);
 }
+
+TEST(Upgrade, LeavesAnEdgeLiveThroughout) { EXPECT_EQ(upgrade({kOfEdges}).looks_not_live, 0); }
 
 TEST(Upgrade, OfTheOnlySourceOrTheOnlyRelayCostsNoFrame) {
   expect_unseen(upgrade({"region.af.relays=1", R"(fault=[{at_s=1,do="upgrade",node="source"},

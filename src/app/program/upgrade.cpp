@@ -65,6 +65,7 @@ void Runtime::play_out() {
   for (LocalTime now = local_now(); !host_.has_played_out(now); now = local_now()) {
     ends_.output_due();
     host_.advance(now);
+    operations_.note_playing_out(now);
     ends_.hand_over_finished(host_);
     std::this_thread::sleep_for(
         safe_sleep(std::max<Duration>(host_.next_wake() - local_now(), 0ns)));

@@ -1,5 +1,6 @@
 #include "app/wall/operations.h"
 
+#include <atomic>
 #include <random>
 
 #include "app/status/collector_thread.h"
@@ -141,7 +142,7 @@ class Operations::State {
       // In an upgrade, callers come before this process has anything to tell them.
       while (collector_.latest().front()->own.name.empty() && local_now() < started_at_ + 1s)
         sleep_until(local_now() + 5ms);
-      return site_.answer(request, collector_.latest(), local_now());
+      return site_.answer(request, collector_.latest(), local_now() - playing_out_for_.load());
     });
     return server_->address();
   }
@@ -283,6 +284,7 @@ class Operations::State {
   std::map<Desk, Viewpoint> closed_;
   LocalTime publish_at_ = kLongAgo;
   Snapshot::Tournament tournament_;
+  std::atomic<Duration> playing_out_for_{};
 
   /// Only the server's thread uses it.
   StatusSite site_;
@@ -352,6 +354,10 @@ void Operations::advance(LocalTime now) {
 
 LocalTime Operations::next_wake(LocalTime now) const {
   return state_->collector_.has_errands() ? now + 1ms : kNever;
+}
+
+void Operations::note_playing_out(LocalTime now) {
+  state_->playing_out_for_ = std::max<Duration>(now - state_->publish_at_, 0s);
 }
 
 Bytes Operations::unconfirmed_entries() const {

@@ -42,6 +42,9 @@ class Operations {
   /// Closes the record and tells the sources that this host stops on purpose. Send the host's
   /// datagrams once more afterwards.
   void stop(LocalTime now);
+  /// Instead of advance(), once the host has been handed over. It hears no more news, so its last
+  /// snapshots stand for as long as it plays out.
+  void note_playing_out(LocalTime now);
   /// After stop(): an edge's entries that no source has said it has stored.
   [[nodiscard]] Bytes unconfirmed_entries() const;
   /// Delivers those of the process that this one has taken over from.

@@ -13,9 +13,12 @@ struct HandedOver {
   std::vector<FeedHandover> feeds;
   std::uint32_t feeds_carried = 0;
   Position decided;
+  /// 0.3.0 passes neither that, nor which feeds the next program is to lead.
+  bool names_leads = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.memory, self.clocks, self.feeds, self.feeds_carried, self.decided);
+    return std::tie(self.memory, self.clocks, self.feeds, self.feeds_carried, self.decided,
+                    self.names_leads);
   }
 };
 
@@ -34,6 +37,13 @@ LocalTime before_unheard_cut(LocalTime now, const std::vector<Node*>& feeds) {
   return soonest;
 }
 
+/// Whether its last beacon shows an input on air, which no decision holds back.
+bool was_airing_input(const FeedHandover& feed) {
+  if (!feed.epoch) return false;
+  const Beacon& beacon = feed.epoch->beacon.body;
+  return beacon.input == InputState::kReceiving && !is_up(beacon.slate);
+}
+
 }  // namespace
 
 bool Host::can_hand_over(LocalTime now) const {
@@ -45,7 +55,8 @@ Bytes Host::hand_over(LocalTime now, UtcTime date, bool has_channel) {
   HandedOver state{.memory = take_unsaved_memory(),
                    .clocks = save_clocks(now, date),
                    .feeds_carried = count_carried(now, feeds()),
-                   .decided = control().decisions()->position()};
+                   .decided = control().decisions()->position(),
+                   .names_leads = true};
   const LocalTime plays_until = has_channel ? before_unheard_cut(now, feeds()) : kNever;
   for (Node* node : feeds()) state.feeds.push_back(node->hand_over(now, plays_until));
   state_->has_handed_over_ = true;
@@ -63,6 +74,7 @@ void Host::take_over(LocalTime now, UtcTime date, ByteView handed_over) {
   if (state->memory) restore_memory(*state->memory);
   restore_clocks(now, date, state->clocks);
   for (FeedHandover& feed : state->feeds) {
+    if (!state->names_leads && was_airing_input(feed)) feed.led_until = now;
     // A source whose disk lacks a decision must learn it from others before it signs.
     if (control().decisions()->position() < state->decided) feed.led_until.reset();
     std::swap(state_->inherited_[feed.feed], feed);

@@ -446,7 +446,8 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
        .is_locked = clock_.locked(now),
        .has_time = clock_.has_mapping(),
        .has_encoders_time = time_by_encoder(now).has_value(),
-       .leader_has_input = feed.has_epoch() && feed.beacon().input == InputState::kReceiving,
+       .leader_has_input = feed.has_epoch() && feed.beacon().input == InputState::kReceiving &&
+                           !is_leader_upgrading_without_frames(now),
        .leader_is_behind = feed.has_epoch() && feed.beacon().unseen_since,
        .has_nothing_new =
            (is_behind || is_held_back(now)) && now < feed.beacon_rose_at() + kSilence,

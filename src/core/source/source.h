@@ -70,7 +70,8 @@ class Source : EventSink {
   /// How long its input waits for the feed's times. It is negative for one that lags.
   [[nodiscard]] Duration held_back() const;
   /// The last program led until then.
-  void resume(LocalTime handed_over_at);
+  /// Unless the last program `has_passed_input`, as 0.3.0 does not, the input must join on exactly.
+  void resume(LocalTime handed_over_at, bool has_passed_input);
   void note_handed_over(Epoch epoch) { handed_epoch_ = epoch; }
 
   /// Takes the lead only if `may_lead`. Returns whether the node's epoch changed.
@@ -160,6 +161,9 @@ class Source : EventSink {
 
   // In source_handover.cpp.
   [[nodiscard]] bool is_resuming(LocalTime now) const;
+  [[nodiscard]] bool is_leader_upgrading(LocalTime now) const;
+  /// Its own beacons show that, so it is not merely linking up again.
+  [[nodiscard]] bool is_leader_upgrading_without_frames(LocalTime now) const;
   /// As watch_leader(), but it allows for either source's upgrade.
   std::optional<std::string_view> reason_to_lead(LocalTime now);
 
@@ -242,9 +246,15 @@ class Source : EventSink {
   LocalTime slate_offered_at_ = kLongAgo;
   LocalTime slate_commanded_at_ = kLongAgo;
   std::optional<FeedTime> slate_followed_until_;
+  bool resumes_only_seamlessly_ = false;
   LocalTime next_upgrade_notice_ = kLongAgo;
   /// When the leader last said that it would keep the lead through its upgrade.
   LocalTime leader_upgrades_at_ = kLongAgo;
+  /// Since when it has had a reason to lead, but for that.
+  LocalTime leader_fails_since_ = kNever;
+  /// How far the leader says that its frames have come, and when it first said so.
+  std::pair<Epoch, FrameNumber> leaders_count_;
+  FeedTime leaders_count_since_{};
   /// Any later, the other source may have taken over.
   LocalTime resumes_until_ = kLongAgo;
   std::optional<Epoch> handed_epoch_;
