@@ -34,10 +34,21 @@ class Arrears {
     return lost;
   }
 
+  /// The last moment at which review() can still clear a send that would otherwise count as lost.
+  [[nodiscard]] LocalTime next_review(LocalTime now) const {
+    for (const Sent& sent : sent_) {
+      if (asked_at_ <= sent.at) break;
+      if (sent.due - kTimeToWake > now) return sent.due - kTimeToWake;
+    }
+    return kNever;
+  }
+
   /// When the oldest send was made that has yet to be judged.
   [[nodiscard]] LocalTime oldest() const { return sent_.empty() ? kNever : sent_.front().at; }
 
  private:
+  static constexpr Duration kTimeToWake = 1ms;
+
   struct Sent {
     LocalTime at;
     LocalTime due;

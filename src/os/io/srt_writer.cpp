@@ -72,6 +72,13 @@ class SrtWriter : public OutputWriter {
     worker_.report_working(describe());
   }
 
+  [[nodiscard]] LocalTime next_wake() const override {
+    LocalTime next = kNever;
+    for (const auto& [id, sends] : sends_)
+      next = std::min(next, sends.arrears.next_review(local_now()));
+    return next;
+  }
+
   [[nodiscard]] std::optional<LocalTime> heard_at() const override {
     return receivers_.empty() ? std::nullopt : std::optional(confirmed_at_);
   }

@@ -48,6 +48,8 @@ class OutputWriter {
   /// Keeps a connection up and reports on it, many times a second. A writer without one is tended
   /// once a second, while another thread may be in send().
   virtual void tend() {}
+  /// If it needs tending at a certain moment, besides.
+  [[nodiscard]] virtual LocalTime next_wake() const { return kNever; }
   /// Becomes readable when tend() has something to answer.
   [[nodiscard]] virtual int incoming() const { return -1; }
   /// Otherwise it is still calling, and frames count as dropped.
