@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "core/egress/arrears.h"
+
 namespace lockstep {
 namespace {
 
@@ -67,6 +69,18 @@ TEST_F(ConfirmationsTest, NorIsWhatItHoldsWhenTheConnectionBreaks) {
   send(50, Receiver::kAnswers);
   send(50, Receiver::kIsAbsent);
   EXPECT_EQ(taken(), 31);
+}
+
+TEST(Arrears, AnAnswerJustBeforeTheDeadlineCounts) {
+  Arrears arrears;
+  arrears.add(LocalTime{0ms}, 3, LocalTime{180ms});
+  arrears.add(LocalTime{20ms}, 3, LocalTime{200ms});
+  EXPECT_EQ(arrears.next_review(LocalTime{20ms}), kNever);
+  EXPECT_TRUE(arrears.review(LocalTime{165ms}, 6, /*has_asked=*/true).empty());
+  const LocalTime look = arrears.next_review(LocalTime{165ms});
+  EXPECT_GT(look, LocalTime{175ms});
+  EXPECT_TRUE(arrears.review(look, 3, /*has_asked=*/false).empty());
+  EXPECT_EQ(arrears.review(LocalTime{200ms}, 0, false), std::vector{LocalTime{20ms}});
 }
 
 }  // namespace

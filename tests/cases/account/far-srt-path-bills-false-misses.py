@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """An edge calls an SRT receiver at the default latency, over a path with a round trip of 60 ms and 3% loss. Nearly all of it is repaired in time.
-The report bills several times as many frames as missed as the decoder lacks.
+The report bills about twice as many frames as missed as the decoder lacks.
 Right outcome: the row has what the decoder got.
 With the argument `control`, the path loses nothing."""
 import time
@@ -30,4 +30,4 @@ until(zero + 55)
 lacked, row = lacks(sent, sink, zero - 1, zero + 41), report("source")["rome"]
 # A stall of the host has a cause of its own.
 billed = row["missed_by_cause"].get("no output took it", 0)
-verdict(billed <= lacked + 10, f"the decoder lacks {lacked} of {len(sent)} frames; the row has {billed} that no output took, of {row['frames_missed']} missed")
+verdict(billed <= lacked, f"the decoder lacks {lacked} of {len(sent)} frames; the row has {billed} that no output took, of {row['frames_missed']} missed")
