@@ -176,6 +176,8 @@ TEST_F(Twins, SendTheSameDatagramsAfterALateJoinAGapATakeoverAndARestart) {
 
   const std::vector inputs{"rtp://127.0.0.1:" + free_port(), "rtp://127.0.0.1:" + free_port()};
   nodes.start("source", fmt::format("input = '{}'", inputs[0]));
+  // A standby that starts well before its source leads, and then the kill is no takeover.
+  ASSERT_TRUE(eventually([&] { return nodes.count_in_log("source", "leading from") > 0; }));
   nodes.start("standby-source", fmt::format("input = '{}'\nstandby = true", inputs[1]));
   for (const std::string& port : {gstreamer_ports[0], gstreamer_ports[1], ffmpeg_port}) {
     const std::string bound = fmt::format(":{:04X} 00000000:0000", std::stoi(port));
