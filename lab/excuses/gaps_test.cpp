@@ -24,6 +24,8 @@ TEST(JudgeGaps, ExcusesOnlyALateWakingInAStallOfTheMachine) {
   EXPECT_TRUE(is_excused(1, {stall}));
   EXPECT_FALSE(is_excused(1, {}));
   EXPECT_FALSE(is_excused(1, {stall}, "not received in time"));
+  EXPECT_TRUE(is_excused(1, {stall}, "the edge had too much to write at once"));
+  EXPECT_FALSE(is_excused(1, {}, "the edge had too much to write at once"));
   EXPECT_FALSE(is_excused(2, {stall}));
   EXPECT_FALSE(is_excused(1, {{kLogged - 100ms, kLogged - 50ms}, {kLogged, kLogged + 1s}}));
 }

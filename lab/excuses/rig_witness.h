@@ -30,6 +30,8 @@ class RigWitness {
     return judge.judge(logs_[edge], cadence_, world_.clock(edge, 0).date_offset);
   }
 
+  [[nodiscard]] const std::vector<std::string>& logs() const { return logs_; }
+
   GapJudge judge;
 
  private:

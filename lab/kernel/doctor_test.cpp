@@ -69,8 +69,11 @@ TEST_F(RealDoctorTest, NamesAForwardedPortThatTheRelayWasNotToldOf) {
 
 TEST_F(RealDoctorTest, NamesAHostThatFreezes) {
   add("oslo", kOslo, "join = '10.0.2.2:7000'");
+  // A freeze before the doctor has begun to measure would show nothing.
   const std::string freeze =
-      R"(sh -c '"$@" & sleep 1; kill -STOP $!; sleep 0.1; kill -CONT $!; wait $!' sh)";
+      R"(sh -c 'said=$(mktemp); "$@" >$said 2>&1 & until [ -s $said ]; do sleep 0.05; done; )"
+      R"(sleep 1; kill -STOP $!; sleep 0.1; kill -CONT $!; wait $!; code=$?; )"
+      R"(cat $said; rm $said; exit $code' sh)";
   EXPECT_THAT(doctor("oslo", freeze), AllOf(ContainsRegex("BROKEN +timer .* frames are skipped"),
                                             HasSubstr("No relay or source can be reached")));
 }

@@ -32,6 +32,10 @@ void Machine::boot() {
   start();
 }
 
+void Machine::halt() const {
+  if (process_) process_->signal(SIGKILL);
+}
+
 void Machine::power_off() { process_.reset(); }
 
 void Machine::start() {

@@ -19,6 +19,8 @@ class Machine {
 
   /// With an empty disk and newly drawn clocks.
   void boot();
+  /// Stops its node at once, without waiting for the process to end.
+  void halt() const;
   void power_off();
   /// These ignore faults of the network and the encoder.
   void begin_fault(const Fault& fault);

@@ -393,6 +393,8 @@ void Rig::tell_of_usage() {
 Report Rig::conclude(TrueTime ended) {
   look_for_crashes();
   if (audience_) audience_->stop();
+  // A process can take seconds to end, and an edge that outlived its source would log gaps.
+  for (const Machine& machine : machines_) machine.halt();
   feeders_.clear();
   for (Machine& machine : machines_) machine.power_off();
   for (Machine& machine : machines_) machine.log().drain();

@@ -48,17 +48,24 @@ TEST(Outputs, ALargeFrameOnManyOutputsIsLeftToTheirThreads) {
   TestOutputs test(urls);
   ASSERT_TRUE(test.logs("output_open", urls.size()));
   const Bytes large = ts::TestStream({.keyframe_bytes = 2'000'000}).next_frame();
-  const FramePtr frame = test.next_frame(large, 0s);
   const auto processor_time = [] {
     timespec time{};
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
     return from_timespec(time);
   };
-  const Duration before = processor_time();
-  test.outputs.write({frame, local_now() + 1min});
+  // A thread is charged for interrupts too, and for time that the host takes from its processor.
+  std::array<Duration, 5> costs{};
+  std::vector<Bytes> sent;
+  for (Duration& cost : costs) {
+    const FramePtr frame = test.next_frame(sent.emplace_back(large), 0s);
+    const Duration before = processor_time();
+    test.outputs.write({frame, local_now() + 1min});
+    cost = processor_time() - before;
+    for (TestSocket& decoder : decoders) EXPECT_TRUE(gets(decoder, joined(sent)));
+  }
+  std::ranges::sort(costs);
   // Sending them all takes about 50 ms.
-  EXPECT_LT(processor_time() - before, 5ms);
-  for (TestSocket& decoder : decoders) EXPECT_TRUE(gets(decoder, large));
+  EXPECT_LT(costs[costs.size() / 2], 5ms);
 }
 
 TEST(Outputs, UdpGoesOneByOneWhenTheKernelRefusesToSegment) {
