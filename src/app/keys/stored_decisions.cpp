@@ -14,7 +14,7 @@ std::vector<ControlRecord> stored_records(const std::filesystem::path& state_dir
       .value_or(std::vector<ControlRecord>{});
 }
 
-FactMap stored_facts(std::span<const std::filesystem::path> state_dirs) {
+StoredFacts stored_facts(std::span<const std::filesystem::path> state_dirs) {
   FactMap facts;
   // A server's log outranks an edge's view of the same head.
   std::pair<Position, bool> best;
@@ -33,7 +33,7 @@ FactMap stored_facts(std::span<const std::filesystem::path> state_dirs) {
     best = rank;
     facts = is_log ? log.facts() : stored.view.facts();
   }
-  return facts;
+  return {std::move(facts), best.first};
 }
 
 }  // namespace lockstep

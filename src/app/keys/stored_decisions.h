@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "core/control/fact_keys.h"
+#include "core/log/entry.h"
 
 namespace lockstep {
 
@@ -15,8 +16,13 @@ inline constexpr const char* kLogFile = "decisions";
 /// signature.
 std::vector<ControlRecord> stored_records(const std::filesystem::path& state_dir);
 
+struct StoredFacts {
+  FactMap facts;
+  Position position;
+};
+
 /// Those of the latest log among the folders, or else what an edge's view or an earlier release has
 /// left.
-FactMap stored_facts(std::span<const std::filesystem::path> state_dirs);
+StoredFacts stored_facts(std::span<const std::filesystem::path> state_dirs);
 
 }  // namespace lockstep

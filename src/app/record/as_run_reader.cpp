@@ -68,13 +68,6 @@ Agreement read_lines(const fs::path& path, const AsRunSeal& seal,
   return Agreement::kNone;
 }
 
-/// The day before names the sites that were expected, even those that then recorded nothing. The
-/// day after shows whether the feed came back.
-bool bears_on(const AsRunName& name, const Span& span) {
-  const auto day = parse_utc(name.day);
-  return day && *day + 48h > span.from && *day - 24h < span.to;
-}
-
 /// A folder's files with their seals, as they were at one moment.
 struct Listing {
   struct File {
@@ -94,7 +87,7 @@ Listing listing_of(const fs::path& folder, const std::set<fs::path>& paths, cons
   for (const fs::path& path : paths) {
     const AsRunName name(path);
     if (parse_utc(name.day)) listing.newest_day = std::max(listing.newest_day, name.day);
-    if (!bears_on(name, span)) continue;
+    if (!name.bears_on(span)) continue;
     if (name.version == 0) {
       throw std::runtime_error(path.string() + " was written by a newer lockstep; use that one");
     }
@@ -346,7 +339,7 @@ class FolderReader {
       const std::string day = AsRunName(name).day;
       const auto first = copies_.lower_bound(day);
       const bool day_is_left = first != copies_.end() && first->first.starts_with(day);
-      if (bears_on(AsRunName(name), span_) && !copies_.contains(name) &&
+      if (AsRunName(name).bears_on(span_) && !copies_.contains(name) &&
           (day_is_left || day > newest_day)) {
         edited(folder / name, "it has been removed");
       }

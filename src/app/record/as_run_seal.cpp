@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "core/base/codec.h"
+#include "core/base/utc_text.h"
 #include "os/net/file_descriptor.h"
 
 namespace lockstep {
@@ -167,6 +168,11 @@ AsRunName::AsRunName(const fs::path& file) {
   for (const int known : {1, 2, 3, 4}) {
     if (name.ends_with(fmt::format(".v{}.jsonl", known))) version = known;
   }
+}
+
+bool AsRunName::bears_on(const Span& span) const {
+  const auto date = parse_utc(day);
+  return date && *date + 48h > span.from && *date - 24h < span.to;
 }
 
 std::set<fs::path> as_run_files_in(const fs::path& folder) {

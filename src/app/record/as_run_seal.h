@@ -34,6 +34,10 @@ struct FileMark {
 struct AsRunName {
   explicit AsRunName(const std::filesystem::path& file);
 
+  /// The day before names the sites that were expected, even those that then recorded nothing. The
+  /// day after shows whether the feed came back.
+  [[nodiscard]] bool bears_on(const Span& span) const;
+
   std::string day;
   unsigned number = 0;
   /// 0 if it is none of those.

@@ -16,6 +16,7 @@
 #include "app/record/report_command.h"
 #include "core/base/random.h"
 #include "core/base/utc_text.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep {
 namespace {
@@ -687,6 +688,25 @@ TEST_F(AsRunTest, ARecordAloneGivesAMatchAsItWasLastExtended) {
   std::ofstream(root_ / "one/2027-01-01.v1.jsonl") << as_run_line(forged) << '\n';
   EXPECT_THAT([&] { report_of("semi"); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("cannot be trusted")));
+}
+
+TEST_F(AsRunTest, AMatchOnRecordHasBegunWhateverThisMachinesDate) {
+  std::vector entries = match();
+  entries.push_back(entry("main", kOnAirEntry, 30s, 60s));
+  entries.emplace_back(claim(kMatchEntry, 0s, "semi")).entry.to += 30s;
+  const auto ahead = std::chrono::ceil<std::chrono::days>(utc_now() + 1h - kStart);
+  for (NodeEntry& named : entries) {
+    named.entry.from += ahead;
+    named.entry.to += ahead;
+  }
+  write("one", entries);
+  CLI::App app;
+  add_report_command(app);
+  testing::internal::CaptureStdout();
+  EXPECT_NO_THROW(app.parse(fmt::format("report {}/one --all-matches --json", root_.string())));
+  EXPECT_THAT(testing::internal::GetCapturedStdout(),
+              testing::AllOf(HasSubstr(R"("match": "semi")"), HasSubstr(R"("site": "oslo")"),
+                             testing::Not(HasSubstr("not over"))));
 }
 
 TEST_F(AsRunTest, ASourceOfNamedFeedsSealsToo) {

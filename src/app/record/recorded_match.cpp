@@ -2,41 +2,118 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <fstream>
+#include <ranges>
 
 #include "app/record/as_run_line.h"
 #include "app/record/as_run_seal.h"
+#include "core/base/utc_text.h"
 
 namespace lockstep {
+namespace {
 
-std::map<std::string, Rights::Match> recorded_matches(
-    const std::vector<std::filesystem::path>& folders) {
+bool is_of_match(const NodeEntry& named) {
+  return named.role == Role::kSource && named.entry.kind == kMatchEntry;
+}
+
+/// A match whose date was mistyped into the past goes on record too, but it never ran.
+bool was_running(const Entry& entry) { return entry.issued < entry.to; }
+
+/// All that is known of one name with one kick-off.
+struct Showing {
+  KnownMatch match;
+  bool has_run = false;
+  /// Of its latest entry.
+  LogPlace decided;
+};
+
+/// In the order in which each was last recorded.
+using Showings = std::vector<Showing>;
+
+Showing& make_latest(Showings& all, const std::string& name, UtcTime kick_off) {
+  const auto found =
+      std::ranges::find(all, kick_off, [](const Showing& one) { return one.match.period.from; });
+  if (found == all.end()) return all.emplace_back(Showing{.match = {.name = name}});
+  std::rotate(found, std::next(found), all.end());
+  return all.back();
+}
+
+void add_recorded(Showings& all, const NodeEntry& named) {
+  const Entry& entry = named.entry;
+  Showing& showing = make_latest(all, entry.subject, entry.from);
+  showing.match.period = {entry.from, entry.to};
+  showing.match.is_period_proven = false;
+  showing.match.recorded_feeds.insert(named.feed);
+  showing.has_run = showing.has_run || was_running(entry);
+  showing.decided = entry.decided;
+}
+
+void add_planned(Showings& all, const Rights::Match& planned, LogPlace decided) {
+  // A dead source's plan is older than what its successor has recorded.
+  if (!all.empty() && all.back().decided > decided) return;
+  KnownMatch& match = make_latest(all, planned.name, planned.period.from).match;
+  match.period = planned.period;
+  match.is_period_proven = true;
+  match.feeds = {planned.feeds.begin(), planned.feeds.end()};
+}
+
+}  // namespace
+
+std::vector<NodeEntry> recorded_matches(const std::vector<std::filesystem::path>& folders,
+                                        const Span& span) {
   // A month has millions of lines, and only these few are parsed.
   const std::string mark = fmt::format(R"("kind":"{}")", kMatchEntry);
-  std::multimap<UtcTime, NodeEntry> entries;
+  std::vector<NodeEntry> entries;
   for (const std::filesystem::path& folder : folders) {
     for (const std::filesystem::path& path : as_run_files_in(folder)) {
+      if (!AsRunName(path).bears_on(span)) continue;
       std::ifstream file(path);
       for (std::string line; std::getline(file, line);) {
         auto named = line.find(mark) != std::string::npos ? parse_as_run_line(line) : std::nullopt;
-        if (named && named->role == Role::kSource) entries.emplace(named->entry.issued, *named);
+        if (named && is_of_match(*named)) entries.push_back(std::move(*named));
       }
     }
   }
-  std::map<std::string, Rights::Match> matches;
-  for (const auto& [issued, named] : entries) {
-    Rights::Match& match = matches[named.entry.subject];
-    if (!is_record_of(match, named))
-      match = {.name = named.entry.subject, .period = {named.entry.from, named.entry.to}};
-    if (std::ranges::count(match.feeds, named.feed) == 0) match.feeds.push_back(named.feed);
-  }
-  return matches;
+  return entries;
 }
 
-bool is_record_of(const Rights::Match& match, const NodeEntry& named) {
-  const Entry& entry = named.entry;
-  return named.role == Role::kSource && entry.kind == kMatchEntry && entry.subject == match.name &&
-         entry.from == match.period.from && entry.to == match.period.until;
+void KnownMatch::prove_by(const NodeEntry& trusted) {
+  const Entry& entry = trusted.entry;
+  if (!is_of_match(trusted) || entry.subject != name) return;
+  is_period_proven = is_period_proven || period == Period{entry.from, entry.to};
+  if (entry.from < period.until && entry.to > period.from && recorded_feeds.contains(trusted.feed))
+    feeds.insert(trusted.feed);
+}
+
+std::map<std::string, KnownMatch> known_matches(const StoredMatches& planned,
+                                                std::vector<NodeEntry> recorded) {
+  std::map<std::string, Showings> by_name;
+  std::ranges::stable_sort(recorded, {}, [](const NodeEntry& one) { return one.entry.issued; });
+  for (const NodeEntry& named : recorded) add_recorded(by_name[named.entry.subject], named);
+  for (const Rights::Match& match : planned.matches)
+    add_planned(by_name[match.name], match, planned.decided);
+
+  std::map<std::string, KnownMatch> known;
+  for (auto& [name, showings] : by_name) {
+    std::vector<KnownMatch> kept;
+    for (Showing& showing : std::views::reverse(showings)) {
+      KnownMatch& match = showing.match;
+      if (!kept.empty() && !showing.has_run) continue;
+      // Times that overlap later ones were corrected by those.
+      const auto later = std::ranges::find_if(kept, [&](const KnownMatch& one) {
+        return one.period.from < match.period.until && match.period.from < one.period.until;
+      });
+      if (later != kept.end()) {
+        later->recorded_feeds.merge(match.recorded_feeds);
+        continue;
+      }
+      match.title = kept.empty() ? name : fmt::format("{}@{}", name, utc_text(match.period.from));
+      kept.push_back(std::move(match));
+    }
+    for (const KnownMatch& match : kept) known[match.title] = match;
+  }
+  return known;
 }
 
 }  // namespace lockstep

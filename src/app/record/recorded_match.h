@@ -1,20 +1,36 @@
 // The leading source puts each match on record, so a backup of the record alone gives its report,
-// and so does a source whose plan no longer has it.
+// and so does a source whose plan no longer has it. No later plan takes away what has begun.
 #pragma once
 
 #include <filesystem>
 #include <map>
+#include <set>
 
+#include "app/record/stored_match.h"
 #include "core/account/entry.h"
-#include "core/control/rights.h"
 
 namespace lockstep {
 
-/// By name, each as it was last recorded in any of these folders. It checks no seal, so the caller
-/// must find the match again among the entries that it trusts.
-std::map<std::string, Rights::Match> recorded_matches(
-    const std::vector<std::filesystem::path>& folders);
+/// The entries of matches in these folders' files for about that span. It checks no seal.
+std::vector<NodeEntry> recorded_matches(const std::vector<std::filesystem::path>& folders,
+                                        const Span& span);
 
-bool is_record_of(const Rights::Match& match, const NodeEntry& named);
+/// What only the record says of it counts once the caller has found it again among trusted entries.
+struct KnownMatch {
+  /// What `--match` takes: its name, with "@" and its kick-off if a later match has that name too.
+  std::string title;
+  std::string name;
+  Period period;
+  bool is_period_proven = true;
+  std::set<std::string> feeds;
+  /// Those whose sources have put it on record, which they do once it has begun.
+  std::set<std::string> recorded_feeds;
+
+  void prove_by(const NodeEntry& trusted);
+};
+
+/// By title.
+std::map<std::string, KnownMatch> known_matches(const StoredMatches& planned,
+                                                std::vector<NodeEntry> recorded);
 
 }  // namespace lockstep

@@ -188,32 +188,31 @@ void require_sites(std::ranges::range auto&& sites, const ReportOptions& options
   }
 }
 
-struct KnownMatch : Rights::Match {
-  /// It is not in the plan, so the trusted part of the record has yet to bear it out.
-  bool is_unproven = false;
-};
-
-/// The plan's matches, and those on record unless the plan has the one that is asked for.
-std::map<std::string, KnownMatch> known_matches(const ReportOptions& options,
-                                                const std::vector<Folder>& folders) {
+/// If the plan has the match that is asked for, only the record of its days is searched.
+std::map<std::string, KnownMatch> matches_in(const ReportOptions& options,
+                                             const std::vector<Folder>& folders) {
   std::vector<fs::path> paths;
   std::vector<fs::path> state_dirs;
   for (const Folder& folder : folders) state_dirs.push_back(paths.emplace_back(folder.path) / "..");
-  std::map<std::string, KnownMatch> matches;
-  for (const Rights::Match& match : stored_matches(state_dirs)) matches[match.name] = {match};
-  if (matches.contains(options.match)) return matches;
-  for (const auto& [name, match] : recorded_matches(paths)) matches.insert({name, {match, true}});
-  return matches;
+  const StoredMatches planned = stored_matches(state_dirs);
+  const auto asked = std::ranges::find(planned.matches, options.match, &Rights::Match::name);
+  const Span days =
+      asked == planned.matches.end() ? kAllTime : Span{asked->period.from, asked->period.until};
+  return known_matches(planned, recorded_matches(paths, days));
 }
 
 std::optional<KnownMatch> match_option(const ReportOptions& options,
                                        const std::vector<Folder>& folders) {
   if (options.match.empty()) return std::nullopt;
-  const std::map<std::string, KnownMatch> matches = known_matches(options, folders);
+  const std::map<std::string, KnownMatch> matches = matches_in(options, folders);
   if (!matches.contains(options.match)) {
     throw std::runtime_error(fmt::format(
         "the record, with its stored plan, has no match named {}; it has {}", options.match,
         matches.empty() ? "none" : fmt::to_string(fmt::join(std::views::keys(matches), ", "))));
+  }
+  for (const auto& [title, match] : matches) {
+    if (match.name == options.match && title != match.name)
+      fmt::print(stderr, "Another part of this match has its own report: --match {}\n", title);
   }
   return matches.at(options.match);
 }
@@ -237,8 +236,7 @@ AsRunReading read_folders(const std::vector<Folder>& folders, const Span& span,
 }
 
 Report make_report(const ReportOptions& options, const std::vector<Folder>& folders,
-                   const std::optional<KnownMatch>& match) {
-  bool is_match_unproven = match && match->is_unproven;
+                   std::optional<KnownMatch> match) {
   const UtcTime from = time_option("--from", options.from, match ? match->period.from : UtcTime{});
   const UtcTime to =
       time_option("--to", options.to, match ? match->period.until : UtcTime{3 * kForever});
@@ -246,33 +244,38 @@ Report make_report(const ReportOptions& options, const std::vector<Folder>& fold
   AsRun as_run(from, to);
   Report report;
   refuse_mixed_feeds(folders, from, to);
+  UtcTime now = utc_now();
   report.record = read_folders(folders, {from, to}, [&](const NodeEntry& entry, bool first_hand) {
-    if (is_match_unproven && is_record_of(*match, entry)) is_match_unproven = false;
+    if (match) match->prove_by(entry);
+    // What the feed has aired is past, even if this machine's date has yet to get there.
+    if (match && entry.role == Role::kSource && entry.entry.kind == kOnAirEntry &&
+        entry.entry.from < to + 1min) {
+      now = std::max(now, entry.entry.to);
+    }
     as_run.add(entry, first_hand);
   });
-  if (is_match_unproven)
+  if (match && !match->is_period_proven)
     throw std::runtime_error("the times of that match are only in a file that cannot be trusted");
-  for (const std::string& feed : match ? match->feeds : std::vector<std::string>{})
+  for (const std::string& feed : match ? match->feeds : std::set<std::string>{})
     as_run.expect_match(feed);
-  report.sites = as_run.sites(utc_now());
+  report.sites = as_run.sites(now);
   if (match) {
     report.match_length = to - from;
-    std::erase_if(report.sites, [&](const SiteReport& site) {
-      return std::ranges::count(match->feeds, site.feed) == 0;
-    });
+    std::erase_if(report.sites,
+                  [&](const SiteReport& site) { return !match->feeds.contains(site.feed); });
   }
   if (report.sites.empty() && options.all_matches)
-    fmt::print(stderr, "The record holds no edge for the match {}.\n", match.value().name);
+    fmt::print(stderr, "The record holds no edge for the match {}.\n", match.value().title);
   if (!options.all_matches) require_sites(report.sites, options);
   std::erase_if(report.sites,
                 [&](const SiteReport& site) { return !is_chosen(site, choices_in(options)); });
   // The sealers and the remarks on files may name other sites.
   if (!options.for_site.empty()) report.record = {report.record.proof};
   std::vector<std::string> remarks = as_run.remarks(report.sites);
-  if (match && utc_now() < match->period.until + (2 * kEntryPeriod))
+  if (match && now < match->period.until + (2 * kEntryPeriod))
     remarks.emplace_back(
         "The match is not over, or not yet all recorded; the rest counts as not played.");
-  if (options.all_matches) report.match = match.value().name;
+  if (options.all_matches) report.match = match.value().title;
   for (std::string& remark : remarks) {
     fmt::print(stderr, "{}{}{}\n", report.match, options.all_matches ? ": " : "", remark);
     report.record.remarks.push_back(std::move(remark));
@@ -284,8 +287,9 @@ Report make_report(const ReportOptions& options, const std::vector<Folder>& fold
 std::vector<Report> reports_of_matches(const ReportOptions& options,
                                        const std::vector<Folder>& folders) {
   std::multimap<UtcTime, KnownMatch> begun;
-  for (const auto& [name, match] : known_matches(options, folders)) {
-    if (match.period.from <= utc_now() && match.period.from < match.period.until)
+  for (const auto& [name, match] : matches_in(options, folders)) {
+    const bool is_on_record = !match.recorded_feeds.empty();
+    if ((is_on_record || match.period.from <= utc_now()) && match.period.from < match.period.until)
       begun.emplace(match.period.from, match);
   }
   if (begun.empty())

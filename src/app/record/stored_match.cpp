@@ -11,8 +11,9 @@ std::map<std::string, UtcTime> stored_revocations(const std::filesystem::path& s
   return revoked;
 }
 
-std::vector<Rights::Match> stored_matches(const std::vector<std::filesystem::path>& state_dirs) {
-  return matches_in_force(stored_facts(state_dirs));
+StoredMatches stored_matches(const std::vector<std::filesystem::path>& state_dirs) {
+  const auto [facts, position] = stored_facts(state_dirs);
+  return {matches_in_force(facts), {position.generation, position.index}};
 }
 
 }  // namespace lockstep

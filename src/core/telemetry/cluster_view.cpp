@@ -79,6 +79,11 @@ bool takes_part(const Rights::Host& host, const std::string& feed) {
   return host.role != Role::kRelay && std::ranges::count(host.feeds, feed) > 0;
 }
 
+LogPlace place_in_log(const Roll& roll) {
+  const Position head = roll.decisions ? roll.decisions->position() : Position{};
+  return {head.generation, head.index};
+}
+
 }  // namespace
 
 std::vector<Span> Viewpoint::periods_of(const std::string& edge, Duration early) const {
@@ -628,13 +633,12 @@ void ClusterView::review_standing(Known& known) {
 }
 
 Entry& ClusterView::record(std::string_view kind) {
-  const Position head = here_.roll.decisions ? here_.roll.decisions->position() : Position{};
   return findings_.decided.emplace_back(Entry{.kind = std::string(kind),
                                               .from = here_.date,
                                               .to = here_.date,
                                               .dating = here_.dating,
                                               .untold = here_.latency,
-                                              .decided = {head.generation, head.index}});
+                                              .decided = place_in_log(here_.roll)});
 }
 
 void ClusterView::record_terms(Known& known, bool even_if_repeated) {
@@ -691,7 +695,8 @@ void ClusterView::record_match(const std::string& name, Period period) {
                                .to = period.until,
                                .subject = name,
                                .dating = here_.dating,
-                               .issued = here_.date});
+                               .issued = here_.date,
+                               .decided = place_in_log(here_.roll)});
 }
 
 // A match goes on record once it has begun, so that its report needs no plan.
@@ -710,7 +715,8 @@ void ClusterView::follow_matches() {
     record_match(match.name, {from, until});
   }
   for (const auto& [name, period] : recorded_matches_) {
-    if (period.contains(here_.date) && here_.roll.plan->find_match(name) == nullptr)
+    const Rights::Match* match = here_.roll.plan->find_match(name);
+    if (period.contains(here_.date) && (match == nullptr || match->period.from > here_.date))
       record_match(name, {period.from, here_.date});
   }
   match_ = newest != nullptr ? decltype(match_)({newest->name, newest->period.from}) : std::nullopt;

@@ -1,0 +1,22 @@
+# A later plan took played time out of a match's report
+
+An independent check of the operator's tools found four scripts with this cause. Release 4bfc606f has them too.
+
+| script | showed |
+| --- | --- |
+| `match-moved-to-spare-feed-loses-its-start` | 306 frames that Rome got on the first feed were in no row |
+| `resumed-match-loses-its-first-part` | Of 359 and 150 frames, only the 150 were billed |
+| `extension-hides-dead-feed-of-match` | A backup's report had no row for a feed whose source was dead at an `extend` |
+| `dead-sources-plan-hides-extra-time` | With the dead leader's folder named too, 600 of 900 frames were billed |
+
+**Cause.** The report kept one period and one list of feeds for each name. Any stored plan overruled the record, and in the record each new period began the list of feeds afresh.
+
+**Fix.** `known_matches` gathers all that plan and record say of a name, by kick-off. Every feed that recorded the match stays in it. Times that overlap later ones were corrected by those,
+and others that ran are a part with a title of its own. A match's entry now bears its place in the log, so the later of plan and record gives the times. A source also closes the entry of a running match that is put off.
+
+**Weighed.** Closing the entry on a feed that the match leaves would give each feed its own times. But the report could not tell that from an `end` that another feed's dead source had missed.
+So such a feed's rows cover all of the match's time. Comparing dates and not places in the log fails for a source that is cut off, which records old times late.
+
+**Cost.** No frames. `--match` now searches the record of the match's days even if the plan has it; we did not time that. Entries of 4bfc606f have no place in the log, so a plan still overrules their end.
+
+**Tests.** `KnownMatches.*`, and the four scripts. Nothing tests the closing of a match that is put off.

@@ -1,0 +1,82 @@
+#include "app/record/recorded_match.h"
+
+#include <gmock/gmock.h>
+
+namespace lockstep {
+namespace {
+
+using testing::ElementsAre;
+using testing::Key;
+
+constexpr UtcTime kNoon = std::chrono::sys_days(std::chrono::year(2027) / 6 / 14) + 12h;
+
+Period times(Duration from, Duration until) { return {kNoon + from, kNoon + until}; }
+
+NodeEntry told(const char* feed, Period period, Duration at, std::uint64_t decided = 1) {
+  NodeEntry named;
+  named.feed = feed;
+  named.role = Role::kSource;
+  named.entry = {.kind = std::string(kMatchEntry),
+                 .from = period.from,
+                 .to = period.until,
+                 .subject = "final",
+                 .issued = kNoon + at,
+                 .decided = {0, decided}};
+  return named;
+}
+
+StoredMatches plan(const char* feed, Period period, std::uint64_t decided = 2) {
+  return {{{.name = "final", .feeds = {feed}, .period = period}}, {0, decided}};
+}
+
+std::map<std::string, KnownMatch> proven(const StoredMatches& planned,
+                                         const std::vector<NodeEntry>& recorded) {
+  auto known = known_matches(planned, recorded);
+  for (auto& [title, match] : known) {
+    for (const NodeEntry& named : recorded) match.prove_by(named);
+    EXPECT_TRUE(match.is_period_proven);
+  }
+  return known;
+}
+
+TEST(KnownMatches, AFeedThatAMatchHasLeftStaysInIt) {
+  const auto known = proven(plan("b", times(0h, 2h)), {told("a", times(0h, 2h), 0h)});
+  EXPECT_THAT(known.at("final").feeds, ElementsAre("a", "b"));
+}
+
+TEST(KnownMatches, AFeedOfAnUntrustedFileIsLeftOut) {
+  const auto known = known_matches(plan("b", times(0h, 2h)), {told("a", times(0h, 2h), 0h)});
+  EXPECT_THAT(known.at("final").feeds, ElementsAre("b"));
+}
+
+TEST(KnownMatches, AFeedWhoseSourceMissedAChangeOfTimesStaysInIt) {
+  for (const Period later : {times(0h, 3h), times(0h, 1h), times(10min, 2h)}) {
+    const auto known = proven({}, {told("a", times(0h, 2h), 0h), told("b", later, 1h)});
+    ASSERT_THAT(known, ElementsAre(Key("final")));
+    EXPECT_THAT(known.at("final").feeds, ElementsAre("a", "b"));
+    EXPECT_EQ(known.at("final").period, later);
+  }
+}
+
+TEST(KnownMatches, APartThatHasBeenPlayedOutlastsNewTimes) {
+  const auto known = proven(plan("a", times(5h, 6h)),
+                            {told("a", times(0h, 2h), 0h), told("a", times(0h, 1h), 1h)});
+  const std::string first = "final@2027-06-14T12:00:00.000Z";
+  ASSERT_THAT(known, ElementsAre(Key("final"), Key(first)));
+  EXPECT_EQ(known.at(first).period, times(0h, 1h));
+  EXPECT_EQ(known.at("final").period, times(5h, 6h));
+}
+
+TEST(KnownMatches, ADateThatWasMistypedIntoThePastIsNoPart) {
+  EXPECT_THAT(proven(plan("a", times(5h, 6h)), {told("a", times(-24h, -22h), 0h)}),
+              ElementsAre(Key("final")));
+}
+
+TEST(KnownMatches, TheLaterOfPlanAndRecordGivesTheTimes) {
+  const std::vector extended{told("a", times(0h, 3h), 1h, 5)};
+  EXPECT_EQ(proven(plan("a", times(0h, 2h), 4), extended).at("final").period, times(0h, 3h));
+  EXPECT_EQ(proven(plan("a", times(0h, 2h), 6), extended).at("final").period, times(0h, 2h));
+}
+
+}  // namespace
+}  // namespace lockstep
