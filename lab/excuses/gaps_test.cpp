@@ -40,6 +40,17 @@ TEST(JudgeGaps, WhereThereAreTwoProcessorsBothMustStandStillTogether) {
   EXPECT_TRUE(on_two({stall, {kLogged - 1s, kLogged}}));
 }
 
+TEST(JudgeGaps, TheGapAtAFeedsEndIsLoggedHalfASecondAfterItsStall) {
+  const std::string dry = R"({"event": "stall"})"
+                          "\n";
+  const std::string gap = R"({"event": "gap", "first": 1, "last": 1, "level": "warning", )"
+                          R"("cause": "this host woke too late", "time": "1970-01-01T00:00:10Z"})";
+  const HostStall stall{kLogged - 520ms, kLogged - 512ms};
+  EXPECT_EQ(judge_gaps(dry + gap, {20ms}, {stall}, 1).excused, 1);
+  EXPECT_EQ(judge_gaps(dry + gap, {20ms}, {{kLogged - 300ms, kLogged - 200ms}}, 1).excused, 0);
+  EXPECT_EQ(judge_gaps(gap, {20ms}, {stall}, 1).excused, 0);
+}
+
 TEST(JudgeGaps, WantsAStallAtEveryDeadline) {
   EXPECT_TRUE(is_excused(10, {{kLogged - 200ms, kLogged - 12ms}}));
   EXPECT_FALSE(is_excused(10, {{kLogged - 100ms, kLogged - 12ms}}));
