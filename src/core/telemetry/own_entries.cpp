@@ -220,6 +220,7 @@ void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
     for (const auto& [frame, taken, is_late] : deliveries) {
       if (name != kStandingBy) log_fate(runs, {frame, taken, is_late});
       Answers& answers = answers_[frame.number];
+      answers.count += name == kStandingBy ? 0 : 1;
       (name == kStandingBy ? answers.stands_by : answers.taken) |= taken && speaks_for_edge;
       answers.is_seen |= taken && is_seen;
       answers.drops += taken && speaks_for_edge ? 0 : 1;
@@ -282,20 +283,31 @@ void OwnEntries::settle() {
     }
     const Answers answers = answers_[waiting->frame.number];
     const bool played = answers.taken || (open_outputs_ == 0 && !needs_output_);
+    const size_t outputs = std::min(std::max<size_t>(waiting->outputs, 1), outputs_.size());
     if (played || answers.stands_by) {
       std::string_view subject = played ? waiting->subject : kStandingBy;
       if (answers.taken && !answers.is_seen && subject.empty()) subject = kUnwatched;
       edge_.add_played(now_, waiting->frame, clock_error_, subject);
       untaken_since_.reset();
+    } else if (answers.drops < outputs && waiting->frame.number <= handed_over_) {
+      // Nobody knows the fate of one that is passed over, so it stays unrecorded.
+      if (!is_passed_over(*waiting)) return await_receiver();
     } else {
-      const size_t outputs = std::min(std::max<size_t>(waiting->outputs, 1), outputs_.size());
-      if (answers.drops < outputs && waiting->frame.number <= handed_over_) return await_receiver();
       untaken_since_ = untaken_since_.value_or(waiting->since);
       if (answers.drops < outputs && now_ < waiting->since + kLongestWait) return;
       edge_.add_gap(now_, gap_of(waiting->frame, kNoOutputTookIt));
     }
     answers_.erase(answers_.begin(), answers_.upper_bound(waiting->frame.number));
   }
+}
+
+// No output answers for a frame that it was never given, and neither does one that has gone.
+bool OwnEntries::is_passed_over(const Waiting& waiting) const {
+  const size_t outputs = outputs_.size() - outputs_.count(std::string(kStandingBy));
+  const auto is_answered_by_all = [&](const auto& later) { return later.second.count >= outputs; };
+  return now_ >= waiting.since + kLongestWait &&
+         std::any_of(answers_.upper_bound(waiting.frame.number), answers_.end(),
+                     is_answered_by_all);
 }
 
 // Health goes by the hand-over, and does not wait for a receiver to play what it holds.

@@ -77,6 +77,7 @@ class OwnEntries {
     bool holds_more = false;
   };
   struct Answers {
+    size_t count = 0;
     bool taken = false;
     /// By more than a server that nobody watches.
     bool is_seen = false;
@@ -93,6 +94,7 @@ class OwnEntries {
   void tell_of_outputs(std::span<const OutputDeliveries> outputs);
   void tell(std::string_view kind, std::string_view output, UtcTime at);
   void settle();
+  [[nodiscard]] bool is_passed_over(const Waiting& waiting) const;
   void await_receiver();
   void finish_runs();
   [[nodiscard]] bool is_playing() const { return gaps_.has_played() && !gaps_.is_stalled(); }

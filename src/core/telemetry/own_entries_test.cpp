@@ -492,6 +492,19 @@ TEST_F(OwnEntriesTest, AFrameThatAReceiverStillHoldsIsNotYetPlayedAndIsNoFault) 
   EXPECT_EQ(report().account.owed, 0s);
 }
 
+TEST_F(OwnEntriesTest, AFrameThatNoOutputAnswersForHoldsUpNoLaterOne) {
+  own_entries_.set_needs_output(true);
+  outputs_ = {{.output = "good", .is_closing = true, .handed_over = 1000}};
+  play(5);
+  outputs_[0].is_closing = false;
+  play(1500);
+  pass(200ms);
+  EXPECT_FALSE(own_entries_.awaits_outputs());
+  ASSERT_FALSE(entries(kPlayedEntry).empty());
+  EXPECT_EQ(entries(kPlayedEntry).front().first, 5U);
+  EXPECT_TRUE(entries(kGapEntry).empty());
+}
+
 TEST_F(OwnEntriesTest, FramesThatNobodyWatchesDoNotHideADeadDecoder) {
   outputs_ = {{.output = "good", .is_unwatched = true}};
   play(100);
