@@ -522,6 +522,14 @@ class ConfigReader {
     for (const Setting& item : names ? names->items() : std::vector<Setting>{}) {
       if (const auto name = item.text()) config_.status.names.push_back(*name);
     }
+    if (const auto tokens = section.find("tokens", R"(["16-or-more-random-letters"])")) {
+      config_.status.tokens.clear();
+      for (const Setting& item : tokens->items()) {
+        if (const auto token = item.text()) config_.status.tokens.push_back(*token);
+      }
+      const std::string problem = ViewerAccess{config_.status.tokens}.problem();
+      if (!problem.empty()) tokens->complain(problem);
+    }
     const auto others = section.find("others", R"(["stadium-2.example.net:7080"])");
     if (others) config_.status.others.clear();
     for (const Setting& item : others ? others->items() : std::vector<Setting>{}) {
@@ -634,7 +642,7 @@ std::vector<std::string> keys_needing_restart(const Config& running, const Confi
     std::vector<std::pair<std::string, std::string>> monitors;
     for (const Monitor& monitor : status.monitors) monitors.emplace_back(monitor.name, monitor.url);
     return std::tuple{as_written(status.listen, config.listen_names.status), status.names,
-                      status.others, monitors};
+                      status.tokens, status.others, monitors};
   };
   compare("region", running.node.region, fresh.node.region);
   compare("site", running.node.site, fresh.node.site);

@@ -22,8 +22,10 @@ struct Monitor {
 struct StatusSettings {
   /// Without one the node takes the default port on loopback, unless another node already has.
   std::optional<Address> listen;
-  /// Besides localhost and addresses, the host names under which the wall shows its monitors.
+  /// Besides localhost and addresses, the host names under which this host is shown pictures.
   std::vector<std::string> names;
+  /// Any other host needs one of these for that.
+  std::vector<std::string> tokens;
   /// The status ports of the sources of other feeds.
   std::vector<HostPort> others;
   std::vector<Monitor> monitors;

@@ -52,6 +52,24 @@ std::optional<Excerpt> excerpt_for(const HttpRequest& request) {
   return error == std::errc{} && stop == end ? std::optional(excerpt) : std::nullopt;
 }
 
+/// A browser shares its cookies among all ports of a host, and each wall may have other tokens.
+std::string cookie_name(const StatusSettings& settings) {
+  return "lockstep-wall-" + std::to_string(settings.listen.value_or(kDefaultStatusAddress).port);
+}
+
+std::string_view cookie_in(const HttpRequest& request, const std::string& name) {
+  std::string_view cookies = request.header("cookie");
+  const size_t place = cookies.find(name + '=');
+  if (place == std::string_view::npos) return {};
+  cookies.remove_prefix(place + name.size() + 1);
+  return cookies.substr(0, cookies.find(';'));
+}
+
+bool is_loopback(const Address& peer) {
+  return peer.is_v4() ? peer.ip[12] == 127
+                      : std::count(peer.ip.begin(), peer.ip.end() - 1, 0) == 15;
+}
+
 HttpResponse not_found(const std::string& what) {
   return {404, "application/json", json_text({{"error", "this node knows no " + what}})};
 }
@@ -123,7 +141,7 @@ HttpResponse StatusSite::answer(const HttpRequest& request, const Snapshots& fee
   }
   if (request.path == "/health") return health(request, feeds, now);
   if (request.path == "/thumbnail.jpg") return thumbnail(request, feeds);
-  if (!request.path.ends_with(".json") && request.path != "/metrics") return file(request.path);
+  if (!request.path.ends_with(".json") && request.path != "/metrics") return wall_file(request);
   // An old picture of a healthy cluster is worse than none.
   if (frozen(*feeds.front(), now))
     return {.status = 503, .body = "the node's loop is not running\n"};
@@ -176,7 +194,7 @@ HttpResponse StatusSite::feed_page(const HttpRequest& request, const Snapshots& 
 
 HttpResponse StatusSite::thumbnail(const HttpRequest& request, const Snapshots& feeds) const {
   if (!may_see_tokens(request))
-    return {.status = 403, .body = "add the name or address that you ask by to [status] names\n"};
+    return {.status = 403, .body = "add ?token= and one of [status] tokens\n"};
   const Snapshot* feed = feed_for(request, feeds);
   if (feed == nullptr || !feed->thumbnail) return not_found("recent picture of that feed");
   return {.content_type = "image/jpeg", .body = feed->thumbnail->jpeg};
@@ -192,10 +210,29 @@ Json StatusSite::overview(const Snapshots& feeds, bool own_only, const Excerpt& 
   return overview_json(ports, feeds.front()->feeds_due);
 }
 
-// Any web page can point a name of its own at this port, and then read the answers through the
-// operator's browser. It cannot do that with an address, or with a name that the operator owns. But
-// anyone on the internet can ask by address, so that is enough only on the operator's own networks.
+bool StatusSite::is_token(std::string_view offered) const {
+  return std::ranges::any_of(settings_.tokens, std::bind_front(same_secret, offered));
+}
+
+// The cookie takes the token along to the wall's pictures, and to its other pages.
+HttpResponse StatusSite::wall_file(const HttpRequest& request) const {
+  HttpResponse response = file(request.path);
+  if (const std::string token = request.parameter("token").value_or(""); is_token(token)) {
+    response.headers.emplace_back(
+        "Set-Cookie", cookie_name(settings_) + '=' + token + "; HttpOnly; SameSite=Strict");
+  }
+  return response;
+}
+
+// Neither a private address nor a name shows a right to the feed, so other hosts need a token. On
+// this one, any web page can point a name of its own at this port, and then read the answers
+// through the operator's browser. It cannot do that with an address, or with a name that the
+// operator owns.
 bool StatusSite::may_see_tokens(const HttpRequest& request) const {
+  if (is_token(request.parameter("token").value_or("")) ||
+      is_token(cookie_in(request, cookie_name(settings_)))) {
+    return true;
+  }
   std::string host(request.header("host"));
   if (const size_t colon = host.rfind(':'); colon != std::string::npos && !host.ends_with(']')) {
     host.resize(colon);
@@ -203,11 +240,8 @@ bool StatusSite::may_see_tokens(const HttpRequest& request) const {
   const auto is = [&](const std::string& name) {
     return strcasecmp(name.c_str(), host.c_str()) == 0;
   };
-  const Address& peer = request.peer;
-  const bool is_this_host = std::count(peer.ip.begin(), peer.ip.end() - 1, 0) == 15;
-  const bool is_direct = Address::parse(host + ":1") || is("localhost");
-  return (is_direct && (is_this_host || peer.is_private())) ||
-         std::ranges::any_of(settings_.names, is);
+  return is_loopback(request.peer) && (Address::parse(host + ":1") || is("localhost") ||
+                                       std::ranges::any_of(settings_.names, is));
 }
 
 HttpResponse StatusSite::file(std::string_view path) {

@@ -34,6 +34,8 @@ class StatusSite {
                          const Excerpt& excerpt, LocalTime now);
   [[nodiscard]] HttpResponse thumbnail(const HttpRequest& request, const Snapshots& feeds) const;
   [[nodiscard]] Json overview(const Snapshots& feeds, bool own_only, const Excerpt& excerpt) const;
+  [[nodiscard]] bool is_token(std::string_view offered) const;
+  [[nodiscard]] HttpResponse wall_file(const HttpRequest& request) const;
   [[nodiscard]] bool may_see_tokens(const HttpRequest& request) const;
   [[nodiscard]] static HttpResponse file(std::string_view path);
 

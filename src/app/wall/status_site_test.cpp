@@ -52,7 +52,7 @@ TEST(StatusSite, GivesMonitorsTokensOnlyUnderANameOfTheOperators) {
   }
 }
 
-TEST(StatusSite, GivesNoPictureToAStrangerOnTheInternet) {
+TEST(StatusSite, GivesNoPictureToAStranger) {
   StatusSite site({.names = {"wall.example.net"}});
   const auto is_refused = [&](const char* peer, const char* host) {
     HttpRequest request{.method = "GET", .path = "/thumbnail.jpg", .headers = {{"host", host}}};
@@ -61,9 +61,27 @@ TEST(StatusSite, GivesNoPictureToAStrangerOnTheInternet) {
   };
   EXPECT_TRUE(is_refused("198.51.100.7:1", "192.0.2.1:7080"));
   EXPECT_TRUE(is_refused("[2001:db8::7]:1", "localhost"));
-  EXPECT_FALSE(is_refused("198.51.100.7:1", "wall.example.net"));
-  EXPECT_FALSE(is_refused("10.0.0.7:1", "10.0.0.1:7080"));
+  EXPECT_TRUE(is_refused("198.51.100.7:1", "wall.example.net"));
+  EXPECT_TRUE(is_refused("10.0.0.7:1", "10.0.0.1:7080"));
   EXPECT_FALSE(is_refused("[::1]:1", "localhost"));
+  EXPECT_FALSE(is_refused("127.0.0.1:1", "wall.example.net"));
+}
+
+TEST(StatusSite, ShowsAnotherHostPicturesOnceItHasOpenedTheWallWithAToken) {
+  StatusSite site(
+      {.tokens = {"0123456789abcdef"}, .monitors = {{"lima", "http://lima/SECRET/live.ts"}}});
+  const auto get = [&](const char* path, const char* query, const std::string& cookies = "") {
+    HttpRequest request{
+        .method = "GET", .path = path, .query = query, .headers = {{"cookie", cookies}}};
+    request.peer = Address::parse("10.0.0.7:1").value();
+    return site.answer(request, only(healthy_cluster(1, 1)), {});
+  };
+  EXPECT_NE(get("/thumbnail.jpg", "token=0123456789abcdef").status, 403);
+  EXPECT_EQ(get("/thumbnail.jpg", "token=0123456789abcde").status, 403);
+  EXPECT_NE(get("/", "token=wrong").headers.back().first, "Set-Cookie");
+  const std::string cookie = get("/", "token=0123456789abcdef").headers.back().second;
+  EXPECT_THAT(get("/status.json", "", "other=1; " + cookie).body, HasSubstr("SECRET"));
+  EXPECT_THAT(get("/status.json", "").body, Not(HasSubstr("SECRET")));
 }
 
 TEST(StatusSite, AFeedsOwnPageShowsNoOtherFeedsPicture) {
