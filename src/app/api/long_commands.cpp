@@ -77,9 +77,14 @@ void refuse_new_secrets(const std::string& stored, const std::string& sent) {
 void refuse_to_undo_unseen(const ApiCall& call, const std::string& sent) {
   const ApiSettings& settings = call.backend.settings;
   const std::string stored = text_in(settings.plan);
-  if (call.flag("force") || call.flag("check") || sent == stored ||
-      SeenPlans(settings.state_dir).knows(call.token.name, stored))
-    return;
+  if (call.flag("force") || call.flag("check") || sent == stored) return;
+  const SeenPlans seen(settings.state_dir);
+  if (seen.knows(call.token.name, stored)) {
+    if (!seen.is_edit_of_older(call.token.name, sent, stored)) return;
+    throw ApiFailure(kRefused,
+                     "nothing was changed, since that is an edit of an older copy, and would undo "
+                     "someone else's change. Edit the one that `plan` gives now, or add `force`");
+  }
   throw ApiFailure(kRefused,
                    "nothing was changed, since someone else has changed the plan, and this token "
                    "has not fetched it since. Edit the one that `plan` gives now, or add `force`");

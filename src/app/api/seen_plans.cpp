@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <bit>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "app/api/own_command.h"
 #include "app/keys/files.h"
@@ -14,6 +16,8 @@ namespace {
 
 /// No token can bear this name.
 constexpr const char* kLastApplied = "last applied";
+/// The first is kept, and the latest.
+constexpr size_t kMostCopies = 4;
 
 std::string fingerprint_of(std::string_view plan) {
   return fmt::format("{:02x}", fmt::join(digest_of(bytes_of(plan)), ""));
@@ -26,24 +30,63 @@ nlohmann::json load(const std::filesystem::path& file) {
   return seen;
 }
 
-void note(const std::filesystem::path& file, std::initializer_list<std::string> names,
-          std::string_view plan) {
+/// Their hashes, in sorted order.
+using Lines = std::vector<std::uint32_t>;
+
+Lines lines_of(std::string_view plan) {
+  Lines lines;
+  for (const auto line : std::views::split(plan, '\n')) {
+    std::string letters(line.begin(), line.end());
+    std::erase_if(letters, [](unsigned char letter) { return std::isspace(letter) != 0; });
+    const Digest digest = digest_of(bytes_of(letters));
+    if (!letters.empty()) lines.push_back(std::bit_cast<std::array<std::uint32_t, 8>>(digest)[0]);
+  }
+  std::ranges::sort(lines);
+  return lines;
+}
+
+size_t distance_between(const Lines& one, const Lines& other) {
+  Lines differing;
+  std::ranges::set_symmetric_difference(one, other, std::back_inserter(differing));
+  return differing.size();
+}
+
+/// The name of the Lines of the token's last copies, from the last that it applied on.
+std::string copies_of(const std::string& token) { return "copies of " + token; }
+
+void note(const std::filesystem::path& file, const std::string& token, std::string_view plan,
+          bool is_applied) {
   static std::mutex mutex;
   const std::scoped_lock lock(mutex);
   const nlohmann::json before = load(file);
   nlohmann::json seen = before;
-  for (const std::string& name : names) seen[name] = fingerprint_of(plan);
-  if (seen != before) write_whole(file, seen.dump(2) + '\n', IfExists::kReplace);
+  seen[token] = fingerprint_of(plan);
+  if (is_applied) seen[kLastApplied] = fingerprint_of(plan);
+  nlohmann::json& copies = seen[copies_of(token)];
+  if (is_applied) copies.clear();
+  if (const nlohmann::json lines = lines_of(plan); copies.empty() || copies.back() != lines)
+    copies.push_back(lines);
+  if (copies.size() > kMostCopies) copies.erase(1);
+  if (seen != before) write_whole(file, seen.dump() + '\n', IfExists::kReplace);
 }
 
 }  // namespace
 
 void SeenPlans::note_fetched(const std::string& token, std::string_view plan) const {
-  note(file_, {token}, plan);
+  note(file_, token, plan, false);
 }
 
 void SeenPlans::note_applied(const std::string& token, std::string_view plan) const {
-  note(file_, {token, kLastApplied}, plan);
+  note(file_, token, plan, true);
+}
+
+bool SeenPlans::is_edit_of_older(const std::string& token, std::string_view sent,
+                                 std::string_view plan) const {
+  const Lines lines = lines_of(sent);
+  const size_t edited = distance_between(lines, lines_of(plan));
+  return std::ranges::any_of(
+      load(file_).value(copies_of(token), std::vector<Lines>{}),
+      [&](const Lines& copy) { return distance_between(lines, copy) < edited; });
 }
 
 bool SeenPlans::knows(const std::string& token, std::string_view plan) const {

@@ -20,6 +20,10 @@ class SeenPlans {
   void note_applied(const std::string& token, std::string_view plan) const;
   /// A token that has seen no plan keeps its own, and knows any that no token has sent.
   [[nodiscard]] bool knows(const std::string& token, std::string_view plan) const;
+  /// Whether `sent` has more lines in common with a copy that the token had before `plan` than
+  /// with `plan` itself. It then undoes what has changed since, though the token has seen that.
+  [[nodiscard]] bool is_edit_of_older(const std::string& token, std::string_view sent,
+                                      std::string_view plan) const;
 
  private:
   std::filesystem::path file_;

@@ -23,5 +23,21 @@ TEST(SeenPlans, ATokenKnowsAnothersPlanOnlyOnceItHasFetchedIt) {
   EXPECT_FALSE(restarted.knows("anna", "rights = 3")) << "one that was copied in by hand";
 }
 
+TEST(SeenPlans, AnEditOfAnOldCopyIsKnownThoughTheTokenHasFetchedTheNewOne) {
+  const lab::WorkFolder folder;
+  const SeenPlans seen(folder.path());
+  const std::string old = "oslo = 1\nrome = 1\n";
+  std::string plan = "oslo = 1\n";
+  seen.note_fetched("anna", old);
+  for (int change = 0; change < 8; ++change) {
+    seen.note_applied("bert", plan);
+    seen.note_fetched("anna", plan);
+    EXPECT_TRUE(seen.is_edit_of_older("anna", old + "lima = 1\nquito = 1\n", plan));
+    EXPECT_FALSE(seen.is_edit_of_older("anna", plan + "lima = 1\nquito = 1\n", plan));
+    EXPECT_FALSE(seen.is_edit_of_older("bert", old, plan)) << "he undoes his own change";
+    plan += "site-" + std::to_string(change) + " = 1\n";
+  }
+}
+
 }  // namespace
 }  // namespace lockstep
