@@ -18,6 +18,17 @@ constexpr Duration kContention = 20s;
 
 DeskAnswer abandoned() { return {.outcome = {Outcome::Kind::kRefused, "its caller has gone"}}; }
 
+/// Why a renewal must not do without a vote, or nothing.
+std::string objection_to_renewal(const DeskAnswer& survey, std::span<const std::string> lost) {
+  const auto apart = survey.awaited | std::views::transform(&Keeper::name);
+  const auto is_lost = [&](const std::string& name) { return std::ranges::count(lost, name) > 0; };
+  if (std::ranges::all_of(apart, is_lost)) return {};
+  return fmt::format(
+      "that server does not hear {}, which may have confirmed changes that it lacks. If they "
+      "run, give your commands to one of them. If they are lost for good, add `--lost {}`",
+      fmt::join(apart, ", "), fmt::join(apart, ","));
+}
+
 }  // namespace
 
 bool is_node_file(const std::string& where) { return where.ends_with(".toml"); }
@@ -132,17 +143,22 @@ DeskAnswer LogClient::decide(const Signer& signer, const std::function<Change()>
   }
 }
 
-DeskAnswer LogClient::renew(const Authority& key, const std::function<Change()>& draft) {
+DeskAnswer LogClient::renew(const Authority& key, const std::function<Change()>& draft,
+                            std::span<const std::string> lost) {
   for (const LocalTime end = local_now() + kContention;;) {
-    DeskAnswer answer = try_to_renew(key, draft);
+    DeskAnswer answer = try_to_renew(key, draft, lost);
     if (answer.outcome.kind != Outcome::Kind::kOvertaken || local_now() > end) return answer;
   }
 }
 
-DeskAnswer LogClient::try_to_renew(const Authority& key, const std::function<Change()>& draft) {
+DeskAnswer LogClient::try_to_renew(const Authority& key, const std::function<Change()>& draft,
+                                   std::span<const std::string> lost) {
   DeskAnswer survey = read(DeskRequest::Kind::kSurvey);
   if (survey.keepers.empty())
     throw std::runtime_error("nothing was changed: that server cannot write to its disk");
+  if (const std::string objection = objection_to_renewal(survey, lost);
+      !objection.empty() && log_.keepers().empty() && !lacks_votes_)
+    return {.outcome = {Outcome::Kind::kRefused, objection}};
   // One neighbour's false claim must not use up the generations.
   const std::uint32_t own = log_.position().generation;
   const std::uint32_t generation = std::clamp(survey.generation, own, own + 1000) + 1;
@@ -154,6 +170,7 @@ DeskAnswer LogClient::try_to_renew(const Authority& key, const std::function<Cha
   keep_past(log_.facts(), change.edits, date_);
   change.nonce = SecretSource(random_seed()).next_number();
   change.candidacies = std::move(survey.candidacies);
+  change.renews = log_.position();
   // Rights that were lost must not turn into every feed for everyone.
   if (survey.has_lost_rights && change.edits.empty())
     change.edits = edits_for_table({}, facts_of({}), {date_, name_of(key)});
@@ -167,6 +184,11 @@ DeskAnswer LogClient::try_to_renew(const Authority& key, const std::function<Cha
       voted.outcome.kind == Outcome::Kind::kOvertaken) {
     return voted;
   }
+  // The first survey may have come too soon after a cut to show it.
+  survey = desk_.ask({.kind = DeskRequest::Kind::kSurvey, .have = log_.position()});
+  if (survey.outcome.kind != Outcome::Kind::kDone) return voted;
+  voted.outcome.reason = objection_to_renewal(survey, lost);
+  if (!voted.outcome.reason.empty()) return voted;
   request.is_forced = true;
   DeskAnswer forced = propose(request, change.summary);
   // A keeper may still hold its vote for the entry.

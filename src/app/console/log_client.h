@@ -43,8 +43,10 @@ class LogClient {
 
   /// Begins a new generation with what the server has in force and with that change, and with the
   /// keepers that it suggests. It takes its turn like any change. If the old keepers cannot vote it
-  /// does without them, and then loses what only other servers have.
-  DeskAnswer renew(const Authority& key, const std::function<Change()>& draft);
+  /// does without them, and then loses what only other servers have. It is refused unless each of
+  /// those is revoked, or named in `lost`.
+  DeskAnswer renew(const Authority& key, const std::function<Change()>& draft,
+                   std::span<const std::string> lost = {});
 
   [[nodiscard]] const DecisionLog& log() const { return log_; }
   /// The set's, as of the last read().
@@ -52,7 +54,8 @@ class LogClient {
 
  private:
   DeskAnswer propose(const DeskRequest& request, std::string summary);
-  DeskAnswer try_to_renew(const Authority& key, const std::function<Change()>& draft);
+  DeskAnswer try_to_renew(const Authority& key, const std::function<Change()>& draft,
+                          std::span<const std::string> lost);
 
   ServerDesk& desk_;
   Credentials ours_;

@@ -37,8 +37,8 @@ class LogClientTest : public testing::Test, public MemberSet, public ServerDesk 
     const auto draft = [&] { return granting(site)(client.log().facts()); };
     return client.decide(test_authority(), draft, [=] { return is_awaited; }).outcome.kind;
   }
-  Outcome::Kind renew() {
-    return client.renew(test_authority(), [] { return Change{}; }).outcome.kind;
+  Outcome::Kind renew(const std::vector<std::string>& lost = {}) {
+    return client.renew(test_authority(), [] { return Change{}; }, lost).outcome.kind;
   }
 
   Member& source = add("source", Role::kSource);
@@ -125,8 +125,40 @@ TEST_F(LogClientTest, ARenewalKeepsWhatItsServerHadNotYetHeardOf) {
 TEST_F(LogClientTest, ARenewalDoesWithoutKeepersThatAreLost) {
   cut_off = {north.address};
   network.run_for(10s);
-  EXPECT_EQ(renew(), kDone);
+  EXPECT_EQ(renew({"source", "south"}), kDone);
   EXPECT_TRUE(north.allows("lima"));
+}
+
+TEST_F(LogClientTest, ARenewalDoesWithoutKeepersThatAreRevoked) {
+  cut_off = {north.address};
+  for (const char* name : {"source", "south"})
+    north.control.issue(network.now, ControlRecord::revocation(test_authority(), name, kTestDate));
+  EXPECT_EQ(renew(), kDone);
+}
+
+TEST_F(LogClientTest, ARenewalAtAServerThatIsOnlyCutOffDropsNothing) {
+  cut_off = {north.address};
+  ASSERT_EQ(run(source, granting("rome")).kind, kDone);
+  EXPECT_EQ(renew(), kRefused);
+  EXPECT_EQ(renew({"south"}), kRefused);
+  const LogMark mark = north.control.mark().value();
+  north.restart({});
+  north.control.note_mark(mark);
+  EXPECT_EQ(renew(), kRefused);
+  cut_off.clear();
+  network.run_for(20s);
+  EXPECT_TRUE(north.allows("rome"));
+}
+
+TEST_F(LogClientTest, KeepersThatWereGivenUpNameWhatTheRenewalDropped) {
+  cut_off = {north.address};
+  run(source, editing([](Rights& table) { table.grant("cup", "rome", {}); }, "rome may"));
+  network.run_for(10s);
+  ASSERT_EQ(renew({"source", "south"}), kDone);
+  cut_off.clear();
+  network.run_for(20s);
+  ASSERT_EQ(std::ranges::count(source.events, "change_lost", &Event::name), 1);
+  EXPECT_TRUE(source.control.troubles(network.now).at(0).ends_with("rome may"));
 }
 
 }  // namespace

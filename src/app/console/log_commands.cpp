@@ -15,6 +15,7 @@ struct LogArguments {
   std::string where;
   std::string key;
   bool renews = false;
+  std::vector<std::string> lost;
 
   [[nodiscard]] Credentials any_key() const {
     return key.empty() ? read_config(where).credentials : checker_for(load_signer(key));
@@ -41,7 +42,7 @@ void print_history(const LogArguments& given) {
 }
 
 void renew_keepers(const LogArguments& given, LogClient& client) {
-  tell(client.renew(load_authority(given.key), [] { return Change{}; }));
+  tell(client.renew(load_authority(given.key), [] { return Change{}; }, given.lost));
   fmt::print(
       "It begins with what that server had in force. A change that only servers which it cannot "
       "reach have is lost; check `lockstep controls`.\n");
@@ -77,10 +78,16 @@ void add_log_commands(CLI::App& app) {
     return command->callback([given, run] { run(*given); });
   };
   add("history", "List the log of decisions, with each one's author", print_history);
-  add("keepers", "Say which servers keep the log, and whether they can vote", show_keepers)
+  CLI::App* keepers =
+      add("keepers", "Say which servers keep the log, and whether they can vote", show_keepers);
+  keepers
       ->add_flag("--renew", given->renews,
                  "With the admitting key: seat new ones, if most are lost for good")
       ->needs("--key");
+  keepers->add_option("--lost", given->lost, "The servers to give up, with whatever only they have")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->needs("--renew");
 }
 
 }  // namespace lockstep

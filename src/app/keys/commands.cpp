@@ -200,14 +200,15 @@ void revoke(const Arguments& given) {
   Arguments arguments = given;
   arguments.name = name_in_key(given);
   const Authority authority = load_authority(arguments.admitting_key);
-  const UtcTime limit =
+  const ControlRecord revocation =
       arguments.keep.empty()
-          ? std::max(utc_now(), known_of(arguments, authority).issued)
-          : load_key_of(arguments.keep, authority, arguments.name).certificate.issued - 1ns;
-  const ControlRecord revocation = ControlRecord::revocation(authority, arguments.name, limit);
+          ? ControlRecord::revocation(authority, arguments.name,
+                                      std::max(utc_now(), known_of(arguments, authority).issued))
+          : ControlRecord::rotation(
+                authority, load_key_of(arguments.keep, authority, arguments.name).certificate);
   const std::string file = given.out_or(".revocation");
   save_revocation(file, revocation);
-  note_dates(arguments, {.revoked = limit});
+  note_dates(arguments, {.revoked = revocation.version});
   fmt::print(
       "Wrote {0}: {1}\nIt takes effect once you run, beside any running source or relay: "
       "lockstep revoke NODE.toml {0}\n",

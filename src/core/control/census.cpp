@@ -7,6 +7,8 @@ namespace {
 
 /// A server works on no request for longer.
 constexpr Duration kCommandLasts = 10s;
+/// Of which marks have told.
+constexpr size_t kMostLogs = 64;
 
 std::vector<KnownServer> servers_in_plan(const FactMap& facts) {
   std::vector<KnownServer> servers;
@@ -60,7 +62,21 @@ void Census::note_mark(const LogMark& mark) {
   for (const KnownServer& server : mark.servers) add_server(all.servers, server);
   all.generation = std::max(all.generation, mark.generation);
   all.has_rights |= mark.has_rights;
+  if (mark.confirmed > all.confirmed)
+    std::tie(all.beginning, all.confirmed) = std::tie(mark.beginning, mark.confirmed);
+  note_confirmed(mark.beginning, mark.confirmed);
   merge_lists();
+}
+
+void Census::note_confirmed(const Digest& beginning, const LogRank& rank) {
+  if (confirmed_.size() >= kMostLogs)
+    std::erase_if(confirmed_, [this](const auto& log) { return log.first != beginning_; });
+  confirmed_[beginning] = std::max(confirmed_[beginning], rank);
+}
+
+LogRank Census::confirmed() const {
+  const LogRank told = confirmed_.contains(beginning_) ? confirmed_.at(beginning_) : LogRank{};
+  return told > given_up_ ? told : LogRank{};
 }
 
 bool Census::note_met_by(const Peer& peer, std::span<const KnownServer> servers) {
@@ -83,7 +99,21 @@ void Census::read_candidacies(const Position& before) {
 }
 
 void Census::note_log(LocalTime now, const Position& before) {
+  const auto first = std::ranges::find_if(
+      log_.entries(), [](const SignedEntry& entry) { return entry.position().has_keepers; });
+  const Digest beginning = first != log_.entries().end() ? first->hash() : Digest{};
+  if (!log_.contains(before)) given_up_ = before.rank();
+  if (std::exchange(beginning_, beginning) != beginning) {
+    at_beginning_.clear();
+    given_up_ = {};
+  }
   read_candidacies(before);
+  if (!before.has_keepers && log_.is_kept_here_alone() && voter_.has_forgotten_nothing() &&
+      !voter_.is_founder()) {
+    for (const auto& [name, server] : servers_) {
+      if (has_run(name)) at_beginning_.push_back({server.role, name, server.issued});
+    }
+  }
   in_plan_ = servers_in_plan(log_.facts());
   if (log_.position().generation != before.generation) heard_in_generation_.clear();
   merge_lists();
@@ -139,7 +169,7 @@ void Census::tick(LocalTime now) {
         // An edge that is ahead has yet to show what this server lacks.
         const std::optional<Gossip::Word> word = around_.gossip.word_of(*peer);
         return peer->role() != Role::kEdge ||
-               (word && (log_.keepers().empty() || word->position <= log_.position()));
+               (word && (log_.keepers().empty() || !log_.lacks_changes_of(word->position)));
       });
 }
 
@@ -179,18 +209,32 @@ void Census::merge_lists() {
 std::optional<LogMark> Census::mark() const {
   if (log_.keepers().empty()) return told_mark_;
   LogMark mark{.generation = log_.position().generation,
-               .has_rights = log_.facts().contains(fact::kStamp)};
+               .has_rights = log_.facts().contains(fact::kStamp),
+               .beginning = beginning_,
+               .confirmed = confirmed()};
   for (const Keeper& keeper : log_.keepers()) add_server(mark.servers, {.name = keeper.name});
   for (const auto& [name, server] : in_log_) add_server(mark.servers, server);
+  for (const KnownServer& server : at_beginning_) {
+    if (has_run(server.name)) add_server(mark.servers, server);
+  }
   return mark;
+}
+
+bool Census::ends_with(const std::string& server, UtcTime issued) const {
+  if (!around_.revocations.covers(server, issued)) return false;
+  const ControlRecord& revocation = *around_.revocations.find(server);
+  const auto by_plan = revoked_by_plan_.find(server);
+  const bool plan_gives_another = by_plan != revoked_by_plan_.end() &&
+                                  by_plan->second == revocation.version &&
+                                  names(in_filed_plan_, server);
+  return !revocation.is_rotation() && !plan_gives_another;
 }
 
 bool Census::is_struck_off(const std::string& server) const {
   if (server == own_name()) return false;
   if (const Peer* peer = around_.links.find(node_id(server))) return peer->role() == Role::kEdge;
   const auto known = servers_.find(server);
-  return around_.revocations.covers(server,
-                                    known != servers_.end() ? known->second.issued : UtcTime{});
+  return ends_with(server, known != servers_.end() ? known->second.issued : UtcTime{});
 }
 
 bool Census::is_surely_gone(const std::string& server) const {
@@ -242,7 +286,7 @@ std::vector<Keeper> Census::first_voters() const {
 bool Census::has_run(const std::string& server) const {
   const auto known = servers_.find(server);
   const auto ran_with = known != servers_.end() ? known->second.ran_with : std::nullopt;
-  return ran_with && !around_.revocations.covers(server, *ran_with);
+  return ran_with && !ends_with(server, *ran_with);
 }
 
 bool Census::is_in_log(const std::string& server, UtcTime issued) const {

@@ -31,6 +31,8 @@ class Census {
   bool note_met_by(const Peer& peer, std::span<const KnownServer> servers);
   /// Call it after each change of the log.
   void note_log(LocalTime now, const Position& before);
+  /// A command is told that the log is stored up to there.
+  void note_confirmed(const Position& entry) { note_confirmed(beginning_, entry.rank()); }
   /// This server has decided alone, so it will meet any other that runs.
   void note_alone() { has_decided_alone_ = true; }
   /// Call it after the Voter has been restored.
@@ -39,6 +41,8 @@ class Census {
 
   /// Of this server's log, or else of one that it has been told of.
   [[nodiscard]] std::optional<LogMark> mark() const;
+  /// Whether a mark says that this very log was confirmed beyond its head.
+  [[nodiscard]] bool lacks_confirmed() const { return confirmed() > log_.position().rank(); }
   /// All that are not struck off, sources first. They have no keys.
   [[nodiscard]] std::vector<Keeper> servers() const;
   /// Those that vote on the first keepers.
@@ -83,6 +87,10 @@ class Census {
   [[nodiscard]] bool has_fresh_folder() const {
     return folder_seen_at_ && revoked_by_then_ == around_.revocations.sums();
   }
+  /// Whether that key is revoked, with no word that the server goes on under another.
+  [[nodiscard]] bool ends_with(const std::string& server, UtcTime issued) const;
+  void note_confirmed(const Digest& beginning, const LogRank& rank);
+  [[nodiscard]] LogRank confirmed() const;
   void clear_successors(LocalTime now);
   void read_candidacies(const Position& before);
   /// Whether the admitting key lets it begin the log of a set with no plan, though most are away.
@@ -102,6 +110,15 @@ class Census {
   /// A plan gives a new key to each host that it revokes and still has.
   std::map<std::string, UtcTime> revoked_by_plan_;
   std::optional<LogMark> told_mark_;
+  /// See LogMark::beginning.
+  Digest beginning_{};
+  std::map<Digest, LogRank> confirmed_;
+  /// Of the last branch that lost a fork here. Nothing can bring that back, and an alarm has said
+  /// so.
+  LogRank given_up_;
+  /// Those that had run when this server began the log. They were awaited, even if it never named
+  /// them.
+  std::vector<KnownServer> at_beginning_;
   /// All of those lists, and the voter's.
   std::map<std::string, Server> servers_;
 

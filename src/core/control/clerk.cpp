@@ -340,6 +340,7 @@ void Clerk::review_storing(LocalTime now, bool is_log_stored) {
   for (Storing& waiting : std::exchange(storing_, {})) {
     const std::vector<Keeper> lacking = awaited(now, waiting.entry, is_log_stored);
     if (log_.contains(waiting.entry) && lacking.empty()) {
+      census_.note_confirmed(waiting.entry);
       waiting.report(now, {kDone, "", waiting.entry.index});
     } else if (now >= waiting.deadline) {
       const std::string reason =

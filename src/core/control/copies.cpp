@@ -78,7 +78,7 @@ std::vector<Keeper> Copies::awaited(const Position& entry) const {
 void Copies::tick() {
   for (const Keeper& edge : unheard()) {
     const std::optional<Position> position = position_of(edge.name);
-    if (position && *position <= log_.position()) heard_.insert(edge.name);
+    if (position && !log_.lacks_changes_of(*position)) heard_.insert(edge.name);
   }
   for (auto& [edge, left] : left_) {
     if (around_.courier.has_failed(edge, Letter::kSealedLog)) {

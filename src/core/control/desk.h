@@ -92,6 +92,7 @@ struct DeskAnswer {
   /// To leave beside the key.
   std::optional<LogMark> mark;
   /// From a lone keeper: all hosts that it has to hear before it decides, if nothing else stops it.
+  /// From a survey: see Seats::may_decide_apart().
   std::vector<Keeper> awaited;
 
   static auto fields(auto& self) {

@@ -3,6 +3,7 @@
 // What is known of a set's servers outside their state folders, and so outlives those.
 
 #include "core/base/identity.h"
+#include "core/base/log_rank.h"
 #include "core/base/time.h"
 #include "core/crypto/credentials.h"
 
@@ -22,17 +23,20 @@ struct KnownServer {
 bool add_server(std::vector<KnownServer>& servers, const KnownServer& server);
 
 /// Says that the set's log has begun. Servers and commands leave it beside their keys, so that an
-/// empty state folder does not pass for a new set. It needs no signature, since it only makes a
-/// server wait.
+/// empty state folder does not pass for a new set, nor an old one for the latest. It needs no
+/// signature, since it only makes a server wait.
 struct LogMark {
   /// Those that held the log.
   std::vector<KnownServer> servers;
   std::uint32_t generation = 0;
   bool has_rights = false;
+  /// The hash of the entry that first seated the log's keepers, and how far that log is confirmed.
+  Digest beginning{};
+  LogRank confirmed;
 
   bool operator==(const LogMark&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.servers, self.generation, self.has_rights);
+    return std::tie(self.servers, self.generation, self.has_rights, self.beginning, self.confirmed);
   }
 };
 

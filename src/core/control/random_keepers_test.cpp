@@ -47,7 +47,8 @@ struct Machine {
 
 class ChangingSet : public MemberSet {
  public:
-  explicit ChangingSet(std::uint64_t seed) : MemberSet(seed), random_(~seed) {
+  explicit ChangingSet(std::uint64_t seed)
+      : MemberSet(seed), random_(~seed), revokes_with_keep_(seed % 2 == 0) {
     network.one_way = 1ms * (5 + random_.below(190));
     network.loss = random_.between(0, 0.07);
     admit(Role::kSource);
@@ -361,6 +362,8 @@ class ChangingSet : public MemberSet {
     }
     tell(server.name() + (loses_disk ? " is replaced" : " gets a new key"));
     server.key = test_credentials(server.name(), server.role(), date());
+    if (revokes_with_keep_ && !is_planned_)
+      files_.revocations.back() = ControlRecord::rotation(test_authority(), server.key.certificate);
     if (loses_disk) {
       server.node.reset();
       server.disk = {};
@@ -373,6 +376,8 @@ class ChangingSet : public MemberSet {
   }
 
   Random random_;
+  /// Or else the owner revokes a key before admitting the next.
+  bool revokes_with_keep_;
   bool is_planned_ = random_.chance(0.5);
   std::deque<Machine> machines_;
   /// These two are in the admitting key's folder.
@@ -393,10 +398,28 @@ void play_and_check(ChangingSet& set) {
   }
 }
 
-TEST(TwoServersAdmittedByHand, DISABLED_OneThatIsCutOffWithAnOldDiskConfirmsNothing) {
+TEST(TwoServersAdmittedByHand, OneThatIsCutOffWithAnOldDiskConfirmsNothing) {
   ChangingSet set(101799);
   play_and_check(set);
 }
+
+TEST(AHealedSet, DISABLED_TakesACommandThoughAnUnconfirmedEntryWasLostWithItsOnlyDisk) {
+  ChangingSet set(205757);
+  play_and_check(set);
+}
+
+/// Worlds that have lost a Done or ended stuck.
+class FoundKeepers : public testing::TestWithParam<int> {};
+
+TEST_P(FoundKeepers, EveryDoneStandsAndAHealedSetTakesACommand) {
+  ChangingSet set(GetParam());
+  play_and_check(set);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FoundKeepers,
+                         testing::Values(200675, 200992, 201076, 203060, 203081, 205556, 206301,
+                                         206688, 207334),
+                         testing::PrintToStringParamName());
 
 class RandomKeepers : public testing::TestWithParam<int> {};
 

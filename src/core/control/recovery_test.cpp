@@ -111,6 +111,39 @@ TEST_F(Recovery, AnEdgeThatIsAheadVouchesForNoOldDisk) {
   EXPECT_EQ(run(source, granting("rome")).kind, kRefused);
 }
 
+/// An only server has an old disk, and hears only an edge that was away at the last change.
+class OldDiskAndOldEdge : public Recovery {
+ protected:
+  OldDiskAndOldEdge() {
+    const Member& oslo = add("oslo", Role::kEdge);
+    run(source, granting("oslo"));
+    const Control::Stored old = source.disk;
+    cut_off = {oslo.address};
+    const Member& rome = add("rome", Role::kEdge);
+    network.run_for(10s);
+    EXPECT_EQ(run(source, granting("lima")).kind, kDone);
+    mark = source.control.mark().value();
+    cut_off = {rome.address};
+    source.restart(old);
+    network.run_for(20s);
+  }
+
+  LogMark mark;
+};
+
+TEST_F(OldDiskAndOldEdge, AMarkMakesItWaitForTheOtherEdge) {
+  source.control.note_mark(mark);
+  EXPECT_EQ(run(source, granting("rome")).kind, kRefused);
+  cut_off.clear();
+  network.run_for(30s);
+  EXPECT_EQ(run(source, granting("rome")).kind, kDone);
+  EXPECT_TRUE(source.allows("lima"));
+}
+
+TEST_F(OldDiskAndOldEdge, DISABLED_ItConfirmsNothingWithoutAMarkEither) {
+  EXPECT_NE(run(source, granting("rome")).kind, kDone) << "the log has forked";
+}
+
 TEST_F(Recovery, ACopyFromBeforeARenewalReplacesNoLogThatHasBegunAgain) {
   Member& oslo = add("oslo", Role::kEdge);
   for (const char* site : {"oslo", "lima", "quito"}) run(source, granting(site));
@@ -168,6 +201,31 @@ TEST_F(Recovery, AFirstCommandWaitsForNoRevokedRelay) {
                        ControlRecord::revocation(test_authority(), "south", kTestDate));
   EXPECT_EQ(run(source, granting("oslo")).kind, kDone);
 }
+
+/// By hand, or by a plan that is reloaded.
+class RelayRotatedWhileAway : public Recovery, public testing::WithParamInterface<bool> {};
+
+TEST_P(RelayRotatedWhileAway, IsStillAwaitedSinceItWouldVouchForAnEmptyDisk) {
+  Member& relay = add("relay", Role::kRelay);
+  ASSERT_EQ(run(source, granting("oslo")).kind, kDone);
+  cut_off = {relay.address};
+  const Credentials key = test_credentials("relay", Role::kRelay, kTestDate + 1s);
+  relay.links.replace_credentials(network.now, key);
+  ControlRecord revocation = ControlRecord::rotation(test_authority(), key.certificate);
+  if (GetParam()) {
+    revocation = ControlRecord::revocation(test_authority(), "relay", kTestDate);
+    source.control.note_admitted({}, {&revocation, 1});
+    const Rights plan{.hosts = {{"source", Role::kSource}, {"relay", Role::kRelay}}};
+    source.control.file(network.now, RightsFile::sign(plan, test_authority(), kTestDate + 1s));
+  }
+  source.control.issue(network.now, revocation);
+  EXPECT_EQ(run(source, granting("lima")).kind, kUnknown);
+  source.control.issue(network.now,
+                       ControlRecord::revocation(test_authority(), "relay", kTestDate + 2s));
+  EXPECT_EQ(run(source, granting("lima")).kind, kDone);
+}
+
+INSTANTIATE_TEST_SUITE_P(Planned, RelayRotatedWhileAway, testing::Bool());
 
 /// Each of two sources that are apart gets a new key, and learns only of the other's revocation.
 class RotatedApart : public Recovery {
@@ -243,6 +301,20 @@ TEST_F(ThreeServers, ButNotOneThatAKeeperMayStillHave) {
   north.restart(old[1]);
   network.run_for(30s);
   EXPECT_FALSE(rome.allows("rome"));
+}
+
+TEST_F(ThreeServers, ACommandsMarkShowsThatAllTheirDisksAreOld) {
+  run(source, granting("oslo"));
+  network.run_for(1s);
+  const std::array old{source.disk, north.disk, south.disk};
+  cut_off = {rome.address};
+  ASSERT_EQ(run(source, granting("lima")).kind, kDone);
+  const std::optional<LogMark> mark = ask(source, {}).mark;
+  for (size_t index = 0; index < old.size(); ++index) members[index].restart(old.at(index));
+  ask(north, {.mark = mark});
+  EXPECT_THAT(run(north, granting("rome")).reason, testing::HasSubstr(".begun"));
+  renew();
+  EXPECT_EQ(run(north, granting("rome")).kind, kDone);
 }
 
 TEST_F(ThreeServers, ALogThatIsReadLateOutranksALoneKeepersLongerBranch) {

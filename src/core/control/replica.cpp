@@ -33,7 +33,7 @@ std::string unheard_text(const std::string& own, std::span<const Keeper> unheard
 
 /// What to say if `proof` is of a later head of this very log, or nothing.
 std::string later_entry_in(std::span<const SignedEntry> proof, const DecisionLog& log) {
-  if (proof.empty() || log.keepers().empty() || proof.back().position() <= log.position() ||
+  if (proof.empty() || log.keepers().empty() || !log.lacks_changes_of(proof.back().position()) ||
       !log.contains(proof.front().position())) {
     return {};
   }
@@ -41,6 +41,13 @@ std::string later_entry_in(std::span<const SignedEntry> proof, const DecisionLog
       "an edge has seen entry {} of the log, which no server that answers has. Start one that has "
       "it. If it is lost for good, run `lockstep keepers --renew`",
       proof.back().position().index);
+}
+
+/// Leaves of a former generation's entries those that `first`, of the new one, was made without.
+void strike_renewed(std::vector<SignedEntry>& former, const SignedEntry& first) {
+  const std::optional<Position> head = unpack<Change>(first.change).value_or(Change{}).renews;
+  std::erase_if(former,
+                [&](const SignedEntry& entry) { return !head || entry.position() <= *head; });
 }
 
 bool hears_only_of_log(const Neighbourhood& around, LocalTime now) {
@@ -123,8 +130,8 @@ void Replica::take(LocalTime now, std::span<const SignedEntry> entries) {
   const Position before = log_.position();
   DecisionLog::Merged merged = log_.merge(entries);
   if (merged.added == 0) return;
-  // A generation begins with all that was in force.
-  if (log_.position().generation != before.generation) merged.lost.clear();
+  if (log_.position().generation != before.generation)
+    strike_renewed(merged.lost, log_.entries().front());
   note_log(now, before);
   // The documents come first, so that no node obeys a fork that lacks them.
   add_documents(now);
@@ -269,6 +276,10 @@ std::string Replica::doubt_of_head(LocalTime now) {
   if (seats_.are_in_question() && around_.own().role != Role::kSource &&
       std::ranges::none_of(around_.live_servers(now), is_level_source)) {
     return "most keepers' keys were revoked, and no source has said that it has not replaced them";
+  }
+  if (census_.lacks_confirmed()) {
+    return "a `.begun` file shows that a change was confirmed which no server that answers has. "
+           "Start a host that has it. If it is lost for good, run `lockstep keepers --renew`";
   }
   if (exchange_.awaits_proof(now)) return "an edge has a later log, whose proof has yet to come";
   std::string later = later_entry_in(exchange_.shown(), log_);
@@ -462,6 +473,7 @@ void Replica::answer_surveys(LocalTime now) {
     answer.has_lost_rights =
         has_lost_rights() || (mark.has_rights && !log_.facts().contains(fact::kStamp));
     answer.generation = mark.generation;
+    answer.awaited = seats_.may_decide_apart(now);
     if (!candidates.empty()) {
       Seats::Proposal proposal = seat_first_of(candidates);
       answer.keepers = std::move(proposal.seating.keepers);
@@ -515,6 +527,9 @@ void Replica::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteVi
     if (around_.gossip.differs_in_revocations(from)) admitted.clear();
     note_folder(now, admitted, mark);
     if (around_.own().role != Role::kSource || !seats_.are_vacant(now)) return;
+    // Each source takes a lone seat by its own vote, so the one that has the command does.
+    if (from.role() == Role::kSource && log_.keepers().size() == 1 && !log_.is_kept_here_alone())
+      return;
     if (clerk_.is_idle()) return clerk_.submit(now, no_entry, 5s, ignore);
     around_.courier.send(now, from.id, Letter::kWhyNoSeating, std::tuple(clerk_.hindrance()));
   } else if (kind == Letter::kWhyNoSeating && from.role() == Role::kSource) {

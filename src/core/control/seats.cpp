@@ -107,6 +107,11 @@ bool Seats::are_vacant(LocalTime now) const {
   if (keepers.empty()) return true;
   if (keepers.size() == 1 && keepers.front().name == around_.own().name)
     return !is_own(keepers.front());
+  // A source seats itself again, and alone knows which edges it must hear first.
+  if (const Peer* lone = keepers.size() == 1 ? around_.links.find(keepers.front().id()) : nullptr;
+      lone != nullptr && lone->role() == Role::kSource) {
+    return false;
+  }
   // A keeper that has a new key since the revocation still votes, and may be doing so out of sight.
   // One that is alone can confirm nothing there.
   const auto may_vote = [&](const Keeper& keeper) {
@@ -140,6 +145,26 @@ std::vector<Keeper> Seats::awaited(LocalTime now,
   if (std::erase_if(lacking, has_it) >= enough) return {};
   std::erase_if(lacking, [this](const Keeper& one) { return census_.holds_nothing(one.name); });
   return lacking;
+}
+
+std::vector<Keeper> Seats::may_decide_apart(LocalTime now) const {
+  const std::vector<const Peer*> live = around_.live_servers(now);
+  const auto is_here = [&](const Keeper& server) {
+    return server.name == key_name(around_.own().name) ||
+           std::ranges::count(live, server.id(), &Peer::id) > 0;
+  };
+  const std::vector<Keeper>& keepers = log_.keepers();
+  std::vector<Keeper> away = keepers.size() > 1 ? keepers : census_.servers();
+  // A lone keeper confirms nothing without each server that its log names.
+  const auto has_all = [&](const Keeper& server) {
+    return is_here(server) && census_.is_in_log(server.name);
+  };
+  if (keepers.size() == 1 && std::ranges::any_of(away, has_all)) return {};
+  if (std::erase_if(away, is_here) >= majority_of(keepers.size()) && keepers.size() > 1) return {};
+  std::erase_if(away, [&](const Keeper& server) {
+    return census_.is_struck_off(server.name) || (keepers.empty() && !census_.has_run(server.name));
+  });
+  return away;
 }
 
 /// Two relays of a large set may have no other reason for a link.

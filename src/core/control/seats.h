@@ -42,6 +42,9 @@ class Seats {
   /// if one keeps the log alone.
   [[nodiscard]] std::vector<Keeper> awaited(LocalTime now,
                                             const std::function<bool(const Keeper&)>& has_it) const;
+  /// The servers that are neither heard nor revoked, if they are enough to have confirmed a change
+  /// that no server in reach has. Otherwise nothing.
+  [[nodiscard]] std::vector<Keeper> may_decide_apart(LocalTime now) const;
   /// At a source. Nothing while its voting key is not on disk, or it lacks a second of three.
   std::optional<Proposal> fill(LocalTime now);
 

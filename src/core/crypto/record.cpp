@@ -24,6 +24,14 @@ ControlRecord ControlRecord::revocation(const Authority& authority, std::string 
   return record;
 }
 
+ControlRecord ControlRecord::rotation(const Authority& authority, const Certificate& kept) {
+  ControlRecord record{.subject = kept.name, .version = kept.issued - 1ns};
+  // Earlier releases check the signature over this field, and pass it on unread.
+  if (kept.role != Role::kEdge) record.argument = "rotated";
+  record.sign_as(authority);
+  return record;
+}
+
 void ControlRecord::sign_as(const Credentials& source) {
   issuer = source.certificate;
   // A control outlives its host, and falls with its key.

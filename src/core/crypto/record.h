@@ -59,6 +59,11 @@ struct ControlRecord {
 
   static ControlRecord revocation(const Authority& authority, std::string name,
                                   UtcTime issued_up_to);
+  /// A revocation which also says that the server has a later key, and so is not gone.
+  static ControlRecord rotation(const Authority& authority, const Certificate& kept);
+  [[nodiscard]] bool is_rotation() const {
+    return kind == RecordKind::kRevocation && !argument.empty();
+  }
   void sign_as(const Credentials& source);
   void sign_as(const Authority& authority);
   void sign_as(const Signer& signer);

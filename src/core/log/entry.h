@@ -114,10 +114,12 @@ struct Change {
   /// What its author has asked for, even if that held already. It has no effect but to outlast the
   /// undoing of another's work. A list holds only the items that were asked for.
   std::vector<Edit> stated;
+  /// If it begins a generation: the head that it was made from. What followed that is lost.
+  std::optional<Position> renews;
 
   static auto fields(auto& self) {
     return std::tie(self.summary, self.date, self.nonce, self.edits, self.feeds, self.candidacies,
-                    self.document, self.stated);
+                    self.document, self.stated, self.renews);
   }
 };
 

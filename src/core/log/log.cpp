@@ -187,7 +187,14 @@ bool DecisionLog::loses_to(const DecisionLog& rival) const {
   };
   const bool is_stray = has_strayed(*this, rival);
   if (is_stray != has_strayed(rival, *this)) return is_stray;
-  if (is_stray && keepers_.front().name == rival.keepers_.front().name) return is_kept_here_alone();
+  // A log that ends with its first seating has confirmed nothing, so no server need insist on it.
+  const auto has_only_begun = [](const DecisionLog& log) {
+    return log.charters_.front() + 1 == log.entries_.size() && log.position_.generation == 0;
+  };
+  if (is_stray && keepers_.front().name == rival.keepers_.front().name) {
+    const bool is_ahead = position_ > rival.position_;
+    return has_only_begun(is_ahead ? rival : *this) ? !is_ahead : is_kept_here_alone();
+  }
   return rival.position_ > position_;
 }
 

@@ -59,6 +59,12 @@ class DecisionLog {
     return keepers_.size() == 1 && keepers_.front().name == ours_.certificate.name;
   }
   [[nodiscard]] bool contains(const Position& position) const;
+  /// Whether a log that is at `other` is ahead. A lone keeper's seatings do not count: they change
+  /// nothing, and the next can be made without them.
+  [[nodiscard]] bool lacks_changes_of(const Position& other) const {
+    return other.rank() > position_.rank() ||
+           (keepers_.size() != 1 && other > position_ && other.index > position_.index);
+  }
   /// Whether the entry is the first of a later generation.
   [[nodiscard]] bool is_renewed_by(const SignedEntry& entry) const;
   /// What a log that is at `position` lacks: the rest, or all if it is not on this chain.
