@@ -172,6 +172,24 @@ TEST_F(PlanTest, AdmitsAndRenewsAHostWhoseSecretItNeverSees) {
   EXPECT_THAT([&] { std::ignore = node("lima"); }, refuses("open to other users"));
 }
 
+TEST_F(PlanTest, NoRenewalCertifiesARevokedSecretAgain) {
+  edit("lima = {", "lima = {" + public_key_line(random_seed()));
+  run();
+  const UtcTime revoked = now;
+  KeyDates(admitting_key).note("lima", {}, revoked);
+  const auto issued = [&] { return load_as_admitted(hosts / "lima/node.key").certificate.issued; };
+  now += 24h * 320;
+  run();
+  EXPECT_LE(issued(), revoked);
+  fs::remove(hosts / "lima/node.key");
+  EXPECT_THAT(run(), HasSubstr("needs a new public_key"));
+  EXPECT_LE(issued(), revoked);
+  text = kPlan;
+  edit("lima = {", "lima = {" + public_key_line(random_seed()));
+  run();
+  EXPECT_GT(issued(), revoked);
+}
+
 TEST_F(PlanTest, AChangeOfPublicKeyRevokesTheLastKey) {
   run();
   for (const std::string& line :

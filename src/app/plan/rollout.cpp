@@ -326,6 +326,11 @@ class Roller {
            key.issued > revoked_until(key.name);
   }
 
+  /// By hand, and with no later key of that name.
+  [[nodiscard]] bool is_secret_revoked(const Certificate& key) const {
+    return std::max(key.issued, by_hand_.latest_key(key.name)) <= by_hand_.revoked_until(key.name);
+  }
+
   HostKey key_for(const PlannedHost& host) {
     const fs::path file = file_of(host.name, ".key");
     std::optional<Credentials> held = held_key(host, file);
@@ -352,6 +357,12 @@ class Roller {
           "and apply again; or delete the file and run `lockstep plan`, to give {1} another.",
           file.string(), host.name));
       return {.credentials = *held, .is_left_alone = true};
+    }
+    // Another certificate for the same secret would undo the revocation.
+    if (held && !is_replaced && host.public_key && is_secret_revoked(held->certificate)) {
+      rollout.notes.push_back(
+          fmt::format("The secret of {} is revoked, so it needs a new public_key.", host.name));
+      return is_there(file) ? HostKey{*held} : written(file, *held);
     }
     if (!held || is_lost || !fits(*held, host)) return written(file, next_key(host, held, before));
     // Without that secret, which 0.3.0 did not give, an only server's log is lost with its key.
