@@ -6,6 +6,8 @@
 #include <CLI/CLI.hpp>
 
 #include "app/api/gate.h"
+#include "app/api/own_command.h"
+#include "app/api/seen_plans.h"
 #include "app/config/values.h"
 #include "app/record/print.h"
 
@@ -28,12 +30,22 @@ void give_way_to_nodes() {
   std::ofstream("/proc/self/oom_score_adj") << 1000;
 }
 
+/// The other calls need no plan, so they are served all the same.
+void note_plan(const ApiSettings& settings, EventSink& log) {
+  try {
+    if (exists(settings.plan)) SeenPlans(settings.state_dir).note_at_start(text_in(settings.plan));
+  } catch (const std::runtime_error& error) {
+    log.report({Severity::kWarning, "state_unusable", error.what()});
+  }
+}
+
 void serve(const std::filesystem::path& file, EventSink& log) {
   ApiSettings settings = read_api_settings(file);
   settings.consult_node();
   const Address address = look_up("listen", settings.listen);
   give_way_to_nodes();
   ApiBackend backend(std::move(settings));
+  note_plan(backend.settings, log);
   ApiGate gate(backend, log);
   HttpsServer server(address, backend.settings.certificate, backend.settings.certificate_key, gate);
   log.report({.name = "started", .message = "the API is at https://" + address.to_string()});

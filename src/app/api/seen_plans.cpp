@@ -14,7 +14,8 @@
 namespace lockstep {
 namespace {
 
-/// No token can bear this name.
+/// No token can bear these names.
+constexpr const char* kHasChanged = "has changed";
 constexpr const char* kLastApplied = "last applied";
 /// The first is kept, and the latest.
 constexpr size_t kMostCopies = 4;
@@ -54,12 +55,20 @@ size_t distance_between(const Lines& one, const Lines& other) {
 /// The name of the Lines of the token's last copies, from the last that it applied on.
 std::string copies_of(const std::string& token) { return "copies of " + token; }
 
+bool has_changed(const nlohmann::json& seen, const std::string& fingerprint) {
+  return seen.contains(kHasChanged) || seen.contains(kLastApplied) ||
+         std::ranges::any_of(seen, [&](const nlohmann::json& noted) {
+           return noted.is_string() && noted != fingerprint;
+         });
+}
+
 void note(const std::filesystem::path& file, const std::string& token, std::string_view plan,
           bool is_applied) {
   static std::mutex mutex;
   const std::scoped_lock lock(mutex);
   const nlohmann::json before = load(file);
   nlohmann::json seen = before;
+  if (has_changed(before, fingerprint_of(plan))) seen[kHasChanged] = true;
   seen[token] = fingerprint_of(plan);
   if (is_applied) seen[kLastApplied] = fingerprint_of(plan);
   nlohmann::json& copies = seen[copies_of(token)];
@@ -92,8 +101,7 @@ bool SeenPlans::is_edit_of_older(const std::string& token, std::string_view sent
 bool SeenPlans::knows(const std::string& token, std::string_view plan) const {
   const nlohmann::json seen = load(file_);
   const std::string fingerprint = fingerprint_of(plan);
-  return seen.contains(token) ? seen.at(token) == fingerprint
-                              : seen.value(kLastApplied, "") != fingerprint;
+  return seen.contains(token) ? seen.at(token) == fingerprint : !has_changed(seen, fingerprint);
 }
 
 }  // namespace lockstep

@@ -18,7 +18,10 @@ class SeenPlans {
 
   void note_fetched(const std::string& token, std::string_view plan) const;
   void note_applied(const std::string& token, std::string_view plan) const;
-  /// A token that has seen no plan keeps its own, and knows any that no token has sent.
+  /// So that a plan which is copied in later counts as a change.
+  void note_at_start(std::string_view plan) const { note_fetched("at the start", plan); }
+  /// A token that has seen no plan keeps its own. It knows the API's only if that has never
+  /// changed.
   [[nodiscard]] bool knows(const std::string& token, std::string_view plan) const;
   /// Whether `sent` has more lines in common with a copy that the token had before `plan` than
   /// with `plan` itself. It then undoes what has changed since, though the token has seen that.

@@ -23,6 +23,16 @@ TEST(SeenPlans, ATokenKnowsAnothersPlanOnlyOnceItHasFetchedIt) {
   EXPECT_FALSE(restarted.knows("anna", "rights = 3")) << "one that was copied in by hand";
 }
 
+TEST(SeenPlans, ANewTokenKnowsNoPlanThatWasCopiedInOverAnother) {
+  const lab::WorkFolder folder;
+  const SeenPlans seen(folder.path());
+  seen.note_at_start("rights = 1");
+  EXPECT_TRUE(seen.knows("carl", "rights = 1"));
+  EXPECT_FALSE(seen.knows("carl", "rights = 2"));
+  seen.note_at_start("rights = 2");
+  EXPECT_FALSE(seen.knows("carl", "rights = 2"));
+}
+
 TEST(SeenPlans, AnEditOfAnOldCopyIsKnownThoughTheTokenHasFetchedTheNewOne) {
   const lab::WorkFolder folder;
   const SeenPlans seen(folder.path());
