@@ -15,3 +15,6 @@ but a thief chooses those; refusing every revoked key would void the honest past
 
 **Left.** A node whose last key is revoked has no successor to vouch, and its own folder stays `sealed`. A bare copy of `as-run/` has no
 revocations beside it.
+
+**Mended since.** A file whose key is revoked and has no successor keeps its figures, and reads `unchecked` (`AsRunTest.ARevokedKeyWithNoSuccessorKeepsItsFiguresButProvesNothing`).
+So a removed host's own folder proves nothing any more; the sources' records of it still do. A bare copy cannot show a revocation that its holder leaves out.

@@ -152,11 +152,14 @@ class FolderReader {
     if (trusts(authority)) known_keys_.push_back(key);
   }
 
+  [[nodiscard]] bool is_revoked(const Certificate& key) const {
+    const auto revoked = trust_.revoked.find(key.name);
+    return revoked != trust_.revoked.end() && key.issued <= revoked->second;
+  }
+
   /// The node has gone on with a later key, and this one may be a thief's.
   [[nodiscard]] bool is_given_up(const Certificate& key) const {
-    const auto revoked = trust_.revoked.find(key.name);
-    return revoked != trust_.revoked.end() && key.issued <= revoked->second &&
-           std::ranges::any_of(known_keys_, [&](const Certificate& other) {
+    return is_revoked(key) && std::ranges::any_of(known_keys_, [&](const Certificate& other) {
              return other.name == key.name && other.issued > key.issued;
            });
   }
@@ -191,7 +194,10 @@ class FolderReader {
     });
     if (!file.seal) return;
     const AsRunSeal& seal = *file.seal;
-    if (trusts(seal.authority)) {
+    if (trusts(seal.authority) && is_revoked(seal.signer) && !is_given_up(seal.signer)) {
+      if (weaken(Proof::kUnchecked, reaches_span))
+        remark(file.path, "its key is revoked, and no later one vouches for it");
+    } else if (trusts(seal.authority)) {
       has_proven_file_ = true;
       if (trust_.authorities.empty()) reading_.proof = std::max(reading_.proof, Proof::kUnchecked);
     } else if (weaken(Proof::kUnchecked, reaches_span) && is_inherited(file)) {

@@ -565,6 +565,13 @@ TEST_F(AsRunTest, ARevokedKeysSealCountsOnlyForWhatItsSuccessorFound) {
   }
 }
 
+TEST_F(AsRunTest, ARevokedKeyWithNoSuccessorKeepsItsFiguresButProvesNothing) {
+  write("one", std::vector{entry("lima", kGapEntry, 2s, 4s)});
+  trust_.revoked["main"] = key_.certificate.issued;
+  EXPECT_EQ(total(0s, 1h).frames_missed, 100U);
+  EXPECT_EQ(reading_.proof, Proof::kUnchecked);
+}
+
 TEST_F(AsRunTest, ANewAdmittingKeyMakesNoEditOfWhatWasSealedUnderTheOldOne) {
   write("one", std::vector{entry("lima", kPlayedEntry, 0s, 5s)});
   const PublicKey old_authority = key_.authority;
