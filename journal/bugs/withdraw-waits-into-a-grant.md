@@ -18,3 +18,6 @@ By those dates the source took it for the plan's change of key, so it called the
 
 **`/health`** was not seen again in two runs. By reading, an edge that plays again after an outage refuses its old playlist once that has stood still for five target durations, and `/health` did not know.
 Both now go by `Catalog::outrun_at()` (`ViewerServerTest.AnEdgeThatPlaysAgainHasNoPlaylistOnceItRefusesItsOldOne`).
+
+**The restart is mended too.** The admitting key's folder knows which revocations were signed, so `apply` notes in the log each host that it leaves with such a key
+(`TelemetryTest.NorIfThePlanSaysThatItLeftThatKeyAlone`). A plan that is reloaded, or applied with an operator's key, notes nothing, and still goes by the 30 s.

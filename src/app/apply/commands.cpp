@@ -263,6 +263,15 @@ class Application {
     return news;
   }
 
+  [[nodiscard]] std::vector<Edit> edits_for_left_revoked() const {
+    FactMap wanted;
+    for (const KeyDates by_hand(layout_.admitting_key); const Certificate& key : admitted_.hosts) {
+      if (const UtcTime until = by_hand.revoked_until(key.name); key.issued <= until)
+        wanted.apply(std::array{Edit{fact::key(kLeftRevoked, key.name), pack(until)}});
+    }
+    return client_.log().facts().edits_towards(wanted, kLeftRevoked);
+  }
+
   static bool any_receipt(const PlanReceipt& /*receipt*/) { return true; }
 
   [[nodiscard]] std::string changes() const { return describe_plan_changes(running_, wanted_); }
@@ -541,6 +550,7 @@ class Application {
       parts.push_back(PlanRevocation{record, version}.edit());
     // An operator's copy of the list may be an old one.
     if (finish_keys_) {
+      std::ranges::move(edits_for_left_revoked(), std::back_inserter(parts));
       std::ranges::move(edits_for_operators(client_.log().facts(), admitted_.operators),
                         std::back_inserter(parts));
     }

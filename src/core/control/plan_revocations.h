@@ -27,4 +27,9 @@ struct PlanRevocation {
   static auto fields(auto& self) { return std::tie(self.record, self.plan); }
 };
 
+/// The key of a fact that an applied plan has kept this host, and left it with a key for which a
+/// revocation was signed already. Its value is that revocation's version. By their dates alone, it
+/// would pass for the plan's own change of key.
+inline constexpr std::string_view kLeftRevoked = "left-revoked/";
+
 }  // namespace lockstep

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/codec.h"
+#include "core/control/plan_revocations.h"
 #include "core/host/own_rights.h"
 #include "core/link/router.h"
 
@@ -82,6 +83,13 @@ bool takes_part(const Rights::Host& host, const std::string& feed) {
 LogPlace place_in_log(const Roll& roll) {
   const Position head = roll.decisions ? roll.decisions->position() : Position{};
   return {head.generation, head.index};
+}
+
+bool is_left_revoked(const Roll& roll, const NodeSummary& node) {
+  if (!roll.decisions || !roll.has_revoked(node)) return false;
+  const std::string_view name = key_name(node.name);
+  return roll.decisions->facts().get<UtcTime>(fact::key(kLeftRevoked, name)) ==
+         roll.revocations->at(node_id(name));
 }
 
 }  // namespace
@@ -606,7 +614,9 @@ std::optional<Receipt> ClusterView::Known::ask(LocalTime now) {
 void ClusterView::review_standing(Known& known) {
   const Roll& roll = here_.roll;
   const NodeSummary& node = *known.summary;
-  if (roll.has_revoked(node, known.is_planned && known.kept_key_under != roll.plan_stamp())) {
+  const bool may_rekey =
+      known.is_planned && known.kept_key_under != roll.plan_stamp() && !is_left_revoked(roll, node);
+  if (roll.has_revoked(node, may_rekey)) {
     // It will never be heard again.
     keep_last_words(known);
     set_standing(here_.date, known, Standing::kRevoked);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "core/base/codec.h"
+#include "core/control/plan_revocations.h"
 #include "core/host/own_rights.h"
 #include "core/link/test_network.h"
 
@@ -100,6 +101,7 @@ class Cluster {
   [[nodiscard]] Roll roll() const {
     Roll roll{.membership = membership,
               .plan = plan,
+              .decisions = decisions,
               .today = UtcTime{1'800'000'000s + now.time_since_epoch()}};
     roll.revocations = std::make_shared<Control::Revocations>(
         Control::Revocations{{node_id(revoked), revoked_up_to}});
@@ -112,6 +114,7 @@ class Cluster {
 
   Certificate leader{.name = "main"};
   std::shared_ptr<const Rights> plan;
+  std::shared_ptr<const Decisions> decisions;
   std::shared_ptr<const Membership> membership;
   std::vector<Rights::Grant> grants;
   std::string revoked;
@@ -496,6 +499,22 @@ TEST_F(TelemetryTest, ARevocationFromBeforeThePlanIsAChangeOfKeyOnlyIfItComesWit
     EXPECT_EQ(view(main_, "edge").standing, later == 2s ? Standing::kSilent : Standing::kRevoked);
     EXPECT_EQ(is_owed(), later == 2s);
   }
+}
+
+TEST_F(TelemetryTest, NorIfThePlanSaysThatItLeftThatKeyAlone) {
+  cluster_.revoked_up_to = UtcTime{1s};
+  cluster_.run(40s);
+  cluster_.plan = std::make_shared<Rights>(Rights{
+      .hosts = {{"edge", Role::kEdge, "eu", "edge", {""}}}, .applied_at = *main_.status.date});
+  FactMap facts;
+  facts.apply(std::array{Edit{fact::key(kLeftRevoked, "edge"), pack(cluster_.revoked_up_to)}});
+  cluster_.decisions = std::make_shared<Decisions>(Position{}, facts);
+  cluster_.run(2s);
+  cluster_.revoked = "edge";
+  edge_.cut_off = true;
+  cluster_.run(20s);
+  EXPECT_EQ(view(main_, "edge").standing, Standing::kRevoked);
+  EXPECT_FALSE(is_owed());
 }
 
 TEST_F(TelemetryTest, WhatARevokedEdgeWasLastHeardToPlayIsOnRecord) {
