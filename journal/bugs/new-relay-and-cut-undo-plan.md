@@ -7,3 +7,5 @@
 - **Tests.** `PlanFollowerTest.NorOneWithWhichTheHostHasReachedTheSet`, and `tests/cases/decisions/new-relay-and-cut-undo-plan.py`.
 - **Cost.** None.
 - **Left.** Such a cut still undoes the part if it begins before the host has heard any server of its new `join`, as when all of them have moved.
+- **Mended since.** The host stores the addresses that were silent, and takes the part again once it has a link with any of them (`PlanFollowerTest.APartThatACutUndidIsTakenAgainOnceItsServerAnswers`).
+  It does not after a trial that began with a restart. `listen` or `lines` may then be to blame, and to try those again would darken the site again.

@@ -20,6 +20,9 @@ constexpr Duration kWaitForSuccessor = 5s;
 /// A disk that takes longer may hang, and a node cannot start again before it answers.
 constexpr Duration kWaitForDisk = 3s;
 constexpr Duration kRetryAfter = 1s;
+/// In AppliedPlan::given_up_join, before each address whose silence is all that the part is blamed
+/// for.
+constexpr const char* kSilent = "silent ";
 
 bool bears_on_links(const std::string& key) {
   return key == "listen" || key == "lines" || key == "public_address";
@@ -341,13 +344,30 @@ void PlanFollower::tick(LocalTime now) {
     applied_.has_lost_set = true;
     applied_.given_up_join.clear();
     for (const HostPort& place : join_) applied_.given_up_join.push_back(place.to_string());
+    // All else that bears on links changes only at a start.
+    for (const Address& address : host_.join()) {
+      if (trial_began_ != started_at_)
+        applied_.given_up_join.push_back(kSilent + address.to_string());
+    }
   }
   const bool has_passed =
       applied_.fallback && !is_on_trial && !has_lost_set_ && for_restart_.empty();
   if (has_passed) applied_.fallback.reset();
-  save(now, has_passed || has_changed);
+  save(now, acquit_given_up_part() || has_passed || has_changed);
   review_fresh_start(now);
   if (is_catching_up()) has_caught_up(now);
+}
+
+bool PlanFollower::acquit_given_up_part() {
+  const auto was_silent = [this](const Peer* peer) {
+    return std::ranges::count(applied_.given_up_join, kSilent + peer->address.to_string()) > 0;
+  };
+  if (has_lost_set_ || applied_.given_up_join.empty() ||
+      std::ranges::none_of(host_.links().peers(), was_silent))
+    return false;
+  applied_.given_up_join.clear();
+  applied_.version = {};
+  return true;
 }
 
 void PlanFollower::review_fresh_start(LocalTime now) {
@@ -360,6 +380,7 @@ std::vector<HostPort> PlanFollower::join(LocalTime now) const {
   std::vector<HostPort> places = join_;
   if (std::min(now, first_heard_at_) <= started_at_ + kFoundAgainWithin) return places;
   for (const std::string& text : applied_.given_up_join) {
+    if (text.starts_with(kSilent)) continue;
     const std::optional<HostPort> place = HostPort::parse(text);
     if (place && std::ranges::count(places, *place) == 0) places.push_back(*place);
   }

@@ -79,6 +79,8 @@ class PlanFollower {
     return hindrance_ ? hindrance_->why : applied_.failure;
   }
   void review_fresh_start(LocalTime now);
+  /// Has it taken again if a server of its `join` answers after all. Returns whether one did.
+  bool acquit_given_up_part();
   /// Returns whether `applied_` has changed.
   bool note_first_contact(LocalTime now);
   std::string tell_if_set_aside();

@@ -125,6 +125,44 @@ TEST_F(PlanFollowerTest, AHostThatWentBackInVainCallsThePartsServersToo) {
               testing::ElementsAre(own.join[0], HostPort{"moved.example.net", 7000}));
 }
 
+TEST_F(PlanFollowerTest, APartThatACutUndidIsTakenAgainOnceItsServerAnswers) {
+  const Config own = read_config(file);
+  AppliedPlan applied = AppliedPlan::load(own);
+  TestNetwork network;
+  network.now = local_now();
+  Edge edge(network);
+  const LinkHost former(network, "former");
+  const LinkHost moved(network, "moved");
+  HelperThreads helpers;
+  const auto hear = [&](const LinkHost& relay, PlanFollower& follower) {
+    edge.host.links().dial(network.now, relay.address, Urgency::kBackground);
+    network.run_for(2s);
+    follower.tick(network.now);
+  };
+  {
+    applied.fallback = HostPart{};
+    PlanFollower follower(applied, own, edge.host, helpers, *this);
+    AppliedPlan next = applied;
+    next.version = kTestDate;
+    next.take({.settings = "join = '" + moved.address.to_string() + "'\n"});
+    follower.note_reload({next.config_over(own), next}, SealedPart{}, own);
+    network.loss = 1;
+    edge.host.set_join({moved.address});
+    for (LocalTime at = network.now; !follower.has_lost_set(); at += 1s) {
+      ASSERT_LT(at, network.now + 1h);
+      follower.tick(at);
+    }
+  }
+  applied.go_back("it lost the set");
+  edge.host.set_join({former.address});
+  network.loss = 0;
+  PlanFollower follower(applied, own, edge.host, helpers, *this);
+  hear(former, follower);
+  EXPECT_EQ(applied.version, kTestDate);
+  hear(moved, follower);
+  EXPECT_EQ(applied.version, UtcTime{});
+}
+
 TEST_F(PlanFollowerTest, APlanThatWasStoredWithoutAGivenUpJoinOpens) {
   const Config own = read_config(file);
   AppliedPlan applied = AppliedPlan::load(own);
