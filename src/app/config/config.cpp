@@ -509,6 +509,15 @@ class ConfigReader {
     }
   }
 
+  void read_status_tokens(const Setting& tokens) {
+    config_.status.tokens.clear();
+    for (const Setting& item : tokens.items()) {
+      if (const auto token = item.text()) config_.status.tokens.push_back(*token);
+    }
+    const std::string problem = ViewerAccess{config_.status.tokens}.problem();
+    if (!problem.empty()) tokens.complain(problem);
+  }
+
   void read_status(const Setting& table) {
     Section section(table);
     if (const auto setting = section.find("listen", R"("127.0.0.1:7080")")) {
@@ -522,14 +531,8 @@ class ConfigReader {
     for (const Setting& item : names ? names->items() : std::vector<Setting>{}) {
       if (const auto name = item.text()) config_.status.names.push_back(*name);
     }
-    if (const auto tokens = section.find("tokens", R"(["16-or-more-random-letters"])")) {
-      config_.status.tokens.clear();
-      for (const Setting& item : tokens->items()) {
-        if (const auto token = item.text()) config_.status.tokens.push_back(*token);
-      }
-      const std::string problem = ViewerAccess{config_.status.tokens}.problem();
-      if (!problem.empty()) tokens->complain(problem);
-    }
+    if (const auto tokens = section.find("tokens", R"(["16-or-more-random-letters"])"))
+      read_status_tokens(*tokens);
     const auto others = section.find("others", R"(["stadium-2.example.net:7080"])");
     if (others) config_.status.others.clear();
     for (const Setting& item : others ? others->items() : std::vector<Setting>{}) {

@@ -331,6 +331,12 @@ class Roller {
     return std::max(key.issued, by_hand_.latest_key(key.name)) <= by_hand_.revoked_until(key.name);
   }
 
+  HostKey left_revoked(const fs::path& file, const Credentials& key) {
+    rollout.notes.push_back(fmt::format(
+        "The secret of {} is revoked, so it needs a new public_key.", key.certificate.name));
+    return is_there(file) ? HostKey{key} : written(file, key);
+  }
+
   HostKey key_for(const PlannedHost& host) {
     const fs::path file = file_of(host.name, ".key");
     std::optional<Credentials> held = held_key(host, file);
@@ -360,19 +366,21 @@ class Roller {
     }
     // Another certificate for the same secret would undo the revocation.
     if (held && !is_replaced && host.public_key && is_secret_revoked(held->certificate)) {
-      rollout.notes.push_back(
-          fmt::format("The secret of {} is revoked, so it needs a new public_key.", host.name));
-      return is_there(file) ? HostKey{*held} : written(file, *held);
+      return left_revoked(file, *held);
     }
     if (!held || is_lost || !fits(*held, host)) return written(file, next_key(host, held, before));
+    return kept(host, file, *held);
+  }
+
+  HostKey kept(const PlannedHost& host, const fs::path& file, Credentials held) {
     // Without that secret, which 0.3.0 did not give, an only server's log is lost with its key.
     const bool is_only_server =
         host.role == Role::kSource &&
         std::ranges::count(plan_.hosts, Role::kEdge, &PlannedHost::role) + 1 ==
             std::ssize(plan_.hosts);
-    if (!is_only_server || held->sources_secret || lacks_secret(*held)) return {*held};
-    held->sources_secret = sources_secret_of(authority_);
-    return written(file, *held);
+    if (!is_only_server || held.sources_secret || lacks_secret(held)) return {held};
+    held.sources_secret = sources_secret_of(authority_);
+    return written(file, held);
   }
 
   Credentials next_key(const PlannedHost& host, const std::optional<Credentials>& held,

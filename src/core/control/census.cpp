@@ -154,6 +154,24 @@ void Census::clear_successors(LocalTime now) {
   }
 }
 
+void Census::give_up_with_witnesses() {
+  const auto may_have_it = [this](const std::string& name) {
+    return name != own_name() && !is_surely_gone(name);
+  };
+  const auto is_ahead = [this](const Peer* peer) {
+    return around_.gossip.word_of(*peer).value_or(Gossip::Word{}).position > log_.position();
+  };
+  if (!lacks_confirmed() || !had_witness_ || !log_.is_kept_here_alone() ||
+      std::ranges::any_of(std::views::keys(in_log_), may_have_it) ||
+      std::ranges::any_of(around_.links.peers(), is_ahead)) {
+    return;
+  }
+  given_up_ = confirmed();
+  around_.events.report({Severity::kWarning, "change_lost",
+                         "this server's disk is old, and a confirmed change is lost with the "
+                         "server that was revoked; check `lockstep controls`"});
+}
+
 void Census::tick(LocalTime now) {
   bool is_news = servers_.empty();
   for (const Peer* peer : around_.live_servers(now)) {
@@ -162,6 +180,7 @@ void Census::tick(LocalTime now) {
   }
   if (is_news) merge_lists();
   clear_successors(now);
+  give_up_with_witnesses();
   if (folder_seen_at_ && now > *folder_seen_at_ + kCommandLasts) folder_seen_at_.reset();
   had_witness_ = had_witness_ || has_witness();
   has_heard_a_node_ =

@@ -91,6 +91,8 @@ class Census {
   [[nodiscard]] bool ends_with(const std::string& server, UtcTime issued) const;
   void note_confirmed(const Digest& beginning, const LogRank& rank);
   [[nodiscard]] LogRank confirmed() const;
+  /// The admitting key gives up what the other server held when it shows that to be gone.
+  void give_up_with_witnesses();
   void clear_successors(LocalTime now);
   void read_candidacies(const Position& before);
   /// Whether the admitting key lets it begin the log of a set with no plan, though most are away.

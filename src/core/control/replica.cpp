@@ -504,6 +504,19 @@ void Replica::review_seats(LocalTime now) {
   clerk_.submit(now, draft, 3s, ignore);
 }
 
+void Replica::answer_plea(LocalTime now, const Peer& from, ByteView body) {
+  using Told = std::tuple<std::vector<KnownServer>, std::optional<LogMark>>;
+  auto [admitted, mark] = decode_body<Told>(body).value_or(Told{});
+  if (around_.gossip.differs_in_revocations(from)) admitted.clear();
+  note_folder(now, admitted, mark);
+  if (around_.own().role != Role::kSource || !seats_.are_vacant(now)) return;
+  // Each source takes a lone seat by its own vote, so the one that has the command does.
+  if (from.role() == Role::kSource && log_.keepers().size() == 1 && !log_.is_kept_here_alone())
+    return;
+  if (clerk_.is_idle()) return clerk_.submit(now, no_entry, 5s, ignore);
+  around_.courier.send(now, from.id, Letter::kWhyNoSeating, std::tuple(clerk_.hindrance()));
+}
+
 void Replica::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteView body) {
   const bool is_from_server = from.role() != Role::kEdge;
   if (kind == Letter::kSealedLog) {
@@ -522,16 +535,7 @@ void Replica::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteVi
   } else if (kind == Letter::kAskCandidacy || kind == Letter::kCandidacy) {
     if (seats_.handle_letter(from, kind, body)) clerk_.begin_again();
   } else if (kind == Letter::kAskSeating) {
-    using Told = std::tuple<std::vector<KnownServer>, std::optional<LogMark>>;
-    auto [admitted, mark] = decode_body<Told>(body).value_or(Told{});
-    if (around_.gossip.differs_in_revocations(from)) admitted.clear();
-    note_folder(now, admitted, mark);
-    if (around_.own().role != Role::kSource || !seats_.are_vacant(now)) return;
-    // Each source takes a lone seat by its own vote, so the one that has the command does.
-    if (from.role() == Role::kSource && log_.keepers().size() == 1 && !log_.is_kept_here_alone())
-      return;
-    if (clerk_.is_idle()) return clerk_.submit(now, no_entry, 5s, ignore);
-    around_.courier.send(now, from.id, Letter::kWhyNoSeating, std::tuple(clerk_.hindrance()));
+    answer_plea(now, from, body);
   } else if (kind == Letter::kWhyNoSeating && from.role() == Role::kSource) {
     const auto [why] = decode_body<std::tuple<std::string>>(body).value_or(std::tuple(""));
     clerk_.note_sources_doubt(now, why);

@@ -81,6 +81,8 @@ class Replica {
   /// For a change that this server drafts and signs.
   void sign_for(LocalTime now, const DeskRequest& request, Duration patience,
                 const DeskReply& reply);
+  /// For another server that wants keepers seated.
+  void answer_plea(LocalTime now, const Peer& from, ByteView body);
   void review_seats(LocalTime now);
   void answer_surveys(LocalTime now);
   [[nodiscard]] DeskAnswer answer_with_log(LocalTime now, const DeskRequest& request) const;
