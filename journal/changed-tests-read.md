@@ -1,7 +1,7 @@
 # Changed tests, read by someone who changed none
 
 This is an independent reading at `8126aebb`, and its verdicts are model-labelled. It asks whether the old test was wrong, whether the new one is as strict,
-and what fault now passes. Verdicts come from reading unless they give a run. Each run was made once, on real processes. No mend that is proposed here was tried.
+and what fault now passes. Verdicts come from reading unless they give a run. Each run was made once, on real processes of a working build based on `410ddf23`. No mend that is proposed here was tried.
 
 ## Less strict, in a way that matters
 
@@ -16,7 +16,7 @@ So the mend has no test that fails without it. It needs one in virtual time.
 **Six scripts in tests/cases/clocks give the rebooted edge a right date.** Their limits are the same, and their world is easier.
 The old ones demanded a lock by a guess, and [the argument](no-lock-by-a-guess.md) that this can play a frame off is sound. So the change is fair, but it is not as strict.
 
-| script of `4bfc606f`, with wrong dates | at this commit |
+| script of `4bfc606f`, with wrong dates | now |
 | --- | --- |
 | `back-on-a-longer-route` | The rebooted edge never plays again. With a right date it is back in 3.8 s |
 | `old-queue-hides-new-route` | Neither site plays again |
