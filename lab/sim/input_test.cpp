@@ -29,6 +29,18 @@ TEST(Input, OddInputsGiveNoWrongOrMistimedFrameAndAnExactLog) {
   }
 }
 
+TEST(Input, HardInputsGiveNoBrokenOrRepeatedPicture) {
+  for (const auto& file :
+       std::filesystem::directory_iterator(LOCKSTEP_SOURCE_DIR "/scenarios/pictures")) {
+    const Report report = simulate(World(load_scenario(file.path(), {})));
+    for (const Breach& breach : report.breaches) {
+      ASSERT_THAT(breach.kind,
+                  testing::Not(testing::AnyOf("corrupt", "partial", "repeated", "out_of_order")))
+          << to_text(report);
+    }
+  }
+}
+
 TEST(Input, TwoSourcesPassOnARestartedEncodersTablesOnce) {
   for (const double silence : {0.3, 0.45, 0.7}) {
     const Report report = simulate(World(load_scenario(

@@ -445,6 +445,12 @@ const Start* LegChooser::start_beside_working(LocalTime now, Leg& leg, const Leg
   const bool is_steady = now >= leg.heard_since_ + LegTimes::kSteadyFor || !playing.rank;
   // Another stream has only filled the pause before a slow leg came to where its own had ended.
   const bool resumes = leg.home_ != stream_;
+  // While one of several programs repeats, a new leg may have been paired with the wrong round.
+  if (const auto stream = streams_.find(stream_);
+      !resumes && playing.rank && leg.pictures_.has_several_programs() &&
+      stream != streams_.end() && stream->second.ledger.entries().back().recurs &&
+      leg.heard_since_ > now - Ledger::kMostLag)
+    return nullptr;
   if (joint.verdict == kNext && (resumes || is_steady)) {
     const Start* start = first_start(leg, resumes ? now - kSilence : kLongAgo, false);
     if (start != nullptr && start->number == joint.first) return start;

@@ -55,7 +55,11 @@ const Entry* only_one_like(const Ledger& ledger, const PictureId& id) {
 bool may_open_still(const Ledger& ledger, const Entry& entry) {
   const Entry* const next = ledger.find(entry.number + 1);
   if (next == nullptr || next->is_open) return &entry == &ledger.entries().front();
-  return next->id.whole && next->id.stamp && only_one_like(ledger, next->id) == nullptr;
+  if (!next->id.stamp) {
+    const Entry* const third = ledger.find(entry.number + 2);
+    return next->recurs || (third != nullptr && third->recurs);
+  }
+  return next->id.whole && only_one_like(ledger, next->id) == nullptr;
 }
 
 /// For Joint::restamp, by the newest picture of either that the other has had too. One that recurs,
@@ -249,9 +253,17 @@ class Comparison {
   /// Whether the copy's past fits `lag` far better than `other_lag`. A loop fits lags
   /// that are a round apart alike, but for its losses. A stream that went back once does not.
   [[nodiscard]] bool past_rules_out(Duration other_lag, Duration lag) const {
+    // The copy may have changed its muxer meanwhile, and so its stamps. But in a still they are all
+    // that tells one picture from another.
+    return past_rules_out(other_lag, lag, /*by_stamps=*/false) ||
+           past_rules_out(other_lag, lag, /*by_stamps=*/true);
+  }
+
+  [[nodiscard]] bool past_rules_out(Duration other_lag, Duration lag, bool by_stamps) const {
     const Duration half_round = std::chrono::abs(lag - other_lag) / 2;
-    // The copy may have changed its muxer meanwhile, and so its stamps.
-    const auto name = [](const Entry& any) { return any.id.head - any.id.stamp.value_or(0); };
+    const auto name = [by_stamps](const Entry& any) {
+      return any.id.head - (by_stamps ? 0 : any.id.stamp.value_or(0));
+    };
     std::set<std::pair<std::uint64_t, LocalTime>> played;
     for (const Entry& entry : feed_.entries()) played.emplace(name(entry), entry.time);
     const auto fits = [&](const Entry& picture, Duration any_lag) {
@@ -263,7 +275,7 @@ class Comparison {
     int fit_other = 0;
     for (const Entry& picture : copy_.entries()) {
       if (picture.time - std::max(lag, other_lag) < feed_.entries().front().time ||
-          picture.time - std::min(lag, other_lag) > tip_.time)
+          picture.time - std::min(lag, other_lag) > tip_.time || (by_stamps && !picture.id.stamp))
         continue;
       if (fits(picture, lag)) ++fit;
       if (fits(picture, other_lag)) ++fit_other;
