@@ -203,8 +203,12 @@ std::optional<Splicer::Leg> Splicer::next_leg(LocalTime now) const {
   const Duration overdue =
       has_own() ? now - own_[own_place_.next].arrived - patience_.value() : -kForever;
   // The loan may never meet such a sender, so after the wait it only ends the picture at hand.
-  const bool has_ended = has_unplaced_sender() && overdue >= 0ms && borrowed_start() &&
-                         borrowed_[theirs->next].is_anchor;
+  // It does so at once if that sender has begun the same picture. The loan might otherwise keep
+  // just ahead of it for good, and the wait never end.
+  const bool has_caught_up = skipped_sender_ && lent_.empty();
+  const bool has_ended = has_unplaced_sender() && (overdue >= 0ms || has_caught_up) &&
+                         borrowed_start() && borrowed_[theirs->next].is_anchor;
+  if (has_ended && has_caught_up && own_start()) return Leg::kOwn;
   if (!has_ended && borrowed_start()) {
     if (!has_proven_hole(now)) return leg_after_pause(overdue);
     if (!has_own() || goes_straight_on(borrowed_, *theirs)) return Leg::kBorrowed;
@@ -217,6 +221,10 @@ std::optional<Splicer::Leg> Splicer::next_leg(LocalTime now) const {
     if ((own == Evidence::kIsProven || are_level) && first_ahead(own_, passed_, own_place_))
       return Leg::kOwn;
   }
+  return leg_without_loan(now, overdue);
+}
+
+std::optional<Splicer::Leg> Splicer::leg_without_loan(LocalTime now, Duration overdue) const {
   // Legs that have waited hand over a backlog, which is overdue before its first picture is here.
   const bool is_in_backlog = has_own() && !is_silent(now) &&
                              last_arrival_ < own_[own_place_.next].arrived + kLongestWaitForAnchor;

@@ -109,6 +109,7 @@ class Splicer final : public InputSink {
   /// Nothing if it is too soon to say.
   [[nodiscard]] std::optional<Leg> next_leg(LocalTime now) const;
   [[nodiscard]] std::optional<Leg> leg_after_pause(Duration overdue) const;
+  [[nodiscard]] std::optional<Leg> leg_without_loan(LocalTime now, Duration overdue) const;
   /// Whether our own input certainly lacks something where the output stands.
   [[nodiscard]] bool has_proven_hole(LocalTime now) const;
   /// Where our own input goes on if no loan leads up to it.
