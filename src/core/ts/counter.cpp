@@ -8,6 +8,7 @@ namespace {
 constexpr unsigned kMemory = 256;
 constexpr unsigned kStepsToEarnTrust = 8;
 constexpr unsigned kCounts = 16;
+constexpr size_t kMostTold = 6;
 
 bool is_counted(const Packet& packet) { return packet.pid() != kNullPid && packet.has_payload(); }
 
@@ -20,6 +21,7 @@ void Counter::Share::add(bool happened) {
 }
 
 Counter::Step Counter::add(const Packet& packet) {
+  has_jumped_ = false;
   if (packet.discontinuity() && !packet.has_payload()) last_.reset();
   if (!packet.has_payload()) {
     ++empty_packets_;
@@ -44,6 +46,7 @@ Counter::Step Counter::judge(const Packet& packet, unsigned advance) {
 
   const bool counts_each_unit_alone = 2 * jumps_at_starts_.count >= jumps_at_starts_.total;
   jumps_.add(jumped);
+  has_jumped_ = jumped;
   if (packet.starts_unit()) jumps_at_starts_.add(jumped);
   if (!jumped) return Step::kNext;
   return packet.starts_unit() && counts_each_unit_alone ? Step::kNewCount : Step::kJump;
@@ -66,6 +69,24 @@ bool PacketCounters::is_followed_by(const Packet& packet) const {
 
 void PacketCounters::note(const Packet& packet) {
   if (is_counted(packet)) last_.at(packet.pid()) = static_cast<std::uint8_t>(packet.counter());
+}
+
+std::vector<std::uint32_t> PacketCounters::some() const {
+  std::vector<std::uint32_t> counts;
+  for (std::uint32_t pid = 0; pid < last_.size() && counts.size() < kMostTold; ++pid) {
+    if (const std::optional<std::uint8_t> count = last_.at(pid))
+      counts.push_back((pid * kCounts) + *count);
+  }
+  return counts;
+}
+
+PacketCounters PacketCounters::from(const std::vector<std::uint32_t>& counts) {
+  PacketCounters counters;
+  for (const std::uint32_t count : counts) {
+    if (count / kCounts < kNullPid)
+      counters.last_.at(count / kCounts) = static_cast<std::uint8_t>(count % kCounts);
+  }
+  return counters;
 }
 
 }  // namespace lockstep::ts

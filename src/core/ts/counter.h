@@ -5,6 +5,7 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "core/ts/packet.h"
 
@@ -30,6 +31,8 @@ class Counter {
   [[nodiscard]] bool is_believed() const;
   /// Whether the jump at hand is the only one in its past, however short that is.
   [[nodiscard]] bool is_first_jump() const { return jumps_.count == 1 && jumps_.total > 1; }
+  /// The same, even where it is too soon to tell that jump from a habit of counting afresh.
+  [[nodiscard]] bool has_just_broken() const { return has_jumped_ && is_first_jump(); }
 
  private:
   /// How often something has happened lately.
@@ -48,6 +51,7 @@ class Counter {
   unsigned empty_packets_ = 0;
   /// Whether the last ones did.
   bool counts_empty_packets_ = true;
+  bool has_jumped_ = false;
   Share jumps_;
   Share jumps_at_starts_;
 };
@@ -59,6 +63,10 @@ class PacketCounters {
   /// Whether it has seen a packet of that PID, so that is_followed_by() says something.
   [[nodiscard]] bool knows(Pid pid) const { return pid != kNullPid && last_.at(pid); }
   void note(const Packet& packet);
+
+  /// Those of the lowest PIDs, each as 16 times the PID plus the count. They travel in beacons.
+  [[nodiscard]] std::vector<std::uint32_t> some() const;
+  static PacketCounters from(const std::vector<std::uint32_t>& counts);
 
  private:
   std::array<std::optional<std::uint8_t>, kNullPid> last_;

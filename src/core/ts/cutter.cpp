@@ -111,10 +111,13 @@ void Cutter::choose_video(Pid pid, bool has_ended) {
 // Until the PMT comes, and for codecs that it does not name, the PES header shows what is video.
 void Cutter::guess_video(LocalTime arrived, const Packet& packet) {
   if (listed_video_ || packet.pid() == video_pid_) return;
-  if (video_pid_ != kNullPid && arrived - video_arrived_ < kPidSilence) return;
   // Another program's picture may well begin first.
   if (had_other_programs_ && !has_tables() && packet.pid() != former_video_) return;
   const std::optional<PesStart> start = pes_start(packet);
+  if (video_pid_ != kNullPid && arrived - video_arrived_ < kPidSilence) {
+    has_two_videos_ |= start && start->is_video();
+    return;
+  }
   const bool is_former = packet.pid() == former_video_ && packet.scrambled() && !has_tables();
   if (start ? start->is_video() : is_former && packet.starts_unit())
     choose_video(packet.pid(), true);

@@ -55,6 +55,8 @@ class Cutter {
   /// the PID is of such a program.
   [[nodiscard]] bool has_other_programs() const { return other_pids_.any(); }
   [[nodiscard]] bool is_of_other_program(Pid pid) const { return other_pids_[pid]; }
+  /// Whether it has seen two videos, and nothing has said which to cut by.
+  [[nodiscard]] bool is_guessing_program() const { return has_two_videos_ && !has_tables(); }
   [[nodiscard]] bool lacks_video() const {
     return video_pid_ == kNullPid && (has_tables() || (lacked_video_ && has_lumps_));
   }
@@ -82,6 +84,7 @@ class Cutter {
   Pid former_video_ = kNullPid;
   bool lacked_video_ = false;
   bool had_other_programs_ = false;
+  bool has_two_videos_ = false;
   /// A PES packet has begun with a PCR.
   bool has_lumps_ = false;
   bool has_null_packets_ = false;

@@ -69,6 +69,8 @@ struct Picture {
 
 struct OpenFrame {
   LocalTime arrived{};
+  /// When its first packet came here. A loan or a slow leg brings it long after it was due.
+  LocalTime taken{};
   LocalTime capture{};
   /// From its capture, if it was the encoder's next frame that ended it.
   Duration whole_after{};
@@ -143,6 +145,7 @@ class Framer::State {
     cutter_ = ts::Cutter(sender, cutter_);
     if (trusts_counter) cutter_.pictures().trust_counter();
     lead_in_.emplace(sender.under_way);
+    has_joined_late_ = sender.under_way && !started_;
     counters_broke_ = false;
     skipped_frames_ += sender.skipped_frames;
     if (last_picture_) last_picture_->arrived -= sender.comes_sooner;
@@ -167,6 +170,7 @@ class Framer::State {
   void expect_more(LocalTime by) { idle_at_ = std::max(idle_at_, by + kGrace); }
   void forget_arrivals() { clock_.restart(); }
   [[nodiscard]] const ts::CaptureClock& clock() const { return clock_; }
+  [[nodiscard]] const ts::PacketCounters& counters() const { return counters_; }
 
   void advance(LocalTime now) {
     now_ = now;
@@ -317,7 +321,7 @@ class Framer::State {
     OpenFrame& frame = *frame_;
     frame.note_silence(last_arrival_, piece.arrived);
     if (cutter_.lacks_video()) sound_check_.add(packet, verdict.starts_frame);
-    if (in_tail) frame.damage = kJoinedLate;
+    if (in_tail || may_be_cut_by_other_program(piece.arrived)) frame.damage = kJoinedLate;
     if (verdict.video && cutter_.pictures().is_broken() && frame.damage.empty()) {
       frame.damage = kLost;
     }
@@ -331,6 +335,12 @@ class Framer::State {
     frame.bytes += ts::kPacketBytes;
     unsent_ = {unsent_.empty() ? packet.bytes().data() : unsent_.data(),
                unsent_.size() + ts::kPacketBytes};
+  }
+
+  /// Such a frame begins inside a picture of the main program. A stream may lack tables for good.
+  [[nodiscard]] bool may_be_cut_by_other_program(LocalTime arrived) const {
+    return has_joined_late_ && cutter_.is_guessing_program() &&
+           arrived - first_arrival_ < kLongestLeadIn;
   }
 
   /// Returns whether the packet belongs to a frame whose head came before the sender was heard.
@@ -500,8 +510,9 @@ class Framer::State {
   void skip_late_rest(const ts::CaptureClock::Stamps& stamps) {
     if (!frame_ || !frame_->is_rest || !frame_->damage.empty() || !last_picture_) return;
     const Duration step = step_to(stamps).value_or(picture_span_);
-    if (frame_->arrived > last_picture_->arrived + step + kLongestForTail)
-      frame_->damage = kLateRest;
+    const LocalTime latest = last_picture_->arrived + step + kLongestForTail;
+    const bool was_kept = step < kIdle && frame_->taken > std::min(latest, frame_->arrived + kIdle);
+    if (was_kept || frame_->arrived > latest) frame_->damage = kLateRest;
   }
 
   [[nodiscard]] bool is_rest_of_skipped_sound(const ts::Packet& packet,
@@ -570,6 +581,7 @@ class Framer::State {
     end_frame(is_picture ? Ending::kNextPicture : early);
 
     frame_ = OpenFrame{.arrived = piece.arrived,
+                       .taken = now_,
                        .capture = capture,
                        .discontinuity = afresh,
                        .opens_after_loss = after_loss,
@@ -661,6 +673,8 @@ class Framer::State {
   ts::CaptureClock clock_;
   /// Until the sender's first picture.
   std::optional<ts::LeadIn> lead_in_{true};
+  /// The sender is the first, and was under way. Legs know the program of any later one.
+  bool has_joined_late_ = true;
   LocalTime first_arrival_ = kNever;
   /// The last sender's end, if this one may be the same.
   LocalTime broke_off_at_ = kNever;
@@ -740,5 +754,6 @@ LocalTime Framer::in_hindsight(LocalTime capture) const {
 void Framer::advance(LocalTime now) { state_->advance(now); }
 LocalTime Framer::next_wake() const { return state_->next_wake(); }
 InputStatus Framer::status(LocalTime now) const { return state_->status(now); }
+const ts::PacketCounters& Framer::counters() const { return state_->counters(); }
 
 }  // namespace lockstep

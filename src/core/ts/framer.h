@@ -11,6 +11,7 @@
 
 #include "core/base/event.h"
 #include "core/base/frame.h"
+#include "core/ts/counter.h"
 #include "core/ts/input_sink.h"
 #include "core/ts/packet.h"
 
@@ -85,6 +86,7 @@ class Framer final : public InputSink {
   [[nodiscard]] LocalTime next_wake() const;
 
   [[nodiscard]] InputStatus status(LocalTime now) const;
+  [[nodiscard]] const ts::PacketCounters& counters() const;
 
  private:
   class State;

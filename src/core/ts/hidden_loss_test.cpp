@@ -533,5 +533,19 @@ TEST(Packet, PrivateDataIsNoStuffing) {
   EXPECT_TRUE(Packet(bytes).padded());
 }
 
+TEST(Framer, ALaterPicturesEqualTailIsNoDuplicate) {
+  const std::vector<Bytes> frames = TestStream(kShape).frames(120);
+  const ByteView picture = ByteView(frames[50]).first(video_in(frames[50]).back() + kPacketBytes);
+  for (const Duration silence : {0ms, 100ms}) {
+    TestFramer test;
+    test.play({frames.begin(), frames.begin() + 50});
+    test.send(picture);
+    test.wait_until(test.now + silence);
+    test.send(ByteView(frames[50]).subspan(picture.size() - kPacketBytes));
+    test.play({frames.begin() + 51, frames.end()});
+    EXPECT_EQ(test.having(kDamaged).size(), silence > 0s ? 1 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::ts

@@ -60,7 +60,10 @@ void PictureCheck::note_junk(const Aligner::Gap& gap) {
 }
 
 PictureCheck::Place PictureCheck::add(const Packet& packet, bool keyframe) {
-  const Counter::Step step = counter_.add(packet);
+  Counter::Step step = counter_.add(packet);
+  // A true duplicate follows at once. In a still, a later picture can end in the very same packet.
+  if (step == Counter::Step::kDuplicate && may_hide_loss_ && skips(silence_))
+    step = Counter::Step::kJump;
   if (!packet.has_payload() || step == Counter::Step::kDuplicate) return Place::kNowhere;
 
   const Place place = cross(judge_step(step), step == Counter::Step::kNext, packet, keyframe);
@@ -284,14 +287,14 @@ bool PictureCheck::tables_deny_loss() const {
 }
 
 bool PictureCheck::has_hole_in_time() const {
-  const bool is_paced = is_settled() && 2 * habits_.paced_pictures > habits_.pictures;
-  if (!may_hide_loss_ || !is_paced || !open_.step || open_.bytes_due == 0) return false;
+  if (!may_hide_loss_ || !is_settled() || !open_.step || open_.bytes_due == 0) return false;
   // A picture is sent in its own time. If it fills that of skipped ones too, it ends in their tail,
   // unless its own was held back for the next picture's first datagram. A tail comes no sooner
   // than halfway through its picture's time.
   if (skips(open_.step))
     return open_.length > *open_.step - (habits_.usual_step * 3 / 4) &&
            open_.length < open_.spacing.total();
+  if (2 * habits_.paced_pictures <= habits_.pictures) return false;
   const int datagrams = open_.spacing.count();
   const bool has_too_few = datagrams < habits_.fewest_datagrams;
   if (datagrams == 1) return has_too_few && unfinished();

@@ -21,8 +21,9 @@ void SoundCheck::note_counter(const Packet& packet) {
   Track& track = tracks_[packet.pid()];
   const Counter::Step step = track.counter.add(packet);
   track.is_duplicate = step == Counter::Step::kDuplicate;
-  if (step == Counter::Step::kJump && track.counter.is_believed() && track.is_in_frame)
-    note_hole(kCounterWrapBytes);
+  const bool is_loss = (step == Counter::Step::kJump && track.counter.is_believed()) ||
+                       (track.counter.has_just_broken() && track.is_open());
+  if (is_loss && track.is_in_frame) note_hole(kCounterWrapBytes);
 }
 
 void SoundCheck::add(const Packet& packet, bool is_cut) {
