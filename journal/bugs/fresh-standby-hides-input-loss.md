@@ -25,3 +25,14 @@ But seed 2267 of the record's random test has an encoder that pauses for 21 s wh
 A running source tells the two apart by RTP's numbers or the continuity counters. A new one would need the last of those in the beacon.
 
 **Test.** The script, which is expected to fail.
+
+## Mended later
+
+**Fix.** That patch, with the counters. A leader without input puts the last continuity counters of up to six PIDs into its beacons. A new source counts the silence by the stamps only if its own first packets
+do not follow those, and do not open as a muxer does. Some source must also have been listening just before them, or a pause may have ended unheard.
+
+**Test.** `Start.CountersTellADropoutFromAPauseWhoseStampsRunOn` and `Takeover.AStandbyThatSawNoneOfADropoutCountsItByTheStamps`. The script lacks, logs and bills 209.
+
+**Cost.** A new field in the beacon, which 0.3.0 passes on unread. The first frame after such a silence is signed up to 120 ms later.
+
+**Left.** A dropout is not counted if it ends while the only source restarts, or if the last source ran 0.3.0.

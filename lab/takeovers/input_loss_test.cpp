@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "core/feed/cause.h"
 #include "core/hls/packager.h"
 #include "lab/takeovers/test_site.h"
 
@@ -42,6 +43,26 @@ TEST(Takeover, ALeaderWhoseInputDiesGivesWayAtNoCost) {
   EXPECT_EQ(site.finish(), Site::every_frame());
   EXPECT_EQ(site.standby.count("epoch"), 1);
   EXPECT_EQ(site.source.count("epoch"), 1);
+}
+
+TEST(Takeover, AStandbyThatSawNoneOfADropoutCountsItByTheStamps) {
+  for (const int lost : {80, 150, 250}) {
+    Site site;
+    const int back = kTrouble - 200 + lost;
+    site.source.arrivals = losing([](int frame) { return frame >= kTrouble - 200; });
+    site.standby.arrivals = losing([=](int frame) { return frame < back; });
+    site.finish();
+    const auto played = [&](const Bytes& picture) {
+      return std::ranges::count(site.edge.played, picture, &Frame::bytes) > 0;
+    };
+    const std::string cause(to_string(Cause::kDamaged));
+    EXPECT_THAT(site.edge.events,
+                testing::Contains(testing::Field(&Event::message, testing::HasSubstr(cause))));
+    const auto judged =
+        std::span(site.source.input).first(Site::kEndJudged).subspan(kTrouble - 210);
+    EXPECT_NEAR(logged_gaps(site.edge), std::ranges::count_if(judged, std::not_fn(played)), 1)
+        << lost;
+  }
 }
 
 TEST(Takeover, AStandbyThatCannotLendItsInputTakesOverForALoss) {

@@ -60,6 +60,23 @@ bool may_be_unnumbered(Stalls stalls, const Runs& numbers, const Spans& made, co
          (made & sourceless).total() > kLongestUsualPause;
 }
 
+/// A new source that has counted a dropout by its stamps has numbered pictures, and not time. So
+/// those that it passed over for a keyframe were lost with the rest.
+Runs with_dropout_joined(Runs numbers, const Stall& first, Duration stalled) {
+  double lost = 0;
+  double all = 0;
+  for (const Run& gap : numbers) {
+    const double seconds = static_cast<double>(gap.frames) * to_seconds(first.frame_time);
+    all += seconds;
+    lost += gap.has_cause(Cause::kDamaged) ? seconds : 0;
+  }
+  if (lost < 1 || all > to_seconds(stalled + kDoubt + (stalled / 100))) return numbers;
+  for (Run& gap : numbers) {
+    if (gap.has_cause(Cause::kSourceChanged)) gap.cause = to_string(Cause::kDamaged);
+  }
+  return numbers;
+}
+
 /// What one unbroken stall cost. `numbers` are those that the edge skipped in it, and `next` is the
 /// run that it played afterwards, if any. A longer latency stalls an edge too, but the frames of
 /// that time are then `played` later.
@@ -137,6 +154,7 @@ Runs with_costs(const Coverage& frames, Stalls stalls, const Air& air) {
     const auto next = std::ranges::upper_bound(frames.played, span.from + kShortestFrame, {},
                                                [](const Run& run) { return run.span.to; });
     const Run* next_run = next != frames.played.end() ? &*next : nullptr;
+    numbers = with_dropout_joined(std::move(numbers), stalls.front(), span.length());
     append(gaps, cost_of(stalls.first(count), numbers, next_run, played, air));
     stalls = stalls.subspan(count);
   }

@@ -65,6 +65,15 @@ bool is_copy(const Frame& frame, const Frame& other) {
          std::chrono::abs(frame.deadline() - other.deadline()) < kSameMoment;
 }
 
+/// Whether the pictures that `frame` says were lost fill a long silence since `last`. A source that
+/// saw nothing before it must sign a cut, but they were lost on the way from the encoder all the
+/// same. Numbers that only follow another encoder's stamps have no time to fit in.
+bool ends_dropout(const Frame& frame, const Frame& last) {
+  const Duration silence = frame.capture - last.capture;
+  const Duration lost = frame.traits.lost_before * frame.traits.span;
+  return silence > frame.latency && lost > 0s && lost < silence + (silence / 8);
+}
+
 /// Of two frames with one number, the complete one wins.
 bool is_more_complete(const Frame& frame, const Frame& other) {
   const auto flaws = [](const FrameTraits& traits) {
@@ -434,7 +443,8 @@ void Playout::account_until(LocalTime now, const Frame& frame) {
     gaps_.start_from(frame.number - std::min(frame.number, unlogged));
   }
   skip_missing(now, frame.first_lost(), frame.epoch);
-  const bool is_cut = has_played() && order_.step(*last_released_, frame) == Step::kCut;
+  const bool is_cut = has_played() && order_.step(*last_released_, frame) == Step::kCut &&
+                      !ends_dropout(frame, *last_released_);
   gaps_.skip_to(now, frame.number, is_cut ? kSourceChanged : kDamaged, frame.epoch);
 }
 

@@ -139,6 +139,9 @@ struct Beacon {
   std::optional<FeedTime> slate_until;
   /// The decisions that `slate` goes by, if there is a clip.
   std::optional<LogRank> slate_by;
+  /// While there is no input, the continuity counters at which it stopped. By these a successor can
+  /// tell a loss from a pause of the encoder (ts::PacketCounters::some()).
+  std::vector<std::uint32_t> last_counts;
 
   /// A source that knows of later decisions, and holds no slate, shows that the command has ended.
   [[nodiscard]] SlateState slate_beside(const Beacon& other) const {
@@ -166,7 +169,7 @@ struct Beacon {
                     self.newest_capture, self.newest_run, self.numbers, self.stamp_at_zero,
                     self.landmark, self.lacks_pictures, self.unseen_since, self.samples,
                     self.unlike, self.lacks_keyframes, self.may_be_apart, self.slate,
-                    self.slate_until, self.slate_by);
+                    self.slate_until, self.slate_by, self.last_counts);
   }
 };
 

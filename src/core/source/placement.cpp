@@ -193,6 +193,24 @@ void Placement::forget() {
   restart_ledger();
 }
 
+void Placement::forget_for_slate() {
+  if (!feed_.entries().empty()) std::swap(before_slate_, feed_);
+  forget();
+}
+
+bool Placement::has_aired(Intake::Serial serial) const {
+  const Intake::Piece& piece = intake_[serial];
+  if (before_slate_.entries().empty() || !ts::Packet(piece.bytes).starts_unit()) return false;
+  int copies = 0;
+  LocalTime aired_at = kLongAgo;
+  before_slate_.for_each_with(head_hash(ts::Packet(piece.bytes)), [&](const Ledger::Entry& entry) {
+    ++copies;
+    aired_at = entry.time;
+  });
+  // One that has aired twice is a loop's.
+  return copies == 1 && aired_at > piece.capture - Ledger::kMostLag;
+}
+
 void Placement::follow_clock(FeedTime input_zero) {
   const Duration step = input_zero - zero_;
   if (std::chrono::abs(step) < kLeastClockStep) return;

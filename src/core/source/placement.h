@@ -47,6 +47,8 @@ class Placement {
   void forget_from(FrameNumber first);
   /// Feed time has begun afresh.
   void forget();
+  /// The same, for a source that goes on from a leg's slate. has_aired() still knows the pictures.
+  void forget_for_slate();
 
   /// Compares the two ledgers, if either has changed, and returns the landmarks that have been
   /// found since the last call. `input_zero` is the feed time of a frame captured at LocalTime{}.
@@ -80,6 +82,9 @@ class Placement {
   [[nodiscard]] bool ends_in_slate() const {
     return has_slate_after(feed_.entries().empty() ? 0 : feed_.entries().back().number);
   }
+
+  /// Whether the feed had the intake's picture before our slate, as it has if our input lags.
+  [[nodiscard]] bool has_aired(Intake::Serial serial) const;
 
   [[nodiscard]] const Ledger& feed() const { return feed_; }
   [[nodiscard]] const Ledger& input() const { return input_; }
@@ -126,6 +131,7 @@ class Placement {
 
   const Intake& intake_;
   Ledger feed_;
+  Ledger before_slate_;
   Ledger input_;
   Joint joint_;
   Frames frames_;

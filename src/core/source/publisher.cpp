@@ -150,6 +150,7 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, cons
     beacon_.frames_per_second = last->frames_per_second;
     beacon_.stamp_at_zero = last->stamp_at_zero;
     beacon_.samples = last->samples;
+    beacon_.last_counts = last->last_counts;
     beacon_.unlike = last->unlike;
     beacon_.lacks_keyframes = last->lacks_keyframes;
     beacon_.slate_until = std::min(last->slate_until, std::optional(newest_.capture));
@@ -224,6 +225,12 @@ bool Publisher::find_usable_frame(LocalTime now) {
     if (next_.first_serial < intake_.begin_serial()) continue;
     Intake::Piece& piece = intake_[next_.first_serial];
     if (piece.bytes.empty()) continue;
+    if (placement_.has_aired(next_.first_serial)) {
+      // It has had a number, and is no gap.
+      --next_.first_number;
+      next_.is_cut = next_.discontinuity = true;
+      continue;
+    }
     if (!count_hidden_loss(now)) break;
     // Nodes keep frames for the latency, and believe none from the future.
     const LocalTime capture = piece.capture - settings_.encoder_delay + line_.offset();
@@ -360,6 +367,11 @@ void Publisher::sign_beacon(LocalTime now) {
                   : context_.policy.off_air ? InputState::kOffAir
                                             : InputState::kNoInput;
   tell_of_slate(beacon_, slate_state_, context_.policy);
+  if (input.receiving) {
+    beacon_.last_counts.clear();
+  } else if (counts_on_ && beacon_.last_counts.empty()) {
+    beacon_.last_counts = framer_.counters().some();
+  }
   beacon_.lacks_pictures = input.lacks_pictures();
   // After a break that the operator has announced, the encoder need not be running.
   if (context_.policy.off_air) unseen_since_.reset();

@@ -577,7 +577,7 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
   clock_.set_leading(now, true);
   context_.leading = true;
 
-  legacy_ = {.taken_at = now};
+  legacy_ = {.taken_at = now, .listens_since = awake_since_};
   if (signed_epoch != nullptr) {
     const Certificate& source = signed_epoch->epoch_start.body.source;
     legacy_.beacon = signed_epoch->beacon.body;
@@ -656,7 +656,7 @@ void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
     legacy_.beacon.unseen_since.reset();
   }
   if (is_slate_due(now)) return start_on_slate(now, epoch);
-  if (intake_.is_on_slate()) placement_.forget();
+  if (intake_.is_on_slate()) placement_.forget_for_slate();
   const std::optional<Duration> offset = offset_to_keep(now);
   std::optional<Start> start =
       find_start(intake_, placement_, legacy_, clock_.to_feed(now),

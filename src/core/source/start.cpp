@@ -1,5 +1,6 @@
 #include "core/source/start.h"
 
+#include "core/ts/lead_in.h"
 #include "core/ts/picture_stamp.h"
 
 namespace lockstep {
@@ -12,6 +13,10 @@ constexpr Duration kLeastTimeLeft = 350ms;
 constexpr Duration kLongestBacklog = 3s;
 /// A frame can say that so many pictures were lost before it, at the highest rate.
 constexpr Duration kLongestDropout = 9min;
+/// Encoders repeat their tables every 100 ms.
+constexpr Duration kCountersWithin = 120ms;
+/// An input that was flowing when a source started is heard by then.
+constexpr Duration kFlowingWithin = 300ms;
 
 using Place = Placement::Frames::const_iterator;
 
@@ -86,9 +91,16 @@ class Finder {
                 .discontinuity = !is_next || first != joint.first,
                 .previous = reached.newest};
     if (!start.discontinuity) return start;
+    if (awaits_counters(reached)) return std::nullopt;
+    return after_gap(start, reached);
+  }
 
-    // Numbers are left for the pictures that nobody carried, so that edges account for them. If the
-    // last source had no input, the encoder may have paused, so only what we have seen counts.
+ private:
+  /// Numbers are left for the pictures that nobody carried, so that edges account for them. If the
+  /// last source had no input, the encoder may have paused, so only what we have seen counts.
+  [[nodiscard]] Start after_gap(Start start, const Reached& reached) const {
+    const Intake::Serial first = start.first_serial;
+    const bool is_cut = start.is_cut;
     start.counts_skip = true;
     const FeedTime by_feed =
         placement_.feeds_zero().value_or(input_zero_) + intake_[first].capture.time_since_epoch();
@@ -106,7 +118,6 @@ class Finder {
     return start;
   }
 
- private:
   [[nodiscard]] FeedTime capture_of(Intake::Serial serial) const {
     return input_zero_ + intake_[serial].capture.time_since_epoch();
   }
@@ -175,12 +186,55 @@ class Finder {
     return first;
   }
 
-  /// Whether this source was upgraded while it had no input. Stamps that have kept time through
-  /// that are taken to show lost pictures (journal/bugs/upgraded-source-hides-dropout.md).
-  [[nodiscard]] bool follows_dropout(const Reached& reached) const {
-    return legacy_.is_handed_over && !reached.had_input && last_.input == InputState::kNoInput &&
+  /// Whether the last source went on for a while without input.
+  [[nodiscard]] bool follows_silence(const Reached& reached) const {
+    return !reached.had_input && last_.input == InputState::kNoInput &&
            reached.until != reached.newest.capture &&
            now_ < reached.newest.capture + kLongestDropout;
+  }
+
+  /// Whether we hold our input's first packets, and a source was listening just before them.
+  /// Otherwise the encoder may have ended a pause unheard.
+  [[nodiscard]] bool can_compare_counters() const {
+    return !last_.last_counts.empty() && intake_.holds(0) &&
+           (intake_[0].capture - kFlowingWithin > legacy_.listens_since ||
+            (legacy_.has_times && capture_of(0) < last_.time));
+  }
+
+  [[nodiscard]] bool have_counters_jumped() const {
+    if (!can_compare_counters()) return false;
+    const ts::PacketCounters last = ts::PacketCounters::from(last_.last_counts);
+    ts::PacketCounters seen;
+    bool has_jumped = false;
+    for (Intake::Serial serial = 0; intake_.holds(serial) && !has_jumped; ++serial) {
+      ts::for_each_packet(intake_[serial].bytes, [&](const ts::Packet& packet) {
+        has_jumped |= !seen.knows(packet.pid()) && !last.is_followed_by(packet);
+        seen.note(packet);
+      });
+    }
+    return has_jumped && !has_muxer_begun();
+  }
+
+  /// Whether our input opens as a muxer does. A restarted one may take its stamps from the date.
+  [[nodiscard]] bool has_muxer_begun() const {
+    ts::LeadIn lead_in(/*under_way=*/true);
+    for (Intake::Serial serial = 0; serial < 2 && intake_.holds(serial); ++serial)
+      ts::for_each_packet(intake_[serial].bytes, [&](const ts::Packet& any) { lead_in.add(any); });
+    return !lead_in.is_mid_stream();
+  }
+
+  /// Whether packets were lost in that silence, so that stamps which have kept time count pictures.
+  /// An older release tells no counters, and its upgrade goes by the stamps alone.
+  [[nodiscard]] bool follows_dropout(const Reached& reached) const {
+    return follows_silence(reached) &&
+           (can_compare_counters() ? have_counters_jumped() : legacy_.is_handed_over);
+  }
+
+  /// The first frame may have no stamp. And the video's counter misses one loss in 16, which those
+  /// of the tables then show.
+  [[nodiscard]] bool awaits_counters(const Reached& reached) const {
+    return follows_silence(reached) && can_compare_counters() &&
+           4 * kCountersWithin <= last_.latency && now_ < capture_of(0) + kCountersWithin;
   }
 
   /// How many frames lie between the last numbered one and our frame `first`, if stamps can tell.

@@ -40,6 +40,8 @@ struct Legacy {
   LocalTime taken_at{};
   /// That epoch was this source's until its upgrade.
   bool is_handed_over = false;
+  /// Since when this source would have heard its input.
+  LocalTime listens_since = kNever;
 };
 
 /// Where the last source is known to have got to. An epoch stands there until it has a Start.

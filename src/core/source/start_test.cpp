@@ -168,6 +168,42 @@ TEST(Start, AnUpgradeInADropoutLeavesNumbersByTheStampsAndARestartDoesNot) {
   }
 }
 
+TEST(Start, CountersTellADropoutFromAPauseWhoseStampsRunOn) {
+  constexpr int kStop = 20;
+  const ts::TestStreamShape shape{.frame_ticks = ts::kTicksPerSecond / 50};
+  for (int silent = 80; silent < 144; ++silent) {
+    for (const bool is_pause : {false, true}) {
+      ts::TestStream encoder(shape);
+      const std::vector<Bytes> before = encoder.frames(kStop + 1);
+      ts::PacketCounters counters;
+      for (const Bytes& frame : before)
+        ts::for_each_packet(frame, [&](const ts::Packet& packet) { counters.note(packet); });
+      if (is_pause) encoder.shape.first_dts += silent * shape.frame_ticks;
+      for (int lost = 0; lost < silent && !is_pause; ++lost) encoder.next_frame();
+      Intake intake;
+      Placement placement{intake};
+      for (int at = silent + 1; at < silent + 11; ++at)
+        take_in(intake, LocalTime{at * kFrameTime}, encoder.next_frame());
+      Beacon last{.time = kZero + 1500ms,
+                  .next_frame = kFirstNumber + 1,
+                  .latency = Millis16{1200},
+                  .input = InputState::kNoInput,
+                  .frames_per_second = 50};
+      last.newest_capture = kZero;
+      last.stamp_at_zero = stamp_at_zero(before.back(), kZero);
+      last.last_counts = counters.some();
+      const auto leap_if_listening = [&](LocalTime since) {
+        return start_at(kZero + ((silent + 11) * kFrameTime), intake, placement,
+                        {.beacon = last, .is_own = true, .listens_since = since})
+            .leap;
+      };
+      EXPECT_EQ(leap_if_listening(LocalTime{1s}), is_pause ? 0 : silent);
+      // A pause may have ended while no source ran.
+      EXPECT_EQ(leap_if_listening(LocalTime{silent * kFrameTime}), 0);
+    }
+  }
+}
+
 TEST(LineOfTime, ABacklogThatCameLateDoesNotShiftAllLaterTimes) {
   LineOfTime line;
   for (int at = 0; at < 50; ++at) {

@@ -385,6 +385,18 @@ TEST_F(OwnEntriesTest, PicturesThatWereLostInATimeWithNoInputAreMissed) {
   EXPECT_EQ(whole_gap(kStalledEntry).to, kKickOff + 6200ms);
 }
 
+TEST_F(OwnEntriesTest, SoAreThoseThatANewSourceThenPassedOverForAKeyframe) {
+  play(100);
+  stall("no input at the source");
+  pass(4s);
+  report_gap(20, "the source restarted or changed");
+  next_ += 20;
+  report_gap(180, "damaged before the source");
+  next_ += 180;
+  play(100);
+  EXPECT_EQ(missed(), 200U);
+}
+
 TEST_F(OwnEntriesTest, PicturesThatAPipeSkippedAreMissedThoughThereWasNoPause) {
   play(100);
   report_gap(200, "damaged before the source");
