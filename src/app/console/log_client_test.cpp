@@ -109,6 +109,17 @@ TEST_F(LogClientTest, NoKeeperVotesForASwitchAfterItsTime) {
   EXPECT_EQ(give(), kDone);
 }
 
+TEST_F(LogClientTest, DISABLED_ACallThatIsGivenUpUnnoticedUndoesNoLaterOne) {
+  at_next_proposal = [&](const DeskRequest&) {
+    EXPECT_EQ(run(source, editing([](Rights& table) { table.withdraw("cup", "lima"); })).kind,
+              kDone);
+    network.run_for(1s);
+    return std::nullopt;
+  };
+  grant("lima");
+  EXPECT_FALSE(north.allows("lima")) << "the earlier call came last";
+}
+
 TEST_F(LogClientTest, ARenewalKeepsWhatItsServerHadNotYetHeardOf) {
   at_next_proposal = [&](const DeskRequest&) {
     cut_off = {north.address};

@@ -139,6 +139,10 @@ TEST_F(ExtraTime, ToAStatedEndIsSafeToRepeat) {
 
 using RemoteLatency = Orders;
 
+TEST_F(RemoteLatency, DISABLED_IsNotDoneWhileNoFeedRunsThatCouldObject) {
+  EXPECT_ANY_THROW(give_control({.records = {latency_record("600ms")}})) << "it is Done unseen";
+}
+
 TEST_F(RemoteLatency, IsNotObeyedOnceTheSourceHasOverruledIt) {
   const DeskRequest order{.records = {latency_record("600ms")}};
   run(source, for_all_feeds(order.records.front()));

@@ -364,6 +364,78 @@ TEST_F(ThreeServers, AnUndoingRefusesAnEntryThatARenewalHasRemoved) {
   EXPECT_FALSE(source.allows("rome"));
 }
 
+TEST_F(ThreeServers, DISABLED_AnUndoingReachesBackBeforeARenewal) {
+  const Credentials anna = test_credentials("@anna", Role::kEdge);
+  const std::uint64_t entry = run(source, granting("oslo"), anna).index;
+  renew();
+  EXPECT_NO_THROW(change_to_undo(*source.control.log(), anna, "@anna", entry, kTestDate))
+      << "the thief's grant stays";
+}
+
+TEST_F(ThreeServers, DISABLED_ASourceThatIsCutOffKeepsNoPartThatHasBeenReplaced) {
+  run(source, granting("rome"));
+  network.run_for(1s);
+  cut_off = {source.address, rome.address};
+  const auto pages = seal_part(Bytes(10), source.links.credentials().certificate, seed_of("part"),
+                               test_authority(), kTestDate);
+  const Outcome applied =
+      run(north, [&](const FactMap&) { return Change{.edits = edits_for_part("source", pages)}; });
+  network.run_for(10s);
+  EXPECT_FALSE(applied.kind == kDone && source.control.may_lead() && !source.control.own_part())
+      << "it leads with its old inputs";
+}
+
+TEST_F(ThreeServers, DISABLED_ASiteThatHearsLateOfAWithdrawalHasNoRightMeanwhile) {
+  run(source, granting("rome"));
+  network.run_for(1s);
+  cut_off = {source.address, rome.address};
+  const Outcome withdrawn =
+      run(north, editing([](Rights& table) { table.withdraw("cup", "rome"); }));
+  network.run_for(10s);
+  EXPECT_FALSE(withdrawn.kind == kDone && source.allows("rome") && rome.allows("rome"))
+      << "rome plays on";
+}
+
+TEST_F(ThreeServers, DISABLED_AnEmptyEdgeTakesNothingFromARevokedSource) {
+  run(source, granting("rome"));
+  cut_off = {source.address};
+  north.control.issue(network.now,
+                      ControlRecord::revocation(test_authority(), "source", kTestDate));
+  network.run_for(3s);
+  ASSERT_EQ(rome.links.find(source.id()), nullptr);
+  cut_off.insert(rome.address);
+  rome.restart({});
+  network.run_for(10s);
+  EXPECT_FALSE(rome.links.find(source.id()) != nullptr && rome.allows("rome"))
+      << "it trusts the revoked source";
+}
+
+TEST(HalvesThatNeverMet, DoNotBothBeginALog) {
+  for (const bool names_admitting_key : {false, true}) {
+    MemberSet set;
+    std::vector<KnownServer> folder;
+    std::vector<AdmittedServer> admitted;
+    // Each source's key file lists only the servers that were admitted before it.
+    for (const char* name : {"north", "main", "south", "standby"}) {
+      const Role role = admitted.size() % 2 == 0 ? Role::kRelay : Role::kSource;
+      const UtcTime issued = kTestDate + (1s * admitted.size());
+      Member& server = set.add(name, role);
+      server.links.replace_credentials(set.network.now, test_credentials(name, role, issued));
+      admitted.push_back({role, name});
+      folder.push_back({role, name, issued});
+      if (role == Role::kSource) server.control.note_admitted(admitted);
+    }
+    set.cut_off = {set.members[0].address, set.members[1].address};
+    set.network.run_for(3s);
+    const auto first_command = [&](Member& source) {
+      if (names_admitting_key) set.ask(source, {.admitted = folder});
+      return set.run(source, granting("oslo")).kind;
+    };
+    EXPECT_EQ(first_command(set.members[1]), kDone);
+    EXPECT_EQ(first_command(set.members[3]), kRefused);
+  }
+}
+
 /// With keepers, or before there are any.
 class SealedFeeds : public ThreeServers, public testing::WithParamInterface<bool> {};
 

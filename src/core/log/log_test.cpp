@@ -67,6 +67,12 @@ TEST_F(Log, AnEntryNeedsTwoKeepersVotesInOneBallot) {
   EXPECT_EQ(log.facts().get<int>("x"), 1);
 }
 
+TEST_F(Log, DISABLED_AKeeperThatVotesTwiceCertifiesOnlyOneEntry) {
+  DecisionLog other = log;
+  ASSERT_EQ(take(log, voted(log, setting(log, 1), {0, 1})), 1);
+  EXPECT_EQ(take(other, voted(other, setting(other, 2), {1, 2})), 0) << "the log has forked";
+}
+
 TEST_F(Log, AnEntryThatLostItsPlaceCanNeverLand) {
   const SignedEntry late = setting(log, 1);
   take(log, voted(log, setting(log, 2)));
