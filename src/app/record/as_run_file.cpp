@@ -110,6 +110,8 @@ AsRunFiles::File AsRunFiles::begin_file(const std::string& day) {
       file.seal.earlier = EarlierFile{path.filename(), seal->signer.key, seal->written.length};
     }
   }
+  // Once this file is there, a day that was removed whole would look removed in part.
+  if (highest == 0) renew_head();
   file.path =
       folder_ / fmt::format("{}.{}.{:08x}.v4.jsonl", day, highest + 1, std::random_device{}());
   return file;

@@ -304,6 +304,21 @@ TEST_F(AsRunTest, AnOldDayMayBeRemovedWhole) {
   EXPECT_EQ(read_head(root_ / "one").value().files.size(), 2U);
 }
 
+TEST_F(AsRunTest, ALateEntryTellsADayThatWasRemovedWholeFromOneRemovedInPart) {
+  for (const bool is_whole : {true, false}) {
+    fs::remove_all(root_);
+    write("one", std::vector{entry("lima", kPlayedEntry, 0s, 2s)});
+    AsRunFiles running(root_ / "one", key_);
+    running.append(
+        std::vector{entry("lima", kPlayedEntry, 2s, 4s), entry("lima", kPlayedEntry, 30s, 35s)});
+    std::vector removed{file_of("one", "2027-06-14.2")};
+    if (is_whole) removed.push_back(file_of("one", "2027-06-14.1"));
+    for (const fs::path& old : removed) ASSERT_TRUE(fs::remove(old) && fs::remove(seal_path(old)));
+    running.append(std::vector{entry("lima", kPlayedEntry, 4s, 5s)});
+    EXPECT_EQ(proof(), is_whole ? Proof::kSealed : Proof::kEdited);
+  }
+}
+
 TEST_F(AsRunTest, SaysWhenSitesMayHaveBeenApartAndWhereFeedTimeBeganAfresh) {
   format_ = kRecordFormat;
   std::vector entries{entry("main", kOnAirEntry, 0s, 4s), entry("main", kOnAirEntry, 4s, 10s),
