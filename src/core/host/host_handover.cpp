@@ -15,10 +15,11 @@ struct HandedOver {
   Position decided;
   /// 0.3.0 passes neither that, nor which feeds the next program is to lead.
   bool names_leads = false;
+  bool is_draining = false;
 
   static auto fields(auto& self) {
     return std::tie(self.memory, self.clocks, self.feeds, self.feeds_carried, self.decided,
-                    self.names_leads);
+                    self.names_leads, self.is_draining);
   }
 };
 
@@ -56,7 +57,8 @@ Bytes Host::hand_over(LocalTime now, UtcTime date, bool has_channel) {
                    .clocks = save_clocks(now, date),
                    .feeds_carried = count_carried(now, feeds()),
                    .decided = control().decisions()->position(),
-                   .names_leads = true};
+                   .names_leads = true,
+                   .is_draining = state_->draining_};
   const LocalTime plays_until = has_channel ? before_unheard_cut(now, feeds()) : kNever;
   for (Node* node : feeds()) state.feeds.push_back(node->hand_over(now, plays_until));
   state_->has_handed_over_ = true;
@@ -80,6 +82,7 @@ void Host::take_over(LocalTime now, UtcTime date, ByteView handed_over) {
     std::swap(state_->inherited_[feed.feed], feed);
   }
   state_->feeds_carried_before_ = state->feeds_carried;
+  if (state->is_draining) drain(now);
 }
 
 bool Host::has_taken_over(LocalTime now) const {
