@@ -163,6 +163,57 @@ Spans absence_before(UtcTime start, const Succession& all, const Air& air) {
   return follows_drop ? Spans() : *absence;
 }
 
+/// When an edge says that it opened and closed the feed. Relays confirm decisions while no source
+/// runs, and then nothing else in the record dates them.
+struct Heard {
+  Heard(const HostRecord& host, const Axis& axis) {
+    for (const Entry& entry : host.output_changes) {
+      if (!entry.output.empty()) continue;
+      const UtcTime at = axis.place(entry.span(), entry.dating).from;
+      if (entry.kind == kFeedOpenedEntry) openings[at] = entry.subject != kWithProcess;
+      if (entry.kind == kOutputClosedEntry) withdrawals.push_back(at);
+    }
+  }
+
+  /// True if it was running already. One that has just started may have had the right for long.
+  std::map<UtcTime, bool> openings;
+  std::vector<UtcTime> withdrawals;
+};
+
+/// From a running edge's hearing of a grant until a source was back to note it.
+Spans granted_unseen(const Spans& owed, const Heard& heard, const Succession& all, const Air& air) {
+  Spans granted;
+  for (const Span& span : owed) {
+    for (const Span& absence : absence_before(span.from, all, air)) {
+      const auto opening = heard.openings.lower_bound(absence.from);
+      if (opening != heard.openings.end() && opening->second && opening->first < span.from)
+        granted = granted | Span{opening->first, span.from};
+    }
+  }
+  return granted;
+}
+
+/// From its hearing of a withdrawal until then, or until it heard of a new grant. If it got the
+/// right back at a time that nobody knows, all stays owed.
+Spans withdrawn_unseen(const Spans& owed, const Heard& heard, const Succession& all,
+                       const Air& air) {
+  Spans withdrawn;
+  for (const UtcTime from : heard.withdrawals) {
+    // It says nothing of a later period, such as the next match's.
+    const auto held = owed.after(from);
+    if (held == owed.end() || held->from > from) continue;
+    const auto terms = all.upper_bound(from);
+    const UtcTime noted = terms != all.end() ? terms->first : kAllTime.to;
+    const auto opening = heard.openings.upper_bound(from);
+    if (opening != heard.openings.end() && opening->first < noted) {
+      if (opening->second) withdrawn = withdrawn | Span{from, std::min(opening->first, held->to)};
+    } else if (terms == all.end() || !terms->second.right.meets({from, noted + 1ns})) {
+      withdrawn = withdrawn | Span{from, std::min(noted, held->to)};
+    }
+  }
+  return withdrawn & air.untold;
+}
+
 }  // namespace
 
 Entitlement entitlement(const FeedRecord& feed, const Axis& axis, const Air& air,
@@ -183,6 +234,9 @@ Entitlement entitlement(const FeedRecord& feed, const Axis& axis, const Air& air
   told = told - entitlement.away;
   const UtcTime first = told.empty() ? known_from : std::min(told.hull().from, known_from);
   owed = owed | Span{first, known_from};
+  const Heard heard(host, axis);
+  owed = owed | granted_unseen(owed, heard, all, air);
+  owed = owed - withdrawn_unseen(owed, heard, all, air);
   Spans doubted = air.untold & Span{kAllTime.from, first};
   for (const Span& span : owed) {
     entitlement.starts.push_back(span.from);

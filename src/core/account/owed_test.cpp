@@ -27,12 +27,27 @@ class OwedTest : public testing::Test {
                            .periods = std::move(periods),
                            .decided = {.index = index}});
   }
+  void edge_says(std::string_view kind, Duration at, std::string_view subject = {}) {
+    host_.add({.entry = {.kind = std::string(kind),
+                         .from = kZero + at,
+                         .to = kZero + at,
+                         .subject = std::string(subject),
+                         .dating = {1}}});
+  }
+  /// No source runs from 20 s until 60 s.
+  void outage(bool has_right_before, bool has_right_after) {
+    terms(0s, 1, std::vector(has_right_before ? 1 : 0, span(0s, 100s)));
+    on_air(0s, 20s);
+    terms(60s, 3, std::vector(has_right_after ? 1 : 0, span(0s, 100s)));
+    on_air(60s, 100s);
+  }
   [[nodiscard]] Spans owed() const {
     const Axis axis(feed_);
-    return kAllTime - entitlement(feed_, axis, Air(feed_, axis, {}), "oslo", "box", {}).excused;
+    return kAllTime - entitlement(feed_, axis, Air(feed_, axis, {}), "oslo", "box", host_).excused;
   }
 
   FeedRecord feed_;
+  HostRecord host_;
 };
 
 TEST_F(OwedTest, RightsBeginAndEndByTheirDatesThoughNoSourceIsLeft) {
@@ -69,6 +84,46 @@ TEST_F(OwedTest, ALogThatHasGoneBackForGoodIsWhatIsInForce) {
   terms(20s, 1, {span(0s, 90s)});
   on_air(0s, 100s);
   EXPECT_EQ(owed(), Spans(span(20s, 90s)));
+}
+
+TEST_F(OwedTest, AWithdrawalInAnOutageCountsFromWhenTheEdgeHeardOfIt) {
+  outage(true, false);
+  edge_says(kOutputClosedEntry, 25s);
+  EXPECT_EQ(owed(), Spans(span(0s, 25s)));
+}
+
+TEST_F(OwedTest, AGrantInAnOutageCountsFromWhenTheEdgeHeardOfIt) {
+  outage(false, true);
+  edge_says(kFeedOpenedEntry, 45s);
+  EXPECT_EQ(owed(), Spans(span(45s, 100s)));
+}
+
+TEST_F(OwedTest, ARightMayEndAndBeginAgainWithinOneOutage) {
+  outage(true, true);
+  edge_says(kOutputClosedEntry, 25s);
+  edge_says(kFeedOpenedEntry, 45s);
+  EXPECT_EQ(owed(), Spans(span(0s, 25s)) | span(45s, 100s));
+}
+
+TEST_F(OwedTest, AnEdgeThatWasDownCannotDateAGrant) {
+  outage(false, true);
+  edge_says(kFeedOpenedEntry, 45s, kWithProcess);
+  EXPECT_EQ(owed(), Spans(span(20s, 100s)));
+}
+
+TEST_F(OwedTest, AnEdgeThatMissedTheReturnOfItsRightIsNotExcused) {
+  outage(true, true);
+  edge_says(kOutputClosedEntry, 25s);
+  EXPECT_EQ(owed(), Spans(span(0s, 100s)));
+  edge_says(kFeedOpenedEntry, 45s, kWithProcess);
+  EXPECT_EQ(owed(), Spans(span(0s, 100s)));
+}
+
+TEST_F(OwedTest, AnEdgesWordOnItsRightCountsForNothingWhileASourceWatches) {
+  outage(true, true);
+  edge_says(kOutputClosedEntry, 5s);
+  edge_says(kFeedOpenedEntry, 15s);
+  EXPECT_EQ(owed(), Spans(span(0s, 100s)));
 }
 
 TEST_F(OwedTest, TermsGoOnFromTheClaimsOfAnEarlierRelease) {

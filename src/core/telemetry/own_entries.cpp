@@ -266,6 +266,10 @@ void OwnEntries::tell_of_outputs(std::span<const OutputDeliveries> outputs) {
   }
 }
 
+void OwnEntries::note_right_ended() {
+  if (date_) tell(kOutputClosedEntry, "", due_);
+}
+
 void OwnEntries::tell(std::string_view kind, std::string_view output, UtcTime at) {
   finished_.push_back({.kind = std::string(kind),
                        .from = at,

@@ -34,6 +34,8 @@ class OwnEntries {
   /// Otherwise an edge without outputs is judged by its playout alone, as a simulated one must be.
   void set_needs_output(bool needs_output) { needs_output_ = needs_output; }
   void note_opened_with_process() { opens_with_process_ = true; }
+  /// Says so by a kOutputClosedEntry that names no output, in case no source is there to see it.
+  void note_right_ended();
   /// For a taker, which begins while its edge runs.
   void begin_beside(const OwnEntries& edge) { gaps_.begin_beside(edge.gaps_, edge.due_); }
   /// Ends the edge's run of played frames early.

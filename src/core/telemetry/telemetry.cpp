@@ -138,6 +138,8 @@ void Telemetry::stop(LocalTime now, Farewell farewell) {
 void Telemetry::leave(LocalTime now) {
   farewell_ = Farewell::kLeft;
   read_node(now);
+  if (status_.role == Role::kEdge && !roll_.allows(status_.name, status_.feed, roll_.today))
+    own_entries_.note_right_ended();
   own_entries_.stop();
   last_viewpoint_ = viewpoint(now);
   say_goodbye(now);
