@@ -220,7 +220,7 @@ void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
     for (const auto& [frame, taken, is_late] : deliveries) {
       if (name != kStandingBy) log_fate(runs, {frame, taken, is_late});
       Answers& answers = answers_[frame.number];
-      answers.count += name == kStandingBy ? 0 : 1;
+      answers.count += static_cast<size_t>(name != kStandingBy);
       (name == kStandingBy ? answers.stands_by : answers.taken) |= taken && speaks_for_edge;
       answers.is_seen |= taken && is_seen;
       answers.drops += taken && speaks_for_edge ? 0 : 1;
