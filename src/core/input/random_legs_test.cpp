@@ -373,5 +373,9 @@ TEST_P(RandomLegs, DoTheSameWhileReloadsDropAndAddLegs) {
   run_worlds(GetParam(), /*has_reloads=*/true);
 }
 
+TEST(OpenLegs, DISABLED_APictureThatStopsAfterPaddingIsNotPlayed) {
+  EXPECT_EQ(World(Kind::kClear, 5031).run(), "");
+}
+
 }  // namespace
 }  // namespace lockstep::io

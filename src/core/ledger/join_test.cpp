@@ -317,5 +317,10 @@ TEST_P(RandomCopies, NeverStepBackOrSkipUnmarked) {
   std::cout << lost << " of " << offered << " pictures that some copy had were lost\n";
 }
 
+TEST(OpenCopies, DISABLED_TwoRareWorldsDoNotStepBack) {
+  EXPECT_FALSE(World(150'639, false).run().steps_back);
+  EXPECT_FALSE(World(151'128, true).run().steps_back);
+}
+
 }  // namespace
 }  // namespace lockstep
