@@ -17,6 +17,10 @@ and others that ran are a part with a title of its own. A match's entry now bear
 **Weighed.** Closing the entry on a feed that the match leaves would give each feed its own times. But the report could not tell that from an `end` that another feed's dead source had missed.
 So such a feed's rows cover all of the match's time. Comparing dates and not places in the log fails for a source that is cut off, which records old times late.
 
+**That was wrong.** An independent check of this fix swapped two matches' feeds, and each frame was billed under both (`swapped-feeds-bill-both-matches`).
+The feed that was left also closed its stale entry later (`new-times-undo-end-of-first-part`). So a source now does close the entry, and says in it that the match goes on. That feed counts until then,
+or until the new feed joined if its source was dead. And a former part counts only from when it went on record (`mistyped-kick-off-bills-earlier-match-twice`).
+
 **Cost.** No frames. `--match` now searches the record of the match's days even if the plan has it; we did not time that. Entries of 4bfc606f have no place in the log, so a plan still overrules their end.
 
-**Tests.** `KnownMatches.*`, and the four scripts. Nothing tests the closing of a match that is put off.
+**Tests.** `KnownMatches.*`, and the seven scripts. Only the scripts test what a source records.

@@ -26,6 +26,8 @@ struct Showing {
   bool has_run = false;
   /// Of its latest entry.
   LogPlace decided;
+  /// When each feed first put it on record.
+  std::map<std::string, UtcTime> joined;
 };
 
 /// In the order in which each was last recorded.
@@ -42,20 +44,33 @@ Showing& make_latest(Showings& all, const std::string& name, UtcTime kick_off) {
 void add_recorded(Showings& all, const NodeEntry& named) {
   const Entry& entry = named.entry;
   Showing& showing = make_latest(all, entry.subject, entry.from);
+  const bool has_left_feed = !entry.message.empty();
+  const bool has_times = !showing.joined.empty();
+  showing.joined.emplace(named.feed, entry.issued);
+  showing.match.recorded_feeds[named.feed] = has_left_feed ? entry.to : kAllTime.to;
+  if (has_left_feed && has_times) return;
   showing.match.period = {entry.from, entry.to};
   showing.match.is_period_proven = false;
-  showing.match.recorded_feeds.insert(named.feed);
   showing.has_run = showing.has_run || was_running(entry);
-  showing.decided = entry.decided;
+  if (!has_left_feed) showing.decided = entry.decided;
 }
 
 void add_planned(Showings& all, const Rights::Match& planned, LogPlace decided) {
   // A dead source's plan is older than what its successor has recorded.
   if (!all.empty() && all.back().decided > decided) return;
-  KnownMatch& match = make_latest(all, planned.name, planned.period.from).match;
+  Showing& showing = make_latest(all, planned.name, planned.period.from);
+  KnownMatch& match = showing.match;
   match.period = planned.period;
   match.is_period_proven = true;
-  match.feeds = {planned.feeds.begin(), planned.feeds.end()};
+  UtcTime moved = planned.period.from;
+  for (const std::string& feed : planned.feeds) {
+    match.feeds[feed] = kAllTime.to;
+    if (showing.joined.contains(feed)) moved = std::max(moved, showing.joined.at(feed));
+  }
+  // A source that was dead has not recorded when the match left its feed.
+  for (auto& [feed, left] : match.recorded_feeds) {
+    if (left == kAllTime.to) left = moved;
+  }
 }
 
 }  // namespace
@@ -78,12 +93,20 @@ std::vector<NodeEntry> recorded_matches(const std::vector<std::filesystem::path>
   return entries;
 }
 
+UtcTime KnownMatch::end_on(const std::string& feed) const {
+  for (const Feeds* known : {&feeds, &recorded_feeds}) {
+    if (known->contains(feed)) return std::min(known->at(feed), period.until);
+  }
+  return period.from;
+}
+
 void KnownMatch::prove_by(const NodeEntry& trusted) {
   const Entry& entry = trusted.entry;
   if (!is_of_match(trusted) || entry.subject != name) return;
   is_period_proven = is_period_proven || period == Period{entry.from, entry.to};
-  if (entry.from < period.until && entry.to > period.from && recorded_feeds.contains(trusted.feed))
-    feeds.insert(trusted.feed);
+  const auto feed = recorded_feeds.find(trusted.feed);
+  if (entry.from < period.until && entry.to > period.from && feed != recorded_feeds.end())
+    feeds.insert(*feed);
 }
 
 std::map<std::string, KnownMatch> known_matches(const StoredMatches& planned,
@@ -105,10 +128,15 @@ std::map<std::string, KnownMatch> known_matches(const StoredMatches& planned,
         return one.period.from < match.period.until && match.period.from < one.period.until;
       });
       if (later != kept.end()) {
-        later->recorded_feeds.merge(match.recorded_feeds);
+        const bool is_planned = later->is_period_proven;
+        if (!is_planned) later->recorded_feeds.merge(match.recorded_feeds);
         continue;
       }
       match.title = kept.empty() ? name : fmt::format("{}@{}", name, utc_text(match.period.from));
+      if (!kept.empty()) {
+        const UtcTime first = std::ranges::min(std::views::values(showing.joined));
+        if (first > match.period.from + kEntryPeriod) match.counts_from = first;
+      }
       kept.push_back(std::move(match));
     }
     for (const KnownMatch& match : kept) known[match.title] = match;

@@ -4,7 +4,6 @@
 
 #include <filesystem>
 #include <map>
-#include <set>
 
 #include "app/record/stored_match.h"
 #include "core/account/entry.h"
@@ -22,10 +21,16 @@ struct KnownMatch {
   std::string name;
   Period period;
   bool is_period_proven = true;
-  std::set<std::string> feeds;
+  /// Times that have been replaced count only from when they came into force.
+  UtcTime counts_from{};
+  /// Each with the time at which the match left it, or the end of all time.
+  using Feeds = std::map<std::string, UtcTime>;
+  Feeds feeds;
   /// Those whose sources have put it on record, which they do once it has begun.
-  std::set<std::string> recorded_feeds;
+  Feeds recorded_feeds;
 
+  /// Its kick-off, for a feed that never had it.
+  [[nodiscard]] UtcTime end_on(const std::string& feed) const;
   void prove_by(const NodeEntry& trusted);
 };
 

@@ -39,21 +39,35 @@ std::map<std::string, KnownMatch> proven(const StoredMatches& planned,
   return known;
 }
 
-TEST(KnownMatches, AFeedThatAMatchHasLeftStaysInIt) {
-  const auto known = proven(plan("b", times(0h, 2h)), {told("a", times(0h, 2h), 0h)});
-  EXPECT_THAT(known.at("final").feeds, ElementsAre("a", "b"));
+TEST(KnownMatches, AFeedCountsUntilTheMatchLeftIt) {
+  NodeEntry left = told("a", times(0h, 1h), 1h, 2);
+  left.entry.message = "it goes on without this feed";
+  const std::vector of_dead_source{told("a", times(0h, 2h), 0h), told("b", times(0h, 2h), 1h, 2)};
+  const std::vector all{of_dead_source[0], of_dead_source[1], left};
+  const StoredMatches moved = plan("b", times(0h, 2h));
+  for (const auto& known : {proven(moved, all), proven({}, all), proven(moved, of_dead_source)}) {
+    EXPECT_THAT(known.at("final").feeds, ElementsAre(Key("a"), Key("b")));
+    EXPECT_EQ(known.at("final").end_on("a"), kNoon + 1h);
+    EXPECT_EQ(known.at("final").end_on("b"), kNoon + 2h);
+  }
+}
+
+TEST(KnownMatches, AKickOffThatWasMistypedCountsOnlyWhileItWasInForce) {
+  const auto known = proven(plan("a", times(5h, 6h)),
+                            {told("a", times(0h, 6h), 3h), told("a", times(0h, 4h), 4h)});
+  EXPECT_EQ(known.at("final@2027-06-14T12:00:00.000Z").counts_from, kNoon + 3h);
 }
 
 TEST(KnownMatches, AFeedOfAnUntrustedFileIsLeftOut) {
   const auto known = known_matches(plan("b", times(0h, 2h)), {told("a", times(0h, 2h), 0h)});
-  EXPECT_THAT(known.at("final").feeds, ElementsAre("b"));
+  EXPECT_THAT(known.at("final").feeds, ElementsAre(Key("b")));
 }
 
 TEST(KnownMatches, AFeedWhoseSourceMissedAChangeOfTimesStaysInIt) {
   for (const Period later : {times(0h, 3h), times(0h, 1h), times(10min, 2h)}) {
     const auto known = proven({}, {told("a", times(0h, 2h), 0h), told("b", later, 1h)});
     ASSERT_THAT(known, ElementsAre(Key("final")));
-    EXPECT_THAT(known.at("final").feeds, ElementsAre("a", "b"));
+    EXPECT_THAT(known.at("final").feeds, ElementsAre(Key("a"), Key("b")));
     EXPECT_EQ(known.at("final").period, later);
   }
 }

@@ -695,7 +695,7 @@ void ClusterView::tell_silence(const Known& known, bool even_if_old) {
   }
 }
 
-void ClusterView::record_match(const std::string& name, Period period) {
+void ClusterView::record_match(const std::string& name, Period period, bool goes_on) {
   if (!here_.leads() || period.until < here_.date - kWeek ||
       std::exchange(recorded_matches_[name], period) == period) {
     return;
@@ -707,6 +707,7 @@ void ClusterView::record_match(const std::string& name, Period period) {
                                .dating = here_.dating,
                                .issued = here_.date,
                                .decided = place_in_log(here_.roll)});
+  if (goes_on) findings_.decided.back().message = "it goes on without this feed";
 }
 
 // A match goes on record once it has begun, so that its report needs no plan.
@@ -726,8 +727,10 @@ void ClusterView::follow_matches() {
   }
   for (const auto& [name, period] : recorded_matches_) {
     const Rights::Match* match = here_.roll.plan->find_match(name);
-    if (period.contains(here_.date) && (match == nullptr || match->period.from > here_.date))
-      record_match(name, {period.from, here_.date});
+    const bool goes_on = match != nullptr && match->period.from <= here_.date;
+    const bool is_here = goes_on && std::ranges::count(match->feeds, here_.feed) > 0;
+    if (period.contains(here_.date) && !is_here)
+      record_match(name, {period.from, here_.date}, goes_on);
   }
   match_ = newest != nullptr ? decltype(match_)({newest->name, newest->period.from}) : std::nullopt;
   account_.set_match_start(match_ ? match_->second : UtcTime{});

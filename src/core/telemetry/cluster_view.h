@@ -199,7 +199,7 @@ class ClusterView {
   Entry& record(std::string_view kind);
   void record_terms(Known& known, bool even_if_repeated);
   void tell_silence(const Known& known, bool even_if_old);
-  void record_match(const std::string& name, Period period);
+  void record_match(const std::string& name, Period period, bool goes_on = false);
   void follow_matches();
   void count_match_so_far(const std::vector<NodeEntry>& stored);
   void tell_if_dropped();
