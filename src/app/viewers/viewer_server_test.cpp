@@ -370,7 +370,11 @@ TEST_F(ViewerServerTest, AnEdgeThatReturnsFromACutKeepsItsShortPlaylistOnlyFromA
       eventually([&] { return status_of(kPath + "live.m3u8?_HLS_msn=9&_HLS_part=0") == 200; }));
   EXPECT_EQ(status_of(kPath + "live.m3u8"), 200);
   // Another of the server's threads may not have the new playlist yet.
-  EXPECT_TRUE(eventually([&] { return status_of(kPath + "live.m3u8", picky) == 503; }));
+  int refusals_in_a_row = 0;
+  EXPECT_TRUE(eventually([&] {
+    refusals_in_a_row = status_of(kPath + "live.m3u8", picky) == 503 ? refusals_in_a_row + 1 : 0;
+    return refusals_in_a_row == 20;
+  }));
   play(5 * 60);
   EXPECT_TRUE(eventually([&] { return status_of(kPath + "live.m3u8", picky) == 200; }));
 }

@@ -4,7 +4,7 @@ Right outcome: the first output's row has what its decoder got, and the second's
 With the argument `control`, nothing is lost."""
 import time
 
-from tests.rig.case import CONTROL, verdict
+from tests.rig.case import CONTROL, given, verdict
 from tests.rig.loopback.clips import clip
 from tests.rig.loopback.decoders import Sink, lacks, playing
 from tests.rig.loopback.desk import host, report, start, until
@@ -31,6 +31,7 @@ until(zero + 28 + 20)
 rows = report("source")["rome"]["hosts"][0]["outputs"]
 got = [len(sent) - lacks(sent, sink, zero - 1, zero + 30) for sink in sinks.values()]
 billed = [next(row["frames_played"] for row in rows if str(port) in row["output"]) for port in LOSS]
+given(CONTROL or got[1] < len(sent) - 20, "too little was lost")
 # A frame that waits behind a lost one until it is due is not known to have arrived.
 verdict(abs(billed[0] - got[0]) <= 5 and got[1] - 2 * (len(sent) - got[1]) - 5 <= billed[1] <= got[1] + 5,
         f"of {len(sent)} frames the decoders got {got}, and their rows have {billed} played")

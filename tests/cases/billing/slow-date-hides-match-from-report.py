@@ -2,8 +2,9 @@
 """The source's date is an hour behind, and the other hosts overrule it, so a match airs at its true time. Oslo plays it, and Rome is down throughout.
 `report` at the source goes by that machine's date: `--all-matches` knows no match that has begun, and `--match` has no row for Rome's outage.
 Right outcome: as docs/reports.md says, a wrong date changes no totals. Both reports have Oslo's frames and Rome's unrecorded time.
-With the argument `control`, the source's date is right."""
+With the argument `control`, the source's date is right. With `soon`, the report is made 26 s after the match, and not 36 s."""
 import csv
+import sys
 import time
 
 from tests.rig.case import CONTROL, given, verdict
@@ -23,7 +24,7 @@ nodes["source"] = spawn_node("source", file("source"), ["env", "DONT_FAKE_MONOTO
 await_start()
 decoder = Sink(6000)
 feeds.play()
-until(zero + 46)
+until(zero + (36 if "soon" in sys.argv else 46))
 got = len(set(feeds.shown(decoder)) & feeds.between("a", zero, zero + 10))
 given(got > 280, f"Oslo got {got} frames of the match")
 
