@@ -9,6 +9,6 @@ Found by CI, where `ProgramTest.AReloadChangesARunningFeedsInputAndLatency` fail
 **Fix.** With none chosen, it asks those that have chosen it. The test then failed 2 runs of 60, half of which had stops. We infer that the edge was not yet sure of the time in those, so that the source rightly waited.
 The test now leaves out such a silence where the machine has stalled, as it does a late waking. Nobody else has checked that change.
 
-**Tests.** Only that one.
+**Tests.** `Neighbours.ASourceInDoubtAsksItsFirstPeerHoweverNewThatIs`, since an independent reading found that the changed test excuses the bug itself.
 
 **Wrong guess.** Its first failure was put down to a busy machine.

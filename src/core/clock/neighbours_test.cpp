@@ -5,13 +5,13 @@
 namespace lockstep::test {
 namespace {
 
-TEST(Neighbours, ASourceInDoubtAsksItsFirstEdgeHoweverNewThatIs) {
+TEST(Neighbours, ASourceInDoubtAsksItsFirstPeerHoweverNewThatIs) {
   for (Duration alone = 100ms; alone < 4s; alone += 300ms) {
     ClockCluster cluster({.loss = 0});
     std::erase_if(cluster.hosts, [](const auto& one) { return one.first != "source"; });
     std::erase_if(cluster.servers, [&](const auto& one) { return one.id != cluster.leader->id(); });
     cluster.run(alone);
-    cluster.start("edge-0-0");
+    cluster.start("relay-0");
     cluster.run(800ms);
     ClockHost& source = cluster.host("source");
     const auto sent = source.status().traffic_bytes;
