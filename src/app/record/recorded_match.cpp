@@ -73,6 +73,30 @@ void add_planned(Showings& all, const Rights::Match& planned, LogPlace decided) 
   }
 }
 
+std::vector<KnownMatch> parts_of(const std::string& name, Showings showings) {
+  std::vector<KnownMatch> kept;
+  for (Showing& showing : std::views::reverse(showings)) {
+    KnownMatch& match = showing.match;
+    if (!kept.empty() && !showing.has_run) continue;
+    // Times that overlap later ones were corrected by those.
+    const auto later = std::ranges::find_if(kept, [&](const KnownMatch& one) {
+      return one.period.from < match.period.until && match.period.from < one.period.until;
+    });
+    if (later != kept.end()) {
+      const bool is_planned = later->is_period_proven;
+      if (!is_planned) later->recorded_feeds.merge(match.recorded_feeds);
+      continue;
+    }
+    match.title = kept.empty() ? name : fmt::format("{}@{}", name, utc_text(match.period.from));
+    if (!kept.empty()) {
+      const UtcTime first = std::ranges::min(std::views::values(showing.joined));
+      if (first > match.period.from + kEntryPeriod) match.counts_from = first;
+    }
+    kept.push_back(std::move(match));
+  }
+  return kept;
+}
+
 }  // namespace
 
 std::vector<NodeEntry> recorded_matches(const std::vector<std::filesystem::path>& folders,
@@ -119,27 +143,7 @@ std::map<std::string, KnownMatch> known_matches(const StoredMatches& planned,
 
   std::map<std::string, KnownMatch> known;
   for (auto& [name, showings] : by_name) {
-    std::vector<KnownMatch> kept;
-    for (Showing& showing : std::views::reverse(showings)) {
-      KnownMatch& match = showing.match;
-      if (!kept.empty() && !showing.has_run) continue;
-      // Times that overlap later ones were corrected by those.
-      const auto later = std::ranges::find_if(kept, [&](const KnownMatch& one) {
-        return one.period.from < match.period.until && match.period.from < one.period.until;
-      });
-      if (later != kept.end()) {
-        const bool is_planned = later->is_period_proven;
-        if (!is_planned) later->recorded_feeds.merge(match.recorded_feeds);
-        continue;
-      }
-      match.title = kept.empty() ? name : fmt::format("{}@{}", name, utc_text(match.period.from));
-      if (!kept.empty()) {
-        const UtcTime first = std::ranges::min(std::views::values(showing.joined));
-        if (first > match.period.from + kEntryPeriod) match.counts_from = first;
-      }
-      kept.push_back(std::move(match));
-    }
-    for (const KnownMatch& match : kept) known[match.title] = match;
+    for (const KnownMatch& match : parts_of(name, std::move(showings))) known[match.title] = match;
   }
   return known;
 }

@@ -12,6 +12,7 @@
 #include "app/record/as_run_text.h"
 #include "app/record/print.h"
 #include "app/record/recorded_match.h"
+#include "app/record/report_rows.h"
 #include "app/record/stored_match.h"
 #include "core/base/utc_text.h"
 #include "os/net/os_clock.h"
@@ -236,42 +237,18 @@ AsRunReading read_folders(const std::vector<Folder>& folders, const Span& span,
 }
 
 Report make_report(const ReportOptions& options, const std::vector<Folder>& folders,
-                   std::optional<KnownMatch> match) {
+                   const std::optional<KnownMatch>& match) {
   const UtcTime from = time_option(
       "--from", options.from, match ? std::max(match->period.from, match->counts_from) : UtcTime{});
   const UtcTime to =
       time_option("--to", options.to, match ? match->period.until : UtcTime{3 * kForever});
   if (from >= to) throw std::runtime_error("--from must be before --to");
-  // By the end of their span, since a feed counts only until a match has left it.
-  std::map<UtcTime, AsRun> runs;
-  const auto run_of_feed = [&](const std::string& feed) {
-    const UtcTime end = match ? match->end_on(feed) : to;
-    return end > from ? &runs.try_emplace(end, from, end).first->second : nullptr;
-  };
+  ReportRows rows({from, to}, match, utc_now());
   Report report;
   refuse_mixed_feeds(folders, from, to);
-  UtcTime now = utc_now();
-  report.record = read_folders(folders, {from, to}, [&](const NodeEntry& entry, bool first_hand) {
-    if (match) match->prove_by(entry);
-    // What the feed has aired is past, even if this machine's date has yet to get there.
-    if (match && entry.role == Role::kSource && entry.entry.kind == kOnAirEntry &&
-        entry.entry.from < to + 1min) {
-      now = std::max(now, entry.entry.to);
-    }
-    if (AsRun* run = run_of_feed(entry.feed)) run->add(entry, first_hand);
-  });
-  if (match && !match->is_period_proven)
-    throw std::runtime_error("the times of that match are only in a file that cannot be trusted");
-  if (match) {
-    report.match_length = to - from;
-    for (const auto& [feed, left] : match->feeds) {
-      if (AsRun* run = run_of_feed(feed)) run->expect_match(feed);
-    }
-  }
-  for (auto& [end, run] : runs) std::ranges::move(run.sites(now), std::back_inserter(report.sites));
-  std::ranges::stable_sort(report.sites, {}, &SiteReport::feed);
-  std::erase_if(report.sites,
-                [&](const SiteReport& site) { return match && !match->feeds.contains(site.feed); });
+  report.record = read_folders(folders, {from, to}, std::bind_front(&ReportRows::add, &rows));
+  report.sites = rows.sites();
+  if (match) report.match_length = to - from;
   if (report.sites.empty() && options.all_matches)
     fmt::print(stderr, "The record holds no edge for the match {}.\n", match.value().title);
   if (!options.all_matches) require_sites(report.sites, options);
@@ -279,14 +256,8 @@ Report make_report(const ReportOptions& options, const std::vector<Folder>& fold
                 [&](const SiteReport& site) { return !is_chosen(site, choices_in(options)); });
   // The sealers and the remarks on files may name other sites.
   if (!options.for_site.empty()) report.record = {report.record.proof};
-  std::vector<std::string> remarks;
-  for (const auto& [end, run] : runs)
-    std::ranges::move(run.remarks(report.sites), std::back_inserter(remarks));
-  if (match && now < match->period.until + (2 * kEntryPeriod))
-    remarks.emplace_back(
-        "The match is not over, or not yet all recorded; the rest counts as not played.");
   if (options.all_matches) report.match = match.value().title;
-  for (std::string& remark : remarks) {
+  for (std::string& remark : rows.remarks(report.sites)) {
     fmt::print(stderr, "{}{}{}\n", report.match, options.all_matches ? ": " : "", remark);
     report.record.remarks.push_back(std::move(remark));
   }

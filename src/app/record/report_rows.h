@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "app/record/as_run.h"
+#include "app/record/recorded_match.h"
+
+namespace lockstep {
+
+/// The rows for a span of time, or for a match, where each feed counts until the match left it.
+class ReportRows {
+ public:
+  ReportRows(Span span, std::optional<KnownMatch> match, UtcTime now)
+      : span_(span), match_(std::move(match)), now_(now) {}
+
+  /// Only entries that can be trusted. See AsRun::add().
+  void add(const NodeEntry& named, bool first_hand);
+  /// Throws std::runtime_error unless the plan or those entries bear out the match's times.
+  [[nodiscard]] std::vector<SiteReport> sites();
+  [[nodiscard]] std::vector<std::string> remarks(const std::vector<SiteReport>& sites) const;
+
+ private:
+  /// Null for a feed that does not count.
+  AsRun* run_of_feed(const std::string& feed);
+
+  Span span_;
+  std::optional<KnownMatch> match_;
+  UtcTime now_;
+  /// By the end of their span.
+  std::map<UtcTime, AsRun> runs_;
+};
+
+}  // namespace lockstep
