@@ -8,6 +8,7 @@ import urllib.request
 from tests.rig.case import CONTROL, given, verdict
 from tests.rig.loopback.desk import file, run, start
 from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.successors import must_upgrade
 
 
 def state():
@@ -35,7 +36,7 @@ run("drain", file("r1"))
 time.sleep(3)
 given(state() == "draining", "the relay did not drain")
 if not CONTROL:
-    run("upgrade", file("r1"))
+    must_upgrade(file("r1"))
 time.sleep(5)
 after = state()
 verdict(after == "draining", f"the drained relay's state is {after!r}")

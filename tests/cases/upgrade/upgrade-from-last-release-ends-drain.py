@@ -9,6 +9,7 @@ from tests.rig import case
 from tests.rig.case import CONTROL, given, other_program, verdict
 from tests.rig.loopback.desk import file, run, start
 from tests.rig.loopback.encoders import encode_clip
+from tests.rig.loopback.successors import must_upgrade
 
 
 def state():
@@ -39,7 +40,7 @@ time.sleep(3)
 given(state() == "draining", "the relay did not drain")
 if not CONTROL:
     case.BIN = new
-    run("upgrade", file("r1"))
+    must_upgrade(file("r1"))
 time.sleep(5)
 after = state()
 verdict(after == "draining", f"the drained relay's state is {after!r}")
