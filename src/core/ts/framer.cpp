@@ -83,6 +83,8 @@ struct OpenFrame {
   bool has_video = false;
   /// It goes on from a picture's frame, which could not wait for it.
   bool is_rest = false;
+  /// It begins after a silence, and in the middle of a piece of sound or another program's picture.
+  bool lacks_head = false;
   /// It has outlasted its time for the rest of a piece of sound.
   bool awaits_sound = false;
   /// Why its bytes go no further, if they do not.
@@ -515,6 +517,16 @@ class Framer::State {
     if (was_kept || frame_->arrived > latest) frame_->damage = kLateRest;
   }
 
+  [[nodiscard]] bool resumes_in_unit(const ts::Packet& packet, LocalTime arrived) const {
+    return arrived > last_arrival_ + kIdle && packet.pid() != ts::kNullPid &&
+           packet.has_payload() && !packet.starts_unit();
+  }
+
+  /// Takes each picture, even at a seam. A run opens with whole units, and a lost frame's rest not.
+  void skip_rest_after_loss(bool after_loss) {
+    if (after_loss && frame_ && frame_->is_rest && frame_->lacks_head) frame_->damage = kLost;
+  }
+
   [[nodiscard]] bool is_rest_of_skipped_sound(const ts::Packet& packet,
                                               const ts::Cutter::Verdict& verdict) const {
     return cutter_.lacks_video() && lost_video_ && !verdict.starts_frame && !packet.starts_unit();
@@ -574,6 +586,7 @@ class Framer::State {
     const Ending early = fell_silent ? Ending::kSilence : Ending::kTime;
     const std::optional<ts::KeyframeFinder> before = frame_ ? frame_->finder : std::nullopt;
     const bool after_loss = cutter_.pictures().has_any_loss();
+    if (is_picture) skip_rest_after_loss(after_loss);
     if (is_picture && !afresh) {
       skip_remains_of_lost_frame(verdict);
       skip_late_rest(stamps);
@@ -586,6 +599,7 @@ class Framer::State {
                        .discontinuity = afresh,
                        .opens_after_loss = after_loss,
                        .is_rest = ended_with_video_ && !verdict.starts_frame && !seam_};
+    frame_->lacks_head = resumes_in_unit(packet, piece.arrived);
     if (is_rest_of_skipped_sound(packet, verdict)) frame_->damage = kLost;
     if (const auto codec = cutter_.codec(); codec && is_picture) {
       frame_->finder.emplace(*codec, packet.random_access());
