@@ -13,3 +13,6 @@ lines that the others changed.
 **Test.** `SeenPlans.AnEditOfAnOldCopyIsKnownThoughTheTokenHasFetchedTheNewOne`.
 
 **Cost.** To revert another's change on purpose needs `force`, as the manual says. Each copy takes about 11 bytes a line.
+
+**An independent check of the fix** found that an edit of the same line as the other's change tied, and passed. Words now break such ties (`SeenPlans.WordsTellWhichCopyOfOneLineWasEdited`), at 11 bytes a word.
+It also met the refusal of a deliberate revert. That is the same text as the old copy, so it stays refused, and the message now covers both.

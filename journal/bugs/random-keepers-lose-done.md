@@ -61,10 +61,14 @@ A mark also yields once its branch has lost a fork.
 | --- | --- | --- | --- | --- | --- |
 | before (seeds 2000 to 2079) | 8,000 | 1 | 15 | 136,534 | 35,158 |
 | before the admitting key could give a mark up (3000 to 3029) | 3,000 | 1 | 0 | 50,781 | 13,161 |
-| final code (4000 to 4019) | 2,000 | 0 | 1 | 33,839 | 8,899 |
+| before marks of later generations counted (4000 to 4019) | 2,000 | 0 | 1 | 33,839 | 8,899 |
 
 Since the first row, sets with no plan and an even seed rotate with `--keep`.
 
 **Left.** 3024/26 loses a `Done` before and after. The source is installed anew, is cut off with a spare, and gets a command that brings no `.begun` file, so it has all the signs of a new set.
 Seven of the 15 stuck worlds stay stuck, as do 818/4 and 827/5. In the seven, by their stories, an edge obeyed an unconfirmed change whose only disk was lost. I weighed going on once each holder has shown an older copy.
 That would turn the refusal into a loss if the holders had changed meanwhile, so it is not built. A server whose key `apply` replaces is still not awaited until it has been heard with the new one.
+
+An independent check then found that a mark of a later generation was ignored, so backups from before a renewal went on. They are now refused too (`ThreeServers.AMarkAlsoShowsThatTheyAreFromBeforeARenewal`).
+It also found that a relay which `apply` had removed was awaited once its name was planned again (`relay-planned-again-is-awaited.py`). That is mended. After a removal by `plan` and a reload,
+the files look just like a rotation's, so commands are unknown until the new relay runs.

@@ -11,3 +11,6 @@
 **Tests.** `PlanTest.NoRenewalCertifiesARevokedSecretAgain`, and `plans/renewal-readmits-revoked-secret.py`.
 
 **Cost.** A site that was revoked by mistake must make a new secret.
+
+**A check of the fix** found a second way. After a rotation by hand, a plan that still named the stolen `public_key` revoked the good key and certified the stolen one. It is now refused
+(`PlanTest.NorDoesAPlanThatStillNamesItReplaceItsSuccessor`).

@@ -16,3 +16,5 @@ would put changes that were made from other rights after later ones.
 **Tests.** `LogClientTest.ARenewalAtAServerThatIsOnlyCutOffDropsNothing` and `KeepersThatWereGivenUpNameWhatTheRenewalDropped`. `ARenewalDoesWithoutKeepersThatAreLost` now names them.
 
 **Cost.** After a real loss of two keepers, a renewal that does not name them is refused after 9 s.
+
+**A check of the fix** renewed at a lone keeper with an old disk, which vouched for itself. A server that a `.begun` file shows to be behind now needs `--lost` too (`restored-source-renews-past-its-relay.py`).

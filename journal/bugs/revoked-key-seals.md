@@ -18,3 +18,4 @@ revocations beside it.
 
 **Mended since.** A file whose key is revoked and has no successor keeps its figures, and reads `unchecked` (`AsRunTest.ARevokedKeyWithNoSuccessorKeepsItsFiguresButProvesNothing`).
 So a removed host's own folder proves nothing any more; the sources' records of it still do. A bare copy cannot show a revocation that its holder leaves out.
+An independent check showed the cost: a venue that leaves the plan was the only source of its feed, so its past matches keep their figures but read `unchecked`. A stolen key could have written that same folder.

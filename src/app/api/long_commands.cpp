@@ -81,9 +81,10 @@ void refuse_to_undo_unseen(const ApiCall& call, const std::string& sent) {
   const SeenPlans seen(settings.state_dir);
   if (seen.knows(call.token.name, stored)) {
     if (!seen.is_edit_of_older(call.token.name, sent, stored)) return;
-    throw ApiFailure(kRefused,
-                     "nothing was changed, since that is an edit of an older copy, and would undo "
-                     "someone else's change. Edit the one that `plan` gives now, or add `force`");
+    throw ApiFailure(
+        kRefused,
+        "nothing was changed, since that would undo someone else's change, as an edit of an older "
+        "copy does. Edit the one that `plan` gives now; or if it is meant, add `force`");
   }
   throw ApiFailure(kRefused,
                    "nothing was changed, since someone else has changed the plan, and this token "

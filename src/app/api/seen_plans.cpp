@@ -31,25 +31,33 @@ nlohmann::json load(const std::filesystem::path& file) {
   return seen;
 }
 
-/// Their hashes, in sorted order.
+/// In sorted order: an even hash for each line, and an odd one for each word of it.
 using Lines = std::vector<std::uint32_t>;
+
+std::uint32_t hash_of(std::string text) {
+  std::erase_if(text,
+                [](unsigned char letter) { return std::isspace(letter) != 0 || letter == ','; });
+  return std::bit_cast<std::array<std::uint32_t, 8>>(digest_of(bytes_of(text)))[0];
+}
 
 Lines lines_of(std::string_view plan) {
   Lines lines;
   for (const auto line : std::views::split(plan, '\n')) {
-    std::string letters(line.begin(), line.end());
-    std::erase_if(letters, [](unsigned char letter) { return std::isspace(letter) != 0; });
-    const Digest digest = digest_of(bytes_of(letters));
-    if (!letters.empty()) lines.push_back(std::bit_cast<std::array<std::uint32_t, 8>>(digest)[0]);
+    if (!line.empty()) lines.push_back(hash_of({line.begin(), line.end()}) & ~1U);
+    for (const auto word : std::views::split(line, ' ')) {
+      if (word.size() > 1) lines.push_back(hash_of({word.begin(), word.end()}) | 1U);
+    }
   }
   std::ranges::sort(lines);
   return lines;
 }
 
-size_t distance_between(const Lines& one, const Lines& other) {
+/// By lines, and then by words, since two people may edit the one line of a host.
+std::pair<size_t, size_t> distance_between(const Lines& one, const Lines& other) {
   Lines differing;
   std::ranges::set_symmetric_difference(one, other, std::back_inserter(differing));
-  return differing.size();
+  return {std::ranges::count_if(differing, [](std::uint32_t hash) { return hash % 2 == 0; }),
+          differing.size()};
 }
 
 /// The name of the Lines of the token's last copies, from the last that it applied on.
@@ -92,7 +100,7 @@ void SeenPlans::note_applied(const std::string& token, std::string_view plan) co
 bool SeenPlans::is_edit_of_older(const std::string& token, std::string_view sent,
                                  std::string_view plan) const {
   const Lines lines = lines_of(sent);
-  const size_t edited = distance_between(lines, lines_of(plan));
+  const auto edited = distance_between(lines, lines_of(plan));
   return std::ranges::any_of(
       load(file_).value(copies_of(token), std::vector<Lines>{}),
       [&](const Lines& copy) { return distance_between(lines, copy) < edited; });

@@ -33,6 +33,16 @@ TEST(SeenPlans, ANewTokenKnowsNoPlanThatWasCopiedInOverAnother) {
   EXPECT_FALSE(seen.knows("carl", "rights = 2"));
 }
 
+TEST(SeenPlans, WordsTellWhichCopyOfOneLineWasEdited) {
+  const lab::WorkFolder folder;
+  const SeenPlans seen(folder.path());
+  const std::string plan = "oslo = { port = 6010, region = 'eu' }";
+  seen.note_fetched("anna", "oslo = { port = 6000, region = 'eu' }");
+  seen.note_fetched("anna", plan);
+  EXPECT_TRUE(seen.is_edit_of_older("anna", "oslo = { port = 6000, region = 'no' }", plan));
+  EXPECT_FALSE(seen.is_edit_of_older("anna", "oslo = { port = 6010, region = 'no' }", plan));
+}
+
 TEST(SeenPlans, AnEditOfAnOldCopyIsKnownThoughTheTokenHasFetchedTheNewOne) {
   const lab::WorkFolder folder;
   const SeenPlans seen(folder.path());

@@ -190,6 +190,16 @@ TEST_F(PlanTest, NoRenewalCertifiesARevokedSecretAgain) {
   EXPECT_GT(issued(), revoked);
 }
 
+TEST_F(PlanTest, NorDoesAPlanThatStillNamesItReplaceItsSuccessor) {
+  edit("lima = {", "lima = {" + public_key_line(random_seed()));
+  run();
+  save_credentials(hosts / "lima/node.key",
+                   admit_public_half(load_authority(admitting_key), "lima", Role::kEdge,
+                                     PublicHalf::of(random_seed()), now + 1ms, now + 24h));
+  KeyDates(admitting_key).note("lima", now + 1ms, now);
+  EXPECT_THAT([&] { run(); }, refuses("Put its new public_key"));
+}
+
 TEST_F(PlanTest, AChangeOfPublicKeyRevokesTheLastKey) {
   run();
   for (const std::string& line :

@@ -306,6 +306,14 @@ class Roller {
     const bool is_replaced =
         host.public_key ? *host.public_key != PublicHalf::of(last) : held && lacks_secret(*held);
     if (!is_replaced) return false;
+    if (const Certificate* planned = last_.find(host.name);
+        planned != nullptr && host.public_key == PublicHalf::of(*planned) &&
+        planned->issued <= by_hand_.revoked_until(host.name)) {
+      throw std::runtime_error(
+          fmt::format("the public_key of {} in the plan was revoked, and the host has another. "
+                      "Nothing was written. Put its new public_key into the plan",
+                      host.name));
+    }
     revoke(last);
     rollout.notes.push_back(fmt::format(
         "The public_key of {} has changed, so its last key is revoked. Give it its new folder.",

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/control/plan_revocations.h"
+
 namespace lockstep {
 namespace {
 
@@ -72,6 +74,11 @@ void Census::note_confirmed(const Digest& beginning, const LogRank& rank) {
   if (confirmed_.size() >= kMostLogs)
     std::erase_if(confirmed_, [this](const auto& log) { return log.first != beginning_; });
   confirmed_[beginning] = std::max(confirmed_[beginning], rank);
+}
+
+bool Census::lacks_renewal() const {
+  return !log_.keepers().empty() && beginning_ == restored_ && told_mark_ &&
+         told_mark_->generation > log_.position().generation;
 }
 
 LogRank Census::confirmed() const {
@@ -226,7 +233,7 @@ void Census::merge_lists() {
 }
 
 std::optional<LogMark> Census::mark() const {
-  if (log_.keepers().empty()) return told_mark_;
+  if (log_.keepers().empty() || lacks_renewal()) return told_mark_;
   LogMark mark{.generation = log_.position().generation,
                .has_rights = log_.facts().contains(fact::kStamp),
                .beginning = beginning_,
@@ -246,7 +253,9 @@ bool Census::ends_with(const std::string& server, UtcTime issued) const {
   const bool plan_gives_another = by_plan != revoked_by_plan_.end() &&
                                   by_plan->second == revocation.version &&
                                   names(in_filed_plan_, server);
-  return !revocation.is_rotation() && !plan_gives_another;
+  // `apply` may have removed the server, whose name a later plan then gives to a new machine.
+  const bool was_applied = log_.facts().contains(fact::key(PlanRevocation::kPrefix, server));
+  return !revocation.is_rotation() && (!plan_gives_another || was_applied);
 }
 
 bool Census::is_struck_off(const std::string& server) const {

@@ -31,6 +31,8 @@ class Census {
   bool note_met_by(const Peer& peer, std::span<const KnownServer> servers);
   /// Call it after each change of the log.
   void note_log(LocalTime now, const Position& before);
+  /// Call it once the log has been read from the disk.
+  void note_restored() { restored_ = beginning_; }
   /// A command is told that the log is stored up to there.
   void note_confirmed(const Position& entry) { note_confirmed(beginning_, entry.rank()); }
   /// This server has decided alone, so it will meet any other that runs.
@@ -43,6 +45,9 @@ class Census {
   [[nodiscard]] std::optional<LogMark> mark() const;
   /// Whether a mark says that this very log was confirmed beyond its head.
   [[nodiscard]] bool lacks_confirmed() const { return confirmed() > log_.position().rank(); }
+  /// Whether one says that the log on this server's disk has been renewed since. A log that has
+  /// begun again in this run is another matter, since all who had the later one have lost it.
+  [[nodiscard]] bool lacks_renewal() const;
   /// All that are not struck off, sources first. They have no keys.
   [[nodiscard]] std::vector<Keeper> servers() const;
   /// Those that vote on the first keepers.
@@ -114,6 +119,7 @@ class Census {
   std::optional<LogMark> told_mark_;
   /// See LogMark::beginning.
   Digest beginning_{};
+  Digest restored_{};
   std::map<Digest, LogRank> confirmed_;
   /// Of the last branch that lost a fork here. Nothing can bring that back, and an alarm has said
   /// so.

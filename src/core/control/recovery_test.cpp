@@ -317,6 +317,17 @@ TEST_F(ThreeServers, ACommandsMarkShowsThatAllTheirDisksAreOld) {
   EXPECT_EQ(run(north, granting("rome")).kind, kDone);
 }
 
+TEST_F(ThreeServers, AMarkAlsoShowsThatTheyAreFromBeforeARenewal) {
+  run(source, granting("oslo"));
+  network.run_for(1s);
+  const std::array old{source.disk, north.disk, south.disk};
+  renew();
+  const std::optional<LogMark> mark = ask(source, {}).mark;
+  for (size_t index = 0; index < old.size(); ++index) members[index].restart(old.at(index));
+  EXPECT_EQ(ask(north, {.mark = mark}).mark.value().generation, 1U);
+  EXPECT_THAT(run(north, granting("rome")).reason, testing::HasSubstr(".begun"));
+}
+
 TEST_F(ThreeServers, ALogThatIsReadLateOutranksALoneKeepersLongerBranch) {
   ASSERT_EQ(run(source, granting("oslo")).kind, kDone);
   MemberSet apart;

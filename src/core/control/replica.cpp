@@ -122,6 +122,7 @@ void Replica::restore(LocalTime now, ByteView log, ByteView votes,
   // The disk may be another than the one that has the rest.
   if (!log_.entries().empty()) saving_.note_change();
   voter_.restore(votes);
+  census_.note_restored();
   census_.merge_lists();
   add_documents(now);
 }
@@ -277,7 +278,7 @@ std::string Replica::doubt_of_head(LocalTime now) {
       std::ranges::none_of(around_.live_servers(now), is_level_source)) {
     return "most keepers' keys were revoked, and no source has said that it has not replaced them";
   }
-  if (census_.lacks_confirmed()) {
+  if (census_.lacks_confirmed() || census_.lacks_renewal()) {
     return "a `.begun` file shows that a change was confirmed which no server that answers has. "
            "Start a host that has it. If it is lost for good, run `lockstep keepers --renew`";
   }

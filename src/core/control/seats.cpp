@@ -159,8 +159,11 @@ std::vector<Keeper> Seats::may_decide_apart(LocalTime now) const {
   const auto has_all = [&](const Keeper& server) {
     return is_here(server) && census_.is_in_log(server.name);
   };
-  if (keepers.size() == 1 && std::ranges::any_of(away, has_all)) return {};
-  if (std::erase_if(away, is_here) >= majority_of(keepers.size()) && keepers.size() > 1) return {};
+  const bool is_behind = census_.lacks_confirmed() || census_.lacks_renewal();
+  if (keepers.size() == 1 && std::ranges::any_of(away, has_all) && !is_behind) return {};
+  if (std::erase_if(away, is_here) >= majority_of(keepers.size()) && keepers.size() > 1 &&
+      !is_behind)
+    return {};
   std::erase_if(away, [&](const Keeper& server) {
     return census_.is_struck_off(server.name) || (keepers.empty() && !census_.has_run(server.name));
   });
