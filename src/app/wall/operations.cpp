@@ -223,9 +223,13 @@ class Operations::State {
     if (!undelivered_) {
       const auto recalled = collector_.take_undelivered();
       if (!recalled) return;
+      // This host's date may be wrong, so a later entry must bear out that one is old.
+      UtcTime today{};
+      for (const std::vector<NodeEntry>& entries : *recalled)
+        today = std::max(today, std::min(entries.back().entry.to, utc_now()));
       for (const std::vector<NodeEntry>& entries : *recalled) {
         // No source may ever take those of a feed that has left the plan.
-        if (entries.back().entry.to + kLongestEntry > utc_now())
+        if (entries.back().entry.to + kLongestEntry > today)
           leftovers_.add(now, late_entries_of(entries));
       }
     }
