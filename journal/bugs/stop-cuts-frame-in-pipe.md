@@ -19,3 +19,6 @@ even inside a frame. Only a recording is mended at the next open. The writer cou
 - **Cost.** A pipe holds about 0.5 MB for a paused reader, where it held 1 MB. At 8 Mbps a reader may pause for half a second less. While it does, the output tries again every 0.25 ms.
 - **Nearly missed.** A writer that never writes never learns that the reader has gone, so it asks for that too.
 - **Left.** A frame that is larger than the pipe, 1 MiB, can still be cut. So can one of a paced output.
+
+**Looked at again.** A stop does not cut a paced frame: `stop-cuts-paced-frame` had whole frames after six of six, and a pipe cannot be paced.
+A frame that is larger than its pipe must be begun before there is room for its end. If the reader then pauses, a stop can only cut it or wait without limit. The one other way is never to send such frames.

@@ -11,3 +11,6 @@ Found by an independent reading of systemd's source.
 **Tests.** `packaging/test/boot` fails without the `ExecStop` and passes with it, and also checks the API's restart. CI does not run it. The rule for `needrestart` has not been tried.
 
 **Cost.** Calls to the API fail for a moment when the package is installed. A new unit's limits still wait for a restart, as the manual now says, since only systemd can set them.
+
+**Later.** We evaluated the configuration of Debian 12's needrestart 3.6 with our rule. It picks `lockstep.service` without the rule, and passes over it with it. No update was run under systemd.
+A unit's new limits and sandbox still wait for a restart. A child cannot shed its parent's filters or mounts, so no handover to a child can mend that.

@@ -13,7 +13,7 @@ the old process hands over before it has said so, and that the new one, with no 
 a failure that it saw while the old program still spoke, nor beacons, of either program, whose count of frames has stood still for 260 ms.
 
 **Measured.** The script's decoder was dark for 0.20 s. Simulated, with the input cut at 72 random moments around the handover, 67 runs were no darker than without the upgrade.
-In five, all cut 0.25 to 0.55 s after the handover, the standby came one or two keyframes later: 0.15 to 0.33 s. One run logged a gap of one frame that it had not skipped. Neither was traced.
+In five, all cut 0.25 to 0.55 s after the handover, the standby came one or two keyframes later: 0.15 to 0.33 s. One run logged a gap of one frame that it had not skipped. Neither was traced. That run, seed 14, has since stopped showing it, and we do not know which change did that.
 
 **Test.** `SourceUpgrade.DoesNotHoldTheStandbyBackWhenTheInputFails`, and the script.
 

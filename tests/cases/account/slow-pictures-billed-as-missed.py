@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """An encoder goes from 30 pictures a second to one, for 15 s, and back. The decoder gets them all.
 Right outcome: the wall and the report have no more missed than the decoder lacks.
+With the argument `stalls`, none of that time may count as without input either.
 With the argument `control`, the pace stays."""
-import json, time, urllib.request
+import json, sys, time, urllib.request
 
 from tests.rig.case import CONTROL, verdict
 from tests.rig.loopback.clips import clip
@@ -25,5 +26,6 @@ with urllib.request.urlopen("http://127.0.0.1:7080/status.json") as answer:
     counts = []
     json.load(answer, object_hook=lambda one: counts.append(one.get("frames_missed")))
 wall = max(count for count in counts if isinstance(count, int))
-verdict(max(wall, row["frames_missed"]) <= lacked, f"the wall has {wall} missed; the decoder lacks {lacked} of {len(sent)} frames; the row has {row['frames_missed']} missed {row['missed_by_cause']} "
-                                        f"and {row['no_input_seconds']} s without input, and the edge logged {len(log('rome', 'stall'))} stalls")
+is_right = max(wall, row["frames_missed"]) <= lacked and ("stalls" not in sys.argv or row["no_input_seconds"] < 2)
+verdict(is_right, f"the wall has {wall} missed; the decoder lacks {lacked} of {len(sent)} frames; the row has {row['frames_missed']} missed {row['missed_by_cause']} "
+                  f"and {row['no_input_seconds']} s without input, and the edge logged {len(log('rome', 'stall'))} stalls")
