@@ -176,7 +176,10 @@ SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const S
   UtcTime slowest = kAllTime.to;
   UtcTime furthest{};
   for (const auto& [host_name, host] : hosts) {
-    const Entitlement terms = entitlement(feed_, axis_, air_, name, host_name, *host);
+    Entitlement terms = entitlement(feed_, axis_, air_, name, host_name, *host);
+    const Spans unneeded = axis_.place(host->unneeded).closed(kShortestAbsence);
+    terms.excused = terms.excused | unneeded;
+    terms.withheld = terms.withheld | unneeded;
     Playback playback = playback_of(host->boots, feed_, axis_, air_, terms);
     const Debt debt = debt_of(*host, playback, terms, on_air);
     site.hosts.push_back(

@@ -31,6 +31,9 @@ inline constexpr std::string_view kWrittenLate = "written late";
 /// Its subject if the frames were ready on time but went to no output, since it was not their
 /// feed's turn on the site's channel. The channel reports them as an output of this name would.
 inline constexpr std::string_view kStandingBy = "standing by";
+/// The edge lacked the feed from `from` until `to`, but had no output for it: its channel gave out
+/// another.
+inline constexpr std::string_view kUnneededEntry = "unneeded";
 /// An edge skipped `frames` frames, which were captured somewhere between `from` and `to`.
 inline constexpr std::string_view kGapEntry = "gap";
 /// An edge ran, and had nothing to play from `from` until `to`.
@@ -200,7 +203,8 @@ struct Entry {
   }
   /// It is only for the report's figures, and no news.
   [[nodiscard]] bool is_bookkeeping() const {
-    return kind == kReceivedEntry || kind == kDateStepEntry || tells_of_outputs();
+    return kind == kReceivedEntry || kind == kDateStepEntry || kind == kUnneededEntry ||
+           tells_of_outputs();
   }
   [[nodiscard]] bool tells_of_outputs() const {
     return kind == kFeedOpenedEntry || kind == kOutputOpenedEntry || kind == kOutputClosedEntry ||

@@ -99,6 +99,7 @@ std::uint64_t FeedRecord::frames_in(const Span& dates) const {
 void HostRecord::add(const NodeEntry& named, Duration longest_run) {
   const Entry& entry = named.entry;
   if (entry.tells_of_outputs()) output_changes.push_back(entry);
+  if (entry.kind == kUnneededEntry) add_piece(unneeded, spell_of(entry));
   if (!entry.tells_of_play()) return;
   if (entry.output.empty()) add_roughly(sites[named.site], entry);
   // As those of another boot, late frames are laid over the gaps that they are part of.

@@ -98,6 +98,7 @@ struct HostRecord {
   Boots boots;
   std::map<std::string, Boots> outputs;
   std::vector<Entry> output_changes;
+  Spells unneeded;
   /// The times of its entries, by the site that it was of when a source took them.
   std::map<std::string, Spells> sites;
   /// A host goes by its own name until it has heard of its site, and that makes no site of it.

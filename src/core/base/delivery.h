@@ -65,6 +65,8 @@ struct OutputDeliveries {
   /// That its URL names, if any.
   std::string site;
   LastMile last_mile;
+  /// It stands for a channel, which is giving out another feed just now.
+  bool has_other_feed = false;
 };
 
 /// An output that nobody asks stops noting deliveries at this many.

@@ -56,8 +56,9 @@ void drop_before(HostRecord& host, UtcTime until, bool too_many) {
     return boot.frames.time().hull().to + (2 * kEntryPeriod) < until &&
            (boot.stalls.empty() || boot.stalls.back().run.span.to + kEntryPeriod < until);
   });
-  for (auto& [site, spells] : host.sites)
-    std::erase_if(spells, [until](const Spell& spell) { return spell.span.to < until; });
+  const auto is_past = [until](const Spell& spell) { return spell.span.to < until; };
+  for (auto& [site, spells] : host.sites) std::erase_if(spells, is_past);
+  std::erase_if(host.unneeded, is_past);
 }
 
 }  // namespace
@@ -123,7 +124,9 @@ void LiveAccount::set_match_start(UtcTime date) {
 
 void LiveAccount::add(NodeEntry named, bool is_own) {
   Entry& entry = named.entry;
-  if (!entry.output.empty() || (!entry.tells_of_play() && !entry.describes_feed())) return;
+  if (!entry.output.empty() ||
+      (!entry.tells_of_play() && !entry.describes_feed() && entry.kind != kUnneededEntry))
+    return;
   entry.shift(entry.dating.step_to(steady_));
   entry.dating = steady_;
   if (named.role == Role::kSource) return add_from_source(entry);

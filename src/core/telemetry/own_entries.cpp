@@ -110,6 +110,12 @@ void OwnEntries::tick(LocalTime now, const NodeStatus& status, const Roll& roll,
   note_waiting(status);
   now_ = now;
   take_deliveries(outputs);
+  const auto wants_none = [&](const OutputDeliveries& one) {
+    return one.has_other_feed || one.is_closing ||
+           (one.is_unwatched && now >= watched_at_ + kWatchedFor);
+  };
+  unneeded_.tick(due_, date_ && std::ranges::any_of(outputs, &OutputDeliveries::has_other_feed) &&
+                           std::ranges::all_of(outputs, wants_none));
   // Whom an edge turns away is no part of its site's history, and the servers tell of it too.
   if (status.role == Role::kEdge)
     std::erase_if(finished_, [](const Entry& note) { return note.kind == "peer_refused"; });
@@ -123,6 +129,7 @@ void OwnEntries::tick(LocalTime now, const NodeStatus& status, const Roll& roll,
 }
 
 std::vector<Entry> OwnEntries::take() {
+  unneeded_.excuse(finished_);
   for (Entry& entry : finished_) name_timeline(entry);
   return std::exchange(finished_, {});
 }
@@ -209,7 +216,8 @@ void OwnEntries::log_fate(RunLog& output, const FrameFate& fate) {
 void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
   open_outputs_ = std::ranges::count(outputs, false, &OutputDeliveries::is_closing);
   if (std::ranges::none_of(outputs, &OutputDeliveries::is_unwatched)) watched_at_ = now_;
-  for (const auto& [name, deliveries, is_unwatched, is_closing, handed_over, site, way] : outputs) {
+  for (const auto& [name, deliveries, is_unwatched, is_closing, handed_over, site, way,
+                    has_other_feed] : outputs) {
     handed_over_ = std::max(handed_over_, handed_over);
     // Frames that are only on offer must not hide that the site's decoder gets none.
     const bool is_seen = !is_unwatched || now_ < watched_at_ + kWatchedFor;

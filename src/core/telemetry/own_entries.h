@@ -15,6 +15,7 @@
 #include "core/telemetry/reception_log.h"
 #include "core/telemetry/run_log.h"
 #include "core/telemetry/stall_log.h"
+#include "core/telemetry/unneeded_log.h"
 
 namespace lockstep {
 
@@ -140,6 +141,7 @@ class OwnEntries {
   LocalTime watched_at_ = kLongAgo;
   AirLog air_{finished_};
   InputLog input_;
+  UnneededLog unneeded_;
   ReceptionLog reception_;
   bool opens_with_process_ = false;
   bool has_told_start_ = false;
