@@ -6,4 +6,8 @@ Found by an independent check of the mend that keeps the match off air under a s
 
 **Cause.** By reading, `SlateGate::bars` is asked once, when a frame arrives, and not when it is due.
 
-**Not mended.** The script of this name is an expected failure.
+**Fix.** The gate keeps what it bars until that is due, and frees it at `slate off`. Frames from before a slate that did air stay barred.
+
+**Tests.** The script, and `SlateGate.WhatItBarredPlaysIfItHearsOfSlateOffInTime`.
+
+**Wrong guess.** The date of `slate off` would have been exact, but the facts do not keep it.

@@ -12,3 +12,6 @@ since the edge may hear of `slate off` last. So do those of a source with no cli
 **Test.** `SlateGate.BarsTheMatchOfASourceThatMissedTheCommand`.
 
 **Cost.** Those frames are a logged gap. A source that returns within about 2 s of the command can still air that first second.
+
+**Mended since.** That second is now allowed only to a source that the edge has heard throughout it, with no silence of 0.5 s. `SlateGate.ASourceThatWasOutOfTouchGetsNoTimeToHear` shows it, in virtual time only.
+To allow none at all would make a gap of any plain `slate on` that reaches an edge before the source.

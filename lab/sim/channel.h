@@ -15,6 +15,9 @@ class SimulatedChannel {
   /// In each turn, before the host plays.
   void follow(LocalTime now, Host& host);
   void foresee(const std::string& feed, const Frame& frame) { switcher_.foresee(feed, frame); }
+  [[nodiscard]] bool needs_more_of(const std::string& feed) const {
+    return switcher_.needs_more_of(feed);
+  }
   /// Returns the frame's first RTP number, if the channel gives it out.
   std::optional<std::uint16_t> offer(const std::string& feed, const Frame& frame);
 

@@ -73,6 +73,9 @@ class SimulatedMachine final : public VirtualMachine {
   [[nodiscard]] UtcTime date() const override { return oscillator_.date(now_); }
   [[nodiscard]] bool has_channel() const override { return channel_.has_value(); }
   void foresee(const std::string& feed, const Frame& frame) override;
+  [[nodiscard]] bool needs_more_of(const std::string& feed) const override {
+    return channel_ && channel_->needs_more_of(feed);
+  }
   void play(const std::string& feed, const FramePtr& frame) override;
 
   [[nodiscard]] TrueTime present() const { return now_ + processor_.writing(); }

@@ -20,6 +20,8 @@ class VirtualMachine : public DatagramSink, public EventSink {
   [[nodiscard]] virtual bool has_channel() const { return false; }
   /// A frame that is soon due. It may be shown several times.
   virtual void foresee(const std::string& /*feed*/, const Frame& /*frame*/) {}
+  /// As Switcher::needs_more_of.
+  [[nodiscard]] virtual bool needs_more_of(const std::string& /*feed*/) const { return false; }
   /// A frame that leaves inside its window.
   virtual void play(const std::string& feed, const FramePtr& frame) = 0;
 };
@@ -80,6 +82,10 @@ class VirtualHost final : public Platform {
    public:
     Output(VirtualMachine& machine, std::string feed) : machine_(machine), feed_(std::move(feed)) {}
     std::vector<TakenCue> play(LocalTime now, Duration shift, std::vector<Cue> cues) override;
+    bool note_uncued(Duration /*shift*/, const Frame& frame) override {
+      machine_.foresee(feed_, frame);
+      return machine_.needs_more_of(feed_);
+    }
 
    private:
     VirtualMachine& machine_;

@@ -154,11 +154,12 @@ std::vector<Duration> ChannelOutputs::shifts() const {
   return {keys.begin(), keys.end()};
 }
 
-void ChannelOutputs::foresee(const std::string& feed, Duration shift, const Frame& frame) {
+bool ChannelOutputs::foresee(const std::string& feed, Duration shift, const Frame& frame) {
   const auto lane = lanes_.find(shift);
-  if (lane == lanes_.end()) return;
+  if (lane == lanes_.end()) return false;
   const std::scoped_lock lock(mutex_);
   lane->second.switcher.foresee(feed, frame);
+  return lane->second.switcher.needs_more_of(feed);
 }
 
 void ChannelOutputs::note_pause(const std::string& feed, Duration shift, LocalTime due) {
@@ -237,9 +238,10 @@ void ChannelOutputs::judge(const std::string& feed, Release release, bool is_kno
     given_.push_front({feed, frame->number, frame->capture});
     if (given_.size() > kMaxUnreadDeliveries) given_.pop_back();
     given_at_ = release.due;
+    if (release.shift == 0s) aired_until_ = release.due + (2 * frame->traits.span) + kOutputWindow;
   }
   if (!choice.passes() && release.shift == 0s)
-    note_delivery(unread_[feed].withheld, *frame, choice.verdict == kNotItsTurn);
+    note_delivery(unread_[feed].withheld, *frame, choice.only_waits);
   if (!is_known && viewers_ && release.shift == 0s)
     viewers_->note_stall(release.due, turns_, feed, Cause::kCutOff);
   // The earliest lane has the least time for repair, so it is the likeliest to miss a cut.
@@ -290,8 +292,11 @@ void ChannelOutputs::take_deliveries(const std::string& feed, std::vector<Output
   Unread unread = std::exchange(unread_[feed], {});
   // A feed that only waits for its turn has no decoder to be dark. A taker's is not the site's.
   if (std::ranges::count(all, "", &OutputDeliveries::site) == 0 && has_outputs_ &&
-      (!unread.withheld.empty() || unread.by_output.empty()))
+      (!unread.withheld.empty() || unread.by_output.empty())) {
     all.push_back({std::string(kStandingBy), std::move(unread.withheld)});
+    all.back().has_other_feed =
+        local_now() < aired_until_ && lanes_.at(0s).switcher.turn().feed != feed;
+  }
   for (auto& [name, output] : unread.by_output) all.push_back(std::move(output));
 }
 

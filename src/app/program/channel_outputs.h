@@ -34,7 +34,8 @@ class ChannelOutputs {
   /// Those of its outputs.
   [[nodiscard]] std::vector<Duration> shifts() const;
 
-  void foresee(const std::string& feed, Duration shift, const Frame& frame);
+  /// Returns whether it needs to see further into that feed.
+  bool foresee(const std::string& feed, Duration shift, const Frame& frame);
   // As in FrameOutput.
   void note_stall(LocalTime now, const std::string& feed, Cause cause);
   void note_pause(const std::string& feed, Duration shift, LocalTime due);
@@ -114,6 +115,8 @@ class ChannelOutputs {
   /// The latest frames that the outputs have had, newest first.
   std::deque<Given> given_;
   LocalTime given_at_ = kLongAgo;
+  /// When the next frame should have followed the last that passed at its deadline.
+  LocalTime aired_until_ = kLongAgo;
   /// By feed.
   std::map<std::string, Unread> unread_;
   std::vector<std::pair<std::string, Event>> receipts_;

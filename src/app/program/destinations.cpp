@@ -164,9 +164,9 @@ void Destinations::note_pause(Duration shift, LocalTime due) {
   if (channel_ != nullptr) channel_->note_pause(feed_, shift, due);
 }
 
-// It shows a channel that no keyframe lies between a right's start and its first frame.
-void Destinations::note_barred(Duration shift, const Frame& frame) {
-  if (channel_ != nullptr) channel_->foresee(feed_, shift, frame);
+// It shows a channel that no keyframe lies in a time for which nothing is cued.
+bool Destinations::note_uncued(Duration shift, const Frame& frame) {
+  return channel_ != nullptr && channel_->foresee(feed_, shift, frame);
 }
 
 bool Destinations::output(const Cue& cue) {

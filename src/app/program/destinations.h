@@ -55,7 +55,7 @@ class Destinations final : public FrameOutput {
   std::vector<TakenCue> play(LocalTime now, Duration shift, std::vector<Cue> cues) override;
   void note_stall(Duration shift, Cause cause) override;
   void note_pause(Duration shift, LocalTime due) override;
-  void note_barred(Duration shift, const Frame& frame) override;
+  bool note_uncued(Duration shift, const Frame& frame) override;
   [[nodiscard]] std::span<const Duration> shifts() const override { return shifts_; }
 
   [[nodiscard]] HostStatus status() const;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/marks/marks.h"
+#include "core/ts/packet.h"
 
 namespace lockstep {
 namespace {
@@ -24,11 +25,20 @@ bool follows_keyframe_since(const Frame& frame, UtcTime since) {
          UtcTime{date_of(frame) - Milliseconds{marks.date_offset_ms}} >= since;
 }
 
+/// Only a flag can show a scrambled keyframe. Until a feed has had one, none is worth waiting for.
+bool may_cut_in(const Frame& frame) {
+  if (frame.traits.damaged) return false;
+  if (frame.traits.may_cut_in()) return true;
+  if (frame.bytes.size() < ts::kPacketBytes || !ts::Packet(frame.bytes).scrambled()) return false;
+  const std::optional<Marks> marks = marks_of(frame);
+  return marks && !marks->in_segment() && marks->target_seconds == 0;
+}
+
 }  // namespace
 
 Switcher::Seen Switcher::seen_of(const Frame& frame) {
   return {frame.epoch,   frame.number,   frame.capture_utc,  frame.traits.span,
-          frame.latency, frame.timeline, frame.first_lost(), frame.traits.may_cut_in()};
+          frame.latency, frame.timeline, frame.first_lost(), may_cut_in(frame)};
 }
 
 void Switcher::set_schedule(const std::vector<Turn>& turns) {
@@ -67,12 +77,23 @@ void Switcher::foresee(const std::string& feed, const Frame& frame) {
       newest_.erase(newest);
       ahead.clear();
     } else if (is_behind) {
-      return;
+      return mind_late_keyframe(feed, seen);
     }
   }
   ahead[seen.name()] = seen;
   const Seen& oldest = ahead.begin()->second;
   catch_up(feed, abs(seen.capture - oldest.capture) > kWhile ? oldest.name() : Seen{}.name());
+}
+
+bool Switcher::needs_more_of(const std::string& feed) const {
+  const auto on = newest_.find(on_.feed);
+  const auto its = newest_.find(feed);
+  if (feed == on_.feed || on == newest_.end() || its == newest_.end()) return false;
+  return std::ranges::any_of(slots_, [&](const Slot& slot) {
+    return slot.turn.feed == feed && slot.turn.at > on_.at && !slot.first && !slot.has_hole &&
+           std::max(slot.turn.at, its->second.capture) + its->second.latency <
+               slot.gone_at(on->second);
+  });
 }
 
 void Switcher::catch_up(const std::string& feed, std::pair<Epoch, FrameNumber> due) {
@@ -99,6 +120,18 @@ void Switcher::watch(const std::string& feed, const Seen& frame) {
   }
 }
 
+void Switcher::mind_late_keyframe(const std::string& feed, const Seen& frame) {
+  if (!frame.may_cut_in) return;
+  for (Slot& slot : slots_) {
+    const UtcTime due = frame.capture + frame.latency;
+    if (slot.turn.feed != feed || slot.turn.at <= on_.at || slot.has_hole ||
+        frame.capture < slot.turn.at || due + kSameMoment >= slot.not_before)
+      continue;
+    slot.first = frame;
+    slot.not_before = due;
+  }
+}
+
 // The channel never goes back to an earlier turn, unless it came to this one by a wrong date.
 void Switcher::mind_corrected_date(const std::string& feed, const Frame& frame) {
   if (due_date(frame) + kSameDate >= on_.at) return;
@@ -116,9 +149,9 @@ Switcher::Verdict Switcher::judge_start(const Slot& slot, const Frame& frame) co
   const auto passed_over = passed_over_.find(slot.turn.feed);
   const bool is_behind = passed_over != passed_over_.end() &&
                          passed_over->second >= (slot.first ? slot.first->capture : slot.turn.at);
-  const bool may_start = frame.traits.may_cut_in() ||
-                         (is_behind ? follows_keyframe_since(frame, passed_over->second + 1ns)
-                                    : has_begun || follows_keyframe_since(frame, slot.turn.at));
+  const bool may_start =
+      may_cut_in(frame) || (is_behind ? follows_keyframe_since(frame, passed_over->second + 1ns)
+                                      : has_begun || follows_keyframe_since(frame, slot.turn.at));
   return may_start ? Verdict::kGoesOn : Verdict::kUnsure;
 }
 
@@ -148,6 +181,15 @@ Switcher::Verdict Switcher::judge_end(Slots::const_iterator slot, const Seen& fr
     if (capture_due > next->turn.at && !is_to_come) verdict = Verdict::kUnsure;
   }
   return verdict;
+}
+
+bool Switcher::lacks_next_feed(Slots::const_iterator slot, const Seen& frame) const {
+  return std::any_of(std::next(slot), slots_.end(), [&](const Slot& later) {
+    const auto its = newest_.find(later.turn.feed);
+    return later.turn.at < later.gone_at(frame) &&
+           (its == newest_.end() || its->second.capture < later.turn.at ||
+            its->second.capture + its->second.latency + kWhile < later.gone_at(frame));
+  });
 }
 
 bool Switcher::has_given_last_of(Slots::const_iterator slot) const {
@@ -196,6 +238,7 @@ Switcher::Choice Switcher::choose(const std::string& feed, const Frame& frame) {
   // A turn that is dated anew, as when `channel.feed` changes, is no reason to cut its feed.
   const bool runs_on = on == slots_.end() && feed == on_.feed && !passed_over_.contains(feed);
   Verdict refusal = Verdict::kNotItsTurn;
+  bool only_waits = true;
   // Until the keyframe of the feed's latest turn, the frame may belong to an earlier one.
   for (auto slot = slots_.end(); slot != (on != slots_.end() ? on : slots_.begin());) {
     // A turn that has begun holds when another source takes over, whose date is a little behind.
@@ -210,6 +253,7 @@ Switcher::Choice Switcher::choose(const std::string& feed, const Frame& frame) {
       verdict = std::min(verdict, judge_start(*slot, frame));
     if (verdict != Verdict::kGoesOn) {
       refusal = std::max(refusal, verdict);
+      only_waits &= verdict == Verdict::kNotItsTurn || lacks_next_feed(slot, seen_of(frame));
       continue;
     }
     const Choice choice = slot == on || runs_on ? Choice{verdict} : enter(on, slot, frame);
@@ -220,7 +264,7 @@ Switcher::Choice Switcher::choose(const std::string& feed, const Frame& frame) {
     return choice;
   }
   if (refusal == Verdict::kNotItsTurn) passed_over_[feed] = frame.capture_utc;
-  return {refusal};
+  return {.verdict = refusal, .only_waits = only_waits};
 }
 
 }  // namespace lockstep

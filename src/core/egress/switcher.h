@@ -41,6 +41,8 @@ class Switcher {
     bool follows_pause = false;
     /// Of a renewal: other sites may have made it sooner.
     bool is_late = false;
+    /// It does not pass, and that is no loss of its own feed's.
+    bool only_waits = false;
 
     [[nodiscard]] bool passes() const { return verdict >= Verdict::kGoesOn; }
     /// Twins leave their own pasts behind here, so that any which had come to differ agree again.
@@ -51,8 +53,11 @@ class Switcher {
 
   /// In the order of their times, no two of which are equal.
   void set_schedule(const std::vector<Turn>& turns);
-  /// Shows it each feed's frames as soon as they are cued. It ignores repeats.
+  /// Shows it each feed's frames by the time that they are cued. It ignores repeats.
   void foresee(const std::string& feed, const Frame& frame);
+  /// Whether it must see further into that feed to judge the cued frames of the one that is on. So
+  /// it is in a dropout, or if that feed's dates are behind.
+  [[nodiscard]] bool needs_more_of(const std::string& feed) const;
   /// For each frame, when it is due.
   Choice choose(const std::string& feed, const Frame& frame);
   /// That of the last frame which passed. Before any, its feed is empty.
@@ -114,11 +119,15 @@ class Switcher {
   /// Takes the frames that follow on, and those up to `due` whatever is missing before them.
   void catch_up(const std::string& feed, std::pair<Epoch, FrameNumber> due);
   void watch(const std::string& feed, const Seen& frame);
+  /// For a frame that comes after later ones: the other source had what this one lost.
+  void mind_late_keyframe(const std::string& feed, const Seen& frame);
   void mind_corrected_date(const std::string& feed, const Frame& frame);
   /// Whether that turn has begun by a frame of its feed, and this edge may show it from there on.
   [[nodiscard]] Verdict judge_start(const Slot& slot, const Frame& frame) const;
   /// Whether a frame of `slot`'s feed comes before the end of that turn.
   [[nodiscard]] Verdict judge_end(Slots::const_iterator slot, const Seen& frame) const;
+  /// Whether a later turn's time has come by that frame, and this site is without its feed.
+  [[nodiscard]] bool lacks_next_feed(Slots::const_iterator slot, const Seen& frame) const;
   [[nodiscard]] bool has_given_last_of(Slots::const_iterator slot) const;
   /// Whether the turn was surely over before its keyframe came.
   [[nodiscard]] bool never_began(Slots::const_iterator slot) const;

@@ -61,14 +61,20 @@ struct Site {
     switcher.set_schedule(turns);
   }
 
+  void cue(const Offers& all, size_t cued, const Lacks& lacks) {
+    if (comes_early && all[cued].frame.capture_utc >= comes_early->first)
+      switcher.foresee(comes_early->second.feed, comes_early->second.frame);
+    if (!lacks(cued) && cued != comes_late) switcher.foresee(all[cued].feed, all[cued].frame);
+    if (comes_late && cued == *comes_late + 4)
+      switcher.foresee(all[*comes_late].feed, all[*comes_late].frame);
+  }
+
   /// Frames are cued 200 ms before they are due.
   void play(const Offers& all, const Lacks& lacks = [](size_t) { return false; }) {
     for (size_t index = 0, cued = 0; index < all.size(); ++index) {
       const auto& [feed, frame] = all[index];
       for (; cued < all.size() && due_date(all[cued].frame) < due_date(frame) + 200ms; ++cued) {
-        if (!lacks(cued) && cued != comes_late) switcher.foresee(all[cued].feed, all[cued].frame);
-        if (comes_late && cued == *comes_late + 4)
-          switcher.foresee(all[*comes_late].feed, all[*comes_late].frame);
+        cue(all, cued, lacks);
       }
       if (lacks(index)) continue;
       const Switcher::Choice choice = switcher.choose(feed, frame);
@@ -87,6 +93,8 @@ struct Site {
   bool has_twin;
   /// It is cued after the next frame of its feed.
   std::optional<size_t> comes_late;
+  /// It is foreseen before any frame from that date on.
+  std::optional<std::pair<UtcTime, Offered>> comes_early;
   Switcher switcher;
   ChannelNumbering numbering;
   Cutter cutter{Cutter::Settings{.datagrams{.is_rtp = true}}};
@@ -421,6 +429,80 @@ TEST(Switcher, NumbersRunOnFromAMatchThatHasEnded) {
   site.play(two_feeds());
   EXPECT_EQ(site.cuts.size(), 2U);
   EXPECT_EQ(longest_step(site), 1);
+}
+
+TEST(Switcher, ADropoutOfTheNextFeedCostsNothingAndTheOtherSourceMayFillIt) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const UtcTime from = kStart + from_seconds(random.between(5.5, 7));
+    const UtcTime until = from + from_seconds(random.between(0.1, 0.9));
+    const bool is_filled = random.chance(0.5);
+    const auto is_lost = [&](const Offered& one) {
+      return one.feed == "b" && one.frame.capture_utc >= from && one.frame.capture_utc < until;
+    };
+    Offers all = two_feeds(seed);
+    const auto after = std::ranges::find_if(
+        all, [&](const Offered& one) { return one.feed == "b" && one.frame.capture_utc >= until; });
+    after->frame.traits.lost_before = std::ranges::count_if(all, is_lost);
+    const Frame back = after->frame;
+    if (!is_filled) std::erase_if(all, is_lost);
+    Site site({{{}, "a"}, {kStart + 6s, "b"}});
+    site.comes_early = {from, {"b", back}};
+    site.play(all);
+    const auto key = std::ranges::find_if(all, [](const Offered& one) {
+      return one.feed == "b" && one.frame.traits.keyframe && one.frame.capture_utc >= kStart + 6s;
+    });
+    EXPECT_EQ(site.cuts, std::vector{static_cast<size_t>(key - all.begin())});
+    EXPECT_TRUE(site.unsure.empty());
+  }
+}
+
+TEST(Switcher, AScrambledFeedThatHasFlaggedNoKeyframeIsCutToAtOnce) {
+  for (const bool is_scrambled : {false, true}) {
+    Offers all;
+    add_feed(all, "a", 20ms, 50, 1200ms, 1);
+    for (auto& [feed, frame] : all) {
+      frame.traits.keyframe = false;
+      frame.marks = encode_body(Marks{});
+      frame.bytes[3] = is_scrambled ? 0x80 : 0;
+    }
+    Site site({{kStart + 6s, "a"}});
+    site.play(all);
+    EXPECT_EQ(site.whole.size(), is_scrambled ? 1200U : 0U);
+  }
+}
+
+TEST(Switcher, TheOldFeedPlaysUpToTheKeyframeOfOneWhoseDatesAreBehind) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    const Duration behind = from_seconds(Random(seed).between(0, 1));
+    const auto leaves = [&](const Offered& one) {
+      return due_date(one.frame) + (one.feed == "b" ? behind : 0s);
+    };
+    Offers all = two_feeds(seed);
+    std::ranges::stable_sort(all, {}, leaves);
+    Switcher switcher;
+    switcher.set_schedule({{{}, "a"}, {kStart + 6s, "b"}});
+    for (auto due = all.begin(); switcher.turn().feed != "b"; ++due) {
+      ASSERT_LT(leaves(*due), kStart + 20s);
+      for (auto held = due; leaves(*held) < leaves(*due) + 1100ms; ++held) {
+        if (leaves(*held) < leaves(*due) + 200ms || switcher.needs_more_of(held->feed))
+          switcher.foresee(held->feed, held->frame);
+      }
+      ASSERT_NE(switcher.choose(due->feed, due->frame).verdict, Switcher::Verdict::kUnsure);
+    }
+  }
+}
+
+TEST(Switcher, AFeedThatHasLeftOnlyWaitsThoughTheNextIsSilent) {
+  for (const Duration stops : {0ms, 5000ms, 6500ms}) {
+    Switcher switcher;
+    switcher.set_schedule({{{}, "a"}, {kStart + 6s, "b"}});
+    for (const auto& [feed, frame] : two_feeds()) {
+      if (feed == "b" && frame.capture_utc >= kStart + stops) continue;
+      ASSERT_TRUE(switcher.choose(feed, frame).only_waits || frame.capture_utc < kStart + 8s);
+    }
+  }
 }
 
 }  // namespace

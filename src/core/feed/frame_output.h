@@ -44,8 +44,9 @@ class FrameOutput {
   virtual void note_stall(Duration /*shift*/, Cause /*cause*/) {}
   /// The next frame is in hand and follows on, but is not `due` for a while.
   virtual void note_pause(Duration /*shift*/, LocalTime /*due*/) {}
-  /// It is not cued, since the edge has no right to it.
-  virtual void note_barred(Duration /*shift*/, const Frame& /*frame*/) {}
+  /// It is in hand but not cued: the edge has no right to it, it is damaged, or its time is
+  /// still far. Returns whether the frame after it is of interest too.
+  virtual bool note_uncued(Duration /*shift*/, const Frame& /*frame*/) { return false; }
 
   /// The distinct non-zero offsets of the outputs. Every frame is cued for each.
   [[nodiscard]] virtual std::span<const Duration> shifts() const { return {}; }

@@ -49,6 +49,10 @@ class PlayoutTest : public testing::Test, public FrameOutput {
     cues = std::move(next);
     return play_due(time, cues, [this](const Cue& cue) { return output(cue); });
   }
+  bool note_uncued(Duration /*shift*/, const Frame& frame) override {
+    uncued.insert(frame.number);
+    return frame.number < 2;
+  }
   [[nodiscard]] std::vector<Name> cued() const {
     std::vector<Name> names;
     names.reserve(cues.size());
@@ -99,6 +103,7 @@ class PlayoutTest : public testing::Test, public FrameOutput {
   const Playout& playout = playouts.at_deadline();
   std::vector<Name> played;
   std::vector<Cue> cues;
+  std::set<FrameNumber> uncued;
   std::vector<TakenCue> played_on_cue;
   std::vector<Duration> output_shifts;
   /// By shift, in time or not.
@@ -1188,6 +1193,16 @@ TEST_F(PlayoutTest, AnEdgeThatNeverHearsOfTheFeedLogsAStall) {
   wait(10s, true);
   EXPECT_THAT(told("stall"), ElementsAre("nothing to play: cut off from the feed",
                                          "nothing to play: no word from the source"));
+}
+
+TEST_F(PlayoutTest, AChannelIsShownTheEndOfADropoutBeforeItsStartIsDue) {
+  add(0, 7, 1200ms);
+  add(1, 7, 1200ms, true);
+  add(2, 7, 1200ms, false, 42, 40);
+  add(3, 7, 1200ms, false, 43, 40);
+  run_for(1100ms);
+  EXPECT_THAT(cued(), ElementsAre(Name{7, 0}));
+  EXPECT_THAT(uncued, ElementsAre(0, 1, 2));
 }
 
 }  // namespace

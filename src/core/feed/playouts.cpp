@@ -8,6 +8,8 @@ namespace {
 
 /// The longest latency holds fewer, unless a stolen key signs the times.
 constexpr size_t kMostHeld = 2048;
+/// A sound frame that is due so soon has been cued.
+constexpr Duration kSurelyCued = 150ms;
 
 }  // namespace
 
@@ -68,9 +70,11 @@ bool Playouts::holds_frames(Duration shift) const {
 void Playouts::set_held(LocalTime now, bool is_held) {
   is_held_ = is_held;
   if (is_held) return;
-  for (const FramePtr& frame : std::exchange(held_, {})) {
-    if (is_still_trusted(frame->epoch)) add(now, now, frame);
-  }
+  for (const FramePtr& frame : std::exchange(held_, {})) add_withheld(now, frame);
+}
+
+void Playouts::add_withheld(LocalTime now, const FramePtr& frame) {
+  if (is_still_trusted(frame->epoch)) add(now, now, frame);
 }
 
 bool Playouts::is_still_trusted(Epoch epoch) const {
@@ -90,10 +94,30 @@ void Playouts::advance(LocalTime now, bool in_contact) {
   if (is_held_ && in_contact && feed_.has_epoch()) return;
   // After a late waking too, an early output must have had a frame before its deadline is told.
   const auto later = shifted_.lower_bound(0s);
-  const auto advance_one = [&](auto& entry) { entry.second.advance(now, in_contact); };
-  std::for_each(shifted_.begin(), later, advance_one);
-  at_deadline_.advance(now, in_contact);
-  std::for_each(later, shifted_.end(), advance_one);
+  const auto advance_shifted = [&](auto& entry) {
+    advance_one(now, in_contact, entry.first, entry.second);
+  };
+  std::for_each(shifted_.begin(), later, advance_shifted);
+  advance_one(now, in_contact, 0s, at_deadline_);
+  std::for_each(later, shifted_.end(), advance_shifted);
+}
+
+void Playouts::advance_one(LocalTime now, bool in_contact, Duration shift, Playout& playout) {
+  playout.advance(now, in_contact);
+  if (!clock_.locked(now)) return;
+  // A channel must know that no keyframe lies among the frames that are not cued.
+  const Frame* before = nullptr;
+  for (const auto& [number, frame] : playout.waiting()) {
+    // The other source may have a damaged keyframe whole, so that one shows nothing.
+    const bool is_telling = !frame->traits.damaged || !frame->traits.keyframe;
+    if (clock_.to_local(frame->deadline() + shift) > now + kSurelyCued) {
+      const bool follows_on = before == nullptr || frame->first_lost() <= before->number + 1;
+      if (!follows_on || !is_telling || !output_.note_uncued(shift, *frame)) return;
+    } else if (frame->traits.damaged && is_telling) {
+      output_.note_uncued(shift, *frame);
+    }
+    before = frame.get();
+  }
 }
 
 void Playouts::note_giving_way(LocalTime now) {

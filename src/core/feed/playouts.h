@@ -23,6 +23,8 @@ class Playouts {
   [[nodiscard]] LocalTime next_wake() const;
   [[nodiscard]] bool awaits_next_frame() const;
 
+  /// Adds a frame that was verified a while ago, unless its source has been revoked since.
+  void add_withheld(LocalTime now, const FramePtr& frame);
   /// Until it has begun. Frames that are held back can still be played if they are not yet due, and
   /// the rest are logged as having passed while the edge was joining.
   void set_held(LocalTime now, bool is_held);
@@ -53,6 +55,7 @@ class Playouts {
     void report(Event /*event*/) override {}
   };
 
+  void advance_one(LocalTime now, bool in_contact, Duration shift, Playout& playout);
   void follow_shifts(LocalTime now);
   /// Of the epoch of a held frame, whose source may have been revoked meanwhile.
   [[nodiscard]] bool is_still_trusted(Epoch epoch) const;

@@ -2,24 +2,60 @@
 
 #include <gtest/gtest.h>
 
+#include "core/base/random.h"
+
 namespace lockstep {
 namespace {
 
+constexpr FeedTime kGiven{1h};
+
+FramePtr match_at(Duration since) {
+  return std::make_shared<Frame>(Frame{.capture = kGiven + since, .latency = 8s});
+}
+
 TEST(SlateGate, BarsTheMatchOfASourceThatMissedTheCommand) {
-  const FeedTime given{1h};
-  const Frame match{.capture = given + 5s};
+  const FramePtr match = match_at(5s);
   SlateGate gate;
-  gate.note_command(given, true);
-  gate.note_command(given + 6s, true);
-  EXPECT_TRUE(gate.bars(match, {.slate = SlateState::kDown}));
+  gate.note_command(kGiven, true, 0s);
+  gate.note_command(kGiven + 6s, true, 0s);
+  EXPECT_FALSE(gate.admits(match, {.slate = SlateState::kDown}));
   // It has only fallen back to its slate meanwhile.
-  EXPECT_TRUE(gate.bars(match, {.slate = SlateState::kDown, .slate_until = given + 4s}));
-  EXPECT_TRUE(gate.bars(match, {.slate = SlateState::kHeld, .slate_until = given + 6s}));
-  EXPECT_FALSE(gate.bars({.capture = given + 300ms}, {.slate = SlateState::kDown}));
-  EXPECT_FALSE(gate.bars(match, {.slate = SlateState::kNoClip}));
-  EXPECT_FALSE(gate.bars(match, {.slate = SlateState::kDown, .slate_until = given + 4s}));
-  gate.note_command(given + 7s, false);
-  EXPECT_FALSE(gate.bars(match, {.slate = SlateState::kDown}));
+  EXPECT_FALSE(gate.admits(match, {.slate = SlateState::kDown, .slate_until = kGiven + 4s}));
+  EXPECT_FALSE(gate.admits(match, {.slate = SlateState::kHeld, .slate_until = kGiven + 6s}));
+  EXPECT_TRUE(gate.admits(match_at(300ms), {.slate = SlateState::kDown}));
+  EXPECT_TRUE(gate.admits(match, {.slate = SlateState::kNoClip}));
+  EXPECT_TRUE(gate.admits(match, {.slate = SlateState::kDown, .slate_until = kGiven + 4s}));
+  gate.note_command(kGiven + 7s, false, 0s);
+  EXPECT_TRUE(gate.admits(match, {.slate = SlateState::kDown}));
+}
+
+TEST(SlateGate, ASourceThatWasOutOfTouchGetsNoTimeToHear) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    Random random(seed);
+    const Duration back = from_seconds(random.between(0.1, 1.5));
+    const Duration left = back - from_seconds(random.between(0.6, 5));
+    SlateGate gate;
+    for (Duration time{}; time < back; time += 10ms)
+      gate.note_command(kGiven + time, true, std::max<Duration>(time - left, 0s));
+    gate.note_command(kGiven + back, true, 0s);
+    for (Duration capture = left; capture < back + 1s; capture += 20ms)
+      ASSERT_EQ(gate.admits(match_at(capture), {.slate = SlateState::kDown}), capture <= 0s);
+  }
+}
+
+TEST(SlateGate, WhatItBarredPlaysIfItHearsOfSlateOffInTime) {
+  for (const bool has_aired : {false, true}) {
+    SlateGate gate;
+    gate.note_command(kGiven, true, 0s);
+    Beacon beacon{.slate = SlateState::kDown};
+    const std::vector frames{match_at(2s), match_at(5s), match_at(9s)};
+    for (const FramePtr& frame : frames) EXPECT_FALSE(gate.admits(frame, beacon));
+    EXPECT_TRUE(gate.take_freed(beacon).empty());
+    if (has_aired) beacon.slate_until = kGiven + 6s;
+    gate.note_command(kGiven + 11s, false, 0s);
+    EXPECT_EQ(gate.take_freed(beacon),
+              std::vector(frames.begin() + (has_aired ? 2 : 1), frames.end()));
+  }
 }
 
 }  // namespace

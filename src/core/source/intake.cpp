@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/base/codec.h"
+#include "core/marks/marks.h"
 #include "core/ts/picture_stamp.h"
 #include "core/ts/stamp_leap.h"
 
@@ -56,6 +57,10 @@ void Intake::end_frame(LocalTime now, const FrameTraits& traits) {
   without_keyframe_ =
       traits.keyframe ? 0s : without_keyframe_ + std::clamp<Duration>(traits.span, 0s, kPause);
   has_had_keyframe_ |= traits.keyframe;
+  // Only a flag can show a scrambled keyframe, and an encoder that sets it would have by now.
+  if (without_keyframe_ > kLongestGroup && piece.bytes.size() >= ts::kPacketBytes &&
+      ts::Packet(piece.bytes).scrambled())
+    expect_no_keyframes();
   piece.traits.lacks_keyframes = without_keyframe_ > kLongestWaitForKeyframe;
   piece.opening = openings_.add(piece.bytes, traits.keyframe);
   piece.ended = true;

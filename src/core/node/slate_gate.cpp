@@ -1,0 +1,51 @@
+#include "core/node/slate_gate.h"
+
+#include "core/marks/marks.h"
+
+namespace lockstep {
+namespace {
+
+/// A source that is in touch hears of a command within this of an edge.
+constexpr Duration kTimeToHear = 1s;
+/// One that has been silent for so long is not in touch.
+constexpr Duration kOutOfTouch = 500ms;
+/// The longest latency holds fewer, unless a stolen key signs the times.
+constexpr size_t kMostKept = 2048;
+
+}  // namespace
+
+void SlateGate::note_command(FeedTime now, bool is_on, Duration source_silent) {
+  while (!kept_.empty() && kept_.front()->deadline() < now) kept_.pop_front();
+  if (!is_on) {
+    on_since_.reset();
+    was_held_ = false;
+    return;
+  }
+  if (!on_since_ || now < *on_since_) {
+    on_since_ = now;
+    shuts_at_ = now + kTimeToHear;
+  }
+  if (source_silent > kOutOfTouch && now - source_silent < shuts_at_) shuts_at_ = *on_since_;
+}
+
+bool SlateGate::admits(const FramePtr& frame, const Beacon& beacon) {
+  if (!on_since_ || beacon.slate == SlateState::kNoClip) return true;
+  was_held_ |= beacon.slate == SlateState::kHeld;
+  // What follows a held slate is by a `slate off` that this edge has yet to hear of.
+  const bool follows_slate = was_held_ && beacon.slate_until < frame->capture;
+  if (frame->capture <= shuts_at_ || follows_slate || is_slate(*frame)) return true;
+  kept_.push_back(frame);
+  if (kept_.size() > kMostKept) kept_.pop_front();
+  return false;
+}
+
+std::vector<FramePtr> SlateGate::take_freed(const Beacon& beacon) {
+  std::vector<FramePtr> freed;
+  // A source that went on to show the slate has shown that the command was in force until then.
+  for (; !on_since_ && !kept_.empty(); kept_.pop_front()) {
+    if (beacon.slate_until < kept_.front()->capture) freed.push_back(kept_.front());
+  }
+  return freed;
+}
+
+}  // namespace lockstep
