@@ -233,8 +233,10 @@ void ChannelOutputs::judge(const std::string& feed, Release release, bool is_kno
     if (numbered && !recalled_.empty()) keep_to_twins_count(release.shift, lane->second, *numbered);
     if (numbered) release.frame = std::make_shared<Frame>(*std::move(numbered));
     outputs_.write(release);
-    if (viewers_ && marked)
+    if (viewers_ && marked) {
       viewers_->publish(feed, std::make_shared<Frame>(*std::move(marked)), release.due);
+      note_delivery(unread_[feed].viewed, *frame, true);
+    }
     given_.push_front({feed, frame->number, frame->capture});
     if (given_.size() > kMaxUnreadDeliveries) given_.pop_back();
     given_at_ = release.due;
@@ -298,6 +300,9 @@ void ChannelOutputs::take_deliveries(const std::string& feed, std::vector<Output
         local_now() < aired_until_ && lanes_.at(0s).switcher.turn().feed != feed;
   }
   for (auto& [name, output] : unread.by_output) all.push_back(std::move(output));
+  const bool is_watched = viewers_ && viewers_->is_watched(local_now());
+  if (is_watched && has_outputs_ && (!unread.viewed.empty() || !unread.by_output.empty()))
+    all.push_back({"channel viewers", std::move(unread.viewed)});
 }
 
 std::vector<std::pair<std::string, Event>> ChannelOutputs::take_receipts() {

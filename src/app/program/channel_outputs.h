@@ -87,6 +87,7 @@ class ChannelOutputs {
   struct Unread {
     std::map<std::string, OutputDeliveries> by_output;
     std::vector<FrameFate> withheld;
+    std::vector<FrameFate> viewed;
   };
 
   /// Goes on with the last program's turn and numbers, if it has passed them.

@@ -65,6 +65,13 @@ void ChannelViewers::tick(LocalTime now, std::span<const Turn> turns) {
   }
 }
 
+bool ChannelViewers::is_watched(LocalTime now) {
+  // Longer than a player waits between two requests.
+  constexpr Duration kWatchedFor = 10s;
+  if (feed_.present() != nullptr && feed_.present()->take_was_watched()) watched_at_ = now;
+  return now < watched_at_ + kWatchedFor;
+}
+
 ViewerFeedStatus ChannelViewers::status() const {
   return feed_.present() != nullptr ? feed_.present()->status() : ViewerFeedStatus{};
 }

@@ -22,6 +22,8 @@ class ChannelViewers {
   void note_stall(LocalTime now, std::span<const Turn> turns, const std::string& feed, Cause cause);
   void tick(LocalTime now, std::span<const Turn> turns);
   [[nodiscard]] ViewerFeedStatus status() const;
+  /// Whether anybody has asked for it of late.
+  bool is_watched(LocalTime now);
   /// That of the last frame.
   [[nodiscard]] const std::string& feed() const { return carried_; }
 
@@ -30,6 +32,7 @@ class ChannelViewers {
   [[nodiscard]] UtcTime date_at(LocalTime now) const { return captured_ + (now - due_); }
 
   ViewedFeed feed_;
+  LocalTime watched_at_ = kLongAgo;
   // Of the last frame.
   std::string carried_;
   LocalTime due_ = kNever;

@@ -122,7 +122,9 @@ record = b"".join(Path(path).read_bytes() for path in glob.glob("hosts/source/no
 expect(all(record.count(text.encode()) == 3 for text in receipts[0]), "the source's record lacks a receipt")
 rows = report_by_feed("source")
 played = {feed: row["frames_played"] for (site, feed), row in rows.items() if site == "oslo"}
-aired = collections.Counter(name for name, _ in filter(None, shown["rtp"]))
+# The site is billed for what either twin aired, and the two stop a moment apart.
+by_twin = [names.get(frame) for _, frame in frames(b"".join(each[12:] for each in datagrams(other)))]
+aired = collections.Counter(name for name, _ in filter(None, {*shown["rtp"], *by_twin}))
 late = {feed: row["frames_late"] for (site, feed), row in rows.items() if site == "oslo"}
 expect(all(abs(played[feed] + late[feed] - aired[feed]) <= 1 for feed in GROUPS), f"Oslo is billed for {played}, and aired {aired}")
 missed = {key: row["frames_missed"] for key, row in rows.items()}
