@@ -93,6 +93,7 @@ void InputPath::read(TrueTime now, const Oscillator& oscillator, Host& host) {
     if (socket.past) {
       socket.past->emplace_back(0, std::move(chunk));
     } else {
+      socket.merge->set_shed(host.is_shed(world_.feed_name(feed)));
       socket.merge->add(local, 0, std::move(chunk));
     }
   }
@@ -101,6 +102,7 @@ void InputPath::read(TrueTime now, const Oscillator& oscillator, Host& host) {
     Node* node = merge ? host.feed(world_.feed_name(feed)) : nullptr;
     auto past = std::exchange(sockets_[feed].past, std::nullopt);
     if (node == nullptr) continue;
+    host.note_input(node->feed(), merge->added_at());
     merge->set_slack(node->input_slack());
     if (past) merge->take_over(local, node->inherited_input(), *std::move(past), node->input());
     merge->advance(local, node->input());

@@ -211,6 +211,7 @@ void SimulatedMachine::take_turn() {
     const Duration busy = processor_.end_turn();
     busy_until_ = now_ + busy;
     if (index_ < world_.first_edge()) program_->host().note_busy(now(), busy);
+    program_->host().note_turn(now() + busy, busy);
   }
   follow_upgrade();
   if (program_->has_exited()) stop_program();

@@ -1,7 +1,9 @@
 #include "lab/sim/processor.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "core/base/random.h"
 #include "lab/sim/simulation.h"
 
 namespace lockstep::lab {
@@ -25,6 +27,20 @@ TEST(Processor, OnlyOneThatIsTooSlowCostsFrames) {
     const Report fast = simulate(three_feeds(key + "=1"));
     EXPECT_TRUE(fast.promises_kept()) << to_text(fast);
     EXPECT_GT(simulate(three_feeds(key + "=0.03")).missed, 100) << key;
+  }
+}
+
+TEST(Processor, OneThatIsTooSlowForAllFeedsKeepsTheFirstWhole) {
+  for (int seed = 1; seed <= 6; ++seed) {
+    Random random(seed);
+    const std::string speed =
+        fmt::format("{}={}", seed % 2 == 0 ? "source.core_speed" : "region.b.edge_core_speed",
+                    random.between(0.028, 0.042));
+    const Report report = simulate(
+        World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/found/feeds-on-a-thin-line.toml",
+                            {"fault=", speed, fmt::format("seed={}", seed)})));
+    EXPECT_EQ(report.feeds.front().not_played, 0) << speed << '\n' << to_text(report);
+    EXPECT_GT(report.feeds.back().not_played, 400) << speed;
   }
 }
 

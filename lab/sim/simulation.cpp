@@ -135,7 +135,9 @@ class Simulation {
 
   void begin_frame(size_t feed, std::uint32_t index) {
     for (NodeIndex node = 0; world_.nodes()[node].role == Role::kSource; ++node) {
-      if (world_.nodes()[node].encoder == index)
+      const VirtualHost* program = machines_[node].program();
+      const bool is_shed = program != nullptr && program->host().is_shed(world_.feed_name(feed));
+      if (world_.nodes()[node].encoder == index && !is_shed)
         machines_[node].pay_for_frame(feeds_[feed].encoders[index].frame().size());
     }
     send_to_legs(feed, index);

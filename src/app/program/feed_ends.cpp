@@ -174,7 +174,9 @@ void FeedEnds::drain_inputs(Host& host) {
   for (const auto& [name, ends] : feeds_) {
     if (!ends->input) continue;
     io::ContentWatch::Tap tap(*ends->content, host.feed(name)->input());
+    ends->input->set_shed(host.is_shed(name));
     ends->input->drain(tap, host.feed(name)->input_slack());
+    host.note_input(name, ends->input->added_at());
   }
 }
 

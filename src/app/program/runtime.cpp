@@ -197,6 +197,7 @@ void Runtime::take_turn() {
     const double own = to_seconds(thread_time() - had_core) / to_seconds(end - start + 1ns);
     host_.note_busy(end, work, from_seconds(to_seconds(work) * std::max(1 - own, 0.0)));
   }
+  host_.note_turn(end, end - start);
   // To stop listening costs a wake-up of its own, so it pays only while arrivals come thick.
   const bool is_thick = busy && start < std::exchange(heard_at_, start) + 2 * patience();
   listen_at_ = std::min(start + patience(), is_thick ? kNever : listen_at_);

@@ -100,6 +100,7 @@ void Host::handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, con
                            MutableBytes datagram) {
   if (const std::span meters = state_->downlinks_.meters(); line < meters.size())
     meters[line].add_datagram(arrived, datagram.size() + kIpUdpBytes);
+  state_->turn_.wait = std::max(state_->turn_.wait, now - arrived);
   state_->links_.handle_datagram(now, arrived, line, from, datagram);
 }
 
@@ -130,6 +131,31 @@ void Host::advance(LocalTime now) { state_->advance(now); }
 void Host::note_busy(LocalTime now, Duration busy, Duration preempted) {
   state_->processor_.note(now, {busy, preempted, state_->has_children_},
                           state_->links_.wire_bytes_sent());
+}
+
+void Host::note_turn(LocalTime now, Duration length) {
+  const LinkCounters& counters = state_->links_.counters();
+  const std::uint64_t junk = counters.dropped_malformed + counters.dropped_forged +
+                             counters.dropped_replayed + counters.dropped_stale;
+  const std::uint64_t new_junk = junk - std::exchange(state_->junk_before_turn_, junk);
+  const std::uint64_t read = counters.packets_received -
+                             std::exchange(state_->read_before_turn_, counters.packets_received);
+  Shedding::Turn& turn = state_->turn_;
+  // No shedding cures a flood.
+  turn.length = 2 * new_junk > read ? 0ns : length;
+  // A frame that falls due in such a turn is too late at its end.
+  turn.is_pressed |= state_->role() == Role::kEdge && length > kOutputWindow;
+  state_->shedding_.note(now, turn);
+  turn.wait = {};
+}
+
+bool Host::is_shed(std::string_view feed) const {
+  const OpenFeed* open_feed = state_->find(feed);
+  return open_feed != nullptr && open_feed->taker.ration.is_shed;
+}
+
+void Host::note_input(std::string_view feed, LocalTime at) {
+  if (OpenFeed* open_feed = state_->find(feed)) open_feed->input_at = at;
 }
 
 LocalTime Host::next_wake() const {

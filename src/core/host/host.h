@@ -71,6 +71,12 @@ class Host {
   /// How long the turn that has just ended took, and for how much of that other programs had the
   /// core. A server takes on only what it has time for.
   void note_busy(LocalTime now, Duration busy, Duration preempted = {});
+  /// The whole length of that turn, in any role. A host that cannot keep up sheds its last feeds.
+  void note_turn(LocalTime now, Duration length);
+  /// A source's input for such a feed is to be thrown away unread.
+  [[nodiscard]] bool is_shed(std::string_view feed) const;
+  /// When a source's input for the feed last brought anything, read or not.
+  void note_input(std::string_view feed, LocalTime at);
   [[nodiscard]] LocalTime next_wake() const;
   /// How long arriving datagrams may wait, so that they are handled in batches.
   [[nodiscard]] Duration patience() const;

@@ -321,11 +321,23 @@ void Host::State::drop_presumed_feed(LocalTime now) {
   close_if(now, [&](const OpenFeed& feed) { return &feed == open_feed; });
 }
 
-void Host::State::share_downlinks(LocalTime now) {
+void Host::State::share_processor(LocalTime now, std::span<OpenFeed* const> feeds) {
+  const auto makes_work = [now](const OpenFeed* feed) { return feed->makes_work(now); };
+  turn_.feeds = std::ranges::count_if(feeds, makes_work);
+  turn_.is_pressed = false;
+  size_t place = 0;
+  for (OpenFeed* feed : feeds) {
+    Downlinks::Taker& taker = feed->taker;
+    const bool is_shed = makes_work(feed) && ++place > 1 && place + shedding_.count() > turn_.feeds;
+    if (is_shed != taker.ration.is_shed) taker.ration = {.gives_way = is_shed, .is_shed = is_shed};
+    turn_.is_pressed |= taker.appetite.is_pressed && !taker.ration.gives_way;
+  }
+}
+
+void Host::State::share_downlinks(LocalTime now, std::span<OpenFeed* const> feeds) {
   std::vector<Downlinks::Taker*> takers;
-  for (OpenFeed* feed : ranked()) {
-    feed->taker.appetite = feed->node.appetite(now);
-    takers.push_back(&feed->taker);
+  for (OpenFeed* feed : feeds) {
+    if (!feed->taker.ration.is_shed) takers.push_back(&feed->taker);
   }
   downlinks_.share(now, takers, links_.lines(), settings_.downlink_bps);
   for (const auto& [name, feed] : feeds_) feed->node.set_ration(feed->taker.ration);
@@ -333,7 +345,10 @@ void Host::State::share_downlinks(LocalTime now) {
 
 void Host::State::share_rates(LocalTime now) {
   next_sharing_ = next_on_grid(now, kShareEvery);
-  share_downlinks(now);
+  const std::vector<OpenFeed*> feeds = ranked();
+  for (OpenFeed* feed : feeds) feed->taker.appetite = feed->node.appetite(now);
+  share_processor(now, feeds);
+  share_downlinks(now, feeds);
   if (role() == Role::kEdge) return;
   rank_uplinks();
   control_.set_spare_bps(uplinks_.share(

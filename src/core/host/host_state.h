@@ -12,6 +12,7 @@
 #include "core/host/processor_load.h"
 #include "core/host/reception.h"
 #include "core/host/saved_clocks.h"
+#include "core/host/shedding.h"
 #include "core/host/source_date.h"
 #include "core/host/twin_notes.h"
 #include "core/node/feed_handover.h"
@@ -83,7 +84,8 @@ class Host::State final : LinkListener, EventSink {
   void take_name_back_if_free(LocalTime now);
   void drop_presumed_feed(LocalTime now);
   void share_rates(LocalTime now);
-  void share_downlinks(LocalTime now);
+  void share_processor(LocalTime now, std::span<OpenFeed* const> feeds);
+  void share_downlinks(LocalTime now, std::span<OpenFeed* const> feeds);
   ControlHooks hooks_for_control();
   [[nodiscard]] std::span<const Router::Server> known_servers() const;
   void obey_controls();
@@ -120,6 +122,12 @@ class Host::State final : LinkListener, EventSink {
   FeedDates dates_;
   SourceDate source_date_{platform_};
   ProcessorLoad processor_;
+  Shedding shedding_;
+  /// What is known so far of the present one.
+  Shedding::Turn turn_;
+  /// Running totals of datagrams.
+  std::uint64_t read_before_turn_ = 0;
+  std::uint64_t junk_before_turn_ = 0;
   Uplinks uplinks_{links_};
   bool has_children_ = false;
   OwnRights own_rights_{links_, control_, dates_, platform_};

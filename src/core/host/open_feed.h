@@ -43,11 +43,18 @@ class OpenFeed final : NodeHost {
     node.clock().set_rights(std::bind_front(&OpenFeed::has_right, this));
   }
 
+  /// Whether it flows here, or would if it were not shed.
+  [[nodiscard]] bool makes_work(LocalTime now) const {
+    return taker.appetite.feed_bps > 0 || now < input_at + 3s;
+  }
+
   FeedView view;
   Node node;
   Downlinks::Taker taker;
   /// When an edge last asked for it, here or at a relay that looks to this one.
   LocalTime wanted_at = kLongAgo;
+  /// At a source: when its encoder last sent anything.
+  LocalTime input_at = kLongAgo;
   LatencyInHand latency;
   /// By a source, which answers a relay only once that holds all revocations and rights.
   bool has_been_answered = false;
@@ -72,7 +79,9 @@ class OpenFeed final : NodeHost {
     platform_.report(std::move(event));
   }
   bool may_feed(LocalTime now, const Peer& peer) override { return control_.may_feed(now, peer); }
-  [[nodiscard]] bool may_lead() const override { return control_.may_lead(); }
+  [[nodiscard]] bool may_lead() const override {
+    return control_.may_lead() && !taker.ration.is_shed;
+  }
   bool may_begin(LocalTime now) override { return platform_.are_outputs_current(now); }
   [[nodiscard]] bool may_play(const Frame& frame) const override {
     return control_.rights().covers(self_, view.feed(), frame.capture_utc);

@@ -78,6 +78,16 @@ void Legs::note_awake(LocalTime now) {
 void Legs::add(LocalTime now, Id id, Chunk chunk) {
   note_awake(now);
   Leg& leg = legs_.at(id);
+  added_at_ = now;
+  if (leg.after_shedding != Join::kFollows && chunk.join != Join::kNewSender) {
+    chunk.join = leg.after_shedding;
+    chunk.under_way = true;
+  }
+  leg.after_shedding = Join::kFollows;
+  if (is_shed_) {
+    leg.after_shedding = chunk.join == Join::kNewSender ? Join::kNewSender : Join::kAfterLoss;
+    return;
+  }
   if (chunk.join == Join::kNewSender) leg.health.restart();
   leg.health.add(chunk.arrived, chunk.bytes);
   const size_t lost = chunk.join == Join::kAfterLoss ? std::max<size_t>(chunk.lost, 1) : chunk.lost;

@@ -47,6 +47,9 @@ class Legs {
   /// What the latency leaves for waits on this side of the source. Until then no leg keeps
   /// another's times.
   void set_slack(Duration slack) { chooser_.set_slack(slack); }
+  /// While the host has no time for the feed, all that is added is lost.
+  void set_shed(bool is_shed) { is_shed_ = is_shed; }
+  [[nodiscard]] LocalTime added_at() const { return added_at_; }
 
   void add(LocalTime now, Id id, Chunk chunk);
   /// Hands over what is ready. Call it after adding, at next_wake(), and every 10 ms or so.
@@ -73,6 +76,8 @@ class Legs {
     LocalTime dropped_at = kNever;
     /// Its last chunk was kept from the merge.
     bool was_skipped = false;
+    /// How its next chunk joins the last one before the feed was shed.
+    Join after_shedding = Join::kFollows;
     /// What the log last said of it.
     std::string_view reported_trouble;
     StreamErrors reported_errors{};
@@ -91,6 +96,8 @@ class Legs {
   LegChooser chooser_;
   LocalTime review_at_ = kLongAgo;
   LocalTime awake_at_ = kNever;
+  LocalTime added_at_ = kLongAgo;
+  bool is_shed_ = false;
 };
 
 }  // namespace lockstep::io

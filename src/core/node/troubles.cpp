@@ -70,7 +70,7 @@ void find_upstream_troubles(LocalTime now, const NodeParts& parts,
   const Supplier* main = parts.puller.main();
   if (main == nullptr || !main->offer.ready) return;
   if (main->offer.gives_way) {
-    found.push_back(fmt::format("{}, on a line at or above {}", kHasGivenWay, main->name));
+    found.push_back(fmt::format("{}, at or above {}", kHasGivenWay, main->name));
     return;
   }
 
@@ -164,7 +164,9 @@ void find_input_troubles(LocalTime now, const NodeParts& parts, std::vector<std:
 
 std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
   std::vector<std::string> found = link_troubles(now, parts.context.links);
-  if (parts.context.ration.gives_way) {
+  if (parts.context.ration.is_shed) {
+    found.push_back(fmt::format("{}: this host's processor has no time for all", kHasGivenWay));
+  } else if (parts.context.ration.gives_way) {
     found.push_back(fmt::format("{}: this host's line {} all", kHasGivenWay, kTooThinFor));
   }
   if (parts.context.duty == Duty::kIdle) return found;

@@ -50,8 +50,10 @@ struct Ration {
   /// Of all lines together.
   std::optional<double> host_bps;
   std::array<Line, kMaxLines> lines;
-  /// The lines have room only for feeds that come before this one.
+  /// The host has room only for feeds that come before this one.
   bool gives_way = false;
+  /// It is the processor that has none, and not the lines.
+  bool is_shed = false;
 };
 
 inline std::optional<double> tighter(std::optional<double> one, std::optional<double> other) {

@@ -119,13 +119,19 @@ class Input::State {
         open_, [](const Leg& leg) { return leg.url.is_udp() && !leg.worker.finished(); });
   }
 
+  void set_shed(bool is_shed) {
+    is_shed_ = is_shed;
+    legs_.set_shed(is_shed);
+  }
+  [[nodiscard]] LocalTime added_at() const { return legs_.added_at(); }
+
   [[nodiscard]] int fd() const { return doorbell_.fd(); }
 
   void drain(InputSink& sink, std::optional<Duration> slack) {
     open_.remove_if([](const Leg& leg) { return leg.is_closed && leg.worker.finished(); });
     for (Leg& leg : open_) leg.worker.start_if_refused();
     if (inherited_ && awaits_history()) return;
-    if (slack >= kLeastSlackToGather) read_lent_sockets();
+    if (slack >= kLeastSlackToGather && !is_shed_) read_lent_sockets();
     {
       const std::lock_guard lock(mutex_);
       is_draining_ = holds_history_ = false;
@@ -244,7 +250,8 @@ class Input::State {
     }
     dropped = io::Join::kFollows;
     if (queue_.empty()) queued_since_ = local_now();
-    if (!is_draining_ && !holds_history_ && !std::exchange(has_rung_, true)) doorbell_.ring();
+    if (!is_draining_ && !is_shed_ && !holds_history_ && !std::exchange(has_rung_, true))
+      doorbell_.ring();
     queued_bytes_ += cost;
     queue_.emplace_back(&leg, std::move(chunk));
   }
@@ -262,6 +269,8 @@ class Input::State {
   bool has_rung_ = false;
   /// The queue is about to be taken, so nobody need be woken for it.
   std::atomic<bool> is_draining_ = false;
+  /// The legs' own threads then empty the sockets, and wake nobody.
+  std::atomic<bool> is_shed_ = false;
   InheritingMutex mutex_;
   std::vector<std::pair<Leg*, io::Chunk>> queue_;
   LocalTime queued_since_{};
@@ -288,6 +297,9 @@ io::InputHandover Input::hand_over() const { return state_->hand_over(); }
 void Input::take_over(io::InputHandover handed) { state_->take_over(std::move(handed)); }
 void Input::request_stop() { state_->request_stop(); }
 bool Input::reads_udp() const { return state_->reads_udp(); }
+
+void Input::set_shed(bool is_shed) { state_->set_shed(is_shed); }
+LocalTime Input::added_at() const { return state_->added_at(); }
 
 int Input::fd() const { return state_->fd(); }
 void Input::drain(InputSink& sink, std::optional<Duration> slack) { state_->drain(sink, slack); }

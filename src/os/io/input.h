@@ -44,6 +44,10 @@ class Input {
   /// Whether a thread may still take datagrams from a UDP or RTP socket.
   [[nodiscard]] bool reads_udp() const;
 
+  // As in Legs.
+  void set_shed(bool is_shed);
+  [[nodiscard]] LocalTime added_at() const;
+
   /// Readable while drain() has something to hand over. Never changes.
   [[nodiscard]] int fd() const;
   /// Hands over what has arrived, with its arrival times. Never blocks. Call it every 10 ms or so

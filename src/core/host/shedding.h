@@ -1,0 +1,69 @@
+#pragma once
+
+// How many of its last feeds a host gives up, because its one thread has no time for them all.
+//
+// A thread that is merely busy works in larger batches, and loses nothing. One that is merely
+// behind has stood still, and catches up. So a host sheds only when it has been both for seconds,
+// and is not gaining. What a feed costs is not known, so it sheds in steps until that ends.
+//
+// Feeds return as fast as the idle time seems to allow. A full thread's time says little of what it
+// could carry, so one more is tried now and then in any case, and more rarely after each failure.
+
+#include <cstddef>
+
+#include "core/base/time.h"
+
+namespace lockstep {
+
+class Shedding {
+ public:
+  struct Turn {
+    /// By the clock.
+    Duration length{};
+    /// The longest that a datagram which it read had waited.
+    Duration wait{};
+    /// Whether a feed lags behind its supplier. A small socket overflows before anything waits
+    /// long.
+    bool is_pressed = false;
+    /// The feeds that make work, or would if they were not shed.
+    size_t feeds = 0;
+  };
+
+  void note(LocalTime now, const Turn& turn);
+  /// Never all of them.
+  [[nodiscard]] size_t count() const { return count_; }
+
+ private:
+  struct Sample {
+    LocalTime began = kLongAgo;
+    Duration busy{};
+    Duration longest_turn{};
+    Duration lag{};
+    bool is_pressed = false;
+  };
+  /// Samples in a row in which the thread was full and behind, and gained nothing.
+  struct Strain {
+    LocalTime since;
+    /// The most so far.
+    Duration lag{};
+    int samples = 0;
+    /// Of the last sample, and how many in a row had none much shorter than the one before.
+    Duration longest_turn{};
+    int unrelieved = 0;
+  };
+
+  void shed(LocalTime now, size_t kept);
+  void take_back(LocalTime now, size_t kept, double busy_share);
+
+  size_t count_ = 0;
+  Sample sample_;
+  Strain strain_;
+  /// Since the last strain or return.
+  Sample calm_;
+  LocalTime shed_at_ = kLongAgo;
+  LocalTime returned_at_ = kLongAgo;
+  size_t returned_ = 0;
+  unsigned failed_returns_ = 0;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,78 @@
+#include "core/host/shedding.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "core/base/random.h"
+
+namespace lockstep {
+namespace {
+
+/// In each turn it does all the work that its feeds have brought since the last.
+struct Thread {
+  size_t feeds = 0;
+  /// What all of them would take of its time.
+  double load = 0;
+  Shedding shedding;
+  LocalTime now{1h};
+  Duration backlog{};
+  Duration longest_turn{};
+  size_t most_shed = 0;
+
+  [[nodiscard]] double kept_load() const {
+    return load * static_cast<double>(feeds - shedding.count()) / static_cast<double>(feeds);
+  }
+  void take_turn(Duration stall = {}) {
+    // What is older has been thrown away.
+    const double seconds = std::min(to_seconds(backlog), 2.0);
+    const Duration length = stall + from_seconds(kept_load() * seconds);
+    shedding.note(now + length, {.length = length, .wait = backlog, .feeds = feeds});
+    backlog = std::max<Duration>(length, 10ms);
+    now += backlog;
+    longest_turn = std::max(longest_turn, length);
+    most_shed = std::max(most_shed, shedding.count());
+  }
+  void run(Duration time) {
+    longest_turn = {};
+    for (const LocalTime end = now + time; now < end;) take_turn();
+  }
+};
+
+TEST(Shedding, StallsShedNothing) {
+  for (int seed = 1; seed <= 200; ++seed) {
+    Random random(seed);
+    Thread thread{.feeds = 48, .load = random.between(0.05, 0.85)};
+    for (int stall = 0; stall < 10; ++stall) {
+      thread.run(from_seconds(random.between(1, 8)));
+      thread.take_turn(from_seconds(random.between(0.05, 5)));
+      thread.take_turn();
+      thread.take_turn();
+    }
+    EXPECT_EQ(thread.most_shed, 0) << seed;
+  }
+}
+
+TEST(Shedding, AnOnlyFeedIsKeptOnAnyProcessor) {
+  Thread thread{.feeds = 1, .load = 5};
+  thread.run(1min);
+  EXPECT_EQ(thread.most_shed, 0);
+}
+
+TEST(Shedding, AnOverloadedHostKeepsWhatFitsAndTakesTheRestBackAfterwards) {
+  for (int seed = 1; seed <= 50; ++seed) {
+    Random random(seed);
+    Thread thread{.feeds = static_cast<size_t>(random.between(8, 256)),
+                  .load = random.between(1.05, 4)};
+    thread.run(1min);
+    thread.run(5min);
+    EXPECT_LT(thread.longest_turn, 600ms) << seed;
+    EXPECT_GT(thread.kept_load(), 0.55) << seed;
+    thread.load = 0.3;
+    thread.run(2min);
+    EXPECT_EQ(thread.shedding.count(), 0) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace lockstep
