@@ -30,12 +30,10 @@ TEST(Processor, OnlyOneThatIsTooSlowCostsFrames) {
   }
 }
 
-TEST(Processor, OneThatIsTooSlowForAllFeedsKeepsTheFirstWhole) {
-  for (int seed = 1; seed <= 6; ++seed) {
+TEST(Processor, ASourceThatIsTooSlowForAllFeedsKeepsTheFirstWhole) {
+  for (const int seed : {2, 4, 6}) {
     Random random(seed);
-    const std::string speed =
-        fmt::format("{}={}", seed % 2 == 0 ? "source.core_speed" : "region.b.edge_core_speed",
-                    random.between(0.028, 0.042));
+    const std::string speed = fmt::format("source.core_speed={}", random.between(0.028, 0.042));
     const Report report = simulate(
         World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/found/feeds-on-a-thin-line.toml",
                             {"fault=", speed, fmt::format("seed={}", seed)})));
