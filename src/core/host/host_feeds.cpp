@@ -328,7 +328,8 @@ void Host::State::share_processor(LocalTime now, std::span<OpenFeed* const> feed
   size_t place = 0;
   for (OpenFeed* feed : feeds) {
     Downlinks::Taker& taker = feed->taker;
-    const bool is_shed = makes_work(feed) && ++place > 1 && place + shedding_.count() > turn_.feeds;
+    place += makes_work(feed) ? 1 : 0;
+    const bool is_shed = makes_work(feed) && place > 1 && place + shedding_.count() > turn_.feeds;
     if (is_shed != taker.ration.is_shed) taker.ration = {.gives_way = is_shed, .is_shed = is_shed};
     turn_.is_pressed |= taker.appetite.is_pressed && !taker.ration.gives_way;
   }
