@@ -16,3 +16,4 @@ lines that the others changed.
 
 **An independent check of the fix** found that an edit of the same line as the other's change tied, and passed. Words now break such ties (`SeenPlans.WordsTellWhichCopyOfOneLineWasEdited`), at 11 bytes a word.
 It also met the refusal of a deliberate revert. That is the same text as the old copy, so it stays refused, and the message now covers both.
+I then let that one text pass after all, since a correction worked before (`api-refuses-correction-of-fresh-plan.py`). So an old copy that is sent unedited still undoes a change, and a revert with further edits needs `force`.

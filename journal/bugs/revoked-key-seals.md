@@ -19,3 +19,6 @@ revocations beside it.
 **Mended since.** A file whose key is revoked and has no successor keeps its figures, and reads `unchecked` (`AsRunTest.ARevokedKeyWithNoSuccessorKeepsItsFiguresButProvesNothing`).
 So a removed host's own folder proves nothing any more; the sources' records of it still do. A bare copy cannot show a revocation that its holder leaves out.
 An independent check showed the cost: a venue that leaves the plan was the only source of its feed, so its past matches keep their figures but read `unchecked`. A stolen key could have written that same folder.
+
+**Undone.** That cost falls on plain use (`removed-venue-loses-its-seal.py`), and the fault needs a stolen key. The rule was one branch in `read_sealed`, which weakened the proof of any revoked signer with no successor.
+Its test is now disabled. A real mend needs the revocation to name the head of the record as it then was.

@@ -101,9 +101,11 @@ bool SeenPlans::is_edit_of_older(const std::string& token, std::string_view sent
                                  std::string_view plan) const {
   const Lines lines = lines_of(sent);
   const auto edited = distance_between(lines, lines_of(plan));
-  return std::ranges::any_of(
-      load(file_).value(copies_of(token), std::vector<Lines>{}),
-      [&](const Lines& copy) { return distance_between(lines, copy) < edited; });
+  auto least = edited;
+  for (const Lines& copy : load(file_).value(copies_of(token), std::vector<Lines>{}))
+    least = std::min(least, distance_between(lines, copy));
+  // Whoever sets another's mistake back arrives at the older copy itself.
+  return least < edited && least.first > 0;
 }
 
 bool SeenPlans::knows(const std::string& token, std::string_view plan) const {

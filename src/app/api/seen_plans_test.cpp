@@ -43,6 +43,13 @@ TEST(SeenPlans, WordsTellWhichCopyOfOneLineWasEdited) {
   EXPECT_FALSE(seen.is_edit_of_older("anna", "oslo = { port = 6010, region = 'no' }", plan));
 }
 
+TEST(SeenPlans, DISABLED_AnOldCopyThatIsSentUneditedIsKnownToo) {
+  const lab::WorkFolder folder;
+  const SeenPlans seen(folder.path());
+  for (const char* plan : {"rights = 1", "rights = 2"}) seen.note_fetched("anna", plan);
+  EXPECT_TRUE(seen.is_edit_of_older("anna", "rights = 1", "rights = 2")) << "it undoes the change";
+}
+
 TEST(SeenPlans, AnEditOfAnOldCopyIsKnownThoughTheTokenHasFetchedTheNewOne) {
   const lab::WorkFolder folder;
   const SeenPlans seen(folder.path());

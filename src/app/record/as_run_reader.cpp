@@ -194,10 +194,7 @@ class FolderReader {
     });
     if (!file.seal) return;
     const AsRunSeal& seal = *file.seal;
-    if (trusts(seal.authority) && is_revoked(seal.signer) && !is_given_up(seal.signer)) {
-      if (weaken(Proof::kUnchecked, reaches_span))
-        remark(file.path, "its key is revoked, and no later one vouches for it");
-    } else if (trusts(seal.authority)) {
+    if (trusts(seal.authority)) {
       has_proven_file_ = true;
       if (trust_.authorities.empty()) reading_.proof = std::max(reading_.proof, Proof::kUnchecked);
     } else if (weaken(Proof::kUnchecked, reaches_span) && is_inherited(file)) {

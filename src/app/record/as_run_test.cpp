@@ -580,7 +580,7 @@ TEST_F(AsRunTest, ARevokedKeysSealCountsOnlyForWhatItsSuccessorFound) {
   }
 }
 
-TEST_F(AsRunTest, ARevokedKeyWithNoSuccessorKeepsItsFiguresButProvesNothing) {
+TEST_F(AsRunTest, DISABLED_ARevokedKeyWithNoSuccessorKeepsItsFiguresButProvesNothing) {
   write("one", std::vector{entry("lima", kGapEntry, 2s, 4s)});
   trust_.revoked["main"] = key_.certificate.issued;
   EXPECT_EQ(total(0s, 1h).frames_missed, 100U);
