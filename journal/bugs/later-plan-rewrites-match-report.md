@@ -21,6 +21,9 @@ So such a feed's rows cover all of the match's time. Comparing dates and not pla
 The feed that was left also closed its stale entry later (`new-times-undo-end-of-first-part`). So a source now does close the entry, and says in it that the match goes on. That feed counts until then,
 or until the new feed joined if its source was dead. And a former part counts only from when it went on record (`mistyped-kick-off-bills-earlier-match-twice`).
 
+A second check found two mistakes in that. A feed that was dropped after the match was taken to have left at the kick-off (`feed-dropped-after-match-loses-its-bill`),
+and a corrected kick-off forgot a feed that had left (`corrected-kick-off-loses-first-feed`). Nobody else has checked their mends.
+
 **Cost.** No frames. `--match` now searches the record of the match's days even if the plan has it; we did not time that. Entries of 4bfc606f have no place in the log, so a plan still overrules their end.
 
-**Tests.** `KnownMatches.*`, and the seven scripts. Only the scripts test what a source records.
+**Tests.** `KnownMatches.*`, and the nine scripts. Only the scripts test what a source records.

@@ -69,7 +69,7 @@ void add_planned(Showings& all, const Rights::Match& planned, LogPlace decided) 
   }
   // A source that was dead has not recorded when the match left its feed.
   for (auto& [feed, left] : match.recorded_feeds) {
-    if (left == kAllTime.to) left = moved;
+    if (left == kAllTime.to && moved > showing.joined.at(feed) + 1s) left = moved;
   }
 }
 
@@ -83,8 +83,11 @@ std::vector<KnownMatch> parts_of(const std::string& name, Showings showings) {
       return one.period.from < match.period.until && match.period.from < one.period.until;
     });
     if (later != kept.end()) {
-      const bool is_planned = later->is_period_proven;
-      if (!is_planned) later->recorded_feeds.merge(match.recorded_feeds);
+      for (const auto& [feed, left] : match.recorded_feeds) {
+        // A plan names all the feeds that the match still has.
+        if (left < kAllTime.to || !later->is_period_proven)
+          later->recorded_feeds.emplace(feed, left);
+      }
       continue;
     }
     match.title = kept.empty() ? name : fmt::format("{}@{}", name, utc_text(match.period.from));

@@ -45,7 +45,8 @@ TEST(KnownMatches, AFeedCountsUntilTheMatchLeftIt) {
   const std::vector of_dead_source{told("a", times(0h, 2h), 0h), told("b", times(0h, 2h), 1h, 2)};
   const std::vector all{of_dead_source[0], of_dead_source[1], left};
   const StoredMatches moved = plan("b", times(0h, 2h));
-  for (const auto& known : {proven(moved, all), proven({}, all), proven(moved, of_dead_source)}) {
+  for (const auto& known : {proven(moved, all), proven({}, all),
+                            proven(plan("b", times(1s, 2h)), all), proven(moved, of_dead_source)}) {
     EXPECT_THAT(known.at("final").feeds, ElementsAre(Key("a"), Key("b")));
     EXPECT_EQ(known.at("final").end_on("a"), kNoon + 1h);
     EXPECT_EQ(known.at("final").end_on("b"), kNoon + 2h);
@@ -56,6 +57,12 @@ TEST(KnownMatches, AKickOffThatWasMistypedCountsOnlyWhileItWasInForce) {
   const auto known = proven(plan("a", times(5h, 6h)),
                             {told("a", times(0h, 6h), 3h), told("a", times(0h, 4h), 4h)});
   EXPECT_EQ(known.at("final@2027-06-14T12:00:00.000Z").counts_from, kNoon + 3h);
+}
+
+TEST(KnownMatches, AFeedThatIsDroppedAfterTheMatchCountsForAllOfIt) {
+  const auto known = proven(plan("b", times(0h, 2h)),
+                            {told("a", times(0h, 2h), 0h), told("b", times(0h, 2h), 50ms)});
+  EXPECT_EQ(known.at("final").end_on("a"), kNoon + 2h);
 }
 
 TEST(KnownMatches, AFeedOfAnUntrustedFileIsLeftOut) {
