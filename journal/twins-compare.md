@@ -54,6 +54,20 @@ Those that were traced had these causes:
 One day is left, seed 878, on which one number comes twice within a second. On fresh seeds, 20,001 to 22,000, so did 3 and 4 numbers on two days, 21,317 and 21,914, which were not traced. The twins always came to agree.
 There the wait cost 6,785 of 4,441,114 frames at one host or the other, and 2,925 at both, on 255 days.
 
+## The days that are left, traced
+
+Seeds 20,001 to 24,000 have four days with a number used twice.
+
+| seed | cause |
+| --- | --- |
+| 21,317, and 878 | A switch to the same feed takes a small lead to 0. Both go round the circle, and one lands just past its own last number, on those that the other had sent |
+| 23,257 | One twin lost that switch's keyframe, and kept the small lead meanwhile |
+| 23,084 | A twin restarted while it waited, and used its stored guess at once |
+| 23,561 | Both lost their disks at once, and were back within a second. Neither can know what was sent |
+
+`trials/twins-keep-clear.patch` mends the first three, and was not applied. With it the twins' paced numbers stay one apart on seed 22,944, a number steps back on seed 93, and
+`Cutter.ATwinThatHasFilledALongerLatencyComesBackToTheFeedsNumbers` fails. Those were not traced.
+
 ## Wrong guesses
 
 The stamps' lead was at first not stored, since a restarted twin was thought to hear the other before its first frame. `channel-changes-feed` then found the twins' datagrams to differ. It passed once the lead was stored and a twin asked sooner.
