@@ -23,6 +23,8 @@ or until the new feed joined if its source was dead. And a former part counts on
 
 A second check found two mistakes in that. A feed that was dropped after the match was taken to have left at the kick-off (`feed-dropped-after-match-loses-its-bill`),
 and a corrected kick-off forgot a feed that had left (`corrected-kick-off-loses-first-feed`). Nobody else has checked their mends.
+One is open: a part that went on record late because its source was down looks like a mistyped one, so that outage is left out (`new-times-hide-outage-at-kick-off`).
+The entry would have to say since when its times were in force. We have not tried that.
 
 **Cost.** No frames. `--match` now searches the record of the match's days even if the plan has it; we did not time that. Entries of 4bfc606f have no place in the log, so a plan still overrules their end.
 

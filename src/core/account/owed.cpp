@@ -234,14 +234,13 @@ Entitlement entitlement(const FeedRecord& feed, const Axis& axis, const Air& air
   told = told - entitlement.away;
   const UtcTime first = told.empty() ? known_from : std::min(told.hull().from, known_from);
   owed = owed | Span{first, known_from};
+  // A right that begins while no source runs has nothing to join.
+  for (const Span& span : owed) entitlement.starts.push_back(span.from);
   const Heard heard(host, axis);
   owed = owed | granted_unseen(owed, heard, all, air);
   owed = owed - withdrawn_unseen(owed, heard, all, air);
   Spans doubted = air.untold & Span{kAllTime.from, first};
-  for (const Span& span : owed) {
-    entitlement.starts.push_back(span.from);
-    doubted = doubted | absence_before(span.from, all, air);
-  }
+  for (const Span& span : owed) doubted = doubted | absence_before(span.from, all, air);
   entitlement.withheld = air.published - owed;
   entitlement.excused = kAllTime - owed - doubted;
   return entitlement;

@@ -96,6 +96,10 @@ TEST_F(OwedTest, AGrantInAnOutageCountsFromWhenTheEdgeHeardOfIt) {
   outage(false, true);
   edge_says(kFeedOpenedEntry, 45s);
   EXPECT_EQ(owed(), Spans(span(45s, 100s)));
+  const Axis axis(feed_, {});
+  EXPECT_EQ(entitlement(feed_, axis, Air(feed_, axis, {}), "oslo", "box", host_).starts,
+            std::vector{kZero + 60s})
+      << "there was nothing to join before";
 }
 
 TEST_F(OwedTest, ARightMayEndAndBeginAgainWithinOneOutage) {
