@@ -585,3 +585,44 @@ The grouping is model-labelled from each entry's first account of its cause, whi
   [thumbnails-need-no-right](thumbnails-need-no-right.md), [twin-down-at-cut-differs](twin-down-at-cut-differs.md),
   [twins-test-fails-in-stalls](twins-test-fails-in-stalls.md), [two-viewers-tests-race](two-viewers-tests-race.md),
   [unwatched-twin-hides-dead-decoder](unwatched-twin-hides-dead-decoder.md), [wall-orders-stray](wall-orders-stray.md)
+
+## Found later, by name
+
+- [ahead-output-freezes-the-bill](ahead-output-freezes-the-bill.md)
+- [api-takes-edit-of-old-plan](api-takes-edit-of-old-plan.md)
+- [channel-changes-feed](channel-changes-feed.md)
+- [channels-viewers-billed-as-missed](channels-viewers-billed-as-missed.md)
+- [decisions-admitted-faults](decisions-admitted-faults.md)
+- [dropped-picture-costs-whole-frame](dropped-picture-costs-whole-frame.md)
+- [fast-date-drops-undelivered-entries](fast-date-drops-undelivered-entries.md)
+- [grant-in-outage-hides-outage](grant-in-outage-hides-outage.md)
+- [kept-rest-plays-as-a-frame](kept-rest-plays-as-a-frame.md)
+- [lagging-match-after-a-slate](lagging-match-after-a-slate.md)
+- [late-entry-makes-pruned-record-edited](late-entry-makes-pruned-record-edited.md)
+- [later-plan-rewrites-match-report](later-plan-rewrites-match-report.md)
+- [leg-connects-in-a-repeat](leg-connects-in-a-repeat.md)
+- [loan-never-ends](loan-never-ends.md)
+- [local-offset-loses-match-end](local-offset-loses-match-end.md)
+- [loss-ends-in-another-program](loss-ends-in-another-program.md)
+- [new-token-undoes-desks-plan](new-token-undoes-desks-plan.md)
+- [only-server-from-last-release-loses-frames](only-server-from-last-release-loses-frames.md)
+- [overload-spoils-every-feed](overload-spoils-every-feed.md)
+- [pictures-without-a-right](pictures-without-a-right.md)
+- [races-in-real-time-tests](races-in-real-time-tests.md)
+- [renewal-readmits-revoked-secret](renewal-readmits-revoked-secret.md)
+- [renewal-while-cut-off](renewal-while-cut-off.md)
+- [restart-bills-feed-that-left-channel](restart-bills-feed-that-left-channel.md)
+- [restart-in-a-multiplex](restart-in-a-multiplex.md)
+- [right-changed-in-outage-bills-site](right-changed-in-outage-bills-site.md)
+- [short-uplinks-start-epoch-war](short-uplinks-start-epoch-war.md)
+- [slow-date-hides-match-from-report](slow-date-hides-match-from-report.md)
+- [slow-leg-loses-sound-at-a-switch](slow-leg-loses-sound-at-a-switch.md)
+- [slow-pictures-billed-as-missed](slow-pictures-billed-as-missed.md)
+- [slower-date-darkens-channel-at-cut](slower-date-darkens-channel-at-cut.md)
+- [sound-lost-at-a-start](sound-lost-at-a-start.md)
+- [still-moves-a-leg-a-round](still-moves-a-leg-a-round.md)
+- [still-passes-for-restamped](still-passes-for-restamped.md)
+- [takeover-with-one-seat-costs-first-feed](takeover-with-one-seat-costs-first-feed.md)
+- [two-pictures-joined](two-pictures-joined.md)
+- [upgrade-ends-drain](upgrade-ends-drain.md)
+- [waiting-feeds-loss-is-billed](waiting-feeds-loss-is-billed.md)

@@ -33,3 +33,6 @@ The script allows 12, so the bug stays open. In one traced seed the relays left 
 **Test.** `PartialFault.ASagToJustBelowTheFeedCostsLessThanACut`.
 
 **Cost.** A source whose line stays below its first feed overfills it for up to 1.85 s longer.
+
+**Undone.** An independent check ran longer, milder sags on real processes. At 2.7 of 3 Mbps for 3.5 s the mean loss rose from 62 to 90 frames, and at 2.9 Mbps for 4 s the worst from 60 to 165.
+So the rule and its test are now only [a trial](../trials/pace-through-a-sag.patch).

@@ -75,16 +75,6 @@ TEST(PartialFault, TheCostOfALongerSagEndsWithIt) {
   EXPECT_LT(std::reduce(counts.begin(), counts.end()), 16 * 3 * 45);
 }
 
-TEST(PartialFault, ASagToJustBelowTheFeedCostsLessThanACut) {
-  const auto sag = [](Random& random) -> Overrides {
-    return {"seconds=6", "feed.mbps=3", "source={region='na'}",
-            "fault=[{at_s=1, scatter_s=1, for_s=1.5, do='throttle', node='source', queue_ms=100}]",
-            fmt::format("fault.0.mbps={}", random.between(2.4, 3))};
-  };
-  // A cut of that length costs each of the three sites 33 frames or more.
-  for (const std::uint64_t count : not_played("one-seat", 10, sag)) EXPECT_LT(count, 3 * 33);
-}
-
 TEST(PartialFault, APathWithHeavyLossIsLeftLikeOneThatIsCut) {
   expect_harmless("one-seat", [](Random& random) -> Overrides {
     return {"seconds=8", "feed.mbps=1", "source.uplink_mbps=100",

@@ -42,9 +42,6 @@ constexpr Duration kForgetAfter = 2s;
 constexpr Duration kLongestDip = 650ms;
 /// For so long after a dip began, its limit is tried boldly and without a pause.
 constexpr Duration kLongestSag = 2500ms;
-/// Of a feed's need: a seat for one relay and no more, and the pace at which that catches up.
-constexpr double kSeatInASag = 1.3;
-constexpr double kPaceInASag = 2;
 
 }  // namespace
 
@@ -70,16 +67,11 @@ void UplinkMeter::note_turn(LocalTime now, std::uint64_t bytes_sent, Held held) 
   tried_until_ = trial_->from + kSpan;
 }
 
-std::optional<double> UplinkMeter::bps() const {
-  if (!limit_) return std::nullopt;
-  return std::max(limit_->bps, kSeatInASag * spared_bps_);
-}
-
 std::optional<double> UplinkMeter::pace_bps(LocalTime now) const {
   if (!limit_ || (is_stale(now) && !trial_)) return std::nullopt;
-  const bool is_tried = trial_ && now >= trial_->from && now < trial_->from + kSpan;
-  return std::max((is_tried ? trial_->gain : gain_at(now)) * limit_->bps,
-                  kPaceInASag * spared_bps_);
+  if (trial_ && now >= trial_->from && now < trial_->from + kSpan)
+    return trial_->gain * limit_->bps;
+  return gain_at(now) * limit_->bps;
 }
 
 bool UplinkMeter::is_stale(LocalTime now) const {
@@ -108,14 +100,8 @@ void UplinkMeter::drain(LocalTime now, Duration queue) {
   }
 }
 
-void UplinkMeter::review(LocalTime now, double needed_bps, double first_bps) {
+void UplinkMeter::review(LocalTime now, double needed_bps) {
   needed_bps_ = needed_bps;
-  weigh_reports(now);
-  const bool may_be_sag = limit_ && now < dipped_at_ + kLongestSag;
-  spared_bps_ = may_be_sag && (spared_bps_ > 0 || limit_->bps < first_bps) ? first_bps : 0;
-}
-
-void UplinkMeter::weigh_reports(LocalTime now) {
   if (limit_ && now > in_use_at_ + kForgetAfter) {
     limit_.reset();
     cut_.reset();

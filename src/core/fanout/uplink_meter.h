@@ -10,9 +10,7 @@
 //
 // A source's line that dips below what its feeds need is at first treated like one that has dropped
 // out. News of a short dip comes when it is over, and a limit would then hold the backlog up for
-// nothing. For a while after that, a limit that is too low even for the first feed only sends all
-// but one relay elsewhere. The one copy is not held to it, since leaving pictures out costs a whole
-// group, and the latency may yet cover the sag.
+// nothing.
 //
 // While a limit holds something back, the host tries a higher rate for a moment, and waits to hear
 // what came of it. A trial that fails costs a few hundredths of the line. One that passes is
@@ -30,12 +28,13 @@ class UplinkMeter {
   enum class Held : std::uint8_t { kNobody, kThoseWhoCanGoElsewhere, kThoseInNeed };
   /// After each turn of sending. `bytes_sent` is the line's running total.
   void note_turn(LocalTime now, std::uint64_t bytes_sent, Held held);
-  /// Weighs what has been reported. A limit below `needed_bps` would cost frames, and one below
-  /// `first_bps` those of the first feed.
-  void review(LocalTime now, double needed_bps = 0, double first_bps = 0);
+  /// Weighs what has been reported. A limit below `needed_bps` would cost frames.
+  void review(LocalTime now, double needed_bps = 0);
 
   /// What the line carries, if it has shown a limit.
-  [[nodiscard]] std::optional<double> bps() const;
+  [[nodiscard]] std::optional<double> bps() const {
+    return limit_ ? std::optional(limit_->bps) : std::nullopt;
+  }
   /// Whether the losses that children report may still be of the line's last overflow.
   [[nodiscard]] bool has_overflowed(LocalTime now) const;
   /// What to send at just now: more in a trial, and less while a queue drains. Nothing if the
@@ -77,7 +76,6 @@ class UplinkMeter {
     LocalTime confirmed_before;
   };
 
-  void weigh_reports(LocalTime now);
   void judge(LocalTime now, const Passage& passage);
   void withdraw_cut();
   [[nodiscard]] bool is_full(const Passage& passage) const;
@@ -104,8 +102,6 @@ class UplinkMeter {
   double needed_bps_ = 0;
   /// When the line last began to carry less than that.
   LocalTime dipped_at_ = kLongAgo;
-  /// The first feed's need, while a limit below it may be that of a sag. Otherwise zero.
-  double spared_bps_ = 0;
   int trials_passed_ = 0;
   int full_steps_ = 0;
   LocalTime cut_at_ = kLongAgo;

@@ -55,16 +55,14 @@ std::uint64_t Uplinks::bytes_sent(LineIndex line) const {
 void Uplinks::measure(LocalTime now, LineIndex line) {
   UplinkMeter& meter = lines_[line].meter;
   double needed_bps = 0;
-  double first_bps = 0;
   for (Fanout* feed : feeds_) {
     Seating& seats = feed->seats()[line];
     // A relay's children can go elsewhere, and the sooner they hear of its limit the better.
     if (feed->leads()) needed_bps += feed->load_on(line).least;
-    if (first_bps == 0) first_bps = needed_bps;
     for (const PathDelivery& delivery : seats.deliveries()) meter.add(now, delivery);
     seats.deliveries().clear();
   }
-  meter.review(now, needed_bps, first_bps);
+  meter.review(now, needed_bps);
   const auto sent = static_cast<double>(bytes_sent(line));
   const double other_bits = 8 * (sent - std::exchange(lines_[line].bytes_explained, sent));
   // A mean over about a second.
