@@ -17,3 +17,6 @@ But 36% of all frames were missed, against 17% (simulated).
 
 **Left.** The test first covered edges too, and they failed it: about 400 of the first feed's 900 frames were too late. A simulated edge pays only for the frames that it writes, so we think that it never looks full.
 That world is now an expected failure. An upgraded process forgets what was shed. A shed feed's slate still takes time.
+
+**Still open.** An independent check gave a real source, with feeds of 0.5, 0.5 and 40 Mbps, half the processor time that it needs. It shed nothing in 30 s, and its first feed lost 40 to 80%
+(`starved-source-sheds-nothing`). A relay and an edge did shed. The cause is not traced; time spent waiting for the core between turns does not count as busy.

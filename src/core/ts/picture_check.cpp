@@ -291,12 +291,10 @@ bool PictureCheck::has_hole_in_time() const {
   // A picture is sent in its own time. If it fills that of skipped ones too, it ends in their tail,
   // unless its own was held back for the next picture's first datagram. A tail comes no sooner
   // than halfway through its picture's time.
-  const bool is_paced = 2 * habits_.paced_pictures > habits_.pictures;
   if (skips(open_.step))
-    return (is_paced || !had_tail_held()) &&
-           open_.length > *open_.step - (habits_.usual_step * 3 / 4) &&
+    return open_.length > *open_.step - (habits_.usual_step * 3 / 4) &&
            open_.length < open_.spacing.total();
-  if (!is_paced) return false;
+  if (2 * habits_.paced_pictures <= habits_.pictures) return false;
   const int datagrams = open_.spacing.count();
   const bool has_too_few = datagrams < habits_.fewest_datagrams;
   if (datagrams == 1) return has_too_few && unfinished();
