@@ -291,6 +291,29 @@ TEST_F(HiddenLoss, NorDoesItWhereEachTailWaitsForAFullDatagram) {
   EXPECT_THAT(damaged_on_any_transport(), IsEmpty());
 }
 
+TEST_F(HiddenLoss, NorWhereSuchATailComesAMomentBeforeTheNextPicture) {
+  for (const Duration space : {20us, 200us, 1000us}) {
+    TestFramer test;
+    test.framer.handle_restart(test.now, {});
+    TestStream stream({.frame_ticks = kTicksPerSecond / 30, .keyframe_bytes = 12'000});
+    const LocalTime zero = test.now;
+    Bytes held;
+    for (int picture = 1; picture < 600; ++picture) {
+      test.wait_until(zero + stream.time());
+      const Bytes frame = stream.next_frame();
+      held = joined({held, frame});
+      // Padding inside a picture is a sign of its own.
+      const bool runs_on = Packet(ByteView(frame).subspan(video_in(frame).rbegin()[1])).padded();
+      if (picture % 23 == 0 && !runs_on) stream.drop_frame();
+      for (; held.size() >= 1316; held.erase(held.begin(), held.begin() + 1316)) {
+        test.send(ByteView(held).first(1316));
+        test.wait_until(test.now + space);
+      }
+    }
+    EXPECT_THAT(test.having(kDamaged), IsEmpty()) << to_ms(space);
+  }
+}
+
 TEST_F(HiddenLoss, APictureMayEndWithoutStuffing) {
   fill_last_packet(frames_[49]);
   EXPECT_THAT(damaged_on_any_transport(), IsEmpty());

@@ -40,8 +40,7 @@ long size_class(Duration step) { return std::lround(3 * std::log2(to_seconds(ste
 
 void PictureCheck::note_arrival(LocalTime arrived) {
   if (arrived > arrived_) silence_ = std::max(silence_, arrived - arrived_);
-  if (std::exchange(begins_datagram_, false) && arrived >= arrived_ &&
-      open_.spacing.add(arrived - arrived_))
+  if (++packets_in_datagram_ == 1 && arrived >= arrived_ && open_.spacing.add(arrived - arrived_))
     open_.spans_longest_space = false;
   arrived_ = arrived;
   last_packet_was_video_ = false;
@@ -236,7 +235,10 @@ void PictureCheck::distrust_the_past() {
 PictureCheck::Harm PictureCheck::take_harm() { return std::exchange(harm_, Harm::kNone); }
 
 void PictureCheck::begin_picture(const Packet& packet) {
-  Picture next{.is_begun = true, .pcr = packet.pcr(), .first_packet_hash = hash_of(packet.bytes())};
+  Picture next{.is_begun = true,
+               .begins_inside_datagram = packets_in_datagram_ > 1,
+               .pcr = packet.pcr(),
+               .first_packet_hash = hash_of(packet.bytes())};
   if (const std::optional<PesStart> start = pes_start(packet)) {
     next.dts = start->dts;
     next.has_own_dts = start->dts.has_value();
@@ -289,12 +291,14 @@ bool PictureCheck::tables_deny_loss() const {
 bool PictureCheck::has_hole_in_time() const {
   if (!may_hide_loss_ || !is_settled() || !open_.step || open_.bytes_due == 0) return false;
   // A picture is sent in its own time. If it fills that of skipped ones too, it ends in their tail,
-  // unless its own was held back for the next picture's first datagram. A tail comes no sooner
-  // than halfway through its picture's time.
+  // unless its own was held back until sound or the next picture filled the datagram. A tail comes
+  // no sooner than halfway through its picture's time.
+  const bool is_paced = 2 * habits_.paced_pictures > habits_.pictures;
   if (skips(open_.step))
-    return open_.length > *open_.step - (habits_.usual_step * 3 / 4) &&
+    return (is_paced || !habits_.holds_tails()) &&
+           open_.length > *open_.step - (habits_.usual_step * 3 / 4) &&
            open_.length < open_.spacing.total();
-  if (2 * habits_.paced_pictures <= habits_.pictures) return false;
+  if (!is_paced) return false;
   const int datagrams = open_.spacing.count();
   const bool has_too_few = datagrams < habits_.fewest_datagrams;
   if (datagrams == 1) return has_too_few && unfinished();
@@ -369,6 +373,7 @@ void PictureCheck::learn() {
   for (const Picture& picture : recent_) {
     if (picture.is_broken) continue;
     ++habits_.pictures;
+    habits_.starts_inside_datagrams += picture.begins_inside_datagram ? 1 : 0;
     habits_.padded_ends += picture.ends_padded ? 1 : 0;
     habits_.pads_inside |= picture.padded_inside;
     habits_.falls_short |= picture.is_short();

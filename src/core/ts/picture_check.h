@@ -45,7 +45,7 @@ class PictureCheck {
   /// The next packet is the first of its datagram. Only there can a transport have lost any.
   void note_datagram() {
     ++datagrams_;
-    begins_datagram_ = true;
+    packets_in_datagram_ = 0;
   }
   /// Takes every packet's arrival, of any PID.
   void note_arrival(LocalTime arrived);
@@ -95,6 +95,7 @@ class PictureCheck {
  private:
   struct Picture {
     bool is_begun = false;
+    bool begins_inside_datagram = false;
     bool is_broken = false;
     bool ends_at_seam = false;
     /// Junk follows its last packet.
@@ -140,6 +141,7 @@ class PictureCheck {
     Duration usual_step{};
     Duration usual_silence{};
     size_t paced_pictures = 0;
+    size_t starts_inside_datagrams = 0;
     int fewest_datagrams = std::numeric_limits<int>::max();
     int tables = 0;
     /// The most pictures in a row whose frames had no PAT.
@@ -147,6 +149,10 @@ class PictureCheck {
     bool has_tables_inside = false;
 
     [[nodiscard]] bool pads_ends() const { return 2 * padded_ends >= pictures; }
+    /// The sender writes each picture in a burst, but for what does not fill a datagram.
+    [[nodiscard]] bool holds_tails() const {
+      return 2 * starts_inside_datagrams > pictures && 2 * usual_silence > usual_step;
+    }
   };
 
   /// The first picture that was heard, or the first since the stream last started afresh.
@@ -209,7 +215,8 @@ class PictureCheck {
   Counter counter_;
   std::map<Pid, Counter> other_counters_;
   std::uint64_t datagrams_ = 0;
-  bool begins_datagram_ = false;
+  /// Of the datagram at hand, with the packet at hand.
+  size_t packets_in_datagram_ = 0;
   /// Which of them brought each other PID's last packet.
   std::map<Pid, std::uint64_t> last_datagrams_;
   /// Since the last packet of the video.
