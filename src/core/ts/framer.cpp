@@ -169,7 +169,11 @@ class Framer::State {
   }
 
   void expect_hidden_loss() { cutter_.pictures().expect_hidden_loss(); }
-  void expect_more(LocalTime by) { idle_at_ = std::max(idle_at_, by + kGrace); }
+  // Only a silence on the slower leg shows that the encoder has paused.
+  void expect_more(LocalTime by) {
+    const LocalTime in_time = arrivals_.newest().arrived + longest_for_tail();
+    idle_at_ = std::max({idle_at_, by + kGrace, std::min(by + kIdle, in_time)});
+  }
   void forget_arrivals() { clock_.restart(); }
   [[nodiscard]] const ts::CaptureClock& clock() const { return clock_; }
   [[nodiscard]] const ts::PacketCounters& counters() const { return counters_; }
@@ -262,10 +266,14 @@ class Framer::State {
     return !frame_->awaits_sound || now - frame_->arrived > cutter_.longest_picture();
   }
 
+  [[nodiscard]] Duration longest_for_tail() const {
+    return std::clamp(slack_, kIdle, kLongestForTail);
+  }
+
   [[nodiscard]] Duration patience() {
     if (cutter_.pictures().unfinished() || lacks_sound() || aligner_.held_bytes() > 0)
       return cutter_.longest_picture();
-    if (lacks_tail()) return std::clamp(slack_, kIdle, kLongestForTail);
+    if (lacks_tail()) return longest_for_tail();
     return cutter_.lacks_video() ? kLongIdle : kIdle;
   }
 

@@ -62,7 +62,7 @@ class InputSink {
   virtual void expect_hidden_loss() {}
   /// The stream comes later from now on, so its past arrivals are no guide to its capture times.
   virtual void forget_arrivals() {}
-  /// If the stream has paused, a slower leg will have gone on with it by then.
+  /// If the stream has paused, a slower leg will have come to that place by then.
   virtual void expect_more(LocalTime /*by*/) {}
   /// The state of the legs that the stream comes by, for the node's status.
   virtual void handle_legs(std::vector<LegStatus> legs) = 0;

@@ -39,6 +39,25 @@ TEST(Framer, AnEncoderThatSendsInLumpsLosesNothing) {
   EXPECT_THAT(test.having(&FrameTraits::damaged), testing::IsEmpty());
 }
 
+TEST(Framer, ASlowerLegBringsTheRestOfAFrameThatWaitedForAFullDatagram) {
+  for (Duration held = 10ms; held < 240ms; held += 20ms) {
+    TestFramer test;
+    test.framer.handle_restart(test.now, {.slack = 800ms});
+    TestStream stream;
+    std::vector<Bytes> frames = stream.frames(50);
+    test.play(frames, kPacketBytes);
+    const Bytes frame = frames.emplace_back(stream.next_frame());
+    test.send(ByteView(frame).first(frame.size() - kPacketBytes), kPacketBytes);
+    constexpr Duration kLag = 300ms;
+    test.framer.expect_more(test.now + kLag);
+    test.wait_until(test.now + kLag + held);
+    test.framer.handle_bytes(test.now, test.now - kLag, ByteView(frame).last(kPacketBytes));
+    test.framer.handle_bytes(test.now, test.now - kLag, frames.emplace_back(stream.next_frame()));
+    test.finish();
+    EXPECT_THAT(test.missed_of(frames), testing::IsEmpty()) << to_ms(held);
+  }
+}
+
 TEST(Framer, WhatLiesBetweenTwoSlidesIsInTime) {
   TestFramer test;
   play(test, TestStream({.frame_ticks = kTicksPerSecond}).frames(60), 1s, 50, 900ms);
