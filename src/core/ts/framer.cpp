@@ -144,7 +144,11 @@ class Framer::State {
     flushes_ = {};
     if (cutter_.has_tables()) former_codec_ = cutter_.codec().value_or(ts::VideoCodec::kOther);
     const bool trusts_counter = sender.is_same_stream && cutter_.pictures().believes_counter();
-    cutter_ = ts::Cutter(sender, cutter_);
+    // A slate says nothing of which program the match is cut by.
+    if (sender.is_slate && !before_slate_) before_slate_ = cutter_;
+    const bool is_back = !sender.is_slate && before_slate_ && before_slate_->has_other_programs();
+    cutter_ = ts::Cutter(sender, is_back ? *before_slate_ : cutter_);
+    if (!sender.is_slate) before_slate_.reset();
     if (trusts_counter) cutter_.pictures().trust_counter();
     lead_in_.emplace(sender.under_way);
     has_joined_late_ = sender.under_way && !started_;
@@ -692,6 +696,7 @@ class Framer::State {
                        [this](ByteView junk) { monitor_.note_junk(now_, junk); }};
   ts::Arrivals arrivals_;
   ts::Cutter cutter_{true};
+  std::optional<ts::Cutter> before_slate_;
   ts::CaptureClock clock_;
   /// Until the sender's first picture.
   std::optional<ts::LeadIn> lead_in_{true};
