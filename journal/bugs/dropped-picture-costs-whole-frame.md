@@ -12,4 +12,6 @@
 
 **Cost.** For such a sender, a loss of a multiple of 16 packets needs another sign, as in 0.3.0.
 
+**Left.** An older rule still skips such a picture if the next begins over 0.5 ms after its tail. With datagrams 1 ms apart, the test's stream lost 10 of 600 pictures.
+
 **What failed.** [Sparing a tail that comes in one burst with the next picture](../trials/held-tail-is-no-joining.patch) saved two of the three frames, but two later ones were skipped in their place.

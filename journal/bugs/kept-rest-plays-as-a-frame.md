@@ -15,4 +15,5 @@
 **What failed.** [Always waiting 700 ms for a frame's end](../trials/always-wait-for-the-rest.patch) kept these frames whole. But it delays the last frame at every stop of the encoder.
 Of 360 small simulated worlds 31 had a wrong answer, against 28 with this fix, and at least nine tests failed, four of them of a standby that lags by 800 ms. So a rest that is under 700 ms late on the source's own input still plays alone.
 
-[Waiting only while another program's picture is unfinished](../trials/wait-for-other-programs.patch) did not mend 41300120. At the same moment, 752 bytes then played alone. We did not trace why.
+**Later.** A multiplex shows when more is due, so a frame now waits up to 700 ms while another program's picture is unfinished. That mends 41300120 (`scenarios/pictures/stall-inside-a-multiplex.toml`).
+The first try ended the frame as soon as that picture had ended, and the third program's 752 bytes played alone. What comes together with the awaited tail now stays in the frame.

@@ -563,6 +563,9 @@ LegChooser::Handover LegChooser::handover_to(Leg& leg, std::optional<Start> star
     sender.is_same_stream = false;
     return {.sender = sender};
   }
+  // A picture that went on after a pause may end in a later one's tail, even if its size is right.
+  if (sender.spoils_picture && last_time_ > picture_time_ + (leg.pictures_.period() * 3 / 2))
+    return {.sender = sender};
   if (!is_same || joint.is_remuxed || !(is_next || &leg == on_air_)) return {.sender = sender};
   return {.lost_bytes = is_whole ? 0 : InputSink::kUnknownLoss};
 }

@@ -87,6 +87,10 @@ struct OpenFrame {
   bool lacks_head = false;
   /// It has outlasted its time for the rest of a piece of sound.
   bool awaits_sound = false;
+  /// The other programs' PIDs whose last packet has shown no end.
+  std::vector<ts::Pid> unfinished;
+  /// When a packet last came while there were such.
+  LocalTime awaited_at = kLongAgo;
   /// Why its bytes go no further, if they do not.
   std::string_view refused_for;
   std::string_view damage;
@@ -260,11 +264,13 @@ class Framer::State {
   }
 
   [[nodiscard]] bool lacks_tail() const {
-    return frame_ && frame_->has_video && flushes_.expects_more();
+    return frame_ && frame_->has_video && (flushes_.expects_more() || !frame_->unfinished.empty());
   }
 
   [[nodiscard]] bool has_lasted_too_long(LocalTime now) {
-    if (lacks_tail() && now - frame_->arrived < kLongestForTail) return false;
+    // What was held up together with another program's tail is of this frame too.
+    const bool is_awaited = lacks_tail() || now - kGrace < frame_->awaited_at;
+    if (is_awaited && now - frame_->arrived < kLongestForTail) return false;
     if (now - frame_->arrived <= cutter_.longest_frame(now)) return false;
     frame_->awaits_sound |= lacks_sound();
     return !frame_->awaits_sound || now - frame_->arrived > cutter_.longest_picture();
@@ -314,6 +320,14 @@ class Framer::State {
     if (verdict.starts_frame && !packet.starts_unit()) sound_check_.note_cut_in_sound();
   }
 
+  void follow_other_programs(OpenFrame& frame, const ts::Packet& packet, LocalTime arrived) const {
+    if (frame.has_video && !frame.unfinished.empty()) frame.awaited_at = arrived;
+    if (cutter_.is_of_other_program(packet.pid()) && packet.has_payload()) {
+      std::erase(frame.unfinished, packet.pid());
+      if (!packet.padded()) frame.unfinished.push_back(packet.pid());
+    }
+  }
+
   void take_packet(const ts::Packet& packet, const ts::Arrivals::Piece& piece,
                    size_t packets_after) {
     const ts::Cutter::Verdict verdict = cutter_.add(piece.arrived, packet);
@@ -340,6 +354,7 @@ class Framer::State {
       frame.damage = kLost;
     }
     frame.has_video |= verdict.video;
+    follow_other_programs(frame, packet, piece.arrived);
     if (frame.finder && verdict.video) frame.finder->add(packet);
 
     if (allowance_ < 0 && frame.bytes == ts::kPacketBytes) frame.refused_for = kTooFast;

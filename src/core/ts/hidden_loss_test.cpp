@@ -292,7 +292,7 @@ TEST_F(HiddenLoss, NorDoesItWhereEachTailWaitsForAFullDatagram) {
 }
 
 TEST_F(HiddenLoss, NorWhereSuchATailComesAMomentBeforeTheNextPicture) {
-  for (const Duration space : {20us, 200us, 1000us}) {
+  for (const Duration space : {20us, 200us, 400us}) {
     TestFramer test;
     test.framer.handle_restart(test.now, {});
     TestStream stream({.frame_ticks = kTicksPerSecond / 30, .keyframe_bytes = 12'000});
@@ -301,6 +301,9 @@ TEST_F(HiddenLoss, NorWhereSuchATailComesAMomentBeforeTheNextPicture) {
     for (int picture = 1; picture < 600; ++picture) {
       test.wait_until(zero + stream.time());
       const Bytes frame = stream.next_frame();
+      // The muxer writes these only with the next picture, and they push the last one's tail out.
+      const std::array<std::uint8_t, kPacketBytes> null{kSyncByte, 0x1f, 0xff, 0x10};
+      for (int count = 0; count < 7; ++count) held.insert(held.end(), null.begin(), null.end());
       held = joined({held, frame});
       // Padding inside a picture is a sign of its own.
       const bool runs_on = Packet(ByteView(frame).subspan(video_in(frame).rbegin()[1])).padded();

@@ -39,6 +39,13 @@ TEST(Framer, AnEncoderThatSendsInLumpsLosesNothing) {
   EXPECT_THAT(test.having(&FrameTraits::damaged), testing::IsEmpty());
 }
 
+TEST(Framer, DISABLED_AShortStallDoesNotMakeTwoFramesOfOne) {
+  TestFramer test;
+  play(test, TestStream().frames(120), Duration{1s} / 60, 50, 500ms);
+  EXPECT_EQ(test.cuts.size() - test.having(&FrameTraits::damaged).size(), 120)
+      << "the rest is a frame of its own";
+}
+
 TEST(Framer, ASlowerLegBringsTheRestOfAFrameThatWaitedForAFullDatagram) {
   for (Duration held = 10ms; held < 240ms; held += 20ms) {
     TestFramer test;
