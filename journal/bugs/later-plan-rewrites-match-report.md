@@ -26,6 +26,9 @@ and a corrected kick-off forgot a feed that had left (`corrected-kick-off-loses-
 One is open: a part that went on record late because its source was down looks like a mistyped one, so that outage is left out (`new-times-hide-outage-at-kick-off`).
 The entry would have to say since when its times were in force. We have not tried that.
 
+That is mended now, with no new field. A source that comes back already records each match that began without it (`due`). Where that entry reaches from the kick-off to the match's first entry,
+the part counts from its kick-off. `KnownMatches.AnOutageAtTheKickOffStaysInAFormerPart` shows it. A kick-off that is mistyped into an outage, during that outage, therefore counts the outage too.
+
 **Cost.** No frames. `--match` now searches the record of the match's days even if the plan has it; we did not time that. Entries of 4bfc606f have no place in the log, so a plan still overrules their end.
 
 **Tests.** `KnownMatches.*`, and the nine scripts. Only the scripts test what a source records.

@@ -17,6 +17,10 @@ bool is_of_match(const NodeEntry& named) {
   return named.role == Role::kSource && named.entry.kind == kMatchEntry;
 }
 
+bool is_of_outage(const NodeEntry& named) {
+  return named.role == Role::kSource && named.entry.kind == kDueEntry;
+}
+
 /// A match whose date was mistyped into the past goes on record too, but it never ran.
 bool was_running(const Entry& entry) { return entry.issued < entry.to; }
 
@@ -73,7 +77,19 @@ void add_planned(Showings& all, const Rights::Match& planned, LogPlace decided) 
   }
 }
 
-std::vector<KnownMatch> parts_of(const std::string& name, Showings showings) {
+/// Times that went on record late were given late, unless no source was there to record them.
+UtcTime in_force_from(const Showing& showing, const std::vector<NodeEntry>& recorded) {
+  const UtcTime kick_off = showing.match.period.from;
+  const UtcTime first = std::ranges::min(std::views::values(showing.joined));
+  const bool had_no_source = std::ranges::any_of(recorded, [&](const NodeEntry& named) {
+    return is_of_outage(named) && showing.joined.contains(named.feed) &&
+           named.entry.from <= kick_off && first <= named.entry.to + kEntryPeriod;
+  });
+  return had_no_source || first <= kick_off + kEntryPeriod ? UtcTime{} : first;
+}
+
+std::vector<KnownMatch> parts_of(const std::string& name, Showings showings,
+                                 const std::vector<NodeEntry>& recorded) {
   std::vector<KnownMatch> kept;
   for (Showing& showing : std::views::reverse(showings)) {
     KnownMatch& match = showing.match;
@@ -91,10 +107,7 @@ std::vector<KnownMatch> parts_of(const std::string& name, Showings showings) {
       continue;
     }
     match.title = kept.empty() ? name : fmt::format("{}@{}", name, utc_text(match.period.from));
-    if (!kept.empty()) {
-      const UtcTime first = std::ranges::min(std::views::values(showing.joined));
-      if (first > match.period.from + kEntryPeriod) match.counts_from = first;
-    }
+    if (!kept.empty()) match.counts_from = in_force_from(showing, recorded);
     kept.push_back(std::move(match));
   }
   return kept;
@@ -105,15 +118,19 @@ std::vector<KnownMatch> parts_of(const std::string& name, Showings showings) {
 std::vector<NodeEntry> recorded_matches(const std::vector<std::filesystem::path>& folders,
                                         const Span& span) {
   // A month has millions of lines, and only these few are parsed.
-  const std::string mark = fmt::format(R"("kind":"{}")", kMatchEntry);
+  const std::string of_match = fmt::format(R"("kind":"{}")", kMatchEntry);
+  const std::string of_outage = fmt::format(R"("kind":"{}")", kDueEntry);
   std::vector<NodeEntry> entries;
   for (const std::filesystem::path& folder : folders) {
     for (const std::filesystem::path& path : as_run_files_in(folder)) {
       if (!AsRunName(path).bears_on(span)) continue;
       std::ifstream file(path);
       for (std::string line; std::getline(file, line);) {
-        auto named = line.find(mark) != std::string::npos ? parse_as_run_line(line) : std::nullopt;
-        if (named && is_of_match(*named)) entries.push_back(std::move(*named));
+        if (line.find(of_match) == std::string::npos && line.find(of_outage) == std::string::npos)
+          continue;
+        auto named = parse_as_run_line(line);
+        if (named && (is_of_match(*named) || is_of_outage(*named)))
+          entries.push_back(std::move(*named));
       }
     }
   }
@@ -140,13 +157,16 @@ std::map<std::string, KnownMatch> known_matches(const StoredMatches& planned,
                                                 std::vector<NodeEntry> recorded) {
   std::map<std::string, Showings> by_name;
   std::ranges::stable_sort(recorded, {}, [](const NodeEntry& one) { return one.entry.issued; });
-  for (const NodeEntry& named : recorded) add_recorded(by_name[named.entry.subject], named);
+  for (const NodeEntry& named : recorded) {
+    if (is_of_match(named)) add_recorded(by_name[named.entry.subject], named);
+  }
   for (const Rights::Match& match : planned.matches)
     add_planned(by_name[match.name], match, planned.decided);
 
   std::map<std::string, KnownMatch> known;
   for (auto& [name, showings] : by_name) {
-    for (const KnownMatch& match : parts_of(name, std::move(showings))) known[match.title] = match;
+    for (const KnownMatch& match : parts_of(name, std::move(showings), recorded))
+      known[match.title] = match;
   }
   return known;
 }

@@ -10,7 +10,8 @@
 
 namespace lockstep {
 
-/// The entries of matches in these folders' files for about that span. It checks no seal.
+/// The entries of matches, and of outages at their kick-offs, in these folders' files for about
+/// that span. It checks no seal.
 std::vector<NodeEntry> recorded_matches(const std::vector<std::filesystem::path>& folders,
                                         const Span& span);
 

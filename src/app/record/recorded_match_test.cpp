@@ -59,6 +59,21 @@ TEST(KnownMatches, AKickOffThatWasMistypedCountsOnlyWhileItWasInForce) {
   EXPECT_EQ(known.at("final@2027-06-14T12:00:00.000Z").counts_from, kNoon + 3h);
 }
 
+TEST(KnownMatches, AnOutageAtTheKickOffStaysInAFormerPart) {
+  const auto counts_from = [](const char* feed, Period without_source) {
+    NodeEntry outage = told(feed, {}, 0h);
+    outage.entry = {std::string(kDueEntry), without_source.from, without_source.until};
+    const auto known = proven(plan("a", times(5h, 6h)), {outage, told("a", times(0h, 2h), 1h)});
+    EXPECT_EQ(known.size(), 2);
+    return known.at("final@2027-06-14T12:00:00.000Z").counts_from;
+  };
+  EXPECT_LE(counts_from("a", times(0h, 1h)), kNoon);
+  // None of these explains why the match went on record late.
+  EXPECT_EQ(counts_from("b", times(0h, 1h)), kNoon + 1h);
+  EXPECT_EQ(counts_from("a", times(0h, 10min)), kNoon + 1h);
+  EXPECT_EQ(counts_from("a", times(50min, 1h)), kNoon + 1h);
+}
+
 TEST(KnownMatches, AFeedThatIsDroppedAfterTheMatchCountsForAllOfIt) {
   const auto known = proven(plan("b", times(0h, 2h)),
                             {told("a", times(0h, 2h), 0h), told("b", times(0h, 2h), 50ms)});
