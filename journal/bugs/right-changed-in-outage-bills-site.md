@@ -16,3 +16,14 @@
 **Left.** Only that would help where the edge is down or cut off too: `right-withdrawn-unheard-bills-site.py`. By the code, the wall's own counts do not read these entries, and are as before.
 
 **Test.** Six of `OwedTest`, from `AWithdrawalInAnOutageCountsFromWhenTheEdgeHeardOfIt` on, and `tests/cases/record/right-changed-in-outage-bills-site.py`. Only the case runs the edge's new entry.
+
+## A withdrawal that nobody heard, mended later
+
+**Fix.** Each entry of terms says how old its table is, by the date of the log's last change to it. If that date lies within the sources' absence, and the edge did not hear in time,
+what the terms leave out is not owed from then on (`withdrawn_unheard`). In `right-withdrawn-unheard-bills-site.py`, Oslo now has 7.1 s unrecorded.
+
+**Cost.** No frames, and no new field: the age goes in `spoiled`, which terms did not use.
+
+**Left.** A later change of any right in the same outage moves that date. A wrong date on the change moves it within the outage. A grant is not dated so.
+
+**Test.** Four of `OwedTest`, from `AWithdrawalThatNobodyHeardInTimeCountsFromItsDateInTheLog` on. Only the script tests what the source records.

@@ -7,6 +7,8 @@ namespace {
 
 /// From an edge's letting go of the feed until a source notes that its right has ended.
 constexpr Duration kNotedWithin = 800ms;
+/// From a decision until every edge that is in touch has it.
+constexpr Duration kHeardWithin = 5s;
 
 /// What one entry says of a host, on the Axis. A claim of format 3 gives all time, or none.
 struct Terms {
@@ -214,6 +216,25 @@ Spans withdrawn_unseen(const Spans& owed, const Heard& heard, const Succession& 
   return withdrawn & air.untold;
 }
 
+/// If the edge was down or cut off too, only the log dates a withdrawal. That date is a label, so
+/// it counts only if it lies within the sources' absence.
+Spans withdrawn_unheard(const Heard& heard, const Succession& all, const Air& air) {
+  Spans withdrawn;
+  for (auto terms = all.begin(); terms != all.end(); ++terms) {
+    const UtcTime at = terms->first;
+    const Entry& entry = *terms->second.entry;
+    if (terms == all.begin() || entry.spoiled == 0s) continue;
+    const UtcTime absent_from = unwatched_since(std::prev(terms)->first, at, entry, air);
+    const UtcTime changed = at - entry.spoiled;
+    const auto is_prompt = [&](UtcTime time) {
+      return absent_from <= time && time < changed + kHeardWithin;
+    };
+    if (changed >= absent_from && std::ranges::none_of(heard.withdrawals, is_prompt))
+      withdrawn = withdrawn | (Span{changed - entry.latency(), at} - terms->second.right);
+  }
+  return withdrawn & air.untold;
+}
+
 }  // namespace
 
 Entitlement entitlement(const FeedRecord& feed, const Axis& axis, const Air& air,
@@ -238,7 +259,7 @@ Entitlement entitlement(const FeedRecord& feed, const Axis& axis, const Air& air
   for (const Span& span : owed) entitlement.starts.push_back(span.from);
   const Heard heard(host, axis);
   owed = owed | granted_unseen(owed, heard, all, air);
-  owed = owed - withdrawn_unseen(owed, heard, all, air);
+  owed = owed - withdrawn_unseen(owed, heard, all, air) - withdrawn_unheard(heard, all, air);
   Spans doubted = air.untold & Span{kAllTime.from, first};
   for (const Span& span : owed) doubted = doubted | absence_before(span.from, all, air);
   entitlement.withheld = air.published - owed;

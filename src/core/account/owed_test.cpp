@@ -16,12 +16,13 @@ class OwedTest : public testing::Test {
         {.kind = std::string(kOnAirEntry), .from = kZero + from, .to = kZero + to, .dating = {1}});
   }
   void terms(Duration at, std::uint64_t index, std::vector<Span> periods,
-             std::string_view kind = kTermsEntry) {
+             std::string_view kind = kTermsEntry, Duration age_of_table = 0s) {
     feed_.add_from_source({.kind = std::string(kind),
                            .from = kZero + at,
                            .to = kZero + at,
                            .subject = "box",
                            .message = "oslo",
+                           .spoiled = age_of_table,
                            .dating = {1},
                            .untold = 1200ms,
                            .periods = std::move(periods),
@@ -35,10 +36,11 @@ class OwedTest : public testing::Test {
                          .dating = {1}}});
   }
   /// No source runs from 20 s until 60 s.
-  void outage(bool has_right_before, bool has_right_after) {
+  void outage(bool has_right_before, bool has_right_after, Duration changed_at = 60s) {
     terms(0s, 1, std::vector(has_right_before ? 1 : 0, span(0s, 100s)));
     on_air(0s, 20s);
-    terms(60s, 3, std::vector(has_right_after ? 1 : 0, span(0s, 100s)));
+    terms(60s, 3, std::vector(has_right_after ? 1 : 0, span(0s, 100s)), kTermsEntry,
+          60s - changed_at);
     on_air(60s, 100s);
   }
   [[nodiscard]] Spans owed() const {
@@ -92,6 +94,29 @@ TEST_F(OwedTest, AWithdrawalInAnOutageCountsFromWhenTheEdgeHeardOfIt) {
   EXPECT_EQ(owed(), Spans(span(0s, 25s)));
 }
 
+TEST_F(OwedTest, AWithdrawalThatNobodyHeardInTimeCountsFromItsDateInTheLog) {
+  outage(true, false, 25s);
+  EXPECT_EQ(owed(), Spans(span(0s, 23800ms)));
+  edge_says(kOutputClosedEntry, 50s);
+  EXPECT_EQ(owed(), Spans(span(0s, 23800ms)));
+}
+
+TEST_F(OwedTest, AnEdgeThatHeardInTimeDatesAWithdrawalBetterThanTheLog) {
+  outage(true, false, 23s);
+  edge_says(kOutputClosedEntry, 25s);
+  EXPECT_EQ(owed(), Spans(span(0s, 25s)));
+}
+
+TEST_F(OwedTest, ADateInTheLogFromBeforeTheOutageExcusesNothing) {
+  outage(true, false, 10s);
+  EXPECT_EQ(owed(), Spans(span(0s, 58s)));
+}
+
+TEST_F(OwedTest, AChangeInAnOutageThatLeavesTheRightExcusesNothing) {
+  outage(true, true, 25s);
+  EXPECT_EQ(owed(), Spans(span(0s, 100s)));
+}
+
 TEST_F(OwedTest, AGrantInAnOutageCountsFromWhenTheEdgeHeardOfIt) {
   outage(false, true);
   edge_says(kFeedOpenedEntry, 45s);
@@ -113,6 +138,11 @@ TEST_F(OwedTest, AnEdgeThatWasDownCannotDateAGrant) {
   outage(false, true);
   edge_says(kFeedOpenedEntry, 45s, kWithProcess);
   EXPECT_EQ(owed(), Spans(span(20s, 100s)));
+}
+
+TEST_F(OwedTest, DISABLED_AGrantThatNobodyHeardCountsFromItsDateInTheLog) {
+  outage(false, true, 45s);
+  EXPECT_EQ(owed(), Spans(span(45s, 100s))) << "all of the outage is owed";
 }
 
 TEST_F(OwedTest, AnEdgeThatMissedTheReturnOfItsRightIsNotExcused) {

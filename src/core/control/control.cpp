@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
+#include "core/control/past.h"
 #include "core/control/plan_revocations.h"
 #include "core/link/wire.h"
 
@@ -12,6 +15,17 @@ namespace {
 constexpr Duration kLongestTail = 15s;
 /// For a control that nobody waits for.
 constexpr Duration kLongPatience = 30s;
+
+/// It reads only the entries that have come since `before`.
+UtcTime date_of_table(std::span<const SignedEntry> log, const Decisions& before) {
+  for (const SignedEntry& entry : std::views::reverse(log)) {
+    if (entry.position() == before.position()) return before.table_date();
+    const Change change = unpack<Change>(entry.change).value_or(Change{});
+    if (!change.document.empty() || std::ranges::any_of(change.edits, changes_table))
+      return change.date;
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -156,7 +170,9 @@ std::string Control::file(LocalTime now, RightsFile file) {
 void Control::put_into_force(LocalTime now, const Position& position, const FactMap& facts) {
   if (position == decisions_->position()) return;
   const std::shared_ptr<const Decisions> before = decisions_;
-  decisions_ = std::make_shared<Decisions>(position, facts, before.get());
+  const UtcTime table_date =
+      around_.own().role == Role::kSource ? date_of_table(log()->entries(), *before) : UtcTime{};
+  decisions_ = std::make_shared<Decisions>(position, facts, before.get(), table_date);
   if (table() != before->table() || has_lost_rights_) index_rights();
   if (around_.own().role == Role::kSource)
     notices_.note_log(now, around_.date(now), log()->entries());

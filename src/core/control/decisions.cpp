@@ -43,8 +43,9 @@ Decisions::Table::Table(const FactMap& facts)
   }
 }
 
-Decisions::Decisions(const Position& position, FactMap facts, const Decisions* before)
-    : position_(position), facts_(std::move(facts)) {
+Decisions::Decisions(const Position& position, FactMap facts, const Decisions* before,
+                     UtcTime table_date)
+    : position_(position), table_date_(table_date), facts_(std::move(facts)) {
   const bool is_same = before != nullptr &&
                        before->facts_.edits_towards(facts_, fact::kTable).empty() &&
                        before->facts_.edits_towards(facts_, fact::kEnd).empty();

@@ -16,12 +16,15 @@ class Decisions {
  public:
   Decisions() : Decisions({}, {}) {}
   /// It shares the table with `before`, if that is the same.
-  Decisions(const Position& position, FactMap facts, const Decisions* before = nullptr);
+  Decisions(const Position& position, FactMap facts, const Decisions* before = nullptr,
+            UtcTime table_date = {});
 
   [[nodiscard]] const Position& position() const { return position_; }
   [[nodiscard]] const FactMap& facts() const { return facts_; }
   /// With the matches' ends as commands have moved them. Null if no rights were ever stated.
   [[nodiscard]] const std::shared_ptr<const Rights>& table() const { return table_->rights; }
+  /// The date that the log gives to the table's last change. Zero if that is not known.
+  [[nodiscard]] UtcTime table_date() const { return table_date_; }
   /// It knows no feed's latency, so a right to a match ends with the match.
   [[nodiscard]] const RightsIndex& rights() const { return table_->index; }
   [[nodiscard]] std::uint16_t wire_level() const {
@@ -72,6 +75,7 @@ class Decisions {
   [[nodiscard]] bool is_in_match(const std::string& feed, UtcTime date) const;
 
   Position position_;
+  UtcTime table_date_;
   FactMap facts_;
   std::shared_ptr<const Table> table_;
 };

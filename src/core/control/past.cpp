@@ -183,11 +183,12 @@ void keep_turns(const Decisions& before, const Decisions& changed, FactMap& afte
 
 }  // namespace
 
+bool changes_table(const Edit& edit) {
+  return edit.key.starts_with(fact::kTable) || edit.key.starts_with(fact::kEnd);
+}
+
 void keep_past(const FactMap& facts, std::vector<Edit>& edits, UtcTime date) {
-  const auto bears_on_past = [](const Edit& edit) {
-    return edit.key.starts_with(fact::kTable) || edit.key.starts_with(fact::kEnd);
-  };
-  if (std::ranges::none_of(edits, bears_on_past)) return;
+  if (std::ranges::none_of(edits, changes_table)) return;
   FactMap plain = facts;
   plain.apply(edits);
   FactMap after = plain;

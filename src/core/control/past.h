@@ -11,7 +11,10 @@
 
 namespace lockstep {
 
-/// Adds those to `edits`, which are to be made to `facts` at `date`.
+/// A match's end counts as part of the table.
+[[nodiscard]] bool changes_table(const Edit& edit);
+
+/// Adds those facts to `edits`, which are to be made to `facts` at `date`.
 void keep_past(const FactMap& facts, std::vector<Edit>& edits, UtcTime date);
 
 }  // namespace lockstep
