@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "app/config/document.h"
+#include "app/config/held_settings.h"
 #include "app/config/local_file.h"
 #include "app/config/secrets.h"
 #include "app/keys/files.h"
@@ -75,6 +76,8 @@ bool is_nodes_own(const fs::path& path, const Config& own) {
   });
 }
 
+constexpr std::string_view kNotAllowed = "its own file does not allow";
+
 void check_paths(const Config& planned, const Config& own) {
   const std::vector<PathUse> own_uses = paths_used(own);
   for (const PathUse& use : paths_used(planned)) {
@@ -82,12 +85,12 @@ void check_paths(const Config& planned, const Config& own) {
     const auto holds_it = [&](const fs::path& folder) { return is_within(use.path, folder); };
     if (use.path.empty() || std::ranges::none_of(own.allow_paths, holds_it)) {
       throw std::runtime_error(
-          fmt::format("its own file does not allow {}; see allow_paths",
+          fmt::format("{} {}; see allow_paths", kNotAllowed,
                       use.path.empty() ? "standard input or output" : use.path.string()));
     }
     if (is_nodes_own(use.path, own)) {
-      throw std::runtime_error(fmt::format(
-          "its own file does not allow {}, among the node's own files", use.path.string()));
+      throw std::runtime_error(
+          fmt::format("{} {}, among the node's own files", kNotAllowed, use.path.string()));
     }
   }
 }
@@ -199,6 +202,11 @@ AppliedPlan AppliedPlan::load(const Config& own) {
 }
 
 void AppliedPlan::review(const Config& own) {
+  // `allow_paths` is no part of the digest, and may have changed. So that part is news again.
+  if (failure.starts_with(kNotAllowed)) {
+    failure.clear();
+    version -= 1ns;
+  }
   const Digest digest = digest_of(encode(own.planned_at, own.settings));
   if (std::exchange(own_file, digest) == digest) return;
   const bool is_older = own.planned_at < version;
@@ -223,6 +231,19 @@ void AppliedPlan::take(HostPart fresh) {
     part.settings = std::move(fresh.settings);
   } else {
     part = std::move(fresh);
+  }
+}
+
+std::optional<std::string> AppliedPlan::reloaded_fallback(const Config& own) const {
+  if (!fallback || !part.settings) return std::nullopt;
+  try {
+    AppliedPlan mixed = *this;
+    mixed.part.settings = settings_until_restart(
+        fallback->settings ? *fallback->settings : read_text(own.file), *part.settings);
+    std::ignore = mixed.config_over(own);
+    return mixed.part.settings;
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
   }
 }
 

@@ -76,10 +76,13 @@ struct AppliedPlan {
 
   [[nodiscard]] bool is_worth_storing() const { return version != UtcTime{} || has_new_local_text; }
 
-  /// Gives way to the own file if that has changed.
+  /// Gives way to the own file if that has changed, and asks again for a part that it forbade.
   void review(const Config& own);
   /// Makes `fresh` the part, on trial.
   void take(HostPart fresh);
+  /// The settings of `fallback`, with all of `part` that a reload takes up. Nothing, if the host
+  /// could not start with those.
+  [[nodiscard]] std::optional<std::string> reloaded_fallback(const Config& own) const;
   void go_back(std::string why);
   /// The key of the operator who signed the part is revoked.
   void drop_part(const Config& own);

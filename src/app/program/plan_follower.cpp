@@ -159,7 +159,8 @@ PlanFollower::Reading PlanFollower::read(const std::filesystem::path& file, Appl
   if (content) applied.take(*std::move(content));
   Config config = part ? config_with_part(applied, own) : applied.take_local_file(own);
   keep_renewed_key(own, config.credentials);
-  return {std::move(config), applied, before_local_edits(applied, own)};
+  return {std::move(config), applied, before_local_edits(applied, own),
+          applied.reloaded_fallback(own)};
 }
 
 bool PlanFollower::has_revoked_signer() const {
@@ -269,6 +270,9 @@ std::string PlanFollower::note_reload(const Reading& reading, const std::optiona
   // What a source holds from inputs that were no longer its own may be another feed's.
   if (was_missed && (!for_restart.empty() || drops_an_input(running, reading.config)))
     wants_fresh_start_ = now;
+  // The restart may be weeks away. If it fails, that must not undo what has been in force since.
+  if (applied_.fallback && reading.reloaded_fallback && !for_restart.empty())
+    applied_.fallback->settings = reading.reloaded_fallback;
   file_stamp_ = reading.config.planned_at;
   has_sealed_feeds_ = reading.config.has_sealed_feeds;
   if (part && is_change && !part->box.empty()) {

@@ -32,6 +32,7 @@ class PlanFollower {
     AppliedPlan applied;
     /// What `config` would be if local.toml had not been edited since the start, if it has.
     std::optional<Config> before_local_edits;
+    std::optional<std::string> reloaded_fallback;
   };
   /// Throws std::runtime_error if the host cannot run with the result, and BadPart if `part` is to
   /// blame.

@@ -73,6 +73,12 @@ class PlanFollowerTest : public testing::Test, protected EventSink {
     return follower.has_lost_set();
   }
 
+  [[nodiscard]] std::optional<SealedPart> sealed(const std::string& settings, UtcTime at) const {
+    const Certificate key = read_config(file).credentials.certificate;
+    return SealedPart::from_pages(seal_part(encode(HostPart{settings, key}), key, seed_of("part"),
+                                            Signer(test_authority()), at));
+  }
+
   void store(ByteView applied) const {
     const std::filesystem::path state_dir = read_config(file).state_dir;
     std::filesystem::create_directories(state_dir);
@@ -123,6 +129,48 @@ TEST_F(PlanFollowerTest, AHostThatWentBackInVainCallsThePartsServersToo) {
   EXPECT_EQ(follower.join(kLongAgo), own.join);
   EXPECT_THAT(follower.join(local_now() + 6s),
               testing::ElementsAre(own.join[0], HostPort{"moved.example.net", 7000}));
+}
+
+TEST_F(PlanFollowerTest, GoingBackAtARestartKeepsWhatReloadsHaveTakenUp) {
+  const auto settings = [](int port, const std::string& token) {
+    return "join = '192.0.2.1:7000'\nviewers = { listen = '127.0.0.1:" + std::to_string(port) +
+           "', tokens = ['" + token + "'] }\n";
+  };
+  const Config own = read_config(file);
+  AppliedPlan applied = AppliedPlan::load(own);
+  applied.part.settings = settings(8080, "the-token-that-leaked");
+  const Config running = applied.config_over(own);
+  TestNetwork network;
+  Edge edge(network);
+  HelperThreads helpers;
+  PlanFollower follower(applied, running, edge.host, helpers, *this);
+  applied.take({.settings = settings(8081, "the-token-that-leaked")});
+  const auto later = sealed(settings(8081, "the-token-that-is-new"), kTestDate);
+  follower.note_reload(PlanFollower::read(file, applied, later), later, running);
+  applied.go_back("the port is taken");
+  EXPECT_EQ(applied.config_over(own).settings, meaning_of(settings(8080, "the-token-that-is-new")));
+}
+
+TEST_F(PlanFollowerTest, OnlyAPartThatTheOwnFileForbadeIsNewsAgainAfterAReload) {
+  const Config own = read_config(file);
+  TestNetwork network;
+  Edge edge(network);
+  HelperThreads helpers;
+  const auto is_news_again = [&](const std::string& setting) {
+    AppliedPlan applied;
+    applied.review(own);
+    PlanFollower follower(applied, own, edge.host, helpers, *this);
+    const auto part = sealed("join = '192.0.2.1:7000'\n" + setting, kTestDate);
+    try {
+      PlanFollower::read(file, applied, part);
+      ADD_FAILURE() << setting << " is not refused";
+    } catch (const BadPart& error) {
+      follower.note_refusal(part.value(), error.what());
+    }
+    return PlanFollower::read(file, applied, std::nullopt).applied.version < part.value().version;
+  };
+  EXPECT_TRUE(is_news_again("outputs = ['/media/final.ts']"));
+  EXPECT_FALSE(is_news_again("no_such_key = 1"));
 }
 
 TEST_F(PlanFollowerTest, APartThatACutUndidIsTakenAgainOnceItsServerAnswers) {
@@ -236,11 +284,7 @@ TEST_F(PlanFollowerTest, OnlyAForcedPartReplacesAnEdgesEditedFile) {
   std::string checksum = checksum_comment(meaning_of(planned));
   const auto runs_by = [&](const std::string& own, const std::string& sent) {
     std::ofstream(file) << "key = 'node.key'\nplanned_at = 1" << checksum << "\n" << own;
-    const Config config = read_config(file);
-    const Certificate& key = config.credentials.certificate;
-    const auto pages = seal_part(encode(HostPart{sent, key}), key, seed_of("part"),
-                                 Signer(test_authority()), kTestDate);
-    return PlanFollower::read(file, AppliedPlan::load(config), SealedPart::from_pages(pages))
+    return PlanFollower::read(file, AppliedPlan::load(read_config(file)), sealed(sent, kTestDate))
         .config.settings;
   };
   EXPECT_EQ(runs_by(planned, next), meaning_of(next));
