@@ -45,9 +45,21 @@ std::vector<PathUse> paths_used(const Config& config) {
   return uses;
 }
 
-/// Links and ".." are followed first.
+/// Follows links and "..", as far as the disks answer. A share that gives errors is taken like one
+/// that is not mounted, since it is no fault of the plan and must cost only its own outputs.
+fs::path resolved(const fs::path& path) {
+  fs::path rest;
+  for (fs::path head = path; head.has_relative_path(); head = head.parent_path()) {
+    std::error_code error;
+    const fs::path found = fs::weakly_canonical(head, error);
+    if (!error) return rest.empty() ? found : (found / rest).lexically_normal();
+    rest = rest.empty() ? head.filename() : head.filename() / rest;
+  }
+  return path.lexically_normal();
+}
+
 bool is_within(const fs::path& path, const fs::path& folder) {
-  const fs::path way = fs::weakly_canonical(path).lexically_relative(fs::weakly_canonical(folder));
+  const fs::path way = resolved(path).lexically_relative(resolved(folder));
   return !way.empty() && *way.begin() != "..";
 }
 
@@ -70,7 +82,7 @@ bool is_nodes_own(const fs::path& path, const Config& own) {
     return is_within(folder, own.state_dir) && is_within(path, folder);
   };
   if (std::ranges::none_of(own.allow_paths, opens_it)) return is_at_stake(own.state_dir);
-  const fs::path without_ending = fs::weakly_canonical(path).replace_extension();
+  const fs::path without_ending = resolved(path).replace_extension();
   return std::ranges::any_of(kStateNames, [&](std::string_view name) {
     return is_at_stake(own.state_dir / name) || is_within(without_ending, own.state_dir / name);
   });

@@ -82,13 +82,27 @@ std::optional<Config> before_local_edits(AppliedPlan applied, const Config& own)
   }
 }
 
-Config config_with_part(AppliedPlan& applied, const Config& own) {
+std::shared_ptr<const HostPart> renewal_of(const HostPart& former, AppliedPlan applied,
+                                           const Config& own) {
+  applied.part.settings = former.settings;
+  if (applied.part.certificate.issued <=
+      std::max(former.certificate.issued, own.credentials.certificate.issued))
+    return nullptr;
+  try {
+    std::ignore = applied.config_over(own);
+    return std::make_shared<const HostPart>(applied.part);
+  } catch (const std::runtime_error&) {
+    return nullptr;
+  }
+}
+
+Config config_with_part(AppliedPlan& applied, const HostPart& former, const Config& own) {
   try {
     return applied.take_local_file(own);
   } catch (const std::system_error&) {
     throw;
   } catch (const std::runtime_error& error) {
-    throw BadPart(error.what());
+    throw BadPart(error.what(), renewal_of(former, applied, own));
   }
 }
 
@@ -156,8 +170,9 @@ PlanFollower::Reading PlanFollower::read(const std::filesystem::path& file, Appl
     applied.signer_issued = part->signer_issued;
     if (!goes_back || !part->is_outdated) applied.failure.clear();
   }
+  const HostPart in_force = applied.part;
   if (content) applied.take(*std::move(content));
-  Config config = part ? config_with_part(applied, own) : applied.take_local_file(own);
+  Config config = part ? config_with_part(applied, in_force, own) : applied.take_local_file(own);
   keep_renewed_key(own, config.credentials);
   return {std::move(config), applied, before_local_edits(applied, own),
           applied.reloaded_fallback(own)};
@@ -321,6 +336,12 @@ void PlanFollower::note_refusal(const SealedPart& part, const std::string& why) 
   events_.report({Severity::kError, "plan_refused", "the plan is not in force here: " + why});
   update_receipt();
   save(local_now(), true);
+}
+
+void PlanFollower::note_renewal(const HostPart& renewal) {
+  applied_.part.certificate = renewal.certificate;
+  applied_.part.feeds = renewal.feeds;
+  is_behind_ = true;
 }
 
 bool PlanFollower::note_hindrance(LocalTime now, const std::optional<SealedPart>& part,

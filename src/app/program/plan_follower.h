@@ -17,7 +17,11 @@
 namespace lockstep {
 
 struct BadPart : std::runtime_error {
-  using std::runtime_error::runtime_error;
+  explicit BadPart(const std::string& why, std::shared_ptr<const HostPart> key = nullptr)
+      : std::runtime_error(why), renewal(std::move(key)) {}
+
+  /// The settings in force with the part's key, if that is newer and the host can run with it.
+  std::shared_ptr<const HostPart> renewal;
 };
 
 class PlanFollower {
@@ -58,6 +62,8 @@ class PlanFollower {
   std::string note_reload(const Reading& reading, const std::optional<SealedPart>& part,
                           const Config& running);
   void note_refusal(const SealedPart& part, const std::string& why);
+  /// Takes the key of a part whose settings are refused.
+  void note_renewal(const HostPart& renewal);
   /// A reload has failed by the host's fault. Returns false if that is only the last failure again.
   bool note_hindrance(LocalTime now, const std::optional<SealedPart>& part, const std::string& why);
 

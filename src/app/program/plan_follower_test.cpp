@@ -173,6 +173,40 @@ TEST_F(PlanFollowerTest, OnlyAPartThatTheOwnFileForbadeIsNewsAgainAfterAReload) 
   EXPECT_FALSE(is_news_again("no_such_key = 1"));
 }
 
+TEST_F(PlanFollowerTest, AFolderThatGivesErrorsIsNoFaultOfThePart) {
+  // A link to itself gives an error even to root.
+  std::filesystem::create_symlink("share", folder.path() / "share");
+  std::ofstream(file, std::ios::app) << "allow_paths = ['share']\n";
+  const Config own = read_config(file);
+  const auto with_output = [&](const std::string& path) {
+    AppliedPlan applied;
+    applied.part.settings = "join = '192.0.2.1:7000'\noutputs = ['" + path + "']\n";
+    return applied.config_over(own);
+  };
+  EXPECT_NO_THROW(with_output("share/final.ts"));
+  EXPECT_THROW(with_output("share/../node.key"), std::runtime_error);
+}
+
+TEST_F(PlanFollowerTest, ARefusedPartStillRenewsTheKey) {
+  const Certificate key = key_until(utc_now() + 20h).certificate;
+  const auto pages = seal_part(encode(HostPart{"no_such_key = 1\n", key}), key, seed_of("part"),
+                               Signer(test_authority()), kTestDate);
+  const Config own = read_config(file);
+  AppliedPlan applied = AppliedPlan::load(own);
+  TestNetwork network;
+  Edge edge(network);
+  HelperThreads helpers;
+  PlanFollower follower(applied, own, edge.host, helpers, *this);
+  try {
+    PlanFollower::read(file, applied, SealedPart::from_pages(pages));
+  } catch (const BadPart& error) {
+    ASSERT_NE(error.renewal, nullptr);
+    follower.note_renewal(*error.renewal);
+  }
+  EXPECT_TRUE(follower.is_behind());
+  EXPECT_EQ(PlanFollower::read(file, applied, std::nullopt).config.credentials.certificate, key);
+}
+
 TEST_F(PlanFollowerTest, APartThatACutUndidIsTakenAgainOnceItsServerAnswers) {
   const Config own = read_config(file);
   AppliedPlan applied = AppliedPlan::load(own);

@@ -67,8 +67,9 @@ void Runtime::reload(const Reply& reply) {
         apply(fresh, asked.part, asked.reply);
       };
     } catch (const BadPart& error) {
-      return [this, why = std::string(error.what())](const Reloading& asked) {
-        refuse_part(why, asked.part.value(), asked.reply);
+      return [this, error](const Reloading& asked) {
+        if (error.renewal) plan_.note_renewal(*error.renewal);
+        refuse_part(error.what(), asked.part.value(), asked.reply);
       };
     } catch (const std::exception& error) {
       return [this, why = std::string(error.what())](const Reloading& asked) {
