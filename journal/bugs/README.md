@@ -626,3 +626,11 @@ The grouping is model-labelled from each entry's first account of its cause, whi
 - [two-pictures-joined](two-pictures-joined.md)
 - [upgrade-ends-drain](upgrade-ends-drain.md)
 - [waiting-feeds-loss-is-billed](waiting-feeds-loss-is-billed.md)
+- [allowed-path-leaves-plan-refused](allowed-path-leaves-plan-refused.md)
+- [going-back-undoes-later-plans](going-back-undoes-later-plans.md)
+- [multiplex-after-a-slate](multiplex-after-a-slate.md)
+- [only-server-loses-renewal](only-server-loses-renewal.md)
+- [raw-legs-join-two-pictures](raw-legs-join-two-pictures.md)
+- [recording-disk-undoes-plan](recording-disk-undoes-plan.md)
+- [refused-part-drops-renewal](refused-part-drops-renewal.md)
+- [muxrate-mp2-false-damage](muxrate-mp2-false-damage.md)
