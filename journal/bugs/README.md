@@ -634,3 +634,4 @@ The grouping is model-labelled from each entry's first account of its cause, whi
 - [recording-disk-undoes-plan](recording-disk-undoes-plan.md)
 - [refused-part-drops-renewal](refused-part-drops-renewal.md)
 - [muxrate-mp2-false-damage](muxrate-mp2-false-damage.md)
+- [restarted-twin-steps-back](restarted-twin-steps-back.md)

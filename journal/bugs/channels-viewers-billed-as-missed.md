@@ -11,3 +11,5 @@
 **Test.** The script of this name: 576 pictures got, and 576 played.
 
 **Left.** A channel with only viewers was once seen to be billed for two overlapping matches in full, with no standby. No mend was tried.
+
+A channel with only viewers is still billed for a match that waits. [A patch](../trials/viewers-only-channel.patch) took that from 300 frames to none in one run. It is left out, since neither the full tests nor an independent check have seen it.

@@ -142,7 +142,7 @@ TEST_F(OwedTest, AnEdgeThatWasDownCannotDateAGrant) {
 
 TEST_F(OwedTest, DISABLED_AGrantThatNobodyHeardCountsFromItsDateInTheLog) {
   outage(false, true, 45s);
-  EXPECT_EQ(owed(), Spans(span(45s, 100s))) << "all of the outage is owed";
+  EXPECT_TRUE(owed() == Spans(span(45s, 100s))) << "all of the outage is owed";
 }
 
 TEST_F(OwedTest, AnEdgeThatMissedTheReturnOfItsRightIsNotExcused) {
