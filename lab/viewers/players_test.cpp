@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/string/replace.hpp>
+#include <csignal>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <ranges>
@@ -29,12 +30,12 @@ const std::string kToken = "token-0123456789abcdef";
 const std::string kSigningKey = "key-0123456789abcdef";
 constexpr double kFps = 30;
 
-/// Forty seconds of H.264 with B-frames and AAC, cut into frames as a source cuts it.
+/// Eighty seconds of H.264 with B-frames and AAC, cut into frames as a source cuts it.
 class Clip final : FrameSink, EventSink {
  public:
   Clip() {
     const std::string file = output_of(
-        "ffmpeg -v error -f lavfi -i testsrc2=s=320x180:r=30 -f lavfi -i sine -t 40 -threads 1 "
+        "ffmpeg -v error -f lavfi -i testsrc2=s=320x180:r=30 -f lavfi -i sine -t 80 -threads 1 "
         "-c:v libx264 -preset ultrafast -bf 2 -g 30 -c:a aac -pes_payload_size 0 -f mpegts -");
     Framer(*this, *this).handle_bytes({}, {}, bytes_of(file));
     frames.pop_back();
@@ -126,18 +127,22 @@ class Players : public testing::Test {
   }
   static bool has_nginx() { return std::filesystem::exists("/usr/sbin/nginx"); }
 
-  nlohmann::json watch(const std::string& address, int seconds) {
+  /// By the end the player must be showing frames, and must have loaded more than `parts`.
+  nlohmann::json watch(const std::string& address, int seconds, int parts = -1) {
     const HttpServer page(kAnyLoopbackPort, [this](const HttpRequest& request) {
       if (request.path == "/playing") playing_ = true;
       return HttpResponse{.content_type = "text/html", .body = "<body>"};
     });
-    auto seen = nlohmann::json::parse(
-        output_of(fmt::format("node '{}/web/test/players.js' http://{}/ {} {}", LOCKSTEP_SOURCE_DIR,
-                              page.address().to_string(), address, seconds)));
+    auto seen = nlohmann::json::parse(output_of(
+        fmt::format("node '{}/web/test/players.js' http://{}/ {} {} '{}' {}", LOCKSTEP_SOURCE_DIR,
+                    page.address().to_string(), address, seconds, LOCKSTEP_BINARY_DIR, parts)));
     fmt::print("{}\n", seen.dump());
     EXPECT_EQ(seen["fatal"], 0);
     EXPECT_EQ(seen["width"], 320);
     EXPECT_GT(seen["last_frames"], kFps);
+    EXPECT_GT(seen["parts"], parts);
+    // A browser's playback stands still with the machine, and never makes that time up.
+    EXPECT_LE(seen["seconds_over"].get<double>(), seen["seconds_machine_stalled"].get<double>());
     EXPECT_GT(seen["audio_bytes"], 0);
     return seen;
   }
@@ -267,10 +272,14 @@ TEST_F(Players, TheExamplePackagerMakesFragmentedMp4ThatPlaysAsDashAndHls) {
   const WorkFolder folder;
   const std::string out = folder.path();
   start_feed();
-  // It writes a finished manifest when it is told to stop, unless it is told twice. Without
-  // --foreground, timeout signals both the program and its group.
-  output_of(fmt::format("timeout --foreground 9 '{}/examples/package-dash.sh' {} '{}'",
-                        LOCKSTEP_SOURCE_DIR, url("live.ts"), out));
+  ChildProcess packager(
+      {.words = {LOCKSTEP_SOURCE_DIR "/examples/package-dash.sh", url("live.ts"), out},
+       .errors = STDERR_FILENO});
+  ASSERT_TRUE(eventually(
+      [&] { return text_in(out + "/media_0.m3u8").find("-0-4.m4s") != std::string::npos; }));
+  // It writes a finished manifest when it is told to stop.
+  packager.signal(SIGTERM);
+  packager.wait();
   for (const char* file : {"/manifest.mpd", "/master.m3u8"}) {
     expect_ffmpeg_decodes(out + file);
     EXPECT_THAT(output_of("ffprobe -v error -show_entries stream=codec_tag_string " + out + file),
@@ -281,8 +290,7 @@ TEST_F(Players, TheExamplePackagerMakesFragmentedMp4ThatPlaysAsDashAndHls) {
 TEST_F(Players, HlsJsPlaysPartsNearTheLiveEdge) {
   if (!has_browser()) GTEST_SKIP() << "needs chromium, and npm ci --prefix web";
   start_feed();
-  const auto seen = watch(url("live.m3u8"), 5);
-  EXPECT_GT(seen["parts"], 15);
+  watch(url("live.m3u8"), 5, 15);
 }
 
 TEST_F(Players, HlsJsPlaysOnThroughAGapATakeoverAndARestart) {
@@ -308,7 +316,7 @@ TEST_F(Players, HlsJsPlaysThroughNginxWhichAlternatesBetweenEdges) {
     GTEST_SKIP() << "needs nginx, chromium and npm ci --prefix web";
   const std::string proxy = start_nginx();
   start_feed({Trouble::kFirstEdgeMissesAFrame, Trouble::kTakeover});
-  EXPECT_GT(watch(proxy + kToken + "/live.m3u8", 12)["parts"], 15);
+  watch(proxy + kToken + "/live.m3u8", 12, 15);
 }
 
 // Whether it ever waits depends on the machine as well, so bench/failover.py counts that.

@@ -1,12 +1,16 @@
 // Plays an edge's URL in headless Chromium, and prints what happened as JSON.
-// Usage: node players.js PAGE URL SECONDS, where PAGE is any page of another origin.
+// Usage: node players.js PAGE URL SECONDS [BUILD_FOLDER [PARTS]], where PAGE is any page of another origin.
+//
+// A player that has not shown a second's frames in its last two seconds, or not loaded more than PARTS, is watched
+// until it has. That time is `seconds_over`. With BUILD_FOLDER, `seconds_machine_stalled` may account for it.
 
 import { execSync } from "node:child_process";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
+import { Witness } from "./witness.js";
 
 // Runs in the page.
-async function play({ url, seconds }) {
+async function play({ url, seconds, parts }) {
   const video = document.body.appendChild(document.createElement("video"));
   video.muted = true;
   const seen = { errors: [], fatal: 0, stalls: 0, seconds_stalled: 0, parts: 0 };
@@ -44,11 +48,16 @@ async function play({ url, seconds }) {
   await pause(seconds - 2);
   const earlier = frames();
   await pause(2);
+  const isDone = () => frames() - earlier > 30 && seen.parts > parts;
+  const due = performance.now();
+  let over = 0;
+  for (; !isDone() && over < 30; over = (performance.now() - due) / 1000) await pause(0.02);
   return {
     ...seen,
     media_error: video.error?.message,
     width: video.videoWidth,
     last_frames: frames() - earlier,
+    seconds_over: over,
     audio_bytes: video.webkitAudioDecodedByteCount,
     holes: video.buffered.length - 1,
     discontinuities: hls?.latestLevelDetails?.endCC,
@@ -56,7 +65,8 @@ async function play({ url, seconds }) {
   };
 }
 
-const [pageUrl, url, seconds] = process.argv.slice(2);
+const [pageUrl, url, seconds, build, parts = -1] = process.argv.slice(2);
+const witness = build && new Witness(build);
 const browser = await chromium.launch({
   executablePath: execSync("command -v chromium").toString().trim(),
   args: ["--disable-gpu", "--disable-quic"],
@@ -67,7 +77,10 @@ try {
   for (const script of ["hls.js/dist/hls.js", "mpegts.js/dist/mpegts.js"]) {
     await page.addScriptTag({ path: fileURLToPath(new URL(`../node_modules/${script}`, import.meta.url)) });
   }
-  console.log(JSON.stringify(await page.evaluate(play, { url, seconds: Number(seconds) })));
+  let stalled;
+  page.on("request", (request) => request.url().endsWith("/playing") && (stalled = witness?.tally()));
+  const seen = await page.evaluate(play, { url, seconds: Number(seconds), parts: Number(parts) });
+  console.log(JSON.stringify({ ...seen, seconds_machine_stalled: stalled && stalled().ms / 1000 }));
 } finally {
   await browser.close();
 }

@@ -1,0 +1,42 @@
+// Tells a test for how long the machine itself stood still, by an idle timer on each processor.
+
+import assert from "node:assert/strict";
+import { createInterface } from "node:readline";
+import { start } from "./browser.js";
+
+export class Witness {
+  /** In ms of the timers' own clock. */
+  #stalls = [];
+
+  constructor(build) {
+    const { stdout } = start(`${build}/lockstep-lab`, ["idle-timer"], { stdio: ["ignore", "pipe", "inherit"] });
+    createInterface(stdout.unref()).on("line", (line) => {
+      const [to, length] = line.split(" ").map((ns) => ns / 1e6);
+      this.#stalls.push({ from: to - length, to });
+    });
+  }
+
+  /** Each reading is the ms since this call in which some processor stood still, and their share of all. */
+  tally() {
+    const [first, began] = [this.#stalls.length, performance.now()];
+    return () => {
+      let [ms, counted] = [0, -Infinity];
+      for (const { from, to } of this.#stalls.slice(first).sort((one, other) => one.from - other.from)) {
+        ms += Math.max(0, to - Math.max(from, counted));
+        counted = Math.max(counted, to);
+      }
+      return { ms, share: Math.min(1, ms / (performance.now() - began)) };
+    };
+  }
+
+  /** Ends the test, and every program that it has started, once the machine has run for so long. */
+  failAfter(ms) {
+    const [stalled, began] = [this.tally(), performance.now()];
+    const check = () => {
+      const left = began + ms + stalled().ms - performance.now();
+      assert.ok(left > 0, "it has hung");
+      setTimeout(check, left);
+    };
+    check();
+  }
+}
