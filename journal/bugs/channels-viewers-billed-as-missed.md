@@ -12,4 +12,4 @@
 
 **Left.** A channel with only viewers was once seen to be billed for two overlapping matches in full, with no standby. No mend was tried.
 
-A channel with only viewers is still billed for a match that waits. [A patch](../trials/viewers-only-channel.patch) took that from 300 frames to none in one run. It is left out, since neither the full tests nor an independent check have seen it.
+[A patch](viewers-billed-for-waiting-feed.md) then took that from 300 frames to none in one run. It was left out until the tests had seen it, and is now in.

@@ -292,16 +292,18 @@ void ChannelOutputs::take_deliveries(const std::string& feed, std::vector<Output
   const std::scoped_lock lock(mutex_);
   share_out_deliveries();
   Unread unread = std::exchange(unread_[feed], {});
+  const bool is_watched = viewers_ && viewers_->is_watched(local_now());
+  const bool is_carried =
+      !unread.by_output.empty() || (!given_.empty() && given_.front().feed == feed);
   // A feed that only waits for its turn has no decoder to be dark. A taker's is not the site's.
-  if (std::ranges::count(all, "", &OutputDeliveries::site) == 0 && has_outputs_ &&
-      (!unread.withheld.empty() || unread.by_output.empty())) {
+  if (std::ranges::count(all, "", &OutputDeliveries::site) == 0 && (has_outputs_ || is_watched) &&
+      (!unread.withheld.empty() || !is_carried)) {
     all.push_back({std::string(kStandingBy), std::move(unread.withheld)});
     all.back().has_other_feed =
         local_now() < aired_until_ && lanes_.at(0s).switcher.turn().feed != feed;
   }
   for (auto& [name, output] : unread.by_output) all.push_back(std::move(output));
-  const bool is_watched = viewers_ && viewers_->is_watched(local_now());
-  if (is_watched && has_outputs_ && (!unread.viewed.empty() || !unread.by_output.empty()))
+  if (is_watched && (!unread.viewed.empty() || is_carried))
     all.push_back({"channel viewers", std::move(unread.viewed)});
 }
 

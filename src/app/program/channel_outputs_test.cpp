@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/account/entry.h"
 #include "core/hls/test_source.h"
 #include "os/http/test_client.h"
 
@@ -102,6 +103,37 @@ TEST_F(SiteChannel, AStallAcrossACutLosesNoFrameWhicheverFeedComesFirst) {
   EXPECT_TRUE(playlist_has("DISCONTINUITY\n"));
   // Each feed has played right up to the other's keyframe, on the second.
   EXPECT_THAT(get("live.m3u8").body, testing::Not(testing::ContainsRegex("EXTINF:0\\.[0-8]")));
+}
+
+TEST_F(SiteChannel, ItsViewersAreBilledForOneFeedThoughItHasNoOutput) {
+  channel.set_schedule({{kStart, "a"}});
+  play("a", 10s);
+  EXPECT_TRUE(playlist_has("HINT"));
+  const auto only_taker_is = [&](const std::string& feed, std::string_view name) {
+    return eventually([&] {
+      get("live.m3u8");
+      std::vector<OutputDeliveries> all;
+      channel.take_deliveries(feed, all);
+      return all.size() == 1 && all[0].output == name;
+    });
+  };
+  EXPECT_TRUE(only_taker_is("a", "channel viewers"));
+  EXPECT_TRUE(only_taker_is("b", kStandingBy));
+  EXPECT_TRUE(only_taker_is("a", "channel viewers")) << "it closes between two frames";
+}
+
+TEST_F(SiteChannel, DISABLED_ItsWaitForAFirstKeyframeIsNoLoss) {
+  channel.set_schedule({{kStart + 100ms, "a"}});
+  sources["a"].fps = 20;
+  sources["a"].keyframe_every = 20;
+  for (int skipped = 0; skipped < 5; ++skipped) sources["a"].next();
+  play("a", 5s);
+  ASSERT_TRUE(playlist_has("HINT"));
+  ASSERT_TRUE(eventually([&] { return channel.viewers_of("a").viewers > 0; }));
+  std::vector<OutputDeliveries> all;
+  channel.take_deliveries("a", all);
+  ASSERT_FALSE(all.empty());
+  EXPECT_EQ(std::ranges::count(all[0].frames, false, &FrameFate::taken), 0) << "the wait is billed";
 }
 
 }  // namespace

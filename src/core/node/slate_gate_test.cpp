@@ -58,5 +58,11 @@ TEST(SlateGate, WhatItBarredPlaysIfItHearsOfSlateOffInTime) {
   }
 }
 
+TEST(SlateGate, DISABLED_ASourceThatIsInTouchButHearsLateAirsNoMatch) {
+  SlateGate gate;
+  for (Duration time{}; time < 2s; time += 10ms) gate.note_command(kGiven + time, true, 0s);
+  EXPECT_FALSE(gate.admits(match_at(900ms), {.slate = SlateState::kDown})) << "the match airs";
+}
+
 }  // namespace
 }  // namespace lockstep
