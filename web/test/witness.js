@@ -4,6 +4,9 @@ import assert from "node:assert/strict";
 import { createInterface } from "node:readline";
 import { start } from "./browser.js";
 
+/** A player falls back while the machine stands still. The watch page plays a quarter faster at most, which makes up for this share. */
+export const MOST_STALLED = 0.2;
+
 export class Witness {
   /** In ms of the timers' own clock. */
   #stalls = [];
