@@ -102,6 +102,24 @@ TEST(JudgeGaps, PassesOverFramesThatLongStallsKeptFromAnEdgeThatWasJoining) {
   EXPECT_FALSE(is_passed_over("08.700", 500ms));
 }
 
+TEST(JudgeGaps, ABriefStallIsEnoughOnlyAfterManyLongOnes) {
+  const HostStall brief{kLogged - 20ms, kLogged - 16ms};
+  EXPECT_TRUE(is_excused(1, {{kLogged - 900ms, kLogged - 800ms}, brief}));
+  EXPECT_FALSE(is_excused(1, {{kLogged - 900ms, kLogged - 810ms}, brief}));
+  EXPECT_FALSE(is_excused(1, {{kLogged - 2s, kLogged - 1500ms}, brief}));
+  EXPECT_FALSE(is_excused(1, {{kLogged - 900ms, kLogged - 800ms}}));
+}
+
+TEST(JudgeGaps, FramesThatDidNotComeMustHaveLostHalfOfTheirLatency) {
+  const std::vector<HostStall> stalls{{kLogged - 1s, kLogged - 300ms}};
+  EXPECT_TRUE(is_excused(5, stalls, "not received in time"));
+  EXPECT_FALSE(is_excused(6, stalls, "not received in time"));
+  EXPECT_FALSE(is_excused(1, stalls, "not received in time", 2));
+  EXPECT_FALSE(is_excused(1, stalls, "damaged before the source"));
+  EXPECT_FALSE(is_excused(1, {{kLogged - 3s, kLogged - 700ms}}, "not received in time"));
+  EXPECT_FALSE(is_excused(61, {{kLogged - 9s, kLogged}}, "not received in time"));
+}
+
 TEST(JudgeGaps, DoesNotAddUpBriefStallsThatLieApart) {
   EXPECT_FALSE(is_excused(1, {{kLogged - 35ms, kLogged - 31ms}, {kLogged - 9ms, kLogged - 5ms}}));
 }

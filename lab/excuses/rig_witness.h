@@ -30,6 +30,15 @@ class RigWitness {
     return judge.judge(logs_[edge], cadence_, world_.clock(edge, 0).date_offset);
   }
 
+  /// How many frames were due from the encoder in its hold-ups of at least that length.
+  [[nodiscard]] std::uint64_t frames_held_up(Duration least) const {
+    std::uint64_t frames = 0;
+    for (const auto& [from, to] : cadence_.hold_ups) {
+      if (to - from >= least) frames += 1 + ((to - from) / cadence_.frame_span);
+    }
+    return frames;
+  }
+
   [[nodiscard]] const std::vector<std::string>& logs() const { return logs_; }
 
   GapJudge judge;

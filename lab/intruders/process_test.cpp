@@ -232,7 +232,7 @@ TEST_F(ProcessTest, DamagedPacketsAreCountedAndARelayThatAltersFramesIsLeft) {
   }));
   cluster.run_for(1s);
   tap.as_upper.rewrite = alter_frames;
-  EXPECT_TRUE(cluster.logs("oslo", "do not verify"));
+  EXPECT_TRUE(cluster.logs("oslo", "do not verify")) << cluster.log("oslo");
   expect_no_frame_lost();
 }
 

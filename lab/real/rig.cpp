@@ -205,7 +205,8 @@ void Rig::start_feeder(size_t feed, std::uint32_t encoder) {
   const World& part = feed_worlds_[feed];
   Feeder::Plan plan{.encoder = encoder,
                     .command = options_.video ? test_picture_encoder(part.scenario().feed)
-                                              : options_.encoder_command};
+                                              : options_.encoder_command,
+                    .whole_frames = options_.whole_frames};
   if (options_.encoder_of) plan.command = options_.encoder_of(feed);
   for (NodeIndex source = 0; world_.nodes()[source].role == Role::kSource; ++source) {
     if (world_.nodes()[source].encoder == encoder) {

@@ -37,6 +37,8 @@ struct RigOptions {
   std::filesystem::path keep;
   /// See Feeder::Plan::command.
   std::string encoder_command;
+  /// See Feeder::Plan::whole_frames.
+  bool whole_frames = false;
   /// Has ffmpeg encode each feed live instead.
   bool video = false;
   /// Another build of `lockstep` than the one beside this program.

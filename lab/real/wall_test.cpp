@@ -7,6 +7,7 @@
 #include "app/record/as_run_file.h"
 #include "app/record/as_run_reader.h"
 #include "app/status/status_client.h"
+#include "core/base/utc_text.h"
 #include "lab/excuses/rig_witness.h"
 #include "lab/real/rig.h"
 
@@ -31,21 +32,37 @@ constexpr std::string_view kTwoRegions = R"(
 /// So that every count comes to rest before the run ends.
 constexpr std::string_view kEncoderStops = "{at_s=20, do='stop_encoder', node='source'}";
 
+/// A status port has no priority, so a busy machine can keep it waiting for seconds.
+Json wall_at(const Placement& place) { return fetch_status(place.feed, "/status.json", 30s); }
+
 /// A whole run, with the source's wall at each second.
 struct Watched {
   explicit Watched(const std::vector<std::string>& changes)
       : world(parse_scenario(kTwoRegions, "wall", changes)) {
     Rig rig(world, witness.watching({.keep = folder.path()}));
-    rig.agenda().every(1s, kMeasuredStart,
-                       [&] { walls.push_back(fetch_status(rig.places()[0].feed)); });
+    rig.agenda().every(1s, kMeasuredStart, [&] { walls.push_back(wall_at(rig.places()[0])); });
     rig.agenda().at(world.measured_end(), [&] {
       for (NodeIndex edge = world.first_edge(); edge < world.size(); ++edge) {
         const std::string& name = world.nodes()[edge].name;
         decoders[name] = rig.progress(edge);
-        own_walls[name] = fetch_status(rig.places()[edge].feed);
+        own_walls[name] = wall_at(rig.places()[edge]);
       }
     });
     verdict = rig.run();
+    for (NodeIndex edge = world.first_edge(); edge < world.size(); ++edge) {
+      judged[world.nodes()[edge].name] = witness.missed_at(edge);
+    }
+  }
+
+  [[nodiscard]] std::uint64_t lost_to_stalls(const std::string& edge) const {
+    return judged.at(edge).excused + judged.at(edge).while_joining;
+  }
+
+  /// Stalls of this machine make nodes fall silent, and the wall rightly tells of that too.
+  [[nodiscard]] bool follows_stalls(const Json& incident) {
+    const UtcTime began =
+        parse_utc(incident["from"].get<std::string>()).value() - world.clock(0, 0).date_offset;
+    return witness.judge.time_stalled(began - world.scenario().latency, began + 500ms) >= 100ms;
   }
 
   [[nodiscard]] std::vector<SiteReport> report() const {
@@ -65,13 +82,15 @@ struct Watched {
       EXPECT_EQ(account.frames_played, decoders.at(name).output);
       // It cannot see what it lacked after its last frame, which may be a group of pictures or two.
       EXPECT_GE(account.frames_missed, decoders.at(name).skipped);
-      EXPECT_LE(account.frames_missed,
-                decoders.at(name).skipped + (decoders.at(name).skipped > 0 ? 45 : 0));
+      const std::uint64_t unseen = decoders.at(name).skipped > 0 ? 45 : lost_to_stalls(name);
+      EXPECT_LE(account.frames_missed, decoders.at(name).skipped + unseen);
       EXPECT_GT(hosts.at(0).supply.bytes_received, account.frames_played * 2000);
       for (const Json& site : {walls.back()["sites"][index], own_walls.at(name)["sites"][0]}) {
         EXPECT_EQ(site["frames_played"], account.frames_played);
         EXPECT_EQ(site["frames_missed"], account.frames_missed);
-        EXPECT_EQ(site["frames_unrecorded"], 0);
+        // An edge that lacks the frames around a pause of the encoder cannot know of the pause.
+        EXPECT_LE(site["frames_unrecorded"].get<std::uint64_t>(),
+                  decoders.at(name).skipped > 0 ? witness.frames_held_up(100ms) : 0);
       }
     }
   }
@@ -82,11 +101,12 @@ struct Watched {
   std::vector<Json> walls;
   std::map<std::string, Json> own_walls;
   std::map<std::string, EdgeProgress> decoders;
+  std::map<std::string, MissedFrames> judged;
   Report verdict;
 };
 
-bool woke_too_late(const Json& incident) {
-  return incident["kind"] == "gap" && incident["subject"] == "this host woke too late";
+bool is_cut(const Json& incident) {
+  return incident["text"].get<std::string>().find(" cut off") != std::string::npos;
 }
 
 TEST(RealWall, ARegionThatIsCutOffIsToldOnceWithTheDecodersCount) {
@@ -101,36 +121,34 @@ TEST(RealWall, ARegionThatIsCutOffIsToldOnceWithTheDecodersCount) {
     if (name.starts_with("Europe")) skipped += decoder.skipped;
   }
   // A frame that a stall of this machine cost is an incident of its own, and no part of the cut.
-  std::uint64_t woke_late = 0;
+  std::uint64_t told_apart = 0;
   for (const Json& incident : run.walls.back()["timeline"]) {
-    if (!woke_too_late(incident)) continue;
+    if (incident["kind"] != "gap" || is_cut(incident)) continue;
     for (const auto& entry : incident["frames_missed"].items()) {
-      if (entry.key().starts_with("Europe")) woke_late += entry.value().get<std::uint64_t>();
+      if (entry.key().starts_with("Europe")) told_apart += entry.value().get<std::uint64_t>();
     }
   }
   std::uint64_t excused = 0;
-  std::uint64_t while_joining = 0;
   std::string unexcused;
-  for (NodeIndex edge = run.world.first_edge(); edge < run.world.size(); ++edge) {
-    if (!run.world.nodes()[edge].name.starts_with("Europe")) continue;
-    const MissedFrames seen = run.witness.missed_at(edge);
-    excused += seen.excused;
-    while_joining += seen.while_joining;
+  for (const auto& [name, seen] : run.judged) {
+    if (!name.starts_with("Europe")) continue;
+    excused += run.lost_to_stalls(name);
     for (const std::string& line : seen.unexcused) unexcused += line + "\n";
   }
-  EXPECT_LE(woke_late, excused) << "or the wall may be blaming the host for the cut:\n"
-                                << unexcused;
+  EXPECT_LE(told_apart, excused) << "or the wall may be blaming the host for the cut:\n"
+                                 << unexcused;
   // A decoder cannot see what a stall cost it after its last frame.
   std::uint64_t missed = 0;
   for (const SiteReport& site : run.report()) {
     if (site.site.starts_with("Europe")) missed += site.account.frames_missed;
   }
-  EXPECT_LE(missed - skipped, woke_late);
-  skipped = missed - woke_late - while_joining;
+  EXPECT_LE(missed - skipped, told_apart);
+  skipped = missed - told_apart;
   std::vector<std::string> of_europe;
   for (const Json& incident : run.walls.at(19)["timeline"]) {
     const bool is_fault =
-        incident["severity"] != "info" && incident["duration_ms"] > 500 && !woke_too_late(incident);
+        incident["severity"] != "info" && incident["duration_ms"] > 500 &&
+        (is_cut(incident) || (incident["kind"] != "gap" && !run.follows_stalls(incident)));
     if (is_fault && incident.dump().find("Europe") != std::string::npos) {
       of_europe.push_back(incident["text"]);
     }
