@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "lab/excuses/gap_judge.h"
 #include "lab/real/rig.h"
 
@@ -20,7 +22,8 @@ class RigWitness {
     };
     options.on_frame_sent = [this, next = std::optional<UtcTime>()](UtcTime sent) mutable {
       if (next && sent > *next + kIdleTimerPeriod) cadence_.hold_ups.push_back({*next, sent});
-      next = sent + cadence_.frame_span;
+      // An encoder that has fallen behind stays so until it has caught up.
+      next = std::min(next.value_or(sent), sent) + cadence_.frame_span;
     };
     return options;
   }
@@ -30,13 +33,11 @@ class RigWitness {
     return judge.judge(logs_[edge], cadence_, world_.clock(edge, 0).date_offset);
   }
 
-  /// How many frames were due from the encoder in its hold-ups of at least that length.
-  [[nodiscard]] std::uint64_t frames_held_up(Duration least) const {
-    std::uint64_t frames = 0;
-    for (const auto& [from, to] : cadence_.hold_ups) {
-      if (to - from >= least) frames += 1 + ((to - from) / cadence_.frame_span);
-    }
-    return frames;
+  /// How many frames the encoder sent over half a frame behind their time.
+  [[nodiscard]] std::uint64_t frames_held_up() const {
+    return std::ranges::count_if(cadence_.hold_ups, [this](const HostStall& hold_up) {
+      return hold_up.to - hold_up.from > cadence_.frame_span / 2;
+    });
   }
 
   [[nodiscard]] const std::vector<std::string>& logs() const { return logs_; }

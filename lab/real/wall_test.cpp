@@ -32,8 +32,8 @@ constexpr std::string_view kTwoRegions = R"(
 /// So that every count comes to rest before the run ends.
 constexpr std::string_view kEncoderStops = "{at_s=20, do='stop_encoder', node='source'}";
 
-/// A status port has no priority, so a busy machine can keep it waiting for seconds.
-Json wall_at(const Placement& place) { return fetch_status(place.feed, "/status.json", 30s); }
+/// Stalls for so much of a second or two are enough to make a node fall silent.
+constexpr Duration kMuchStalling = 100ms;
 
 /// A whole run, with the source's wall at each second.
 struct Watched {
@@ -54,6 +54,18 @@ struct Watched {
     }
   }
 
+  /// A node rightly shows nothing while its picture is a second old. Stalls must account for that.
+  [[nodiscard]] Json wall_at(const Placement& place) {
+    for (const LocalTime end = local_now() + 30s;; sleep_until(local_now() + 50ms)) {
+      try {
+        return fetch_status(place.feed);
+      } catch (const std::runtime_error&) {
+        const Duration stalled = witness.judge.time_stalled(utc_now() - 2s, utc_now());
+        if (stalled < kMuchStalling || local_now() > end) throw;
+      }
+    }
+  }
+
   [[nodiscard]] std::uint64_t lost_to_stalls(const std::string& edge) const {
     return judged.at(edge).excused + judged.at(edge).while_joining;
   }
@@ -62,7 +74,8 @@ struct Watched {
   [[nodiscard]] bool follows_stalls(const Json& incident) {
     const UtcTime began =
         parse_utc(incident["from"].get<std::string>()).value() - world.clock(0, 0).date_offset;
-    return witness.judge.time_stalled(began - world.scenario().latency, began + 500ms) >= 100ms;
+    return witness.judge.time_stalled(began - world.scenario().latency, began + 500ms) >=
+           kMuchStalling;
   }
 
   [[nodiscard]] std::vector<SiteReport> report() const {
@@ -90,7 +103,7 @@ struct Watched {
         EXPECT_EQ(site["frames_missed"], account.frames_missed);
         // An edge that lacks the frames around a pause of the encoder cannot know of the pause.
         EXPECT_LE(site["frames_unrecorded"].get<std::uint64_t>(),
-                  decoders.at(name).skipped > 0 ? witness.frames_held_up(100ms) : 0);
+                  decoders.at(name).skipped > 0 ? witness.frames_held_up() : 0);
       }
     }
   }
