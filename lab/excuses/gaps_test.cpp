@@ -110,6 +110,14 @@ TEST(JudgeGaps, ABriefStallIsEnoughOnlyAfterManyLongOnes) {
   EXPECT_FALSE(is_excused(1, {{kLogged - 900ms, kLogged - 800ms}}));
 }
 
+TEST(JudgeGaps, OneProcessorIsEnoughOnlyAfterTwoHaveLongStoodStill) {
+  const HostStall earlier{kLogged - 900ms, kLogged - 800ms};
+  const HostStall stall{kLogged - 20ms, kLogged - 12ms};
+  EXPECT_TRUE(is_excused(1, {earlier, earlier, stall}, "this host woke too late", 2));
+  EXPECT_FALSE(is_excused(1, {earlier, stall}, "this host woke too late", 2));
+  EXPECT_FALSE(is_excused(1, {earlier, earlier}, "this host woke too late", 2));
+}
+
 TEST(JudgeGaps, FramesThatDidNotComeMustHaveLostHalfOfTheirLatency) {
   const std::vector<HostStall> stalls{{kLogged - 1s, kLogged - 300ms}};
   EXPECT_TRUE(is_excused(5, stalls, "not received in time"));

@@ -122,6 +122,17 @@ bool is_cut(const Json& incident) {
   return incident["text"].get<std::string>().find(" cut off") != std::string::npos;
 }
 
+std::uint64_t missed_in_europe_but_for_the_cut(const Json& wall) {
+  std::uint64_t frames = 0;
+  for (const Json& incident : wall["timeline"]) {
+    if (incident["kind"] != "gap" || is_cut(incident)) continue;
+    for (const auto& entry : incident["frames_missed"].items()) {
+      if (entry.key().starts_with("Europe")) frames += entry.value().get<std::uint64_t>();
+    }
+  }
+  return frames;
+}
+
 TEST(RealWall, ARegionThatIsCutOffIsToldOnceWithTheDecodersCount) {
   Watched run({fmt::format("fault=[{{at_s=4, do='cut', node='Europe', peer='*', for_s=8}}, {}]",
                            kEncoderStops)});
@@ -134,13 +145,7 @@ TEST(RealWall, ARegionThatIsCutOffIsToldOnceWithTheDecodersCount) {
     if (name.starts_with("Europe")) skipped += decoder.skipped;
   }
   // A frame that a stall of this machine cost is an incident of its own, and no part of the cut.
-  std::uint64_t told_apart = 0;
-  for (const Json& incident : run.walls.back()["timeline"]) {
-    if (incident["kind"] != "gap" || is_cut(incident)) continue;
-    for (const auto& entry : incident["frames_missed"].items()) {
-      if (entry.key().starts_with("Europe")) told_apart += entry.value().get<std::uint64_t>();
-    }
-  }
+  const std::uint64_t told_apart = missed_in_europe_but_for_the_cut(run.walls.back());
   std::uint64_t excused = 0;
   std::string unexcused;
   for (const auto& [name, seen] : run.judged) {
