@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -26,6 +27,40 @@ using testing::AllOf;
 using testing::ContainsRegex;
 using testing::HasSubstr;
 using testing::Not;
+
+/// The gaps of a feed that are more than a late waking. Two other kinds can come of a stall, and
+/// are passed over only if one was seen at that time.
+std::vector<std::string> interruptions_of(std::string_view feed, const std::string& log,
+                                          lab::GapJudge& judge) {
+  // The narrowest that an edge makes a frame's window.
+  constexpr Duration kLeastStall = 4ms;
+  constexpr std::uint64_t kGroup = ts::TestStreamShape().keyframe_every;
+  std::vector<std::string> found;
+  std::optional<std::uint64_t> first_after_stall;
+  std::istringstream lines(log);
+  for (std::string line; std::getline(lines, line);) {
+    const auto gap = nlohmann::json::parse(line);
+    if (gap["event"] != "gap" || gap["feed"] != feed) continue;
+    const std::uint64_t first = gap["first"];
+    const std::uint64_t last = gap["last"];
+    const std::string cause = gap["cause"];
+    const UtcTime logged = parse_utc(gap["time"].get<std::string>()).value();
+    // A stall can leave so little of a window that the other feed's write uses it up.
+    const bool is_stalled =
+        (cause == "this host woke too late" || cause == "the edge had too much to write at once") &&
+        judge.longest_stall_at(logged, 40ms) >= kLeastStall;
+    // A looped file is a slate, and a slate that loses a frame just as its source takes a new key
+    // goes on at its next keyframe.
+    const bool awaits_keyframe = cause == "the source restarted or changed" &&
+                                 first == first_after_stall && last + 1 < first + kGroup;
+    if (is_stalled) {
+      first_after_stall = last + 1;
+    } else if (!awaits_keyframe && cause != "this host woke too late") {
+      found.push_back(line);
+    }
+  }
+  return found;
+}
 
 class ApplyTest : public testing::Test {
  protected:
@@ -68,8 +103,14 @@ class ApplyTest : public testing::Test {
     const size_t before = text_in(path(file)).size();
     return eventually([&] { return text_in(path(file)).size() > before; });
   }
+  /// Without a line that is still being written.
   [[nodiscard]] std::string log(const std::string& host) const {
-    return text_in(path(host) / "log");
+    const std::string text = text_in(path(host) / "log");
+    return text.substr(0, text.rfind('\n') + 1);
+  }
+  /// A node's log has a thread of its own, so a line can come after what it tells of.
+  [[nodiscard]] bool comes_to_log(const std::string& host, const std::string& pattern) const {
+    return eventually([&] { return testing::Value(log(host), ContainsRegex(pattern)); });
   }
   bool comes_to_match() {
     return eventually(
@@ -162,17 +203,12 @@ outputs = "file:studio.ts"
                     ContainsRegex("Differs .its settings.*: main oslo\n")));
   EXPECT_FALSE(exists(path("desk/hosts/lima")));
 
+  lab::GapJudge judge;
   const size_t logged = log("oslo").size();
   EXPECT_THAT(command("apply cup.toml"),
               HasSubstr("In force, version " LOCKSTEP_VERSION ": main north oslo\n"));
   EXPECT_TRUE(grows("oslo/studio.ts"));
-  std::istringstream lines(log("oslo").substr(logged));
-  for (std::string line; std::getline(lines, line);) {
-    const auto event = nlohmann::json::parse(line);
-    EXPECT_FALSE(event["event"] == "gap" && event["feed"] == "final" &&
-                 event["cause"] != "this host woke too late")
-        << line;
-  }
+  EXPECT_THAT(interruptions_of("final", log("oslo").substr(logged), judge), testing::IsEmpty());
 
   // The servers keep the parts, and the source its new key, through a restart.
   for (const char* host : {"main", "north", "rome", "lima"}) start(host);
@@ -189,14 +225,16 @@ TEST_F(ApplyTest, ReportsEachSitesAvailabilityInAMatch) {
   const auto stop_at = [this](const char* host, UtcTime until) {
     eventually([&] { return utc_now() > until; });
     hosts.at(host).signal(SIGTERM);
+    const Duration late = utc_now() - until;
     hosts.at(host).wait();
+    return late;
   };
   // On time, however long the next commands take.
-  std::jthread stopping_rome(stop_at, "rome", from + 4s);
+  std::future<Duration> stopping_rome = std::async(std::launch::async, stop_at, "rome", from + 4s);
   command("grant cup.admitting-key ../main/node.toml semi oslo");
   EXPECT_THAT(command("withdraw cup.admitting-key ../main/node.toml semi oslo", 1),
               HasSubstr("not granted to oslo by that name alone"));
-  stopping_rome.join();
+  const Duration stopped_late = stopping_rome.get();
   stop_at("oslo", from + 9s);
   const std::string said =
       command("report ../oslo/node.toml ../rome/node.toml --match semi --json");
@@ -212,7 +250,7 @@ TEST_F(ApplyTest, ReportsEachSitesAvailabilityInAMatch) {
   }
   const auto stalled = static_cast<double>(judge.judge(log("oslo"), {Duration{1s} / 60}).excused);
   EXPECT_GT(percent_of(sites[0]), 90 - (stalled / 3.6));
-  EXPECT_LT(percent_of(sites[1]), 70);
+  EXPECT_LT(percent_of(sites[1]), 70 + (100 * to_seconds(stopped_late) / 6));
   EXPECT_THAT(command("report ../main/node.toml --match final", 1), HasSubstr("it has semi"));
 }
 
@@ -261,7 +299,7 @@ TEST_F(ApplyTest, AHostThatCannotStartOrLosesTheSetGoesBackAndSaysSo) {
   }));
   start("oslo");
   start("rome");
-  EXPECT_TRUE(eventually([&] { return testing::Value(log("oslo"), HasSubstr("went back")); }));
+  EXPECT_TRUE(comes_to_log("oslo", "went back"));
   EXPECT_TRUE(grows("oslo/final.ts") && grows("rome/final.ts"));
   EXPECT_THAT(command("apply cup.toml --check", 1),
               AllOf(ContainsRegex("lost the set with it, so it went back.*: oslo\n"),
@@ -283,7 +321,7 @@ TEST_F(ApplyTest, RefusesToUndoAGrantOrAnotherOperatorsPlan) {
   edit("file:final.ts", "file:second.ts");
   command("apply cup.toml", 0, "second");
   EXPECT_TRUE(grows("oslo/second.ts"));
-  EXPECT_THAT(log("oslo"), ContainsRegex("plan_applied.*@alice"));
+  EXPECT_TRUE(comes_to_log("oslo", "plan_applied.*@alice"));
   edit("file:second.ts", "file:first.ts");
   EXPECT_THAT(command("apply cup.toml", 1), ContainsRegex("Differs .its settings.*: oslo rome\n"));
   command("apply cup.toml --force");
@@ -298,7 +336,7 @@ TEST_F(ApplyTest, AServerWithAnEmptyDiskDoesNotUndoAGrantWithItsFilesTable) {
   hosts.erase("north");
   fs::remove_all(path("north"));
   start("north");
-  EXPECT_TRUE(eventually([&] { return log("north").find("are kept") != std::string::npos; }));
+  EXPECT_TRUE(comes_to_log("north", "are kept"));
   for (const char* server : {"main", "north"}) {
     EXPECT_THAT(command(fmt::format("controls ../{}/node.toml", server)),
                 ContainsRegex("final is granted to .*rome"));
@@ -317,7 +355,7 @@ TEST_F(ApplyTest, APlanFromAFolderThatMissedANewFeedAndARevocationUndoesOnlyTheF
   EXPECT_THAT(command("apply cup.toml --force", 0, "second"),
               HasSubstr(": main north oslo\nNo answer: rome\n"));
   EXPECT_TRUE(grows("oslo/second.ts"));
-  EXPECT_THAT(log("rome"), HasSubstr("revoked"));
+  EXPECT_TRUE(comes_to_log("rome", "revoked"));
 }
 
 TEST_F(ApplyTest, UndoesNoPushedFileAndRefusesToKeepAnOperatorWhoHasLeft) {
@@ -498,14 +536,14 @@ TEST_F(ApplyTest, RevokesAnOperatorOnlyOnceThePlanIsInTheLog) {
   start("main");
   const size_t before = log("north").size();
   command("apply cup.toml");
-  EXPECT_TRUE(eventually([&] { return log("north").find("keys of @alice") != std::string::npos; }));
+  EXPECT_TRUE(comes_to_log("north", "keys of @alice"));
   EXPECT_LT(log("north").find("are in force", before), log("north").find("keys of @alice"));
 }
 
 TEST_F(ApplyTest, HearsAHostThatHasSharedItsKey) {
   fs::copy(path("desk/hosts/oslo"), path("copy"));
   start("copy");
-  ASSERT_TRUE(eventually([&] { return log("copy").find("oslo~2") != std::string::npos; }));
+  ASSERT_TRUE(comes_to_log("copy", "oslo~2"));
   hosts.erase("oslo");
   EXPECT_TRUE(comes_to_match());
 }

@@ -80,7 +80,8 @@ TEST(BackupPlayout, TellsAFrameThatWaitedForOtherWritesFromOneThatTheHostHeldUp)
     BackupPlayout backup(false);
     backup.dismiss();
     Cue second = cue_of(2, local_now());
-    second.latest = second.due + 300ms;
+    // So wide that no real stall outweighs the work that is done in it.
+    second.latest = second.due + 3s;
     // The first write lasts past the second frame's window, either working or not running at all.
     BackupPlayout::Lane one(backup, [&](const Cue& /*cue*/) {
       if (!is_work) sleep_until(second.latest + 100ms);

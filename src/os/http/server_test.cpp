@@ -108,9 +108,16 @@ const std::string& pattern(const std::string& seed) {
 class HttpLoopTest : public testing::Test {
  protected:
   class Service final : public HttpService {
+   public:
+    std::atomic<bool> has_begun_slow_turn = false;
+
+   private:
     void handle_request(HttpConnection& connection, const HttpRequest& request) override {
       if (!connection.take_seat()) return;
-      if (request.path == "/slow") std::this_thread::sleep_for(4s);
+      if (request.path == "/slow") {
+        has_begun_slow_turn = true;
+        std::this_thread::sleep_for(4s);
+      }
       if (request.path == "/lent") {
         const std::string body = pattern(*request.parameter("seed"));
         const std::string head = HttpResponse().head(body.size());
@@ -175,8 +182,11 @@ TEST_F(HttpLoopTest, TurnsAwayNewClientsWhileItHasNoTimeToSpare) {
   while (clients.size() < 256)
     ASSERT_EQ(clients.emplace_back(crowded.address()).get("/").status, 200);
   TestClient& busy = clients.front();
-  EXPECT_EQ(busy.get("/slow").status, 200);
+  busy.ask("/slow");
+  // The newcomer is waiting as that turn ends, so no delay of this thread gives the loop a rest.
+  ASSERT_TRUE(eventually([&] { return service.has_begun_slow_turn.load(); }));
   EXPECT_EQ(TestClient(crowded.address()).get("/").status, 503);
+  EXPECT_EQ(busy.reply().status, 200);
   EXPECT_TRUE(eventually([&] { return TestClient(crowded.address()).get("/").status == 200; }));
 }
 
