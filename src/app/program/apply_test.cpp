@@ -34,9 +34,11 @@ std::vector<std::string> interruptions_of(std::string_view feed, const std::stri
                                           lab::GapJudge& judge) {
   // The narrowest that an edge makes a frame's window.
   constexpr Duration kLeastStall = 4ms;
-  constexpr std::uint64_t kGroup = ts::TestStreamShape().keyframe_every;
+  // An edge does not cut in at the clip's first picture.
+  constexpr std::uint64_t kLongestGroup = std::uint64_t{2} * ts::TestStreamShape().keyframe_every;
   std::vector<std::string> found;
-  std::optional<std::uint64_t> first_after_stall;
+  std::uint64_t next = 0;
+  std::uint64_t wait_ends_by = 0;
   std::istringstream lines(log);
   for (std::string line; std::getline(lines, line);) {
     const auto gap = nlohmann::json::parse(line);
@@ -51,11 +53,12 @@ std::vector<std::string> interruptions_of(std::string_view feed, const std::stri
         judge.longest_stall_at(logged, 40ms) >= kLeastStall;
     // A looped file is a slate, and a slate that loses a frame just as its source takes a new key
     // goes on at its next keyframe.
-    const bool awaits_keyframe = cause == "the source restarted or changed" &&
-                                 first == first_after_stall && last + 1 < first + kGroup;
-    if (is_stalled) {
-      first_after_stall = last + 1;
-    } else if (!awaits_keyframe && cause != "this host woke too late") {
+    const bool awaits_keyframe =
+        cause == "the source restarted or changed" && first == next && last + 1 < wait_ends_by;
+    if (is_stalled) wait_ends_by = last + 1 + kLongestGroup;
+    if (is_stalled || awaits_keyframe) {
+      next = last + 1;
+    } else if (cause != "this host woke too late") {
       found.push_back(line);
     }
   }
@@ -244,12 +247,20 @@ TEST_F(ApplyTest, ReportsEachSitesAvailabilityInAMatch) {
   const auto percent_of = [](const nlohmann::json& site) {
     return 100 * site.at("slate_seconds").get<double>() / 6;
   };
+  const auto share_of = [](const nlohmann::json& frames) { return frames.get<double>() / 3.6; };
+  // A source that is held up for over half a second plays its file on from where it was. The match
+  // then has that many frames fewer, and the pause may count as the slate's.
+  const double unmade =
+      100 - share_of(sites[0].at("frames_played")) - share_of(sites[0].at("frames_missed"));
+  const double paused = unmade >= 100 * 0.5 / 6 && judge.stalls_of(7ms) > 0 ? unmade : 0;
   for (const auto& site : sites) {
+    SCOPED_TRACE(site.dump());
     EXPECT_EQ(site.at("availability_percent"), 0);
-    EXPECT_NEAR(percent_of(site), site.at("frames_played").get<double>() / 3.6, 0.6);
+    EXPECT_GE(percent_of(site), share_of(site.at("frames_played")) - 0.6);
+    EXPECT_LE(percent_of(site), share_of(site.at("frames_played")) + 0.6 + paused);
   }
   const auto stalled = static_cast<double>(judge.judge(log("oslo"), {Duration{1s} / 60}).excused);
-  EXPECT_GT(percent_of(sites[0]), 90 - (stalled / 3.6));
+  EXPECT_GT(percent_of(sites[0]), 90 - (stalled / 3.6) - paused);
   EXPECT_LT(percent_of(sites[1]), 70 + (100 * to_seconds(stopped_late) / 6));
   EXPECT_THAT(command("report ../main/node.toml --match final", 1), HasSubstr("it has semi"));
 }
