@@ -54,7 +54,7 @@ def _run_all(cases: list[Case], options: argparse.Namespace, is_control: bool) -
     """Scripts mostly wait and simulations only compute, so each kind has a queue of its own."""
     processors = len(os.sched_getaffinity(0))
     # Where no verdict that counts can depend on timing, a script needs fewer processors to itself.
-    shares = 2 if options.open else 4 if options.steady else 6, 1 if options.update else 8
+    shares = 2 if options.open or options.steady else 6, 1 if options.update else 8
     queues = [ThreadPoolExecutor(int(os.environ.get("JOBS") or -(-processors // share))) for share in shares]
     runs = {queues[case.is_simulated].submit(endings.run, case, is_control): case for case in cases}
     labels: Counter[str] = Counter()
