@@ -89,8 +89,8 @@ struct OpenFrame {
   bool awaits_sound = false;
   /// The other programs' PIDs whose last packet has shown no end.
   std::vector<ts::Pid> unfinished;
-  /// When a packet last came while there were such.
-  LocalTime awaited_at = kLongAgo;
+  /// When the input came back from a stall that began while there were such.
+  LocalTime resumed_at = kLongAgo;
   /// Why its bytes go no further, if they do not.
   std::string_view refused_for;
   std::string_view damage;
@@ -267,9 +267,16 @@ class Framer::State {
     return frame_ && frame_->has_video && (flushes_.expects_more() || !frame_->unfinished.empty());
   }
 
+  /// Other programs that run on are nearly always inside a picture, so only a stall is waited out.
+  [[nodiscard]] bool ends_stall_inside_other_program(LocalTime arrived) const {
+    return frame_->has_video && !frame_->unfinished.empty() && arrived - last_arrival_ > kIdle;
+  }
+
   [[nodiscard]] bool has_lasted_too_long(LocalTime now) {
     // What was held up together with another program's tail is of this frame too.
-    const bool is_awaited = lacks_tail() || now - kGrace < frame_->awaited_at;
+    const bool is_awaited = (frame_->has_video && flushes_.expects_more()) ||
+                            ends_stall_inside_other_program(now) ||
+                            now - kGrace < frame_->resumed_at;
     if (is_awaited && now - frame_->arrived < kLongestForTail) return false;
     if (now - frame_->arrived <= cutter_.longest_frame(now)) return false;
     frame_->awaits_sound |= lacks_sound();
@@ -321,7 +328,7 @@ class Framer::State {
   }
 
   void follow_other_programs(OpenFrame& frame, const ts::Packet& packet, LocalTime arrived) const {
-    if (frame.has_video && !frame.unfinished.empty()) frame.awaited_at = arrived;
+    if (ends_stall_inside_other_program(arrived)) frame.resumed_at = arrived;
     if (cutter_.is_of_other_program(packet.pid()) && packet.has_payload()) {
       std::erase(frame.unfinished, packet.pid());
       if (!packet.padded()) frame.unfinished.push_back(packet.pid());

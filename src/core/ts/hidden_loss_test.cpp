@@ -317,6 +317,24 @@ TEST_F(HiddenLoss, NorWhereSuchATailComesAMomentBeforeTheNextPicture) {
   }
 }
 
+TEST_F(HiddenLoss, ALateTailIsNoSignIfItMeetsTheStatedLengthAndTheTransportCountsLoss) {
+  test_.framer.handle_restart(test_.now, {.may_hide_loss = false});
+  TestStream stream({.frame_ticks = kTicksPerSecond / 30, .states_pes_length = true});
+  const LocalTime zero = test_.now;
+  for (int picture = 1; picture < 600; ++picture) {
+    test_.wait_until(zero + stream.time());
+    const Bytes frame = stream.next_frame();
+    const size_t tail = video_in(frame).back();
+    test_.send(ByteView(frame).first(tail));
+    if (picture % 61 == 0) {
+      for (int count = 0; count < 2 + (picture / 61 % 5); ++count) stream.drop_frame();
+      test_.wait_until(zero + stream.time() - 10ms);
+    }
+    test_.send(ByteView(frame).subspan(tail));
+  }
+  EXPECT_THAT(test_.having(kDamaged), IsEmpty());
+}
+
 TEST_F(HiddenLoss, APictureMayEndWithoutStuffing) {
   fill_last_packet(frames_[49]);
   EXPECT_THAT(damaged_on_any_transport(), IsEmpty());

@@ -65,6 +65,27 @@ TEST(Framer, ASlowerLegBringsTheRestOfAFrameThatWaitedForAFullDatagram) {
   }
 }
 
+TEST(Framer, OtherProgramsThatRunOnAreNotHeldForTheFirstsTail) {
+  TestFramer test;
+  test.framer.handle_restart(test.now, {.may_hide_loss = false, .slack = 800ms});
+  TestStream stream({.several_programs = true});
+  test.play(stream.frames(60));
+  const LocalTime stopped = test.now;
+  // Each burst ends inside the other program's picture, as that of a muxer with full datagrams
+  // does.
+  Bytes held;
+  while (test.cuts.size() < 60) {
+    for_each_packet(stream.next_frame(), [&](const Packet& packet) {
+      if (packet.pid() != stream.shape.video_pid) held = joined({held, packet.bytes()});
+    });
+    const size_t sent = held.size() - (10 * kPacketBytes);
+    test.send(ByteView(held).first(sent));
+    held.erase(held.begin(), held.begin() + static_cast<std::ptrdiff_t>(sent));
+    test.wait_until(test.now + (Duration{1s} / 60));
+  }
+  EXPECT_LT(test.now - stopped, 450ms);
+}
+
 TEST(Framer, WhatLiesBetweenTwoSlidesIsInTime) {
   TestFramer test;
   play(test, TestStream({.frame_ticks = kTicksPerSecond}).frames(60), 1s, 50, 900ms);

@@ -334,6 +334,8 @@ bool PictureCheck::is_odd() const {
 
 bool PictureCheck::stopped_for_skip() const {
   if (!skips(open_.step) || had_tail_held()) return false;
+  // On raw UDP a later picture's tail may happen to fill the stated length.
+  if (open_.bytes_due == 0 && !may_hide_loss_) return false;
   // The loss may have begun late in one picture's time, and ended early in another's.
   return open_.silence > std::max(*open_.step - (2 * habits_.usual_step),
                                   (2 * habits_.usual_silence) + kLeastSilence);
