@@ -88,12 +88,21 @@ UtcTime in_force_from(const Showing& showing, const std::vector<NodeEntry>& reco
   return had_no_source || first <= kick_off + kEntryPeriod ? UtcTime{} : first;
 }
 
+/// Such a match goes on record only after its end, though it was planned in time.
+bool was_due_without_source(const Showing& showing, const std::vector<NodeEntry>& recorded) {
+  return std::ranges::any_of(recorded, [&](const NodeEntry& named) {
+    return is_of_outage(named) && showing.joined.contains(named.feed) &&
+           Period{named.entry.from, named.entry.to} == showing.match.period;
+  });
+}
+
 std::vector<KnownMatch> parts_of(const std::string& name, Showings showings,
                                  const std::vector<NodeEntry>& recorded) {
   std::vector<KnownMatch> kept;
   for (Showing& showing : std::views::reverse(showings)) {
     KnownMatch& match = showing.match;
-    if (!kept.empty() && !showing.has_run) continue;
+    const bool had_no_source = was_due_without_source(showing, recorded);
+    if (!kept.empty() && !showing.has_run && !had_no_source) continue;
     // Times that overlap later ones were corrected by those.
     const auto later = std::ranges::find_if(kept, [&](const KnownMatch& one) {
       return one.period.from < match.period.until && match.period.from < one.period.until;
@@ -107,7 +116,7 @@ std::vector<KnownMatch> parts_of(const std::string& name, Showings showings,
       continue;
     }
     match.title = kept.empty() ? name : fmt::format("{}@{}", name, utc_text(match.period.from));
-    if (!kept.empty()) match.counts_from = in_force_from(showing, recorded);
+    if (!kept.empty() && !had_no_source) match.counts_from = in_force_from(showing, recorded);
     kept.push_back(std::move(match));
   }
   return kept;

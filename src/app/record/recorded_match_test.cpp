@@ -59,6 +59,16 @@ TEST(KnownMatches, AKickOffThatWasMistypedCountsOnlyWhileItWasInForce) {
   EXPECT_EQ(known.at("final@2027-06-14T12:00:00.000Z").counts_from, kNoon + 3h);
 }
 
+TEST(KnownMatches, AMatchThatHadNoSourceAtAllStaysWhenItIsReplayed) {
+  NodeEntry outage = told("a", {}, 0h);
+  outage.entry = {std::string(kDueEntry), kNoon, kNoon + 2h};
+  const NodeEntry late = told("a", times(0h, 2h), 3h);
+  const auto known = proven(plan("a", times(5h, 6h)), {outage, late});
+  ASSERT_THAT(known, ElementsAre(Key("final"), Key("final@2027-06-14T12:00:00.000Z")));
+  EXPECT_LE(known.rbegin()->second.counts_from, kNoon);
+  EXPECT_EQ(proven(plan("a", times(5h, 6h)), {late}).size(), 1) << "its date was mistyped";
+}
+
 TEST(KnownMatches, AnOutageAtTheKickOffStaysInAFormerPart) {
   const auto counts_from = [](const char* feed, Period without_source) {
     NodeEntry outage = told(feed, {}, 0h);

@@ -18,6 +18,41 @@ bool leads(const NodeStatus& status) {
 
 }  // namespace
 
+void AirLog::note_table(const NodeStatus& status, const Roll& roll) {
+  if (!roll.decisions) return;
+  const auto [table, is_new] = tables_.try_emplace(roll.decisions->table_date());
+  if (!is_new) return;
+  for (const Rights::Match* match : roll.decisions->matches_on(status.feed))
+    table->second.push_back(match->period);
+  const UtcTime led = last_word(status);
+  while (tables_.size() > 1 && std::next(tables_.begin())->first < led - kLostAtDeath)
+    tables_.erase(tables_.begin());
+}
+
+UtcTime AirLog::last_word(const NodeStatus& status) const {
+  if (open_) return open_->to;
+  return led_until_ ? UtcTime{led_until_->first.time_since_epoch() + status.date_offset} : UtcTime{};
+}
+
+Spans AirLog::abandoned_since(UtcTime from, const Decisions& decisions,
+                              const std::string& feed) const {
+  const auto next = tables_.upper_bound(from);
+  if (next == tables_.begin()) return {};
+  UtcTime until = decisions.table_date();
+  const auto air = decisions.control(feed, RecordKind::kOffAir);
+  Spans abandoned;
+  for (const Period& match : std::prev(next)->second) {
+    // A match that keeps its kick-off is still in the table, which knows best when it ended.
+    const bool is_kept = std::ranges::any_of(
+        decisions.matches_on(feed), [&](const auto* one) { return one->period.from == match.from; });
+    if (is_kept || !match.contains(from)) continue;
+    if (air && air->in_force && air->period.from > match.from)
+      until = std::min(until, air->period.from);
+    if (until > from) abandoned = abandoned | Span{match.from, std::min(match.until, until)};
+  }
+  return abandoned;
+}
+
 // The running nodes know best when the last leader fell silent. This source's disk may be older.
 void AirLog::note_rest(const NodeStatus& status, const Roll& roll) {
   if (!status.leads) led_until_ = status.led_until;
@@ -53,15 +88,18 @@ void AirLog::tell_unled(UtcTime from, Duration untold, const NodeStatus& status,
   // Only the last `off-air` or `on-air` is known, and an earlier one may have held before it.
   const auto air = decisions.control(status.feed, RecordKind::kOffAir);
   const UtcTime known_from = air ? std::max(from - untold, air->period.from) : from - untold;
+  const Spans abandoned = abandoned_since(from, decisions, status.feed);
   for (const auto& [begins, ends] : decisions.off_air_periods(status.feed)) {
     const Span span{begins > from ? begins : std::max(begins, known_from),
                     std::min(ends, *status.date)};
-    if (ends > from && span.from < span.to) tell(kOffAirEntry, span.from, span.to);
+    if (ends <= from || span.from >= span.to) continue;
+    for (const Span& part : Spans(span) - abandoned) tell(kOffAirEntry, part.from, part.to);
   }
   if (has_rested) tell(kRestedEntry, from, *status.date);
 }
 
 void AirLog::tick(LocalTime now, const NodeStatus& status, const Roll& roll) {
+  note_table(status, roll);
   if (!status.input) return;
   note_rest(status, roll);
   if (!status.date) return;

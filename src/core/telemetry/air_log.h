@@ -2,7 +2,10 @@
 // source's account of when there was something to play.
 #pragma once
 
+#include <map>
+
 #include "core/account/entry.h"
+#include "core/account/spans.h"
 #include "core/telemetry/roll.h"
 
 namespace lockstep {
@@ -24,6 +27,12 @@ class AirLog {
  private:
   /// What the decisions say of the time since `from`, and of a break up to `untold` before that.
   void tell_unled(UtcTime from, Duration untold, const NodeStatus& status, const Roll& roll);
+  void note_table(const NodeStatus& status, const Roll& roll);
+  /// Up to when a leader is known to have watched the feed.
+  [[nodiscard]] UtcTime last_word(const NodeStatus& status) const;
+  /// From `from`, the rest of a match that was then under way, up to the plan that took it away.
+  [[nodiscard]] Spans abandoned_since(UtcTime from, const Decisions& decisions,
+                                      const std::string& feed) const;
   void note_rest(const NodeStatus& status, const Roll& roll);
   void grow(UtcTime date, std::uint64_t frames, bool was_frozen, std::string_view silence);
   void begin_next(std::string_view kind, UtcTime from);
@@ -34,6 +43,8 @@ class AirLog {
   std::optional<std::pair<LocalTime, std::uint64_t>> last_tick_;
   /// As this source last knew it before it came to lead.
   decltype(NodeStatus::led_until) led_until_;
+  /// The feed's matches by the date of each table of rights, since the last that a leader had.
+  std::map<UtcTime, std::vector<Period>> tables_;
   bool has_led_ = false;
   /// The last entry that was finished lets the feed be owed after it.
   bool told_that_it_goes_on_ = false;

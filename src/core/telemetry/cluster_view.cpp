@@ -671,7 +671,8 @@ void ClusterView::record_terms(Known& known, bool even_if_repeated) {
   std::tie(entry.message, entry.issued, entry.periods) =
       std::tie(terms.site, terms.key, terms.periods);
   const UtcTime table_date = here_.roll.decisions ? here_.roll.decisions->table_date() : UtcTime{};
-  if (!terms.site.empty() && table_date != UtcTime{})
+  // The plan that retires an edge is a change of that table too.
+  if ((!terms.site.empty() || known.is_retired) && table_date != UtcTime{})
     entry.spoiled = std::clamp<Duration>(here_.date - table_date, 0s, kWeek);
   // A revoked edge is cut off just now, and plays the frames that it holds (zero is "not known").
   // But one whose key has only just been read from the record was owed nothing meanwhile.

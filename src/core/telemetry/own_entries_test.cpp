@@ -826,6 +826,37 @@ TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhichBreaksBeganWithoutOne) {
   EXPECT_EQ((Period{breaks[0].from, breaks[0].to}), (Period{kKickOff - 50min, kKickOff - 9min}));
 }
 
+/// The source fell silent an hour ago, in a match that was to end half an hour ago.
+struct PlanInOutage {
+  const char* name;
+  Period planned_anew;
+  Duration plans_age;
+  Duration breaks_age;
+};
+
+class PlanInOutageTest : public OwnEntriesTest, public testing::WithParamInterface<PlanInOutage> {};
+
+TEST_P(PlanInOutageTest, TakesAwayNoPartOfAMatchThatHadBegun) {
+  const auto plan = [this](Period match, UtcTime date) {
+    roll_.decisions = std::make_shared<Decisions>(
+        Position{}, facts_of(Rights{.matches = {{"semi", {""}, match}}}), nullptr, date);
+    pass(1s);
+  };
+  status_.input.emplace();
+  status_.recalled_until = kKickOff - 1h;
+  plan({kKickOff - 2h, kKickOff - 30min}, kKickOff - 3h);
+  plan(GetParam().planned_anew, kKickOff - GetParam().plans_age);
+  status_.leads = true;
+  EXPECT_EQ(whole_gap(kOffAirEntry).from, kKickOff - GetParam().breaks_age);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Plans, PlanInOutageTest,
+    testing::Values(PlanInOutage{"Postponed", {kKickOff + 1h, kKickOff + 2h}, 45min, 45min},
+                    PlanInOutage{"ReplacedAfterItsEnd", {kKickOff + 1h, kKickOff + 2h}, 5min, 30min},
+                    PlanInOutage{"EndedEarly", {kKickOff - 2h, kKickOff - 50min}, 5min, 50min}),
+    [](const auto& row) { return row.param.name; });
+
 TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhenTheFeedWasTakenOffAirWithoutOne) {
   FactMap facts;
   facts.set(fact::control(kEvery, RecordKind::kOffAir), ControlFact{.period = {kKickOff - 59min}});
