@@ -31,7 +31,8 @@ void AirLog::note_table(const NodeStatus& status, const Roll& roll) {
 
 UtcTime AirLog::last_word(const NodeStatus& status) const {
   if (open_) return open_->to;
-  return led_until_ ? UtcTime{led_until_->first.time_since_epoch() + status.date_offset} : UtcTime{};
+  return led_until_ ? UtcTime{led_until_->first.time_since_epoch() + status.date_offset}
+                    : UtcTime{};
 }
 
 Spans AirLog::abandoned_since(UtcTime from, const Decisions& decisions,
@@ -43,8 +44,9 @@ Spans AirLog::abandoned_since(UtcTime from, const Decisions& decisions,
   Spans abandoned;
   for (const Period& match : std::prev(next)->second) {
     // A match that keeps its kick-off is still in the table, which knows best when it ended.
-    const bool is_kept = std::ranges::any_of(
-        decisions.matches_on(feed), [&](const auto* one) { return one->period.from == match.from; });
+    const bool is_kept = std::ranges::any_of(decisions.matches_on(feed), [&](const auto* one) {
+      return one->period.from == match.from;
+    });
     if (is_kept || !match.contains(from)) continue;
     if (air && air->in_force && air->period.from > match.from)
       until = std::min(until, air->period.from);

@@ -853,7 +853,8 @@ TEST_P(PlanInOutageTest, TakesAwayNoPartOfAMatchThatHadBegun) {
 INSTANTIATE_TEST_SUITE_P(
     Plans, PlanInOutageTest,
     testing::Values(PlanInOutage{"Postponed", {kKickOff + 1h, kKickOff + 2h}, 45min, 45min},
-                    PlanInOutage{"ReplacedAfterItsEnd", {kKickOff + 1h, kKickOff + 2h}, 5min, 30min},
+                    PlanInOutage{
+                        "ReplacedAfterItsEnd", {kKickOff + 1h, kKickOff + 2h}, 5min, 30min},
                     PlanInOutage{"EndedEarly", {kKickOff - 2h, kKickOff - 50min}, 5min, 50min}),
     [](const auto& row) { return row.param.name; });
 
