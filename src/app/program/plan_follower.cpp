@@ -326,6 +326,12 @@ void PlanFollower::tell_of_local_file(const LocalEffect& effect) {
 
 void PlanFollower::note_refusal(const SealedPart& part, const std::string& why) {
   applied_.version = part.version;
+  // A refusal keeps the last settings, but never those of a revoked operator.
+  if (has_revoked_signer()) {
+    applied_.part.settings = applied_.owners_settings;
+    applied_.fallback.reset();
+    is_behind_ = true;
+  }
   // The settings that stay still fall with the key that signed them.
   if (!applied_.signer_issued || has_revoked_signer()) {
     applied_.signed_by = part.signed_by;

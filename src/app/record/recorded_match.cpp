@@ -122,6 +122,27 @@ std::vector<KnownMatch> parts_of(const std::string& name, Showings showings,
   return kept;
 }
 
+/// Whether `later` has the same kick-off, and each of its feeds for at least as long.
+bool covers(const KnownMatch& later, const KnownMatch& former) {
+  return later.counts_from <= former.period.from && later.period.from == former.period.from &&
+         std::ranges::all_of(former.recorded_feeds, [&](const auto& feed) {
+           return later.end_on(feed.first) >= former.end_on(feed.first);
+         });
+}
+
+/// Two names that a plan has had side by side are two matches.
+void mark_renamed(std::map<std::string, KnownMatch>& known,
+                  const std::map<std::string, LogPlace>& first_decided,
+                  const std::map<std::string, LogPlace>& last_decided) {
+  for (auto& [title, former] : known) {
+    former.is_renamed = former.feeds.empty() && std::ranges::any_of(known, [&](const auto& one) {
+                          const KnownMatch& later = one.second;
+                          return first_decided.at(later.name) > last_decided.at(former.name) &&
+                                 covers(later, former);
+                        });
+  }
+}
+
 }  // namespace
 
 std::vector<NodeEntry> recorded_matches(const std::vector<std::filesystem::path>& folders,
@@ -165,18 +186,29 @@ void KnownMatch::prove_by(const NodeEntry& trusted) {
 std::map<std::string, KnownMatch> known_matches(const StoredMatches& planned,
                                                 std::vector<NodeEntry> recorded) {
   std::map<std::string, Showings> by_name;
+  std::map<std::string, LogPlace> first_decided;
+  std::map<std::string, LogPlace> last_decided;
+  const auto note_decided = [&](const std::string& name, LogPlace place) {
+    first_decided.emplace(name, place);
+    last_decided[name] = std::max(last_decided[name], place);
+  };
   std::ranges::stable_sort(recorded, {}, [](const NodeEntry& one) { return one.entry.issued; });
   for (const NodeEntry& named : recorded) {
-    if (is_of_match(named)) add_recorded(by_name[named.entry.subject], named);
+    if (!is_of_match(named)) continue;
+    add_recorded(by_name[named.entry.subject], named);
+    if (named.entry.message.empty()) note_decided(named.entry.subject, named.entry.decided);
   }
-  for (const Rights::Match& match : planned.matches)
+  for (const Rights::Match& match : planned.matches) {
     add_planned(by_name[match.name], match, planned.decided);
+    note_decided(match.name, planned.decided);
+  }
 
   std::map<std::string, KnownMatch> known;
   for (auto& [name, showings] : by_name) {
     for (const KnownMatch& match : parts_of(name, std::move(showings), recorded))
       known[match.title] = match;
   }
+  mark_renamed(known, first_decided, last_decided);
   return known;
 }
 

@@ -22,6 +22,8 @@ struct KnownMatch {
   std::string name;
   Period period;
   bool is_period_proven = true;
+  /// A later plan has given all of it another name, under which it is billed.
+  bool is_renamed = false;
   /// Times that have been replaced count only from when they came into force.
   UtcTime counts_from{};
   /// Each with the time at which the match left it, or the end of all time.

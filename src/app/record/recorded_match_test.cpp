@@ -69,6 +69,22 @@ TEST(KnownMatches, AMatchThatHadNoSourceAtAllStaysWhenItIsReplayed) {
   EXPECT_EQ(proven(plan("a", times(5h, 6h)), {late}).size(), 1) << "its date was mistyped";
 }
 
+TEST(KnownMatches, ANewNameForAllOfAMatchReplacesTheOldOne) {
+  const auto is_renamed = [](const char* feed, Period period, std::uint64_t decided) {
+    NodeEntry placeholder = told("a", times(0h, 2h), 0h);
+    placeholder.entry.subject = "match-1";
+    const auto known = proven(plan(feed, period),
+                              {placeholder, told(feed, period, decided > 1 ? 1h : 0h, decided)});
+    EXPECT_FALSE(known.at("final").is_renamed);
+    return known.at("match-1").is_renamed;
+  };
+  EXPECT_TRUE(is_renamed("a", times(0h, 2h), 2));
+  EXPECT_TRUE(is_renamed("a", times(0h, 3h), 2));
+  EXPECT_FALSE(is_renamed("a", times(0h, 90min), 2)) << "its last part would be in no report";
+  EXPECT_FALSE(is_renamed("b", times(0h, 2h), 2));
+  EXPECT_FALSE(is_renamed("a", times(0h, 2h), 1)) << "one plan had both";
+}
+
 TEST(KnownMatches, AnOutageAtTheKickOffStaysInAFormerPart) {
   const auto counts_from = [](const char* feed, Period without_source) {
     NodeEntry outage = told(feed, {}, 0h);

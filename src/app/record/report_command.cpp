@@ -269,6 +269,7 @@ std::vector<Report> reports_of_matches(const ReportOptions& options,
                                        const std::vector<Folder>& folders) {
   std::multimap<UtcTime, KnownMatch> begun;
   for (const auto& [name, match] : matches_in(options, folders)) {
+    if (match.is_renamed) continue;
     const bool is_on_record = !match.recorded_feeds.empty();
     if ((is_on_record || match.period.from <= utc_now()) && match.period.from < match.period.until)
       begun.emplace(match.period.from, match);

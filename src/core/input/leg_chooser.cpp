@@ -283,6 +283,8 @@ void LegChooser::advance(LocalTime now, InputSink& sink) {
   forget_closed();
   if (const Duration lag = merge_.longest_kept_lag(now); lag > 0s)
     sink.expect_more(handed_over_at_ + lag);
+  // What the merge holds for another leg's sake is no silence of the encoder.
+  if (merge_.next_wake() != kNever) sink.expect_more(merge_.next_wake());
 }
 
 void LegChooser::replace_silent(LocalTime now) {

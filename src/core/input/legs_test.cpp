@@ -806,6 +806,31 @@ TEST_F(TwoLegs, OfRawUdpCoverEachOthersOutages) {
   EXPECT_THAT(missed(), IsEmpty());
 }
 
+TEST_F(TwoLegs, OfRawUdpKeepAFrameWholeWhileOneWaitsForTheOther) {
+  // The muxer sends what follows a picture only when the next is due.
+  frames_ = ts::TestStream({.several_programs = true}).frames(600);
+  std::vector<Bytes> bursts(1);
+  for (const Bytes& frame : frames_) {
+    const auto is_video = [&](size_t at) {
+      return ts::Packet(ByteView(frame).subspan(at)).pid() == ts::TestStreamShape{}.video_pid;
+    };
+    size_t end = frame.size();
+    while (!is_video(end - ts::kPacketBytes)) end -= ts::kPacketBytes;
+    const auto rest = frame.begin() + static_cast<std::ptrdiff_t>(end);
+    bursts.back().insert(bursts.back().end(), frame.begin(), rest);
+    bursts.emplace_back(rest, frame.end());
+  }
+  legs_.set_slack(800ms);
+  for (const size_t leg : {0, 1}) {
+    const auto loses = [leg](size_t, Duration at) {
+      return at > 2s && at % 1010ms < 500ms && static_cast<size_t>(at / 1010ms) % 2 == leg;
+    };
+    send(leg, bursts, {.is_rtp = false, .loses = loses});
+  }
+  EXPECT_THAT(missed(), IsEmpty());
+  EXPECT_THAT(test_.having(&FrameTraits::damaged), IsEmpty());
+}
+
 TEST_F(TwoLegs, OfRawUdpPassNoWrongPictureUnderLoss) {
   for (const size_t leg : {0, 1}) {
     const auto loses = [leg](size_t place, Duration) { return Random(place).below(200) == leg; };

@@ -76,7 +76,8 @@ TEST(Framer, OtherProgramsThatRunOnAreNotHeldForTheFirstsTail) {
   Bytes held;
   while (test.cuts.size() < 60) {
     for_each_packet(stream.next_frame(), [&](const Packet& packet) {
-      if (packet.pid() != stream.shape.video_pid) held = joined({held, packet.bytes()});
+      if (packet.pid() != stream.shape.video_pid)
+        std::ranges::copy(packet.bytes(), std::back_inserter(held));
     });
     const size_t sent = held.size() - (10 * kPacketBytes);
     test.send(ByteView(held).first(sent));
