@@ -827,8 +827,9 @@ TEST_F(TwoLegs, OfRawUdpKeepAFrameWholeWhileOneWaitsForTheOther) {
     };
     send(leg, bursts, {.is_rtp = false, .loses = loses});
   }
-  EXPECT_THAT(missed(), IsEmpty());
+  run_until(13s);
   EXPECT_THAT(test_.having(&FrameTraits::damaged), IsEmpty());
+  EXPECT_TRUE(ts::joined(test_.bytes()) == ts::joined(frames_));
 }
 
 TEST_F(TwoLegs, OfRawUdpPassNoWrongPictureUnderLoss) {

@@ -74,7 +74,7 @@ TEST(Framer, OtherProgramsThatRunOnAreNotHeldForTheFirstsTail) {
   // Each burst ends inside the other program's picture, as that of a muxer with full datagrams
   // does.
   Bytes held;
-  while (test.cuts.size() < 60) {
+  for (const size_t before = test.cuts.size(); test.cuts.size() == before;) {
     for_each_packet(stream.next_frame(), [&](const Packet& packet) {
       if (packet.pid() != stream.shape.video_pid)
         std::ranges::copy(packet.bytes(), std::back_inserter(held));
@@ -84,6 +84,7 @@ TEST(Framer, OtherProgramsThatRunOnAreNotHeldForTheFirstsTail) {
     held.erase(held.begin(), held.begin() + static_cast<std::ptrdiff_t>(sent));
     test.wait_until(test.now + (Duration{1s} / 60));
   }
+  EXPECT_GT(test.now - stopped, 350ms);
   EXPECT_LT(test.now - stopped, 450ms);
 }
 
