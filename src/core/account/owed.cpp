@@ -99,11 +99,15 @@ Owed owed_by(const Succession& all, const Air& air, const auto& is_elsewhere) {
       const Span absence{unwatched_since(last->first, at, entry, air), at};
       if (right.meets(absence) && !(absence - right).empty()) since = absence.from;
     }
+    // The former right held at least until the log's date for the change.
+    const UtcTime replaced = since < at && last != nullptr && entry.spoiled > 0s
+                                 ? std::max(since, at - entry.spoiled)
+                                 : since;
     // The end of a right costs the frames that were still to play, and the feed stops a moment
     // before a source notes that.
     const bool ends = !holds(right, at) && (last == nullptr || holds(owed.time, at));
     const Duration lost = entry.latency() + (terms.is_exact() ? 0s : kNotedWithin);
-    const UtcTime cut = ends ? std::min(since, at - lost) : since;
+    const UtcTime cut = ends ? std::min(replaced, at - lost) : replaced;
     owed.time = (owed.time - (onwards(cut) - right)) | (onwards(since) & right);
     if (std::exchange(last, &next) == nullptr) owed.known_from = cut;
   }

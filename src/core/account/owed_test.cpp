@@ -140,6 +140,12 @@ TEST_F(OwedTest, AnEdgeThatWasDownCannotDateAGrant) {
   EXPECT_EQ(owed(), Spans(span(20s, 100s)));
 }
 
+TEST_F(OwedTest, ADatedRightInAnOutageLeavesTheFormerOneUntilItWasChanged) {
+  outage(true, false, 35s);
+  terms(60s, 3, {span(50s, 100s)}, kTermsEntry, 25s);
+  EXPECT_EQ(owed(), Spans(span(0s, 33800ms)) | span(50s, 100s));
+}
+
 TEST_F(OwedTest, DISABLED_AGrantThatNobodyHeardCountsFromItsDateInTheLog) {
   outage(false, true, 45s);
   EXPECT_TRUE(owed() == Spans(span(45s, 100s))) << "all of the outage is owed";
