@@ -196,7 +196,9 @@ std::map<std::string, KnownMatch> known_matches(const StoredMatches& planned,
   for (const NodeEntry& named : recorded) {
     if (!is_of_match(named)) continue;
     add_recorded(by_name[named.entry.subject], named);
-    if (named.entry.message.empty()) note_decided(named.entry.subject, named.entry.decided);
+    // The entry that ends a match comes from a plan that no longer has it.
+    if (was_running(named.entry) || !first_decided.contains(named.entry.subject))
+      note_decided(named.entry.subject, named.entry.decided);
   }
   for (const Rights::Match& match : planned.matches) {
     add_planned(by_name[match.name], match, planned.decided);

@@ -72,9 +72,11 @@ TEST(KnownMatches, AMatchThatHadNoSourceAtAllStaysWhenItIsReplayed) {
 TEST(KnownMatches, ANewNameForAllOfAMatchReplacesTheOldOne) {
   const auto is_renamed = [](const char* feed, Period period, std::uint64_t decided) {
     NodeEntry placeholder = told("a", times(0h, 2h), 0h);
-    placeholder.entry.subject = "match-1";
-    const auto known = proven(plan(feed, period),
-                              {placeholder, told(feed, period, decided > 1 ? 1h : 0h, decided)});
+    NodeEntry ended = told("a", times(0h, 100min), 100min, 2);
+    placeholder.entry.subject = ended.entry.subject = "match-1";
+    const auto known =
+        proven(plan(feed, period),
+               {placeholder, ended, told(feed, period, decided > 1 ? 1h : 0h, decided)});
     EXPECT_FALSE(known.at("final").is_renamed);
     return known.at("match-1").is_renamed;
   };

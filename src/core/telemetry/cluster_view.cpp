@@ -92,6 +92,12 @@ bool is_left_revoked(const Roll& roll, const NodeSummary& node) {
          roll.revocations->at(node_id(name));
 }
 
+/// Zero if the log does not date it.
+Duration age_of_table(const Roll& roll, UtcTime date) {
+  const UtcTime changed = roll.decisions ? roll.decisions->table_date() : UtcTime{};
+  return changed == UtcTime{} ? 0s : std::clamp<Duration>(date - changed, 0s, kWeek);
+}
+
 }  // namespace
 
 std::vector<Span> Viewpoint::periods_of(const std::string& edge, Duration early) const {
@@ -670,10 +676,7 @@ void ClusterView::record_terms(Known& known, bool even_if_repeated) {
   entry.is_repeated = before == terms;
   std::tie(entry.message, entry.issued, entry.periods) =
       std::tie(terms.site, terms.key, terms.periods);
-  const UtcTime table_date = here_.roll.decisions ? here_.roll.decisions->table_date() : UtcTime{};
-  // The plan that retires an edge is a change of that table too.
-  if ((!terms.site.empty() || known.is_retired) && table_date != UtcTime{})
-    entry.spoiled = std::clamp<Duration>(here_.date - table_date, 0s, kWeek);
+  if (!terms.site.empty()) entry.spoiled = age_of_table(here_.roll, here_.date);
   // A revoked edge is cut off just now, and plays the frames that it holds (zero is "not known").
   // But one whose key has only just been read from the record was owed nothing meanwhile.
   if (is_revoked && before)
@@ -805,7 +808,7 @@ ClusterView::Findings ClusterView::end_turn() {
                 [now](const auto& key) { return now > key.second.second + kExpiryToldFor; });
   // A source that has restarted cannot name those whom the plan dropped while it was down.
   if (repeats_terms && here_.leads() && here_.has_date() && here_.roll.lists_hosts())
-    record(kRollCallEntry);
+    record(kRollCallEntry).spoiled = age_of_table(here_.roll, here_.date);
   follow_matches();
   tell_if_dropped();
   return std::exchange(findings_, {});

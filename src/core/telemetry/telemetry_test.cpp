@@ -594,6 +594,24 @@ TEST_F(TelemetryTest, ASourceThatRestartsOwesARevokedEdgeNothingUnlessItHadANewe
   }
 }
 
+TEST_F(TelemetryTest, AnEdgeThatAPlanDropsInAnOutageIsOwedNothingAfterThatPlan) {
+  const auto plan_with = [this](const char* edge) {
+    cluster_.plan =
+        std::make_shared<Rights>(Rights{.hosts = {{edge, Role::kEdge, "eu", edge, {""}}}});
+  };
+  plan_with("edge");
+  broadcast(15s, {&edge_});
+  const UtcTime died = *main_.status.date;
+  edge_.cut_off = true;
+  plan_with("other");
+  cluster_.decisions = std::make_shared<Decisions>(Position{}, FactMap{}, nullptr, died + 20s);
+  cluster_.now += 60s;
+  main_.restart();
+  broadcast(15s, {});
+  EXPECT_TRUE(owed().meets({died + 10s, died + 11s}));
+  EXPECT_FALSE(owed().meets({died + 21s, kAllTime.to}));
+}
+
 TEST_F(TelemetryTest, ARightEndsAtItsDateAndNotAtTheNextTurn) {
   main_.status.latency = 1200ms;
   cluster_.run(kTick);
