@@ -160,7 +160,7 @@ struct Entry {
   /// back to when its source last knew of a leader, and one may have led for longer.
   bool timed = false;
   /// Time without a sound picture: missed frames, and those after them until a keyframe. Of
-  /// terms: the age of the table that they come from, by the date in the log, or zero if unknown.
+  /// terms or a roll call: the age of their table, by the date in the log, or zero if unknown.
   Duration spoiled{};
   /// The worst of the node's own estimates.
   Duration clock_error{};
