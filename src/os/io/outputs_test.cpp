@@ -419,7 +419,8 @@ TEST(Pacing, AFramesLastPacketsLeaveWithoutTheNextFrameAndFillerFollowsIfAskedFo
   const Bytes ten_packets(kFrames[0].begin(), kFrames[0].begin() + (10 * ts::kPacketBytes));
   const Marks marks{.pace = Marks::Pace{.packet_time = 27'000 * Marks::Pace::kUnitsInTick}};
   const Frame frame{.traits{.span = 10ms}, .marks = encode_body(marks), .bytes = ten_packets};
-  test.outputs.write({std::make_shared<Frame>(frame), local_now() + 200ms});
+  ASSERT_TRUE(test.logs("output_open", 2));
+  test.outputs.write({std::make_shared<Frame>(frame), local_now() + 1s});
   EXPECT_TRUE(gets(plain, ten_packets));
   ASSERT_TRUE(eventually([&] { return filled.received().size() > 20; }));
   EXPECT_THAT(filled.received(), testing::Each(testing::SizeIs(1316)));
@@ -429,7 +430,9 @@ TEST(Pacing, AFramesLastPacketsLeaveWithoutTheNextFrameAndFillerFollowsIfAskedFo
 TEST(Pacing, SpreadsAFrameOverItsSpan) {
   TestSocket decoder;
   TestOutputs test({"udp://" + decoder.address() + "?pace=1"});
-  const LocalTime due = local_now() + 100ms;
+  // A frame that is due before the output's thread has come to it is rightly skipped.
+  ASSERT_TRUE(test.logs("output_open"));
+  const LocalTime due = local_now() + 1s;
   test.outputs.write(
       {std::make_shared<Frame>(Frame{.traits{.span = 300ms}, .bytes = kFrames[0]}), due});
   EXPECT_TRUE(gets(decoder, kFrames[0]));

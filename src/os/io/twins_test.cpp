@@ -161,9 +161,11 @@ TEST_F(Twins, SendTheSameDatagramsAfterALateJoinAGapATakeoverAndARestart) {
            " caps=application/x-rtp,media=video,clock-rate=90000,encoding-name=MP2T,payload=33 ! "
            "f.";
   };
+  // By its own guess of the rate, GStreamer may drop a datagram that is only ten places out of
+  // order, whatever its latency, and a stall of one tap does that. A time of 0 means 100 places.
   const Command gstreamer(fmt::format(
-      "exec gst-launch-1.0 -q funnel name=f ! rtpjitterbuffer latency=500 ! rtpmp2tdepay ! "
-      "filesink buffer-mode=unbuffered location={} {} {}",
+      "exec gst-launch-1.0 -q funnel name=f ! rtpjitterbuffer latency=500 max-misorder-time=0 ! "
+      "rtpmp2tdepay ! filesink buffer-mode=unbuffered location={} {} {}",
       nodes.folder / "merged.ts", leg_from(gstreamer_ports[0]), leg_from(gstreamer_ports[1])));
   const std::string decode =
       "exec ffmpeg -nostdin -v fatal -threads 1 {} -fps_mode passthrough -flush_packets 1 -f "
