@@ -22,7 +22,7 @@ is 40 ms (`StallsCostOnly`).
 **Not mended.** Each was seen once.
 
 - In `Twins`, the standby took the lead just as the input began, so the kill was no takeover.
-- In `EveryOutput`, the recording did not end with all frames. The cause is not known.
+- In `EveryOutput`, the edge had no word from the source for over two seconds, and logged that gap. The four cores were probably overloaded.
 - In `AnOffset`, the recording did not end with the frames that follow the first 48, after a pause of the encoder. It is now judged on the 48, as it was before.
 - In `StallsCostOnly`, six at once, the SRT and RIST outputs skipped and logged up to three frames. Their threads seem to have stood for 400 ms.
 
