@@ -179,6 +179,7 @@ void Cutter::read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict)
     pictures_.note_loss();
   }
   verdict.follows_shortfall = counts_packets && !jump_announced_ && pcr_clock_.shortfall() > 0.5;
+  verdict.follows_all = counts_packets && pcr_clock_.was_foreseen();
   if (video_pid_ == kNullPid) jump_announced_ = false;
 
   // What the PCR leaps over at a loss is no silence of the video, and so no reason to cut.

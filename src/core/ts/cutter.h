@@ -26,6 +26,8 @@ class Cutter {
     bool after_lost_start = false;
     /// At a constant rate, its PCR shows that packets are missing since the last.
     bool follows_shortfall = false;
+    /// Or that none is.
+    bool follows_all = false;
     /// The time stamps or tables start afresh here.
     bool seam = false;
   };

@@ -583,10 +583,12 @@ class Framer::State {
     return fields_share_stamp_;
   }
 
-  void note_span(Duration span, bool afresh, LocalTime next_arrived) {
+  /// `is_counted`: the PCR shows that nothing is missing, so a silence only lay between datagrams.
+  void note_span(Duration span, bool afresh, LocalTime next_arrived, bool is_counted) {
     if (span > span_ * 3 / 2) sound_check_.note_pause();
     // It stopped for as long as the stamps skip, and not just for a tail that waited for the next.
-    if (cutter_.pictures().may_hide_loss() && frame_->silence_ended < next_arrived - 1ms &&
+    if (cutter_.pictures().may_hide_loss() && !is_counted &&
+        frame_->silence_ended < next_arrived - 1ms &&
         std::min(span, frame_->silence) > std::max(span - span_, span_ * 3 / 2))
       sound_check_.note_splice();
     if (!afresh) span_before_ = std::exchange(span_, span);
@@ -609,7 +611,7 @@ class Framer::State {
         verdict.starts_frame ? cutter_.stamps(packets_after) : ts::CaptureClock::Stamps{};
     const std::optional<LocalTime> earlier = time_in_backlog(packet, piece, stamps, afresh);
     const LocalTime capture = capture_of(packet, stamps, piece.arrived, earlier, afresh);
-    if (frame_) note_span(capture - frame_->capture, afresh, piece.arrived);
+    if (frame_) note_span(capture - frame_->capture, afresh, piece.arrived, verdict.follows_all);
     // A silence in a backlog passed while no timer could end the frame.
     const bool was_silent = piece.earliest() - last_arrival_ > kLongIdle;
     const bool fell_silent = was_silent && !verdict.starts_frame;

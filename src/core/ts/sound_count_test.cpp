@@ -166,5 +166,35 @@ TEST(SoundCount, AtAConstantRateThePcrShowsALossBeforeAnyCounterDoes) {
   EXPECT_EQ(test.lost, 10);
 }
 
+TEST(SoundCount, AtAConstantRateAnUnevenPcrAndTheWaitForADatagramAreNoLoss) {
+  constexpr double kRate = 400'000;
+  constexpr Pid kPcrPid = 0x30;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Random random(seed);
+    TestStream radio({.video_pid = kNullPid,
+                      .pcr_pid = kPcrPid,
+                      .frame_ticks = kTicksPerSecond / 50,
+                      .mux_bps = kRate,
+                      .states_pes_length = true});
+    Bytes all;
+    for (int frame = 0; frame < 500; ++frame) {
+      Bytes bytes = radio.next_frame();
+      // A null packet takes the PCR's place.
+      if (frame > 50 && frame % 23 == 0)
+        std::ranges::copy(Bytes{kSyncByte, 0x1f, 0xff}, bytes.begin());
+      all.insert(all.end(), bytes.begin(), bytes.end());
+    }
+    TestFramer test;
+    const LocalTime start = test.now;
+    for (size_t at = 0; at + 1316 <= all.size(); at += 1316) {
+      const double due = static_cast<double>(at) * 8 / kRate;
+      test.wait_until(start + from_seconds(due + random.between(0, 0.02)));
+      test.send(ByteView(all).subspan(at, 1316));
+    }
+    EXPECT_GT(test.cuts.size(), 400);
+    EXPECT_EQ(test.having(&FrameTraits::damaged), std::vector<size_t>{}) << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::ts

@@ -32,6 +32,7 @@ bool StampSeries::add(LocalTime arrived, Ticks stamp) {
 bool PcrClock::add(LocalTime arrived, std::uint64_t position, Ticks pcr) {
   const std::optional<Ticks> expected = at(position);
   const bool hit = expected && std::abs(ticks_between(*expected, pcr)) < kForeseenWithin;
+  was_foreseen_ = hit;
   const bool surprise = !hit && foreseen_ > kNearlyAlways;
   foreseen_ += (static_cast<double>(hit) - foreseen_) / 8;
 

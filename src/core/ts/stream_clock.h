@@ -44,6 +44,8 @@ class PcrClock {
   [[nodiscard]] bool constant_rate() const { return foreseen_ > 0.5; }
   /// How many packets too few came before the last PCR, if the rate had been constant until then.
   [[nodiscard]] double shortfall() const { return shortfall_; }
+  /// Whether the last PCR came just where the rate had it.
+  [[nodiscard]] bool was_foreseen() const { return was_foreseen_; }
 
  private:
   StampSeries series_;
@@ -51,6 +53,7 @@ class PcrClock {
   double ticks_per_packet_ = 0;
   double foreseen_ = 0;
   double shortfall_ = 0;
+  bool was_foreseen_ = false;
 };
 
 }  // namespace lockstep::ts
