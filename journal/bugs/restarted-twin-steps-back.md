@@ -4,4 +4,19 @@
 
 **How it showed.** A twin was down across a cut. Just after its restart, the channel's RTP number stepped back by 2,232. That frame was the match's, 0.25 s after the edge had logged that the slate was on. One source had been cut off at the command.
 
-**Not reproduced, traced or fixed.**
+**Cause,** from the record. The frame was the cut-off leader's, which had just come back with its last second still in time.
+
+- `SlateGate` counted from when the edge heard of the command. The restarted edge heard 4 s late, so it took the frame for one from before the command.
+- The channel took its twin's lead, -8,581, which fits the new leader's count. That count had leapt by about 2,770 at the takeover. The old leader's 14,901 so became 6,320, after 8,550.
+
+**Fix,** for the slate. An edge that hears of `slate on` within 3 s of being down, frozen or out of touch also goes by the command's date. It bars the match from a second after that,
+and gives up such frames as it already holds. Other edges ignore the date, so a wrong one cannot cost every site the second before a slate.
+
+**Tests.** `MissedSlateOn.AnEdgeThatComesBackShowsNoMatch` has whole nodes in virtual time. Without the fix 3 of its 40 worlds show the match: one after a restart, and two after a freeze.
+Also `SlateGate.OnlyAnEdgeThatWasAwayGoesByTheCommandsDate`. It was not shown again on real processes.
+
+**Cost,** by reading. If the command's date is behind, or its vote takes over a second, an edge that has just come back skips up to the latency of the match before the slate.
+One that restarts with a `slate on` that has since ended plays no match until it hears so.
+
+**Left.** An edge that gets frames before the log plays those that fall due until it hears. The step back can no longer come by this frame, but with no slate it still can:
+a twin's word does not say whose count its lead fits, and to add that changes the protocol. `ChannelTwins.DISABLED_OneThatRestartsOntoAnOldLeadersFramesDoesNotStepBack` shows it.

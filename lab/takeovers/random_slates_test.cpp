@@ -81,6 +81,48 @@ class SlateWorld {
     return finish();
   }
 
+  /// The leader is cut off and misses `slate on`. So does the first edge, which is down or cut off
+  /// by itself, and is back at about the same time.
+  std::string run_missed_start() {
+    if (!has_standby_) return "";
+    pass(12s + return_time());
+    command({.kind = RecordKind::kLatency, .latency = pick({1500ms, 4000ms})});
+    pass(5s);
+    const size_t leader = studio_.leader();
+    const bool restarts = random_.chance(0.6);
+    StudioHost& edge = *studio_.hosts[Studio::kFirstEdge];
+    part({leader});
+    if (restarts) {
+      studio_.hosts[Studio::kFirstEdge].reset();
+    } else {
+      edge.frozen_until = kNever;
+    }
+    pass(2s);
+    Host& other = studio_.hosts[1 - leader]->node;
+    other.control().issue(now(), {.kind = RecordKind::kSlateOn});
+    pass(3s);
+    if (!other.control().policy_for(other.feed()->feed()).slate) return "the command was not taken";
+    const LocalTime from = now();
+    // Then the leader's match is all that there is to play.
+    if (random_.chance(0.7)) studio_.hosts[1 - leader].reset();
+    pass(up_to(3s));
+    part({});
+    pass(up_to(500ms));
+    note(restarts ? "the edge starts" : "the edge thaws");
+    if (restarts) {
+      studio_.start(Studio::kFirstEdge);
+    } else {
+      edge.frozen_until = now();
+    }
+    pass(12s);
+    const std::vector<Picture> all = pictures_at(0);
+    for (const Picture& picture : all) {
+      if (picture.capture >= from && !picture.is_slate) blame(picture.capture, "the match shows");
+    }
+    if (all.empty() || all.back().capture < from + 5s) blame(now(), "the edge is dark");
+    return fault_.empty() ? "" : fault_ + "\n" + story_;
+  }
+
  private:
   enum class Showing : std::uint8_t {
     kMatch,
@@ -488,6 +530,11 @@ TEST_P(RandomSlates, HoldAndEndAtKeyframesAlikeAtEveryEdge) {
 TEST(MissedSlateOff, PutsNoSlateBackWhenTheSplitHeals) {
   for (std::uint64_t seed = 0; seed < kWorlds / 4; ++seed)
     EXPECT_EQ(SlateWorld(seed).run_missed_end(), "") << "seed " << seed;
+}
+
+TEST(MissedSlateOn, AnEdgeThatComesBackShowsNoMatch) {
+  for (std::uint64_t seed = 0; seed < kWorlds; ++seed)
+    EXPECT_EQ(SlateWorld(seed).run_missed_start(), "") << "seed " << seed;
 }
 
 }  // namespace

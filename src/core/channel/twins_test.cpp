@@ -332,6 +332,26 @@ TEST(ChannelTwins, DISABLED_NoNumberComesTwiceAfterSeveralFaultsAtACut) {
   check_random_day(21'317);
 }
 
+TEST(ChannelTwins, DISABLED_OneThatRestartsOntoAnOldLeadersFramesDoesNotStepBack) {
+  using enum Switcher::Verdict;
+  const auto counted = [](Epoch epoch, DatagramNumber first) {
+    Frame frame{.epoch = epoch, .bytes = Bytes(kRtpPayloadBytes)};
+    frame.first_datagram = first;
+    return frame;
+  };
+  const Turn first{UtcTime{1h}, "a"};
+  const Turn second{UtcTime{2h}, "b"};
+  ChannelNumbering sound;
+  const Frame sent = sound.renumber(counted(1, 8550), first, {kCutsIn}, {.exist = true}).value();
+  ChannelNumbering restarted;
+  restarted.recall(sound.leads());
+  // The count of the second feed has leapt at a takeover.
+  sound.renumber(counted(2, 17'306), second, {kCutsIn, true}, {.exist = true});
+  const std::vector words{sound.word(false)};
+  const auto next = restarted.renumber(counted(1, 14'901), second, {kJoins}, {true, true, words});
+  EXPECT_TRUE(!next || next->first_datagram > sent.first_datagram) << "the number steps back";
+}
+
 TEST(ChannelTwins, OneWhoseTwinNeverAnswersDoesNotWaitAndSaysSo) {
   Day day(1);
   day.notes_lost = 1;

@@ -238,6 +238,11 @@ std::optional<FeedTime> Playout::add(LocalTime now, LocalTime arrived, const Fra
   return covered;
 }
 
+void Playout::drop_if(const std::function<bool(const FramePtr&)>& is_barred) {
+  for (auto* frames : {&ready_, &set_aside_})
+    std::erase_if(*frames, [&](const auto& entry) { return is_barred(entry.second); });
+}
+
 bool Playout::comes_late(LocalTime now, LocalTime arrived, const Frame& frame) const {
   if (!clock_.has_mapping() || ready_.contains(frame.number)) return false;
   if (now > arrived + FreezeWatch::kLongestRest) return false;

@@ -11,6 +11,7 @@
 // were to arrive. The host plays that list until it is given another, and whatever the list passed
 // over is logged afterwards.
 
+#include <functional>
 #include <limits>
 #include <map>
 #include <set>
@@ -40,6 +41,8 @@ class Playout {
   /// The frame's last packet reached the host at `arrived`. If it is the other source's copy of one
   /// that is waiting, returns the last deadline that the epoch now playing meets without a break.
   std::optional<FeedTime> add(LocalTime now, LocalTime arrived, const FramePtr& frame);
+  /// Gives up waiting frames, which are then logged like any that never came.
+  void drop_if(const std::function<bool(const FramePtr&)>& is_barred);
   /// `in_contact`: some relay or source is being heard.
   void advance(LocalTime now, bool in_contact);
   /// For as long as the feed gives way to others.

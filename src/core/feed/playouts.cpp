@@ -39,6 +39,12 @@ std::optional<FeedTime> Playouts::add(LocalTime now, LocalTime arrived, const Fr
   return at_deadline_.add(now, arrived, frame);
 }
 
+void Playouts::drop_if(const std::function<bool(const FramePtr&)>& is_barred) {
+  std::erase_if(held_, is_barred);
+  at_deadline_.drop_if(is_barred);
+  for (auto& [shift, playout] : shifted_) playout.drop_if(is_barred);
+}
+
 std::optional<Bookmark> Playouts::hand_over(LocalTime by) {
   const Frame* last = at_deadline_.last_in_hand();
   for (const auto& [number, frame] : std::views::reverse(at_deadline_.waiting())) {

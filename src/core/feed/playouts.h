@@ -18,6 +18,7 @@ class Playouts {
 
   // As in Playout.
   std::optional<FeedTime> add(LocalTime now, LocalTime arrived, const FramePtr& frame);
+  void drop_if(const std::function<bool(const FramePtr&)>& is_barred);
   void advance(LocalTime now, bool in_contact);
   void note_giving_way(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const;

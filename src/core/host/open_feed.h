@@ -86,6 +86,10 @@ class OpenFeed final : NodeHost {
   [[nodiscard]] bool may_play(const Frame& frame) const override {
     return control_.rights().covers(self_, view.feed(), frame.capture_utc);
   }
+  [[nodiscard]] std::optional<UtcTime> slate_given() const override {
+    const auto slate = control_.decisions()->control(view.feed(), RecordKind::kSlateOn);
+    return slate ? std::optional(slate->period.from) : std::nullopt;
+  }
   std::span<LineMeter> line_meters() override { return meters_; }
 
   Control& control_;

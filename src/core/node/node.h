@@ -42,6 +42,8 @@ class NodeHost : public EventSink {
   virtual bool may_begin(LocalTime now) = 0;
   /// Whether an edge has a right to that frame.
   [[nodiscard]] virtual bool may_play(const Frame& frame) const = 0;
+  /// The date of the feed's latest `slate on` or `off`.
+  [[nodiscard]] virtual std::optional<UtcTime> slate_given() const = 0;
   /// One for each of the host's lines, which all its feeds tell of their packets.
   virtual std::span<LineMeter> line_meters() = 0;
 };

@@ -1,5 +1,8 @@
 #include "core/node/slate_gate.h"
 
+#include <utility>
+
+#include "core/control/notice.h"
 #include "core/marks/marks.h"
 
 namespace lockstep {
@@ -28,12 +31,24 @@ void SlateGate::note_command(FeedTime now, bool is_on, Duration source_silent) {
   if (source_silent > kOutOfTouch && now - source_silent < shuts_at_) shuts_at_ = *on_since_;
 }
 
+bool SlateGate::note_date(LocalTime now, bool is_in_touch, std::optional<UtcTime> given) {
+  // A host that has been frozen takes itself to be in touch.
+  if (std::exchange(turned_at_, now) + kOutOfTouch < now || !is_in_touch) away_at_ = now;
+  if (!given) shuts_on_.reset();
+  const bool is_news = !std::exchange(knows_date_, given.has_value());
+  if (!given || !is_news || now > away_at_ + kNotice) return false;
+  shuts_on_ = *given + kTimeToHear;
+  return true;
+}
+
 bool SlateGate::admits(const FramePtr& frame, const Beacon& beacon) {
-  if (!on_since_ || beacon.slate == SlateState::kNoClip) return true;
+  if ((!on_since_ && !shuts_on_) || beacon.slate == SlateState::kNoClip) return true;
   was_held_ |= beacon.slate == SlateState::kHeld;
   // What follows a held slate is by a `slate off` that this edge has yet to hear of.
   const bool follows_slate = was_held_ && beacon.slate_until < frame->capture;
-  if (frame->capture <= shuts_at_ || follows_slate || is_slate(*frame)) return true;
+  const bool is_earlier = (!on_since_ || frame->capture <= shuts_at_) &&
+                          (!shuts_on_ || frame->capture_utc <= *shuts_on_);
+  if (is_earlier || follows_slate || is_slate(*frame)) return true;
   kept_.push_back(frame);
   if (kept_.size() > kMostKept) kept_.pop_front();
   return false;

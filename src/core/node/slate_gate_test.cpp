@@ -58,6 +58,25 @@ TEST(SlateGate, WhatItBarredPlaysIfItHearsOfSlateOffInTime) {
   }
 }
 
+TEST(SlateGate, OnlyAnEdgeThatWasAwayGoesByTheCommandsDate) {
+  constexpr UtcTime kDate{1'800'000'000s};
+  const auto dated = [&](Duration since) {
+    return std::make_shared<Frame>(Frame{.capture_utc = kDate + since});
+  };
+  for (const Duration in_touch_for : {0s, 2s, 4s}) {
+    SlateGate gate;
+    LocalTime now{1h};
+    for (; now < LocalTime{1h} + in_touch_for; now += 10ms)
+      EXPECT_FALSE(gate.note_date(now, true, std::nullopt));
+    const bool is_late = in_touch_for < 4s;
+    EXPECT_EQ(gate.note_date(now, true, kDate), is_late);
+    EXPECT_TRUE(gate.admits(dated(900ms), {.slate = SlateState::kDown}));
+    EXPECT_EQ(gate.admits(dated(3s), {.slate = SlateState::kDown}), !is_late);
+    EXPECT_FALSE(gate.note_date(now, true, std::nullopt));
+    EXPECT_TRUE(gate.admits(dated(3s), {.slate = SlateState::kDown}));
+  }
+}
+
 TEST(SlateGate, DISABLED_ASourceThatIsInTouchButHearsLateAirsNoMatch) {
   SlateGate gate;
   for (Duration time{}; time < 2s; time += 10ms) gate.note_command(kGiven + time, true, 0s);
