@@ -27,3 +27,11 @@ what the terms leave out is not owed from then on (`withdrawn_unheard`). In `rig
 **Left.** A later change of any right in the same outage moves that date. A wrong date on the change moves it within the outage. A grant is not dated so.
 
 **Test.** Four of `OwedTest`, from `AWithdrawalThatNobodyHeardInTimeCountsFromItsDateInTheLog` on. Only the script tests what the source records.
+
+## A grant that nobody heard, mended last
+
+**Fix.** The same date ends the doubt about a grant: the absence before it is not owed (`before_unheard_grant`). An edge that heard of the grant still dates it.
+
+**Cost.** A later change of any right in the same outage excuses the site until then. No site could play in that time.
+
+**Test.** `OwedTest.AGrantThatNobodyHeardCountsFromItsDateInTheLog`, which was an expected failure, and the two after it.

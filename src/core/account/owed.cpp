@@ -220,23 +220,39 @@ Spans withdrawn_unseen(const Spans& owed, const Heard& heard, const Succession& 
   return withdrawn & air.untold;
 }
 
-/// If the edge was down or cut off too, only the log dates a withdrawal. That date is a label, so
-/// it counts only if it lies within the sources' absence.
+/// From when the sources were absent before those terms, until the log's last change of rights.
+/// That date is a label, so it counts only if it lies within their absence.
+std::optional<Span> until_change(Succession::const_iterator terms, const Succession& all,
+                                 const Air& air) {
+  const UtcTime at = terms->first;
+  const Entry& entry = *terms->second.entry;
+  if (terms == all.begin() || entry.spoiled == 0s) return std::nullopt;
+  const Span span{unwatched_since(std::prev(terms)->first, at, entry, air), at - entry.spoiled};
+  return span.to >= span.from ? std::optional(span) : std::nullopt;
+}
+
+/// If the edge was down or cut off too, only the log dates a withdrawal.
 Spans withdrawn_unheard(const Heard& heard, const Succession& all, const Air& air) {
   Spans withdrawn;
   for (auto terms = all.begin(); terms != all.end(); ++terms) {
-    const UtcTime at = terms->first;
-    const Entry& entry = *terms->second.entry;
-    if (terms == all.begin() || entry.spoiled == 0s) continue;
-    const UtcTime absent_from = unwatched_since(std::prev(terms)->first, at, entry, air);
-    const UtcTime changed = at - entry.spoiled;
+    const std::optional<Span> before = until_change(terms, all, air);
+    if (!before) continue;
     const auto is_prompt = [&](UtcTime time) {
-      return absent_from <= time && time < changed + kHeardWithin;
+      return before->from <= time && time < before->to + kHeardWithin;
     };
-    if (changed >= absent_from && std::ranges::none_of(heard.withdrawals, is_prompt))
-      withdrawn = withdrawn | (Span{changed - entry.latency(), at} - terms->second.right);
+    const Span since{before->to - terms->second.entry->latency(), terms->first};
+    if (std::ranges::none_of(heard.withdrawals, is_prompt))
+      withdrawn = withdrawn | (since - terms->second.right);
   }
   return withdrawn & air.untold;
+}
+
+/// And a grant, before which the absence is in no doubt.
+Spans before_unheard_grant(UtcTime start, const Succession& all, const Air& air) {
+  const auto terms = all.find(start);
+  const std::optional<Span> before =
+      terms != all.end() ? until_change(terms, all, air) : std::nullopt;
+  return before ? Span{kAllTime.from, before->to} : Spans();
 }
 
 }  // namespace
@@ -265,7 +281,10 @@ Entitlement entitlement(const FeedRecord& feed, const Axis& axis, const Air& air
   owed = owed | granted_unseen(owed, heard, all, air);
   owed = owed - withdrawn_unseen(owed, heard, all, air) - withdrawn_unheard(heard, all, air);
   Spans doubted = air.untold & Span{kAllTime.from, first};
-  for (const Span& span : owed) doubted = doubted | absence_before(span.from, all, air);
+  for (const Span& span : owed) {
+    doubted =
+        doubted | (absence_before(span.from, all, air) - before_unheard_grant(span.from, all, air));
+  }
   entitlement.withheld = air.published - owed;
   entitlement.excused = kAllTime - owed - doubted;
   return entitlement;

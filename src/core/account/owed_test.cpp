@@ -146,9 +146,22 @@ TEST_F(OwedTest, ADatedRightInAnOutageLeavesTheFormerOneUntilItWasChanged) {
   EXPECT_EQ(owed(), Spans(span(0s, 33800ms)) | span(50s, 100s));
 }
 
-TEST_F(OwedTest, DISABLED_AGrantThatNobodyHeardCountsFromItsDateInTheLog) {
+TEST_F(OwedTest, AGrantThatNobodyHeardCountsFromItsDateInTheLog) {
   outage(false, true, 45s);
-  EXPECT_TRUE(owed() == Spans(span(45s, 100s))) << "all of the outage is owed";
+  EXPECT_EQ(owed(), Spans(span(45s, 100s)));
+  edge_says(kFeedOpenedEntry, 50s, kWithProcess);
+  EXPECT_EQ(owed(), Spans(span(45s, 100s)));
+}
+
+TEST_F(OwedTest, ALaterChangeDoesNotMoveAGrantThatTheEdgeHeard) {
+  outage(false, true, 50s);
+  edge_says(kFeedOpenedEntry, 30s);
+  EXPECT_EQ(owed(), Spans(span(30s, 100s)));
+}
+
+TEST_F(OwedTest, ADateInTheLogFromBeforeTheOutageDatesNoGrant) {
+  outage(false, true, 10s);
+  EXPECT_EQ(owed(), Spans(span(20s, 100s)));
 }
 
 TEST_F(OwedTest, AnEdgeThatMissedTheReturnOfItsRightIsNotExcused) {
