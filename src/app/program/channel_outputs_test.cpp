@@ -122,7 +122,7 @@ TEST_F(SiteChannel, ItsViewersAreBilledForOneFeedThoughItHasNoOutput) {
   EXPECT_TRUE(only_taker_is("a", "channel viewers")) << "it closes between two frames";
 }
 
-TEST_F(SiteChannel, DISABLED_ItsWaitForAFirstKeyframeIsNoLoss) {
+TEST_F(SiteChannel, ItsWaitForAFirstKeyframeIsNoLoss) {
   channel.set_schedule({{kStart + 100ms, "a"}});
   sources["a"].fps = 20;
   sources["a"].keyframe_every = 20;

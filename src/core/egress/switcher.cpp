@@ -15,14 +15,26 @@ constexpr Duration kSameDate = 5s;
 /// Longer than a frame is cued ahead, or a feed pauses between two.
 constexpr Duration kWhile = 1s;
 
+/// That of the keyframe which opened the frame's segment.
+std::optional<UtcTime> segment_date(const Frame& frame, const Marks& marks) {
+  if (marks.start != Marks::Start::kKnown) return std::nullopt;
+  return UtcTime{date_of(frame) - Milliseconds{marks.date_offset_ms}};
+}
+
 /// A segment begins with a keyframe, so any frame of it shows that one has passed. But where groups
 /// are very long, segments are also opened by time.
 bool follows_keyframe_since(const Frame& frame, UtcTime since) {
   const Marks marks = marks_of(frame).value_or(Marks{});
   if (marks.target_seconds >= kLongestGroup.count())
     return frame.capture_utc > since + kLongestWaitForKeyframe;
-  return marks.start == Marks::Start::kKnown &&
-         UtcTime{date_of(frame) - Milliseconds{marks.date_offset_ms}} >= since;
+  return segment_date(frame, marks) >= since;
+}
+
+/// Whether its marks show no keyframe since then. One of a short group may lie within the segment.
+bool shows_no_keyframe_since(const Frame& frame, UtcTime since) {
+  const Marks marks = marks_of(frame).value_or(Marks{});
+  const std::optional<UtcTime> opened = segment_date(frame, marks);
+  return marks.target_seconds < kLongestGroup.count() && opened && *opened < since;
 }
 
 /// Only a flag can show a scrambled keyframe. Until a feed has had one, none is worth waiting for.
@@ -253,7 +265,11 @@ Switcher::Choice Switcher::choose(const std::string& feed, const Frame& frame) {
       verdict = std::min(verdict, judge_start(*slot, frame));
     if (verdict != Verdict::kGoesOn) {
       refusal = std::max(refusal, verdict);
-      only_waits &= verdict == Verdict::kNotItsTurn || lacks_next_feed(slot, seen_of(frame));
+      // A channel that has just started waits for the same keyframe as every other site's.
+      const bool awaits_cut =
+          on_.feed.empty() && slot->has_hole && shows_no_keyframe_since(frame, slot->turn.at);
+      only_waits &=
+          verdict == Verdict::kNotItsTurn || awaits_cut || lacks_next_feed(slot, seen_of(frame));
       continue;
     }
     const Choice choice = slot == on || runs_on ? Choice{verdict} : enter(on, slot, frame);
