@@ -12,8 +12,9 @@
 **Fix,** for the slate. An edge that hears of `slate on` within 3 s of being down, frozen or out of touch also goes by the command's date. It bars the match from a second after that,
 and gives up such frames as it already holds. Other edges ignore the date, so a wrong one cannot cost every site the second before a slate.
 
-**Tests.** `MissedSlateOn.AnEdgeThatComesBackShowsNoMatch` has whole nodes in virtual time. Without the fix 3 of its 40 worlds show the match: one after a restart, and two after a freeze.
-Also `SlateGate.OnlyAnEdgeThatWasAwayGoesByTheCommandsDate`. It was not shown again on real processes.
+**Tests.** `RandomSlates.AnEdgeThatMissedSlateOnShowsNoMatch` has whole nodes in virtual time. Without the fix 3 of its 40 worlds show the match: two after a freeze, and one after a restart, which also needed [another mend](seen-slate-opens-gate-to-other-source.md).
+Also `SlateGate.OnlyAnEdgeThatWasAwayGoesByTheCommandsDate`. An independent check of the core showed it on real processes, 3 times of 3, with `restarted-edge-airs-match-under-slate.py`.
+Three restarted edges aired 14, 72 and 67 pictures, and now air none. 0.3.0 has it too.
 
 **Cost,** by reading. If the command's date is behind, or its vote takes over a second, an edge that has just come back skips up to the latency of the match before the slate.
 One that restarts with a `slate on` that has since ended plays no match until it hears so.

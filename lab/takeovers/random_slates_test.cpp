@@ -532,9 +532,8 @@ TEST(MissedSlateOff, PutsNoSlateBackWhenTheSplitHeals) {
     EXPECT_EQ(SlateWorld(seed).run_missed_end(), "") << "seed " << seed;
 }
 
-TEST(MissedSlateOn, AnEdgeThatComesBackShowsNoMatch) {
-  for (std::uint64_t seed = 0; seed < kWorlds; ++seed)
-    EXPECT_EQ(SlateWorld(seed).run_missed_start(), "") << "seed " << seed;
+TEST_P(RandomSlates, AnEdgeThatMissedSlateOnShowsNoMatch) {
+  EXPECT_EQ(SlateWorld(GetParam()).run_missed_start(), "");
 }
 
 }  // namespace

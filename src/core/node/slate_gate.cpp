@@ -21,7 +21,7 @@ void SlateGate::note_command(FeedTime now, bool is_on, Duration source_silent) {
   while (!kept_.empty() && kept_.front()->deadline() < now) kept_.pop_front();
   if (!is_on) {
     on_since_.reset();
-    was_held_ = false;
+    held_by_.reset();
     return;
   }
   if (!on_since_ || now < *on_since_) {
@@ -43,9 +43,11 @@ bool SlateGate::note_date(LocalTime now, bool is_in_touch, std::optional<UtcTime
 
 bool SlateGate::admits(const FramePtr& frame, const Beacon& beacon) {
   if ((!on_since_ && !shuts_on_) || beacon.slate == SlateState::kNoClip) return true;
-  was_held_ |= beacon.slate == SlateState::kHeld;
-  // What follows a held slate is by a `slate off` that this edge has yet to hear of.
-  const bool follows_slate = was_held_ && beacon.slate_until < frame->capture;
+  if (beacon.slate == SlateState::kHeld) held_by_ = std::max(held_by_, beacon.slate_by);
+  // A source that knows of later decisions goes by a `slate off` that this edge has yet to hear of.
+  // Any other has missed `slate on`.
+  const bool follows_slate =
+      held_by_ && beacon.slate_by > held_by_ && beacon.slate_until < frame->capture;
   const bool is_earlier = (!on_since_ || frame->capture <= shuts_at_) &&
                           (!shuts_on_ || frame->capture_utc <= *shuts_on_);
   if (is_earlier || follows_slate || is_slate(*frame)) return true;

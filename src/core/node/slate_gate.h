@@ -34,7 +34,8 @@ class SlateGate {
   bool knows_date_ = false;
   LocalTime turned_at_ = kLongAgo;
   LocalTime away_at_ = kLongAgo;
-  bool was_held_ = false;
+  /// The latest decisions by which a source has held the slate.
+  std::optional<LogRank> held_by_;
   std::deque<FramePtr> kept_;
 };
 

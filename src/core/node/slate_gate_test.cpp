@@ -21,10 +21,16 @@ TEST(SlateGate, BarsTheMatchOfASourceThatMissedTheCommand) {
   EXPECT_FALSE(gate.admits(match, {.slate = SlateState::kDown}));
   // It has only fallen back to its slate meanwhile.
   EXPECT_FALSE(gate.admits(match, {.slate = SlateState::kDown, .slate_until = kGiven + 4s}));
-  EXPECT_FALSE(gate.admits(match, {.slate = SlateState::kHeld, .slate_until = kGiven + 6s}));
+  EXPECT_FALSE(gate.admits(match, {.slate = SlateState::kHeld,
+                                   .slate_until = kGiven + 6s,
+                                   .slate_by = LogRank{.decisions = 5}}));
   EXPECT_TRUE(gate.admits(match_at(300ms), {.slate = SlateState::kDown}));
   EXPECT_TRUE(gate.admits(match, {.slate = SlateState::kNoClip}));
-  EXPECT_TRUE(gate.admits(match, {.slate = SlateState::kDown, .slate_until = kGiven + 4s}));
+  Beacon after{.slate = SlateState::kDown, .slate_until = kGiven + 4s};
+  after.slate_by = LogRank{.decisions = 4};
+  EXPECT_FALSE(gate.admits(match, after)) << "it is another source, which never had the command";
+  after.slate_by = LogRank{.decisions = 6};
+  EXPECT_TRUE(gate.admits(match, after));
   gate.note_command(kGiven + 7s, false, 0s);
   EXPECT_TRUE(gate.admits(match, {.slate = SlateState::kDown}));
 }
