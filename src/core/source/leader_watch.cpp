@@ -82,7 +82,11 @@ std::optional<std::string_view> LeaderWatch::reason_to_lead(LocalTime now,
     if (!is_first(now, situation)) return std::nullopt;
     return "nobody has an earlier record";
   }
-  if (takes_edges_word_ && peers_.is_any_edge_fed(now)) return std::nullopt;
+  if (takes_edges_word_ && peers_.is_any_edge_fed(now)) {
+    // Edges that know of the command play none of what they are fed.
+    if (!situation.is_locked || !situation.alone_holds_slate) return std::nullopt;
+    return "the last source has not heard of `slate on`";
+  }
   // The leader itself has given the proof of this lack, so no other node need share it.
   if (situation.is_locked && situation.could_mend_loss && peers_.is_heard(now)) {
     return "the last source's input lost frames that this one has";

@@ -50,6 +50,8 @@ class LeaderWatch {
     bool alone_has_pictures = false;
     /// The leader's input has lost frames that this source could still supply.
     bool could_mend_loss = false;
+    /// It holds the slate by a command which the leader, by its last beacon here, has missed.
+    bool alone_holds_slate = false;
   };
 
   /// `defers`: let the other source go first when both could lead.

@@ -230,6 +230,13 @@ TEST_F(LeaderWatchTest, HavingGivenWayItBelievesEdgesUntilTheyStopToo) {
   EXPECT_TRUE(run(300ms, [&] { says(kEdge, last); }));
 }
 
+TEST_F(LeaderWatchTest, FedEdgesAreNoReasonToLeaveTheLeadToOneThatMissedSlateOn) {
+  watch.follow(now, {kEpoch}, true);
+  EXPECT_FALSE(run(2s, [&] { says(kEdge, live()); }));
+  situation.alone_holds_slate = true;
+  EXPECT_TRUE(run(100ms, [&] { says(kEdge, live()); }));
+}
+
 TEST_F(LeaderWatchTest, ANewLeaderHasTimeToStartWhileItsBeaconsGoOn) {
   watch.follow(now, {kEpoch}, true);
   Frontier last;

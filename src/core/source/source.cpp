@@ -460,7 +460,9 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
        .alone_has_pictures =
            alone_has_pictures(now) ||
            (offers_slate && feeds_slate() == SlateState::kNoClip && feed.beacon().lacks_pictures),
-       .could_mend_loss = could_mend_leaders_loss(now)});
+       .could_mend_loss = could_mend_leaders_loss(now),
+       .alone_holds_slate = is_slate_held() && offers_slate && feed.beacon().slate_by &&
+                            std::is_gt(rank_beside(now, feed.beacon()))});
 }
 
 bool Source::is_own_epoch() const {
