@@ -1,7 +1,7 @@
 # Tests of players, the watch page and the wall blamed the product for a busy host
 
 **Found by** CI, on a host that took 16% of the processors' time. Two tests of players failed with 29 and 19 frames in their last two seconds, where they want more than 30.
-We then ran these modules beside a program that takes the processors as a host does. No failure was the product's.
+We then ran these modules beside a program that takes the processors as a host does. We traced no failure to the product.
 
 | test | how it showed | cause | now |
 | --- | --- | --- | --- |
@@ -19,3 +19,10 @@ The watch page's tests end after 240 s of the machine's running, not of the cloc
 **Cost.** A host that stalls lets a slower recovery pass, by as much as it stalled. The witness adds up the stalls of all processors, though the browser ran on only some.
 
 **Wrong guesses.** Stalls of single processors for a quarter of the time, and of all for 200 ms now and then, failed no test of a player. It takes about half of the time.
+
+## A race in hls.js, which is still open for viewers
+
+With stalls of about 400 ms, the test of a gap, a takeover and a restart sometimes never played again: in 4 of 18 runs with the player's log on. A player that is behind loads several parts at once.
+If its worker answers for one after the next has proved a gap, hls.js 1.7.5 goes from `FRAG_LOADING_WAITING_RETRY` to `PARSING` and stays there, though the playlist goes on.
+The tests, and `bench/failover.py` with them, now run it without its worker, and 28 of 28 runs passed under the same stalls. We did not try whether an edge could list a gap so as to avoid the race.
+By our reading the watch page gets out of it, as it starts hls.js afresh after 4 s without media.

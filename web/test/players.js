@@ -16,7 +16,8 @@ async function play({ url, seconds, parts }) {
   const seen = { errors: [], fatal: 0, stalls: 0, seconds_stalled: 0, parts: 0 };
   let hls;
   if (url.endsWith(".m3u8")) {
-    hls = new Hls();
+    // If its worker answers for one part after the next has proved a gap, hls.js 1.7.5 waits in its state PARSING for good.
+    hls = new Hls({ enableWorker: false });
     hls.on(Hls.Events.ERROR, (_, error) => {
       seen.errors.push(`${error.details}: ${error.error?.message}`);
       seen.fatal += error.fatal;
