@@ -10,9 +10,9 @@ output to prove the causes, so these are the ones that showed under stalls made 
 | | An encoder that caught up in bursts seemed on time between them | Its hold-ups count from its schedule |
 | the judge | An edge that is unsure of its clock has a window of only 4 ms, and one processor can stop in a write | After 100 ms of stalls in a latency, 4 ms on two processors will do. If two stalled together for that long, so will 7 ms on one |
 | | Stalls kept frames from coming at all | Excused if two processors stood still for half the latency and the gap's length |
-| | A stall cost a joining edge more frames than it lasted | 100 ms on one processor in 3 s sets its first latency apart. Without stalls, 600 simulated runs lost none |
-| the walls | A node rightly refuses to show a picture that is a second old | Asked again, only after stalls |
-| the region's wall | Stalls made incidents of their own | Those that follow stalls are set aside. Frames outside the cut still need the judge's excuse |
+| | A stall cost a joining edge more frames than it lasted | Stalls of any one processor in the last 3 s count, and must last as long as the frames. Without stalls, 600 simulated runs lost none |
+| the walls | A node rightly refuses to show a picture that is a second old | Asked again only after stalls, and for 2 s beyond them at most |
+| the region's wall | Stalls made incidents of their own | Those under 6 s that follow stalls are set aside. Frames outside the cut still need the judge's excuse |
 | both walls | Time around a stall of the whole machine was shown as unrecorded | Allowed up to the frames that the encoder sent late |
 
 With no stall, every limit is as it was. Freezing only an edge, for 50 to 300 ms, failed both rigs and the region's wall, and
@@ -20,6 +20,9 @@ freezing only the source for 2.5 s failed the thin line's. While the machine sta
 
 With each processor stalling by itself, the rigs and walls failed 4 of 10 runs before, and none of 18 in the last three rounds.
 With all stalling for 25 ms in 85, they failed 3 of 5 before, and none of 4 in the last round.
+
+An independent check found that on 32 processors some one of them stalls for 100 ms in any second or two, even on an ordinary day.
+So three allowances that rested on that alone got bounds of their own. The figures above are from before those bounds.
 
 ## Still open
 

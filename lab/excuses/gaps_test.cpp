@@ -98,7 +98,7 @@ TEST(JudgeGaps, PassesOverFramesThatLongStallsKeptFromAnEdgeThatWasJoining) {
   };
   EXPECT_TRUE(is_passed_over("09.000", 100ms));
   EXPECT_FALSE(is_passed_over("09.000", 90ms));
-  EXPECT_TRUE(is_passed_over("09.000", 100ms, 6));
+  EXPECT_FALSE(is_passed_over("09.000", 100ms, 6));
   EXPECT_FALSE(is_passed_over("08.700", 500ms));
 }
 

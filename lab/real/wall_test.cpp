@@ -56,12 +56,13 @@ struct Watched {
 
   /// A node rightly shows nothing while its picture is a second old. Stalls must account for that.
   [[nodiscard]] Json wall_at(const Placement& place) {
-    for (const LocalTime end = local_now() + 30s;; sleep_until(local_now() + 50ms)) {
+    for (const UtcTime since = utc_now() - 2s;; sleep_until(local_now() + 50ms)) {
       try {
         return fetch_status(place.feed);
       } catch (const std::runtime_error&) {
-        const Duration stalled = witness.judge.time_stalled(utc_now() - 2s, utc_now());
-        if (stalled < kMuchStalling || local_now() > end) throw;
+        const Duration stalled = witness.judge.time_stalled(since, utc_now());
+        if (stalled < kMuchStalling || utc_now() - since > 4s + std::min<Duration>(stalled, 30s))
+          throw;
       }
     }
   }
@@ -74,8 +75,10 @@ struct Watched {
   [[nodiscard]] bool follows_stalls(const Json& incident) {
     const UtcTime began =
         parse_utc(incident["from"].get<std::string>()).value() - world.clock(0, 0).date_offset;
-    return witness.judge.time_stalled(began - world.scenario().latency, began + 500ms) >=
-           kMuchStalling;
+    // One that lasts nearly as long as the cut may be the cut, told twice.
+    return incident["duration_ms"] < 6000 &&
+           witness.judge.time_stalled(began - world.scenario().latency, began + 500ms) >=
+               kMuchStalling;
   }
 
   [[nodiscard]] std::vector<SiteReport> report() const {
