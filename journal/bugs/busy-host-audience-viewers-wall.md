@@ -16,7 +16,8 @@ The watch page's tests end after 240 s of the machine's running, not of the cloc
 
 **They still fail** when the fault is the product's. We froze the players' edges for 12 s, froze the edge under `Codecs`, and gave the two edges of `Screens` delays that were 200 ms apart. Each failed.
 
-**Cost.** A host that stalls lets a slower recovery pass, by as much as it stalled. The witness adds up the stalls of all processors, though the browser ran on only some.
+**Cost.** A host that stalls lets a slower recovery pass, by as much as it stalled. For that the witness counts the stalls of 7 ms or more on any processor, though the browser ran on only some.
+The fifth of the time is the mean of the processors. We first took every lateness of any, and an independent check showed that 32 processors pass that on an ordinary day.
 
 **Wrong guesses.** Stalls of single processors for a quarter of the time, and of all for 200 ms now and then, failed no test of a player. It takes about half of the time.
 

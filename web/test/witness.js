@@ -1,11 +1,15 @@
 // Tells a test for how long the machine itself stood still, by an idle timer on each processor.
 
 import assert from "node:assert/strict";
+import { availableParallelism } from "node:os";
 import { createInterface } from "node:readline";
 import { start } from "./browser.js";
 
 /** A player falls back while the machine stands still. The watch page plays a quarter faster at most, which makes up for this share. */
 export const MOST_STALLED = 0.2;
+
+/** Of many processors, one is nearly always a little late. */
+const SHORTEST_STALL_MS = 7;
 
 export class Witness {
   /** In ms of the timers' own clock. */
@@ -19,16 +23,18 @@ export class Witness {
     });
   }
 
-  /** Each reading is the ms since this call in which some processor stood still, and their share of all. */
+  /** Each reading is the ms since this call in which some processor stood still, and the share of its time that the mean processor lost. */
   tally() {
     const [first, began] = [this.#stalls.length, performance.now()];
     return () => {
-      let [ms, counted] = [0, -Infinity];
+      let [ms, lost, counted] = [0, 0, -Infinity];
       for (const { from, to } of this.#stalls.slice(first).sort((one, other) => one.from - other.from)) {
+        lost += to - from;
+        if (to - from < SHORTEST_STALL_MS) continue;
         ms += Math.max(0, to - Math.max(from, counted));
         counted = Math.max(counted, to);
       }
-      return { ms, share: Math.min(1, ms / (performance.now() - began)) };
+      return { ms, share: Math.min(1, lost / availableParallelism() / (performance.now() - began)) };
     };
   }
 
