@@ -255,6 +255,30 @@ Spans before_unheard_grant(UtcTime start, const Succession& all, const Air& air)
   return before ? Span{kAllTime.from, before->to} : Spans();
 }
 
+/// A source that is cut off runs on by the old rights, and records a change only when it hears.
+/// The change then counts from when the edge heard, if the log's date for it agrees.
+Spans as_heard_first(Spans owed, const Heard& heard, const Succession& all,
+                     const auto& is_elsewhere) {
+  for (auto terms = all.begin(); terms != all.end(); ++terms) {
+    const UtcTime at = terms->first;
+    const Entry& entry = *terms->second.entry;
+    const UtcTime changed = at - entry.spoiled;
+    if (terms == all.begin() || entry.spoiled <= kHeardWithin || changed <= std::prev(terms)->first)
+      continue;
+    const auto agrees = [&](UtcTime time) {
+      return time > std::prev(terms)->first && time > changed - kHeardWithin - entry.latency();
+    };
+    for (const UtcTime from : heard.withdrawals) {
+      if (agrees(from) && from < at) owed = owed - (Span{from, at} - terms->second.right);
+    }
+    for (const auto& [from, was_running] : heard.openings) {
+      if (was_running && agrees(from) && from < at && !is_elsewhere(entry.message))
+        owed = owed | (Span{from, at} & terms->second.right);
+    }
+  }
+  return owed;
+}
+
 }  // namespace
 
 Entitlement entitlement(const FeedRecord& feed, const Axis& axis, const Air& air,
@@ -279,6 +303,7 @@ Entitlement entitlement(const FeedRecord& feed, const Axis& axis, const Air& air
   for (const Span& span : owed) entitlement.starts.push_back(span.from);
   const Heard heard(host, axis);
   owed = owed | granted_unseen(owed, heard, all, air);
+  owed = as_heard_first(owed, heard, all, is_elsewhere);
   owed = owed - withdrawn_unseen(owed, heard, all, air) - withdrawn_unheard(heard, all, air);
   Spans doubted = air.untold & Span{kAllTime.from, first};
   for (const Span& span : owed) {

@@ -179,6 +179,25 @@ TEST_F(OwedTest, AnEdgesWordOnItsRightCountsForNothingWhileASourceWatches) {
   EXPECT_EQ(owed(), Spans(span(0s, 100s)));
 }
 
+TEST_F(OwedTest, AWithdrawalThatACutOffSourceHearsLateCountsFromWhenTheEdgeHeard) {
+  terms(0s, 1, {span(0s, 100s)});
+  terms(60s, 3, {}, kTermsEntry, 35s);
+  on_air(0s, 100s);
+  edge_says(kOutputClosedEntry, 5s);
+  EXPECT_EQ(owed(), Spans(span(0s, 58s))) << "the log does not bear that out";
+  edge_says(kOutputClosedEntry, 24s);
+  EXPECT_EQ(owed(), Spans(span(0s, 24s)));
+}
+
+TEST_F(OwedTest, AGrantThatACutOffSourceHearsLateCountsFromWhenTheEdgeHeard) {
+  terms(0s, 1, {});
+  terms(60s, 3, {span(0s, 40s), span(50s, 100s)}, kTermsEntry, 35s);
+  on_air(0s, 100s);
+  EXPECT_EQ(owed(), Spans(span(60s, 100s)));
+  edge_says(kFeedOpenedEntry, 24s);
+  EXPECT_EQ(owed(), Spans(span(24s, 40s)) | span(50s, 100s));
+}
+
 TEST_F(OwedTest, TermsGoOnFromTheClaimsOfAnEarlierRelease) {
   terms(0s, 0, {}, kOwedEntry);
   terms(20s, 1, {span(-1h, 90s)});
