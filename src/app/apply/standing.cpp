@@ -62,7 +62,8 @@ HostStanding Expectation::judge(const PlanReceipt& receipt) const {
     return HostStanding{expected.name, state, printable(detail), printable(receipt.program),
                         printable(receipt.local)};
   };
-  if (receipt.settings != expected.settings && !receipt.failure.empty()) {
+  const bool lacks_file = receipt.failure.find(HostPart::kLeavesOut) != std::string::npos;
+  if (lacks_file || (receipt.settings != expected.settings && !receipt.failure.empty())) {
     if (!receipt.failure.starts_with(HostPart::kForAnotherKey))
       return stands(State::kRefused, receipt.failure);
     const std::string_view cure = receipt.key_issued > expected.key_issued

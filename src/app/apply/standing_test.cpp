@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "app/config/applied_plan.h"
 #include "core/link/test_network.h"
 
 namespace lockstep::test {
@@ -20,6 +21,15 @@ TEST(Standing, ARevocationDoesNotCoverAHostThatAnUnknownPlanHasListedSince) {
   EXPECT_FALSE(has_revoked_listed(admitted, running, "rome"));
   admitted.rights = RightsFile::sign(running, test_authority(), running.planned_at);
   EXPECT_TRUE(has_revoked_listed(admitted, running, "rome")) << "its own plan, with a fast date";
+}
+
+TEST(Standing, AHostWithThePlansSettingsIsRefusedIfItLeavesAFileOut) {
+  const Expectation expected({.hosts = {{.name = "oslo"}}}, {}, {},
+                             test_credentials("desk", Role::kEdge), {});
+  PlanReceipt receipt{.host = node_id("oslo"), .failure = "an earlier part was wrong"};
+  EXPECT_EQ(expected.judge(receipt).state, HostStanding::State::kInForce);
+  receipt.failure = HostPart::kLeavesOut;
+  EXPECT_EQ(expected.judge(receipt).state, HostStanding::State::kRefused);
 }
 
 TEST(Standing, APlanGoesToARevokedServerOnlyIfNoOtherAnswers) {

@@ -25,6 +25,10 @@ struct PathUse {
   bool operator==(const PathUse&) const = default;
 };
 
+bool has_path(const StreamUrl& url) {
+  return url.transport == Transport::kFile || url.transport == Transport::kStandardStream;
+}
+
 std::vector<PathUse> paths_used(const Config& config) {
   std::vector<PathUse> uses;
   std::vector<FeedConfig> feeds = config.feeds;
@@ -36,9 +40,7 @@ std::vector<PathUse> paths_used(const Config& config) {
     if (feed.has_local_outputs) continue;
     for (const auto* urls : {&feed.inputs, &feed.outputs}) {
       for (const StreamUrl& url : *urls) {
-        if (url.transport == Transport::kFile || url.transport == Transport::kStandardStream) {
-          uses.push_back({url.path, urls == &feed.outputs});
-        }
+        if (has_path(url)) uses.push_back({url.path, urls == &feed.outputs});
       }
     }
   }
@@ -90,21 +92,39 @@ bool is_nodes_own(const fs::path& path, const Config& own) {
 
 constexpr std::string_view kNotAllowed = "its own file does not allow";
 
-void check_paths(const Config& planned, const Config& own) {
-  const std::vector<PathUse> own_uses = paths_used(own);
-  for (const PathUse& use : paths_used(planned)) {
-    if (std::ranges::count(own_uses, use) > 0) continue;
-    const auto holds_it = [&](const fs::path& folder) { return is_within(use.path, folder); };
-    if (use.path.empty() || std::ranges::none_of(own.allow_paths, holds_it)) {
-      throw std::runtime_error(
-          fmt::format("{} {}; see allow_paths", kNotAllowed,
-                      use.path.empty() ? "standard input or output" : use.path.string()));
-    }
-    if (is_nodes_own(use.path, own)) {
-      throw std::runtime_error(
-          fmt::format("{} {}, among the node's own files", kNotAllowed, use.path.string()));
-    }
+/// Empty if the own file allows it.
+std::string objection_to(const PathUse& use, const Config& own) {
+  if (std::ranges::count(paths_used(own), use) > 0) return {};
+  const auto holds_it = [&](const fs::path& folder) { return is_within(use.path, folder); };
+  if (use.path.empty() || std::ranges::none_of(own.allow_paths, holds_it)) {
+    return fmt::format("{} {}; see allow_paths", kNotAllowed,
+                       use.path.empty() ? "standard input or output" : use.path.string());
   }
+  if (!is_nodes_own(use.path, own)) return {};
+  return fmt::format("{} {}, among the node's own files", kNotAllowed, use.path.string());
+}
+
+/// Returns the first objection. Throws it if a feed has lost its last input.
+std::string leave_out_forbidden(Config& planned, const Config& own) {
+  std::string first;
+  const auto is_forbidden = [&](const PathUse& use) {
+    const std::string why = objection_to(use, own);
+    if (first.empty()) first = why;
+    return !why.empty();
+  };
+  const auto sift = [&](std::vector<StreamUrl>& urls, bool is_written) {
+    return std::erase_if(urls, [&](const StreamUrl& url) {
+      return has_path(url) && is_forbidden({url.path, is_written});
+    });
+  };
+  for (FeedConfig& feed : planned.feeds) {
+    if (!feed.slate.empty() && is_forbidden({feed.slate})) feed.slate.clear();
+    if (feed.has_local_outputs) continue;
+    if (sift(feed.inputs, false) > 0 && feed.inputs.empty()) throw std::runtime_error(first);
+    sift(feed.outputs, true);
+  }
+  if (!planned.channel.is_local) sift(planned.channel.outputs, true);
+  return first;
 }
 
 Digest meaning_over(const Config& own, const std::optional<std::string>& settings) {
@@ -126,7 +146,8 @@ Credentials renewed(const Credentials& own, const HostPart& part) {
   return {own.authority, fresh, own.secret, part.feeds, own.sources_secret};
 }
 
-Config combine(const Config& own, const AppliedPlan& applied, const std::string& local_text) {
+Config combine(const Config& own, const AppliedPlan& applied, const std::string& local_text,
+               std::string& forbidden) {
   const HostPart& part = applied.part;
   const Credentials key = renewed(own.credentials, part);
   const Config opened = own.has_sealed_feeds ? read_config(own.file, applied.granted) : own;
@@ -147,7 +168,7 @@ Config combine(const Config& own, const AppliedPlan& applied, const std::string&
                       {.may_add_feeds = own.planned_at == UtcTime{} && !part.settings,
                        .is_new = local_text != applied.local_text,
                        .has_fallback = applied.local_text && local_text != applied.local_text});
-  check_paths(config, opened);
+  forbidden = leave_out_forbidden(config, opened);
   for (const FeedConfig& feed : config.feeds) {
     if (!key.for_feed(feed.settings.name)) {
       throw std::runtime_error(no_key_for(feed.settings.name));
@@ -252,7 +273,7 @@ std::optional<std::string> AppliedPlan::reloaded_fallback(const Config& own) con
     AppliedPlan mixed = *this;
     mixed.part.settings = settings_until_restart(
         fallback->settings ? *fallback->settings : read_text(own.file), *part.settings);
-    std::ignore = mixed.config_over(own);
+    std::ignore = mixed.allowed_config_over(own);
     return mixed.part.settings;
   } catch (const std::runtime_error&) {
     return std::nullopt;
@@ -272,10 +293,20 @@ void AppliedPlan::go_back(std::string why) {
 void AppliedPlan::drop_part(const Config& own) {
   const bool is_change = meaning_over(own, part.settings) != meaning_over(own, owners_settings);
   failure = is_change ? fmt::format("the key of {}, who applied it, is revoked", signed_by) : "";
-  part.settings = owners_settings;
-  fallback.reset();
+  return_to_owners_settings();
   version = {};
   signer_issued.reset();
+}
+
+void AppliedPlan::return_to_owners_settings() {
+  const std::optional<std::string> started = fallback ? fallback->settings : part.settings;
+  part.settings = owners_settings;
+  fallback.reset();
+  if (!owners_settings) return;
+  may_cut_off = false;
+  fallback = part;
+  fallback->settings =
+      started ? std::optional(settings_at_addresses(*started, *owners_settings)) : std::nullopt;
 }
 
 std::vector<std::string> AppliedPlan::leave_out_lost_feeds(Config& own) const {
@@ -293,21 +324,29 @@ std::vector<std::string> AppliedPlan::leave_out_lost_feeds(Config& own) const {
 }
 
 Config AppliedPlan::config_over(const Config& own) const {
-  return combine(own, *this, local_text.value_or(""));
+  std::string objection;
+  Config config = combine(own, *this, local_text.value_or(""), objection);
+  if (!objection.empty()) throw std::runtime_error(objection);
+  return config;
+}
+
+Config AppliedPlan::allowed_config_over(const Config& own) const {
+  std::string objection;
+  return combine(own, *this, local_text.value_or(""), objection);
 }
 
 Config AppliedPlan::take_local_file(const Config& own) {
   local_failure.clear();
   try {
     std::string text = read_local_text(own.file);
-    Config config = combine(own, *this, text);
+    Config config = combine(own, *this, text, forbidden);
     has_new_local_text |= text != local_text.value_or("");
     local_text = std::move(text);
     return config;
   } catch (const BadLocalFile& error) {
     local_failure = error.what();
     if (!local_text) throw;
-    return config_over(own);
+    return combine(own, *this, *local_text, forbidden);
   }
 }
 

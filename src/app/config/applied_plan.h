@@ -18,6 +18,8 @@ struct HostPart {
   static constexpr std::string_view kReplaces = "\n# replaces ";
   /// Why a host refuses one that it cannot open. Only `apply` can tell which key is the newer.
   static constexpr std::string_view kForAnotherKey = "it is for another key";
+  /// In a host's failure while it runs by a part, but without a file that this names.
+  static constexpr std::string_view kLeavesOut = "it leaves a file out";
 
   /// As settings_in() gives them. If there are none, those of the own file hold.
   std::optional<std::string> settings;
@@ -57,6 +59,8 @@ struct AppliedPlan {
   /// Why the present one is not in force, and whether the text has changed. These are not stored.
   std::string local_failure;
   bool has_new_local_text = false;
+  /// Why take_local_file() has left out a file that the part names. It is not stored.
+  std::string forbidden;
   /// `local_text` when the node started. It is not stored.
   std::optional<std::string> first_local_text;
   /// By review(), for a file that is no later run of the plan. It is not stored.
@@ -86,13 +90,19 @@ struct AppliedPlan {
   void go_back(std::string why);
   /// The key of the operator who signed the part is revoked.
   void drop_part(const Config& own);
+  /// The host may never have started with those. So it can go back to the addresses that it has
+  /// now, but to nothing else of the operator's.
+  void return_to_owners_settings();
   /// So that a source whose key is newer than its file starts, and can be sent its part. Returns a
   /// complaint for each feed. Throws std::runtime_error if none is left.
   std::vector<std::string> leave_out_lost_feeds(Config& own) const;
   /// Throws std::runtime_error if this host cannot, or may not, run with the part.
   [[nodiscard]] Config config_over(const Config& own) const;
+  /// The same, but a forbidden path is left out.
+  [[nodiscard]] Config allowed_config_over(const Config& own) const;
   /// The same, with local.toml as it is now. If that is bad, the last good one holds, so that a
   /// slip costs the site no restart and no new feed. Throws BadLocalFile if there is none.
+  /// A path that the own file forbids costs only its output, slate or leg, and sets `forbidden`.
   Config take_local_file(const Config& own);
   /// Throws BadLocalFile if take_local_file() had to do without it.
   void require_good_local_file() const;

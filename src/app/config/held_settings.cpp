@@ -17,6 +17,12 @@ void copy_keys(const toml::table* from, toml::table& to,
   }
 }
 
+std::string written(const toml::table& settings) {
+  std::ostringstream text;
+  text << settings << '\n';
+  return text.str();
+}
+
 }  // namespace
 
 std::string settings_until_restart(std::string_view held, std::string_view fresh) {
@@ -31,9 +37,19 @@ std::string settings_until_restart(std::string_view held, std::string_view fresh
   if (!before.contains("viewers")) running.erase("viewers");
   if (toml::table* viewers = running["viewers"].as_table())
     copy_keys(before["viewers"].as_table(), *viewers, {"listen", "threads", "max_connections"});
-  std::ostringstream text;
-  text << running << '\n';
-  return text.str();
+  return written(running);
+}
+
+std::string settings_at_addresses(std::string_view held, std::string_view fresh) {
+  const toml::table before = toml::parse(held);
+  toml::table mixed = toml::parse(fresh);
+  copy_keys(&before, mixed, {"listen", "lines", "public_address"});
+  if (!before.contains("viewers")) mixed.erase("viewers");
+  for (const std::string_view server : {"status", "viewers"}) {
+    if (toml::table* table = mixed[server].as_table())
+      copy_keys(before[server].as_table(), *table, {"listen"});
+  }
+  return written(mixed);
 }
 
 }  // namespace lockstep

@@ -11,4 +11,7 @@ namespace lockstep {
 /// in `held`. Both are sound TOML.
 std::string settings_until_restart(std::string_view held, std::string_view fresh);
 
+/// The settings `fresh`, with nothing of `held` but the host's own addresses.
+std::string settings_at_addresses(std::string_view held, std::string_view fresh);
+
 }  // namespace lockstep

@@ -116,7 +116,8 @@ void check_node(const std::string& file) {
   AppliedPlan applied = AppliedPlan::load(config);
   for (const FeedConfig& feed : config.feeds) {
     // It throws unless the part makes up for that.
-    if (!config.credentials.for_feed(feed.settings.name)) std::ignore = applied.config_over(config);
+    if (!config.credentials.for_feed(feed.settings.name))
+      std::ignore = applied.allowed_config_over(config);
   }
   const Certificate& renewed = applied.part.certificate;
   const UtcTime expires =
@@ -126,6 +127,12 @@ void check_node(const std::string& file) {
         "{} expired at {}, by this host's date; renew it with `lockstep plan` or `lockstep keys "
         "admit --replace`",
         config.key_file.string(), date_text(expires)));
+  }
+  try {
+    if (applied.part.settings) std::ignore = applied.config_over(config);
+  } catch (const std::runtime_error& error) {
+    // The node starts all the same.
+    fmt::print("The applied plan cannot be wholly in force: {}\n", error.what());
   }
   if (!read_local_text(config.file).empty()) {
     config = applied.take_local_file(config);

@@ -28,6 +28,11 @@ bool bears_on_links(const std::string& key) {
   return key == "listen" || key == "lines" || key == "public_address";
 }
 
+/// A new program would have no time to try new links, and keeps the old one's capture times.
+bool rules_out_upgrade(const std::string& key) {
+  return bears_on_links(key) || key.ends_with("encoder_delay");
+}
+
 /// Without its state folder a host has only that file, and an expired key fetches no part.
 void keep_renewed_key(const Config& own, const Credentials& key) {
   struct stat file{};
@@ -75,7 +80,7 @@ std::optional<Config> before_local_edits(AppliedPlan applied, const Config& own)
   if (std::exchange(applied.local_text, applied.first_local_text) == applied.first_local_text)
     return std::nullopt;
   try {
-    return applied.config_over(own);
+    return applied.allowed_config_over(own);
   } catch (const std::runtime_error&) {
     // The plan runs only with the edits, so it needs what they need.
     return std::nullopt;
@@ -89,7 +94,7 @@ std::shared_ptr<const HostPart> renewal_of(const HostPart& former, AppliedPlan a
       std::max(former.certificate.issued, own.credentials.certificate.issued))
     return nullptr;
   try {
-    std::ignore = applied.config_over(own);
+    std::ignore = applied.allowed_config_over(own);
     return std::make_shared<const HostPart>(applied.part);
   } catch (const std::runtime_error&) {
     return nullptr;
@@ -98,7 +103,11 @@ std::shared_ptr<const HostPart> renewal_of(const HostPart& former, AppliedPlan a
 
 Config config_with_part(AppliedPlan& applied, const HostPart& former, const Config& own) {
   try {
-    return applied.take_local_file(own);
+    Config config = applied.take_local_file(own);
+    // New settings are refused whole, since the host has others to keep.
+    if (applied.part.settings != former.settings && !applied.forbidden.empty())
+      throw std::runtime_error(applied.forbidden);
+    return config;
   } catch (const std::system_error&) {
     throw;
   } catch (const std::runtime_error& error) {
@@ -141,6 +150,7 @@ PlanFollower::PlanFollower(AppliedPlan& applied, const Config& config, Host& hos
         {Severity::kWarning, "state_unusable", why + "; the node starts from its own file"});
   tell_if_set_aside();
   tell_of_local_file(config.local);
+  tell_of_forbidden_file();
   update_receipt();
   save(started_at_, applied_.is_worth_storing());
 }
@@ -271,7 +281,8 @@ std::string PlanFollower::note_reload(const Reading& reading, const std::optiona
   applied_ = reading.applied;
   // The set's part outranks whatever is stored.
   applied_.is_unread &= !part;
-  // A host that had no set cannot lose it.
+  // A host that had no set cannot lose it. One that has just started takes a part before any tick.
+  hear_peers();
   if (!was_on_trial && (!is_change || now > heard_at_ + kLostAfter)) applied_.fallback.reset();
   if (std::exchange(join_, reading.config.join) != reading.config.join && part) {
     trial_began_ = now;
@@ -297,7 +308,10 @@ std::string PlanFollower::note_reload(const Reading& reading, const std::optiona
          .fields = {{"signed_by", part->signed_by}, {"signed_at", date_text(part->version)}}});
   }
   for_restart_ = fmt::to_string(fmt::join(for_restart, ", "));
+  const auto obstacle = std::ranges::find_if(for_restart, rules_out_upgrade);
+  obstacle_to_upgrade_ = obstacle != for_restart.end() ? *obstacle : "";
   tell_of_local_file(reading.config.local);
+  tell_of_forbidden_file();
   update_receipt();
   save(now, part || has_sealed_feeds_ || applied_.is_worth_storing());
   return tell_if_set_aside();
@@ -324,12 +338,25 @@ void PlanFollower::tell_of_local_file(const LocalEffect& effect) {
                   "local.toml " + text});
 }
 
+void PlanFollower::tell_of_forbidden_file() {
+  const std::string& why = applied_.forbidden;
+  if (std::exchange(told_forbidden_, why) == why || why.empty()) return;
+  events_.report({Severity::kError, "plan_refused", "the plan is not in force here: " + failure()});
+}
+
+std::string PlanFollower::failure() const {
+  const std::string& why = hindrance_ ? hindrance_->why : applied_.failure;
+  if (applied_.forbidden.empty()) return why;
+  if (why.empty() || why == applied_.forbidden)
+    return fmt::format("{}, as {}", HostPart::kLeavesOut, applied_.forbidden);
+  return fmt::format("{}; {} too", why, HostPart::kLeavesOut);
+}
+
 void PlanFollower::note_refusal(const SealedPart& part, const std::string& why) {
   applied_.version = part.version;
   // A refusal keeps the last settings, but never those of a revoked operator.
   if (has_revoked_signer()) {
-    applied_.part.settings = applied_.owners_settings;
-    applied_.fallback.reset();
+    applied_.return_to_owners_settings();
     is_behind_ = true;
   }
   // The settings that stay still fall with the key that signed them.
@@ -359,10 +386,16 @@ bool PlanFollower::note_hindrance(LocalTime now, const std::optional<SealedPart>
   return is_news;
 }
 
-void PlanFollower::tick(LocalTime now) {
+void PlanFollower::hear_peers() {
   const bool is_source = role_ == Role::kSource;
   for (const Peer* peer : host_.links().peers()) {
     if (is_source || peer->role() != Role::kEdge) heard_at_ = std::max(heard_at_, peer->last_heard);
+  }
+}
+
+void PlanFollower::tick(LocalTime now) {
+  hear_peers();
+  for (const Peer* peer : host_.links().peers()) {
     if (peer->last_heard > trial_began_ && std::ranges::count(host_.join(), peer->address) > 0)
       trial_began_ = kLongAgo;
   }

@@ -74,6 +74,8 @@ class PlanFollower {
   [[nodiscard]] bool has_lost_set() const { return has_lost_set_; }
   /// It has just started from older settings, and only a start takes up those that it has missed.
   [[nodiscard]] bool must_start_again() const { return must_start_again_; }
+  /// A setting that waits for a restart, and that an upgrade cannot take up on air. Or nothing.
+  [[nodiscard]] const std::string& obstacle_to_upgrade() const { return obstacle_to_upgrade_; }
   /// In plain words, for the wall.
   [[nodiscard]] std::vector<std::string> troubles(LocalTime now) const;
 
@@ -82,9 +84,9 @@ class PlanFollower {
   bool has_sets_log(LocalTime now);
   void read_stored_again(LocalTime now);
   /// Why the plan is not in force, or nothing.
-  [[nodiscard]] const std::string& failure() const {
-    return hindrance_ ? hindrance_->why : applied_.failure;
-  }
+  [[nodiscard]] std::string failure() const;
+  void hear_peers();
+  void tell_of_forbidden_file();
   void review_fresh_start(LocalTime now);
   /// Has it taken again if a server of its `join` answers after all. Returns whether one did.
   bool acquit_given_up_part();
@@ -120,6 +122,8 @@ class PlanFollower {
   std::string local_effect_;
   std::shared_ptr<const Decisions> learned_from_;
   std::string for_restart_;
+  std::string obstacle_to_upgrade_;
+  std::string told_forbidden_;
   std::vector<HostPort> join_;
   UtcTime file_stamp_;
   LocalTime started_at_;

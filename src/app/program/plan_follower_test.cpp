@@ -173,6 +173,94 @@ TEST_F(PlanFollowerTest, OnlyAPartThatTheOwnFileForbadeIsNewsAgainAfterAReload) 
   EXPECT_FALSE(is_news_again("no_such_key = 1"));
 }
 
+TEST_F(PlanFollowerTest, APartThatComesBeforeTheFirstTickHasAWayBack) {
+  const Config own = read_config(file);
+  AppliedPlan applied = AppliedPlan::load(own);
+  TestNetwork network;
+  // However slowly this test runs, the relay was heard a moment ago.
+  network.now = local_now() + 1h;
+  Edge edge(network);
+  const LinkHost relay(network, "relay");
+  HelperThreads helpers;
+  PlanFollower follower(applied, own, edge.host, helpers, *this);
+  edge.host.set_join({relay.address});
+  network.run_for(2s);
+  const auto part = sealed("join = '192.0.2.1:7000'\nlisten = '127.0.0.2:7010'\n", kTestDate);
+  follower.note_reload(PlanFollower::read(file, applied, part), part, own);
+  EXPECT_TRUE(applied.fallback.has_value());
+  EXPECT_TRUE(applied.may_cut_off);
+}
+
+TEST_F(PlanFollowerTest, APathThatIsNoLongerAllowedCostsOnlyItsOutput) {
+  const std::string settings = "join = '192.0.2.2:7000'\noutputs = ['udp://127.0.0.1:6002'";
+  const Config own = read_config(file);
+  AppliedPlan applied = AppliedPlan::load(own);
+  applied.part.settings = settings + ", '/media/final.ts']\n";
+  const Config config = applied.take_local_file(own);
+  EXPECT_EQ(config.settings, meaning_of(*applied.part.settings));
+  ASSERT_EQ(config.feeds.at(0).outputs.size(), 1);
+  EXPECT_NE(config.feeds[0].outputs[0].transport, Transport::kFile);
+
+  TestNetwork network;
+  Edge edge(network);
+  HelperThreads helpers;
+  PlanFollower follower(applied, config, edge.host, helpers, *this);
+  const auto names_it = testing::Contains(testing::HasSubstr("does not allow /media/final.ts"));
+  EXPECT_THAT(follower.troubles(network.now), names_it);
+  // A grant brings such a reload.
+  EXPECT_EQ(PlanFollower::read(file, applied, std::nullopt).config.feeds.at(0).outputs.size(), 1);
+  EXPECT_THROW(PlanFollower::read(file, applied, sealed(settings + ", '/b.ts']\n", kTestDate)),
+               BadPart);
+
+  std::ofstream(file, std::ios::app) << "allow_paths = ['/media']\n";
+  const PlanFollower::Reading allowed = PlanFollower::read(file, applied, std::nullopt);
+  follower.note_reload(allowed, std::nullopt, config);
+  EXPECT_EQ(allowed.config.feeds.at(0).outputs.size(), 2);
+  EXPECT_THAT(follower.troubles(network.now), testing::Not(names_it));
+}
+
+TEST_F(PlanFollowerTest, AfterARevocationOnlyTheOperatorsAddressesAreAWayBack) {
+  const auto settings = [](int port, const std::string& token) {
+    return "join = '192.0.2.1:7000'\nviewers = { listen = '127.0.0.1:" + std::to_string(port) +
+           "', tokens = ['" + token + "'] }\n";
+  };
+  const Config own = read_config(file);
+  AppliedPlan applied = AppliedPlan::load(own);
+  applied.owners_settings = settings(8081, "the-token-of-the-owner");
+  applied.part.settings = settings(8080, "the-token-of-the-thief");
+  applied.drop_part(own);
+  EXPECT_EQ(applied.part.settings, applied.owners_settings);
+  applied.go_back("the port is taken");
+  EXPECT_EQ(applied.config_over(own).settings,
+            meaning_of(settings(8080, "the-token-of-the-owner")));
+}
+
+TEST_F(PlanFollowerTest, AWaitingAddressOrEncoderDelayRulesOutAnUpgrade) {
+  const auto obstacle = [&](const std::string& held, const std::string& changed) {
+    std::ofstream(file) << "key = 'node.key'\n" << held;
+    const Config running = read_config(file);
+    AppliedPlan applied = AppliedPlan::load(running);
+    TestNetwork network;
+    Edge edge(network);
+    HelperThreads helpers;
+    PlanFollower follower(applied, running, edge.host, helpers, *this);
+    std::ofstream(file, std::ios::app) << changed;
+    follower.note_reload(PlanFollower::read(file, applied, std::nullopt), std::nullopt, running);
+    return follower.obstacle_to_upgrade();
+  };
+  const std::string join = "join = '192.0.2.1:7000'\n";
+  EXPECT_EQ(obstacle(join, "listen = '127.0.0.1:7020'\n"), "listen");
+  EXPECT_EQ(obstacle(join, "region = 'north'\n"), "");
+  const std::vector<std::string> feeds{"final"};
+  save_credentials(
+      folder.path() / "other.key",
+      test_authority().admit_source("venue", feeds, seed_of("venue"), utc_now(), utc_now() + 24h));
+  std::filesystem::rename(folder.path() / "other.key", folder.path() / "node.key");
+  EXPECT_THAT(obstacle("feeds.final.input = 'udp://127.0.0.1:5000'\n",
+                       "feeds.final.encoder_delay = '300 ms'\n"),
+              testing::EndsWith("encoder_delay"));
+}
+
 TEST_F(PlanFollowerTest, AFolderThatGivesErrorsIsNoFaultOfThePart) {
   // A link to itself gives an error even to root.
   std::filesystem::create_symlink("share", folder.path() / "share");

@@ -11,6 +11,11 @@ void Runtime::upgrade(const std::filesystem::path& program, const Reply& reply) 
   if (handover_.is_under_way() || takeover_.is_under_way())
     throw std::runtime_error("an upgrade is under way already");
   if (stop_at_ != kNever) throw std::runtime_error("the node is stopping");
+  if (const std::string& key = plan_.obstacle_to_upgrade(); !key.empty()) {
+    throw std::runtime_error("a new " + key +
+                             " waits for a restart, and cannot be taken up on air. Restart the "
+                             "node instead, or take that change back first");
+  }
   report({.name = "upgrading", .message = "starting " + program.string() + " beside this node"});
   reloads_before_upgrade_ = reloads_ - (reloading_ ? 1 : 0);
   ends_.prepare_handover();
