@@ -98,7 +98,10 @@ TEST_F(LocalFileTest, CanForbidThePlansOutputsWithoutRefusingThePlan) {
 TEST_F(LocalFileTest, MayNameAnyFileButThePlanMayNotNameIt) {
   EXPECT_NO_THROW(with("feeds.final.outputs = 'file:../own.ts'"));
   plan("outputs = 'file:local.toml'");
-  EXPECT_THAT([&] { with(""); }, ThrowsMessage<std::runtime_error>(HasSubstr("node's own files")));
+  EXPECT_THAT(with("").feeds.at(0).outputs, testing::IsEmpty());
+  EXPECT_THAT(applied.forbidden, HasSubstr("node's own files"));
+  EXPECT_THAT([&] { std::ignore = applied.config_over(read_config(file)); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("node's own files")));
 }
 
 TEST_F(LocalFileTest, WaitsForAFeedOfAPlanAndAddsOneWithoutAPlan) {
