@@ -29,6 +29,7 @@ So three allowances that rested on that alone got bounds of their own. The figur
 - With all processors stopped for up to 400 ms every 2 s or so, 4 of 7 runs failed. Twice a wall gave the thin line 560 or 571
   missed frames where the report had 505 or 529. The cause is unknown, and may be the product's. Twice the cut "missed up to" 666 or
   674 frames, where the decoders lacked 655 or 656, since the wall counted some time as unrecorded.
+  Both were the product's, and have since been mended: see `late-word-of-no-input-billed-as-missed` and `long-frame-beside-gap-is-unrecorded`.
 - `ProcessTest.DamagedPackets...` once never logged "do not verify". It now prints the edge's log, and has not failed since.
 - Stalls of seconds fail these tests, and so do seven sanitized rigs on five cores.
 

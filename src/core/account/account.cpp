@@ -13,6 +13,8 @@ constexpr Duration kTimeToJoin = 10s;
 /// Where a match, a right or the input turns, no date errs towards owing, as some did up to
 /// format 3. So an absence there counts, unless it is too short to be sure of a frame.
 constexpr Duration kShortestAbsence = 50ms;
+/// Two long frames. Between numbers that are further apart, an edge tells of a stall.
+constexpr Duration kLongestSeam = 2 * kLongestUsualPause;
 constexpr double kMostFramesPerSecond = 1000;
 
 void append(Runs& runs, const Runs& more) { runs.insert(runs.end(), more.begin(), more.end()); }
@@ -60,6 +62,37 @@ Spans pauses_in(const Runs& played, const Spans& played_by_any) {
   return Spans(std::move(pauses));
 }
 
+/// The times between two runs that leave no number untold between them. Frames are taken to be
+/// evenly spaced within an entry, so one that has both holes and a long frame opens such a seam.
+Spans seams_in(const Coverage& coverage) {
+  if (coverage.gaps.empty()) return {};
+  std::vector<const Run*> runs;
+  for (const Runs* kind : {&coverage.played, &coverage.gaps}) {
+    for (const Run& run : *kind) {
+      if (run.is_numbered()) runs.push_back(&run);
+    }
+  }
+  std::ranges::sort(runs, {}, [](const Run* run) { return std::pair(run->epoch, run->first); });
+  std::vector<Span> seams;
+  for (size_t index = 1; index < runs.size(); ++index) {
+    const Run& before = *runs[index - 1];
+    const Run& after = *runs[index];
+    const Span seam{before.span.to, after.span.from};
+    if ((before.is_missed || after.is_missed) && after.epoch == before.epoch &&
+        after.first == before.last + 1 && seam.from < seam.to && seam.length() <= kLongestSeam) {
+      seams.push_back(seam);
+    }
+  }
+  return Spans(std::move(seams));
+}
+
+/// Whether a gap has the frame that follows `run`, however it is dated.
+bool is_followed_by_gap(const Run& run, const Runs& gaps) {
+  return std::ranges::any_of(gaps, [&](const Run& gap) {
+    return gap.is_numbered() && gap.epoch == run.epoch && gap.first == run.last + 1;
+  });
+}
+
 /// The slivers in which numbers show that frames are lacking, with no gap to tell of them.
 Spans skips_in(const Coverage& coverage) {
   const Spans gaps = spans_of(coverage.gaps);
@@ -70,7 +103,8 @@ Spans skips_in(const Coverage& coverage) {
     const Span sliver{before.span.to, after.span.from};
     if (before.is_numbered() && after.is_numbered() && after.epoch == before.epoch &&
         after.first > before.last + 1 && sliver.length() <= kSliver &&
-        !gaps.meets({sliver.from - kSliver, sliver.to + kSliver})) {
+        !gaps.meets({sliver.from - kSliver, sliver.to + kSliver}) &&
+        !is_followed_by_gap(before, coverage.gaps)) {
       skips.push_back(sliver);
     }
   }
@@ -307,7 +341,7 @@ Account Accountant::settle(Playback playback, const Spans& slate, const Debt& de
   const Spans standby = with_pauses(time_as(frames.played, kStandingBy)) - late;
   const Spans output = played - standby;
   const Spans recorded = played | missed;
-  const Spans seamless = recorded.closed(kSliver);
+  const Spans seamless = (recorded | seams_in(frames)).closed(kSliver);
   const Duration shortest = air_.is_of_earlier_format ? kSliver : kShortestAbsence;
   const Spans absent =
       (debt.owed - seamless).longer_than(shortest) | ((debt.owed & skips_in(frames)) - recorded);

@@ -302,6 +302,62 @@ TEST(Account, AStallThatEndsInWordOfNoInputIsCountedByItsNumbers) {
   EXPECT_EQ(record.report().account.frames_missed, 50U);
 }
 
+TEST(Account, AnEdgeThatHearsLateOfNoInputAfterAFreezeOrACutCountsAsTheSourceDoes) {
+  for (const auto& [has_source, cause] :
+       {std::pair(true, Cause::kTooLate), std::pair(false, Cause::kTooLate),
+        std::pair(true, Cause::kCutOff), std::pair(false, Cause::kCutOff)}) {
+    Record record;
+    if (has_source) {
+      record.add("main", "", entry_of(kOnAirEntry, 0s, 9s));
+      record.add("main", "", entry_of(kNoInputEntry, 9s, 20s));
+    }
+    Entry stall = entry_of(kStalledEntry, 8s, 10900ms, to_string(cause));
+    Entry pause = entry_of(kStalledEntry, 10900ms, 20s, to_string(Cause::kNoInput));
+    pause.is_pause = true;
+    for (const Entry& entry : {entry_of(kPlayedEntry, 0s, 8s), stall,
+                               entry_of(kGapEntry, 8s, 9s, stall.subject), pause}) {
+      record.add("a", "oslo", entry);
+    }
+    EXPECT_EQ(record.report().account.frames_missed, 50U) << has_source << stall.subject;
+  }
+}
+
+/// One second's entry, whose first frame is longer by `pause`, and then another second's.
+Record with_long_frame(Duration pause, std::uint16_t first_hole, std::uint16_t holes,
+                       bool tells_gap) {
+  Record record;
+  record.add("main", "", entry_of(kOnAirEntry, 0s, 2s + pause));
+  Entry played = entry_of(kPlayedEntry, 0s, 1s);
+  played.to += pause;
+  played.frames -= holes;
+  for (std::uint16_t hole = 0; hole < holes; ++hole) played.holes.push_back(first_hole + hole);
+  Entry gap = entry_of(kGapEntry, first_hole * kFrame, (first_hole + holes) * kFrame,
+                       to_string(Cause::kTooLate));
+  Entry rest = entry_of(kPlayedEntry, 1s, 2s);
+  for (Entry* later : {&gap, &rest})
+    std::tie(later->from, later->to) = std::pair(later->from + pause, later->to + pause);
+  record.add("a", "oslo", played);
+  if (tells_gap) record.add("a", "oslo", gap);
+  record.add("a", "oslo", rest);
+  return record;
+}
+
+TEST(Account, ALongFrameBesideAGapLeavesNothingUnrecordedIfEveryNumberIsTold) {
+  Random random(1);
+  for (int round = 0; round < 500 && !HasFailure(); ++round) {
+    SCOPED_TRACE(round);
+    const Duration pause = from_seconds(random.between(0, to_seconds(kLongestUsualPause)));
+    const auto first = static_cast<std::uint16_t>(1 + random.below(20));
+    const auto holes = static_cast<std::uint16_t>(1 + random.below(20));
+    const Account told = with_long_frame(pause, first, holes, true).report().account;
+    EXPECT_EQ(told.unrecorded, 0s);
+    EXPECT_EQ(told.frames_missed, holes);
+    EXPECT_EQ(told.frames_played, 100U - holes);
+    EXPECT_GE(with_long_frame(pause, first, holes, false).report().account.unrecorded,
+              (holes * kFrame) - 1us);
+  }
+}
+
 TEST(Account, ASlateIsPlayedAndIsToldApart) {
   Record record;
   record.add("main", "", entry_of(kOnAirEntry, 0s, 8s));

@@ -45,9 +45,13 @@ bool may_be_unnumbered(Stalls stalls, const Runs& numbers, const Spans& made, co
   if (next == nullptr) {
     // A source that tells of no input tells its last number too, and the edge records the numbers
     // before the pause.
-    const bool kept_count = stalls.back().run.has_cause(Cause::kNoInput) ||
-                            (made - spans_of(numbers)).total() <= kLongestUsualPause;
+    const bool knows_last = stalls.back().run.has_cause(Cause::kNoInput);
+    const bool kept_count = knows_last || (made - spans_of(numbers)).total() <= kLongestUsualPause;
     return has([&](const Run& run) {
+      // One short freeze or cut names the rest of a stall, until the late word of no input. Only a
+      // source's record can date the pause better than the numbers do.
+      if (run.has_cause(Cause::kTooLate) || (run.has_cause(Cause::kCutOff) && !numbers.empty()))
+        return !knows_last || !is_alone;
       if (run.has_cause(Cause::kNotReceived)) return !kept_count && !is_alone;
       return !kept_count || !run.has_cause(Cause::kGaveWay);
     });
