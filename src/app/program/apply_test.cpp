@@ -252,7 +252,8 @@ TEST_F(ApplyTest, ReportsEachSitesAvailabilityInAMatch) {
   // then has that many frames fewer, and the pause may count as the slate's.
   const double unmade =
       100 - share_of(sites[0].at("frames_played")) - share_of(sites[0].at("frames_missed"));
-  const double paused = unmade >= 100 * 0.5 / 6 && judge.stalls_of(7ms) > 0 ? unmade : 0;
+  const double stood_still = 100 * to_seconds(judge.time_stalled(from - 2s, from + 7s)) / 6;
+  const double paused = unmade >= 100 * 0.5 / 6 ? std::min(unmade, stood_still) : 0;
   for (const auto& site : sites) {
     SCOPED_TRACE(site.dump());
     EXPECT_EQ(site.at("availability_percent"), 0);
