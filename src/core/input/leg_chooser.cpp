@@ -455,7 +455,12 @@ const Start* LegChooser::start_beside_working(LocalTime now, Leg& leg, const Leg
     return nullptr;
   if (joint.verdict == kNext && (resumes || is_steady)) {
     const Start* start = first_start(leg, resumes ? now - kSilence : kLongAgo, false);
-    if (start != nullptr && start->number == joint.first) return start;
+    if (start != nullptr && start->number == joint.first) {
+      // Raw UDP may have lost the pictures that its stamps skip, and the working leg have them.
+      const bool may_lack_some = !resumes && leg.lane_.waiting.front().chunk.may_hide_loss &&
+                                 leg.pictures_.ledger().find(start->number)->hole > 0s;
+      return may_lack_some ? nullptr : start;
+    }
   }
   if (joint.verdict == kWait || joint.may_be_ahead || !is_steady) return nullptr;
   // A slower leg's keyframe is older on its line than what is on air, and would delay that line.

@@ -24,6 +24,14 @@ void keep_waiting(LegMerge::Lane& lane, Datagram datagram, bool at_front) {
   lane.waiting.insert(at_front ? lane.waiting.begin() : lane.waiting.end(), std::move(datagram));
 }
 
+/// Whether it has the other lane's first ready datagram too, under the same number.
+bool agrees_with_first(const LegMerge::Lane& lane, const LegMerge::Lane& other) {
+  const auto& [number, datagram] = other.ready.front();
+  const auto own =
+      std::ranges::lower_bound(lane.ready, number, {}, [](const auto& any) { return any.first; });
+  return own != lane.ready.end() && own->first == number && own->second.hash == datagram.hash;
+}
+
 }  // namespace
 
 void LegMerge::close(const Lane& lane) {
@@ -136,7 +144,23 @@ std::optional<std::int64_t> LegMerge::disputed_number(const Lane& lane) {
   return lane.dispute->number - static_cast<std::int64_t>(lane.waiting.front().chunk.lost);
 }
 
+// A loss shows only with the next packet of video, which may be some datagrams later.
+bool LegMerge::is_only_whole_one(const Lane& lane) const {
+  if (!lane.ready.empty() || disputed_number(lane) != next_) return false;
+  bool has_rival = false;
+  for (const Lane& other : lanes_) {
+    if (&other == &lane || (other.ready.empty() && disputed_number(other) != next_)) continue;
+    if (other.matched_at >= next_ || std::ranges::none_of(other.waiting, &Datagram::has_slipped))
+      return false;
+    has_rival = true;
+  }
+  return has_rival && std::ranges::all_of(lane.waiting, [](const Datagram& any) {
+           return any.counts_on() && any.chunk.lost == 0;
+         });
+}
+
 bool LegMerge::wins_dispute(const Lane& lane, std::int64_t count, std::int64_t number) const {
+  if (is_only_whole_one(lane)) return true;
   const std::optional<std::int64_t> from = disputed_number(lane);
   if (from < next_ || from > number ||
       count - lane.dispute.value().count <= number - lane.dispute.value().number)
@@ -331,9 +355,29 @@ LocalTime LegMerge::confirmed_by(LocalTime now, const Lane& lane) const {
   return by;
 }
 
+// What a lane had brought before it was trusted has not been compared with the others' yet.
+void LegMerge::find_disputes() {
+  const auto known = known_.find(next_);
+  if (known == known_.end()) return;
+  const auto is_due = [this](const Lane& lane) {
+    return is_trusted(lane) && !lane.ready.empty() && lane.ready.front().first == next_;
+  };
+  const auto has_known = [&](const Lane& lane) {
+    return is_due(lane) && lane.ready.front().second.hash == known->second.hash;
+  };
+  if (std::ranges::none_of(lanes_, has_known)) return;
+  std::vector<Lane*> differing;
+  for (Lane& lane : lanes_) {
+    if (is_due(lane) && !has_known(lane)) differing.push_back(&lane);
+  }
+  for (Lane* lane : differing) untie(*lane, next_ - 1);
+}
+
 // A lane cannot be tied afresh until all that it had agreed on has gone.
 void LegMerge::settle_disputes() {
+  find_disputes();
   for (Lane& lane : lanes_) {
+    if (is_only_whole_one(lane)) tie(lane, lane.dispute.value().count, next_);
     if (!lane.ready.empty() || disputed_number(lane) != next_) continue;
     const auto common = std::ranges::find_if(lane.waiting, [this](const Datagram& any) {
       return !any.starts.empty() && numbers_.contains(any.hash) && numbers_.at(any.hash) >= next_;
@@ -352,7 +396,8 @@ LegMerge::Lane* LegMerge::next(LocalTime now) {
     if (lane.ready.empty() || !is_trusted(lane) || !lane.time->is_timed()) continue;
     // A raw leg's count slips at each loss, so it must be confirmed at a hole's other end too.
     const bool may_have_slipped = beyond != nullptr && &lane != pace_ && lane.matched_at < next_ &&
-                                  lane.ready.front().second.chunk.may_hide_loss;
+                                  lane.ready.front().second.chunk.may_hide_loss &&
+                                  !agrees_with_first(lane, *beyond);
     if (lane.ready.front().first == next_ && !may_have_slipped &&
         (first == nullptr || time_of(lane) < time_of(*first)))
       first = &lane;

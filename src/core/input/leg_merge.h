@@ -8,7 +8,8 @@
 // differently, SRT and RIST alike. A hole that one leg reports is held open for the others. Raw UDP
 // reports none, so a leg whose stream shows a loss is untied, and the others go on. Its stream
 // need not show one either, so its datagrams wait for a second copy from a leg that is near. If the
-// two differ, the leg that has fewer datagrams up to the next picture has lost some.
+// two differ, the leg that has fewer datagrams up to the next picture has lost some, as has one
+// whose stream goes on to show a loss.
 //
 // A leg that is not tied waits here. Whether it may take over is for LegChooser to say.
 
@@ -110,8 +111,11 @@ class LegMerge {
   void tie_waiting_lanes();
   /// The first number on which the lane and the stream differ, while its own version still waits.
   [[nodiscard]] static std::optional<std::int64_t> disputed_number(const Lane& lane);
+  /// Whether each leg that it differs from has shown a loss since, and it has shown none.
+  [[nodiscard]] bool is_only_whole_one(const Lane& lane) const;
   /// Whether it has more than the raw legs before the datagram that it has in common with them.
   [[nodiscard]] bool wins_dispute(const Lane& lane, std::int64_t count, std::int64_t number) const;
+  void find_disputes();
   void settle_disputes();
   /// Until when the lane's first ready datagram waits for another leg's copy.
   [[nodiscard]] LocalTime confirmed_by(LocalTime now, const Lane& lane) const;

@@ -21,7 +21,20 @@ struct Path {
   std::uint16_t first_sequence = 65'000;
   /// Whether it loses the datagram with that place, which is sent then.
   std::function<bool(size_t, Duration)> loses = [](size_t, Duration) { return false; };
+  /// The video has datagrams of its own, so that a loss need not show in the next one.
+  bool parts_video = false;
+  Duration jitter{};
 };
+
+ByteView first_datagram(ByteView rest, const Path& path) {
+  const auto is_video = [&](size_t at) {
+    return ts::Packet(rest.subspan(at)).pid() == ts::TestStreamShape{}.video_pid;
+  };
+  const size_t most = std::min<size_t>(1316, rest.size());
+  size_t size = path.parts_video ? ts::kPacketBytes : most;
+  while (size < most && is_video(size) == is_video(0)) size += ts::kPacketBytes;
+  return rest.first(size);
+}
 
 class TwoLegs : public testing::Test {
  protected:
@@ -33,14 +46,15 @@ class TwoLegs : public testing::Test {
     size_t place = 0;
     for (size_t number = 0; number < frames.size(); ++number) {
       const Duration sent = start + (kFrameTime * number);
+      const Duration jitter = path.jitter * static_cast<int>(Random(number).below(100)) / 100;
       for (ByteView rest = frames[number]; !rest.empty(); ++place) {
-        const ByteView packets = rest.first(std::min<size_t>(1316, rest.size()));
+        const ByteView packets = first_datagram(rest, path);
         rest = rest.subspan(packets.size());
         if (path.loses(place, sent)) continue;
         const RtpHeader header = rtp_header(path.first_sequence + place, {}, path.first_sequence);
         Bytes bytes(header.begin(), path.is_rtp ? header.end() : header.begin());
         bytes.insert(bytes.end(), packets.begin(), packets.end());
-        const LocalTime arrived = start_ + sent + path.delay;
+        const LocalTime arrived = start_ + sent + path.delay + jitter;
         arrivals_.emplace(arrived, std::pair(leg, Chunk{.arrived = arrived,
                                                         .bytes = std::move(bytes),
                                                         .may_hide_loss = !path.is_rtp}));
@@ -108,6 +122,37 @@ TEST_P(RawLeg, ThatHidesALossInsideAPictureIsMendedByAnother) {
        {.is_rtp = false, .loses = [=](size_t place, Duration) { return place - first_lost < 16; }});
   send(1, frames_, {.is_rtp = is_rtp, .delay = lag_ms * 1ms});
   EXPECT_THAT(missed(), IsEmpty());
+}
+
+/// Which leg is the lossy one, its lag in microseconds, and whether it is RTP.
+class WholeRawLeg : public TwoLegs,
+                    public testing::WithParamInterface<std::tuple<size_t, int, bool>> {
+ protected:
+  void expect_all(const std::function<bool(size_t, Duration)>& loses) {
+    const auto [lossy, lag, is_rtp] = GetParam();
+    legs_.set_slack(800ms);
+    send(1 - lossy, frames_, {.is_rtp = false, .delay = 50ms, .parts_video = true});
+    send(lossy, frames_,
+         {.is_rtp = is_rtp,
+          .delay = 50ms + (lag * 1us),
+          .loses = [&](size_t place, Duration at) { return at > 1s && loses(place, at); },
+          .parts_video = true,
+          .jitter = 100us});
+    EXPECT_THAT(missed(), IsEmpty());
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(TheOther, WholeRawLeg,
+                         testing::Combine(testing::Values(0, 1),
+                                          testing::Values(-5000, -50, 10, 5000, 50'000),
+                                          testing::Bool()));
+
+TEST_P(WholeRawLeg, IsNotSpoiltByOneThatLosesDatagrams) {
+  expect_all([](size_t place, Duration) { return Random(place).chance(0.02); });
+}
+
+TEST_P(WholeRawLeg, NorByOneThatLosesPictures) {
+  expect_all([](size_t, Duration at) { return at / kFrameTime % 31 == 0; });
 }
 
 class LossyLegs : public TwoLegs,
