@@ -259,6 +259,8 @@ class Framer::State {
            !cutter_.pictures().may_hide_loss();
   }
 
+  [[nodiscard]] bool lists_video() const { return cutter_.has_tables() && !cutter_.lacks_video(); }
+
   [[nodiscard]] bool lacks_sound() const {
     return cutter_.lacks_video() && sound_check_.is_unfinished();
   }
@@ -346,6 +348,7 @@ class Framer::State {
       doubt_multiplex();
     if (may_begin_run(packet, piece.earliest())) end_frame(Ending::kSilence);
     if (cutter_.lacks_video()) follow_sound(packet, verdict);
+    if (lists_video() && is_cut_by_time_) sound_.add(packet, verdict.starts_frame);
     if (!packet.has_error()) counters_.note(packet);
     // Borrowed packets may come after silence has ended the frame before their hole.
     const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
@@ -492,8 +495,8 @@ class Framer::State {
     return ts::accounts_for(step, last_picture_ ? arrived - last_picture_->arrived : 0s);
   }
 
-  /// Takes each frame's first packet. `is_cut`: a stream without pictures is cut there. Returns how
-  /// many frames of such a stream are lost before it.
+  /// Takes each frame's first packet. `is_cut`: it is cut there for lack of pictures. Returns how
+  /// many such frames are lost before it.
   size_t count_sound(const ts::Packet& packet, bool is_cut, LocalTime arrived) {
     using enum ts::SoundCount::Way;
     sound_has_seam_ |= seam_;
@@ -505,19 +508,32 @@ class Framer::State {
     }
     const bool has_loss =
         std::exchange(sound_has_loss_, false) || cutter_.pictures().has_any_loss();
-    if (!std::exchange(sound_has_seam_, false))
-      return sound_.add_cut(arrived, *pcr, has_loss ? kLoss : kWhole);
+    const bool has_seam = std::exchange(sound_has_seam_, false);
+    // Where the video only rests, a picture may lie in any other step.
+    if (!cutter_.lacks_video() && (has_seam || !is_cut_by_time_ || packet.scrambled()))
+      return sound_.add_cut(arrived, *pcr, kOtherStream);
+    if (!has_seam) return sound_.add_cut(arrived, *pcr, has_loss ? kLoss : kWhole);
     const ts::SoundCount::Way unknown = resumes_ ? kLossOrOtherStream : kOtherStream;
     return sound_.add_cut(arrived, *pcr, has_same_stream_ ? kLoss : unknown);
   }
 
-  /// Of the frames before this one, which no picture's stamp can count.
+  /// Of the frames before this one, which no picture's stamp can count. They share the time of the
+  /// frame that has just been closed, so the sink hears of its end only here.
   void tell_of_missing(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
-                       LocalTime arrived) {
+                       LocalTime arrived, std::optional<FrameTraits> closed) {
     const bool is_sound = verdict.starts_frame && cutter_.lacks_video();
-    const size_t lost_sound = count_sound(packet, is_sound, arrived);
+    const bool is_in_rest = verdict.starts_frame && !verdict.video && lists_video();
+    const size_t lost_sound = count_sound(packet, is_sound || is_in_rest, arrived);
+    if (verdict.starts_frame) is_cut_by_time_ = !verdict.video;
+    if (closed) {
+      closed->span /= static_cast<std::int64_t>(lost_sound) + 1;
+      sink_.end_frame(now_, *closed);
+    }
     has_same_stream_ &= !is_sound;
-    if (!is_sound && !(verdict.starts_frame && verdict.video)) return;
+    if (!is_sound && !(verdict.starts_frame && verdict.video)) {
+      if (lost_sound > 0) sink_.note_skipped(lost_sound);
+      return;
+    }
     const size_t skipped = std::exchange(skipped_frames_, 0);
     sink_.note_skipped(skipped > 0 ? skipped : lost_sound);
   }
@@ -594,6 +610,15 @@ class Framer::State {
     if (!afresh) span_before_ = std::exchange(span_, span);
   }
 
+  /// What follows a dropout up to the next cut stands for the first frame that was lost, since the
+  /// others are counted only at that cut, and need the time between. A longer silence is a stall.
+  [[nodiscard]] LocalTime time_of_remains(const ts::Cutter::Verdict& verdict, LocalTime arrived) {
+    const LocalTime due = last_capture_ + span_;
+    const bool are_remains = is_cut_by_time_ && !verdict.starts_frame && !verdict.video && !seam_ &&
+                             cutter_.pictures().has_any_loss() && arrived > last_arrival_ + kIdle;
+    return are_remains && arrived < due + kLongestUsualPause ? std::min(due, arrived) : arrived;
+  }
+
   /// `earlier`: its time, if it has waited in a backlog.
   LocalTime capture_of(const ts::Packet& packet, ts::CaptureClock::Stamps stamps, LocalTime arrived,
                        std::optional<LocalTime> earlier, bool afresh) {
@@ -610,7 +635,9 @@ class Framer::State {
     const auto stamps =
         verdict.starts_frame ? cutter_.stamps(packets_after) : ts::CaptureClock::Stamps{};
     const std::optional<LocalTime> earlier = time_in_backlog(packet, piece, stamps, afresh);
-    const LocalTime capture = capture_of(packet, stamps, piece.arrived, earlier, afresh);
+    const LocalTime capture =
+        capture_of(packet, stamps, time_of_remains(verdict, piece.arrived), earlier, afresh);
+    last_capture_ = capture;
     if (frame_) note_span(capture - frame_->capture, afresh, piece.arrived, verdict.follows_all);
     // A silence in a backlog passed while no timer could end the frame.
     const bool was_silent = piece.earliest() - last_arrival_ > kLongIdle;
@@ -627,7 +654,7 @@ class Framer::State {
       skip_remains_of_lost_frame(verdict);
       skip_late_rest(stamps);
     }
-    end_frame(is_picture ? Ending::kNextPicture : early);
+    const auto closed = close_frame(is_picture ? Ending::kNextPicture : early);
 
     frame_ = OpenFrame{.arrived = piece.arrived,
                        .taken = now_,
@@ -641,7 +668,7 @@ class Framer::State {
       frame_->finder.emplace(*codec, packet.random_access());
       if (before) frame_->finder->carry_on_from(*before);
     }
-    tell_of_missing(packet, verdict, piece.arrived);
+    tell_of_missing(packet, verdict, piece.arrived, closed);
     seam_ &= !afresh;
     started_ = true;
     bool follows_loss = (is_loss_counted(is_picture, stamps, after_loss) && lost_video_) ||
@@ -664,12 +691,18 @@ class Framer::State {
   }
 
   void end_frame(Ending ending) {
+    if (const std::optional<FrameTraits> traits = close_frame(ending))
+      sink_.end_frame(now_, *traits);
+  }
+
+  /// Returns what the sink has yet to be told of the frame, if one was open.
+  std::optional<FrameTraits> close_frame(Ending ending) {
     using Harm = ts::PictureCheck::Harm;
     if (frame_ && frame_->has_video && ending != Ending::kNextPicture) {
       cutter_.pictures().note_early_end(ending == Ending::kSilence);
     }
     const Harm harm = cutter_.pictures().take_harm();
-    if (!frame_) return;
+    if (!frame_) return std::nullopt;
     pass_on();
     if (harm != Harm::kNone && frame_->has_video && frame_->damage.empty()) {
       frame_->damage = harm == Harm::kLoss ? kLost : kBrokeOff;
@@ -698,7 +731,7 @@ class Framer::State {
     monitor_.note_frame(now_, frame_->whole_after, frame_->damage);
     if (frame_->finder || !cutter_.codec() || !lead_in_) note_format();
     frame_.reset();
-    sink_.end_frame(now_, traits);
+    return traits;
   }
 
   void note_format() {
@@ -720,6 +753,9 @@ class Framer::State {
                        [this](ByteView junk) { monitor_.note_junk(now_, junk); }};
   ts::Arrivals arrivals_;
   ts::Cutter cutter_{true};
+  /// The last cut was by the PCR, and not at a picture.
+  bool is_cut_by_time_ = false;
+  LocalTime last_capture_ = kLongAgo;
   std::optional<ts::Cutter> before_slate_;
   ts::CaptureClock clock_;
   /// Until the sender's first picture.

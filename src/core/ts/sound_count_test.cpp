@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "core/ts/sound_check.h"
 #include "core/ts/test_stream.h"
 
@@ -164,6 +166,72 @@ TEST(SoundCount, AtAConstantRateThePcrShowsALossBeforeAnyCounterDoes) {
     test.wait_until(test.now + 20ms);
   }
   EXPECT_EQ(test.lost, 10);
+}
+
+/// A stream at a constant rate, which comes by a transport that counts its losses.
+class Dropout : public testing::Test {
+ protected:
+  static constexpr size_t kStepBytes = 20 * kPacketBytes;
+  static constexpr std::array<std::uint8_t, 4> kNullHeader{kSyncByte, 0x1f, 0xff, 0x10};
+
+  /// Sends 20 ms of it at a time, but for `lost` such steps after the first 100. Any pictures
+  /// stop after the first 30.
+  void play(TestStreamShape shape, int lost) {
+    shape.pcr_pid = 0x30;
+    shape.picture_bytes = shape.keyframe_bytes = 500;
+    shape.frame_ticks = kTicksPerSecond / 50;
+    shape.mux_bps = kStepBytes * 8 * 50;
+    TestStream stream(shape);
+    test_.framer.handle_restart(test_.now, {.may_hide_loss = false});
+    for (int step = 0; step < 200; ++step) {
+      Bytes bytes = stream.next_frame();
+      for (MutableBytes rest = bytes; !rest.empty(); rest = rest.subspan(kPacketBytes)) {
+        if (step >= 30 && Packet(rest).pid() == shape.video_pid)
+          std::ranges::copy(kNullHeader, rest.begin());
+      }
+      if (step == 100 + lost) {
+        test_.framer.handle_loss(test_.now, lost * kStepBytes);
+        // The dropout does not end just at a cut.
+        Bytes null(kPacketBytes);
+        std::ranges::copy(kNullHeader, null.begin());
+        test_.send(null);
+      }
+      if (step < 100 || step >= 100 + lost) test_.send(bytes);
+      test_.wait_until(test_.now + 20ms);
+    }
+  }
+
+  /// Each frame, played or lost, has its own 20 ms.
+  void expect_all_counted() {
+    EXPECT_GE(test_.lost, 14);
+    for (size_t at = 60; at + 1 < test_.cuts.size(); ++at) {
+      const auto places = static_cast<double>(1 + test_.lost_before[at + 1]);
+      const Duration step = test_.cuts[at + 1].capture - test_.cuts[at].capture;
+      EXPECT_NEAR(to_seconds(step) / places, 0.02, 0.003) << at;
+      EXPECT_NEAR(to_seconds(test_.cuts[at].traits.span), 0.02, 0.003) << at;
+    }
+  }
+
+  struct : TestFramer {
+    void note_skipped(size_t frames) override { lost += lost_before[cuts.size()] = frames; }
+    std::map<size_t, size_t> lost_before;
+    size_t lost = 0;
+  } test_;
+};
+
+TEST_F(Dropout, TakesItsTimeFromTheFrameBeforeIt) {
+  play({.video_pid = kNullPid}, 15);
+  expect_all_counted();
+}
+
+TEST_F(Dropout, HasItsTimeThoughTheSilenceHasEndedThatFrame) {
+  play({.video_pid = kNullPid}, 22);
+  expect_all_counted();
+}
+
+TEST_F(Dropout, IsCountedWhileTheVideoRests) {
+  play({}, 15);
+  expect_all_counted();
 }
 
 TEST(SoundCount, AtAConstantRateAnUnevenPcrAndTheWaitForADatagramAreNoLoss) {
