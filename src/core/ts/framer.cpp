@@ -320,9 +320,11 @@ class Framer::State {
            (packet.counter() == 0 && arrived > last_arrival_ + (2 * span_));
   }
 
-  /// Takes each packet of a stream without pictures, before the frame that it may begin.
+  /// Takes each packet, before the frame that it may begin.
   void follow_sound(const ts::Packet& packet, const ts::Cutter::Verdict& verdict) {
-    sound_.add(packet, verdict.starts_frame);
+    if (cutter_.lacks_video() || (lists_video() && is_cut_by_time_))
+      sound_.add(packet, verdict.starts_frame);
+    if (!cutter_.lacks_video()) return;
     sound_has_loss_ |= verdict.follows_shortfall;
     if (verdict.follows_shortfall) sound_check_.note_hole(kUnknownLoss);
     sound_check_.note_counter(packet);
@@ -347,8 +349,7 @@ class Framer::State {
         (cutter_.is_of_other_program(packet.pid()) && !counters_.is_followed_by(packet)))
       doubt_multiplex();
     if (may_begin_run(packet, piece.earliest())) end_frame(Ending::kSilence);
-    if (cutter_.lacks_video()) follow_sound(packet, verdict);
-    if (lists_video() && is_cut_by_time_) sound_.add(packet, verdict.starts_frame);
+    follow_sound(packet, verdict);
     if (!packet.has_error()) counters_.note(packet);
     // Borrowed packets may come after silence has ended the frame before their hole.
     const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
