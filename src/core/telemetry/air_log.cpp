@@ -23,7 +23,7 @@ void AirLog::note_table(const NodeStatus& status, const Roll& roll) {
   const auto [table, is_new] = tables_.try_emplace(roll.decisions->table_date());
   if (!is_new) return;
   for (const Rights::Match* match : roll.decisions->matches_on(status.feed))
-    table->second.push_back(match->period);
+    table->second.push_back(*match);
   const UtcTime led = last_word(status);
   while (tables_.size() > 1 && std::next(tables_.begin())->first < led - kLostAtDeath)
     tables_.erase(tables_.begin());
@@ -35,19 +35,46 @@ UtcTime AirLog::last_word(const NodeStatus& status) const {
                     : UtcTime{};
 }
 
+std::vector<Rights::Match> AirLog::under_way_at(UtcTime date) const {
+  const auto next = tables_.upper_bound(date);
+  if (next == tables_.begin()) return {};
+  std::vector<Rights::Match> matches = std::prev(next)->second;
+  std::erase_if(matches, [date](const Rights::Match& one) { return !one.period.contains(date); });
+  return matches;
+}
+
+// A leader would have ended the former part at the plan. With its planned end it overlaps the new
+// times, and a report takes those for a correction.
+void AirLog::tell_restarted(UtcTime from, const NodeStatus& status, const Decisions& decisions) {
+  const UtcTime planned = decisions.table_date();
+  if (planned <= from || !decisions.table()) return;
+  for (const Rights::Match& former : under_way_at(from)) {
+    const Rights::Match* anew = decisions.table()->find_match(former.name);
+    if (anew == nullptr || anew->period.from <= planned || anew->period.from >= former.period.until)
+      continue;
+    // It is dated back, so that the word of another feed's source, which saw the plan come, wins.
+    finished_.push_back({.kind = std::string(kMatchEntry),
+                         .from = former.period.from,
+                         .to = std::min(planned, former.period.from + kLongestEntry),
+                         .subject = former.name,
+                         .dating = dating_of(status),
+                         .issued = from,
+                         .decided = {decisions.position().generation, decisions.position().index}});
+  }
+}
+
 Spans AirLog::abandoned_since(UtcTime from, const Decisions& decisions,
                               const std::string& feed) const {
-  const auto next = tables_.upper_bound(from);
-  if (next == tables_.begin()) return {};
   UtcTime until = decisions.table_date();
   const auto air = decisions.control(feed, RecordKind::kOffAir);
   Spans abandoned;
-  for (const Period& match : std::prev(next)->second) {
+  for (const Rights::Match& former : under_way_at(from)) {
+    const Period& match = former.period;
     // A match that keeps its kick-off is still in the table, which knows best when it ended.
     const bool is_kept = std::ranges::any_of(decisions.matches_on(feed), [&](const auto* one) {
       return one->period.from == match.from;
     });
-    if (is_kept || !match.contains(from)) continue;
+    if (is_kept) continue;
     if (air && air->in_force && air->period.from > match.from)
       until = std::min(until, air->period.from);
     if (until > from) abandoned = abandoned | Span{match.from, std::min(match.until, until)};
@@ -80,6 +107,7 @@ void AirLog::tell_unled(UtcTime from, Duration untold, const NodeStatus& status,
                          .dating = dating_of(status)});
   };
   const Decisions& decisions = roll.decisions ? *roll.decisions : Decisions();
+  tell_restarted(from, status, decisions);
   bool has_rested = roll.is_off_air;
   for (const Rights::Match* match : decisions.matches_on(status.feed)) {
     const auto [begins, ends] = match->period;

@@ -30,6 +30,10 @@ class AirLog {
   void note_table(const NodeStatus& status, const Roll& roll);
   /// Up to when a leader is known to have watched the feed.
   [[nodiscard]] UtcTime last_word(const NodeStatus& status) const;
+  /// By the table that was then in force.
+  [[nodiscard]] std::vector<Rights::Match> under_way_at(UtcTime date) const;
+  /// Ends a match that was under way at `from`, if a plan has since had it begin afresh.
+  void tell_restarted(UtcTime from, const NodeStatus& status, const Decisions& decisions);
   /// From `from`, the rest of a match that was then under way, up to the plan that took it away.
   [[nodiscard]] Spans abandoned_since(UtcTime from, const Decisions& decisions,
                                       const std::string& feed) const;
@@ -44,7 +48,7 @@ class AirLog {
   /// As this source last knew it before it came to lead.
   decltype(NodeStatus::led_until) led_until_;
   /// The feed's matches by the date of each table of rights, since the last that a leader had.
-  std::map<UtcTime, std::vector<Period>> tables_;
+  std::map<UtcTime, std::vector<Rights::Match>> tables_;
   bool has_led_ = false;
   /// The last entry that was finished lets the feed be owed after it.
   bool told_that_it_goes_on_ = false;

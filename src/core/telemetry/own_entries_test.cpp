@@ -832,6 +832,7 @@ struct PlanInOutage {
   Period planned_anew;
   Duration plans_age;
   Duration breaks_age;
+  bool ends_former_part = false;
 };
 
 class PlanInOutageTest : public OwnEntriesTest, public testing::WithParamInterface<PlanInOutage> {};
@@ -848,14 +849,23 @@ TEST_P(PlanInOutageTest, TakesAwayNoPartOfAMatchThatHadBegun) {
   plan(GetParam().planned_anew, kKickOff - GetParam().plans_age);
   status_.leads = true;
   EXPECT_EQ(whole_gap(kOffAirEntry).from, kKickOff - GetParam().breaks_age);
+  const std::vector<Entry> ends = entries(kMatchEntry);
+  ASSERT_EQ(ends.size(), GetParam().ends_former_part ? 1 : 0);
+  for (const Entry& end : ends) {
+    EXPECT_EQ(end.subject, "semi");
+    EXPECT_EQ((Period{end.from, end.to}), (Period{kKickOff - 2h, kKickOff - GetParam().plans_age}));
+    EXPECT_LT(end.issued, GetParam().planned_anew.from) << "the new times must be the last word";
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(
     Plans, PlanInOutageTest,
-    testing::Values(PlanInOutage{"Postponed", {kKickOff + 1h, kKickOff + 2h}, 45min, 45min},
-                    PlanInOutage{
-                        "ReplacedAfterItsEnd", {kKickOff + 1h, kKickOff + 2h}, 5min, 30min},
-                    PlanInOutage{"EndedEarly", {kKickOff - 2h, kKickOff - 50min}, 5min, 50min}),
+    testing::Values(
+        PlanInOutage{"Postponed", {kKickOff + 1h, kKickOff + 2h}, 45min, 45min},
+        PlanInOutage{"ReplacedAfterItsEnd", {kKickOff + 1h, kKickOff + 2h}, 5min, 30min},
+        PlanInOutage{"Restarted", {kKickOff - 40min, kKickOff + 1h}, 45min, 45min, true},
+        PlanInOutage{"Corrected", {kKickOff - 50min, kKickOff - 20min}, 45min, 20min},
+        PlanInOutage{"EndedEarly", {kKickOff - 2h, kKickOff - 50min}, 5min, 50min}),
     [](const auto& row) { return row.param.name; });
 
 TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhenTheFeedWasTakenOffAirWithoutOne) {
