@@ -322,6 +322,22 @@ TEST(Account, AnEdgeThatHearsLateOfNoInputAfterAFreezeOrACutCountsAsTheSourceDoe
   }
 }
 
+TEST(Account, AFreezeThatEndsInWordOfNoInputIsCountedByItsNumbersUnlessTheSourceShowsMore) {
+  for (const auto& [on_air_until, missed] : {std::pair(9140ms, 50U), std::pair(10000ms, 100U)}) {
+    Record record;
+    record.add("main", "", entry_of(kOnAirEntry, 0s, on_air_until));
+    record.add("main", "", entry_of(kNoInputEntry, on_air_until, 20s));
+    Entry stall = entry_of(kStalledEntry, 8s, 10900ms, to_string(Cause::kTooLate));
+    Entry pause = entry_of(kStalledEntry, 10900ms, 20s, to_string(Cause::kNoInput));
+    pause.is_pause = true;
+    for (const Entry& entry : {entry_of(kPlayedEntry, 0s, 8s), stall,
+                               entry_of(kGapEntry, 8s, 9s, stall.subject), pause}) {
+      record.add("b", "oslo", entry);
+    }
+    EXPECT_EQ(record.report().account.frames_missed, missed);
+  }
+}
+
 /// One second's entry, whose first frame is longer by `pause`, and then another second's.
 Record with_long_frame(Duration pause, std::uint16_t first_hole, std::uint16_t holes,
                        bool tells_gap) {

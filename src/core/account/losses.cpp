@@ -32,9 +32,10 @@ Spans first_of(const Spans& time, Duration length) {
   return time;
 }
 
-/// Whether frames may have been `made` in these stalls whose numbers the edge has not logged.
-bool may_be_unnumbered(Stalls stalls, const Runs& numbers, const Spans& made, const Run* next,
-                       const Air& air) {
+/// Whether frames may have been `made` in these stalls whose numbers the edge has not logged. Those
+/// that it has take `numbered` seconds.
+bool may_be_unnumbered(Stalls stalls, const Runs& numbers, double numbered, const Spans& made,
+                       const Run* next, const Air& air) {
   const auto has = [&](const auto& test) {
     return std::ranges::any_of(stalls,
                                [&](const Stall& one) { return !one.is_pause && test(one.run); });
@@ -47,11 +48,14 @@ bool may_be_unnumbered(Stalls stalls, const Runs& numbers, const Spans& made, co
     // before the pause.
     const bool knows_last = stalls.back().run.has_cause(Cause::kNoInput);
     const bool kept_count = knows_last || (made - spans_of(numbers)).total() <= kLongestUsualPause;
+    // A source that was held up dates the end of its input a little late.
+    const bool shows_more =
+        !is_alone && to_seconds((made & (air.published | air.expected)).total()) >
+                         numbered + to_seconds(kLongestUsualPause);
     return has([&](const Run& run) {
-      // One short freeze or cut names the rest of a stall, until the late word of no input. Only a
-      // source's record can date the pause better than the numbers do.
+      // One short freeze or cut names the rest of a stall, until the late word of no input.
       if (run.has_cause(Cause::kTooLate) || (run.has_cause(Cause::kCutOff) && !numbers.empty()))
-        return !knows_last || !is_alone;
+        return !knows_last || shows_more;
       if (run.has_cause(Cause::kNotReceived)) return !kept_count && !is_alone;
       return !kept_count || !run.has_cause(Cause::kGaveWay);
     });
@@ -113,7 +117,7 @@ Runs cost_of(Stalls stalls, const Runs& numbers, const Run* next, const Spans& p
   const double spare = to_seconds(made.total()) - numbered;
   const double doubt = numbers.empty() ? frame / 2 : to_seconds(kDoubt + (made.total() / 100));
   const bool may_lack_numbers =
-      has_new_source || may_be_unnumbered(stalls, numbers, made, next, air);
+      has_new_source || may_be_unnumbered(stalls, numbers, numbered, made, next, air);
   const bool has_too_many = has_new_source && !were_all_seen_lost && spare < -doubt;
   // A silence that has only just begun may be the end of the match.
   const Spans counted = next == nullptr ? made - pauses - air.unsettled : made - pauses;
