@@ -338,6 +338,22 @@ TEST(Account, AFreezeThatEndsInWordOfNoInputIsCountedByItsNumbersUnlessTheSource
   }
 }
 
+TEST(Account, AFreezeInAPauseCostsFramesOnlyIfTheSourceHadInputAgain) {
+  for (const bool input_came_back : {false, true}) {
+    Record record;
+    record.add("main", "", entry_of(kOnAirEntry, 0s, 8s));
+    record.add("main", "", entry_of(kNoInputEntry, 8s, 10s));
+    if (input_came_back) record.add("main", "", entry_of(kOnAirEntry, 12s, 14s));
+    Entry pause = entry_of(kStalledEntry, 8s, 12s, to_string(Cause::kNoInput));
+    pause.is_pause = true;
+    for (const Entry& entry : {entry_of(kPlayedEntry, 0s, 8s), pause,
+                               entry_of(kStalledEntry, 12s, 14s, to_string(Cause::kTooLate))}) {
+      record.add("b", "oslo", entry);
+    }
+    EXPECT_EQ(record.report().account.frames_missed, input_came_back ? 100U : 0U);
+  }
+}
+
 /// One second's entry, whose first frame is longer by `pause`, and then another second's.
 Record with_long_frame(Duration pause, std::uint16_t first_hole, std::uint16_t holes,
                        bool tells_gap) {

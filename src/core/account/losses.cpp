@@ -46,8 +46,13 @@ bool may_be_unnumbered(Stalls stalls, const Runs& numbers, double numbered, cons
   if (next == nullptr) {
     // A source that tells of no input tells its last number too, and the edge records the numbers
     // before the pause.
-    const bool knows_last = stalls.back().run.has_cause(Cause::kNoInput);
-    const bool kept_count = knows_last || (made - spans_of(numbers)).total() <= kLongestUsualPause;
+    const bool kept_count = stalls.back().run.has_cause(Cause::kNoInput) ||
+                            (made - spans_of(numbers)).total() <= kLongestUsualPause;
+    // The input is not taken to be back because this host froze in the pause.
+    bool knows_last = false;
+    for (const Stall& stall : stalls) {
+      if (!stall.run.has_cause(Cause::kTooLate)) knows_last = stall.run.has_cause(Cause::kNoInput);
+    }
     // A source that was held up dates the end of its input a little late.
     const bool shows_more =
         !is_alone && to_seconds((made & (air.published | air.expected)).total()) >
