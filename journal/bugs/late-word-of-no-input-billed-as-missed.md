@@ -21,3 +21,5 @@ A report may lack up to half a second of them.
 
 **Left.** A stall for `no word from the source` is still counted by its time there, since a frozen source numbers nothing.
 One run gave 631 for 552 so. An edge's own wall also counts a last stall by its time until the pause's first entry is told (580 for 534).
+The first is `Account.DISABLED_AnEdgeThatBrieflyHeardNoSourceCountsByItsNumbersToo`. With all of this mended, 4 of 12 runs of the two tests still failed under
+the same stops, on a machine that was also overloaded. Once both walls had 644 where both records gave 639, for a cause that we did not find.

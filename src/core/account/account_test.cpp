@@ -354,6 +354,18 @@ TEST(Account, AFreezeInAPauseCostsFramesOnlyIfTheSourceHadInputAgain) {
   }
 }
 
+TEST(Account, DISABLED_AnEdgeThatBrieflyHeardNoSourceCountsByItsNumbersToo) {
+  Record record;
+  Entry stall = entry_of(kStalledEntry, 8s, 10900ms, to_string(Cause::kSourceSilent));
+  Entry pause = entry_of(kStalledEntry, 10900ms, 20s, to_string(Cause::kNoInput));
+  pause.is_pause = true;
+  for (const Entry& entry :
+       {entry_of(kPlayedEntry, 0s, 8s), stall, entry_of(kGapEntry, 8s, 9s, stall.subject), pause}) {
+    record.add("a", "oslo", entry);
+  }
+  EXPECT_EQ(record.report().account.frames_missed, 50U) << "the late word is counted as frames";
+}
+
 /// One second's entry, whose first frame is longer by `pause`, and then another second's.
 Record with_long_frame(Duration pause, std::uint16_t first_hole, std::uint16_t holes,
                        bool tells_gap) {
