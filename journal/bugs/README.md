@@ -635,3 +635,36 @@ The grouping is model-labelled from each entry's first account of its cause, whi
 - [refused-part-drops-renewal](refused-part-drops-renewal.md)
 - [muxrate-mp2-false-damage](muxrate-mp2-false-damage.md)
 - [restarted-twin-steps-back](restarted-twin-steps-back.md)
+- [busy-host-app](busy-host-app.md)
+- [busy-host-audience-viewers-wall](busy-host-audience-viewers-wall.md)
+- [busy-host-io-net-kernel](busy-host-io-net-kernel.md)
+- [busy-host-real](busy-host-real.md)
+- [cut-off-source-bills-by-old-rights](cut-off-source-bills-by-old-rights.md)
+- [delayed-restart-in-outage-erases-first-part](delayed-restart-in-outage-erases-first-part.md)
+- [dropped-match-is-taken-for-renamed](dropped-match-is-taken-for-renamed.md)
+- [extra-time-in-outage-is-not-owed](extra-time-in-outage-is-not-owed.md)
+- [failed-upgrade-takes-up-waiting-plan](failed-upgrade-takes-up-waiting-plan.md)
+- [granted-feed-with-forbidden-path-stays-dark](granted-feed-with-forbidden-path-stays-dark.md)
+- [gstreamer-dropped-pictures-cost-whole-ones](gstreamer-dropped-pictures-cost-whole-ones.md)
+- [late-word-of-no-input-billed-as-missed](late-word-of-no-input-billed-as-missed.md)
+- [long-frame-beside-gap-is-unrecorded](long-frame-beside-gap-is-unrecorded.md)
+- [loss-while-video-rests-unlogged](loss-while-video-rests-unlogged.md)
+- [lossy-second-leg-spoils-raw-first](lossy-second-leg-spoils-raw-first.md)
+- [missed-plan-cuts-host-off-for-good](missed-plan-cuts-host-off-for-good.md)
+- [moved-recordings-undo-plan](moved-recordings-undo-plan.md)
+- [mpts-first-program-stops-costs-others](mpts-first-program-stops-costs-others.md)
+- [one-edge-across-split-darkens-a-side](one-edge-across-split-darkens-a-side.md)
+- [plan-in-outage-excuses-outage](plan-in-outage-excuses-outage.md)
+- [raw-leaders-loss-not-mended](raw-leaders-loss-not-mended.md)
+- [raw-leg-dropout-costs-rest-of-frame](raw-leg-dropout-costs-rest-of-frame.md)
+- [raw-leg-loses-picture-spoils-other](raw-leg-loses-picture-spoils-other.md)
+- [refusal-keeps-revoked-operators-output](refusal-keeps-revoked-operators-output.md)
+- [renamed-match-is-billed-twice](renamed-match-is-billed-twice.md)
+- [revocation-leaves-no-way-back](revocation-leaves-no-way-back.md)
+- [seen-slate-opens-gate-to-other-source](seen-slate-opens-gate-to-other-source.md)
+- [short-dropouts-billed-as-played](short-dropouts-billed-as-played.md)
+- [standby-without-log-keeps-slate-off-air](standby-without-log-keeps-slate-off-air.md)
+- [starting-channel-bills-its-wait](starting-channel-bills-its-wait.md)
+- [steady-cases-beside-the-compilers](steady-cases-beside-the-compilers.md)
+- [upgrade-ignores-new-encoder-delay](upgrade-ignores-new-encoder-delay.md)
+- [viewers-billed-for-waiting-feed](viewers-billed-for-waiting-feed.md)

@@ -13,3 +13,15 @@
 **Cost.** None seen.
 
 The script failed in two runs during which the machine's load was over 250 and the source logged late input, and passed in the other two runs with the fix.
+
+## Simulated cost
+
+These figures are for this mend together with that of [short dropouts](short-dropouts-billed-as-played.md), on seeds 7700001 to 7700080 with any options.
+
+| worlds | frames missed, before and after | worlds with a wrong answer |
+| --- | --- | --- |
+| `mixed` | 3,410 and 3,404 of 1.2 million | 1 and 0 |
+| `takeover` | 7,672 and 8,016 of 1.3 million | 8 and 10 (7700047 and 7700077 are new) |
+
+Of the listed worlds, `splits` 31 and 41300120 now pass, and 9700079 misses 24 frames for 36 but has one more kind of breach. `mixed` 282, which passed, now has 47 unlogged skips at each edge.
+It has a still picture on three legs of two muxers, and we did not trace it. We kept the mends, since the old bug took only one lossy leg.

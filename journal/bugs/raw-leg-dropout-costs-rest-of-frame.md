@@ -13,3 +13,6 @@
 **Cost.** That frame is signed only when the wait ends, like those behind it.
 
 **Wrong guess.** With one program, the test's stream never showed it.
+
+**Simulated.** 60 fresh `mixed` worlds with any options missed the same 2,249 frames with and without it, and the same one had a wrong answer.
+But the listed world `mixed` 211 is wrong again with it: 6 early, 72 false gaps and 20 unlogged. Its source restarts just after its encoder, and now leads from another frame. We did not trace it further.

@@ -8,6 +8,7 @@
 
 #include "app/record/as_run_line.h"
 #include "app/record/as_run_seal.h"
+#include "core/account/runs.h"
 #include "core/base/utc_text.h"
 
 namespace lockstep {
@@ -130,16 +131,24 @@ bool covers(const KnownMatch& later, const KnownMatch& former) {
          });
 }
 
-/// Two names that a plan has had side by side are two matches.
+/// When a name first showed, in the record or else in the plan.
+struct Debut {
+  LogPlace decided;
+  UtcTime recorded_at = kAllTime.to;
+};
+
+/// Two names that a plan has had side by side are two matches. A plan that drops a running match
+/// ends it, so a new name comes no sooner than the old one's end.
 void mark_renamed(std::map<std::string, KnownMatch>& known,
-                  const std::map<std::string, LogPlace>& first_decided,
-                  const std::map<std::string, LogPlace>& last_decided) {
-  for (auto& [title, former] : known) {
-    former.is_renamed = former.feeds.empty() && std::ranges::any_of(known, [&](const auto& one) {
-                          const KnownMatch& later = one.second;
-                          return first_decided.at(later.name) > last_decided.at(former.name) &&
-                                 covers(later, former);
-                        });
+                  const std::map<std::string, Debut>& debuts) {
+  for (KnownMatch& former : std::views::values(known)) {
+    const auto replaces_it = [&](const KnownMatch& later) {
+      const Debut& debut = debuts.at(later.name);
+      return debut.decided > debuts.at(former.name).decided &&
+             debut.recorded_at >= former.period.until - kSliver && covers(later, former);
+    };
+    former.is_renamed =
+        former.feeds.empty() && std::ranges::any_of(std::views::values(known), replaces_it);
   }
 }
 
@@ -186,23 +195,16 @@ void KnownMatch::prove_by(const NodeEntry& trusted) {
 std::map<std::string, KnownMatch> known_matches(const StoredMatches& planned,
                                                 std::vector<NodeEntry> recorded) {
   std::map<std::string, Showings> by_name;
-  std::map<std::string, LogPlace> first_decided;
-  std::map<std::string, LogPlace> last_decided;
-  const auto note_decided = [&](const std::string& name, LogPlace place) {
-    first_decided.emplace(name, place);
-    last_decided[name] = std::max(last_decided[name], place);
-  };
+  std::map<std::string, Debut> debuts;
   std::ranges::stable_sort(recorded, {}, [](const NodeEntry& one) { return one.entry.issued; });
   for (const NodeEntry& named : recorded) {
     if (!is_of_match(named)) continue;
     add_recorded(by_name[named.entry.subject], named);
-    // The entry that ends a match comes from a plan that no longer has it.
-    if (was_running(named.entry) || !first_decided.contains(named.entry.subject))
-      note_decided(named.entry.subject, named.entry.decided);
+    debuts.emplace(named.entry.subject, Debut{named.entry.decided, named.entry.issued});
   }
   for (const Rights::Match& match : planned.matches) {
     add_planned(by_name[match.name], match, planned.decided);
-    note_decided(match.name, planned.decided);
+    debuts.emplace(match.name, Debut{planned.decided});
   }
 
   std::map<std::string, KnownMatch> known;
@@ -210,7 +212,7 @@ std::map<std::string, KnownMatch> known_matches(const StoredMatches& planned,
     for (const KnownMatch& match : parts_of(name, std::move(showings), recorded))
       known[match.title] = match;
   }
-  mark_renamed(known, first_decided, last_decided);
+  mark_renamed(known, debuts);
   return known;
 }
 

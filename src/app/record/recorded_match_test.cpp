@@ -70,21 +70,23 @@ TEST(KnownMatches, AMatchThatHadNoSourceAtAllStaysWhenItIsReplayed) {
 }
 
 TEST(KnownMatches, ANewNameForAllOfAMatchReplacesTheOldOne) {
-  const auto is_renamed = [](const char* feed, Period period, std::uint64_t decided) {
+  // The old name is dropped after 100 minutes.
+  const auto is_renamed = [](const char* feed, Period period, Duration named_at) {
     NodeEntry placeholder = told("a", times(0h, 2h), 0h);
     NodeEntry ended = told("a", times(0h, 100min), 100min, 2);
     placeholder.entry.subject = ended.entry.subject = "match-1";
     const auto known =
         proven(plan(feed, period),
-               {placeholder, ended, told(feed, period, decided > 1 ? 1h : 0h, decided)});
+               {placeholder, ended, told(feed, period, named_at, named_at > 0h ? 2 : 1)});
     EXPECT_FALSE(known.at("final").is_renamed);
     return known.at("match-1").is_renamed;
   };
-  EXPECT_TRUE(is_renamed("a", times(0h, 2h), 2));
-  EXPECT_TRUE(is_renamed("a", times(0h, 3h), 2));
-  EXPECT_FALSE(is_renamed("a", times(0h, 90min), 2)) << "its last part would be in no report";
-  EXPECT_FALSE(is_renamed("b", times(0h, 2h), 2));
-  EXPECT_FALSE(is_renamed("a", times(0h, 2h), 1)) << "one plan had both";
+  EXPECT_TRUE(is_renamed("a", times(0h, 2h), 100min));
+  EXPECT_TRUE(is_renamed("a", times(0h, 3h), 100min));
+  EXPECT_FALSE(is_renamed("a", times(0h, 90min), 100min)) << "its last part would be in no report";
+  EXPECT_FALSE(is_renamed("b", times(0h, 2h), 100min));
+  EXPECT_FALSE(is_renamed("a", times(0h, 2h), 0h)) << "the first plan had both";
+  EXPECT_FALSE(is_renamed("a", times(0h, 3h), 1h)) << "a later plan had both";
 }
 
 TEST(KnownMatches, AnOutageAtTheKickOffStaysInAFormerPart) {

@@ -252,7 +252,11 @@ Spans before_unheard_grant(UtcTime start, const Succession& all, const Air& air)
   const auto terms = all.find(start);
   const std::optional<Span> before =
       terms != all.end() ? until_change(terms, all, air) : std::nullopt;
-  return before ? Span{kAllTime.from, before->to} : Spans();
+  if (!before) return {};
+  // A right that the site held when the absence began, as for extra time, was only lengthened.
+  const bool was_held = holds(std::prev(terms)->second.right, before->from - kSliver) &&
+                        holds(terms->second.right, before->from - kSliver);
+  return was_held ? Spans() : Span{kAllTime.from, before->to};
 }
 
 /// A source that is cut off runs on by the old rights, and records a change only when it hears.

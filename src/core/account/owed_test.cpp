@@ -153,6 +153,14 @@ TEST_F(OwedTest, AGrantThatNobodyHeardCountsFromItsDateInTheLog) {
   EXPECT_EQ(owed(), Spans(span(45s, 100s)));
 }
 
+TEST_F(OwedTest, ALaterChangeDoesNotExcuseExtraTime) {
+  terms(0s, 1, {span(0s, 30s)});
+  on_air(0s, 20s);
+  terms(60s, 3, {span(0s, 100s)}, kTermsEntry, 10s);
+  on_air(60s, 100s);
+  EXPECT_EQ(owed(), Spans(span(0s, 100s)));
+}
+
 TEST_F(OwedTest, ALaterChangeDoesNotMoveAGrantThatTheEdgeHeard) {
   outage(false, true, 50s);
   edge_says(kFeedOpenedEntry, 30s);
