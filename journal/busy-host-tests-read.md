@@ -48,3 +48,15 @@ They **decide nothing about a quiet machine**. The load was over 250 on 32 proce
 - `EveryOutput`, with freezes of 60 or 150 ms, passed 4 of 5 runs. An older build of the test passed 1 of 3. So on such a host it can miss this fault.
 - `FfmpegDecodes`, with freezes of 80 ms, passed 3 of 4 runs.
 - `FfmpegDecodes` still fails falsely under such load. It had fewer than 100 frames due in 5 of all 14 runs, and in 1 of the 6 with no freeze. Probably ffmpeg was starved.
+
+## Later changes
+
+`ReportsEachSites` got the cap above. Another model then read these, and injected no fault.
+
+| test | as strict? |
+| --- | --- |
+| `ReportsEachSites`, with the cap | Stricter than without it |
+| `SlateGate.BarsTheMatch...` | Stricter |
+| `LocalFileTest.MayNameAnyFile...` | Yes |
+| `upgrade-ignores-new-encoder-delay` | The same verdict, but it accepts the refusal, so no upgrade runs |
+| `FfmpegDecodes`, the 100 frames | **No.** Any stall of 8 ms turned a shortfall into a skip. The stalls must now last as long as the frames that ffmpeg did not make. Nobody has read that change |

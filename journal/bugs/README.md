@@ -668,3 +668,5 @@ The grouping is model-labelled from each entry's first account of its cause, whi
 - [steady-cases-beside-the-compilers](steady-cases-beside-the-compilers.md)
 - [upgrade-ignores-new-encoder-delay](upgrade-ignores-new-encoder-delay.md)
 - [viewers-billed-for-waiting-feed](viewers-billed-for-waiting-feed.md)
+- [forbidden-slate-airs-match](forbidden-slate-airs-match.md)
+- [rename-heard-late-is-billed-twice](rename-heard-late-is-billed-twice.md)

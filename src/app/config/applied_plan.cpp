@@ -104,7 +104,8 @@ std::string objection_to(const PathUse& use, const Config& own) {
   return fmt::format("{} {}, among the node's own files", kNotAllowed, use.path.string());
 }
 
-/// Returns the first objection. Throws it if a feed has lost its last input.
+/// Returns the first objection. Throws it if a feed has lost its last input, or its slate, without
+/// which the match would air under `slate on`.
 std::string leave_out_forbidden(Config& planned, const Config& own) {
   std::string first;
   const auto is_forbidden = [&](const PathUse& use) {
@@ -118,7 +119,7 @@ std::string leave_out_forbidden(Config& planned, const Config& own) {
     });
   };
   for (FeedConfig& feed : planned.feeds) {
-    if (!feed.slate.empty() && is_forbidden({feed.slate})) feed.slate.clear();
+    if (!feed.slate.empty() && is_forbidden({feed.slate})) throw std::runtime_error(first);
     if (feed.has_local_outputs) continue;
     if (sift(feed.inputs, false) > 0 && feed.inputs.empty()) throw std::runtime_error(first);
     sift(feed.outputs, true);

@@ -219,6 +219,20 @@ TEST_F(PlanFollowerTest, APathThatIsNoLongerAllowedCostsOnlyItsOutput) {
   EXPECT_THAT(follower.troubles(network.now), testing::Not(names_it));
 }
 
+TEST_F(PlanFollowerTest, ASlateThatIsNoLongerAllowedIsNotLeftOut) {
+  save_credentials(folder.path() / "source.key",
+                   test_authority().admit("main", Role::kSource, seed_of("main"), utc_now() - 1h,
+                                          utc_now() + 1h));
+  const std::string settings = "listen = '127.0.0.1:7000'\ninput = 'udp://127.0.0.1:5000'\n";
+  std::ofstream(file) << "key = 'source.key'\n" << settings;
+  const Config own = read_config(file);
+  AppliedPlan applied = AppliedPlan::load(own);
+  applied.part.settings = settings + "slate = '/media/slate.ts'\n";
+  EXPECT_THAT([&] { applied.take_local_file(own); },
+              testing::ThrowsMessage<std::runtime_error>(
+                  testing::HasSubstr("does not allow /media/slate.ts")));
+}
+
 TEST_F(PlanFollowerTest, AfterARevocationOnlyTheOperatorsAddressesAreAWayBack) {
   const auto settings = [](int port, const std::string& token) {
     return "join = '192.0.2.1:7000'\nviewers = { listen = '127.0.0.1:" + std::to_string(port) +

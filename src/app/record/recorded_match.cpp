@@ -57,6 +57,8 @@ void add_recorded(Showings& all, const NodeEntry& named) {
   showing.match.period = {entry.from, entry.to};
   showing.match.is_period_proven = false;
   showing.has_run = showing.has_run || was_running(entry);
+  if (!was_running(entry))
+    showing.match.first_ended = std::min(showing.match.first_ended, entry.to);
   if (!has_left_feed) showing.decided = entry.decided;
 }
 
@@ -145,7 +147,8 @@ void mark_renamed(std::map<std::string, KnownMatch>& known,
     const auto replaces_it = [&](const KnownMatch& later) {
       const Debut& debut = debuts.at(later.name);
       return debut.decided > debuts.at(former.name).decided &&
-             debut.recorded_at >= former.period.until - kSliver && covers(later, former);
+             debut.recorded_at >= std::min(former.first_ended, former.period.until) - kSliver &&
+             covers(later, former);
     };
     former.is_renamed =
         former.feeds.empty() && std::ranges::any_of(std::views::values(known), replaces_it);

@@ -24,6 +24,8 @@ struct KnownMatch {
   bool is_period_proven = true;
   /// A later plan has given all of it another name, under which it is billed.
   bool is_renamed = false;
+  /// Each source ends a dropped match when it hears of that. This is the earliest such end.
+  UtcTime first_ended = kAllTime.to;
   /// Times that have been replaced count only from when they came into force.
   UtcTime counts_from{};
   /// Each with the time at which the match left it, or the end of all time.

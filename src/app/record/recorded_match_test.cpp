@@ -89,6 +89,14 @@ TEST(KnownMatches, ANewNameForAllOfAMatchReplacesTheOldOne) {
   EXPECT_FALSE(is_renamed("a", times(0h, 3h), 1h)) << "a later plan had both";
 }
 
+TEST(KnownMatches, SoItDoesIfOneSourceHearsOfItLate) {
+  std::vector recorded{told("a", times(0h, 2h), 0h), told("a", times(0h, 1h), 1h, 2),
+                       told("a", times(0h, 61min), 61min, 2)};
+  for (NodeEntry& named : recorded) named.entry.subject = "match-1";
+  recorded.push_back(told("a", times(0h, 2h), 1h, 2));
+  EXPECT_TRUE(proven(plan("a", times(0h, 2h)), recorded).at("match-1").is_renamed);
+}
+
 TEST(KnownMatches, AnOutageAtTheKickOffStaysInAFormerPart) {
   const auto counts_from = [](const char* feed, Period without_source) {
     NodeEntry outage = told(feed, {}, 0h);
