@@ -57,5 +57,6 @@ build_jobs() {
     print (room < 1 ? 1 : room < cores ? room : cores) }' /proc/meminfo
 }
 
-# Many tests run several processes in real time, so each gets two cores.
-test_jobs() { echo $((($(nproc) + 1) / 2)); }
+# Many tests run several processes in real time, and a timer on each processor that watches for
+# stalls. A host also takes far more from a virtual machine that is full. So each gets five cores.
+test_jobs() { echo $(($(nproc) < 5 ? 1 : $(nproc) / 5)); }
