@@ -13,3 +13,13 @@
 **Cost.** About three minutes of CI. Those tests no longer meet a real disk's delays there; the cases of slow and full disks make their own.
 
 **What failed.** We tried keeping every processor busy at idle priority, so that the host need not wake it. An idle timer then saw 407 to 699 stalls of over 8 ms in 10 s, against 12 to 71.
+
+## The tests in real time filled the machine too
+
+Sixteen at once under ASan kept 71% of the processors busy, most of it in the kernel, and the host took another 27%. Two of the first 127 tests failed, with stalls of seconds.
+Six at once kept 27% busy, and the host took 194 s in the whole pass, against 657 s in an earlier one. That is one run of each, on a host whose own load varies.
+So each test now gets five processors. ASan's pass takes five minutes where it took three, and the optimised one eight where it took four.
+CI waits for a quiet machine for two minutes at most, where it waited five, so that a bad day stays within its limit.
+
+That pass showed a race in a new test. `SiteChannel.ItsWaitForAFirstKeyframeIsNoLoss` counted a viewer whose connection had closed, and failed within 20 repeats in each of six processes.
+It now keeps the connection open, and passed 360 of 360.

@@ -129,6 +129,9 @@ TEST_F(SiteChannel, ItsWaitForAFirstKeyframeIsNoLoss) {
   for (int skipped = 0; skipped < 5; ++skipped) sources["a"].next();
   play("a", 5s);
   ASSERT_TRUE(playlist_has("HINT"));
+  // A viewer counts only while its connection is open.
+  TestClient viewer(server.address());
+  viewer.get(path + "live.m3u8");
   ASSERT_TRUE(eventually([&] { return channel.viewers_of("a").viewers > 0; }));
   std::vector<OutputDeliveries> all;
   channel.take_deliveries("a", all);
