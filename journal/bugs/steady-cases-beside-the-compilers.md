@@ -23,3 +23,10 @@ CI waits for a quiet machine for two minutes at most, where it waited five, so t
 
 That pass showed a race in a new test. `SiteChannel.ItsWaitForAFirstKeyframeIsNoLoss` counted a viewer whose connection had closed, and failed within 20 repeats in each of six processes.
 It now keeps the connection open, and passed 360 of 360.
+
+TSan's pass showed two more. Nobody but their author has read these two changes.
+
+- It reported a race in freeing an exception that a helper thread had put in a future, in 1 of 300 runs of one test. The count that orders the two threads is in libstdc++, which is not instrumented.
+  `app_test` now suppresses reports from freeing a future's result. The program itself has no such suppression.
+- `Outputs.ALargeFrameOnManyOutputs...` allows a write 5 ms of processor time, where sending everything takes 50. Its medians were 2.0 to 2.8 ms optimised and under ASan, but 3.7 to 5.6 under TSan.
+  **The limit is now 15 ms under TSan**, and stays 5 in the other two builds.

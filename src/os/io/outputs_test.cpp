@@ -65,7 +65,12 @@ TEST(Outputs, ALargeFrameOnManyOutputsIsLeftToTheirThreads) {
   }
   std::ranges::sort(costs);
   // Sending them all takes about 50 ms.
+#ifdef __SANITIZE_THREAD__
+  // TSan doubles the cost of handing a frame over, which leaves it no room under 5 ms.
+  EXPECT_LT(costs[costs.size() / 2], 15ms);
+#else
   EXPECT_LT(costs[costs.size() / 2], 5ms);
+#endif
 }
 
 TEST(Outputs, UdpGoesOneByOneWhenTheKernelRefusesToSegment) {
