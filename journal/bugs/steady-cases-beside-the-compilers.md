@@ -26,7 +26,7 @@ It now keeps the connection open, and passed 360 of 360.
 
 TSan's pass showed two more. Nobody but their author has read these two changes.
 
-- It reported a race in freeing an exception that a helper thread had put in a future, in 1 of 300 runs of one test. The count that orders the two threads is in libstdc++, which is not instrumented.
+- It reported a race in freeing an exception that a helper thread had put in a future, in 7 of 900 runs of one test. The count that orders the two threads is in libstdc++, which is not instrumented.
   `app_test` now suppresses reports from freeing a future's result. The program itself has no such suppression.
 - `Outputs.ALargeFrameOnManyOutputs...` allows a write 5 ms of processor time, where sending everything takes 50. Its medians were 2.0 to 2.8 ms optimised and under ASan, but 3.7 to 5.6 under TSan.
   **The limit is now 15 ms under TSan**, and stays 5 in the other two builds.

@@ -13,6 +13,14 @@
 #include "os/net/os_clock.h"
 #include "os/net/test_helpers.h"
 
+#ifdef __SANITIZE_THREAD__
+// A future's result and the thread that catches its exception share that exception by a count in
+// libstdc++, which TSan cannot see. So freeing it seems to race with the catcher's last read.
+extern "C" const char* __tsan_default_suppressions() {
+  return "race:std::__future_base::_Result_base::_Deleter\n";
+}
+#endif
+
 namespace lockstep::test {
 namespace {
 
