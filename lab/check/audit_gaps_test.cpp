@@ -85,5 +85,50 @@ TEST_F(SlateNumbers, MayLieInAnEdgesGapAsFarAsAnotherPlayedThem) {
   EXPECT_THAT(breaches(), testing::Contains("false_gap"));
 }
 
+/// Whether an edge may log a `hole` for half a second of frames that the faults have cost. The
+/// first source leads.
+bool is_hole_enough(const std::string& legs, const std::string& faults) {
+  const World world(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/takeover.toml",
+                                  {"source.leg=[" + legs + "]", "fault=[" + faults + "]"}));
+  Record record{.world = &world, .nodes = std::vector<NodeRecord>(world.size())};
+  record.faults = world.faults();
+  record.nodes[0].epochs = {7};
+  NodeRecord& edge = record.nodes[world.first_edge()];
+  for (size_t slot = 0; slot < 100; ++slot) {
+    const Duration sent = 10ms + (20ms * slot);
+    record.slots.push_back({{{{kMeasuredStart + sent, {}, 1, false}}}});
+    edge.outputs.push_back({0, 0, sent < 1s || sent > 1500ms ? 1U : 0U});
+  }
+  edge.playings = {{record.output_time(edge, 0), 7, 0}};
+  edge.holes = {record.output_time(edge, 75)};
+  Breaches found;
+  audit_gaps(record, found);
+  return found.list.empty();
+}
+
+const std::string kRtp = "{at='source', rtp=true},";
+const std::string kRaw = "{at='source', rtp=false},";
+const std::string kInputCut = "{at_s=1, for_s=0.5, do='cut_input', node='source'}";
+
+TEST(Holes, WillNotDoWhereRtpShowsTheLoss) {
+  EXPECT_TRUE(is_hole_enough(kRaw, kInputCut));
+  EXPECT_FALSE(is_hole_enough(kRtp, kInputCut));
+  EXPECT_FALSE(is_hole_enough(kRaw + kRtp, kInputCut));
+}
+
+TEST(Holes, WillNotDoWhereNothingWasCut) { EXPECT_FALSE(is_hole_enough(kRaw, "")); }
+
+TEST(Holes, WillDoThoughALegThatCannotShowTheLossIsRtp) {
+  EXPECT_TRUE(is_hole_enough(kRaw + "{at='standby', rtp=true}", kInputCut));
+  EXPECT_TRUE(is_hole_enough(
+      kRaw + kRtp, kInputCut + ", {at_s=0, for_s=5, do='cut_leg', node='source', leg=1}"));
+}
+
+TEST(Holes, WillDoAfterAReconnection) {
+  EXPECT_TRUE(
+      is_hole_enough(kRtp, "{at_s=1, for_s=0.5, do='reconnect_leg', node='source', leg=0}"));
+  EXPECT_FALSE(is_hole_enough(kRtp, "{at_s=1, for_s=0.5, do='cut_leg', node='source', leg=0}"));
+}
+
 }  // namespace
 }  // namespace lockstep::lab

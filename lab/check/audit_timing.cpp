@@ -64,23 +64,45 @@ class WindowAudit {
     return edge_.outputs[slot].delay() + leads_[slot] - record_.latency();
   }
 
-  void judge(const std::vector<size_t>& run, Breaches& breaches) {
-    if (run.empty()) return;
+  [[nodiscard]] Duration write_time(size_t slot) const {
+    const auto slow = edge_.slow_writes.find(slot);
+    return slow == edge_.slow_writes.end() ? Duration{} : slow->second;
+  }
+
+  [[nodiscard]] bool is_in_window(size_t slot, Duration clock_error) const {
+    const Duration error = true_error(slot) - clock_error;
+    return error >= -kWindow && error + write_time(slot) <= kWindow;
+  }
+
+  /// Where the edge's clock stood, by the middle frame of the run.
+  [[nodiscard]] Duration clock_error_in(const std::vector<size_t>& run) const {
     std::vector<Duration> errors(run.size());
     std::ranges::transform(run, errors.begin(), [this](size_t slot) { return true_error(slot); });
     // A synchronized clock is within the skew gate of the truth, so no more than that is forgiven.
-    const Duration clock_error = std::clamp(quantile(errors, 0.5), -kSkewGate, kSkewGate);
+    const Duration middle = std::clamp(quantile(errors, 0.5), -kSkewGate, kSkewGate);
+    const auto fits = [&](Duration clock_error) {
+      return std::ranges::all_of(run, [&](size_t slot) { return is_in_window(slot, clock_error); });
+    };
+    // The run is wrong if that does not fit. But its wrong frames may be the most, so those that
+    // left at their true deadlines then say which are to blame.
+    std::erase_if(errors, [](Duration error) { return std::chrono::abs(error) > kWindow; });
+    if (fits(middle) || errors.empty()) return middle;
+    const Duration of_punctual = quantile(errors, 0.5);
+    return fits(of_punctual) ? middle : of_punctual;
+  }
+
+  void judge(const std::vector<size_t>& run, Breaches& breaches) {
+    if (run.empty()) return;
+    const Duration clock_error = clock_error_in(run);
     for (const size_t slot : run) {
       const Duration error = true_error(slot) - clock_error;
-      const auto slow = edge_.slow_writes.find(slot);
-      const Duration took = slow == edge_.slow_writes.end() ? Duration{} : slow->second;
       ++judged_;
       if (std::chrono::abs(error) <= 1ms) ++close_;
-      if (error >= -kWindow && error + took <= kWindow) continue;
+      if (is_in_window(slot, clock_error)) continue;
       breaches.add({error < -kWindow ? "early" : "late", record_.world->nodes()[index_].name, 1,
                     record_.output_time(edge_, slot),
                     fmt::format("frame {} left {:+.1f} ms from its true deadline, over {:.1f} ms",
-                                slot, to_ms(true_error(slot)), to_ms(took))});
+                                slot, to_ms(true_error(slot)), to_ms(write_time(slot)))});
     }
   }
 

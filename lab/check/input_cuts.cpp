@@ -72,6 +72,30 @@ bool was_cut_on_the_way(const Record& record, TrueTime from, TrueTime to) {
   });
 }
 
+// A leg's numbers show only what it has lost itself, and only within one connection. Of several
+// legs, it must also have brought both sides of the hole.
+bool is_loss_numbered(const Record& record, NodeIndex source, TrueTime before, TrueTime after) {
+  const InputSpec& input = record.world->scenario().source.input;
+  const auto is_own = [source](const LegSpec& leg) { return leg.source == source && !leg.slate; };
+  const auto legs = std::ranges::count_if(input.legs, is_own);
+  for (size_t leg = 0; leg < input.legs.size(); ++leg) {
+    if (!is_own(input.legs[leg]) || !input.legs[leg].rtp) continue;
+    const TrueTime from = before + input.lag_of(input.legs[leg]);
+    const TrueTime to = after + input.lag_of(input.legs[leg]);
+    bool has_lost = false;
+    bool has_both_sides = true;
+    bool has_reconnected = false;
+    for (const Fault& fault : record.faults) {
+      if (!cuts(input, fault, leg) || fault.begin > to || fault.end < from) continue;
+      has_lost = true;
+      has_both_sides &= !fault.covers(from) && !fault.covers(to);
+      has_reconnected |= fault.kind == FaultKind::kReconnectLeg;
+    }
+    if (!has_reconnected && (legs == 1 || (has_lost && has_both_sides))) return true;
+  }
+  return legs == 0 && input.rtp;
+}
+
 std::vector<Fault> outages_of_legs(const Record& record) {
   const InputSpec& input = record.world->scenario().source.input;
   std::vector<Fault> outages;

@@ -9,6 +9,9 @@ namespace lockstep::lab {
 /// Whether some source or leg lost any of what the encoder sent from `from` to `to`.
 bool was_cut_on_the_way(const Record& record, TrueTime from, TrueTime to);
 
+/// Whether RTP's numbers tell `source` of a loss between what the encoder sent at those two times.
+bool is_loss_numbered(const Record& record, NodeIndex source, TrueTime before, TrueTime after);
+
 /// A cut_input for each spell that all of a source's legs lost, and for each in which it may
 /// rightly show its slate.
 std::vector<Fault> outages_of_legs(const Record& record);
