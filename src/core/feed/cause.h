@@ -25,6 +25,7 @@ enum class Cause : std::uint8_t {
   kWritesQueued,
   /// A line on its way has room only for feeds that come before it in the operator's order.
   kGaveWay,
+  kNoLease,
 };
 
 /// Whether it lies with this edge or its line, so that other edges may be playing.
@@ -64,6 +65,8 @@ constexpr std::string_view to_string(Cause cause) {
       return "the edge had too much to write at once";
     case Cause::kGaveWay:
       return "gave way to other feeds";
+    case Cause::kNoLease:
+      return "the source lacks the lease";
   }
   return {};
 }

@@ -3,11 +3,6 @@
 namespace lockstep {
 namespace {
 
-bool was_admitted_as_source(const Certificate& certificate, const FeedLinks& links) {
-  return certificate.role == Role::kSource && certificate.feed == links.feed() &&
-         certificate.is_signed_by(links.credentials().authority);
-}
-
 bool is_signed_by_its_source(const SignedEpoch& signed_epoch) {
   const auto& [start, beacon] = signed_epoch;
   const EpochStart& terms = start.body;
@@ -17,6 +12,11 @@ bool is_signed_by_its_source(const SignedEpoch& signed_epoch) {
 }
 
 }  // namespace
+
+bool was_admitted_as_source(const Certificate& certificate, const FeedLinks& links) {
+  return certificate.role == Role::kSource && certificate.feed == links.feed() &&
+         certificate.is_signed_by(links.credentials().authority);
+}
 
 bool is_former_source(const Certificate& certificate, const FeedLinks& links) {
   return links.is_revoked(certificate) || links.is_expired_source(certificate);

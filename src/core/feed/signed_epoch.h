@@ -88,6 +88,14 @@ enum class SlateState : std::uint8_t {
 };
 constexpr bool is_up(SlateState slate) { return slate > SlateState::kDown; }
 
+/// Whether the lease lets a leading source sign.
+enum class Leave : std::uint8_t {
+  kGiven,
+  kAwaited,
+  /// It has waited for so long that any other leader is better.
+  kStalled,
+};
+
 /// Proves that the source is alive, and says where the feed stands.
 struct Beacon {
   static constexpr std::string_view kPurpose = "lockstep beacon";
@@ -142,6 +150,10 @@ struct Beacon {
   /// While there is no input, the continuity counters at which it stopped. By these a successor can
   /// tell a loss from a pause of the encoder (ts::PacketCounters::some()).
   std::vector<std::uint32_t> last_counts;
+  // As in a Call (lease/voter.h).
+  std::uint32_t roll = 0;
+  bool is_apart = false;
+  Leave leave = Leave::kGiven;
 
   /// A source that knows of later decisions, and holds no slate, shows that the command has ended.
   [[nodiscard]] SlateState slate_beside(const Beacon& other) const {
@@ -163,13 +175,13 @@ struct Beacon {
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.epoch, self.time, self.utc_offset, self.oldest_frame, self.oldest_seq,
-                    self.next_frame, self.next_seq, self.latency, self.age, self.input,
-                    self.bits_per_second, self.past_bps, self.frames_per_second,
-                    self.newest_capture, self.newest_run, self.numbers, self.stamp_at_zero,
-                    self.landmark, self.lacks_pictures, self.unseen_since, self.samples,
-                    self.unlike, self.lacks_keyframes, self.may_be_apart, self.slate,
-                    self.slate_until, self.slate_by, self.last_counts);
+    return std::tie(
+        self.epoch, self.time, self.utc_offset, self.oldest_frame, self.oldest_seq, self.next_frame,
+        self.next_seq, self.latency, self.age, self.input, self.bits_per_second, self.past_bps,
+        self.frames_per_second, self.newest_capture, self.newest_run, self.numbers,
+        self.stamp_at_zero, self.landmark, self.lacks_pictures, self.unseen_since, self.samples,
+        self.unlike, self.lacks_keyframes, self.may_be_apart, self.slate, self.slate_until,
+        self.slate_by, self.last_counts, self.roll, self.is_apart, self.leave);
   }
 };
 
@@ -204,6 +216,7 @@ inline FrameNumber frames_in(Duration span, float frames_per_second) {
 
 /// Revoked or expired: what it has signed binds nobody, and no other source will move above that.
 bool is_former_source(const Certificate& certificate, const FeedLinks& links);
+bool was_admitted_as_source(const Certificate& certificate, const FeedLinks& links);
 bool is_source_of_feed(const Certificate& certificate, const FeedLinks& links);
 
 inline constexpr Epoch kGeneration = 1'000'000'000;

@@ -188,6 +188,7 @@ std::vector<Address> Host::State::contacts() const {
 void Host::State::remind(Node& node) {
   node.set_join(contacts());
   if (const SignedEpoch* signed_epoch = memory_.epoch_of(node.feed())) node.recall(*signed_epoch);
+  if (const Bytes* papers = memory_.papers_of(node.feed())) node.recall_papers(*papers);
   if (const auto bookmark = memory_.take_bookmark(node.feed())) node.recall(*bookmark);
 }
 

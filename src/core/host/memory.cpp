@@ -49,6 +49,7 @@ void Memory::restore(ByteView saved) {
 }
 
 void Memory::note_stop(const OpenFeeds& feeds) {
+  review_papers(feeds);
   for (const auto& [name, feed] : feeds) {
     // The next start takes this beacon's date for the time since which no source has led.
     const SignedEpoch* last = feed->node.signed_epoch();
@@ -75,6 +76,7 @@ std::optional<Bytes> Memory::take_unsaved() {
 }
 
 bool Memory::review(LocalTime now, const Certificate& own, const OpenFeeds& feeds) {
+  review_papers(feeds);
   if (now < next_review_) return false;
   next_review_ = now + kReviewEvery;
 
@@ -98,6 +100,22 @@ bool Memory::review(LocalTime now, const Certificate& own, const OpenFeeds& feed
   kept_.servers = std::move(servers);
   is_unsaved_ = true;
   return true;
+}
+
+void Memory::review_papers(const OpenFeeds& feeds) {
+  for (const auto& [name, feed] : feeds) {
+    std::optional<Bytes> papers = feed->node.take_unsaved_papers();
+    if (!papers) continue;
+    kept_.papers[name] = *std::move(papers);
+    is_unsaved_ = true;
+  }
+  if (kept_.papers.size() > 2 * kMaxFeeds)
+    std::erase_if(kept_.papers, [&](const auto& entry) { return !feeds.contains(entry.first); });
+}
+
+const Bytes* Memory::papers_of(const std::string& feed) const {
+  const auto found = kept_.papers.find(feed);
+  return found == kept_.papers.end() ? nullptr : &found->second;
 }
 
 void Memory::review_epoch(const Node& node) {

@@ -5,7 +5,8 @@
 //
 // The servers that it knew let it join although every address in its file is dead. A source also
 // keeps each feed's newest signed epoch, so that it does not take being cut off for being the
-// first. An edge that is stopped keeps its place in each feed's log.
+// first. An edge that is stopped keeps its place in each feed's log. Sources and voters keep each
+// feed's roll, and whom they have sided with (lease/roll.h).
 
 #include "core/host/memory_format.h"
 #include "core/host/open_feed.h"
@@ -29,10 +30,13 @@ class Memory {
   [[nodiscard]] const std::vector<Address>& servers() const { return kept_.servers; }
   /// Null if there is none.
   [[nodiscard]] const SignedEpoch* epoch_of(std::string_view feed) const;
+  /// Null if there are none.
+  [[nodiscard]] const Bytes* papers_of(const std::string& feed) const;
 
  private:
   using Feed = Remembered::Feed;
 
+  void review_papers(const OpenFeeds& feeds);
   void review_epoch(const Node& node);
 
   Remembered kept_;

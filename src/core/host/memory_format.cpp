@@ -7,8 +7,8 @@ namespace {
 
 // The file holds the servers and then one list of feeds for each form, of which only the newest is
 // ever filled. So an older release that reads it finds the servers, and no feed.
-// Bookmarks follow as one more list, and then the names of the feeds that show no keyframes. Empty
-// ones at the end are left out. A new list must come after those.
+// Bookmarks follow as one more list, and then the names of the feeds that show no keyframes, and
+// then the lease's papers. Empty ones at the end are left out. A new list must come after those.
 
 /// As release 2 of the wire encoded a signed epoch. What is of no use any more is passed over.
 Remembered::Feed read_first_form(Reader& reader) {
@@ -63,11 +63,14 @@ Bytes to_stored(const Remembered& remembered) {
   for (const Remembered::Feed& feed : remembered.feeds) {
     if (feed.signed_epoch.beacon.body.lacks_keyframes) without_keyframes.push_back(feed.name);
   }
-  if (!remembered.bookmarks.empty() || !without_keyframes.empty())
+  const bool has_papers = !remembered.papers.empty();
+  if (!remembered.bookmarks.empty() || !without_keyframes.empty() || has_papers)
     writer.put(static_cast<std::uint16_t>(remembered.bookmarks.size()));
   for (const auto& [feed, mark] : remembered.bookmarks)
     writer.raw(encode(feed, mark.epoch, mark.next, mark.time));
-  if (!without_keyframes.empty()) writer.put(without_keyframes);
+  if (!without_keyframes.empty() || has_papers) writer.put(without_keyframes);
+  if (has_papers) writer.put(static_cast<std::uint16_t>(remembered.papers.size()));
+  for (const auto& [feed, papers] : remembered.papers) writer.raw(encode(feed, papers));
   return stored;
 }
 
@@ -90,6 +93,11 @@ Remembered from_stored(ByteView stored) {
   for (Remembered::Feed& feed : remembered.feeds) {
     feed.signed_epoch.beacon.body.lacks_keyframes =
         reader.ok() && std::ranges::count(without_keyframes, feed.name) > 0;
+  }
+  for (auto left = reader.take<std::uint16_t>(); left > 0 && reader.ok(); --left) {
+    auto feed = reader.take<std::string>();
+    auto papers = reader.take<Bytes>();
+    if (reader.ok()) remembered.papers[std::move(feed)] = std::move(papers);
   }
   return remembered;
 }

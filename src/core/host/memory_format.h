@@ -21,6 +21,8 @@ struct Remembered {
   std::vector<Feed> feeds;
   /// By feed. Only an edge that was stopped leaves any.
   std::map<std::string, Bookmark> bookmarks;
+  /// By feed: what it holds of the lease, in the form that Node gives.
+  std::map<std::string, Bytes> papers;
 };
 
 Bytes to_stored(const Remembered& remembered);

@@ -23,6 +23,7 @@ NodeState state_of(LocalTime now, const NodeParts& parts) {
   if (feed.beacon().input == InputState::kOffAir) return NodeState::kOffAir;
   if (parts.source != nullptr && !parts.context.leading) return NodeState::kStandby;
   if (feed.beacon().input == InputState::kNoInput) return NodeState::kNoInput;
+  if (feed.beacon().leave == Leave::kStalled) return NodeState::kStalled;
   if (parts.playout == nullptr) return NodeState::kLive;
   return parts.playout->has_played() ? NodeState::kStalled : NodeState::kStarting;
 }

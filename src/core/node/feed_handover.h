@@ -6,6 +6,7 @@
 #include "core/feed/bookmark.h"
 #include "core/feed/stream.h"
 #include "core/input/input_handover.h"
+#include "core/lease/voter.h"
 
 namespace lockstep {
 
@@ -21,10 +22,13 @@ struct FeedHandover {
   io::InputHandover input;
   /// If the next process is to lead at once.
   std::optional<LocalTime> led_until;
+  std::optional<Promises> promises;
+  /// If it is to lead at once: when the last program's lease ends.
+  std::optional<LocalTime> lease_until;
 
   static auto fields(auto& self) {
     return std::tie(self.feed, self.bookmark, self.epoch, self.first_seq, self.symbols, self.input,
-                    self.led_until);
+                    self.led_until, self.promises, self.lease_until);
   }
 };
 

@@ -34,6 +34,7 @@ class MessageBudget {
       case TreeMessage::kAskDirectory:
         return 20;
       case TreeMessage::kShow:
+      case TreeMessage::kShowRoll:
       case TreeMessage::kDirectoryPage:
       case TreeMessage::kProbe:
         return 4;

@@ -119,6 +119,12 @@ class Node final : public LinkListener {
   [[nodiscard]] const SignedEpoch* signed_epoch() const;
   /// Tells a source of the newest signed epoch that it held before a restart.
   void recall(const SignedEpoch& signed_epoch);
+  // What it stores of the lease, as in Voting.
+  std::optional<Bytes> take_unsaved_papers();
+  void recall_papers(ByteView stored);
+  /// Lets a source sign without the lease until it meets the other. Returns false if it has no
+  /// need.
+  bool override_lease(LocalTime now);
   // Of an edge, as in Playout.
   [[nodiscard]] std::optional<Bookmark> bookmark() const;
   void recall(const Bookmark& bookmark);

@@ -143,11 +143,7 @@ void find_input_troubles(LocalTime now, const NodeParts& parts, std::vector<std:
   if (parts.source->has_hidden_input_loss(now)) {
     found.emplace_back("this source's input loses packets, so only the other's protects the feed");
   }
-  if (parts.source->stands_aside(now)) {
-    found.emplace_back(
-        "this source's input is too far behind to take over while it hears only half of the relays "
-        "or fewer; if the leader has died, raise the latency or revoke it");
-  } else if (parts.source->lags_beyond_slack(now)) {
+  if (parts.source->lags_beyond_slack(now)) {
     found.emplace_back(
         "this source's input is too far behind the other's for the latency, so a takeover would "
         "pause the feed, and the two sides of a split would play apart, or one would stall");
@@ -181,6 +177,8 @@ std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
                            : "the uplink leaves too little room for keyframes and repairs");
   }
   if (parts.source != nullptr && beacon.input != InputState::kOffAir) {
+    if (parts.source->gate().is_stalled()) found.emplace_back(kLacksLease);
+    if (parts.source->gate().is_overridden()) found.emplace_back(kLeaseIsOverridden);
     find_input_troubles(now, parts, found);
   }
   return found;

@@ -1,1 +1,1 @@
-lockstep_module(source lockstep_tree lockstep_ts lockstep_marks lockstep_ledger lockstep_input PkgConfig::xxhash)
+lockstep_module(source lockstep_tree lockstep_lease lockstep_ts lockstep_marks lockstep_ledger lockstep_input PkgConfig::xxhash)

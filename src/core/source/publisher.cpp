@@ -1,6 +1,7 @@
 #include "core/source/publisher.h"
 
 #include "core/base/ensure.h"
+#include "core/ts/picture_stamp.h"
 
 namespace lockstep {
 namespace {
@@ -18,6 +19,17 @@ constexpr Duration kLeastLatencyForSound = 1s;
 /// Until the input has shown its rate.
 constexpr float kAssumedBps = 10e6;
 
+/// Whether that frame has come later or sooner after the one before than their stamps say, by more
+/// than sites may be apart. Another source's input need not have done the same.
+bool is_off_line(const Intake& intake, Intake::Serial serial) {
+  if (!intake.holds(serial - 1)) return false;
+  const std::optional<ts::Ticks> before = ts::stamped(intake[serial - 1]).stamp;
+  const std::optional<ts::Ticks> stamp = ts::stamped(intake[serial]).stamp;
+  return before && stamp &&
+         std::chrono::abs(intake[serial].capture - intake[serial - 1].capture -
+                          ts::to_duration(ts::ticks_between(*before, *stamp))) > 8ms;
+}
+
 void tell_of_slate(Beacon& beacon, SlateState state, const Policy& policy) {
   beacon.slate = state;
   beacon.slate_by.reset();
@@ -30,7 +42,7 @@ void tell_of_slate(Beacon& beacon, SlateState state, const Policy& policy) {
 
 Publisher::Publisher(const SourceSettings& settings, TreeContext& context, Intake& intake,
                      Placement& placement, Numberer& numberer, const Framer& framer,
-                     const SlateSwitch& slate, LineOfTime& line)
+                     const SlateSwitch& slate, LineOfTime& line, Gate& gate)
     : settings_(settings),
       context_(context),
       intake_(intake),
@@ -38,7 +50,8 @@ Publisher::Publisher(const SourceSettings& settings, TreeContext& context, Intak
       numberer_(numberer),
       framer_(framer),
       slate_(slate),
-      line_(line) {}
+      line_(line),
+      gate_(gate) {}
 
 FeedTime Publisher::input_zero(LocalTime now) const {
   return context_.clock.to_feed(now) - now.time_since_epoch() - settings_.encoder_delay;
@@ -72,7 +85,7 @@ void Publisher::number_input(LocalTime now, const Splicer& splicer,
   numberer_.catch_up({.input_zero = feeds_zero(now),
                       .utc_offset = utc_offset(now),
                       .bits_per_second = context_.feed.beacon().full_bps(),
-                      .is_leading = context_.leading && !is_waiting_,
+                      .is_leading = context_.leading && !is_waiting_ && !gate_.is_shut(),
                       .input_may_hide_loss = splicer.may_hide_loss(),
                       .alone_at = placement_.has_another_encoder()
                                       ? kLongAgo
@@ -100,6 +113,7 @@ void Publisher::go_on(const Start& start, Epoch epoch, bool may_be_apart) {
   unseen_since_.reset();
   may_be_apart_ = may_be_apart;
   counts_on_ = start.counts_on;
+  next_in_line_ = counts_on_ ? std::optional(start.first_serial) : std::nullopt;
   // The frame before may have been a spare of ours.
   if (counts_on_ && placement_.feed().find(start.first_number - 1) == nullptr) {
     placement_.admit({.epoch = epoch,
@@ -161,6 +175,7 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, cons
   beacon_.unseen_since = unseen_since_;
   beacon_.numbers = numberer_.news();
   beacon_.landmark = landmark();
+  gate_.call_for_votes(now, beacon_);
 
   const EpochStart epoch_start{epoch,
                                timeline,
@@ -194,11 +209,15 @@ bool Publisher::advance(LocalTime now) {
     const size_t size = unsent.size() - (unsent.size() % payload_bytes);
     stream().append(open_->frame, open_->start, unsent.first(size), /*is_end=*/false);
     open_->bytes_sent += size;
-    if (!numberer_.is_committed(next_.first_serial)) break;
+    // A frame may turn out to be flawed, and the lease may end while it comes in.
+    if (!piece.ended || ask_gate(now) == Gate::Verdict::kWait ||
+        !numberer_.is_committed(next_.first_serial))
+      break;
     if (may_clash_with_spares()) return false;
     close_frame(piece);
+    gate_.note_signed(now);
   }
-  if (now >= next_beacon_) sign_beacon(now);
+  if (now >= next_beacon_ || gate_.has_news(now, beacon_)) sign_beacon(now);
   return true;
 }
 
@@ -218,6 +237,13 @@ bool Publisher::may_clash_with_spares() const {
          other_source_heard_at_ > opened_at_ - kLongestStandIn && !next_.counts_skip;
 }
 
+Gate::Verdict Publisher::ask_gate(LocalTime now) {
+  const Intake::Piece& piece = intake_[next_.first_serial];
+  const bool is_next = next_.first_serial == next_in_line_ && !piece.may_differ() &&
+                       !piece.is_slate && !is_off_line(intake_, next_.first_serial);
+  return gate_.judge(now, piece.capture + line_.offset(), is_next);
+}
+
 bool Publisher::find_usable_frame(LocalTime now) {
   if (is_waiting_ || is_slate_due_) return false;
   // Skipped frames keep their numbers, so edges account for them and a standby stays in step.
@@ -225,6 +251,8 @@ bool Publisher::find_usable_frame(LocalTime now) {
     if (next_.first_serial < intake_.begin_serial()) continue;
     Intake::Piece& piece = intake_[next_.first_serial];
     if (piece.bytes.empty()) continue;
+    const Gate::Verdict verdict = ask_gate(now);
+    if (verdict == Gate::Verdict::kWait) break;
     if (placement_.has_aired(next_.first_serial)) {
       // It has had a number, and is no gap.
       --next_.first_number;
@@ -238,7 +266,8 @@ bool Publisher::find_usable_frame(LocalTime now) {
     const bool is_overtaken = has_stepped_back_ && own_capture(now, piece) < beacon_.newest_capture;
     next_.is_cut |= is_overtaken;
     const bool is_overdue = capture + latency() < now || is_overtaken;
-    if (!is_overdue && (piece.traits.may_cut_in() || !next_.is_cut)) {
+    if (!is_overdue && verdict == Gate::Verdict::kSign &&
+        (piece.traits.may_cut_in() || !next_.is_cut)) {
       const std::uint16_t leap =
           std::min<int>(std::exchange(next_.leap, 0), UINT16_MAX - piece.traits.lost_before);
       next_.first_number += leap;
@@ -343,7 +372,7 @@ void Publisher::close_frame(Intake::Piece& piece) {
   placement_.add_own(frame, next_.first_serial);
   next_.is_cut = next_.counts_skip = false;
   counts_on_ = true;
-  ++next_.first_serial;
+  next_in_line_ = ++next_.first_serial;
   ++next_.first_number;
   open_.reset();
 }
@@ -381,6 +410,7 @@ void Publisher::sign_beacon(LocalTime now) {
                                : next_.first_number;
   beacon_.oldest_seq = open_ ? open_->start.seq : beacon_.next_seq;
   recent_.describe(beacon_);
+  gate_.call_for_votes(now, beacon_);
   context_.feed.offer(now, Signed<Beacon>::by(*key_, beacon_));
 }
 

@@ -8,6 +8,7 @@
 #include "core/source/numberer.h"
 #include "core/source/recent_frames.h"
 #include "core/source/slate_switch.h"
+#include "core/source/source_lease.h"
 #include "core/source/splicer.h"
 #include "core/source/start.h"
 #include "core/tree/context.h"
@@ -25,7 +26,7 @@ class Publisher {
  public:
   Publisher(const SourceSettings& settings, TreeContext& context, Intake& intake,
             Placement& placement, Numberer& numberer, const Framer& framer,
-            const SlateSwitch& slate, LineOfTime& line);
+            const SlateSwitch& slate, LineOfTime& line, Gate& gate);
 
   /// At a takeover. Until go_on(), epochs stand at the last source's newest picture.
   void wait_at(const Reached& reached);
@@ -94,6 +95,8 @@ class Publisher {
   /// and its time, since a clip may loop.
   [[nodiscard]] FeedTime feeds_zero(LocalTime now) const;
   [[nodiscard]] bool may_clash_with_spares() const;
+  /// Of the next frame.
+  Gate::Verdict ask_gate(LocalTime now);
   bool find_usable_frame(LocalTime now);
   /// Leaves numbers for pictures that the stamps skip before the next frame, if other counters show
   /// that they were lost. Returns false if it is too soon to say.
@@ -113,6 +116,7 @@ class Publisher {
   const Framer& framer_;
   const SlateSwitch& slate_;
   LineOfTime& line_;
+  Gate& gate_;
   std::optional<SigningKey> key_;
 
   Start next_;
@@ -132,6 +136,8 @@ class Publisher {
   std::optional<Intake::Serial> moved_for_;
   /// As in a Start, for the next frame.
   bool counts_on_ = false;
+  /// The frame that follows straight on from the feed's last.
+  std::optional<Intake::Serial> next_in_line_;
   /// The last frame signed, or else the one that the epoch goes on from, without its bytes.
   Frame newest_;
   RecentFrames recent_;

@@ -54,7 +54,7 @@ bool count_alike(const Beacon& one, const Beacon& other, const Intake& intake) {
 }  // namespace
 
 Source::Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
-               const FreezeWatch& freezes, LocalTime now)
+               const FreezeWatch& freezes, Lease& lease, LocalTime now)
     : settings_(settings),
       context_(context),
       clock_(clock),
@@ -62,7 +62,8 @@ Source::Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
       framer_(slate_, *this),
       splicer_(framer_),
       loans_(context.links, splicer_),
-      publisher_(settings_, context, intake_, placement_, numberer_, framer_, slate_, line_),
+      gate_(lease, context.events),
+      publisher_(settings_, context, intake_, placement_, numberer_, framer_, slate_, line_, gate_),
       understudy_(context, intake_, placement_, inflow_, line_),
       watch_(now, settings.standby),
       awake_since_(now) {}
@@ -134,29 +135,6 @@ bool Source::lags_beyond_slack(LocalTime now) const {
          clock_.locked(now) && !offset_to_keep(now);
 }
 
-bool Source::stands_aside(LocalTime now) const {
-  // When a split heals, the leader is heard a while before its frames flow.
-  return !context_.leading && now < stood_aside_at_ + kLongestAnswer && !relays_.has_most();
-}
-
-void Source::review_lag(LocalTime now) {
-  const Feed& feed = context_.feed;
-  if (!feed.has_epoch()) return;
-  const bool is_unheard = now > std::max(feed.beacon_rose_at(), other_source_heard_at_) + kSilence;
-  // The measure goes stale in a long split, and the lag does not end by that.
-  // It says nothing of the encoder's next run, and must not keep that or the slate off the air.
-  if (is_unheard && now > intake_.newest_at() + kLongestAnswer) excess_lag_ = {};
-  if (lags_beyond_slack(now) && (!is_unheard || excess_lag_ > 0s)) {
-    excess_lag_ = publisher_.input_zero(now) - line_.input_zero(now).value();
-  } else if (!is_unheard) {
-    excess_lag_ = {};
-  }
-  if (is_unheard && !is_own_epoch() &&
-      excess_lag_ > most_lag_in(publisher_.latency() - settings_.encoder_delay) &&
-      !is_former_source(feed.signed_epoch().epoch_start.body.source, context_.links))
-    stood_aside_at_ = now;
-}
-
 void Source::report(Event event) {
   if (event.name == "input_damaged" && !context_.leading) {
     // The history begins in mid-frame, and the last program has told of any other damage in it.
@@ -171,7 +149,6 @@ void Source::hear(LocalTime now, const PeerNews& news) {
   const FeedTime claimed = std::max(news.frontier.capture, news.frontier.beacon);
   if (clock_.has_mapping() && claimed > clock_.to_feed(now) + kMostAhead) return;
   if (news.frontier.epoch == context_.feed.frontier().epoch) claim_.reset();
-  if (news.role == Role::kRelay) relays_.hear(now, news.from);
   watch_.hear(now, news);
 }
 
@@ -179,8 +156,9 @@ void Source::yield(LocalTime now) {
   // A source that led while it was cut off, from the encoder too, has nothing to offer.
   const Feed& feed = context_.feed;
   const bool is_outranking = std::is_gt(rank_beside(now, feed.beacon()));
-  const bool alone_has_input =
-      feed.beacon().input != InputState::kReceiving && input_status(now).receiving;
+  const bool alone_has_input = !gate_.is_stalled() &&
+                               feed.beacon().input != InputState::kReceiving &&
+                               input_status(now).receiving;
   if (context_.leading && feed.streams().size() > 1 && (alone_has_input || is_outranking) &&
       !is_former_source(context_.links.credentials().certificate, context_.links)) {
     must_move_above_ = true;
@@ -211,6 +189,7 @@ void Source::follow(LocalTime now, std::string_view reason) {
     line_.forget();
   }
   understudy_.stop();
+  if (context_.leading || !is_own_epoch()) gate_.resign();
   watch_.follow(now, context_.feed.frontier(), context_.leading);
   if (!std::exchange(context_.leading, false)) return;
   parting_numbers_ = numberer_.news();
@@ -278,9 +257,6 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
 void Source::advance_loans(LocalTime now) {
   if (context_.feed.has_epoch())
     loans_.set_uplink(context_.uplink_bps, context_.feed.beacon().full_bps());
-  const bool follows = context_.feed.has_epoch() && !is_own_epoch();
-  relays_.note_other_source(
-      std::max(other_source_heard_at_, follows ? context_.feed.beacon_rose_at() : kLongAgo));
   using enum InputSink::Company;
   if (settings_.standby || last_leader_ || other_source_heard_at_ != kLongAgo) {
     splicer_.set_company(publisher_.is_parted(now) ? kParted : kInTouch);
@@ -305,15 +281,17 @@ bool Source::advance(LocalTime now, bool may_lead) {
   if (!context_.leading) {
     if (clock_.has_mapping()) sightings = compare(now, /*at_once=*/is_resuming(now));
     follow_slate();
+    gate_.set_level(understudy_.is_ready());
     if (const auto reason = reason_to_lead(now); reason && may_lead) take_lead(now, *reason);
   } else if (const EpochStart& epoch_start = context_.feed.signed_epoch().epoch_start.body;
              must_move_above_ && now > deferred_to_.second + kLongestAnswer &&
-             (!is_rival_better_ || input_status(now).receiving)) {
+             (!is_rival_better_ || (input_status(now).receiving && !gate_.is_stalled()))) {
     open_epoch(now, next_epoch(), epoch_start.timeline, "a node holds a newer record");
   } else if (epoch_start.source.signature != context_.links.credentials().certificate.signature) {
     open_epoch(now, next_epoch(), epoch_start.timeline, "this source has a new key");
   }
 
+  if (context_.leading) review_lease(now);
   if (context_.leading && publisher_.is_waiting()) {
     compare(now);
     try_start(now, context_.feed.signed_epoch().epoch(), /*is_open=*/true);
@@ -433,9 +411,6 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
 
   // Frames that were stamped now would be played early or late at every site.
   if (clock_.is_behind_queue(now) && !time_by_encoder(now)) return std::nullopt;
-
-  review_lag(now);
-  if (stands_aside(now)) return std::nullopt;
 
   const Feed& feed = context_.feed;
   return watch_.reason_to_lead(
@@ -658,12 +633,14 @@ void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
     legacy_.beacon.unseen_since.reset();
   }
   if (is_slate_due(now)) return start_on_slate(now, epoch);
+  const std::optional<LocalTime> horizon = gate_.horizon(now);
+  if (!horizon && !gate_.may_coast()) return;
   if (intake_.is_on_slate()) placement_.forget_for_slate();
   const std::optional<Duration> offset = offset_to_keep(now);
   std::optional<Start> start =
       find_start(intake_, placement_, legacy_, clock_.to_feed(now),
                  publisher_.input_zero(now) + offset.value_or(0ms), offset && !is_open);
-  if (!start) return;
+  if (!start || (!horizon && !start->counts_on)) return;
   if (is_open) {
     // The epoch may have moved above another source's numbers while it waited.
     const FrameNumber first = publisher_.next().first_number;

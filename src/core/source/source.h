@@ -14,7 +14,6 @@
 #include "core/source/input_loans.h"
 #include "core/source/leader_watch.h"
 #include "core/source/publisher.h"
-#include "core/source/relay_roll.h"
 #include "core/source/understudy.h"
 
 namespace lockstep {
@@ -22,7 +21,7 @@ namespace lockstep {
 class Source : EventSink {
  public:
   Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
-         const FreezeWatch& freezes, LocalTime now);
+         const FreezeWatch& freezes, Lease& lease, LocalTime now);
 
   InputSink& input() { return splicer_; }
   [[nodiscard]] Duration input_slack() const {
@@ -39,8 +38,10 @@ class Source : EventSink {
 
   /// Whether that input is too far behind to keep the feed's times in a takeover.
   [[nodiscard]] bool lags_beyond_slack(LocalTime now) const;
-  /// Whether it therefore leaves the feed to a leader that may be playing on beyond a split.
-  [[nodiscard]] bool stands_aside(LocalTime now) const;
+
+  [[nodiscard]] const Gate& gate() const { return gate_; }
+  /// As in the Gate.
+  bool override_lease(LocalTime now);
 
   void handle_date(LocalTime now, UtcTime date) { publisher_.handle_date(now, date); }
   /// A latency that goes with another `encoder_delay` may be too short for ours, so it waits for a
@@ -113,8 +114,6 @@ class Source : EventSink {
   /// Whether our input is another encoder's, and has had no keyframe since the feed's newest frame.
   [[nodiscard]] bool lacks_keyframe(LocalTime now) const;
   void drop_old_input(LocalTime now);
-  /// For stands_aside().
-  void review_lag(LocalTime now);
   /// Returns the reason to lead, if there is one.
   std::optional<std::string_view> watch_leader(LocalTime now);
   [[nodiscard]] bool is_own_epoch() const;
@@ -167,6 +166,10 @@ class Source : EventSink {
   /// As watch_leader(), but it allows for either source's upgrade.
   std::optional<std::string_view> reason_to_lead(LocalTime now);
 
+  // In source_lease.cpp.
+  /// While leading. A source that has stalled waits for a start, as it does after a restart.
+  void review_lease(LocalTime now);
+
   // In source_slate.cpp.
   [[nodiscard]] bool is_slate_held() const;
   /// By the newest beacon.
@@ -181,7 +184,7 @@ class Source : EventSink {
   [[nodiscard]] static Rank rank_of(const Beacon& beacon);
   /// Never more than its next beacon will show, or two leaders could each outrank the other.
   [[nodiscard]] Rank own_rank(LocalTime now) const;
-  /// Equal unless one of the two shows a slate.
+  /// Equal unless one of the two shows a slate, or has stalled without the lease.
   [[nodiscard]] std::strong_ordering rank_beside(LocalTime now, const Beacon& other) const;
   void advance_slate(LocalTime now);
   /// While following: gives up our place in the leader's counts whenever its slate has moved on.
@@ -207,14 +210,11 @@ class Source : EventSink {
   Numberer numberer_{intake_, settings_.standby};
   ClockCheck clock_check_{intake_};
   LineOfTime line_;
+  Gate gate_;
   Publisher publisher_;
   Inflow inflow_;
   Understudy understudy_;
   LeaderWatch watch_;
-  RelayRoll relays_;
-  /// As last measured, if it was too long to keep the feed's times.
-  Duration excess_lag_{};
-  LocalTime stood_aside_at_ = kLongAgo;
 
   std::optional<SignedEpoch> recalled_;
   /// The furthest record of a revoked source, while the node has no other.

@@ -89,6 +89,9 @@ Source::Rank Source::own_rank(LocalTime now) const {
 }
 
 std::strong_ordering Source::rank_beside(LocalTime now, const Beacon& other) const {
+  if (const bool has_other_stalled = other.leave == Leave::kStalled;
+      has_other_stalled != gate_.is_stalled())
+    return has_other_stalled <=> gate_.is_stalled();
   if (!is_slate_held() && !slate_.is_up() && !is_up(other.slate))
     return std::strong_ordering::equal;
   const Beacon own{.slate = own_rank(now) == Rank::kHoldsSlate ? SlateState::kHeld : own_slate(now),
@@ -132,7 +135,7 @@ void Source::raise_slate(LocalTime now, FeedTime capture, Duration offset) {
 }
 
 void Source::start_on_slate(LocalTime now, Epoch epoch) {
-  if (!slate_.has_clip()) return;
+  if (!slate_.has_clip() || !gate_.horizon(now)) return;
   intake_.note_slate(true);
   const std::optional<Duration> offset = offset_to_keep(now);
   const FeedTime capture =

@@ -22,6 +22,12 @@ enum class TreeMessage : std::uint8_t {
   kUp,
   /// A DownHead, then a message from the source.
   kDown,
+  /// To the source: a LeaseBallot (lease/voter.h).
+  kBallot,
+  /// From the source: a Briefing (node/voting.h).
+  kBriefing,
+  /// To a source: a Signed<LeaseRoll> that it may lack.
+  kShowRoll,
 };
 
 /// The largest kShow. It is routed without a certificate, and an Offer holds as much and more.

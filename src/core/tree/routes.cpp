@@ -53,15 +53,19 @@ RouteSealer* Routes::sealer_for_leader() {
 void Routes::send_to_source(LocalTime now, ByteView message) {
   if (context_.leading)
     return listener_.handle_from_node(now, {context_.self, context_.role}, message);
+  if (const std::optional<NodeId> next = parent()) send_to_source_by(now, *next, message);
+}
+
+void Routes::send_to_source_by(LocalTime now, NodeId server, ByteView message) {
   RouteSealer* sealer = sealer_for_leader();
-  const std::optional<NodeId> next = parent();
-  if (sealer == nullptr || !next) return;
-  UpHead head{.seal = sealer->seal(Direction::kToSource, feed_now(now), message)};
+  if (sealer == nullptr) return;
+  UpHead head{.seal = sealer->seal(Direction::kToSource, feed_now(now), message),
+              .is_aside = server != parent()};
   if (!proves_itself(message) && (answered_.first != context_.feed.signed_epoch().epoch() ||
                                   now > answered_.second + kSurelyKnown)) {
     head.certificate = context_.links.credentials().certificate;
   }
-  context_.links.send(now, *next, encode_message(TreeMessage::kUp, head), message);
+  context_.links.send(now, server, encode_message(TreeMessage::kUp, head), message);
 }
 
 void Routes::send_from_source(LocalTime now, NodeId to, ByteView message) {
@@ -161,7 +165,7 @@ void Routes::deliver_up(LocalTime now, UpHead head, ByteView message, Allowance&
   }
   Route& route = found->second;
   if (!route.sealer.accept(Direction::kToSource, feed_now(now), head.seal, message)) return;
-  route.way = std::move(head.way);
+  if (!head.is_aside || route.way.empty()) route.way = std::move(head.way);
   route.used_at = now;
   if (route.messages.allow(now)) {
     listener_.handle_from_node(

@@ -31,9 +31,11 @@ struct UpHead {
   /// The sender's, until the source has answered.
   std::optional<Certificate> certificate;
   RouteSeal seal;
+  /// It has not gone by the sender's parent, so answers should keep to the way that they have.
+  bool is_aside = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.way, self.address, self.certificate, self.seal);
+    return std::tie(self.way, self.address, self.certificate, self.seal, self.is_aside);
   }
 };
 
@@ -51,6 +53,8 @@ class Routes final : public Router {
   Routes(TreeContext& context, const Directory& directory, RoutedListener& listener);
 
   void send_to_source(LocalTime now, ByteView message) override;
+  /// The same by way of any server.
+  void send_to_source_by(LocalTime now, NodeId server, ByteView message);
   void send_from_source(LocalTime now, NodeId to, ByteView message) override;
   [[nodiscard]] std::optional<NodeId> parent() const override;
   [[nodiscard]] const Certificate* leader() const override;

@@ -1,0 +1,1 @@
+lockstep_module(lease lockstep_crypto)

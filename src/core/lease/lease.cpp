@@ -1,0 +1,214 @@
+#include "core/lease/lease.h"
+
+#include <ranges>
+
+#include "core/base/ensure.h"
+
+namespace lockstep {
+namespace {
+
+/// A source votes ten times a second.
+constexpr Duration kInTouch = 330ms;
+/// With one relay, its word alone would grant the lease, and its death end it.
+constexpr size_t kLeastRelays = 2;
+
+}  // namespace
+
+Call Lease::call(LocalTime now, std::uint64_t epoch, FeedTime time) {
+  while (!calls_.empty() && now > calls_.front().second + kLeaseTerm) calls_.pop_front();
+  review_fence(now);
+  const Call call{epoch, time, is_needed() ? papers_.version() : 0, is_apart(now)};
+  calls_.emplace_back(call, now);
+  return call;
+}
+
+void Lease::count(LocalTime now, NodeId from, Role role, const LeaseBallot& ballot) {
+  const auto answered = std::ranges::find_if(calls_, [&](const auto& made) {
+    return made.first.epoch == ballot.epoch && made.first.time == ballot.time;
+  });
+  if (answered == calls_.end()) return;
+  const Vote vote{now + ballot.begins_in, answered->second + kLeaseTerm, now, ballot};
+  if (role == Role::kSource) {
+    if (Vote& held = sources_[from]; vote.ends >= held.ends) held = vote;
+    if (horizon_by_sources(now) <= now) papers_.is_overridden = false;
+    return review_agreement();
+  }
+  const Seat seat = seat_of(from);
+  const auto is_seated = [seat](const auto& roll) { return roll && roll->body.seats(seat); };
+  if (!is_seated(papers_.roll) && !is_seated(papers_.previous)) return;
+  if (Vote& held = voters_[seat]; vote.ends >= held.ends) held = vote;
+  if (ballot.siding == Siding{self_, papers_.version()}) sided_.try_emplace(seat, vote.begins);
+}
+
+void Lease::resign() {
+  calls_.clear();
+  sources_.clear();
+  voters_.clear();
+  inherited_until_ = kLongAgo;
+  papers_.is_overridden = false;
+}
+
+std::vector<NodeId> Lease::other_sources() const {
+  std::vector<NodeId> others;
+  for (const auto* roll : {&papers_.roll, &papers_.previous}) {
+    if (!*roll) continue;
+    for (const LeaseRoll::Source& source : (*roll)->body.sources) {
+      if (source.id() != self_ && !revoked_.contains(source.id())) others.push_back(source.id());
+    }
+  }
+  return others;
+}
+
+bool Lease::is_needed() const {
+  if (!papers_.roll) return expects_roll_;
+  // Where nobody takes the feed, nobody could vote for a source whose partner has died.
+  return papers_.roll->body.size() > 0 && !other_sources().empty();
+}
+
+LocalTime Lease::in_touch_at() const {
+  LocalTime earliest = papers_.roll ? kNever : kLongAgo;
+  for (const NodeId source : other_sources()) {
+    const auto vote = sources_.find(source);
+    earliest = std::min(earliest, vote != sources_.end() ? vote->second.came_at : kLongAgo);
+  }
+  return earliest;
+}
+
+bool Lease::is_apart(LocalTime now) const { return is_needed() && now > in_touch_at() + kInTouch; }
+
+bool Lease::are_others_level() const {
+  return papers_.roll && std::ranges::all_of(other_sources(), [this](NodeId source) {
+           return sources_.contains(source) && sources_.at(source).ballot.is_level;
+         });
+}
+
+std::vector<NodeId> Lease::sources_in_touch(LocalTime now) const {
+  std::vector<NodeId> found;
+  for (const auto& [source, vote] : sources_) {
+    if (now <= vote.came_at + kInTouch && now < vote.ends) found.push_back(source);
+  }
+  return found;
+}
+
+std::optional<LocalTime> Lease::horizon(LocalTime now, LocalTime renewed_since) const {
+  const LocalTime moment = std::max(now, renewed_since + kLeaseTerm);
+  if (!is_needed() || papers_.is_overridden || now < inherited_until_) return kLongAgo;
+  if (!papers_.roll) return std::nullopt;
+  LocalTime by_roll = std::max(horizon_by_roll(papers_.roll->body, moment), voter_.free_for(self_));
+  if (papers_.previous)
+    by_roll = std::max(by_roll, horizon_by_roll(papers_.previous->body, moment));
+  const LocalTime since = std::min(horizon_by_sources(moment), by_roll);
+  return since <= now ? std::optional(since) : std::nullopt;
+}
+
+LocalTime Lease::horizon_by_sources(LocalTime moment) const {
+  LocalTime since = papers_.roll ? kLongAgo : kNever;
+  for (const NodeId source : other_sources()) {
+    const auto vote = sources_.find(source);
+    if (vote == sources_.end() || vote->second.ends <= moment) return kNever;
+    since = std::max(since, vote->second.begins);
+  }
+  return since;
+}
+
+bool Lease::is_most(size_t count, const LeaseRoll& roll) const {
+  const bool wins_ties = !roll.sources.empty() && roll.sources.front().id() == self_;
+  return (2 * count) + (wins_ties ? 1 : 0) > roll.size();
+}
+
+LocalTime Lease::horizon_by_roll(const LeaseRoll& roll, LocalTime moment) const {
+  if (roll.size() == 0) return kLongAgo;
+  std::vector<std::pair<LocalTime, Seat>> votes;
+  for (const auto& [seat, vote] : voters_) {
+    if (vote.ends > moment && vote.ballot.is_briefed && vote.ballot.roll <= papers_.version() &&
+        roll.seats(seat))
+      votes.emplace_back(vote.begins, seat);
+  }
+  std::ranges::sort(votes);
+  const bool do_relays_count = roll.relays.size() >= kLeastRelays;
+  LocalTime by_fence = kNever;
+  size_t all = 0;
+  size_t relays = 0;
+  size_t unopposed = 0;
+  for (const auto& [begins, seat] : votes) {
+    const std::optional<Siding>& siding = voters_.at(seat).ballot.siding;
+    ++all;
+    relays += std::ranges::binary_search(roll.relays, seat) ? 1 : 0;
+    unopposed += !siding || siding->source == self_ ? 1 : 0;
+    if (papers_.is_fenced &&
+        (5 * all > roll.size() || (do_relays_count && 2 * relays > roll.relays.size())))
+      by_fence = std::min(by_fence, std::max(begins, fenced_since_));
+    const bool passes_any_fence =
+        5 * all >= 4 * roll.size() && (!do_relays_count || 2 * relays >= roll.relays.size());
+    if (passes_any_fence || is_most(unopposed, roll)) return std::min(begins, by_fence);
+  }
+  return by_fence;
+}
+
+void Lease::review_fence(LocalTime now) {
+  if (papers_.is_fenced || sided_.empty()) return;
+  const auto has_most = [&](const std::optional<Signed<LeaseRoll>>& roll) {
+    if (!roll || roll->body.size() == 0) return true;
+    const auto counts = [&](const auto& one) {
+      return one.second <= now && roll->body.seats(one.first);
+    };
+    return is_most(std::ranges::count_if(sided_, counts), roll->body);
+  };
+  papers_.is_fenced = has_most(papers_.roll) && has_most(papers_.previous);
+  fenced_since_ = now;
+}
+
+void Lease::review_agreement() {
+  if (!papers_.previous) return;
+  const bool is_agreed = std::ranges::all_of(papers_.roll->body.sources, [this](const auto& one) {
+    const auto vote = sources_.find(one.id());
+    return one.id() == self_ || revoked_.contains(one.id()) ||
+           (vote != sources_.end() && vote->second.ballot.roll >= papers_.version());
+  });
+  if (is_agreed) papers_.previous.reset();
+}
+
+bool Lease::may_propose(LocalTime now) const {
+  const std::vector<NodeId> in_touch = sources_in_touch(now);
+  const auto knows_more = [this](NodeId source) {
+    return sources_.at(source).ballot.roll > papers_.version();
+  };
+  if (in_touch.empty() || papers_.previous || std::ranges::any_of(in_touch, knows_more))
+    return false;
+  // A third source that has been replaced can be left out once it could not win without learning
+  // of that.
+  return horizon(now) && (!is_apart(now) || papers_.is_fenced || papers_.is_overridden);
+}
+
+void Lease::propose(Signed<LeaseRoll> roll) {
+  ensure(roll.body.version > papers_.version() && !papers_.previous, "rolls change one at a time");
+  // Nothing binds the sources before the first roll, which an empty one stands for.
+  std::optional<Signed<LeaseRoll>> previous = papers_.roll;
+  learn(std::move(roll));
+  papers_.previous =
+      previous ? std::move(previous) : Signed<LeaseRoll>{.text = encode_body(LeaseRoll{})};
+}
+
+void Lease::learn(Signed<LeaseRoll> roll) {
+  if (!papers_.adopt(std::move(roll))) return;
+  sided_.clear();
+  std::erase_if(voters_, [this](const auto& entry) {
+    return calls_.empty() || entry.second.ends < calls_.back().second;
+  });
+}
+
+bool Lease::has_sidings() const {
+  return papers_.is_fenced || std::ranges::any_of(voters_, [this](const auto& entry) {
+           const std::optional<Siding>& siding = entry.second.ballot.siding;
+           return siding && siding->roll >= papers_.version();
+         });
+}
+
+LocalTime Lease::held_until(LocalTime now) const {
+  for (const auto& [call, made_at] : std::views::reverse(calls_)) {
+    if (horizon(now, made_at - 1ns)) return made_at + kLeaseTerm;
+  }
+  return inherited_until_;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,106 @@
+#pragma once
+
+// A source's count of its votes. No two sources hold the lease at one moment, since each way of
+// holding it shares a voter with every way that another source could:
+//
+// - Every other source votes for it. This is the usual way, and needs no other node.
+// - Most of the roll does, not counting voters that have sided with another source.
+// - It is fenced, which means that most of the roll has sided with it, and over a fifth of the roll
+//   or most of its relays vote for it. So it outlives most sites once the other source has gone.
+// - Four fifths of the roll and half of its relays do, whoever they have sided with.
+//
+// The roll changes only while the sources hear each other. Until the other has the new roll, the
+// author needs both. A voter with a later roll than the source's does not count, so a source with
+// an old disk has to learn that first. journal/lease.md has the designs that lost.
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "core/lease/voter.h"
+
+namespace lockstep {
+
+class Lease {
+ public:
+  /// `voter` is this source's own, by which it votes while it follows.
+  Lease(NodeId self, LeasePapers& papers, const LeaseVoter& voter, LocalTime now)
+      : self_(self), papers_(papers), voter_(voter), used_at_(now) {}
+
+  /// For each beacon that this source signs.
+  Call call(LocalTime now, std::uint64_t epoch, FeedTime time);
+  void count(LocalTime now, NodeId from, Role role, const LeaseBallot& ballot);
+  /// This source follows another, so the votes that it has are void.
+  void resign();
+
+  /// Nothing unless the lease is held now, by votes for calls made at `renewed_since` or later.
+  /// Otherwise the time since which no other source can have held it.
+  [[nodiscard]] std::optional<LocalTime> horizon(LocalTime now,
+                                                 LocalTime renewed_since = kLongAgo) const;
+  /// Whether some other source may have to be kept from signing.
+  [[nodiscard]] bool is_needed() const;
+  [[nodiscard]] bool is_apart(LocalTime now) const;
+  /// When the ballots of all other sources had last come.
+  [[nodiscard]] LocalTime in_touch_at() const;
+  /// Whether the last of each said that it is level.
+  [[nodiscard]] bool are_others_level() const;
+  /// The sources whose ballots come now, on the roll or not.
+  [[nodiscard]] std::vector<NodeId> sources_in_touch(LocalTime now) const;
+
+  /// Whether this source may make the next roll, with itself and sources_in_touch() on it.
+  [[nodiscard]] bool may_propose(LocalTime now) const;
+  void propose(Signed<LeaseRoll> roll);
+  /// Whether a voter has sided with any source, which only a new roll undoes.
+  [[nodiscard]] bool has_sidings() const;
+  /// Of a genuine roll from another node.
+  void learn(Signed<LeaseRoll> roll);
+  /// Whether the feed's last leader went by a roll. A source without one must then learn it.
+  void expect_roll(bool is_expected) { expects_roll_ = is_expected; }
+  /// Those on the roll that have lost their right to sign.
+  void set_revoked(std::set<NodeId> sources) { revoked_ = std::move(sources); }
+
+  /// The operator's word that no other source is signing. It lasts until the sources meet.
+  void override_votes() { papers_.is_overridden = true; }
+  [[nodiscard]] bool is_overridden() const { return papers_.is_overridden; }
+
+  /// When the votes that it has will no longer do. The next program inherits that in an upgrade.
+  [[nodiscard]] LocalTime held_until(LocalTime now) const;
+  void inherit(LocalTime held_until) { inherited_until_ = held_until; }
+
+  /// It has signed a frame. A source's own vote for another begins after its last.
+  void note_use(LocalTime now) { used_at_ = now; }
+  [[nodiscard]] LocalTime used_at() const { return used_at_; }
+
+ private:
+  struct Vote {
+    LocalTime begins = kNever;
+    LocalTime ends = kLongAgo;
+    LocalTime came_at = kLongAgo;
+    LeaseBallot ballot;
+  };
+
+  [[nodiscard]] std::vector<NodeId> other_sources() const;
+  /// Of the votes that last beyond `moment`. Both are kNever if those do not suffice.
+  [[nodiscard]] LocalTime horizon_by_sources(LocalTime moment) const;
+  [[nodiscard]] LocalTime horizon_by_roll(const LeaseRoll& roll, LocalTime moment) const;
+  [[nodiscard]] bool is_most(size_t count, const LeaseRoll& roll) const;
+  void review_fence(LocalTime now);
+  void review_agreement();
+
+  NodeId self_;
+  LeasePapers& papers_;
+  const LeaseVoter& voter_;
+  /// The last term's, and when each was made.
+  std::deque<std::pair<Call, LocalTime>> calls_;
+  std::map<NodeId, Vote> sources_;
+  std::map<Seat, Vote> voters_;
+  /// From when each voter that has sided with this source is free of its votes for others.
+  std::map<Seat, LocalTime> sided_;
+  LocalTime fenced_since_ = kLongAgo;
+  LocalTime inherited_until_ = kLongAgo;
+  LocalTime used_at_;
+  std::set<NodeId> revoked_;
+  bool expects_roll_ = false;
+};
+
+}  // namespace lockstep

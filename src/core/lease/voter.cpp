@@ -1,0 +1,49 @@
+#include "core/lease/voter.h"
+
+namespace lockstep {
+namespace {
+
+/// A voter's oscillator may be faster than the source's.
+constexpr Duration kPromise = kLeaseTerm + 2ms;
+/// No frame waits for so long.
+constexpr Duration kAgesAgo = 1min;
+
+}  // namespace
+
+std::chrono::duration<std::int32_t, std::milli> time_until(LocalTime now, LocalTime moment) {
+  return std::chrono::ceil<std::chrono::duration<std::int32_t, std::milli>>(
+      std::max(moment, now - kAgesAgo) - now);
+}
+
+LeaseVoter::LeaseVoter(LeasePapers& papers, LocalTime now)
+    : papers_(papers),
+      promises_{.last_ends = now - kAgesAgo, .others_end = now + kPromise},
+      started_at_(now) {}
+
+void LeaseVoter::note_last_call(LocalTime called_at) {
+  if (started_at_)
+    promises_.others_end = std::clamp(called_at, *started_at_ - kAgesAgo, *started_at_) + kPromise;
+}
+
+LocalTime LeaseVoter::free_for(NodeId source) const {
+  return source == promises_.last_source ? promises_.others_end
+                                         : std::max(promises_.last_ends, promises_.others_end);
+}
+
+LeaseBallot LeaseVoter::vote(LocalTime now, NodeId source, const Call& call, LocalTime heard_at) {
+  const LocalTime begins = free_for(source);
+  started_at_.reset();
+  promises_ = {source, std::max(promises_.last_ends, heard_at + kPromise), begins};
+  if (call.is_apart && call.roll > 0 && call.roll >= papers_.version() && papers_.is_briefed &&
+      !papers_.siding) {
+    papers_.siding = {source, call.roll};
+  }
+  return {.epoch = call.epoch,
+          .time = call.time,
+          .begins_in = time_until(now, begins),
+          .roll = papers_.version(),
+          .is_briefed = papers_.is_briefed,
+          .siding = papers_.siding};
+}
+
+}  // namespace lockstep

@@ -1,0 +1,85 @@
+#pragma once
+
+// A vote is a span of time. It ends one term after the beacon that it answers was signed, and it
+// begins when the voter's last vote for any other source has ended. So one voter's votes for two
+// sources never overlap, and no two clocks need agree.
+
+#include "core/lease/roll.h"
+
+namespace lockstep {
+
+/// Time for a beacon to reach the far side of the world and a ballot to come back, with one lost.
+inline constexpr Duration kLeaseTerm = 1s;
+
+/// What a beacon asks of voters.
+struct Call {
+  std::uint64_t epoch = 0;
+  FeedTime time{};
+  /// The version of the source's roll, or 0 if it needs nobody's leave.
+  std::uint32_t roll = 0;
+  /// It does not hear every other source.
+  bool is_apart = false;
+};
+
+struct LeaseBallot {
+  /// Of the call.
+  std::uint64_t epoch = 0;
+  FeedTime time{};
+  /// How long after its sending the vote begins. It is negative for one that has begun.
+  std::chrono::duration<std::int32_t, std::milli> begins_in{};
+  /// The version of the voter's roll.
+  std::uint32_t roll = 0;
+  bool is_briefed = false;
+  std::optional<Siding> siding;
+  /// From a source: it has the leader's bytes and times, and would go straight on from them.
+  bool is_level = false;
+
+  static auto fields(auto& self) {
+    return std::tie(self.epoch, self.time, self.begins_in, self.roll, self.is_briefed, self.siding,
+                    self.is_level);
+  }
+};
+
+/// When a node's votes end. It passes to the next program in an upgrade.
+struct Promises {
+  NodeId last_source{};
+  LocalTime last_ends{};
+  /// Of those for all other sources.
+  LocalTime others_end{};
+
+  static auto fields(auto& self) {
+    return std::tie(self.last_source, self.last_ends, self.others_end);
+  }
+};
+
+class LeaseVoter {
+ public:
+  /// It may have voted for anybody just before it started.
+  LeaseVoter(LeasePapers& papers, LocalTime now);
+
+  /// `heard_at`: when the call came here.
+  LeaseBallot vote(LocalTime now, NodeId source, const Call& call, LocalTime heard_at);
+  /// When its votes for all sources but that one end.
+  [[nodiscard]] LocalTime free_for(NodeId source) const;
+
+  /// For a source, whose restart would otherwise cost a whole term: the feed shows that the last
+  /// call which it can have answered before its start was made at `called_at`.
+  void note_last_call(LocalTime called_at);
+
+  [[nodiscard]] const Promises& promises() const { return promises_; }
+  void inherit(const Promises& promises) {
+    promises_ = promises;
+    started_at_.reset();
+  }
+
+ private:
+  LeasePapers& papers_;
+  Promises promises_;
+  /// Until it first votes.
+  std::optional<LocalTime> started_at_;
+};
+
+/// For LeaseBallot::begins_in.
+std::chrono::duration<std::int32_t, std::milli> time_until(LocalTime now, LocalTime moment);
+
+}  // namespace lockstep

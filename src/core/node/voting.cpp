@@ -1,0 +1,230 @@
+#include "core/node/voting.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kReviewEvery = 100ms;
+/// While the sources are in touch, a ballot only shows that the voter is there.
+constexpr Duration kIdleVoteEvery = 1s;
+constexpr Duration kVoteEvery = 200ms;
+/// A source's own, and any node's while frames may be waiting for the first count.
+constexpr Duration kUrgentVoteEvery = 100ms;
+constexpr Duration kUrgentFor = 1500ms;
+/// A node that has been briefed votes for so long, by when it has a seat or is not wanted.
+constexpr Duration kCandidateFor = 3s;
+constexpr Duration kInviteEvery = 400ms;
+constexpr Duration kProposeEvery = 500ms;
+/// Longer than both sources are likely to be cut off together.
+constexpr Duration kKeepDesertedRollFor = 30s;
+/// An edge probes a server that it does not need once a second.
+constexpr Duration kWayUnheard = 1300ms;
+
+LeaseRoll::Source entry_for(const Certificate& source) { return {source.name, source.issued}; }
+
+}  // namespace
+
+Voting::Voting(TreeContext& context, Routes& routes, const Puller& puller, bool wins_ties,
+               LocalTime now)
+    : context_(context),
+      routes_(routes),
+      puller_(puller),
+      wins_ties_(wins_ties),
+      voter_(papers_, now),
+      lease_(context.self, papers_, voter_, now) {}
+
+std::optional<Bytes> Voting::take_unsaved() {
+  const Summary summary{papers_.version(), papers_.is_briefed,
+                        papers_.siding,    papers_.previous.has_value(),
+                        papers_.is_fenced, papers_.is_overridden};
+  if (std::exchange(saved_, summary) == summary) return std::nullopt;
+  return encode_body(papers_);
+}
+
+void Voting::recall(ByteView stored) {
+  std::optional<LeasePapers> papers = decode_body<LeasePapers>(stored);
+  if (papers && papers->version() >= papers_.version()) papers_ = *std::move(papers);
+}
+
+bool Voting::is_genuine(const Signed<LeaseRoll>& roll) const {
+  // A roll outlasts its author's key, since it cannot be made again while the sources are apart.
+  const LeaseRoll& body = roll.body;
+  return was_admitted_as_source(body.author, context_.links) &&
+         !context_.links.is_revoked(body.author) && roll.is_by(body.author.key);
+}
+
+void Voting::peer_up(LocalTime now, const Peer& peer) {
+  if (peer.role() == Role::kSource && papers_.roll)
+    context_.send(now, peer.id, TreeMessage::kShowRoll, *papers_.roll);
+}
+
+void Voting::handle_roll(Signed<LeaseRoll> roll) {
+  if (context_.role == Role::kSource && roll.body.version > papers_.version() && is_genuine(roll))
+    lease_.learn(std::move(roll));
+}
+
+void Voting::handle_briefing(LocalTime now, const Briefing& briefing) {
+  if (briefing.roll && briefing.roll->body.version > papers_.version()) {
+    if (!is_genuine(*briefing.roll)) return;
+    lease_.learn(*briefing.roll);
+  }
+  papers_.is_briefed = true;
+  briefed_at_ = now;
+  voted_at_ = kLongAgo;
+}
+
+void Voting::handle_from_node(LocalTime now, const Sender& sender, ByteView message) {
+  if (sender.id == NodeId{} || sender.id == context_.self) return;
+  const auto type = static_cast<TreeMessage>(message[0]);
+  if (type == TreeMessage::kShowRoll) {
+    if (auto roll = decode_body<Signed<LeaseRoll>>(message.subspan(1)))
+      handle_roll(*std::move(roll));
+    return;
+  }
+  const auto ballot =
+      type == TreeMessage::kBallot ? decode_body<LeaseBallot>(message.subspan(1)) : std::nullopt;
+  if (sender.role != Role::kSource)
+    candidates_.hear(now, sender.id, sender.role, ballot && ballot->is_briefed);
+  if (!ballot) return;
+  lease_.count(now, sender.id, sender.role, *ballot);
+  // A voter gets a roll only once every source has it, since it ends the voter's siding.
+  const bool is_source = sender.role == Role::kSource;
+  const std::uint32_t due =
+      papers_.previous && !is_source ? papers_.previous->body.version : papers_.version();
+  if (ballot->is_briefed || is_source ? ballot->roll < due : lease_.horizon(now).has_value())
+    brief(now, sender.id, sender.role);
+}
+
+void Voting::brief(LocalTime now, NodeId node, Role role) {
+  Briefing briefing{papers_.previous && role != Role::kSource ? papers_.previous : papers_.roll};
+  if (briefing.roll && briefing.roll->body.version == 0) briefing.roll.reset();
+  routes_.send_from_source(now, node, encode_message(TreeMessage::kBriefing, briefing));
+}
+
+void Voting::tick(LocalTime now, bool is_level) {
+  if (std::exchange(leads_, context_.leading) != context_.leading) {
+    candidates_.start_from(now, papers_.roll ? &papers_.roll->body : nullptr);
+    had_voters_at_ = now;
+  }
+  if (!context_.leading && context_.feed.has_epoch()) vote(now, is_level);
+  if (now < next_review_) return;
+  next_review_ = now + kReviewEvery;
+  heed_revocations();
+  if (context_.leading) keep_roll(now);
+}
+
+void Voting::heed_revocations() {
+  if (!papers_.roll) return;
+  if (context_.links.is_revoked(papers_.roll->body.author)) {
+    papers_ = {.is_briefed = papers_.is_briefed};
+    lease_.expect_roll(false);
+    return;
+  }
+  if (context_.role != Role::kSource) return;
+  std::set<NodeId> revoked;
+  for (const LeaseRoll::Source& source : papers_.roll->body.sources) {
+    if (context_.links.is_revoked({.name = source.name, .issued = source.issued}))
+      revoked.insert(source.id());
+  }
+  lease_.set_revoked(std::move(revoked));
+}
+
+void Voting::vote(LocalTime now, bool is_level) {
+  const Certificate& leader = *routes_.leader();
+  const Beacon& beacon = context_.feed.beacon();
+  const bool is_source = context_.role == Role::kSource;
+  if (is_source)
+    lease_.expect_roll(!papers_.roll && beacon.roll > 0 && !context_.feed.is_former(leader));
+  if (is_source && leader.id() == context_.self) return voter_.note_last_call(kLongAgo);
+  if (is_source && context_.clock.locked(now))
+    voter_.note_last_call(context_.clock.to_local(beacon.time));
+  const bool is_seated = papers_.roll && papers_.roll->body.seats(seat_of(context_.self));
+  const bool is_asked = now < briefed_at_ + kCandidateFor;
+  if (!is_source && !is_seated && !is_asked) return;
+  // A vote for a source that has gone would only keep its successor waiting.
+  const LocalTime heard_at = context_.feed.beacon_rose_at();
+  if (now > heard_at + kLeaseTerm ||
+      (context_.clock.locked(now) && beacon.time < context_.clock.to_feed(now) - (2 * kLeaseTerm)))
+    return;
+
+  const Call call{beacon.epoch, beacon.time, beacon.roll, beacon.is_apart};
+  const bool is_new = call.epoch != answered_.epoch || (call.is_apart && !answered_.is_apart);
+  if (is_new) asked_since_ = now;
+  const bool is_urgent = is_source || (call.is_apart && now < asked_since_ + kUrgentFor);
+  const Duration pause = is_urgent ? kUrgentVoteEvery : call.is_apart ? kVoteEvery : kIdleVoteEvery;
+  if (!is_new && now < voted_at_ + pause) return;
+  const std::vector<NodeId> all = ways(now, leader.id());
+  if (all.empty()) return;
+  answered_ = call;
+  voted_at_ = now;
+
+  LeaseBallot ballot = voter_.vote(now, leader.id(), call, heard_at);
+  if (is_source) {
+    // A source's vote counts only beside those of all the others, so none of them can be leading.
+    ballot.begins_in = time_until(now, lease_.used_at());
+    ballot.is_level = is_level;
+  }
+  const Bytes message = encode_message(TreeMessage::kBallot, ballot);
+  ++turn_;
+  for (size_t way = 0; way < all.size(); ++way) {
+    if (way == turn_ % all.size() || (is_new && call.is_apart) ||
+        (is_source && all[way] == leader.id()))
+      routes_.send_to_source_by(now, all[way], message);
+  }
+  if (call.roll < papers_.version() && now >= shown_at_ + kUrgentVoteEvery && !papers_.previous) {
+    shown_at_ = now + kIdleVoteEvery;
+    routes_.send_to_source(now, encode_message(TreeMessage::kShowRoll, *papers_.roll));
+  }
+}
+
+std::vector<NodeId> Voting::ways(LocalTime now, NodeId leader) const {
+  std::vector<NodeId> found;
+  const Supplier* backup = puller_.backup();
+  for (const NodeId server :
+       {context_.parent.value_or(leader), backup != nullptr ? backup->id() : leader, leader}) {
+    const Peer* peer = context_.links.find(server);
+    if (peer != nullptr && now < peer->last_heard + kWayUnheard &&
+        std::ranges::count(found, server) == 0)
+      found.push_back(server);
+  }
+  return found;
+}
+
+LeaseRoll Voting::next_roll(LocalTime now) const {
+  LeaseRoll roll{.version = papers_.version() + 1,
+                 .author = context_.links.credentials().certificate};
+  for (const NodeId source : lease_.sources_in_touch(now)) {
+    if (const Certificate* other = routes_.certificate_of(source))
+      roll.sources.push_back(entry_for(*other));
+  }
+  roll.sources.insert(wins_ties_ ? roll.sources.begin() : roll.sources.end(),
+                      entry_for(roll.author));
+  candidates_.fill(roll);
+  return roll;
+}
+
+void Voting::keep_roll(LocalTime now) {
+  candidates_.forget_silent(now);
+  if (!lease_.is_needed() && lease_.sources_in_touch(now).empty()) return;
+  const std::vector<NodeId> mute = candidates_.mute();
+  if (now >= invited_at_ + kInviteEvery && lease_.horizon(now)) {
+    invited_at_ = now;
+    for (const NodeId node : mute) brief(now, node, Role::kEdge);
+  }
+  if (now < proposed_at_ + kProposeEvery || !lease_.may_propose(now)) return;
+  LeaseRoll roll = next_roll(now);
+  if (roll.size() > 0) had_voters_at_ = now;
+  // Nodes of release 0.4.0 do not vote, and the rest must not decide for them.
+  if (!papers_.roll && (!mute.empty() || roll.size() == 0)) return;
+  if (roll.size() == 0 && now < had_voters_at_ + kKeepDesertedRollFor) return;
+  if (papers_.roll && !lease_.has_sidings()) {
+    const LeaseRoll& last = papers_.roll->body;
+    if (last.sources == roll.sources && last.relays == roll.relays && last.edges == roll.edges)
+      return;
+  }
+  proposed_at_ = now;
+  lease_.propose(
+      Signed<LeaseRoll>::by(context_.links.credentials().signing_key(), std::move(roll)));
+  for (const NodeId source : lease_.sources_in_touch(now)) brief(now, source, Role::kSource);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,81 @@
+#pragma once
+
+// Carries the lease's messages. Ballots go to the leading source sealed from end to end, by turns
+// through the main supplier, the first backup and any direct link. So a relay can forge no vote,
+// and its death or silence loses only some of them.
+
+#include "core/lease/candidates.h"
+#include "core/lease/lease.h"
+#include "core/pull/puller.h"
+#include "core/tree/routes.h"
+
+namespace lockstep {
+
+/// Asks a node to vote. One that has never had any gets it only from a holder of the lease.
+struct Briefing {
+  std::optional<Signed<LeaseRoll>> roll;
+
+  static auto fields(auto& self) { return std::tie(self.roll); }
+};
+
+class Voting {
+ public:
+  /// `wins_ties` is for a source.
+  Voting(TreeContext& context, Routes& routes, const Puller& puller, bool wins_ties, LocalTime now);
+
+  /// Only a source's is of use.
+  [[nodiscard]] Lease& lease() { return lease_; }
+  [[nodiscard]] LeaseVoter& voter() { return voter_; }
+
+  void peer_up(LocalTime now, const Peer& peer);
+  /// At the leading source, of every routed message.
+  void handle_from_node(LocalTime now, const Sender& sender, ByteView message);
+  void handle_briefing(LocalTime now, const Briefing& briefing);
+  /// At a source, from any node.
+  void handle_roll(Signed<LeaseRoll> roll);
+  /// Called every kPullTick. `is_level` is as in a LeaseBallot.
+  void tick(LocalTime now, bool is_level);
+
+  /// What to store, if it has changed since the last call.
+  std::optional<Bytes> take_unsaved();
+  void recall(ByteView stored);
+
+ private:
+  [[nodiscard]] bool is_genuine(const Signed<LeaseRoll>& roll) const;
+  void heed_revocations();
+  void vote(LocalTime now, bool is_level);
+  /// The servers by which a ballot could go, the main supplier first.
+  [[nodiscard]] std::vector<NodeId> ways(LocalTime now, NodeId leader) const;
+  void keep_roll(LocalTime now);
+  [[nodiscard]] LeaseRoll next_roll(LocalTime now) const;
+  void brief(LocalTime now, NodeId node, Role role);
+
+  TreeContext& context_;
+  Routes& routes_;
+  const Puller& puller_;
+  bool wins_ties_;
+  LeasePapers papers_;
+  LeaseVoter voter_;
+  Lease lease_;
+  /// All that tells one state of the papers from another.
+  using Summary = std::tuple<std::uint32_t, bool, std::optional<Siding>, bool, bool, bool>;
+  Summary saved_;
+  LocalTime next_review_ = kLongAgo;
+
+  /// The call that it last answered, and since when calls have been like that.
+  Call answered_;
+  LocalTime asked_since_ = kLongAgo;
+  LocalTime voted_at_ = kLongAgo;
+  size_t turn_ = 0;
+  LocalTime briefed_at_ = kLongAgo;
+  LocalTime shown_at_ = kLongAgo;
+
+  // Of the leading source.
+  Candidates candidates_;
+  bool leads_ = false;
+  LocalTime proposed_at_ = kLongAgo;
+  LocalTime invited_at_ = kLongAgo;
+  LocalTime had_voters_at_ = kLongAgo;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,99 @@
+#include "core/source/source_lease.h"
+
+#include "core/source/source.h"
+
+namespace lockstep {
+namespace {
+
+/// A successor has the lease by then, if it is going to.
+constexpr Duration kStalledAfter = 2s;
+/// Votes for earlier calls may have been on their way as a split began.
+constexpr Duration kLongestFlight = 200ms;
+
+}  // namespace
+
+void Gate::resign() {
+  lease_.resign();
+  may_coast_ = is_stalled_ = false;
+  shut_at_ = kNever;
+  review_override();
+}
+
+void Gate::review_override() {
+  if (std::exchange(was_overridden_, is_overridden()) && !is_overridden())
+    events_.report({Severity::kInfo, "lease", "the sources have met, which ends `take-lease`"});
+}
+
+std::optional<LocalTime> Gate::note_answer(LocalTime now, std::optional<LocalTime> horizon) {
+  shut_at_ = horizon ? kNever : std::min(shut_at_, now);
+  if (horizon && std::exchange(is_stalled_, false))
+    events_.report({Severity::kInfo, "lease", "this source holds the lease again"});
+  return horizon;
+}
+
+std::optional<LocalTime> Gate::horizon(LocalTime now) {
+  // A level source may be coasting on the larger side of a split, whatever is left of our term.
+  const bool needs_fresh_votes = may_coast_ && lease_.is_apart(now);
+  return note_answer(
+      now,
+      lease_.horizon(now, needs_fresh_votes ? lease_.in_touch_at() + kLongestFlight : kLongAgo));
+}
+
+Gate::Verdict Gate::judge(LocalTime now, LocalTime arrival, bool is_next) {
+  if (is_next && may_coast_) {
+    note_answer(now, kLongAgo);
+    return Verdict::kSign;
+  }
+  const std::optional<LocalTime> since = horizon(now);
+  if (!since) return Verdict::kWait;
+  may_coast_ = false;
+  return arrival < *since ? Verdict::kSkip : Verdict::kSign;
+}
+
+bool Gate::review(LocalTime now) {
+  if (const LocalTime word_at = lease_.in_touch_at(); word_at > word_taken_at_ && word_at <= now) {
+    word_taken_at_ = word_at;
+    may_coast_ = lease_.are_others_level();
+  }
+  review_override();
+  if (is_stalled_ || now < shut_at_ + kStalledAfter) return false;
+  is_stalled_ = true;
+  may_coast_ = false;
+  events_.report({Severity::kError, "no_lease", std::string(kLacksLease)});
+  return true;
+}
+
+bool Gate::override_lease(LocalTime now) {
+  if (!lease_.is_apart(now)) return false;
+  lease_.override_votes();
+  events_.report({Severity::kWarning, "lease", std::string(kLeaseIsOverridden)});
+  return true;
+}
+
+void Gate::call_for_votes(LocalTime now, Beacon& beacon) {
+  const Call call = lease_.call(now, beacon.epoch, beacon.time);
+  beacon.roll = call.roll;
+  beacon.is_apart = call.is_apart;
+  beacon.leave = is_stalled_ ? Leave::kStalled : is_shut() ? Leave::kAwaited : Leave::kGiven;
+}
+
+bool Source::override_lease(LocalTime now) {
+  const bool hears_leader = context_.feed.has_epoch() && !is_own_epoch() &&
+                            now < context_.feed.beacon_rose_at() + kLongestAnswer;
+  return !hears_leader && gate_.override_lease(now);
+}
+
+void Source::review_lease(LocalTime now) {
+  if (!gate_.review(now) || publisher_.is_waiting()) return;
+  legacy_ = {.beacon = context_.feed.beacon(),
+             .is_own = publisher_.newest().epoch > legacy_.beacon.epoch || legacy_.is_own,
+             .has_times = true,
+             .taken_at = now,
+             .listens_since = awake_since_};
+  slate_.drop();
+  publisher_.wait_at(reached_by(placement_, legacy_.beacon));
+  // Part of that frame has gone out, and the rest never will.
+  if (publisher_.has_open_frame()) move_just_above(now, "it lacks the lease", Severity::kInfo);
+}
+
+}  // namespace lockstep

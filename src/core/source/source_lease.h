@@ -1,0 +1,78 @@
+#pragma once
+
+// The one gate before signing, by which two sources never sign different things for one moment.
+//
+// The holder of the lease may sign whatever came in after its horizon. Without the lease, a source
+// of a level pair may still coast: sign the very next whole picture, which is just what the other
+// would sign. Anything else is a departure, and waits. A source that has waited for long is
+// stalled, and numbers nothing until it has the lease.
+
+#include "core/base/event.h"
+#include "core/feed/signed_epoch.h"
+#include "core/lease/lease.h"
+
+namespace lockstep {
+
+class Gate {
+ public:
+  enum class Verdict : std::uint8_t {
+    kSign,
+    /// Another source may have signed something else for that moment.
+    kSkip,
+    kWait,
+  };
+
+  Gate(Lease& lease, EventSink& events) : lease_(lease), events_(events) {}
+
+  /// While following: whether this source has the leader's bytes and times.
+  void set_level(bool is_level) { may_coast_ = is_level; }
+  [[nodiscard]] bool may_coast() const { return may_coast_; }
+  /// This source follows another.
+  void resign();
+
+  /// For a start that does not go straight on. Nothing if it must wait; otherwise nothing may be
+  /// signed that came to the leading source before the time returned.
+  std::optional<LocalTime> horizon(LocalTime now);
+  /// Of a frame that came in at `arrival`. `is_next`: it is whole, and follows straight on from the
+  /// last in its bytes and its time.
+  Verdict judge(LocalTime now, LocalTime arrival, bool is_next);
+  void note_signed(LocalTime now) { lease_.note_use(now); }
+  /// Whether the last answer was to wait.
+  [[nodiscard]] bool is_shut() const { return shut_at_ != kNever; }
+
+  /// While leading. Returns true once for each stall, as that begins.
+  bool review(LocalTime now);
+  [[nodiscard]] bool is_stalled() const { return is_stalled_; }
+  [[nodiscard]] bool is_overridden() const { return lease_.is_overridden(); }
+  /// Returns false if there is nothing to override, as the other source is heard.
+  bool override_lease(LocalTime now);
+
+  /// Whether voters should get a beacon at once.
+  [[nodiscard]] bool has_news(LocalTime now, const Beacon& last) const {
+    return !last.is_apart && lease_.is_apart(now);
+  }
+  /// For each beacon, once it has its epoch and time.
+  void call_for_votes(LocalTime now, Beacon& beacon);
+
+ private:
+  void review_override();
+  std::optional<LocalTime> note_answer(LocalTime now, std::optional<LocalTime> horizon);
+
+  Lease& lease_;
+  EventSink& events_;
+  bool may_coast_ = false;
+  /// The other sources' word that may_coast_ has taken in.
+  LocalTime word_taken_at_ = kLongAgo;
+  LocalTime shut_at_ = kNever;
+  bool is_stalled_ = false;
+  bool was_overridden_ = false;
+};
+
+inline constexpr std::string_view kLacksLease =
+    "this source signs nothing, since it hears neither the other source nor enough nodes to hold "
+    "the lease; if the other source is surely not on air, run `lockstep take-lease` here";
+inline constexpr std::string_view kLeaseIsOverridden =
+    "this source signs without the lease, by `lockstep take-lease`, until it meets the other "
+    "source";
+
+}  // namespace lockstep
