@@ -69,6 +69,8 @@ struct FrameTraits {
   bool lacks_keyframes = false;
   /// So many numbers before this frame's stand for pictures that never reached the source.
   std::uint16_t lost_before = 0;
+  /// Pictures may be missing before it that have no numbers, since the source cannot know how many.
+  bool follows_hole = false;
 
   /// The number of the first of those, for the frame `number`. A loss can reach back to before
   /// the feed's first number.
@@ -84,7 +86,7 @@ struct FrameTraits {
   bool operator==(const FrameTraits&) const = default;
   static auto fields(auto& self) {
     return std::tie(self.keyframe, self.damaged, self.incomplete, self.discontinuity, self.span,
-                    self.intra_refresh, self.lacks_keyframes, self.lost_before);
+                    self.intra_refresh, self.lacks_keyframes, self.lost_before, self.follows_hole);
   }
 };
 

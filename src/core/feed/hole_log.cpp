@@ -9,7 +9,9 @@
 namespace lockstep {
 
 void HoleLog::add(const Frame& frame, bool follows_gap) {
-  has_gap_ |= follows_gap;
+  // A gap beside it names other frames, so it does not stand for this hole.
+  if (frame.traits.follows_hole) report(frame, std::nullopt);
+  has_gap_ |= follows_gap || frame.traits.follows_hole;
   has_seam_ |= frame.traits.discontinuity;
   if (frame.bytes.size() < ts::kPacketBytes) return;
   const ts::Packet first(frame.bytes);

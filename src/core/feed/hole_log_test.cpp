@@ -38,6 +38,11 @@ TEST_F(Holes, BeforeARestartHaveAnUnknownSize) {
   EXPECT_THAT(events_.lines(), testing::ElementsAre(testing::HasSubstr("number is unknown")));
 }
 
+TEST_F(Holes, ThatTheSourceTellsOfHaveAnUnknownSizeEvenBesideAGap) {
+  log_.add({.traits = {.follows_hole = true}, .bytes = frames_[25]}, /*follows_gap=*/true);
+  EXPECT_THAT(events_.lines(), testing::ElementsAre(testing::HasSubstr("number is unknown")));
+}
+
 TEST_F(Holes, AreNotFoundInALoopOrAStall) {
   play(20, 60);
   play(0, 61);

@@ -79,6 +79,7 @@ struct OpenFrame {
   LocalTime silence_ended{};
   size_t bytes = 0;
   bool discontinuity = false;
+  bool follows_hole = false;
   bool opens_after_loss = false;
   bool has_video = false;
   /// It goes on from a picture's frame, which could not wait for it.
@@ -162,6 +163,8 @@ class Framer::State {
     sink_.note_other_way(sender.comes_sooner);
     if (sender.stamps_later != 0s) restamp(sender.stamps_later / 1us * 27);
     has_same_stream_ = sender.is_same_stream;
+    has_hole_ |= sender.is_cut && started_;
+    if (sender.is_cut) last_picture_.reset();
     slack_ = sender.slack;
     sink_.note_slate(sender.is_slate);
     first_arrival_ = kNever;
@@ -312,12 +315,23 @@ class Framer::State {
     pass_on();
   }
 
-  /// Sound and a picture's rest are waited for longer, but not into the tables of a new run.
+  /// The tables that open a run open a frame too, at their own arrival. A muxer counts them from 0,
+  /// which after one run in 16 follows from the last, so it then takes a longer pause.
   [[nodiscard]] bool may_begin_run(const ts::Packet& packet, LocalTime arrived) const {
-    if (packet.pid() != ts::kPatPid || arrived <= last_arrival_ + kIdle) return false;
-    if (!cutter_.lacks_video()) return packet.counter() == 0 && !counters_.is_followed_by(packet);
-    return !counters_.is_followed_by(packet) ||
-           (packet.counter() == 0 && arrived > last_arrival_ + (2 * span_));
+    if (packet.pid() != ts::kPatPid) return false;
+    const bool counts_on = counters_.is_followed_by(packet);
+    const Duration long_pause = cutter_.lacks_video() ? std::max(kIdle, 2 * span_) : kIdle;
+    if (packet.counter() == 0) return arrived > last_arrival_ + (counts_on ? long_pause : kGrace);
+    return cutter_.lacks_video() && !counts_on && arrived > last_arrival_ + kIdle;
+  }
+
+  /// A restarted encoder's stamps may lie just ahead of its last ones, and would pass for a loss.
+  /// Its tables and its video both count from 0, which a loss leaves only one time in 256.
+  void follow_new_run(const ts::Packet& packet) {
+    if (packet.pid() != cutter_.video_pid() || !packet.has_payload()) return;
+    if (std::exchange(follows_first_tables_, false) && packet.starts_unit() &&
+        packet.counter() == 0 && !cutter_.pictures().follows_as_usual(packet))
+      cutter_.announce_jump();
   }
 
   /// Takes each packet, before the frame that it may begin.
@@ -341,6 +355,7 @@ class Framer::State {
 
   void take_packet(const ts::Packet& packet, const ts::Arrivals::Piece& piece,
                    size_t packets_after) {
+    follow_new_run(packet);
     const ts::Cutter::Verdict verdict = cutter_.add(piece.arrived, packet);
     seam_ |= verdict.seam;
     if (verdict.video) flushes_.note_video(verdict.starts_frame);
@@ -348,13 +363,20 @@ class Framer::State {
     if (packet.has_error() ||
         (cutter_.is_of_other_program(packet.pid()) && !counters_.is_followed_by(packet)))
       doubt_multiplex();
-    if (may_begin_run(packet, piece.earliest())) end_frame(Ending::kSilence);
+    const bool opens_run = may_begin_run(packet, piece.earliest());
+    if (opens_run) {
+      end_frame(Ending::kSilence);
+      follows_first_tables_ = packet.counter() == 0;
+      // Tables that count afresh are no part of the last picture's frame.
+      ended_with_video_ &= counters_.is_followed_by(packet);
+    }
     follow_sound(packet, verdict);
     counters_.note(packet);
     // Borrowed packets may come after silence has ended the frame before their hole.
     const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
     if (verdict.after_lost_start && was_flowing && !is_multiplex_whole())
       begin_lost_frame(piece.arrived);
+    if (!opens_run && !verdict.starts_frame && !verdict.video) skip_remains_of_dropout(piece);
     if (!frame_ || verdict.starts_frame || has_lasted_too_long(piece.earliest()))
       begin_frame(packet, verdict, piece, packets_after);
     OpenFrame& frame = *frame_;
@@ -403,7 +425,7 @@ class Framer::State {
     const bool has_other_stamps = step && (*step <= 0s || !fills_silence(arrived, *step));
     resumes_ = (lead_in_->is_mid_stream() || is_plain) && (counters_broke_ || has_other_stamps);
     // Sound has no keyframes, so only its tables tell a restart behind a muxer from a loss.
-    resumes_ &= is_plain || verdict.video || !has_other_stamps;
+    resumes_ &= !has_hole_ && (is_plain || verdict.video || !has_other_stamps);
     lead_in_.reset();
     return false;
   }
@@ -411,14 +433,26 @@ class Framer::State {
   // The picture before it is whole and plays. This frame gives edges a gap to log.
   void begin_lost_frame(LocalTime arrived) {
     if (!frame_ || frame_->has_video) {
-      const LocalTime previous = frame_ ? frame_->capture : last_arrival_;
-      const LocalTime capture = clock_.capture(std::min(previous + span_, arrived), {});
+      const LocalTime capture = clock_.capture(std::min(last_capture_ + span_, arrived), {});
+      last_capture_ = capture;
       end_frame(Ending::kNextPicture);
       frame_ = OpenFrame{.arrived = arrived, .capture = capture, .bytes = kNullPacket.size()};
       sink_.begin_frame(now_, capture, true);
       sink_.add_bytes(now_, kNullPacket, false);
     }
     frame_->damage = kLost;
+  }
+
+  /// What follows a dropout up to the next cut by time is the end of a lost frame. The others are
+  /// counted only at that cut, and need the time between. A longer silence is a stall.
+  void skip_remains_of_dropout(const ts::Arrivals::Piece& piece) {
+    const Duration silence = piece.arrived - last_arrival_;
+    if (!is_cut_by_time_ || seam_ || !cutter_.pictures().has_any_loss() || silence <= kIdle ||
+        silence > span_ + kLongestUsualPause || (frame_ && !has_lasted_too_long(piece.earliest())))
+      return;
+    end_frame(Ending::kTime);
+    if (!lost_video_) sound_.note_uncut_frame();
+    begin_lost_frame(piece.arrived);
   }
 
   /// When a frame would have come, by its stamps, if it has waited for long where nothing timed it.
@@ -611,15 +645,6 @@ class Framer::State {
     if (!afresh) span_before_ = std::exchange(span_, span);
   }
 
-  /// What follows a dropout up to the next cut stands for the first frame that was lost, since the
-  /// others are counted only at that cut, and need the time between. A longer silence is a stall.
-  [[nodiscard]] LocalTime time_of_remains(const ts::Cutter::Verdict& verdict, LocalTime arrived) {
-    const LocalTime due = last_capture_ + span_;
-    const bool are_remains = is_cut_by_time_ && !verdict.starts_frame && !verdict.video && !seam_ &&
-                             cutter_.pictures().has_any_loss() && arrived > last_arrival_ + kIdle;
-    return are_remains && arrived < due + kLongestUsualPause ? std::min(due, arrived) : arrived;
-  }
-
   /// `earlier`: its time, if it has waited in a backlog.
   LocalTime capture_of(const ts::Packet& packet, ts::CaptureClock::Stamps stamps, LocalTime arrived,
                        std::optional<LocalTime> earlier, bool afresh) {
@@ -636,8 +661,7 @@ class Framer::State {
     const auto stamps =
         verdict.starts_frame ? cutter_.stamps(packets_after) : ts::CaptureClock::Stamps{};
     const std::optional<LocalTime> earlier = time_in_backlog(packet, piece, stamps, afresh);
-    const LocalTime capture =
-        capture_of(packet, stamps, time_of_remains(verdict, piece.arrived), earlier, afresh);
+    const LocalTime capture = capture_of(packet, stamps, piece.arrived, earlier, afresh);
     last_capture_ = capture;
     if (frame_) note_span(capture - frame_->capture, afresh, piece.arrived, verdict.follows_all);
     // A silence in a backlog passed while no timer could end the frame.
@@ -679,6 +703,7 @@ class Framer::State {
     resumes_ = false;
     has_same_stream_ &= !is_picture;
     if (!is_picture && !(verdict.starts_frame && cutter_.lacks_video())) return;
+    frame_->follows_hole = std::exchange(has_hole_, false);
     note_picture(packet, {piece.arrived, stamps.dts, stamps.pcr}, afresh);
     lost_video_ = false;
   }
@@ -723,7 +748,8 @@ class Framer::State {
                              .incomplete = cutter_.pictures().take_any_loss(),
                              .discontinuity = frame_->discontinuity,
                              .span = span_,
-                             .intra_refresh = frame_->finder && frame_->finder->is_intra_refresh()};
+                             .intra_refresh = frame_->finder && frame_->finder->is_intra_refresh(),
+                             .follows_hole = frame_->follows_hole};
     lost_video_ |= traits.damaged && frame_->damage != kLateRest;
     ended_with_video_ = frame_->has_video;
     has_shown_loss_ |= traits.incomplete;
@@ -817,6 +843,10 @@ class Framer::State {
   bool counters_broke_ = false;
   /// The picture at hand is a new sender's first, and packets of its muxer's are missing before it.
   bool resumes_ = false;
+  /// Since the last packet of the video, tables have come that may open a run.
+  bool follows_first_tables_ = false;
+  /// Nothing says how many frames are missing before the next picture, or the next cut of sound.
+  bool has_hole_ = false;
   /// The next cut is a discontinuity.
   bool seam_ = false;
 };

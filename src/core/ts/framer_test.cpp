@@ -527,5 +527,59 @@ TEST(Framer, KeepsItsPromisesOnAnyCorruption) {
   }
 }
 
+TEST(Framer, NothingIsCountedAcrossACut) {
+  const std::vector<Bytes> frames = TestStream().frames(90);
+  TestFramer test;
+  test.play({frames.begin(), frames.begin() + 40});
+  test.wait_until(test.now + 333ms);
+  test.framer.handle_restart(test.now, {.under_way = true, .is_cut = true});
+  test.play({frames.begin() + 60, frames.end()});
+  test.finish();
+  EXPECT_THAT(test.having(&FrameTraits::follows_hole), testing::ElementsAre(40));
+  EXPECT_FALSE(test.cuts.at(40).follows_loss);
+}
+
+Bytes tables_in(ByteView frame) {
+  Bytes tables;
+  for_each_packet(frame, [&](const Packet& packet) {
+    if (packet.pid() == kPatPid || packet.pid() == TestStream::kPmtPid)
+      std::ranges::copy(packet.bytes(), std::back_inserter(tables));
+  });
+  return tables;
+}
+
+TEST(Framer, ARestartWithStampsJustAheadIsNoLoss) {
+  TestFramer test;
+  test.play(TestStream().frames(50));
+  test.wait_until(test.now + 2s);
+  const std::vector<Bytes> run = TestStream({.first_dts = 12 * kTicksPerSecond}).frames(30);
+  test.send(tables_in(run[0]));
+  test.play(run);
+  EXPECT_THAT(test.having(&FrameTraits::damaged), testing::IsEmpty());
+  EXPECT_THAT(test.having(&FrameTraits::discontinuity), testing::ElementsAre(51));
+  EXPECT_FALSE(test.cuts.at(51).follows_loss);
+}
+
+TEST(Framer, ARestartedEncodersTablesOpenAFrameAtTheirArrival) {
+  for (const Pid video : {Pid{0x100}, kNullPid}) {
+    for (const Duration pause : {100ms, 330ms}) {
+      const TestStreamShape shape{.video_pid = video, .pcr_pid = TestStream::kAudioPid};
+      TestFramer test;
+      test.play(TestStream(shape).frames(50));
+      test.wait_until(test.now + pause);
+      const LocalTime restarted = test.now;
+      const std::vector<Bytes> run = TestStream(shape).frames(30);
+      const Bytes tables = tables_in(run[0]);
+      test.send(tables);
+      test.play(run);
+      const auto opening = std::ranges::find_if(test.cuts, [&](const FrameCollector::Cut& cut) {
+        return text_of(cut.bytes).starts_with(text_of(tables));
+      });
+      ASSERT_NE(opening, test.cuts.end()) << video << " " << to_ms(pause);
+      EXPECT_EQ(opening->capture, restarted);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::ts

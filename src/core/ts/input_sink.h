@@ -31,6 +31,8 @@ struct InputSender {
   Duration slack = kForever;
   /// It plays a file in a loop.
   bool is_slate = false;
+  /// It takes over at a keyframe, and nothing says how many frames lie between it and the last one.
+  bool is_cut = false;
 };
 
 /// Takes one transport stream in order, and what its transport knows about breaks in it.

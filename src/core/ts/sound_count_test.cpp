@@ -227,6 +227,8 @@ TEST_F(Dropout, TakesItsTimeFromTheFrameBeforeIt) {
 TEST_F(Dropout, HasItsTimeThoughTheSilenceHasEndedThatFrame) {
   play({.video_pid = kNullPid}, 22);
   expect_all_counted();
+  // It is dated before it came, so it must not play.
+  EXPECT_EQ(test_.having(&FrameTraits::damaged).size(), 1);
 }
 
 TEST_F(Dropout, IsCountedWhileTheVideoRests) {
