@@ -105,7 +105,6 @@ Packager::Step Packager::add(const Frame& frame) {
                                                         playlist_.duration() < playlist_.target;
     has_missed_ = false;
     tables_.miss_opening();
-    change_variant_ = 0;
     segments.push_back(segment_of(frame, *marks));
     segments.back().follows_restart = follows_restart;
     add_gaps(segments.back(), start_of_part(*marks));
@@ -172,7 +171,6 @@ std::optional<Marks> Packager::follow(const Frame& frame) {
   }
   next.marks = *marks;
   next.digest = short_digest(frame.digest);
-  next.dts = ts::picture_stamp(frame.bytes);
   last_ = next;
   return marks;
 }
@@ -183,10 +181,6 @@ Marks Packager::mend(const Frame& frame, const Marks& given, StreamTime step) {
   Marks own = last_->marks;
   if (own.start != Marks::Start::kKnown || given.start == Marks::Start::kAwaited) return given;
   own.step_by(step);
-  const std::optional<ts::Ticks> dts = ts::picture_stamp(frame.bytes);
-  const bool is_of_later_muxer =
-      given.discontinuities > own.discontinuities && dts && last_->dts &&
-      ts::ticks_between(*last_->dts, *dts) == step.count() * kTicksInStamp;
   Marks mended = given;
   if (given.start == Marks::Start::kUnknown && given.tag == own.tag) {
     mended = own;
@@ -199,14 +193,6 @@ Marks Packager::mend(const Frame& frame, const Marks& given, StreamTime step) {
       mended.previous = {own.tag, own.position};
     }
     is_mending_ = true;
-  } else if (is_of_later_muxer && given.segment == own.segment) {
-    mended = own;
-    if (!was_mended)
-      change_variant_ = variant_for(frame.stamp + mix(static_cast<std::uint32_t>(given.tag)));
-    is_mending_ = true;
-  } else if (is_of_later_muxer && given.opens_segment() && given.segment == own.segment + 1 &&
-             given.previous.tag != own.tag) {
-    mended.previous = {own.tag, own.position};
   } else if (given.segment == own.segment && given.frame_in_part == Marks::kUncounted) {
     mended.frame_in_part = own.frame_in_part;
   } else if (was_mended && given.opens_segment() && given.previous.tag == own.tag) {
@@ -306,7 +292,6 @@ void Packager::extend_part(const Frame& frame, const Marks& marks) {
                 marks.start == Marks::Start::kKnown && marks.frame_in_part != Marks::kUncounted &&
                 part_.bytes.size() + frame.bytes.size() <= kLargestPart;
   part_.last_frame = frame.number;
-  part_.variant += change_variant_;
   part_.is_named_by_bytes |= marks.sound_may_differ;
   if (marks.skip == Marks::Skip::kUnchecked) part_.variant += variant_for(frame.stamp);
   // The plain name is for the complete copy, which another source may have had.

@@ -6,9 +6,6 @@
 // segment is its parts joined. What this edge missed is listed as a gap, under the name that it has
 // elsewhere. A frame names only its own segment and the one before, so after a longer hole the
 // playlist starts again. No clock is read: a frame that is handed over late is as good as any.
-//
-// When a split between two muxers heals, the edge may change over in the middle of a segment. It
-// finishes that one with the other muxer's frames, under names of its own.
 
 #include "core/hls/player_tables.h"
 #include "core/hls/playlist.h"
@@ -55,7 +52,6 @@ class Packager {
     StreamTime step{};
     Marks marks;
     std::uint64_t digest = 0;
-    std::optional<ts::Ticks> dts;
   };
 
   std::optional<Marks> follow(const Frame& frame);
@@ -78,8 +74,6 @@ class Packager {
   std::optional<LastFrame> last_;
   /// The last frame's source did not know where its segment began, or had begun it otherwise.
   bool is_mending_ = false;
-  /// Names the rest of a segment apart after a change of muxer in it; 0 if there was none.
-  std::uint32_t change_variant_ = 0;
   /// Whether players may be waiting for this playlist to go on.
   bool has_been_ready_ = false;
   /// Since it last listed a frame, this edge has missed some that the source had.

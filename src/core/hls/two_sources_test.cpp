@@ -293,11 +293,12 @@ struct Names {
   std::map<MediaName, size_t> lengths;
 };
 
-TEST_F(TwoSources, AnotherMuxersBytesShareNoNameWhereverAnEdgeChangesOver) {
+TEST_F(TwoSources, BytesAfterACutShareNoNameWhereverAnEdgeChangesOver) {
   for (size_t first = 201; first < 275; ++first) {
     Marker other = standby;
     std::vector<Frame> remuxed = frames;
-    other.go_on_from(&frames[first - 1], /*is_of_other_muxer=*/true);
+    other.cut_in();
+    other.go_on_from(&frames[first - 1]);
     for (size_t index = 200; index < frames.size(); ++index) {
       Frame& frame = remuxed[index];
       ++frame.epoch;
@@ -315,34 +316,6 @@ TEST_F(TwoSources, AnotherMuxersBytesShareNoNameWhereverAnEdgeChangesOver) {
             << first << " " << later << " " << index;
       }
     }
-  }
-}
-
-TEST_F(TwoSources, TheSameBytesThatPassForAnotherMuxersKeepTheirNumbers) {
-  add(200, 240);
-  standby.go_on_from(&frames[209], /*is_of_other_muxer=*/true);
-  standby.commit(210, kRate);
-  EXPECT_EQ(standbys(239).first_datagram, frames[239].first_datagram);
-  EXPECT_EQ(marks_of(standbys(239)).value().segment, marks_of(frames[239]).value().segment);
-}
-
-TEST_F(TwoSources, AnotherMuxersNumbersMoveALeadersOnlyIfTheyWereSigned) {
-  for (const bool is_signed : {false, true}) {
-    Marker leader = standby;
-    Numbering theirs = decode_body<Numbering>(news[250]).value();
-    ++theirs.fingerprint;
-    theirs.marks.tag = varied(theirs.marks.tag, 1);
-    theirs.is_signed = is_signed;
-    leader.hear(encode_body(theirs), true);
-    Frame frame;
-    for (size_t index = 200; index < 300; ++index) {
-      frame = frames[index];
-      leader.add(frame);
-      leader.commit(index, kRate);
-      leader.mark(frame);
-    }
-    EXPECT_EQ(frame.first_datagram > frames[299].first_datagram, is_signed);
-    EXPECT_EQ(marks_of(frame).value().segment > marks_of(frames[299]).value().segment, is_signed);
   }
 }
 

@@ -57,13 +57,6 @@ bool is_same_frame(const Numbering& theirs, const FrameFacts& frame, const Numbe
          (is_near || own.clock.stamp == theirs.clock.stamp);
 }
 
-/// Whether our copy of the frame starts with the same bytes, and has the same name in HLS. Losses
-/// can make one muxer's frames seem to be another's, but leave those alone.
-bool is_counted_alike(const Frame& theirs, const Numbering& own) {
-  return FrameFacts::of(theirs, Break::kNothing).fingerprint == own.fingerprint &&
-         marks_of(theirs).value_or(Marks{}).tag == own.marks.tag;
-}
-
 }  // namespace
 
 void Marker::add(const Frame& frame, Break follows, bool is_unchecked) {
@@ -257,12 +250,7 @@ void Marker::commit(FrameNumber first, double bits_per_second, bool is_alone) {
   }
 }
 
-void Marker::go_on_from(const Frame* frame, bool is_of_other_muxer, bool is_sure,
-                        ts::Ticks restamp) {
-  restamp_ = restamp;
-  is_sure_of_muxer_ = is_sure;
-  last_of_other_muxer_.reset();
-  if (frame != nullptr && is_of_other_muxer) last_of_other_muxer_ = *frame;
+void Marker::go_on_from(const Frame* frame) {
   copies_.clear();
   is_taking_over_ = true;
   last_word_.reset();
@@ -317,16 +305,7 @@ bool Marker::may_have_moved_unseen(size_t index, double bits_per_second) const {
 
 void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
   Numbering& own = recent_[index].numbers;
-  std::optional<Frame> last = std::exchange(last_of_other_muxer_, std::nullopt);
-  if (last && !is_sure_of_muxer_ &&
-      (index == 0 || is_counted_alike(*last, recent_[index - 1].numbers)))
-    last.reset();
-  const bool is_cut = std::exchange(is_cutting_in_, false);
-  if (auto next = last && !is_cut ? own.after_other_muxer(*last, recent_[index].facts, restamp_)
-                                  : std::nullopt) {
-    if (last_heard_) next->keep_slots_of(*last_heard_);
-    start_anew(index, *next);
-  } else if ((is_cut || last) && last_heard_) {
+  if (std::exchange(is_cutting_in_, false) && last_heard_) {
     take_over_from(*last_heard_, index, /*were_ours_played=*/false);
     const Duration elapsed =
         std::max(own.time_since(*last_heard_), own.clock.capture - last_heard_->clock.capture);
@@ -386,12 +365,8 @@ void Marker::move_above_others(size_t index, double bits_per_second, bool is_alo
     const Duration since = own.time_since(theirs);
     const bool may_yet_come = since <= kUsualLag && since >= -kMostInputLag;
     if (may_yet_come && !(must_move_above_ && theirs.is_signed)) return false;
-    // A follower may have our pictures from another muxer, and no edge plays what it counts.
-    if (!theirs.is_signed && has_had_picture_of(theirs)) return true;
-    if (theirs.marks.tag != own.marks.tag && theirs.marks.segment >= own.marks.segment &&
-        !has_kept_slots_of(theirs)) {
+    if (theirs.marks.tag != own.marks.tag && theirs.marks.segment >= own.marks.segment)
       take_over_from(theirs, index, /*were_ours_played=*/true);
-    }
     const Numbering::Counts clear =
         beyond(theirs.counts, std::min(since, kUsualLag), bits_per_second);
     // A follower may have our count by now, and would share numbers after a smaller move.
@@ -405,23 +380,6 @@ void Marker::move_above_others(size_t index, double bits_per_second, bool is_alo
   // A frame without a time stamp does not show how long the loss was.
   if (own.shortfall) own.shortfall = Numbering::Shortfall{};
   if (own.pending == Break::kNothing) own.shortfall.reset();
-}
-
-bool Marker::has_had_picture_of(const Numbering& theirs) const {
-  return theirs.clock.dts_lead && std::ranges::any_of(recent_, [&](const Entry& entry) {
-           return entry.facts.dts == theirs.clock.stamp + *theirs.clock.dts_lead &&
-                  !entry.facts.traits.damaged;
-         });
-}
-
-/// Edges then change over from their segments to ours without a break (hls/packager.h).
-bool Marker::has_kept_slots_of(const Numbering& theirs) const {
-  return std::ranges::any_of(recent_, [&](const Entry& entry) {
-    const Numbering& own = entry.numbers;
-    return own.clock.stamp == theirs.clock.stamp && own.clock.dts_lead == theirs.clock.dts_lead &&
-           own.marks.segment == theirs.marks.segment &&
-           own.marks.discontinuities > theirs.marks.discontinuities;
-  });
 }
 
 /// Starts a new count of segments above theirs, and goes on from their time stamp.
@@ -438,12 +396,8 @@ void Marker::take_over_from(const Numbering& theirs, size_t index, bool were_our
   if (lead > -kMostStampHeld && (were_ours_played || lead < Numbering::kMostLag))
     next.clock = own.clock;
   next.shortfall.reset();
-  start_anew(index, next);
-}
-
-void Marker::start_anew(size_t index, const Numbering& numbers) {
-  recent_[index].numbers = numbers;
-  recent_[index].numbers.is_guess = false;
+  own = next;
+  own.is_guess = false;
   for (size_t later = index + 1; later < recent_.size(); ++later) {
     recent_[later].numbers.is_guess = true;
   }
@@ -469,7 +423,6 @@ void Marker::mark(Frame& frame, bool is_slate) const {
   frame.stamp = entry->numbers.clock.stamp;
   Marks marks = entry->numbers.marks;
   marks.opening_may_differ = entry->may_lack_tables;
-  marks.sound_may_differ = entry->sound_may_differ;
   marks.skip = entry->skip;
   marks.is_slate = is_slate;
   frame.marks = encode_body(marks);

@@ -25,19 +25,14 @@ class Marker {
   /// It `follows` a seam if it begins a stream that no other source has, such as a slate.
   /// `is_unchecked` if its input can hide a loss, and no other source is there to show one.
   void add(const Frame& frame, Break follows = Break::kNothing, bool is_unchecked = false);
-  /// Nothing has shown that the frame just added has all the sound that another source's copy has.
-  void doubt_sound() { recent_.back().sound_may_differ = true; }
   /// The frames from `first` on are about to go to edges, so their numbers may never come down.
   /// `is_alone` if no other source could have lent what the input has lately lost.
   void commit(FrameNumber first, double bits_per_second, bool is_alone = true);
-  /// Whether the next frames to be committed take the place of those that were heard of, which were
-  /// another encoder's.
-  void cut_in(bool is_another_encoder = true) { is_cutting_in_ = is_another_encoder; }
+  /// Whether the next frames to be committed follow a cut. They then share no number and no name
+  /// with those that were heard of.
+  void cut_in(bool is_cut = true) { is_cutting_in_ = is_cut; }
   /// At a takeover: edges may play `frame`, unless it is null, before the next to be committed.
-  /// Unless it `is_sure`, a loss may be all that has made its muxer seem to be another. That
-  /// muxer's time stamps are later than ours by `restamp`.
-  void go_on_from(const Frame* frame, bool is_of_other_muxer = false, bool is_sure = false,
-                  ts::Ticks restamp = 0);
+  void go_on_from(const Frame* frame);
   /// After that: the frame `number` is about to be signed again, and edges may play `theirs` for
   /// it.
   void sign_again(FrameNumber number, const Frame& theirs);
@@ -82,7 +77,6 @@ class Marker {
     /// It begins a stream that no other source has.
     bool goes_own_way = false;
     bool may_lack_tables = false;
-    bool sound_may_differ = false;
     Marks::Skip skip = Marks::Skip::kNone;
   };
 
@@ -104,9 +98,6 @@ class Marker {
   [[nodiscard]] Numbering::Counts least_beside_copies(size_t index) const;
   [[nodiscard]] bool may_have_moved_unseen(size_t index, double bits_per_second) const;
   void move_above_others(size_t index, double bits_per_second, bool is_alone);
-  [[nodiscard]] bool has_had_picture_of(const Numbering& theirs) const;
-  [[nodiscard]] bool has_kept_slots_of(const Numbering& theirs) const;
-  void start_anew(size_t index, const Numbering& numbers);
   void take_over_from(const Numbering& theirs, size_t index, bool were_ours_played);
   [[nodiscard]] Numbering::Counts beyond(const Numbering::Counts& counts, Duration time,
                                          double bits_per_second) const;
@@ -129,10 +120,6 @@ class Marker {
   Duration others_lead_{};
   /// Where the last frame that edges may play has ended. Nothing lower is committed.
   Numbering::Counts least_counts_;
-  /// That frame, until our first is committed, if its pictures are ours but its bytes are not.
-  std::optional<Frame> last_of_other_muxer_;
-  bool is_sure_of_muxer_ = false;
-  ts::Ticks restamp_ = 0;
   /// The last source's copies of the frames that we have gone back for.
   std::map<FrameNumber, Copy> copies_;
   bool is_taking_over_ = false;

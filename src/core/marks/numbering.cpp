@@ -129,44 +129,6 @@ Numbering Numbering::leap_to(const FrameFacts& frame) const {
   return next;
 }
 
-// The counters jump, which HLS allows only at a discontinuity, and other bytes need other names.
-// But the pictures run on, so the next segment opens at once, as it does after a pause.
-std::optional<Numbering> Numbering::after_other_muxer(const Frame& last, const FrameFacts& frame,
-                                                      ts::Ticks restamp) const {
-  const FrameFacts before = FrameFacts::of(last, Break::kNothing);
-  const std::optional<Marks> theirs = marks_of(last);
-  if (!theirs || !theirs->in_segment() || !before.dts || !frame.dts || frame.traits.damaged)
-    return std::nullopt;
-  const StreamTime step = stamps_apart(*before.dts, *frame.dts + (restamp / kTicksInStamp));
-  if (!is_next_picture(step, last_step)) return std::nullopt;
-
-  Numbering next;
-  next.counts = {last.first_datagram, last.first_packet};
-  // The other source may be playing on beyond a split, with other bytes under the same count.
-  next.shortfall = {step, /*is_known=*/true};
-  next.clock.stamp = last.stamp;
-  next.marks = *theirs;
-  next.grid = grid;
-  next.ends = frame.capture;
-  next.last_step = step;
-  next.end_run();
-  next.move_clock(frame, step);
-  next.open_segment(frame);
-  next.finish(frame);
-  return next;
-}
-
-void Numbering::keep_slots_of(const Numbering& theirs) {
-  const std::int64_t slots = std::int64_t{marks.segment} - theirs.marks.segment;
-  const auto end = (slots * theirs.grid.slot) + theirs.grid.slot_end - theirs.marks.position -
-                   stamps_apart(theirs.clock.stamp, clock.stamp);
-  if (theirs.grid.slot == 0s || end <= 0s ||
-      end > std::min<StreamTime>(2 * theirs.grid.slot, kLongestSegment))
-    return;
-  grid.slot = theirs.grid.slot;
-  grid.slot_end = end;
-}
-
 void Numbering::note_lost(StreamTime time) {
   if (shortfall) shortfall->time = std::clamp<StreamTime>(shortfall->time + time, 0s, 1h);
 }

@@ -35,14 +35,6 @@ class Numbering {
   bool advance(const FrameFacts& frame);
   /// What another source's numbers come to at `frame`, when the frames between are unknown.
   [[nodiscard]] Numbering leap_to(const FrameFacts& frame) const;
-  /// For `frame`, whose numbers these are, if edges play it straight after `last` from another
-  /// muxer, whose stamps are later by `restamp`. Nothing unless it has the very next picture.
-  [[nodiscard]] std::optional<Numbering> after_other_muxer(const Frame& last,
-                                                           const FrameFacts& frame,
-                                                           ts::Ticks restamp) const;
-  /// For a segment that has opened before its slot: it lasts until that slot ends by the grid of
-  /// `theirs`. Its source may be playing on beyond a split, and later segments get one number.
-  void keep_slots_of(const Numbering& theirs);
   /// Takes whatever is higher or better known in `other`, which is for the same frame.
   void merge(const Numbering& other);
   /// Starts a new count of segments above any that `other`'s source can reach.

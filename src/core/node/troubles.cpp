@@ -143,17 +143,14 @@ void find_input_troubles(LocalTime now, const NodeParts& parts, std::vector<std:
   if (parts.source->has_hidden_input_loss(now)) {
     found.emplace_back("this source's input loses packets, so only the other's protects the feed");
   }
-  if (parts.source->lags_beyond_slack(now)) {
+  if (!parts.context.leading && parts.source->standing(now) == Standing::kTooFarBehind) {
     found.emplace_back(
-        "this source's input is too far behind the other's for the latency, so a takeover would "
-        "pause the feed, and the two sides of a split would play apart, or one would stall");
+        "this source's input is too far behind the other's for the latency, so it is a cold "
+        "standby, and a takeover would cut the feed; raise the latency, or shorten that input's "
+        "path");
   }
-  if (beacon.may_be_apart && parts.context.leading) {
-    found.emplace_back(
-        "this source could not keep the last one's times and has not heard it since, so sites that "
-        "still follow that one are not in step");
-  }
-  if (parts.context.leading && beacon.age > beacon.latency / 3 && !input.lacks_pictures()) {
+  if (parts.context.leading && beacon.age > beacon.latency / 3 && !input.lacks_pictures() &&
+      !is_up(beacon.slate)) {
     found.emplace_back("the encoder's own timing eats over a third of the latency");
   }
 }

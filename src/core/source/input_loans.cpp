@@ -36,7 +36,7 @@ bool is_reading(LocalTime time) {
 }  // namespace
 
 void InputLoans::handle_message(LocalTime now, NodeId from, ByteView message) {
-  if (has_other_muxer_) return;
+  if (is_cold_) return;
   if (shares_stream_with(from)) lender_->heard_at = now;
   switch (static_cast<SourceMessage>(message[0])) {
     case SourceMessage::kAskForInput:

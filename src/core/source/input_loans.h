@@ -41,16 +41,17 @@ class InputLoans {
     feed_bps_ = feed_bps;
   }
 
-  /// Whether the ledger has found the other source's pictures in other bytes. Two muxers may pack
-  /// the video alike, but put the sound elsewhere, so nothing is lent either way.
-  void set_other_muxer(bool is_other) { has_other_muxer_ = is_other; }
+  /// Nothing is lent to a cold standby, or by one (standing.h).
+  void set_cold(bool is_cold) { is_cold_ = is_cold; }
 
   [[nodiscard]] bool shares_stream_with(NodeId source) const {
     return lender_ && lender_->id == source;
   }
   /// Whether this source has lived on the other's input for so long that its own counts as dead.
   [[nodiscard]] bool has_lost_input() const;
-  /// Whether `source` has, on this one's.
+  /// Whether another source waits for our packets, or has just done so.
+  [[nodiscard]] bool is_lending() const { return !lending_.empty(); }
+  /// Whether `source` has lived on this one's input for so long.
   [[nodiscard]] bool has_lost_its_input(NodeId source) const;
 
   // The messages.
@@ -157,7 +158,7 @@ class InputLoans {
   std::map<NodeId, Lending> lending_;
   std::optional<Lender> lender_;
   bool has_other_source_ = false;
-  bool has_other_muxer_ = false;
+  bool is_cold_ = false;
   bool has_proof_ = false;
   LocalTime next_request_ = kLongAgo;
   LocalTime next_look_ = kLongAgo;

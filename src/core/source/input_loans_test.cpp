@@ -138,7 +138,7 @@ TEST_P(InputLoansTest, LossesOfDifferentPacketsCostNothing) {
 
 TEST_P(InputLoansTest, NothingIsLentBetweenTwoMuxers) {
   lose_three_percent_on_each_leg();
-  other.loans.set_other_muxer(true);
+  other.loans.set_cold(true);
   run();
   for (const SourceHost* source : {&one, &other})
     EXPECT_TRUE(source->output == source->what_came());

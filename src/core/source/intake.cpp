@@ -33,6 +33,8 @@ void Intake::add_bytes(LocalTime /*now*/, ByteView bytes, bool keyframe) {
                             (skipped_ || !ts::Packet(bytes).scrambled());
     if (const ts::Packet first(bytes); keyframe && !is_picture && first.scrambled() && first.pcr())
       time_sound(*first.pcr());
+    if (is_picture || keyframe)
+      stamped_in_a_row_ = stamp ? std::min(stamped_in_a_row_ + 1, kStampedByHabit) : 0;
     const bool starts_frame = is_picture || skipped_ > 0;
     is_picture ? count_picture(ts::Packet(bytes)) : leave_places(skipped_.value_or(0));
     skipped_.reset();

@@ -95,12 +95,16 @@ class Intake final : public FrameSink {
   /// video's counter misses one loss in 16, which those of the tables and the sound then show.
   /// Nothing if it is too soon to say.
   [[nodiscard]] std::optional<bool> shows_loss_from(Serial serial, LocalTime now) const;
+  /// Whether it has video with a time stamp on every picture, so that no two are alike.
+  [[nodiscard]] bool has_stamped_video() const { return stamped_in_a_row_ >= kStampedByHabit; }
   [[nodiscard]] bool is_on_slate() const { return is_on_slate_; }
   [[nodiscard]] LocalTime newest_at() const { return newest_at_; }
   /// When the input last lost something.
   [[nodiscard]] LocalTime damaged_at() const { return damaged_at_; }
 
  private:
+  static constexpr int kStampedByHabit = 8;
+
   void place_open_piece();
   /// The open piece starts with that picture.
   void count_picture(const ts::Packet& first);
@@ -119,6 +123,7 @@ class Intake final : public FrameSink {
   ts::PicturePace pace_;
   /// Before the open frame, as the framer has told. It does for each picture and each cut of sound.
   std::optional<std::int64_t> skipped_;
+  int stamped_in_a_row_ = 0;
   ts::Steps sound_steps_;
   /// The last stamp of a stream without video, and the step that led to it.
   std::optional<ts::Ticks> last_sound_;

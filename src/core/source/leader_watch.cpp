@@ -142,9 +142,9 @@ std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
   }
   // The other source has what the input brought during our restart, so it goes first.
   is_urgent &= !(situation.is_own_epoch && situation.hears_other_source);
-  // Without a keyframe to send, waiting costs nothing, and the leader may yet come back.
+  // For a cold source, waiting costs little, and the leader may yet come back.
   const Duration wait =
-      is_urgent && !situation.lacks_keyframe && !situation.signs_spares ? kSilence : kLongSilence;
+      is_urgent && !situation.is_cold && !situation.signs_spares ? kSilence : kLongSilence;
   // An input that lags or rests need not give the leader that time again, if it has said nothing.
   const bool has_waited = sending != nullptr && !situation.is_own_epoch &&
                           now > std::max(beacons_rose_at_, sending->frames_rose_at) + kLongSilence;

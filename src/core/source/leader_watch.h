@@ -36,8 +36,8 @@ class LeaderWatch {
     bool leader_is_behind = false;
     /// The leader still speaks, and the feed has had all of this source's input that is due.
     bool has_nothing_new = false;
-    /// It has another encoder, and nothing yet that a decoder could start from.
-    bool lacks_keyframe = false;
+    /// It would have to let the horizon pass, and then cut in at a keyframe.
+    bool is_cold = false;
     /// It signs whatever frames the leader fails to, so none waits for a takeover.
     bool signs_spares = false;
     /// The leader has contradicted those spares.

@@ -13,11 +13,6 @@ namespace {
 constexpr size_t kSamplesKept = 31;
 /// Two oscillators are 2 ms apart by then, at worst.
 constexpr Duration kStaleAfter = 20s;
-/// A source may sign a frame by what it heard of the line a second before or after. The leader
-/// gains 5 ms in that time, which the window and the skew gate have room for.
-constexpr int kFastGain = 200;
-/// The last of a difference goes more gently, since decoders follow it with their clocks.
-constexpr int kSlowGain = 1000;
 /// Between the stamps of pictures that keep to no period.
 constexpr Duration kLongestUnevenStep = 200ms;
 /// Pictures stray from their time stamps by less.
@@ -73,14 +68,6 @@ std::optional<FeedTime> LineOfTime::input_zero(LocalTime now) const {
 void LineOfTime::start_afresh(Epoch epoch) {
   forget();
   base_ = {.set_in = static_cast<std::uint32_t>(epoch)};
-}
-
-void LineOfTime::gain(Duration elapsed) {
-  const Duration most = std::clamp<Duration>(elapsed, 0s, 1s) /
-                        (std::chrono::abs(base_.offset) > kLevelWithin ? kFastGain : kSlowGain);
-  const Duration step = -std::clamp(base_.offset, -most, most);
-  base_.offset += step;
-  base_.moved += step;
 }
 
 Duration without_ended_lag(Duration offset, const Placement& placement, const Intake& intake,

@@ -3,11 +3,9 @@
 // A run has one line of time. One encoder's stream may take longer to reach one source than the
 // other, and a picture must still have one deadline at every site, even while the network is split.
 //
-// So a source measures the feed's capture times against its own at equal pictures, and keeps the
-// difference when it takes over. An input that is ahead is held back. One that is behind keeps the
-// feed's times for as long as the latency leaves time to send, and only beyond that does the feed
-// pause. A leader moves the line towards its own input only while the other source answers, and so
-// slowly that the two are within a few milliseconds whenever they are parted.
+// So a hot standby measures the feed's capture times against its own at equal pictures, and keeps
+// the difference, which is within the slack, when it takes over. It keeps that until its input
+// starts afresh, since the input may then come by another way.
 
 #include <deque>
 #include <optional>
@@ -27,7 +25,7 @@ inline Duration slack_in(Duration latency) {
 /// Inputs that are no further apart share one line at any latency.
 inline constexpr Duration kLevelWithin = 200ms;
 
-/// How far an input may be behind the feed, and still keep its times.
+/// How far an input may be from the feed, either way, and still keep its times.
 inline Duration most_lag_in(Duration latency) { return std::max(slack_in(latency), kLevelWithin); }
 
 class LineOfTime {
@@ -47,10 +45,8 @@ class LineOfTime {
   void keep(Duration offset) { base_.offset = offset; }
   /// It leads, and goes by its own input whatever the feed's times were.
   void start_afresh(Epoch epoch);
-  /// Moves the line towards our own input, by as much as it may for `elapsed` of the feed.
-  void gain(Duration elapsed);
-  /// Moves it all the way at once, which is a pause.
-  void give_up_lag() { base_.moved -= std::exchange(base_.offset, {}); }
+  /// It leads, and moves the line by changing what it adds.
+  void move_to(Duration offset) { base_.moved += offset - std::exchange(base_.offset, offset); }
 
   [[nodiscard]] const TimeBase& base() const { return base_; }
   /// While this source leads.

@@ -19,9 +19,6 @@ class Numberer {
     bool input_may_hide_loss = false;
     /// When a source that may have our encoder was last out of touch, or failed to lend.
     LocalTime alone_at = kLongAgo;
-    /// If the last piece of sound came after this, frames wait for the next. It is kNever unless
-    /// a parted source may have sound that our input has lost unseen.
-    LocalTime awaits_sound_after = kNever;
   };
 
   Numberer(Intake& intake, bool is_standby) : intake_(intake), marker_(is_standby) {}
@@ -30,13 +27,11 @@ class Numberer {
   /// known.
   void catch_up(const Conditions& conditions);
   /// The frames from `first` on are about to be published.
-  void publish_from(Intake::Serial first, bool replaces_encoder) {
-    marker_.cut_in(replaces_encoder);
+  void publish_from(Intake::Serial first, bool is_cut) {
+    marker_.cut_in(is_cut);
     uncommitted_ = first;
   }
-  void go_on_from(const Frame* frame, bool is_of_other_muxer, bool is_sure, ts::Ticks restamp) {
-    marker_.go_on_from(frame, is_of_other_muxer, is_sure, restamp);
-  }
+  void go_on_from(const Frame* frame) { marker_.go_on_from(frame); }
   void sign_again(Intake::Serial serial, const Frame& theirs) {
     marker_.sign_again(serial, theirs);
   }
@@ -61,8 +56,6 @@ class Numberer {
   void recall(ByteView news) { marker_.recall(news); }
 
  private:
-  /// Whether the next frame may be numbered. It is marked if it turns out that it may lack sound.
-  bool check_sound(const Conditions& conditions);
   void add_next(const Conditions& conditions);
 
   Intake& intake_;
@@ -71,8 +64,6 @@ class Numberer {
   Intake::Serial uncommitted_ = 0;
   /// The capture time of the last frame that was not damaged.
   LocalTime last_whole_ = kLongAgo;
-  /// Of the last that began a piece of sound.
-  LocalTime last_sound_ = kLongAgo;
   bool is_alone_ = true;
   bool is_on_slate_ = false;
 };

@@ -16,7 +16,6 @@ constexpr Duration kLeastClockStep = 100ms;
 /// One encoder's pictures stray by less from their usual lag. Further off is a loop's other round.
 constexpr Duration kMostStray = 1s;
 constexpr Duration kSampleEvery = 1s;
-constexpr int kMostUnexplained = 100;
 
 std::uint32_t low_stamp(ts::Ticks stamp) {
   return static_cast<std::uint32_t>(stamp / (ts::kTicksPerSecond / StreamTime::period::den));
@@ -48,12 +47,11 @@ void Placement::take_input() {
     const Intake::Piece& piece = intake_[next_serial_];
     if (piece.bytes.empty()) continue;
     if (piece.is_slate) continue;
-    note_flaws(piece.traits);
+    if (piece.traits.is_flawed()) match_.note_flaw();
     input_.add({.number = next_serial_,
                 .time = piece.capture,
                 .id = identify(piece.bytes, piece.traits),
-                .link = piece.follows_loss ? Ledger::Link::kAfterLoss : Ledger::Link::kFollows,
-                .has_passed_legs = true});
+                .link = piece.follows_loss ? Ledger::Link::kAfterLoss : Ledger::Link::kFollows});
     has_changed_ = true;
   }
 }
@@ -67,7 +65,7 @@ void Placement::add(const FramePtr& frame) {
     return;
   }
   if (frame->capture > slate_until_) keep(frame, std::nullopt);
-  note_flaws(frame->traits);
+  if (frame->traits.is_flawed()) match_.note_flaw();
   enter(frame->epoch, frame->run,
         {.number = frame->number,
          .time = local(frame->capture),
@@ -89,7 +87,7 @@ void Placement::add(const SignedEpoch& followed) {
   if (beacon.newest_run != run_) return;
   samples_ = beacon.samples;
   // Its source has seen that our encoder is another, which our own input may be too late to show.
-  if (beacon.unlike && beacon.unlike == own_run_ && !joint_.pair) joint_.is_told_apart = true;
+  if (beacon.unlike && beacon.unlike == own_run_ && !match_.pair) match_.is_told_apart = true;
 }
 
 void Placement::add(const Beacon& beacon, const Landmark& landmark) {
@@ -125,7 +123,8 @@ void Placement::admit(const Frame& frame, Intake::Serial serial) {
   if (own == nullptr) return;
   enter(frame.epoch, frame.run,
         {.number = frame.number, .time = local(frame.capture), .id = own->id});
-  joint_.note_admitted(frame.number, serial, own->time - local(frame.capture));
+  const LocalTime aired_at = local(frame.capture);
+  match_ = {.pair = {{frame.number, serial, aired_at, own->time - aired_at}}, .was_equal = true};
   own_run_ = frame.run;
 }
 
@@ -144,7 +143,7 @@ void Placement::enter(Epoch epoch, RunId run, const Ledger::Picture& picture) {
     // A source that has moved above another's numbers may be bringing the same pictures again.
     const bool goes_back = tip != nullptr && epoch > epoch_ && tip->id.stamp && picture.id.stamp &&
                            ts::ticks_between(*tip->id.stamp, *picture.id.stamp) <= 0;
-    if (run != run_) joint_ = {};
+    if (run != run_) match_ = {};
     if (run != run_ || goes_back) restart_ledger();
     epoch_ = epoch;
     run_ = run;
@@ -170,7 +169,7 @@ bool Placement::has_slate_after(FrameNumber number) const {
 
 void Placement::restart_ledger() {
   feed_ = {};
-  joint_.pair.reset();
+  match_.pair.reset();
   landmarks_.clear();
   samples_.clear();
 }
@@ -179,7 +178,7 @@ void Placement::forget_from(FrameNumber first) {
   frames_.erase(frames_.lower_bound(first), frames_.end());
   settled_ = 0;
   feed_.forget_from(first);
-  if (joint_.pair && joint_.pair->feed >= first) joint_.pair.reset();
+  if (match_.pair && match_.pair->feed >= first) match_.pair.reset();
   landmarks_.clear();
   losses_.clear();
   has_changed_ = true;
@@ -189,7 +188,7 @@ void Placement::forget() {
   slate_until_.reset();
   frames_.clear();
   settled_ = 0;
-  joint_ = {};
+  match_ = {};
   restart_ledger();
 }
 
@@ -220,7 +219,7 @@ void Placement::follow_clock(FeedTime input_zero) {
     picture.time -= step;
     feed_.add(picture);
   }
-  joint_.pair.reset();
+  match_.pair.reset();
   has_changed_ = true;
 }
 
@@ -232,18 +231,17 @@ std::vector<Placement::Sighting> Placement::compare(LocalTime now, FeedTime inpu
   has_changed_ = false;
   compared_at_ = now;
   losses_.clear();
-  if (!joint_.pair && std::ranges::any_of(samples_, std::bind_front(&Placement::contradicts, this)))
-    joint_.is_told_apart = true;
-  joint_ = join_any_muxer(feed_, input_, joint_);
-  if (!is_placed()) {
-    const bool is_other = joint_.verdict == Joint::Verdict::kCut && !joint_.may_be_ahead;
-    if (joint_.is_told_apart || (is_other && !feed_.entries().empty()))
-      relation_ = Relation::kOther;
-    return {};
+  if (!match_.pair && std::ranges::any_of(samples_, std::bind_front(&Placement::contradicts, this)))
+    match_.is_told_apart = true;
+  match_ = lockstep::match(feed_, input_, match_);
+  if (!may_share_pictures(feed_, input_, match_)) {
+    relation_ = Relation::kOther;
+  } else if (match_.pair && !is_placed()) {
+    relation_ = Relation::kUnknown;
   }
+  if (!is_placed()) return {};
 
-  own_run_ = run_;
-  const FrameNumber reached = joint_.pair->feed;
+  const FrameNumber reached = match_.pair->feed;
   for (auto& [number, kept] : std::ranges::subrange(frames_.lower_bound(settled_), frames_.end())) {
     if (number > reached) break;
     if (const Ledger::Entry* twin = kept.twin ? nullptr : pair_up(number)) kept.twin = twin->number;
@@ -260,19 +258,16 @@ std::vector<Placement::Sighting> Placement::compare(LocalTime now, FeedTime inpu
 const Ledger::Entry* Placement::pair_up(FrameNumber number) {
   const Ledger::Entry* entry = feed_.find(number);
   const Ledger::Entry* twin = entry != nullptr ? find_twin(*entry) : nullptr;
-  if (twin == nullptr) return nullptr;
-  relation_ = joint_.is_remuxed ? Relation::kSamePictures : Relation::kSameBytes;
-  unexplained_ = std::min(unexplained_ + (twin->id.bytes == entry->id.bytes ? 0 : 1),
-                          joint_.is_remuxed ? kMostUnexplained : 0);
+  if (twin != nullptr) relation_ = match_.has_differed ? Relation::kUnknown : Relation::kSameBytes;
   return twin;
 }
 
 const Ledger::Entry* Placement::find_twin(const Ledger::Entry& entry) const {
-  const PictureId id = entry.id.restamped(-joint_.restamp);
+  const PictureId& id = entry.id;
   const auto is_same = [&](const Ledger::Entry& own) {
     return own.id.bytes == id.bytes || (own.id.picture == id.picture && own.id.whole && id.whole);
   };
-  const EqualPair& pair = joint_.pair.value();
+  const Match::Pair& pair = match_.pair.value();
   // Tables and padding recur, so they are found only by counting.
   const Ledger::Entry* twin = input_.find(pair.copy - (pair.feed - entry.number));
   if (twin != nullptr && is_same(*twin)) return twin;
@@ -303,8 +298,14 @@ bool Placement::contradicts(const PictureSample& sample) const {
   return false;
 }
 
+bool Placement::has_next_picture() const {
+  if (!is_placed() || match_.pair->feed < feed_.entries().back().number) return false;
+  const Ledger::Entry* next = input_.find(match_.pair->copy + 1);
+  return next != nullptr && next->link == Ledger::Link::kFollows;
+}
+
 std::optional<FeedTime> Placement::feeds_zero() const {
-  return is_placed() ? std::optional(zero_ - joint_.pair->lag) : std::nullopt;
+  return match_.pair ? std::optional(zero_ - match_.pair->lag) : std::nullopt;
 }
 
 const Frame* Placement::whole_before(FrameNumber number) const {

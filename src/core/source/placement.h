@@ -1,7 +1,7 @@
 #pragma once
 
-// Where a source's own input stands beside the feed. It keeps a ledger of each, and the ledger's
-// join() is the only judge of whether they are one stream (ledger/join.h).
+// Where a source's own input stands beside the feed. It keeps a ledger of each, and match() is
+// the only judge of whether they are one stream (ledger/match.h).
 //
 // The feed's ledger holds the present run, from verified frames, from this source's own, and from
 // beacons, so that a source which gets none of the frames can be placed too. For one latency the
@@ -11,7 +11,7 @@
 #include <optional>
 
 #include "core/feed/signed_epoch.h"
-#include "core/ledger/join.h"
+#include "core/ledger/match.h"
 #include "core/source/intake.h"
 
 namespace lockstep {
@@ -57,18 +57,20 @@ class Placement {
   std::vector<Sighting> compare(LocalTime now, FeedTime input_zero, bool at_once = false);
 
   /// As of the last comparison.
-  [[nodiscard]] const Joint& joint() const { return joint_; }
-  /// Whether an equal picture has shown that our input is the feed's stream.
-  [[nodiscard]] bool is_placed() const { return joint_.is_proven && joint_.pair; }
+  [[nodiscard]] const Match& match() const { return match_; }
+  /// Whether equal bytes have shown that our input is the feed's stream.
+  [[nodiscard]] bool is_placed() const { return match_.has_same_bytes(); }
+  /// Our input's first frame from which on none has aired, nor can until `horizon` at the leader.
+  [[nodiscard]] std::optional<Intake::Serial> first_unaired(LocalTime horizon = kLongAgo) const {
+    return lockstep::first_unaired(feed_, input_, match_, horizon);
+  }
+  /// Whether our input goes straight on from the feed's newest picture.
+  [[nodiscard]] bool has_next_picture() const;
   /// Whether the last thing shown was that it is another encoder's. It lasts while this source
   /// leads.
   [[nodiscard]] bool has_another_encoder() const { return relation_ == Relation::kOther; }
   /// The same, for equal pictures in equal bytes.
   [[nodiscard]] bool has_same_bytes() const { return relation_ == Relation::kSameBytes; }
-  /// Whether more of its frames have differed from their twins than losses can explain.
-  [[nodiscard]] bool has_another_muxer() const { return joint_.is_remuxed && unexplained_ > 1; }
-  /// The run that our input was last seen to be, which need not be the feed's now.
-  [[nodiscard]] std::optional<RunId> own_run() const { return own_run_; }
   /// What the feed's times would make of a frame that we captured at LocalTime{}, by the newest
   /// equal picture.
   [[nodiscard]] std::optional<FeedTime> feeds_zero() const;
@@ -106,17 +108,13 @@ class Placement {
   [[nodiscard]] std::vector<PictureSample> samples() const;
 
  private:
-  enum class Relation : std::uint8_t { kUnknown, kSameBytes, kSamePictures, kOther };
+  enum class Relation : std::uint8_t { kUnknown, kSameBytes, kOther };
 
   void add(const Beacon& beacon, const Landmark& landmark);
   void enter(Epoch epoch, RunId run, const Ledger::Picture& picture);
   void keep(const FramePtr& frame, std::optional<Intake::Serial> twin);
   void note_slate(FeedTime until);
   void restart_ledger();
-  /// A loss of sound or tables shows only in a later frame than the one that it has changed.
-  void note_flaws(const FrameTraits& traits) {
-    if (traits.is_flawed()) unexplained_ = std::max(unexplained_ - 2, -2);
-  }
   /// Keeps the two ledgers on one clock when this node's view of feed time steps.
   void follow_clock(FeedTime input_zero);
   [[nodiscard]] LocalTime local(FeedTime capture) const { return LocalTime{capture - zero_}; }
@@ -133,7 +131,7 @@ class Placement {
   Ledger feed_;
   Ledger before_slate_;
   Ledger input_;
-  Joint joint_;
+  Match match_;
   Frames frames_;
   /// Up to this one, frames are undamaged and their twins follow each other, so no loss lies there.
   FrameNumber settled_ = 0;
@@ -144,10 +142,10 @@ class Placement {
   /// Of the newest entry in that ledger.
   Epoch epoch_ = 0;
   RunId run_{};
+  /// The run that this source last signed.
   std::optional<RunId> own_run_;
   std::optional<FeedTime> slate_until_;
   Relation relation_ = Relation::kUnknown;
-  int unexplained_ = 0;
   /// Those that our input has yet to reach.
   std::deque<Landmark> landmarks_;
   std::vector<PictureSample> samples_;

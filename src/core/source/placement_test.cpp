@@ -100,7 +100,7 @@ TEST_F(PlacementTest, TwoEncodersThatOpenWithTheSameSlateAreToldApartAfterIt) {
   EXPECT_TRUE(placement.has_same_bytes());
   for (int at = 20; at < 100; ++at) receive(one[at], other[at]);
   EXPECT_FALSE(placement.has_same_bytes());
-  EXPECT_TRUE(placement.joint().is_told_apart);
+  EXPECT_TRUE(placement.match().is_told_apart);
   receive(one[100], one[100]);
   EXPECT_TRUE(placement.has_same_bytes());
   EXPECT_FALSE(placement.has_another_encoder());
@@ -132,7 +132,7 @@ TEST_F(PlacementTest, ABeaconAloneTellsAnotherEncoderFromTheSameOneOnASlowerPath
     }
     late.take_input();
     late.compare({}, kZero, /*at_once=*/true);
-    EXPECT_EQ(late.joint().verdict, is_same ? Joint::Verdict::kWait : Joint::Verdict::kCut);
+    EXPECT_EQ(late.first_unaired().has_value(), !is_same);
   }
 }
 
@@ -155,7 +155,7 @@ class PlacementAcrossLag : public PlacementTest, public testing::WithParamInterf
     intake.drop_before(kNever, intake.end_serial());
     for (size_t at = 0; at < 100; ++at) {
       bring(GetParam(), late[at], {});
-      was_told_apart |= placement.joint().is_told_apart;
+      was_told_apart |= placement.match().is_told_apart;
     }
   }
 
@@ -188,7 +188,7 @@ TEST_P(PlacementAcrossLag, OtherPicturesBetweenOurStampsDo) {
   ts::TestStreamShape shape{.frame_ticks = ts::kTicksPerSecond / 50, .seed = 2};
   shape.first_dts += shape.frame_ticks / 2;
   compare(one, ts::TestStream(shape).frames(100), /*is_damaged=*/false);
-  EXPECT_TRUE(placement.joint().is_told_apart);
+  EXPECT_TRUE(placement.match().is_told_apart);
 }
 
 }  // namespace

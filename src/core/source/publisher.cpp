@@ -1,6 +1,7 @@
 #include "core/source/publisher.h"
 
 #include "core/base/ensure.h"
+#include "core/ts/capture_clock.h"
 #include "core/ts/picture_stamp.h"
 
 namespace lockstep {
@@ -13,9 +14,6 @@ constexpr Duration kInTouch = 250ms;
 constexpr Duration kLongestStandIn = 3s;
 /// A frame waits for the encoder's next tables only if that takes at most a quarter of the latency.
 constexpr Duration kLeastLatencyToWait = 480ms;
-/// A parted leader waits so long for its input's next sound, if the latency has that to spare.
-constexpr Duration kLongestWaitForSound = 300ms;
-constexpr Duration kLeastLatencyForSound = 1s;
 /// Until the input has shown its rate.
 constexpr float kAssumedBps = 10e6;
 
@@ -75,13 +73,9 @@ void Publisher::number_input(LocalTime now, const Splicer& splicer,
                              LocalTime other_source_heard_at) {
   other_source_heard_at_ = other_source_heard_at;
   input_may_hide_loss_ = splicer.may_hide_loss();
+  if (splicer.new_sender_at() != kNever) new_sender_at_ = splicer.new_sender_at();
   if (other_source_heard_at < now - kInTouch) out_of_touch_at_ = now;
   if (other_source_heard_at > now - kLongestStandIn) numberer_.note_follower();
-  const bool awaits_sound = context_.leading && input_may_hide_loss_ &&
-                            other_source_heard_at != kLongAgo && is_parted(now);
-  const Duration wait = latency() - settings_.encoder_delay >= kLeastLatencyForSound
-                            ? kLongestWaitForSound + std::min<Duration>(line_.offset(), 0ms)
-                            : 0ms;
   numberer_.catch_up({.input_zero = feeds_zero(now),
                       .utc_offset = utc_offset(now),
                       .bits_per_second = context_.feed.beacon().full_bps(),
@@ -89,8 +83,7 @@ void Publisher::number_input(LocalTime now, const Splicer& splicer,
                       .input_may_hide_loss = splicer.may_hide_loss(),
                       .alone_at = placement_.has_another_encoder()
                                       ? kLongAgo
-                                      : std::max(out_of_touch_at_, splicer.gave_up_at()),
-                      .awaits_sound_after = awaits_sound ? now - wait : kNever});
+                                      : std::max(out_of_touch_at_, splicer.gave_up_at())});
 }
 
 Duration Publisher::latency() const {
@@ -102,16 +95,15 @@ void Publisher::wait_at(const Reached& reached) {
   next_ = {.first_number = reached.next_number};
   newest_ = reached.newest;
   is_waiting_ = true;
-  counts_on_ = may_be_apart_ = false;
+  counts_on_ = false;
   unseen_since_ = reached.had_input ? std::optional(reached.until) : std::nullopt;
 }
 
-void Publisher::go_on(const Start& start, Epoch epoch, bool may_be_apart) {
+void Publisher::go_on(const Start& start, Epoch epoch) {
   next_ = start;
   newest_ = start.previous;
   is_waiting_ = false;
   unseen_since_.reset();
-  may_be_apart_ = may_be_apart;
   counts_on_ = start.counts_on;
   next_in_line_ = counts_on_ ? std::optional(start.first_serial) : std::nullopt;
   // The frame before may have been a spare of ours.
@@ -125,20 +117,13 @@ void Publisher::go_on(const Start& start, Epoch epoch, bool may_be_apart) {
   run_ = newest_.run;
   unlike_.reset();
   if (!start.is_cut && run_ != RunId{}) return;
-  // Our own earlier run goes on, which spares a wait at the edges that never left it.
-  const RunId own = placement_.own_run().value_or(run_);
-  if (placement_.joint().is_told_apart) unlike_ = run_;
-  run_ = own != run_ ? own : static_cast<RunId>(epoch);
+  if (placement_.has_another_encoder()) unlike_ = run_;
+  run_ = static_cast<RunId>(epoch);
 }
 
 void Publisher::set_slate(SlateState state, bool is_due) {
   if (std::exchange(slate_state_, state) != state) next_beacon_ = kLongAgo;
   is_slate_due_ = is_due;
-}
-
-void Publisher::step_line(Duration offset) {
-  has_stepped_back_ = offset < line_.offset();
-  line_.keep(offset);
 }
 
 void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, const Beacon* last) {
@@ -192,10 +177,8 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, cons
 
 bool Publisher::advance(LocalTime now) {
   // A shorter latency may leave no time to make up for our input's lag.
-  if (!is_waiting_ && line_.offset() < -most_lag_in(latency() - settings_.encoder_delay)) {
-    line_.give_up_lag();
-    may_be_apart_ = true;
-  }
+  if (!is_waiting_ && line_.offset() < -most_lag_in(latency() - settings_.encoder_delay))
+    line_.move_to(0ms);
   const size_t payload_bytes = stream().symbol_bytes() - SymbolHeader::kBytes;
   while (true) {
     if (!open_ && !find_usable_frame(now)) break;
@@ -263,9 +246,7 @@ bool Publisher::find_usable_frame(LocalTime now) {
     // Nodes keep frames for the latency, and believe none from the future.
     const LocalTime capture = piece.capture - settings_.encoder_delay + line_.offset();
     if (capture > now + kLevelWithin) break;
-    const bool is_overtaken = has_stepped_back_ && own_capture(now, piece) < beacon_.newest_capture;
-    next_.is_cut |= is_overtaken;
-    const bool is_overdue = capture + latency() < now || is_overtaken;
+    const bool is_overdue = capture + latency() < now;
     if (!is_overdue && verdict == Gate::Verdict::kSign &&
         (piece.traits.may_cut_in() || !next_.is_cut)) {
       const std::uint16_t leap =
@@ -314,16 +295,22 @@ std::optional<Landmark> Publisher::landmark() const {
 }
 
 void Publisher::move_line(LocalTime now, const Intake::Piece& piece) {
-  line_.keep(without_ended_lag(line_.offset(), placement_, intake_, next_.first_serial,
-                               next_.first_number, input_zero(now)));
-  if (!is_parted(now)) line_.gain(own_capture(now, piece) - beacon_.newest_capture);
+  constexpr Duration kMostSmoothing = ts::CaptureClock::kMostSmoothing;
+  if (new_sender_at_ < piece.capture - kMostSmoothing ||
+      new_sender_at_ > piece.capture + kMostSmoothing) {
+    line_.keep(without_ended_lag(line_.offset(), placement_, intake_, next_.first_serial,
+                                 next_.first_number, input_zero(now)));
+    return;
+  }
+  // A new sender may come by another way, so its own times count, as far as the feed's still rise.
+  const Duration pause = own_capture(now, piece) - beacon_.newest_capture -
+                         std::min(newest_.traits.span, kMostSmoothing);
+  line_.move_to(std::max<Duration>(line_.offset() - std::max<Duration>(pause, 0ms), 0ms));
 }
 
 void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
-  // A frame that needs an epoch of its own is opened again in that one.
-  if (std::exchange(moved_for_, next_.first_serial) != next_.first_serial) move_line(now, piece);
+  move_line(now, piece);
   const FeedTime capture = std::max(own_capture(now, piece), beacon_.newest_capture + 1us);
-  has_stepped_back_ = false;
 
   open_ = {.frame = {.epoch = beacon_.epoch,
                      .number = next_.first_number,
@@ -389,7 +376,6 @@ void Publisher::sign_beacon(LocalTime now) {
   if (beacon_.landmark && beacon_.landmark->numbers_hash)
     line_.note(intake_[next_.first_serial - 1].capture, *beacon_.landmark);
   if (counts_on_) beacon_.samples = placement_.samples();
-  beacon_.may_be_apart = may_be_apart_ &= is_parted(now);
   beacon_.latency = to_millis16(latency());
   beacon_.age = to_millis16(input.budget_eaten + settings_.encoder_delay);
   beacon_.input = input.receiving           ? InputState::kReceiving

@@ -30,8 +30,8 @@ class Publisher {
 
   /// At a takeover. Until go_on(), epochs stand at the last source's newest picture.
   void wait_at(const Reached& reached);
-  /// `epoch` is the one in which the frame will be signed. `may_be_apart` is as in a Beacon.
-  void go_on(const Start& start, Epoch epoch, bool may_be_apart);
+  /// `epoch` is the one in which the frame will be signed.
+  void go_on(const Start& start, Epoch epoch);
   /// The next frame gets at least this number. An epoch must be opened next.
   void renumber_from(FrameNumber first) {
     next_.first_number = std::max(next_.first_number, first);
@@ -40,9 +40,6 @@ class Publisher {
   void retime_from(FeedTime capture) { newest_.capture = capture; }
   /// Goes on from where the last one of ours has got to. `last`: the last beacon of any epoch.
   void open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, const Beacon* last);
-  /// Adds `offset` to the times of the next frames, and skips those that would not be later than
-  /// the last.
-  void step_line(Duration offset);
   /// The next frame is the intake's `serial`, and those before it get no numbers. None may be open.
   void go_on_at(Intake::Serial serial) {
     next_.first_serial = serial;
@@ -124,16 +121,11 @@ class Publisher {
   /// As in a Beacon.
   std::optional<FeedTime> unseen_since_;
   std::optional<RunId> unlike_;
-  bool may_be_apart_ = false;
   SlateState slate_state_ = SlateState::kNoClip;
   bool is_slate_due_ = false;
-  /// Since the last frame was opened.
-  bool has_stepped_back_ = false;
   bool is_last_leader_gone_ = false;
   RunId run_{};
   std::optional<OpenFrame> open_;
-  /// The last frame for whose time the line has moved.
-  std::optional<Intake::Serial> moved_for_;
   /// As in a Start, for the next frame.
   bool counts_on_ = false;
   /// The frame that follows straight on from the feed's last.
@@ -146,6 +138,7 @@ class Publisher {
   UtcTime date_at_zero_{};
   LocalTime other_source_heard_at_ = kLongAgo;
   bool input_may_hide_loss_ = true;
+  LocalTime new_sender_at_ = kLongAgo;
   LocalTime out_of_touch_at_ = kLongAgo;
   LocalTime opened_at_ = kLongAgo;
   LocalTime next_beacon_ = kLongAgo;

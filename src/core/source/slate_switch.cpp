@@ -4,12 +4,11 @@
 #include <utility>
 
 #include "core/base/codec.h"
+#include "core/ts/capture_clock.h"
 
 namespace lockstep {
 namespace {
 
-/// A capture time is smoothed to no more than this before the picture's arrival.
-constexpr Duration kMostSmoothing = 50ms;
 /// While the slate falls behind the input, it pauses for no longer. Another source would take a
 /// silence for a failure.
 constexpr Duration kLongestRest = 100ms;
@@ -140,9 +139,10 @@ void SlateSwitch::lower() {
   events_.report({Severity::kInfo, "slate_down", "the slate is down"});
 }
 
-void SlateSwitch::advance(LocalTime now, Duration most_lag) {
-  const Duration of_input = has_pictures(now, kLongestUsualPause) ? lateness_ : 0s;
-  lag_ = is_held_ ? 0s : std::clamp<Duration>(of_input, 0s, most_lag) + kMostSmoothing;
+void SlateSwitch::advance(LocalTime now, Duration most_lag, Duration longest_wait) {
+  const Duration of_input =
+      std::max(has_pictures(now, kLongestUsualPause) ? lateness_ : 0s, longest_wait);
+  lag_ = is_held_ ? 0s : std::min(of_input, most_lag) + ts::CaptureClock::kMostSmoothing;
   if (!player_) return;
   if (now - lag_ > player_->next_capture() + kLongestStall) player_->resume_at(now - lag_);
   while (next_wake() <= now) play_next(now);

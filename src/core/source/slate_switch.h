@@ -44,8 +44,9 @@ class SlateSwitch final : public FrameSink {
   }
 
   /// Plays what is due. The slate keeps behind an input that it may give way to, by up to
-  /// `most_lag`, so that a keyframe does not find its time taken.
-  void advance(LocalTime now, Duration most_lag);
+  /// `most_lag`, so that a keyframe does not find its time taken. Nothing announces the first
+  /// picture after a break, which may be held up for `longest_wait`.
+  void advance(LocalTime now, Duration most_lag, Duration longest_wait);
   [[nodiscard]] LocalTime next_wake() const;
 
   /// When the input last began a picture, or a piece of a stream without video.

@@ -68,10 +68,12 @@ class Slate : public testing::TestWithParam<size_t> {
       const bool is_due = is_on ? test_.cuts.size() > before || before == 0
                                 : before > 0 && !slate.has_pictures(test_.now, 1s);
       if (is_due && clip_ && !slate.is_up()) slate.raise(test_.now, test_.now, kLongAgo);
-      slate.advance(test_.now, 800ms);
+      slate.advance(test_.now, 800ms, longest_wait_);
       test_.wait_until(test_.now + 5ms);
     }
   }
+
+  Duration longest_wait_{};
 
   void send(Encoder encoder) {
     Bytes frame = match_.next_frame();
@@ -197,6 +199,18 @@ TEST_P(Slate, StaysWhenItIsTurnedOffWithNoInput) {
   EXPECT_THAT(stretches(), ElementsAre(match(150, 150), slate(245, 250)));
   run(50ms, Encoder::kSilent);
   EXPECT_THAT(stretches(), ElementsAre(match(150, 150), slate(248, 250)));
+}
+
+TEST_P(Slate, ComesDownAtAFirstKeyframeThatHasWaitedForALoan) {
+  longest_wait_ = 300ms;
+  run(3s, Encoder::kWell);
+  run(3s, Encoder::kSilent);
+  const Bytes first = ts::TestStream({.frame_ticks = kStep, .seed = 4}).next_frame();
+  const LocalTime arrived = test_.now;
+  run(230ms, Encoder::kSilent);
+  test_.framer.handle_restart(test_.now, {});
+  test_.framer.handle_bytes(test_.now, arrived, first);
+  EXPECT_FALSE(test_.slate.is_up());
 }
 
 TEST_P(Slate, GivesWayToAFeedOfSoundAlone) {

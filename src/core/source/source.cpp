@@ -30,8 +30,8 @@ constexpr Duration kSparesStopped = 650ms;
 /// An input that lags by more goes on for long after the encoder has paused, so what it brings
 /// until it has caught up does not show that the leader has failed.
 constexpr Duration kFarBehind = 500ms;
-/// No picture comes sooner than the line of time says by more.
-constexpr Duration kMostStray = 1s;
+/// Sites that played two sources' copies of a frame further apart would break the skew gate.
+constexpr Duration kOnTheLine = 2 * kSameMoment;
 
 /// Whether as many numbers lie between two epochs of one run as their positions have room for. One
 /// is then ahead only because the other's input lags.
@@ -64,7 +64,7 @@ Source::Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
       loans_(context.links, splicer_),
       gate_(lease, context.events),
       publisher_(settings_, context, intake_, placement_, numberer_, framer_, slate_, line_, gate_),
-      understudy_(context, intake_, placement_, inflow_, line_),
+      understudy_(context, intake_, placement_, inflow_, line_, splicer_, loans_),
       watch_(now, settings.standby),
       awake_since_(now) {}
 
@@ -107,8 +107,10 @@ void Source::share_numbers(LocalTime now) {
       context_.links.send(now, peer->id, encode_message(SourceMessage::kNumbers, numbers));
     };
     if (now < parted_at_ + kTellPartingFor) tell(parting_numbers_);
-    // A follower's numbers for its slate, or another encoder's or muxer's frames, mean nothing.
-    if (intake_.is_on_slate() || may_have_missed_slate) continue;
+    // A follower's numbers mean nothing if it is cold, or for its slate.
+    if (intake_.is_on_slate() || may_have_missed_slate ||
+        (!context_.leading && stays_cold(standing(now))))
+      continue;
     if (placement_.has_same_bytes() || loans_.shares_stream_with(peer->id)) tell(numberer_.news());
   }
 }
@@ -130,9 +132,20 @@ Duration Source::lag(LocalTime now) const {
   return zero && clock_.has_mapping() ? publisher_.input_zero(now) - *zero : 0ms;
 }
 
-bool Source::lags_beyond_slack(LocalTime now) const {
-  return !context_.leading && placement_.is_placed() && line_.input_zero(now) &&
-         clock_.locked(now) && !offset_to_keep(now);
+Standing Source::standing(LocalTime now) const {
+  using enum Standing;
+  const Match& match = placement_.match();
+  if (intake_.end_serial() == 0 || intake_.is_on_slate()) return kNoInput;
+  if (placement_.has_another_encoder()) return kOtherEncoder;
+  if (!intake_.has_stamped_video()) return kNoStamps;
+  if (match.has_another_muxer() || (match.pair && !match.pair->has_same_stamp)) return kOtherMuxer;
+  if (!placement_.is_placed() || !clock_.has_mapping()) return kUnmatched;
+  const Duration offset = offset_of_line(now);
+  if (std::chrono::abs(offset) > most_lag()) return offset < 0ms ? kTooFarBehind : kTooFarAhead;
+  if (placement_.feed().entries().back().time >
+      match.pair->aired_at + most_lag() + kLongestUsualPause)
+    return now > intake_.newest_at() + kLongestUsualPause ? kNoInput : kUnmatched;
+  return std::chrono::abs(offset + lag(now)) > kOnTheLine ? kOffTheLine : kHot;
 }
 
 void Source::report(Event event) {
@@ -263,7 +276,8 @@ void Source::advance_loans(LocalTime now) {
   } else {
     splicer_.set_company(line_.offset() < -kSameMoment ? kOwnPast : kAlone);
   }
-  loans_.set_other_muxer(placement_.joint().is_remuxed && !context_.leading);
+  loans_.set_cold(!context_.leading &&
+                  (stays_cold(standing(now)) || placement_.match().has_differed));
   loans_.advance(now, publisher_.latency(), context_.leading);
 }
 
@@ -281,7 +295,7 @@ bool Source::advance(LocalTime now, bool may_lead) {
   if (!context_.leading) {
     if (clock_.has_mapping()) sightings = compare(now, /*at_once=*/is_resuming(now));
     follow_slate();
-    gate_.set_level(understudy_.is_ready());
+    gate_.set_level(understudy_.is_ready() || is_hot(now));
     if (const auto reason = reason_to_lead(now); reason && may_lead) take_lead(now, *reason);
   } else if (const EpochStart& epoch_start = context_.feed.signed_epoch().epoch_start.body;
              must_move_above_ && now > deferred_to_.second + kLongestAnswer &&
@@ -314,8 +328,11 @@ void Source::stand_in(LocalTime now, std::span<const Placement::Sighting> sighti
     if (!is_own_epoch()) understudy_.take_place(sighting);
     if (!understudy_.is_contradicted()) line_.note(sighting.capture, sighting.landmark);
   }
-  understudy_.advance(now, publisher_.input_zero(now),
-                      may_lead && !is_slate_held() && first_locked_at_ <= now - kTimeToSettle);
+  // A leader that contradicts the spares is the one that has left the line.
+  const bool is_level = is_hot(now) || understudy_.is_contradicted();
+  understudy_.advance(
+      now, publisher_.input_zero(now),
+      is_level && may_lead && !is_slate_held() && first_locked_at_ <= now - kTimeToSettle);
 }
 
 bool Source::check_clock(LocalTime now) {
@@ -357,28 +374,19 @@ std::vector<Placement::Sighting> Source::compare(LocalTime now, bool at_once) {
 }
 
 bool Source::is_catching_up(LocalTime now) const {
-  if (intake_.is_on_slate() || placement_.joint().verdict != Joint::Verdict::kWait) return false;
-  return placement_.is_placed() ? lag(now) > kFarBehind
-                                : !is_own_epoch() && !placement_.feed().entries().empty();
+  if (intake_.is_on_slate() || placement_.has_another_encoder() || placement_.first_unaired())
+    return false;
+  return placement_.match().pair ? lag(now) > kFarBehind
+                                 : !is_own_epoch() && !placement_.feed().entries().empty();
 }
 
-bool Source::is_held_back(LocalTime now) const {
+bool Source::is_ahead_of_leader(LocalTime now) const {
   if (lag(now) >= -kFarBehind) return false;
   // A frame is sent when it has ended, which is as the next begins.
-  const auto next = placement_.input().from(placement_.joint().pair.value().copy + 2);
-  return next == placement_.input().entries().end() || now < next->time - lag(now) + kSilence;
-}
-
-bool Source::lacks_keyframe(LocalTime now) const {
-  if (!placement_.has_another_encoder() || placement_.frames().empty() || !clock_.has_mapping())
-    return false;
-  const FeedTime newest = placement_.frames().rbegin()->second.frame->capture;
-  const LocalTime since{newest + kSameMoment - publisher_.input_zero(now)};
-  for (Intake::Serial serial = intake_.end_serial() - 1;
-       intake_.holds(serial) && intake_[serial].capture >= since; --serial) {
-    if (intake_[serial].traits.may_cut_in()) return false;
-  }
-  return true;
+  const Ledger& own = placement_.input();
+  const std::optional<Intake::Serial> first = placement_.first_unaired();
+  const auto next = first ? own.from(*first + 1) : own.entries().end();
+  return next == own.entries().end() || now < next->time - lag(now) + kSilence;
 }
 
 void Source::drop_old_input(LocalTime now) {
@@ -386,21 +394,18 @@ void Source::drop_old_input(LocalTime now) {
   if (context_.leading && !publisher_.is_waiting())
     return intake_.drop_before(overdue - publisher_.delay_of_input(),
                                publisher_.next().first_serial);
-  // An input that is ahead is overdue that much later. Until it is placed, it may be seconds ahead.
-  const LocalTime by_feed = overdue + std::min<Duration>(lag(now), 0ms);
-  if (placement_.is_placed()) {
-    intake_.drop_before(by_feed, placement_.joint().pair->copy);
-  } else if (!context_.feed.has_epoch() || is_own_epoch() || placement_.has_another_encoder()) {
-    intake_.drop_before(overdue, intake_.end_serial());
-  }
-  intake_.drop_before(std::min(by_feed, overdue - kLongestHoldUp), intake_.end_serial());
+  // An input that is ahead is overdue that much later.
+  const LocalTime by_feed = overdue - most_lag();
+  intake_.drop_before(
+      by_feed, placement_.is_placed() ? placement_.match().pair->copy : intake_.end_serial());
+  intake_.drop_before(by_feed - kLongestHoldUp, intake_.end_serial());
 }
 
 std::optional<std::string_view> Source::watch_leader(LocalTime now) {
   if (context_.feed.has_epoch()) inflow_.note(now, context_.feed.streams().back());
   // An input that keeps the feed's times has none to lose once the leader has fallen silent.
   const bool is_behind = is_catching_up(now);
-  const bool is_in_time = placement_.is_placed() && lag(now) <= most_lag_in(publisher_.latency());
+  const bool is_in_time = is_hot(now);
   const bool offers_slate = could_lead_with_slate(now);
   if (offers_slate) slate_offered_at_ = now;
   watch_.note_input(std::max(intake_.newest_at(), slate_offered_at_),
@@ -425,8 +430,8 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
                            !is_leader_upgrading_without_frames(now),
        .leader_is_behind = feed.has_epoch() && feed.beacon().unseen_since,
        .has_nothing_new =
-           (is_behind || is_held_back(now)) && now < feed.beacon_rose_at() + kSilence,
-       .lacks_keyframe = !offers_slate && lacks_keyframe(now),
+           (is_behind || is_ahead_of_leader(now)) && now < feed.beacon_rose_at() + kSilence,
+       .is_cold = !offers_slate && !is_own_epoch() && !is_in_time,
        .signs_spares = understudy_.is_ready(),
        .is_contradicted = understudy_.is_contradicted(),
        .has_understudy = has_understudy(now),
@@ -472,11 +477,10 @@ std::optional<FeedTime> Source::time_by_encoder(LocalTime now) const {
 
 bool Source::has_match_beside_slate(LocalTime now) const {
   if (context_.policy.slate) return false;
-  const Joint& joint = placement_.joint();
+  const std::optional<Intake::Serial> unaired = placement_.first_unaired();
   const auto newest = placement_.frames().rbegin();
-  if (intake_.is_on_slate() || joint.verdict == Joint::Verdict::kWait ||
-      now > intake_.newest_at() + kSilence || newest == placement_.frames().rend() ||
-      !is_slate(*newest->second.frame) ||
+  if (intake_.is_on_slate() || !unaired || now > intake_.newest_at() + kSilence ||
+      newest == placement_.frames().rend() || !is_slate(*newest->second.frame) ||
       newest->second.frame->epoch != context_.feed.beacon().epoch)
     return false;
   // Its own input has the match too, and has come or is coming to a keyframe.
@@ -489,10 +493,11 @@ bool Source::has_match_beside_slate(LocalTime now) const {
   // If the encoder has stopped or has come back, the leader's input does the same within its lag.
   const Ledger::Entries& own = placement_.input().entries();
   auto first = own.rbegin();
-  while (first->number > joint.first && first + 1 != own.rend() &&
+  while (first->number > *unaired && first + 1 != own.rend() &&
          first[1].time > first->time - kSilence)
     ++first;
-  const bool runs_on = joint.verdict == Joint::Verdict::kNext && first->number == joint.first;
+  const bool runs_on = placement_.match().pair && first->number == *unaired &&
+                       first->time - lag(now) < placement_.feed().entries().back().time + kSilence;
   return own.back().time - first->time > (runs_on ? kSilence : Ledger::kMemory);
 }
 
@@ -503,7 +508,7 @@ bool Source::could_mend_leaders_loss(LocalTime now) const {
   if (is_clean && (loans_.has_lost_its_input(leader) || has_match_beside_slate(now))) return true;
   const Beacon& beacon = context_.feed.beacon();
   // An input that is far behind never goes back.
-  if (intake_.is_on_slate() || lag(now) > kFarBehind) return false;
+  if (!is_hot(now) || lag(now) > kFarBehind) return false;
   const FeedTime due_after = worth_going_back_after(clock_.to_feed(now), beacon);
   const auto before = placement_.before_loss(beacon.epoch, due_after);
   // No edge would log a loss that the leader has not noticed, so that is mended in any case.
@@ -582,48 +587,32 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
     go_on({.first_serial = intake_.begin_serial()}, epoch, std::nullopt);
   } else if (understudy_.is_ready() && keeps_timeline && !understudy_.has_overtaken_spares() &&
              (understudy_.is_contradicted() || !could_mend_leaders_loss(now))) {
-    go_on(*understudy_.position(), epoch, offset_to_keep(now));
+    go_on(*understudy_.position(), epoch, offset_of_line(now));
   } else {
     try_start(now, epoch, /*is_open=*/false);
   }
   understudy_.stop();
-  if (keeps_timeline && publisher_.next().is_cut) claim_ = {*signed_epoch, now};
+  if (keeps_timeline && (publisher_.next().is_cut ||
+                         (publisher_.is_waiting() && !legacy_.is_own && stays_cold(standing(now)))))
+    claim_ = {*signed_epoch, now};
   open_epoch(now, epoch, timeline, reason);
 }
 
-std::optional<Duration> Source::offset_to_keep(LocalTime now) const {
-  const FeedTime own_zero = publisher_.input_zero(now);
-  const Duration most = most_lag_in(publisher_.latency() - settings_.encoder_delay);
-  if (intake_.is_on_slate() && !line_.input_zero(now)) return std::nullopt;
-  if (intake_.is_on_slate() || placement_.is_placed() || understudy_.is_ready()) {
-    const Duration by_pair = placement_.feeds_zero().value_or(own_zero) - own_zero;
-    Duration offset = line_.input_zero(now).value_or(own_zero + by_pair) - own_zero;
-    // In a clip that loops, the line may have been measured against another round.
-    if (placement_.is_placed() && offset > std::max<Duration>(by_pair, 0ms) + kMostStray)
-      offset = std::max<Duration>(by_pair, 0ms);
-    return offset >= -most ? std::optional(offset) : std::nullopt;
-  }
-  return offset_by_stamps(now);
+Duration Source::offset_of_line(LocalTime now) const {
+  const std::optional<FeedTime> zero = line_.input_zero(now);
+  return zero ? *zero - publisher_.input_zero(now) : -lag(now);
 }
 
-// The other source may be playing on beyond a split. With no picture to measure by, the stamps
-// tell where its line is, and more exactly, so does what we added ourselves before a restart.
-std::optional<Duration> Source::offset_by_stamps(LocalTime now) const {
-  const FeedTime own_zero = publisher_.input_zero(now);
-  const Duration most = most_lag_in(publisher_.latency() - settings_.encoder_delay);
+std::optional<Duration> Source::recalled_offset(LocalTime now) const {
   const Beacon& last = legacy_.beacon;
-  if (!legacy_.has_times || !last.landmark || placement_.joint().is_told_apart) return std::nullopt;
-  std::optional<Duration> offset = lead_of_stamps(intake_, last, own_zero);
-  if (const Duration added = last.landmark->base.offset; legacy_.is_own) {
-    const bool has_ended = offset &&
-                           std::chrono::abs(*offset) < std::chrono::abs(*offset - added) &&
-                           std::chrono::abs(*offset) < most;
-    // What we added may have been for another leg, unless the stamps bear it out.
-    const bool may_be_other_legs = framer_.status(now).legs.size() > 1 &&
-                                   (!offset || std::chrono::abs(*offset - added) > most);
-    offset = has_ended || may_be_other_legs ? 0ms : added;
-  }
-  return offset && std::chrono::abs(*offset) <= most ? offset : std::nullopt;
+  if (!legacy_.is_own || !legacy_.has_times || !last.landmark) return std::nullopt;
+  const Duration added = last.landmark->base.offset;
+  const std::optional<Duration> lead = lead_of_stamps(intake_, last, publisher_.input_zero(now));
+  // The input may have come back by another way.
+  const bool is_borne_out =
+      lead && std::chrono::abs(*lead - added) <= std::min(std::chrono::abs(*lead), kLevelWithin);
+  return is_borne_out && std::chrono::abs(added) <= most_lag() ? std::optional(added)
+                                                               : std::nullopt;
 }
 
 void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
@@ -635,11 +624,16 @@ void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
   if (is_slate_due(now)) return start_on_slate(now, epoch);
   const std::optional<LocalTime> horizon = gate_.horizon(now);
   if (!horizon && !gate_.may_coast()) return;
+  legacy_.not_before = horizon.value_or(kLongAgo);
   if (intake_.is_on_slate()) placement_.forget_for_slate();
-  const std::optional<Duration> offset = offset_to_keep(now);
-  std::optional<Start> start =
-      find_start(intake_, placement_, legacy_, clock_.to_feed(now),
-                 publisher_.input_zero(now) + offset.value_or(0ms), offset && !is_open);
+  // After an upgrade this source goes on from its own frames, whatever its stream is like.
+  const bool is_level = legacy_.is_own
+                            ? placement_.is_placed() && offset_of_line(now) >= -most_lag()
+                            : standing(now) == Standing::kHot;
+  const std::optional<Duration> offset = is_level ? offset_of_line(now) : recalled_offset(now);
+  const Way way = !is_level ? Way::kCold : is_open ? Way::kOnward : Way::kBack;
+  std::optional<Start> start = find_start(intake_, placement_, legacy_, clock_.to_feed(now),
+                                          publisher_.input_zero(now) + offset.value_or(0ms), way);
   if (!start || (!horizon && !start->counts_on)) return;
   if (is_open) {
     // The epoch may have moved above another source's numbers while it waited.
@@ -651,42 +645,18 @@ void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
   go_on(*start, epoch, offset);
 }
 
-void Source::smooth_first_frames() {
-  LocalTime next = kNever;
-  for (Intake::Serial serial = intake_.end_serial() - 1; intake_.holds(serial); --serial) {
-    LocalTime& capture = intake_[serial].capture;
-    next = capture = std::min(framer_.in_hindsight(capture), next - 1us);
-  }
-}
-
 void Source::go_on(const Start& start, Epoch epoch, std::optional<Duration> offset) {
-  if (offset && !placement_.is_placed() && !slate_.is_up()) smooth_first_frames();
-  awaits_match_ = !offset && intake_.is_on_slate();
   offset ? line_.keep(*offset) : line_.start_afresh(epoch);
-  const bool leaves_line =
-      !offset && legacy_.has_times && !intake_.is_on_slate() && !placement_.has_another_encoder();
-  publisher_.go_on(start, epoch, legacy_.is_own ? legacy_.beacon.may_be_apart : leaves_line);
+  publisher_.go_on(start, epoch);
   numberer_.publish_from(start.first_serial, start.is_cut);
   // Our counts may have been worked back from the last source's later ones, which can be short.
-  numberer_.go_on_from(placement_.whole_before(start.first_number), placement_.joint().is_remuxed,
-                       placement_.has_another_muxer(), start.restamp);
+  numberer_.go_on_from(placement_.whole_before(start.first_number));
   for (const auto& [number, entry] : placement_.frames()) {
     if (entry.twin >= start.first_serial) numberer_.sign_again(*entry.twin, *entry.frame);
   }
 }
 
-void Source::take_up_line(LocalTime now) {
-  const Intake::Serial newest = intake_.end_serial() - 1;
-  if (intake_.is_on_slate() || !intake_.holds(newest) || intake_[newest].is_slate ||
-      !stamp_of(intake_[newest].bytes, intake_[newest].traits))
-    return;
-  awaits_match_ = false;
-  if (const auto offset = offset_by_stamps(now); offset && publisher_.is_parted(now))
-    publisher_.step_line(*offset);
-}
-
 void Source::publish(LocalTime now) {
-  if (awaits_match_) take_up_line(now);
   publisher_.note_last_leader_gone(last_leader_ && is_former_source(*last_leader_, context_.links));
   const bool is_due = is_slate_due(now);
   publisher_.set_slate(own_slate(now), is_due);

@@ -14,6 +14,7 @@
 #include "core/source/input_loans.h"
 #include "core/source/leader_watch.h"
 #include "core/source/publisher.h"
+#include "core/source/standing.h"
 #include "core/source/understudy.h"
 
 namespace lockstep {
@@ -36,8 +37,11 @@ class Source : EventSink {
   void set_slate(std::shared_ptr<const io::SlateClip> clip, bool is_awaited);
   [[nodiscard]] const SlateSwitch& slate() const { return slate_; }
 
-  /// Whether that input is too far behind to keep the feed's times in a takeover.
-  [[nodiscard]] bool lags_beyond_slack(LocalTime now) const;
+  /// While it follows.
+  [[nodiscard]] Standing standing(LocalTime now) const;
+  [[nodiscard]] bool is_hot(LocalTime now) const {
+    return !context_.leading && standing(now) == Standing::kHot;
+  }
 
   [[nodiscard]] const Gate& gate() const { return gate_; }
   /// As in the Gate.
@@ -104,15 +108,13 @@ class Source : EventSink {
   bool check_clock(LocalTime now);
   /// Compares our input with the feed. The clock must have a mapping.
   std::vector<Placement::Sighting> compare(LocalTime now, bool at_once = false);
-  /// How much later than the feed our input brings its pictures; 0 unless it is placed.
+  /// How much later than the feed our input brings its pictures; 0 unless one has aired.
   [[nodiscard]] Duration lag(LocalTime now) const;
   /// Whether the feed has had, or may have had, all that our input has brought, and well before.
   [[nodiscard]] bool is_catching_up(LocalTime now) const;
   /// Whether our input is far ahead, and by the feed's times the leader's next frame is not
   /// overdue.
-  [[nodiscard]] bool is_held_back(LocalTime now) const;
-  /// Whether our input is another encoder's, and has had no keyframe since the feed's newest frame.
-  [[nodiscard]] bool lacks_keyframe(LocalTime now) const;
+  [[nodiscard]] bool is_ahead_of_leader(LocalTime now) const;
   void drop_old_input(LocalTime now);
   /// Returns the reason to lead, if there is one.
   std::optional<std::string_view> watch_leader(LocalTime now);
@@ -131,16 +133,18 @@ class Source : EventSink {
   /// Settles which earlier record a new epoch goes on from, if the node holds none.
   void choose_past();
   void take_lead(LocalTime now, std::string_view reason);
-  /// What to add to our own capture times to keep the feed's. Nothing if they cannot be kept.
-  [[nodiscard]] std::optional<Duration> offset_to_keep(LocalTime now) const;
-  [[nodiscard]] std::optional<Duration> offset_by_stamps(LocalTime now) const;
+  /// What to add to our own capture times to get the feed's. Our input must be placed.
+  [[nodiscard]] Duration offset_of_line(LocalTime now) const;
+  /// What this source added before its restart, if the stamps bear that out.
+  [[nodiscard]] std::optional<Duration> recalled_offset(LocalTime now) const;
+  /// How far an input may be from the feed, and keep its times.
+  [[nodiscard]] Duration most_lag() const {
+    return most_lag_in(publisher_.latency() - settings_.encoder_delay);
+  }
   /// Ends the publisher's wait if the input has a frame to go on with. `is_open` if the epoch has
   /// begun, so that it cannot go back.
   void try_start(LocalTime now, Epoch epoch, bool is_open);
-  /// After a restart, times the first frames as a source that has run on beyond a split does.
-  void smooth_first_frames();
-  /// A source that took the lead on its slate finds the feed's times when the match comes.
-  void take_up_line(LocalTime now);
+  /// With no `offset`, it goes by its own input's times.
   void go_on(const Start& start, Epoch epoch, std::optional<Duration> offset);
   /// A source that was cut off just as it took the lead would come back with the highest epoch, and
   /// make every edge wait for a keyframe. If some node did see the epoch, it is as if this source
@@ -190,8 +194,8 @@ class Source : EventSink {
   /// While following: gives up our place in the leader's counts whenever its slate has moved on.
   void follow_slate();
   void tell_of_pictures(LocalTime now, NodeId source);
-  /// Its first picture gets that capture time, once `offset` has been added to ours.
-  void raise_slate(LocalTime now, FeedTime capture, Duration offset);
+  /// Its first picture gets that capture time. The last source may have aired more until `horizon`.
+  void raise_slate(LocalTime now, FeedTime capture, LocalTime horizon = kLongAgo);
   /// Ends the publisher's wait.
   void start_on_slate(LocalTime now, Epoch epoch);
   /// The publisher must be between two frames.
@@ -235,8 +239,6 @@ class Source : EventSink {
   LocalTime next_telling_ = kLongAgo;
   /// The last that another source has told.
   Bytes others_numbers_;
-  /// It has led only with its slate, which cannot show where the line of time is.
-  bool awaits_match_ = false;
   bool is_clip_awaited_ = false;
   /// Since the start, or the last long freeze.
   LocalTime awake_since_;

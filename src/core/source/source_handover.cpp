@@ -51,9 +51,8 @@ std::optional<std::string_view> Source::reason_to_lead(LocalTime now) {
   }
   const std::optional<std::string_view> failure = watch_leader(now);
   if (!is_resuming(now)) resumes_until_ = kLongAgo;
-  const bool has_input = resumes_only_seamlessly_
-                             ? placement_.joint().verdict == Joint::Verdict::kNext
-                             : !placement_.input().entries().empty();
+  const bool has_input = resumes_only_seamlessly_ ? placement_.has_next_picture()
+                                                  : !placement_.input().entries().empty();
   const bool can_go_on = is_up(feeds_slate()) ? slate_.has_clip() : has_input;
   if (is_resuming(now) && clock_.locked(now) && can_go_on) return "going on after an upgrade";
   // An upgrade does not explain what was wrong while the old program still spoke.

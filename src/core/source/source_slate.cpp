@@ -8,6 +8,8 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kSlateAfter = 1s;
+/// For a loan, for FEC or for a second leg.
+constexpr Duration kLongestWaitAtBreak = 300ms;
 /// A follower tells of a picture twice.
 constexpr Duration kTellOfPictureFor = 200ms;
 /// Long enough for one message of several to get through.
@@ -107,7 +109,7 @@ void Source::advance_slate(LocalTime now) {
     awake_since_ = ended;
   if (context_.policy.slate) slate_commanded_at_ = now;
   slate_.hold(is_slate_held());
-  slate_.advance(now, most_lag_in(publisher_.latency() - settings_.encoder_delay));
+  slate_.advance(now, most_lag(), std::min(publisher_.latency() / 4, kLongestWaitAtBreak));
   if (!slate_.is_up()) numberer_.ignore_followers_from(std::nullopt);
 }
 
@@ -124,26 +126,29 @@ void Source::tell_of_pictures(LocalTime now, NodeId source) {
     context_.links.send(now, source, encode_message(SourceMessage::kHasPictures, true));
 }
 
-void Source::raise_slate(LocalTime now, FeedTime capture, Duration offset) {
+void Source::raise_slate(LocalTime now, FeedTime capture, LocalTime horizon) {
   // An input that lags must not come back with pictures that the feed had before the slate.
   const Ledger::Entries& had = placement_.feed().entries();
-  const LocalTime passed_at = had.empty() ? kLongAgo : had.back().time + lag(now);
-  const LocalTime start{capture - offset - publisher_.input_zero(now)};
+  const LocalTime passed_at =
+      had.empty() ? kLongAgo : std::max(had.back().time, horizon) + lag(now);
+  // The input may come back by another way, so it does on its own times.
+  line_.move_to(0ms);
+  const LocalTime start{capture - publisher_.input_zero(now)};
   slate_.raise(now, start, passed_at);
   numberer_.ignore_followers_from(capture - kSameMoment);
   publisher_.set_slate(own_slate(now), /*is_due=*/false);
 }
 
 void Source::start_on_slate(LocalTime now, Epoch epoch) {
-  if (!slate_.has_clip() || !gate_.horizon(now)) return;
+  const std::optional<LocalTime> horizon = slate_.has_clip() ? gate_.horizon(now) : std::nullopt;
+  if (!horizon) return;
   intake_.note_slate(true);
-  const std::optional<Duration> offset = offset_to_keep(now);
   const FeedTime capture =
       time_for_slate(placement_, legacy_, clock_.to_feed(now), settings_.encoder_delay);
-  raise_slate(now, capture, offset.value_or(0ms));
+  raise_slate(now, capture, is_up(legacy_.beacon.slate) ? kLongAgo : *horizon);
   Start start = start_with_slate(intake_, placement_, legacy_, capture);
   start.first_number = std::max(start.first_number, publisher_.next().first_number);
-  go_on(start, epoch, offset);
+  go_on(start, epoch, std::nullopt);
 }
 
 void Source::cut_to_slate(LocalTime now) {
@@ -152,10 +157,9 @@ void Source::cut_to_slate(LocalTime now) {
   const FeedTime present = clock_.to_feed(now) - settings_.encoder_delay;
   const FeedTime next =
       last.capture + std::clamp(last.traits.span, kSameMoment, kLongestUsualPause);
-  const bool runs_on = slate_.has_pictures(now, kSilence) &&
-                       next > present - most_lag_in(publisher_.latency() - settings_.encoder_delay);
+  const bool runs_on = slate_.has_pictures(now, kSilence) && next > present - most_lag();
   numberer_.forget_from(publisher_.next().first_serial);
-  raise_slate(now, runs_on ? next : std::max(present, last.capture + kSameMoment), line_.offset());
+  raise_slate(now, runs_on ? next : std::max(present, last.capture + kSameMoment));
   publisher_.go_on_at(intake_.begin_serial());
 
   // A follower may sign the input's next pictures as spares, under the numbers that the slate

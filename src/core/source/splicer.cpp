@@ -38,6 +38,7 @@ PacketLog::Break break_before(const PacketLog::Entry& entry) {
 
 void Splicer::handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt) {
   const Duration pause = arrived - std::exchange(last_arrival_, arrived);
+  new_sender_at_ = std::min(new_sender_at_, arrived);
   heard_at_ = now - arrived > kShortestSilence / 2 ? now : arrived;
   if (!patience_ || !ts::is_whole_packets(bytes)) {
     stand_aside(now);
@@ -46,6 +47,7 @@ void Splicer::handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Dur
   }
   // A counter misses one loss in 16, but a loss that long nearly always leaves a pause.
   const bool is_late = pause > longest_usual_pause();
+  if (is_late) held_up_at_ = arrived;
   bool jumps = false;
   bool has_video = false;
   bool is_padding = true;
@@ -94,6 +96,7 @@ void Splicer::handle_restart(LocalTime now, InputSender sender) {
   // The other source's slate is the same file, and a loan must not go on from there.
   if (is_on_slate_) stand_aside(now);
   break_ = {.new_sender = sender};
+  new_sender_at_ = kNever;
   may_hide_loss_ = sender.may_hide_loss;
   is_on_slate_ = sender.is_slate;
   if (!sender.under_way) anchors_ = {};

@@ -66,6 +66,10 @@ class Splicer final : public InputSink {
   /// When the output last went on after a break without the loan that it had waited for, or lost
   /// its lender.
   [[nodiscard]] LocalTime gave_up_at() const { return gave_up_at_; }
+  /// When its own input last came after an unusual pause.
+  [[nodiscard]] LocalTime held_up_at() const { return held_up_at_; }
+  /// When the first bytes of its present sender came.
+  [[nodiscard]] LocalTime new_sender_at() const { return new_sender_at_; }
   [[nodiscard]] bool may_hide_loss() const { return may_hide_loss_; }
   /// When packets that its own input had lost were last replaced.
   [[nodiscard]] LocalTime mended_at() const { return mended_at_; }
@@ -190,6 +194,9 @@ class Splicer final : public InputSink {
   /// Or when that was handed to us, if legs had waited for each other, which is no silence.
   LocalTime heard_at_ = kLongAgo;
   LocalTime passed_arrival_ = kLongAgo;
+  LocalTime held_up_at_ = kLongAgo;
+  /// It is kNever until they have.
+  LocalTime new_sender_at_ = kLongAgo;
   LocalTime jumped_at_ = kLongAgo;
   LocalTime gave_up_at_ = kLongAgo;
   LocalTime mended_at_ = kLongAgo;

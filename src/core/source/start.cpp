@@ -35,7 +35,7 @@ bool has_begun(const Reached& reached) {
 class Finder {
  public:
   Finder(const Intake& intake, const Placement& placement, const Legacy& legacy, FeedTime now,
-         FeedTime input_zero)
+         FeedTime input_zero, bool is_level)
       : intake_(intake),
         placement_(placement),
         frames_(placement.frames()),
@@ -43,12 +43,13 @@ class Finder {
         last_(legacy.beacon),
         now_(now),
         input_zero_(input_zero),
+        is_level_(is_level),
         reached_(reached_by(placement, last_)) {}
 
   /// Counts on from the last equal picture before anything that edges may lack and could still use.
   [[nodiscard]] std::optional<Start> count_on() const {
     const auto anchor = find_anchor();
-    const EqualPair& pair = placement_.joint().pair.value();
+    const Match::Pair& pair = placement_.match().pair.value();
     Start start{.first_serial = pair.copy + 1, .first_number = pair.feed + 1};
     if (anchor != frames_.end()) {
       const size_t bytes = anchor->second.frame->bytes.size();
@@ -63,57 +64,61 @@ class Finder {
     // Counting on across a hole would give later pictures the numbers that edges have played.
     // Starting afresh helps only if it starts beyond the hole.
     const std::optional<Intake::Serial> hole = find_hole(start.first_serial - 1);
-    if (hole && *hole <= first_to_send(0, reached_)) return std::nullopt;
+    if (hole && *hole <= first_to_send(0)) return std::nullopt;
     return start;
   }
 
   [[nodiscard]] std::optional<Start> go_past_tip() const {
-    using enum Joint::Verdict;
-    const Joint& joint = placement_.joint();
-    const bool is_placed = placement_.is_placed();
-    const bool needs_no_ledger =
-        placement_.feed().entries().empty() ||
-        (legacy_.is_own && !is_placed &&
-         lead_of_stamps(intake_, last_, input_zero_).value_or(-kForever) < -kLongestBacklog);
-    if (joint.verdict == kWait && !needs_no_ledger) return std::nullopt;
-
     const bool follows_slate = placement_.ends_in_slate();
-    const bool is_cut = follows_slate || (has_begun(reached_) && !is_placed && !legacy_.is_own);
-    const bool is_next = joint.verdict == kNext && !follows_slate;
-    const Reached reached = is_cut ? last_of_use() : reached_;
-    const Intake::Serial first = is_next && intake_.holds(joint.first)
-                                     ? joint.first
-                                     : first_to_send(needs_no_ledger ? 0 : joint.first, reached);
+    const bool is_cut = follows_slate || (has_begun(reached_) && !is_level_ && !legacy_.is_own);
+    const LocalTime horizon = is_cut ? legacy_.not_before : kLongAgo;
+    const bool needs_no_ledger =
+        placement_.has_another_encoder() || placement_.feed().entries().empty() ||
+        (legacy_.is_own && !placement_.match().pair &&
+         lead_of_stamps(intake_, last_, input_zero_).value_or(-kForever) < -kLongestBacklog);
+    const std::optional<Intake::Serial> unaired =
+        needs_no_ledger ? 0 : placement_.first_unaired(horizon);
+    if (!unaired) return std::nullopt;
+
+    const bool is_next =
+        is_level_ && !is_cut && placement_.has_next_picture() && intake_.holds(*unaired);
+    const Intake::Serial first = is_next ? *unaired : first_to_send(*unaired, horizon);
     if (!intake_.holds(first) || intake_[first].bytes.empty()) return std::nullopt;
     Start start{.first_serial = first,
-                .first_number = reached.next_number,
+                .first_number = reached_.next_number,
                 .is_cut = is_cut,
-                .discontinuity = !is_next || first != joint.first,
-                .previous = reached.newest};
+                .discontinuity = !is_next,
+                .previous = reached_.newest};
     if (!start.discontinuity) return start;
-    if (awaits_counters(reached)) return std::nullopt;
-    return after_gap(start, reached);
+    if (awaits_counters()) return std::nullopt;
+    return after_gap(start);
   }
 
  private:
   /// Numbers are left for the pictures that nobody carried, so that edges account for them. If the
   /// last source had no input, the encoder may have paused, so only what we have seen counts.
-  [[nodiscard]] Start after_gap(Start start, const Reached& reached) const {
+  [[nodiscard]] Start after_gap(Start start) const {
     const Intake::Serial first = start.first_serial;
     const bool is_cut = start.is_cut;
     start.counts_skip = true;
-    const FeedTime by_feed =
-        placement_.feeds_zero().value_or(input_zero_) + intake_[first].capture.time_since_epoch();
-    const FrameNumber by_time =
-        reached.had_input ? frames_by_time(by_feed - reached.until, last_.frames_per_second)
-        : is_cut          ? 0
-                          : frames_passed_over(first);
-    const std::optional<FrameNumber> by_stamps = frames_by_stamps(first, reached);
-    if ((is_cut || follows_dropout(reached)) && by_stamps > by_time)
-      start.leap = std::min<FrameNumber>(*by_stamps - by_time, UINT16_MAX);
-    start.first_number += by_stamps.value_or(by_time) - start.leap;
+    const auto frames_until = [&](FeedTime zero) {
+      const FeedTime capture = zero + intake_[first].capture.time_since_epoch();
+      return frames_by_time(capture - reached_.until, last_.frames_per_second);
+    };
+    // An equal picture shows how far apart the two inputs are, so time counts as well as stamps do.
+    const std::optional<FeedTime> feeds_zero =
+        placement_.ends_in_slate() ? std::nullopt : placement_.feeds_zero();
+    std::optional<FrameNumber> counted = frames_by_stamps(first);
+    if (!counted && feeds_zero)
+      counted = reached_.had_input ? frames_until(*feeds_zero) : frames_passed_over(first);
+    const FrameNumber by_time = reached_.had_input ? frames_until(input_zero_)
+                                : is_cut           ? 0
+                                                   : frames_passed_over(first);
+    if ((is_cut || follows_dropout()) && counted > by_time)
+      start.leap = std::min<FrameNumber>(*counted - by_time, UINT16_MAX);
+    start.first_number += counted.value_or(by_time) - start.leap;
     // Another encoder's frames fall between the old ones, and every edge is to log the cut.
-    if (is_cut && !by_stamps && (reached.had_input || intake_.holds(first - 1)))
+    if (is_cut && !counted && (reached_.had_input || intake_.holds(first - 1)))
       ++start.first_number;
     return start;
   }
@@ -156,30 +161,20 @@ class Finder {
     return std::nullopt;
   }
 
-  /// What a failing leader has numbered beyond a hole is of no use to decoders, if a cut follows.
-  [[nodiscard]] Reached last_of_use() const {
-    for (const auto& [number, entry] : frames_) {
-      const auto next = frames_.upper_bound(number);
-      const bool is_past = next != frames_.end() && next->second.frame->deadline() < now_;
-      if (entry.frame->epoch == last_.epoch && !is_past && number + 1 < last_.next_frame &&
-          !frames_.contains(number + 1) && now_ < entry.frame->deadline()) {
-        return reached_at(*entry.frame, reached_.had_input);
-      }
-    }
-    return reached_;
-  }
-
   /// From `first` on, a frame that is later than the last source's and that there is time to send.
   /// One that has come since the takeover is sent however little time it has.
-  [[nodiscard]] Intake::Serial first_to_send(Intake::Serial first, const Reached& reached) const {
+  [[nodiscard]] Intake::Serial first_to_send(Intake::Serial first,
+                                             LocalTime horizon = kLongAgo) const {
     const FeedTime earliest = now_ - last_.latency + kLeastTimeLeft;
-    // The ledger vouches that a placed input's frame is new, whatever its time.
-    const bool is_new = placement_.is_placed() && first > 0;
+    // The ledger vouches that a level input's frame is new, whatever its time.
+    const bool is_new = is_level_ && first > 0;
     // A source that had no input has given no numbers to the time since its last frame.
-    const FeedTime until = reached.had_input ? reached.until : reached.newest.capture;
+    const FeedTime until = reached_.had_input ? reached_.until : reached_.newest.capture;
     for (first = std::max(first, intake_.begin_serial()); intake_.holds(first); ++first) {
-      if (intake_[first].bytes.empty() && intake_[first].ended) continue;
-      if (capture_of(first) >= (is_new ? reached.newest.capture : until + kSameMoment) &&
+      if ((intake_[first].bytes.empty() && intake_[first].ended) ||
+          intake_[first].capture < horizon)
+        continue;
+      if (capture_of(first) >= (is_new ? reached_.newest.capture : until + kSameMoment) &&
           (capture_of(first) >= earliest || intake_[first].capture >= legacy_.taken_at))
         break;
     }
@@ -187,10 +182,10 @@ class Finder {
   }
 
   /// Whether the last source went on for a while without input.
-  [[nodiscard]] bool follows_silence(const Reached& reached) const {
-    return !reached.had_input && last_.input == InputState::kNoInput &&
-           reached.until != reached.newest.capture &&
-           now_ < reached.newest.capture + kLongestDropout;
+  [[nodiscard]] bool follows_silence() const {
+    return !reached_.had_input && last_.input == InputState::kNoInput &&
+           reached_.until != reached_.newest.capture &&
+           now_ < reached_.newest.capture + kLongestDropout;
   }
 
   /// Whether we hold our input's first packets, and a source was listening just before them.
@@ -225,39 +220,39 @@ class Finder {
 
   /// Whether packets were lost in that silence, so that stamps which have kept time count pictures.
   /// An older release tells no counters, and its upgrade goes by the stamps alone.
-  [[nodiscard]] bool follows_dropout(const Reached& reached) const {
-    return follows_silence(reached) &&
+  [[nodiscard]] bool follows_dropout() const {
+    return follows_silence() &&
            (can_compare_counters() ? have_counters_jumped() : legacy_.is_handed_over);
   }
 
   /// The first frame may have no stamp. And the video's counter misses one loss in 16, which those
   /// of the tables then show.
-  [[nodiscard]] bool awaits_counters(const Reached& reached) const {
-    return follows_silence(reached) && can_compare_counters() &&
-           4 * kCountersWithin <= last_.latency && now_ < capture_of(0) + kCountersWithin;
+  [[nodiscard]] bool awaits_counters() const {
+    return follows_silence() && can_compare_counters() && 4 * kCountersWithin <= last_.latency &&
+           now_ < capture_of(0) + kCountersWithin;
   }
 
   /// How many frames lie between the last numbered one and our frame `first`, if stamps can tell.
-  [[nodiscard]] std::optional<FrameNumber> frames_by_stamps(Intake::Serial first,
-                                                            const Reached& reached) const {
+  [[nodiscard]] std::optional<FrameNumber> frames_by_stamps(Intake::Serial first) const {
     std::optional<ts::Ticks> period = intake_.picture_period();
     if (!period && last_.frames_per_second > 1)
       period = std::llround(ts::kTicksPerSecond / last_.frames_per_second);
-    const FeedTime since = reached.newest.capture;
-    if (!period || !reached.stamp || (reached.until != since && !follows_dropout(reached)) ||
-        placement_.joint().is_told_apart || placement_.ends_in_slate())
+    const FeedTime since = reached_.newest.capture;
+    const Match& match = placement_.match();
+    if (!period || !reached_.stamp || (reached_.until != since && !follows_dropout()) ||
+        match.is_told_apart || (match.pair && !match.pair->has_same_stamp) ||
+        placement_.ends_in_slate())
       return std::nullopt;
     for (Intake::Serial serial = intake_.begin_serial(); intake_.holds(serial); ++serial) {
       if (intake_[serial].traits.discontinuity && capture_of(serial) >= since) break;
       const std::optional<ts::Ticks> stamp = ts::picture_stamp(intake_[serial].bytes);
       if (serial < first || !stamp) continue;
-      const ts::Ticks step =
-          ts::ticks_between(*reached.stamp, ts::wrapped(*stamp + placement_.joint().restamp));
+      const ts::Ticks step = ts::ticks_between(*reached_.stamp, *stamp);
       const Duration ahead = ts::to_duration(step) - (capture_of(serial) - since);
       const std::int64_t frames =
           ts::pictures_between(step, *period) - static_cast<std::int64_t>(serial - first);
       // Stamps that lag may be a restarted encoder's, and must not leave too few numbers.
-      const bool is_known_to_lag = placement_.is_placed() || last_.unseen_since == reached.until;
+      const bool is_known_to_lag = match.pair || last_.unseen_since == reached_.until;
       if (frames < 0 || ahead > Ledger::kMemory ||
           -ahead > (is_known_to_lag ? Ledger::kMemory : 1s))
         break;
@@ -268,9 +263,9 @@ class Finder {
 
   /// How many pictures our own input has had after the last numbered one, and before `first`.
   [[nodiscard]] FrameNumber frames_passed_over(Intake::Serial first) const {
-    if (placement_.is_placed()) {
-      const EqualPair& pair = placement_.joint().pair.value();
-      return std::max(pair.feed + (first - pair.copy), reached_.next_number) - reached_.next_number;
+    if (const std::optional<Match::Pair>& pair = placement_.match().pair) {
+      const FrameNumber number = pair->feed + (first - pair->copy);
+      return number - std::min(number, reached_.next_number);
     }
     FrameNumber count = 0;
     for (Intake::Serial serial = intake_.begin_serial(); serial < first; ++serial) {
@@ -289,6 +284,7 @@ class Finder {
   const Beacon& last_;
   FeedTime now_;
   FeedTime input_zero_;
+  bool is_level_;
   Reached reached_;
 };
 
@@ -317,21 +313,12 @@ void leave_numbers_until(FeedTime now, const Placement& placement, Beacon& last)
 }
 
 std::optional<Start> find_start(const Intake& intake, const Placement& placement,
-                                const Legacy& legacy, FeedTime now, FeedTime input_zero,
-                                bool keeps_times) {
-  const Finder finder(intake, placement, legacy, now, input_zero);
-  // Another muxer's bytes must not go out under names that the last source has used.
-  const Joint& joint = placement.joint();
+                                const Legacy& legacy, FeedTime now, FeedTime input_zero, Way way) {
+  const Finder finder(intake, placement, legacy, now, input_zero, way != Way::kCold);
   std::optional<Start> start;
-  if (keeps_times && placement.is_placed() && !placement.has_slate_after(joint.pair->feed) &&
-      !(joint.is_remuxed && joint.verdict == Joint::Verdict::kWait))
+  if (way == Way::kBack && !placement.has_slate_after(placement.match().pair.value().feed))
     start = finder.count_on();
-  if (!start) start = finder.go_past_tip();
-  if (start && placement.is_placed()) {
-    start->restamp = joint.restamp;
-    start->discontinuity |= joint.restamp != 0;
-  }
-  return start;
+  return start ? start : finder.go_past_tip();
 }
 
 FeedTime time_for_slate(const Placement& placement, const Legacy& legacy, FeedTime now,

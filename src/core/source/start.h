@@ -3,8 +3,9 @@
 // Where a new leader goes on in its input. It cannot ask the last one, so it asks the ledger
 // (placement.h), and does so again with each new frame for as long as the answer is to wait.
 //
-// A placed input counts on from an equal picture, and edges see nothing. Any other starts with what
-// there is still time to send, and leaves numbers for the pictures in between.
+// A level input counts on from an equal picture, and edges see nothing (standing.h). Any other
+// starts with what has not aired and there is still time to send, and leaves numbers for the
+// pictures in between.
 
 #include "core/source/line_of_time.h"
 
@@ -24,8 +25,6 @@ struct Start {
   /// At a cut, so many more pictures lie between the two stamps than between the two times. They
   /// were skipped if this is the same encoder on a faster path.
   std::uint16_t leap = 0;
-  /// As in a Joint.
-  ts::Ticks restamp = 0;
   /// The frame before; at least its capture time and run are known.
   Frame previous;
 };
@@ -42,6 +41,8 @@ struct Legacy {
   bool is_handed_over = false;
   /// Since when this source would have heard its input.
   LocalTime listens_since = kNever;
+  /// The horizon: the last source may have signed, unheard, whatever it had until then.
+  LocalTime not_before = kLongAgo;
 };
 
 /// Where the last source is known to have got to. An epoch stands there until it has a Start.
@@ -65,13 +66,19 @@ inline FeedTime worth_going_back_after(FeedTime now, const Beacon& last) {
   return now + (Duration(last.latency) / 2);
 }
 
+enum class Way : std::uint8_t {
+  /// On the input's own times, and by a cut unless the last source was this one.
+  kCold,
+  /// On the feed's times, after all that the last source has signed.
+  kOnward,
+  /// The same, but frames that edges may lack are signed again.
+  kBack,
+};
+
 /// Nothing if the input has no frame yet that may go on air. `input_zero` is the capture time that
-/// the new epoch would give to a frame that we took at LocalTime{}, and `keeps_times` says that
-/// this is the feed's own line, so that frames which the last source has signed may be signed
-/// again.
+/// the new epoch would give to a frame that we took at LocalTime{}.
 std::optional<Start> find_start(const Intake& intake, const Placement& placement,
-                                const Legacy& legacy, FeedTime now, FeedTime input_zero,
-                                bool keeps_times);
+                                const Legacy& legacy, FeedTime now, FeedTime input_zero, Way way);
 /// The capture time at which a new leader's slate begins. It goes straight on from the last
 /// source's slate, if there is time to send that.
 FeedTime time_for_slate(const Placement& placement, const Legacy& legacy, FeedTime now,

@@ -32,7 +32,8 @@ Start start_at(FeedTime now, const Intake& intake, Placement& placement, Legacy 
   legacy.taken_at = LocalTime{now - kZero};
   placement.take_input();
   placement.compare(legacy.taken_at, kZero, /*at_once=*/true);
-  return find_start(intake, placement, legacy, now, kZero, /*keeps_times=*/true).value();
+  const Way way = placement.is_placed() ? Way::kBack : Way::kCold;
+  return find_start(intake, placement, legacy, now, kZero, way).value();
 }
 
 ts::Ticks stamp_at_zero(const Bytes& picture, FeedTime capture) {

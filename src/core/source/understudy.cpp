@@ -70,10 +70,7 @@ void Understudy::advance(LocalTime now, FeedTime input_zero, bool may_sign) {
   const FeedTime by_beacon = leader.time + (now - context_.feed.beacon_rose_at());
   if (std::chrono::abs(feed_now - by_beacon) > kMostClockError) return stop();
   const std::optional<FeedTime> leaders_zero = line_.input_zero(now);
-  // A spare that cannot reach edges in time would only use up its number.
-  const bool is_in_time = leaders_zero && input_zero - *leaders_zero <= most_lag_in(leader.latency);
-  // Another muxer's frames cannot stand between the leader's.
-  may_sign &= has_found_landmark_ && is_in_time && !placement_.joint().is_remuxed;
+  may_sign &= has_found_landmark_ && leaders_zero && !placement_.match().has_differed;
   Stream* stream = may_sign ? own_stream(now) : nullptr;
   if (stream == nullptr) return next_.reset();
 
@@ -122,7 +119,10 @@ void Understudy::sign_overdue(Stream& stream, FeedTime input_zero, Duration offs
       previous.capture_utc = UtcTime{capture.time_since_epoch() + leader.utc_offset};
       previous.run = run;
       previous.bound_by = context_.policy.notices.binding(context_.clock.to_local(capture));
-      if (previous.deadline() > feed_now) sign_frame(stream, previous);
+      // The leader has timed this frame, and our input may have had it later than its own did.
+      const bool may_be_late = previous.number < leader.next_frame && !is_contradicted_ &&
+                               splicer_.held_up_at() >= piece.capture;
+      if (previous.deadline() > feed_now && !may_be_late) sign_frame(stream, previous);
       ++spares_in_a_row_;
     }
     share_of_spares_ += std::min(to_seconds(piece.traits.span), 0.1) *
@@ -189,14 +189,15 @@ void Understudy::take_place(const Placement::Sighting& sighting) {
 }
 
 // A needless spare costs bytes on every line below, so slack goes into waiting out jitter. A leader
-// whose stream flows gets time for repairs too.
+// whose stream flows gets time for repairs too. So does one that waits for its input: it is about
+// to sign those frames, perhaps with later times than ours.
 Duration Understudy::patience() const {
   const Beacon& leader = context_.feed.beacon();
   const Duration margin = Duration(leader.latency) / 16;
   const Duration frame_time = from_seconds(1 / std::max(leader.frames_per_second, 10.0F));
   const bool has_all_but_stopped = inflow_.is_under(0.5, margin + frame_time);
   return least_lag_ + std::min(2 * jitter_, slack() / 4) +
-         (has_all_but_stopped ? margin : 4 * margin);
+         (has_all_but_stopped && !loans_.is_lending() ? margin : 4 * margin);
 }
 
 void Understudy::sign_frame(Stream& stream, Frame frame) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// What a follower with the leader's encoder does for the feed: it signs its own copy of each frame
+// What a hot standby (standing.h) does for the feed: it signs its own copy of each frame
 // that the leader's stream lacks, a spare, under the leader's epoch and number.
 //
 // Spares form a second stream, which is empty while the leader does its job. Nodes draw it by the
@@ -11,6 +11,7 @@
 #include <deque>
 
 #include "core/source/inflow.h"
+#include "core/source/input_loans.h"
 #include "core/source/start.h"
 #include "core/tree/context.h"
 
@@ -19,8 +20,15 @@ namespace lockstep {
 class Understudy {
  public:
   Understudy(TreeContext& context, const Intake& intake, const Placement& placement,
-             const Inflow& inflow, const LineOfTime& line)
-      : context_(context), intake_(intake), placement_(placement), inflow_(inflow), line_(line) {}
+             const Inflow& inflow, const LineOfTime& line, const Splicer& splicer,
+             const InputLoans& loans)
+      : context_(context),
+        intake_(intake),
+        placement_(placement),
+        inflow_(inflow),
+        line_(line),
+        splicer_(splicer),
+        loans_(loans) {}
 
   /// A verified frame that came from upstream.
   void handle_frame(LocalTime now, const Frame& frame);
@@ -82,6 +90,8 @@ class Understudy {
   const Placement& placement_;
   const Inflow& inflow_;
   const LineOfTime& line_;
+  const Splicer& splicer_;
+  const InputLoans& loans_;
   std::optional<SigningKey> key_;
   /// Of our stream of spares.
   Beacon beacon_;
