@@ -37,8 +37,8 @@ struct Chunk {
   bool may_hide_loss = false;
   /// Of a new sender.
   size_t skipped_frames = 0;
-  /// While it was still ignored, that sender had pictures in common with the last.
-  bool is_same_stream = false;
+  /// That sender was ignored while the last one still sent, so it may be ahead of it or behind.
+  bool was_ignored = false;
 };
 
 using ChunkHandler = std::function<void(Chunk)>;

@@ -25,7 +25,6 @@ class ContentWatch {
    public:
     Tap(ContentWatch& watch, InputSink& next) : watch_(watch), next_(next) {}
 
-    [[nodiscard]] Company company() const override { return next_.company(); }
     void handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt) override;
     void handle_loss(LocalTime now, size_t most_bytes) override {
       next_.handle_loss(now, most_bytes);
@@ -33,7 +32,6 @@ class ContentWatch {
     }
     void handle_restart(LocalTime now, InputSender sender) override;
     void expect_hidden_loss() override { next_.expect_hidden_loss(); }
-    void forget_arrivals() override { next_.forget_arrivals(); }
     void expect_more(LocalTime by) override { next_.expect_more(by); }
     void handle_legs(std::vector<LegStatus> legs) override { next_.handle_legs(std::move(legs)); }
 

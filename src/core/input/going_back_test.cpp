@@ -62,6 +62,13 @@ TEST_F(GoingBack, ToJustAfterTheBeginningRepeatsNothing) {
   EXPECT_THAT(missed(), IsEmpty());
 }
 
+TEST_F(GoingBack, ToTheBeginningByASecondSenderRepeatsNothing) {
+  play(0, 130);
+  change_sender();
+  play(0, 400);
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
 TEST_F(GoingBack, IntoTheRunBeforeARestartRepeatsNothing) {
   const std::vector<Bytes> again = TestStream({.seed = 2}).frames(200);
   frames_.resize(200);

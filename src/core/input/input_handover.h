@@ -15,9 +15,9 @@ namespace lockstep::io {
 struct InputHandover {
   struct Leg {
     std::string name;
-    /// As in LegTimes.
+    /// As in LaneTime.
     Duration shift{};
-    /// It brings the stream just now, and in time to keep its times.
+    /// It brings the stream just now.
     bool is_on_air = false;
 
     static auto fields(auto& self) { return std::tie(self.name, self.shift, self.is_on_air); }

@@ -7,7 +7,7 @@
 namespace lockstep::io {
 namespace {
 
-/// A leg that is further behind than this is not tied.
+/// A leg that has stalled for longer is not tied any more.
 constexpr Duration kMemory = 1s;
 constexpr size_t kMostRemembered = 32'768;
 /// How many datagrams a new leader may have lost at its very start.
@@ -16,7 +16,29 @@ constexpr std::int64_t kRoomBeforeFirst = 64;
 constexpr int kMatchesToTrust = 3;
 /// A leg's lag varies by less.
 constexpr Duration kJitter = 20ms;
-constexpr Duration kLossyFor = 10s;
+
+bool is_near(LocalTime one, LocalTime other) {
+  return std::chrono::abs(one - other) <= LegMerge::kPatience;
+}
+
+/// The waiting datagram with that hash which begins a picture, or null.
+const Datagram* find_start(const LegMerge::Lane& lane, size_t hash) {
+  const auto start = lane.starts.find(hash);
+  if (start == lane.starts.end()) return nullptr;
+  const auto found = std::ranges::lower_bound(lane.waiting, start->second, {}, &Datagram::count);
+  return found != lane.waiting.end() && found->count == start->second ? &*found : nullptr;
+}
+
+/// Forgets all that it knows of the stream's numbers.
+void retie(LegMerge::Lane& lane, std::int64_t offset, int matches, std::int64_t matched_at) {
+  lane = {.time = std::move(lane.time),
+          .offset = offset,
+          .matches = matches,
+          .matched_at = matched_at,
+          .aired = lane.aired,
+          .aired_at = lane.aired_at,
+          .works_until = lane.works_until};
+}
 
 void keep_waiting(LegMerge::Lane& lane, Datagram datagram, bool at_front) {
   if (!datagram.starts.empty()) lane.starts[datagram.hash] = datagram.count;
@@ -36,7 +58,9 @@ bool agrees_with_first(const LegMerge::Lane& lane, const LegMerge::Lane& other) 
 
 void LegMerge::close(const Lane& lane) {
   if (pace_ == &lane) pace_ = nullptr;
-  times_.close(*lane.time);
+  for (auto& [number, known] : known_) {
+    if (known.first == &lane) known.first = nullptr;
+  }
   lanes_.remove_if([&lane](const Lane& any) { return &any == &lane; });
 }
 
@@ -45,18 +69,18 @@ bool LegMerge::is_trusted(const Lane& lane) { return lane.matches >= kMatchesToT
 void LegMerge::add(Lane& lane, Datagram datagram) {
   if (lanes_.size() > 1 || !known_.empty()) datagram.hash = ts::hash_of(datagram.chunk.bytes);
   const auto can_mend = [&](const Lane& other) {
-    return &other != &lane && works(datagram.added, other) &&
-           other.time->shift >= -std::max(kPatience, times_.most_kept_lag());
+    return &other != &lane && works(datagram.added, other);
   };
   datagram.has_slipped =
       datagram.has_slipped && datagram.chunk.may_hide_loss && std::ranges::any_of(lanes_, can_mend);
-  if (datagram.has_slipped && datagram.added < lane.arrived + kPatience)
-    lane.slipped_at = datagram.added;
   if (datagram.has_slipped && datagram.may_have_slipped_earlier && lane.offset)
     untie_unproven(lane);
   if (!datagram.counts_on()) lane.offset.reset();
   if (!lane.offset || !place(lane, datagram)) keep_waiting(lane, std::move(datagram), false);
-  if (can_tie(lane) && numbers_.at(lane.waiting.back().hash) >= next_) tie(lane);
+  if (!lane.offset && lane.ready.empty() && !lane.waiting.empty()) {
+    if (const std::optional<std::int64_t> number = number_of(lane.waiting.back()))
+      tie(lane, lane.waiting.back().count, *number);
+  }
   tie_waiting_lanes();
 }
 
@@ -96,32 +120,55 @@ bool LegMerge::place(Lane& lane, Datagram& datagram) {
   const bool is_forgotten = number < next_ && (known_.empty() || number < known_.begin()->first);
   if (known == known_.end() ? is_forgotten : known->second.hash != datagram.hash) return differ();
   if (known != known_.end()) {
-    lane.matches = std::min(lane.matches + 1, kMatchesToTrust);
-    lane.matched_at = number;
+    note_match(lane, number, datagram);
   } else if (number >= next_ && lanes_.size() > 1 && is_trusted(lane)) {
-    remember(number, datagram);
+    remember(lane, number, datagram);
   }
   if (number >= next_) lane.ready.emplace_back(number, std::move(datagram));
   return true;
 }
 
-void LegMerge::remember(std::int64_t number, const Datagram& datagram) {
+void LegMerge::note_match(Lane& lane, std::int64_t number, const Datagram& datagram) {
+  const Known& known = known_.at(number);
+  lane.matches = std::min(lane.matches + 1, kMatchesToTrust);
+  lane.matched_at = number;
+  if (number < next_ && is_trusted(lane)) {
+    lane.aired = {datagram.count, number};
+    lane.aired_at = known.time;
+  }
+  if (!known.begins_picture || known.first == nullptr || known.first == &lane) return;
+  LaneTime::measure(lane.time, datagram.chunk.arrived, known.first->time, known.arrived);
+  // Its way has grown too long, as in a queue.
+  if (lane.time.shift() < -kPatience - kJitter) {
+    lane.offset.reset();
+    lane.time = {};
+  }
+}
+
+void LegMerge::remember(Lane& lane, std::int64_t number, const Datagram& datagram) {
   const bool begins_picture = !datagram.starts.empty();
-  known_[number] = {datagram.hash, datagram.chunk.arrived, begins_picture};
+  known_[number] = {datagram.hash, datagram.chunk.arrived + lane.time.shift(), begins_picture,
+                    &lane, datagram.chunk.arrived};
   if (begins_picture) {
     numbers_[datagram.hash] = number;
     new_starts_.push_back(datagram.hash);
   }
 }
 
-bool LegMerge::can_tie(const Lane& lane) const {
-  return !lane.offset && lane.ready.empty() && !lane.waiting.empty() &&
-         !lane.waiting.back().starts.empty() && numbers_.contains(lane.waiting.back().hash);
+std::optional<std::int64_t> LegMerge::number_of(const Datagram& datagram) const {
+  const auto number = datagram.starts.empty() ? numbers_.end() : numbers_.find(datagram.hash);
+  const auto known = number != numbers_.end() ? known_.find(number->second) : known_.end();
+  if (known == known_.end() || !is_near(known->second.time, datagram.chunk.arrived))
+    return std::nullopt;
+  return known->first;
 }
 
-void LegMerge::tie(Lane& lane) {
-  tie(lane, lane.waiting.back().count, numbers_.at(lane.waiting.back().hash));
-  tie_waiting_lanes();
+bool LegMerge::is_quicker_copy(const Lane& lane, const Lane& other) {
+  return std::ranges::any_of(other.waiting, [&lane](const Datagram& later) {
+    const Datagram* const own = find_start(lane, later.hash);
+    return own != nullptr && own->chunk.arrived < later.chunk.arrived - kLevel &&
+           is_near(own->chunk.arrived, later.chunk.arrived);
+  });
 }
 
 void LegMerge::tie_waiting_lanes() {
@@ -129,11 +176,10 @@ void LegMerge::tie_waiting_lanes() {
     const size_t hash = new_starts_.back();
     new_starts_.pop_back();
     for (Lane& lane : lanes_) {
-      const auto same = lane.starts.find(hash);
-      const auto number = numbers_.find(hash);
-      if (!lane.offset && lane.ready.empty() && same != lane.starts.end() &&
-          number != numbers_.end())
-        tie(lane, same->second, number->second);
+      const Datagram* const same =
+          lane.offset || !lane.ready.empty() ? nullptr : find_start(lane, hash);
+      if (const auto number = same != nullptr ? number_of(*same) : std::nullopt)
+        tie(lane, same->count, *number);
     }
   }
 }
@@ -185,12 +231,7 @@ void LegMerge::tie(Lane& lane, std::int64_t count, std::int64_t number) {
   }
   std::deque<Datagram> waiting = std::exchange(lane.waiting, {});
   auto first = std::ranges::lower_bound(waiting, count, {}, &Datagram::count);
-  lane = {.time = lane.time,
-          .offset = number - count,
-          .matches = wins ? kMatchesToTrust : 0,
-          .matched_at = wins ? number : 0,
-          .works_until = lane.works_until,
-          .slipped_at = lane.slipped_at};
+  retie(lane, number - count, wins ? kMatchesToTrust : 0, wins ? number : 0);
   // Before that datagram, legs may differ by a loss or by their datagrams' size, and it says
   // nothing of what lies beyond such a difference. A raw leg's count holds only between two that
   // are equal.
@@ -240,6 +281,7 @@ void LegMerge::put_back(Lane& lane, Datagram rest) {
   // The datagram has not gone on whole, so no leg may go on from it by count.
   known_.clear();
   numbers_.clear();
+  for (Lane& any : lanes_) any.aired.reset();
   keep_waiting(lane, std::move(rest), true);
 }
 
@@ -252,18 +294,27 @@ void LegMerge::drop_first_waiting(Lane& lane) {
   lane.waiting.pop_front();
 }
 
+void LegMerge::go_on_with(Lane& lane) { lead_with(lane, /*may_lack_start=*/false); }
+
+void LegMerge::start_with(Lane& lane, Duration shift, bool may_lack_start) {
+  const bool was_level = is_level(lane);
+  for (Lane& any : lanes_) {
+    any.time = &any == &lane ? LaneTime(shift) : LaneTime();
+    any.aired.reset();
+    // A copy stays level across its encoder's restart.
+    if (!was_level) any.aired_at = kLongAgo;
+  }
+  lead_with(lane, may_lack_start);
+}
+
 void LegMerge::lead_with(Lane& lane, bool may_lack_start) {
   untie_all();
   known_.clear();
   numbers_.clear();
   std::deque<Datagram> waiting = std::exchange(lane.waiting, {});
   const std::int64_t room = may_lack_start && lanes_.size() > 1 ? kRoomBeforeFirst : 0;
-  lane = {.time = lane.time,
-          .offset = next_ + room - waiting.front().count,
-          .matches = kMatchesToTrust,
-          .matched_at = std::numeric_limits<std::int64_t>::min(),
-          .works_until = lane.works_until,
-          .slipped_at = lane.slipped_at};
+  retie(lane, next_ + room - waiting.front().count, kMatchesToTrust,
+        std::numeric_limits<std::int64_t>::min());
   pace_ = &lane;
   is_at_start_ = true;
   waiting.front().chunk.join = Join::kFollows;
@@ -280,14 +331,23 @@ bool LegMerge::works(LocalTime now) const {
 }
 
 bool LegMerge::works(LocalTime now, const Lane& lane) {
-  return is_trusted(lane) && (!lane.ready.empty() || (lane.offset && lane.time->shift > -kMemory &&
-                                                      now < lane.works_until));
+  return is_trusted(lane) && (!lane.ready.empty() || (lane.offset && now < lane.works_until));
 }
 
-Duration LegMerge::longest_kept_lag(LocalTime now) const {
+bool LegMerge::is_level(const Lane& lane) const {
+  return lane.aired_at != kLongAgo && lane.aired_at >= last_time_ - kSilence;
+}
+
+bool LegMerge::waits_with_next(const Lane& lane) const {
+  const Datagram& first = lane.waiting.front();
+  return lane.aired && lane.aired->number == next_ - 1 &&
+         lane.aired->count == first.count - static_cast<std::int64_t>(first.chunk.lost) - 1;
+}
+
+Duration LegMerge::longest_lag(LocalTime now) const {
   Duration longest{};
   for (const Lane& lane : lanes_) {
-    if (now < lane.works_until) longest = std::max(longest, -times_.shift_of(*lane.time));
+    if (works(now, lane)) longest = std::max(longest, -lane.time.shift());
   }
   return longest;
 }
@@ -304,7 +364,7 @@ LegMerge::Lane* LegMerge::beyond_hole() {
   };
   Lane* beyond = nullptr;
   for (Lane& lane : lanes_) {
-    if (lane.ready.empty() || !is_trusted(lane) || !lane.time->is_timed()) continue;
+    if (lane.ready.empty() || !is_trusted(lane)) continue;
     if (lane.ready.front().first > next_ && (beyond == nullptr || order(lane) < order(*beyond)))
       beyond = &lane;
   }
@@ -317,39 +377,25 @@ Duration LegMerge::patience(const Lane& beyond) const {
   for (const Lane& lane : lanes_) {
     if (!lane.ready.empty() && lane.ready.front().first >= beyond.ready.front().first) continue;
     longest = std::max(longest, kPatience);
-    if (lane.offset) longest = std::max(longest, kJitter - times_.shift_of(*lane.time));
+    if (lane.offset) longest = std::max(longest, kJitter - lane.time.shift());
   }
   return longest;
 }
 
-// A leg that has not been measured since it came back is needed when no other can go on.
-void LegMerge::settle_shifts(LocalTime now) {
-  const bool has_line = std::ranges::any_of(
-      lanes_, [now](const Lane& lane) { return lane.time->is_timed() && works(now, lane); });
-  for (Lane& lane : lanes_) {
-    if (lane.time->is_timed() || lane.ready.empty()) continue;
-    if (!has_line || (lane.ready.front().first == next_ && beyond_hole() != nullptr))
-      lane.time->timed_since = now;
-  }
-}
-
-LocalTime LegMerge::time_of(const Lane& lane) const {
-  return lane.ready.front().second.chunk.arrived + times_.shift_of(*lane.time);
+LocalTime LegMerge::time_of(const Lane& lane) {
+  return lane.ready.front().second.chunk.arrived + lane.time.shift();
 }
 
 LocalTime LegMerge::confirmed_by(LocalTime now, const Lane& lane) const {
   const Datagram& datagram = lane.ready.front().second;
   if (!datagram.chunk.may_hide_loss) return kLongAgo;
-  // A leg that shows some losses hides others, so it is worth more of the time for repair.
-  const Duration patience =
-      now < lane.slipped_at + kLossyFor ? std::max(kPatience, times_.slack() / 2) : kPatience;
-  const Duration wait = std::min(patience, times_.most_kept_lag());
+  const Duration wait = std::min(kPatience, slack_);
   LocalTime by = kLongAgo;
   for (const Lane& other : lanes_) {
     if (&other == &lane || !is_trusted(other)) continue;
     if (!other.ready.empty() && other.ready.front().first == next_) return kLongAgo;
     if (other.ready.empty() && (other.offset || disputed_number(other) == next_) &&
-        now < other.works_until && other.time->shift > -wait)
+        now < other.works_until && other.time.shift() > -wait)
       by = time_of(lane) + wait;
   }
   return by;
@@ -379,9 +425,8 @@ void LegMerge::settle_disputes() {
   for (Lane& lane : lanes_) {
     if (is_only_whole_one(lane)) tie(lane, lane.dispute.value().count, next_);
     if (!lane.ready.empty() || disputed_number(lane) != next_) continue;
-    const auto common = std::ranges::find_if(lane.waiting, [this](const Datagram& any) {
-      return !any.starts.empty() && numbers_.contains(any.hash) && numbers_.at(any.hash) >= next_;
-    });
+    const auto common = std::ranges::find_if(
+        lane.waiting, [this](const Datagram& any) { return number_of(any) >= next_; });
     if (common != lane.waiting.end()) tie(lane, common->count, numbers_.at(common->hash));
   }
   tie_waiting_lanes();
@@ -389,11 +434,10 @@ void LegMerge::settle_disputes() {
 
 LegMerge::Lane* LegMerge::next(LocalTime now) {
   settle_disputes();
-  settle_shifts(now);
   Lane* const beyond = beyond_hole();
   Lane* first = nullptr;
   for (Lane& lane : lanes_) {
-    if (lane.ready.empty() || !is_trusted(lane) || !lane.time->is_timed()) continue;
+    if (lane.ready.empty() || !is_trusted(lane)) continue;
     // A raw leg's count slips at each loss, so it must be confirmed at a hole's other end too.
     const bool may_have_slipped = beyond != nullptr && &lane != pace_ && lane.matched_at < next_ &&
                                   lane.ready.front().second.chunk.may_hide_loss &&
@@ -404,26 +448,14 @@ LegMerge::Lane* LegMerge::next(LocalTime now) {
   }
   wake_ = kNever;
   if (first != nullptr) {
-    wake_ = std::max(first->time->shift > 0s ? time_of(*first) : now, confirmed_by(now, *first));
+    wake_ = std::max(first->time.shift() > 0s ? time_of(*first) : now, confirmed_by(now, *first));
   } else if (beyond != nullptr) {
     first = beyond;
     const LocalTime added = beyond->ready.front().second.added;
     wake_ =
-        std::max(beyond->time->shift > 0s ? time_of(*beyond) : added, added) + patience(*beyond);
+        std::max(beyond->time.shift() > 0s ? time_of(*beyond) : added, added) + patience(*beyond);
   }
   return now >= wake_ ? first : nullptr;
-}
-
-void LegMerge::keep_time(Lane& lane, LocalTime now) {
-  const LegTimes::Leg* fastest = lane.time;
-  bool has_reference = false;
-  for (const Lane& any : lanes_) {
-    if (!any.time->is_timed() || !works(now, any)) continue;
-    has_reference |= any.time == times_.reference();
-    if (any.time->shift > fastest->shift) fastest = any.time;
-  }
-  times_.follow(*lane.time, !has_reference);
-  times_.creep(now, std::clamp<Duration>(time_of(lane) - last_time_, 0s, kSilence), *fastest);
 }
 
 void LegMerge::compare(Lane& lane, const Datagram& taken) {
@@ -431,18 +463,25 @@ void LegMerge::compare(Lane& lane, const Datagram& taken) {
   if (own.hash != taken.hash) return untie(lane, number - 1);
   lane.matches = std::min(lane.matches + 1, kMatchesToTrust);
   lane.matched_at = std::max(lane.matched_at, number);
+  if (is_trusted(lane)) {
+    lane.aired = {own.count, number};
+    lane.aired_at = last_time_;
+  }
   lane.ready.pop_front();
 }
 
 Datagram LegMerge::take(Lane& lane) {
-  // The stream had got this far when the next one came, so a repair does not move its times.
   const Lane* const beyond = beyond_hole();
-  if (beyond == nullptr || beyond == &lane) {
-    pace_ = &lane;
-    keep_time(lane, lane.ready.front().second.added);
+  const bool is_repair = beyond != nullptr && beyond != &lane;
+  if (!is_repair) pace_ = &lane;
+  // A leg's lag comes out of the time for repair. If there is too little, the stream pauses.
+  const auto has_it = [&lane](const Lane& any) { return agrees_with_first(any, lane); };
+  if (const Duration lag = -lane.time.shift();
+      !is_repair && lag > slack_ && std::ranges::count_if(lanes_, has_it) == 1) {
+    for (Lane& any : lanes_) any.time.delay(lag);
   }
-  LocalTime time = lane.ready.front().second.chunk.arrived + lane.time->shift;
-  if (beyond != nullptr && lane.time->samples.empty()) time = std::min(time, time_of(*beyond));
+  // The stream had got this far when the next one came, so a repair does not move its times.
+  const LocalTime time = is_repair ? std::min(time_of(lane), time_of(*beyond)) : time_of(lane);
   last_time_ = time;
 
   const std::int64_t number = lane.ready.front().first;
@@ -451,13 +490,16 @@ Datagram LegMerge::take(Lane& lane) {
   datagram.chunk.arrived = time;
   datagram.chunk.lost = std::exchange(is_at_start_, false) ? 0 : number - next_;
   next_ = number + 1;
+  lane.aired = {datagram.count, number};
+  lane.aired_at = time;
   for (Lane& other : lanes_) {
     while (!other.ready.empty() && other.ready.front().first < number) other.ready.pop_front();
     if (!other.ready.empty() && other.ready.front().first == number) compare(other, datagram);
   }
   if (lanes_.size() > 1) {
     Known& known = known_[number];
-    known = {datagram.hash, time, known.begins_picture};
+    known.hash = datagram.hash;
+    known.time = time;
   }
   forget();
   return datagram;

@@ -1,6 +1,6 @@
 #pragma once
 
-// Merges the legs that bring the same datagrams, as SMPTE 2022-7 does.
+// Merges the legs that bring the same datagrams at nearly the same time, as SMPTE 2022-7 does.
 //
 // When a leg brings a datagram that begins a picture and that another has brought, their counts are
 // tied together, until they differ under one number. From then on each datagram has one number
@@ -11,33 +11,34 @@
 // two differ, the leg that has fewer datagrams up to the next picture has lost some, as has one
 // whose stream goes on to show a loss.
 //
-// A leg that is not tied waits here. Whether it may take over is for LegChooser to say.
+// A leg that is not tied waits here. Whether it may take over is for LegSelector to say.
 
 #include <deque>
 #include <list>
 #include <map>
 #include <unordered_map>
 
+#include "core/input/lane_time.h"
 #include "core/input/leg_pictures.h"
-#include "core/input/leg_times.h"
 
 namespace lockstep::io {
 
 class LegMerge {
  public:
   static constexpr size_t kMostLegs = 4;
-  /// Legs may be 150 ms apart. Each has waited for its own reordered packets before this.
+  /// Legs may be 150 ms apart. One that is further from the stream than this is not tied.
   static constexpr Duration kPatience = 170ms;
   /// A leg that has been silent for so long no longer works, unless its pictures are further apart.
   static constexpr Duration kSilence = 300ms;
 
   struct Lane {
-    struct Dispute {
+    /// One of its datagrams, and the number that it has or claims.
+    struct Claim {
       std::int64_t count = 0;
       std::int64_t number = 0;
     };
 
-    LegTimes::Leg* time = nullptr;
+    LaneTime time;
     /// What it has brought while it was not tied, and the counts of those that begin a picture.
     std::deque<Datagram> waiting;
     std::unordered_map<size_t, std::int64_t> starts;
@@ -50,29 +51,29 @@ class LegMerge {
     int matches = 0;
     std::int64_t matched_at = 0;
     /// The datagram at which it was untied for differing, with the number that it claimed.
-    std::optional<Dispute> dispute;
+    std::optional<Claim> dispute;
+    /// Its last datagram that has gone on, or whose equal has, and the stream's time for that.
+    std::optional<Claim> aired;
+    LocalTime aired_at = kLongAgo;
     /// Of the last datagram that was given a number.
     LocalTime arrived = kLongAgo;
     /// It counts as working until then.
     LocalTime works_until = kLongAgo;
-    /// When its stream last showed a loss that its transport had not counted.
-    LocalTime slipped_at = kLongAgo;
   };
 
   /// A lane stays where it is until it is closed.
-  Lane& open() { return lanes_.emplace_back(Lane{.time = &times_.open()}); }
+  Lane& open() { return lanes_.emplace_back(); }
   void close(const Lane& lane);
-  LegTimes& times() { return times_; }
-  [[nodiscard]] const LegTimes& times() const { return times_; }
+  /// What the latency leaves for waits on this side of the source.
+  void set_slack(Duration slack) { slack_ = std::max(slack, kLevel); }
 
   /// Takes each leg's datagrams in that leg's order.
   void add(Lane& lane, Datagram datagram);
-  /// Whether the last datagram that waits begins a picture, and is one that the stream has had.
-  [[nodiscard]] bool can_tie(const Lane& lane) const;
-  void tie(Lane& lane);
-  /// The stream goes on with what waits in that lane. `may_lack_start`: another leg may have
-  /// datagrams from just before.
-  void lead_with(Lane& lane, bool may_lack_start);
+  /// The stream goes on with what waits in that lane, which follows what has gone on.
+  void go_on_with(Lane& lane);
+  /// Another stream begins with it, and its arrivals plus `shift` are that stream's times.
+  /// `may_lack_start`: another leg may have datagrams from just before.
+  void start_with(Lane& lane, Duration shift, bool may_lack_start);
   /// Every lane waits again, with all that has not gone on.
   void untie_all();
   /// The same, and the rest of the datagram that was last taken from that lane waits too.
@@ -87,26 +88,43 @@ class LegMerge {
 
   /// Whether a leg that is tied has more to give, or may have soon.
   [[nodiscard]] bool works(LocalTime now) const;
-  /// Whether it has had enough datagrams in common with the stream to supply some.
-  [[nodiscard]] static bool is_trusted(const Lane& lane);
+  /// Whether it has had what went on last, or is no further behind than a leg may be.
+  [[nodiscard]] bool is_level(const Lane& lane) const;
+  /// Whether its first waiting datagram is its next after the one that went on last.
+  [[nodiscard]] bool waits_with_next(const Lane& lane) const;
+  /// Whether the lane had a waiting datagram of the other's just before it.
+  [[nodiscard]] static bool is_quicker_copy(const Lane& lane, const Lane& other);
   void untie_untrusted();
-  /// How much later than the stream's times the slowest leg is that works and would keep them.
-  [[nodiscard]] Duration longest_kept_lag(LocalTime now) const;
+  /// How much later than the stream's times the slowest leg is that is tied and works.
+  [[nodiscard]] Duration longest_lag(LocalTime now) const;
 
  private:
+  /// Legs that are closer together than this are level.
+  static constexpr Duration kLevel = 5ms;
+
   struct Known {
     size_t hash = 0;
-    /// When it went on.
+    /// The stream's time for it.
     LocalTime time{};
     bool begins_picture = false;
+    /// The lane that had it first, unless that has been closed, and when.
+    Lane* first = nullptr;
+    LocalTime arrived{};
   };
 
+  /// Whether it has had enough datagrams in common with the stream to supply some.
+  [[nodiscard]] static bool is_trusted(const Lane& lane);
   [[nodiscard]] static bool works(LocalTime now, const Lane& lane);
   [[nodiscard]] bool has_other_number(const Lane& lane, const Datagram& datagram,
                                       std::int64_t number) const;
   /// Gives the datagram its number. Returns false if that belongs to something else.
   bool place(Lane& lane, Datagram& datagram);
-  void remember(std::int64_t number, const Datagram& datagram);
+  void remember(Lane& lane, std::int64_t number, const Datagram& datagram);
+  /// The lane has brought that datagram too.
+  void note_match(Lane& lane, std::int64_t number, const Datagram& datagram);
+  /// The number of a datagram that begins a picture, if the stream has had it at about that time.
+  [[nodiscard]] std::optional<std::int64_t> number_of(const Datagram& datagram) const;
+  void lead_with(Lane& lane, bool may_lack_start);
   void tie(Lane& lane, std::int64_t count, std::int64_t number);
   void tie_waiting_lanes();
   /// The first number on which the lane and the stream differ, while its own version still waits.
@@ -123,17 +141,15 @@ class LegMerge {
   void untie(Lane& lane, std::int64_t after);
   /// Takes back those after its last picture's start that no other leg has confirmed.
   void untie_unproven(Lane& lane);
-  [[nodiscard]] LocalTime time_of(const Lane& lane) const;
-  void settle_shifts(LocalTime now);
+  [[nodiscard]] static LocalTime time_of(const Lane& lane);
   /// The lane with the first datagram beyond a hole, or null.
   [[nodiscard]] Lane* beyond_hole();
   [[nodiscard]] Duration patience(const Lane& beyond) const;
   /// The lane has its own copy of the datagram that has just gone on.
   void compare(Lane& lane, const Datagram& taken);
-  void keep_time(Lane& lane, LocalTime now);
   void forget();
 
-  LegTimes times_;
+  Duration slack_ = kLevel;
   std::list<Lane> lanes_;
   /// The number that goes on next, and the lane that last set the stream's time.
   std::int64_t next_ = 0;

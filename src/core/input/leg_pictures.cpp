@@ -8,12 +8,12 @@
 namespace lockstep::io {
 namespace {
 
-using Link = Ledger::Link;
-
 /// A PID that the tables do not vouch for gives up its role after so long.
 constexpr Duration kPidSilence = 1s;
 /// The standard's limit. After a longer silence the last PCR says nothing of the next picture.
 constexpr Duration kLongestPcrStep = 100ms;
+/// Stamps that run further ahead of the arrivals have begun afresh.
+constexpr Duration kMostAhead = 1s;
 
 }  // namespace
 
@@ -31,11 +31,11 @@ Datagram LegPictures::add(LocalTime now, Chunk chunk, bool has_rivals) {
   if (chunk.join == Join::kNewSender || chunk.join == Join::kRenumbered) {
     lead_in_.emplace(chunk.under_way);
     is_under_way_ = chunk.under_way;
-    link_ = Link::kNewSender;
+    opening_ = count_ + 1 + static_cast<std::int64_t>(chunk.lost);
   }
   if (chunk.join != Join::kFollows || chunk.lost > 0) {
     if (aligner_.held_bytes() > 0) aligner_.reset();
-    link_ = std::max(link_, Link::kAfterLoss);
+    has_lost_ = true;
     pcr_.reset();
   }
   if (chunk.arrived > std::exchange(arrived_, chunk.arrived) + kLongestPcrStep) pcr_.reset();
@@ -50,13 +50,19 @@ Datagram LegPictures::add(LocalTime now, Chunk chunk, bool has_rivals) {
   return datagram;
 }
 
+const LegPicture* LegPictures::find(std::uint64_t number) const {
+  if (history_.empty() || number < history_.front().number || number > history_.back().number)
+    return nullptr;
+  return &history_[number - history_.front().number];
+}
+
 bool LegPictures::has_several_programs() const {
   return std::ranges::count_if(tables_.programs(),
                                [](const ts::Program& one) { return !one.pmt.empty(); }) > 1;
 }
 
 void LegPictures::take_packets(ByteView packets) {
-  if (aligner_.gap().bytes > 0) link_ = std::max(link_, Link::kAfterLoss);
+  has_lost_ |= aligner_.gap().bytes > 0;
   std::uint64_t position = position_ - aligner_.bytes_from_run();
   ts::for_each_packet(packets, [&](const ts::Packet& packet) {
     if (packet.pid() != ts::kNullPid && !packet.has_error()) take_packet(packet, position);
@@ -72,9 +78,8 @@ void LegPictures::choose_pid(const ts::Packet& packet) {
     is_listed_ = video.has_value();
     // The tables may not name the codec of a video that the PES headers have shown.
     if (video || !codec_ || picture_at_ == kLongAgo) {
-      // Another program's pictures did not show where the leg is in this one's.
       const ts::Pid former = std::exchange(pid_, video.value_or(program->streams.front()).pid);
-      if (former != pid_ && open_) link_ = std::max(link_, Link::kNewSender);
+      has_lost_ |= former != pid_;
       codec_ = video ? video->video_codec() : std::nullopt;
     }
   }
@@ -114,67 +119,61 @@ void LegPictures::take_packet(const ts::Packet& packet, std::uint64_t position) 
   datagram_->has_slipped |= before && (*before + 1) % 16 != counter_ && before != counter_;
   if (packet.starts_unit()) {
     // A muxer may send a packet twice.
-    if (before == counter_ && link_ == Link::kFollows && open_ &&
-        open_->id.head == head_hash(packet) && position == open_position_ + ts::kPacketBytes)
+    if (before == counter_ && !has_lost_ && !history_.empty() &&
+        position == history_.back().position + ts::kPacketBytes &&
+        history_.back().name.head + open_dts_ == head_hash(packet))
       return;
-    counts_on_ = before && (*before + 1) % 16 == counter_;
-    // Where there are several programs, one may break while the transport loses nothing.
-    if (!counts_on_ && !has_several_programs()) link_ = std::max(link_, Link::kAfterLoss);
-    begin_picture(packet, position);
+    begin_picture(packet, position, before && (*before + 1) % 16 == counter_);
   } else if (before && (*before + 1) % 16 != counter_ && before != counter_) {
-    is_broken_ = true;
-    if (!has_several_programs()) link_ = std::max(link_, Link::kAfterLoss);
+    has_lost_ = true;
   }
   hasher_.add(packet);
 }
 
-void LegPictures::begin_picture(const ts::Packet& packet, std::uint64_t position) {
-  const std::uint64_t hash = hasher_.take();
-  if (open_) {
-    open_->is_open = false;
-    open_->id.whole = link_ == Link::kFollows && counts_on_ && !is_broken_;
-    open_->id.picture = hash;
-    // Two muxers differ in the first packet's counter or PCR, or in the frame's length.
-    open_->id.bytes += hash + (position - open_position_);
-    ledger_.add(*open_);
-  }
+void LegPictures::begin_picture(const ts::Packet& packet, std::uint64_t position, bool counts_on) {
+  const bool follows_loss = std::exchange(has_lost_, false) || !counts_on;
+  const std::uint64_t whole = hasher_.take() - open_dts_;
+  if (!history_.empty() && !follows_loss) history_.back().name.whole = whole;
 
-  const bool keyframe = !codec_ || packet.random_access() ||
-                        (*codec_ != ts::VideoCodec::kOther && !packet.scrambled() &&
-                         ts::may_start_keyframe(*codec_, packet));
-  if (const std::optional<ts::LeadIn> lead_in = std::exchange(lead_in_, std::nullopt);
-      lead_in && !lead_in->is_mid_stream() && keyframe &&
-      (!is_under_way_ || !tables_.programs().empty()))
-    link_ = Link::kNewStream;
+  const std::optional<ts::Ticks> dts = ts::pes_start(packet).value_or(ts::PesStart{}).dts;
   const std::optional<ts::Ticks> pcr = std::exchange(pcr_, std::nullopt);
-  open_ = {
-      .number = open_ ? open_->number + 1 : 0,
-      .time = datagram_->chunk.arrived,
-      .id = {.head = head_hash(packet),
-             .bytes = ts::hash_of(packet.bytes()),
-             .stamp = packet.scrambled() ? pcr : ts::pes_start(packet).value_or(ts::PesStart{}).dts,
-             .keyframe = keyframe},
-      .link = std::exchange(link_, Link::kFollows),
-      .is_open = true};
-  open_position_ = position;
-  is_broken_ = false;
-  ledger_.add(*open_);
-  datagram_->starts.push_back({open_->number, position});
+  const std::optional<ts::LeadIn> lead_in = std::exchange(lead_in_, std::nullopt);
+  const bool is_keyframe = !codec_ || packet.random_access() ||
+                           (*codec_ != ts::VideoCodec::kOther && !packet.scrambled() &&
+                            ts::may_start_keyframe(*codec_, packet));
+  open_dts_ = dts.value_or(0);
+  const LegPicture picture{.number = history_.empty() ? 0 : history_.back().number + 1,
+                           .position = position,
+                           .arrived = datagram_->chunk.arrived,
+                           .added = datagram_->added,
+                           .name = {.head = head_hash(packet) - open_dts_,
+                                    .stamp = packet.scrambled() ? pcr : dts,
+                                    .is_rough = packet.scrambled()},
+                           .is_keyframe = is_keyframe,
+                           .opening = std::exchange(opening_, std::nullopt),
+                           .opens_stream = lead_in && !lead_in->is_mid_stream() && is_keyframe &&
+                                           (!is_under_way_ || !tables_.programs().empty()),
+                           .follows_loss = follows_loss};
+  if (!history_.empty()) note_step(history_.back(), picture);
+  picture_at_ = picture.added;
+  if (is_keyframe || history_.empty()) keyframe_at_ = picture_at_;
+  if (picture.opens_stream) opened_at_ = picture.arrived;
+  datagram_->starts.push_back(picture.number);
+  history_.push_back(picture);
+  forget_old_pictures(history_);
+}
 
-  const Ledger::Entry& added = ledger_.entries().back();
-  if (const Ledger::Entry* before = ledger_.find(added.number - 1);
-      before != nullptr && before->id.whole && added.hole > 0s && !added.is_seam) {
-    // It may have lost a multiple of 16 packets, and would then pass for another encoder's.
-    Ledger::Picture doubted = *before;
-    doubted.id.whole = false;
-    ledger_.add(doubted);
-  }
-  if (added.link == Link::kFollows && !added.is_seam && added.step > 0s) period_ = *added.step;
-  if (added.hole > 0s && added.hole < Ledger::kMostLag)
+void LegPictures::note_step(const LegPicture& before, const LegPicture& picture) {
+  const Duration elapsed = picture.arrived - before.arrived;
+  std::optional<Duration> step = picture.opening ? std::nullopt : picture.name.past(before.name);
+  if (step > elapsed + kMostAhead) step.reset();
+  const std::optional<Duration> last_step = std::exchange(step_, step);
+  if (!picture.follows_loss && step.value_or(elapsed) > 0s) period_ = step.value_or(elapsed);
+  // Raw UDP can lose a multiple of 16 packets, and leave no sign but a longer step.
+  if (step && last_step && *step > std::chrono::abs(*last_step) * 3 / 2) {
+    history_.back().name.whole.reset();
     datagram_->may_have_slipped_earlier |= !std::exchange(datagram_->has_slipped, true);
-  picture_at_ = datagram_->added;
-  if (packet.scrambled() || !added.id.stamp) unstamped_at_ = picture_at_;
-  if (keyframe) keyframe_at_ = picture_at_;
+  }
 }
 
 }  // namespace lockstep::io

@@ -1,13 +1,14 @@
 #pragma once
 
-// Finds the pictures in what one leg brings, and keeps that leg's ledger. In a stream without video
+// Finds the pictures in what one leg brings, and keeps their history. In a stream without video
 // the PES packets of the first track stand for pictures.
 
 #include <deque>
 #include <map>
 
 #include "core/input/chunk.h"
-#include "core/ledger/ledger.h"
+#include "core/input/picture_history.h"
+#include "core/ledger/picture_id.h"
 #include "core/ts/aligner.h"
 #include "core/ts/counter.h"
 #include "core/ts/lead_in.h"
@@ -17,20 +18,14 @@ namespace lockstep::io {
 
 /// A chunk of one leg, with the pictures that begin in it.
 struct Datagram {
-  struct Start {
-    /// In the leg's ledger.
-    Ledger::Number number = 0;
-    /// Where its first packet begins in the leg's bytes, which may be in an earlier datagram.
-    std::uint64_t position = 0;
-  };
-
   Chunk chunk;
   /// When it was handed to us. Its arrival may have been long before, as after a freeze.
   LocalTime added{};
   /// Its place among the leg's datagrams, lost ones included, and that of its first byte.
   std::int64_t count = 0;
   std::uint64_t position = 0;
-  std::vector<Start> starts;
+  /// The numbers of those pictures. The first packet of one may begin in an earlier datagram.
+  std::vector<std::uint64_t> starts;
   /// Of its bytes, where there are other legs to compare it with.
   size_t hash = 0;
   /// The stream shows a loss just before it, which its transport has not counted.
@@ -54,30 +49,32 @@ class LegPictures {
   /// Takes each of the leg's chunks, in order. Only a leg that `has_rivals` needs shown_loss.
   Datagram add(LocalTime now, Chunk chunk, bool has_rivals);
 
-  [[nodiscard]] const Ledger& ledger() const { return ledger_; }
+  [[nodiscard]] const PictureHistory& history() const { return history_; }
+  /// Null if it is not held.
+  [[nodiscard]] const LegPicture* find(std::uint64_t number) const;
   /// Whether its present sender has brought a picture lately.
-  [[nodiscard]] bool has_pictures(LocalTime now) const {
-    return now < picture_at_ + Ledger::kMostLag;
+  [[nodiscard]] bool has_pictures(LocalTime now) const { return now < picture_at_ + kMostLegLag; }
+  /// Whether a keyframe is worth waiting for. A scrambled stream may show none.
+  [[nodiscard]] bool shows_keyframes(LocalTime now) const {
+    return now < keyframe_at_ + kMostLegLag;
   }
-  [[nodiscard]] bool has_keyframes(LocalTime now) const {
-    return now < keyframe_at_ + Ledger::kMostLag;
-  }
+  /// When a muxer was last seen to begin.
+  [[nodiscard]] LocalTime opened_at() const { return opened_at_; }
   /// Between its last two pictures that had no loss between them.
   [[nodiscard]] Duration period() const { return period_; }
-  /// Whether each picture has lately shown a DTS, by which lost ones can be counted.
-  [[nodiscard]] bool is_stamped() const { return picture_at_ > unstamped_at_ + Ledger::kMostLag; }
+  /// Nothing for sound.
+  [[nodiscard]] std::optional<ts::VideoCodec> codec() const { return codec_; }
   [[nodiscard]] bool has_several_programs() const;
-  /// Whether the video's counter ran on into its newest picture.
-  [[nodiscard]] bool counts_on() const { return counts_on_; }
 
  private:
   void take_packets(ByteView packets);
   void choose_pid(const ts::Packet& packet);
   void follow_counter(const ts::Packet& packet, std::uint64_t position);
   void take_packet(const ts::Packet& packet, std::uint64_t position);
-  void begin_picture(const ts::Packet& packet, std::uint64_t position);
+  void begin_picture(const ts::Packet& packet, std::uint64_t position, bool counts_on);
+  void note_step(const LegPicture& before, const LegPicture& picture);
 
-  Ledger ledger_;
+  PictureHistory history_;
   ts::Aligner aligner_{[this](ByteView packets) { take_packets(packets); }, [](ByteView) {}};
   ts::Tables tables_;
   /// Until a new sender's first picture.
@@ -85,7 +82,6 @@ class LegPictures {
   bool is_under_way_ = false;
   ts::Pid pid_ = ts::kNullPid;
   ts::Pid pcr_pid_ = ts::kNullPid;
-  /// Nothing for sound.
   std::optional<ts::VideoCodec> codec_;
   bool is_listed_ = false;
   /// The datagram at hand.
@@ -93,23 +89,25 @@ class LegPictures {
   std::int64_t count_ = 0;
   std::uint64_t position_ = 0;
 
-  std::optional<Ledger::Picture> open_;
-  std::uint64_t open_position_ = 0;
+  /// The open picture's, which its hashes leave out.
+  ts::Ticks open_dts_ = 0;
   PictureHasher hasher_;
   bool follows_counters_ = false;
   /// With the position of each one's last packet.
   std::map<ts::Pid, std::pair<ts::Counter, std::uint64_t>> counters_;
   std::optional<unsigned> counter_;
-  bool counts_on_ = false;
-  bool is_broken_ = false;
-  /// Since the open picture began.
-  Ledger::Link link_ = Ledger::Link::kNewSender;
+  /// Since the open picture began: whether anything was lost, and where a new sender began.
+  bool has_lost_ = false;
+  std::optional<std::int64_t> opening_ = 0;
   std::optional<ts::Ticks> pcr_;
   LocalTime arrived_ = kLongAgo;
   LocalTime sender_since_ = kNever;
   LocalTime picture_at_ = kLongAgo;
+  /// Or when the leg's first picture came.
   LocalTime keyframe_at_ = kLongAgo;
-  LocalTime unstamped_at_ = kLongAgo;
+  LocalTime opened_at_ = kLongAgo;
+  /// Between the stamps of the last two pictures.
+  std::optional<Duration> step_;
   Duration period_{};
 };
 

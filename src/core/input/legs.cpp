@@ -30,10 +30,9 @@ Legs::Legs(const std::vector<std::string>& names, EventSink& events) : events_(e
 Legs::Id Legs::open(std::string name, Kind kind) {
   Leg& leg = legs_[next_id_];
   leg.status.name = std::move(name);
-  leg.copy = &chooser_.open();
+  leg.copy = &selector_.open();
   leg.has_history = kind.has_history;
   leg.copy->is_slate = kind.is_slate;
-  leg.copy->comes_sooner = kind.comes_sooner;
   return next_id_++;
 }
 
@@ -51,17 +50,15 @@ void Legs::list(LocalTime now, const std::vector<Id>& ids) {
 bool Legs::is_needed(LocalTime now, Id id) const {
   const Leg& leg = legs_.at(id);
   const auto is_slate = [this](Id any) { return legs_.at(any).copy->is_slate; };
-  const auto is_placed = [&](Id any) {
-    return chooser_.is_placed(*legs_.at(any).copy) && LegChooser::is_timed(*legs_.at(any).copy) &&
-           now < legs_.at(any).heard + kStoppedAfter;
+  const auto is_on_air = [&](Id any) {
+    return selector_.is_on_air(*legs_.at(any).copy) && now < legs_.at(any).heard + kStoppedAfter;
   };
-  return chooser_.is_placed(*leg.copy) && now < leg.heard + kStoppedAfter &&
-         now - Ledger::kMostLag < leg.dropped_at && !is_slate(id) &&
-         !std::ranges::all_of(listed_, is_slate) && std::ranges::none_of(listed_, is_placed);
+  return is_on_air(id) && now - kMostLegLag < leg.dropped_at && !is_slate(id) &&
+         !std::ranges::all_of(listed_, is_slate) && std::ranges::none_of(listed_, is_on_air);
 }
 
 void Legs::close(Id id) {
-  chooser_.close(*legs_.at(id).copy);
+  selector_.close(*legs_.at(id).copy);
   legs_.erase(id);
 }
 
@@ -69,7 +66,7 @@ void Legs::close(Id id) {
 void Legs::note_awake(LocalTime now) {
   const LocalTime before = std::exchange(awake_at_, now);
   if (now - FreezeWatch::kLongestRest <= before) return;
-  chooser_.note_freeze(before, now);
+  selector_.note_freeze(before, now);
   for (auto& [id, leg] : legs_) {
     if (before < leg.heard + kStoppedAfter) leg.heard += now - before;
   }
@@ -102,7 +99,7 @@ void Legs::add(LocalTime now, Id id, Chunk chunk) {
     return;
   }
   if (std::exchange(leg.was_skipped, false)) chunk.join = Join::kAfterLoss;
-  chooser_.add(now, *leg.copy, std::move(chunk));
+  selector_.add(now, *leg.copy, std::move(chunk));
 }
 
 bool Legs::is_outdone(LocalTime now, const Leg& leg) const {
@@ -117,7 +114,8 @@ bool Legs::is_outdone(LocalTime now, const Leg& leg) const {
 
 void Legs::advance(LocalTime now, InputSink& sink) {
   note_awake(now);
-  chooser_.advance(now, sink);
+  selector_.advance(now, sink);
+  report_cut();
   if (now < review_at_) return;
   review_at_ = now + kReviewEvery;
   std::vector<LegStatus> all;
@@ -126,6 +124,18 @@ void Legs::advance(LocalTime now, InputSink& sink) {
     all.push_back(legs_.at(id).status);
   }
   sink.handle_legs(std::move(all));
+}
+
+void Legs::report_cut() {
+  const LegSelector::Leg* const next = selector_.take_cut();
+  for (const Leg& leg : std::views::values(legs_)) {
+    if (leg.copy != next) continue;
+    events_.report({Severity::kWarning,
+                    "leg_changed",
+                    fmt::format("the input cuts to the leg {}", leg.status.name),
+                    {{"input", leg.status.name}}});
+    review_at_ = kLongAgo;
+  }
 }
 
 void Legs::review(LocalTime now, Leg& leg) {
@@ -137,8 +147,8 @@ void Legs::review(LocalTime now, Leg& leg) {
                           std::ranges::any_of(std::views::values(legs_), [](const Leg& any) {
                             return any.health.has_had_pictures();
                           });
-  status.is_fallback = status.receiving && !leg.was_skipped && chooser_.is_fallback(*leg.copy);
-  status.plays_slate = leg.copy->is_slate && chooser_.on_air() == leg.copy;
+  status.is_fallback = status.receiving && !leg.was_skipped && selector_.is_fallback(*leg.copy);
+  status.plays_slate = leg.copy->is_slate && selector_.is_on_air(*leg.copy);
   status.is_losing = now < leg.lost_at + kLosingFor;
   status.errors = leg.health.errors();
   report_errors(now, leg);

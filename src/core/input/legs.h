@@ -1,7 +1,7 @@
 #pragma once
 
-// A source's input from its legs to one stream: it merges them, and watches each by itself, since a
-// merge that works hides the failure of a leg until the other fails too.
+// A source's input from its legs to one stream: it merges them or selects one, and watches each by
+// itself, since a merge that works hides the failure of a leg until the other fails too.
 //
 // A leg is alive only while pictures come. While one leg has them, another that brings only
 // padding, sound or tables is kept from the merge, which then treats it like a silent one.
@@ -13,7 +13,7 @@
 
 #include "core/base/event.h"
 #include "core/input/input_handover.h"
-#include "core/input/leg_chooser.h"
+#include "core/input/leg_selector.h"
 #include "core/input/stream_health.h"
 #include "core/ts/input_sink.h"
 
@@ -27,8 +27,6 @@ class Legs {
   struct Kind {
     /// It plays a file in a loop.
     bool is_slate = false;
-    /// It replaces a leg whose buffer was longer by this much, or shorter, and was thrown away.
-    Duration comes_sooner{};
     /// In an upgrade the next program gets its socket, and the last of what came by it.
     bool has_history = false;
   };
@@ -40,13 +38,13 @@ class Legs {
   /// Gives the legs their order, LegMerge::kMostLegs at most. One that is left out goes on until
   /// it is closed, but gives way to any other.
   void list(LocalTime now, const std::vector<Id>& ids);
-  /// Whether a leg that has been left out should be read on. Only beside it can a new leg be placed
-  /// in the stream, and so take over with no picture lost or repeated.
+  /// Whether a leg that has been left out should be read on. Only beside it can a new leg be
+  /// merged, and so take over with no picture lost.
   [[nodiscard]] bool is_needed(LocalTime now, Id id) const;
   void close(Id id);
   /// What the latency leaves for waits on this side of the source. Until then no leg keeps
-  /// another's times.
-  void set_slack(Duration slack) { chooser_.set_slack(slack); }
+  /// a quicker one's times.
+  void set_slack(Duration slack) { selector_.set_slack(slack); }
   /// While the host has no time for the feed, all that is added is lost.
   void set_shed(bool is_shed) { is_shed_ = is_shed; }
   [[nodiscard]] LocalTime added_at() const { return added_at_; }
@@ -54,7 +52,7 @@ class Legs {
   void add(LocalTime now, Id id, Chunk chunk);
   /// Hands over what is ready. Call it after adding, at next_wake(), and every 10 ms or so.
   void advance(LocalTime now, InputSink& sink);
-  [[nodiscard]] LocalTime next_wake() const { return chooser_.next_wake(); }
+  [[nodiscard]] LocalTime next_wake() const { return selector_.next_wake(); }
 
   [[nodiscard]] InputHandover hand_over(LocalTime now) const;
   /// Before anything is added: goes on from the last program, by all that its legs have brought.
@@ -65,7 +63,7 @@ class Legs {
   static constexpr Duration kStoppedAfter = 1s;
 
   struct Leg {
-    LegChooser::Leg* copy = nullptr;
+    LegSelector::Leg* copy = nullptr;
     bool has_history = false;
     LegStatus status;
     StreamHealth health;
@@ -86,6 +84,7 @@ class Legs {
 
   void note_awake(LocalTime now);
   [[nodiscard]] bool is_outdone(LocalTime now, const Leg& leg) const;
+  void report_cut();
   void review(LocalTime now, Leg& leg);
   void report_errors(LocalTime now, Leg& leg);
 
@@ -93,7 +92,7 @@ class Legs {
   std::map<Id, Leg> legs_;
   std::vector<Id> listed_;
   Id next_id_ = 0;
-  LegChooser chooser_;
+  LegSelector selector_;
   LocalTime review_at_ = kLongAgo;
   LocalTime awake_at_ = kNever;
   LocalTime added_at_ = kLongAgo;

@@ -1,8 +1,8 @@
 // The part of Legs that passes the stream on air to the next program, in an upgrade.
 //
 // That program is given each socket's last datagrams, and lives through them again at their own
-// times. It begins on a leg that was on air, with that leg's shift. The other legs' shifts, the
-// ledgers and all that is held back then follow, as they did the first time.
+// times. It begins on a leg that was on air, with that leg's shift. The merge, and the memory
+// of what has aired, then follow as they did the first time.
 
 #include <ranges>
 
@@ -16,8 +16,6 @@ class CatchingUp final : public InputSink {
  public:
   CatchingUp(LocalTime now, InputSink& sink) : now_(now), sink_(sink) {}
 
-  /// The shifts are those of the history's end, so the line must not creep on the way there.
-  [[nodiscard]] Company company() const override { return Company::kParted; }
   void handle_bytes(LocalTime /*then*/, LocalTime arrived, ByteView bytes,
                     Duration doubt) override {
     sink_.handle_bytes(now_, arrived, bytes, doubt);
@@ -29,7 +27,6 @@ class CatchingUp final : public InputSink {
     sink_.handle_restart(now_, sender);
   }
   void expect_hidden_loss() override { sink_.expect_hidden_loss(); }
-  void forget_arrivals() override { sink_.forget_arrivals(); }
   void handle_legs(std::vector<LegStatus> legs) override { sink_.handle_legs(std::move(legs)); }
 
  private:
@@ -43,11 +40,9 @@ InputHandover Legs::hand_over(LocalTime now) const {
   InputHandover handed;
   for (const Id id : listed_) {
     const Leg& leg = legs_.at(id);
-    const std::optional<Duration> shift = chooser_.shift_of(*leg.copy);
-    if (!leg.has_history || !shift) continue;
-    const bool works = now < leg.heard + kStoppedAfter + std::max<Duration>(*shift, 0s);
-    handed.legs.push_back({leg.status.name, *shift, works && chooser_.keeps_times(*leg.copy)});
-    if (works) handed.held = std::max(handed.held, *shift);
+    if (!leg.has_history || !selector_.is_on_air(*leg.copy)) continue;
+    handed.legs.push_back({leg.status.name, leg.copy->shift(), now < leg.heard + kStoppedAfter});
+    handed.held = std::max(handed.held, leg.copy->shift());
   }
   return handed;
 }
@@ -71,32 +66,30 @@ void Legs::take_over(LocalTime now, const InputHandover& handed,
     const auto first = std::ranges::find(history, id, &std::pair<Id, Chunk>::first);
     return first != history.end() ? first->second.arrived : kNever;
   };
-  // The fastest of those on air, unless it has only just come back. Otherwise the first listed.
+  // The first listed of those on air, unless it has only just come back.
   const Id first = std::ranges::max(listed_, {}, [&](Id id) {
     const bool was_on_air = past_of(id).is_on_air;
     const bool is_whole = heard_from(id) < history.front().second.arrived + LegMerge::kSilence;
-    return std::tuple(heard_from(id) != kNever, was_on_air, was_on_air && is_whole,
-                      was_on_air ? past_of(id).shift : 0s);
+    return std::tuple(heard_from(id) != kNever, was_on_air, was_on_air && is_whole);
   });
-  LocalTime on_air_from = heard_from(first);
-  if (past_of(first).is_on_air) {
-    on_air_from += past_of(first).shift;
-    for (auto& [id, leg] : legs_) {
-      if (!past_of(id).name.empty()) leg.copy->inherited_shift = past_of(id).shift;
-    }
-  }
+  // Release 0.4.0 shifted legs by seconds. Such a leg now takes its own times.
+  const Duration shift = past_of(first).shift;
+  const bool is_near = std::chrono::abs(shift) <= LegMerge::kPatience;
+  LegSelector::Leg& on_air = *legs_.at(first).copy;
+  on_air.inherited_shift = is_near ? shift : 0s;
 
   CatchingUp past(now, sink);
   for (auto& [id, chunk] : history) {
-    // Until a picture is on air, nothing shows that another leg has the same stream.
-    if (id != first && (chooser_.on_air() == nullptr || chunk.arrived < on_air_from)) continue;
+    if (id != first && on_air.inherited_shift) continue;
     // A pause in the history is the input's own, and no freeze.
     const LocalTime then = awake_at_ = std::min(chunk.arrived, now);
     add(then, id, std::move(chunk));
-    chooser_.advance(then, past);
+    selector_.advance(then, past);
   }
   awake_at_ = now;
-  for (auto& [id, leg] : legs_) leg.copy->inherited_shift.reset();
+  on_air.inherited_shift.reset();
+  // The last program has logged those.
+  selector_.take_cut();
 }
 
 }  // namespace lockstep::io

@@ -4,6 +4,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "core/input/rtp_unwrapper.h"
 #include "core/ts/test_stream.h"
 
@@ -11,9 +13,23 @@ namespace lockstep::io {
 namespace {
 
 using testing::ElementsAre;
+using testing::ElementsAreArray;
 using testing::IsEmpty;
 
 constexpr Duration kFrameTime = Duration{1s} / 60;
+
+std::vector<size_t> places_from(size_t first, size_t end) {
+  std::vector<size_t> places(end - first);
+  std::iota(places.begin(), places.end(), first);
+  return places;
+}
+
+/// With the random access flag on its first picture, by which that is known to open a stream though
+/// its tables come after it.
+std::vector<Bytes> opened(std::vector<Bytes> frames) {
+  frames.front()[5] |= 0x40U;
+  return frames;
+}
 
 struct Path {
   bool is_rtp = true;
@@ -79,15 +95,31 @@ class TwoLegs : public testing::Test {
     return test_.missed_of(frames_);
   }
 
-  /// The places of the match's pictures, as they played.
+  /// The places of the match's pictures, as they played. Each leap over some must be marked.
   std::vector<size_t> played() {
     run_until(28s);
     std::vector<size_t> places;
+    bool is_marked = true;
     for (const ts::FrameCollector::Cut& cut : test_.cuts) {
-      const auto found = std::ranges::find(frames_, cut.bytes);
-      if (!cut.traits.damaged && found != frames_.end()) places.push_back(found - frames_.begin());
+      is_marked |= cut.follows_loss || cut.traits.damaged || cut.traits.discontinuity;
+      const size_t place = std::ranges::find(frames_, cut.bytes) - frames_.begin();
+      if (cut.traits.damaged || place == frames_.size()) continue;
+      EXPECT_TRUE(std::exchange(is_marked, false) || place == places.back() + 1) << place;
+      places.push_back(place);
     }
     EXPECT_EQ(std::ranges::adjacent_find(places, std::greater_equal{}), places.end());
+    return places;
+  }
+
+  /// The places of the match's pictures at which the input was cut. Each must be a keyframe.
+  std::vector<size_t> cuts() {
+    std::vector<size_t> places;
+    for (const size_t at : test_.having(&FrameTraits::follows_hole)) {
+      const ts::FrameCollector::Cut& cut = test_.cuts[at];
+      EXPECT_TRUE(cut.traits.keyframe && cut.traits.discontinuity && !cut.follows_loss) << at;
+      const auto found = std::ranges::find(frames_, cut.bytes);
+      if (found != frames_.end()) places.push_back(found - frames_.begin());
+    }
     return places;
   }
 
@@ -96,7 +128,7 @@ class TwoLegs : public testing::Test {
     return RtpUnwrapper([this, leg](Chunk chunk) { legs_.add(test_.now, leg, std::move(chunk)); });
   }
 
-  std::vector<Bytes> frames_ = ts::TestStream().frames(600);
+  std::vector<Bytes> frames_ = opened(ts::TestStream().frames(600));
   ts::TestFramer test_;
   LocalTime start_ = test_.now;
   Legs legs_;
@@ -202,12 +234,6 @@ TEST_P(LossyLegs, AreNotMisledByContentThatRecurs) {
   EXPECT_THAT(missed(), IsEmpty());
 }
 
-TEST_F(TwoLegs, AChangeToOneThatIsFarBehindRepeatsNoPicture) {
-  send(0, frames_, {.loses = [](size_t, Duration sent) { return sent > 5s; }});
-  send(1, frames_, {.delay = 1500ms});
-  EXPECT_THAT(missed(), IsEmpty());
-}
-
 /// Which leg is the slow one, and by how many milliseconds.
 class FarLegs : public TwoLegs, public testing::WithParamInterface<std::tuple<size_t, int>> {
  protected:
@@ -221,34 +247,44 @@ class FarLegs : public TwoLegs, public testing::WithParamInterface<std::tuple<si
 };
 
 INSTANTIATE_TEST_SUITE_P(OrderAndLag, FarLegs,
-                         testing::Combine(testing::Values(0, 1),
-                                          testing::Values(1100, 2000, 5000)));
+                         testing::Combine(testing::Values(0, 1), testing::Values(200, 1100, 5000)));
 
-TEST_P(FarLegs, TheSlowOneGoesOnWhereTheFastOneDiedJustAfterItBegan) {
-  send(1 - slow_, frames_, {.loses = [this](size_t, Duration sent) { return sent > lag_ + 50ms; }});
+TEST_P(FarLegs, AreNotMergedAndNeitherUnseatsTheOtherWhileBothWork) {
+  send(1 - slow_, frames_, {.loses = [](size_t, Duration at) { return at == kFrameTime * 400; }});
   send(slow_, frames_, {.delay = lag_});
-  expect_each_once();
+  run_until(9s);
+  EXPECT_TRUE(status(0).is_fallback != status(1).is_fallback);
+  // The first listed has 300 ms to be heard.
+  const bool is_slow_on_air = slow_ == 0 && lag_ < 300ms;
+  EXPECT_EQ(played().size(), is_slow_on_air ? 600 : 599);
+  EXPECT_EQ(test_.events.count("leg_changed"), 0);
 }
 
-TEST_P(FarLegs, OrBeforeItBegan) {
-  send(1 - slow_, frames_, {.loses = [](size_t, Duration sent) { return sent > 700ms; }});
-  send(slow_, frames_, {.delay = lag_});
-  expect_each_once();
-  EXPECT_THAT(test_.having(&FrameTraits::discontinuity), IsEmpty());
+TEST_P(FarLegs, TheSlowOneTakesOverAtItsFirstKeyframeThatHasNotAiredAndWithItsOwnTimes) {
+  send(1 - slow_, frames_, {.loses = [](size_t, Duration at) { return at >= kFrameTime * 400; }});
+  send(slow_, frames_, {.delay = lag_, .loses = [](size_t, Duration at) { return at < 1s; }});
+  run_until(20s);
+  ASSERT_THAT(test_.missed_of(frames_), ElementsAreArray(places_from(400, 420)));
+  EXPECT_THAT(cuts(), ElementsAre(420));
+  EXPECT_EQ(test_.events.count("leg_changed"), 1);
+  EXPECT_NEAR(to_ms(test_.cuts.at(400).capture - start_), to_ms((kFrameTime * 420) + lag_), 1);
 }
 
-TEST_P(FarLegs, TheSlowOnesFirstPicturesAreCapturedWhenTheyCome) {
-  const Duration death = kFrameTime * 400;
-  send(1 - slow_, frames_, {.loses = [=](size_t, Duration sent) { return sent >= death; }});
-  send(slow_, frames_, {.delay = lag_});
-  expect_each_once();
-  EXPECT_GT(test_.cuts.at(400).capture, start_ + death + lag_ - 100ms);
+TEST_P(FarLegs, NorDoesItGoBackToAKeyframeThatTheFastOneLost) {
+  send(1 - slow_, frames_, {.loses = [](size_t, Duration at) {
+         return (at >= kFrameTime * 355 && at < kFrameTime * 365) || at >= kFrameTime * 370;
+       }});
+  send(slow_, frames_, {.delay = lag_, .loses = [](size_t, Duration at) { return at < 1s; }});
+  EXPECT_EQ(played().back(), 599);
+  // A hole is held open for 170 ms, and until then nothing beyond it has aired.
+  EXPECT_THAT(cuts(), ElementsAre(slow_ == 0 && lag_ < 300ms ? 360 : 390));
 }
 
 TEST_P(FarLegs, ARestartOfTheEncoderIsFollowedAtOnceAndWhole) {
   frames_.resize(360);
   std::vector<Bytes> all = frames_;
   Duration start = 6s;
+  if (lag_ < 300ms) slow_ = 1;
   for (const size_t leg : {0, 1}) send(leg, frames_, {.delay = leg == slow_ ? lag_ : 0s});
   for (const int pause_ms : {500, 1200}) {
     start += pause_ms * 1ms;
@@ -268,45 +304,24 @@ TEST_P(FarLegs, ARestartOfTheEncoderIsFollowedAtOnceAndWhole) {
   expect_each_once();
 }
 
-TEST_P(FarLegs, WhatTheWayBackToTheFastOneLeapsOverIsALoss) {
-  frames_ = ts::TestStream().frames(1100);
-  const Duration returns = lag_ + 7s;
-  send(1 - slow_, frames_, {.loses = [=](size_t, Duration at) { return at > 6s && at < returns; }});
-  send(slow_, frames_, {.delay = lag_});
-  run_until(25s);
-  auto next = frames_.begin();
-  for (const ts::FrameCollector::Cut& cut : test_.cuts) {
-    if (cut.traits.damaged) continue;
-    const auto found = std::find(next, frames_.end(), cut.bytes);
-    ASSERT_NE(found, frames_.end());
-    EXPECT_TRUE(found == next || cut.follows_loss) << found - frames_.begin();
-    next = found + 1;
-  }
-  EXPECT_EQ(next, frames_.end());
-}
-
-TEST_P(FarLegs, AFastOneThatIsBackIsNotUnseatedByWhatItMissed) {
-  frames_ = ts::TestStream().frames(1200);
-  send(1 - slow_, frames_, {.loses = [](size_t, Duration at) { return at > 6s && at < 9s; }});
-  send(slow_, frames_, {.delay = lag_});
-  run_until(26s);
-  // If it is back before the slow one has got that far, the stream goes on at once.
-  EXPECT_EQ(test_.missed_of(frames_).size(), lag_ < 3s ? 0 : 180);
-  const auto pauses = [](const auto& one, const auto& next) {
-    return next.capture > one.capture + 100ms;
-  };
-  const auto pause = std::ranges::adjacent_find(test_.cuts, pauses);
-  ASSERT_NE(pause, test_.cuts.end());
-  EXPECT_EQ(std::adjacent_find(pause + 1, test_.cuts.end(), pauses), test_.cuts.end());
+TEST_P(FarLegs, TheFastOneIsLeaptBackToOnlyIfItIsListedFirst) {
+  frames_ = opened(ts::TestStream().frames(1320));
+  const Duration returns = 12'500ms;
+  send(1 - slow_, frames_,
+       {.loses = [=](size_t, Duration at) { return at > 6500ms && at < returns; }});
+  send(slow_, frames_, {.delay = lag_, .loses = [](size_t, Duration at) { return at < 1s; }});
+  EXPECT_EQ(played().back(), 1319);
+  EXPECT_EQ(cuts(), slow_ == 0 ? std::vector<size_t>{420} : (std::vector<size_t>{420, 900}));
 }
 
 TEST_P(FarLegs, ASourceThatJoinsInMidStreamRepeatsNothing) {
-  const std::vector<Bytes> all = ts::TestStream().frames(900);
-  frames_.assign(all.begin() + 300, all.end());
-  const bool dies = slow_ == 1;
-  send(1 - slow_, frames_, {.loses = [=](size_t, Duration at) { return dies && at > 700ms; }});
-  send(slow_, {all.begin() + 300 - (lag_ / kFrameTime), all.end()}, {.delay = 10ms});
-  expect_each_once();
+  frames_ = ts::TestStream().frames(900);
+  const auto is_early = [](Duration arrives) { return arrives < 5200ms; };
+  send(1 - slow_, frames_,
+       {.loses = [=](size_t, Duration at) { return is_early(at) || at > 5900ms; }});
+  send(slow_, frames_,
+       {.delay = lag_, .loses = [=, this](size_t, Duration at) { return is_early(at + lag_); }});
+  EXPECT_EQ(played().back(), 899);
 }
 
 TEST_F(TwoLegs, WhatADeadOneLeftWaitingDoesNotLeaveInABurst) {
@@ -314,9 +329,10 @@ TEST_F(TwoLegs, WhatADeadOneLeftWaitingDoesNotLeaveInABurst) {
                       return at > 3s && (at < 7s || at > 8500ms);
                     }});
   send(1, frames_, {.is_rtp = false, .delay = 2s});
-  ASSERT_THAT(missed(), IsEmpty());
-  for (size_t at = 300; at < 600; ++at)
-    ASSERT_NEAR(to_ms(test_.cuts[at].capture - start_), to_ms(2s + (kFrameTime * at)), 5) << at;
+  ASSERT_THAT(missed(), ElementsAreArray(places_from(181, 210)));
+  for (size_t at = 210; at < 600; ++at)
+    ASSERT_NEAR(to_ms(test_.cuts[at - 29].capture - start_), to_ms(2s + (kFrameTime * at)), 5)
+        << at;
 }
 
 TEST_F(TwoLegs, ASlateThatLoopsTakesOverAgainAtOnce) {
@@ -337,8 +353,8 @@ TEST_F(TwoLegs, ASlateThatLoopsTakesOverAgainAtOnce) {
 class LegsWithASlate : public TwoLegs, public testing::WithParamInterface<int> {
  protected:
   LegsWithASlate() : TwoLegs({"a", "b", "c"}) {
-    frames_ = ts::TestStream({.first_dts = 100 * ts::kTicksPerSecond}).frames(1200);
-    const std::vector<Bytes> slate = ts::TestStream({.seed = 2}).frames(300);
+    frames_ = opened(ts::TestStream({.first_dts = 100 * ts::kTicksPerSecond}).frames(1200));
+    const std::vector<Bytes> slate = opened(ts::TestStream({.seed = 2}).frames(300));
     std::vector<Bytes> rounds;
     for (int round = 0; round < 6; ++round) rounds.insert(rounds.end(), slate.begin(), slate.end());
     send(2, rounds, {.delay = 505ms});
@@ -358,9 +374,10 @@ class LegsWithASlate : public TwoLegs, public testing::WithParamInterface<int> {
     frames_.insert(frames_.end(), again.begin(), again.end());
   }
 
+  /// While the match lasts.
   Duration longest_pause() {
     Duration longest{};
-    for (size_t at = 1; at < test_.cuts.size(); ++at)
+    for (size_t at = 1; test_.cuts.at(at).capture < start_ + 20s; ++at)
       longest = std::max(longest, test_.cuts[at].capture - test_.cuts[at - 1].capture);
     return longest;
   }
@@ -375,8 +392,8 @@ TEST_P(LegsWithASlate, ASlowSenderAfterTheSlateRepeatsNothingAndTheSlateFillsThe
   send(0, frames_, {.delay = lag_, .first_sequence = 30'000, .loses = [this](size_t, Duration at) {
                       return at + lag_ < 13s;
                     }});
-  EXPECT_GE(played().size(), 1199);
-  EXPECT_LT(longest_pause(), 500ms);
+  EXPECT_GE(played().size(), 1200 - 180);
+  EXPECT_LT(longest_pause(), 1400ms);
 }
 
 TEST_P(LegsWithASlate, NorDoesASenderThatGoesBackToBeforeTheSlate) {
@@ -393,7 +410,8 @@ TEST_P(LegsWithASlate, NorDoesASenderThatGoesBackToBeforeTheSlate) {
 TEST_P(LegsWithASlate, TheSlateOnlyFillsThePauseBeforeASlowLeg) {
   send(0, frames_, {.loses = [](size_t, Duration at) { return at >= 12s; }});
   send(1, frames_, {.delay = lag_});
-  EXPECT_EQ(played().size(), 1200);
+  // It goes on at the keyframe after the fast one's last.
+  EXPECT_EQ(played().size(), 1200 - 29);
   EXPECT_THAT(test_.having(&FrameTraits::damaged), testing::SizeIs(testing::Le(1)));
 }
 
@@ -401,7 +419,7 @@ TEST_P(LegsWithASlate, ASlowLegDoesNotResumeWithAPictureThatTheFastOneLost) {
   send(0, frames_,
        {.loses = [](size_t, Duration at) { return at == kFrameTime * 700 || at >= 12s; }});
   send(1, frames_, {.delay = lag_});
-  EXPECT_EQ(played().size(), 1199);
+  EXPECT_EQ(played().size(), 1199 - 29);
 }
 
 TEST_P(LegsWithASlate, ASlowLegRepeatsNothingAfterARestartWithTheSameStamps) {
@@ -450,7 +468,7 @@ TEST_F(MissedRestart, OrJustFitThem) { EXPECT_GE(play(3s, 500ms, 100s, {3s, 6500
 TEST_F(MissedRestart, OrLeapFarAhead) { EXPECT_GE(play(3s, 500ms, 500s, {3s, 6500ms}), 180 + 538); }
 
 TEST_F(MissedRestart, NorIsTheOldRunsEndPlayedAfterTheNewRun) {
-  EXPECT_GE(play(5s, 500ms, 10s, {4s, 5600ms, 9s}), 240 + 712);
+  EXPECT_GE(play(5s, 500ms, 10s, {4s, 5600ms, 9s}), 240 + 685);
 }
 
 TEST_F(MissedRestart, NorIsAnythingRepeatedIfTheSlowLegHasPlayedThatEnd) {
@@ -464,12 +482,13 @@ class Reload : public TwoLegs, public testing::WithParamInterface<std::tuple<int
 };
 
 INSTANTIATE_TEST_SUITE_P(LeadAndDrop, Reload,
-                         testing::Combine(testing::Values(-1500, -300, 0, 1500, 8000),
+                         testing::Combine(testing::Values(-1500, -300, -140, 0, 140, 1500, 8000),
                                           testing::Bool()));
 
-TEST_P(Reload, ToALegOfTheSameStreamLosesNoPicture) {
+TEST_P(Reload, ToANearCopyLosesNoPictureAndToAFarOneIsOneCut) {
   const auto [lead_ms, drops_old] = GetParam();
-  frames_ = ts::TestStream().frames(1200);
+  frames_ = opened(ts::TestStream().frames(1080));
+  legs_.set_slack(800ms);
   const Duration delay = 8s - (lead_ms * 1ms);
   send(0, frames_, {.delay = 8s});
   run_until(11s);
@@ -477,15 +496,17 @@ TEST_P(Reload, ToALegOfTheSameStreamLosesNoPicture) {
   legs_.list(test_.now, drops_old ? std::vector{added} : std::vector<Legs::Id>{added, 0});
   send(added, frames_,
        {.delay = delay, .loses = [=](size_t, Duration at) { return at + delay < 11s; }});
+  const bool is_near = std::abs(lead_ms) <= 150;
   if (drops_old) {
     while (legs_.is_needed(test_.now, 0)) run_until(test_.now - start_ + 10ms);
-    EXPECT_LT(test_.now - start_, 11200ms + (std::max(lead_ms, 0) * 1ms));
+    EXPECT_LE(test_.now - start_, is_near ? 11200ms : lead_ms > 0 ? 12400ms : 21s);
     legs_.close(0);
     std::erase_if(arrivals_, [](const auto& arrival) { return arrival.second.first == 0; });
   }
-  run_until(32s);
-  EXPECT_THAT(test_.missed_of(frames_), IsEmpty());
-  EXPECT_THAT(test_.having(&FrameTraits::discontinuity), IsEmpty());
+  const size_t lost = frames_.size() - played().size();
+  const bool stays = is_near || (lead_ms < 0 && !drops_old);
+  EXPECT_EQ(cuts().size(), stays ? 0 : 1);
+  EXPECT_LE(lost, stays ? 0 : lead_ms > 0 ? (lead_ms * 60 / 1000) + 1 : 60);
 }
 
 TEST_F(TwoLegs, AReloadThatClosesTheLegOnAirCostsOnlyWhatTheOtherLosesThen) {
@@ -501,39 +522,6 @@ TEST_F(TwoLegs, AReloadThatClosesTheLegOnAirCostsOnlyWhatTheOtherLosesThen) {
   send(added, frames_,
        {.delay = 1500ms, .loses = [=](size_t, Duration at) { return at + 1500ms < reload; }});
   EXPECT_THAT(missed(), testing::IsSubsetOf({300, 301, 302, 303, 304}));
-}
-
-/// A reload has moved the input to a leg that is 3 s quicker, which is still being held back.
-class HeldLeg : public TwoLegs {
- protected:
-  HeldLeg() : TwoLegs({"slow"}) {
-    frames_ = ts::TestStream().frames(1200);
-    legs_.set_slack(800ms);
-    send(0, frames_, {.delay = 3s});
-    run_until(5s);
-    replace(0, 5s);
-    run_until(10s);
-  }
-
-  void replace(Legs::Id old, Duration heard_from, bool shares_port = false) {
-    const Legs::Id added = legs_.open("new", {});
-    legs_.list(test_.now, {added});
-    send(added, frames_, {.loses = [=](size_t, Duration at) { return at < heard_from; }});
-    while (!shares_port && legs_.is_needed(test_.now, old)) run_until(test_.now - start_ + 10ms);
-    legs_.close(old);
-    std::erase_if(arrivals_, [old](const auto& arrival) { return arrival.second.first == old; });
-  }
-};
-
-TEST_F(HeldLeg, PlaysItsBacklogWhenAReloadDropsIt) {
-  replace(1, 10s);
-  EXPECT_EQ(played().size(), frames_.size());
-}
-
-TEST_F(HeldLeg, LosesOnlyWhatCameWhileItsPortWasShutAndMarksThat) {
-  replace(1, 10s + (5 * kFrameTime), /*shares_port=*/true);
-  EXPECT_GE(played().size(), frames_.size() - 7);
-  EXPECT_EQ(std::ranges::count(test_.cuts, true, &ts::FrameCollector::Cut::follows_loss), 1);
 }
 
 TEST_F(TwoLegs, AFreezeOfTheProcessPutsNoBackupOnAir) {
@@ -555,7 +543,7 @@ TEST_F(TwoLegs, ASlowerRawLegFillsTheHolesOfALossyOne) {
   send(0, frames_, {.is_rtp = false, .loses = [](size_t place, Duration at) {
                       return at > 2s && Random(place).chance(0.03);
                     }});
-  send(1, frames_, {.is_rtp = false, .delay = 200ms});
+  send(1, frames_, {.is_rtp = false, .delay = 150ms});
   EXPECT_GE(played().size(), frames_.size() * 99 / 100);
 }
 
@@ -563,11 +551,11 @@ TEST_F(TwoLegs, ASlowerRawLegFillsTheHolesOfALossyOne) {
 class DeadVideo : public TwoLegs, public testing::WithParamInterface<std::tuple<int, int>> {};
 
 INSTANTIATE_TEST_SUITE_P(LagAndDeath, DeadVideo,
-                         testing::Combine(testing::Values(1, 4, 8), testing::Values(12, 18, 23)));
+                         testing::Combine(testing::Values(1, 4, 8), testing::Values(12, 18)));
 
-TEST_P(DeadVideo, LeavesTheSlowerLegToGoOnWithTheNextSound) {
+TEST_P(DeadVideo, LeavesTheSlowerLegToGoOnAfterTenSecondsAndRepeatsNoSound) {
   const auto [lag, dies] = GetParam();
-  frames_ = ts::TestStream().frames(1560);
+  frames_ = ts::TestStream().frames(1800);
   std::map<std::string, int> places;
   for (size_t number = 0; number < frames_.size(); ++number) {
     Bytes kept;
@@ -582,7 +570,7 @@ TEST_P(DeadVideo, LeavesTheSlowerLegToGoOnWithTheNextSound) {
   legs_.set_slack(800ms);
   send(0, frames_, {.loses = [dies](size_t, Duration at) { return at > dies * 1s; }});
   send(1, frames_, {.delay = lag * 1s});
-  run_until(36s);
+  run_until(40s);
   std::vector<int> heard;
   for (const ts::FrameCollector::Cut& cut : test_.cuts) {
     ts::for_each_packet(cut.bytes, [&](const ts::Packet& packet) {
@@ -590,9 +578,9 @@ TEST_P(DeadVideo, LeavesTheSlowerLegToGoOnWithTheNextSound) {
       if (place != places.end()) heard.push_back(place->second);
     });
   }
-  for (size_t index = 1; index < heard.size(); ++index)
-    EXPECT_EQ(heard[index], heard[index - 1] + 1);
-  EXPECT_EQ(heard.size(), places.size());
+  EXPECT_EQ(std::ranges::adjacent_find(heard, std::greater_equal{}), heard.end());
+  EXPECT_EQ(heard.back() + 1, places.size());
+  EXPECT_GE(heard.size(), places.size() * 6 / 10);
 }
 
 TEST_F(TwoLegs, TheSlowerRepeatsNothingOfTheSecondOfTwoOutagesInARow) {
@@ -628,7 +616,7 @@ class AfterASlate : public TwoLegs, public testing::WithParamInterface<int> {
     EXPECT_GE(count, 270);
   }
 
-  std::vector<Bytes> slate_ = ts::TestStream({.seed = 2}).frames(900);
+  std::vector<Bytes> slate_ = opened(ts::TestStream({.seed = 2}).frames(900));
 };
 
 INSTANTIATE_TEST_SUITE_P(Lag, AfterASlate, testing::Values(0, 20, 120, 400));
@@ -654,15 +642,16 @@ class TwoEncoders : public TwoLegs, public testing::WithParamInterface<double> {
 
 INSTANTIATE_TEST_SUITE_P(Stamps, TwoEncoders, testing::Values(-9.5, -8, -3.01, -0.4, 0.4, 3, 8));
 
-TEST_P(TwoEncoders, ThatTakeTurnsNeverWaitForEachOther) {
+TEST_P(TwoEncoders, ThatTakeTurnsWaitOnlyForAKeyframe) {
   const ts::Ticks first = std::llround((100 + GetParam()) * ts::kTicksPerSecond);
-  send(0, ts::TestStream({.first_dts = 100 * ts::kTicksPerSecond}).frames(1500),
-       {.loses = [](size_t, Duration at) { return at >= 12s && (at - 12s) % 5s < 1s; }});
-  send(1, ts::TestStream({.first_dts = first, .seed = 2}).frames(1500), {.delay = 5ms});
+  frames_ = opened(ts::TestStream({.first_dts = 100 * ts::kTicksPerSecond}).frames(1560));
+  send(0, frames_,
+       {.loses = [](size_t, Duration at) { return at >= 11'600ms && (at - 11'600ms) % 7s < 1s; }});
+  send(1, opened(ts::TestStream({.first_dts = first, .seed = 2}).frames(1560)), {.delay = 5ms});
   run_until(25s);
-  EXPECT_EQ(test_.having(&FrameTraits::discontinuity).size(), 5);
-  EXPECT_NEAR(static_cast<double>(test_.cuts.size()), 1500, 6);
-  EXPECT_FALSE(std::ranges::any_of(test_.cuts, &ts::FrameCollector::Cut::follows_loss));
+  EXPECT_THAT(cuts(), ElementsAre(900, 1320));
+  EXPECT_EQ(test_.events.count("leg_changed"), 4);
+  EXPECT_NEAR(static_cast<double>(test_.cuts.size()), 1500 - 48, 4);
 }
 
 TEST_F(TwoLegs, OneWithSmallerDatagramsAddsNothingBeforeTheLeadersFirst) {
@@ -692,31 +681,33 @@ TEST_F(TwoLegs, TheFirstFallsBehindInAQueueAndDelaysNothing) {
   EXPECT_THAT(missed(), IsEmpty());
 }
 
-TEST_F(TwoLegs, OneThatJoinsFarAheadIsHeldAndGainsItsLeadBack) {
+TEST_F(TwoLegs, ACopyThatJoinsAheadMakesNoFrameEarlier) {
+  legs_.set_slack(800ms);
   send(0, frames_, {.loses = [](size_t, Duration at) { return at < 4s; }});
-  send(1, frames_, {.delay = 1500ms});
+  send(1, frames_, {.delay = 140ms, .loses = [](size_t, Duration at) { return at > 7s; }});
   ASSERT_THAT(missed(), IsEmpty());
   for (size_t at = 20; at < 600; ++at)
-    ASSERT_GT(test_.cuts[at].capture - test_.cuts[at - 1].capture, kFrameTime * 95 / 100) << at;
-  // It gains 4% from 2 s after it joined.
-  EXPECT_NEAR(to_ms(test_.cuts[599].capture - start_ - (kFrameTime * 599)), 1500 - 160, 5);
+    ASSERT_NEAR(to_ms(test_.cuts[at].capture - start_), to_ms(140ms + (kFrameTime * at)), 2) << at;
 }
 
-TEST_F(TwoLegs, ButNotIfItIsAnotherEncoders) {
+TEST_F(TwoLegs, AnotherEncoderThatJoinsAndIsListedFirstTakesOver) {
   send(0, frames_, {.loses = [](size_t, Duration at) { return at < 4s; }});
-  send(1, ts::TestStream({.seed = 2}).frames(600), {.delay = 1500ms});
+  send(1, opened(ts::TestStream({.seed = 2}).frames(600)), {.delay = 1500ms});
   run_until(9s);
   EXPECT_EQ(test_.having(&FrameTraits::discontinuity).size(), 1);
   EXPECT_FALSE(std::ranges::any_of(test_.cuts, &ts::FrameCollector::Cut::follows_loss));
 }
 
-TEST_F(TwoLegs, AClipThatStartsAgainPlaysAgain) {
+TEST_F(TwoLegs, AClipThatStartsAgainPlaysAgainOnlyAfterElevenSeconds) {
   frames_.resize(40);
   for (const size_t leg : {0, 1}) {
     send(leg, frames_, {.delay = leg * 100ms});
     send(leg, frames_, {.delay = leg * 100ms, .first_sequence = 60'000}, 3s);
+    send(leg, frames_, {.delay = leg * 100ms, .first_sequence = 55'000}, 11'100ms);
   }
-  run_until(6s);
+  run_until(11s);
+  EXPECT_EQ(test_.cuts.size(), 40);
+  run_until(14s);
   EXPECT_EQ(test_.cuts.size(), 80);
 }
 
@@ -787,7 +778,7 @@ TEST_F(TwoLegs, AStallOfTheFasterAndItsBurstMoveNoCaptureTime) {
 TEST_F(TwoLegs, TheSlowerKeepsTheFastersTimesIfTheLatencyHasRoom) {
   legs_.set_slack(800ms);
   send(0, frames_, {.loses = [](size_t, Duration at) { return at > 3s && at < 6s; }});
-  send(1, frames_, {.delay = 300ms});
+  send(1, frames_, {.delay = 150ms});
   ASSERT_THAT(missed(), IsEmpty());
   for (size_t at = 20; at < 600; ++at)
     ASSERT_NEAR(to_ms(test_.cuts[at].capture - start_), to_ms(kFrameTime * at), 4) << at;
@@ -799,19 +790,19 @@ TEST_F(TwoLegs, ARawLegsLossIsMendedFromTheOtherAndMovesNoCaptureTime) {
     return place % 500 == 499 || (at > 3s && at < 3130ms);
   };
   send(0, frames_, {.is_rtp = false, .loses = loses});
-  send(1, frames_, {.delay = 190ms});
+  send(1, frames_, {.delay = 150ms});
   ASSERT_THAT(missed(), IsEmpty());
   for (size_t at = 20; at < 600; ++at)
     ASSERT_NEAR(to_ms(test_.cuts[at].capture - start_), to_ms(kFrameTime * at), 2) << at;
 }
 
-TEST_F(TwoLegs, OneWhoseMuxerStampsAnewGoesOnWithTheNextPicture) {
+TEST_F(TwoLegs, OneWhoseMuxerStampsAnewGoesOnAtAKeyframeThatHasNotAired) {
   const std::vector<Bytes> restamped =
       ts::TestStream({.first_dts = 13 * ts::kTicksPerSecond}).frames(600);
-  send(0, frames_, {.loses = [](size_t, Duration at) { return at >= 300 * kFrameTime; }});
-  send(1, restamped, {.delay = 1s});
-  std::copy(restamped.begin() + 300, restamped.end(), frames_.begin() + 300);
-  EXPECT_THAT(missed(), IsEmpty());
+  send(0, frames_, {.loses = [](size_t, Duration at) { return at >= 310 * kFrameTime; }});
+  send(1, restamped, {.delay = 2500ms});
+  std::copy(restamped.begin() + 310, restamped.end(), frames_.begin() + 310);
+  EXPECT_THAT(missed(), ElementsAreArray(places_from(310, 330)));
 }
 
 TEST_F(TwoLegs, MissOnlyTheFrameThatBothLack) {
@@ -896,7 +887,8 @@ TEST_F(TwoLegs, OfRawUdpPassNoWrongPictureUnderLoss) {
 }
 
 TEST_F(TwoLegs, AnotherStreamIsAFallbackThatGivesWayAgain) {
-  const std::vector<Bytes> other = ts::TestStream({.video_type = 0x24, .seed = 2}).frames(600);
+  const std::vector<Bytes> other =
+      opened(ts::TestStream({.video_type = 0x24, .seed = 2}).frames(600));
   send(0, frames_, {.loses = [](size_t, Duration at) { return at / 3s == 1; }});
   send(1, other, {.delay = 5ms});
   const auto format_at = [this](Duration time) {
@@ -936,7 +928,8 @@ INSTANTIATE_TEST_SUITE_P(KeepsSoundAndFromWhen, EmptiedLeg,
                          testing::Combine(testing::Bool(), testing::Values(0, 100)));
 
 TEST_P(EmptiedLeg, GivesWayToOneWithPicturesIsBlamedAndComesBack) {
-  const std::vector<Bytes> spare = ts::TestStream({.video_type = 0x24, .seed = 2}).frames(600);
+  const std::vector<Bytes> spare =
+      opened(ts::TestStream({.video_type = 0x24, .seed = 2}).frames(600));
   const size_t first = std::get<1>(GetParam());
   send(0, emptied(frames_, first, 300), {});
   send(1, spare, {.delay = 5ms});

@@ -66,19 +66,29 @@ std::vector<Made> encode(Kind kind, int count, ts::Ticks first_dts, std::uint64_
 
 class World {
  public:
-  World(Kind kind, std::uint64_t seed) : kind_(kind), random_(seed) {
+  /// `has_copies`: the legs bring equal datagrams within 150 ms, and one of them has no fault.
+  World(Kind kind, std::uint64_t seed, bool has_copies = false)
+      : kind_(kind), has_copies_(has_copies), random_(seed) {
     make_match();
-    const bool is_near = random_.chance(0.4);
+    const bool is_near = random_.chance(0.4) || has_copies;
     std::vector<std::string> names(1 + draw(3), "leg");
+    if (has_copies) {
+      names.emplace_back("leg");
+      whole_leg_ = random_.below(names.size());
+    }
     for (size_t leg = 0; leg < names.size(); ++leg) send(leg, is_near);
     legs_.emplace(names, test_.events);
     for (size_t leg = 0; leg < names.size(); ++leg) ports_.push_back({.leg = leg});
-    legs_->set_slack(random_.chance(0.5) ? 800ms : 0ms);
-    if (random_.chance(0.3)) add_slate(names.size());
+    legs_->set_slack(random_.chance(0.5) || has_copies ? 800ms : 0ms);
+    if (random_.chance(0.3) && !has_copies) add_slate(names.size());
   }
 
   /// Reloads will drop legs and list them again, mostly just as another leg shows a loss.
   void add_reloads() { has_reloads_ = true; }
+
+  void keep_only_whole_leg() {
+    std::erase_if(arrivals_, [this](const auto& any) { return any.second.first != whole_leg_; });
+  }
 
   /// Returns what went wrong, if anything.
   std::string run() {
@@ -218,7 +228,6 @@ class World {
   struct Path {
     size_t leg = 0;
     bool is_raw = false;
-    bool is_second = false;
     size_t muxer = 0;
     size_t datagram_bytes = 0;
     Duration lag{};
@@ -242,10 +251,15 @@ class World {
     has_raw_leg_ |= path.is_raw;
     // A second sender may take its place, by another way.
     size_t replaced_at = random_.chance(0.3) ? draw(kLength) : SIZE_MAX;
+    if (has_copies_) {
+      path.muxer = 0;
+      path.datagram_bytes = 1316;
+      replaced_at = SIZE_MAX;
+      if (leg == whole_leg_) path.outages.clear();
+    }
     for (size_t at = 0; at < made_.size(); ++at) {
       if (at == replaced_at) {
         replaced_at = SIZE_MAX;
-        path.is_second = true;
         path.lag = lag();
         path.muxer = draw(2);
         path.next = {.join = Join::kNewSender, .under_way = true};
@@ -260,9 +274,6 @@ class World {
 
   void send(Path& path, size_t place) {
     const Made& made = made_[place];
-    // A second sender that is first heard at a run's opening is a clip that starts again, for all
-    // that can be told (docs/limits.md).
-    if (made.opens && path.is_second && path.next.join == Join::kNewSender) return;
     if (made.opens) path.next = {.join = Join::kNewSender};
     const Bytes& frame = made.bytes[path.muxer];
     bool is_whole = true;
@@ -290,7 +301,7 @@ class World {
   }
 
   void judge(const ts::FrameCollector::Cut& cut) {
-    is_marked_ |= cut.follows_loss || cut.traits.is_flawed();
+    is_marked_ |= cut.follows_loss || cut.traits.follows_hole || cut.traits.is_flawed();
     if (cut.traits.damaged) return;
     for (const std::string& picture : pictures_in(cut.bytes)) {
       if (picture.empty()) continue;
@@ -318,6 +329,8 @@ class World {
   }
 
   Kind kind_;
+  bool has_copies_;
+  size_t whole_leg_ = 0;
   Random random_;
   ts::TestFramer test_;
   LocalTime start_ = test_.now;
@@ -343,14 +356,18 @@ INSTANTIATE_TEST_SUITE_P(Streams, RandomLegs,
                          testing::Values(Kind::kClear, Kind::kScrambled, Kind::kFewStamps,
                                          Kind::kSoundAlone, Kind::kLoops));
 
-void run_worlds(Kind kind, bool has_reloads) {
 #ifdef __SANITIZE_ADDRESS__
-  constexpr std::uint64_t kWorlds = 10;
+constexpr std::uint64_t kWorlds = 10;
 #else
-  constexpr std::uint64_t kWorlds = 100;
+constexpr std::uint64_t kWorlds = 100;
 #endif
-  const std::uint64_t first =
-      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kWorlds : 0;
+
+std::uint64_t first_seed() {
+  return GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kWorlds : 0;
+}
+
+void run_worlds(Kind kind, bool has_reloads) {
+  const std::uint64_t first = first_seed();
   size_t offered = 0;
   size_t played = 0;
   for (std::uint64_t seed = first; seed < first + kWorlds; ++seed) {
@@ -360,8 +377,8 @@ void run_worlds(Kind kind, bool has_reloads) {
     offered += world.offered();
     played += world.played();
   }
-  // Playing nothing is no way to pass. A reload may have dropped the only leg that had a picture.
-  EXPECT_GT(played, offered * (has_reloads ? 8 : 9) / 10);
+  // Playing nothing is no way to pass. Each cut waits for a keyframe, and in a loop for 11 s.
+  EXPECT_GT(played, offered * 8 / 10);
   std::cout << played << " of the " << offered << " pictures that some leg had were played\n";
 }
 
@@ -371,6 +388,18 @@ TEST_P(RandomLegs, PlayNoWrongRepeatedOrReorderedPictureAndMarkEachSkip) {
 
 TEST_P(RandomLegs, DoTheSameWhileReloadsDropAndAddLegs) {
   run_worlds(GetParam(), /*has_reloads=*/true);
+}
+
+TEST_P(RandomLegs, ThatAreCopiesLoseNothingWhileOneIsWhole) {
+  for (std::uint64_t seed = first_seed(); seed < first_seed() + (kWorlds / 4); ++seed) {
+    World world(GetParam(), seed, /*has_copies=*/true);
+    EXPECT_EQ(world.run(), "") << "seed " << seed;
+    World alone(GetParam(), seed, /*has_copies=*/true);
+    alone.keep_only_whole_leg();
+    alone.run();
+    EXPECT_GE(alone.played() + 10, alone.offered()) << "seed " << seed;
+    EXPECT_GE(world.played(), alone.played()) << "seed " << seed;
+  }
 }
 
 TEST(OpenLegs, DISABLED_APictureThatStopsAfterPaddingIsNotPlayed) {

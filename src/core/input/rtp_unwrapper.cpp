@@ -44,7 +44,7 @@ void RtpUnwrapper::add(Chunk datagram) {
                    .doubt = datagram.doubt,
                    .bytes{packet->payload.begin(), packet->payload.end()},
                    .under_way = datagram.under_way,
-                   .is_same_stream = datagram.is_same_stream}});
+                   .was_ignored = datagram.was_ignored}});
     advance(datagram.arrived);
   }
 }

@@ -5,7 +5,6 @@
 
 #include "core/base/frame.h"
 #include "core/input/rtp.h"
-#include "core/ledger/picture_id.h"
 
 namespace lockstep::io {
 namespace {
@@ -26,20 +25,6 @@ bool shows_feed(ByteView bytes) {
   return packet && packet->carries_transport_stream();
 }
 
-/// Ten seconds of pictures and sound.
-constexpr size_t kMostStarts = 2048;
-
-std::vector<size_t> starts_in(const Chunk& chunk) {
-  const std::optional<RtpPacket> rtp = parse_rtp(chunk.bytes);
-  std::vector<size_t> starts;
-  ts::for_each_packet(rtp ? rtp->payload : chunk.bytes, [&](const ts::Packet& packet) {
-    if (packet.scrambled() ? packet.starts_unit()
-                           : ts::pes_start(packet).value_or(ts::PesStart{}).dts.has_value())
-      starts.push_back(head_hash(packet));
-  });
-  return starts;
-}
-
 }  // namespace
 
 void SenderLock::add(const Address& from, Chunk chunk) {
@@ -47,9 +32,10 @@ void SenderLock::add(const Address& from, Chunk chunk) {
   if (from == sender_) {
     const bool plausible = follow(chunk);
     if (plausible) heard_ = arrived;
-    if (plausible && !held_.empty()) drop_held();
-    for (const size_t start : rivals_starts_.empty() ? std::vector<size_t>{} : starts_in(chunk))
-      is_rival_ahead_ |= std::ranges::count(rivals_starts_, start) > 0;
+    if (plausible && !held_.empty()) {
+      ignore(newcomer_);
+      held_.clear();
+    }
     if (std::exchange(lost_, false)) chunk.join = Join::kAfterLoss;
     deliver_(std::move(chunk));
     return;
@@ -113,17 +99,6 @@ bool SenderLock::is_sender_moved() const {
   return follows && vouching.size() > 1;
 }
 
-void SenderLock::drop_held() {
-  ignore(newcomer_);
-  if (std::exchange(rival_, newcomer_) != newcomer_) {
-    rivals_starts_.clear();
-    is_rival_ahead_ = false;
-  }
-  for (const Chunk& chunk : std::exchange(held_, {}))
-    std::ranges::copy(starts_in(chunk), std::back_inserter(rivals_starts_));
-  while (rivals_starts_.size() > kMostStarts) rivals_starts_.pop_front();
-}
-
 void SenderLock::ignore(const Address& sender) {
   ignored_ = sender;
   warning_due_ = true;
@@ -147,10 +122,9 @@ void SenderLock::hand_over() {
     trace_ = {};
     aligner_.reset();
     held_.front().join = Join::kNewSender;
-    held_.front().is_same_stream = std::exchange(is_rival_ahead_, false) && rival_ == sender_;
-    rivals_starts_.clear();
+    held_.front().was_ignored = std::exchange(ignored_, std::nullopt) == sender_;
     // Its first bytes may be among those that were ignored or dropped.
-    held_.front().under_way |= std::exchange(ignored_, std::nullopt) == sender_;
+    held_.front().under_way |= held_.front().was_ignored;
     held_.front().under_way |= std::exchange(lost_, false);
   }
   for (Chunk& chunk : std::exchange(held_, {})) {

@@ -44,8 +44,6 @@ class SenderLock {
   bool follow(const Chunk& chunk);
   /// Whether what is held goes on from the sender's last chunk.
   [[nodiscard]] bool is_sender_moved() const;
-  /// The sender has spoken, so what is held is thrown away, but for how its pictures begin.
-  void drop_held();
   void ignore(const Address& sender);
   void hand_over();
 
@@ -66,12 +64,6 @@ class SenderLock {
   bool is_stranger_ = false;
   std::optional<Address> ignored_;
   bool warning_due_ = false;
-  /// The last second sender, the first packets of its recent PES packets, and whether the sender
-  /// has since brought one of those. The ledger sees neither, and could not place it when it takes
-  /// over.
-  Address rival_;
-  std::deque<size_t> rivals_starts_;
-  bool is_rival_ahead_ = false;
 };
 
 }  // namespace lockstep::io

@@ -270,12 +270,6 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
 void Source::advance_loans(LocalTime now) {
   if (context_.feed.has_epoch())
     loans_.set_uplink(context_.uplink_bps, context_.feed.beacon().full_bps());
-  using enum InputSink::Company;
-  if (settings_.standby || last_leader_ || other_source_heard_at_ != kLongAgo) {
-    splicer_.set_company(publisher_.is_parted(now) ? kParted : kInTouch);
-  } else {
-    splicer_.set_company(line_.offset() < -kSameMoment ? kOwnPast : kAlone);
-  }
   loans_.set_cold(!context_.leading &&
                   (stays_cold(standing(now)) || placement_.match().has_differed));
   loans_.advance(now, publisher_.latency(), context_.leading);

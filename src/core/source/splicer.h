@@ -30,15 +30,12 @@ class Splicer final : public InputSink {
     may_hide_loss_ = true;
     output_.expect_hidden_loss();
   }
-  void forget_arrivals() override { output_.forget_arrivals(); }
   void expect_more(LocalTime by) override { output_.expect_more(by); }
   void handle_legs(std::vector<LegStatus> legs) override { output_.handle_legs(std::move(legs)); }
 
   /// How long packets after a break may wait for those before it. With nothing, as when there is
   /// no other source, the input is not even logged.
   void set_patience(LocalTime now, std::optional<Duration> patience);
-  void set_company(Company company) { company_ = company; }
-  [[nodiscard]] Company company() const override { return company_; }
   /// Passes on all that need not wait.
   void advance(LocalTime now);
 
@@ -152,7 +149,6 @@ class Splicer final : public InputSink {
   InputSink& output_;
   bool is_on_slate_ = false;
   std::optional<Duration> patience_;
-  Company company_ = Company::kAlone;
 
   ts::Anchors anchors_;
   PacketLog own_{anchors_};

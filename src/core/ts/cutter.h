@@ -40,6 +40,7 @@ class Cutter {
         former_video_(last.video_pid_),
         lacked_video_(last.lacks_video()),
         had_other_programs_(last.has_other_programs() && !sender.is_slate) {
+    codec_ = sender.codec;
     if (former_video_ != kNullPid) tables_.assume_on_air(former_video_);
   }
 

@@ -168,7 +168,7 @@ class Framer::State {
     slack_ = sender.slack;
     sink_.note_slate(sender.is_slate);
     first_arrival_ = kNever;
-    broke_off_at_ = sender.under_way ? last_arrival_ : kNever;
+    broke_off_at_ = sender.under_way && !sender.is_cut ? last_arrival_ : kNever;
     seam_ = started_;
     doubt_multiplex();
     sound_.note_hole(kUnknownLoss);

@@ -76,8 +76,8 @@ class Framer final : public InputSink {
   void expect_more(LocalTime by) override;
   void handle_legs(std::vector<LegStatus> legs) override;
 
-  /// Also when the oscillator has jumped.
-  void forget_arrivals() override;
+  /// The oscillator has jumped, so past arrivals are no guide to capture times.
+  void forget_arrivals();
   /// As CaptureClock::in_hindsight().
   [[nodiscard]] LocalTime in_hindsight(LocalTime capture) const;
 

@@ -9,6 +9,7 @@
 #include "core/base/bytes.h"
 #include "core/base/time.h"
 #include "core/ts/leg_status.h"
+#include "core/ts/tables.h"
 
 namespace lockstep {
 
@@ -33,6 +34,8 @@ struct InputSender {
   bool is_slate = false;
   /// It takes over at a keyframe, and nothing says how many frames lie between it and the last one.
   bool is_cut = false;
+  /// Of that keyframe, which comes before the sender's tables.
+  ts::VideoCodec codec = ts::VideoCodec::kOther;
 };
 
 /// Takes one transport stream in order, and what its transport knows about breaks in it.
@@ -40,17 +43,7 @@ class InputSink {
  public:
   static constexpr size_t kUnknownLoss = std::numeric_limits<std::uint32_t>::max();
 
-  /// Whether another source has to keep to the times that this one gives its pictures.
-  enum class Company : std::uint8_t {
-    kAlone,
-    /// It is alone, but makes up for its input's lag to keep the times from before its restart.
-    kOwnPast,
-    kInTouch,
-    kParted,
-  };
-
   virtual ~InputSink() = default;
-  [[nodiscard]] virtual Company company() const { return Company::kAlone; }
 
   /// The stream's next bytes, cut anywhere. If nothing noted when they reached this machine, they
   /// may have waited for up to `doubt` before `arrived`.
@@ -62,8 +55,6 @@ class InputSink {
   virtual void handle_restart(LocalTime now, InputSender sender = {}) = 0;
   /// From here to the next restart, the stream may come by a leg that does not tell of every loss.
   virtual void expect_hidden_loss() {}
-  /// The stream comes later from now on, so its past arrivals are no guide to its capture times.
-  virtual void forget_arrivals() {}
   /// If the stream has paused, a slower leg will have come to that place by then.
   virtual void expect_more(LocalTime /*by*/) {}
   /// The state of the legs that the stream comes by, for the node's status.

@@ -50,7 +50,7 @@ struct LegStatus {
   /// The feed has had pictures, and for a second this leg has brought only padding, sound or
   /// tables.
   bool lacks_pictures = false;
-  /// It carries another stream than the legs in use, so it cannot fill their holes.
+  /// It is not merged with the leg on air, so it cannot fill their holes.
   bool is_fallback = false;
   /// It has lost a datagram in the last ten seconds.
   bool is_losing = false;
@@ -66,7 +66,8 @@ struct LegStatus {
   [[nodiscard]] std::string_view trouble() const {
     if (is_down) return "brings nothing";
     if (lacks_pictures) return "brings no pictures";
-    if (is_fallback) return "carries another stream, so it is only a fallback";
+    if (is_fallback)
+      return "carries another stream, or is over 150 ms apart, so it is only a fallback";
     return is_losing ? "is losing packets" : "";
   }
 

@@ -207,17 +207,12 @@ class Input::State {
   }
 
   io::Legs::Id open(const StreamUrl& url, const std::string& name) {
-    io::Legs::Kind kind{.is_slate = url.loop, .has_history = url.is_udp()};
-    Duration buffered{};
+    const io::Legs::Kind kind{.is_slate = url.loop, .has_history = url.is_udp()};
     std::vector<io::Worker::Running> in_the_way;
     if (!url.is_udp()) in_the_way.push_back(is_predecessor_running());
     for (Leg& old : open_) {
       if (old.is_listed || !old.url.may_collide(url)) continue;
-      if (!old.is_closed) {
-        buffered = std::max(buffered, old.url.latency + old.worker.learned_delay());
-        kind.comes_sooner = buffered - url.latency;
-        close(old);
-      }
+      if (!old.is_closed) close(old);
       in_the_way.push_back(old.worker.running());
     }
     Leg& leg = open_.emplace_back(url, legs_.open(name, kind), name, events_);

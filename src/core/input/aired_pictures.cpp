@@ -1,0 +1,227 @@
+#include "core/input/aired_pictures.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace lockstep::io {
+namespace {
+
+/// Pictures stray from their time stamps by up to a second.
+constexpr Duration kLongestAgo = kMostLegLag + 1s;
+/// Two legs' arrivals for one picture differ by their lag, give or take this much.
+constexpr Duration kJitter = 100ms;
+/// Where B-frames have no DTS, the stamps step back by less.
+constexpr Duration kMostReordering = 1s;
+/// The standard asks for one every 700 ms.
+constexpr Duration kStampEvery = 1s;
+
+/// The leg's pictures before that one, the newest first.
+auto before(const PictureHistory& history, const LegPicture& picture) {
+  return history | std::views::take(picture.number - history.front().number) | std::views::reverse;
+}
+
+/// Whether its sender is so new that it may yet show a stamp.
+bool is_of_new_sender(const PictureHistory& history, const LegPicture& picture) {
+  const auto is_recent_opening = [&picture](const LegPicture& any) {
+    return any.opening && any.arrived > picture.arrived - kStampEvery;
+  };
+  return picture.opening || std::ranges::any_of(before(history, picture), is_recent_opening);
+}
+
+/// A picture without a stamp gets a rough one from its sender's last.
+PictureName with_stamp(const PictureHistory& history, const LegPicture& picture) {
+  const auto guess = [&picture](const LegPicture& from) {
+    PictureName name = picture.name;
+    name.stamp = ts::wrapped(*from.name.stamp + ((picture.arrived - from.arrived) / 1us * 27));
+    name.is_rough = true;
+    return name;
+  };
+  if (picture.name.stamp || picture.opening) return picture.name;
+  for (const LegPicture& earlier : before(history, picture)) {
+    if (earlier.name.stamp) return guess(earlier);
+    if (earlier.opening) break;
+  }
+  return picture.name;
+}
+
+}  // namespace
+
+void AiredPictures::add(const LegPicture& picture, LocalTime arrived) {
+  const bool follows_break = std::exchange(follows_break_, false) || picture.opening;
+  entries_.push_back({.arrived = arrived,
+                      .name = picture.name,
+                      .place = place_,
+                      .follows_break = follows_break,
+                      .opens_stream = picture.opens_stream,
+                      .is_seam = entries_.empty() || picture.opens_stream ||
+                                 picture.name.past(last_stamped_).value_or(0s) < 0s});
+  if (picture.name.stamp) last_stamped_ = picture.name;
+  forget_old_pictures(entries_);
+}
+
+void AiredPictures::complete_last(std::optional<std::uint64_t> whole) {
+  if (!entries_.empty()) entries_.back().name.whole = whole;
+}
+
+void AiredPictures::note_break(Place place) {
+  place_ = place;
+  follows_break_ = true;
+}
+
+AiredPictures::Match AiredPictures::find(const LegPicture& picture) const {
+  const PictureName& name = picture.name;
+  const Entry* same_stamp = nullptr;
+  const Entry* other_stamp = nullptr;
+  int with_same_stamp = 0;
+  int with_same_head = 0;
+  int with_same_whole = 0;
+  for (const Entry& entry : entries_) {
+    if (entry.name.head != name.head) continue;
+    ++with_same_head;
+    if (entry.name.whole && name.whole && entry.name.whole != name.whole) continue;
+    const bool is_whole = entry.name.whole && name.whole;
+    with_same_whole += is_whole ? 1 : 0;
+    if (std::chrono::abs(picture.arrived - entry.arrived) >= kLongestAgo) continue;
+    if (entry.name.stamp == name.stamp) {
+      same_stamp = &entry;
+      ++with_same_stamp;
+    } else if (is_whole || other_stamp == nullptr) {
+      other_stamp = &entry;
+    }
+  }
+  if (same_stamp != nullptr) return {same_stamp, with_same_stamp == 1};
+  // Another muxer may have stamped it anew. But only its stamp names a picture that recurs, as in a
+  // still or a loop, and an encoder's keyframes may all begin alike.
+  const bool is_only = other_stamp != nullptr &&
+                       (with_same_head == 1 || (with_same_whole == 1 && other_stamp->name.whole));
+  return is_only ? Match{other_stamp, true} : Match{};
+}
+
+std::optional<AiredPictures::Pair> AiredPictures::last_pair(const PictureHistory& history,
+                                                            const LegPicture& picture) const {
+  bool runs_on = !picture.opening;
+  PictureName later = picture.name;
+  for (const LegPicture& earlier : before(history, picture)) {
+    runs_on &= later.past(earlier.name).value_or(0s) >= 0s;
+    if (const Match match = find(earlier); match.is_only)
+      return Pair{&earlier, match.entry, runs_on};
+    runs_on &= !earlier.opening;
+    if (earlier.name.stamp) later = earlier.name;
+  }
+  return std::nullopt;
+}
+
+std::optional<AiredPictures::Place> AiredPictures::place_of(const PictureHistory& history,
+                                                            const LegPicture& picture) const {
+  const std::optional<Pair> pair = last_pair(history, picture);
+  if (!pair) return std::nullopt;
+  Place place = pair->entry->place;
+  place.offset = pair->entry->position() - pair->picture->arrived;
+  return place;
+}
+
+bool AiredPictures::is_beyond_stream(const Pair& pair, const LegPicture& picture) const {
+  const Entry& last = *std::ranges::find(std::views::reverse(entries_), pair.entry->place.stream,
+                                         [](const Entry& any) { return any.place.stream; });
+  if (&last == pair.entry) return true;
+  // Within one run of one muxer the stamps say it exactly.
+  const Entry& run = *std::ranges::find_if(std::views::reverse(entries_), [&](const Entry& any) {
+    return &any == pair.entry || any.follows_break || any.is_seam;
+  });
+  if (pair.runs_on && &run == pair.entry && pair.picture->name.stamp == run.name.stamp &&
+      !run.name.is_rough) {
+    if (const std::optional<Duration> beyond = picture.name.past(last.name)) return *beyond > 0s;
+  }
+  // A leg that has stalled has not come as far as its arrivals say.
+  Duration since = picture.arrived - pair.picture->arrived;
+  if (const std::optional<Duration> by_stamps = picture.name.past(pair.picture->name);
+      by_stamps > 0s && since < *by_stamps + kLongestAgo)
+    since = std::min(since, *by_stamps);
+  return pair.entry->position() + since > last.position() + kJitter;
+}
+
+bool AiredPictures::lies_in_hole(LocalTime arrived, const PictureName& name,
+                                 const Entry* passed) const {
+  const Entry* last = nullptr;
+  Duration last_step{};
+  bool has_break = false;
+  bool opens_stream = false;
+  const auto lies_before = [&](const Entry& entry, Duration step) {
+    const Duration doubt = name.is_rough || entry.name.is_rough ? kJitter : 0s;
+    const Duration early = entry.name.past(name).value();
+    const Duration late = step - early;
+    const bool is_recent = early > -doubt && early + (arrived - entry.arrived) < kLongestAgo;
+    if (!has_break) return is_recent && late > 0s && step > last_step * 3 / 2;
+    // At a break anything may be missing, of this run or of the end of the last.
+    return (is_recent && !opens_stream) ||
+           (last != nullptr && late > 0s && late < entry.arrived - last->arrived &&
+            arrived - last->arrived - late < kLongestAgo);
+  };
+  bool is_ahead = passed == nullptr;
+  for (const Entry& entry : entries_) {
+    if (entry.follows_break) opens_stream = entry.opens_stream;
+    has_break |= entry.follows_break || entry.is_seam;
+    const bool is_other =
+        passed != nullptr && entry.place.is_apart && entry.place.stream != passed->place.stream;
+    const bool counts = is_ahead && !is_other;
+    is_ahead |= &entry == passed;
+    if (!entry.name.stamp) continue;
+    const Duration step = last != nullptr ? entry.name.past(last->name).value() : 0s;
+    if (counts && lies_before(entry, step)) return true;
+    last = &entry;
+    last_step = step;
+    has_break = opens_stream = false;
+  }
+  return false;
+}
+
+bool AiredPictures::is_new(const PictureHistory& history, const LegPicture& picture) const {
+  const auto passes = [&](const LegPicture& one) {
+    const PictureName name = with_stamp(history, one);
+    if (!name.stamp && last_stamped_.stamp && !one.opens_stream && is_of_new_sender(history, one))
+      return false;
+    const std::optional<Pair> pair = last_pair(history, one);
+    const Entry* const passed = pair && pair->runs_on ? pair->entry : nullptr;
+    return (!pair || is_beyond_stream(*pair, one)) &&
+           !(name.stamp && lies_in_hole(one.arrived, name, passed));
+  };
+  const Entry* const equal = find(picture).entry;
+  if (equal == nullptr) return passes(picture);
+  // Two encoders of one make may begin each keyframe alike, stamp and all. While it is still
+  // arriving, the picture before it speaks for it.
+  if (picture.name.whole || !picture.is_keyframe || picture.name.stamp != equal->name.stamp ||
+      picture.opening || &picture == &history.front())
+    return false;
+  const LegPicture& previous = before(history, picture).front();
+  return previous.name.whole && find(previous).entry == nullptr && passes(previous) &&
+         passes(picture);
+}
+
+bool AiredPictures::opens_round(const PictureHistory& history, const LegPicture& picture) const {
+  const Match match = find(picture);
+  if (!match.may_loop()) return false;
+  // A new sender may be a slower way of the last one, unless that clip has looped before.
+  if (picture.opening)
+    return picture.opens_stream && match.entry->is_seam && !match.entry->follows_break;
+  const auto earlier = before(history, picture);
+  if (earlier.empty() || picture.name.past(earlier.front().name).value_or(0s) >= 0s) return false;
+  for (const LegPicture& one : earlier) {
+    if (one.name.head == picture.name.head && one.name.stamp == picture.name.stamp) return true;
+    if (one.opening) break;
+  }
+  return false;
+}
+
+bool AiredPictures::goes_back(const LegPicture& picture) const {
+  const Duration step = picture.name.past(last_stamped_).value_or(0s);
+  if (step >= 0s) return false;
+  if (const Match match = find(picture);
+      match.entry != nullptr && match.entry->name.stamp == picture.name.stamp)
+    return !match.may_loop();
+  // A clip or a new run begins with a keyframe.
+  return step < -kMostReordering && !picture.is_keyframe &&
+         lies_in_hole(picture.arrived, picture.name);
+}
+
+}  // namespace lockstep::io

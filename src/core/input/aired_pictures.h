@@ -1,0 +1,97 @@
+#pragma once
+
+// Remembers what an input has put on air, so that no leg or sender airs it again, or airs a picture
+// that lies before it.
+//
+// A picture may go on air only if three tests all pass, and each can only refuse:
+// - It has not aired itself.
+// - If an earlier picture of its leg has aired, that places the leg in a stream, and the leg must
+//   have come further since than the stream has.
+// - Its stamp does not lie in a hole of what has aired.
+
+#include "core/input/picture_history.h"
+
+namespace lockstep::io {
+
+class AiredPictures {
+ public:
+  /// Where a leg is. Legs whose pictures are equal share a stream, however far apart they are.
+  struct Place {
+    std::uint64_t stream = 0;
+    /// Turns the leg's arrivals into those of the stream's first leg.
+    Duration offset{};
+    /// The stream is known not to be an earlier one that has leapt ahead.
+    bool is_apart = false;
+  };
+
+  /// `picture` goes on air, with that time.
+  void add(const LegPicture& picture, LocalTime arrived);
+  /// The last picture has ended, and that is its hash if all of it came.
+  void complete_last(std::optional<std::uint64_t> whole);
+  /// What follows comes by another leg or sender.
+  void note_break(Place place);
+  /// For a leg that has none.
+  Place new_place(bool is_apart) { return {.stream = ++last_stream_, .is_apart = is_apart}; }
+
+  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
+  /// Of the leg that has brought `picture`, which is in its `history`.
+  [[nodiscard]] std::optional<Place> place_of(const PictureHistory& history,
+                                              const LegPicture& picture) const;
+  /// Whether the stream may go on with that picture after a break.
+  [[nodiscard]] bool is_new(const PictureHistory& history, const LegPicture& picture) const;
+  /// For a picture that the sender on air brings next: whether it has gone back to what has passed.
+  /// A clip that loops has not.
+  [[nodiscard]] bool goes_back(const LegPicture& picture) const;
+  /// Whether it has aired, but only as the first picture of a clip that now begins again.
+  [[nodiscard]] bool opens_round(const PictureHistory& history, const LegPicture& picture) const;
+
+ private:
+  struct Entry {
+    LocalTime arrived;
+    PictureName name;
+    Place place;
+    /// Nothing is known of what lies just before it.
+    bool follows_break = false;
+    /// Nothing lies before it, since its muxer had only just begun.
+    bool opens_stream = false;
+    /// The stamps begin afresh here.
+    bool is_seam = false;
+
+    /// Its arrival, had it come by the stream's first leg.
+    [[nodiscard]] LocalTime position() const { return arrived + place.offset; }
+  };
+  struct Match {
+    /// The newest that the picture may be, or null.
+    const Entry* entry = nullptr;
+    /// It can be no other.
+    bool is_only = false;
+
+    /// Whether a clip that loops may go back to it. One may have lost the start of a round.
+    [[nodiscard]] bool may_loop() const { return entry != nullptr && (entry->is_seam || !is_only); }
+  };
+  /// A picture of a leg that has aired as that entry.
+  struct Pair {
+    const LegPicture* picture;
+    const Entry* entry;
+    /// The leg has had no new sender since, and its stamps have not gone back.
+    bool runs_on;
+  };
+
+  [[nodiscard]] Match find(const LegPicture& picture) const;
+  /// The newest one before `picture`.
+  [[nodiscard]] std::optional<Pair> last_pair(const PictureHistory& history,
+                                              const LegPicture& picture) const;
+  [[nodiscard]] bool is_beyond_stream(const Pair& pair, const LegPicture& picture) const;
+  /// In any, unless its leg is known to have `passed` that entry.
+  [[nodiscard]] bool lies_in_hole(LocalTime arrived, const PictureName& name,
+                                  const Entry* passed = nullptr) const;
+
+  std::deque<Entry> entries_;
+  Place place_;
+  std::uint64_t last_stream_ = 0;
+  bool follows_break_ = true;
+  /// Of the last picture that had a stamp.
+  PictureName last_stamped_;
+};
+
+}  // namespace lockstep::io
