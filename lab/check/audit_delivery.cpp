@@ -80,6 +80,8 @@ class DeliveryAudit {
     bool owed = false;
     bool played = false;
     bool keyframe = false;
+    /// It would be owed, but for a cut.
+    bool is_cut = false;
   };
 
   [[nodiscard]] bool is_excused(NodeIndex edge, TrueTime deadline) const {
@@ -93,11 +95,14 @@ class DeliveryAudit {
     const TrueTime deadline = record_.deadline(slot);
     // An edge that is stopped inside a frame's window may still have been going to play it.
     const bool cut_short = !played && was_stopped(edge, deadline, deadline + kWindow);
+    const bool is_due = !record_.slots[slot].forgone && !cut_short && !is_excused(edge, deadline) &&
+                        !awaited_keyframe(record_, node, slot);
+    const bool is_cut = is_due && node.cut_slots.contains(slot);
     return {
-        .owed = !record_.slots[slot].forgone && !cut_short && !is_excused(edge, deadline) &&
-                !awaited_keyframe(record_, node, slot),
+        .owed = is_due && !is_cut,
         .played = played,
-        .keyframe = played && record_.slots[slot].by_encoder[node.outputs[slot].encoder].keyframe};
+        .keyframe = played && record_.slots[slot].by_encoder[node.outputs[slot].encoder].keyframe,
+        .is_cut = is_cut};
   }
 
   /// A site owes what either host owes. Where its legs were really merged, only that counts.
@@ -107,7 +112,8 @@ class DeliveryAudit {
     const auto merged = record_.merged.find(edge);
     const bool played =
         merged == record_.merged.end() ? one.played || other.played : merged->second.has(slot);
-    return {one.owed || other.owed, played, played && (one.keyframe || other.keyframe)};
+    return {one.owed || other.owed, played, played && (one.keyframe || other.keyframe),
+            one.is_cut || other.is_cut};
   }
 
   /// Returns the slots that were missed.
@@ -119,6 +125,7 @@ class DeliveryAudit {
       if (fate.keyframe) spoiled = false;
       if (!fate.owed) {
         edge.excused += fate.played ? 0 : 1;
+        edge.lost_in_cuts += fate.is_cut && !fate.played ? 1 : 0;
         continue;
       }
       ++edge.due;
@@ -151,6 +158,7 @@ class DeliveryAudit {
     report_.due += site.due;
     report_.missed += site.missed;
     report_.undeliverable += site.undeliverable;
+    report_.lost_in_cuts += site.lost_in_cuts;
     report_.not_played += site.missed + site.excused;
     report_.not_played_at_worst_edge =
         std::max(report_.not_played_at_worst_edge, site.missed + site.excused);
@@ -287,7 +295,8 @@ class DeliveryAudit {
     while (back < measured_.end && !node.has(back)) ++back;
     const TrueTime when = record_.deadline(std::min(back, record_.slots.size() - 1));
     result.recovery_ms = back == first_after ? 0 : to_ms(when - outage.end);
-    if (back > first_owed && !awaited_keyframe(record_, node, first_owed)) {
+    if (back > first_owed && !awaited_keyframe(record_, node, first_owed) &&
+        !node.cut_slots.contains(back - 1)) {
       breaches_.add({"slow_recovery", result.node, 1, outage.end,
                      fmt::format("it took {:.0f} ms or more to play again", *result.recovery_ms)});
     } else if (result.stall_ms && !says_it_plays(edge, outage.begin, no_sooner(when, node, back))) {

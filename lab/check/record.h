@@ -82,6 +82,8 @@ struct NodeRecord {
   std::vector<TrueTime> rest_outputs;
   /// Where it played a picture without the sound or tables that follow it.
   std::set<size_t> short_slots;
+  /// What a source's cut has cost it, once the checker has worked that out.
+  std::set<size_t> cut_slots;
   /// When it logged that pictures were lost or never made.
   std::vector<TrueTime> holes;
   /// Where it played both encoders' frames; `outputs` has the second.

@@ -25,9 +25,10 @@ struct nlohmann::adl_serializer<lockstep::lab::TrueTime> {
 namespace lockstep::lab {
 
 LOCKSTEP_TO_JSON(Breach, kind, node, count, when, detail, feed, unavoidable)
-LOCKSTEP_TO_JSON(EdgeReport, name, due, missed, undeliverable, most_to_spare_ms, excused, output,
-                 received_mbps, received_feeds, spoiled_seconds, median_delay_ms, delay_trend_ms,
-                 within_1ms, first_frame_s, parent_changes, gap_causes)
+LOCKSTEP_TO_JSON(EdgeReport, name, due, missed, undeliverable, most_to_spare_ms, excused,
+                 lost_in_cuts, output, received_mbps, received_feeds, spoiled_seconds,
+                 median_delay_ms, delay_trend_ms, within_1ms, first_frame_s, parent_changes,
+                 gap_causes)
 LOCKSTEP_TO_JSON(FaultReport, what, begin, missed, missed_at_worst_edge, failovers, clean_failovers,
                  orphans_taken)
 LOCKSTEP_TO_JSON(SwitchReport, feed, at, edges, cut_together)
@@ -43,9 +44,9 @@ LOCKSTEP_TO_JSON(Floor, latency_ms, wire)
 LOCKSTEP_TO_JSON(WireAccount, heads, spare, between_servers, from_edges, lost)
 LOCKSTEP_TO_JSON(Report, scenario, seed, seconds, latency_ms, feed, feed_mbps, frames, due, missed,
                  missed_at_worst_edge, undeliverable, hosts, not_played, not_played_at_worst_edge,
-                 worst_edge, worst_edge_percent, spoiled_seconds, steady_skew_ms, skew_p99_ms,
-                 skew_max_ms, least_delay_ms, greatest_delay_ms, delay_trend_ms, within_1ms,
-                 first_frame_s, lost_contact_ms, stall_ms, recovery_ms, two_leaders_ms,
+                 lost_in_cuts, worst_edge, worst_edge_percent, spoiled_seconds, steady_skew_ms,
+                 skew_p99_ms, skew_max_ms, least_delay_ms, greatest_delay_ms, delay_trend_ms,
+                 within_1ms, first_frame_s, lost_contact_ms, stall_ms, recovery_ms, two_leaders_ms,
                  parent_changes_a_minute, most_parent_changes_a_minute, download_mbps, most_offered,
                  most_offered_in_5s, wire, account, floor, source_feeds, most_received_feeds,
                  clock_traffic, breaches, edges, sites, feeds, faults, switches, outages, lines,

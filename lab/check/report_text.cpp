@@ -141,6 +141,8 @@ std::string headline_figures(const Report& report) {
       report.due, report.missed_per_million());
   text += fmt::format("         {} not played at the worst edge, excused or not; {} in all\n",
                       report.not_played_at_worst_edge, report.not_played);
+  if (report.lost_in_cuts > 0)
+    text += fmt::format("         {} of them were lost in logged cuts\n", report.lost_in_cuts);
   if (report.undeliverable > 0) {
     text += fmt::format("         no path could have delivered {} of those missed\n",
                         report.undeliverable);
