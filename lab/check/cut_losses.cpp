@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "lab/check/input_cuts.h"
+
 namespace lockstep::lab {
 namespace {
 
+/// A leg that joins a merge ahead of it waits for up to so long.
+constexpr Duration kLongestHold = 150ms;
 // The manual's figures.
-constexpr Duration kMergedWithin = 150ms;
 constexpr Duration kFailsAfter = 300ms;
 constexpr Duration kSteadyFor = 2s;
 constexpr Duration kRepeatsWithin = 11s;
@@ -61,23 +64,6 @@ class CutLosses {
     return !input_.legs[leg].slate && std::ranges::none_of(record_.faults, [&](const Fault& fault) {
       return hits(fault, leg) && fault.begin <= to + lag(leg) && fault.end > from + lag(leg);
     });
-  }
-
-  [[nodiscard]] bool has_second_muxer(size_t leg, TrueTime when) const {
-    bool has_it = input_.legs[leg].second_muxer;
-    for (const Fault& fault : record_.faults) {
-      if (fault.kind == FaultKind::kReconnectLeg && fault.leg == leg &&
-          fault.end <= when + lag(leg))
-        has_it ^= fault.changes_muxer;
-    }
-    return has_it;
-  }
-
-  /// Whether the two bring equal datagrams, close in time.
-  [[nodiscard]] bool are_merged(size_t one, size_t other, TrueTime when) const {
-    return !input_.legs[one].slate && !input_.legs[other].slate &&
-           has_second_muxer(one, when) == has_second_muxer(other, when) &&
-           std::chrono::abs(lag(one) - lag(other)) + input_.jitter <= kMergedWithin;
   }
 
   [[nodiscard]] std::vector<size_t> legs_beside(size_t leg) const {
@@ -140,7 +126,7 @@ class CutLosses {
     Duration apart{};
     bool has_fallback = false;
     for (const size_t other : legs) {
-      const bool is_merged = are_merged(leg, other, failed);
+      const bool is_merged = are_merged(record_, leg, other, failed);
       if (is_merged && !is_restart && works(other, failed - kFailsAfter, failed + kFailsAfter))
         return 0;
       has_fallback |= !is_merged;
@@ -168,8 +154,8 @@ class CutLosses {
     for (size_t leg = 0; leg < input_.legs.size(); ++leg) {
       if (!works(leg, when - kSteadyFor + kRough, when) || !has_been_away(leg, when)) continue;
       for (const size_t other : legs_beside(leg)) {
-        const Duration leap = std::max<Duration>(lag(other) - lag(leg), 0s) + kMergedWithin;
-        if (other > leg && !input_.legs[other].slate && !are_merged(leg, other, when) &&
+        const Duration leap = std::max<Duration>(lag(other) - lag(leg), 0s) + kLongestHold;
+        if (other > leg && !input_.legs[other].slate && !are_merged(record_, leg, other, when) &&
             when - sent(last_played) <= leap + (3 * period()))
           return next;
       }

@@ -9,10 +9,22 @@ namespace {
 // input.
 constexpr Duration kSlateAfter = 250ms;
 constexpr Duration kSlateStays = 2s;
+constexpr Duration kMergedWithin = 150ms;
 
 bool cuts(const InputSpec& input, const Fault& fault, size_t leg) {
   if (fault.kind == FaultKind::kCutInput) return fault.target == input.legs[leg].source;
   return is_of_leg(fault.kind) && fault.kind != FaultKind::kHoldLeg && fault.leg == leg;
+}
+
+bool has_second_muxer(const Record& record, size_t leg, TrueTime sent) {
+  const InputSpec& input = record.world->scenario().source.input;
+  bool has_it = input.legs[leg].second_muxer;
+  for (const Fault& fault : record.faults) {
+    if (fault.kind == FaultKind::kReconnectLeg && fault.leg == leg &&
+        fault.end <= sent + input.lag_of(input.legs[leg]))
+      has_it ^= fault.changes_muxer;
+  }
+  return has_it;
 }
 
 /// By the encoder's time: until when every leg of `source` loses what is sent, from `sent` on.
@@ -72,8 +84,31 @@ bool was_cut_on_the_way(const Record& record, TrueTime from, TrueTime to) {
   });
 }
 
+bool are_merged(const Record& record, size_t leg, size_t other, TrueTime sent) {
+  const InputSpec& input = record.world->scenario().source.input;
+  const LegSpec& first = input.legs[leg];
+  const LegSpec& second = input.legs[other];
+  return !first.slate && !second.slate &&
+         has_second_muxer(record, leg, sent) == has_second_muxer(record, other, sent) &&
+         std::chrono::abs(first.lag - second.lag) + input.jitter <= kMergedWithin;
+}
+
+bool has_fallback_legs(const Record& record) {
+  const std::vector<LegSpec>& legs = record.world->scenario().source.input.legs;
+  const bool changes_muxer = std::ranges::any_of(record.faults, &Fault::changes_muxer);
+  for (size_t leg = 0; leg < legs.size(); ++leg) {
+    for (size_t other = 0; other < leg; ++other) {
+      if (legs[leg].source == legs[other].source && !legs[leg].slate && !legs[other].slate &&
+          (changes_muxer || !are_merged(record, leg, other, kNodesStart)))
+        return true;
+    }
+  }
+  return false;
+}
+
 // A leg's numbers show only what it has lost itself, and only within one connection. Of several
-// legs, it must also have brought both sides of the hole.
+// legs, it must also have brought both sides of the hole, and be merged with any raw leg, since
+// that one may be on air.
 bool is_loss_numbered(const Record& record, NodeIndex source, TrueTime before, TrueTime after) {
   const InputSpec& input = record.world->scenario().source.input;
   const auto is_own = [source](const LegSpec& leg) { return leg.source == source && !leg.slate; };
@@ -90,6 +125,10 @@ bool is_loss_numbered(const Record& record, NodeIndex source, TrueTime before, T
       has_lost = true;
       has_both_sides &= !fault.covers(from) && !fault.covers(to);
       has_reconnected |= fault.kind == FaultKind::kReconnectLeg;
+    }
+    for (size_t other = 0; other < input.legs.size(); ++other) {
+      if (is_own(input.legs[other]) && !input.legs[other].rtp)
+        has_both_sides &= are_merged(record, leg, other, before);
     }
     if (!has_reconnected && (legs == 1 || (has_lost && has_both_sides))) return true;
   }

@@ -9,6 +9,11 @@ namespace lockstep::lab {
 /// Whether some source or leg lost any of what the encoder sent from `from` to `to`.
 bool was_cut_on_the_way(const Record& record, TrueTime from, TrueTime to);
 
+/// Whether two legs bring what the encoder sent then as equal datagrams, close in time.
+bool are_merged(const Record& record, size_t leg, size_t other, TrueTime sent);
+/// Whether some source has two legs of the encoder that are not merged all the time.
+bool has_fallback_legs(const Record& record);
+
 /// Whether RTP's numbers tell `source` of a loss between what the encoder sent at those two times.
 bool is_loss_numbered(const Record& record, NodeIndex source, TrueTime before, TrueTime after);
 

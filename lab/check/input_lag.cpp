@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "lab/check/input_cuts.h"
+
 namespace lockstep::lab {
 namespace {
 
@@ -87,6 +89,13 @@ bool restarts_alone(const Record& record, TrueTime from, TrueTime to) {
          });
 }
 
+/// Whether the edge has logged a hole with that frame, and its source can have cut to a quicker
+/// leg.
+bool may_follow_cut(const Record& record, const NodeRecord& edge, size_t slot) {
+  const TrueTime played = record.output_time(edge, slot);
+  return has_fallback_legs(record) && last_up_to(edge.holes, played + kWindow) > played - kWindow;
+}
+
 /// By the edge's own log.
 std::uint64_t epoch_at(const NodeRecord& edge, TrueTime time) {
   const auto after = std::ranges::upper_bound(edge.playings, time + 1us, {}, &NumberedLine::when);
@@ -139,8 +148,9 @@ std::vector<Duration> capture_leads_with_lag(const Record& record, const NodeRec
   for (size_t slot = 0; slot < leads.size(); ++slot) {
     const Slot::Sent& sent = record.slots[slot].any();
     const Duration step = std::max<Duration>(sent.time - std::exchange(last_due, sent.time), 0ms);
-    // A gap may make up for as much as it is long, and so may the pause before a new run.
-    const bool runs_on = edge.has(slot) && !restarts_alone(record, sent.time - step, sent.time);
+    // A gap may make up for as much as it is long, and so may the step to a new run or leg.
+    const bool runs_on = edge.has(slot) && !restarts_alone(record, sent.time - step, sent.time) &&
+                         !may_follow_cut(record, edge, slot);
     least -= runs_on ? from_seconds(kFastestCatchingUp * to_seconds(step)) : step;
     least = std::max<Duration>(least, 0ms);
     if (!edge.has(slot)) continue;

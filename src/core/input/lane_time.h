@@ -2,7 +2,8 @@
 
 // Legs that are merged share one line of time, so that a picture has the same capture time
 // whichever brings it. As in a receiver of SMPTE ST 2022-7, each leg's arrivals are shifted by its
-// skew. The line is that of the quickest leg, but a leg that joins does not make it any earlier.
+// skew. One leg is the reference, and the others are measured against it. A leg that joins ahead of
+// the line waits for it, so that no picture is captured earlier than the one before.
 
 #include <algorithm>
 #include <vector>
@@ -17,30 +18,24 @@ class LaneTime {
   LaneTime() = default;
   /// Of the leg that the line begins with.
   explicit LaneTime(Duration shift)
-      : shift_(shift), hold_(std::max<Duration>(shift, 0s)), samples_(kSamples, shift) {}
+      : shift_(shift),
+        hold_(std::max<Duration>(shift, 0s)),
+        samples_(kSamples, shift),
+        is_reference_(true) {}
 
   /// What is added to the leg's arrivals.
   [[nodiscard]] Duration shift() const { return shift_; }
 
   /// Two legs have brought one datagram, at those times.
   static void measure(LaneTime& one, LocalTime at_one, LaneTime& other, LocalTime at_other) {
-    if (one.is_settled() && other.is_settled()) {
-      // A queue on one of them must not delay the line.
-      const LocalTime line = std::min(at_one + one.hold_, at_other + other.hold_);
-      one.add(at_one, line);
-      other.add(at_other, line);
-    } else if (one.samples_.size() > other.samples_.size()) {
-      other.add(at_other, at_one + one.shift_);
-    } else {
-      one.add(at_one, at_other + other.shift_);
-    }
+    if (one.rank() > other.rank()) return other.follow(at_other, one, at_one);
+    one.follow(at_one, other, at_other);
   }
 
   /// The line moves so much later, for good.
   void delay(Duration later) {
-    shift_ += later;
+    move(later);
     hold_ = std::max(hold_, shift_);
-    for (Duration& sample : samples_) sample += later;
   }
 
  private:
@@ -48,27 +43,45 @@ class LaneTime {
   /// So the burst after a stall gives one sample, which the median leaves out.
   static constexpr Duration kSampleEvery = 100ms;
 
-  [[nodiscard]] bool is_settled() const { return samples_.size() == kSamples; }
+  /// A leg's way varies by less.
+  static constexpr Duration kLevel = 5ms;
 
-  void add(LocalTime arrived, LocalTime line) {
-    if (arrived < last_arrived_ + kSampleEvery || line < last_line_ + kSampleEvery) return;
+  /// Of two legs, the one with the higher is believed.
+  [[nodiscard]] size_t rank() const { return samples_.size() + (is_reference_ ? 1 : 0); }
+
+  void move(Duration later) {
+    shift_ += later;
+    for (Duration& sample : samples_) sample += later;
+  }
+
+  void follow(LocalTime arrived, LaneTime& other, LocalTime at_other) {
+    const bool is_settled = samples_.size() == kSamples;
+    if ((is_settled && !other.is_reference_) || arrived < last_arrived_ + kSampleEvery ||
+        at_other < last_at_other_ + kSampleEvery)
+      return;
     last_arrived_ = arrived;
-    last_line_ = line;
-    const bool was_settled = is_settled();
-    if (was_settled) samples_.erase(samples_.begin());
-    samples_.push_back(line - arrived);
+    last_at_other_ = at_other;
+    if (is_settled) samples_.erase(samples_.begin());
+    samples_.push_back(at_other + other.shift_ - arrived);
     std::vector<Duration> sorted = samples_;
     std::ranges::sort(sorted);
     shift_ = sorted[sorted.size() / 2];
-    if (!was_settled) hold_ = std::max<Duration>(shift_, 0s);
+    if (!is_settled) hold_ = std::max<Duration>(shift_, 0s);
+    if (shift_ <= hold_ + kLevel) return;
+    // A queue on the reference must not delay the line any further.
+    other.move(hold_ - shift_);
+    move(hold_ - shift_);
+    std::swap(is_reference_, other.is_reference_);
   }
 
   Duration shift_{};
   /// By how much the leg was ahead of the line when it joined.
   Duration hold_{};
   std::vector<Duration> samples_;
+  bool is_reference_ = false;
+  /// Of the last sample.
   LocalTime last_arrived_ = kLongAgo;
-  LocalTime last_line_ = kLongAgo;
+  LocalTime last_at_other_ = kLongAgo;
 };
 
 }  // namespace lockstep::io
