@@ -200,7 +200,8 @@ bool AiredPictures::is_new(const PictureHistory& history, const LegPicture& pict
 
 bool AiredPictures::opens_round(const PictureHistory& history, const LegPicture& picture) const {
   const Match match = find(picture);
-  if (!match.may_loop()) return false;
+  // A leg that was merged has brought this very round.
+  if (!match.may_loop() || picture.arrived < match.entry->arrived + (2 * kJitter)) return false;
   // A new sender may be a slower way of the last one, unless that clip has looped before.
   if (picture.opening)
     return picture.opens_stream && match.entry->is_seam && !match.entry->follows_break;

@@ -352,8 +352,15 @@ Duration LegMerge::longest_lag(LocalTime now) const {
   return longest;
 }
 
-void LegMerge::untie_untrusted() {
+void LegMerge::regroup() {
   for (Lane& lane : lanes_) {
+    // After a freeze, a lane may have lost its place while what it had numbered was still waiting.
+    for (const Datagram& datagram : std::views::reverse(lane.waiting)) {
+      const std::optional<std::int64_t> number = number_of(datagram);
+      if (!number || lane.offset) continue;
+      tie(lane, datagram.count, *number);
+      break;
+    }
     if (!is_trusted(lane) && !lane.ready.empty()) untie(lane, next_ - 1);
   }
 }

@@ -94,7 +94,8 @@ class LegMerge {
   [[nodiscard]] bool waits_with_next(const Lane& lane) const;
   /// Whether the lane had a waiting datagram of the other's just before it.
   [[nodiscard]] static bool is_quicker_copy(const Lane& lane, const Lane& other);
-  void untie_untrusted();
+  /// When no tied leg works: unties those that are not trusted, and ties any that can be.
+  void regroup();
   /// How much later than the stream's times the slowest leg is that is tied and works.
   [[nodiscard]] Duration longest_lag(LocalTime now) const;
 

@@ -119,7 +119,8 @@ void LegSelector::advance(LocalTime now, InputSink& sink) {
 }
 
 void LegSelector::replace_silent(LocalTime now) {
-  merge_.untie_untrusted();
+  merge_.regroup();
+  if (merge_.works(now)) return;
   if (std::ranges::all_of(legs_, [](const Leg& leg) { return leg.lane_.waiting.empty(); })) return;
   if (handed_over_at_ == kLongAgo) return begin(now);
   if (const std::optional<Start> next = preferred(now)) return lead_with(*next->leg, next->picture);
