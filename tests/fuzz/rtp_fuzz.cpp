@@ -7,7 +7,7 @@
 #include "core/input/rtp_unwrapper.h"
 #include "core/input/sender_lock.h"
 #include "core/ts/test_stream.h"
-#include "tests/fuzz/target.h"
+#include "tests/fuzz/hostile_stream.h"
 
 namespace lockstep::fuzz {
 namespace {
@@ -41,6 +41,7 @@ void run(Reader script) {
     const ByteView packets = ByteView(kStream).subspan(place * kDatagramBytes, kDatagramBytes);
     Bytes datagram = ts::joined({{header.begin(), header.end()}, {packets.begin(), packets.end()}});
     if (action % 4 == 2) mutate(script, datagram);
+    if (action % 8 == 5) damage_packet(script, MutableBytes(datagram).subspan(header.size()));
     if (action % 8 == 7) test.wait_until(test.now + (script.take<std::uint8_t>() * 2ms));
     if (action == 3) leg.lock.note_loss();
     sent += datagram.size();

@@ -17,6 +17,10 @@ inline void require(bool holds, const char* property) {
   std::abort();
 }
 
+auto pick(Reader& script, const auto& choices) {
+  return std::data(choices)[script.take<std::uint8_t>() % std::size(choices)];
+}
+
 /// Changes `bytes` as the fuzzer's input directs. Genuine messages with a few changes reach far
 /// more code than bytes made from nothing.
 inline void mutate(Reader& script, Bytes& bytes) {

@@ -93,7 +93,7 @@ class LogUnpacker {
   template <class T>
   void get(std::optional<T>& value) {
     value.reset();
-    if (in_.take<bool>()) get(value.emplace());
+    if (in_.take<bool>()) get(value.emplace(T{}));
   }
 
  private:
