@@ -29,7 +29,7 @@ void HoleLog::add(const Frame& frame, bool follows_gap) {
     pace_ = {};
   }
   const std::int64_t skipped =
-      pace_.add(first, LocalTime{frame.capture.time_since_epoch()}, place_++, has_gap);
+      pace_.add(first, LocalTime{frame.capture.time_since_epoch()}, place_++, has_gap).pictures;
   if (is_unlogged && skipped > 0) report(frame, skipped);
 }
 

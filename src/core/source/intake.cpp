@@ -53,9 +53,9 @@ void Intake::end_frame(LocalTime now, const FrameTraits& traits) {
   Piece& piece = open_ ? *open_ : frames_.back();
   buffer_ = std::exchange(piece.bytes, Bytes(piece.bytes));
   buffer_.clear();
-  const std::uint16_t lost_before = piece.traits.lost_before;
-  piece.traits = traits;
-  piece.traits.lost_before = lost_before;
+  const FrameTraits counted = std::exchange(piece.traits, traits);
+  piece.traits.lost_before = counted.lost_before;
+  piece.traits.follows_hole |= counted.follows_hole;
   without_keyframe_ =
       traits.keyframe ? 0s : without_keyframe_ + std::clamp<Duration>(traits.span, 0s, kPause);
   has_had_keyframe_ |= traits.keyframe;
@@ -85,7 +85,7 @@ void Intake::place_open_piece() { frames_.push_back(*std::exchange(open_, std::n
 void Intake::count_picture(const ts::Packet& first) {
   sound_steps_.clear();
   const Serial place = end_serial();
-  const std::int64_t room =
+  const auto [room, is_hole] =
       pace_.add(first, open_->capture, static_cast<std::int64_t>(place), open_->follows_loss);
   if (!open_->follows_loss) {
     open_->skipped = std::min<std::int64_t>(room, UINT16_MAX);
@@ -93,6 +93,7 @@ void Intake::count_picture(const ts::Packet& first) {
   } else if (last_picture_) {
     const auto placed = static_cast<std::int64_t>(place - *last_picture_ - 1);
     leave_places(skipped_ > 0 ? *skipped_ - placed : room);
+    open_->traits.follows_hole = is_hole && skipped_.value_or(0) == 0;
   }
   last_picture_ = end_serial();
   pace_.move_last(static_cast<std::int64_t>(end_serial() - place));

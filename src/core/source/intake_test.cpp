@@ -286,13 +286,27 @@ TEST_P(Radio, AFrameWithAHoleInItsSoundIsDamaged) {
   }
 }
 
-TEST(Intake, PicturesThatAreLostAcrossTheStartOfALoopHavePlaces) {
+TEST(Intake, PicturesThatAreLostAcrossTheStartOfALoopAreAHole) {
   Input input;
   for (int index = 0; index < 6; ++index) input.next_picture();
   input.stream = ts::TestStream(input.stream.shape);
   for (int index = 0; index < 9; ++index) input.next_picture();
   input.lose();
-  EXPECT_EQ(input.surplus_places(), 0);
+  EXPECT_EQ(input.surplus_places(), -15);
+  EXPECT_TRUE(input.intake[kTrouble].traits.follows_hole);
+}
+
+TEST(Intake, ASenderThatCallsAgainWithOtherStampsHasLostNoMoreThanIsSure) {
+  for (const int later : {-11, 0, 11}) {
+    Input input;
+    for (int index = 0; index < 23; ++index) input.next_picture();
+    input.stream.shape.first_dts += later * kFrameTicks;
+    input.reconnect();
+    const std::int64_t surplus = input.surplus_places();
+    input.wait(1s);
+    EXPECT_EQ(surplus, later > 0 ? -3 : later);
+    EXPECT_EQ(input.intake[input.intake.end_serial() - 1].traits.follows_hole, later != 0);
+  }
 }
 
 TEST(Intake, APictureThatIsLeftForAnotherSenderPlaysOnlyIfItShowsItsEnd) {

@@ -150,6 +150,47 @@ TEST_F(Damage, TheStreamComesBackAfterSecondsOfFlaggedNoise) {
   EXPECT_THAT(test_.missed_of({frames_.begin() + 90, frames_.end()}), IsEmpty());
 }
 
+/// Gives that packet so many bytes of padding.
+void pad(Bytes& frame, size_t packet, std::uint8_t bytes) {
+  const size_t at = packet * kPacketBytes;
+  frame[at + 3] |= 0x20U;
+  frame[at + 4] = bytes - 1;
+  if (bytes > 1) frame[at + 5] = 0;
+}
+
+TEST_F(Damage, APictureThatStopsAfterOneByteOfPaddingIsCutShort) {
+  pad(frames_.back(), 5, 1);
+  frames_.back().resize(6 * kPacketBytes);
+  EXPECT_THAT(damaged(), ElementsAre(119));
+}
+
+TEST_F(Damage, SoIsOneThatStopsAfterAsMuchAsItsMuxerHasPutInsideAnother) {
+  pad(frames_[10], 5, 60);
+  pad(frames_.back(), 5, 40);
+  frames_.back().resize(6 * kPacketBytes);
+  EXPECT_THAT(damaged(), ElementsAre(119));
+}
+
+TEST_F(Damage, NullPacketsFromBeyondALossCostTheFrameThatTookThemIn) {
+  Bytes null(kPacketBytes);
+  std::ranges::copy(Bytes{kSyncByte, 0x1f, 0xff, 0x10}, null.begin());
+  const std::vector<Bytes> sent = frames_;
+  erase(frames_[52], 0, 1316);
+  frames_[52].insert(frames_[52].begin(), null.begin(), null.end());
+  EXPECT_THAT(missed(sent), ElementsAre(51, 52));
+}
+
+TEST_F(Damage, WhereFewPicturesBearAStampThoseAfterALossAreSkippedUpToTheNext) {
+  frames_ = TestStream({.pcr_pid = TestStream::kAudioPid}).frames(120);
+  for (size_t place = 0; place < frames_.size(); ++place) {
+    // The flags of the PES header.
+    if (place % 10 != 0) frames_[place][4 + 7] = 0;
+  }
+  const std::vector<Bytes> sent = frames_;
+  frames_[53].clear();
+  EXPECT_THAT(missed(sent), ElementsAre(53, 54, 55, 56, 57, 58, 59));
+}
+
 TEST(Packet, OneThatIsFlaggedSaysNothing) {
   Bytes bytes = TestStream().next_frame();
   ASSERT_TRUE(Packet(bytes).pcr() && pes_start(Packet(bytes)));

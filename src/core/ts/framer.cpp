@@ -29,6 +29,10 @@ constexpr Duration kLongestForTail = 700ms;
 /// A stream without pictures has opened by then.
 constexpr Duration kLongestLeadIn = 1s;
 constexpr Duration kLongestWithoutTables = 5s;
+/// The standard asks for a picture's stamp this often.
+constexpr Duration kLongestWithoutStamp = 700ms;
+/// A sender that has paused inside a frame is expected to do so again for so long.
+constexpr Duration kPauseMemory = 10min;
 /// What may have waited unseen counts as new, since a late writer and a backlog look alike. After a
 /// longer freeze it goes by its stamps, or it could play seconds late.
 constexpr Duration kLongestDoubt = 1s;
@@ -69,8 +73,6 @@ struct Picture {
 
 struct OpenFrame {
   LocalTime arrived{};
-  /// When its first packet came here. A loan or a slow leg brings it long after it was due.
-  LocalTime taken{};
   LocalTime capture{};
   /// From its capture, if it was the encoder's next frame that ended it.
   Duration whole_after{};
@@ -84,6 +86,8 @@ struct OpenFrame {
   bool has_video = false;
   /// It goes on from a picture's frame, which could not wait for it.
   bool is_rest = false;
+  /// It was a silence that ended the frame before it.
+  bool follows_silence = false;
   /// It begins after a silence, and in the middle of a piece of sound or another program's picture.
   bool lacks_head = false;
   /// It has outlasted its time for the rest of a piece of sound.
@@ -268,8 +272,13 @@ class Framer::State {
     return cutter_.lacks_video() && sound_check_.is_unfinished();
   }
 
+  /// By the sender's habits.
+  [[nodiscard]] bool expects_rest() const {
+    return flushes_.expects_more() || now_ < paused_in_frame_at_ + kPauseMemory;
+  }
+
   [[nodiscard]] bool lacks_tail() const {
-    return frame_ && frame_->has_video && (flushes_.expects_more() || !frame_->unfinished.empty());
+    return frame_ && frame_->has_video && (expects_rest() || !frame_->unfinished.empty());
   }
 
   /// Other programs that run on are nearly always inside a picture, so only a stall is waited out.
@@ -279,7 +288,7 @@ class Framer::State {
 
   [[nodiscard]] bool has_lasted_too_long(LocalTime now) {
     // What was held up together with another program's tail is of this frame too.
-    const bool is_awaited = (frame_->has_video && flushes_.expects_more()) ||
+    const bool is_awaited = (frame_->has_video && expects_rest()) ||
                             ends_stall_inside_other_program(now) ||
                             now - kGrace < frame_->resumed_at;
     if (is_awaited && now - frame_->arrived < kLongestForTail) return false;
@@ -356,7 +365,7 @@ class Framer::State {
   void take_packet(const ts::Packet& packet, const ts::Arrivals::Piece& piece,
                    size_t packets_after) {
     follow_new_run(packet);
-    const ts::Cutter::Verdict verdict = cutter_.add(piece.arrived, packet);
+    ts::Cutter::Verdict verdict = cutter_.add(piece.arrived, packet);
     seam_ |= verdict.seam;
     if (verdict.video) flushes_.note_video(verdict.starts_frame);
     const bool in_tail = follow_lead_in(packet, verdict, piece.arrived);
@@ -377,6 +386,11 @@ class Framer::State {
     if (verdict.after_lost_start && was_flowing && !is_multiplex_whole())
       begin_lost_frame(piece.arrived);
     if (!opens_run && !verdict.starts_frame && !verdict.video) skip_remains_of_dropout(piece);
+    if (verdict.starts_frame && verdict.video && awaits_stamp(packet, piece.arrived)) {
+      if (!frame_) begin_lost_frame(piece.arrived);
+      frame_->damage = kLost;
+      verdict.starts_frame = false;
+    }
     if (!frame_ || verdict.starts_frame || has_lasted_too_long(piece.earliest()))
       begin_frame(packet, verdict, piece, packets_after);
     OpenFrame& frame = *frame_;
@@ -443,6 +457,21 @@ class Framer::State {
     frame_->damage = kLost;
   }
 
+  /// Takes each picture's start. Where few bear a stamp, nothing places those that follow a loss,
+  /// or shows whether they are of the same run. So the lost frame takes them in, up to the next
+  /// stamp.
+  bool awaits_stamp(const ts::Packet& start, LocalTime arrived) {
+    const bool follows_loss = (lost_video_ && !frame_) || cutter_.pictures().has_harm() ||
+                              (frame_ && frame_->damage == kLost);
+    const Duration pcr_step = step_to({.pcr = start.pcr()}).value_or(0s);
+    const bool is_placed = ts::picture_stamp(start.bytes()) || seam_ ||
+                           (pcr_step > 0s && fills_silence(arrived, pcr_step));
+    const bool awaits = follows_loss && !is_placed && is_stamped_lately_ && !is_multiplex_whole() &&
+                        arrived - kLongestWithoutStamp < awaits_stamp_since_;
+    awaits_stamp_since_ = awaits ? std::min(awaits_stamp_since_, arrived) : kNever;
+    return awaits;
+  }
+
   /// What follows a dropout up to the next cut by time is the end of a lost frame. The others are
   /// counted only at that cut, and need the time between. A longer silence is a stall.
   void skip_remains_of_dropout(const ts::Arrivals::Piece& piece) {
@@ -484,6 +513,7 @@ class Framer::State {
     if (!step) return has_same_stream_ || (resumes_ && !stamps.dts);
     const bool runs_on =
         *step > 0s && (has_same_stream_ || (resumes_ && fills_silence(arrived, *step)));
+    if (runs_on && !has_same_stream_) return count_across_senders(arrived, *step);
     if (runs_on || (*step > 0s && *step <= (resumes_ ? span_ * 3 / 2 : ts::kLongestLoss)))
       return runs_on;
     if (arrived <= last_picture_->arrived + (std::max(span_, span_before_) * 3 / 2)) return runs_on;
@@ -491,9 +521,26 @@ class Framer::State {
     if (has_had(packet)) return has_same_stream_ || is_mid_stream;
     // Nothing says how much a loss took where the encoder has restarted in it, but it took some.
     if ((has_same_stream_ || resumes_) && is_mid_stream &&
-        arrived < last_picture_->arrived + ts::kLongestLoss)
+        arrived < last_picture_->arrived + ts::kLongestLoss) {
       sink_.note_skipped(1);
+      has_hole_ = true;
+    }
     return runs_on;
+  }
+
+  /// A new sender may have another muxer's stamps, or come by another way, so the size of a loss is
+  /// known only if the stamps and the silence agree. Otherwise the lesser is what is surely lost.
+  /// Returns whether that is anything.
+  bool count_across_senders(LocalTime arrived, Duration step) {
+    const Duration silence = arrived - last_picture_.value().arrived;
+    const Duration period = std::max(stamp_steps_[0], stamp_steps_[1]);
+    if (period == 0s || step < period * 3 / 2 || std::chrono::abs(step - silence) < period / 2)
+      return true;
+    has_hole_ = true;
+    if (step < silence) return true;
+    const std::int64_t least = ((silence - kGrace) / period) - 1;
+    if (least > 0) sink_.note_skipped(least);
+    return least > 0;
   }
 
   /// Before the tables come, only the last sender's codec can show a plain picture.
@@ -519,6 +566,10 @@ class Framer::State {
 
   void note_picture(const ts::Packet& packet, const Picture& picture, bool afresh) {
     if (last_picture_) picture_span_ = picture.arrived - last_picture_->arrived;
+    const Duration step = step_to({.dts = picture.dts, .pcr = picture.pcr}).value_or(0s);
+    if (step > 0s && !afresh && !lost_video_) stamp_steps_ = {step, stamp_steps_[0]};
+    if (picture.dts) stamped_at_ = picture.arrived;
+    is_stamped_lately_ = picture.arrived < stamped_at_ + kLongestWithoutStamp;
     last_picture_ = picture;
     flags_keyframes_ |= packet.random_access();
     if (afresh && !has_had(packet)) starts_.clear();
@@ -547,9 +598,12 @@ class Framer::State {
     // Where the video only rests, a picture may lie in any other step.
     if (!cutter_.lacks_video() && (has_seam || !is_cut_by_time_ || packet.scrambled()))
       return sound_.add_cut(arrived, *pcr, kOtherStream);
-    if (!has_seam) return sound_.add_cut(arrived, *pcr, has_loss ? kLoss : kWhole);
-    const ts::SoundCount::Way unknown = resumes_ ? kLossOrOtherStream : kOtherStream;
-    return sound_.add_cut(arrived, *pcr, has_same_stream_ ? kLoss : unknown);
+    ts::SoundCount::Way way = has_loss ? kLoss : kWhole;
+    if (has_seam) way = resumes_ ? kLossOrOtherStream : kOtherStream;
+    if (has_seam && has_same_stream_) way = kLoss;
+    const size_t lost = sound_.add_cut(arrived, *pcr, way);
+    frame_->follows_hole = sound_.has_hole();
+    return lost;
   }
 
   /// Of the frames before this one, which no picture's stamp can count. They share the time of the
@@ -591,15 +645,14 @@ class Framer::State {
       frame_->damage = kLost;
   }
 
-  /// Takes each picture that runs on from the last. What lies between the pictures of a slide show
-  /// is in time, but what was held up with this one would leave apart from the rest of its frame.
-  /// Less of a delay is usual from an encoder that sends in lumps.
-  void skip_late_rest(const ts::CaptureClock::Stamps& stamps) {
+  /// `step` is from the last picture to the next. What lies between the pictures of a slide show is
+  /// in time, but what was held up would leave apart from the rest of its frame.
+  void skip_late_rest(Duration step) {
     if (!frame_ || !frame_->is_rest || !frame_->damage.empty() || !last_picture_) return;
-    const Duration step = step_to(stamps).value_or(picture_span_);
-    const LocalTime latest = last_picture_->arrived + step + kLongestForTail;
-    const bool was_kept = step < kIdle && frame_->taken > std::min(latest, frame_->arrived + kIdle);
-    if (was_kept || frame_->arrived > latest) frame_->damage = kLateRest;
+    const Duration after = frame_->arrived - last_picture_->arrived;
+    const bool was_held_up = step < kIdle && frame_->follows_silence;
+    if (was_held_up || after > step + kLongestForTail) frame_->damage = kLateRest;
+    if (was_held_up && after < kLongestForTail) paused_in_frame_at_ = now_;
   }
 
   [[nodiscard]] bool resumes_in_unit(const ts::Packet& packet, LocalTime arrived) const {
@@ -677,16 +730,16 @@ class Framer::State {
     if (is_picture) skip_rest_after_loss(after_loss);
     if (is_picture && !afresh) {
       skip_remains_of_lost_frame(verdict);
-      skip_late_rest(stamps);
+      skip_late_rest(step_to(stamps).value_or(picture_span_));
     }
     const auto closed = close_frame(is_picture ? Ending::kNextPicture : early);
 
     frame_ = OpenFrame{.arrived = piece.arrived,
-                       .taken = now_,
                        .capture = capture,
                        .discontinuity = afresh,
                        .opens_after_loss = after_loss,
-                       .is_rest = ended_with_video_ && !verdict.starts_frame && !seam_};
+                       .is_rest = ended_with_video_ && !verdict.starts_frame && !seam_,
+                       .follows_silence = ended_in_silence_};
     frame_->lacks_head = resumes_in_unit(packet, piece.arrived);
     if (is_rest_of_skipped_sound(packet, verdict)) frame_->damage = kLost;
     if (const auto codec = cutter_.codec(); codec && is_picture) {
@@ -703,7 +756,7 @@ class Framer::State {
     resumes_ = false;
     has_same_stream_ &= !is_picture;
     if (!is_picture && !(verdict.starts_frame && cutter_.lacks_video())) return;
-    frame_->follows_hole = std::exchange(has_hole_, false);
+    frame_->follows_hole |= std::exchange(has_hole_, false);
     note_picture(packet, {piece.arrived, stamps.dts, stamps.pcr}, afresh);
     lost_video_ = false;
   }
@@ -734,6 +787,7 @@ class Framer::State {
       frame_->damage = harm == Harm::kLoss ? kLost : kBrokeOff;
     }
     if (ending == Ending::kSilence) sound_check_.note_pause();
+    if (ending == Ending::kSilence && picture_span_ < kIdle) skip_late_rest(picture_span_);
     if (cutter_.lacks_video() && sound_check_.is_harmed() && frame_->damage.empty())
       frame_->damage = kLost;
     // What follows a silence may be the rest of this frame, or of a lost one.
@@ -752,6 +806,7 @@ class Framer::State {
                              .follows_hole = frame_->follows_hole};
     lost_video_ |= traits.damaged && frame_->damage != kLateRest;
     ended_with_video_ = frame_->has_video;
+    ended_in_silence_ = ending == Ending::kSilence;
     has_shown_loss_ |= traits.incomplete;
     sound_has_loss_ |= traits.incomplete;
     if (!traits.incomplete) sound_.note_whole_frame(frame_->bytes);
@@ -810,9 +865,19 @@ class Framer::State {
   Duration span_before_{};
   /// Between the last two pictures.
   Duration picture_span_ = ts::kLongestLoss;
+  /// The last two steps of the stamps from one picture to the next.
+  std::array<Duration, 2> stamp_steps_{};
+  /// When a picture last had a DTS, and whether that was shortly before the last picture.
+  LocalTime stamped_at_ = kLongAgo;
+  bool is_stamped_lately_ = false;
+  /// Since when pictures have been skipped for lack of one.
+  LocalTime awaits_stamp_since_ = kNever;
+  /// When the sender last paused between a picture and the rest of its frame.
+  LocalTime paused_in_frame_at_ = kLongAgo;
   bool started_ = false;
   /// Of the last frame.
   bool ended_with_video_ = false;
+  bool ended_in_silence_ = false;
   /// Since the last picture began, and whether that had a DTS.
   bool has_shown_loss_ = false;
   bool was_stamped_ = false;

@@ -62,7 +62,7 @@ bool KeyframeFinder::SeiReader::add(std::uint8_t byte) {
 }
 
 void KeyframeFinder::start_sei(ByteView first_bytes) {
-  SeiReader& sei = sei_.emplace();
+  SeiReader& sei = sei_.emplace(SeiReader{});
   for (const std::uint8_t byte : first_bytes) sei.add(byte);
 }
 

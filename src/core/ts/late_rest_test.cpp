@@ -2,24 +2,26 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "core/ts/test_stream.h"
 
 namespace lockstep::ts {
 namespace {
 
-/// Sends each frame's picture, and the rest of the one at `held` after `wait`.
-void play(TestFramer& test, const std::vector<Bytes>& frames, Duration period, size_t held,
-          Duration wait) {
+/// Sends each frame's picture, and the rest of those at `held` after `wait`.
+void play(TestFramer& test, const std::vector<Bytes>& frames, Duration period,
+          const std::set<size_t>& held, Duration wait) {
   test.framer.handle_restart(test.now, {.may_hide_loss = false});
   for (size_t place = 0; place < frames.size(); ++place) {
     const ByteView frame = frames[place];
     size_t end = frame.size();
     while (Packet(frame.subspan(end - kPacketBytes)).pid() != TestStreamShape{}.video_pid)
       end -= kPacketBytes;
-    ASSERT_TRUE(place != held || end < frame.size());
+    ASSERT_TRUE(!held.contains(place) || end < frame.size());
     const LocalTime next = test.now + period;
     test.send(frame.first(end));
-    if (place == held) test.wait_until(test.now + wait);
+    if (held.contains(place)) test.wait_until(test.now + wait);
     test.send(frame.subspan(end));
     test.wait_until(next);
   }
@@ -28,22 +30,31 @@ void play(TestFramer& test, const std::vector<Bytes>& frames, Duration period, s
 
 TEST(Framer, TheLateRestOfAFrameIsSkipped) {
   TestFramer test;
-  play(test, TestStream().frames(120), Duration{1s} / 60, 50, 900ms);
+  play(test, TestStream().frames(120), Duration{1s} / 60, {50}, 900ms);
   EXPECT_THAT(test.having(&FrameTraits::damaged), testing::ElementsAre(51));
   EXPECT_EQ(test.events.count("came too late"), 1);
 }
 
-TEST(Framer, AnEncoderThatSendsInLumpsLosesNothing) {
+TEST(Framer, AShortStallDoesNotMakeTwoFramesOfOne) {
   TestFramer test;
-  play(test, TestStream().frames(120), Duration{1s} / 60, 50, 500ms);
-  EXPECT_THAT(test.having(&FrameTraits::damaged), testing::IsEmpty());
-}
-
-TEST(Framer, DISABLED_AShortStallDoesNotMakeTwoFramesOfOne) {
-  TestFramer test;
-  play(test, TestStream().frames(120), Duration{1s} / 60, 50, 500ms);
+  play(test, TestStream().frames(120), Duration{1s} / 60, {50}, 500ms);
   EXPECT_EQ(test.cuts.size() - test.having(&FrameTraits::damaged).size(), 120)
       << "the rest is a frame of its own";
+}
+
+TEST(Framer, NorDoesOneInTheLastFrameBeforeAStop) {
+  TestFramer test;
+  play(test, TestStream().frames(51), Duration{1s} / 60, {50}, 500ms);
+  EXPECT_THAT(test.having(&FrameTraits::damaged), testing::ElementsAre(51));
+}
+
+TEST(Framer, AnEncoderThatSendsInLumpsLosesOnlyTheFirstLateRest) {
+  TestFramer test;
+  const std::vector<Bytes> frames = TestStream().frames(200);
+  play(test, frames, Duration{1s} / 60, {50, 80, 110, 140}, 500ms);
+  EXPECT_THAT(test.having(&FrameTraits::damaged), testing::ElementsAre(51));
+  test.cuts.erase(test.cuts.begin(), test.cuts.begin() + 52);
+  EXPECT_THAT(test.missed_of({frames.begin() + 51, frames.end()}), testing::IsEmpty());
 }
 
 TEST(Framer, ASlowerLegBringsTheRestOfAFrameThatWaitedForAFullDatagram) {
@@ -90,7 +101,7 @@ TEST(Framer, OtherProgramsThatRunOnAreNotHeldForTheFirstsTail) {
 
 TEST(Framer, WhatLiesBetweenTwoSlidesIsInTime) {
   TestFramer test;
-  play(test, TestStream({.frame_ticks = kTicksPerSecond}).frames(60), 1s, 50, 900ms);
+  play(test, TestStream({.frame_ticks = kTicksPerSecond}).frames(60), 1s, {50}, 900ms);
   EXPECT_THAT(test.having(&FrameTraits::damaged), testing::IsEmpty());
 }
 

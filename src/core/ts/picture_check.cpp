@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMemory = 64;
 constexpr size_t kLeastExamples = 4;
 constexpr size_t kCounterWrapBytes = 16 * kPacketBytes;
+/// The payload of a packet with an empty adaptation field, which muxers use inside pictures too.
+constexpr size_t kBarelyPadded = 183;
 constexpr Duration kLeastSilence = 2ms;
 constexpr Duration kSameBurst = 500us;
 /// Stamps are rounded to 90 kHz, and by some encoders to a millisecond.
@@ -40,6 +42,7 @@ long size_class(Duration step) { return std::lround(3 * std::log2(to_seconds(ste
 
 void PictureCheck::note_arrival(LocalTime arrived) {
   if (arrived > arrived_) silence_ = std::max(silence_, arrived - arrived_);
+  if (packets_in_datagram_ == 0) last_space_ = std::max(arrived, arrived_) - arrived_;
   if (++packets_in_datagram_ == 1 && arrived >= arrived_ && open_.spacing.add(arrived - arrived_))
     open_.spans_longest_space = false;
   arrived_ = arrived;
@@ -86,6 +89,9 @@ PictureCheck::Place PictureCheck::add(const Packet& packet, bool keyframe) {
   const bool is_padded_start = packet.starts_unit() && packet.padded();
   pads_starts_ |= std::exchange(follows_padded_start_, is_padded_start) && !packet.starts_unit() &&
                   step == Counter::Step::kNext;
+  if (open_.ends_padded)
+    open_.least_inner_payload = std::min(open_.least_inner_payload, open_.last_payload);
+  open_.last_payload = packet.payload().size();
   open_.padded_inside |=
       std::exchange(open_.ends_padded, packet.padded() && !(is_padded_start && pads_starts_));
   if (open_.bytes_due) *open_.bytes_due -= std::ssize(packet.payload());
@@ -165,7 +171,7 @@ PictureCheck::Place PictureCheck::cross(Break gap, bool counts_on, const Packet&
 
   // What came between the loss and this packet is in the whole picture's frame already, and may
   // belong to a lost one's.
-  if (packets_since_loss_ > 1) harm_ = Harm::kLoss;
+  if (may_end_beyond_loss()) harm_ = Harm::kLoss;
   learn();
   open_ = {.is_begun = true, .is_broken = true, .dts = open_.dts};
   distrust_the_past();
@@ -198,7 +204,7 @@ void PictureCheck::note_early_end(bool stopped) {
 }
 
 void PictureCheck::note_cut_off() {
-  if (open_.is_begun && !open_.ends_padded && open_.bytes_due != 0) blame(Harm::kCutShort);
+  if (open_.is_begun && !is_padded_as_end() && open_.bytes_due != 0) blame(Harm::kCutShort);
 }
 
 void PictureCheck::note_splice() {
@@ -364,6 +370,11 @@ void PictureCheck::learn() {
   if (!open_.is_broken && !is_odd() && open_.step > 0s) {
     sound_steps_[size_class(*open_.step)] = arrived_;
   }
+  if (open_.padded_inside && !open_.is_broken && !skips(open_.step)) {
+    if (arrived_ >= padded_inside_at_ + kSkipMemory) least_inner_payload_ = kPacketBytes;
+    least_inner_payload_ = std::min(least_inner_payload_, open_.least_inner_payload);
+    padded_inside_at_ = arrived_;
+  }
   if (recent_.size() == kMemory) recent_.erase(recent_.begin());
   recent_.push_back(open_);
   habits_ = {};
@@ -398,7 +409,20 @@ void PictureCheck::learn() {
 bool PictureCheck::unfinished() const {
   if (!open_.is_begun || open_.bytes_due == 0) return false;
   if (is_settled() && !habits_.falls_short && open_.is_short()) return true;
-  return !open_.ends_padded && habits_.pads_ends();
+  return !is_padded_as_end() && habits_.pads_ends();
+}
+
+bool PictureCheck::is_padded_as_end() const {
+  const size_t inner =
+      arrived_ < padded_inside_at_ + kSkipMemory ? least_inner_payload_ : kPacketBytes;
+  return open_.ends_padded && open_.last_payload < std::min(inner, kBarelyPadded);
+}
+
+// Null packets have no counter, and another PID's fits one time in 16. The loss lies between two
+// datagrams, and in the longest silence if there was one.
+bool PictureCheck::may_end_beyond_loss() const {
+  return packets_since_loss_ > 1 ||
+         (may_hide_loss_ && (packets_in_datagram_ > 1 || silence_ > last_space_ + kLeastSilence));
 }
 
 bool PictureCheck::follows_as_usual(const Packet& start) const {

@@ -111,6 +111,9 @@ class PictureCheck {
     std::optional<std::int64_t> bytes_due;
     bool ends_padded = false;
     bool padded_inside = false;
+    /// The payload of its last packet, and the least of a padded one that more of it followed.
+    size_t last_payload = 0;
+    size_t least_inner_payload = kPacketBytes;
     /// The last other PID whose counter jumped in its frame.
     std::optional<Pid> jumped_pid;
     /// The longest between its first packet and its last.
@@ -184,6 +187,10 @@ class PictureCheck {
   [[nodiscard]] bool goes_back(std::optional<Duration> step) const;
   [[nodiscard]] std::optional<Duration> step_to(const Packet& packet) const;
   [[nodiscard]] bool is_odd() const;
+  /// Whether the last packet has more padding than this muxer puts inside a picture.
+  [[nodiscard]] bool is_padded_as_end() const;
+  /// Whether a packet that came after the open picture's last may lie beyond the loss at hand.
+  [[nodiscard]] bool may_end_beyond_loss() const;
   /// Whether the picture cannot be taken for whole, if the stream breaks off after it.
   [[nodiscard]] bool is_cut() const {
     return unfinished() || open_.ends_in_doubt || (is_settled() && runs_on());
@@ -205,6 +212,9 @@ class PictureCheck {
   /// A picture's first packet has been padded though more of it followed, so that shows no end.
   bool pads_starts_ = false;
   bool follows_padded_start_ = false;
+  /// The least payload of a padded packet inside a whole picture lately, and when it came.
+  size_t least_inner_payload_ = kPacketBytes;
+  LocalTime padded_inside_at_ = kLongAgo;
   bool has_any_loss_ = false;
   /// No PAT has come since the last loss, and whether the stamps have skipped meanwhile.
   bool awaits_tables_ = false;
@@ -238,6 +248,8 @@ class PictureCheck {
   LocalTime arrived_ = kNever;
   /// The longest since the last video packet.
   Duration silence_{};
+  /// Before the datagram at hand.
+  Duration last_space_{};
 };
 
 }  // namespace lockstep::ts

@@ -52,8 +52,8 @@ bool PicturePace::is_picture(const Packet& first, bool keyframe) const {
   return first.scrambled() && first.starts_unit() && (!keyframe || clocks_[kCapture].last);
 }
 
-std::int64_t PicturePace::add(const Packet& first, LocalTime capture, std::int64_t place,
-                              bool follows_loss) {
+PicturePace::Room PicturePace::add(const Packet& first, LocalTime capture, std::int64_t place,
+                                   bool follows_loss) {
   const Ticks now = ticks_in(capture.time_since_epoch());
   std::array<std::optional<Ticks>, kKinds> shown{picture_stamp(first.bytes()), first.pcr(), now};
   // A second field may bear the stamp of the first.
@@ -68,28 +68,27 @@ std::int64_t PicturePace::add(const Packet& first, LocalTime capture, std::int64
                       last ? last->place : 0);
   };
   const Kind kind = std::ranges::max({kDts, kPcr, kCapture}, {}, rank);
-  std::optional<std::int64_t> room;
+  std::optional<Room> room;
   if (std::get<0>(rank(kind))) room = room_by(kind, shown.at(kind), {place, 0, now}, follows_loss);
-  has_stepped_as_usual_ = kind == kDts && room == 0;
+  has_stepped_as_usual_ = kind == kDts && room && room->pictures == 0 && !room->is_hole;
   for (const Kind any : {kDts, kPcr, kCapture})
     read(any, shown.at(any), {place, 0, now}, follows_loss);
-  return room.value_or(0);
+  return room.value_or(Room{});
 }
 
-std::optional<std::int64_t> PicturePace::room_by(Kind kind, std::optional<Ticks> shown,
-                                                 Reading next, bool follows_loss) const {
+std::optional<PicturePace::Room> PicturePace::room_by(Kind kind, std::optional<Ticks> shown,
+                                                      Reading next, bool follows_loss) const {
   const Clock& clock = clocks_.at(kind);
   const Reading& last = clock.last.value();
   const Ticks stamped = shown ? ticks_between(last.ticks, *shown) : 0;
   const Ticks step = stamped > 0 ? stamped : next.capture - last.capture;
   const auto period = clock.steps.period(kind == kDts ? kStrictnessOfDts : kStrictnessOfPcr);
-  const bool counts = follows_loss ? period || kind == kCapture || step > clock.steps.longest()
-                                   : period && stamped > 0 && kind != kCapture;
-  const Duration unheard =
-      follows_loss && stamped > 0 ? to_duration(next.capture - last.capture) : 0s;
-  if (!counts || !may_be_loss(to_duration(step), unheard)) return std::nullopt;
+  const Duration unheard = follows_loss ? to_duration(next.capture - last.capture) : 0s;
   const std::int64_t placed = next.place - last.place - 1;
-  return std::max(pictures_between(step, period.value_or(clock.steps.mean())), placed) - placed;
+  const std::int64_t room = pictures_between(step, period.value_or(clock.steps.mean())) - placed;
+  if (period && stamped > 0 && kind != kCapture && may_be_loss(to_duration(step), unheard))
+    return Room{.pictures = std::max<std::int64_t>(room, 0)};
+  return follows_loss ? std::optional(Room{.is_hole = room > 0}) : std::nullopt;
 }
 
 void PicturePace::read(Kind kind, std::optional<Ticks> shown, Reading next, bool follows_loss) {

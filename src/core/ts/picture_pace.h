@@ -2,8 +2,8 @@
 
 // Counts the pictures that are missing before each one: as many as the stream has room for, at its
 // recent pace, since the last picture that shows the same clock. That is the DTS or the PCR,
-// whichever was shown more lately. A picture that shows neither, as where they are scrambled or
-// few, or whose clock has begun again, goes by its capture time.
+// whichever was shown more lately. Capture times count nothing, since an encoder may stutter or
+// stop inside a loss. They show only that there is a hole.
 
 #include <array>
 #include <cstdint>
@@ -31,14 +31,20 @@ class Steps {
 
 class PicturePace {
  public:
+  struct Room {
+    /// By a clock that keeps a period.
+    std::int64_t pictures = 0;
+    /// No such clock says how many were lost, and there is room for some.
+    bool is_hole = false;
+  };
+
   /// Whether a frame that begins with this packet begins with a picture. A stream without video has
   /// only keyframes, and a scrambled packet does not show what it holds.
   [[nodiscard]] bool is_picture(const Packet& first, bool keyframe) const;
 
-  /// Takes each picture's first packet, with the place that it has if none is missing. Returns how
-  /// many have room before it. Unless it `follows_loss`, only a clock that keeps a period is
-  /// believed.
-  std::int64_t add(const Packet& first, LocalTime capture, std::int64_t place, bool follows_loss);
+  /// Takes each picture's first packet, with the place that it has if none is missing. Returns the
+  /// room before it.
+  Room add(const Packet& first, LocalTime capture, std::int64_t place, bool follows_loss);
   /// The last picture has been given a place so much later.
   void move_last(std::int64_t places);
   /// The stream goes on with stamps that are so much later.
@@ -70,8 +76,8 @@ class PicturePace {
   };
 
   /// Nothing if that clock cannot say.
-  [[nodiscard]] std::optional<std::int64_t> room_by(Kind kind, std::optional<Ticks> shown,
-                                                    Reading next, bool follows_loss) const;
+  [[nodiscard]] std::optional<Room> room_by(Kind kind, std::optional<Ticks> shown, Reading next,
+                                            bool follows_loss) const;
   void read(Kind kind, std::optional<Ticks> shown, Reading next, bool follows_loss);
 
   std::array<Clock, kKinds> clocks_;

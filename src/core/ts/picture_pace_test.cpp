@@ -5,15 +5,16 @@
 namespace lockstep::ts {
 namespace {
 
-TEST(PicturePace, CountsALossByTimeAcrossAChangeOfBuffer) {
+TEST(PicturePace, TimeAloneShowsAHoleAndCountsNothing) {
   // Scrambled, and with no PCR.
   const std::array<std::uint8_t, kPacketBytes> start{kSyncByte, 0x41, 0x00, 0x90};
-  for (const Duration sooner : {1700ms, -1700ms}) {
+  for (const int lost : {0, 1, 60}) {
     PicturePace pace;
     for (int place = 0; place < 100; ++place)
       pace.add(Packet(start), LocalTime{1h + (place * 40ms)}, place, false);
-    pace.retime(sooner);
-    EXPECT_EQ(pace.add(Packet(start), LocalTime{1h + (160 * 40ms) - sooner}, 100, true), 60);
+    const auto room = pace.add(Packet(start), LocalTime{1h + ((100 + lost) * 40ms)}, 100, true);
+    EXPECT_EQ(room.pictures, 0);
+    EXPECT_EQ(room.is_hole, lost > 0);
   }
 }
 

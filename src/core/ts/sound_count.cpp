@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "core/ts/input_sink.h"
@@ -11,6 +12,7 @@ namespace lockstep::ts {
 namespace {
 
 constexpr size_t kStepsKept = 64;
+constexpr std::int64_t kLeastStepsJudged = 8;
 /// Muxers send sound in lumps up to this long. A longer step is a pause.
 constexpr Duration kLongestStep = 500ms;
 
@@ -40,8 +42,11 @@ size_t SoundCount::add_cut(LocalTime arrived, Ticks pcr, Way way) {
   const size_t hole_bytes = std::exchange(hole_bytes_, 0);
   const Duration step = last ? to_duration(ticks_between(last->pcr, pcr)) : 0s;
   const Duration silence = last ? arrived - last->arrived : 0s;
-  if (way == Way::kLossOrOtherStream && (step <= 0s || !accounts_for(step, silence)))
+  has_hole_ = false;
+  if (way == Way::kLossOrOtherStream && (step <= 0s || !accounts_for(step, silence))) {
+    has_hole_ = least_lost_in(silence) > 0;
     return least_lost_in(silence);
+  }
   if (step <= 0s || way == Way::kOtherStream ||
       !may_be_loss(step, way == Way::kLoss ? silence : 0s))
     return 0;
@@ -60,10 +65,23 @@ size_t SoundCount::add_cut(LocalTime arrived, Ticks pcr, Way way) {
     return 0;
   // Nor does a change to another muxer, which counts otherwise.
   if (hole_bytes >= InputSink::kUnknownLoss && !has_room_for_two(step)) return 0;
-  const std::int64_t by_time = latest_within(steps_, step) - 1;
+  // A new sender may have another muxer's stamps, which the silence then belies.
+  const bool is_belied = !is_same_stream && std::chrono::abs(step - silence) > steps_.back() / 2;
+  has_hole_ = is_belied;
+  const std::int64_t by_time = count_by_time(is_belied ? std::min(step, silence) : step);
   const std::int64_t cuts = is_same_stream ? fit_to_hole(by_time, hole_bytes) : by_time;
   const std::int64_t least = starts == kSomeLost ? 1 : 0;
   return std::max({cuts, least, uncut}) - uncut;
+}
+
+std::int64_t SoundCount::count_by_time(Duration step) {
+  const std::int64_t frames = latest_within(steps_, step);
+  const auto [shortest, longest] = std::ranges::minmax(
+      steps_ | std::views::reverse | std::views::take(std::max(frames, kLeastStepsJudged)));
+  if (longest < shortest * 2) return frames - 1;
+  const std::int64_t least = std::max<std::int64_t>(step / longest, 1);
+  has_hole_ |= least < frames;
+  return std::min(least, frames) - 1;
 }
 
 size_t SoundCount::least_lost_in(Duration silence) const {

@@ -1,8 +1,9 @@
 #pragma once
 
 // Counts the frames that a stream without pictures loses. It has no DTS to count by, but its frames
-// are cut at a PCR. Its lumps say whether any is lost (lump_check.h). How many is an estimate: as
-// many as the stream has just made in the same time and bytes.
+// are cut at a PCR. Its lumps say whether any is lost (lump_check.h). If they have come evenly, it
+// has lost as many as it has just made in the same time and bytes. Otherwise only the least is
+// known.
 
 #include <deque>
 #include <optional>
@@ -38,6 +39,8 @@ class SoundCount {
   void note_hole(size_t most_bytes) { hole_bytes_ += most_bytes; }
   /// A frame begins at `pcr`. Returns how many are missing before it.
   size_t add_cut(LocalTime arrived, Ticks pcr, Way way);
+  /// Whether the last add_cut() gave only the least, so that more may be missing.
+  [[nodiscard]] bool has_hole() const { return has_hole_; }
 
  private:
   struct Cut {
@@ -52,9 +55,12 @@ class SoundCount {
   [[nodiscard]] bool has_room_for_two(Duration step) const;
   /// Whether the stream has lately made such a step with nothing missing.
   [[nodiscard]] bool is_familiar(Duration step) const;
+  /// How many frames the step has room for, besides the last one that came.
+  std::int64_t count_by_time(Duration step);
   [[nodiscard]] std::int64_t fit_to_hole(std::int64_t frames, size_t hole_bytes) const;
 
   LumpCheck lumps_;
+  bool has_hole_ = false;
   std::optional<Cut> last_;
   /// Since then.
   size_t hole_bytes_ = 0;

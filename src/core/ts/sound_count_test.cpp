@@ -95,6 +95,16 @@ TEST_F(Lumps, ThatAreLostSoonAfterAQuietMomentAreCounted) {
   EXPECT_EQ(lost_, 3);
 }
 
+TEST_F(Lumps, ThatAreLostWhileTheyComeUnevenlyAreAHole) {
+  send_whole(lump(kQuiet, 4));
+  send_loud(2);
+  for (int index = 0; index < 8; ++index) lump(kLoud, 1);
+  lose(0);
+  send_loud(1);
+  EXPECT_EQ(lost_, 1) << "two quiet ones would fit";
+  EXPECT_TRUE(count_.has_hole());
+}
+
 TEST_F(Lumps, ALostStartCountsThoughItsStepIsShorterThanTheLast) {
   for (int index = 0; index < 3; ++index) send_whole(lump(kQuiet, 4));
   send_loud(1);
