@@ -150,6 +150,8 @@ std::uint64_t Intake::previous_of(Serial serial) const {
 }
 
 std::optional<bool> Intake::shows_loss_from(Serial serial, LocalTime now) const {
+  // Only its end says whether it begins another run.
+  if (!(*this)[serial].ended) return std::nullopt;
   // A counter that jumps in the picture's first datagram is blamed on the frame before.
   if (holds(serial - 1) && (*this)[serial - 1].traits.incomplete) return true;
   const LocalTime tables_due = (*this)[serial].capture + kTablesWithin;

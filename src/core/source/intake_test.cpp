@@ -70,6 +70,15 @@ TEST(Intake, ASkipIsALossOnlyIfSomeCounterShowsItSoon) {
   }
 }
 
+TEST(Intake, ASkipIsNoLossWhileItsPictureMayYetOpenARun) {
+  Input input;
+  input.lose();
+  input.send(input.next_picture());
+  const Intake::Serial open = input.intake.end_serial() - 1;
+  ASSERT_TRUE(input.intake[open - 1].traits.incomplete);
+  EXPECT_EQ(input.intake.shows_loss_from(open, input.intake.newest_at()), std::nullopt);
+}
+
 TEST(Intake, AFrameWaitsForWhatFollowsAFullDatagramIfItsSenderFlushes) {
   Input input;
   const auto send = [&input](ByteView frame) {

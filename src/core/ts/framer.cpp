@@ -335,13 +335,19 @@ class Framer::State {
   }
 
   /// A restarted encoder's stamps may lie just ahead of its last ones, and would pass for a loss.
-  /// Its tables and its video both count from 0, which a loss leaves only one time in 256.
+  /// Its tables and its video or sound both count from 0, which a loss leaves only one time in 256.
   void follow_new_run(const ts::Packet& packet) {
-    if (packet.pid() != cutter_.video_pid() || !packet.has_payload()) return;
-    if (std::exchange(follows_first_tables_, false) && packet.starts_unit() &&
-        packet.counter() == 0 && !cutter_.pictures().follows_as_usual(packet))
-      cutter_.announce_jump();
+    if (!follows_first_tables_) return;
+    const bool is_sound = cutter_.lacks_video() && packet.pcr();
+    if (!is_sound && (packet.pid() != cutter_.video_pid() || !packet.has_payload())) return;
+    follows_first_tables_ = false;
+    const bool skips = is_sound ? step_to({.pcr = packet.pcr()}) > 2 * stamp_period()
+                                : !cutter_.pictures().follows_as_usual(packet);
+    if (skips && packet.starts_unit() && packet.counter() == 0) cutter_.announce_jump();
   }
+
+  /// Zero if it is not known.
+  [[nodiscard]] Duration stamp_period() const { return std::ranges::max(stamp_steps_); }
 
   /// Takes each packet, before the frame that it may begin.
   void follow_sound(const ts::Packet& packet, const ts::Cutter::Verdict& verdict) {
@@ -533,7 +539,7 @@ class Framer::State {
   /// Returns whether that is anything.
   bool count_across_senders(LocalTime arrived, Duration step) {
     const Duration silence = arrived - last_picture_.value().arrived;
-    const Duration period = std::max(stamp_steps_[0], stamp_steps_[1]);
+    const Duration period = stamp_period();
     if (period == 0s || step < period * 3 / 2 || std::chrono::abs(step - silence) < period / 2)
       return true;
     has_hole_ = true;
@@ -716,7 +722,11 @@ class Framer::State {
     const std::optional<LocalTime> earlier = time_in_backlog(packet, piece, stamps, afresh);
     const LocalTime capture = capture_of(packet, stamps, piece.arrived, earlier, afresh);
     last_capture_ = capture;
-    if (frame_) note_span(capture - frame_->capture, afresh, piece.arrived, verdict.follows_all);
+    // A frame that has waited out a silence for its tail lasts no longer than one that has not.
+    const bool has_waited =
+        lacks_tail() && stamp_period() < kIdle && piece.arrived > last_arrival_ + kIdle;
+    if (frame_ && !has_waited)
+      note_span(capture - frame_->capture, afresh, piece.arrived, verdict.follows_all);
     // A silence in a backlog passed while no timer could end the frame.
     const bool was_silent = piece.earliest() - last_arrival_ > kLongIdle;
     const bool fell_silent = was_silent && !verdict.starts_frame;

@@ -57,6 +57,16 @@ TEST(Framer, AnEncoderThatSendsInLumpsLosesOnlyTheFirstLateRest) {
   EXPECT_THAT(test.missed_of({frames.begin() + 51, frames.end()}), testing::IsEmpty());
 }
 
+TEST(Framer, AFrameThatHasWaitedInVainDoesNotSpanThePause) {
+  TestFramer test;
+  TestStream stream;
+  play(test, stream.frames(60), Duration{1s} / 60, {50}, 500ms);
+  test.play(stream.frames(30));
+  test.wait_until(test.now + 600ms);
+  test.play(stream.frames(1));
+  EXPECT_LT(test.cuts.back().traits.span, 20ms);
+}
+
 TEST(Framer, ASlowerLegBringsTheRestOfAFrameThatWaitedForAFullDatagram) {
   for (Duration held = 10ms; held < 240ms; held += 20ms) {
     TestFramer test;
