@@ -4,6 +4,7 @@
 
 #include "lab/check/outages.h"
 #include "lab/check/reach.h"
+#include "lab/check/splits.h"
 
 namespace lockstep::lab {
 namespace {
@@ -40,6 +41,7 @@ class DeliveryAudit {
         report_(report),
         breaches_(breaches),
         outages_(find_outages(record)),
+        stalls_in_splits_(find_stalls_in_splits(record)),
         misses_(world_.size()) {}
 
   void run() {
@@ -82,11 +84,18 @@ class DeliveryAudit {
     bool keyframe = false;
     /// It would be owed, but for a cut.
     bool is_cut = false;
+    /// It would be owed, but for a logged stall on the smaller side of a split.
+    bool is_in_split = false;
   };
 
   [[nodiscard]] bool is_excused(NodeIndex edge, TrueTime deadline) const {
     return std::ranges::any_of(outages_[edge],
                                [&](const Outage& outage) { return outage.excuses(deadline); });
+  }
+
+  [[nodiscard]] bool is_stalled_in_split(NodeIndex edge, TrueTime deadline) const {
+    return std::ranges::any_of(stalls_in_splits_[edge],
+                               [&](const Outage& stall) { return stall.excuses(deadline); });
   }
 
   [[nodiscard]] Fate fate_at(NodeIndex edge, size_t slot) const {
@@ -98,11 +107,13 @@ class DeliveryAudit {
     const bool is_due = !record_.slots[slot].forgone && !cut_short && !is_excused(edge, deadline) &&
                         !awaited_keyframe(record_, node, slot);
     const bool is_cut = is_due && node.cut_slots.contains(slot);
+    const bool is_in_split = is_due && !is_cut && !played && is_stalled_in_split(edge, deadline);
     return {
-        .owed = is_due && !is_cut,
+        .owed = is_due && !is_cut && !is_in_split,
         .played = played,
         .keyframe = played && record_.slots[slot].by_encoder[node.outputs[slot].encoder].keyframe,
-        .is_cut = is_cut};
+        .is_cut = is_cut,
+        .is_in_split = is_in_split};
   }
 
   /// A site owes what either host owes. Where its legs were really merged, only that counts.
@@ -113,7 +124,7 @@ class DeliveryAudit {
     const bool played =
         merged == record_.merged.end() ? one.played || other.played : merged->second.has(slot);
     return {one.owed || other.owed, played, played && (one.keyframe || other.keyframe),
-            one.is_cut || other.is_cut};
+            one.is_cut || other.is_cut, one.is_in_split || other.is_in_split};
   }
 
   /// Returns the slots that were missed.
@@ -126,6 +137,7 @@ class DeliveryAudit {
       if (!fate.owed) {
         edge.excused += fate.played ? 0 : 1;
         edge.lost_in_cuts += fate.is_cut && !fate.played ? 1 : 0;
+        edge.lost_in_splits += fate.is_in_split && !fate.played ? 1 : 0;
         continue;
       }
       ++edge.due;
@@ -159,6 +171,7 @@ class DeliveryAudit {
     report_.missed += site.missed;
     report_.undeliverable += site.undeliverable;
     report_.lost_in_cuts += site.lost_in_cuts;
+    report_.lost_in_splits += site.lost_in_splits;
     report_.not_played += site.missed + site.excused;
     report_.not_played_at_worst_edge =
         std::max(report_.not_played_at_worst_edge, site.missed + site.excused);
@@ -283,7 +296,7 @@ class DeliveryAudit {
     };
     const size_t first_owed = record_.slot_due_from(limit);
     if (first_owed >= measured_.end || record_.deadline(first_owed) > limit + 100ms ||
-        std::ranges::any_of(outages_[edge], overlaps)) {
+        std::ranges::any_of(outages_[edge], overlaps) || is_stalled_in_split(edge, limit)) {
       return;
     }
     // It is back with the frame that ends the last hole to begin before the limit.
@@ -358,6 +371,7 @@ class DeliveryAudit {
   Report& report_;
   Breaches& breaches_;
   std::vector<std::vector<Outage>> outages_;
+  std::vector<std::vector<Outage>> stalls_in_splits_;
   /// By each site's first host: the slots that the site owed and missed.
   std::vector<std::vector<size_t>> misses_;
 };

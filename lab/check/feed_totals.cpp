@@ -68,6 +68,7 @@ void add_feed(const Report& feed, Report& sum) {
   sum.undeliverable += feed.undeliverable;
   sum.not_played += feed.not_played;
   sum.lost_in_cuts += feed.lost_in_cuts;
+  sum.lost_in_splits += feed.lost_in_splits;
   if (feed.missed_at_worst_edge > sum.missed_at_worst_edge) sum.worst_edge = feed.worst_edge;
   raise_to(sum.missed_at_worst_edge, feed.missed_at_worst_edge);
   raise_to(sum.not_played_at_worst_edge, feed.not_played_at_worst_edge);

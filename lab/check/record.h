@@ -101,6 +101,8 @@ struct NodeRecord {
   /// Those that a source has led.
   std::vector<std::uint64_t> epochs;
   std::vector<TrueTime> stalls;
+  /// Those of them that say that the source lacks the lease.
+  std::vector<TrueTime> stalls_for_lease;
   /// Its "stall" and "trouble" lines.
   std::vector<TrueTime> complaints;
   std::vector<TrueTime> resumes;

@@ -28,7 +28,7 @@ LOCKSTEP_TO_JSON(Breach, kind, node, count, when, detail, feed, unavoidable)
 LOCKSTEP_TO_JSON(EdgeReport, name, due, missed, undeliverable, most_to_spare_ms, excused,
                  lost_in_cuts, output, received_mbps, received_feeds, spoiled_seconds,
                  median_delay_ms, delay_trend_ms, within_1ms, first_frame_s, parent_changes,
-                 gap_causes)
+                 gap_causes, lost_in_splits)
 LOCKSTEP_TO_JSON(FaultReport, what, begin, missed, missed_at_worst_edge, failovers, clean_failovers,
                  orphans_taken)
 LOCKSTEP_TO_JSON(SwitchReport, feed, at, edges, cut_together)
@@ -55,6 +55,7 @@ LOCKSTEP_TO_JSON(Report, scenario, seed, seconds, latency_ms, feed, feed_mbps, f
 std::string to_json(const Report& report) {
   nlohmann::json json = report;
   json["format"] = 1;
+  json["lost_in_splits"] = report.lost_in_splits;
   json["processes"] = report.processes;
   json["promises_kept"] = report.promises_kept();
   json["kept_what_could_be"] = report.kept_what_could_be();

@@ -143,6 +143,10 @@ std::string headline_figures(const Report& report) {
                       report.not_played_at_worst_edge, report.not_played);
   if (report.lost_in_cuts > 0)
     text += fmt::format("         {} of them were lost in logged cuts\n", report.lost_in_cuts);
+  if (report.lost_in_splits > 0) {
+    text += fmt::format("         {} of those in logged stalls on the smaller side of a split\n",
+                        report.lost_in_splits);
+  }
   if (report.undeliverable > 0) {
     text += fmt::format("         no path could have delivered {} of those missed\n",
                         report.undeliverable);

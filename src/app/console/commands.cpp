@@ -241,6 +241,12 @@ void add_control_commands(CLI::App& app) {
   add_switch_command(app);
   set.add_remote("controls", "List the controls, revocations and rights in force", "NODE.toml",
                  list_controls);
+  set.add("take-lease", "Have a source sign without the lease, if the other is surely not on air",
+          "SOURCE.toml",
+          [](const Arguments& given) {
+            fmt::print("{}", ask_node(given.state_dir(), {Verb::kTakeLease, {.name = given.feed}}));
+          })
+      ->add_option("--feed", arguments.feed, "For this feed alone");
   set.add_request("reload", "Read a node's file and key again", Verb::kReload, "Reloaded.");
   set.add_request("drain", "Hand a relay's children over to others", Verb::kDrain, "Draining.");
 }

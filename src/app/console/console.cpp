@@ -8,6 +8,7 @@
 #include "app/keys/mark_file.h"
 #include "app/keys/stored_decisions.h"
 #include "core/base/codec.h"
+#include "core/source/source_lease.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -19,6 +20,16 @@ constexpr Duration kLookEvery = 1s;
 constexpr Duration kLookAtWrite = 5ms;
 constexpr Duration kLongestFirstLook = 2s;
 constexpr auto kLogStore = static_cast<size_t>(Control::Store::kLog);
+
+void take_lease(Host& host, LocalTime now, const std::string& feed, const Reply& reply) {
+  std::string taken;
+  for (Node* node : host.feeds()) {
+    if ((feed.empty() || node->feed() == feed) && node->override_lease(now))
+      taken += fmt::format("{}: {}.\n", node->feed(), kLeaseIsOverridden);
+  }
+  reply(!taken.empty(),
+        taken.empty() ? "no such feed here has a source that lacks the lease" : taken);
+}
 
 }  // namespace
 
@@ -256,6 +267,8 @@ void Console::handle(LocalTime now, const NodeCommand& command, const Reply& rep
     case Verb::kDrain:
       hooks_.drain(reply);
       return;
+    case Verb::kTakeLease:
+      return take_lease(host_, now, command.request.name, reply);
     case Verb::kUpgrade:
       hooks_.upgrade(command.request.name, reply);
       return;

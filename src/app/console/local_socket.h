@@ -27,6 +27,8 @@ enum class Verb : std::uint8_t {
   kCheck,
   /// To the program whose path is the request's name.
   kUpgrade,
+  /// For the feed that is the request's name, or for all.
+  kTakeLease,
 };
 
 struct NodeCommand {

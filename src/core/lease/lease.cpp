@@ -31,7 +31,7 @@ void Lease::count(LocalTime now, NodeId from, Role role, const LeaseBallot& ball
   if (role == Role::kSource) {
     if (Vote& held = sources_[from]; vote.ends >= held.ends) held = vote;
     if (horizon_by_sources(now) <= now) papers_.is_overridden = false;
-    return review_agreement();
+    return review_agreement(now);
   }
   const Seat seat = seat_of(from);
   const auto is_seated = [seat](const auto& roll) { return roll && roll->body.seats(seat); };
@@ -98,7 +98,7 @@ std::optional<LocalTime> Lease::horizon(LocalTime now, LocalTime renewed_since) 
   if (papers_.previous)
     by_roll = std::max(by_roll, horizon_by_roll(papers_.previous->body, moment));
   const LocalTime since = std::min(horizon_by_sources(moment), by_roll);
-  return since <= now ? std::optional(since) : std::nullopt;
+  return since <= now ? std::optional(std::max(since, least_horizon_)) : std::nullopt;
 }
 
 LocalTime Lease::horizon_by_sources(LocalTime moment) const {
@@ -158,14 +158,16 @@ void Lease::review_fence(LocalTime now) {
   fenced_since_ = now;
 }
 
-void Lease::review_agreement() {
+void Lease::review_agreement(LocalTime now) {
   if (!papers_.previous) return;
   const bool is_agreed = std::ranges::all_of(papers_.roll->body.sources, [this](const auto& one) {
     const auto vote = sources_.find(one.id());
     return one.id() == self_ || revoked_.contains(one.id()) ||
            (vote != sources_.end() && vote->second.ballot.roll >= papers_.version());
   });
-  if (is_agreed) papers_.previous.reset();
+  if (!is_agreed) return;
+  least_horizon_ = horizon(now).value_or(now);
+  papers_.previous.reset();
 }
 
 bool Lease::may_propose(LocalTime now) const {
@@ -180,8 +182,9 @@ bool Lease::may_propose(LocalTime now) const {
   return horizon(now) && (!is_apart(now) || papers_.is_fenced || papers_.is_overridden);
 }
 
-void Lease::propose(Signed<LeaseRoll> roll) {
+void Lease::propose(LocalTime now, Signed<LeaseRoll> roll) {
   ensure(roll.body.version > papers_.version() && !papers_.previous, "rolls change one at a time");
+  least_horizon_ = horizon(now).value();
   // Nothing binds the sources before the first roll, which an empty one stands for.
   std::optional<Signed<LeaseRoll>> previous = papers_.roll;
   learn(std::move(roll));
@@ -195,6 +198,21 @@ void Lease::learn(Signed<LeaseRoll> roll) {
   std::erase_if(voters_, [this](const auto& entry) {
     return calls_.empty() || entry.second.ends < calls_.back().second;
   });
+}
+
+std::optional<Briefing> Lease::briefing_for(LocalTime now, Role role,
+                                            const LeaseBallot& ballot) const {
+  const bool is_source = role == Role::kSource;
+  // A voter gets a roll only once every source has it, since it ends the voter's siding.
+  const auto& due = papers_.previous && !is_source ? papers_.previous : papers_.roll;
+  const std::uint32_t version = due ? due->body.version : 0;
+  if (ballot.is_briefed || is_source ? ballot.roll >= version : !horizon(now)) return std::nullopt;
+  return Briefing{version > 0 ? due : std::nullopt, papers_.version()};
+}
+
+// A source's vote counts only beside those of all the others, so its votes for them do not matter.
+void Lease::amend_own(LocalTime now, LeaseBallot& ballot) const {
+  ballot.begins_in = time_until(now, used_at_);
 }
 
 bool Lease::has_sidings() const {

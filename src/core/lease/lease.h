@@ -49,7 +49,10 @@ class Lease {
 
   /// Whether this source may make the next roll, with itself and sources_in_touch() on it.
   [[nodiscard]] bool may_propose(LocalTime now) const;
-  void propose(Signed<LeaseRoll> roll);
+  void propose(LocalTime now, Signed<LeaseRoll> roll);
+  /// What that node is to be told, given its last ballot. Without any, it is asked to vote.
+  [[nodiscard]] std::optional<Briefing> briefing_for(LocalTime now, Role role,
+                                                     const LeaseBallot& ballot = {}) const;
   /// Whether a voter has sided with any source, which only a new roll undoes.
   [[nodiscard]] bool has_sidings() const;
   /// Of a genuine roll from another node.
@@ -67,9 +70,10 @@ class Lease {
   [[nodiscard]] LocalTime held_until(LocalTime now) const;
   void inherit(LocalTime held_until) { inherited_until_ = held_until; }
 
-  /// It has signed a frame. A source's own vote for another begins after its last.
+  /// It has signed a frame.
   void note_use(LocalTime now) { used_at_ = now; }
-  [[nodiscard]] LocalTime used_at() const { return used_at_; }
+  /// For a ballot that this source casts.
+  void amend_own(LocalTime now, LeaseBallot& ballot) const;
 
  private:
   struct Vote {
@@ -85,7 +89,7 @@ class Lease {
   [[nodiscard]] LocalTime horizon_by_roll(const LeaseRoll& roll, LocalTime moment) const;
   [[nodiscard]] bool is_most(size_t count, const LeaseRoll& roll) const;
   void review_fence(LocalTime now);
-  void review_agreement();
+  void review_agreement(LocalTime now);
 
   NodeId self_;
   LeasePapers& papers_;
@@ -96,6 +100,8 @@ class Lease {
   std::map<Seat, Vote> voters_;
   /// From when each voter that has sided with this source is free of its votes for others.
   std::map<Seat, LocalTime> sided_;
+  /// The horizon when the roll last changed. New voters know nothing of what went before.
+  LocalTime least_horizon_ = kLongAgo;
   LocalTime fenced_since_ = kLongAgo;
   LocalTime inherited_until_ = kLongAgo;
   LocalTime used_at_;

@@ -25,6 +25,12 @@ void LeaseVoter::note_last_call(LocalTime called_at) {
     promises_.others_end = std::clamp(called_at, *started_at_ - kAgesAgo, *started_at_) + kPromise;
 }
 
+void LeaseVoter::take(const Briefing& briefing) {
+  if (briefing.roll) papers_.adopt(*briefing.roll);
+  // Before it lost its disk it may have sided with anybody, so it stays against all.
+  if (!std::exchange(papers_.is_briefed, true)) papers_.siding = {NodeId{}, briefing.version};
+}
+
 LocalTime LeaseVoter::free_for(NodeId source) const {
   return source == promises_.last_source ? promises_.others_end
                                          : std::max(promises_.last_ends, promises_.others_end);

@@ -40,6 +40,15 @@ struct LeaseBallot {
   }
 };
 
+/// Asks a node to vote, or brings it a newer roll.
+struct Briefing {
+  std::optional<Signed<LeaseRoll>> roll;
+  /// Of the sender's own roll, which may be newer still.
+  std::uint32_t version = 0;
+
+  static auto fields(auto& self) { return std::tie(self.roll, self.version); }
+};
+
 /// When a node's votes end. It passes to the next program in an upgrade.
 struct Promises {
   NodeId last_source{};
@@ -59,6 +68,8 @@ class LeaseVoter {
 
   /// `heard_at`: when the call came here.
   LeaseBallot vote(LocalTime now, NodeId source, const Call& call, LocalTime heard_at);
+  /// Its roll must be genuine.
+  void take(const Briefing& briefing);
   /// When its votes for all sources but that one end.
   [[nodiscard]] LocalTime free_for(NodeId source) const;
 

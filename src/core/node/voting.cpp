@@ -63,11 +63,11 @@ void Voting::handle_roll(Signed<LeaseRoll> roll) {
 }
 
 void Voting::handle_briefing(LocalTime now, const Briefing& briefing) {
-  if (briefing.roll && briefing.roll->body.version > papers_.version()) {
-    if (!is_genuine(*briefing.roll)) return;
-    lease_.learn(*briefing.roll);
+  if (context_.role == Role::kSource) {
+    if (briefing.roll) handle_roll(*briefing.roll);
+  } else if (!briefing.roll || is_genuine(*briefing.roll)) {
+    voter_.take(briefing);
   }
-  papers_.is_briefed = true;
   briefed_at_ = now;
   voted_at_ = kLongAgo;
 }
@@ -86,18 +86,12 @@ void Voting::handle_from_node(LocalTime now, const Sender& sender, ByteView mess
     candidates_.hear(now, sender.id, sender.role, ballot && ballot->is_briefed);
   if (!ballot) return;
   lease_.count(now, sender.id, sender.role, *ballot);
-  // A voter gets a roll only once every source has it, since it ends the voter's siding.
-  const bool is_source = sender.role == Role::kSource;
-  const std::uint32_t due =
-      papers_.previous && !is_source ? papers_.previous->body.version : papers_.version();
-  if (ballot->is_briefed || is_source ? ballot->roll < due : lease_.horizon(now).has_value())
-    brief(now, sender.id, sender.role);
+  brief(now, sender.id, lease_.briefing_for(now, sender.role, *ballot));
 }
 
-void Voting::brief(LocalTime now, NodeId node, Role role) {
-  Briefing briefing{papers_.previous && role != Role::kSource ? papers_.previous : papers_.roll};
-  if (briefing.roll && briefing.roll->body.version == 0) briefing.roll.reset();
-  routes_.send_from_source(now, node, encode_message(TreeMessage::kBriefing, briefing));
+void Voting::brief(LocalTime now, NodeId node, const std::optional<Briefing>& briefing) {
+  if (briefing)
+    routes_.send_from_source(now, node, encode_message(TreeMessage::kBriefing, *briefing));
 }
 
 void Voting::tick(LocalTime now, bool is_level) {
@@ -159,8 +153,7 @@ void Voting::vote(LocalTime now, bool is_level) {
 
   LeaseBallot ballot = voter_.vote(now, leader.id(), call, heard_at);
   if (is_source) {
-    // A source's vote counts only beside those of all the others, so none of them can be leading.
-    ballot.begins_in = time_until(now, lease_.used_at());
+    lease_.amend_own(now, ballot);
     ballot.is_level = is_level;
   }
   const Bytes message = encode_message(TreeMessage::kBallot, ballot);
@@ -206,9 +199,9 @@ void Voting::keep_roll(LocalTime now) {
   candidates_.forget_silent(now);
   if (!lease_.is_needed() && lease_.sources_in_touch(now).empty()) return;
   const std::vector<NodeId> mute = candidates_.mute();
-  if (now >= invited_at_ + kInviteEvery && lease_.horizon(now)) {
+  if (now >= invited_at_ + kInviteEvery) {
     invited_at_ = now;
-    for (const NodeId node : mute) brief(now, node, Role::kEdge);
+    for (const NodeId node : mute) brief(now, node, lease_.briefing_for(now, Role::kEdge));
   }
   if (now < proposed_at_ + kProposeEvery || !lease_.may_propose(now)) return;
   LeaseRoll roll = next_roll(now);
@@ -223,8 +216,9 @@ void Voting::keep_roll(LocalTime now) {
   }
   proposed_at_ = now;
   lease_.propose(
-      Signed<LeaseRoll>::by(context_.links.credentials().signing_key(), std::move(roll)));
-  for (const NodeId source : lease_.sources_in_touch(now)) brief(now, source, Role::kSource);
+      now, Signed<LeaseRoll>::by(context_.links.credentials().signing_key(), std::move(roll)));
+  for (const NodeId source : lease_.sources_in_touch(now))
+    brief(now, source, lease_.briefing_for(now, Role::kSource));
 }
 
 }  // namespace lockstep

@@ -11,13 +11,6 @@
 
 namespace lockstep {
 
-/// Asks a node to vote. One that has never had any gets it only from a holder of the lease.
-struct Briefing {
-  std::optional<Signed<LeaseRoll>> roll;
-
-  static auto fields(auto& self) { return std::tie(self.roll); }
-};
-
 class Voting {
  public:
   /// `wins_ties` is for a source.
@@ -48,7 +41,7 @@ class Voting {
   [[nodiscard]] std::vector<NodeId> ways(LocalTime now, NodeId leader) const;
   void keep_roll(LocalTime now);
   [[nodiscard]] LeaseRoll next_roll(LocalTime now) const;
-  void brief(LocalTime now, NodeId node, Role role);
+  void brief(LocalTime now, NodeId node, const std::optional<Briefing>& briefing);
 
   TreeContext& context_;
   Routes& routes_;

@@ -14,7 +14,7 @@ constexpr Duration kLongestFlight = 200ms;
 
 void Gate::resign() {
   lease_.resign();
-  may_coast_ = is_stalled_ = false;
+  may_coast_ = is_past_horizon_ = is_stalled_ = false;
   shut_at_ = kNever;
   review_override();
 }
@@ -26,6 +26,7 @@ void Gate::review_override() {
 
 std::optional<LocalTime> Gate::note_answer(LocalTime now, std::optional<LocalTime> horizon) {
   shut_at_ = horizon ? kNever : std::min(shut_at_, now);
+  is_past_horizon_ &= horizon.has_value();
   if (horizon && std::exchange(is_stalled_, false))
     events_.report({Severity::kInfo, "lease", "this source holds the lease again"});
   return horizon;
@@ -47,7 +48,8 @@ Gate::Verdict Gate::judge(LocalTime now, LocalTime arrival, bool is_next) {
   const std::optional<LocalTime> since = horizon(now);
   if (!since) return Verdict::kWait;
   may_coast_ = false;
-  return arrival < *since ? Verdict::kSkip : Verdict::kSign;
+  is_past_horizon_ |= arrival >= *since;
+  return is_past_horizon_ ? Verdict::kSign : Verdict::kSkip;
 }
 
 bool Gate::review(LocalTime now) {
@@ -64,7 +66,7 @@ bool Gate::review(LocalTime now) {
 }
 
 bool Gate::override_lease(LocalTime now) {
-  if (!lease_.is_apart(now)) return false;
+  if (lease_.horizon(now) && !is_overridden()) return false;
   lease_.override_votes();
   events_.report({Severity::kWarning, "lease", std::string(kLeaseIsOverridden)});
   return true;

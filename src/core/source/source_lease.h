@@ -44,7 +44,7 @@ class Gate {
   bool review(LocalTime now);
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
   [[nodiscard]] bool is_overridden() const { return lease_.is_overridden(); }
-  /// Returns false if there is nothing to override, as the other source is heard.
+  /// Returns false if there is nothing to override, as it holds the lease.
   bool override_lease(LocalTime now);
 
   /// Whether voters should get a beacon at once.
@@ -64,6 +64,9 @@ class Gate {
   /// The other sources' word that may_coast_ has taken in.
   LocalTime word_taken_at_ = kLongAgo;
   LocalTime shut_at_ = kNever;
+  /// It has signed beyond its horizon, and has not had to wait since. A voter that restarts cannot
+  /// vouch for the past, which would otherwise move the horizon over frames that lag.
+  bool is_past_horizon_ = false;
   bool is_stalled_ = false;
   bool was_overridden_ = false;
 };

@@ -24,7 +24,7 @@ enum class TreeMessage : std::uint8_t {
   kDown,
   /// To the source: a LeaseBallot (lease/voter.h).
   kBallot,
-  /// From the source: a Briefing (node/voting.h).
+  /// From the source: a Briefing (lease/voter.h).
   kBriefing,
   /// To a source: a Signed<LeaseRoll> that it may lack.
   kShowRoll,

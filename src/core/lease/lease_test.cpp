@@ -1,0 +1,360 @@
+#include "core/lease/lease.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "core/base/random.h"
+#include "core/lease/candidates.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kSources = 2;
+constexpr Duration kStep = 20ms;
+
+std::string name_of(size_t node) { return "node-" + std::to_string(node); }
+NodeId id_of(size_t node) { return node_id(name_of(node)); }
+
+/// Two sources and then the voters, each with a clock of its own. Any voter answers any call.
+class Set {
+ public:
+  struct Member {
+    Duration clock{};
+    LeasePapers papers;
+    std::optional<LeaseVoter> voter;
+    std::optional<Lease> lease;
+    /// Nodes hear each other if these have a bit in common.
+    unsigned sides = 1;
+    bool leads = false;
+    /// It changes at a restart, which loses what was on its way.
+    int run = 0;
+    Duration held_at{-kForever};
+  };
+
+  Set(std::uint64_t seed, size_t relays, size_t edges)
+      : random(seed), nodes(kSources + relays + edges), relays_(relays) {
+    for (size_t node = 0; node < nodes.size(); ++node) restart(node, {});
+    nodes[0].leads = true;
+    run_for(5s);
+  }
+
+  void restart(size_t node, const LeasePapers& disk) {
+    Member& member = nodes[node];
+    member.clock = std::chrono::seconds(random.below(10'000));
+    member.papers = disk;
+    member.voter.emplace(member.papers, now_at(node));
+    member.lease.emplace(id_of(node), member.papers, *member.voter, now_at(node));
+    member.lease->expect_roll(has_roll_);
+    member.leads = false;
+    ++member.run;
+  }
+  /// Those from `first` up to `end` hear only the others on `sides`.
+  void move(size_t first, size_t end, unsigned sides) {
+    for (size_t node = first; node < end; ++node) nodes[node].sides = sides;
+  }
+  [[nodiscard]] bool holds(size_t source) const {
+    return nodes[source].leads && nodes[source].lease->horizon(now_at(source));
+  }
+  [[nodiscard]] bool have_all_one_roll() const {
+    return std::ranges::all_of(nodes, [this](const Member& member) {
+      return member.papers.version() == nodes[0].papers.version() && !member.papers.previous;
+    });
+  }
+
+  void run_for(Duration span) {
+    for (const Duration end = now_ + span; now_ < end && !testing::Test::HasFailure();
+         now_ += kStep) {
+      while (!mail_.empty() && mail_.begin()->first <= now_)
+        mail_.extract(mail_.begin()).mapped()();
+      for (size_t source = 0; source < kSources; ++source) {
+        if (nodes[source].leads && now_ % 100ms == 0ms) call(source);
+      }
+      check();
+    }
+  }
+
+  Random random;
+  std::deque<Member> nodes;
+  Duration longest_delay = 60ms;
+  /// Of a hundred calls that it hears, at how many a leader gives way.
+  unsigned yields = 0;
+  /// Whether rolls leave out voters at random.
+  bool are_rolls_random = false;
+
+ private:
+  [[nodiscard]] LocalTime now_at(size_t node) const { return LocalTime{now_ + nodes[node].clock}; }
+  [[nodiscard]] Role role_of(size_t node) const {
+    return node < kSources ? Role::kSource : node < kSources + relays_ ? Role::kRelay : Role::kEdge;
+  }
+
+  void send(size_t from, size_t to, std::function<void()> deliver) {
+    if ((nodes[from].sides & nodes[to].sides) == 0 || random.below(20) == 0) return;
+    const Duration delay(random.below(longest_delay.count()));
+    mail_.emplace(now_ + delay, [this, to, run = nodes[to].run, deliver = std::move(deliver)] {
+      if (nodes[to].run == run) deliver();
+    });
+  }
+
+  void call(size_t source) {
+    Lease& lease = *nodes[source].lease;
+    const Call call = lease.call(now_at(source), ++calls_, {});
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      if (node != source) send(source, node, [=, this] { answer(node, source, call); });
+    }
+    const bool is_due = are_rolls_random ? random.below(10) == 0
+                                         : !nodes[source].papers.roll || lease.has_sidings();
+    if (is_due && now_ > 2s && lease.may_propose(now_at(source))) propose(source);
+  }
+
+  void propose(size_t source) {
+    LeaseRoll roll{.version = nodes[source].papers.version() + 1,
+                   .sources = {{name_of(0)}, {name_of(1)}}};
+    for (size_t node = kSources; node < nodes.size(); ++node) {
+      if (are_rolls_random && roll.size() > 0 && random.below(3) == 0) continue;
+      (role_of(node) == Role::kRelay ? roll.relays : roll.edges).push_back(seat_of(id_of(node)));
+    }
+    std::ranges::sort(roll.relays);
+    std::ranges::sort(roll.edges);
+    nodes[source].lease->propose(now_at(source), {.body = roll});
+    has_roll_ = true;
+  }
+
+  void answer(size_t node, size_t source, const Call& call) {
+    Member& member = nodes[node];
+    if (member.leads && random.below(100) >= yields) return;
+    if (std::exchange(member.leads, false)) member.lease->resign();
+    LeaseBallot ballot = member.voter->vote(now_at(node), id_of(source), call, now_at(node));
+    if (node < kSources) member.lease->amend_own(now_at(node), ballot);
+    send(node, source, [=, this] { count(source, node, ballot); });
+    if (member.papers.roll && call.roll < member.papers.version() && !member.papers.previous)
+      send(node, source,
+           [=, this, roll = *member.papers.roll] { nodes[source].lease->learn(roll); });
+  }
+
+  void count(size_t source, size_t node, const LeaseBallot& ballot) {
+    if (!nodes[source].leads) return;
+    Lease& lease = *nodes[source].lease;
+    lease.count(now_at(source), id_of(node), role_of(node), ballot);
+    const std::optional<Briefing> briefing =
+        lease.briefing_for(now_at(source), role_of(node), ballot);
+    if (!briefing) return;
+    send(source, node, [=, this] {
+      node < kSources ? nodes[node].lease->learn(briefing->roll.value())
+                      : nodes[node].voter->take(*briefing);
+    });
+  }
+
+  /// A holder signs at every moment.
+  void check() {
+    for (size_t source = 0; source < kSources; ++source) {
+      if (!holds(source)) continue;
+      Member& holder = nodes[source];
+      const LocalTime horizon = holder.lease->horizon(now_at(source)).value();
+      // A vote tells of the last minute at most, and no frame is so old.
+      if (const Duration other = nodes[1 - source].held_at; other > now_ - 50s) {
+        ASSERT_LT(other, now_) << "two sources hold the lease";
+        ASSERT_GE(horizon, LocalTime{other + holder.clock}) << "the horizon is too early";
+      }
+      holder.held_at = now_;
+      holder.lease->note_use(now_at(source));
+    }
+  }
+
+  size_t relays_;
+  Duration now_{};
+  std::uint64_t calls_ = 0;
+  bool has_roll_ = false;
+  std::multimap<Duration, std::function<void()>> mail_;
+};
+
+/// Two relays and ten edges.
+class TwelveVoters : public testing::Test {
+ protected:
+  static constexpr size_t kFirstEdge = 4;
+  static constexpr size_t kEnd = 14;
+
+  /// The standby leads too, and it and the last `voters` hear only each other.
+  void split_off(size_t voters) {
+    set_.move(1, 2, 2);
+    set_.move(kEnd - voters, kEnd, 2);
+    set_.nodes[1].leads = true;
+    set_.run_for(3s);
+  }
+  void lose_standby() {
+    set_.move(1, 2, 0);
+    set_.run_for(3s);
+  }
+
+  Set set_{1, 2, 10};
+};
+
+TEST_F(TwelveVoters, TheOtherSourcesVoteIsEnough) {
+  set_.move(kSources, kEnd, 0);
+  set_.run_for(3s);
+  EXPECT_TRUE(set_.holds(0));
+}
+
+TEST_F(TwelveVoters, TheLargerSideOfASplitHolds) {
+  split_off(7);
+  EXPECT_FALSE(set_.holds(0));
+  EXPECT_TRUE(set_.holds(1));
+}
+
+TEST_F(TwelveVoters, TheFirstSourceWinsATie) {
+  split_off(6);
+  EXPECT_TRUE(set_.holds(0));
+  EXPECT_FALSE(set_.holds(1));
+}
+
+TEST_F(TwelveVoters, AFencedSourceOutlivesEverySiteAndItsOwnRestart) {
+  lose_standby();
+  set_.move(kFirstEdge, kEnd, 0);
+  set_.restart(0, LeasePapers(set_.nodes[0].papers));
+  set_.nodes[0].leads = true;
+  set_.run_for(3s);
+  EXPECT_TRUE(set_.holds(0));
+}
+
+TEST_F(TwelveVoters, AMajorityThatMovesAcrossASplitDoesNotUnseatAFencedSource) {
+  lose_standby();
+  split_off(9);
+  EXPECT_TRUE(set_.holds(0));
+  EXPECT_FALSE(set_.holds(1));
+}
+
+TEST_F(TwelveVoters, ASourceThatReturnsWithAnEmptyDiskLearnsTheRollAndNeedsFourFifths) {
+  lose_standby();
+  set_.move(0, 1, 0);
+  set_.restart(1, {});
+  split_off(9);
+  EXPECT_FALSE(set_.holds(1));
+  split_off(11);
+  EXPECT_TRUE(set_.holds(1));
+}
+
+TEST_F(TwelveVoters, AMeetingOfTheSourcesEndsTheFence) {
+  lose_standby();
+  set_.move(1, 2, 1);
+  set_.run_for(3s);
+  split_off(7);
+  EXPECT_FALSE(set_.holds(0));
+  EXPECT_TRUE(set_.holds(1));
+}
+
+TEST_F(TwelveVoters, AnOverrideLastsUntilTheSourcesMeet) {
+  set_.move(1, kEnd, 0);
+  set_.run_for(3s);
+  ASSERT_FALSE(set_.holds(0));
+  set_.nodes[0].lease->override_votes();
+  set_.run_for(1min);
+  EXPECT_TRUE(set_.holds(0));
+  set_.move(1, 2, 1);
+  set_.run_for(1s);
+  EXPECT_FALSE(set_.nodes[0].lease->is_overridden());
+}
+
+TEST_F(TwelveVoters, ARevokedSourceNeedNotBeAsked) {
+  set_.move(1, kEnd, 0);
+  set_.nodes[0].lease->set_revoked({id_of(1)});
+  set_.run_for(3s);
+  EXPECT_TRUE(set_.holds(0));
+}
+
+TEST(Lease, ASourceThatHasNeverMetAnotherNeedsNobodysLeave) {
+  LeasePapers papers;
+  const LeaseVoter voter(papers, LocalTime{});
+  EXPECT_EQ(Lease(id_of(0), papers, voter, LocalTime{}).horizon(LocalTime{}), kLongAgo);
+}
+
+class RandomSets : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomSets, testing::Range(0, 8));
+
+TEST_P(RandomSets, NeverHaveTwoHoldersAndEveryHorizonCoversTheOldLease) {
+  int holders = 0;
+  int fenced = 0;
+  int old_disks = 0;
+  for (int world = 0; world < 25 && !HasFailure(); ++world) {
+    const int seed = (1000 * GetParam()) + world;
+    SCOPED_TRACE(seed);
+    Set set(seed, seed % 4, 1 + (seed % 7));
+    Random& random = set.random;
+    set.are_rolls_random = true;
+    std::array<LeasePapers, kSources> backups;
+    for (int step = 0; step < 150 && !HasFailure(); ++step) {
+      const size_t node = random.below(set.nodes.size());
+      const size_t source = random.below(kSources);
+      switch (random.below(12)) {
+        case 0:
+          set.move(0, set.nodes.size(), 1);
+          set.yields = 50;
+          break;
+        case 1:
+          for (Set::Member& member : set.nodes) member.sides = 1 + random.below(2);
+          break;
+        case 2:
+          for (Set::Member& member : set.nodes) member.sides = random.below(4);
+          break;
+        case 3:
+          set.move(node, set.nodes.size(), 1 + random.below(3));
+          break;
+        case 4:
+          set.restart(node, LeasePapers(set.nodes[node].papers));
+          break;
+        case 5:
+          if (node >= kSources) set.restart(node, {});
+          break;
+        case 6:
+          backups.at(source) = set.nodes[source].papers;
+          break;
+        case 7:
+          // A source with an old disk is told of the present by the voters, so they must know it.
+          if (!set.have_all_one_roll()) break;
+          set.restart(source, random.below(2) == 0 ? backups.at(source) : LeasePapers{});
+          ++old_disks;
+          break;
+        case 8:
+          set.longest_delay = std::array{30ms, 100ms, 400ms, 1500ms}.at(random.below(4));
+          set.yields = random.below(20);
+          break;
+        default:
+          set.nodes[source].leads = true;
+      }
+      set.run_for(kStep * random.below(100));
+      holders += set.holds(source) ? 1 : 0;
+      fenced += set.holds(source) && set.nodes[source].papers.is_fenced ? 1 : 0;
+    }
+  }
+  EXPECT_GT(holders, 300);
+  EXPECT_GT(fenced, 20);
+  EXPECT_GT(old_disks, 20);
+}
+
+TEST(Candidates, TenThousandNodesVoteByASampleThatDoesNotDependOnTheOrderOfHearing) {
+  const auto roll_after = [](bool is_reversed) {
+    Candidates candidates;
+    for (size_t step = 0; step < 10'000; ++step) {
+      const size_t node = is_reversed ? 9'999 - step : step;
+      candidates.hear({}, id_of(node), node < 100 ? Role::kRelay : Role::kEdge, true);
+    }
+    LeaseRoll roll;
+    candidates.fill(roll);
+    return roll;
+  };
+  const LeaseRoll roll = roll_after(false);
+  EXPECT_EQ(roll.size(), Candidates::kSeats);
+  EXPECT_EQ(roll.relays.size(), Candidates::kMostRelays);
+  EXPECT_EQ(roll.edges, roll_after(true).edges);
+}
+
+TEST(Candidates, OneThatNeverVotesGetsNoSeat) {
+  Candidates candidates;
+  candidates.hear({}, id_of(2), Role::kEdge, false);
+  LeaseRoll roll;
+  candidates.fill(roll);
+  EXPECT_EQ(roll.size(), 0);
+  EXPECT_EQ(candidates.mute(), std::vector{id_of(2)});
+}
+
+}  // namespace
+}  // namespace lockstep
