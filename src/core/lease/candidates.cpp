@@ -6,6 +6,7 @@ namespace lockstep {
 namespace {
 
 /// A voter votes once a second at least.
+constexpr Duration kVoteOverdue = 1200ms;
 constexpr Duration kVoterGone = 3500ms;
 /// The nodes of a large set report seldom.
 constexpr Duration kMuteGone = 10s;
@@ -27,6 +28,8 @@ void Candidates::start_from(LocalTime now, const LeaseRoll* roll) {
 void Candidates::hear(LocalTime now, NodeId node, Role role, bool has_voted) {
   Candidate& candidate = (role == Role::kRelay ? relays_ : edges_)[rank_of(seat_of(node))];
   if (has_voted || !candidate.votes) candidate = {node, now, has_voted};
+  candidate.id = node;
+  candidate.has_lapsed = now > candidate.heard_at + kVoteOverdue;
   if (relays_.size() > kMostRelays) relays_.erase(std::prev(relays_.end()));
   if (relays_.size() + edges_.size() > kSeats) edges_.erase(std::prev(edges_.end()));
 }
@@ -43,7 +46,7 @@ std::vector<NodeId> Candidates::mute() const {
   std::vector<NodeId> found;
   for (const Ranks* ranks : {&relays_, &edges_}) {
     for (const auto& [rank, candidate] : *ranks) {
-      if (!candidate.votes) found.push_back(candidate.id);
+      if (!candidate.votes || candidate.has_lapsed) found.push_back(candidate.id);
     }
   }
   return found;

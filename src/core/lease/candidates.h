@@ -21,7 +21,7 @@ class Candidates {
   void hear(LocalTime now, NodeId node, Role role, bool has_voted);
   void forget_silent(LocalTime now);
 
-  /// Those that have been heard, and have yet to vote. Release 0.4.0 never does.
+  /// Those that have been heard, and do not vote. Release 0.4.0 never does.
   [[nodiscard]] std::vector<NodeId> mute() const;
   /// Gives the seats to all that vote.
   void fill(LeaseRoll& roll) const;
@@ -31,6 +31,8 @@ class Candidates {
     NodeId id{};
     LocalTime heard_at = kLongAgo;
     bool votes = false;
+    /// It speaks, but has stopped voting, as after the loss of its disk.
+    bool has_lapsed = false;
   };
   /// By rank.
   using Ranks = std::map<std::pair<std::uint64_t, Seat>, Candidate>;

@@ -30,6 +30,7 @@ void Lease::count(LocalTime now, NodeId from, Role role, const LeaseBallot& ball
   const Vote vote{now + ballot.begins_in, answered->second + kLeaseTerm, now, ballot};
   if (role == Role::kSource) {
     if (Vote& held = sources_[from]; vote.ends >= held.ends) held = vote;
+    is_roll_sure_ |= papers_.roll && ballot.roll == papers_.version();
     if (horizon_by_sources(now) <= now) papers_.is_overridden = false;
     return review_agreement(now);
   }
@@ -206,12 +207,14 @@ std::optional<Briefing> Lease::briefing_for(LocalTime now, Role role,
   // A voter gets a roll only once every source has it, since it ends the voter's siding.
   const auto& due = papers_.previous && !is_source ? papers_.previous : papers_.roll;
   const std::uint32_t version = due ? due->body.version : 0;
-  if (ballot.is_briefed || is_source ? ballot.roll >= version : !horizon(now)) return std::nullopt;
+  if (ballot.is_briefed || is_source ? ballot.roll >= version : !is_roll_sure_ && !horizon(now))
+    return std::nullopt;
   return Briefing{version > 0 ? due : std::nullopt, papers_.version()};
 }
 
 // A source's vote counts only beside those of all the others, so its votes for them do not matter.
-void Lease::amend_own(LocalTime now, LeaseBallot& ballot) const {
+void Lease::amend_own(LocalTime now, const Call& call, LeaseBallot& ballot) {
+  is_roll_sure_ |= papers_.roll && call.roll == papers_.version();
   ballot.begins_in = time_until(now, used_at_);
 }
 

@@ -73,7 +73,7 @@ class Lease {
   /// It has signed a frame.
   void note_use(LocalTime now) { used_at_ = now; }
   /// For a ballot that this source casts.
-  void amend_own(LocalTime now, LeaseBallot& ballot) const;
+  void amend_own(LocalTime now, const Call& call, LeaseBallot& ballot);
 
  private:
   struct Vote {
@@ -107,6 +107,8 @@ class Lease {
   LocalTime used_at_;
   std::set<NodeId> revoked_;
   bool expects_roll_ = false;
+  /// Since its start, another source has shown that there is no later roll.
+  bool is_roll_sure_ = false;
 };
 
 }  // namespace lockstep

@@ -125,7 +125,7 @@ class Set {
     if (member.leads && random.below(100) >= yields) return;
     if (std::exchange(member.leads, false)) member.lease->resign();
     LeaseBallot ballot = member.voter->vote(now_at(node), id_of(source), call, now_at(node));
-    if (node < kSources) member.lease->amend_own(now_at(node), ballot);
+    if (node < kSources) member.lease->amend_own(now_at(node), call, ballot);
     send(node, source, [=, this] { count(source, node, ballot); });
     if (member.papers.roll && call.roll < member.papers.version() && !member.papers.previous)
       send(node, source,
@@ -231,6 +231,17 @@ TEST_F(TwelveVoters, ASourceThatReturnsWithAnEmptyDiskLearnsTheRollAndNeedsFourF
   EXPECT_FALSE(set_.holds(1));
   split_off(11);
   EXPECT_TRUE(set_.holds(1));
+}
+
+TEST_F(TwelveVoters, VotersThatHaveAllLostTheirDisksAreToldTheRollAgain) {
+  lose_standby();
+  for (size_t node = kSources; node < kEnd; ++node) set_.restart(node, {});
+  set_.move(0, 1, 0);
+  set_.run_for(3s);
+  ASSERT_FALSE(set_.holds(0));
+  set_.move(0, 1, 1);
+  set_.run_for(1s);
+  EXPECT_TRUE(set_.holds(0));
 }
 
 TEST_F(TwelveVoters, AMeetingOfTheSourcesEndsTheFence) {

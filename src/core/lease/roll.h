@@ -63,8 +63,8 @@ struct Siding {
 /// can only grow.
 struct LeasePapers {
   std::optional<Signed<LeaseRoll>> roll;
-  /// A holder of the lease has told this voter how things stand. One that has lost its disk may
-  /// have forgotten a siding, so its votes do not count until then.
+  /// A source that is sure of the roll has told this voter of it. One that has lost its disk may
+  /// have forgotten a later roll, so its votes do not count until then.
   bool is_briefed = false;
   std::optional<Siding> siding;
 

@@ -153,7 +153,7 @@ void Voting::vote(LocalTime now, bool is_level) {
 
   LeaseBallot ballot = voter_.vote(now, leader.id(), call, heard_at);
   if (is_source) {
-    lease_.amend_own(now, ballot);
+    lease_.amend_own(now, call, ballot);
     ballot.is_level = is_level;
   }
   const Bytes message = encode_message(TreeMessage::kBallot, ballot);
