@@ -665,7 +665,7 @@ std::optional<Cause> Playout::why_stalled(LocalTime now) const {
   if (in_contact_ && now <= feed_.beacon_rose_at() + kSourceUnheard) {
     if (beacon.input == InputState::kOffAir) return kOffAir;
     if (beacon.input == InputState::kNoInput) return kNoInput;
-    if (beacon.leave != Leave::kGiven) return kNoLease;
+    if (!is_signing(beacon.leave)) return kNoLease;
     // If all that the source has made is here, the network is not why there is nothing to play.
     const bool lacks_nothing =
         (ready_.empty() ? beacon.next_frame : ready_.begin()->second->first_lost()) <= gaps_.next();

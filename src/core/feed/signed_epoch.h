@@ -88,13 +88,17 @@ enum class SlateState : std::uint8_t {
 };
 constexpr bool is_up(SlateState slate) { return slate > SlateState::kDown; }
 
-/// Whether the lease lets a leading source sign.
+/// How a leading source stands with the lease (source/source_lease.h).
 enum class Leave : std::uint8_t {
+  /// It holds the lease, or needs none.
   kGiven,
+  /// It holds it, and most nodes have sided with it since the sources parted.
+  kFenced,
+  kCoasting,
   kAwaited,
-  /// It has waited for so long that any other leader is better.
   kStalled,
 };
+constexpr bool is_signing(Leave leave) { return leave <= Leave::kCoasting; }
 
 /// Proves that the source is alive, and says where the feed stands.
 struct Beacon {

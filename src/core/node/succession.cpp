@@ -71,7 +71,38 @@ void Succession::handle_offer(LocalTime now, NodeId from, const Offer& offer) {
   }
 }
 
+bool Succession::is_rival_of_live_leader(LocalTime now, const SignedEpoch& other) const {
+  if (!context_.feed.has_epoch() || other.is_of_spares()) return false;
+  const SignedEpoch& own = context_.feed.signed_epoch();
+  const Certificate& leader = own.epoch_start.body.source;
+  return other.epoch() > own.epoch() && other.timeline() == own.timeline() &&
+         other.epoch_start.body.source.id() != leader.id() && !context_.feed.is_former(leader) &&
+         is_signing(own.beacon.body.leave) && own.beacon.body.input == InputState::kReceiving &&
+         now < context_.feed.beacon_rose_at() + kLeaseTerm;
+}
+
+// The smaller side of a split often has the higher epoch, and nothing to play.
+bool Succession::is_beaten(LocalTime now, const SignedEpoch& other) const {
+  const Leave theirs = other.beacon.body.leave;
+  return is_rival_of_live_leader(now, other) &&
+         (theirs == Leave::kStalled ||
+          (theirs >= Leave::kCoasting && context_.feed.beacon().leave == Leave::kFenced));
+}
+
+// An edge that reaches both sides of a split can bring the other side's epoch, but not its frames.
+void Succession::handle_edges_epoch(LocalTime now, const SignedEpoch& signed_epoch) {
+  const Beacon& theirs = signed_epoch.beacon.body;
+  const bool do_both_play = is_rival_of_live_leader(now, signed_epoch) &&
+                            is_signing(theirs.leave) &&
+                            theirs.time > context_.feed.beacon().time - kLeaseTerm;
+  if (!do_both_play || fanout_.subscribers().empty()) handle_epoch(now, signed_epoch);
+}
+
 void Succession::handle_epoch(LocalTime now, const SignedEpoch& signed_epoch) {
+  if (is_beaten(now, signed_epoch)) {
+    if (!signed_epoch.is_genuine(context_.links)) return;
+    return context_.leading ? source_->outbid(signed_epoch) : object(now, signed_epoch);
+  }
   const Feed::Verdict verdict = context_.feed.offer(now, signed_epoch);
   if (signed_epoch.is_of_spares()) return;
   if (verdict == Feed::Verdict::kNewEpoch) {

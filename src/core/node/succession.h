@@ -22,11 +22,17 @@ class Succession {
   /// Takes the offer's beacon and epoch start, and shows ours to a server in another epoch.
   void handle_offer(LocalTime now, NodeId from, const Offer& offer);
   void handle_epoch(LocalTime now, const SignedEpoch& signed_epoch);
+  /// The same, of one that an edge has shown.
+  void handle_edges_epoch(LocalTime now, const SignedEpoch& signed_epoch);
   /// The feed's current epoch has changed.
   void enter_epoch(LocalTime now);
   void tick(LocalTime now);
 
  private:
+  /// Whether that is another source's higher epoch, while this node's leader is heard and signs.
+  [[nodiscard]] bool is_rival_of_live_leader(LocalTime now, const SignedEpoch& other) const;
+  /// Whether this node's leader is to move above it, since it lacks the lease.
+  [[nodiscard]] bool is_beaten(LocalTime now, const SignedEpoch& other) const;
   void object(LocalTime now, const SignedEpoch& signed_epoch);
 
   TreeContext& context_;

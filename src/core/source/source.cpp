@@ -169,10 +169,10 @@ void Source::yield(LocalTime now) {
   // A source that led while it was cut off, from the encoder too, has nothing to offer.
   const Feed& feed = context_.feed;
   const bool is_outranking = std::is_gt(rank_beside(now, feed.beacon()));
-  const bool alone_has_input = !gate_.is_stalled() &&
-                               feed.beacon().input != InputState::kReceiving &&
-                               input_status(now).receiving;
-  if (context_.leading && feed.streams().size() > 1 && (alone_has_input || is_outranking) &&
+  const bool alone_has_input =
+      feed.beacon().input != InputState::kReceiving && input_status(now).receiving;
+  if (context_.leading && !gate_.is_stalled() && feed.streams().size() > 1 &&
+      (alone_has_input || is_outranking) &&
       !is_former_source(context_.links.credentials().certificate, context_.links)) {
     must_move_above_ = true;
     if (alone_has_input) return;

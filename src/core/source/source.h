@@ -69,6 +69,8 @@ class Source : EventSink {
   void hear_predecessor(const SignedEpoch& other);
   /// A genuine signed epoch that ours does not supersede, or whose numbers are ahead of ours.
   void handle_conflict(LocalTime now, const SignedEpoch& other);
+  /// While leading, of a higher epoch whose source lacks the lease.
+  void outbid(const SignedEpoch& other);
 
   /// Again and again before an upgrade. Returns whether the next program is to resume().
   bool prepare_handover(LocalTime now, bool is_input_replayed);
@@ -188,7 +190,7 @@ class Source : EventSink {
   [[nodiscard]] static Rank rank_of(const Beacon& beacon);
   /// Never more than its next beacon will show, or two leaders could each outrank the other.
   [[nodiscard]] Rank own_rank(LocalTime now) const;
-  /// Equal unless one of the two shows a slate, or has stalled without the lease.
+  /// Equal unless one of the two shows a slate.
   [[nodiscard]] std::strong_ordering rank_beside(LocalTime now, const Beacon& other) const;
   void advance_slate(LocalTime now);
   /// While following: gives up our place in the leader's counts whenever its slate has moved on.

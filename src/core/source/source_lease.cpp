@@ -76,13 +76,26 @@ void Gate::call_for_votes(LocalTime now, Beacon& beacon) {
   const Call call = lease_.call(now, beacon.epoch, beacon.time);
   beacon.roll = call.roll;
   beacon.is_apart = call.is_apart;
-  beacon.leave = is_stalled_ ? Leave::kStalled : is_shut() ? Leave::kAwaited : Leave::kGiven;
+  if (is_shut()) {
+    beacon.leave = is_stalled_ ? Leave::kStalled : Leave::kAwaited;
+  } else if (lease_.horizon(now)) {
+    beacon.leave = lease_.is_fenced() && call.is_apart ? Leave::kFenced : Leave::kGiven;
+  } else {
+    beacon.leave = Leave::kCoasting;
+  }
 }
 
 bool Source::override_lease(LocalTime now) {
   const bool hears_leader = context_.feed.has_epoch() && !is_own_epoch() &&
                             now < context_.feed.beacon_rose_at() + kLongestAnswer;
   return !hears_leader && gate_.override_lease(now);
+}
+
+void Source::outbid(const SignedEpoch& other) {
+  epoch_floor_ = std::max(epoch_floor_, other.epoch());
+  hear_numbers(other);
+  must_move_above_ = true;
+  is_rival_better_ = false;
 }
 
 void Source::review_lease(LocalTime now) {

@@ -91,9 +91,6 @@ Source::Rank Source::own_rank(LocalTime now) const {
 }
 
 std::strong_ordering Source::rank_beside(LocalTime now, const Beacon& other) const {
-  if (const bool has_other_stalled = other.leave == Leave::kStalled;
-      has_other_stalled != gate_.is_stalled())
-    return has_other_stalled <=> gate_.is_stalled();
   if (!is_slate_held() && !slate_.is_up() && !is_up(other.slate))
     return std::strong_ordering::equal;
   const Beacon own{.slate = own_rank(now) == Rank::kHoldsSlate ? SlateState::kHeld : own_slate(now),
