@@ -45,8 +45,8 @@ TEST(Splits, ExcuseNothingFromTwoSecondsAfterTheyHeal) {
 TEST(Splits, NeverExcuseTheLargerSide) { EXPECT_EQ(excused(split(), "a-edge-0", 10), 0s); }
 
 TEST(Splits, AreNotTheLossOfMostMachines) {
-  EXPECT_EQ(excused("{at_s=5, do='kill', node='source'}, {at_s=5, do='kill', node='a'},"
-                    "{at_s=5, do='kill', node='c'}",
+  EXPECT_EQ(excused("{at_s=5, do='kill', node='source'}, {at_s=5, do='kill', node='a-*'},"
+                    "{at_s=5, do='kill', node='c-*'}",
                     "b-edge-0", 10),
             0s);
 }
