@@ -175,6 +175,8 @@ class Source : EventSink {
   // In source_lease.cpp.
   /// While leading. A source that has stalled waits for a start, as it does after a restart.
   void review_lease(LocalTime now);
+  /// Whether any lease of its must have ended, so that there is no horizon to wait for.
+  [[nodiscard]] bool is_leader_long_gone(LocalTime now) const;
 
   // In source_slate.cpp.
   [[nodiscard]] bool is_slate_held() const;

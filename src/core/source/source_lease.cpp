@@ -91,6 +91,11 @@ bool Source::override_lease(LocalTime now) {
   return !hears_leader && gate_.override_lease(now);
 }
 
+bool Source::is_leader_long_gone(LocalTime now) const {
+  return context_.feed.has_epoch() && clock_.locked(now) &&
+         clock_.to_feed(now) > context_.feed.beacon().time + (2 * kLeaseTerm);
+}
+
 void Source::outbid(const SignedEpoch& other) {
   epoch_floor_ = std::max(epoch_floor_, other.epoch());
   hear_numbers(other);
