@@ -76,6 +76,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 ## Two sources
 
 - [Restart, takeover and split brain as one rule](source-succession.md)
+- [A lease before signing](lease.md)
 - [Either source will do](either-source.md)
 - [When the leader's input drops out](input-dropouts.md)
 - [Two sources lend each other packets](lent-input.md)

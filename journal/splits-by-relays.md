@@ -5,6 +5,8 @@ A standby, or a leg, that lagged beyond the slack played late while the other so
 
 ## The rule for splits
 
+[A lease](lease.md) has since replaced this rule.
+
 A source cannot tell the other's death from a split, but a death takes no relays with it. `RelayRoll` counts the relays that a source heard beside the other source and has heard since.
 Only with more than half, or if there were none, does it go on with an input that would move the feed's times. Otherwise its edges stall, and log the gap.
 

@@ -256,6 +256,26 @@ class Evidence:
                 next(cut for cut in cuts if cut.end_s == math.inf).end_s = at_s
         return cuts
 
+    def _stalls_on_smaller_sides(self, edge: str) -> list[Outage]:
+        """From where it logged that its source lacks the lease, to the split's end."""
+        logged = [
+            at_s
+            for life in self.lives[edge]
+            for at_s, event in life.events("stall")
+            if event["cause"] == "the source lacks the lease"
+        ]
+        voters = {*self.plan.relays, *self.plan.edges}
+        planned = [fault for fault in self.plan.faults if fault.do == "split"]
+        stalls = []
+        for split in self.splits:
+            side = min(planned, key=lambda fault: abs(fault.at_s - split.start_s)).words
+            # The side that is named has the first source, which wins a tie.
+            is_smaller = (edge in side) == (2 * len(voters.intersection(side)) < len(voters))
+            during = [at_s for at_s in logged if split.start_s < at_s < split.end_s + RECOVERY_S]
+            if is_smaller and during:
+                stalls.append(Outage("split", min(during[0] - 0.5, split.end_s), split.end_s))
+        return stalls
+
     def _outages(self, node: str) -> list[Outage]:
         outages: list[Outage] = []
         for kind, at_s, what in self.entries(node, "down", "up"):
@@ -275,6 +295,7 @@ class Evidence:
             outages += [
                 Outage("split", s.start_s, s.start_s + LATENCY_MS / 1000) for s in self.splits
             ]
+            outages += self._stalls_on_smaller_sides(node)
         # On real machines, a pause, a partition or a power cut shows as unanswered probes.
         answers = [entry[1] for entry in self.entries(node, "probe")]
         outages += [
