@@ -72,6 +72,8 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [The failures of one source, sorted by cause](one-source-by-kind.md)
 - [A slate is a leg that is open only while it is needed](slate-key.md)
 - [Passing inputs and the lead to the next program](passing-inputs.md)
+- [One flagged packet hung both sources](stuck-nodes.md)
+- [The framer says only what it is sure of](sure-counts.md)
 
 ## Two sources
 

@@ -14,6 +14,13 @@ Duration microseconds_at(const Json& line, const char* key) {
   return std::clamp(count, -kForever / 1us, 2 * kForever / 1us) * 1us;
 }
 
+/// No line has one, and the library would cast it to an integer though it may not fit.
+bool has_fraction(const Json& line, int depth = 3) {
+  const auto has_one = [depth](const Json& value) { return has_fraction(value, depth - 1); };
+  return line.is_structured() ? depth > 0 && std::any_of(line.begin(), line.end(), has_one)
+                              : line.is_number_float();
+}
+
 NodeEntry entry_of(const Json& line) {
   const UtcTime from{microseconds_at(line, "from_us")};
   const std::string role = line.at("role");
@@ -118,7 +125,9 @@ std::string as_run_line(const NodeEntry& named) {
 
 std::optional<NodeEntry> parse_as_run_line(std::string_view text) {
   try {
-    return entry_of(Json::parse(text));
+    const Json line = Json::parse(text);
+    if (has_fraction(line)) return std::nullopt;
+    return entry_of(line);
   } catch (const Json::exception&) {
     return std::nullopt;
   }

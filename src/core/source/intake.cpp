@@ -92,7 +92,9 @@ void Intake::count_picture(const ts::Packet& first) {
     if (room > 0 || pace_.has_stepped_as_usual()) open_->follows_pause = room > 0;
   } else if (last_picture_) {
     const auto placed = static_cast<std::int64_t>(place - *last_picture_ - 1);
-    leave_places(skipped_ > 0 ? *skipped_ - placed : room);
+    // Of a hole's pictures, one is surely lost.
+    const std::int64_t counted = is_hole ? 1 - placed : room;
+    leave_places(skipped_ > 0 ? *skipped_ - placed : counted);
     open_->traits.follows_hole = is_hole && skipped_.value_or(0) == 0;
   }
   last_picture_ = end_serial();

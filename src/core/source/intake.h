@@ -55,8 +55,6 @@ class Intake final : public FrameSink {
   void note_skipped(size_t frames) override {
     skipped_ = std::max(skipped_.value_or(0), static_cast<std::int64_t>(frames));
   }
-  void note_restamp(ts::Ticks later) override { pace_.restamp(later); }
-  void note_other_way(Duration sooner) override { pace_.retime(sooner); }
   void note_slate(bool is_slate) override { is_on_slate_ = is_slate; }
   void add_bytes(LocalTime now, ByteView bytes, bool keyframe) override;
   void end_frame(LocalTime now, const FrameTraits& traits) override;

@@ -144,16 +144,6 @@ TEST(Intake, SoHasEachThatWasLostWhileTheSenderCalledAgain) {
   }
 }
 
-TEST(Intake, AndEachThatWentWithALongerBuffer) {
-  for (const int held : {20, 94, 400}) {
-    Input input;
-    input.stream.frames(held);
-    input.change_to({.may_hide_loss = false, .comes_sooner = held * kFrameTime});
-    for (int index = 0; index < 10; ++index) input.send(input.next_picture());
-    EXPECT_EQ(input.surplus_places(), held);
-  }
-}
-
 TEST(Intake, EvenIfItGoesOnWithTheCountThatAMuxerBeginsWith) {
   int tried = 0;
   for (int lost = 1; lost < 100; ++lost) {
@@ -243,14 +233,6 @@ TEST_P(Radio, EachLostFrameHasAPlace) {
   }
 }
 
-TEST_P(Radio, SoHasEachThatALegLeapsOver) {
-  const auto leap = [](Input& input) {
-    input.stream.frames(40);
-    input.change_to({.under_way = true, .is_same_stream = true});
-  };
-  EXPECT_EQ(surplus_after(leap), 40);
-}
-
 TEST_P(Radio, AndEachThatTheTransportHasCounted) {
   const auto skip = [](Input& input) {
     input.stream.frames(701);
@@ -301,8 +283,8 @@ TEST(Intake, PicturesThatAreLostAcrossTheStartOfALoopAreAHole) {
   input.stream = ts::TestStream(input.stream.shape);
   for (int index = 0; index < 9; ++index) input.next_picture();
   input.lose();
-  EXPECT_EQ(input.surplus_places(), -15);
-  EXPECT_TRUE(input.intake[kTrouble].traits.follows_hole);
+  EXPECT_EQ(input.surplus_places(), -14) << "one of the 15 is counted";
+  EXPECT_TRUE(input.intake[kTrouble + 1].traits.follows_hole);
 }
 
 TEST(Intake, ASenderThatCallsAgainWithOtherStampsHasLostNoMoreThanIsSure) {

@@ -20,14 +20,6 @@ constexpr Duration kLongestSlide = 3s;
 
 void SlateSwitch::note_skipped(size_t frames) { skipped_ = std::max(skipped_.value_or(0), frames); }
 
-void SlateSwitch::note_restamp(ts::Ticks later) {
-  if (!is_up_) intake_.note_restamp(later);
-}
-
-void SlateSwitch::note_other_way(Duration sooner) {
-  if (!is_up_) intake_.note_other_way(sooner);
-}
-
 void SlateSwitch::note_slate(bool is_slate) {
   is_input_a_loop_ = is_slate;
   if (!is_up_) intake_.note_slate(is_slate);

@@ -11,8 +11,6 @@ constexpr Duration kWindow = 4s;
 constexpr size_t kMostSamplesInWindow = 1024;
 constexpr Duration kRiseTime = 1s;
 constexpr int kSamplesToSettle = 8;
-/// More than come before a source that has restarted takes the lead.
-constexpr size_t kFirstFrames = 128;
 constexpr int kMisfitMemory = 64;
 /// Arrivals that keep time this well, this long, this far behind the mapping show a new delay.
 constexpr Duration kSteadySpread = 2ms;
@@ -117,20 +115,7 @@ LocalTime CaptureClock::capture(LocalTime arrived, const Stamps& stamps) {
           ? std::min(share_of_way(arrived - undelayed, kHopelesslyLate, kLate), awake)
           : 0;
   last_ = std::max({undelayed, arrived - part_of(kMostSmoothing, share), last_ + 1us});
-  if (frames_++ < kFirstFrames) first_frames_.push_back({last_, arrived, stamps});
   return last_;
-}
-
-LocalTime CaptureClock::in_hindsight(LocalTime capture) const {
-  const auto frame = std::ranges::find(first_frames_, capture, &Timed::capture);
-  if (frame == first_frames_.end()) return capture;
-  const bool use_pcr = follows_pcr_ || !by_dts_.settled();
-  const TimelineFit& fit = use_pcr ? by_pcr_ : by_dts_;
-  const std::optional<Ticks> stamp = use_pcr ? frame->stamps.pcr : frame->stamps.dts;
-  if (!stamp || !fit.settled()) return capture;
-  const LocalTime undelayed = fit.predict(*stamp);
-  const double share = share_of_way(frame->arrived - undelayed, kHopelesslyLate, kLate);
-  return std::min(capture, std::max(undelayed, frame->arrived - part_of(kMostSmoothing, share)));
 }
 
 std::optional<LocalTime> CaptureClock::came_earlier(LocalTime read, const Stamps& stamps) const {
@@ -153,7 +138,6 @@ void CaptureClock::choose_timeline(bool constant_rate) {
 }
 
 void CaptureClock::restart() {
-  first_frames_.clear();
   by_dts_ = {};
   by_pcr_ = {};
   follows_pcr_ = false;

@@ -10,7 +10,6 @@
 
 #include <deque>
 #include <optional>
-#include <vector>
 
 #include "core/ts/packet.h"
 
@@ -72,23 +71,12 @@ class CaptureClock {
   LocalTime capture(LocalTime arrived, const Stamps& stamps);
   /// When its DTS says that a frame came, if that is longer before `read` than smoothing allows.
   [[nodiscard]] std::optional<LocalTime> came_earlier(LocalTime read, const Stamps& stamps) const;
-  /// The first frames were timed before they could be smoothed. Returns the time that the one which
-  /// got `capture` would get now, and for any other frame its own.
-  [[nodiscard]] LocalTime in_hindsight(LocalTime capture) const;
   /// The stamps that follow have nothing to do with the earlier ones.
   void restart();
 
  private:
-  struct Timed {
-    LocalTime capture;
-    LocalTime arrived;
-    Stamps stamps;
-  };
-
   void choose_timeline(bool constant_rate);
 
-  std::vector<Timed> first_frames_;
-  size_t frames_ = 0;
   TimelineFit by_dts_;
   TimelineFit by_pcr_;
   bool follows_pcr_ = false;

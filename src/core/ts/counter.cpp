@@ -52,11 +52,6 @@ Counter::Step Counter::judge(const Packet& packet, unsigned advance) {
   return packet.starts_unit() && counts_each_unit_alone ? Step::kNewCount : Step::kJump;
 }
 
-void Counter::trust() {
-  jumps_.total += kStepsToEarnTrust;
-  ++jumps_at_starts_.total;
-}
-
 bool Counter::is_believed() const {
   return jumps_.total >= kStepsToEarnTrust && 3 * jumps_.count < jumps_.total;
 }

@@ -24,8 +24,6 @@ class Counter {
 
   /// Takes every packet of that PID.
   Step add(const Packet& packet);
-  /// It has just enough of a past to be believed.
-  void trust();
   void expect_new_count() { last_.reset(); }
   /// Whether it moves by ones so often that a jump means loss, and the lack of one means none.
   [[nodiscard]] bool is_believed() const;

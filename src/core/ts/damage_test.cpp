@@ -191,6 +191,20 @@ TEST_F(Damage, WhereFewPicturesBearAStampThoseAfterALossAreSkippedUpToTheNext) {
   EXPECT_THAT(missed(sent), ElementsAre(53, 54, 55, 56, 57, 58, 59));
 }
 
+TEST_F(Damage, ALossIsCountedThoughSilenceHasEndedAPictureThatShowsNoEnd) {
+  for (Bytes& frame : frames_) {
+    for (MutableBytes rest = frame; !rest.empty(); rest = rest.subspan(kPacketBytes)) {
+      if (const Packet packet(rest); packet.pid() == 0x100 && !packet.starts_unit())
+        rest[3] &= 0xdfU;
+    }
+  }
+  test_.play({frames_.begin(), frames_.begin() + 50});
+  test_.wait_until(test_.now + 333ms);
+  test_.framer.handle_loss(test_.now);
+  test_.play({frames_.begin() + 70, frames_.end()});
+  EXPECT_TRUE(test_.cuts.at(50).follows_loss);
+}
+
 TEST(Packet, OneThatIsFlaggedSaysNothing) {
   Bytes bytes = TestStream().next_frame();
   ASSERT_TRUE(Packet(bytes).pcr() && pes_start(Packet(bytes)));

@@ -65,7 +65,6 @@ constexpr std::array<std::uint8_t, ts::kPacketBytes> kNullPacket{ts::kSyncByte, 
 enum class Ending : std::uint8_t { kNextPicture, kTime, kSilence };
 
 struct Picture {
-  /// Or would have, by the present sender's way.
   LocalTime arrived;
   std::optional<ts::Ticks> dts;
   std::optional<ts::Ticks> pcr;
@@ -152,21 +151,16 @@ class Framer::State {
     sound_check_ = {};
     flushes_ = {};
     if (cutter_.has_tables()) former_codec_ = cutter_.codec().value_or(ts::VideoCodec::kOther);
-    const bool trusts_counter = sender.is_same_stream && cutter_.pictures().believes_counter();
     // A slate says nothing of which program the match is cut by.
     if (sender.is_slate && !before_slate_) before_slate_ = cutter_;
     const bool is_back = !sender.is_slate && before_slate_ && before_slate_->has_other_programs();
     cutter_ = ts::Cutter(sender, is_back ? *before_slate_ : cutter_);
     if (!sender.is_slate) before_slate_.reset();
-    if (trusts_counter) cutter_.pictures().trust_counter();
     lead_in_.emplace(sender.under_way);
     has_joined_late_ = sender.under_way && !started_;
     counters_broke_ = false;
     skipped_frames_ += sender.skipped_frames;
-    if (last_picture_) last_picture_->arrived -= sender.comes_sooner;
-    sink_.note_other_way(sender.comes_sooner);
-    if (sender.stamps_later != 0s) restamp(sender.stamps_later / 1us * 27);
-    has_same_stream_ = sender.is_same_stream;
+    has_same_stream_ = false;
     has_hole_ |= sender.is_cut && started_;
     if (sender.is_cut) last_picture_.reset();
     slack_ = sender.slack;
@@ -190,7 +184,6 @@ class Framer::State {
     idle_at_ = std::max({idle_at_, by + kGrace, std::min(by + kIdle, in_time)});
   }
   void forget_arrivals() { clock_.restart(); }
-  [[nodiscard]] const ts::CaptureClock& clock() const { return clock_; }
   [[nodiscard]] const ts::PacketCounters& counters() const { return counters_; }
 
   void advance(LocalTime now) {
@@ -240,13 +233,6 @@ class Framer::State {
       skips |= step > span_ * 3 / 2 && fills_silence(arrived, step);
     });
     return skips;
-  }
-
-  void restamp(ts::Ticks later) {
-    sink_.note_restamp(later);
-    sound_.restamp(later);
-    if (last_picture_ && last_picture_->dts) *last_picture_->dts += later;
-    if (last_picture_ && last_picture_->pcr) *last_picture_->pcr += later;
   }
 
   void end_wait() {
@@ -791,6 +777,8 @@ class Framer::State {
       cutter_.pictures().note_early_end(ending == Ending::kSilence);
     }
     const Harm harm = cutter_.pictures().take_harm();
+    // A loss may show only after silence has ended the frame before it.
+    lost_video_ |= !frame_ && harm == Harm::kLoss;
     if (!frame_) return std::nullopt;
     pass_on();
     if (harm != Harm::kNone && frame_->has_video && frame_->damage.empty()) {
@@ -941,9 +929,6 @@ void Framer::handle_legs(std::vector<LegStatus> legs) { state_->handle_legs(std:
 void Framer::expect_hidden_loss() { state_->expect_hidden_loss(); }
 void Framer::expect_more(LocalTime by) { state_->expect_more(by); }
 void Framer::forget_arrivals() { state_->forget_arrivals(); }
-LocalTime Framer::in_hindsight(LocalTime capture) const {
-  return state_->clock().in_hindsight(capture);
-}
 void Framer::advance(LocalTime now) { state_->advance(now); }
 LocalTime Framer::next_wake() const { return state_->next_wake(); }
 InputStatus Framer::status(LocalTime now) const { return state_->status(now); }

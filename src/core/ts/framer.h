@@ -30,10 +30,6 @@ class FrameSink {
   /// So many frames are missing before the one that begins next, whatever pictures' stamps say.
   /// It is called before each picture and each cut of a stream without video, and no other frame.
   virtual void note_skipped(size_t /*frames*/) {}
-  /// The same stream goes on from a muxer whose time stamps are so much later.
-  virtual void note_restamp(ts::Ticks /*later*/) {}
-  /// It goes on by a way that is so much quicker, or slower.
-  virtual void note_other_way(Duration /*sooner*/) {}
   /// Whether the frames that begin from now on are a slate's.
   virtual void note_slate(bool /*is_slate*/) {}
   /// Whole 188-byte packets, kMaxFrameBytes at most in all. `keyframe` is what is known so far.
@@ -78,8 +74,6 @@ class Framer final : public InputSink {
 
   /// The oscillator has jumped, so past arrivals are no guide to capture times.
   void forget_arrivals();
-  /// As CaptureClock::in_hindsight().
-  [[nodiscard]] LocalTime in_hindsight(LocalTime capture) const;
 
   /// Ends the open frame when the input has stopped.
   void advance(LocalTime now);

@@ -18,16 +18,10 @@ struct InputSender {
   bool under_way = false;
   /// Its transport does not tell of every loss, as raw UDP does not.
   bool may_hide_loss = true;
-  /// An equal picture has shown that it has the last one's stream, so what it leaps over is lost.
-  bool is_same_stream = false;
-  /// It has shown that its muxer's time stamps are so much later.
-  Duration stamps_later{};
   /// The last sender's open picture has taken in the tail of another.
   bool spoils_picture = false;
   /// How many were left out before its first, if the transport has counted them.
   size_t skipped_frames = 0;
-  /// It is held back for this much less than the last sender was, whose buffer was thrown away.
-  Duration comes_sooner{};
   /// How long its first picture can wait and still be in time.
   Duration slack = kForever;
   /// It plays a file in a loop.

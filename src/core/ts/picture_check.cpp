@@ -102,9 +102,7 @@ PictureCheck::Place PictureCheck::add(const Packet& packet, bool keyframe) {
 // from the middle of a picture, it is datagrams that were lost, and those held video too.
 void PictureCheck::add_other(const Packet& packet, bool is_of_program) {
   has_first_tables_ |= packet.pid() == kPatPid && packet.counter() == 0;
-  const auto [entry, is_new] = other_counters_.try_emplace(packet.pid());
-  Counter& counter = entry->second;
-  if (is_new && trusts_counter_) counter.trust();
+  Counter& counter = other_counters_[packet.pid()];
   const bool is_same_datagram =
       std::exchange(last_datagrams_[packet.pid()], datagrams_) == datagrams_;
   const Counter::Step step = counter.add(packet);
@@ -214,11 +212,8 @@ void PictureCheck::note_splice() {
 void PictureCheck::change_video(Pid pid, bool has_ended) {
   const Harm harm = has_ended && is_settled() && unfinished() ? Harm::kCutShort : harm_;
   // The end of a picture may have come before its PID was known to be the video.
-  Counter counter = other_counters_[pid];
-  if (trusts_counter_) counter.trust();
-  const bool trusts_counter = trusts_counter_;
+  const Counter counter = other_counters_[pid];
   *this = PictureCheck(may_hide_loss_);
-  trusts_counter_ = trusts_counter;
   counter_ = counter;
   harm_ = harm;
 }

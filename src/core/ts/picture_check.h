@@ -74,10 +74,6 @@ class PictureCheck {
   /// further.
   void change_video(Pid pid, bool has_ended);
 
-  /// The same stream has come from another sender, whose counter could be believed.
-  void trust_counter() { trusts_counter_ = true; }
-
-  [[nodiscard]] bool believes_counter() const { return counter_.is_believed(); }
   [[nodiscard]] bool may_hide_loss() const { return may_hide_loss_; }
   [[nodiscard]] bool has_harm() const { return harm_ != Harm::kNone; }
   /// What has shown since the last call. A picture's start speaks of the picture before it.
@@ -208,7 +204,6 @@ class PictureCheck {
   void learn();
 
   bool may_hide_loss_;
-  bool trusts_counter_ = false;
   /// A picture's first packet has been padded though more of it followed, so that shows no end.
   bool pads_starts_ = false;
   bool follows_padded_start_ = false;

@@ -119,19 +119,6 @@ void PicturePace::move_last(std::int64_t places) {
   }
 }
 
-void PicturePace::restamp(Ticks later) {
-  for (const Kind kind : {kDts, kPcr}) {
-    if (std::optional<Reading>& last = clocks_.at(kind).last) last->ticks += later;
-  }
-}
-
-void PicturePace::retime(Duration sooner) {
-  for (Clock& clock : clocks_) {
-    if (clock.last) clock.last->capture -= ticks_in(sooner);
-  }
-  if (std::optional<Reading>& last = clocks_[kCapture].last) last->ticks = last->capture;
-}
-
 std::optional<Ticks> PicturePace::period() const {
   const Clock& clock = clocks_[kDts];
   return clock.is_sparse ? std::nullopt : clock.steps.period(kStrictnessOfDts);

@@ -47,10 +47,6 @@ class PicturePace {
   Room add(const Packet& first, LocalTime capture, std::int64_t place, bool follows_loss);
   /// The last picture has been given a place so much later.
   void move_last(std::int64_t places);
-  /// The stream goes on with stamps that are so much later.
-  void restamp(Ticks later);
-  /// It goes on by a way that is so much quicker.
-  void retime(Duration sooner);
 
   /// Whether the last picture's DTS showed that none is missing before it.
   [[nodiscard]] bool has_stepped_as_usual() const { return has_stepped_as_usual_; }

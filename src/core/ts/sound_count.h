@@ -27,10 +27,6 @@ class SoundCount {
 
   /// Takes each packet while there are no pictures, before any add_cut() that it causes.
   void add(const Packet& packet, bool is_cut) { lumps_.add(packet, is_cut); }
-  /// The stream goes on with stamps that are so much later.
-  void restamp(Ticks later) {
-    if (last_) last_->pcr += later;
-  }
   /// A frame begins that no PCR has cut. It takes the place of one that is lost.
   void note_uncut_frame() { ++uncut_frames_; }
   /// A frame has ended with nothing missing.
