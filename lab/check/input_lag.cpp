@@ -81,10 +81,9 @@ bool came_by_other_leg(const Record& record, const HoldUp& hold, Duration ahead)
   return false;
 }
 
-/// Whether the encoder of a feed with one source has begun a new run in that span.
-bool restarts_alone(const Record& record, TrueTime from, TrueTime to) {
-  return !record.world->scenario().source.standby &&
-         std::ranges::any_of(record.faults, [&](const Fault& fault) {
+/// Whether the encoder has begun a new run in that span.
+bool restarts(const Record& record, TrueTime from, TrueTime to) {
+  return std::ranges::any_of(record.faults, [&](const Fault& fault) {
            return fault.kind == FaultKind::kStopEncoder && fault.end > from && fault.end <= to;
          });
 }
@@ -149,7 +148,7 @@ std::vector<Duration> capture_leads_with_lag(const Record& record, const NodeRec
     const Slot::Sent& sent = record.slots[slot].any();
     const Duration step = std::max<Duration>(sent.time - std::exchange(last_due, sent.time), 0ms);
     // A gap may make up for as much as it is long, and so may the step to a new run or leg.
-    const bool runs_on = edge.has(slot) && !restarts_alone(record, sent.time - step, sent.time) &&
+    const bool runs_on = edge.has(slot) && !restarts(record, sent.time - step, sent.time) &&
                          !may_follow_cut(record, edge, slot);
     least -= runs_on ? from_seconds(kFastestCatchingUp * to_seconds(step)) : step;
     least = std::max<Duration>(least, 0ms);

@@ -34,6 +34,7 @@ function facts(node) {
     node.version && ["Version", node.version],
     ["Last heard", heardAgo === null ? "never" : `${(heardAgo / 1000).toFixed(0)} s ago`],
     fed && now && ["If a supplier dies", node.survives_parent_death ? "no frame is lost" : "frames may be lost"],
+    now && node.hot != null && ["As a standby", node.hot ? "hot: a takeover loses no frame" : `cold: ${node.why_cold}`],
     !edge && now && ["Children", count(node.children)],
     now && node.spare_children !== null && ["Room for more", count(node.spare_children)],
     edge && ["Frames", `${count(node.frames_output)} played, ${missedText(node)} missed`],

@@ -118,6 +118,8 @@ Json node_json(const NodeView& node, Severity severity, bool has_match) {
        {"lines", lines_json(summary.lines)},
        {"legs", legs_json(summary.legs)},
        {"survives_parent_death", summary.survives_parent_death},
+       {"hot", summary.why_cold ? Json(summary.why_cold->empty()) : Json()},
+       {"why_cold", summary.why_cold > "" ? Json(*summary.why_cold) : Json()},
        {"failovers", summary.failovers},
        {"children", summary.children},
        {"spare_children", or_null(summary.spare_children)},

@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "core/marks/marks.h"
+#include "core/marks/numbering.h"
 #include "core/ts/picture_stamp.h"
 
 namespace lockstep {
@@ -108,7 +108,7 @@ FrameNumber Playout::first_unplayed(LocalTime now, const Beacon& beacon) const {
 
 std::optional<Bookmark> Playout::bookmark() const {
   if (!epoch_) return std::nullopt;
-  return Bookmark{*epoch_, gaps_.first_unlogged(), feed_.beacon().time};
+  return Bookmark{*epoch_, gaps_.first_unlogged(), feed_.beacon().time, {}, last_picture_};
 }
 
 const Frame* Playout::last_in_hand() const {
@@ -545,10 +545,20 @@ bool Playout::is_repeat(const Frame& frame) const {
   return has_played() && order_.step(*last_released_, frame) == Step::kBack;
 }
 
+bool Playout::is_before_bookmark(const Frame& frame) const {
+  if (!recalled_ || !last_picture_ || last_picture_ != recalled_->picture ||
+      frame.epoch <= last_picture_->epoch || frame.capture > recalled_->time + kMostInputLag)
+    return false;
+  const std::optional<ts::Ticks> stamp = ts::picture_stamp(frame.bytes);
+  if (!stamp || is_slate(frame)) return false;
+  const Duration behind = ts::to_duration(ts::ticks_between(*stamp, last_picture_->stamp));
+  return behind >= 0s && behind < kMostInputLag;
+}
+
 std::optional<Cause> Playout::why_barred(LocalTime now, const Frame& frame,
                                          const Frame* previous) const {
   if (frame.traits.damaged) return kDamaged;
-  if (is_repeat(frame)) return kSourceChanged;
+  if (is_repeat(frame) || is_before_bookmark(frame)) return kSourceChanged;
   if (previous != nullptr) {
     if (frame.latency < previous->latency && frame.deadline() <= previous->deadline())
       return kShortened;
@@ -585,6 +595,8 @@ void Playout::note_released(LocalTime now, const TakenCue& taken) {
   order_.note_released(frame, ready_);
   missed_at_release_ = gaps_.missed();
   last_released_ = frame;
+  if (const auto stamp = ts::picture_stamp(frame->bytes); stamp && !is_slate(*frame))
+    last_picture_ = {frame->epoch, *stamp};
   last_due_ = taken.cue.due;
   first_barred_.reset();
 }

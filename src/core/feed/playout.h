@@ -54,7 +54,10 @@ class Playout {
   /// For the next run, at a stop. None if this one has not heard of the feed.
   [[nodiscard]] std::optional<Bookmark> bookmark() const;
   /// Before the feed is heard of: what bookmark() gave before a restart.
-  void recall(const Bookmark& bookmark) { recalled_ = bookmark; }
+  void recall(const Bookmark& bookmark) {
+ recalled_ = bookmark;
+ last_picture_ = bookmark.picture;
+ }
   /// In an upgrade: the site was playing already, so what this run passes over is a loss.
   void take_over() { gaps_.take_over(); }
   /// Whether the process that this one has taken over from still plays the frames that it held.
@@ -128,6 +131,8 @@ class Playout {
   [[nodiscard]] bool is_outranked(const Frame& frame) const;
   /// Whether that picture, or a later one, has just been played under another name.
   [[nodiscard]] bool is_repeat(const Frame& frame) const;
+  /// Whether the last run may have played it, as when a source whose input lags has taken over.
+  [[nodiscard]] bool is_before_bookmark(const Frame& frame) const;
   /// A decoder cannot follow one run's picture with another's, unless that is a keyframe.
   [[nodiscard]] bool awaits_keyframe(const Frame& frame, const Frame& last) const;
   /// Whether decoders lack its run's first keyframe, which was released too late for them.
@@ -182,6 +187,7 @@ class Playout {
   std::map<Epoch, FrameNumber> newest_held_;
   GapLog gaps_;
   std::optional<Bookmark> recalled_;
+  std::optional<Bookmark::Picture> last_picture_;
   /// When it first heard of the feed.
   LocalTime joined_at_ = kNever;
   std::optional<Epoch> epoch_;

@@ -5,6 +5,7 @@
 #include "core/base/random.h"
 #include "core/feed/playouts.h"
 #include "core/feed/test_feed.h"
+#include "core/ts/picture_stamp.h"
 #include "core/marks/marks.h"
 #include "core/ts/test_stream.h"
 
@@ -264,6 +265,25 @@ TEST_F(PlayoutTest, AnotherEpochsBookmarkCostsNoFrame) {
   add(10);
   run_for(450ms);
   EXPECT_THAT(played, ElementsAre(Name{7, 10}));
+}
+
+TEST_F(PlayoutTest, ARestartedEdgeDoesNotPlayItsLastPicturesAgainInALaterEpoch) {
+  const std::vector<Bytes> pictures = ts::TestStream().frames(5);
+  const auto picture = [&](Epoch epoch, size_t place) {
+    return Bookmark::Picture{epoch, ts::picture_stamp(pictures[place]).value()};
+  };
+  playouts.recall({.epoch = 6, .next = 400, .time = feed.beacon().time, .picture = picture(6, 2)});
+  for (FrameNumber number = 0; number < pictures.size(); ++number) {
+    add({.epoch = 7,
+         .number = number,
+         .capture = kStart + (kFrameTime * number),
+         .latency = 200ms,
+         .traits = {.span = kFrameTime},
+         .bytes = pictures[number]});
+  }
+  run_for(450ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 3}, Name{7, 4}));
+  EXPECT_EQ(playout.bookmark().value().picture, picture(7, 4));
 }
 
 TEST_F(PlayoutTest, DoesNotBlameTheHostForAFrameThatWaitedForOtherWrites) {

@@ -8,7 +8,8 @@ namespace {
 // The file holds the servers and then one list of feeds for each form, of which only the newest is
 // ever filled. So an older release that reads it finds the servers, and no feed.
 // Bookmarks follow as one more list, and then the names of the feeds that show no keyframes, and
-// then the lease's papers. Empty ones at the end are left out. A new list must come after those.
+// then the lease's papers, and then the bookmarks' pictures. Empty ones at the end are left out. A
+// new list must come after those.
 
 /// As release 2 of the wire encoded a signed epoch. What is of no use any more is passed over.
 Remembered::Feed read_first_form(Reader& reader) {
@@ -63,7 +64,9 @@ Bytes to_stored(const Remembered& remembered) {
   for (const Remembered::Feed& feed : remembered.feeds) {
     if (feed.signed_epoch.beacon.body.lacks_keyframes) without_keyframes.push_back(feed.name);
   }
-  const bool has_papers = !remembered.papers.empty();
+  const bool has_pictures = std::ranges::any_of(
+      remembered.bookmarks, [](const auto& named) { return named.second.picture.has_value(); });
+  const bool has_papers = !remembered.papers.empty() || has_pictures;
   if (!remembered.bookmarks.empty() || !without_keyframes.empty() || has_papers)
     writer.put(static_cast<std::uint16_t>(remembered.bookmarks.size()));
   for (const auto& [feed, mark] : remembered.bookmarks)
@@ -71,6 +74,9 @@ Bytes to_stored(const Remembered& remembered) {
   if (!without_keyframes.empty() || has_papers) writer.put(without_keyframes);
   if (has_papers) writer.put(static_cast<std::uint16_t>(remembered.papers.size()));
   for (const auto& [feed, papers] : remembered.papers) writer.raw(encode(feed, papers));
+  if (has_pictures) {
+    for (const auto& [feed, mark] : remembered.bookmarks) writer.raw(encode(mark.picture));
+  }
   return stored;
 }
 
@@ -98,6 +104,10 @@ Remembered from_stored(ByteView stored) {
     auto feed = reader.take<std::string>();
     auto papers = reader.take<Bytes>();
     if (reader.ok()) remembered.papers[std::move(feed)] = std::move(papers);
+  }
+  for (auto& [feed, mark] : remembered.bookmarks) {
+    const auto picture = reader.take<std::optional<Bookmark::Picture>>();
+    if (reader.ok()) mark.picture = picture;
   }
   return remembered;
 }

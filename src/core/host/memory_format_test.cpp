@@ -65,6 +65,8 @@ TEST(MemoryFormat, BookmarksFollowWhatAnEarlierReleaseReads) {
   const Bytes stored = to_stored(remembered);
   EXPECT_TRUE(text_of(stored).starts_with(text_of(plain)));
   EXPECT_EQ(from_stored(stored).bookmarks, remembered.bookmarks);
+  remembered.bookmarks["other"] = {7, 400, FeedTime{5s}, {}, {{6, 90'000}}};
+  EXPECT_EQ(from_stored(to_stored(remembered)).bookmarks, remembered.bookmarks);
 }
 
 TEST(MemoryFormat, AFileThatBreaksOffKeepsItsServers) {

@@ -132,7 +132,7 @@ bool is_contradicted(const Run& entries, const Run& pictures) {
   if (!runs_on(entries) || !runs_on(pictures)) return false;
   int unlike = 0;
   for (const Entry& picture : pictures) {
-    if (!picture.id.stamp || !picture.id.whole || !picture.id.has_content) continue;
+    if (!picture.id.is_stamped_video || !picture.id.whole) continue;
     const auto entry = std::ranges::partition_point(
         entries, [&](const Entry& any) { return past(picture, any).value_or(1s) > 0s; });
     if (entry == entries.end() || !entry->id.whole || entry->id.picture == picture.id.picture)

@@ -31,6 +31,9 @@ struct PictureId {
   bool whole = false;
   /// It is more than padding and tables, which any two streams may have in common.
   bool has_content = true;
+  /// It starts with a picture and its DTS. Sound, or what is scrambled, need not be cut into the
+  /// same frames by two muxers.
+  bool is_stamped_video = false;
 
   /// The same picture from a muxer whose stamps are so much later.
   [[nodiscard]] PictureId restamped(ts::Ticks later) const;

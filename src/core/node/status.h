@@ -115,6 +115,8 @@ struct NodeStatus {
   ClockStatus clock;
   /// Sources only.
   std::optional<InputStatus> input;
+  /// Of a source that follows another. It is empty while that standby is hot.
+  std::optional<std::string> why_cold;
   /// What stands in the way of the promises now, in plain words.
   std::vector<std::string> troubles;
 };

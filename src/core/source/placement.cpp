@@ -287,7 +287,7 @@ bool Placement::contradicts(const PictureSample& sample) const {
   // The oldest entry need not be a seam, once the ledger has let go of what came before it.
   for (auto at = own.rbegin(); own.rend() - at > 1 && !at->is_seam; ++at) {
     const Ledger::Entry& before = at[1];
-    if (!at->id.stamp || !before.id.stamp) continue;
+    if (!at->id.is_stamped_video || !before.id.stamp) continue;
     const StreamTime past = stamps_apart(sample.stamp, low_stamp(*at->id.stamp));
     if (past < 0s) return false;
     if (past == 0s)

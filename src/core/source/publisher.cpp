@@ -117,7 +117,7 @@ void Publisher::go_on(const Start& start, Epoch epoch) {
   run_ = newest_.run;
   unlike_.reset();
   if (!start.is_cut && run_ != RunId{}) return;
-  if (placement_.has_another_encoder()) unlike_ = run_;
+  if (placement_.match().is_told_apart) unlike_ = run_;
   run_ = static_cast<RunId>(epoch);
 }
 

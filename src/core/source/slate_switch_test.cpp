@@ -205,7 +205,7 @@ TEST_P(Slate, ComesDownAtAFirstKeyframeThatHasWaitedForALoan) {
   longest_wait_ = 300ms;
   run(3s, Encoder::kWell);
   run(3s, Encoder::kSilent);
-  const Bytes first = ts::TestStream({.frame_ticks = kStep, .seed = 4}).next_frame();
+  const Bytes first = ts::joined(ts::TestStream({.frame_ticks = kStep, .seed = 4}).frames(2));
   const LocalTime arrived = test_.now;
   run(230ms, Encoder::kSilent);
   test_.framer.handle_restart(test_.now, {});

@@ -41,7 +41,8 @@ NodeSummary summarize(const NodeStatus& status, std::string_view input_faults,
                       .time_to_spare = status.time_to_spare,
                       .lowest_latency = status.lowest_latency,
                       .clock = status.clock,
-                      .input_faults = shorten(input_faults, kLegNameBytes)};
+                      .input_faults = shorten(input_faults, kLegNameBytes),
+.why_cold = status.why_cold};
   if (amend) amend(summary);
   // What does not fit is left out, the least urgent first.
   size_t bytes = encode_body(summary).size();

@@ -59,6 +59,8 @@ struct NodeSummary {
   std::optional<LastMile> last_mile;
   /// Of an edge with a channel: the feed that it carries now, or empty while it is silent.
   std::optional<std::string> channel;
+  /// As in a NodeStatus.
+  std::optional<std::string> why_cold;
 
   /// Empty unless it is an edge.
   [[nodiscard]] std::string site() const {
@@ -71,7 +73,7 @@ struct NodeSummary {
                     self.suppliers, self.parent, self.backup, self.survives_parent_death,
                     self.failovers, self.children, self.spare_children, self.viewers, self.stalls,
                     self.time_to_spare, self.lowest_latency, self.clock, self.lines, self.legs,
-                    self.input_faults, self.troubles, self.version, self.last_mile, self.channel);
+                    self.input_faults, self.troubles, self.version, self.last_mile, self.channel, self.why_cold);
   }
 };
 
