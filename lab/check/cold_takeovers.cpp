@@ -84,8 +84,8 @@ class ColdTakeovers {
     for (size_t index = 0; index < all.size(); ++index) {
       if (all[index].source != source || all[index].slate) continue;
       found.push_back(all[index]);
-      bool has_failed = record_.suffered(source, {FaultKind::kKill, FaultKind::kCutInput},
-                                         kNodesStart, when);
+      bool has_failed =
+          record_.suffered(source, {FaultKind::kKill, FaultKind::kCutInput}, kNodesStart, when);
       for (const Fault& fault : record_.faults) {
         if (!is_of_leg(fault.kind) || fault.leg != index ||
             fault.begin > when + scenario_.source.input.lag_of(all[index]))

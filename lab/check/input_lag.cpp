@@ -84,8 +84,8 @@ bool came_by_other_leg(const Record& record, const HoldUp& hold, Duration ahead)
 /// Whether the encoder has begun a new run in that span.
 bool restarts(const Record& record, TrueTime from, TrueTime to) {
   return std::ranges::any_of(record.faults, [&](const Fault& fault) {
-           return fault.kind == FaultKind::kStopEncoder && fault.end > from && fault.end <= to;
-         });
+    return fault.kind == FaultKind::kStopEncoder && fault.end > from && fault.end <= to;
+  });
 }
 
 /// Whether the edge has logged a hole with that frame, and its source can have cut to a quicker

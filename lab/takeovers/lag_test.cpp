@@ -1,4 +1,5 @@
-// One encoder whose stream takes far longer to reach one source than the other.
+// One encoder whose stream takes far longer to reach one source than the other. Within the
+// slack the standby is hot, and beyond it cold.
 
 #include <gmock/gmock.h>
 
@@ -90,6 +91,16 @@ class Lagging : public testing::TestWithParam<int> {
            (static_cast<int>(last.number - first.number) * kFrameTime);
   }
 
+  [[nodiscard]] bool is_hot() const { return std::chrono::abs(lag_) <= 800ms; }
+
+  /// Of one takeover. A cold standby waits for a keyframe, of which there is one in 30 frames.
+  void expect_cost(const Playback& playback) const {
+    EXPECT_EQ(playback.steps_back, 0);
+    EXPECT_EQ(playback.logged, playback.missed);
+    EXPECT_LE(playback.missed,
+              is_hot() ? 0 : ((kColdWait + std::max(-lag_, 0ms)) / kFrameTime) + 30);
+  }
+
   /// Of the standby's input behind the first source's.
   std::chrono::milliseconds lag_{GetParam()};
   Duration pause_{};
@@ -97,15 +108,16 @@ class Lagging : public testing::TestWithParam<int> {
 };
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, Lagging,
-                         testing::Values(-4000, -1900, -400, 400, 800, 1100, 1500, 4000));
+                         testing::Values(-4000, -1900, -780, -400, 400, 800, 1100, 1500, 4000));
 
-TEST_P(Lagging, TheLeadersDeathRepeatsNothingAndLosesNothing) {
+TEST_P(Lagging, TheLeadersDeathRepeatsNothingAndLosesOnlyALoggedCut) {
   site_.run_until(kFails);
   site_.isolate(site_.source);
-  const Playback playback = finish();
-  EXPECT_EQ(playback.steps_back, 0);
-  EXPECT_EQ(playback.missed, 0);
-  EXPECT_EQ(playback.logged, 0);
+  expect_cost(finish());
+  const auto [last, first] = first_change(site_.edge);
+  EXPECT_EQ(first.run == last.run, is_hot());
+  EXPECT_TRUE(is_hot() || (first.traits.keyframe && first.traits.discontinuity));
+  EXPECT_TRUE(is_hot() || spares_played(site_.edge) == 0);
 }
 
 TEST_P(Lagging, NorDoesItRepeatAnythingJustAfterTheStandbyHasJoined) {
@@ -137,35 +149,37 @@ TEST_P(Lagging, TheLeadGoingThereAndBackRepeatsNothing) {
   EXPECT_EQ(finish().steps_back, 0);
 }
 
-TEST_P(Lagging, TheFeedKeepsItsTimesWhileTheOtherSourceIsSilentUnlessTheInputIsTooFarBehind) {
-  site_.run_until(kFails);
-  site_.isolate(site_.source);
-  finish();
-  const bool is_too_far = lag_ > 800ms;
-  EXPECT_NEAR(to_ms(moved()), is_too_far ? to_ms(lag_) : 0, 2);
-  EXPECT_EQ(site_.edge.node.feed()->signed_epoch()->beacon.body.may_be_apart, is_too_far);
-}
-
-TEST_P(Lagging, TheFeedComesToFollowTheInputThatLeadsOnceTheOtherSourceAnswers) {
+TEST_P(Lagging, AHotStandbyKeepsTheFeedsTimesAndAColdOneGoesByItsOwn) {
   site_.run_until(kFails);
   site_.isolate(site_.source);
   site_.run_until(kFails + 250);
   site_.cuts.clear();
   finish();
-  // It gains 5 ms a second for the 15 s that are left, and for as long as it has held its input.
-  const double most = 5 * to_seconds(15s + std::max(-lag_, 0ms));
-  EXPECT_NEAR(to_ms(moved()), lag_ > 800ms ? to_ms(lag_) : std::clamp(to_ms(lag_), -most, most), 6);
-  EXPECT_FALSE(site_.edge.node.feed()->signed_epoch()->beacon.body.may_be_apart);
+  EXPECT_NEAR(to_ms(moved()), is_hot() ? 0 : to_ms(lag_), 2);
 }
 
-TEST_P(Lagging, AStandbyWarnsIfItsInputIsTooFarBehindToKeepASplitInStep) {
+TEST_P(Lagging, TheFeedGoesByTheLeadersOwnTimesAfterTheEncodersNextRestart) {
+  pause_ = 1500ms;
+  site_.source.new_sender_at = site_.standby.new_sender_at = kFails;
+  site_.run_until(kFails - 200);
+  site_.isolate(site_.source);
+  EXPECT_EQ(finish().steps_back, 0);
+  EXPECT_NEAR(to_ms(moved() - pause_), to_ms(lag_), 2);
+}
+
+TEST_P(Lagging, AStandbySaysWhetherItIsHotAndWarnsIfItIsTooFarBehind) {
   site_.run_until(kFails);
-  EXPECT_THAT(
-      site_.standby.node.status(site_.network.now).troubles,
-      testing::Contains(testing::HasSubstr("would play apart")).Times(lag_ > 800ms ? 1 : 0));
+  const NodeStatus status = site_.standby.status();
+  EXPECT_EQ(status.why_cold.value().empty(), is_hot());
+  EXPECT_THAT(*status.why_cold, testing::HasSubstr(is_hot()     ? ""
+                                                   : lag_ > 0ms ? "far behind"
+                                                                : "far ahead"));
+  EXPECT_THAT(status.troubles,
+              testing::Contains(testing::HasSubstr("cold standby")).Times(lag_ > 800ms ? 1 : 0));
+  EXPECT_EQ(site_.source.status().why_cold, std::nullopt);
 }
 
-TEST_P(Lagging, TheTwoSidesOfASplitPlayInStepIfTheInputIsWithinTheSlack) {
+TEST_P(Lagging, TheTwoSidesOfASplitPlayInStepOrTheSmallerOneStalls) {
   Machine far(site_.network, "far", Role::kEdge);
   far.join({site_.source.address});
   site_.run_until(kFails);
@@ -174,10 +188,13 @@ TEST_P(Lagging, TheTwoSidesOfASplitPlayInStepIfTheInputIsWithinTheSlack) {
       site_.cuts.emplace_back(one, other);
   }
   finish();
-  ASSERT_EQ(far.played.back()->bytes, site_.edge.played.back()->bytes);
-  ASSERT_NE(far.played.back()->epoch, site_.edge.played.back()->epoch);
-  EXPECT_NEAR(to_ms(site_.edge.played.back()->capture - far.played.back()->capture),
-              lag_ > 800ms ? to_ms(lag_) : 0, 2);
+  const auto there = std::ranges::find(site_.edge.played, far.played.back()->bytes, &Frame::bytes);
+  if (there != site_.edge.played.end()) {
+    EXPECT_NEAR(to_ms((*there)->capture - far.played.back()->capture), 0, 2);
+  }
+  if (far.played.back()->bytes != site_.edge.played.back()->bytes) {
+    EXPECT_GT(far.count("stall"), 0);
+  }
 }
 
 TEST_P(Lagging, NoPictureHasTwoTimesInASplitThatLeavesEachSourceARelay) {
@@ -194,7 +211,7 @@ TEST_P(Lagging, NoPictureHasTwoTimesInASplitThatLeavesEachSourceARelay) {
   const Playback playback = finish();
   EXPECT_EQ(playback.steps_back, 0);
   EXPECT_EQ(playback.logged, playback.missed);
-  EXPECT_LE(playback.missed, lag_ > 800ms ? 450 : 12);
+  EXPECT_LE(playback.missed, is_hot() ? 12 : 450);
   std::map<Digest, FeedTime> times;
   for (const FramePtr& frame : far.played) times[frame->digest] = frame->capture;
   for (const FramePtr& frame : site_.edge.played) {
@@ -203,22 +220,19 @@ TEST_P(Lagging, NoPictureHasTwoTimesInASplitThatLeavesEachSourceARelay) {
   }
 }
 
-TEST_P(Lagging, SegmentsAreCountedOnThroughATakeover) {
+TEST_P(Lagging, SegmentsAreCountedOnThroughAHotTakeoverAndAfreshAfterACut) {
   site_.run_until(kFails);
   site_.isolate(site_.source);
   finish();
-  EXPECT_LT(decode_body<Marks>(site_.edge.played.back()->marks).value().segment, 100);
+  EXPECT_EQ(marks_of(*site_.edge.played.back()).value().segment < 100, is_hot());
 }
 
-TEST_P(Lagging, ALeaderThatComesBackFromACutCostsNoPicture) {
+TEST_P(Lagging, ALeaderThatComesBackFromACutCostsNoFurtherPicture) {
   site_.run_until(kFails);
   site_.isolate(site_.source);
   site_.run_until(kFails + 400);
   site_.cuts.clear();
-  const Playback playback = finish();
-  EXPECT_EQ(playback.steps_back, 0);
-  EXPECT_EQ(playback.missed, 0);
-  EXPECT_EQ(playback.logged, 0);
+  expect_cost(finish());
 }
 
 TEST_P(Lagging, PicturesKeepTheirPaceWhenTheLeadPassesTwiceInTwoSeconds) {
@@ -291,11 +305,11 @@ TEST_P(FarBehind, NorDoesOneThatHasBeenListening) {
   site_.isolate(site_.source);
   const Playback playback = finish();
   EXPECT_EQ(playback.steps_back, 0);
-  EXPECT_EQ(playback.missed, 0);
+  if (lag_ <= 10s) expect_cost(playback);
 }
 
 class Ahead : public Lagging {};
-INSTANTIATE_TEST_SUITE_P(Milliseconds, Ahead, testing::Values(-1900));
+INSTANTIATE_TEST_SUITE_P(Milliseconds, Ahead, testing::Values(-700));
 
 TEST_P(Ahead, APauseThatOpensAnEpochGainsNoTime) {
   static constexpr int kPauses = kFails + 300;
@@ -329,7 +343,7 @@ TEST_P(Ahead, APauseThatOpensAnEpochGainsNoTime) {
 class FarAhead : public Lagging {};
 INSTANTIATE_TEST_SUITE_P(Milliseconds, FarAhead, testing::Values(2000, 2500));
 
-TEST_P(FarAhead, ASourceThatHasLedBeforeTakesOverWithNoLossAndNoBurst) {
+TEST_P(FarAhead, ASourceThatHasLedBeforeTakesOverWithALoggedLeapAndNoBurst) {
   site_.source_distance = 45ms;
   site_.run_until(kFails);
   site_.source.frozen_until = site_.network.now + 4s;
@@ -337,10 +351,10 @@ TEST_P(FarAhead, ASourceThatHasLedBeforeTakesOverWithNoLossAndNoBurst) {
   site_.isolate(site_.standby);
   const std::vector<FramePtr>& played = site_.edge.played;
   const size_t before = played.size();
-  EXPECT_EQ(finish().steps_back, 0);
-  const std::vector<Bytes>& input = site_.source.input;
-  const auto next = std::ranges::find(input, played.at(before)->bytes);
-  EXPECT_EQ(static_cast<std::ptrdiff_t>(played.size() - before), input.end() - next);
+  const Playback playback = finish();
+  EXPECT_EQ(playback.steps_back, 0);
+  EXPECT_EQ(playback.logged, playback.missed);
+  EXPECT_LE(playback.missed, (((2 * kColdWait) + lag_) / kFrameTime) + 60);
   Duration shortest = kForever;
   for (size_t at = before; at + 3 < played.size(); ++at)
     shortest = std::min(shortest, played[at + 3]->capture - played[at]->capture);

@@ -15,7 +15,7 @@ TEST(Takeover, AnotherEncoderTakesOverAtAKeyframe) {
   site.finish();
   const auto cut = std::ranges::adjacent_find(site.edge.played, std::not_equal_to{}, &Frame::epoch);
   ASSERT_NE(cut, site.edge.played.end());
-  EXPECT_EQ(cut[1]->bytes, site.standby.input[kTrouble + 20]);
+  EXPECT_EQ(cut[1]->bytes, site.standby.input[kTrouble + 50]);
   EXPECT_TRUE(cut[1]->traits.keyframe);
   EXPECT_TRUE(cut[1]->traits.discontinuity);
   EXPECT_GT(cut[1]->first_datagram, cut[0]->first_datagram + datagrams_for(cut[0]->bytes.size()));
@@ -30,9 +30,7 @@ std::pair<Frame, Frame> change_to_slow_encoder(int keyframe_every, int dies) {
   site.run_until(dies);
   site.isolate(site.source);
   site.run_until(dies + 600);
-  const auto cut = std::ranges::adjacent_find(site.edge.played, std::not_equal_to{}, &Frame::epoch);
-  if (cut == site.edge.played.end()) throw std::runtime_error("the edge kept to one epoch");
-  return {*cut[0], *cut[1]};
+  return first_change(site.edge);
 }
 
 TEST(Takeover, AnotherEncoderWithTenSecondsBetweenKeyframesWaitsForOne) {
@@ -41,7 +39,7 @@ TEST(Takeover, AnotherEncoderWithTenSecondsBetweenKeyframesWaitsForOne) {
 
 TEST(Takeover, OneThatNeverShowsAKeyframeWaitsForNone) {
   const auto [last, first] = change_to_slow_encoder(1'000'000, 1600);
-  EXPECT_LT(first.capture - last.capture, 500ms);
+  EXPECT_LT(first.capture - last.capture, kColdWait);
 }
 
 TEST(Takeover, AnotherEncoderTakesOverFromOneWhosePicturesHaveStoppedUnlessItsOwnHaveToo) {
@@ -130,7 +128,7 @@ TEST(Takeover, AnEncoderThatWasStartedLaterWaitsOnlyForAKeyframeThoughItHasLedBe
     Duration longest{};
     for (size_t at = before; at < played.size(); ++at)
       longest = std::max(longest, played[at]->capture - played[at - 1]->capture);
-    EXPECT_LT(to_ms(longest), to_ms(32 * kFrameTime)) << second_spell;
+    EXPECT_LT(to_ms(longest), to_ms(kColdWait + (30 * kFrameTime))) << second_spell;
   }
 }
 
@@ -164,7 +162,9 @@ TEST(Takeover, AnEncoderThatWasStartedEarlierHasNoMoreLoggedThanFitsInThePause) 
     site.isolate(site.source);
     site.run_until(1000);
     EXPECT_EQ(site.standby.count("epoch"), 1);
-    EXPECT_NEAR(logged_gaps(site.edge), 10, 2) << earlier.count();
+    const auto [last, first] = first_change(site.edge);
+    EXPECT_NEAR(logged_gaps(site.edge), (first.capture - last.capture) / kFrameTime, 2)
+        << earlier.count();
   }
 }
 
@@ -180,10 +180,10 @@ TEST(Takeover, TheFirstEncoderComesBackAtAKeyframeSoonAfterACutOverToAnEarlierOn
     site.isolate(site.standby);
     site.run_until(1400);
     const auto pause = std::ranges::adjacent_find(site.edge.played, [](auto& one, auto& next) {
-      return next->capture - one->capture > 32 * kFrameTime;
+      return next->capture - one->capture > kColdWait + (30 * kFrameTime);
     });
     EXPECT_EQ(pause, site.edge.played.end()) << earlier.count();
-    EXPECT_GT(site.edge.played.size(), 1200);
+    EXPECT_GT(site.edge.played.size(), 1100);
   }
 }
 
@@ -225,7 +225,7 @@ TEST(Takeover, AnotherEncoderThatIsCutOffAsItLeadsUnseatsNobodyOnItsReturn) {
   Site site;
   site.standby.input = encode_frames(2);
   site.run_until(kTrouble + 16);
-  site.source.frozen_until = site.network.now + 400ms;
+  site.source.frozen_until = site.network.now + 800ms;
   site.drops = [&](const Datagram& sent) {
     const bool concerns_it = sent.from == site.standby.address || sent.to == site.standby.address;
     return concerns_it && site.standby.count("epoch") > 0;

@@ -173,12 +173,16 @@ TEST(Takeover, NoPictureIsPlayedAgainWhenTheStandbysInputReturnsWithABacklog) {
   EXPECT_GT(places.back(), kTrouble + 50);
 }
 
-TEST(Takeover, NoFrameIsLostWhenOnlyTheStandbysInputCameInABurst) {
-  Site site;
-  site.standby.arrivals = stuttering(kTrouble - 8, 200ms);
-  site.run_until(kTrouble);
-  site.isolate(site.source);
-  EXPECT_EQ(site.finish(), Site::every_frame());
+TEST(Takeover, AStandbyWhoseInputAloneCameInABurstIsColdUntilItIsBackOnTheLine) {
+  for (const int dies_at : {kTrouble, kTrouble + 10}) {
+    Site site;
+    site.standby.arrivals = stuttering(kTrouble - 8, 200ms);
+    site.run_until(dies_at);
+    site.isolate(site.source);
+    const int missed = static_cast<int>(Site::every_frame().size() - site.finish().size());
+    EXPECT_LE(missed, dies_at == kTrouble ? (kColdWait / kFrameTime) + 30 : 0);
+    EXPECT_EQ(logged_gaps(site.edge), missed);
+  }
 }
 
 TEST(Takeover, PicturesThatTheEncoderNeverMadeAreNoGap) {

@@ -1,4 +1,4 @@
-// Takeovers between sources whose inputs come from two muxers.
+// Takeovers between sources whose inputs come from two muxers. The standby is cold.
 
 #include <gmock/gmock.h>
 
@@ -65,80 +65,39 @@ std::set<ts::Ticks> stamps_in_hls(const Machine& edge) {
 
 class TwoMuxers : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Milliseconds, TwoMuxers,
-                         testing::Values(-3000, -700, -100, 0, 100, 300, 700, 3000, 8000, 12'000));
-
-TEST_P(TwoMuxers, TheLeadersDeathRepeatsNoPictureAndLosesNone) {
-  RemuxSite site{std::chrono::milliseconds(GetParam())};
-  site.fail_over();
-  const std::vector<FramePtr>& played = site.edge.played;
-  ASSERT_GT(played.size(), kRun / 2);
-  for (size_t at = 1; at < played.size(); ++at) {
-    EXPECT_EQ(ts::stamp_step(played[at - 1]->bytes, played[at]->bytes), first_muxer().frame_ticks);
-    EXPECT_GE(played[at]->first_datagram,
-              played[at - 1]->first_datagram + datagrams_for(played[at - 1]->bytes.size()));
-  }
-  EXPECT_NE(played.front()->epoch, played.back()->epoch);
-  EXPECT_TRUE(played.back()->bytes == site.standby.input.back());
-  EXPECT_EQ(logged_gaps(site.edge), 0);
-  EXPECT_EQ(spares_played(site.edge), 0);
-}
-
-/// An input that is over 10 s behind passes for another encoder's.
-class TwoMuxersOfOneEncoder : public TwoMuxers {};
-INSTANTIATE_TEST_SUITE_P(Milliseconds, TwoMuxersOfOneEncoder,
                          testing::Values(-3000, -700, -100, 0, 100, 300, 700, 3000, 8000));
 
-TEST_P(TwoMuxersOfOneEncoder, TheLeadersDeathCostsHlsNoPicture) {
-  RemuxSite site{std::chrono::milliseconds(GetParam())};
-  site.fail_over();
-  const std::set<ts::Ticks> served = stamps_in_hls(site.edge);
-  for (int at = kFails - 200; at < kRun - 50; ++at)
-    ASSERT_TRUE(served.contains(ts::picture_stamp(site.source.input[at]).value())) << at;
-  const std::vector<FramePtr>& played = site.edge.played;
-  const auto cut = std::ranges::adjacent_find(played, std::not_equal_to{}, &Frame::epoch);
-  ASSERT_NE(cut, played.end());
-  EXPECT_EQ(marks_of(*cut[1]).value().segment, marks_of(*cut[0]).value().segment + 1);
-  EXPECT_EQ(marks_of(*played.back()).value().discontinuities,
-            marks_of(*cut[0]).value().discontinuities + 1);
-  EXPECT_EQ(stamps_apart(cut[0]->stamp, cut[1]->stamp), kFrameTime);
-}
-
-TEST_P(TwoMuxersOfOneEncoder, NeedNotStampAlike) {
-  for (const int seconds : {-7, 500}) {
-    RemuxSite site{std::chrono::milliseconds(GetParam())};
+TEST_P(TwoMuxers, TheLeadersDeathIsALoggedCutAtAKeyframeThatHasNotAired) {
+  const std::chrono::milliseconds lag(GetParam());
+  for (const int restamp : {0, -7, 500}) {
+    SCOPED_TRACE(restamp);
+    RemuxSite site(lag);
     ts::TestStreamShape shape = second_muxer();
-    shape.first_dts = ts::wrapped(shape.first_dts + (seconds * ts::kTicksPerSecond));
+    shape.first_dts = ts::wrapped(shape.first_dts + (restamp * ts::kTicksPerSecond));
     site.standby.input = ts::TestStream(shape).frames(kRun);
+    site.run_until(kFails);
+    EXPECT_THAT(site.standby.status().why_cold.value(), testing::HasSubstr("another muxer"));
     site.fail_over();
-    const std::vector<FramePtr>& played = site.edge.played;
-    ASSERT_GT(played.size(), kRun / 2);
-    for (size_t at = kRun - played.size(); const FramePtr& frame : played) {
-      ASSERT_TRUE(frame->bytes == site.source.input[at] || frame->bytes == site.standby.input[at])
-          << at << ' ' << seconds;
-      ++at;
-    }
-    EXPECT_EQ(logged_gaps(site.edge), 0) << seconds;
-  }
-}
 
-TEST(TwoMuxersInASplit, HealWithoutAHoleInHls) {
-  for (int heals = kFails; heals < kFails + 50; heals += 7) {
-    RemuxSite site(300ms);
-    Machine far(site.network, "far", Role::kRelay);
-    far.join({site.standby.address});
-    site.run_until(kFails - 200);
-    for (const Machine* near : {&site.source, &site.relay, &site.edge}) {
-      site.cuts.emplace_back(near, &site.standby);
-      site.cuts.emplace_back(near, &far);
-    }
-    site.run_until(heals);
-    ASSERT_EQ(site.standby.count("epoch"), 1);
-    site.cuts.clear();
-    site.run_until(kRun, 2s);
+    const auto [last, first] = first_change(site.edge);
+    const auto place_of = [](const Frame& frame, const std::vector<Bytes>& input) {
+      return std::ranges::find(input, frame.bytes) - input.begin();
+    };
+    const auto skipped =
+        place_of(first, site.standby.input) - place_of(last, site.source.input) - 1;
+    EXPECT_GT(skipped, 0);
+    EXPECT_LE(skipped, ((kColdWait + std::max(-lag, 0ms)) / kFrameTime) + 50);
+    EXPECT_NEAR(logged_gaps(site.edge), skipped, 1);
+    EXPECT_TRUE(first.traits.keyframe && first.traits.discontinuity);
+    EXPECT_TRUE(site.edge.played.back()->bytes == site.standby.input.back());
+    EXPECT_EQ(spares_played(site.edge), 0);
+
+    EXPECT_GT(first.first_datagram, last.first_datagram + datagrams_for(last.bytes.size()));
+    EXPECT_GT(marks_of(first).value().segment, marks_of(last).value().segment);
+    EXPECT_NE(marks_of(first).value().tag, marks_of(last).value().tag);
     const std::set<ts::Ticks> served = stamps_in_hls(site.edge);
-    for (int at = kFails - 300; at < kRun - 50; ++at)
-      ASSERT_TRUE(served.contains(ts::picture_stamp(site.source.input[at]).value()))
-          << at << ' ' << heals;
+    for (auto at = place_of(first, site.standby.input); at < kRun - 50; ++at)
+      ASSERT_TRUE(served.contains(ts::picture_stamp(site.standby.input[at]).value())) << at;
   }
 }
 

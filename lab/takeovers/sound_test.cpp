@@ -1,4 +1,4 @@
-// Takeovers in a feed that has no pictures.
+// Takeovers in a feed that has no pictures. The standby is cold.
 
 #include <gmock/gmock.h>
 
@@ -50,6 +50,15 @@ class SoundSite : public Site {
     return playback_at(edge);
   }
 
+  /// Of one takeover.
+  void expect_logged_cut() {
+    const Playback playback = play_out();
+    EXPECT_EQ(playback.again, 0);
+    EXPECT_LE(playback.missed, ((kColdWait + std::max<Duration>(-lag_, 0s)) / period_) + 1);
+    EXPECT_NEAR(logged_gaps(edge), playback.missed, 1);
+    EXPECT_EQ(spares_played(edge), 0);
+  }
+
   [[nodiscard]] Playback playback_at(const Machine& machine) const {
     Playback playback;
     std::ptrdiff_t last = (kFails / 2) / period_;
@@ -73,19 +82,18 @@ class SoundAlone : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Milliseconds, SoundAlone,
                          testing::Values(-2000, 100, 600, 1000, 4000, 9000));
 
-TEST_P(SoundAlone, TheLeadersDeathRepeatsNothingAndLosesNothing) {
-  for (const Duration period : {48ms, 240ms}) {
+TEST_P(SoundAlone, TheLeadersDeathIsALoggedCutAndRepeatsNothing) {
+  for (const Duration period : {48ms, 240ms, 380ms}) {
+    SCOPED_TRACE(to_ms(period));
     SoundSite site(period, std::chrono::milliseconds(GetParam()));
     site.run_until(0, kFails);
+    EXPECT_THAT(site.standby.status().why_cold.value(), testing::HasSubstr("no video"));
     site.isolate(site.source);
-    const Playback playback = site.play_out();
-    EXPECT_EQ(playback.again, 0);
-    EXPECT_EQ(playback.missed, 0);
-    EXPECT_EQ(logged_gaps(site.edge), 0);
+    site.expect_logged_cut();
   }
 }
 
-TEST(SoundBehind, AStepBackInTheStampsAroundTheLeadersDeathLosesNothing) {
+TEST(SoundBehind, AStepBackInTheStampsAroundTheLeadersDeathCostsNoMore) {
   for (const Duration before : {-300ms, 400ms, 1500ms}) {
     SoundSite site(48ms, 1s);
     const std::vector<Bytes> spliced = encode_sound(48ms, 2, kFirstStamp - 2s);
@@ -94,13 +102,12 @@ TEST(SoundBehind, AStepBackInTheStampsAroundTheLeadersDeathLosesNothing) {
     site.standby.input = site.source.input;
     site.run_until(0, kFails);
     site.isolate(site.source);
-    const Playback playback = site.play_out();
-    EXPECT_EQ(playback.again, 0) << to_ms(before);
-    EXPECT_EQ(playback.missed, 0) << to_ms(before);
+    SCOPED_TRACE(to_ms(before));
+    site.expect_logged_cut();
   }
 }
 
-TEST(SoundBehind, TheHealingOfASplitCostsNeitherSideAnything) {
+TEST(SoundBehind, ASplitRepeatsNothingOnEitherSideAndAllThatItCostsIsLogged) {
   for (const Duration period : {48ms, 320ms}) {
     for (const Duration lag : {2s, 4s}) {
       SoundSite site(period, lag);
@@ -113,15 +120,15 @@ TEST(SoundBehind, TheHealingOfASplitCostsNeitherSideAnything) {
       }
       site.run_until(0, 20s);
       site.cuts.clear();
-      for (const Playback playback : {site.play_out(), site.playback_at(far)}) {
-        EXPECT_EQ(playback.again, 0) << to_ms(period) << " " << to_ms(lag);
-        EXPECT_EQ(playback.missed, 0) << to_ms(period) << " " << to_ms(lag);
-      }
+      SCOPED_TRACE(testing::Message() << to_ms(period) << " " << to_ms(lag));
+      site.expect_logged_cut();
+      EXPECT_EQ(site.playback_at(far).again, 0);
+      EXPECT_NEAR(logged_gaps(far), site.playback_at(far).missed, 1);
     }
   }
 }
 
-TEST(SoundBehind, ACutThatHealsJustAfterTheTakeoverLogsNoGap) {
+TEST(SoundBehind, ACutThatHealsJustAfterTheTakeoverCostsNoMore) {
   for (const Duration period : {48ms, 170ms, 320ms}) {
     for (const Duration after : {0ms, 50ms, 150ms}) {
       SoundSite site(period, 2s);
@@ -131,10 +138,8 @@ TEST(SoundBehind, ACutThatHealsJustAfterTheTakeoverLogsNoGap) {
         site.network.run_for(5ms);
       site.network.run_for(after);
       site.cuts.clear();
-      const Playback playback = site.play_out();
-      EXPECT_EQ(playback.again, 0) << to_ms(period) << " " << to_ms(after);
-      EXPECT_EQ(playback.missed, 0) << to_ms(period) << " " << to_ms(after);
-      EXPECT_EQ(logged_gaps(site.edge), 0) << to_ms(period) << " " << to_ms(after);
+      SCOPED_TRACE(testing::Message() << to_ms(period) << " " << to_ms(after));
+      site.expect_logged_cut();
     }
   }
 }
@@ -149,46 +154,6 @@ TEST(SoundFarBehind, EdgesSkipWhatTheyHavePlayed) {
   EXPECT_LE(logged_gaps(site.edge), 1);
 }
 
-TEST(LumpsOfSound, TheStandbySignsThoseThatADeadLeaderFailsTo) {
-  for (const Duration period : {320ms, 380ms}) {
-    for (const Duration lag : {-100ms, 0ms, 100ms}) {
-      SoundSite site(period, lag);
-      site.run_until(0, kFails + 100ms);
-      site.isolate(site.source);
-      const Playback playback = site.play_out();
-      EXPECT_EQ(playback.again, 0);
-      EXPECT_EQ(playback.missed, 0) << to_ms(period) << " " << to_ms(lag);
-      EXPECT_GT(spares_played(site.edge), 0) << to_ms(period) << " " << to_ms(lag);
-    }
-  }
-}
-
-TEST(LumpsOfSound, SoDoesOneThatJoinedTheStreamUnderWay) {
-  SoundSite site(320ms, 0ms);
-  site.standby.arrivals = [](int piece) {
-    return piece < 19 ? std::nullopt : std::optional(piece * 320ms);
-  };
-  site.run_until(0, kFails + 100ms);
-  site.isolate(site.source);
-  const Playback playback = site.play_out();
-  EXPECT_EQ(playback.again, 0);
-  EXPECT_EQ(playback.missed, 0);
-  EXPECT_GT(spares_played(site.edge), 0);
-}
-
-TEST(LumpsOfSound, AStandbyThatIsBehindTakesOverInTimeForThemAll) {
-  for (const Duration period : {320ms, 380ms}) {
-    for (const Duration lag : {600ms, 1000ms, 1400ms}) {
-      SoundSite site(period, lag);
-      site.run_until(0, kFails + 100ms);
-      site.isolate(site.source);
-      const Playback playback = site.play_out();
-      EXPECT_EQ(playback.again, 0);
-      EXPECT_EQ(playback.missed, 0) << to_ms(period) << " " << to_ms(lag);
-    }
-  }
-}
-
 TEST(LumpsOfSound, OneThatTheLeaderLosesUnnoticedIsNotPlayedTwiceOrOutOfTurn) {
   SoundSite site(320ms, 0ms);
   site.source.arrivals = [](int piece) {
@@ -199,18 +164,19 @@ TEST(LumpsOfSound, OneThatTheLeaderLosesUnnoticedIsNotPlayedTwiceOrOutOfTurn) {
   EXPECT_EQ(playback.missed, logged_gaps(site.edge));
 }
 
-TEST(OtherSound, AnotherEncoderTakesOverAtOnceWhateverItsStamps) {
+TEST(OtherSound, AnotherEncoderWaitsForTheHorizonAndForStampsThatMayHaveAired) {
   for (const Duration later : {-8s, -3s, 0s, 3s, 8s}) {
     SoundSite site(48ms, 0ms);
     site.standby.input = encode_sound(48ms, 2, kFirstStamp - later);
     site.run_until(0, kFails);
     site.isolate(site.source);
-    site.run_until(0, kFails + 4s);
+    site.run_until(0, kFails + 12s);
     const std::vector<FramePtr>& played = site.edge.played;
     const auto cut = std::ranges::adjacent_find(played, std::not_equal_to{}, &Frame::epoch);
     ASSERT_NE(cut, played.end()) << to_ms(later);
-    EXPECT_LT(to_ms(cut[1]->capture - cut[0]->capture), 150) << to_ms(later);
-    EXPECT_LE(logged_gaps(site.edge), 2) << to_ms(later);
+    const Duration pause = cut[1]->capture - cut[0]->capture;
+    EXPECT_LT(to_ms(pause), to_ms(kColdWait + std::max<Duration>(later, 0s))) << to_ms(later);
+    EXPECT_GT(logged_gaps(site.edge), 0) << to_ms(later);
   }
 }
 

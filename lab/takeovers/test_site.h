@@ -166,6 +166,16 @@ inline int logged_gaps(const Machine& edge) {
   return frames;
 }
 
+/// The most that a cold standby's takeover skips, besides the wait for a keyframe and any leap.
+inline constexpr Duration kColdWait = 1500ms;
+
+/// The last frame that it played of its first epoch, and the next.
+inline std::pair<Frame, Frame> first_change(const Machine& edge) {
+  const auto cut = std::ranges::adjacent_find(edge.played, std::not_equal_to{}, &Frame::epoch);
+  if (cut == edge.played.end()) throw std::runtime_error("the edge kept to one epoch");
+  return {*cut[0], *cut[1]};
+}
+
 inline size_t spares_played(const Machine& edge) {
   return std::ranges::count(edge.played, true, &Frame::is_spare);
 }

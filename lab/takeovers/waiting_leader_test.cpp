@@ -72,19 +72,24 @@ class InputsApart : public testing::TestWithParam<int> {
     return playback;
   }
 
+  /// Of a standby that lags, and has a keyframe in 30 frames.
+  void expect_one_logged_cut(const Playback& playback) const {
+    EXPECT_LE(playback.missed, frames_in(kColdWait) + 30);
+    EXPECT_EQ(logged_gaps(site_.edge), playback.missed);
+    EXPECT_EQ(playback.jumps_of_sequence, 1);
+  }
+
   std::chrono::milliseconds lag_{GetParam()};
   Site site_;
 };
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, InputsApart, testing::Values(4000, 5500, 8000));
 
-TEST_P(InputsApart, TheSequenceRunsOnThroughTheLeadersDeath) {
+TEST_P(InputsApart, TheLeadersDeathIsOneLoggedCut) {
   delay_input_of(site_.standby);
   site_.run_until(kFails);
   site_.isolate(site_.source);
-  const Playback playback = finish();
-  EXPECT_EQ(playback.missed, 0);
-  EXPECT_EQ(playback.jumps_of_sequence, 0);
+  expect_one_logged_cut(finish());
 }
 
 TEST_P(InputsApart, AndWhenTheOldLeaderComesBack) {
@@ -93,9 +98,7 @@ TEST_P(InputsApart, AndWhenTheOldLeaderComesBack) {
   site_.isolate(site_.source);
   site_.run_until(kFails + 175);
   site_.cuts.clear();
-  const Playback playback = finish();
-  EXPECT_EQ(playback.missed, 0);
-  EXPECT_EQ(playback.jumps_of_sequence, 0);
+  expect_one_logged_cut(finish());
 }
 
 TEST_P(InputsApart, ALeaderThatDiesWaitingLeavesNoPictureUnlogged) {
@@ -118,7 +121,8 @@ TEST_P(InputsApart, ALongDropoutOfTheWaitingLeadersInputIsLogged) {
   site_.run_until(kFails);
   site_.isolate(site_.source);
   const Playback playback = finish();
-  EXPECT_NEAR(playback.missed, 375, 2);
+  // It cuts in at the first keyframe after the dropout.
+  EXPECT_NEAR(playback.missed, 400, 2);
   EXPECT_EQ(logged_gaps(site_.edge), playback.missed);
 }
 
@@ -184,7 +188,7 @@ TEST_P(InputsApart, NoBeaconMixesTheOldLeadersTimesWithItsOwn) {
   site_.isolate(site_.source);
   site_.run_until(kFails + 170);
   site_.cuts.clear();
-  EXPECT_EQ(finish().missed, 0);
+  expect_one_logged_cut(finish());
 }
 
 TEST_P(InputsApart, WhatAFreshSourceThatIsAheadLeapsOverIsLogged) {
@@ -202,7 +206,7 @@ TEST_P(InputsApart, AfterThatTheLaggingOneTakesOverWithAPauseForTheLagAtMost) {
   const int logged_before = logged_gaps(site_.edge);
   fresh->frozen_until = site_.network.now + 1s;
   const Playback playback = finish(before);
-  EXPECT_LT(to_ms(playback.longest_pause), to_ms(lag_ + 200ms));
+  EXPECT_LT(to_ms(playback.longest_pause), to_ms(lag_ + kColdWait + (30 * kFrameTime)));
   EXPECT_NEAR(logged_gaps(site_.edge) - logged_before, playback.missed, 1);
 }
 
@@ -217,24 +221,6 @@ TEST_P(FreshAndAhead, PicturesKeepTheirPace) {
     return next->capture - one->capture < kFrameTime / 2;
   });
   EXPECT_EQ(hurried, site_.edge.played.end());
-}
-
-class TooFarToLend : public InputsApart {};
-INSTANTIATE_TEST_SUITE_P(Milliseconds, TooFarToLend, testing::Values(1500, 3000));
-
-TEST_P(TooFarToLend, TheLeaderLeavesNumbersForWhatTheStandbyMayHaveHad) {
-  delay_input_of(site_.standby);
-  site_.source.arrivals = losing([](int frame) { return frame == kFails; });
-  finish();
-  const std::vector<Bytes>& input = site_.source.input;
-  const auto played = [&](int frame) {
-    return std::ranges::find(site_.edge.played, input[frame], &Frame::bytes);
-  };
-  ASSERT_NE(played(kFails + 2), site_.edge.played.end());
-  DatagramNumber standbys = (*played(kFails - 5))->first_datagram;
-  for (int frame = kFails - 5; frame < kFails + 2; ++frame)
-    standbys += datagrams_for(input[frame].size());
-  EXPECT_GE((*played(kFails + 2))->first_datagram, standbys);
 }
 
 }  // namespace

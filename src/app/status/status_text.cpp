@@ -69,7 +69,9 @@ std::string supply_cell(const Json& node) {
                                 supplier.at("name").get<std::string>(),
                                 has_lines ? " on " + supplier.at("line").get<std::string>() : ""));
   }
-  if (parts.size() == 1 && !has_lines) return "";
+  if (parts.size() == 1 && !has_lines) parts.clear();
+  if (const Json hot = node.value("hot", Json()); !hot.is_null())
+    parts.push_back(hot ? "a hot standby" : "a cold standby: " + node.value("why_cold", ""));
   for (const Json& line : node.at("lines")) {
     if (line.at("state") == "dead")
       parts.push_back(line.at("name").get<std::string>() + " is dead");

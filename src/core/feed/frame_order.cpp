@@ -219,7 +219,8 @@ FrameOrder::Between FrameOrder::pictures_before(const Frame& frame) const {
     between.most = fitting(std::clamp(elapsed, along, along + kLongestPcrStep), span) +
                    frame.traits.lost_before;
     if (frame.traits.span > 0ns)
-      between.least = fitting(std::min(elapsed, along) - last.traits.span, std::max(frame.traits.span, usual_span_));
+      between.least = fitting(std::min(elapsed, along) - last.traits.span,
+                              std::max(frame.traits.span, usual_span_));
   }
   // Positions run on through the encoder's own restart or pause, which holds no pictures.
   const std::optional<ts::Ticks> step = ts::stamp_step(last.bytes, frame.bytes);

@@ -55,9 +55,9 @@ class Playout {
   [[nodiscard]] std::optional<Bookmark> bookmark() const;
   /// Before the feed is heard of: what bookmark() gave before a restart.
   void recall(const Bookmark& bookmark) {
- recalled_ = bookmark;
- last_picture_ = bookmark.picture;
- }
+    recalled_ = bookmark;
+    last_picture_ = bookmark.picture;
+  }
   /// In an upgrade: the site was playing already, so what this run passes over is a loss.
   void take_over() { gaps_.take_over(); }
   /// Whether the process that this one has taken over from still plays the frames that it held.

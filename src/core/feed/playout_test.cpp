@@ -5,8 +5,8 @@
 #include "core/base/random.h"
 #include "core/feed/playouts.h"
 #include "core/feed/test_feed.h"
-#include "core/ts/picture_stamp.h"
 #include "core/marks/marks.h"
+#include "core/ts/picture_stamp.h"
 #include "core/ts/test_stream.h"
 
 namespace lockstep {

@@ -69,7 +69,7 @@ PictureId identify(ByteView frame, const FrameTraits& traits) {
                .keyframe = traits.keyframe,
                .whole = !traits.is_flawed(),
                .has_content = false,
- .is_stamped_video = ts::picture_stamp(frame).has_value()};
+               .is_stamped_video = ts::picture_stamp(frame).has_value()};
   if (frame.size() < ts::kPacketBytes) return id;
 
   const ts::Packet first(frame);

@@ -114,6 +114,8 @@ NodeStatus describe(LocalTime now, const NodeParts& parts) {
     status.time_to_spare = parts.playout->time_to_spare();
   }
   if (parts.source != nullptr) status.input = parts.source->input_status(now);
+  if (parts.source != nullptr && !context.leading)
+    status.why_cold = why_cold(parts.source->standing(now));
   return status;
 }
 

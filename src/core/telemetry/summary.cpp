@@ -42,7 +42,7 @@ NodeSummary summarize(const NodeStatus& status, std::string_view input_faults,
                       .lowest_latency = status.lowest_latency,
                       .clock = status.clock,
                       .input_faults = shorten(input_faults, kLegNameBytes),
-.why_cold = status.why_cold};
+                      .why_cold = status.why_cold};
   if (amend) amend(summary);
   // What does not fit is left out, the least urgent first.
   size_t bytes = encode_body(summary).size();

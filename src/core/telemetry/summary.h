@@ -73,7 +73,8 @@ struct NodeSummary {
                     self.suppliers, self.parent, self.backup, self.survives_parent_death,
                     self.failovers, self.children, self.spare_children, self.viewers, self.stalls,
                     self.time_to_spare, self.lowest_latency, self.clock, self.lines, self.legs,
-                    self.input_faults, self.troubles, self.version, self.last_mile, self.channel, self.why_cold);
+                    self.input_faults, self.troubles, self.version, self.last_mile, self.channel,
+                    self.why_cold);
   }
 };
 
