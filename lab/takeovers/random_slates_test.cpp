@@ -354,6 +354,8 @@ class SlateWorld {
     pass(return_time());
     const LocalTime from = now();
     restart(studio_.leader(), 5s);
+    // A cold standby lets the horizon pass, and waits for a keyframe.
+    if (apart_ > 800ms) pass(return_time());
     expect(Showing::kMatch, from);
     if (apart_ <= 100ms) expect(Showing::kEveryFrame, from);
   }

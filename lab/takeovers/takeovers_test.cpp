@@ -34,10 +34,10 @@ TEST(Takeovers, NoFailureOfTheLeaderCostsAFrame) {
   }
 }
 
-TEST(Takeovers, ASecondEncoderCostsLittleBesidesTheWaitForItsKeyframe) {
+TEST(Takeovers, ASecondEncoderCostsTheHorizonAndTheWaitForItsKeyframe) {
   const std::vector<TakeoverOutcome> outcomes = without_partitions("two-encoders");
   for (const TakeoverOutcome& outcome : outcomes) {
-    EXPECT_LE(outcome.gap_ms, 500);
+    EXPECT_LE(outcome.gap_ms, 1500);
     EXPECT_THAT(outcome.breaches, testing::IsEmpty());
   }
   EXPECT_THAT(outcomes, testing::Contains(testing::Field(&TakeoverOutcome::lost, testing::Gt(0))));

@@ -14,10 +14,6 @@ constexpr Duration kLongestJitter = 200ms;
 
 }  // namespace
 
-bool Ledger::has(std::uint64_t head) const {
-  return std::ranges::binary_search(heads_[head % kBuckets], head, {}, &Head::first);
-}
-
 std::optional<Ledger::Number> Ledger::list_head(const Picture& picture) {
   const Head head{picture.id.head, picture.number};
   Bucket& bucket = heads_[head.first % kBuckets];
@@ -64,13 +60,8 @@ void Ledger::add(const Picture& picture) {
     const std::optional<Number> last = list_head(picture);
     Entry& entry = entries_[index];
     entry.recurs = last.has_value();
-    entry.recurs_in_sender = last >= entry.sender_began;
-    if (last) {
-      // However short a clip is, each round opens as the last one did.
-      const Entry& earlier = *from(*last);
-      entry.is_seam |= earlier.is_seam && entry.step.value_or(0s) < 0s;
-      entry.opens_round = entry.step.value_or(0s) < 0s && entry.step == earlier.step;
-    }
+    // However short a clip is, each round opens as the last one did.
+    entry.is_seam |= last && from(*last)->is_seam && entry.step.value_or(0s) < 0s;
   }
 
   while (entries_.size() > kMostEntries ||
@@ -85,30 +76,17 @@ void Ledger::forget_from(Number first) {
     unlist_head(entries_.back());
 }
 
-Ledger Ledger::restamped(Number first, ts::Ticks later) const {
-  Ledger ledger;
-  ledger.entries_.assign(from(first), entries_.end());
-  for (Entry& entry : ledger.entries_) {
-    entry.id = entry.id.restamped(later);
-    if (entry.clock) entry.clock = ts::wrapped(*entry.clock + later);
-    if (entry.id.has_content) ledger.list_head(entry);
-  }
-  return ledger;
-}
-
 void Ledger::relate(size_t index) {
   Entry& entry = entries_[index];
   entry.clock = entry.id.stamp ? entry.id.stamp : entry.near_stamp;
   if (index == 0) {
-    entry.is_seam = true;
-    entry.hole = kMostLag;
+    entry.is_seam = entry.follows_hole = true;
     return;
   }
   const Entry& before = entries_[index - 1];
   const Duration elapsed = std::max<Duration>(entry.time - before.time, 0s);
-  entry.sender_began = entry.link == Link::kNewSender ? entry.number : before.sender_began;
   entry.guessed = {};
-  if (!entry.clock && before.clock && !entry.has_new_sender()) {
+  if (!entry.clock && before.clock) {
     entry.clock = (*before.clock + (elapsed / 1us * 27)) % ts::kTickWrap;
     entry.guessed = before.guessed + elapsed;
   }
@@ -119,22 +97,14 @@ void Ledger::relate(size_t index) {
   // Time that passed in a stall is no step of the stamps.
   const bool goes_back =
       step + before.guessed < -kMostBack && (-step >= before.step || -step >= kMostAhead);
-  entry.is_seam = goes_back || entry.link == Link::kNewStream || step > elapsed + kMostAhead;
+  entry.is_seam = goes_back || step > elapsed + kMostAhead;
 
   // Raw UDP and gateways can lose whole pictures, and leave no sign but a longer step or a silence.
-  const bool is_unbroken = entry.link == Link::kFollows && entry.number == before.number + 1;
   const Duration longest = std::chrono::abs(before.step.value_or(0s)) * 3 / 2;
   const bool is_measured = !entry.is_seam && entry.id.stamp && before.id.stamp;
-  if (is_unbroken && is_measured) {
-    entry.hole = before.step && step > longest ? step : 0s;
-  } else if (is_unbroken && elapsed <= std::max(longest, kLongestJitter)) {
-    entry.hole = 0s;
-  } else if (!is_measured) {
-    // Arrivals cannot measure it, since a queue may have drained meanwhile.
-    entry.hole = kMostLag;
-  } else {
-    entry.hole = std::clamp<Duration>(std::max(step, elapsed), 1ms, kMostLag);
-  }
+  entry.follows_hole =
+      entry.follows_loss || entry.number != before.number + 1 ||
+      (is_measured ? before.step && step > longest : elapsed > std::max(longest, kLongestJitter));
 }
 
 }  // namespace lockstep

@@ -1,8 +1,7 @@
 #pragma once
 
-// The last seconds of one stream of pictures, without their bytes. There is a ledger for what has
-// gone on air, and one for each copy that might go on from it: a leg of an input, or a source's own
-// input beside the other source's frames. join.h compares the two.
+// The last seconds of one stream of pictures, without their bytes. A source keeps a ledger of what
+// has gone on air, and one of its own input. match.h compares the two.
 
 #include <algorithm>
 #include <array>
@@ -24,29 +23,13 @@ class Ledger {
 
   using Number = std::uint64_t;
 
-  /// How a picture follows the one before it.
-  enum class Link : std::uint8_t {
-    kFollows,
-    /// Something is missing, and the sender is the same.
-    kAfterLoss,
-    /// It is from another sender, which may be anywhere in any stream. So is a feed's picture that
-    /// does not follow the last and comes from another copy.
-    kNewSender,
-    /// It is from another sender, whose muxer has only just begun.
-    kNewStream,
-  };
-
   struct Picture {
     /// Its place in the order. Numbers that are left out are a loss.
     Number number = 0;
     /// When it came, or went on air. Ledgers that are compared use one clock.
     LocalTime time{};
     PictureId id;
-    Link link = Link::kFollows;
-    /// More of it is yet to come.
-    bool is_open = false;
-    /// It has passed an input's legs, which drop whatever a slower sender brings again.
-    bool has_passed_legs = false;
+    bool follows_loss = false;
     /// Roughly what its stamp would be, if it has none and something else tells.
     std::optional<ts::Ticks> near_stamp;
   };
@@ -60,18 +43,10 @@ class Ledger {
     std::optional<Duration> step;
     /// The stamps begin afresh here.
     bool is_seam = false;
-    /// How long a stretch of the stream may be missing just before it.
-    Duration hole{};
+    /// Pictures may be missing just before it.
+    bool follows_hole = false;
     /// An earlier entry had the same picture, as in a clip that loops.
     bool recurs = false;
-    /// Its present sender had, unlike a slower one that brings the last one's pictures again.
-    bool recurs_in_sender = false;
-    /// The number of that sender's first.
-    Number sender_began = 0;
-    /// The stream has stepped back to this very picture before, by the same step.
-    bool opens_round = false;
-
-    [[nodiscard]] bool has_new_sender() const { return link >= Link::kNewSender; }
   };
   using Entries = std::deque<Entry>;
   using Iterator = Entries::const_iterator;
@@ -82,9 +57,6 @@ class Ledger {
   /// Those numbers are given afresh.
   void forget_from(Number first);
 
-  /// Its entries from that number on, as a muxer would have them whose stamps are so much later.
-  [[nodiscard]] Ledger restamped(Number first, ts::Ticks later) const;
-
   /// By number.
   [[nodiscard]] const Entries& entries() const { return entries_; }
   /// The first entry with that number or a higher one.
@@ -92,8 +64,6 @@ class Ledger {
   /// Null if it is not held.
   [[nodiscard]] const Entry* find(Number number) const;
 
-  /// Whether an entry has content and that head.
-  [[nodiscard]] bool has(std::uint64_t head) const;
   /// Calls `visit` with each entry that has content and that head, oldest first.
   template <class Visit>
   void for_each_with(std::uint64_t head, Visit visit) const {

@@ -93,25 +93,29 @@ void move_to_nearest_round(const Ledger& feed, const Ledger& copy, Match& found)
   feed.for_each_with(newest.id.head, [&](const Entry& entry) { offer(entry, newest); });
 }
 
-/// A muxer that stamps the pictures anew is known by the newest keyframe of either ledger.
-void pair_by_keyframe(const Run& entries, const Run& pictures, Match& found) {
-  auto keyframes = std::views::reverse | std::views::filter([](const Entry& any) {
-                     return any.id.keyframe && any.id.whole && any.id.stamp;
-                   });
-  Duration least = Ledger::kMemory;
-  const auto offer = [&](const Entry& entry, const Entry& picture) {
-    const Duration distance = std::chrono::abs(picture.time - entry.time);
-    if (distance >= least ||
-        entry.id.picture - entry.id.stamp.value() != picture.id.picture - picture.id.stamp.value())
-      return;
-    least = distance;
-    pair_up(entry, picture, found);
+/// A muxer that stamps the pictures anew is known by the newest keyframe of either ledger. One that
+/// recurs, as in a still or a loop, shows nothing, and nor does one that has not had time to.
+void pair_by_keyframe(const Ledger& feed, const Ledger& copy, Match& found) {
+  const auto keyframes_of = [](const Ledger& ledger) {
+    std::vector<const Entry*> all;
+    for (const Entry& entry : ledger.entries()) {
+      if (entry.id.keyframe && entry.id.whole && entry.id.stamp) all.push_back(&entry);
+    }
+    return all;
   };
-  auto aired = entries | keyframes;
-  auto own = pictures | keyframes;
-  if (aired.empty() || own.empty()) return;
-  for (const Entry& entry : aired) offer(entry, own.front());
-  for (const Entry& picture : own) offer(aired.front(), picture);
+  const auto content_of = [](const Entry* any) { return any->id.picture - any->id.stamp.value(); };
+  const std::vector<const Entry*> aired = keyframes_of(feed);
+  const std::vector<const Entry*> own = keyframes_of(copy);
+  if (aired.empty() || own.empty() || aired.size() + own.size() < 3) return;
+  for (const std::uint64_t content : {content_of(own.back()), content_of(aired.back())}) {
+    if (std::ranges::count(aired, content, content_of) != 1 ||
+        std::ranges::count(own, content, content_of) != 1)
+      continue;
+    const Entry& entry = **std::ranges::find(aired, content, content_of);
+    const Entry& picture = **std::ranges::find(own, content, content_of);
+    if (std::chrono::abs(picture.time - entry.time) < Ledger::kMemory)
+      return pair_up(entry, picture, found);
+  }
 }
 
 /// Whether both have gone straight on from the pair, and with different pictures.
@@ -119,7 +123,7 @@ bool have_parted(const Run& entries, const Run& pictures) {
   if (entries.empty() || pictures.empty()) return false;
   const Entry& entry = entries.front();
   const Entry& picture = pictures.front();
-  return entry.hole == 0s && picture.hole == 0s && are_whole(entry, picture) &&
+  return !entry.follows_hole && !picture.follows_hole && are_whole(entry, picture) &&
          entry.id.has_content && picture.id.has_content;
 }
 
@@ -137,7 +141,7 @@ bool is_contradicted(const Run& entries, const Run& pictures) {
         entries, [&](const Entry& any) { return past(picture, any).value_or(1s) > 0s; });
     if (entry == entries.end() || !entry->id.whole || entry->id.picture == picture.id.picture)
       continue;
-    if (entry->id.stamp == picture.id.stamp || (entry != entries.begin() && entry->hole == 0s))
+    if (entry->id.stamp == picture.id.stamp || (entry != entries.begin() && !entry->follows_hole))
       ++unlike;
   }
   return unlike >= kUnlikeToTellApart;
@@ -157,7 +161,7 @@ Match match(const Ledger& feed, const Ledger& copy, Match last) {
   for (const Entry& picture : unpaired(copy, found)) {
     if (const Entry* entry = find_aired(feed, picture, found)) pair_up(*entry, picture, found);
   }
-  pair_by_keyframe(unreached(feed, found), unpaired(copy, found), found);
+  if (!found.pair || !found.pair->has_same_stamp) pair_by_keyframe(feed, copy, found);
   if (found.pair) move_to_nearest_round(feed, copy, found);
   const Run entries = unreached(feed, found);
   const Run pictures = unpaired(copy, found);

@@ -40,15 +40,6 @@ std::uint64_t head_hash(const ts::Packet& start) {
   return hash(pes.data.first(std::min(kHeadBytes, pes.data.size()))) + pes.dts.value_or(0);
 }
 
-PictureId PictureId::restamped(ts::Ticks later) const {
-  PictureId id = *this;
-  if (!stamp) return id;
-  id.stamp = ts::wrapped(*stamp + later);
-  id.head += *id.stamp - *stamp;
-  id.picture += *id.stamp - *stamp;
-  return id;
-}
-
 std::optional<ts::Ticks> stamp_of(ByteView frame, const FrameTraits& traits) {
   std::optional<ts::Ticks> stamp = ts::stamped(frame, traits.keyframe).stamp;
   if (frame.size() >= ts::kPacketBytes && ts::Packet(frame).starts_unit() &&

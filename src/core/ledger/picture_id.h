@@ -34,9 +34,6 @@ struct PictureId {
   /// It starts with a picture and its DTS. Sound, or what is scrambled, need not be cut into the
   /// same frames by two muxers.
   bool is_stamped_video = false;
-
-  /// The same picture from a muxer whose stamps are so much later.
-  [[nodiscard]] PictureId restamped(ts::Ticks later) const;
 };
 
 /// Names a frame that has ended. In a stream without video, sound stands for the picture. A frame

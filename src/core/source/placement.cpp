@@ -51,7 +51,7 @@ void Placement::take_input() {
     input_.add({.number = next_serial_,
                 .time = piece.capture,
                 .id = identify(piece.bytes, piece.traits),
-                .link = piece.follows_loss ? Ledger::Link::kAfterLoss : Ledger::Link::kFollows});
+                .follows_loss = piece.follows_loss});
     has_changed_ = true;
   }
 }
@@ -293,7 +293,7 @@ bool Placement::contradicts(const PictureSample& sample) const {
     if (past == 0s)
       return at->id.whole && static_cast<std::uint32_t>(at->id.picture) != sample.picture;
     if (stamps_apart(low_stamp(*before.id.stamp), sample.stamp) > 0s)
-      return at->hole == 0s && at->id.whole && before.id.whole && before.step;
+      return !at->follows_hole && at->id.whole && before.id.whole && before.step;
   }
   return false;
 }
@@ -301,7 +301,7 @@ bool Placement::contradicts(const PictureSample& sample) const {
 bool Placement::has_next_picture() const {
   if (!is_placed() || match_.pair->feed < feed_.entries().back().number) return false;
   const Ledger::Entry* next = input_.find(match_.pair->copy + 1);
-  return next != nullptr && next->link == Ledger::Link::kFollows;
+  return next != nullptr && !next->follows_loss;
 }
 
 std::optional<FeedTime> Placement::feeds_zero() const {

@@ -205,11 +205,12 @@ TEST_P(Slate, ComesDownAtAFirstKeyframeThatHasWaitedForALoan) {
   longest_wait_ = 300ms;
   run(3s, Encoder::kWell);
   run(3s, Encoder::kSilent);
-  const Bytes first = ts::joined(ts::TestStream({.frame_ticks = kStep, .seed = 4}).frames(2));
   const LocalTime arrived = test_.now;
   run(230ms, Encoder::kSilent);
-  test_.framer.handle_restart(test_.now, {});
-  test_.framer.handle_bytes(test_.now, arrived, first);
+  ASSERT_TRUE(test_.slate.is_up());
+  test_.slate.note_skipped(0);
+  test_.slate.begin_frame(test_.now, arrived, /*follows_loss=*/false);
+  test_.slate.add_bytes(test_.now, ts::TestStream().next_frame(), /*keyframe=*/true);
   EXPECT_FALSE(test_.slate.is_up());
 }
 

@@ -10,6 +10,7 @@ namespace {
 constexpr int kLagRise = 20;
 constexpr int kFramesOfJitter = 64;
 constexpr Duration kBeaconEvery = 400ms;
+constexpr Duration kLeadersBeaconEvery = 100ms;
 constexpr Duration kIdleBeaconEvery = 1s;
 /// With the time that a beacon can take on its way.
 constexpr Duration kMostClockError = 2s;
@@ -109,7 +110,12 @@ void Understudy::sign_overdue(Stream& stream, FeedTime input_zero, Duration offs
           std::max(own + without_ended_lag(offset, placement_, intake_, next_->first_serial,
                                            next_->first_number, input_zero),
                    previous.capture + 1us);
-      if (feed_now < capture + piece.traits.span + wait) break;
+      // The leader may have had this frame sooner than we did. Its next beacon tells whether it has
+      // signed it, and then our time for it is of no use.
+      const bool is_held_up =
+          !is_contradicted_ && splicer_.held_up_at() + kSameMoment >= piece.capture;
+      if (feed_now < capture + piece.traits.span + wait + (is_held_up ? kLeadersBeaconEvery : 0ms))
+        break;
       const RunId run = previous.run;
       previous = piece.numbered;
       previous.epoch = leader.epoch;
@@ -119,9 +125,7 @@ void Understudy::sign_overdue(Stream& stream, FeedTime input_zero, Duration offs
       previous.capture_utc = UtcTime{capture.time_since_epoch() + leader.utc_offset};
       previous.run = run;
       previous.bound_by = context_.policy.notices.binding(context_.clock.to_local(capture));
-      // The leader has timed this frame, and our input may have had it later than its own did.
-      const bool may_be_late = previous.number < leader.next_frame && !is_contradicted_ &&
-                               splicer_.held_up_at() >= piece.capture;
+      const bool may_be_late = is_held_up && previous.number < leader.next_frame;
       if (previous.deadline() > feed_now && !may_be_late) sign_frame(stream, previous);
       ++spares_in_a_row_;
     }
