@@ -39,7 +39,10 @@ TEST_P(HeldUp, NoPictureIsSignedWithTwoTimes) {
       const FeedTime theirs = times.try_emplace(frame->digest, frame->capture).first->second;
       ASSERT_NEAR(to_ms(frame->capture - theirs), 0, 8) << frame->number << ' ' << is_raw;
     }
-    EXPECT_EQ(played, Site::every_frame().size()) << is_raw;
+    // A standby that takes over while it is off the line is cold.
+    const size_t missed = Site::every_frame().size() - played;
+    EXPECT_EQ(logged_gaps(site.edge), missed) << is_raw;
+    EXPECT_TRUE(missed == 0 || (!is_leaders && site.standby.count("epoch") > 0)) << is_raw;
   }
 }
 

@@ -187,19 +187,20 @@ TEST(Takeover, TheFirstEncoderComesBackAtAKeyframeSoonAfterACutOverToAnEarlierOn
   }
 }
 
-/// The edge stays with the source, while the standby leads the relay. Returns the first frame that
-/// the edge plays of the standby's, and the one before.
+/// The edge stays with the source, while the standby leads two relays. Returns the last frame that
+/// the edge plays of the source's, and the first of the standby's.
 std::pair<Frame, Frame> heal_a_split(Site& site, int heals_at) {
+  Machine second(site.network, "second", Role::kRelay);
+  second.join({site.source.address});
   site.run_until(kTrouble - 100);
   for (const Machine* one : {&site.source, &site.edge}) {
-    for (const Machine* other : {&site.standby, &site.relay}) site.cuts.emplace_back(one, other);
+    for (const Machine* other : {&site.standby, &site.relay, &second})
+      site.cuts.emplace_back(one, other);
   }
   site.run_until(heals_at);
   site.cuts.clear();
   site.finish();
-  const auto cut = std::ranges::adjacent_find(site.edge.played, std::not_equal_to{}, &Frame::epoch);
-  if (cut == site.edge.played.end()) throw std::runtime_error("the edge kept to one epoch");
-  return {*cut[0], *cut[1]};
+  return first_change(site.edge);
 }
 
 TEST(Takeover, TheLosingSideOfASplitChangesEncoderAtAKeyframe) {
@@ -208,7 +209,9 @@ TEST(Takeover, TheLosingSideOfASplitChangesEncoderAtAKeyframe) {
     site.standby.input = encode_frames(2);
     const auto [last, first] = heal_a_split(site, heals_at);
     EXPECT_TRUE(first.traits.keyframe) << heals_at;
-    EXPECT_LT(first.capture - last.capture, 60 * kFrameTime + 10ms) << heals_at;
+    // It has stalled since early in the split.
+    EXPECT_LT(first.capture - last.capture, (heals_at - kTrouble + 100 + 60) * kFrameTime)
+        << heals_at;
     EXPECT_GT(site.edge.count("gap"), 0) << heals_at;
   }
 }

@@ -12,7 +12,6 @@ namespace {
 /// Nine minutes at 60 frames a second, in 1 MB.
 constexpr size_t kMostPictures = 32'768;
 constexpr size_t kMostEpochs = 8;
-constexpr int kFramesInMean = 16;
 /// Stamps go back by less where B-frames come without a DTS.
 constexpr Duration kLeastFall = 500ms;
 /// Two sources' positions for one picture differ by less, even after a guess.
@@ -183,7 +182,6 @@ void FrameOrder::note_released(const FramePtr& frame, const Frames& waiting) {
     if (step > 0s) period_ = std::min(step, period_.value_or(step));
   }
   last_ = frame;
-  usual_span_ += (std::min(frame->traits.span, kLongestUsualPause) - usual_span_) / kFramesInMean;
 
   const std::optional<std::uint64_t> hash = hash_of(*frame);
   if (!hash) return;
@@ -219,8 +217,9 @@ FrameOrder::Between FrameOrder::pictures_before(const Frame& frame) const {
     between.most = fitting(std::clamp(elapsed, along, along + kLongestPcrStep), span) +
                    frame.traits.lost_before;
     if (frame.traits.span > 0ns)
-      between.least = fitting(std::min(elapsed, along) - last.traits.span,
-                              std::max(frame.traits.span, usual_span_));
+      between.least = fitting(std::min(elapsed, along) - last.traits.span, frame.traits.span);
+    // After a cut the input may be a slower one, whose pause holds fewer pictures.
+    if (!apart) between.least = std::min<FrameNumber>(between.least, 1);
   }
   // Positions run on through the encoder's own restart or pause, which holds no pictures.
   const std::optional<ts::Ticks> step = ts::stamp_step(last.bytes, frame.bytes);

@@ -96,8 +96,6 @@ class FrameOrder {
   bool has_seen_restart_ = false;
   /// The least step between two pictures since the last discontinuity.
   std::optional<StreamTime> period_;
-  /// From one frame to the next, on average. Two fields may come in one burst.
-  Duration usual_span_{};
   /// The last frame to arrive at which time stamps start afresh, even if its number was used.
   std::optional<Frame> restart_;
 };
