@@ -365,24 +365,10 @@ class Framer::State {
         (cutter_.is_of_other_program(packet.pid()) && !counters_.is_followed_by(packet)))
       doubt_multiplex();
     const bool opens_run = may_begin_run(packet, piece.earliest());
-    if (opens_run) {
-      end_frame(Ending::kSilence);
-      follows_first_tables_ = packet.counter() == 0;
-      // Tables that count afresh are no part of the last picture's frame.
-      ended_with_video_ &= counters_.is_followed_by(packet);
-    }
+    if (opens_run) begin_run(packet);
     follow_sound(packet, verdict);
     counters_.note(packet);
-    // Borrowed packets may come after silence has ended the frame before their hole.
-    const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
-    if (verdict.after_lost_start && was_flowing && !is_multiplex_whole())
-      begin_lost_frame(piece.arrived);
-    if (!opens_run && !verdict.starts_frame && !verdict.video) skip_remains_of_dropout(piece);
-    if (verdict.starts_frame && verdict.video && awaits_stamp(packet, piece.arrived)) {
-      if (!frame_) begin_lost_frame(piece.arrived);
-      frame_->damage = kLost;
-      verdict.starts_frame = false;
-    }
+    if (!opens_run) follow_loss(packet, verdict, piece);
     if (!frame_ || verdict.starts_frame || has_lasted_too_long(piece.earliest()))
       begin_frame(packet, verdict, piece, packets_after);
     OpenFrame& frame = *frame_;
@@ -403,6 +389,28 @@ class Framer::State {
     frame.bytes += ts::kPacketBytes;
     unsent_ = {unsent_.empty() ? packet.bytes().data() : unsent_.data(),
                unsent_.size() + ts::kPacketBytes};
+  }
+
+  void begin_run(const ts::Packet& tables) {
+    end_frame(Ending::kSilence);
+    follows_first_tables_ = tables.counter() == 0;
+    // Tables that count afresh are no part of the last picture's frame.
+    ended_with_video_ &= counters_.is_followed_by(tables);
+  }
+
+  /// Gives what is left of a lost frame a frame of its own, which is skipped.
+  void follow_loss(const ts::Packet& packet, ts::Cutter::Verdict& verdict,
+                   const ts::Arrivals::Piece& piece) {
+    // Borrowed packets may come after silence has ended the frame before their hole.
+    const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
+    if (verdict.after_lost_start && was_flowing && !is_multiplex_whole())
+      begin_lost_frame(piece.arrived);
+    if (!verdict.starts_frame && !verdict.video) skip_remains_of_dropout(piece);
+    if (verdict.starts_frame && verdict.video && awaits_stamp(packet, piece.arrived)) {
+      if (!frame_) begin_lost_frame(piece.arrived);
+      frame_->damage = kLost;
+      verdict.starts_frame = false;
+    }
   }
 
   /// Such a frame begins inside a picture of the main program. A stream may lack tables for good.
@@ -690,6 +698,11 @@ class Framer::State {
     if (!afresh) span_before_ = std::exchange(span_, span);
   }
 
+  /// Such a frame lasts no longer than one that the silence has ended.
+  [[nodiscard]] bool has_waited_for_tail(LocalTime next_arrived) const {
+    return lacks_tail() && stamp_period() < kIdle && next_arrived > last_arrival_ + kIdle;
+  }
+
   /// `earlier`: its time, if it has waited in a backlog.
   LocalTime capture_of(const ts::Packet& packet, ts::CaptureClock::Stamps stamps, LocalTime arrived,
                        std::optional<LocalTime> earlier, bool afresh) {
@@ -708,10 +721,7 @@ class Framer::State {
     const std::optional<LocalTime> earlier = time_in_backlog(packet, piece, stamps, afresh);
     const LocalTime capture = capture_of(packet, stamps, piece.arrived, earlier, afresh);
     last_capture_ = capture;
-    // A frame that has waited out a silence for its tail lasts no longer than one that has not.
-    const bool has_waited =
-        lacks_tail() && stamp_period() < kIdle && piece.arrived > last_arrival_ + kIdle;
-    if (frame_ && !has_waited)
+    if (frame_ && !has_waited_for_tail(piece.arrived))
       note_span(capture - frame_->capture, afresh, piece.arrived, verdict.follows_all);
     // A silence in a backlog passed while no timer could end the frame.
     const bool was_silent = piece.earliest() - last_arrival_ > kLongIdle;

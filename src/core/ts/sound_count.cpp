@@ -54,8 +54,7 @@ size_t SoundCount::add_cut(LocalTime arrived, Ticks pcr, Way way) {
   const bool is_same_stream = way != Way::kLossOrOtherStream;
   const LumpCheck::Starts starts = is_same_stream ? lumps_.judge(hole_bytes) : kUnknown;
   if (starts == kNoneLost || (way == Way::kWhole && !lumps_.shows_loss())) {
-    if (step < kLongestStep) steps_.push_back(step);
-    if (steps_.size() > kStepsKept) steps_.pop_front();
+    note_whole_step(step);
     return 0;
   }
   if (steps_.empty()) return least_lost_in_hole(hole_bytes);
@@ -65,16 +64,21 @@ size_t SoundCount::add_cut(LocalTime arrived, Ticks pcr, Way way) {
     return 0;
   // Nor does a change to another muxer, which counts otherwise.
   if (hole_bytes >= InputSink::kUnknownLoss && !has_room_for_two(step)) return 0;
-  // A new sender may have another muxer's stamps, which the silence then belies.
-  const bool is_belied = !is_same_stream && std::chrono::abs(step - silence) > steps_.back() / 2;
-  has_hole_ = is_belied;
-  const std::int64_t by_time = count_by_time(is_belied ? std::min(step, silence) : step);
+  const std::int64_t by_time = count_by_time(step, is_same_stream ? step : silence);
   const std::int64_t cuts = is_same_stream ? fit_to_hole(by_time, hole_bytes) : by_time;
   const std::int64_t least = starts == kSomeLost ? 1 : 0;
   return std::max({cuts, least, uncut}) - uncut;
 }
 
-std::int64_t SoundCount::count_by_time(Duration step) {
+void SoundCount::note_whole_step(Duration step) {
+  if (step < kLongestStep) steps_.push_back(step);
+  if (steps_.size() > kStepsKept) steps_.pop_front();
+}
+
+std::int64_t SoundCount::count_by_time(Duration step, Duration silence) {
+  // A new sender may have another muxer's stamps, which the silence then belies.
+  has_hole_ = std::chrono::abs(step - silence) > steps_.back() / 2;
+  if (has_hole_) step = std::min(step, silence);
   const std::int64_t frames = latest_within(steps_, step);
   const auto [shortest, longest] = std::ranges::minmax(
       steps_ | std::views::reverse | std::views::take(std::max(frames, kLeastStepsJudged)));

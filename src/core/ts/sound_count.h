@@ -52,7 +52,8 @@ class SoundCount {
   /// Whether the stream has lately made such a step with nothing missing.
   [[nodiscard]] bool is_familiar(Duration step) const;
   /// How many frames the step has room for, besides the last one that came.
-  std::int64_t count_by_time(Duration step);
+  std::int64_t count_by_time(Duration step, Duration silence);
+  void note_whole_step(Duration step);
   [[nodiscard]] std::int64_t fit_to_hole(std::int64_t frames, size_t hole_bytes) const;
 
   LumpCheck lumps_;
