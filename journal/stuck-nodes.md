@@ -25,11 +25,22 @@ Loops whose step the input decides state their progress with `Progress`. Loops w
 Only the last was built. A source that was made to spin ended after 1.74 s, and outlived a pause of 3 s. Checking in sets the timer at most every 50 ms.
 The program exports its symbols, so that a stripped package can name its calls. That and the rest of this change took the stripped program from 14.4 to 16.3 MB.
 
-**Left.** No signal reaches a thread in an uninterruptible wait. An honest turn that computes for 1.7 s counts as stuck, and a server's work on a plan for 10,000 sites was not timed against that.
+**Left.** No signal reaches a thread in an uninterruptible wait. An honest turn that computes for 1.7 s counts as stuck. In 0.4.0, a source and a relay that took a plan of 10,000 sites and 1,000 matches
+used at most 0.28 s of processor time in a turn, with no edge connected. With 256 feeds no turn reached 0.1 s. A log of 50,000 entries was not tried.
 
 ## The fuzzers
 
 `HostileStream` damages a generated stream and keeps its framing: flags, PIDs, counters, headers planted in payloads, tables and cues with right CRCs, and noise. Four new targets cover the readers of a
 source's input, the readers of frames, video headers and RIST reports, and text. The clang build had stopped compiling, in two places.
 
+Each ran for ten minutes under libFuzzer and the sanitizers, on a machine that was so busy that they got only part of a core.
 
+| target | inputs | found |
+| --- | --- | --- |
+| `headers` | 1,147,233 | |
+| `fec`, `rist`, `links` | 95,611; 52,787; 63,740 | |
+| `packets`, `frames`, `mpegts` | 45,817; 35,769; 69,649 | |
+| `message`, `rtp` | 59,705; 43,596 | |
+| `text` | 133,748 | The record's reader cast 1e308 to an integer. It now refuses such a line |
+
+`node` was not built with libFuzzer. `rtp` ran on the legs' old chooser.

@@ -13,7 +13,12 @@ Twelve played a restarted encoder's tables about 350 ms early, and eight logged 
 | Losses were counted by arrivals, or by a new sender's stamps | Only a clock with a period counts, and across senders only if the silence agrees. Otherwise the gap is the least that is sure, with a `hole` | Reports count fewer missed frames for such losses |
 | Pictures without a stamp were placed by a guess after a loss | The lost frame takes them in, up to the next stamp | Up to 700 ms |
 
-With these rules, 5 of the 629 were wrong, and they missed 1,805 frames where they had missed 1,813 (simulated, and tuned on).
+With these rules, 5 of the 629 were wrong, and they missed 1,805 frames where they had missed 1,813 (simulated, and tuned on; the standby's rewrite came in between).
+Three of the five were mended afterwards. One has sound at 60 frames a second, which the lab does not make, and which the checker cuts otherwise than the source. One is 8.0 ms late just after an edge locks.
+Of 167 fresh worlds (from seeds 73000000 to 73000299), 2 were wrong. Both kinds are in the known issues.
+
+On real processes, seven cases of lost sound and lumps pass. `late-last-datagram-changes-frames` failed three times, with 1 of 43,200 frames changed. The first guess, that the sender's habit of flushing had been forgotten, was wrong.
+A late rest had begun with a PAT that counted on to 0, and so passed for a new run. Such a PAT now ends no frame that has yet to be flushed, and the case passed in its one further run.
 
 The rules were not run one at a time.
 

@@ -315,6 +315,8 @@ class Framer::State {
   [[nodiscard]] bool may_begin_run(const ts::Packet& packet, LocalTime arrived) const {
     if (packet.pid() != ts::kPatPid) return false;
     const bool counts_on = counters_.is_followed_by(packet);
+    // A sender that has yet to flush its frame has not ended its run.
+    if (counts_on && frame_ && frame_->has_video && flushes_.expects_more()) return false;
     const Duration long_pause = cutter_.lacks_video() ? std::max(kIdle, 2 * span_) : kIdle;
     if (packet.counter() == 0) return arrived > last_arrival_ + (counts_on ? long_pause : kGrace);
     return cutter_.lacks_video() && !counts_on && arrived > last_arrival_ + kIdle;

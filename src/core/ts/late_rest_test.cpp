@@ -67,6 +67,28 @@ TEST(Framer, AFrameThatHasWaitedInVainDoesNotSpanThePause) {
   EXPECT_LT(test.cuts.back().traits.span, 20ms);
 }
 
+TEST(Framer, TablesThatCountOnTo0AreTheRestOfAFrameThatHasNotBeenFlushed) {
+  TestFramer test;
+  TestStream stream;
+  std::vector<Bytes> frames = stream.frames(96);
+  test.play(frames);
+  ByteView frame = frames.emplace_back(stream.next_frame());
+  size_t tables = 0;
+  while (Packet(frame.subspan(tables)).pid() != kPatPid) tables += kPacketBytes;
+  ASSERT_EQ(Packet(frame.subspan(tables)).counter(), 0);
+  // Null packets fill the last datagram before them.
+  Bytes null(kPacketBytes);
+  std::ranges::copy(Bytes{kSyncByte, 0x1f, 0xff, 0x10}, null.begin());
+  for (; tables % kRtpPayloadBytes != 0; tables += kPacketBytes)
+    frames.back().insert(frames.back().begin() + kPacketBytes, null.begin(), null.end());
+  frame = frames.back();
+  test.send(frame.first(tables));
+  test.wait_until(test.now + 300ms);
+  test.send(frame.subspan(tables));
+  test.finish();
+  EXPECT_THAT(test.missed_of(frames), testing::IsEmpty());
+}
+
 TEST(Framer, ASlowerLegBringsTheRestOfAFrameThatWaitedForAFullDatagram) {
   for (Duration held = 10ms; held < 240ms; held += 20ms) {
     TestFramer test;
