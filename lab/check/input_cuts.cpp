@@ -107,12 +107,17 @@ bool has_fallback_legs(const Record& record) {
 }
 
 // A leg's numbers show only what it has lost itself, and only within one connection. Of several
-// legs, it must also have brought both sides of the hole, and be merged with any raw leg, since
-// that one may be on air.
+// legs, it must also have brought both sides of the hole, and no raw leg may be the one that goes
+// on: each must be merged with it, and still be out when the hole ends.
 bool is_loss_numbered(const Record& record, NodeIndex source, TrueTime before, TrueTime after) {
   const InputSpec& input = record.world->scenario().source.input;
   const auto is_own = [source](const LegSpec& leg) { return leg.source == source && !leg.slate; };
   const auto legs = std::ranges::count_if(input.legs, is_own);
+  const auto has_returned = [&](size_t leg) {
+    return std::ranges::none_of(record.faults, [&](const Fault& fault) {
+      return cuts(input, fault, leg) && fault.covers(after + input.lag_of(input.legs[leg]));
+    });
+  };
   for (size_t leg = 0; leg < input.legs.size(); ++leg) {
     if (!is_own(input.legs[leg]) || !input.legs[leg].rtp) continue;
     const TrueTime from = before + input.lag_of(input.legs[leg]);
@@ -128,7 +133,7 @@ bool is_loss_numbered(const Record& record, NodeIndex source, TrueTime before, T
     }
     for (size_t other = 0; other < input.legs.size(); ++other) {
       if (is_own(input.legs[other]) && !input.legs[other].rtp)
-        has_both_sides &= are_merged(record, leg, other, before);
+        has_both_sides &= are_merged(record, leg, other, before) && !has_returned(other);
     }
     if (!has_reconnected && (legs == 1 || (has_lost && has_both_sides))) return true;
   }

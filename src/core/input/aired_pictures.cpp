@@ -153,7 +153,10 @@ bool AiredPictures::lies_in_hole(LocalTime arrived, const PictureName& name,
     const Duration late = step - early;
     const bool is_recent = early > -doubt && early + (arrived - entry.arrived) < kLongestAgo;
     if (!has_break) return is_recent && late > 0s && step > last_step * 3 / 2;
-    // At a break anything may be missing, of this run or of the end of the last.
+    // Stamps that have kept time across a break are of one run.
+    if (step > 0s && std::chrono::abs(step - (entry.arrived - last->arrived)) < kMostReordering)
+      return is_recent && late > -doubt && !opens_stream;
+    // At any other, anything may be missing, of this run or of the end of the last.
     return (is_recent && !opens_stream) ||
            (last != nullptr && late > 0s && late < entry.arrived - last->arrived &&
             arrived - last->arrived - late < kLongestAgo);

@@ -39,6 +39,7 @@ class LaneTime {
   }
 
  private:
+  static constexpr size_t kLeastSamples = 3;
   static constexpr size_t kSamples = 7;
   /// So the burst after a stall gives one sample, which the median leaves out.
   static constexpr Duration kSampleEvery = 100ms;
@@ -67,6 +68,8 @@ class LaneTime {
     std::ranges::sort(sorted);
     shift_ = sorted[sorted.size() / 2];
     if (!is_settled) hold_ = std::max<Duration>(shift_, 0s);
+    // Its first sample may be from a burst, and must not make what it brings next early.
+    if (samples_.size() < kLeastSamples) shift_ = hold_;
     if (shift_ <= hold_ + kLevel) return;
     // A queue on the reference must not delay the line any further.
     other.move(hold_ - shift_);
