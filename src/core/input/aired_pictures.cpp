@@ -51,6 +51,7 @@ void AiredPictures::add(const LegPicture& picture, LocalTime arrived) {
   const bool follows_break = std::exchange(follows_break_, false) || picture.opening;
   entries_.push_back({.arrived = arrived,
                       .name = picture.name,
+                      .sender = picture.sender,
                       .place = place_,
                       .follows_break = follows_break,
                       .opens_stream = picture.opens_stream,
@@ -64,9 +65,9 @@ void AiredPictures::complete_last(std::optional<std::uint64_t> whole) {
   if (!entries_.empty()) entries_.back().name.whole = whole;
 }
 
-void AiredPictures::note_break(Place place) {
+void AiredPictures::note_break(Place place, bool is_same_run) {
   place_ = place;
-  follows_break_ = true;
+  follows_break_ = !is_same_run;
 }
 
 AiredPictures::Match AiredPictures::find(const LegPicture& picture) const {
@@ -86,7 +87,7 @@ AiredPictures::Match AiredPictures::find(const LegPicture& picture) const {
     if (entry.name.stamp == name.stamp) {
       same_stamp = &entry;
       ++with_same_stamp;
-    } else if (is_whole || other_stamp == nullptr) {
+    } else if (entry.sender != picture.sender && (is_whole || other_stamp == nullptr)) {
       other_stamp = &entry;
     }
   }
@@ -112,13 +113,28 @@ std::optional<AiredPictures::Pair> AiredPictures::last_pair(const PictureHistory
   return std::nullopt;
 }
 
-std::optional<AiredPictures::Place> AiredPictures::place_of(const PictureHistory& history,
-                                                            const LegPicture& picture) const {
+bool AiredPictures::is_in_last_run(const Pair& pair) const {
+  const Entry& run = *std::ranges::find_if(std::views::reverse(entries_), [&](const Entry& any) {
+    return &any == pair.entry || any.follows_break || any.is_seam;
+  });
+  return pair.runs_on && &run == pair.entry && run.name.stamp && !run.name.is_rough &&
+         pair.picture->name.stamp == run.name.stamp;
+}
+
+AiredPictures::Approach AiredPictures::approach(const PictureHistory& history,
+                                                const LegPicture& picture) const {
   const std::optional<Pair> pair = last_pair(history, picture);
-  if (!pair) return std::nullopt;
-  Place place = pair->entry->place;
-  place.offset = pair->entry->position() - pair->picture->arrived;
-  return place;
+  if (!pair) return {};
+  Approach found{.place = pair->entry->place, .is_same_run = is_in_last_run(*pair)};
+  found.place->offset = pair->entry->position() - pair->picture->arrived;
+  const bool had_last = pair->entry == &entries_.back();
+  for (const LegPicture& earlier : before(history, picture)) {
+    const bool is_later =
+        found.is_same_run && earlier.name.past(last_stamped_) > 0s && entries_.back().name.stamp;
+    if (&earlier == pair->picture || !pair->runs_on || !(had_last || is_later)) break;
+    ++found.skipped;
+  }
+  return found;
 }
 
 bool AiredPictures::is_beyond_stream(const Pair& pair, const LegPicture& picture) const {
@@ -126,13 +142,9 @@ bool AiredPictures::is_beyond_stream(const Pair& pair, const LegPicture& picture
                                          [](const Entry& any) { return any.place.stream; });
   if (&last == pair.entry) return true;
   // Within one run of one muxer the stamps say it exactly.
-  const Entry& run = *std::ranges::find_if(std::views::reverse(entries_), [&](const Entry& any) {
-    return &any == pair.entry || any.follows_break || any.is_seam;
-  });
-  if (pair.runs_on && &run == pair.entry && pair.picture->name.stamp == run.name.stamp &&
-      !run.name.is_rough) {
-    if (const std::optional<Duration> beyond = picture.name.past(last.name)) return *beyond > 0s;
-  }
+  if (const std::optional<Duration> beyond = picture.name.past(last.name);
+      beyond && is_in_last_run(pair))
+    return *beyond > 0s;
   // A leg that has stalled has not come as far as its arrivals say.
   Duration since = picture.arrived - pair.picture->arrived;
   if (const std::optional<Duration> by_stamps = picture.name.past(pair.picture->name);
@@ -215,6 +227,15 @@ bool AiredPictures::opens_round(const PictureHistory& history, const LegPicture&
     if (one.opening) break;
   }
   return false;
+}
+
+bool AiredPictures::is_of_own_loop(const LegPicture& picture) const {
+  const auto own = std::ranges::find(std::views::reverse(entries_), picture.sender, &Entry::sender);
+  if (!picture.is_in_loop || own == entries_.rend()) return false;
+  const Entry* const equal = find(picture).entry;
+  return (equal == nullptr || equal->sender == picture.sender) &&
+         std::none_of(entries_.rbegin(), own,
+                      [&own](const Entry& any) { return any.place.stream == own->place.stream; });
 }
 
 bool AiredPictures::goes_back(const LegPicture& picture) const {

@@ -24,19 +24,29 @@ class AiredPictures {
     bool is_apart = false;
   };
 
+  /// How a leg has come to a picture.
+  struct Approach {
+    /// Nothing if none of its pictures has aired.
+    std::optional<Place> place;
+    /// The muxer of the last picture on air has run on to it.
+    bool is_same_run = false;
+    /// So many of its pictures are sure to lie between the two.
+    size_t skipped = 0;
+  };
+
   /// `picture` goes on air, with that time.
   void add(const LegPicture& picture, LocalTime arrived);
   /// The last picture has ended, and that is its hash if all of it came.
   void complete_last(std::optional<std::uint64_t> whole);
-  /// What follows comes by another leg or sender.
-  void note_break(Place place);
+  /// What follows comes by another leg or sender. `is_same_run`: as in Approach.
+  void note_break(Place place, bool is_same_run);
   /// For a leg that has none.
   Place new_place(bool is_apart) { return {.stream = ++last_stream_, .is_apart = is_apart}; }
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
+  [[nodiscard]] bool has(const LegPicture& picture) const { return find(picture).entry != nullptr; }
   /// Of the leg that has brought `picture`, which is in its `history`.
-  [[nodiscard]] std::optional<Place> place_of(const PictureHistory& history,
-                                              const LegPicture& picture) const;
+  [[nodiscard]] Approach approach(const PictureHistory& history, const LegPicture& picture) const;
   /// Whether the stream may go on with that picture after a break.
   [[nodiscard]] bool is_new(const PictureHistory& history, const LegPicture& picture) const;
   /// For a picture that the sender on air brings next: whether it has gone back to what has passed.
@@ -44,11 +54,14 @@ class AiredPictures {
   [[nodiscard]] bool goes_back(const LegPicture& picture) const;
   /// Whether it has aired, but only as the first picture of a clip that now begins again.
   [[nodiscard]] bool opens_round(const PictureHistory& history, const LegPicture& picture) const;
+  /// Whether it is of a clip that loops, and that no other sender has aired since its own did.
+  [[nodiscard]] bool is_of_own_loop(const LegPicture& picture) const;
 
  private:
   struct Entry {
     LocalTime arrived;
     PictureName name;
+    std::uint64_t sender = 0;
     Place place;
     /// Nothing is known of what lies just before it.
     bool follows_break = false;
@@ -81,6 +94,8 @@ class AiredPictures {
   /// The newest one before `picture`.
   [[nodiscard]] std::optional<Pair> last_pair(const PictureHistory& history,
                                               const LegPicture& picture) const;
+  /// Whether the leg's stamps can be compared with those of all that has aired since that pair.
+  [[nodiscard]] bool is_in_last_run(const Pair& pair) const;
   [[nodiscard]] bool is_beyond_stream(const Pair& pair, const LegPicture& picture) const;
   /// In any, unless its leg is known to have `passed` that entry.
   [[nodiscard]] bool lies_in_hole(LocalTime arrived, const PictureName& name,

@@ -24,7 +24,7 @@ Datagram LegPictures::add(LocalTime now, Chunk chunk, bool has_rivals) {
     // The PID stays until another shows, since a second sender of one stream begins anywhere.
     tables_ = {};
     if (codec_) tables_.assume_on_air(pid_);
-    is_listed_ = false;
+    has_tables_ = is_listed_ = false;
     picture_at_ = kLongAgo;
     sender_since_ = kNever;
   }
@@ -75,11 +75,13 @@ void LegPictures::choose_pid(const ts::Packet& packet) {
       program != nullptr && !program->streams.empty()) {
     const std::optional<ts::Stream> video = program->video();
     pcr_pid_ = program->pcr_pid;
+    has_tables_ = true;
     is_listed_ = video.has_value();
     // The tables may not name the codec of a video that the PES headers have shown.
     if (video || !codec_ || picture_at_ == kLongAgo) {
       const ts::Pid former = std::exchange(pid_, video.value_or(program->streams.front()).pid);
-      has_lost_ |= former != pid_;
+      // Another program's pictures did not show where the leg is in this one's.
+      if (former != pid_ && !opening_) opening_ = 0;
       codec_ = video ? video->video_codec() : std::nullopt;
     }
   }
@@ -142,18 +144,22 @@ void LegPictures::begin_picture(const ts::Packet& packet, std::uint64_t position
                            (*codec_ != ts::VideoCodec::kOther && !packet.scrambled() &&
                             ts::may_start_keyframe(*codec_, packet));
   open_dts_ = dts.value_or(0);
-  const LegPicture picture{.number = history_.empty() ? 0 : history_.back().number + 1,
-                           .position = position,
-                           .arrived = datagram_->chunk.arrived,
-                           .added = datagram_->added,
-                           .name = {.head = head_hash(packet) - open_dts_,
-                                    .stamp = packet.scrambled() ? pcr : dts,
-                                    .is_rough = packet.scrambled()},
-                           .is_keyframe = is_keyframe,
-                           .opening = std::exchange(opening_, std::nullopt),
-                           .opens_stream = lead_in && !lead_in->is_mid_stream() && is_keyframe &&
-                                           (!is_under_way_ || !tables_.programs().empty()),
-                           .follows_loss = follows_loss};
+  if (opening_) ++sender_;
+  LegPicture picture{.number = history_.empty() ? 0 : history_.back().number + 1,
+                     .position = position,
+                     .arrived = datagram_->chunk.arrived,
+                     .added = datagram_->added,
+                     .name = {.head = head_hash(packet) - open_dts_,
+                              .stamp = packet.scrambled() ? pcr : dts,
+                              .is_rough = packet.scrambled()},
+                     .is_keyframe = is_keyframe,
+                     .pid = pid_,
+                     .sender = sender_,
+                     .opening = std::exchange(opening_, std::nullopt),
+                     .opens_stream = lead_in && !lead_in->is_mid_stream() && is_keyframe &&
+                                     (!is_under_way_ || !tables_.programs().empty()),
+                     .follows_loss = follows_loss};
+  note_round(picture);
   if (!history_.empty()) note_step(history_.back(), picture);
   picture_at_ = picture.added;
   if (is_keyframe || history_.empty()) keyframe_at_ = picture_at_;
@@ -161,6 +167,15 @@ void LegPictures::begin_picture(const ts::Packet& packet, std::uint64_t position
   datagram_->starts.push_back(picture.number);
   history_.push_back(picture);
   forget_old_pictures(history_);
+}
+
+void LegPictures::note_round(LegPicture& picture) {
+  if (picture.opening || picture.name.past(history_.back().name).value_or(0s) < 0s) {
+    const PictureName last = std::exchange(round_, picture.name);
+    picture.is_in_loop = !picture.opening && last.head == round_.head && last.stamp == round_.stamp;
+  } else {
+    picture.is_in_loop = history_.back().is_in_loop;
+  }
 }
 
 void LegPictures::note_step(const LegPicture& before, const LegPicture& picture) {

@@ -42,7 +42,8 @@ struct Datagram {
 
 class LegPictures {
  public:
-  LegPictures() = default;
+  /// `leg` is a number that no other leg of the input has had.
+  explicit LegPictures(std::uint64_t leg) : sender_(leg << 32U) {}
   LegPictures(const LegPictures&) = delete;
   LegPictures& operator=(const LegPictures&) = delete;
 
@@ -65,6 +66,10 @@ class LegPictures {
   /// Nothing for sound.
   [[nodiscard]] std::optional<ts::VideoCodec> codec() const { return codec_; }
   [[nodiscard]] bool has_several_programs() const;
+  /// Until its tables come, any program's video may pass for the one that frames are cut by.
+  [[nodiscard]] bool has_tables() const { return has_tables_; }
+  [[nodiscard]] LocalTime sender_since() const { return sender_since_; }
+  [[nodiscard]] ts::Pid pid() const { return pid_; }
 
  private:
   void take_packets(ByteView packets);
@@ -72,9 +77,13 @@ class LegPictures {
   void follow_counter(const ts::Packet& packet, std::uint64_t position);
   void take_packet(const ts::Packet& packet, std::uint64_t position);
   void begin_picture(const ts::Packet& packet, std::uint64_t position, bool counts_on);
+  void note_round(LegPicture& picture);
   void note_step(const LegPicture& before, const LegPicture& picture);
 
   PictureHistory history_;
+  std::uint64_t sender_;
+  /// The sender's first picture, or the last that it stepped back to.
+  PictureName round_;
   ts::Aligner aligner_{[this](ByteView packets) { take_packets(packets); }, [](ByteView) {}};
   ts::Tables tables_;
   /// Until a new sender's first picture.
@@ -83,6 +92,7 @@ class LegPictures {
   ts::Pid pid_ = ts::kNullPid;
   ts::Pid pcr_pid_ = ts::kNullPid;
   std::optional<ts::VideoCodec> codec_;
+  bool has_tables_ = false;
   bool is_listed_ = false;
   /// The datagram at hand.
   Datagram* datagram_ = nullptr;

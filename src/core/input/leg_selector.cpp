@@ -34,6 +34,18 @@ Datagram split(Datagram& datagram, std::uint64_t position) {
 
 }  // namespace
 
+LegSelector::Leg& LegSelector::open(bool replaces_closed) {
+  const bool is_vacant =
+      handed_over_at_ != kLongAgo && std::ranges::none_of(legs_, [this](const Leg& any) {
+        return !any.is_closed_ && is_on_air(any);
+      });
+  Leg& leg = legs_.emplace_back(merge_.open(), ++opened_);
+  // Like a new sender on that port, it need not wait for a keyframe.
+  leg.is_heir_ = replaces_closed && is_vacant;
+  if (leg.is_heir_) leg.lane_.aired_at = picture_time_;
+  return leg;
+}
+
 void LegSelector::close(Leg& leg) {
   leg.is_closed_ = true;
   leg.rank.reset();
@@ -86,6 +98,11 @@ void LegSelector::add(LocalTime now, Leg& leg, Chunk chunk) {
 }
 
 bool LegSelector::is_on_air(const Leg& leg) const { return merge_.is_level(leg.lane_); }
+
+bool LegSelector::is_behind(const Leg& leg) const {
+  const PictureHistory& history = leg.pictures_.history();
+  return !is_on_air(leg) && !leg.is_slate && !history.empty() && aired_.has(history.back());
+}
 
 bool LegSelector::is_fallback(const Leg& leg) const {
   return handed_over_at_ != kLongAgo && !is_on_air(leg) &&
@@ -219,12 +236,16 @@ const LegPicture* LegSelector::first_start(LocalTime now, Leg& leg) {
     if (picture.number < leg.first_unrefused_ || !(is_on_air(leg) || is_fit_for_cut(picture)))
       continue;
     if (leg.is_slate) return &picture;
+    if (!leg.pictures_.has_tables() && now < leg.pictures_.sender_since() + kSilence)
+      return nullptr;
+    if (picture.pid != leg.pictures_.pid()) continue;
     // Only all of its bytes can show whether a new sender's first picture has aired.
     if (picture.opening && &picture == &history.back() && !aired_.is_empty() &&
         now < picture.added + LegMerge::kPatience)
       return nullptr;
-    if (aired_.is_new(history, picture) || (is_on_air(leg) && aired_.opens_round(history, picture)))
-      return &picture;
+    const bool loops =
+        is_on_air(leg) ? aired_.opens_round(history, picture) : aired_.is_of_own_loop(picture);
+    if (loops || aired_.is_new(history, picture)) return &picture;
     leg.first_unrefused_ = picture.number + 1;
   }
   return nullptr;
@@ -255,7 +276,8 @@ void LegSelector::lead_with(Leg& leg, const LegPicture* picture) {
                                ? skip_to(leg, *picture)
                                : leg.lane_.waiting.front().chunk.join == Join::kNewSender;
   const Datagram& first = leg.lane_.waiting.front();
-  const bool is_own_sender = is_same_leg && has_opening && !first.chunk.was_ignored;
+  const bool is_own_sender =
+      !std::exchange(leg.is_heir_, false) && is_same_leg && has_opening && !first.chunk.was_ignored;
   handover_ = {.sender = InputSender{.under_way = !has_opening || first.chunk.under_way,
                                      .may_hide_loss = first.chunk.may_hide_loss,
                                      .skipped_frames = has_opening ? first.chunk.skipped_frames : 0,
@@ -269,19 +291,25 @@ void LegSelector::lead_with(Leg& leg, const LegPicture* picture) {
   led_from_ = first.position;
   led_since_ = first.chunk.arrived;
 
-  if (!leg.is_slate) {
-    const std::optional<AiredPictures::Place> place =
-        picture != nullptr ? aired_.place_of(leg.pictures_.history(), *picture) : std::nullopt;
-    // A leg that is ahead would have been placed, had it been heard for long or from its start.
-    const bool is_known = leg.heard_since_ <= led_since_ - kMostLegLag ||
-                          leg.pictures_.opened_at() >= leg.heard_since_;
-    aired_.note_break(place ? *place : aired_.new_place(is_known));
-    if (!place && !is_known) leap_ends_at_ = led_since_ + kMostLegLag;
-  }
+  if (!leg.is_slate) handover_->sender->skipped_frames += place(leg, picture);
   if (picture != nullptr) leg.cleared_ = picture->number;
   merge_.start_with(leg.lane_, std::exchange(leg.inherited_shift, std::nullopt).value_or(0s),
                     /*may_lack_start=*/!leg.is_slate && has_opening &&
                         (picture != nullptr ? picture->opens_stream : is_first));
+}
+
+size_t LegSelector::place(const Leg& leg, const LegPicture* picture) {
+  const AiredPictures::Approach approach = picture != nullptr
+                                               ? aired_.approach(leg.pictures_.history(), *picture)
+                                               : AiredPictures::Approach{};
+  // A leg that is ahead would have been placed, had it been heard for long or from its start.
+  const bool is_known =
+      leg.heard_since_ <= led_since_ - kMostLegLag || leg.pictures_.opened_at() >= leg.heard_since_;
+  aired_.note_break(approach.place ? *approach.place : aired_.new_place(is_known),
+                    approach.is_same_run);
+  if (!approach.place && !is_known) leap_ends_at_ = led_since_ + kMostLegLag;
+  // A slate has stood in for those frames, and sound is not cut into frames at each piece.
+  return shows_slate_ || !leg.pictures_.codec() ? 0 : approach.skipped;
 }
 
 // What a sender brings next with no break in it always passes, so loops and restarts need no rule.
@@ -330,6 +358,7 @@ void LegSelector::pass_on(LocalTime now, Leg& leg, InputSink& sink) {
 
 void LegSelector::admit(const Leg& leg, const LegPicture& picture, LocalTime arrived) {
   picture_time_ = arrived;
+  shows_slate_ = leg.is_slate;
   // Nothing can lie before an encoder's first picture, and nothing is a copy of a slate.
   if (picture.opens_stream || leg.is_slate) leap_ends_at_ = kLongAgo;
   if (leg.is_slate) return;

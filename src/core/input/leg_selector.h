@@ -18,7 +18,7 @@ class LegSelector {
  public:
   class Leg {
    public:
-    explicit Leg(LegMerge::Lane& lane) : lane_(lane) {}
+    Leg(LegMerge::Lane& lane, std::uint64_t number) : lane_(lane), pictures_(number) {}
 
     /// Its place in the list. Nothing once a reload has dropped it.
     std::optional<size_t> rank;
@@ -35,6 +35,8 @@ class LegSelector {
     LegMerge::Lane& lane_;
     LegPictures pictures_;
     bool is_closed_ = false;
+    /// It has taken the place of the leg on air, and has yet to bring anything.
+    bool is_heir_ = false;
     LocalTime heard_ = kLongAgo;
     /// With no silence since.
     LocalTime heard_since_ = kLongAgo;
@@ -45,7 +47,8 @@ class LegSelector {
   };
 
   /// A leg stays where it is until it is closed.
-  Leg& open() { return legs_.emplace_back(merge_.open()); }
+  /// `replaces_closed`: it reads the same port as one that has just been closed.
+  Leg& open(bool replaces_closed);
   /// What it holds for the stream still goes on air.
   void close(Leg& leg);
   /// This process has stood still from then until `now`, which is no leg's silence.
@@ -61,6 +64,8 @@ class LegSelector {
 
   /// Whether it has brought the last bytes on air, or a copy of them.
   [[nodiscard]] bool is_on_air(const Leg& leg) const;
+  /// Whether it is no such leg, and its newest picture has aired.
+  [[nodiscard]] bool is_behind(const Leg& leg) const;
   /// Whether it has had the time to be merged with the stream on air, and has not been.
   [[nodiscard]] bool is_fallback(const Leg& leg) const;
   /// The leg that has taken over by a cut since the last call, or null.
@@ -96,6 +101,9 @@ class LegSelector {
   /// Drops what waits before the picture. Returns whether its sender's first bytes are kept.
   bool skip_to(Leg& leg, const LegPicture& picture);
 
+  /// The leg goes on air, and is no slate. Returns how many frames are sure to be skipped.
+  size_t place(const Leg& leg, const LegPicture* picture);
+
   void pass_on(LocalTime now, Leg& leg, InputSink& sink);
   void note_early_loss(const Leg& leg, const Datagram& datagram);
   [[nodiscard]] bool has_passed(const Leg& leg, const LegPicture& picture) const;
@@ -106,6 +114,7 @@ class LegSelector {
   LegMerge merge_;
   AiredPictures aired_;
   std::list<Leg> legs_;
+  std::uint64_t opened_ = 0;
   Duration slack_ = kForever;
   std::optional<Handover> handover_;
   const Leg* cut_to_ = nullptr;
@@ -120,6 +129,7 @@ class LegSelector {
   const Leg* open_leg_ = nullptr;
   std::uint64_t open_number_ = 0;
   LocalTime picture_time_ = kLongAgo;
+  bool shows_slate_ = false;
   /// When bytes last went on air.
   LocalTime handed_over_at_ = kLongAgo;
   size_t largest_datagram_ = 0;

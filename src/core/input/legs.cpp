@@ -30,7 +30,7 @@ Legs::Legs(const std::vector<std::string>& names, EventSink& events) : events_(e
 Legs::Id Legs::open(std::string name, Kind kind) {
   Leg& leg = legs_[next_id_];
   leg.status.name = std::move(name);
-  leg.copy = &selector_.open();
+  leg.copy = &selector_.open(kind.replaces_closed);
   leg.has_history = kind.has_history;
   leg.copy->is_slate = kind.is_slate;
   return next_id_++;
@@ -108,7 +108,8 @@ bool Legs::is_outdone(LocalTime now, const Leg& leg) const {
     // If the pictures stop on that leg too, it needs the time to go on with the sound.
     return other.health.has_had_pictures() && now < other.heard + kPicturesOverdue &&
            without < kStoppedAfter &&
-           leg.health.time_without_pictures() > without + kPicturesOverdue;
+           leg.health.time_without_pictures() > without + kPicturesOverdue &&
+           !selector_.is_behind(*other.copy);
   });
 }
 

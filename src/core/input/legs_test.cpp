@@ -116,7 +116,7 @@ class TwoLegs : public testing::Test {
     std::vector<size_t> places;
     for (const size_t at : test_.having(&FrameTraits::follows_hole)) {
       const ts::FrameCollector::Cut& cut = test_.cuts[at];
-      EXPECT_TRUE(cut.traits.keyframe && cut.traits.discontinuity && !cut.follows_loss) << at;
+      EXPECT_TRUE(cut.traits.keyframe && cut.traits.discontinuity) << at;
       const auto found = std::ranges::find(frames_, cut.bytes);
       if (found != frames_.end()) places.push_back(found - frames_.begin());
     }
@@ -333,6 +333,17 @@ TEST_F(TwoLegs, WhatADeadOneLeftWaitingDoesNotLeaveInABurst) {
   for (size_t at = 210; at < 600; ++at)
     ASSERT_NEAR(to_ms(test_.cuts[at - 29].capture - start_), to_ms(2s + (kFrameTime * at)), 5)
         << at;
+}
+
+TEST_F(TwoLegs, ALoopThatHasJustAiredTakesOverAgainAtItsNextKeyframe) {
+  frames_ = opened(ts::TestStream({.first_dts = 100 * ts::kTicksPerSecond}).frames(600));
+  const std::vector<Bytes> slate = opened(ts::TestStream({.seed = 2}).frames(120));
+  std::vector<Bytes> rounds;
+  for (int round = 0; round < 6; ++round) rounds.insert(rounds.end(), slate.begin(), slate.end());
+  send(0, frames_, {.loses = [](size_t, Duration at) { return (at > 1s && at < 4s) || at > 8s; }});
+  send(1, rounds, {.delay = 5ms});
+  run_until(8600ms);
+  EXPECT_EQ(test_.events.count("leg_changed"), 3);
 }
 
 TEST_F(TwoLegs, ASlateThatLoopsTakesOverAgainAtOnce) {

@@ -42,6 +42,11 @@ struct LegPicture {
   LocalTime added{};
   PictureName name;
   bool is_keyframe = false;
+  ts::Pid pid = ts::kNullPid;
+  /// Tells its sender from all others of the input.
+  std::uint64_t sender = 0;
+  /// That sender has gone back to the very picture that it began with, or last went back to.
+  bool is_in_loop = false;
   /// Its sender's first picture has the count of that sender's first datagram.
   std::optional<std::int64_t> opening;
   /// Its muxer has only just begun.

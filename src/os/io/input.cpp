@@ -207,11 +207,12 @@ class Input::State {
   }
 
   io::Legs::Id open(const StreamUrl& url, const std::string& name) {
-    const io::Legs::Kind kind{.is_slate = url.loop, .has_history = url.is_udp()};
+    io::Legs::Kind kind{.is_slate = url.loop, .has_history = url.is_udp()};
     std::vector<io::Worker::Running> in_the_way;
     if (!url.is_udp()) in_the_way.push_back(is_predecessor_running());
     for (Leg& old : open_) {
       if (old.is_listed || !old.url.may_collide(url)) continue;
+      kind.replaces_closed |= !old.is_closed;
       if (!old.is_closed) close(old);
       in_the_way.push_back(old.worker.running());
     }

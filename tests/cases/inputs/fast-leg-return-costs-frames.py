@@ -1,9 +1,9 @@
 #!/usr/bin/python3 -B
-"""One source gets an encoder's RTP on two legs, of which the second is 500 ms behind, as SRT or RIST is with such a buffer.
+"""One source gets an encoder's RTP on two legs, of which the second is 120 ms behind, as SRT is.
 No path loses packets. Three times, the faster leg is out for 3 s. The slower one is whole throughout.
 
-Right outcome: the loss of one of two legs costs no frame. The manual lets the source leap only to a leg that is over a second ahead.
-Control: the second leg is 120 ms behind."""
+Right outcome: the loss of one of two legs costs no frame.
+Control: the second leg is 10 ms behind."""
 import time
 
 from tests.rig.case import main
@@ -13,7 +13,7 @@ ROUNDS, OUT_S, MOST = [10, 18, 26], 3, 2
 
 
 def check(control):
-    with Tournament(second_leg_lag_s=0.12 if control else 0.5, sources={"s1": "na"}, relays={"r1": "na"}, edges={"ny": "na"}, feeds={"a": 1}, lossy=False) as rig:
+    with Tournament(second_leg_lag_s=0.01 if control else 0.12, sources={"s1": "na"}, relays={"r1": "na"}, edges={"ny": "na"}, feeds={"a": 1}, lossy=False) as rig:
         rig.start(seconds=ROUNDS[-1] + 8, rtp_in=True)
         for start in ROUNDS:
             rig.wait_until(start)

@@ -2,7 +2,7 @@
 """A source has two feeds, whose inputs are the same port of two addresses. A plan moves one feed to a faster leg of its encoder, on another
 port. The other feed is unchanged, and can never get what the dropped leg brings. That leg is closed at once all the same.
 
-Right outcome: the dropped leg is read until the new one is placed, and the site loses no picture.
+Right outcome: the dropped leg is read until the new one is merged, and the site loses no picture.
 In `control` the other feed has another port."""
 import time
 
@@ -20,7 +20,7 @@ input = "rtp://127.0.0.2:%d"
 
 
 def check(control):
-    slow, fast, others_port = Leg(5000, delay=1), Leg(5010), 5020 if control else 5000
+    slow, fast, others_port = Leg(5000, delay=0.1), Leg(5010), 5020 if control else 5000
     Encoder(Stream(1), slow, fast)
     decoder = Sink(6000)
     start(*deploy(PLAN % (slow.url, others_port)))

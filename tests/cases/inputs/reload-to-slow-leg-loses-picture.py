@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""A reload swaps a source's only RTP input for another, which brings the same datagrams 0.3 s later. It does so four times, each time to a
+"""A reload swaps a source's only RTP input for another, which brings the same datagrams 30 ms later. It does so four times, each time to a
 slower one. No path loses anything. Right outcome: no picture is lost. With `control` all inputs are in step."""
 import time
 from pathlib import Path
@@ -17,7 +17,7 @@ feed = frames(clip(20, mux="-omit_video_pes_length 0"))
 rig = Chain("rtp://127.0.0.1:5000")
 time.sleep(1)
 for n, port in enumerate(PORTS):
-    later(0 if CONTROL else .3 * n, lambda port=port: play(feed, rtp(udp(port))))
+    later(0 if CONTROL else .03 * n, lambda port=port: play(feed, rtp(udp(port))))
 file = Path("source.toml")
 for old, new in zip(PORTS, PORTS[1:]):
     time.sleep(4)

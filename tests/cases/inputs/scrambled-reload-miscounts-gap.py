@@ -1,6 +1,6 @@
 #!/usr/bin/python3 -B
 """A scrambled feed, with a PCR on every third picture, comes by RIST. Six times the operator shortens the input's `buffer` from 2 s to 0.3 s by a reload, and sets it back.
-Right outcome: as with a clear feed, the pictures that each reload skips are logged as a gap, give or take an estimate's error.
+Right outcome: as with a clear feed, the pictures that each reload skips are logged as a hole, and no gap names more of them than there were.
 With `control` the feed is clear."""
 import hashlib, re, time
 from pathlib import Path
@@ -41,4 +41,4 @@ got = [number for number, (at, data) in enumerate(feed) if at > 8 and data[:188]
 holes = [after - before - 1 for before, after in zip(got, got[1:]) if after > before + 1]
 sums.append(rig.gaps() - rig.excused())
 logged = [after - before for before, after in zip(sums, sums[1:])]
-verdict(rig.alive() and len(holes) == 12 and all(abs(hole - count) <= 10 for hole, count in zip(holes, logged)), f"the reloads cost the site {holes} pictures, and it logged {logged}")
+verdict(rig.alive() and len(holes) == 12 and rig.holes() >= 12 and all(count <= hole for hole, count in zip(holes, logged)), f"the reloads cost the site {holes} pictures, and it logged {logged}")

@@ -1,6 +1,6 @@
 #!/usr/bin/python3 -B
 """Two senders bring one stream to one RTP port. The second starts later, but is 1.5 s ahead of the first, which then stops.
-Right outcome: the pictures that the source leaps over are logged as a gap. With `control` the second sender is 1.5 s behind."""
+Right outcome: the leap is logged as a hole. With `control` the second sender is 1.5 s behind."""
 import time
 
 from tests.rig.case import CONTROL, verdict
@@ -17,5 +17,5 @@ later(0, lambda: play(feed[:180], rtp(udp())))
 time.sleep(3 + (1.5 if CONTROL else -1.5))
 play(feed[90:], rtp(udp(), 8, 9000))
 result = rig.finish(feed)
-verdict(rig.alive() and len(result.missing) < 100 and len(result.missing) <= rig.gaps() + 2,
+verdict(rig.alive() and len(result.missing) < 100 and (rig.holes() > 0 or len(result.missing) <= rig.gaps() + 2),
         f"the decoder lacks {len(result.missing)} of {result.sent} pictures; {rig.gaps()} are logged as gaps")

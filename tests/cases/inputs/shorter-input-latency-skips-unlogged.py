@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A source takes an encoder by SRT with a latency of 2 s. A reload lowers that to 120 ms, and the encoder calls again and goes on.
-Right outcome: the pictures that are lost are logged as a gap, and the report has them as missed.
+Right outcome: the pictures that are lost are logged as a hole, or else as a gap that the report has as missed.
 With the argument `rist`, a RIST input's buffer is lowered instead. With `restart`, the source is restarted instead of reloaded.
 With `control`, the reload changes another option."""
 import sys, time
@@ -36,6 +36,6 @@ else:
 until(zero + 24 + 20)
 lacked, row = lacks(sent, sink, zero + 2, zero + 20), report("source")["rome"]
 logged = sum(line["last"] - line["first"] + 1 for line in log("rome") if line["event"] == "gap")
-verdict(lacked < 150 and min(logged, row["frames_missed"]) >= lacked - 2,
+verdict(lacked < 150 and (bool(log("rome", "hole")) or min(logged, row["frames_missed"]) >= lacked - 2),
         f"the decoder lacks {lacked} of {len(feed)} pictures; {logged} are logged as gaps; the report has {row['frames_missed']} missed "
         f"and {row['unrecorded_seconds']} s unrecorded")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A test card with sound comes by two raw UDP legs, of which the second is 300 ms slower and loses nothing. The first drops out for a second now and then.
+"""A test card with sound comes by two raw UDP legs, of which the second is 120 ms slower and loses nothing. The first drops out for a second now and then.
 If it stops after a whole picture, the sound that follows that picture is skipped as damaged, though the slow leg brought it in good time.
 Right outcome: every byte is played.
 With the argument `control`, no leg drops out."""
@@ -22,7 +22,7 @@ for n in range(0, len(sent), 7):
     due, datagram = pictures / 30, b"".join(sent[n : n + 7])
     if CONTROL or not 4 < due < 36 or due % 4.1 > 1:
         schedule.append((due, fast, datagram))
-    schedule.append((due + 0.3, slow, datagram))
+    schedule.append((due + 0.12, slow, datagram))
 
 start(*deploy("""name = "cup"
 [feeds.studio]

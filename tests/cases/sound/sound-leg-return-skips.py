@@ -1,6 +1,6 @@
 #!/usr/bin/python3 -B
 """A sound-only feed (MPEG-1 Layer II) comes on two RTP legs, the second 1 s behind. The first fails for 6 s and returns.
-Right outcome: the edge gives all the sound, or logs a gap where the source leaps ahead. With `control` the first leg never returns."""
+Right outcome: the edge gives all the sound, or logs a gap or a hole where the source leaps ahead. With `control` the first leg never returns."""
 import time
 
 from tests.rig.case import CONTROL, verdict
@@ -20,6 +20,6 @@ time.sleep(4)
 places = {frame[:188]: n for n, (_, frame) in enumerate(feed)}
 order = [places.get(frame[:188], 0) for _, frame in frames(open("all.ts", "rb").read())]
 lost, logged = len(feed) - len(set(order)), rig.gaps() - rig.excused()
-verdict(rig.alive() and order == sorted(set(order)) and (logged or not lost),
+verdict(rig.alive() and order == sorted(set(order)) and (logged or rig.holes() or not lost),
         f"{lost} of {len(feed)} pieces of sound ({lost * 48} ms) were not played, and {logged} frames were logged as gaps; "
         f"steps: {[(a, b) for a, b in zip(order, order[1:]) if b != a + 1]}")

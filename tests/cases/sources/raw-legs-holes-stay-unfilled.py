@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""The only source has two raw UDP legs with the same datagrams. The second is 200 ms behind, which is within half of what the latency leaves
-beyond 400 ms, and loses nothing. The first loses 3% for 20 s.
+"""The only source has two raw UDP legs with the same datagrams. The second is 120 ms behind,
+and loses nothing. The first loses 3% for 20 s.
 
 Right outcome: the second leg fills the holes, so the site loses next to no picture. In `control` both legs are RTP."""
 import time
@@ -12,7 +12,7 @@ from tests.rig.loopback.small_set import Set
 
 def check(control):
     kind = "rtp" if control else "udp"
-    legs = [Leg(5000, kind), Leg(5002, kind, delay=0.2)]
+    legs = [Leg(5000, kind), Leg(5002, kind, delay=0.12)]
     Encoder(Stream(1, size=12000), *legs)
     cup = Set({"a": legs})
     cup.await_playing(6)

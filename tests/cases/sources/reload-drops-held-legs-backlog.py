@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""An encoder sends the same RTP by three paths, of which one is 3 s behind. A reload moves the source from that one to a fast one, which is then
-held back while the feed catches up. 6 s later a second reload moves it to the other fast one. Nothing fails.
+"""An encoder sends the same RTP by three paths, of which one is 3 s behind. A reload moves the source from that one to a fast one, which is
+a cut. 6 s later a second reload moves it to the other fast one. Nothing fails.
 
-Right outcome: a dropped leg is read until the new one can go on from it, so each reload costs one picture at most.
+Right outcome: a dropped leg is read until the new one can go on from it, so the second reload costs no picture.
 In `control` there is no second reload."""
 import time
 
@@ -16,9 +16,9 @@ def check(control):
     Encoder(Stream(1), slow, fast, other)
     cup = Set({"a": [slow]})
     cup.await_playing()
-    begins = time.time()
     cup.reload("a", [fast])
     time.sleep(6)
+    begins = time.time()
     if not control:
         cup.reload("a", [other])
     time.sleep(10)

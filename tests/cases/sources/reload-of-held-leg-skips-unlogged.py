@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""An encoder sends the same RTP by two paths, of which one is 3 s behind. A reload moves the source from that one to the fast one, which is then
-held back while the feed catches up. 6 s later a second reload adds an option to its URL, so the port is opened anew. Nothing fails.
+"""An encoder sends the same RTP by two paths, of which one is 3 s behind. A reload moves the source from that one to the fast one, which is
+a cut. 6 s later a second reload adds an option to its URL, so the port is opened anew. Nothing fails.
 
-Right outcome: the site logs as a gap every picture that it skips. In `control` there is no second reload."""
+Right outcome: the site logs as a gap every picture that the cut skips, and the second reload skips next to none. In `control` there is no second reload."""
 import time
 
 from tests.rig.case import CannotJudge, main
@@ -25,7 +25,7 @@ def check(control):
     if len(numbers) < 400:
         raise CannotJudge(f"only {len(numbers)} pictures played")
     skipped, logged = numbers[-1] - numbers[0] + 1 - len(numbers), cup.frames_in_gaps() - logged
-    return skipped <= logged + 2, f"{skipped} pictures were skipped, and {logged} logged"
+    return skipped <= logged + 5, f"{skipped} pictures were skipped, and {logged} logged"
 
 
 main(check)

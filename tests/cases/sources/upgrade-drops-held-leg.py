@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""The only source has two RTP legs of one encoder, and the second is 2.5 s behind. The first drops out for 5 s and returns, so it is held back while
-the feed catches up. With both legs working, the source is then upgraded on air.
+"""The only source has two RTP legs of one encoder, and the second is 2.5 s behind. The first drops out for 5 s and returns, so the source cuts
+back to it. With both legs working, the source is then upgraded on air.
 
-Right outcome: RTP inputs lose nothing in an upgrade, and a faster leg's return costs no frame. In `control` there is no upgrade."""
+Right outcome: RTP inputs lose nothing in an upgrade. In `control` there is no upgrade."""
 import time
 
 from tests.rig.case import CannotJudge, main

@@ -90,6 +90,10 @@ class Chain:
     def gaps(self, cause: str = "") -> int:
         return frames_in_gaps(self.log("edge", "gap"), cause)
 
+    def holes(self) -> int:
+        """How many breaks of unknown size the edge has logged."""
+        return len(self.log("edge", "hole"))
+
     def excused(self) -> int:
         """Frames that the test's own busy host cost, as the edge logged them."""
         return self.gaps("woke too late")
