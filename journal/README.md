@@ -69,6 +69,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Merging legs from the encoder](legs.md)
 - [One ledger of pictures, and the legs that ask it](ledger.md)
 - [One line of time for legs, and one count of what is lost](inputs-on-one-line.md)
+- [One leg on air, and a cut to any other](one-leg-on-air.md)
 - [The failures of one source, sorted by cause](one-source-by-kind.md)
 - [A slate is a leg that is open only while it is needed](slate-key.md)
 - [Passing inputs and the lead to the next program](passing-inputs.md)

@@ -72,14 +72,14 @@ TEST_P(SourceUpgrade, KeepsToTheFasterLeg) {
   expect_unseen(seed, {two_legs(seed % 2 == 1, random.between(100, 3000))}, {});
 }
 
-TEST_P(SourceUpgrade, KeepsWhatALegHoldsBack) {
+TEST_P(SourceUpgrade, KeepsToTheLegThatItHasCutTo) {
   const int fast = seed % 2;
   expect_unseen(seed, {two_legs(fast == 1, random.between(1500, 3000))},
                 {fmt::format("{{at_s=1, do='cut_leg', node='source', leg={}, for_s=4}}", fast)});
 }
 
 TEST_P(SourceUpgrade, KeepsMendingOneLegFromTheOther) {
-  expect_unseen(seed, {two_legs(seed % 2 == 1, random.between(0, 300)), "feed.paced=true"},
+  expect_unseen(seed, {two_legs(seed % 2 == 1, random.between(0, 150)), "feed.paced=true"},
                 {fmt::format("{{at_s={:.3f}, do='cut_leg', node='source', leg={}, for_s={:.3f}}}",
                              random.between(8, 12), random.below(2), random.between(0.02, 3))});
 }

@@ -75,6 +75,7 @@ AiredPictures::Match AiredPictures::find(const LegPicture& picture) const {
   const Entry* same_stamp = nullptr;
   const Entry* other_stamp = nullptr;
   int with_same_stamp = 0;
+  int ever_with_same_stamp = 0;
   int with_same_head = 0;
   int with_same_whole = 0;
   for (const Entry& entry : entries_) {
@@ -83,6 +84,7 @@ AiredPictures::Match AiredPictures::find(const LegPicture& picture) const {
     if (entry.name.whole && name.whole && entry.name.whole != name.whole) continue;
     const bool is_whole = entry.name.whole && name.whole;
     with_same_whole += is_whole ? 1 : 0;
+    ever_with_same_stamp += entry.name.stamp == name.stamp ? 1 : 0;
     if (std::chrono::abs(picture.arrived - entry.arrived) >= kLongestAgo) continue;
     if (entry.name.stamp == name.stamp) {
       same_stamp = &entry;
@@ -91,7 +93,7 @@ AiredPictures::Match AiredPictures::find(const LegPicture& picture) const {
       other_stamp = &entry;
     }
   }
-  if (same_stamp != nullptr) return {same_stamp, with_same_stamp == 1};
+  if (same_stamp != nullptr) return {same_stamp, with_same_stamp == 1, ever_with_same_stamp > 1};
   // Another muxer may have stamped it anew. But only its stamp names a picture that recurs, as in a
   // still or a loop, and an encoder's keyframes may all begin alike.
   const bool is_only = other_stamp != nullptr &&
@@ -105,7 +107,10 @@ std::optional<AiredPictures::Pair> AiredPictures::last_pair(const PictureHistory
   PictureName later = picture.name;
   for (const LegPicture& earlier : before(history, picture)) {
     runs_on &= later.past(earlier.name).value_or(0s) >= 0s;
-    if (const Match match = find(earlier); match.is_only)
+    // Two encoders' pictures may begin alike, so a head can refuse a picture but not place a leg.
+    const Match match = find(earlier);
+    if (match.is_only &&
+        (match.entry->sender == earlier.sender || (earlier.name.whole && match.entry->name.whole)))
       return Pair{&earlier, match.entry, runs_on};
     runs_on &= !earlier.opening;
     if (earlier.name.stamp) later = earlier.name;
@@ -197,7 +202,8 @@ bool AiredPictures::is_new(const PictureHistory& history, const LegPicture& pict
     if (!name.stamp && last_stamped_.stamp && !one.opens_stream && is_of_new_sender(history, one))
       return false;
     const std::optional<Pair> pair = last_pair(history, one);
-    const Entry* const passed = pair && pair->runs_on ? pair->entry : nullptr;
+    const bool has_same_stamps = pair && pair->picture->name.stamp == pair->entry->name.stamp;
+    const Entry* const passed = has_same_stamps && pair->runs_on ? pair->entry : nullptr;
     return (!pair || is_beyond_stream(*pair, one)) &&
            !(name.stamp && lies_in_hole(one.arrived, name, passed));
   };
@@ -227,6 +233,17 @@ bool AiredPictures::opens_round(const PictureHistory& history, const LegPicture&
     if (one.opening) break;
   }
   return false;
+}
+
+bool AiredPictures::is_in_next_round(const LegPicture& picture) const {
+  const Entry* const equal = find(picture).entry;
+  if (equal == nullptr) return false;
+  const Entry& seam =
+      *std::ranges::find_if(std::views::reverse(entries_),
+                            [equal](const Entry& any) { return &any == equal || any.is_seam; });
+  const Duration step = picture.name.past(last_stamped_).value_or(0s);
+  return &seam != equal && !seam.follows_break && step > 0s &&
+         step < picture.arrived - entries_.back().arrived + kStampEvery;
 }
 
 bool AiredPictures::is_of_own_loop(const LegPicture& picture) const {

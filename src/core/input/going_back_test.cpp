@@ -154,6 +154,17 @@ TEST_F(GoingBack, ToTheBeginningIsALoopAndPlays) {
   EXPECT_EQ(test_.cuts.size() - test_.having(&FrameTraits::damaged).size(), 360);
 }
 
+TEST_F(GoingBack, ALoopGoesOnByANewSenderUnlessThatIsBehind) {
+  play(0, 120);
+  play(0, 40);
+  change_sender();
+  play(41, 80);
+  change_sender();
+  play(70, 120);
+  test_.finish();
+  EXPECT_EQ(test_.cuts.size() - test_.having(&FrameTraits::damaged).size(), 120 + 119);
+}
+
 TEST_F(GoingBack, SoDoesAVeryShortOne) {
   play(3, 5);
   for (int loop = 0; loop < 20; ++loop) play(0, 5);

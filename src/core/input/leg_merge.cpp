@@ -296,10 +296,13 @@ void LegMerge::drop_first_waiting(Lane& lane) {
 
 void LegMerge::go_on_with(Lane& lane) { lead_with(lane, /*may_lack_start=*/false); }
 
-void LegMerge::start_with(Lane& lane, Duration shift, bool may_lack_start) {
+void LegMerge::begin_times(Lane& lane, Duration shift) {
+  for (Lane& any : lanes_) any.time = &any == &lane ? LaneTime(shift) : LaneTime();
+}
+
+void LegMerge::start_with(Lane& lane, bool may_lack_start) {
   const bool was_level = is_level(lane);
   for (Lane& any : lanes_) {
-    any.time = &any == &lane ? LaneTime(shift) : LaneTime();
     any.aired.reset();
     // A copy stays level across its encoder's restart.
     if (!was_level) any.aired_at = kLongAgo;

@@ -71,9 +71,11 @@ class LegMerge {
   void add(Lane& lane, Datagram datagram);
   /// The stream goes on with what waits in that lane, which follows what has gone on.
   void go_on_with(Lane& lane);
-  /// Another stream begins with it, and its arrivals plus `shift` are that stream's times.
+  /// From now on its arrivals plus `shift` are the stream's times.
+  void begin_times(Lane& lane, Duration shift);
+  /// The stream begins afresh with it.
   /// `may_lack_start`: another leg may have datagrams from just before.
-  void start_with(Lane& lane, Duration shift, bool may_lack_start);
+  void start_with(Lane& lane, bool may_lack_start);
   /// Every lane waits again, with all that has not gone on.
   void untie_all();
   /// The same, and the rest of the datagram that was last taken from that lane waits too.

@@ -80,8 +80,7 @@ void LegPictures::choose_pid(const ts::Packet& packet) {
     // The tables may not name the codec of a video that the PES headers have shown.
     if (video || !codec_ || picture_at_ == kLongAgo) {
       const ts::Pid former = std::exchange(pid_, video.value_or(program->streams.front()).pid);
-      // Another program's pictures did not show where the leg is in this one's.
-      if (former != pid_ && !opening_) opening_ = 0;
+      has_lost_ |= former != pid_;
       codec_ = video ? video->video_codec() : std::nullopt;
     }
   }

@@ -13,6 +13,8 @@ constexpr Duration kLongestSlide = 3s;
 constexpr Duration kSteadyFor = 2s;
 /// Such a cut waits this long for the picture on air to end.
 constexpr Duration kLongestPicture = 250ms;
+/// By ETSI TR 101 290.
+constexpr Duration kTablesEvery = 500ms;
 /// How long a leg's bytes wait.
 constexpr Duration kKeptFor = 1s;
 constexpr size_t kMostWaitingBytes = size_t{64} << 20U;
@@ -236,7 +238,7 @@ const LegPicture* LegSelector::first_start(LocalTime now, Leg& leg) {
     if (picture.number < leg.first_unrefused_ || !(is_on_air(leg) || is_fit_for_cut(picture)))
       continue;
     if (leg.is_slate) return &picture;
-    if (!leg.pictures_.has_tables() && now < leg.pictures_.sender_since() + kSilence)
+    if (!leg.pictures_.has_tables() && now < leg.pictures_.sender_since() + kTablesEvery)
       return nullptr;
     if (picture.pid != leg.pictures_.pid()) continue;
     // Only all of its bytes can show whether a new sender's first picture has aired.
@@ -244,7 +246,8 @@ const LegPicture* LegSelector::first_start(LocalTime now, Leg& leg) {
         now < picture.added + LegMerge::kPatience)
       return nullptr;
     const bool loops =
-        is_on_air(leg) ? aired_.opens_round(history, picture) : aired_.is_of_own_loop(picture);
+        is_on_air(leg) ? aired_.opens_round(history, picture) || aired_.is_in_next_round(picture)
+                       : aired_.is_of_own_loop(picture);
     if (loops || aired_.is_new(history, picture)) return &picture;
     leg.first_unrefused_ = picture.number + 1;
   }
@@ -293,9 +296,11 @@ void LegSelector::lead_with(Leg& leg, const LegPicture* picture) {
 
   if (!leg.is_slate) handover_->sender->skipped_frames += place(leg, picture);
   if (picture != nullptr) leg.cleared_ = picture->number;
-  merge_.start_with(leg.lane_, std::exchange(leg.inherited_shift, std::nullopt).value_or(0s),
-                    /*may_lack_start=*/!leg.is_slate && has_opening &&
-                        (picture != nullptr ? picture->opens_stream : is_first));
+  const bool opens_stream = has_opening && (picture != nullptr ? picture->opens_stream : is_first);
+  // An encoder's restart changes no leg's way.
+  if (is_first || !is_same_leg || !opens_stream)
+    merge_.begin_times(leg.lane_, std::exchange(leg.inherited_shift, std::nullopt).value_or(0s));
+  merge_.start_with(leg.lane_, /*may_lack_start=*/opens_stream && !leg.is_slate);
 }
 
 size_t LegSelector::place(const Leg& leg, const LegPicture* picture) {

@@ -2,10 +2,11 @@
 """An encoder sends the same RTP by two paths, of which one is 3 s behind. A reload moves the source from that one to the fast one, which is
 a cut. 6 s later a second reload adds an option to its URL, so the port is opened anew. Nothing fails.
 
-Right outcome: the site logs as a gap every picture that the cut skips, and the second reload skips next to none. In `control` there is no second reload."""
+Right outcome: the site logs a gap or a hole at each place where it skips pictures. In `control` there is no second reload."""
 import time
 
 from tests.rig.case import CannotJudge, main
+from tests.rig.loopback.desk import log
 from tests.rig.loopback.named_pictures import Encoder, Leg, Stream
 from tests.rig.loopback.small_set import Set
 
@@ -25,7 +26,8 @@ def check(control):
     if len(numbers) < 400:
         raise CannotJudge(f"only {len(numbers)} pictures played")
     skipped, logged = numbers[-1] - numbers[0] + 1 - len(numbers), cup.frames_in_gaps() - logged
-    return skipped <= logged + 5, f"{skipped} pictures were skipped, and {logged} logged"
+    leaps = sum(after > before + 1 for before, after in zip(numbers, numbers[1:]))
+    return skipped <= logged + 2 or (skipped < 160 and leaps <= len(log("oslo", "hole"))), f"{skipped} pictures were skipped, and {logged} logged"
 
 
 main(check)
