@@ -108,7 +108,7 @@ bool has_fallback_legs(const Record& record) {
 
 // A leg's numbers show only what it has lost itself, and only within one connection. Of several
 // legs, it must also have brought both sides of the hole, and no raw leg may be the one that goes
-// on: each must be merged with it, and still be out when the hole ends.
+// on: each must be merged with it, and be level with it or still out when the hole ends.
 bool is_loss_numbered(const Record& record, NodeIndex source, TrueTime before, TrueTime after) {
   const InputSpec& input = record.world->scenario().source.input;
   const auto is_own = [source](const LegSpec& leg) { return leg.source == source && !leg.slate; };
@@ -133,7 +133,8 @@ bool is_loss_numbered(const Record& record, NodeIndex source, TrueTime before, T
     }
     for (size_t other = 0; other < input.legs.size(); ++other) {
       if (is_own(input.legs[other]) && !input.legs[other].rtp)
-        has_both_sides &= are_merged(record, leg, other, before) && !has_returned(other);
+        has_both_sides &= are_merged(record, leg, other, before) &&
+                          (input.legs[other].lag == input.legs[leg].lag || !has_returned(other));
     }
     if (!has_reconnected && (legs == 1 || (has_lost && has_both_sides))) return true;
   }

@@ -75,7 +75,6 @@ AiredPictures::Match AiredPictures::find(const LegPicture& picture) const {
   const Entry* same_stamp = nullptr;
   const Entry* other_stamp = nullptr;
   int with_same_stamp = 0;
-  int ever_with_same_stamp = 0;
   int with_same_head = 0;
   int with_same_whole = 0;
   for (const Entry& entry : entries_) {
@@ -84,7 +83,6 @@ AiredPictures::Match AiredPictures::find(const LegPicture& picture) const {
     if (entry.name.whole && name.whole && entry.name.whole != name.whole) continue;
     const bool is_whole = entry.name.whole && name.whole;
     with_same_whole += is_whole ? 1 : 0;
-    ever_with_same_stamp += entry.name.stamp == name.stamp ? 1 : 0;
     if (std::chrono::abs(picture.arrived - entry.arrived) >= kLongestAgo) continue;
     if (entry.name.stamp == name.stamp) {
       same_stamp = &entry;
@@ -93,7 +91,7 @@ AiredPictures::Match AiredPictures::find(const LegPicture& picture) const {
       other_stamp = &entry;
     }
   }
-  if (same_stamp != nullptr) return {same_stamp, with_same_stamp == 1, ever_with_same_stamp > 1};
+  if (same_stamp != nullptr) return {same_stamp, with_same_stamp == 1};
   // Another muxer may have stamped it anew. But only its stamp names a picture that recurs, as in a
   // still or a loop, and an encoder's keyframes may all begin alike.
   const bool is_only = other_stamp != nullptr &&
@@ -105,13 +103,16 @@ std::optional<AiredPictures::Pair> AiredPictures::last_pair(const PictureHistory
                                                             const LegPicture& picture) const {
   bool runs_on = !picture.opening;
   PictureName later = picture.name;
+  std::optional<Pair> pair;
   for (const LegPicture& earlier : before(history, picture)) {
     runs_on &= later.past(earlier.name).value_or(0s) >= 0s;
-    // Two encoders' pictures may begin alike, so a head can refuse a picture but not place a leg.
     const Match match = find(earlier);
-    if (match.is_only &&
+    const auto newer = std::exchange(
+        pair, match.is_only ? std::optional(Pair{&earlier, match.entry, runs_on}) : std::nullopt);
+    // Two encoders' pictures may begin alike, so a head places a leg only next to a whole picture.
+    if (pair &&
         (match.entry->sender == earlier.sender || (earlier.name.whole && match.entry->name.whole)))
-      return Pair{&earlier, match.entry, runs_on};
+      return newer && newer->entry->arrived >= match.entry->arrived ? newer : pair;
     runs_on &= !earlier.opening;
     if (earlier.name.stamp) later = earlier.name;
   }
@@ -238,12 +239,16 @@ bool AiredPictures::opens_round(const PictureHistory& history, const LegPicture&
 bool AiredPictures::is_in_next_round(const LegPicture& picture) const {
   const Entry* const equal = find(picture).entry;
   if (equal == nullptr) return false;
-  const Entry& seam =
-      *std::ranges::find_if(std::views::reverse(entries_),
-                            [equal](const Entry& any) { return &any == equal || any.is_seam; });
-  const Duration step = picture.name.past(last_stamped_).value_or(0s);
-  return &seam != equal && !seam.follows_break && step > 0s &&
-         step < picture.arrived - entries_.back().arrived + kStampEvery;
+  const Duration since = picture.arrived - equal->arrived;
+  LocalTime began = kLongAgo;
+  for (const Entry& entry : entries_) {
+    if (!entry.is_seam) continue;
+    if (!entry.follows_break && began != kLongAgo &&
+        std::chrono::abs(entry.arrived - began - since) < 2 * kJitter && since > 2 * kJitter)
+      return true;
+    began = entry.arrived;
+  }
+  return false;
 }
 
 bool AiredPictures::is_of_own_loop(const LegPicture& picture) const {
@@ -260,7 +265,7 @@ bool AiredPictures::goes_back(const LegPicture& picture) const {
   if (step >= 0s) return false;
   if (const Match match = find(picture);
       match.entry != nullptr && match.entry->name.stamp == picture.name.stamp)
-    return !match.may_loop();
+    return !match.may_loop() && !is_in_next_round(picture);
   // A clip or a new run begins with a keyframe.
   return step < -kMostReordering && !picture.is_keyframe &&
          lies_in_hole(picture.arrived, picture.name);

@@ -54,7 +54,7 @@ class AiredPictures {
   [[nodiscard]] bool goes_back(const LegPicture& picture) const;
   /// Whether it has aired, but only as the first picture of a clip that now begins again.
   [[nodiscard]] bool opens_round(const PictureHistory& history, const LegPicture& picture) const;
-  /// Whether it has aired only in a clip's last round, and follows the last picture in this one.
+  /// Whether a clip has looped, and the picture comes just one round after it last aired.
   [[nodiscard]] bool is_in_next_round(const LegPicture& picture) const;
   /// Whether it is of a clip that loops, and that no other sender has aired since its own did.
   [[nodiscard]] bool is_of_own_loop(const LegPicture& picture) const;
@@ -80,11 +80,9 @@ class AiredPictures {
     const Entry* entry = nullptr;
     /// It can be no other.
     bool is_only = false;
-    /// It has aired more than once, stamp and all.
-    bool recurs = false;
 
     /// Whether a clip that loops may go back to it. One may have lost the start of a round.
-    [[nodiscard]] bool may_loop() const { return entry != nullptr && (entry->is_seam || recurs); }
+    [[nodiscard]] bool may_loop() const { return entry != nullptr && (entry->is_seam || !is_only); }
   };
   /// A picture of a leg that has aired as that entry.
   struct Pair {
