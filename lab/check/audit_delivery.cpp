@@ -312,7 +312,8 @@ class DeliveryAudit {
         !node.cut_slots.contains(back - 1)) {
       breaches_.add({"slow_recovery", result.node, 1, outage.end,
                      fmt::format("it took {:.0f} ms or more to play again", *result.recovery_ms)});
-    } else if (result.stall_ms && !says_it_plays(edge, outage.begin, no_sooner(when, node, back))) {
+    } else if (result.stall_ms && node.has(back) &&
+               !says_it_plays(edge, outage.begin, no_sooner(when, node, back))) {
       breaches_.add({"no_resume", result.node, 1, when, "it played again and did not say so"});
     }
   }

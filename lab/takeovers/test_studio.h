@@ -78,7 +78,7 @@ class StudioHost final : public TestNode {
   /// As a reload does that changes an option of the first leg.
   void reopen_leg() {
     legs_.close(ports_[0].leg);
-    ports_[0].leg = legs_.open("leg", {});
+    ports_[0].leg = legs_.open("leg", {.replaces_closed = true});
     ports_[0].join = io::Join::kNewSender;
     list_legs();
   }
