@@ -1,0 +1,1 @@
+# One leg on air, and a cut to any other
