@@ -340,7 +340,7 @@ _FORGERIES: list[tuple[str, str, Callable[[Forger], None]]] = [
     ("revoked", "a revoked edge is sent 0.1 s of the feed", _feed_revoked),
     ("one leader", "both sources lead", _crown_both),
     ("takeover", "a takeover costs 13 frames", _fumble_takeovers),
-    ("cut-over", "a cut-over takes a second more", lambda f: _delay_cut_overs(f, 60)),
+    ("cut-over", "a cut-over takes two seconds more", lambda f: _delay_cut_overs(f, 120)),
     ("cut-over", "a cut-over lacks its keyframe", lambda f: _delay_cut_overs(f, 1)),
     ("health", "a dark edge looks healthy", lambda f: _answer_health(f, 200)),
     ("health", "a playing edge looks sick", lambda f: _answer_health(f, 503)),

@@ -118,6 +118,19 @@ void pair_by_keyframe(const Ledger& feed, const Ledger& copy, Match& found) {
   }
 }
 
+/// Where nothing moves, only a stamp or the very time tells a picture from the equal ones around
+/// it.
+bool may_be_neighbours(const Ledger& feed, const Ledger& copy, const Match::Pair& pair) {
+  const Entry* entry = feed.find(pair.feed);
+  const Entry* picture = copy.find(pair.copy);
+  if (entry == nullptr || picture == nullptr || std::chrono::abs(pair.lag) < 2 * kSameMoment ||
+      (picture->id.stamp && picture->id.stamp == entry->id.stamp))
+    return false;
+  int alike = 0;
+  copy.for_each_with(picture->id.head, [&](const Entry& /*any*/) { ++alike; });
+  return alike > 1;
+}
+
 /// Whether both have gone straight on from the pair, and with different pictures.
 bool have_parted(const Run& entries, const Run& pictures) {
   if (entries.empty() || pictures.empty()) return false;
@@ -163,6 +176,7 @@ Match match(const Ledger& feed, const Ledger& copy, Match last) {
   }
   if (!found.pair || !found.pair->has_same_stamp) pair_by_keyframe(feed, copy, found);
   if (found.pair) move_to_nearest_round(feed, copy, found);
+  if (found.pair && may_be_neighbours(feed, copy, *found.pair)) found.pair.reset();
   const Run entries = unreached(feed, found);
   const Run pictures = unpaired(copy, found);
   if (!found.pair || have_parted(entries, pictures)) found.was_equal = false;

@@ -108,6 +108,17 @@ TEST_F(Matches, AStillsKeyframeThatTheFeedLacksDoesNotHideTheLag) {
   EXPECT_EQ(found.pair.value().lag, 98 * kPeriod);
 }
 
+TEST_F(Matches, AStillWithoutStampsIsPairedOnlyAtItsVeryTime) {
+  const PictureId bars{.head = 1, .picture = 1, .bytes = 1, .whole = true};
+  feed.add({.number = 0, .time = time_of(0), .id = bars});
+  for (const int at : {17, 18}) copy.add({.number = 0U + at, .time = time_of(at), .id = bars});
+  EXPECT_EQ(first(), 17);
+  EXPECT_FALSE(found.pair);
+  feed.add({.number = 18, .time = time_of(18), .id = bars});
+  EXPECT_EQ(first(), std::nullopt);
+  EXPECT_TRUE(found.has_same_bytes());
+}
+
 TEST_F(Matches, ALoopIsPairedInItsNearestRound) {
   for (int at = 0; at < 200; ++at) {
     if (at >= 90) add(feed, at, at + 1, {.round = 50});

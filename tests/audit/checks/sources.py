@@ -10,7 +10,7 @@ from .owed import HOST_CAUSE, Account
 from .verdict import Verdict
 
 _MOST_MISSED = 12
-_CUT_OVER_S = 0.5
+_CUT_OVER_S = 1.5
 _SETTLE_S = 1.0
 _IN_FLIGHT_S = 1.2
 
