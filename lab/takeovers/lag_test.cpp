@@ -211,7 +211,8 @@ TEST_P(Lagging, NoPictureHasTwoTimesInASplitThatLeavesEachSourceARelay) {
   const Playback playback = finish();
   EXPECT_EQ(playback.steps_back, 0);
   EXPECT_EQ(playback.logged, playback.missed);
-  EXPECT_LE(playback.missed, is_hot() ? 12 : 450);
+  // The holder of the lease goes on from where its own input is, and signs nothing again.
+  EXPECT_LE(playback.missed, is_hot() ? 12 + (std::max(lag_, 0ms) / kFrameTime) : 450);
   std::map<Digest, FeedTime> times;
   for (const FramePtr& frame : far.played) times[frame->digest] = frame->capture;
   for (const FramePtr& frame : site_.edge.played) {
