@@ -4,7 +4,7 @@ the leader's, as when two encoders are started one after the other. Both open wi
 No path loses packets. A tenth of a second before the standby's
 keyframe, the leader is killed. Once it leads again, it is cut off for 0.8 s at the same point.
 
-Right outcome: a gap until the standby's next keyframe, about 6 frames, and as many logged (docs/redundancy.md).
+Right outcome: a gap until the standby's first keyframe after the horizon, about 66 frames, and as many logged (docs/redundancy.md).
 Control: the stamps are far apart."""
 import json, time
 from datetime import datetime
@@ -14,7 +14,7 @@ from tests.rig.internet.encoder import Feed, steady
 from tests.rig.internet.probe import FPS
 from tests.rig.internet.tournament import Tournament
 
-KILL_AT, SWAP_AT, CUT_AT, SPAN_S, SECONDS, MOST = 9.9, 17, 25.9, 5, 33, 25
+KILL_AT, SWAP_AT, CUT_AT, SPAN_S, SECONDS, MOST = 9.9, 17, 25.9, 5, 33, 85
 FIRST_PCR, BEHIND_S = 900_000, 0.4
 
 

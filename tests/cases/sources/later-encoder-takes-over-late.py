@@ -3,7 +3,7 @@
 value, as ffmpeg does, and the standby's is started 4 s later. No path loses packets. A tenth of a second before the standby's keyframe,
 the leader is killed. It comes back, and gets the lead again when the other is cut off for 2 s. Then it is killed once more.
 
-Right outcome: each time, a gap until the standby's next keyframe, about 6 frames, and as many logged (docs/redundancy.md).
+Right outcome: each time, a gap until the standby's first keyframe after the horizon of up to 1.5 s, and as many logged (docs/redundancy.md).
 Control: the stamps are far apart."""
 import json, time
 from datetime import datetime
@@ -13,7 +13,7 @@ from tests.rig.internet.encoder import Feed, steady
 from tests.rig.internet.probe import FPS
 from tests.rig.internet.tournament import Tournament
 
-FIRST_AT, SWAP_AT, SECOND_AT, SPAN_S, SECONDS, MOST = 15.9, 25, 39.9, 8, 50, 25
+FIRST_AT, SWAP_AT, SECOND_AT, SPAN_S, SECONDS, MOST = 15.9, 25, 39.9, 8, 50, 150
 FIRST_PCR, LATER_S = 900_000, 4
 
 

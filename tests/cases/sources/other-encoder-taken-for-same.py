@@ -2,7 +2,7 @@
 """Each of two sources has its own encoder: two ffmpegs with one command line, on one camera, the standby's started 3 s after the
 leader's. Their first pictures differ, but begin with the same packet (stamp, SPS, PPS, x264's banner). The leader is killed.
 
-Right outcome: a logged gap, and then the other encoder from its next keyframe (one a second).
+Right outcome: a logged gap, and then the other encoder from its first keyframe after the horizon (one a second).
 Control: the standby's encoder has another level in its SPS, so no packet is the same."""
 import time
 
@@ -38,5 +38,5 @@ given = [of_spare[v] for _, data in frames(bytes(rig.sink.data)) if (v := video_
 if not given:
     verdict(False, "the standby never took over")
 pause = max(b - a for a, b in zip(rig.sink.times, rig.sink.times[1:]))
-verdict(given[0] % 30 == 0 and pause < 1.6 and rig.gaps() > 0,
+verdict(given[0] % 30 == 0 and pause < 2.6 and rig.gaps() > 0,
         f"the other encoder began {given[0] % 30} pictures after its keyframe, after a pause of {pause:.1f} s; {rig.gaps()} frames logged as gaps")

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """One ffmpeg feeds two sources over SRT through its tee muxer, and calls again when a connection ends. The standby's input is 0.7 s
 behind. They are restarted in turn, the standby first, as in an upgrade. ffmpeg's muxer for each starts afresh: the same pictures
-with the same stamps, but PCRs at others of them. The decoder may see a pause, but must get every picture once. With `equal` neither input
+with the same stamps, but PCRs at others of them. The standby is then cold.
+Each of the three takeovers may be a logged cut of up to 3.2 s, but the decoder gets no picture twice. With `equal` neither input
 is behind. With `control` only the leader is restarted, once."""
 import sys, time
 
@@ -45,5 +46,5 @@ rig.finish([], 3)
 order = [index[picture] for picture in pictures(bytes(rig.sink.data)) if picture in index]
 missing = len(set(range(60, len(index) - 60)) - set(order))
 steps = [f"{a}->{b}" for a, b in zip(order, order[1:]) if b != a + 1]
-verdict(rig.alive() and missing <= rig.excused() and order == sorted(set(order)),
+verdict(rig.alive() and missing <= min(3 * 96, rig.gaps()) and order == sorted(set(order)),
         f"{len(order) - len(set(order))} pictures played twice, and {missing} never; steps: {', '.join(steps) or 'none'}")

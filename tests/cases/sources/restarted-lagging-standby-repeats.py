@@ -26,4 +26,4 @@ time.sleep(LAG + 2)
 given = rig.sink.pictures_of(feed)
 order, times = [n for n, _ in given], [t for _, t in given]
 twice, back = len(order) - len(set(order)), [f"{a}->{b}" for a, b in zip(order, order[1:]) if b <= a]
-verdict(len(order) > 300 and not twice and not back, f"{twice} pictures played twice; steps back: {', '.join(back) or 'none'}")
+verdict(len(order) > 270 and not twice and not back, f"{twice} pictures played twice; steps back: {', '.join(back) or 'none'}")

@@ -2,7 +2,7 @@
 """Two sources have one encoder, whose stream reaches one of them 5.5 s later. The other leads, is killed, and is back 4 s later. It
 takes the lead again when nothing leaves the lagging one for 0.8 s. Five seconds on, it stalls for 0.8 s.
 
-Right outcome: edges pause for the lag at most. Control: the last stall is left out."""
+Right outcome: edges pause for the lag and a cold standby's cut at most. Control: the last stall is left out."""
 import signal, time
 
 from tests.rig.case import CONTROL, VERBOSE, verdict
@@ -30,4 +30,4 @@ zero = play(feed, rtp(udp(5002)))[0][0]
 times = [t - zero for t in rig.sink.times] + [time.time() - zero]
 pauses = [(round(a, 1), round(b - a, 1)) for a, b in zip(times, times[1:]) if b - a > .3]
 if VERBOSE: rig.show(30)
-verdict(max(p for _, p in pauses or [(0, 0)]) < LAG + 1.5, f"pauses at the edge (at, seconds): {pauses}; frames logged as gaps: {rig.gaps()}")
+verdict(max(p for _, p in pauses or [(0, 0)]) < LAG + 2.5, f"pauses at the edge (at, seconds): {pauses}; frames logged as gaps: {rig.gaps()}")

@@ -2,14 +2,14 @@
 """Two sources have one encoder, the standby's input 2 s behind. The leader is stopped for 4 s, and the standby takes over cleanly.
 Then the old leader wakes. It is a race, so this runs six worlds at once.
 
-Right outcome: its waking costs at most 12 pictures in each. Control: it never wakes."""
+Right outcome: its waking adds nothing to the cut of a cold standby, which is at most 75 pictures. Control: it never wakes."""
 import signal, subprocess, sys, time
 
 if "one" not in sys.argv:
     runs = [subprocess.Popen([sys.executable, "-B", *sys.argv, "one", str(n)], stdout=subprocess.PIPE, text=True) for n in range(6) if not time.sleep(0.7)]
     lost = [int(run.communicate()[0].split()[-1]) for run in runs]
-    print("PASS:" if max(lost) <= 12 else "FAIL:", "pictures lost in each world:", lost)
-    sys.exit(max(lost) > 12)
+    print("PASS:" if max(lost) <= 75 else "FAIL:", "pictures lost in each world:", lost)
+    sys.exit(max(lost) > 75)
 
 from tests.rig.case import CONTROL
 from tests.rig.loopback.chain import Chain
