@@ -6,6 +6,8 @@ target_compile_definitions(lockstep_app PUBLIC LOCKSTEP_VERSION="${PROJECT_VERSI
 
 add_executable(lockstep main.cpp)
 target_link_libraries(lockstep PRIVATE lockstep_app)
+# So that a stuck node can name its functions, though the package is stripped.
+set_target_properties(lockstep PROPERTIES ENABLE_EXPORTS ON)
 add_dependencies(programs lockstep)
 
 if(BUILD_TESTING)

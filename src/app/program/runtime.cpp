@@ -122,11 +122,14 @@ void Runtime::feed_closing(LocalTime now, Node& node) {
 void Runtime::run() {
   start();
   while (stop_at_ == kNever || (local_now() < stop_at_ && !host_.drained())) {
+    watchdog_.check_in();
     take_turn();
     follow_upgrade(local_now());
     if (handover_.is_committed()) return play_out();
     wait();
   }
+  // A stop has the exit timer's limits.
+  watchdog_.rest();
   // The as-run record must have what it played last.
   if (ends_.dismiss_backup()) take_turn();
   host_.note_stop();

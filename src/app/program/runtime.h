@@ -18,9 +18,11 @@
 #include "app/program/plan_follower.h"
 #include "app/program/port.h"
 #include "app/program/signals.h"
+#include "app/program/stuck_node.h"
 #include "app/upgrade/handover.h"
 #include "app/upgrade/takeover.h"
 #include "app/wall/operations.h"
+#include "os/net/watchdog.h"
 
 namespace lockstep {
 
@@ -119,6 +121,7 @@ class Runtime final : private Platform {
   PlanFollower plan_;
   ExitTimer::Stage saving_state_;
 
+  Watchdog watchdog_{end_stuck_node};
   Duration suspended_{};
   LocalTime chores_at_ = kLongAgo;
   /// Arrivals do not wake the thread before this, so that they are handled in batches.

@@ -56,6 +56,8 @@ std::string_view Runtime::obstacle_to_handover(LocalTime now) {
 }
 
 void Runtime::leave_network() {
+  // A failure of this process would end the service, and the new program with it.
+  watchdog_.rest();
   ends_.close_inputs();
   // An edge has more to record.
   if (config_.role() != Role::kEdge) operations_.stop(local_now());

@@ -3,6 +3,8 @@
 #include <protozero/pbf_writer.hpp>
 #include <utility>
 
+#include "core/base/progress.h"
+
 namespace lockstep {
 
 using protozero::pbf_wire_type;
@@ -109,7 +111,8 @@ ByteView FieldReader::take_bytes(std::uint32_t number) {
 }
 
 bool FieldReader::finish(std::uint32_t last_number) {
-  while (number_ > last_number) read_next();
+  for (Progress progress; number_ > last_number && progress.has_left(reader_.length(), 0);)
+    read_next();
   return is_sound_ && number_ == 0;
 }
 

@@ -4,6 +4,7 @@
 
 #include "core/base/codec.h"
 #include "core/base/frame.h"
+#include "core/base/progress.h"
 
 namespace lockstep {
 namespace {
@@ -46,12 +47,14 @@ Shorthand::Shorthand() : model_(kOnes) {}
 
 std::uint8_t Shorthand::follow(const ts::Packet& packet) {
   const ByteView bytes = packet.bytes();
-  if (packet.pid() == ts::kNullPid) {
+  // Both ends of the wire must read a flagged packet alike, so this goes by the bytes.
+  const unsigned counter = bytes[kCounterAt] & kCounterBits;
+  if (packet.stated_pid() == ts::kNullPid) {
     const auto is_like = [&](const PacketBytes& other) {
-      return std::ranges::equal(bytes, with_counter(other, packet.counter()));
+      return std::ranges::equal(bytes, with_counter(other, counter));
     };
-    if (is_like(model_)) return kLikeModel | packet.counter();
-    if (is_like(kZeros)) return kLikeZeros | packet.counter();
+    if (is_like(model_)) return kLikeModel | counter;
+    if (is_like(kZeros)) return kLikeZeros | counter;
     std::ranges::copy(bytes, model_.begin());
     return ts::kSyncByte;
   }
@@ -59,7 +62,7 @@ std::uint8_t Shorthand::follow(const ts::Packet& packet) {
   // The same PID and scrambling, with no start of a unit, no adaptation field and the next count.
   next_header_ = {ts::kSyncByte, static_cast<std::uint8_t>(bytes[1] & 0xbfU), bytes[2],
                   static_cast<std::uint8_t>((bytes[kCounterAt] & 0xc0U) | 0x10U |
-                                            ((packet.counter() + 1U) & kCounterBits))};
+                                            ((counter + 1U) & kCounterBits))};
   if (!goes_on) return ts::kSyncByte;
   const std::uint8_t first = bytes[kHeaderBytes];
   return first <= kEscape || first == ts::kSyncByte ? kEscape : first;
@@ -81,7 +84,7 @@ std::optional<Bytes> Shorthand::restore(ByteView packed) {
   bytes.reserve(packed.size() + (packed.size() / 32));
   Writer writer(bytes);
   Shorthand writing;
-  while (!packed.empty()) {
+  for (Progress progress; progress.has_left(packed.size());) {
     const std::uint8_t first = packed[0];
     const size_t size = 1 + bytes_after(first);
     if (size > packed.size()) return std::nullopt;

@@ -6,6 +6,8 @@
 #include <array>
 #include <cmath>
 
+#include "core/base/progress.h"
+
 // The comments in the readers name the fields as H.264 (7.3.2.1, E.1), H.265 (7.3.2.2, E.2) and
 // H.262 (6.2.2) do.
 
@@ -54,7 +56,7 @@ class BitReader {
 /// The first unit whose first byte `is_wanted`, from that byte to the next start code.
 template <class IsWanted>
 ByteView find_unit(ByteView stream, IsWanted is_wanted) {
-  while (true) {
+  for (Progress progress; progress.has_left(stream.size());) {
     stream = {std::ranges::search(stream, kStartCode).end(), stream.end()};
     if (stream.empty() || is_wanted(stream[0])) break;
   }

@@ -91,7 +91,7 @@ void StreamHealth::take_packet(const ts::Packet& packet) {
   if (packet.has_error()) {
     // 2.1, and nothing further is derived from that packet.
     count(StreamError::kTransport);
-    tracks_.erase(pid);
+    tracks_.erase(packet.stated_pid());
     return;
   }
   if (pid == ts::kNullPid) return;

@@ -56,7 +56,7 @@ FrameFacts FrameFacts::of(const Frame& frame, Break follows) {
   ts::for_each_packet(frame.bytes, [&](const ts::Packet& packet) {
     if (const auto pcr = packet.pcr()) facts.pcrs.push_back({packet.pid(), *pcr, packets});
     ++packets;
-    facts.has_null_packets |= packet.pid() == ts::kNullPid;
+    facts.has_null_packets |= packet.pid() == ts::kNullPid && !packet.has_error();
     facts.starts_pes = facts.starts_pes || ts::pes_start(packet).has_value();
     if (!facts.dts) hash = mix(hash + ts::big_endian(packet.bytes().subspan(1, 8)));
   });

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "core/base/progress.h"
+
 namespace lockstep::ts {
 namespace {
 
@@ -74,12 +76,13 @@ void Aligner::reset() {
 }
 
 ByteView Aligner::consume(ByteView bytes) {
-  while (true) {
-    if (stride_ == 0) bytes = search(bytes);
-    if (stride_ == 0) return bytes;
+  if (stride_ != 0) bytes = take_packets(bytes);
+  for (Progress progress; stride_ == 0 && progress.has_left(bytes.size());) {
+    bytes = search(bytes);
+    if (stride_ == 0) break;
     bytes = take_packets(bytes);
-    if (stride_ != 0) return bytes;
   }
+  return bytes;
 }
 
 ByteView Aligner::search(ByteView bytes) {
@@ -101,7 +104,7 @@ ByteView Aligner::search(ByteView bytes) {
 }
 
 ByteView Aligner::take_packets(ByteView bytes) {
-  while (true) {
+  for (Progress progress; progress.has_left(bytes.size());) {
     const size_t skipped = std::min(to_skip_, bytes.size());
     to_skip_ -= skipped;
     bytes = bytes.subspan(skipped);
@@ -110,7 +113,7 @@ ByteView Aligner::take_packets(ByteView bytes) {
     while (run + kPacketBytes <= bytes.size() && (run == 0 || stride_ == kPacketBytes)) {
       const ByteView rest = bytes.subspan(run);
       if (!is_known_header(rest) && !starts_new_pid(rest)) break;
-      known_pids_.set(Packet(rest).pid());
+      if (const Packet packet(rest); !packet.has_error()) known_pids_.set(packet.pid());
       run += kPacketBytes;
     }
     if (run == 0) break;
@@ -145,8 +148,13 @@ bool Aligner::is_known_header(ByteView bytes) const {
 }
 
 // Junk may start with a sync byte too. Then no other follows in line, or a packet starts inside it.
+// What lies inside a flagged packet shows nothing. Nor can it outweigh what the search locks on, or
+// the search would stop at the same place for ever.
 bool Aligner::starts_new_pid(ByteView bytes) const {
-  return is_in_line(bytes, stride_) && !has_packet_inside(bytes, stride_);
+  return is_in_line(bytes, stride_) &&
+         (Packet(bytes).has_error() ||
+          count_syncs(bytes, stride_, kSyncsToLock).first == kSyncsToLock ||
+          !has_packet_inside(bytes, stride_));
 }
 
 bool Aligner::has_packet_inside(ByteView bytes, size_t stride) const {

@@ -17,7 +17,7 @@ bool Anchors::lists_no_video() const {
 }
 
 void Anchors::note(const Packet& packet) {
-  if (!has_had_video_ && !goes_by_sound_ && !packet.has_error()) tables_.add(packet);
+  if (!has_had_video_ && !goes_by_sound_) tables_.add(packet);
   if (const std::optional<PesStart> start = pes_start(packet); start && start->dts) {
     if (start->is_video() && !has_had_video_) pids_.reset();
     has_had_video_ |= start->is_video();
@@ -30,7 +30,7 @@ void Anchors::note(const Packet& packet) {
 }
 
 bool Anchors::is_anchor(const Packet& packet) const {
-  if (!packet.starts_unit() || packet.has_error()) return false;
+  if (!packet.starts_unit()) return false;
   // Its stamp cannot be read, but makes it unique all the same.
   if (packet.scrambled()) return true;
   const std::optional<PesStart> start = pes_start(packet);

@@ -35,14 +35,14 @@ Cutter::Verdict Cutter::add(LocalTime arrived, const Packet& packet) {
   ++position_;
   dts_.reset();
   pictures_.note_arrival(arrived);
-  has_null_packets_ |= packet.pid() == kNullPid;
   Verdict verdict;
-  if (packet.pid() == kNullPid) return verdict;
   if (packet.has_error()) {
     // Its PID may be wrong too, so the video's counter has to say whether it was video.
     pictures_.note_hole(kPacketBytes);
     return verdict;
   }
+  has_null_packets_ |= packet.pid() == kNullPid;
+  if (packet.pid() == kNullPid) return verdict;
 
   if (tables_.add(packet) && follow_tables()) start_afresh(verdict);
   guess_video(arrived, packet);

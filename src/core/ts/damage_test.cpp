@@ -113,6 +113,53 @@ TEST_F(Damage, TheErrorBitAndABadSyncByteCount) {
   EXPECT_THAT(damaged(), ElementsAre(20, 40));
 }
 
+/// Makes that packet hold what looks like a header of the video, with a sync byte a packet later.
+void plant_header(Bytes& frame, size_t packet) {
+  const size_t at = (packet * kPacketBytes) + 50;
+  std::ranges::copy(Bytes{kSyncByte, 0x01, 0x00, 0x10}, &frame[at]);
+  frame[at + kPacketBytes] = kSyncByte;
+}
+
+TEST_F(Damage, AFlaggedPacketThatSeemsToHoldAnotherCostsItsFrameAlone) {
+  for (size_t packet = 1; packet < 8; ++packet) {
+    frames_[10 * packet][(packet * kPacketBytes) + 1] |= 0x80U;
+    plant_header(frames_[10 * packet], packet);
+  }
+  EXPECT_THAT(damaged(), ElementsAre(10, 20, 30, 40, 50, 60, 70));
+  EXPECT_EQ(test_.bytes(), frames_);
+}
+
+TEST_F(Damage, SoDoesOneOfANewPid) {
+  frames_[50][kPacketBytes + 2] = 0x77;
+  plant_header(frames_[50], 1);
+  EXPECT_THAT(damaged(), ElementsAre(50));
+}
+
+TEST_F(Damage, TheStreamComesBackAfterSecondsOfFlaggedNoise) {
+  Random random(1);
+  for (size_t place = 30; place < 90; ++place) {
+    frames_[place].resize(400 * kPacketBytes);
+    for (size_t at = 0; at < frames_[place].size(); ++at) {
+      const size_t in_packet = at % kPacketBytes;
+      frames_[place][at] =
+          in_packet == 0 ? kSyncByte : random.next() | (in_packet == 1 ? 0x80U : 0U);
+    }
+  }
+  EXPECT_THAT(damaged(), testing::Not(IsEmpty()));
+  test_.cuts.erase(test_.cuts.begin(), test_.cuts.end() - 30);
+  EXPECT_THAT(test_.missed_of({frames_.begin() + 90, frames_.end()}), IsEmpty());
+}
+
+TEST(Packet, OneThatIsFlaggedSaysNothing) {
+  Bytes bytes = TestStream().next_frame();
+  ASSERT_TRUE(Packet(bytes).pcr() && pes_start(Packet(bytes)));
+  bytes[1] |= 0x80U;
+  const Packet packet(bytes);
+  EXPECT_EQ(packet.pid(), kNullPid);
+  EXPECT_FALSE(packet.pcr() || pes_start(packet) || packet.starts_unit() || packet.padded());
+  EXPECT_THAT(packet.payload(), IsEmpty());
+}
+
 TEST_F(Damage, ALossThatOnlyTheTransportSeesCounts) {
   test_.send(ByteView(frames_[0]).first(1316));
   test_.framer.handle_loss(test_.now);

@@ -350,7 +350,7 @@ class Framer::State {
       doubt_multiplex();
     if (may_begin_run(packet, piece.earliest())) end_frame(Ending::kSilence);
     follow_sound(packet, verdict);
-    if (!packet.has_error()) counters_.note(packet);
+    counters_.note(packet);
     // Borrowed packets may come after silence has ended the frame before their hole.
     const bool was_flowing = frame_ || piece.arrived < last_arrival_ + kIdle;
     if (verdict.after_lost_start && was_flowing && !is_multiplex_whole())

@@ -17,7 +17,7 @@ class LeadIn {
 
   /// Takes each packet, up to the one that starts a picture.
   void add(const Packet& packet) {
-    if (!packet.has_payload() || packet.pid() == kNullPid || packet.has_error()) return;
+    if (!packet.has_payload() || packet.pid() == kNullPid) return;
     if (std::ranges::count(pids_, packet.pid()) > 0) return;
     if (pids_.empty()) first_counter_ = std::min(packet.counter(), 1U);
     pids_.push_back(packet.pid());

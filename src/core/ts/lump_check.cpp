@@ -22,7 +22,7 @@ void LumpCheck::add(const Packet& packet, bool is_cut) {
     counter_.add(packet);
     return;
   }
-  if (!open_ || packet.pid() != open_->pid || !packet.has_payload() || packet.has_error() ||
+  if (!open_ || packet.pid() != open_->pid || !packet.has_payload() ||
       counter_.add(packet) == Counter::Step::kDuplicate)
     return;
   open_->bytes_due -= std::ssize(packet.payload());

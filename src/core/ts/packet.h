@@ -43,18 +43,23 @@ constexpr std::uint64_t big_endian(ByteView bytes) {
 size_t hash_of(ByteView bytes);
 
 /// A view of one packet. Safe on any 188 bytes.
+///
+/// Any bit of a packet with its error flag set may be wrong, so nothing may be learnt from it. It
+/// therefore reads as a null packet with no payload and no flags.
 class Packet {
  public:
   /// Views the first 188 of `bytes`.
   explicit Packet(ByteView bytes) : bytes_(bytes.first<kPacketBytes>()) {}
 
   [[nodiscard]] ByteView bytes() const { return bytes_; }
-  [[nodiscard]] Pid pid() const { return big_endian(bytes_.subspan(1, 2)) & kNullPid; }
+  [[nodiscard]] Pid pid() const { return has_error() ? kNullPid : stated_pid(); }
+  /// What the header says, even if it is flagged.
+  [[nodiscard]] Pid stated_pid() const { return big_endian(bytes_.subspan(1, 2)) & kNullPid; }
   [[nodiscard]] bool has_error() const { return (bytes_[1] & 0x80U) != 0; }
   /// A PES packet or a table section starts here.
   [[nodiscard]] bool starts_unit() const { return (bytes_[1] & 0x40U) != 0 && has_payload(); }
-  [[nodiscard]] bool scrambled() const { return (bytes_[3] & 0xc0U) != 0; }
-  [[nodiscard]] bool has_payload() const { return (bytes_[3] & 0x10U) != 0; }
+  [[nodiscard]] bool scrambled() const { return (control() & 0xc0U) != 0; }
+  [[nodiscard]] bool has_payload() const { return (control() & 0x10U) != 0; }
   [[nodiscard]] unsigned counter() const { return bytes_[3] & 0x0fU; }
   [[nodiscard]] bool discontinuity() const { return (flags() & 0x80U) != 0; }
   [[nodiscard]] bool random_access() const { return (flags() & 0x40U) != 0; }
@@ -65,7 +70,8 @@ class Packet {
   [[nodiscard]] ByteView payload() const;
 
  private:
-  [[nodiscard]] bool has_adaptation() const { return (bytes_[3] & 0x20U) != 0; }
+  [[nodiscard]] unsigned control() const { return has_error() ? 0 : bytes_[3]; }
+  [[nodiscard]] bool has_adaptation() const { return (control() & 0x20U) != 0; }
   [[nodiscard]] unsigned flags() const { return has_adaptation() && bytes_[4] > 0 ? bytes_[5] : 0; }
 
   std::span<const std::uint8_t, kPacketBytes> bytes_;

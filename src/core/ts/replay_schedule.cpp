@@ -60,7 +60,7 @@ void ReplaySchedule::flush() {
 }
 
 bool ReplaySchedule::shows_clock_gone(const Packet& packet) {
-  if (clock_pid_ == kNullPid || packet.has_error()) return false;
+  if (clock_pid_ == kNullPid) return false;
   const std::optional<Ticks> pcr = packet.pcr();
   const std::optional<Ticks> stamp = pcr ? pcr : pes_start(packet).value_or(PesStart{}).dts;
   if (!stamp || (packet.pid() == clock_pid_ && (pcr || !has_pcr_))) return false;
@@ -77,7 +77,6 @@ void ReplaySchedule::forget_clock() {
 }
 
 std::optional<Ticks> ReplaySchedule::stamp_of(const Packet& packet) {
-  if (packet.has_error()) return std::nullopt;
   const std::optional<Ticks> pcr = packet.pcr();
   const std::optional<Ticks> dts = pes_start(packet).value_or(PesStart{}).dts;
   if (!has_pcr_ && (pcr || (dts && clock_pid_ == kNullPid))) {

@@ -15,9 +15,7 @@ constexpr int kLumpsToEarnTrust = 8;
 
 void SoundCheck::note_counter(const Packet& packet) {
   goes_on_ = true;
-  if (packet.has_error() ||
-      (!tracks_.contains(packet.pid()) && !packet.scrambled() && !pes_start(packet)))
-    return;
+  if (!tracks_.contains(packet.pid()) && !packet.scrambled() && !pes_start(packet)) return;
   Track& track = tracks_[packet.pid()];
   const Counter::Step step = track.counter.add(packet);
   track.is_duplicate = step == Counter::Step::kDuplicate;

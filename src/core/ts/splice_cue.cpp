@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/base/progress.h"
 #include "core/ts/packet.h"
 
 namespace lockstep::ts {
@@ -112,7 +113,8 @@ std::optional<SpliceCue> read_splice_cue(ByteView section) {
   if (type == kSpliceInsert) details = splice_insert(command, adjustment);
   if (type == kTimeSignal) details = splice_time(command, adjustment);
   in.bytes(length != kUnstatedLength ? length : in.rest.size() - command.rest.size());
-  for (Fields loop{in.bytes(in.number(2))}; !loop.rest.empty();) {
+  Fields loop{in.bytes(in.number(2))};
+  for (Progress progress; progress.has_left(loop.rest.size());) {
     const std::uint64_t tag = loop.number(1);
     const ByteView body = loop.bytes(loop.number(1));
     if (tag == kSegmentationTag) details += segmentation({body});

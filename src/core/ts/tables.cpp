@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/base/progress.h"
+
 namespace lockstep::ts {
 namespace {
 
@@ -35,7 +37,8 @@ std::vector<ByteView> take_descriptors(ByteView& rest) {
   ByteView loop = rest.subspan(2, std::min<size_t>(low_bits(rest, 0, 12), rest.size() - 2));
   rest = rest.subspan(2 + loop.size());
   std::vector<ByteView> descriptors;
-  while (loop.size() >= 2 && loop.size() >= size_t{2} + loop[1]) {
+  for (Progress progress;
+       progress.has_left(loop.size(), 2) && loop.size() >= size_t{2} + loop[1];) {
     descriptors.push_back(loop.first(2 + loop[1]));
     loop = loop.subspan(descriptors.back().size());
   }
@@ -146,7 +149,7 @@ std::vector<Bytes> SectionReader::add(const Packet& packet) {
 }
 
 void SectionReader::take_sections(std::vector<Bytes>& sections) {
-  while (partial_.size() >= 3 && partial_[0] != kStuffing) {
+  for (Progress progress; progress.has_left(partial_.size(), 3) && partial_[0] != kStuffing;) {
     const std::ptrdiff_t size = 3 + low_bits(partial_, 1, 12);
     if (std::ssize(partial_) < size) return;
     Bytes section(partial_.begin(), partial_.begin() + size);
@@ -187,7 +190,7 @@ std::optional<ProgramMap> ProgramMap::of(ByteView section) {
   ProgramMap map{.number = low_bits(section, 3, 16),
                  .pcr_pid = low_bits(body_of(section), 0, 13),
                  .descriptors = take_descriptors(rest)};
-  while (rest.size() >= 5) {
+  for (Progress progress; progress.has_left(rest.size(), 5);) {
     Entry& entry = map.entries.emplace_back(Entry{.pid = low_bits(rest, 1, 13), .type = rest[0]});
     rest = rest.subspan(3);
     entry.descriptors = take_descriptors(rest);

@@ -1,6 +1,7 @@
 #include "os/io/receiver_note.h"
 
 #include "core/base/codec.h"
+#include "core/base/progress.h"
 
 namespace lockstep {
 namespace {
@@ -68,7 +69,7 @@ std::vector<ReceiverNote> receiver_notes_in(ByteView stored) {
   Reader reader(stored);
   std::vector<ReceiverNote> notes;
   const std::uint8_t form = take_head(reader).form;
-  while (form != 0 && reader.ok() && !reader.rest().empty()) {
+  for (Progress progress; form != 0 && reader.ok() && progress.has_left(reader.rest().size());) {
     ReceiverNote note;
     std::string path;
     std::apply([&](auto&... fields) { (reader.get(fields), ...); },

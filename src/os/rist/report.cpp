@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/base/progress.h"
+
 namespace lockstep::rist {
 namespace {
 
@@ -162,7 +164,7 @@ std::optional<Report> parse_report(ByteView packet) {
   if (packet.size() < 8 || (packet[1] != kSenderReport && packet[1] != kReceiverReport)) return {};
   Report report{.source = read<std::uint32_t>(packet, 4)};
   bool has_name = false;
-  while (!packet.empty()) {
+  for (Progress progress; progress.has_left(packet.size());) {
     if (packet.size() < 4 || (packet[0] & 0xc0U) != kVersion) return {};
     const size_t size = size_t{4} * (1 + read<std::uint16_t>(packet, 2));
     if (size > packet.size()) return {};
