@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "app/config/contested_ports.h"
 #include "app/config/document.h"
 #include "app/config/held_settings.h"
 #include "app/config/local_file.h"
@@ -155,7 +156,7 @@ Config combine(const Config& own, const AppliedPlan& applied, const std::string&
   Config config = opened;
   if (part.settings && meaning_of(*part.settings) != own.settings) {
     Document document(own.file.parent_path() / "its part", "key = 'its key'\n" + *part.settings);
-    config = read_config_for(key, document, applied.granted);
+    config = read_config_for(key, document, applied.granted, ContestedPorts::kKept);
     document.throw_complaints();
     config.file = own.file;
     config.key_file = own.key_file;
@@ -170,6 +171,7 @@ Config combine(const Config& own, const AppliedPlan& applied, const std::string&
                        .is_new = local_text != applied.local_text,
                        .has_fallback = applied.local_text && local_text != applied.local_text});
   forbidden = leave_out_forbidden(config, opened);
+  if (std::string why = leave_out_contested(config); forbidden.empty()) forbidden = std::move(why);
   for (const FeedConfig& feed : config.feeds) {
     if (!key.for_feed(feed.settings.name)) {
       throw std::runtime_error(no_key_for(feed.settings.name));

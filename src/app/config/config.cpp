@@ -6,6 +6,7 @@
 #include <functional>
 #include <sstream>
 
+#include "app/config/contested_ports.h"
 #include "app/config/sealed_feed.h"
 #include "app/config/values.h"
 #include "app/keys/key_file.h"
@@ -48,8 +49,9 @@ auto as_written(const Listen& address, const std::optional<HostPort>& name) {
 class ConfigReader {
  public:
   /// `remote_key` is null for a file of this host's.
-  ConfigReader(Document& document, std::filesystem::path file, const Credentials* remote_key)
-      : document_(document), top_(document_), remote_key_(remote_key) {
+  ConfigReader(Document& document, std::filesystem::path file, const Credentials* remote_key,
+               ContestedPorts contested = ContestedPorts::kRefused)
+      : document_(document), top_(document_), remote_key_(remote_key), contested_(contested) {
     config_.file = std::move(file);
   }
 
@@ -386,6 +388,12 @@ class ConfigReader {
       };
       if (has_it(urls) || std::ranges::any_of(config_.feeds, has_it, of_feed)) {
         item.complain(url->name + " is listed twice; remove one");
+      } else if (contested_ == ContestedPorts::kRefused) {
+        std::string objection = port_objection(*url, urls);
+        for (const FeedConfig& feed : config_.feeds) {
+          if (objection.empty()) objection = port_objection(*url, feed.*of_feed);
+        }
+        if (!objection.empty()) item.complain(objection);
       }
       urls.push_back(*url);
     }
@@ -556,6 +564,7 @@ class ConfigReader {
   Document& document_;
   Section top_;
   const Credentials* remote_key_;
+  ContestedPorts contested_;
   Config config_;
   /// Unknown if the key file cannot be read; then nothing is judged by it.
   std::optional<Role> role_;
@@ -621,8 +630,8 @@ Config read_config(const std::filesystem::path& file, std::span<const std::strin
 }
 
 Config read_config_for(const Credentials& key, Document& document,
-                       std::span<const std::string> granted) {
-  return ConfigReader(document, {}, &key).read(granted);
+                       std::span<const std::string> granted, ContestedPorts contested) {
+  return ConfigReader(document, {}, &key, contested).read(granted);
 }
 
 LocalOutputs read_local_keys(Document& document, Config& config) {

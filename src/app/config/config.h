@@ -126,10 +126,14 @@ bool has_checksum(std::string_view text);
 /// `granted` has the passes with which to open sealed feeds.
 Config read_config(const std::filesystem::path& file, std::span<const std::string> granted = {});
 
+/// Whether two inputs or outputs that need one port are a mistake, or are left to the caller.
+enum class ContestedPorts : std::uint8_t { kRefused, kKept };
+
 /// Reads a file that is meant for another host, which will have `key`. It opens no file that this
 /// one names, and leaves its complaints in `document`.
 Config read_config_for(const Credentials& key, Document& document,
-                       std::span<const std::string> granted = {});
+                       std::span<const std::string> granted = {},
+                       ContestedPorts contested = ContestedPorts::kRefused);
 
 struct LocalOutputs {
   std::vector<FeedConfig> feeds;

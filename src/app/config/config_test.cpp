@@ -188,6 +188,53 @@ TEST_F(ConfigTest, RefusesOneDestinationUnderTwoSpellings) {
             "accepted");
 }
 
+TEST_F(ConfigTest, RefusesTwoInputsOrOutputsThatCannotBothHaveTheirPort) {
+  save_credentials(folder / "lyon.key",
+                   Authority{.feed = "cup"}.admit_source("lyon", std::vector<std::string>{"a", "b"},
+                                                         random_seed(), {}, UtcTime{1h}));
+  using Pairs = std::vector<std::pair<std::string, std::string>>;
+  const auto inputs = [this](const std::string& one, const std::string& other) {
+    return complaint("key = 'lyon.key'\nfeeds.a.input = '" + one + "'\nfeeds.b.input = '" + other +
+                     "'");
+  };
+  const auto outputs = [this](const std::string& one, const std::string& other) {
+    return complaint(edge_file + "feeds.a.outputs = '" + one + "'\nchannel.outputs = '" + other +
+                     "'");
+  };
+  const Pairs listeners{{"srt://:9000?latency=120", "srt://:9000?latency=200"},
+                        {"srt://:9000?streamid=a", "srt://:9000?streamid=b"},
+                        {"srt://:9000?passphrase=0123456789", "srt://:9000"},
+                        {"srt://[::]:9000?open=1", "srt://192.0.2.1:9000?mode=listener"},
+                        {"srt://localhost:9000?mode=listener", "rist://@127.0.0.1:9000"},
+                        {"srt://:9000", "srt://192.0.2.1:1?localport=9000"}};
+  for (const auto& [one, other] : listeners) {
+    EXPECT_THAT(inputs(one, other), HasSubstr("cannot both have port 9000")) << other;
+    EXPECT_THAT(outputs(other, one), HasSubstr("cannot both have port 9000")) << other;
+  }
+  for (const auto& [one, other] : Pairs{{"udp://192.0.2.1@:9000", "udp://192.0.2.2@:9000"},
+                                        {"udp://:9000?reuse=1", "rtp://:9000?reuse=1"},
+                                        {"rtp://:8996?fec=1", "udp://:9000"},
+                                        {"udp://239.1.1.1:9000", "udp://:9000?open=1"},
+                                        {"rist://@:9000?profile=0", "srt://:9001"}}) {
+    EXPECT_THAT(inputs(one, other), HasSubstr("cannot both have port 900")) << other;
+  }
+  EXPECT_THAT(outputs("udp://a:1?localport=9000", "rtp://b:2?localport=9000"),
+              HasSubstr("cannot both have port 9000"));
+
+  for (const auto& [one, other] :
+       Pairs{{"udp://127.0.0.1:9000", "udp://127.0.0.2:9000"},
+             {"udp://239.1.1.1:9000", "udp://239.1.1.2:9000"},
+             {"udp://192.0.2.1@232.1.1.1:9000", "udp://192.0.2.2@232.1.1.1:9000"},
+             {"udp://:9000?interface=red&open=1", "udp://:9000?interface=blue&open=1"},
+             {"udp://0.0.0.0:9000?open=1", "udp://[::1]:9000"},
+             {"rtp://:9000?fec=1", "udp://:9001"},
+             {"srt://a:9000?streamid=a", "srt://:9000"}}) {
+    EXPECT_EQ(inputs(one, other), "accepted") << other;
+  }
+  EXPECT_EQ(outputs("srt://a:1?localport=9000", "srt://b:1?localport=9000"), "accepted");
+  EXPECT_EQ(outputs("udp://a:1?localport=9&reuse=1", "udp://b:1?localport=9&reuse=1"), "accepted");
+}
+
 TEST_F(ConfigTest, RefusesAKeyThatIsTooDeepToParse) {
   std::string key = "a";
   for (int part = 0; part < 100'000; ++part) key += part % 2 == 0 ? ".a" : ". \"=\"";

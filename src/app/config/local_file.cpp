@@ -15,8 +15,7 @@ namespace fs = std::filesystem;
 bool is_in_the_way(const StreamUrl& planned, const std::vector<FeedConfig>& local) {
   return std::ranges::any_of(local, [&](const FeedConfig& feed) {
     return std::ranges::any_of(feed.outputs, [&](const StreamUrl& own) {
-      return own == planned || own.mixes_with(planned) ||
-             (own.listener && planned.listener && own.may_collide(planned));
+      return own == planned || own.mixes_with(planned) || own.port_contested_with(planned);
     });
   });
 }

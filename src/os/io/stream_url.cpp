@@ -293,7 +293,66 @@ bool is_same_path(const std::filesystem::path& one, const std::filesystem::path&
   return steps(one) == steps(other);
 }
 
+/// The simple profile of RIST takes the next port too, and an input's FEC some above it.
+std::vector<int> ports_bound_by(const StreamUrl& url) {
+  const int first = url.listener ? url.port : url.local_port;
+  if (first == 0) return {};
+  if (url.rist_simple) return {first, first + 1};
+  if (!url.listener || !url.fec) return {first};
+  return {first, first + fec::kColumnPortOffset, first + url.fec->last_port_offset()};
+}
+
+std::optional<int> port_bound_by_both(const StreamUrl& one, const StreamUrl& other) {
+  const std::vector<int> ports = ports_bound_by(one);
+  const auto both = std::ranges::find_first_of(ports, ports_bound_by(other));
+  return both != ports.end() ? std::optional(*both) : std::nullopt;
+}
+
+/// Nothing if that depends on what a name stands for.
+std::optional<Address> address_bound_by(const StreamUrl& url) {
+  const std::string& host = !url.listener && is_address(url.interface) ? url.interface : url.host;
+  if (!is_address(host)) return std::nullopt;
+  const Address address = HostPort{host}.numeric().value_or(Address{});
+  const auto every = [](const Address& of) { return of.is_v4() ? Address::v4(0, 0) : Address{}; };
+  if (!url.listener && !is_address(url.interface)) return every(address);
+  // An input on every address takes its sender's family.
+  if (!io::is_every_address(address) || !is_address(url.sender)) return address;
+  return every(HostPort{url.sender}.numeric().value_or(Address{}));
+}
+
+bool may_bind_one_address(const StreamUrl& one, const StreamUrl& other) {
+  const std::optional<Address> ones = address_bound_by(one);
+  const std::optional<Address> others = address_bound_by(other);
+  if (!ones || !others) return true;
+  const auto covers = [](const Address& wide, const Address& narrow) {
+    return wide == narrow || (io::is_every_address(wide) && (!wide.is_v4() || narrow.is_v4()));
+  };
+  return covers(*ones, *others) || covers(*others, *ones);
+}
+
+/// Each member of a group gets every datagram, and libsrt and UDP can send from one port for many.
+bool can_share_port(const StreamUrl& one, const StreamUrl& other) {
+  const auto both = [&](const auto& holds) { return holds(one) && holds(other); };
+  return both([](const StreamUrl& url) {
+           return url.listener && is_group(url.host) && url.shares_port.value_or(true);
+         }) ||
+         both([](const StreamUrl& url) {
+           return !url.listener && url.transport == Transport::kSrt && url.interface.empty();
+         }) ||
+         both([](const StreamUrl& url) { return !url.listener && url.shares_port == true; });
+}
+
 }  // namespace
+
+std::optional<int> StreamUrl::port_contested_with(const StreamUrl& other) const {
+  const std::optional<int> shared = port_bound_by_both(*this, other);
+  if (!shared || can_share_port(*this, other) || !may_bind_one_address(*this, other))
+    return std::nullopt;
+  const bool are_on_two_interfaces = !interface.empty() && !other.interface.empty() &&
+                                     is_address(interface) == is_address(other.interface) &&
+                                     interface != other.interface;
+  return are_on_two_interfaces ? std::nullopt : shared;
+}
 
 bool StreamUrl::may_share_peer(const StreamUrl& other) const {
   if (port != other.port || (transport != other.transport && !(is_udp() && other.is_udp()))) {
@@ -306,16 +365,7 @@ bool StreamUrl::may_share_peer(const StreamUrl& other) const {
 }
 
 bool StreamUrl::may_collide(const StreamUrl& other) const {
-  // The simple profile of RIST takes the next port too, and an input's FEC some above it.
-  const auto bound = [](const StreamUrl& url) {
-    const int first = url.listener ? url.port : url.local_port;
-    const int for_fec = url.listener && url.fec ? url.fec->last_port_offset() : 0;
-    return std::pair(first, first + (url.rist_simple ? 1 : for_fec));
-  };
-  const auto [first, last] = bound(*this);
-  const auto [others_first, others_last] = bound(other);
-  return may_share_peer(other) ||
-         (first != 0 && others_first != 0 && first <= others_last && others_first <= last);
+  return may_share_peer(other) || port_bound_by_both(*this, other);
 }
 
 bool StreamUrl::mixes_with(const StreamUrl& other) const {

@@ -125,6 +125,9 @@ struct StreamUrl {
   [[nodiscard]] bool may_collide(const StreamUrl& other) const;
   /// Whether two outputs would surely mix their bytes, however they are spelled.
   [[nodiscard]] bool mixes_with(const StreamUrl& other) const;
+  /// A port of this host that only one of the two could have. Whichever opened it first would get
+  /// the other's encoder or decoder too.
+  [[nodiscard]] std::optional<int> port_contested_with(const StreamUrl& other) const;
 
   bool operator==(const StreamUrl&) const = default;
 };
