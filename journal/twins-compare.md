@@ -75,3 +75,20 @@ The stamps' lead was at first not stored, since a restarted twin was thought to 
 ## Left
 
 A twin that hears nothing from the other still has to guess, also after a feed that has stopped. See [the limits](../docs/limits.md#what-no-lone-twin-can-know).
+
+## No reset for a switch
+
+A switch to the same feed still sent both twins round the circle to a lead of 0, which dates from before they compared their numbers. On the way round they met each other's numbers.
+The step back had another cause: a restarted twin took the other's lead for frames of a replaced leader, whose count lay before the cut.
+
+Now such a switch moves no RTP number. A twin's word says from which count its leads hold, and a twin that has sent nothing gives a lower frame no number. A stored guess stays a guess after a restart.
+
+| simulated random days, seeds 30,001 to 34,000 | fail |
+| --- | --- |
+| before, by an independent check | 7 |
+| after | 1 |
+
+That check traced the day that is left, 32,750 here: both twins lose their disks at once, and nobody knows what was sent.
+Its trial kept the count at the cut for the whole turn. A new timeline counts from lower down, and would then have kept a restarted twin silent, so the word has the lowest count so far. That is by reading.
+
+**Cost.** A switch no longer joins the RTP numbers of twins that cannot hear each other. They say that they differ. A pair of 0.4.0 and this was not tried.

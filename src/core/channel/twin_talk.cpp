@@ -102,7 +102,7 @@ std::optional<std::string> TwinTalk::trouble() const {
   }
   if (unsure_ <= kWaitForTwin) return std::nullopt;
   return "the channel missed a cut and its twin does not answer, so their RTP or HLS numbers may "
-         "differ until it does, or until a `lockstep switch` to the feed that they have";
+         "differ until it does";
 }
 
 }  // namespace lockstep

@@ -278,6 +278,14 @@ TEST(ChannelTwins, ASwitchToTheFeedThatTheyHaveCostsViewersNothing) {
   day.expect_one_playlist_and_no_trouble();
 }
 
+TEST(ChannelTwins, ASwitchToTheFeedThatTheyHaveMovesNoNumber) {
+  Day day(1);
+  day.turns.back().feed = day.turns[1].feed;
+  day.play();
+  EXPECT_TRUE(day.agree_from(0s));
+  EXPECT_EQ(day.twins[0].longest_step, 1);
+}
+
 TEST(ChannelTwins, StampsAreAlikeWhicheverSourcesCopyEachPlays) {
   Day day(1);
   day.turns.resize(1);
@@ -320,19 +328,19 @@ void check_random_day(std::uint64_t seed) {
   // To run on from a dead feed, it needs the other's word.
   if (!day.dead.feed.empty()) return;
   EXPECT_EQ(day.twins[0].sent.size(), day.twins[0].passed.size());
-  EXPECT_TRUE(day.twins[0].longest_step == 1 || renews || is_withdrawn);
+  EXPECT_TRUE(day.twins[0].longest_step == 1 || is_withdrawn);
 }
 
 TEST(ChannelTwins, WhateverEachMissesNoNumberHasTwoContentsAndTheyComeToAgree) {
   for (std::uint64_t seed = 1; seed <= 100; ++seed) check_random_day(seed);
 }
 
-// An open bug, on about one day in a thousand. tests/cases/open.txt runs this.
-TEST(ChannelTwins, DISABLED_NoNumberComesTwiceAfterSeveralFaultsAtACut) {
-  check_random_day(21'317);
-}
+TEST(ChannelTwins, NoNumberComesTwiceAfterSeveralFaultsAtACut) { check_random_day(21'317); }
 
-TEST(ChannelTwins, DISABLED_OneThatRestartsOntoAnOldLeadersFramesDoesNotStepBack) {
+// No design mends this (docs/limits.md). tests/cases/open.txt runs it.
+TEST(ChannelTwins, DISABLED_NoNumberComesTwiceAfterBothLoseTheirDisks) { check_random_day(32'750); }
+
+TEST(ChannelTwins, OneThatRestartsOntoAnOldLeadersFramesDoesNotStepBack) {
   using enum Switcher::Verdict;
   const auto counted = [](Epoch epoch, DatagramNumber first) {
     Frame frame{.epoch = epoch, .bytes = Bytes(kRtpPayloadBytes)};

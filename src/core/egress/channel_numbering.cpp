@@ -53,7 +53,8 @@ ChannelNumbering::Word ChannelNumbering::word(bool is_idle) const {
           .anchor = anchor_,
           .is_idle = is_idle,
           .end = is_idle ? end_ : std::nullopt,
-          .ahead_of_date = is_idle ? ahead_of_date_ : 0};
+          .ahead_of_date = is_idle ? ahead_of_date_ : 0,
+          .from = from_};
 }
 
 bool ChannelNumbering::learn_end(std::span<const Word> words) {
@@ -83,7 +84,12 @@ void ChannelNumbering::aim_at(Counts leads) {
 void ChannelNumbering::begin_turn(const Frame& frame, const Turn& turn, Switcher::Choice choice,
                                   const Twins& twins) {
   running_on_.reset();
-  if (!end_ && leads_.turn.is_part_of(turn)) return;
+  from_ = choice.verdict == kCutsIn ? frame.first_datagram : 0;
+  if (!end_ && leads_.turn.is_part_of(turn)) {
+    // A restart does not turn a stored guess into knowledge.
+    if (leads_.may_differ_from_twin && twins.may_answer) wait_ = kWaitForTwin;
+    return;
+  }
   // A turn can be over before twins have come together.
   const bool was_settled = wait_ <= 0s;
   const bool is_fresh = choice.joins_twins();
@@ -91,12 +97,12 @@ void ChannelNumbering::begin_turn(const Frame& frame, const Turn& turn, Switcher
                           !choice.follows_last && learn_end(twins.words);
   if (!end_) {
     leads_ = {};
-  } else if (choice.verdict != kRenews) {
+  } else {
     leads_.whole = end_->whole - frame.first_datagram;
     leads_.paced = end_->paced - (frame.first_packet / kRtpPackets);
   }
   if (choice.follows_pause || !end_) anchor_.reset();
-  if (anchor_ && choice.verdict != kRenews)
+  if (anchor_)
     anchor_ = {frame.timeline, 0, stamp_of(frame.capture_utc) + ahead_of_date_ - frame.stamp};
 
   wait_ = 0s;
@@ -164,7 +170,10 @@ std::uint32_t ChannelNumbering::stamp_for(const Frame& frame, std::span<const Wo
 
 std::optional<Frame> ChannelNumbering::renumber(Frame frame, const Turn& turn,
                                                 Switcher::Choice choice, const Twins& twins) {
-  if (choice.verdict != kGoesOn) begin_turn(frame, turn, choice, twins);
+  // Twins compare their numbers all the time, so a switch to the feed that they have moves none.
+  if (choice.verdict != kGoesOn && choice.verdict != kRenews)
+    begin_turn(frame, turn, choice, twins);
+  from_ = std::min(from_, frame.first_datagram);
   turn_ = {turn.at, turn.feed};
   if (!leads_.turn.is_part_of(turn)) leads_.turn = turn_;
   for (const Standing standing : {kSure, kAgreed, kGuessed, kWaits, kWaitsWithNothing}) {
@@ -173,6 +182,11 @@ std::optional<Frame> ChannelNumbering::renumber(Frame frame, const Turn& turn,
     }
   }
   frame.stamp = stamp_for(frame, twins.words);
+  // Such a frame, as of a replaced leader, would get a number from before the cut.
+  const auto is_before_leads = [&](const Word& word) {
+    return word.turn.is(turn) && frame.first_datagram < word.from;
+  };
+  if (!end_ && std::ranges::any_of(twins.words, is_before_leads)) return std::nullopt;
   if (wait_ > 0s) {
     wait_ -= std::max(frame.traits.span, kSameMoment);
     if (wait_ > 0s) return std::nullopt;

@@ -67,10 +67,12 @@ class ChannelNumbering {
     bool is_idle = false;
     std::optional<Counts> end;
     std::uint32_t ahead_of_date = 0;
+    /// The lowest of the feed's own counts that its leads have been added to since the cut.
+    DatagramNumber from = 0;
 
     static auto fields(auto& self) {
       return std::tie(self.turn, self.standing, self.leads, self.anchor, self.is_idle, self.end,
-                      self.ahead_of_date);
+                      self.ahead_of_date, self.from);
     }
   };
   struct Twins {
@@ -98,7 +100,7 @@ class ChannelNumbering {
   /// In an upgrade it passes to the next release, so it can only grow.
   static auto fields(auto& self) {
     return std::tie(self.leads_, self.end_, self.is_by_agreement_, self.wait_, self.anchor_,
-                    self.ahead_of_date_, self.turn_);
+                    self.ahead_of_date_, self.turn_, self.from_);
   }
 
  private:
@@ -126,6 +128,8 @@ class ChannelNumbering {
   /// from it.
   Duration date_offset_{};
   std::optional<Anchor> running_on_;
+  /// See Word::from. It is 0 unless this twin made the cut itself.
+  DatagramNumber from_ = 0;
 };
 
 }  // namespace lockstep

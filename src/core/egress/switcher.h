@@ -46,6 +46,7 @@ class Switcher {
 
     [[nodiscard]] bool passes() const { return verdict >= Verdict::kGoesOn; }
     /// Twins leave their own pasts behind here, so that any which had come to differ agree again.
+    /// A renewal does that only for HLS, whose numbers cannot come round.
     [[nodiscard]] bool joins_twins() const {
       return verdict == Verdict::kRenews || (verdict != Verdict::kGoesOn && follows_pause);
     }

@@ -258,7 +258,7 @@ TEST(Switcher, ATwinThatRestartsAfterACutSendsTheSameHeaders) {
   EXPECT_FALSE(after.numbering.leads().may_differ_from_twin);
 }
 
-TEST(Switcher, ATwinThatMissedACutSaysSoAndASwitchToTheSameFeedJoinsThem) {
+TEST(Switcher, ATwinThatMissedACutSaysSoAndASwitchToTheSameFeedMovesNoNumber) {
   const Offers all = two_feeds();
   const std::vector<Turn> turns{{{}, "a"}, {kStart + 6s, "b"}, {kStart + 20s, "b"}};
   Site steady(turns);
@@ -267,10 +267,8 @@ TEST(Switcher, ATwinThatMissedACutSaysSoAndASwitchToTheSameFeedJoinsThem) {
   late.play(all, [](size_t index) { return index < 900 || index >= 1200; });
   EXPECT_TRUE(late.numbering.leads().may_differ_from_twin);
   late.play(all, [](size_t index) { return index < 1200; });
-  EXPECT_FALSE(late.numbering.leads().may_differ_from_twin);
-  EXPECT_EQ(*late.whole.rbegin(), *steady.whole.rbegin());
-  EXPECT_EQ(*late.paced.rbegin(), *steady.paced.rbegin());
-  EXPECT_LT(longest_step(steady), 32'768);
+  EXPECT_TRUE(late.numbering.leads().may_differ_from_twin);
+  EXPECT_EQ(longest_step(steady), 1);
 }
 
 TEST(Switcher, ABlackoutHoldsEvenIfTheOtherFeedNeverComes) {
