@@ -280,7 +280,7 @@ The grouping is model-labelled from each entry's first account of its cause, whi
   [blind-source-cannot-count](blind-source-cannot-count.md), [empty-standby-hides-gap](empty-standby-hides-gap.md),
   [hiccups-false-gap](hiccups-false-gap.md), [lead-back-after-cut-skips-unlogged](lead-back-after-cut-skips-unlogged.md),
   [pipe-restart-gap-log-wrong](pipe-restart-gap-log-wrong.md), [restart-after-takeover-false-gap](restart-after-takeover-false-gap.md),
-  [restart-as-wait-ends-logs-false-gap](restart-as-wait-ends-logs-false-gap.md), [restart-gap-log-wrong](restart-gap-log-wrong.md),
+  [restart-as-wait-ends-logs-false-gap](restart-as-wait-ends-logs-false-gap.md), [restart-gap-log-wrong](restart-gap-log-wrong.md), [restart-loses-end-of-late-match](restart-loses-end-of-late-match.md),
   [restart-logs-false-gaps](restart-logs-false-gaps.md), [sound-quick-heal-false-gap](sound-quick-heal-false-gap.md),
   [two-frame-rates-false-gap](two-frame-rates-false-gap.md), [waiting-leaders-dropout-unlogged](waiting-leaders-dropout-unlogged.md)
 - **Frames were dropped or mistimed between epochs.**

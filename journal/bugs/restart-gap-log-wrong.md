@@ -22,3 +22,5 @@ logs from there, and takes the bookmark off the disk at once. A later output log
 **Cost.** None in frames. Earlier releases pass over the new end of the file.
 
 **Left.** A killed edge leaves no bookmark, so its next run's first gap is still a few frames off. An output with a negative `offset` does not log what it lacks as the edge starts.
+
+**Later.** The early output's silence was meant for one that a reload or an upgrade opens, and now holds only for those. At a start it logs what it lacks. Frames that its last run may have given are logged as `estimated`, and are not billed.

@@ -480,6 +480,22 @@ TEST_F(FeedsTest, ARightToAMatchLastsUntilItsLastFrameHasPlayedAndNoLonger) {
   EXPECT_LT(rome.played["a"].back()->capture_utc, match.period.until);
 }
 
+TEST_F(FeedsTest, AnEdgeThatStartsJustAfterAMatchPlaysWhatIsLeftOfIt) {
+  const Rights::Match match{"final", {"a"}, {date() + 15s, date() + 25s}};
+  state_rights({.matches = {match}, .match_grants = {{"final", {"rome", "lima"}}}});
+  network.run_for(5s);
+  lyon.node.control().issue(network.now, {.kind = RecordKind::kLatency, .latency = 10s});
+  network.run_for(21s);
+  Station& lima = add("lima", Role::kEdge, {.join = {north.address}}, {"a"});
+  network.run_for(8s);
+  EXPECT_EQ(std::ranges::count(lima.events, "no_right", &Event::name), 0) << lima.log();
+  network.run_for(3s);
+  ASSERT_FALSE(lima.played["a"].empty()) << lima.log();
+  EXPECT_LT(lima.played["a"].front()->capture_utc, match.period.until - 7s);
+  EXPECT_EQ(lima.played["a"].back()->number, rome.played["a"].back()->number);
+  EXPECT_EQ(lima.status().state, NodeState::kNoRight);
+}
+
 TEST_F(FeedsTest, WhatIsLeftOfARightToAMatchEndsOnTheSameFrame) {
   const Rights::Match match{"final", {"a", "b"}, {date() + 15s, date() + 25s}};
   Rights rights{.matches = {match}, .match_grants = {{"final", {"oslo", "rome"}}}};

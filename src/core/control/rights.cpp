@@ -285,6 +285,11 @@ RightsIndex RightsIndex::with(Latencies latencies) const {
   return copy;
 }
 
+Duration RightsIndex::latency_of(std::string_view feed) const {
+  const auto found = latencies_.find(feed);
+  return found != latencies_.end() ? found->second : 0ns;
+}
+
 bool RightsIndex::has_any(NodeId edge, std::string_view feed, bool with_tail,
                           const auto& suits) const {
   const Table::Edge& known = table_->find(edge);

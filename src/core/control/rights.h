@@ -197,6 +197,8 @@ class RightsIndex {
   explicit RightsIndex(const Rights& rights = Rights::open_to_all(), Latencies latencies = {});
   /// It shares the table with this one.
   [[nodiscard]] RightsIndex with(Latencies latencies) const;
+  /// 0 if it is unknown.
+  [[nodiscard]] Duration latency_of(std::string_view feed) const;
 
   /// Without a date, whether it may at any time.
   [[nodiscard]] bool allows(NodeId edge, std::string_view feed, std::optional<UtcTime> date) const;

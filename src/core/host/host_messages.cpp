@@ -197,7 +197,7 @@ void Host::State::tell_dates(LocalTime now, const Peer& edge) {
   for (const std::string& name : names) {
     if (!control_.rights().depends_on_date(edge.id, name) || dates.size() == kMaxFeeds) continue;
     if (const std::optional<UtcTime> date = dates_.of(now, feed_id(name))) {
-      dates.push_back({feed_id(name), *date});
+      dates.push_back({feed_id(name), *date, control_.rights().latency_of(name)});
     } else {
       find_or_open(now, name);
     }
@@ -212,7 +212,11 @@ void Host::State::hear_dates(LocalTime now, const std::vector<FeedDate>& dates) 
     const auto told = std::ranges::find(dates, feed_id(listed.name), &FeedDate::feed);
     const OpenFeed* feed = find(listed.name);
     const bool knows_better = feed != nullptr && feed->node.has_fresh_beacon(now);
-    if (told != dates.end() && !knows_better) own_rights_.hear_date(now, listed.name, told->date);
+    if (told == dates.end() || knows_better) continue;
+    // No server's word may end a right sooner. The source's beacon corrects one that is too long.
+    if (told->latency > control_.rights().latency_of(listed.name) && told->latency <= kMaxLatency)
+      control_.note_latency(listed.name, told->latency);
+    own_rights_.hear_date(now, listed.name, told->date);
   }
 }
 

@@ -64,8 +64,10 @@ constexpr FeedId feed_id(std::string_view name) { return FeedId{stable_hash(name
 struct FeedDate {
   FeedId feed{};
   UtcTime date{};
+  /// A right to a match outlasts the match by it. It is 0 if the sender does not know it.
+  Duration latency{};
 
-  static auto fields(auto& self) { return std::tie(self.feed, self.date); }
+  static auto fields(auto& self) { return std::tie(self.feed, self.date, self.latency); }
 };
 
 /// Between an edge and the sources of a feed that it no longer has open; see telemetry/leftovers.h.

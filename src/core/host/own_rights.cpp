@@ -16,7 +16,14 @@ bool OwnRights::may_play(const std::string& feed, UtcTime date) const {
 }
 
 bool OwnRights::review(LocalTime now, const std::string& feed) {
-  const bool has_right = may_play(feed, dates_.best(now, feed_id(feed)));
+  const UtcTime date = dates_.best(now, feed_id(feed));
+  const bool has_right = may_play(feed, date);
+  // Just after a match, only the latency shows whether its last frames are still to be played.
+  const RightsIndex& rights = control_.rights();
+  if (!has_right && rights.latency_of(feed) == 0s && !rights.allows(self(), feed, date) &&
+      rights.with({{feed, kMaxLatency}}).allows(self(), feed, date)) {
+    return false;
+  }
   if (has_right ? lacking_.erase(feed) > 0 : lacking_.insert(feed).second) {
     events_.report({.name = has_right ? "right" : "no_right",
                     .message = has_right ? "this site now has a right to the feed"
@@ -33,9 +40,9 @@ void OwnRights::ask_dates(LocalTime now, std::span<const FeedSettings> feeds, bo
   };
   if (now < asked_at_ + kAskEvery || (has_open_feed && std::ranges::none_of(feeds, needs_date)))
     return;
-  asked_at_ = now;
   for (const Peer* peer : links_.peers()) {
     if (peer->role() == Role::kEdge) continue;
+    asked_at_ = now;
     if (!has_open_feed) links_.dial(now, peer->address, Urgency::kBackground);
     links_.send(now, peer->id, encode_message(HostMessage::kAskDates));
   }
