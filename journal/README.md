@@ -111,6 +111,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [RIST without librist](rist.md)
 - [SMPTE 2022-1 FEC](smpte-fec.md)
 - [Other programs' URL options](url-options.md)
+- [Two feeds on one port](contested-ports.md)
 - [An output that changes feed](channel.md)
 - [Passing outputs to the next program](passing-outputs.md)
 
@@ -139,6 +140,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [A site's own settings, key and image](local-settings.md)
 - [A taker that only speaks SRT or RIST](takers-without-an-edge.md)
 - [An upgrade that costs no frame](upgrades.md)
+- [Upgrades that left a site dark](room-for-an-upgrade.md)
 - [A host's own troubles](a-hosts-own-troubles.md)
 
 ## Reports and the wall

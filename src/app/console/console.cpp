@@ -289,6 +289,13 @@ bool Console::is_at_rest() const {
          std::ranges::none_of(others, &StateFile::is_writing);
 }
 
+bool Console::fails_to_store() const {
+  const auto fails = [](const StateFile* file) { return !file->trouble().empty(); };
+  return !problem_.empty() ||
+         std::ranges::any_of(
+             std::array{&memory_file_, &clocks_file_, &receivers_file_, &senders_file_}, fails);
+}
+
 void Console::save(LocalTime now) {
   if (!listener_) return;
   store_decisions(now);

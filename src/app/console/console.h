@@ -39,6 +39,8 @@ class Console {
   [[nodiscard]] LocalTime next_wake(LocalTime now) const;
   /// Whether nothing is at work in the folder, and no decision waits for another try.
   [[nodiscard]] bool is_at_rest() const;
+  /// Whether the folder cannot be used, or the last write to it has failed.
+  [[nodiscard]] bool fails_to_store() const;
   /// While it is at rest: frees the folder for another process. Call nothing else afterwards.
   void leave_folder() { listener_.reset(); }
 

@@ -115,10 +115,10 @@ bool ChannelOutputs::is_near_cut(UtcTime date, const LatencyOf& latency_of) cons
   });
 }
 
-void ChannelOutputs::prepare_handover() {
+void ChannelOutputs::set_batons(Baton::Maker make) {
   const std::scoped_lock lock(mutex_);
-  next_baton_ = Baton::for_successor(kBatonName);
-  outputs_.prepare_handover();
+  next_baton_ = make(kBatonName);
+  outputs_.set_batons(make);
 }
 
 void ChannelOutputs::hand_over(

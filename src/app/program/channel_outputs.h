@@ -74,7 +74,7 @@ class ChannelOutputs {
   /// It cannot be handed over then.
   [[nodiscard]] bool is_near_cut(UtcTime date, const LatencyOf& latency_of) const;
   // As in Outputs.
-  void prepare_handover();
+  void set_batons(Baton::Maker make);
   void hand_over(const std::function<bool(const std::string& feed, Duration shift)>& has_more);
 
  private:

@@ -104,9 +104,9 @@ std::vector<OutputName> Destinations::names() {
   return outputs_.names();
 }
 
-void Destinations::prepare_handover() {
+void Destinations::set_batons(Baton::Maker make) {
   const std::scoped_lock lock(writing_);
-  outputs_.prepare_handover();
+  outputs_.set_batons(make);
 }
 
 void Destinations::hand_over(const std::function<bool(Duration shift)>& has_more) {

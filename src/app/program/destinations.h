@@ -39,7 +39,7 @@ class Destinations final : public FrameOutput {
   void recall(const std::vector<ReceiverNote>& notes, const std::vector<OutputName>& names);
   std::vector<ReceiverNote> notes();
   std::vector<OutputName> names();
-  void prepare_handover();
+  void set_batons(Baton::Maker make);
   void hand_over(const std::function<bool(Duration shift)>& has_more);
   /// Where to serve the feed from the next open() on.
   void set_viewers(ViewerServer& server, const std::string& feed);

@@ -40,8 +40,9 @@ class FeedEnds {
   /// What to store of the outputs' receivers, if enough has changed since the last call.
   std::optional<Bytes> take_unsaved_receivers();
 
-  /// Before the next program is started: has its outputs wait for these. Throws std::system_error.
-  void prepare_handover();
+  /// The next program's outputs wait for these batons, so set them before it is started. Throws
+  /// what `make` does.
+  void set_batons(Baton::Maker make);
   /// Again and again before a source hands over. Returns the longest that any input waits here.
   Duration prepare_inputs(LocalTime now, Host& host);
   /// Before the inputs are first drained, if there was a program before this one.

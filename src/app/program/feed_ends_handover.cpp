@@ -12,10 +12,10 @@ bool holds_frames(Host& host, const std::string& feed, Duration shift) {
 
 }  // namespace
 
-void FeedEnds::prepare_handover() {
-  channel_.prepare_handover();
+void FeedEnds::set_batons(Baton::Maker make) {
+  channel_.set_batons(make);
   for (const auto& [name, ends] : feeds_) {
-    if (ends->destinations) ends->destinations->prepare_handover();
+    if (ends->destinations) ends->destinations->set_batons(make);
   }
 }
 

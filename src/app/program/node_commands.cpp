@@ -153,10 +153,23 @@ void check_node(const std::string& file) {
   }
 }
 
+/// The running node refuses an upgrade while a new `encoder_delay` waits, but knows only of one
+/// that it has read.
+void reload_source(const Config& config) {
+  if (config.role() != Role::kSource) return;
+  try {
+    ask_node(config.state_dir, {Verb::kReload});
+  } catch (const NodeRefusal& refusal) {
+    if (std::string_view(refusal.what()).starts_with(Runtime::kNothingChanged)) throw;
+  }
+}
+
 void upgrade_node(const std::string& file) {
+  const Config config = read_config(file);
+  reload_source(config);
   const NodeCommand command{Verb::kUpgrade,
                             {.name = std::filesystem::read_symlink("/proc/self/exe")}};
-  fmt::print("{}\n", ask_node(read_config(file).state_dir, command));
+  fmt::print("{}\n", ask_node(config.state_dir, command));
 }
 
 void add_command(CLI::App& app, const std::string& name, const std::string& description,

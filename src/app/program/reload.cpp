@@ -150,7 +150,7 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
 
 void Runtime::refuse_reload(const std::string& why, const std::optional<SealedPart>& part,
                             const Reply& reply) {
-  const std::string message = "nothing was changed: " + why;
+  const std::string message = std::string(kNothingChanged) + why;
   if (plan_.note_hindrance(local_now(), part, why)) {
     report(
         part ? Event{Severity::kError, "plan_refused", "the plan is not in force here yet: " + why}
@@ -162,7 +162,7 @@ void Runtime::refuse_reload(const std::string& why, const std::optional<SealedPa
 
 void Runtime::refuse_part(const std::string& why, const SealedPart& part, const Reply& reply) {
   plan_.note_refusal(part, why);
-  reply(false, "nothing was changed: " + why);
+  reply(false, std::string(kNothingChanged) + why);
   finish_reload();
 }
 

@@ -103,6 +103,8 @@ void Runtime::feed_opened(LocalTime now, Node& node) {
     HostStatus status = read_ends ? read_ends() : HostStatus{};
     std::ranges::move(host_troubles_.current(local_now()), std::back_inserter(status.troubles));
     std::ranges::move(plan_.troubles(local_now()), std::back_inserter(status.troubles));
+    if (console_.fails_to_store())
+      status.troubles.emplace_back("this host cannot store its state, and its log says why");
     return status;
   };
   operations_.feed_opened(now, node, std::move(readers));

@@ -28,6 +28,9 @@ namespace lockstep {
 
 class Runtime final : private Platform {
  public:
+  /// How the answer to a reload begins if the node has not taken up its file.
+  static constexpr std::string_view kNothingChanged = "nothing was changed: ";
+
   /// All that concerns upgrades, which outlasts a Runtime.
   struct Upgrades {
     Handover& handover;
@@ -132,6 +135,7 @@ class Runtime final : private Platform {
   /// The recent longest that a turn took after its arrivals.
   Duration sending_time_{};
   bool input_ready_ = false;
+  bool has_batons_ = false;
   std::optional<Reloading> reloading_;
   std::uint64_t reloads_ = 0;
   std::uint64_t reloads_before_upgrade_ = 0;

@@ -18,7 +18,8 @@ void Runtime::upgrade(const std::filesystem::path& program, const Reply& reply) 
   }
   report({.name = "upgrading", .message = "starting " + program.string() + " beside this node"});
   reloads_before_upgrade_ = reloads_ - (reloading_ ? 1 : 0);
-  ends_.prepare_handover();
+  has_batons_ = true;
+  ends_.set_batons(Baton::for_successor);
   handover_.begin(program, config_.role() == Role::kSource ? Host::kReplayedInput : 0s, reply);
 }
 
@@ -27,6 +28,9 @@ void Runtime::follow_upgrade(LocalTime now) {
     if (host_.has_taken_over(now)) takeover_.note_working();
     if (const auto entries = takeover_.take_last_entries()) operations_.send_on(now, *entries);
   }
+  // An upgrade may have failed for want of descriptors, and each baton has two.
+  if (!handover_.is_under_way() && std::exchange(has_batons_, false))
+    ends_.set_batons([](const std::string& /*name*/) { return Baton(); });
   if (!handover_.is_under_way() || stop_at_ != kNever) return;
   // The inputs' history must reach back beyond all that waits here.
   const Duration held = ends_.prepare_inputs(now, host_);

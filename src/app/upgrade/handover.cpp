@@ -77,6 +77,7 @@ void Handover::go(Bytes state) {
 bool Handover::finish(const std::function<std::optional<int>()>& next_signal) {
   has_gone_ = true;
   has_ended_ = true;
+  has_ended_.notify_all();
   while (is_under_way_) {
     if (const std::optional<int> number = next_signal())
       (number == SIGHUP ? must_reload_ : is_stopping_) = true;
@@ -152,17 +153,23 @@ void Handover::install(Successor& next, bool needs_proof) {
 }
 
 std::string Handover::go_back(const std::vector<LastingSocket>& sockets, bool has_worked) {
-  // The failed program may have played on from that state, so this is a restart like any other.
-  if (has_worked && has_played_out_) state_.clear();
-  try {
-    // That name opens this program even after a package has replaced its file.
-    Successor again("/proc/self/exe", node_file_, sockets);
-    await_ready(again);
-    install(again, /*needs_proof=*/false);
-    return fmt::format("the old version plays on, as process {}", again.id());
-  } catch (const std::runtime_error& error) {
-    has_failed_ = true;
-    return fmt::format("nor did the old version start again: {}", error.what());
+  while (true) {
+    const bool is_last_try = has_ended_;
+    // The failed program may have played on from that state, so this is a restart like any other.
+    if (has_worked && has_played_out_) state_.clear();
+    try {
+      // That name opens this program even after a package has replaced its file.
+      Successor again("/proc/self/exe", node_file_, sockets);
+      await_ready(again);
+      install(again, /*needs_proof=*/false);
+      return fmt::format("the old version plays on, as process {}", again.id());
+    } catch (const std::runtime_error& error) {
+      has_failed_ = is_last_try;
+      if (has_failed_) return fmt::format("nor did the old version start again: {}", error.what());
+    }
+    // The host may have no room for two nodes, and this one is about to let go of all that it
+    // holds.
+    has_ended_.wait(false);
   }
 }
 

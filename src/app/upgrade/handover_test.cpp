@@ -20,6 +20,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// If the test's folder has this file, the next program removes it and fails.
+constexpr std::string_view kFull = "full";
+
 /// It writes what happens to it in a file that bears its process's number.
 [[noreturn]] void stand_in() {
   sigset_t signals{};
@@ -31,6 +34,7 @@ namespace fs = std::filesystem;
   std::string folder;
   std::ifstream words("/proc/self/cmdline");
   for (std::string word; std::getline(words, word, '\0');) folder = word;
+  if (fs::remove(fs::path(folder) / kFull)) _exit(1);
   std::ofstream diary(fs::path(folder) / std::to_string(getpid()));
   Takeover takeover;
   const Bytes state = takeover.await_turn("next");
@@ -126,6 +130,15 @@ TEST_F(HandingOver, PassesOnAStop) {
 TEST_F(HandingOver, GoesBackIfTheNewProgramHangs) { expect_to_go_back_after(SIGSTOP); }
 
 TEST_F(HandingOver, GoesBackIfTheNewProgramDies) { expect_to_go_back_after(SIGKILL); }
+
+TEST_F(HandingOver, GoesBackOnceItHasEndedIfTheHostHasNoRoomForTwoNodes) {
+  const pid_t next = leave_network();
+  std::ofstream(folder.path() / kFull) << std::flush;
+  kill(next, SIGKILL);
+  ASSERT_TRUE(eventually([&] { return !exists(folder.path() / kFull); }));
+  EXPECT_TRUE(finish());
+  EXPECT_THAT(answer, testing::HasSubstr("the old version plays on"));
+}
 
 TEST_F(HandingOver, LetsGoOfThePortsForANodeThatStartsAgain) {
   auto port = std::make_unique<UdpSocket>(Address::v4(INADDR_LOOPBACK, 0), false, 0, "port");

@@ -63,5 +63,16 @@ TEST_F(Supervision, AUnitMustHearOfTheNewProcess) {
   EXPECT_EQ(with({"SYSTEMD_EXEC_PID=6"}), "");
 }
 
+TEST_F(Supervision, AUnitDoesNotHearANodeThatItsScriptStarted) {
+  const std::vector<std::string> unit{"SYSTEMD_EXEC_PID=6", "NOTIFY_SOCKET=/run/systemd/notify"};
+  const Process script{.id = 6, .parent = 1, .session = 6};
+  const Process node{.id = 7, .parent = 6, .session = 6, .variables = unit};
+  EXPECT_THAT(verdict({{1}, {5, 1}, script, node}), HasSubstr("exec"));
+  EXPECT_THAT(verdict({{1}, {5, 1}, script, {8, 6, 6}, node}), HasSubstr("exec"));
+  // A terminal that is itself a unit starts a session for each shell.
+  const Process typed{.id = 7, .parent = 8, .session = 8, .variables = unit};
+  EXPECT_EQ(verdict({{1}, {5, 1}, script, {9, 6, 9}, {8, 6, 8}, typed}), "");
+}
+
 }  // namespace
 }  // namespace lockstep

@@ -1,7 +1,11 @@
 #include "app/upgrade/takeover.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <pthread.h>
+
+#include <shared_mutex>
+#include <thread>
 
 #include "app/upgrade/supervision.h"
 #include "os/net/inheritance.h"
@@ -20,6 +24,23 @@ UpgradeMessage await(UpgradeChannel& channel, UpgradeStep step) {
     if (auto message = channel.receive(1s); message && message->step == step) return *message;
   }
   throw std::runtime_error("the running node has called the upgrade off");
+}
+
+/// A node starts its threads only once the old one has left the network, when it is too late to
+/// find that they are refused. Limits come from several places, so the sure way is to try.
+void try_starting(size_t tasks) {
+  std::shared_mutex gate;
+  std::vector<std::jthread> threads;
+  const std::lock_guard closed(gate);
+  try {
+    while (threads.size() < tasks) threads.emplace_back([&] { const std::shared_lock pass(gate); });
+  } catch (const std::system_error&) {
+    throw std::runtime_error(
+        fmt::format("the limit on tasks leaves room for {} more, and it needs {} beside the "
+                    "running node; raise "
+                    "that, as with the unit's TasksMax",
+                    threads.size(), tasks));
+  }
 }
 
 }  // namespace
@@ -46,6 +67,7 @@ Bytes Takeover::await_turn(const std::string& version) {
   // The new program asks this, since the running one may be too old to.
   if (const std::string_view why = why_no_process_outlives(getppid()); !why.empty())
     throw std::runtime_error(std::string(why));
+  try_starting(tasks_of(getppid()));
   channel_->send({.step = UpgradeStep::kReady, .text = version, .answers = true});
   return await(*channel_, UpgradeStep::kGo).state;
 }

@@ -41,7 +41,7 @@ class Inheriting : public testing::Test {
 class OutputHandover : public Inheriting {
  protected:
   static void start_successor(TestOutputs& old) {
-    old.outputs.prepare_handover();
+    old.outputs.set_batons(Baton::for_successor);
     inherit_copies(begin_handover());
   }
 

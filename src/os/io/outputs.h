@@ -12,6 +12,7 @@
 #include "core/base/event.h"
 #include "core/base/frame.h"
 #include "os/io/receiver_note.h"
+#include "os/net/baton.h"
 
 namespace lockstep {
 
@@ -77,8 +78,9 @@ class Outputs {
   /// The same two for the outputs' names.
   void recall_names(const std::vector<OutputName>& names);
   [[nodiscard]] std::vector<OutputName> names() const;
-  /// Before the next program is started: has its outputs wait for these. Throws std::system_error.
-  void prepare_handover();
+  /// The next program's outputs wait for these batons, so set them before it is started. Throws
+  /// what `make` does.
+  void set_batons(Baton::Maker make);
   /// Passes each output to the next program, unless it `has_more` frames to come at its shift.
   void hand_over(const std::function<bool(Duration shift)>& has_more);
   /// Sends the frame to unpaced UDP and RTP outputs, in one system call each, and queues it for the

@@ -271,10 +271,25 @@ TEST(Offset, AnEarlyOutputTakesOnlyItsOwnReleasesAndNamesAFrameThatCameTooLateFo
     if (i >= 2 && i != 4) test.outputs.write({frame, start + (20ms * i) - 30ms, -30ms});
     test.outputs.write({frame, start + (20ms * i)});
   }
-  EXPECT_TRUE(test.logs("skipped frames 5 to 5"));
+  EXPECT_TRUE(test.logs("skipped frames 1 to ") && test.logs(" to 5, which"));
   EXPECT_TRUE(eventually(
       [&] { return joined(decoder.received()) == joined({frames[2], frames[3], frames[5]}); }));
-  EXPECT_EQ(test.outputs.status()[0].dropped_frames, 1);
+  EXPECT_EQ(test.outputs.status()[0].dropped_frames, 3);
+}
+
+TEST(Offset, AnEarlyOutputThatAReloadAddsIsOwedNothingFromBeforeIt) {
+  TestSocket decoder;
+  TestOutputs test({});
+  const std::vector<Bytes> frames = ts::TestStream().frames(4);
+  const LocalTime start = local_now() + 1min;
+  for (size_t i = 0; i < frames.size(); ++i) {
+    const FramePtr frame = test.next_frame(frames[i], 20ms);
+    if (i == 1) test.set({"udp://" + decoder.address() + "?offset=-30ms"});
+    if (i == 3) test.outputs.write({frame, start + (20ms * i) - 30ms, -30ms});
+    test.outputs.write({frame, start + (20ms * i)});
+  }
+  EXPECT_TRUE(eventually([&] { return joined(decoder.received()) == frames[3]; }));
+  EXPECT_EQ(test.outputs.status()[0].dropped_frames, 0);
 }
 
 }  // namespace

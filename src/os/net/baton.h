@@ -12,6 +12,9 @@ namespace lockstep {
 
 class Baton {
  public:
+  /// Gives the baton of that name.
+  using Maker = Baton (*)(const std::string& name);
+
   /// There is none.
   Baton() = default;
   /// Lists one for the next program, which inherits it by that name. Throws std::system_error.
