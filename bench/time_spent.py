@@ -74,11 +74,11 @@ def table(files: list[Path], phases: list[int]) -> None:
                 role = "hub" if "hub-" in name else re.sub(r".*-(relay|edge|twin)-\d+", r"\1", name).replace("twin", "edge")
                 roles[role][name].append([int(count) for count in counts])
         for role, hosts in sorted(roles.items()):
-            shares = {name: [statistics.mean(column) / 10 for column in zip(*samples)] for name, samples in hosts.items()}
+            shares: dict[str, list[float]] = {name: [statistics.mean(column) / 10 for column in zip(*samples)] for name, samples in hosts.items()}
             columns = [sorted(column) for column in zip(*shares.values())]
             cells = [" / ".join(f"{column[int(share * (len(column) - 1) + 0.5)]:.0f}" for share in ((0.5, 0.9, 1) if len(column) > 1 else (1,)))
                      for column in columns]
-            busiest = max(shares, key=lambda name: sum(shares[name][:3]))
+            _, busiest = max((sum(share[:3]), name) for name, share in shares.items())
             print(f"| {begin}-{end} | {role} ({len(hosts)}) | " + " | ".join(cells) + f" | {busiest} |")
     print("\nPercent of one core, at the median host / the 90th in a hundred / the last.")
 
