@@ -53,6 +53,13 @@ TEST_F(Damage, ALostDatagramMarksItsFrameAloneAndIsReported) {
   EXPECT_EQ(test_.events.count("input_damaged: edges will skip 1 frame"), 1);
 }
 
+TEST_F(Damage, TheFrameInWhichAProcessFirstHearsTheStreamIsSkippedButNoFault) {
+  erase(frames_[0], 0, 1316 * 2);
+  EXPECT_THAT(damaged(), ElementsAre(0));
+  EXPECT_EQ(test_.framer.status(test_.now).damaged_frames, 0);
+  EXPECT_EQ(test_.events.count("input_damaged"), 0);
+}
+
 TEST_F(Damage, ALostTailIsBlamedOnceThoughAudioAndTablesShowItLater) {
   frames_[48].resize(frames_[48].size() - (9 * kPacketBytes));
   EXPECT_THAT(damaged(), ElementsAre(48));

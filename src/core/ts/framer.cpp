@@ -729,7 +729,9 @@ class Framer::State {
     has_shown_loss_ |= traits.incomplete;
     sound_has_loss_ |= traits.incomplete;
     if (!traits.incomplete) sound_.note_whole_frame(frame_->bytes);
-    monitor_.note_frame(now_, frame_->whole_after, frame_->damage);
+    // What was under way before this process listened, as in an upgrade, is no fault of the input.
+    const bool predates_us = has_joined_late_ && frame_->damage == kJoinedLate;
+    monitor_.note_frame(now_, frame_->whole_after, predates_us ? "" : frame_->damage);
     if (frame_->finder || !cutter_.codec() || !lead_in_) note_format();
     frame_.reset();
     return traits;
