@@ -58,6 +58,37 @@ bool covers(const Periods& held, std::string_view feed, const Period& wanted) {
   });
 }
 
+/// A wide right that gives way to narrower ones takes nothing from those who hold these.
+void find_kept(const Holdings& after, std::vector<RightChange>& changes) {
+  std::map<std::string, Periods, std::less<>> own;
+  for (const auto& [edge, holders] : after.by_edge) own[edge] = after.of(holders);
+  for (RightChange& loss : changes) {
+    if (loss.is_gain) continue;
+    const auto note = [&](const auto& held) {
+      for (const auto& [feed, periods] : held.second) {
+        if (feed != loss.feed && feed != kEvery && loss.feed != kEvery) continue;
+        for (const Period& period : periods) {
+          // Matches that follow each other overlap by a few seconds, which is nothing kept.
+          if (loss.period.covers(period) || period.covers(loss.period))
+            loss.kept.push_back({{held.first}, feed, period});
+        }
+      }
+    };
+    if (std::ranges::count(loss.edges, kEvery) > 0) {
+      std::ranges::for_each(own, note);
+      continue;
+    }
+    for (const std::string& edge : loss.edges) {
+      if (const auto held = own.find(edge); held != own.end()) note(*held);
+    }
+    if (const auto held = own.find(kEvery); held != own.end()) note(*held);
+  }
+}
+
+std::string right_text(const RightChange& right) {
+  return (right.feed == kEvery ? "every feed" : right.feed) + period_text(right.period);
+}
+
 /// The table without the grants that `other` states too.
 Rights own_grants(FactMap facts, const FactMap& other) {
   for (const auto& [key, value] : other.under(fact::kGrants)) {
@@ -97,17 +128,30 @@ std::vector<RightChange> changes_between(const Rights& from, const Rights& to) {
       }
     }
   }
+  if (!std::ranges::all_of(changes, &RightChange::is_gain)) find_kept(sides[1], changes);
   return changes;
 }
 
 std::string describe(std::span<const RightChange> changes) {
   std::map<std::string, std::set<std::string_view>> edges_by_change;
+  const auto note = [&](const std::string& words, std::string_view edge) {
+    edges_by_change[words].insert(edge == kEvery ? "every edge" : edge);
+  };
   for (const RightChange& change : changes) {
-    auto& edges = edges_by_change[fmt::format(
-        "{}{} is {}", change.feed == kEvery ? "every feed" : change.feed,
-        period_text(change.period), change.is_gain ? "granted to" : "withdrawn from")];
-    for (const std::string_view edge : change.edges)
-      edges.insert(edge == kEvery ? "every edge" : edge);
+    std::set<std::string_view> keepers;
+    for (const RightChange& kept : change.kept) {
+      note(right_text(kept) + " stays with", kept.edges.front());
+      keepers.insert(kept.edges.front());
+    }
+    const std::string right = right_text(change);
+    for (const std::string_view edge : change.edges) {
+      const bool keeps_some =
+          edge == kEvery ? !keepers.empty() : keepers.contains(edge) || keepers.contains(kEvery);
+      note(change.is_gain ? right + " is granted to"
+           : keeps_some   ? right + ", but for what stays, is withdrawn from"
+                          : right + " is withdrawn from",
+           edge);
+    }
   }
   std::string lines;
   for (const auto& [change, edges] : edges_by_change) {

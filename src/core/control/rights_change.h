@@ -16,11 +16,13 @@ struct RightChange {
   std::string feed;
   Period period;
   bool is_gain = false;
+  /// Of a loss: the narrower or wider rights by which some of those edges keep a part of it.
+  std::vector<RightChange> kept;
 };
 
 std::vector<RightChange> changes_between(const Rights& from, const Rights& to);
 
-/// An indented line for each feed and period that is gained or lost.
+/// An indented line for each feed and period that is gained, lost, or kept of what is lost.
 std::string describe(std::span<const RightChange> changes);
 
 /// The same for all changes, with the sites and trusted clocks that `to` lacks.

@@ -54,6 +54,20 @@ TEST(RightsChange, NamesEveryDifferenceThatAServerWouldActOn) {
   }
 }
 
+TEST(RightsChange, SaysWhatStaysOfARightThatIsNarrowed) {
+  const Rights narrow{.grants = {{"final", {"*"}}, {"studio", {"oslo"}}}};
+  EXPECT_EQ(describe_changes(Rights::open_to_all(), narrow),
+            "  every feed, but for what stays, is withdrawn from every edge\n"
+            "  final stays with every edge\n"
+            "  studio stays with oslo\n");
+  EXPECT_EQ(describe_changes({.grants = {{"a", {"oslo", "rome"}}}},
+                             {.grants = {{"a", {"oslo"}, {kTestDate, kTestDate + 1h}}}}),
+            fmt::format("  a{} stays with oslo\n"
+                        "  a is withdrawn from rome\n"
+                        "  a, but for what stays, is withdrawn from oslo\n",
+                        period_text({kTestDate, kTestDate + 1h})));
+}
+
 FiledTable filed(const Rights& table, UtcTime date, const std::vector<FiledTable>& previous = {}) {
   return RightsFile::sign(table, test_authority(), date, previous).read().value();
 }
