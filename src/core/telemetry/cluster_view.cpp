@@ -814,11 +814,22 @@ ClusterView::Findings ClusterView::end_turn() {
   return std::exchange(findings_, {});
 }
 
+// It stays known, since its last entries may still come, and its terms go on record.
+bool ClusterView::is_removed(const Known& known) const {
+  const NodeSummary& node = *known.summary;
+  if (node.role != Role::kEdge || known.is_planned || is_expected_to_play(known.standing))
+    return false;
+  // After a restart, only other sources' entries name one that the plan dropped before.
+  return known.is_retired || (here_.roll.lists_hosts() && !known.was_heard) ||
+         (is_taker(node.name) && known.standing == Standing::kLeft);
+}
+
 ClusterSnapshot ClusterView::snapshot() {
   account_.add_up();
   ClusterSnapshot snapshot{.counted_since = account_.since(), .match = match_};
   std::map<std::string, std::vector<size_t>> hosts;
   for (const auto& [id, known] : nodes_) {
+    if (is_removed(known)) continue;
     const NodeSummary& node = *known.summary;
     if (node.role == Role::kEdge) hosts[node.site()].push_back(snapshot.nodes.size());
     snapshot.nodes.push_back(

@@ -186,6 +186,8 @@ class ClusterView {
   void take_lead(std::optional<NodeId> former);
   void follow_plan();
   [[nodiscard]] bool is_stale(const Known& known, const NodeReport& report) const;
+  /// Whether it is an edge or a taker that the operator has taken out, which is not shown.
+  [[nodiscard]] bool is_removed(const Known& known) const;
   Boot& boot_of(Known& known, std::uint32_t boot);
   void set_summary(Known& known, NodeSummary summary);
   /// As a sign of life.

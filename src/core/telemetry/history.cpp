@@ -11,6 +11,12 @@ constexpr Duration kOneGap = 500ms;
 /// An edge runs dry a latency after it is cut off, and may play again before it is next heard. One
 /// that was frozen dates its stall by its last frame, just before the source missed it.
 constexpr Duration kOneOutage = 2s;
+constexpr std::string_view kResume = "resume";
+constexpr size_t kMostTurns = 32;
+
+bool is_turn(const Entry& entry) {
+  return entry.kind == kResume || (entry.kind == kStallEpisode && entry.to == entry.from);
+}
 
 /// The newest of this kind, or null.
 auto* newest(auto& list, std::string_view kind) {
@@ -63,6 +69,15 @@ bool History::is_ongoing(std::string_view kind) const {
 }
 
 void History::end(std::string_view kind, UtcTime date) {
+  if (kind == kStallEpisode && !turns_->empty()) {
+    if (date <= UtcTime{}) return;
+    // Once the date has gone back, it says nothing of which came first.
+    if (date < turns_->back().told->entry.from) {
+      turns_ = kNoTurns;
+    } else if (is_ongoing(kind)) {
+      return add({std::string(kResume), date, date}, SIZE_MAX);
+    }
+  }
   if (!is_ongoing(kind)) return;
   List list = *episodes_;
   end_in(list, kind, date);
@@ -72,15 +87,43 @@ void History::end(std::string_view kind, UtcTime date) {
 void History::add_all(std::span<const Entry> entries, size_t limit) {
   if (entries.empty()) return;
   List list = *episodes_;
-  for (const Entry& entry : entries) add_to(list, entry);
+  for (const Entry& entry : entries) {
+    // Until a node knows the date, it cannot place anything.
+    if (entry.from > UtcTime{}) is_turn(entry) ? add_turn(list, entry) : add_to(list, entry);
+  }
   keep_weightiest(list, limit);
   episodes_ = std::make_shared<const List>(std::move(list));
 }
 
+void History::add_turn(List& list, const Entry& entry) {
+  const auto date_of = [](const Turn& turn) { return turn.told->entry.from; };
+  Turns turns = *turns_;
+  auto next = turns.insert(std::ranges::upper_bound(turns, entry.from, {}, date_of),
+                           {std::make_shared<const Episode>(entry)});
+  if (std::next(next) != turns.end()) {
+    const UtcTime first = date_of(turns.front());
+    std::erase_if(list, [first](const auto& episode) {
+      return episode->entry.kind == kStallEpisode && episode->entry.from >= first;
+    });
+    outages_ -= std::ranges::count_if(turns, &Turn::began_outage);
+    next = turns.begin();
+  }
+  for (; next != turns.end(); ++next) {
+    const std::uint32_t before = outages_;
+    add_to(list, next->told->entry);
+    next->began_outage = outages_ > before;
+  }
+  // Whole stalls are forgotten, so that the first turn that is kept begins one.
+  if (turns.size() > kMostTurns) {
+    const auto end = std::ranges::find(
+        turns, kResume, [](const Turn& turn) -> std::string_view { return turn.told->entry.kind; });
+    end != turns.end() ? turns.erase(turns.begin(), end + 1) : turns.erase(turns.begin() + 1);
+  }
+  turns_ = std::make_shared<const Turns>(std::move(turns));
+}
+
 void History::add_to(List& list, const Entry& entry) {
-  // Until a node knows the date, it cannot place anything.
-  if (entry.from <= UtcTime{}) return;
-  if (entry.kind == "resume") return end_in(list, kStallEpisode, entry.from);
+  if (entry.kind == kResume) return end_in(list, kStallEpisode, entry.from);
   // A host that is refused calls again every few seconds, for as long as it runs.
   const auto is_told = [&](const auto& earlier) { return earlier->entry.message == entry.message; };
   if (entry.kind == "peer_refused" && std::ranges::any_of(list, is_told)) return;

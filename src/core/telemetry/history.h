@@ -61,11 +61,23 @@ class History {
  private:
   using List = std::vector<std::shared_ptr<const Episode>>;
 
+  /// A stall's beginning, its new cause or its end.
+  struct Turn {
+    std::shared_ptr<const Episode> told;
+    bool began_outage = false;
+  };
+  using Turns = std::vector<Turn>;
+
+  void add_turn(List& list, const Entry& entry);
   void add_to(List& list, const Entry& entry);
 
   inline static const Episodes kNone = std::make_shared<const List>();
+  inline static const auto kNoTurns = std::make_shared<const Turns>();
 
   Episodes episodes_ = kNone;
+  /// The last few, by date. A source that has restarted hears a node's newest entries before its
+  /// older ones, so the stalls are made afresh from these when one comes out of order.
+  std::shared_ptr<const Turns> turns_ = kNoTurns;
   std::uint32_t outages_ = 0;
 };
 

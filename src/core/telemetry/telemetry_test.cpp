@@ -1011,11 +1011,43 @@ TEST_F(TelemetryTest, ASiteThatNeverCameIsAbsentAndOwedItsFramesUntilThePlanDrop
   EXPECT_EQ(sites[1].name, "lima");
   EXPECT_NEAR(sites[1].tally.frames_unrecorded, 200, 3) << "all but its time to join";
 
+  const Rights with_lima = plan;
   plan.hosts.erase(plan.hosts.begin() + 1);
   cluster_.plan = std::make_shared<Rights>(plan);
   broadcast(10s, {&edge_});
-  EXPECT_EQ(view(main_, "lima-1").standing, Standing::kLeft);
-  EXPECT_LE(main_.snapshot().sites[1].tally.frames_unrecorded, 203U);
+  EXPECT_THROW(view(main_, "lima-1"), std::out_of_range);
+  EXPECT_EQ(main_.snapshot().sites.size(), 1U);
+  cluster_.plan = std::make_shared<Rights>(with_lima);
+  cluster_.run(kTick);
+  EXPECT_LE(main_.snapshot().sites.at(1).tally.frames_unrecorded, 203U);
+}
+
+TEST(ClusterView, ATakerLeavesItOnceItsOutputIsGoneAndNoPlanHasIt) {
+  const auto is_shown = [](const Rights& before, const Rights& after, bool has_left) {
+    ClusterView view;
+    for (const Rights* plan : {&before, &after}) {
+      view.begin_turn({.date = UtcTime{1'800'000'000s},
+                       .feed = "cup",
+                       .self = node_id("main"),
+                       .role = Role::kSource,
+                       .leader = node_id("main"),
+                       .roll = {.rights = std::make_shared<RightsIndex>(*plan),
+                                .plan = std::make_shared<Rights>(*plan)}});
+      view.take_report({.summary = {.name = "main", .role = Role::kSource}});
+      if (has_left) view.take_report({.summary = {.name = "tv2@hub", .farewell = Farewell::kLeft}});
+      view.end_turn();
+    }
+    return std::ranges::any_of(view.snapshot().nodes,
+                               [](const NodeView& one) { return one.summary->name == "tv2@hub"; });
+  };
+  const Rights without{.hosts = {{"hub", Role::kEdge, "", "hub", {"cup"}}}};
+  Rights with = without;
+  with.hosts.push_back({"tv2@hub", Role::kEdge, "", "tv2", {"cup"}});
+  for (const bool has_left : {false, true}) {
+    EXPECT_TRUE(is_shown(with, with, has_left));
+    EXPECT_FALSE(is_shown(with, without, has_left));
+  }
+  EXPECT_FALSE(is_shown(Rights::open_to_all(), Rights::open_to_all(), true));
 }
 
 TEST_F(TelemetryTest, AnEdgeThatHasLeftIsAbsentOnceThePlanGivesItTheFeedAgain) {
