@@ -1,5 +1,5 @@
 # Prometheus alert rules. They need only the sources to be scraped, by a job named "lockstep":
-# a source reports on every node. While a feed is off air, only the last two fire for it.
+# a source reports on every node. While a feed is off air, only the last three fire for it.
 #
 # A node's own figures have a feed label on every feed but its default one, whose name is in
 # lockstep_info. A host of a site has a host_of label; its faults are warnings, and the site's are not.
@@ -223,6 +223,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} reports trouble; the wall says what"
+
+      # A source that is cut off hears no site, so one that does has the last word.
+      - alert: LockstepSiteNotReady
+        expr: >-
+          max by (match, site) (lockstep_match_site_ready) == 0
+          and on (match) min by (match) (lockstep_match_begins_in_seconds) < 3600
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} is not ready for {{ $labels.match }}, or is at risk; the wall says why"
 
       # If the encoder never stops, nothing ends such an `off-air`, and a match would have no alerts.
       - alert: LockstepPlayingOffAir

@@ -290,3 +290,22 @@ tests:
       - expr: ALERTS
         eval_time: 5m
         exp_samples: []
+
+  - name: a site that no source finds ready is told in the hour before kick-off
+    interval: 15s
+    input_series:
+      - series: 'lockstep_match_begins_in_seconds{instance="a",match="final"}'
+        values: 3720-15x20
+      - series: 'lockstep_match_site_ready{instance="a",match="final",site="rome"}'
+        values: 0x20
+      - series: 'lockstep_match_site_ready{instance="a",match="final",site="oslo"}'
+        values: 0x20
+      - series: 'lockstep_match_site_ready{instance="b",match="final",site="oslo"}'
+        values: 1x20
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 1m45s
+        exp_samples: []
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="LockstepSiteNotReady",site="rome"}', value: 1}]

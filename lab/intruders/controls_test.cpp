@@ -108,6 +108,18 @@ TEST_F(ControlsTest, LatencyChangesAtOneFrameEverywhere) {
   }
 }
 
+TEST_F(ControlsTest, ATroubleThatACommandHasEndedGoesAtOnce) {
+  for (const RecordKind kind : {RecordKind::kSlateOn, RecordKind::kOffAir}) {
+    const std::vector<std::string> before = cluster.source.status().troubles;
+    cluster.order({.kind = kind});
+    network.run_for(4s);
+    EXPECT_NE(cluster.source.status().troubles, before);
+    cluster.order({.kind = kind, .in_force = false});
+    network.run_for(1500ms);
+    EXPECT_EQ(cluster.source.status().troubles, before);
+  }
+}
+
 TEST_F(ControlsTest, OffAirQuietsTheAlarmsAndLeavesTheFeedAlone) {
   cluster.order({.kind = RecordKind::kOffAir});
   expect_no_frame_lost();

@@ -1,16 +1,14 @@
 // The wall's part for matches: it holds /matches.json, and draws its cards and the dialog that they open.
 
 import { byId, element, show } from "./dom.js";
-import {
-  alarmsBeforeKickOff, alarmsOfPlan, bannerBeforeKickOff, matchCards, matchHeading, matchIncidents, matchTable, planHeading, planTable,
-} from "./matches.js";
+import { bannerBeforeKickOff, matchCards, matchHeading, matchIncidents, matchTable, planHeading, planTable } from "./matches.js";
 import { offerOrders } from "./operator.js";
 import { slateCards, SLATES, slatesHeading, slatesTable } from "./slates.js";
 import { alarmsOfSwitches, switchCards, switchHeading, switchTable } from "./switches.js";
 
 /**
  * @typedef {{date: ?string, plan: ?import("./matches.js").Plan, matches: import("./matches.js").Match[],
- *   slates: import("./slates.js").Slate[], switches: import("./switches.js").Switch[]}} Board
+ *   alarms: import("./matches.js").Alarm[], slates: import("./slates.js").Slate[], switches: import("./switches.js").Switch[]}} Board
  */
 
 /** An answer's date is older than it seems by less than this. */
@@ -18,7 +16,7 @@ const DATE_STEP_MS = 3000;
 
 export class MatchDay {
   /** @type {Board} */
-  #board = { date: null, plan: null, matches: [], slates: [], switches: [] };
+  #board = { date: null, plan: null, alarms: [], matches: [], slates: [], switches: [] };
   /** The source's date less this page's steady clock, since the browser's own date may be anything. */
   #dateOffset = -Infinity;
   /** What the dialog shows: a match's name, a switch's id, SLATES, or "" for the plan. */
@@ -52,8 +50,14 @@ export class MatchDay {
   }
 
   get alarms() {
-    const { plan, switches } = this.#board;
-    return plan ? [...alarmsBeforeKickOff(this.#matches, this.#now), ...alarmsOfSwitches(switches, this.#now), ...alarmsOfPlan(plan)] : [];
+    const { alarms, switches } = this.#board;
+    const ofMatches = alarms.filter(({ feeds }) => feeds && (this.#feed === null || feeds.includes(this.#feed)));
+    return [...ofMatches, ...alarmsOfSwitches(switches, this.#now), ...alarms.filter(({ feeds }) => !feeds)];
+  }
+
+  /** Each feed repeats the alarms of its next match. @type {<T extends {match?: ?string}>(ofFeeds: T[]) => T[]} */
+  withoutRepeats(ofFeeds) {
+    return ofFeeds.filter(({ match }) => !match || !this.#board.alarms.some((alarm) => alarm.match === match));
   }
 
   get banner() {

@@ -11,9 +11,9 @@ import { count, counted, ms, stateOf, timeOfDay, troubleFirst } from "./readings
  * @typedef {{name: string, feeds: string[], from: string, until: ?string, phase: "next" | "on" | "over", site_count: number,
  *   ready: number, awaited: number, at_risk: number, not_ready: number, playing: ?number, not_playing: ?number,
  *   least_share_percent: ?number, extra_time_from: ?string, sites_found: number, sites: Site[]}} Match
- * @typedef {{date: ?string, entry: number, host_count: number, in_force: number,
+ * @typedef {{date: ?string, entry: number, host_count: number, in_force: number, awaited: number,
  *   lacking: {name: string, role: string, why: string}[]}} Plan
- * @typedef {{severity: string, text: string, cause: string, match?: string}} Alarm
+ * @typedef {{severity: string, text: string, cause: string, match?: ?string, feeds?: ?string[]}} Alarm
  */
 
 /** Until this long before kick-off a site may well be switched off, so that raises no alarm. */
@@ -51,20 +51,21 @@ function levelOfMatch(match, now) {
   if (!isWatched(match, now)) return "idle";
   if (match.not_playing) return "error";
   if (match.not_ready + match.at_risk > 0) return "warning";
-  return match.ready > 0 ? "good" : "idle";
+  return match.ready > 0 && match.awaited === 0 ? "good" : "idle";
 }
 
 /** @type {(site: Site) => boolean} */
 const isDark = ({ state }) => state !== null && state !== "live";
 
 /** @type {(match: Match) => string} */
-function tally({ site_count, playing, ready, not_ready, at_risk, least_share_percent }) {
+function tally({ site_count, playing, ready, not_ready, at_risk, awaited, least_share_percent }) {
   if (site_count === 0) return "No site has a right to it";
   const of = `of ${counted(site_count, "site")}`;
   if (playing !== null) {
     return joined([`${count(playing)} ${of} playing`, least_share_percent !== null && `least share ${shareText(least_share_percent)}`]);
   }
-  return joined([`${count(ready)} ${of} ready`, not_ready > 0 && `${count(not_ready)} not`, at_risk > 0 && `${count(at_risk)} at risk`]);
+  return joined([`${count(ready)} ${of} ready`, not_ready > 0 && `${count(not_ready)} not`, at_risk > 0 && `${count(at_risk)} at risk`,
+    awaited > 0 && `${count(awaited)} not yet known`]);
 }
 
 /** @type {(label: string, some: {name: string}[], total: number) => string} */
@@ -94,9 +95,10 @@ export const card = (level, name, state, notes) => titled(joined([name, ...notes
 /** @type {(plan: Plan) => string} */
 const spread = ({ in_force, host_count }) => `In force at ${count(in_force)} of ${counted(host_count, "host")}`;
 /** @type {(plan: Plan) => string} */
-const lackers = ({ lacking, host_count, in_force }) => firstNames("Lacking", lacking, host_count - in_force);
+const lackers = ({ lacking, host_count, in_force, awaited }) =>
+  firstNames("Lacking", lacking, host_count - in_force - awaited) || (awaited > 0 ? `${counted(awaited, "host")} yet to confirm` : "");
 /** @type {(plan: Plan) => string} */
-const levelOfPlan = ({ lacking }) => (lacking.length > 0 ? "warning" : "good");
+const levelOfPlan = ({ lacking, awaited }) => (lacking.length > 0 ? "warning" : awaited > 0 ? "idle" : "good");
 
 /** @type {(matches: Match[], plan: Plan, now: number) => HTMLElement[]} */
 export function matchCards(matches, plan, now) {
@@ -107,32 +109,15 @@ export function matchCards(matches, plan, now) {
       opening(match.name, card(levelOfMatch(match, now), match.name, countdown(match, now), [tally(match), worstSites(match)])))];
 }
 
-/** Once a match is on, its feeds raise their own. @type {(matches: Match[], now: number) => Alarm[]} */
-export function alarmsBeforeKickOff(matches, now) {
-  const near = matches.filter((match) => match.phase === "next" && levelOfMatch(match, now) === "warning");
-  return near.toSorted((a, b) => Math.sign(b.not_ready) - Math.sign(a.not_ready)).map((match) => {
-    const some = match.not_ready || match.at_risk;
-    const state = `${some === 1 ? "is" : "are"} ${match.not_ready ? "not ready" : "at risk"}`;
-    const text = `${count(some)} of ${counted(match.site_count, "site")} ${state} for ${match.name}`;
-    return { severity: "warning", text, cause: worstSites(match), match: match.name };
-  });
-}
-
 /** The level, headline and subhead while no match is on. @type {(matches: Match[], now: number) => ?string[]} */
 export function bannerBeforeKickOff(matches, now) {
   const first = matches.find(({ phase }) => phase !== "over");
   return first?.phase === "next" ? [levelOfMatch(first, now), `${first.name} begins ${countdown(first, now)}`, tally(first)] : null;
 }
 
-/** @type {(plan: Plan) => Alarm[]} */
-export function alarmsOfPlan(plan) {
-  const text = `The plan is not in force at ${counted(plan.host_count - plan.in_force, "host")}`;
-  return plan.lacking.length > 0 ? [{ severity: "warning", text, cause: lackers(plan) }] : [];
-}
-
 /** @type {(alarm: Alarm) => HTMLElement} */
-export const matchAlarmItem = ({ severity, text, cause, match = "" }) =>
-  opening(match, element(`li.${severity}`, text, element("div.names", cause)));
+export const matchAlarmItem = ({ severity, text, cause, match }) =>
+  opening(match ?? "", element(`li.${severity}`, text, element("div.names", cause)));
 
 /** As the timeline takes them. @type {(matches: Match[], plan: Plan, now: number) => {from: string}[]} */
 export function matchIncidents(matches, plan, now) {
@@ -176,8 +161,8 @@ export const planHeading = (plan) => [title("The plan", levelOfPlan(plan), sprea
   element("p.note", `${plan.date ? `Signed ${dateText(plan.date)} UTC. ` : ""}The last change is entry ${plan.entry} of the log.`)];
 
 /** @type {(plan: Plan) => HTMLElement[]} */
-export function planTable({ lacking, host_count, in_force }) {
-  const more = host_count - in_force - lacking.length;
+export function planTable({ lacking, host_count, in_force, awaited }) {
+  const more = host_count - in_force - awaited - lacking.length;
   return [lacking.length > 0 && table(["Host", "Role", ""], lacking.map(({ name, role, why }) => [name, role, why])),
     more > 0 && element("p.note", `and ${count(more)} more`)];
 }

@@ -16,10 +16,11 @@ function svg(tag, attributes, ...children) {
 function chart(reading, lines, status) {
   const { key } = reading;
   const all = lines.flatMap((line) => line.points);
-  const age = (point) => Date.parse(status.date) - Date.parse(point.at);
+  // A node that is starting knows neither the date nor the latency.
+  const age = (point) => Date.parse(status.date ?? all.at(-1).at) - Date.parse(point.at);
   const span = Math.max(SHORTEST_MS, ...all.map(age));
   const [limit] = reading.limits(status);
-  const top = Math.max(reading.falling ? status.latency_ms : limit * 1.25 || 1, ...all.map((point) => point[key] * 1.1));
+  const top = Math.max((reading.falling ? status.latency_ms : limit * 1.25) || 1, ...all.map((point) => point[key] * 1.1));
   const x = (point) => (100 - (100 * age(point)) / span).toFixed(2);
   const y = (value) => (98 - (98 * Math.max(0, value)) / top).toFixed(1);
   // An unknown value breaks the line, and "h0" makes a point that stands alone a dot.

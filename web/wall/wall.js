@@ -145,7 +145,7 @@ function drawFeed() {
   const incidents = foundIncidents();
   document.body.classList.toggle("dense", view.dense);
   show(byId("figures"), figures(status));
-  show(byId("alarms"), alarmList(status.alarms, alarmItem, matchDay.alarms.map(matchAlarmItem)));
+  show(byId("alarms"), alarmList(matchDay.withoutRepeats(status.alarms), alarmItem, matchDay.alarms.map(matchAlarmItem)));
   show(byId("lanes"), lanes(incidents, status.date));
   timeline.update(incidents);
   show(byId("sites"), hasSites && siteTables(status.sites.filter(isListed), status));
@@ -161,7 +161,7 @@ function drawFeed() {
 }
 
 function drawAllFeeds() {
-  show(byId("alarms"), alarmList(alarmsOfAll(allFeeds), alarmItemOfAll, matchDay.alarms.map(matchAlarmItem)));
+  show(byId("alarms"), alarmList(matchDay.withoutRepeats(alarmsOfAll(allFeeds)), alarmItemOfAll, matchDay.alarms.map(matchAlarmItem)));
   timeline.update(foundIncidents().slice(0, INCIDENTS_OF_ALL));
   show(byId("sites"), sitesByFeed(allFeeds, matches, isSoughtFeed));
 }

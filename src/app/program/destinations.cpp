@@ -201,6 +201,21 @@ std::vector<OutputDeliveries> Destinations::take_deliveries() {
   return all;
 }
 
+void Destinations::add_output_states(OutputStates& output_states) const {
+  std::vector<OutputStatus> outputs = outputs_.status();
+  if (channel_ != nullptr) std::ranges::move(channel_->status(), std::back_inserter(outputs));
+  std::map<std::string_view, OutputState> best;
+  for (const OutputStatus& output : outputs) {
+    const OutputState closed = output.working ? OutputState::kNoReceiver : OutputState::kFailing;
+    OutputState& known = best[output.site];
+    known = std::max(known, output.has_receiver.value_or(true) ? OutputState::kOpen : closed);
+  }
+  for (const auto& [site, state] : best) {
+    if (!site.empty() || (state != OutputState::kOpen && !viewers_))
+      output_states.add(site, feed_, state);
+  }
+}
+
 HostStatus Destinations::status() const {
   HostStatus status;
   std::vector<OutputStatus> outputs = outputs_.status();

@@ -13,6 +13,7 @@
 #include "app/program/taker_gate.h"
 #include "app/program/viewed_feed.h"
 #include "app/status/snapshot.h"
+#include "core/host/output_states.h"
 #include "os/io/outputs.h"
 #include "os/net/inheriting_mutex.h"
 
@@ -59,6 +60,8 @@ class Destinations final : public FrameOutput {
   [[nodiscard]] std::span<const Duration> shifts() const override { return shifts_; }
 
   [[nodiscard]] HostStatus status() const;
+  /// Each taker's, and the edge's own unless that is open. The feed need not be open.
+  void add_output_states(OutputStates& output_states) const;
   /// As Outputs::take_deliveries, with the viewers' server as one more output.
   std::vector<OutputDeliveries> take_deliveries();
 

@@ -137,6 +137,14 @@ void FeedEnds::tick(LocalTime now, const Host& host) {
   if (viewers_ && date) viewers_->note_date(now, *date);
 }
 
+OutputStates FeedEnds::output_states() const {
+  OutputStates output_states = OutputStates::none();
+  for (const auto& [name, ends] : feeds_) {
+    if (ends->destinations) ends->destinations->add_output_states(output_states);
+  }
+  return output_states;
+}
+
 void FeedEnds::run_channel(Host& host, const Config& config) {
   if (!config.channel.exists) return;
   const LocalTime now = local_now();

@@ -59,6 +59,7 @@ class FeedEnds {
     return feeds_.contains(feed) ? destinations(feed).take_deliveries()
                                  : std::vector<OutputDeliveries>{};
   }
+  [[nodiscard]] OutputStates output_states() const;
   /// Gives an edge's channel its schedule, and records the cuts that it has made.
   void run_channel(Host& host, const Config& config);
   /// Only of a source's feed.

@@ -179,6 +179,7 @@ void Runtime::take_turn() {
     address_book_.tick(start);
     line_watch_.tick(start);
     ends_.tick(start, host_);
+    operations_.note_output_states(ends_.output_states());
     console_.serve(local_now());
     follow_plan(start);
   }

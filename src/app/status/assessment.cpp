@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "app/status/outlook.h"
 #include "app/status/wording.h"
 #include "core/base/utc_text.h"
 #include "core/node/line_verdict.h"
@@ -374,7 +375,7 @@ std::vector<Alarm> gather_alarms(const Snapshot& snapshot, Cuts cuts) {
   return alarms.worst_first(std::move(cuts.alarms));
 }
 
-std::string sites_headline(const ClusterSnapshot& cluster) {
+std::string sites_headline(const ClusterSnapshot& cluster, bool is_off_air) {
   size_t sites = 0;
   size_t dark = 0;
   size_t with_gaps = 0;
@@ -390,6 +391,7 @@ std::string sites_headline(const ClusterSnapshot& cluster) {
         site.tally.recently_missed + site.tally.recently_unrecorded > kTolerableMisses ? 1 : 0;
     on_one_host += hosts.on_one_host() ? 1 : 0;
   }
+  if (sites == 0 && is_off_air) return "Off air";
   if (sites == 0)
     return cluster.sites.empty() ? "No edge has joined" : "No edge may play this feed";
   if (dark > 0) {
@@ -456,7 +458,8 @@ std::string headline(const Snapshot& snapshot, const std::vector<std::string>& c
     return fmt::format("{} {} cut off", fmt::join(cut_regions, " and "),
                        cut_regions.size() == 1 ? "is" : "are");
   }
-  if (own.role == Role::kSource) return sites_headline(snapshot.cluster);
+  if (own.role == Role::kSource && own.state != NodeState::kStarting)
+    return sites_headline(snapshot.cluster, snapshot.is_off_air);
   const NodeView* self = snapshot.own_view();
   if (self != nullptr && own.state == NodeState::kLive && self->summary->delivers_nothing) {
     return "This edge delivers nothing";
@@ -500,16 +503,45 @@ std::string explain(const Alignment& alignment) {
       std::ceil(to_ms(std::max(alignment.at_most, alignment.within))));
 }
 
+std::vector<Alarm> alarms_before_kick_off(const MatchOutlook& one, const Outlook& outlook,
+                                          UtcTime date) {
+  const Duration left = one.match->period.from - date;
+  if (left <= 0s || left >= kWatchedBeforeKickOff) return {};
+  std::vector<Alarm> alarms;
+  for (const auto& [readiness, words] :
+       {std::pair{Readiness::kNotReady, "not ready"}, {Readiness::kAtRisk, "at risk"}}) {
+    Alarm alarm{.match = one.match->name};
+    for (size_t index = 0; index < one.verdicts.size(); ++index) {
+      if (one.verdicts[index].readiness != readiness) continue;
+      const EntitledSite& site = (*one.sites)[index];
+      alarm.sites.push_back(site.name);
+      for (const size_t host : site.hosts) alarm.nodes.push_back((*outlook.hosts)[host].name);
+    }
+    if (alarm.sites.empty()) continue;
+    alarm.text =
+        fmt::format("{} of {} {} {} for {}", alarm.sites.size(), counted(one.sites->size(), "site"),
+                    alarm.sites.size() == 1 ? "is" : "are", words, alarm.match);
+    alarms.push_back(std::move(alarm));
+  }
+  return alarms;
+}
+
 Assessment assess(const Snapshot& snapshot) {
   const Cuts cuts = review_cuts(snapshot);
   Assessment assessment{.headline = headline(snapshot, cuts.regions),
                         .alarms = gather_alarms(snapshot, cuts),
                         .alignment = alignment_of(snapshot.cluster)};
   assessment.is_seen_by_viewers = is_seen_by_viewers(snapshot, assessment.alarms);
-  for (Alarm& alarm : assessment.alarms) {
+  std::vector<Alarm>& alarms = assessment.alarms;
+  for (Alarm& alarm : alarms) {
     if (snapshot.own.state == NodeState::kOffAir) alarm.severity = kInfo;
-    assessment.severity = std::max(assessment.severity, alarm.severity);
   }
+  if (const MatchOutlook* next = next_match_of(snapshot)) {
+    const auto more = alarms_before_kick_off(*next, *snapshot.outlook, snapshot.tournament.date);
+    const auto is_error = [](const Alarm& alarm) { return alarm.severity == kError; };
+    alarms.insert(std::ranges::partition_point(alarms, is_error), more.begin(), more.end());
+  }
+  if (!alarms.empty()) assessment.severity = alarms.front().severity;
   return assessment;
 }
 

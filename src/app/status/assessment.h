@@ -23,6 +23,8 @@ struct Alarm {
   std::vector<std::string> sites;
   /// If it is about a region that is or was cut off.
   std::string region;
+  /// If it is about sites that are not ready for this match.
+  std::string match;
 };
 
 /// How far apart the playing edges may be, by their own estimates.
@@ -46,7 +48,7 @@ struct Alignment {
 struct Assessment {
   Severity severity = Severity::kInfo;
   std::string headline;
-  /// The worst first. While the feed is off air none is above Severity::kInfo.
+  /// The worst first. While the feed is off air, only those of its next match are above kInfo.
   std::vector<Alarm> alarms;
   /// None while no edge plays.
   std::optional<Alignment> alignment;
@@ -55,6 +57,12 @@ struct Assessment {
 };
 
 Assessment assess(const Snapshot& snapshot);
+
+struct MatchOutlook;
+/// Of the sites that are not ready for a match, and then of those at risk, in the hour before it.
+/// Once it is on, its feeds raise their own.
+std::vector<Alarm> alarms_before_kick_off(const MatchOutlook& one, const Outlook& outlook,
+                                          UtcTime date);
 
 /// What the figure rests on, and what to do about it.
 std::string explain(const Alignment& alignment);

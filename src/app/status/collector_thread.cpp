@@ -3,6 +3,7 @@
 #include <random>
 
 #include "app/status/charts.h"
+#include "app/status/unasked_feed.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -132,11 +133,17 @@ void CollectorThread::collect_now(Desk desk, Inbox inbox, Errands& errands) {
 void CollectorThread::publish_now(std::vector<std::pair<Desk, Snapshot>> feeds) {
   const LocalTime taken_at = feeds.front().second.taken_at;
   if (taken_at < publish_at_) return;
+  std::vector<const Snapshot*> all;
+  all.reserve(feeds.size());
+  for (const auto& [desk, snapshot] : feeds) all.push_back(&snapshot);
+  const std::shared_ptr<const Outlook> outlook = outlooks_.review(all);
   Snapshots fresh;
-  std::int64_t nodes = 0;
+  std::int64_t nodes = outlook ? std::ssize(*outlook->hosts) : 0;
   for (auto& [desk, snapshot] : feeds) {
+    snapshot.outlook = outlook;
     if (const auto feed = feeds_.find(desk); feed != feeds_.end()) {
       snapshot.cluster = feed->second.collector.snapshot();
+      describe_if_unasked(snapshot);
       nodes += std::ssize(snapshot.cluster.nodes);
       snapshot.charts = feed->second.charts;
       feed->second.charts->add(snapshot);

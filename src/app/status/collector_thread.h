@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "app/record/as_run_writer.h"
+#include "app/status/outlook.h"
 #include "app/status/snapshot.h"
 #include "core/telemetry/collector.h"
 
@@ -95,6 +96,7 @@ class CollectorThread {
   AsRunWriter writer_;
   std::map<Desk, Feed> feeds_;
   LocalTime publish_at_ = kLongAgo;
+  OutlookMaker outlooks_;
   /// Last, so that it ends before the rest goes.
   std::jthread thread_;
 };

@@ -8,8 +8,10 @@
 
 #include "app/record/json.h"
 #include "app/status/assessment.h"
+#include "app/status/outlook.h"
 #include "app/status/wording.h"
 #include "core/base/codec.h"
+#include "core/node/source_verdict.h"
 
 namespace lockstep {
 namespace {
@@ -170,14 +172,10 @@ void add_host(Exposition& out, const Snapshot& snapshot) {
   out.add("refused_handshakes_total", "Handshakes refused.", traffic.handshakes_refused);
 }
 
-/// A slate is input to the feed, but it is not the encoder's. Nor is a file that loops in its
-/// place.
 bool hears_encoder(const InputStatus& input) {
   if (input.legs.size() < 2 || std::ranges::none_of(input.legs, &LegStatus::plays_slate))
     return input.receiving;
-  return std::ranges::any_of(input.legs, [](const LegStatus& leg) {
-    return leg.receiving && !leg.lacks_pictures && !leg.plays_slate;
-  });
+  return has_encoders_pictures(input.legs);
 }
 
 void add_own(Exposition& out, const Snapshot& snapshot) {
@@ -256,6 +254,27 @@ void add_sites(Exposition& out, const Snapshot& snapshot) {
   }
 }
 
+void add_next_matches(Exposition& out, const Outlook& outlook, UtcTime date) {
+  using enum Readiness;
+  for (const MatchOutlook& one : outlook.matches) {
+    if (one.match->period.from <= date) continue;
+    out.select("lockstep_match_", label("match", one.match->name));
+    out.add("begins_in_seconds", "The time until the kick-off of a feed's next match.",
+            one.match->period.from - date);
+    for (const Readiness readiness : {kReady, kAwaited, kAtRisk, kNotReady}) {
+      out.add("sites", "The sites that have a right to the match, by their readiness.",
+              one.count(readiness), label("readiness", readiness_name(readiness)));
+    }
+    for (size_t index = 0; index < one.verdicts.size(); ++index) {
+      const Readiness readiness = one.verdicts[index].readiness;
+      if (readiness == kAwaited) continue;
+      out.add("site_ready",
+              "1 if the site is ready for the match, and 0 if it is not or is at risk.",
+              readiness == kReady, label("site", (*one.sites)[index].name));
+    }
+  }
+}
+
 }  // namespace
 
 std::string metrics_text(const Snapshots& feeds) {
@@ -271,6 +290,8 @@ std::string metrics_text(const Snapshots& feeds) {
     add_nodes(out, *snapshot);
     add_sites(out, *snapshot);
   }
+  if (const Snapshot& first = *feeds.front(); first.outlook)
+    add_next_matches(out, *first.outlook, first.tournament.date);
   return out.text();
 }
 

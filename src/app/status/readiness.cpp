@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "app/status/wording.h"
+#include "core/base/taker_name.h"
 
 namespace lockstep {
 namespace {
@@ -33,6 +34,18 @@ Verdict of_clock(const CheckIn& said) {
           fmt::format("has {} ms of jitter, so its clock may be slow to lock", said.jitter_ms)};
 }
 
+/// `site` is empty for an edge's own outputs, of which it tells only if none is open.
+Verdict of_output(const OutputStates& output_states, std::string_view site,
+                  const std::string& feed) {
+  const std::optional<OutputState> state = output_states.find(site, feed);
+  if (state == OutputState::kFailing)
+    return {kNotReady, "cannot open or connect its output of " + feed};
+  if (state == OutputState::kNoReceiver) return {kNotReady, "has no receiver of " + feed};
+  if (state || site.empty()) return {};
+  if (output_states.is_whole()) return {kNotReady, "has no output of " + feed};
+  return {kAwaited, "may have no receiver: its edge has not said"};
+}
+
 }  // namespace
 
 std::string_view readiness_name(Readiness readiness) {
@@ -53,17 +66,18 @@ Verdict ReadinessJudge::of_presence(size_t host) const {
   if (row.is_present(now_)) return {};
   if (row.heard_at != kLongAgo)
     return {kNotReady, "has not answered for " + length_text(now_ - row.heard_at)};
-  if (now_ < row.listed_at + AttendanceSheet::kGoneAfter) return {kAwaited, "is expected"};
+  if (row.is_awaited(now_)) return {kAwaited, "is expected"};
   return {kNotReady, "has not been heard from"};
 }
 
 Verdict ReadinessJudge::of_plan(size_t host) const {
   const AttendanceSheet::Row& row = sheet_.rows[host];
-  if (row.last.progress < progress_ || row.heard_at == kLongAgo)
-    return row.is_present(now_) ? Verdict{kAtRisk, "lacks the last change"} : of_presence(host);
+  const bool is_behind = row.last.progress < progress_ || row.heard_at == kLongAgo;
+  if (is_behind && !row.is_present(now_)) return of_presence(host);
+  if (is_behind && row.last.progress < sheet_.due) return {kAtRisk, "lacks the last change"};
   if (row.last.refuses_plan) return {kAtRisk, "could not put its part of the plan into force"};
   if (row.last.needs_restart) return {kAtRisk, "needs a restart for its part of the plan"};
-  return {};
+  return is_behind ? Verdict{kAwaited, "has yet to confirm the last change"} : Verdict{};
 }
 
 Verdict ReadinessJudge::of_latency(const CheckIn& said, Duration latency) const {
@@ -88,9 +102,27 @@ Verdict ReadinessJudge::of_line(const CheckIn& said) const {
 Verdict ReadinessJudge::of_edge(size_t host, const MatchDemand& demand) const {
   if (!sheet_.rows[host].is_present(now_)) return of_presence(host);
   const CheckIn& said = sheet_.rows[host].last;
+  // Otherwise every command would make every site unready for a moment.
+  Verdict by_plan = of_plan(host);
+  if (by_plan.readiness == kAwaited) by_plan = {};
   return std::ranges::min({of_downlink(said, demand.bps), of_latency(said, demand.latency),
-                           of_line(said), of_clock(said), of_plan(host)},
+                           of_line(said), of_clock(said), by_plan},
                           {}, &Verdict::readiness);
+}
+
+Verdict ReadinessJudge::of_way_out(size_t host, const std::string& feed, const Rights::Match& match,
+                                   const RightsIndex& rights) const {
+  const Rights::Host& planned = sheet_.plan->hosts[host];
+  const auto may_have = [&](std::string_view name) {
+    return rights.allows_some(node_id(name), feed, match.own_time());
+  };
+  Verdict verdict =
+      of_output(sheet_.rows[host].last.output_states, site_of_taker(planned.name), feed);
+  if (is_taker(planned.name) && !may_have(carrier_of(planned.name)))
+    verdict = {kNotReady, "is on an edge that has no right to " + feed};
+  const bool matters = verdict.readiness != kReady && std::ranges::count(planned.feeds, feed) > 0 &&
+                       may_have(planned.name);
+  return matters ? verdict : Verdict{};
 }
 
 }  // namespace lockstep

@@ -30,9 +30,12 @@ class ReadinessJudge {
 
   // `host` is a place among the plan's hosts.
   [[nodiscard]] Verdict of_presence(size_t host) const;
-  /// By its last check-in, however old.
+  /// By its last check-in, however old. It is kAwaited while the last change is on its way.
   [[nodiscard]] Verdict of_plan(size_t host) const;
   [[nodiscard]] Verdict of_edge(size_t host, const MatchDemand& demand) const;
+  /// Whether a receiver would get one of the match's feeds from the host, if it is owed that feed.
+  [[nodiscard]] Verdict of_way_out(size_t host, const std::string& feed, const Rights::Match& match,
+                                   const RightsIndex& rights) const;
 
  private:
   [[nodiscard]] Verdict of_latency(const CheckIn& said, Duration latency) const;

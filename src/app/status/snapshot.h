@@ -13,6 +13,7 @@ namespace lockstep {
 struct AttendanceSheet;
 class Charts;
 class Decisions;
+struct Outlook;
 
 /// One more number for the metrics. A name that ends in "_total" is a counter.
 struct Figure {
@@ -72,6 +73,8 @@ struct Snapshot {
     /// Null at other nodes. Its plan is that of `decisions`.
     std::shared_ptr<const AttendanceSheet> attendance;
     LocalTime attendance_at = kLongAgo;
+    /// It has lately heard some other host, about any feed or none.
+    bool is_in_touch = false;
   };
 
   LocalTime taken_at = kLongAgo;
@@ -94,6 +97,8 @@ struct Snapshot {
   bool is_off_air_without_end = false;
   ClusterSnapshot cluster;
   std::shared_ptr<const Charts> charts;
+  /// All of a source's feeds share it. Null at other nodes, and without a plan.
+  std::shared_ptr<const Outlook> outlook;
 
   /// Null until the node's first tick.
   [[nodiscard]] const NodeView* own_view() const {

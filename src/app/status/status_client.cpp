@@ -42,7 +42,7 @@ Json fetch_status(const Address& address, const std::string& path, Duration pati
   context.run();
   try {
     Json status = Json::parse(body.get(), nullptr, false);
-    if (status.contains("headline")) return status;
+    if (status.contains("headline") || status.contains("matches")) return status;
     if (status.contains("error")) throw std::runtime_error(json_text(status["error"]));
     throw std::runtime_error(
         fmt::format("{} gave no status: the node is frozen, or this is not a status port",

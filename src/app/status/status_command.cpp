@@ -40,6 +40,10 @@ Address port_of(const std::string& node) {
   return host ? resolve(*host).front() : port_of_file(node);
 }
 
+Address only_port_of(const StatusOptions& options) {
+  return options.nodes.empty() ? kDefaultStatusAddress : port_of(options.nodes.front());
+}
+
 Json overview_of(const std::vector<std::string>& nodes) {
   std::vector<PortView> ports;
   for (const std::string& node : nodes) {
@@ -60,8 +64,7 @@ Json status_of(const StatusOptions& options) {
     throw std::runtime_error("--feed takes a feed's name, and one NODE");
   }
   if (options.nodes.size() > 1) return overview_of(options.nodes);
-  const Address port =
-      options.nodes.empty() ? kDefaultStatusAddress : port_of(options.nodes.front());
+  const Address port = only_port_of(options);
   if (options.feeds) return fetch_status(port, "/feeds.json");
   if (!options.feed.empty()) return fetch_status(port, "/status.json?feed=" + options.feed);
   Json status = fetch_status(port);
@@ -71,11 +74,38 @@ Json status_of(const StatusOptions& options) {
   return status;
 }
 
+/// With `all`, each match that has more sites than are listed is asked after by itself.
+Json board_at(const Address& port, bool all) {
+  Json board = fetch_status(port, "/matches.json");
+  for (Json& match : board.at("matches")) {
+    if (!all || match.value("sites_found", size_t{0}) <= match.value("sites", Json()).size())
+      continue;
+    const std::string name = match.at("name");
+    const Json whole = fetch_status(port, "/matches.json?match=" + name);
+    for (const Json& other : whole.at("matches")) {
+      if (other.at("name") == name) match = other;
+    }
+  }
+  return board;
+}
+
+/// That of the one node, or of the first of several that leads a feed and has a plan.
+Json board_of(const StatusOptions& options, const Json& status) {
+  if (options.nodes.size() <= 1) return board_at(only_port_of(options), options.all);
+  for (const Json& feed : status.at("feeds")) {
+    if (!is_from_leader(feed)) continue;
+    if (Json board = board_at(port_of(feed.at("port")), options.all); !board.at("plan").is_null())
+      return board;
+  }
+  return {};
+}
+
 void show_status(const StatusOptions& options) {
   const Json status = status_of(options);
-  print(options.json               ? json_text(status, 2) + '\n'
-        : status.contains("feeds") ? overview_text(status, options.all)
-                                   : status_text(status, options.all));
+  if (options.json) return print(json_text(status, 2) + '\n');
+  const Json board = board_of(options, status);
+  print(status.contains("feeds") ? overview_text(status, options.all, board)
+                                 : status_text(status, options.all, board));
 }
 
 }  // namespace

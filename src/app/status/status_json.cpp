@@ -5,6 +5,7 @@
 
 #include "app/status/assessment.h"
 #include "app/status/charts.h"
+#include "app/status/outlook.h"
 #include "app/status/wording.h"
 #include "core/base/utc_text.h"
 #include "core/host/check_in.h"
@@ -197,26 +198,33 @@ Json nodes_json(const ClusterSnapshot& cluster, const Severities& worst,
   return list;
 }
 
-/// An edge with no right sends no reports, so only its check-ins show whether it is there.
+/// An edge with no right sends no reports, so only its check-ins show whether it is there. A source
+/// that has just started cannot tell yet, and a taker is not there just because its edge is.
+std::optional<bool> stands_by(const Snapshot::Tournament& tournament, size_t host) {
+  const AttendanceSheet& sheet = *tournament.attendance;
+  const LocalTime now = tournament.attendance_at;
+  if (is_taker(sheet.plan->hosts[host].name) || sheet.rows[host].is_awaited(now)) return {};
+  return sheet.rows[host].is_present(now);
+}
+
 void add_attendance(Json& nodes, const Snapshot::Tournament& tournament) {
   std::unordered_map<std::string, Json*> waiting;
   for (Json& node : nodes) {
     if (node.at("state") == "no_right") waiting[node.at("name")] = &node;
   }
   if (waiting.empty() || !tournament.attendance) return;
-  const auto& [plan, rows] = *tournament.attendance;
-  for (size_t host = 0; host < rows.size(); ++host) {
-    const auto found = waiting.find(plan->hosts[host].name);
+  const AttendanceSheet& sheet = *tournament.attendance;
+  for (size_t host = 0; host < sheet.rows.size(); ++host) {
+    const auto found = waiting.find(sheet.plan->hosts[host].name);
     if (found == waiting.end()) continue;
     const LocalTime now = tournament.attendance_at;
-    const LocalTime heard_at = rows[host].heard_at;
-    found->second->update(
-        {{"standing_by", rows[host].is_present(now)},
-         {"checked_in_ms_ago", heard_at == kLongAgo ? Json() : Json((now - heard_at) / 1ms)}});
+    const LocalTime heard_at = sheet.rows[host].heard_at;
+    Json& node = *found->second;
+    node["checked_in_ms_ago"] = heard_at == kLongAgo ? Json() : Json((now - heard_at) / 1ms);
+    if (const auto is_there = stands_by(tournament, host)) node["standing_by"] = *is_there;
   }
 }
 
-/// The same of sites. A taker has no edge, and a source that has just started cannot tell yet.
 void add_attendance_of_sites(Json& sites, const Snapshot::Tournament& tournament) {
   std::unordered_map<std::string, Json*> waiting;
   for (Json& site : sites) {
@@ -224,16 +232,24 @@ void add_attendance_of_sites(Json& sites, const Snapshot::Tournament& tournament
     for (const Json& host : site.at("hosts")) waiting[host] = &site;
   }
   if (waiting.empty() || !tournament.attendance) return;
-  const auto& [plan, rows] = *tournament.attendance;
-  const LocalTime now = tournament.attendance_at;
-  for (size_t host = 0; host < rows.size(); ++host) {
-    const auto found = waiting.find(plan->hosts[host].name);
-    if (found == waiting.end() || !is_valid_name(found->first)) continue;
-    if (rows[host].is_present(now)) {
-      (*found->second)["standing_by"] = true;
-    } else if (now >= rows[host].listed_at + AttendanceSheet::kGoneAfter) {
-      found->second->emplace("standing_by", false);
-    }
+  const AttendanceSheet& sheet = *tournament.attendance;
+  for (size_t host = 0; host < sheet.rows.size(); ++host) {
+    const auto found = waiting.find(sheet.plan->hosts[host].name);
+    const auto is_there = found != waiting.end() ? stands_by(tournament, host) : std::nullopt;
+    Json* site = is_there ? found->second : nullptr;
+    if (site != nullptr) (*site)["standing_by"] = *is_there || site->value("standing_by", false);
+  }
+}
+
+void add_next_match(Json& sites, const Snapshot& snapshot) {
+  const MatchOutlook* next = next_match_of(snapshot);
+  if (next == nullptr) return;
+  for (Json& site : sites) {
+    const Verdict* verdict = next->verdict_of(site.at("name").get_ref<const std::string&>());
+    if (verdict == nullptr) continue;
+    site["next_match"] = {{"name", next->match->name},
+                          {"readiness", readiness_name(verdict->readiness)},
+                          {"why", verdict->why}};
   }
 }
 
@@ -410,6 +426,7 @@ Json fed_json(const ClusterSnapshot& cluster, const NodeView& server) {
 Json feed_json(const Snapshot& snapshot, const Assessment& assessment, const Excerpt& excerpt,
                Json sites) {
   add_attendance_of_sites(sites, snapshot.tournament);
+  add_next_match(sites, snapshot);
   const NodeStatus& own = snapshot.own;
   const auto first = [&](const std::vector<std::string>& names) {
     const bool is_whole = snapshot.cluster.sites.size() <= excerpt.most;
@@ -427,7 +444,8 @@ Json feed_json(const Snapshot& snapshot, const Assessment& assessment, const Exc
                       {"node_count", alarm.nodes.size()},
                       {"sites", first(alarm.sites)},
                       {"site_count", alarm.sites.size()},
-                      {"region", alarm.region.empty() ? Json() : Json(alarm.region)}});
+                      {"region", alarm.region.empty() ? Json() : Json(alarm.region)},
+                      {"match", alarm.match.empty() ? Json() : Json(alarm.match)}});
   }
   const std::optional<UtcTime>& since = snapshot.cluster.counted_since;
   const auto& match = snapshot.cluster.match;
@@ -439,7 +457,7 @@ Json feed_json(const Snapshot& snapshot, const Assessment& assessment, const Exc
       {"state", state_name(own.state)},
       {"date", own.date ? Json(utc_text(*own.date)) : Json()},
       {"epoch", own.epoch},
-      {"latency_ms", ms(own.latency)},
+      {"latency_ms", own.latency > 0s ? ms(own.latency) : Json()},
       {"feed_mbps", rounded(own.feed_bps / 1e6)},
       {"input", input_json(snapshot)},
       {"severity", severity_name(assessment.severity)},

@@ -15,7 +15,7 @@ TEST(StatusJson, SaysWhetherASiteWithNoRightYetStandsBy) {
   EXPECT_EQ(standing_by(), true);
   set.row("edge-0").heard_at -= 1min;
   EXPECT_EQ(standing_by(), false);
-  set.row("edge-0").listed_at = LocalTime{};
+  set.row("edge-0") = {};
   EXPECT_EQ(standing_by(), nullptr);
 }
 

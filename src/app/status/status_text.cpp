@@ -49,7 +49,9 @@ std::string table(const std::vector<Row>& rows) {
 bool is_troubled(const Json* node) { return node->at("severity") != "info"; }
 
 std::string state_cell(const Json& item) {
-  return item.at("state").get<std::string>() + (is_troubled(&item) ? " !" : "");
+  return item.at("state").get<std::string>() +
+         (item.value("standing_by", true) ? "" : ", not answering") +
+         (is_troubled(&item) ? " !" : "");
 }
 
 /// With the frames that nobody has accounted for.
@@ -137,13 +139,15 @@ class Tree {
 };
 
 std::string alarm_line(const Json& alarm) {
-  std::vector<std::string> names = alarm.at("nodes");
+  const bool is_of_match = alarm.value("match", Json()).is_string();
+  std::vector<std::string> names = alarm.value(is_of_match ? "sites" : "nodes", Json::array());
   std::string text = alarm.at("text");
   if (names.size() > kShownNames) {
     names.resize(kShownNames);
     names.emplace_back("...");
   }
-  if (names.size() > 1) text += fmt::format(" ({})", fmt::join(names, ", "));
+  if (names.size() > (is_of_match ? 0 : 1)) text += fmt::format(" ({})", fmt::join(names, ", "));
+  if (alarm.contains("cause")) text += ". " + alarm.at("cause").get<std::string>();
   return printable(fmt::format("{:8} {}", alarm.at("severity").get<std::string>(), text));
 }
 
@@ -207,9 +211,62 @@ std::string alignment_text(const Json& alignment) {
                      alignment.value("assumes_even_paths", false) ? " if paths are even" : "");
 }
 
+/// Whether a match or an alarm of the board concerns `feed`, which is empty for all feeds.
+bool concerns(const Json& item, const std::string& feed) {
+  const Json& feeds = item.at("feeds");
+  return feed.empty() || feeds.is_null() || std::count(feeds.begin(), feeds.end(), feed) > 0;
+}
+
+/// The board has each match's alarms once, and those of other sources' feeds too.
+std::string alarms_text(Json alarms, const Json& board, const std::string& feed, bool all) {
+  auto& list = alarms.get_ref<Json::array_t&>();
+  if (board.contains("alarms") && !board.at("plan").is_null()) {
+    std::erase_if(list, [](const Json& one) { return one.value("match", Json()).is_string(); });
+    std::ranges::copy_if(board.at("alarms"), std::inserter(list, list.begin()),
+                         [&](const Json& alarm) { return concerns(alarm, feed); });
+  }
+  std::ranges::stable_sort(list, std::greater{}, [](const Json& alarm) {
+    return std::pair(alarm.at("severity") == "error", alarm.at("severity") == "warning");
+  });
+  return section(alarms, all ? SIZE_MAX : kShownAlarms, alarm_line) + '\n';
+}
+
+std::string tally_text(const Json& match) {
+  const bool is_counted = !match.at("playing").is_null();
+  std::string text = fmt::format("{} of {} {}", match.at(is_counted ? "playing" : "ready").dump(),
+                                 match.at("site_count").dump(), is_counted ? "playing" : "ready");
+  for (const auto& [key, words] :
+       {std::pair{"not_ready", "not"}, {"at_risk", "at risk"}, {"awaited", "not yet known"}}) {
+    if (!is_counted && match.at(key) != 0)
+      text += fmt::format(", {} {}", match.at(key).dump(), words);
+  }
+  return text;
+}
+
+/// The matches that are on and next, each with the worst of its sites that need a look.
+std::string matches_table(const Json& board, const std::string& feed) {
+  if (!board.contains("matches")) return "";
+  std::vector<Row> rows{{"MATCH", "STATE", "SITES"}};
+  for (const Json& match : board.at("matches")) {
+    if (match.at("phase") == "over" || !concerns(match, feed)) continue;
+    const std::string from = match.at("from");
+    rows.push_back({match.at("name"),
+                    match.at("phase") == "on"
+                        ? "on"
+                        : fmt::format("from {} {} UTC", from.substr(0, 10), from.substr(11, 8)),
+                    tally_text(match)});
+    for (const Json& site : match.at("sites")) {
+      const Json& state = site.at(site.at("state").is_null() ? "readiness" : "state");
+      if (state != "ready" && state != "live")
+        rows.push_back({"  " + site.at("name").get<std::string>(), state, site.at("why")});
+    }
+  }
+  return rows.size() == 1 ? "" : table(rows) + '\n';
+}
+
 }  // namespace
 
-std::string overview_text(const Json& overview, bool all) {
+std::string overview_text(const Json& overview, bool all, const Json& board) {
   std::vector<Row> rows{{"FEED", "STATE", "SEEN FROM", "ALIGNMENT", "SITES"}};
   Json alarms = Json::array();
   for (const Json& feed : overview.at("feeds")) {
@@ -225,15 +282,11 @@ std::string overview_text(const Json& overview, bool all) {
                       {"text", "no answer from " + port.get<std::string>()},
                       {"nodes", Json::array()}});
   }
-  const auto urgency = [](const Json& alarm) {
-    return std::pair(alarm.at("severity") == "error", alarm.at("severity") == "warning");
-  };
-  std::ranges::stable_sort(alarms.get_ref<Json::array_t&>(), std::greater{}, urgency);
   return printable(overview.at("headline")) + '\n' +
-         section(alarms, all ? SIZE_MAX : kShownAlarms, alarm_line) + '\n' + table(rows);
+         alarms_text(std::move(alarms), board, "", all) + matches_table(board, "") + table(rows);
 }
 
-std::string status_text(const Json& status, bool all) {
+std::string status_text(const Json& status, bool all, const Json& board) {
   const Json& nodes = status.at("nodes");
   const size_t edges =
       nodes.size() > kManyNodes ? kShownEdgesPerParentOfMany : kShownEdgesPerParent;
@@ -244,9 +297,9 @@ std::string status_text(const Json& status, bool all) {
   std::string alignment = alignment_text(status.at("alignment"));
   if (!alignment.empty()) alignment += printable(": " + status.at("alignment").value("note", ""));
   return printable(title) + '\n' + (alignment.empty() ? "" : "Edges are " + alignment + '\n') +
-         section(status.at("alarms"), all ? SIZE_MAX : kShownAlarms, alarm_line) + '\n' +
-         legs_table(nodes) + twins_table(status.at("sites"), all) +
-         Tree(nodes, all ? SIZE_MAX : edges).text() +
+         alarms_text(status.at("alarms"), board, status.at("feed"), all) +
+         matches_table(board, status.at("feed")) + legs_table(nodes) +
+         twins_table(status.at("sites"), all) + Tree(nodes, all ? SIZE_MAX : edges).text() +
          section(status.at("timeline"), all ? SIZE_MAX : kShownIncidents, incident_line);
 }
 

@@ -3,6 +3,7 @@
 // A made-up tournament, as its source sees it. Each "feed-N" has the match "on-N", which began ten
 // minutes ago, and "next-N" in half an hour. Every site is well, and has a right to all its feeds.
 
+#include "app/status/outlook.h"
 #include "app/status/test_snapshots.h"
 #include "core/control/decisions.h"
 #include "core/host/check_in.h"
@@ -37,7 +38,8 @@ struct TestTournament {
     const CheckIn well{.progress = {.decisions = 7}, .servers = 2, .round_trip_ms = 40};
     sheet = std::make_shared<AttendanceSheet>(decisions->table());
     sheet->rows.assign(plan.hosts.size(), {well, LocalTime{}, LocalTime{} - 1h});
-    feeds.front()->tournament = {kTestDate, decisions, sheet, LocalTime{}};
+    sheet->due = well.progress;
+    for (const auto& feed : feeds) feed->tournament = {kTestDate, decisions, sheet, LocalTime{}};
   }
   [[nodiscard]] AttendanceSheet::Row& row(std::string_view host) const {
     const std::vector<Rights::Host>& hosts = sheet->plan->hosts;
@@ -53,7 +55,15 @@ struct TestTournament {
       site->tally.in_match = {.frames_played = 27'000, .frames_unrecorded = 3000};
     }
   }
-  [[nodiscard]] Snapshots snapshots() const { return {feeds.begin(), feeds.end()}; }
+  /// As the collector's thread would publish them now.
+  Snapshots snapshots() const {
+    std::vector<const Snapshot*> all;
+    all.reserve(feeds.size());
+    for (const auto& feed : feeds) all.push_back(feed.get());
+    const auto outlook = OutlookMaker().review(all);
+    for (const auto& feed : feeds) feed->outlook = outlook;
+    return {feeds.begin(), feeds.end()};
+  }
 
   Rights plan;
   std::shared_ptr<AttendanceSheet> sheet;

@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kSnapshotEvery = 100ms;
 /// The sheet grows with the set, and is copied on the feed's thread.
 constexpr Duration kCopySheetEvery = 500ms;
+/// Servers greet a source every second, and edges check in every two.
+constexpr Duration kInTouchFor = 5s;
 /// From a process's start until it has opened the feeds that it has a right to.
 constexpr Duration kOpensWithin = 3s;
 /// And until the wall waits no longer for the last process's entries.
@@ -179,11 +181,13 @@ class Operations::State {
   }
 
   void check_in(LocalTime now) {
-    const AttendanceSheet& sheet = host_.check_in(now);
+    const AttendanceSheet& sheet = host_.check_in(now, output_states_);
     if (!server_ || now < tournament_.attendance_at + kCopySheetEvery) return;
+    const auto is_heard = [now](const Peer* peer) { return now < peer->last_heard + kInTouchFor; };
     tournament_ = {.decisions = host_.control().decisions(),
                    .attendance = sheet.plan ? std::make_shared<AttendanceSheet>(sheet) : nullptr,
-                   .attendance_at = now};
+                   .attendance_at = now,
+                   .is_in_touch = std::ranges::any_of(host_.links().peers(), is_heard)};
   }
 
   void exchange(LocalTime now) {
@@ -287,6 +291,7 @@ class Operations::State {
   /// The feeds that this source has closed, by the desks that take their late entries.
   std::map<Desk, Viewpoint> closed_;
   LocalTime publish_at_ = kLongAgo;
+  OutputStates output_states_;
   Snapshot::Tournament tournament_;
   std::atomic<Duration> playing_out_for_{};
 
@@ -340,6 +345,10 @@ void Operations::feed_closing(LocalTime now, Node& node) {
   state_->by_desk_.erase(feed->desk());
   if (!feed->awaits_outputs(now)) return state_->hand_in(now, *feed);
   state_->leaving_.push_back(std::move(feed));
+}
+
+void Operations::note_output_states(OutputStates output_states) {
+  state_->output_states_ = std::move(output_states);
 }
 
 void Operations::advance(LocalTime now) {

@@ -10,6 +10,7 @@
 #include "app/status/snapshot.h"
 #include "core/base/delivery.h"
 #include "core/host/host.h"
+#include "core/host/output_states.h"
 
 namespace lockstep {
 
@@ -35,6 +36,9 @@ class Operations {
   // gone.
   void feed_opened(LocalTime now, Node& node, DestinationReaders destinations);
   void feed_closing(LocalTime now, Node& node);
+
+  /// For the host's check-ins.
+  void note_output_states(OutputStates output_states);
 
   /// Call it on every turn of the loop, and send the host's datagrams afterwards.
   void advance(LocalTime now);

@@ -10,7 +10,7 @@
 #include "app/status/status_client.h"
 #include "app/status/status_json.h"
 #include "app/status/status_text.h"
-#include "app/status/test_snapshots.h"
+#include "app/status/test_tournament.h"
 #include "os/http/server.h"
 
 namespace lockstep {
@@ -321,7 +321,10 @@ TEST(Metrics, PassPromtool) {
 TEST(Metrics, AlertRulesFireAsTestedAndUseOnlyMetricsThatExist) {
   if (!succeeds("command -v promtool")) GTEST_SKIP() << "needs promtool";
   EXPECT_TRUE(succeeds("promtool test rules '" LOCKSTEP_SOURCE_DIR "/packaging/alerts_test.yml'"));
-  const ServedSnapshot served(troubled_cluster(4, 60));
+  const TestTournament cup(1, 1, 1);
+  Snapshot snapshot = troubled_cluster(4, 60);
+  snapshot.outlook = cup.snapshots().front()->outlook;
+  const ServedSnapshot served(snapshot);
   EXPECT_TRUE(succeeds(fmt::format(
       "for name in $(grep -o 'lockstep_[a-z_]*' '{}/packaging/alerts.yml' | sort -u); do "
       "curl -fsS {}/metrics | grep -c \"^# TYPE $name \" || exit 1; done",

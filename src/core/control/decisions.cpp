@@ -58,12 +58,20 @@ std::optional<ControlFact> Decisions::control(const std::string& feed, RecordKin
   return own ? own : facts_.get<ControlFact>(fact::control(kEvery, kind, subject));
 }
 
+// The facts keep only the end that is in force. One that comes after the planned end may be an
+// extension that has run out, unless it is the moment of the command itself.
+bool Decisions::was_ended(const Rights::Match& match) const {
+  const auto planned = facts_.get<MatchFact>(fact::key(fact::kMatch, match.name));
+  return match.period.until == table_date_ ||
+         (planned && match.period.until < planned->period.until);
+}
+
 Policy Decisions::policy_for(std::string_view node, const std::string& feed, UtcTime date) const {
   Policy policy{.off_air = is_off_air(feed, date), .membership = table_->membership};
   Duration nearest = Duration::max();
   for (const Rights::Match* match : matches_on(feed)) {
     const Duration away = std::max(match->period.from - date, date - match->period.until);
-    if (away < nearest) policy.awaits_match = date < match->period.from;
+    if (away < nearest) policy.awaits_match = date < match->period.from || was_ended(*match);
     nearest = std::min(nearest, away);
   }
   if (const auto pin = control(feed, RecordKind::kPin, key_name(node)); pin && pin->in_force)

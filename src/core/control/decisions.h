@@ -72,6 +72,8 @@ class Decisions {
     std::map<std::string, std::vector<const Rights::Match*>, std::less<>> matches;
   };
 
+  /// Whether the operator has said that it is over, so that it cannot be overrunning.
+  [[nodiscard]] bool was_ended(const Rights::Match& match) const;
   [[nodiscard]] bool is_in_match(const std::string& feed, UtcTime date) const;
 
   Position position_;

@@ -23,7 +23,8 @@ struct Policy {
   /// Replaces the latency in the source's settings.
   std::optional<Duration> latency;
   bool off_air = false;
-  /// The next match is nearer than the last one's end, so an input is a line-up and no overrun.
+  /// The last match was ended by command, or the next is nearer than its end. So an input is a
+  /// line-up and no overrun.
   bool awaits_match = false;
   /// At a source, in words: rights to the feed end within five minutes.
   std::optional<std::string> warning_of_end;

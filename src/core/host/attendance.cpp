@@ -36,13 +36,14 @@ Number at_most_full(double value) {
 void Attendance::tick(LocalTime now, const CheckIn& own,
                       const std::shared_ptr<const Rights>& plan) {
   if (role() == Role::kSource && plan != sheet_.plan) follow_plan(now, plan);
+  if (role() == Role::kSource) follow_progress(now, own.progress);
   const bool has_news = !asked_ && own.progress != told_;
   if (has_news || now >= asked_at_ + (asked_ ? kTryNextAfter : kCheckInEvery)) check_in(now, own);
   if (now >= pass_at_ && !unpassed_.empty()) pass_on(now);
 }
 
 void Attendance::follow_plan(LocalTime now, const std::shared_ptr<const Rights>& plan) {
-  const AttendanceSheet before = std::exchange(sheet_, {plan});
+  const AttendanceSheet before = std::exchange(sheet_, {.plan = plan, .due = sheet_.due});
   const auto row_before = std::exchange(rows_of_, {});
   if (!plan) return;
   for (const Rights::Host& host : plan->hosts) {
@@ -51,6 +52,15 @@ void Attendance::follow_plan(LocalTime now, const std::shared_ptr<const Rights>&
     rows_of_.emplace(id, sheet_.rows.size());
     sheet_.rows.push_back(known != row_before.end() ? before.rows[known->second]
                                                     : AttendanceSheet::Row{.listed_at = now});
+  }
+}
+
+void Attendance::follow_progress(LocalTime now, const LogProgress& own) {
+  if (own != (spreading_.empty() ? sheet_.due : spreading_.back().second))
+    spreading_.emplace_back(now, own);
+  while (!spreading_.empty() && now >= spreading_.front().first + AttendanceSheet::kSpreadsWithin) {
+    sheet_.due = spreading_.front().second;
+    spreading_.pop_front();
   }
 }
 

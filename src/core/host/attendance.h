@@ -60,6 +60,7 @@ class Attendance {
   };
 
   void follow_plan(LocalTime now, const std::shared_ptr<const Rights>& plan);
+  void follow_progress(LocalTime now, const LogProgress& own);
   void check_in(LocalTime now, CheckIn own);
   void add_measurements(LocalTime now, CheckIn& own) const;
   void take_answer(LocalTime arrived, const CheckInAnswer& answer);
@@ -87,6 +88,8 @@ class Attendance {
   LocalTime pass_at_ = kLongAgo;
 
   AttendanceSheet sheet_;
+  /// This source's progress that is not yet due, with when it was made. Oldest first.
+  std::deque<std::pair<LocalTime, LogProgress>> spreading_;
   /// An edge also speaks for the takers that it carries.
   std::unordered_multimap<NodeId, size_t> rows_of_;
 };

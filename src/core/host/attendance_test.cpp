@@ -172,5 +172,29 @@ TEST_F(AttendanceTest, TwoHundredHostsCostASourceUnderTwelvePacketsASecond) {
     ASSERT_TRUE(one.is_present(network.now));
 }
 
+TEST_F(AttendanceTest, AFullListOfOutputsReachesTheSourcesAndOneMoreIsUnknown) {
+  OutputStates& output_states = hosts.at("oslo")->own.output_states = OutputStates::none();
+  const auto site = [](size_t number) { return fmt::format("tv{}", number); };
+  for (size_t number = 0; number <= OutputStates::kMost; ++number)
+    output_states.add(site(number), "final", OutputState(number % 3));
+  run_for(5s);
+  const OutputStates told = row("oslo").last.output_states;
+  for (size_t number = 0; number < OutputStates::kMost; ++number)
+    EXPECT_EQ(told.find(site(number), "final"), OutputState(number % 3));
+  EXPECT_EQ(told.find(site(OutputStates::kMost), "final"), std::nullopt);
+  EXPECT_EQ(told.find(site(0), "studio"), std::nullopt);
+  EXPECT_FALSE(told.is_whole());
+}
+
+TEST_F(AttendanceTest, EachChangeIsDueOnceItHasHadTimeToSpreadThoughMoreKeepComing) {
+  Member& source = *hosts.at("main");
+  run_for(10s);
+  for (std::uint64_t made = 1; made < 8; ++made) {
+    ++source.own.progress.decisions;
+    run_for(2s);
+    EXPECT_EQ(source.attendance.sheet().due.decisions, std::max<std::uint64_t>(200, 198 + made));
+  }
+}
+
 }  // namespace
 }  // namespace lockstep

@@ -265,20 +265,20 @@ std::vector<Parcel> Host::take_parcels(std::string_view feed) {
 
 TwinNotes& Host::twin_notes() { return state_->twin_notes_; }
 
-const AttendanceSheet& Host::check_in(LocalTime now) {
+const AttendanceSheet& Host::check_in(LocalTime now, const OutputStates& output_states) {
   State& state = *state_;
   if (state.has_handed_over_) return state.attendance_.sheet();
   double bps = 0;
   for (const LineSettings& line : state.links_.lines()) bps += line.downlink_bps.value_or(HUGE_VAL);
   const double kbps = std::min(bps, state.settings_.downlink_bps.value_or(HUGE_VAL)) / 1e3;
   const PlanReceipt& receipt = state.control_.desk().receipt();
-  state.attendance_.tick(
-      now,
-      {.progress = progress_of(state.control_.decisions()->position()),
-       .refuses_plan = !receipt.failure.empty(),
-       .needs_restart = !receipt.for_restart.empty(),
-       .downlink_kbps = kbps < UINT32_MAX ? static_cast<std::uint32_t>(kbps) : 0},
-      state.control_.table());
+  state.attendance_.tick(now,
+                         {.progress = progress_of(state.control_.decisions()->position()),
+                          .refuses_plan = !receipt.failure.empty(),
+                          .needs_restart = !receipt.for_restart.empty(),
+                          .downlink_kbps = kbps < UINT32_MAX ? static_cast<std::uint32_t>(kbps) : 0,
+                          .output_states = output_states},
+                         state.control_.table());
   return state.attendance_.sheet();
 }
 

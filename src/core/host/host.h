@@ -17,6 +17,7 @@
 namespace lockstep {
 
 struct AttendanceSheet;
+class OutputStates;
 class TwinNotes;
 
 /// The world around a host: the program, or the simulator.
@@ -136,7 +137,7 @@ class Host {
 
   /// Tells the sources that this host is there; see attendance.h. Call it about ten times a second.
   /// At a source it returns who else is.
-  const AttendanceSheet& check_in(LocalTime now);
+  const AttendanceSheet& check_in(LocalTime now, const OutputStates& output_states);
 
   Links& links();
   Control& control();

@@ -4,6 +4,7 @@
 
 #include "core/link/line_status.h"
 #include "core/node/line_verdict.h"
+#include "core/node/source_verdict.h"
 
 namespace lockstep {
 namespace {
@@ -64,7 +65,7 @@ void find_upstream_troubles(LocalTime now, const NodeParts& parts,
     }
   }
   if (!parts.puller.in_contact()) {
-    found.emplace_back("no relay or source answers");
+    found.emplace_back(kNobodyAnswers);
     return;
   }
   const Supplier* main = parts.puller.main();
@@ -108,7 +109,10 @@ void find_slate_troubles(const TreeContext& context, const InputStatus& input, b
                          std::vector<std::string>& found) {
   const bool is_up = is_slate_up(input.legs);
   if (!context.policy.slate) {
-    if (is_up) found.emplace_back("this source's input has failed, so its slate is up");
+    if (!is_up) return;
+    found.emplace_back(has_encoders_pictures(input.legs)
+                           ? "this source's slate is up until it can cut back to its input"
+                           : "this source's input has failed, so its slate is up");
   } else if (!has_clip) {
     found.emplace_back("`slate on` is in force, but this source shows no slate");
   } else if (context.leading) {
@@ -207,7 +211,12 @@ void Troubles::review(LocalTime now, const NodeParts& parts) {
       parts.context.events.report({Severity::kWarning, "trouble", entry->first});
     }
   }
+  // What a command has ended does not come and go.
+  const Policy& policy = parts.context.policy;
+  const Orders orders{policy.slate, policy.off_air, policy.warning_of_end.has_value()};
+  const bool has_new_orders = std::exchange(orders_, orders) != orders;
   std::erase_if(troubles_, [&](const auto& entry) {
+    if (has_new_orders) return entry.second.seen_at != now;
     return now > entry.second.seen_at + (entry.second.reported ? kOverOnceReported : kOver);
   });
 }

@@ -23,6 +23,10 @@ class Troubles {
     bool reported = false;
   };
 
+  /// Those of the operator's decisions that some troubles only repeat.
+  using Orders = std::tuple<bool, bool, bool>;
+
+  Orders orders_;
   /// The words hold no measurements, so that one trouble reads the same from moment to moment.
   std::map<std::string, Trouble> troubles_;
 };

@@ -28,6 +28,10 @@ struct OutputStatus {
   std::uint64_t dropped_frames = 0;
   /// Frames that it took after their window, as its URL allows.
   std::uint64_t late_frames = 0;
+  /// That its URL names, if any.
+  std::string site;
+  /// Whether one is connected. Nothing for an output without connections, which cannot tell.
+  std::optional<bool> has_receiver;
 };
 
 /// A frame whose time has come, for the outputs that have this shift.
