@@ -2,7 +2,11 @@
 
 import { byId, element, lamp, show, table } from "./dom.js";
 
-const REFRESH_MS = 3000;
+const STATUS_EVERY_MS = 1500;
+const SCHEDULE_EVERY_MS = 3000;
+/** The state is unknown while an answer is this late, and one that has taken longer than OLD_MS tells of the past. */
+const LATE_MS = 2000;
+const OLD_MS = 5000;
 const PATIENCE_MS = 15_000;
 const STATES = {
   live: "Playing",
@@ -19,6 +23,15 @@ const STATES = {
   revoked: "Your key is revoked",
   no_right: "No right at this time",
 };
+const READINESS = {
+  ready: ["good", "ready"], awaited: ["idle", "unknown"], at_risk: ["warning", "at risk"], not_ready: ["error", "not ready"],
+};
+
+let site = null;
+/** The rows of the last status. */
+let feeds = null;
+/** Why each part of the page is out of date, if it is. */
+const troubles = { status: "", schedule: "" };
 
 const dateText = (date, otherwise = "") => (date ? `${date.slice(0, 10)} ${date.slice(11, 19)}` : otherwise);
 const count = (number) => number?.toLocaleString("en") ?? "–";
@@ -44,20 +57,41 @@ async function call(path, signal) {
 
 const read = async (path) => (await call(path, AbortSignal.timeout(PATIENCE_MS))).json();
 
-function stateOf(feed, schedule) {
-  if (feed.standing_by === false) return element("span", lamp("warning"), `${STATES.silent}. ${STATES.no_right}`);
-  const holds = (right) => right.feed === feed.feed && !(right.from > schedule.date) && !(right.until <= schedule.date);
-  const state = feed.state ?? (schedule.rights.some(holds) ? null : "no_right");
-  const level = !state ? "warning" : (feed.severity ?? "info") !== "info" ? feed.severity : state === "live" ? "good" : "idle";
-  return element("span", lamp(level), STATES[state] ?? state ?? "Unknown");
+function stateOf({ state, feed_state, standing_by, severity, hosts }) {
+  if (!state) return ["warning", feed_state === "silent" ? "Unknown: no source of this feed answers" : "Unknown"];
+  if (standing_by === false) return ["warning", `${STATES.silent}. ${STATES.no_right}`];
+  // A site that runs no edge has hosts with names like tv2@hub.
+  const hasEdge = hosts?.some((host) => !host.includes("@"));
+  const ofEdge = standing_by ? ". Your edge is standing by" : state === "no_right" && hasEdge ? ". Whether your edge is up is unknown" : "";
+  return [(severity ?? "info") !== "info" ? severity : state === "live" ? "good" : "idle", (STATES[state] ?? state) + ofEdge];
 }
 
-function showStatus(status, schedule) {
-  show(byId("status"), tableOr("You have no feed.",
-    ["Feed", "State", "Hosts playing", "Frames played", "Missed", "Unrecorded", "Counted since (UTC)"],
-    status.feeds.map((feed) => [feed.feed, stateOf(feed, schedule),
-      feed.hosts ? `${feed.hosts_delivering} of ${feed.hosts.length}` : "–", count(feed.frames_played),
-      count(feed.frames_missed), seconds(feed.unrecorded_seconds), dateText(feed.counted_since, "–")])));
+function nextMatchOf({ next_match: next }) {
+  if (!next) return "–";
+  const [level, words] = READINESS[next.readiness];
+  return element("span", lamp(level), `${next.name}: ${words}`, next.why && element("small", next.why));
+}
+
+function statusCells(feed) {
+  const [level, words] = stateOf(feed);
+  return [feed.feed, element("span", lamp(level), words), nextMatchOf(feed),
+    feed.hosts ? `${count(feed.hosts_delivering)} of ${feed.hosts.length}` : "–", count(feed.frames_played),
+    count(feed.frames_missed), seconds(feed.unrecorded_seconds), dateText(feed.counted_since, "–")];
+}
+
+/** Of a status that is out of date, only the feeds' names still hold. */
+function showStatus() {
+  const rows = (feeds ?? []).map((feed) => statusCells(troubles.status ? { feed: feed.feed } : feed));
+  show(byId("status"), tableOr(feeds && !troubles.status ? "You have no feed." : "Unknown.",
+    ["Feed", "State", "Next match", "Hosts playing", "Frames played", "Missed", "Unrecorded", "Counted since (UTC)"], rows));
+}
+
+function noteTrouble(part, why) {
+  troubles[part] = why;
+  const first = troubles.status || troubles.schedule;
+  byId("trouble").textContent = first && `Out of date: ${first}.`;
+  document.body.classList.toggle("old-schedule", troubles.schedule !== "");
+  showStatus();
 }
 
 function showSchedule(schedule) {
@@ -111,30 +145,40 @@ async function askForReport(event) {
   }
 }
 
-async function refresh() {
-  try {
+async function refreshStatus() {
+  const askedAt = Date.now();
+  const status = await read("site-status");
+  if (Date.now() - askedAt > OLD_MS) throw new Error("the server is slow to answer");
+  ({ feeds } = status);
+}
+
+async function refreshSchedule() {
+  if (!site) {
     const token = await read("token");
     if (!token.site) return leave("this page needs a site's token");
-    document.title = byId("name").textContent = token.site;
+    document.title = byId("name").textContent = site = token.site;
     byId("login").textContent = `${token.name}, until ${dateText(token.until)} UTC`;
-    // The servers give the schedule even while no source can give the status.
-    const schedule = await read("schedule");
-    showSchedule(schedule);
-    showStatus(await read("site-status"), schedule);
-    byId("trouble").textContent = "";
-  } catch (error) {
-    byId("trouble").textContent = `Out of date: ${error.message}.`;
-    if (!byId("status").hasChildNodes()) show(byId("status"), element("p", "Unknown."));
   }
-  document.body.classList.toggle("stale", byId("trouble").textContent !== "");
-  setTimeout(refresh, REFRESH_MS);
+  showSchedule(await read("schedule"));
+}
+
+/** The status comes from the sources and the schedule from any server, so neither waits for the other. */
+async function repeat(part, refresh, pauseMs, lateMs) {
+  while (true) {
+    const lateness = setTimeout(() => noteTrouble(part, troubles[part] || "the server is slow to answer"), lateMs);
+    const why = await refresh().then(() => "", (error) => error.message);
+    clearTimeout(lateness);
+    noteTrouble(part, why);
+    await new Promise((resolve) => setTimeout(resolve, pauseMs));
+  }
 }
 
 function enter() {
   sessionStorage.removeItem("left");
   byId("entrance").hidden = true;
   byId("site").hidden = byId("leave").hidden = false;
-  refresh();
+  repeat("status", refreshStatus, STATUS_EVERY_MS, LATE_MS);
+  repeat("schedule", refreshSchedule, SCHEDULE_EVERY_MS, OLD_MS);
 }
 
 byId("entrance").onsubmit = (event) => {

@@ -26,7 +26,9 @@ const answer = (route, json) => route.fulfill({ json, headers: { "Access-Control
 
 const scene = (name, play) => test(name, () => withWall(`http://127.0.0.1:${server.address().port}/index.html`, async (page) => {
   let arrive = () => {};
-  await page.route("**/v1/*", (route) => (route.request().method() === "GET" ? answer(route, { name: "anna", role: "operator" }) : arrive(route)));
+  const inForce = { ...FINAL };
+  const read = (route) => answer(route, route.request().url().endsWith("matches") ? { matches: [inForce] } : { name: "anna", role: "operator" });
+  await page.route("**/v1/*", (route) => (route.request().method() === "GET" ? read(route) : arrive(route)));
   const open = (match, slates = SLATES) => page.evaluate((shown) => offerOrders(...shown), [match, slates]);
   const order = async (button) => {
     const call = new Promise((resolve) => (arrive = resolve));
@@ -39,7 +41,7 @@ const scene = (name, play) => test(name, () => withWall(`http://127.0.0.1:${serv
   await page.fill("#token", "secret");
   await page.click("#sign-in button");
   await waitForText(page, "#signed-in", "anna");
-  await play({ page, open, order });
+  await play({ page, open, order, inForce });
 }));
 
 await scene("the second click of a double one answers no question", async ({ page }) => {
@@ -50,15 +52,53 @@ await scene("the second click of a double one answers no question", async ({ pag
   assert.ok(await page.isVisible("#question"));
 });
 
-await scene("an extension that is tried again counts once, and the next one counts too", async ({ page, open, order }) => {
+await scene("an extension that is tried again counts once, and the next one counts too", async ({ page, order, inForce }) => {
   await (await order("#extend")).abort();
   await waitForText(page, "#outcome", "It may have taken effect");
-  await open({ ...FINAL, until: "2027-06-14T21:30:00.000Z" });
+  inForce.until = "2027-06-14T21:30:00.000Z";
   for (const until of ["2027-06-14T21:30:00.000Z", "2027-06-14T22:00:00.000Z"]) {
     const call = await order("#extend");
     assert.equal(call.request().postDataJSON().until, until);
     await answer(call, { outcome: "done" });
   }
+});
+
+await scene("each extension counts from the end in force, however old the wall's is, and says the new one", async ({ page, order, inForce }) => {
+  for (const time of ["21:30:00", "22:00:00"]) {
+    const call = await order("#extend");
+    inForce.until = call.request().postDataJSON().until;
+    assert.equal(inForce.until, `2027-06-14T${time}.000Z`);
+    await answer(call, { outcome: "done" });
+    await waitForText(page, "#outcome", `Done: final is extended until 2027-06-14 ${time} UTC`);
+  }
+});
+
+for (const isAnswered of [true, false]) {
+  await scene(`a doubt outlasts a reload ${isAnswered ? "after" : "before"} the answer, until an order is done`, async ({ page, open, order, inForce }) => {
+    const reload = async () => {
+      await page.reload();
+      await open(FINAL);
+      return page.textContent("#outcome");
+    };
+    const first = await order("#extend");
+    inForce.until = first.request().postDataJSON().until;
+    if (isAnswered) {
+      await answer(first, { outcome: "unknown", error: "too few keepers answer" });
+      await waitForText(page, "#outcome", "too few keepers");
+    }
+    assert.match(await reload(), /It may have taken effect/);
+    const second = await order("#extend");
+    assert.equal(second.request().postDataJSON().until, inForce.until);
+    await answer(second, { outcome: "done" });
+    await waitForText(page, "#outcome", "Done");
+    assert.equal(await reload(), "");
+  });
+}
+
+await scene("a slate can be turned off again before the wall has heard that it is on", async ({ page, order }) => {
+  await answer(await order("#slates button"), { outcome: "done" });
+  await waitForText(page, "#outcome", "Done");
+  assert.equal((await order("#slates button")).request().postDataJSON().state, "off");
 });
 
 await scene("no button is live while an order is under way", async ({ page, order }) => {

@@ -14,10 +14,14 @@ const ALWAYS = {
   schedule: { date: TIMES.from, matches: [{ name: "final", feeds: ["north"], state: "on", ...TIMES }], rights: [{ feed: "north", ...TIMES }] },
 };
 
+const PLAYING = { feeds: [{ feed: "north", state: "live", severity: "info", hosts: ["oslo"], hosts_delivering: 1 }] };
+const NEVER = Symbol("the request is never answered");
+
 let answers = {};
 const server = createServer(async ({ url }, response) => {
   if (url.startsWith("/v1/")) {
     const answer = answers[url.slice("/v1/".length).split("?")[0]];
+    if (answer === NEVER) return;
     return response.writeHead(answer ? 200 : 503).end(JSON.stringify(answer ?? { error: "no source's status port answers" }));
   }
   response.setHeader("Content-Type", TYPES[url.split(".").at(-1)]);
@@ -34,6 +38,7 @@ const scene = (name, given, check) => test(name, () => withPage(`http://127.0.0.
 
 await scene("matches and rights are shown while no source answers", {}, async (page) => {
   await waitForText(page, "#trouble", "no source");
+  await waitForText(page, "#matches", "final");
   assert.match(await page.textContent("#matches"), /final/);
   assert.match(await page.textContent("#rights"), /north/);
   assert.match(await page.textContent("#status"), /Unknown/);
@@ -45,6 +50,34 @@ await scene("an edge that is down is told before its right begins", {
 }, async (page) => {
   await waitForText(page, "#status", "south");
   assert.match(await page.textContent("#status"), /Your edge is down/);
+});
+
+for (const [how, answer] of [["fails", undefined], ["hangs", NEVER]]) {
+  await scene(`Playing gives way to Unknown when the status ${how}`, { "site-status": PLAYING }, async (page) => {
+    await waitForText(page, "#status", "Playing");
+    Object.assign(answers, { schedule: NEVER, "site-status": answer });
+    // A request is given up only after 15 s.
+    await page.locator("#status", { hasText: "Unknown" }).waitFor({ timeout: 12_000 });
+    assert.doesNotMatch(await page.textContent("#status"), /Playing|1 of 1/);
+    assert.match(await page.textContent("#trouble"), /Out of date/);
+    answers["site-status"] = PLAYING;
+    if (answer !== NEVER) await waitForText(page, "#status", "Playing");
+  });
+}
+
+await scene("an edge that nobody has seen does not pass for a sound one", {
+  "site-status": { feeds: [{ feed: "east", state: null }, { feed: "west", state: "no_right", hosts: ["oslo"] }] },
+}, async (page) => {
+  await waitForText(page, "#status", "east");
+  assert.match(await page.textContent("#status"), /eastUnknown.*west.*Whether your edge is up is unknown/);
+});
+
+await scene("a taker is told why it is not ready", {
+  "site-status": { feeds: [{ feed: "north", state: "no_right", hosts: ["oslo@hub"],
+    next_match: { name: "final", readiness: "not_ready", why: "oslo@hub has no receiver of north" } }] },
+}, async (page) => {
+  await waitForText(page, "#status", "final: not ready");
+  assert.match(await page.textContent("#status"), /has no receiver/);
 });
 
 await scene("a report with unrecorded time does not deny a gap", {

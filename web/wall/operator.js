@@ -6,8 +6,11 @@ import { dateText } from "./matches.js";
 
 /** @typedef {import("./matches.js").Match} Match */
 /** @typedef {import("./slates.js").Slate} Slate */
-/** `from` is the end that an extension was counted from. @typedef {{path: string, body: object, done: string, from?: string}} Order */
-/** `unsureFrom` is the `from` of an extension whose outcome is unknown. @typedef {{text?: string, level?: string, isBusy?: boolean, unsureFrom?: string}} Progress */
+/** `from` is the end that an extension was counted from. @typedef {{path: string, body: Record<string, string | undefined>, done: string, from?: string}} Order */
+/**
+ * `doubt` tells of an order whose outcome is unknown, and `unsureFrom` is the `from` of such an extension.
+ * @typedef {{text?: string, level?: string, isBusy?: boolean, doubt?: string, unsureFrom?: string}} Progress
+ */
 /** @typedef {{address: string, token: string, name?: string}} Login */
 
 /** Longer than the API waits for the keepers' vote. */
@@ -22,7 +25,14 @@ let slates = [];
 /** What waits for the operator's second press. @type {Order[]} */
 let orders = [];
 /** By the match's name, or "" for the slates, so that an outcome waits at its own dialog. @type {Map<string, Progress>} */
-const progresses = new Map();
+const progresses = new Map(JSON.parse(sessionStorage.getItem("doubts") ?? "[]"));
+
+/** An order may take effect after this page has gone, so its doubt outlasts a reload. @type {(at: Progress, fresh: Progress) => void} */
+function noteDoubt(at, fresh) {
+  Object.assign(at, fresh);
+  const doubts = [...progresses].map(([name, { doubt, unsureFrom }]) => [name, { doubt, unsureFrom }]);
+  sessionStorage.setItem("doubts", JSON.stringify(doubts));
+}
 
 /** That of the dialog which is open. @type {() => Progress} */
 function progress() {
@@ -74,7 +84,8 @@ const slateButton = (group, place) =>
   Object.assign(element("button", `Slate ${nextStateOf(group)}${match ? "" : `: ${group[0].feed}`}`), { type: "button", value: place, disabled: progress().isBusy });
 
 function draw() {
-  const { text = "", level = "idle", isBusy = false } = progress();
+  const { isBusy = false, doubt = "", ...said } = progress();
+  const [text, level] = said.text ? [said.text, said.level] : [doubt, "error"];
   // A screen reader would announce it again at each refresh.
   if (field("outcome").textContent !== text) Object.assign(field("outcome"), { textContent: text, className: level });
   const isOpen = match ? match.phase !== "over" : slates.length > 0;
@@ -121,17 +132,25 @@ async function signIn() {
   say("");
 }
 
+// The wall's own end of the match lags behind an order, and stands still while its source is down, so this asks the API.
 // The new end is sent as a date, so a request that is repeated extends the match only once. After an unknown outcome
-// the end that is shown may have moved already, so the operator's next try counts from the same end as before.
-function proposeExtension() {
-  if (!match?.until) return;
-  /** @type {(end: string) => number} */
-  const extended = (end) => Date.parse(end) + field("minutes").valueAsNumber * 60_000;
-  const { unsureFrom } = progress();
-  const from = unsureFrom && extended(unsureFrom) >= Date.parse(match.until) ? unsureFrom : match.until;
+// the end may have moved already, so the operator's next try counts from the same end as before.
+async function proposeExtension() {
+  const [name, at] = [match?.name, progress()];
+  if (!login || !name) return;
+  at.isBusy = true;
+  say("Asking when it ends…");
+  const { error, matches = [] } = await call(login, "matches");
+  at.isBusy = false;
+  const end = matches.find((/** @type {Match} */ one) => one.name === name)?.until;
+  if (match?.name !== name) return say("", "idle", at);
+  if (!end) return say(`Nothing was sent: ${error ?? `${name} has no end to move`}`, "error");
+  /** @type {(date: string) => number} */
+  const extended = (date) => Date.parse(date) + field("minutes").valueAsNumber * 60_000;
+  const from = at.unsureFrom && extended(at.unsureFrom) >= Date.parse(end) ? at.unsureFrom : end;
   const until = new Date(extended(from)).toISOString();
-  propose(`Extend ${match.name} until ${dateText(until)} UTC?`,
-    { path: "extend", body: { match: match.name, until }, done: `${match.name} is extended`, from });
+  propose(`Extend ${name} until ${dateText(until)} UTC?`,
+    { path: "extend", body: { match: name, until }, done: `${name} is extended until ${dateText(until)} UTC`, from });
 }
 
 /** @type {(group: Slate[]) => void} */
@@ -145,11 +164,22 @@ function proposeSlate(group) {
 async function send(by, sent, at) {
   const done = [];
   for (const order of sent) {
-    const { outcome, error } = await call(by, order.path, order.body);
-    if (order.from && outcome !== "refused") at.unsureFrom = error ? order.from : undefined;
     const soFar = done.length > 0 ? `Only this is done: ${done.join("; ")}. ` : "";
-    if (error) return [`${soFar}${outcome === "refused" ? "Refused" : "It may have taken effect"}: ${error}`, "error"];
+    const before = { doubt: at.doubt, unsureFrom: at.unsureFrom };
+    const doubtful = (/** @type {string} */ why) =>
+      ({ doubt: `${soFar}It may have taken effect: ${why}`, unsureFrom: order.from ?? before.unsureFrom });
+    noteDoubt(at, doubtful(`no answer had come to the order that ${order.done}`));
+    const { outcome, error } = await call(by, order.path, order.body);
+    if (outcome === "refused") {
+      noteDoubt(at, before);
+      return [`${soFar}Refused: ${error}`, "error"];
+    }
+    noteDoubt(at, error ? doubtful(error) : { doubt: undefined, unsureFrom: order.from ? undefined : before.unsureFrom });
+    if (error) return ["", "error"];
     done.push(order.done);
+    // While its source is down the wall hears of no order, and the button must still offer the way back.
+    const slate = slates.find(({ feed }) => feed === order.body.feed);
+    if (slate) slate.on = order.body.state === "on";
   }
   return [`Done: ${done.join("; ")}`, "good"];
 }
