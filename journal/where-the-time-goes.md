@@ -5,3 +5,72 @@
 `package` has the tournament's bytes but seven sites, and `whole-tournament` has its 942 hosts only in the simulator, where a source's work is free. One machine cannot run
 942 hosts with their feeds' frame rates. So: **with every host, feed and frame of the tournament, but thin frames, is a server's one thread still the limit, and which hosts are last?**
 A first run on a dozen machines finds how many packets their network carries.
+
+## The runs
+
+All are of 0.4.0 (`fcc50b3c`), once each, with `lockstep-lab field` and `bench/time_spent.py`. **They are not the full size.** At most 500 machines could be had, so a site had one host where the target has two.
+Their network is a tunnel in user space, which carries a few hundred Mbps for each machine, so every feed had 0.3 Mbps: 14 Mbps in all, where the target has 730.
+Their processors differ by up to a factor of two, and they stall: 14,576 and 22,376 times for over 8 ms in the two large runs.
+
+| run | hosts | feeds | paths |
+| --- | --- | --- | --- |
+| small | two sources, 4 relays, 6 edges | 48, at 50 and 60 fps | no delay, no fault |
+| **large**: `scenarios/thin-frames.toml` | two sources of 4 cores, 40 relays and 20 hubs of 2, 430 edges of 1 | the same | three continents, 100 to 250 ms apart, with 5% loss each way |
+| slow | the same | the same, at 10 fps | the same |
+
+Asia's relays die 21 s after the start, and the leader at 31 s. In the large run one relay never started, since its machine could not reach the reference clock. That run was judged without four relays' records.
+
+## The table
+
+| | limit, and how it is counted | large | slow |
+| --- | --- | --- | --- |
+| frames missed | none: the paths allow a latency of 230 ms | **88.7%**; of the first feed 4.6% | **64.4%**; of the first feed 0.6% |
+| the leader's thread | 6% of a core: 19 µs to sign each of 2,650 frames a second, and 2.4 ns a byte. That leaves out clocks and fan-out | 93% | 96% |
+
+| phase, in seconds | limit | large: half, 90%, last | slow: half, 90%, last | why the last were last |
+| --- | --- | --- | --- | --- |
+| start, until a site's clock is locked for the first feed | about 1.3: five round trips | 12.4, 15.1, 16.6 | 6.7, 10.9, 13.8 | They waited for the leader, whose thread was full. Of the last eight, four and six were in Asia |
+| start, until it plays that feed | 2.2: the first frame's deadline | 12.8, 15.4, 16.7 | 7.2, 11.2, 14.3 | The same. Playing follows the lock by half a second |
+| start, until it has played all its feeds | 2.2 | never, at 296 of 450 sites | 10.4, 14.8, and never at 10 | Both sources shed 47 of their 48 feeds, at one time or another |
+| Asia's relays die, until its 110 sites have another parent | 0.25: one round trip | 0.31, 0.33, 0.35 | 0.41, 0.44, 0.86 | Not traced. There is hardly a tail |
+| the leader dies, until the standby leads | no frame need wait for it | 0.7, for one feed only | 0.6, for one feed only | The standby's thread was full too |
+
+| the first feed's frames | typical | slowest 1% | worst |
+| --- | --- | --- | --- |
+| large: delay at a site; skew between sites | 1,201.7 ms; steady 3.2 ms | skew 16.7 ms | skew 36.4 ms |
+| slow | 1,200.5 ms; steady 2.5 ms | skew 12.0 ms | skew 26.8 ms |
+
+| the feed thread, % of a core, in the large run's first 11 s (median host, 90%, last) | computing | in the kernel: sending and receiving | queued for a processor | disk | asleep, until a packet or a deadline | the node's other threads |
+| --- | --- | --- | --- | --- | --- | --- |
+| leader | 68 | 20 | 10 | 0 | 2 | 73 |
+| standby | 60 | 19 | 15 | 0 | 6 | 23 |
+| relays | 47, 49, 51 | 18, 20, 21 | 15, 17, 35 | 0 | 20 at the median | 1 |
+| hubs, with 48 feeds | 27, 34, 36 | 8, 9, 9 | 1, 2, 2 | 0 | 64 | 3 |
+| edges, with 8 | 8, 10, 15 | 3, 4, 5 | 1, 1, 4 | 0 | 88 | 1 |
+
+| its computing and kernel time at the median host | small | large: 11 to 21 s; 21 to 31; 31 to 41 | slow, likewise |
+| --- | --- | --- | --- |
+| leader | 58 | 93; 88; dead | 96; 93; dead |
+| standby | 71 | 79; 91; 88 | 93; 93; 93 |
+| relay | 31 | 54; 45; 41 | 59; 44; 39 |
+| hub | 42 | 24; 19; 14 | 32; 18; 14 |
+| edge | 11 | 9; 6; 6 | 8; 7; 5 |
+
+The disk's column needs the kernel's delay accounting, which was not checked to be on. By design that thread makes no call to a disk.
+A relay's machine was nearly full at the start, at 190% of its two cores. The tunnel took about 30% at the two that were read, and 41% at the leader.
+
+## What it shows
+
+**The sources were busy, and everybody else waited for them.** So give a source less to do.
+
+- **Bytes are not the only limit.** With 2% of the tournament's bytes and only six edges, a source's thread is 58% full, and a standby's 71%. That is about 220 µs a frame, against a signature's 19.
+  So a floor in nanoseconds a byte leaves out most of a thin feed's cost.
+- **Nor are frames.** With a fifth of the frames and 450 sites, the thread is as full as before. What fills it grows with the pairs of a peer and a feed. Which messages those are was not profiled.
+  Threads alone would spread that work, but one clock and one probe for each host, and few relays for each feed, would remove it.
+- **Shedding sheds the wrong work.** The sources gave up 47 feeds' frames, and their threads stayed full. The first feed did survive both faults, as it is meant to.
+- The simulator passes this world at full rates, because a source's work is free there.
+
+A wrong guess: I expected the tunnels to be the limit, and the slow run to be whole.
+
+**Other breaches.** Frames left 9 to 39 ms late at 16 and 19 sites, on machines that stalled for up to 270 ms. At one site of the slow run the checker found a frame out of order and a false gap.
+That edge's own stamps were in order, and its `playing` line reached the checker late, so by reading that is the lab's.
