@@ -12,6 +12,7 @@ from tests.rig.loopback.clips import looped
 from tests.rig.loopback.desk import apply, date, deploy, done, file, kill, log, run, start
 from tests.rig.loopback.encoders import play, rtp, udp
 from tests.rig.loopback.sandbox import sh, spawn
+from tests.rig.loopback.successors import must_upgrade
 from tests.rig.threads import in_background
 
 
@@ -75,7 +76,7 @@ lima = token("lima-desk", "site", "--site", "lima")
 await_that("lima was told that its edge is down", lambda: any(row["standing_by"] is False for row in call(lima, "site-status")[1].get("feeds", [])))
 
 await_that("oslo played again", lambda: any(site["state"] == "live" for site in status("early")["sites"]))
-done("upgrade", file("source"))
+must_upgrade(file("source"))
 await_that("the new program had framed two seconds", lambda: status("early")["input"].get("frames", 0) > 75)
 require(status("early")["input"]["damaged_frames"] == 0 and not log("source", "input_damaged"), "the upgrade counted damage")
 
