@@ -293,7 +293,8 @@ std::string status_text(const Json& status, bool all, const Json& board) {
   const std::string title = fmt::format(
       "{}: {} ({} at {} latency, seen from {})", status.at("feed").get<std::string>(),
       status.at("headline").get<std::string>(), number(status.at("feed_mbps"), 1, " Mbps"),
-      number(status.at("latency_ms"), 0, " ms"), status.at("node").get<std::string>());
+      status.at("latency_ms").is_null() ? "an unknown" : number(status.at("latency_ms"), 0, " ms"),
+      status.at("node").get<std::string>());
   std::string alignment = alignment_text(status.at("alignment"));
   if (!alignment.empty()) alignment += printable(": " + status.at("alignment").value("note", ""));
   return printable(title) + '\n' + (alignment.empty() ? "" : "Edges are " + alignment + '\n') +

@@ -1,18 +1,20 @@
 #!/usr/bin/env python3
 """Before kick-off, one SRT taker has a receiver, one has none, one's port is taken, and one edge is never started. A taker then leaves the plan.
-The source is upgraded, and later all servers restart, so that no relay has the feed of the coming match. Last, the match that is on is ended.
+The source is upgraded, and the match that is on is ended. Once no relay has the feed of the coming match, the source restarts.
 Right outcome: the status, its text, the metrics and a site's own status say each of these things alike, and raise no false alarm."""
 import json
+import os
+import signal
 import socket
 import time
 
 from tests.rig.case import verdict
 from tests.rig.loopback.api import await_that, call, configure, require, serve, token
 from tests.rig.loopback.clips import looped
-from tests.rig.loopback.desk import apply, date, deploy, done, file, kill, log, run, start
+from tests.rig.loopback.desk import apply, date, deploy, done, file, log, run, start
 from tests.rig.loopback.encoders import play, rtp, udp
 from tests.rig.loopback.sandbox import sh, spawn
-from tests.rig.loopback.successors import must_upgrade
+from tests.rig.loopback.successors import must_upgrade, running
 from tests.rig.threads import in_background
 
 
@@ -68,14 +70,6 @@ await_that("a taker whose receiver had gone was not ready", lambda: readiness().
 apply(plan({"ard": 9000, "rai": 9002}))
 await_that("the removed taker left the status", lambda: (text := run("status", "--feed", "late", "--all")[1]) and "rai" in text and "nos" not in text)
 
-kill("source", "east", "west")
-start("source", "east", "west")
-await_that("the coming match's feed was off air", lambda: status("late")["state"] == "off_air")
-require(status("late")["date"] and "answers" not in str(status("late")["alarms"]), status("late"))
-lima = token("lima-desk", "site", "--site", "lima")
-await_that("lima was told that its edge is down", lambda: any(row["standing_by"] is False for row in call(lima, "site-status")[1].get("feeds", [])))
-
-await_that("oslo played again", lambda: any(site["state"] == "live" for site in status("early")["sites"]))
 must_upgrade(file("source"))
 await_that("the new program had framed two seconds", lambda: status("early")["input"].get("frames", 0) > 75)
 require(status("early")["input"]["damaged_frames"] == 0 and not log("source", "input_damaged"), "the upgrade counted damage")
@@ -84,4 +78,17 @@ done("end", file("source"), "semi")
 await_that("the ended match's feed was off air", lambda: status("early").get("headline") == "Off air")
 time.sleep(3)
 alarms = [alarm["text"] for alarm in status("early")["alarms"] if "off-air" in alarm["text"]]
-verdict(not alarms, f"after `end`, with the encoder still running, the alarms about that were {alarms}")
+require(not alarms, f"after `end`, with the encoder still running: {alarms}")
+
+await_that("the relays had closed the coming match's feed",
+           lambda: [node["state"] for node in status("late").get("nodes", []) if node["role"] == "relay"] == ["left", "left"], 120)
+os.kill(running("source")[0], signal.SIGKILL)
+await_that("the source had gone", lambda: not running("source"))
+start("source")
+await_that("the coming match's feed was off air", lambda: status("late")["state"] == "off_air")
+late = status("late")
+require(late["date"] and "answers" not in str(late["alarms"]), late)
+lima = token("lima-desk", "site", "--site", "lima")
+await_that("lima was told that its edge is down", lambda: any(row["standing_by"] is False for row in call(lima, "site-status")[1].get("feeds", [])))
+verdict(readiness() == {"hub": "ready", "ard": "not_ready", "rai": "not_ready", "lima": "not_ready"},
+        f"the restarted source has the coming match's feed in epoch {late['epoch']}, and its sites as {readiness()}")
