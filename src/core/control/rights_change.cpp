@@ -58,30 +58,30 @@ bool covers(const Periods& held, std::string_view feed, const Period& wanted) {
   });
 }
 
+void note_kept(RightChange& loss, const std::string& edge, const Periods& held) {
+  for (const auto& [feed, periods] : held) {
+    if (feed != loss.feed && feed != kEvery && loss.feed != kEvery) continue;
+    for (const Period& period : periods) {
+      // Matches that follow each other overlap by a few seconds, which is nothing kept.
+      if (loss.period.covers(period) || period.covers(loss.period))
+        loss.kept.push_back({{edge}, feed, period});
+    }
+  }
+}
+
 /// A wide right that gives way to narrower ones takes nothing from those who hold these.
 void find_kept(const Holdings& after, std::vector<RightChange>& changes) {
-  std::map<std::string, Periods, std::less<>> own;
+  std::map<std::string, Periods> own;
   for (const auto& [edge, holders] : after.by_edge) own[edge] = after.of(holders);
+  const std::string everyone(kEvery);
   for (RightChange& loss : changes) {
     if (loss.is_gain) continue;
-    const auto note = [&](const auto& held) {
-      for (const auto& [feed, periods] : held.second) {
-        if (feed != loss.feed && feed != kEvery && loss.feed != kEvery) continue;
-        for (const Period& period : periods) {
-          // Matches that follow each other overlap by a few seconds, which is nothing kept.
-          if (loss.period.covers(period) || period.covers(loss.period))
-            loss.kept.push_back({{held.first}, feed, period});
-        }
-      }
-    };
     if (std::ranges::count(loss.edges, kEvery) > 0) {
-      std::ranges::for_each(own, note);
-      continue;
+      for (const auto& [edge, held] : own) note_kept(loss, edge, held);
+    } else {
+      for (const std::string& edge : loss.edges) note_kept(loss, edge, own[edge]);
+      note_kept(loss, everyone, own[everyone]);
     }
-    for (const std::string& edge : loss.edges) {
-      if (const auto held = own.find(edge); held != own.end()) note(*held);
-    }
-    if (const auto held = own.find(kEvery); held != own.end()) note(*held);
   }
 }
 
