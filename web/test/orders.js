@@ -95,6 +95,14 @@ for (const isAnswered of [true, false]) {
   });
 }
 
+await scene("a question that has stood does not shorten a match that was extended meanwhile", async ({ page, inForce }) => {
+  await page.click("#extend");
+  await waitForText(page, "#question", "21:30:00");
+  inForce.until = "2027-06-14T22:00:00.000Z";
+  await page.click("#confirm");
+  await waitForText(page, "#outcome", "Nothing was sent: it now ends at 2027-06-14 22:00:00 UTC");
+});
+
 await scene("a slate can be turned off again before the wall has heard that it is on", async ({ page, order }) => {
   await answer(await order("#slates button"), { outcome: "done" });
   await waitForText(page, "#outcome", "Done");

@@ -132,7 +132,15 @@ async function signIn() {
   say("");
 }
 
-// The wall's own end of the match lags behind an order, and stands still while its source is down, so this asks the API.
+/**
+ * The wall's own end of a match lags behind an order, and stands still while its source is down, so this asks the API.
+ * @type {(by: Login, name?: string) => Promise<{end?: string, error?: string}>}
+ */
+async function endOf(by, name) {
+  const { error, matches = [] } = await call(by, "matches");
+  return { error, end: matches.find((/** @type {Match} */ one) => one.name === name)?.until };
+}
+
 // The new end is sent as a date, so a request that is repeated extends the match only once. After an unknown outcome
 // the end may have moved already, so the operator's next try counts from the same end as before.
 async function proposeExtension() {
@@ -140,9 +148,8 @@ async function proposeExtension() {
   if (!login || !name) return;
   at.isBusy = true;
   say("Asking when it ends…");
-  const { error, matches = [] } = await call(login, "matches");
+  const { error, end } = await endOf(login, name);
   at.isBusy = false;
-  const end = matches.find((/** @type {Match} */ one) => one.name === name)?.until;
   if (match?.name !== name) return say("", "idle", at);
   if (!end) return say(`Nothing was sent: ${error ?? `${name} has no end to move`}`, "error");
   /** @type {(date: string) => number} */
@@ -165,6 +172,9 @@ async function send(by, sent, at) {
   const done = [];
   for (const order of sent) {
     const soFar = done.length > 0 ? `Only this is done: ${done.join("; ")}. ` : "";
+    // Another desk may have extended it further while the question stood, and this order would then shorten it.
+    const { end = "" } = order.from ? await endOf(by, order.body.match) : {};
+    if (Date.parse(end) > Date.parse(order.body.until ?? "")) return [`Nothing was sent: it now ends at ${dateText(end)} UTC`, "error"];
     const before = { doubt: at.doubt, unsureFrom: at.unsureFrom };
     const doubtful = (/** @type {string} */ why) =>
       ({ doubt: `${soFar}It may have taken effect: ${why}`, unsureFrom: order.from ?? before.unsureFrom });
