@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 
 #include "app/api/own_command.h"
+#include "app/api/preconditions.h"
+#include "app/api/revoked_tokens.h"
 #include "app/api/scope.h"
 #include "app/keys/key_file.h"
+#include "core/base/utc_text.h"
 #include "core/control/switches.h"
 
 namespace lockstep::api {
@@ -47,13 +50,14 @@ class TokensChannel final : public OrderChannel {
     }
   }
 
-  Obedience check_latency(const DeskRequest& order) override {
+  std::string check_latency(const DeskRequest& order) override {
     return call_.backend.log.check_latency(order);
   }
 
   DeskAnswer decide(const DeskRequest& /*request*/, const Drafter& draft) override {
     const ApiToken& token = call_.token;
     const auto draft_for_token = [&](const LogClient& client, const std::string& key) {
+      require_preconditions(call_, client.log());
       Change change = draft(client, fmt::format("{} through {}", token.name, key));
       require_own_edits(token, client.log().facts(), change.edits);
       refuse_unplanned_feeds(client.log().facts(), change.edits);
@@ -67,21 +71,53 @@ class TokensChannel final : public OrderChannel {
   const ApiCall& call_;
 };
 
-HttpResponse done(const std::string& summary, std::uint64_t entry = 0, std::string notes = {}) {
-  if (notes.ends_with('\n')) notes.pop_back();
-  return json_response({{"outcome", "done"},
-                        {"summary", summary},
-                        {"entry", entry > 0 ? Json(entry) : Json()},
-                        {"notes", notes.empty() ? Json() : Json(notes)}});
-}
-
-HttpResponse done(const DeskAnswer& answer, const std::string& notes = {}) {
+Json done_json(const DeskAnswer& answer, std::string notes) {
   const Outcome::Kind kind = answer.outcome.kind;
   failing_as(kind == Outcome::Kind::kUnknown   ? kUnknown
              : kind == Outcome::Kind::kRefused ? kRefused
                                                : kUnavailable,
              [&] { require_done(answer); });
-  return done(answer.summary, answer.outcome.index, notes);
+  if (!notes.empty() && !notes.ends_with('\n')) notes += '\n';
+  notes += caveats_of(answer);
+  if (!notes.empty()) notes.pop_back();
+  Json unaware = Json::array();
+  for (const Keeper& source : answer.unaware) unaware.push_back(source.name);
+  return {{"outcome", "done"},
+          {"summary", answer.summary},
+          {"entry", answer.outcome.index > 0 ? Json(answer.outcome.index) : Json()},
+          {"notes", notes.empty() ? Json() : Json(notes)},
+          {"unaware", unaware}};
+}
+
+HttpResponse done(const DeskAnswer& answer, const std::string& notes = {}) {
+  return json_response(done_json(answer, notes));
+}
+
+/// For what is no entry of the log.
+HttpResponse done(const std::string& summary, const std::string& notes) {
+  DeskAnswer answer;
+  answer.outcome.kind = Outcome::Kind::kDone;
+  answer.summary = summary;
+  return done(answer, notes);
+}
+
+HttpResponse move_end(const ApiCall& call, std::optional<Duration> more,
+                      std::optional<UtcTime> until) {
+  const DeskRequest request =
+      request_to_move_end(call.text("match"), more, until, call.flag("force"));
+  UtcTime end{};
+  const DeskAnswer answer =
+      TokensChannel(call).decide({}, [&](const LogClient& client, const std::string& /*author*/) {
+        require_match(call.token, client.log().facts(), request.name);
+        Change change = request.move_end(client.log().facts(), client.date());
+        const auto edit =
+            std::ranges::find(change.edits, fact::key(fact::kEnd, request.name), &Edit::key);
+        end = unpack<UtcTime>(edit->value.value()).value();
+        return change;
+      });
+  Json body = done_json(answer, {});
+  body["until"] = utc_text(end);
+  return json_response(body);
 }
 
 template <class T>
@@ -122,14 +158,7 @@ HttpResponse extend_match(const ApiCall& call) {
   const std::optional<Duration> more = call.length("by");
   const std::optional<UtcTime> until = call.date("until");
   if (!more && !until) throw ApiFailure(kBadRequest, "give by or until");
-  const std::string name = call.text("match");
-  return done(
-      TokensChannel(call).decide({}, [&](const LogClient& client, const std::string& /*author*/) {
-        const FactMap& facts = client.log().facts();
-        require_match(call.token, facts, name);
-        const auto step = request_to_move_end(name, more, until).extension(facts);
-        return change_of_end(facts, name, step, client.date());
-      }));
+  return move_end(call, more, until);
 }
 
 HttpResponse switch_channels(const ApiCall& call) {
@@ -141,14 +170,7 @@ HttpResponse switch_channels(const ApiCall& call) {
       }));
 }
 
-HttpResponse end_match(const ApiCall& call) {
-  const std::string name = call.text("match");
-  return done(
-      TokensChannel(call).decide({}, [&](const LogClient& client, const std::string& /*author*/) {
-        require_match(call.token, client.log().facts(), name);
-        return change_of_end(client.log().facts(), name, std::nullopt, client.date());
-      }));
-}
+HttpResponse end_match(const ApiCall& call) { return move_end(call, std::nullopt, std::nullopt); }
 
 HttpResponse edit_rights(RightsEditor editor, const char* name, const char* members,
                          const ApiCall& call) {
@@ -210,7 +232,7 @@ HttpResponse order_node(Verb verb, const ApiCall& call) {
   // The node asks for no key, so a server must show first that the API's still counts.
   call.backend.log.read(DeskRequest::Kind::kRead, [](const DecisionLog& /*log*/) {});
   try {
-    return done(verb == Verb::kReload ? "the node is reloaded" : "the relay is draining", 0,
+    return done(verb == Verb::kReload ? "the node is reloaded" : "the relay is draining",
                 ask_node(settings.node_state_dir, {verb}));
   } catch (const NotRunning& failure) {
     throw ApiFailure(kUnavailable, failure.what());
@@ -231,6 +253,9 @@ HttpResponse make_token(const ApiCall& call) {
       .site = call.text("site"),
       .until = call.date("until").value_or(now + call.length("for").value_or(ApiToken::kUsualLife)),
       .made_by = call.token.name};
+  // Its maker may be revoked in a log that this API has yet to read.
+  if (!call.backend.log.last_known())
+    refuse_if_revoked_in(call.backend.log.in_force()->decisions->facts(), call.token);
   Json made = token.json();
   made["token"] = call.backend.tokens.add(token, now);
   return json_response(made);
@@ -238,7 +263,8 @@ HttpResponse make_token(const ApiCall& call) {
 
 HttpResponse revoke_token(const ApiCall& call) {
   call.backend.tokens.revoke(call.text("name"));
-  return done(fmt::format("the token {} is revoked", call.text("name")));
+  return done(fmt::format("the token {} is revoked", call.text("name")),
+              share_revocations(call.backend.tokens, call.backend.log, call.token.name));
 }
 
 }  // namespace lockstep::api

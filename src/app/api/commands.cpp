@@ -4,15 +4,20 @@
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
+#include <condition_variable>
+#include <thread>
 
 #include "app/api/gate.h"
 #include "app/api/own_command.h"
+#include "app/api/revoked_tokens.h"
 #include "app/api/seen_plans.h"
 #include "app/config/values.h"
 #include "app/record/print.h"
 
 namespace lockstep {
 namespace {
+
+constexpr Duration kShareRevocationsEvery = 30s;
 
 struct ApiArguments {
   std::filesystem::path file;
@@ -39,6 +44,16 @@ void note_plan(const ApiSettings& settings, EventSink& log) {
   }
 }
 
+/// For revocations that were made while no server answered, or that an old state folder lacks.
+void keep_sharing_revocations(const std::stop_token& stop, ApiBackend& backend) {
+  std::mutex mutex;
+  std::condition_variable_any stopped;
+  for (std::unique_lock lock(mutex); !stop.stop_requested();) {
+    share_revocations(backend.tokens, backend.log);
+    stopped.wait_for(lock, stop, kShareRevocationsEvery, [] { return false; });
+  }
+}
+
 void serve(const std::filesystem::path& file, EventSink& log) {
   ApiSettings settings = read_api_settings(file);
   settings.consult_node();
@@ -49,6 +64,7 @@ void serve(const std::filesystem::path& file, EventSink& log) {
   ApiGate gate(backend, log);
   HttpsServer server(address, backend.settings.certificate, backend.settings.certificate_key, gate);
   log.report({.name = "started", .message = "the API is at https://" + address.to_string()});
+  const std::jthread sharing(keep_sharing_revocations, std::ref(backend));
   server.run();
   log.report({.name = "stopped", .message = "the API has stopped"});
 }
@@ -73,6 +89,14 @@ void list_tokens(const ApiArguments& given) {
 void revoke_token(const ApiArguments& given) {
   given.tokens().revoke(given.token.name);
   fmt::print("Done: the token {} is revoked.\n", given.token.name);
+  try {
+    ApiSettings settings = read_api_settings(given.file);
+    settings.consult_node();
+    RemoteLog log(settings);
+    fmt::print("{}", share_revocations(given.tokens(), log));
+  } catch (const std::runtime_error& error) {
+    fmt::print("The log lacks it until the API runs, since {}\n", error.what());
+  }
 }
 
 }  // namespace

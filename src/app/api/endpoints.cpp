@@ -47,6 +47,9 @@ const ApiField kRelay{"relay", &kName, "The relay's name", kRequired};
 const ApiField kWhat{"what", &kNamesOrAll, "Feeds or matches", kRequired};
 const ApiField kForce{"force", &kFlag,
                       "Even if that changes other rights, or the plan lacks a name"};
+const ApiField kAfter{
+    "after", &kEntry,
+    "The `entry` of an answer. If anything was decided since, nothing is changed"};
 
 // clang-format off
 const std::vector<ApiEndpoint> kEndpoints{
@@ -81,9 +84,10 @@ const std::vector<ApiEndpoint> kEndpoints{
 
     {"POST", "extend", kOperator, "Put off a match's end, with its rights, alarms and report",
      {kMatch, {"by", &kText, "Such as 30m"},
-      {"until", &kDate, "Or the new end, which makes the request safe to repeat"}},
-     extend_match},
-    {"POST", "end", kOperator, "End a match now", {kMatch}, end_match},
+      {"until", &kDate, "Or the new end, which makes the request safe to repeat"},
+      {"force", &kFlag, "Even if sites then get part of another match on the same feed"}},
+     extend_match, "Moved"},
+    {"POST", "end", kOperator, "End a match now", {kMatch}, end_match, "Moved"},
     {"POST", "off-air", kOperator, "Quiet the alarms until the next match, or a stated end",
      {kFeed, {"until", &kDate, "When it ends"}, {"for", &kText, "Or how long it lasts, as 15m"}},
      control(RecordKind::kOffAir, true)},
@@ -181,6 +185,15 @@ const char* ApiEndpoint::needed_token() const {
   return kTokens.at(static_cast<size_t>(access));
 }
 
-const std::vector<ApiEndpoint>& api_endpoints() { return kEndpoints; }
+const std::vector<ApiEndpoint>& api_endpoints() {
+  static const std::vector<ApiEndpoint> kAll = [] {
+    std::vector<ApiEndpoint> all = kEndpoints;
+    for (ApiEndpoint& endpoint : all) {
+      if (endpoint.method == "POST") endpoint.fields.push_back(kAfter);
+    }
+    return all;
+  }();
+  return kAll;
+}
 
 }  // namespace lockstep

@@ -100,6 +100,9 @@ const FieldKind kFlag{R"({"type": "boolean"})", "true or false",
                       [](const Json& value) { return value.is_boolean(); }};
 const FieldKind kNumber{R"({"type": "integer", "minimum": 1})", "a whole number, from 1",
                         is_whole_number};
+const FieldKind kEntry{
+    R"({"type": "integer", "minimum": 0})", "the `entry` of an answer",
+    [](const Json& value) { return (value.is_number() && value == 0) || is_whole_number(value); }};
 
 }  // namespace field
 

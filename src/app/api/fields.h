@@ -28,6 +28,8 @@ extern const FieldKind kText;
 extern const FieldKind kFlag;
 /// From 1.
 extern const FieldKind kNumber;
+/// From 0, which is an empty log's.
+extern const FieldKind kEntry;
 
 }  // namespace field
 

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 
 #include "app/api/built_in.h"
+#include "app/api/preconditions.h"
+#include "app/api/revoked_tokens.h"
 
 namespace lockstep {
 namespace {
@@ -126,8 +128,15 @@ HttpResponse ApiGate::answer(const ApiEndpoint& endpoint, const HttpRequest& req
     // The token may have been revoked while its body came.
     ApiToken token = log_in(request);
     backend_.log.refuse_if_revoked();
-    return finished(endpoint.answer(
-        {backend_, std::move(token), arguments_of(request, endpoint.fields), request.is_awaited}));
+    if (const std::optional<InForce> state = backend_.log.last_known())
+      refuse_if_revoked_in(state->decisions->facts(), token);
+    const ApiCall call{backend_, std::move(token), arguments_of(request, endpoint.fields),
+                       request.is_awaited};
+    if (call.given.contains("after")) {
+      backend_.log.read(DeskRequest::Kind::kSettle,
+                        std::bind_front(require_preconditions, std::cref(call)));
+    }
+    return finished(endpoint.answer(call));
   } catch (const ApiFailure& failure) {
     return refusal(failure.status, failure.what());
   } catch (const std::exception& error) {

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "app/api/own_command.h"
+#include "app/api/preconditions.h"
 #include "app/api/readings.h"
 #include "app/api/scope.h"
 #include "app/api/seen_plans.h"
@@ -76,19 +77,16 @@ void refuse_new_secrets(const std::string& stored, const std::string& sent) {
 
 void refuse_to_undo_unseen(const ApiCall& call, const std::string& sent) {
   const ApiSettings& settings = call.backend.settings;
-  const std::string stored = text_in(settings.plan);
-  if (call.flag("force") || call.flag("check") || sent == stored) return;
-  const SeenPlans seen(settings.state_dir);
-  if (seen.knows(call.token.name, stored)) {
-    if (!seen.is_edit_of_older(call.token.name, sent, stored)) return;
-    throw ApiFailure(
-        kRefused,
-        "nothing was changed, since that would undo someone else's change, as an edit of an older "
-        "copy does. Edit the one that `plan` gives now; or if it is meant, add `force`");
+  if (call.flag("force") || call.flag("check") ||
+      SeenPlans(settings.state_dir)
+          .may_replace(call.token.name, text_in(settings.plan), PlanCopy::read(sent))) {
+    return;
   }
-  throw ApiFailure(kRefused,
-                   "nothing was changed, since someone else has changed the plan, and this token "
-                   "has not fetched it since. Edit the one that `plan` gives now, or add `force`");
+  throw ApiFailure(
+      kRefused,
+      "nothing was changed, since someone else has changed the plan, and this was not "
+      "made from theirs. Edit the one that `plan` gives now, and keep its `made_from`; "
+      "or to undo their change, add `force`");
 }
 
 SentPlan sent_plan(const ApiCall& call) {
@@ -191,9 +189,8 @@ HttpResponse show_plan(const ApiCall& call) {
   require_setting(settings.plan, "plan");
   if (const std::unique_lock turn(call.backend.plan_turns, std::try_to_lock); turn)
     review_sent_plan(call, DeskRequest::Kind::kRead);
-  const std::string text = text_in(settings.plan);
-  SeenPlans(settings.state_dir).note_fetched(call.token.name, text);
-  return json_response({{"plan", text}});
+  return json_response(
+      {{"plan", SeenPlans(settings.state_dir).copy_for(call.token.name, text_in(settings.plan))}});
 }
 
 HttpResponse apply_plan(const ApiCall& call) {
@@ -205,7 +202,12 @@ HttpResponse apply_plan(const ApiCall& call) {
   review_sent_plan(call,
                    call.flag("check") ? DeskRequest::Kind::kRead : DeskRequest::Kind::kSettle);
   HttpResponse response;
-  call.backend.log.change([&](const RemoteLog::Turn& /*turn*/) { response = apply_in_turn(call); });
+  call.backend.log.change([&](const RemoteLog::Turn& held) {
+    // Other calls may have gone first while this one waited for its turn.
+    if (call.given.contains("after"))
+      require_preconditions(call, call.backend.log.read(held, DeskRequest::Kind::kSettle));
+    response = apply_in_turn(call);
+  });
   return response;
 }
 

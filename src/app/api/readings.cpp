@@ -15,8 +15,14 @@ Json with_period(Json row, const Period& period) {
   return row;
 }
 
+Json currency_of(const InForce& state) {
+  return state.is_current ? Json(*state.is_current) : Json();
+}
+
 HttpResponse dated(const InForce& state, const Json& body) {
-  Json all{{"date", utc_text(state.date)}, {"entry", state.decisions->position().index}};
+  Json all{{"date", utc_text(state.date)},
+           {"entry", state.decisions->position().index},
+           {"current", currency_of(state)}};
   all.update(body);
   return json_response(all);
 }
@@ -139,7 +145,9 @@ HttpResponse list_history(const ApiCall& call) {
       entries.push_back(entry_json(*entry));
     if (entry != log.entries().end()) next = index_of(*entry);
   });
-  return json_response({{"entries", entries}, {"next_entry", next}});
+  return json_response({{"entries", entries},
+                        {"next_entry", next},
+                        {"current", currency_of(*call.backend.log.in_force())}});
 }
 
 HttpResponse list_keepers(const ApiCall& call) {

@@ -117,7 +117,11 @@ std::shared_ptr<const InForce> RemoteLog::read_in_force() {
         // A vote can take seconds, and what was last read says how old it is.
         const Turn turn =
             last_read_.decisions && !has_changed_ ? Turn(turns_, kReadersWait) : take_turn();
-        if (!turn) return last_read_;
+        if (!turn) {
+          InForce old = last_read_;
+          if (local_now() > read_at_ + Neighbourhood::kSilence) old.is_current = false;
+          return old;
+        }
         DeskAnswer answer = visit(
             turn, [this](const Signer& /*key*/) { return client_.read(DeskRequest::Kind::kRead); });
         has_changed_ = false;
@@ -126,7 +130,9 @@ std::shared_ptr<const InForce> RemoteLog::read_in_force() {
         if (!decisions || decisions->position() != log.position())
           decisions = std::make_shared<Decisions>(log.position(), log.facts(), decisions.get());
         const std::lock_guard lock(asking_mutex_);
-        last_read_ = {std::move(decisions), std::move(answer.revocations), answer.date};
+        last_read_ = {std::move(decisions), std::move(answer.revocations), answer.date,
+                      answer.is_current};
+        read_at_ = local_now();
         return last_read_;
       },
       has_changed_);
@@ -135,8 +141,12 @@ std::shared_ptr<const InForce> RemoteLog::read_in_force() {
 void RemoteLog::read(DeskRequest::Kind how, const std::function<void(const DecisionLog&)>& use) {
   if (how == DeskRequest::Kind::kRead && settings_.servers.size() > 1) in_force();
   const Turn turn = take_turn();
+  use(read(turn, how));
+}
+
+const DecisionLog& RemoteLog::read(const Turn& turn, DeskRequest::Kind how) {
   visit(turn, [&](const Signer& /*key*/) { return client_.read(how); });
-  use(client_.log());
+  return client_.log();
 }
 
 DeskAnswer RemoteLog::decide(const OrderChannel::Drafter& draft,
@@ -150,13 +160,13 @@ DeskAnswer RemoteLog::decide(const OrderChannel::Drafter& draft,
   return answer;
 }
 
-Obedience RemoteLog::check_latency(const DeskRequest& order) {
-  Obedience seen;
+std::string RemoteLog::check_latency(const DeskRequest& order) {
+  std::string failure;
   visit(take_turn(), [&](const Signer& /*key*/) {
-    seen = obedience_seen_at(*visit_, client_, order);
+    failure = disobedience_seen_at(*visit_, client_, order);
     return DeskAnswer{};
   });
-  return seen;
+  return failure;
 }
 
 DeskAnswer RemoteLog::revoke(const ControlRecord& revocation) {

@@ -19,6 +19,8 @@ struct InForce {
   std::vector<ControlRecord> revocations;
   /// The set's, when this was read.
   UtcTime date{};
+  /// See DeskAnswer::is_current.
+  std::optional<bool> is_current;
 
   [[nodiscard]] const Rights& table() const;
 };
@@ -39,8 +41,10 @@ class RemoteLog final : ServerDesk {
   /// What was last read, however old. It never waits for a server.
   std::optional<InForce> last_known();
   void read(DeskRequest::Kind how, const std::function<void(const DecisionLog&)>& use);
+  /// The same within change(). The log is good until the turn ends.
+  const DecisionLog& read(const Turn& turn, DeskRequest::Kind how);
   DeskAnswer decide(const OrderChannel::Drafter& draft, const std::function<bool()>& is_awaited);
-  Obedience check_latency(const DeskRequest& order);
+  std::string check_latency(const DeskRequest& order);
   DeskAnswer revoke(const ControlRecord& revocation);
   /// Runs `work`, which may change the log, in a turn of its own.
   void change(const std::function<void(const Turn&)>& work);
@@ -61,6 +65,7 @@ class RemoteLog final : ServerDesk {
   Recent<bool> comparison_{500ms};
   /// Only `recent_` fetches change it, and they hold `asking_mutex_` to do so.
   InForce last_read_;
+  LocalTime read_at_ = kLongAgo;
   /// Since that was read. Whoever has made a change must see it.
   std::atomic<bool> has_changed_ = false;
 

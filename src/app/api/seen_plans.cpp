@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <bit>
 #include <mutex>
 #include <nlohmann/json.hpp>
-#include <ranges>
+#include <regex>
+#include <set>
 
 #include "app/api/own_command.h"
 #include "app/keys/files.h"
@@ -14,104 +14,119 @@
 namespace lockstep {
 namespace {
 
-/// No token can bear these names.
-constexpr const char* kHasChanged = "has changed";
-constexpr const char* kLastApplied = "last applied";
-/// The first is kept, and the latest.
-constexpr size_t kMostCopies = 4;
+constexpr std::string_view kKey = "made_from";
+constexpr size_t kLongestMark = 200;
 
 std::string fingerprint_of(std::string_view plan) {
   return fmt::format("{:02x}", fmt::join(digest_of(bytes_of(plan)), ""));
 }
 
-nlohmann::json load(const std::filesystem::path& file) {
-  if (!exists(file)) return nlohmann::json::object();
-  nlohmann::json seen = nlohmann::json::parse(text_in(file), nullptr, false);
-  if (!seen.is_object()) throw std::runtime_error(file.string() + " is damaged; move it away");
-  return seen;
-}
+std::string mark_of(std::string_view plan) { return fingerprint_of(plan).substr(0, 16); }
 
-/// In sorted order: an even hash for each line, and an odd one for each word of it.
-using Lines = std::vector<std::uint32_t>;
+/// The latest changes of the plan, back to the last that someone else made.
+struct Run {
+  /// The fingerprint of the plan that they led to. Empty until the API has seen one.
+  std::string plan;
+  /// Who made them. Empty if the plan has never changed.
+  std::set<std::string> tokens;
+  /// The `made_from` of each copy that lacks only changes of that run.
+  std::set<std::string> marks{""};
 
-std::uint32_t hash_of(std::string text) {
-  std::erase_if(text,
-                [](unsigned char letter) { return std::isspace(letter) != 0 || letter == ','; });
-  return std::bit_cast<std::array<std::uint32_t, 8>>(digest_of(bytes_of(text)))[0];
-}
-
-Lines lines_of(std::string_view plan) {
-  Lines lines;
-  for (const auto line : std::views::split(plan, '\n')) {
-    if (!line.empty()) lines.push_back(hash_of({line.begin(), line.end()}) & ~1U);
-    for (const auto word : std::views::split(line, ' ')) {
-      if (word.size() > 1) lines.push_back(hash_of({word.begin(), word.end()}) | 1U);
-    }
+  [[nodiscard]] bool is_by(const std::string& token) const {
+    return tokens.empty() || tokens.contains(token);
   }
-  std::ranges::sort(lines);
-  return lines;
+  [[nodiscard]] bool covers(const std::string& sender, std::string_view stored,
+                            const std::string& mark) const {
+    return (plan.empty() || plan == fingerprint_of(stored)) && is_by(sender) &&
+           marks.contains(mark);
+  }
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Run, plan, tokens, marks)
+
+/// 0.4.0 noted the plan that each token had last fetched or sent. No token can bear these names.
+Run run_in_former_layout(const nlohmann::json& seen) {
+  Run run{.plan = seen.value("last applied", seen.value("at the start", ""))};
+  if (!seen.contains("has changed") && !seen.contains("last applied")) return run;
+  // These have had no other plan since they applied or first fetched that one.
+  for (const auto& [name, noted] : seen.items()) {
+    if (noted == run.plan && seen.value("copies of " + name, nlohmann::json()).size() == 1 &&
+        name != "at the start")
+      run.tokens.insert(name);
+  }
+  if (run.tokens.empty()) run.marks.clear();
+  return run;
 }
 
-/// By lines, and then by words, since two people may edit the one line of a host.
-std::pair<size_t, size_t> distance_between(const Lines& one, const Lines& other) {
-  Lines differing;
-  std::ranges::set_symmetric_difference(one, other, std::back_inserter(differing));
-  return {std::ranges::count_if(differing, [](std::uint32_t hash) { return hash % 2 == 0; }),
-          differing.size()};
+constexpr const char* kRun = "last run";
+
+Run load(const std::filesystem::path& file) {
+  if (!exists(file)) return {};
+  try {
+    const nlohmann::json seen = nlohmann::json::parse(text_in(file));
+    return seen.contains(kRun) ? seen.at(kRun).get<Run>() : run_in_former_layout(seen);
+  } catch (const nlohmann::json::exception&) {
+    throw std::runtime_error(file.string() + " is damaged; move it away");
+  }
 }
 
-/// The name of the Lines of the token's last copies, from the last that it applied on.
-std::string copies_of(const std::string& token) { return "copies of " + token; }
-
-bool has_changed(const nlohmann::json& seen, const std::string& fingerprint) {
-  return seen.contains(kHasChanged) || seen.contains(kLastApplied) ||
-         std::ranges::any_of(seen, [&](const nlohmann::json& noted) {
-           return noted.is_string() && noted != fingerprint;
-         });
-}
-
-void note(const std::filesystem::path& file, const std::string& token, std::string_view plan,
-          bool is_applied) {
+void change(const std::filesystem::path& file, const std::function<bool(Run&)>& edit) {
   static std::mutex mutex;
   const std::scoped_lock lock(mutex);
-  const nlohmann::json before = load(file);
-  nlohmann::json seen = before;
-  if (has_changed(before, fingerprint_of(plan))) seen[kHasChanged] = true;
-  seen[token] = fingerprint_of(plan);
-  if (is_applied) seen[kLastApplied] = fingerprint_of(plan);
-  nlohmann::json& copies = seen[copies_of(token)];
-  if (is_applied) copies.clear();
-  if (const nlohmann::json lines = lines_of(plan); copies.empty() || copies.back() != lines)
-    copies.push_back(lines);
-  if (copies.size() > kMostCopies) copies.erase(1);
-  if (seen != before) write_whole(file, seen.dump() + '\n', IfExists::kReplace);
+  Run run = load(file);
+  if (edit(run)) write_whole(file, nlohmann::json{{kRun, run}}.dump() + '\n', IfExists::kReplace);
 }
 
 }  // namespace
 
-void SeenPlans::note_fetched(const std::string& token, std::string_view plan) const {
-  note(file_, token, plan, false);
+PlanCopy PlanCopy::read(std::string_view whole) {
+  // However a TOML library may have written it back.
+  static const std::regex kLine(fmt::format(R"(\s*["']?{}["']?\s*=\s*["'](\w+)["'].*\s*)", kKey));
+  for (size_t at = 0; (at = whole.find(kKey, at)) != std::string_view::npos; ++at) {
+    const size_t begin = whole.rfind('\n', at) + 1;
+    const size_t end = std::min(whole.find('\n', at), whole.size() - 1) + 1;
+    std::match_results<std::string_view::const_iterator> found;
+    if (end - begin <= kLongestMark &&
+        std::regex_match(whole.begin() + begin, whole.begin() + end, found, kLine))
+      return {std::string(whole.substr(0, begin)).append(whole.substr(end)), found.str(1)};
+    at = end - 1;
+  }
+  return {std::string(whole)};
 }
 
-void SeenPlans::note_applied(const std::string& token, std::string_view plan) const {
-  note(file_, token, plan, true);
+void SeenPlans::note_at_start(std::string_view stored) const {
+  change(file_, [&](Run& run) {
+    if (!run.plan.empty()) return false;
+    run.plan = fingerprint_of(stored);
+    return true;
+  });
 }
 
-bool SeenPlans::is_edit_of_older(const std::string& token, std::string_view sent,
-                                 std::string_view plan) const {
-  const Lines lines = lines_of(sent);
-  const auto edited = distance_between(lines, lines_of(plan));
-  auto least = edited;
-  for (const Lines& copy : load(file_).value(copies_of(token), std::vector<Lines>{}))
-    least = std::min(least, distance_between(lines, copy));
-  // Whoever sets another's mistake back arrives at the older copy itself.
-  return least < edited && least.first > 0;
+std::string SeenPlans::copy_for(const std::string& token, std::string_view stored) const {
+  note_at_start(stored);
+  // A plan that was copied in may have been fetched from here.
+  std::string text = PlanCopy::read(stored).text;
+  if (load(file_).covers(token, stored, "")) return text;
+  // A byte order mark may stand only at the very start.
+  return text.insert(
+      text.starts_with("\xef\xbb\xbf") ? 3 : 0,
+      fmt::format("{} = \"{}\"  # Keep this line when you send it back.\n", kKey, mark_of(stored)));
 }
 
-bool SeenPlans::knows(const std::string& token, std::string_view plan) const {
-  const nlohmann::json seen = load(file_);
-  const std::string fingerprint = fingerprint_of(plan);
-  return seen.contains(token) ? seen.at(token) == fingerprint : !has_changed(seen, fingerprint);
+bool SeenPlans::may_replace(const std::string& token, std::string_view stored,
+                            const PlanCopy& sent) const {
+  return sent.made_from == mark_of(stored) || sent.text == stored ||
+         load(file_).covers(token, stored, sent.made_from);
+}
+
+void SeenPlans::note_applied(const std::string& token, std::string_view replaced,
+                             const PlanCopy& sent) const {
+  change(file_, [&](Run& run) {
+    if (run.plan != fingerprint_of(replaced) || !run.is_by(token)) run.marks.clear();
+    run.plan = fingerprint_of(sent.text);
+    run.tokens = {token};
+    run.marks.insert({sent.made_from, mark_of(replaced)});
+    return true;
+  });
 }
 
 }  // namespace lockstep

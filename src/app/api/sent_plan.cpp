@@ -52,8 +52,12 @@ void SentPlan::note(const std::string& token, const std::string& text, const fs:
 void SentPlan::store() const {
   const std::optional<Sending> sent = load(file());
   if (!sent) return;
-  SeenPlans(state_dir_).note_applied(sent->token, sent->text);
-  write_whole(stored_plan_, sent->text, IfExists::kReplace);
+  const PlanCopy copy = PlanCopy::read(sent->text);
+  // To send the stored plan again changes nothing that another token's copy could lack.
+  if (const std::string replaced = text_in(stored_plan_); replaced != copy.text) {
+    SeenPlans(state_dir_).note_applied(sent->token, replaced, copy);
+    write_whole(stored_plan_, copy.text, IfExists::kReplace);
+  }
   fs::remove(file());
 }
 

@@ -43,7 +43,7 @@ TEST_F(SentPlanTest, IsStoredOnceTheLogHasIt) {
   hand_in();
   EXPECT_EQ(stored_if(false), "the first");
   EXPECT_EQ(stored_if(true), "Bert's");
-  EXPECT_FALSE(SeenPlans(folder.path()).knows("anna", "Bert's"));
+  EXPECT_FALSE(SeenPlans(folder.path()).may_replace("anna", "Bert's", {"Anna's"}));
 }
 
 TEST_F(SentPlanTest, ReplacesNoPlanThatWasCopiedInSince) {

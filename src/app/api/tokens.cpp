@@ -17,23 +17,18 @@ using enum ApiFailure::Status;
 
 constexpr std::string_view kExtension = ".token";
 
-struct StoredToken {
-  ApiToken token;
-  std::string hash;
-};
-
 /// A token has 256 random bits, so a fast hash is enough.
 std::string hash_of(std::string_view token) {
   return fmt::format("{:02x}", fmt::join(digest_of(bytes_of(token)), ""));
 }
 
-void save(const fs::path& file, const StoredToken& stored) {
-  Json json = stored.token.json();
-  json["hash"] = stored.hash;
+void save(const fs::path& file, const ApiToken& token) {
+  Json json = token.json();
+  json["hash"] = token.hash;
   write_whole(file, json_text(json, 2) + '\n', IfExists::kReplace);
 }
 
-StoredToken load(const fs::path& file) {
+ApiToken load(const fs::path& file) {
   try {
     const Json json = Json::parse(std::ifstream(file));
     const auto or_empty = [&](const char* key) {
@@ -44,9 +39,10 @@ StoredToken load(const fs::path& file) {
                    .site = or_empty("site"),
                    .until = parse_utc(or_empty("until")).value(),
                    .made_by = or_empty("made_by"),
-                   .is_revoked = json.at("revoked")};
+                   .is_revoked = json.at("revoked"),
+                   .hash = json.at("hash")};
     if (!json.at("feeds").is_null()) json["feeds"].get_to(token.feeds);
-    return {std::move(token), json.at("hash")};
+    return token;
   } catch (const std::exception&) {
     throw std::runtime_error(file.string() + " is damaged, or another user's");
   }
@@ -102,35 +98,36 @@ std::string TokenStore::add(const ApiToken& token, UtcTime now) const {
         kRefused, fmt::format("a token has had the name {} already; choose another", token.name));
   }
   std::string whole = fmt::format("{}.{:02x}", token.name, fmt::join(random_seed(), ""));
-  save(file_of(token.name), {token, hash_of(whole)});
+  ApiToken stored = token;
+  stored.hash = hash_of(whole);
+  save(file_of(token.name), stored);
   return whole;
 }
 
 void TokenStore::revoke(const std::string& name) const {
   if (!is_valid_name(name) || !exists(file_of(name)))
     throw ApiFailure(kNotFound, "there is no token named " + name);
-  StoredToken stored = load(file_of(name));
-  stored.token.is_revoked = true;
+  ApiToken stored = load(file_of(name));
+  stored.is_revoked = true;
   save(file_of(name), stored);
 }
 
 ApiToken TokenStore::log_in(std::string_view offered, UtcTime now) const {
   if (offered.empty()) throw ApiFailure(kNoLogin, "send a token, as `Authorization: Bearer TOKEN`");
   const std::string_view name = offered.substr(0, offered.rfind('.'));
-  const StoredToken stored =
-      is_valid_name(name) && exists(file_of(name)) ? load(file_of(name)) : StoredToken{};
+  ApiToken stored = is_valid_name(name) && exists(file_of(name)) ? load(file_of(name)) : ApiToken{};
   if (!same_secret(hash_of(offered), stored.hash))
     throw ApiFailure(kNoLogin, "this token is unknown");
-  if (stored.token.is_revoked) throw ApiFailure(kNoLogin, "this token is revoked");
-  if (now >= stored.token.until)
-    throw ApiFailure(kNoLogin, "this token ended at " + date_text(stored.token.until));
-  return stored.token;
+  if (stored.is_revoked) throw ApiFailure(kNoLogin, "this token is revoked");
+  if (now >= stored.until)
+    throw ApiFailure(kNoLogin, "this token ended at " + date_text(stored.until));
+  return stored;
 }
 
 std::vector<ApiToken> TokenStore::all() const {
   std::vector<ApiToken> tokens;
   for (const fs::path& file : fs::directory_iterator(folder_)) {
-    if (file.extension() == kExtension) tokens.push_back(load(file).token);
+    if (file.extension() == kExtension) tokens.push_back(load(file));
   }
   std::ranges::sort(tokens, {}, &ApiToken::name);
   return tokens;

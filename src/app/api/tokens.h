@@ -32,6 +32,8 @@ struct ApiToken {
   /// Another token's name, or empty for the command.
   std::string made_by;
   bool is_revoked = false;
+  /// Of the token itself, once it has been made.
+  std::string hash;
 
   [[nodiscard]] bool is_limited() const { return !feeds.empty(); }
   [[nodiscard]] bool covers(std::string_view feed) const {

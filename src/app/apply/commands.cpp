@@ -20,6 +20,7 @@
 #include "core/base/taker_name.h"
 #include "core/control/decisions.h"
 #include "core/control/known_operators.h"
+#include "core/control/overlaps.h"
 #include "core/control/plan_revocations.h"
 #include "core/control/rules.h"
 #include "core/control/undoing.h"
@@ -131,8 +132,8 @@ class Application {
     }
     if (!given_.force) require_sound_date(utc_now(), visit_.dates());
     recall_unconfirmed_revocations();
-    const std::string notes = admit();
-    const UtcTime version = publish();
+    std::string notes = admit();
+    const UtcTime version = publish(notes);
     const Outcome revoked = revoke();
     const Position& position = client_.log().position();
     const Expectation expectation(plan_, layout_, admitted_, visit_.key(), position);
@@ -223,7 +224,8 @@ class Application {
       if (!renews_) throw;
     }
     for (const ControlRecord& record : answer.revocations) revoked_.add(record);
-    stamp_ = client_.log().facts().get<TableStamp>(fact::kStamp);
+    facts_ = client_.log().facts();
+    stamp_ = facts_.get<TableStamp>(fact::kStamp);
     running_ = table_in(client_.log().facts()).value_or(Rights::open_to_all());
   }
 
@@ -274,7 +276,20 @@ class Application {
 
   static bool any_receipt(const PlanReceipt& /*receipt*/) { return true; }
 
-  [[nodiscard]] std::string changes() const { return describe_plan_changes(running_, wanted_); }
+  /// A match keeps the end that a command has given it, unless the plan changes its times.
+  [[nodiscard]] std::string changes() const {
+    Rights running = running_;
+    Rights wanted = wanted_;
+    for (Rights::Match& match : running.matches) {
+      const auto end = facts_.get<UtcTime>(fact::key(fact::kEnd, match.name));
+      if (!end) continue;
+      const auto planned = std::ranges::find(wanted.matches, match.name, &Rights::Match::name);
+      if (planned != wanted.matches.end() && planned->period == match.period)
+        planned->period.until = *end;
+      match.period.until = *end;
+    }
+    return describe_plan_changes(running, wanted);
+  }
 
   Standing survey() {
     const Expectation expectation(plan_, layout_, admitted_, visit_.key(),
@@ -532,8 +547,8 @@ class Application {
         .outcome;
   }
 
-  /// Returns the version that it signed.
-  UtcTime publish() {
+  /// Returns the version that it signed, and adds to `notes` for the operator.
+  UtcTime publish(std::string& notes) {
     std::vector<FiledTable> previous = admitted_.rights.as_previous();
     Rights table = wanted_;
     table.planned_at = std::max(
@@ -551,7 +566,7 @@ class Application {
     // An operator's copy of the list may be an old one.
     if (finish_keys_) {
       std::ranges::move(edits_for_left_revoked(), std::back_inserter(parts));
-      std::ranges::move(edits_for_operators(client_.log().facts(), admitted_.operators),
+      std::ranges::move(edits_for_operators(client_.log().facts(), admitted_.operators, utc_now()),
                         std::back_inserter(parts));
     }
     // It is noted first, so that a run that is cut short does not look like someone else's.
@@ -567,6 +582,7 @@ class Application {
       }
       Change change{.summary = with_remark("the plan is applied", given_.remark),
                     .edits = edits_for_table(facts, filed.facts(), filed.stamp, filed.made_from)};
+      if (!given_.force) refuse_overlaps(facts, change.edits, client_.date());
       change.edits.insert(change.edits.end(), parts.begin(), parts.end());
       if (const std::uint16_t level = common_wire_level();
           level > facts.get<std::uint16_t>(fact::kWireLevel).value_or(0))
@@ -586,6 +602,7 @@ class Application {
       write_inventory(plan_, layout_);
     }
     require_done(answer);
+    if (answer.has_begun_log) notes += kHasBegunLog;
     return version;
   }
 
@@ -608,6 +625,7 @@ class Application {
   DeskVisit visit_;
   LogClient client_;
   /// What was in force when the command began.
+  FactMap facts_;
   std::optional<TableStamp> stamp_;
   Rights running_;
   RevocationSet revoked_;

@@ -105,8 +105,8 @@ std::string objection_to(const PathUse& use, const Config& own) {
   return fmt::format("{} {}, among the node's own files", kNotAllowed, use.path.string());
 }
 
-/// Returns the first objection. Throws it if a feed has lost its last input, or its slate, without
-/// which the match would air under `slate on`.
+/// Returns the first objection. A feed that has lost its last input is left out whole. So is one
+/// that has lost its slate, since the match would air under `slate on`.
 std::string leave_out_forbidden(Config& planned, const Config& own) {
   std::string first;
   const auto is_forbidden = [&](const PathUse& use) {
@@ -119,11 +119,13 @@ std::string leave_out_forbidden(Config& planned, const Config& own) {
       return has_path(url) && is_forbidden({url.path, is_written});
     });
   };
-  for (FeedConfig& feed : planned.feeds) {
-    if (!feed.slate.empty() && is_forbidden({feed.slate})) throw std::runtime_error(first);
-    if (feed.has_local_outputs) continue;
-    if (sift(feed.inputs, false) > 0 && feed.inputs.empty()) throw std::runtime_error(first);
-    sift(feed.outputs, true);
+  for (FeedConfig& feed : std::exchange(planned.feeds, {})) {
+    if (!feed.slate.empty() && is_forbidden({feed.slate})) continue;
+    if (!feed.has_local_outputs) {
+      if (sift(feed.inputs, false) > 0 && feed.inputs.empty()) continue;
+      sift(feed.outputs, true);
+    }
+    planned.feeds.push_back(std::move(feed));
   }
   if (!planned.channel.is_local) sift(planned.channel.outputs, true);
   return first;

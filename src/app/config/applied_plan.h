@@ -102,7 +102,8 @@ struct AppliedPlan {
   [[nodiscard]] Config allowed_config_over(const Config& own) const;
   /// The same, with local.toml as it is now. If that is bad, the last good one holds, so that a
   /// slip costs the site no restart and no new feed. Throws BadLocalFile if there is none.
-  /// A path that the own file forbids costs only its output or leg, and sets `forbidden`.
+  /// A path that the own file forbids sets `forbidden`. It costs only its output or leg, or its
+  /// feed if it is that feed's slate or only input.
   Config take_local_file(const Config& own);
   /// Throws BadLocalFile if take_local_file() had to do without it.
   void require_good_local_file() const;

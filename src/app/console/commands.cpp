@@ -26,6 +26,7 @@ struct Arguments {
   std::string until;
   std::string length;
   std::uint64_t undo_since = 0;
+  bool is_forced = false;
 
   [[nodiscard]] std::filesystem::path state_dir() const { return read_config(node_file).state_dir; }
 };
@@ -48,9 +49,10 @@ class CommandLine final : public OrderChannel {
     return client_->decide(signer, [&] { return draft(*client_, name_of(signer)); });
   }
 
-  Obedience check_latency(const DeskRequest& order) override {
-    return is_node_file(given_.node_file) ? Obedience{ask_beside(Verb::kCheck, order)}
-                                          : obedience_seen_at(*desk_, *client_, order);
+  /// A source that signs a latency has judged it for its own feeds, which are all that it is for.
+  std::string check_latency(const DeskRequest& order) override {
+    const std::string failure = ask_beside(Verb::kCheck, order);
+    return failure.empty() && client_ ? disobedience_seen_at(*desk_, *client_, order) : failure;
   }
 
  private:
@@ -76,7 +78,7 @@ void set_slate(const Arguments& given) {
 
 void move_end(const Arguments& given) {
   const auto more = given.length.empty() ? std::nullopt : std::optional(length_of(given.length));
-  tell(CommandLine(given).move_end(given.subject, more, parse_utc(given.until)),
+  tell(CommandLine(given).move_end(given.subject, more, parse_utc(given.until), given.is_forced),
        more ? "a repeat would add the length twice, so to be sure, name the new end with --until "
               "in its place"
             : kRunAgain);
@@ -224,6 +226,8 @@ void add_control_commands(CLI::App& app) {
       ->check([](const std::string& text) {
         return text.empty() ? "write a length, such as 30m" : "";
       });
+  extending->add_flag("--force", arguments.is_forced,
+                      "Even if sites then get part of another match on the same feed");
   CommandSet::add_name(set.add_remote("end", "End a match now", "NODE.toml", move_end), "MATCH",
                        arguments.subject);
   CLI::App* revoking = set.add_remote("revoke", "Shut a node or an operator out of the running set",

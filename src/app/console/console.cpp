@@ -245,7 +245,7 @@ void Console::handle(LocalTime now, const NodeCommand& command, const Reply& rep
       reply(true, control_.listing(std::bind_front(&Host::rights_date, &host_, now)));
       return;
     case Verb::kDescribe: {
-      Description description = Description::of(host_.status(now));
+      Description description = Description::of(host_.status(now, command.request.name));
       description.troubles = host_.troubles(now);
       reply(true, text_of(encode_body(description)));
       return;

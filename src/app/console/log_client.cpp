@@ -92,6 +92,8 @@ DeskAnswer LogClient::read(DeskRequest::Kind how) {
         "nothing was changed, since that server's log was not signed with this admitting key");
   }
   date_ = answer.date;
+  least_latencies_ = answer.least_latencies;
+  has_begun_log_ |= answer.has_begun_log;
   return answer;
 }
 
@@ -103,6 +105,7 @@ DeskAnswer LogClient::propose(const DeskRequest& request, std::string summary) {
     // The first entry of a generation bears no votes.
     log_.merge(own.index == 1 ? std::vector{*request.entry} : answer.entries);
     answer.outcome.index = own.index;
+    answer.has_begun_log |= std::exchange(has_begun_log_, false);
     if (!log_.contains(own))
       answer.outcome = {Outcome::Kind::kUnknown, "the server did not show the keepers' votes"};
   } else if (std::ranges::count(answer.entries, own, &SignedEntry::position) > 0) {
@@ -198,13 +201,26 @@ DeskAnswer LogClient::try_to_renew(const Authority& key, const std::function<Cha
 
 void require_done(const DeskAnswer& answer, std::string_view if_unknown) {
   if (answer.outcome.kind == Outcome::Kind::kDone) return;
-  if (answer.outcome.kind != Outcome::Kind::kUnknown)
-    throw std::runtime_error("nothing was changed: " + answer.outcome.reason);
+  if (answer.outcome.kind != Outcome::Kind::kUnknown) {
+    constexpr std::string_view kUnchanged = "nothing was changed";
+    const std::string& why = answer.outcome.reason;
+    throw std::runtime_error(why.starts_with(kUnchanged) ? why
+                                                         : fmt::format("{}: {}", kUnchanged, why));
+  }
   throw std::runtime_error(fmt::format(
       "it is unknown whether {}: {}.\nIt may yet take effect, but never over a later change. "
       "`lockstep controls` lists what is in force; {}",
       answer.summary.empty() ? "the change was made" : answer.summary, answer.outcome.reason,
       if_unknown));
+}
+
+std::string caveats_of(const DeskAnswer& answer) {
+  std::string lines(answer.has_begun_log ? kHasBegunLog : "");
+  if (answer.unaware.empty()) return lines;
+  return lines + fmt::format(
+                     "Not seen to have it: {}. A source that is cut off goes on as before, with "
+                     "the sites that hear only it.\n",
+                     names_of(answer.unaware));
 }
 
 void tell(const DeskAnswer& answer, std::string_view if_unknown) {
@@ -213,6 +229,7 @@ void tell(const DeskAnswer& answer, std::string_view if_unknown) {
   if (answer.outcome.index > 0)
     fmt::print("It is entry {} of the log, and most of its keepers have stored it.\n",
                answer.outcome.index);
+  fmt::print("{}", caveats_of(answer));
 }
 
 }  // namespace lockstep

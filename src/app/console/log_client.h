@@ -51,6 +51,8 @@ class LogClient {
   [[nodiscard]] const DecisionLog& log() const { return log_; }
   /// The set's, as of the last read().
   [[nodiscard]] UtcTime date() const { return date_; }
+  /// What the sources had told that server then.
+  [[nodiscard]] const LeastLatencies& least_latencies() const { return least_latencies_; }
 
  private:
   DeskAnswer propose(const DeskRequest& request, std::string summary);
@@ -61,11 +63,20 @@ class LogClient {
   Credentials ours_;
   DecisionLog log_;
   UtcTime date_{};
+  LeastLatencies least_latencies_;
+  /// A read has begun the log, and no answer has said so yet.
+  bool has_begun_log_ = false;
   /// The keepers could not vote when they were last asked.
   bool lacks_votes_ = false;
 };
 
 inline constexpr std::string_view kRunAgain = "to be sure, run this again";
+inline constexpr std::string_view kHasBegunLog =
+    "This began the set's log. If the set has taken commands before, these servers lack that log, "
+    "and one of the two will be lost; check `lockstep history`.\n";
+
+/// Whole lines on what a change that is done has not been seen to do.
+std::string caveats_of(const DeskAnswer& answer);
 
 /// Throws std::runtime_error, which says whether anything may have changed, unless it is done.
 /// `if_unknown` says how the request can safely be repeated.

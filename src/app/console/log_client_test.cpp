@@ -109,15 +109,23 @@ TEST_F(LogClientTest, NoKeeperVotesForASwitchAfterItsTime) {
   EXPECT_EQ(give(), kDone);
 }
 
-TEST_F(LogClientTest, DISABLED_ACallThatIsGivenUpUnnoticedUndoesNoLaterOne) {
-  at_next_proposal = [&](const DeskRequest&) {
-    EXPECT_EQ(run(source, editing([](Rights& table) { table.withdraw("cup", "lima"); })).kind,
-              kDone);
-    network.run_for(1s);
-    return std::nullopt;
-  };
-  grant("lima");
-  EXPECT_FALSE(north.allows("lima")) << "the earlier call came last";
+TEST_F(LogClientTest, NamesTheSourcesThatLackAChange) {
+  const auto decide = [&] { return client.decide(test_authority(), [] { return Change{}; }); };
+  network.one_way = 190ms;
+  const Member& standby = add("standby", Role::kSource);
+  network.run_for(5s);
+  EXPECT_EQ(caveats_of(decide()), "");
+  cut_off = {standby.address};
+  EXPECT_EQ(names_of(decide().unaware), "standby");
+}
+
+TEST_F(LogClientTest, SaysOnceThatItHasBegunALog) {
+  const auto decide = [&] { return client.decide(test_authority(), [] { return Change{}; }); };
+  north.restart({});
+  EXPECT_FALSE(decide().has_begun_log) << "it has got the log back";
+  for (Member& server : members) server.restart({});
+  EXPECT_EQ(caveats_of(decide()), kHasBegunLog);
+  EXPECT_EQ(caveats_of(decide()), "");
 }
 
 TEST_F(LogClientTest, ARenewalKeepsWhatItsServerHadNotYetHeardOf) {

@@ -6,14 +6,12 @@
 
 #include "app/config/config.h"
 #include "app/config/units.h"
+#include "core/control/overlaps.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
 namespace {
 
-constexpr Duration kWaitForEffect = 10s;
-/// For a source to hear of a latency, and to have the keepers vote on its objection.
-constexpr Duration kWaitForObjection = 4s;
 constexpr Duration kLookEvery = 200ms;
 constexpr std::string_view kSlateUnknown =
     "Without a plan, only a source knows whether it has a slate, and one that has none plays on. "
@@ -72,8 +70,9 @@ ControlRecord latency_record(const std::string& text) {
 }
 
 DeskRequest request_to_move_end(const std::string& match, std::optional<Duration> more,
-                                std::optional<UtcTime> until) {
+                                std::optional<UtcTime> until, bool is_forced) {
   return {.kind = until ? DeskRequest::Kind::kExtendUntil : DeskRequest::Kind::kMoveEnd,
+          .is_forced = is_forced,
           .name = match,
           .length = more,
           .until = until};
@@ -81,35 +80,33 @@ DeskRequest request_to_move_end(const std::string& match, std::optional<Duration
 
 std::string OrderChannel::await_latency(const DeskRequest& order) {
   for (const LocalTime began = local_now();; std::this_thread::sleep_for(kLookEvery)) {
-    Obedience seen;
+    std::string failure;
     try {
-      seen = check_latency(order);
+      failure = check_latency(order);
     } catch (const std::runtime_error&) {
-      seen.failure = "It is in the log, but no node says whether the feeds have taken it.";
+      failure = "It is in the log, but no node says whether the feeds have taken it.";
     }
-    const Duration limit = !seen.failure.empty() ? kWaitForEffect
-                           : seen.is_unseen      ? kWaitForObjection
-                                                 : 0s;
-    if (local_now() >= began + limit) return seen.failure;
+    if (failure.empty() || local_now() >= began + wait_for_effect_) return failure;
   }
 }
 
 OrderChannel::Advised OrderChannel::give_control(const DeskRequest& request) {
   const ControlRecord& control = request.records.front();
+  const bool is_latency = control.kind == RecordKind::kLatency && control.in_force;
   std::string advice = ask_beside(Verb::kAdvise, request);
   DeskAnswer answer = decide(request, [&](const LogClient& client, const std::string& author) {
     if (control.kind == RecordKind::kSlateOn && control.in_force) {
       require_planned_slates(client.log().facts(), request.name);
       if (advice.empty() && client.log().facts().under(fact::kFeed).empty()) advice = kSlateUnknown;
     }
+    if (is_latency) refuse_short_latency(client, request);
     const Period period = request.period(client.date());
     return Change{
         .summary = describe(control) + period_text({.until = period.until}),
         .edits = edits_for_control(client.log().facts(), control,
                                    request.name.empty() ? kEvery : request.name, period, author)};
   });
-  if (control.kind == RecordKind::kLatency && control.in_force &&
-      answer.outcome.kind == Outcome::Kind::kDone) {
+  if (is_latency && answer.outcome.kind == Outcome::Kind::kDone) {
     if (const std::string failure = await_latency(request); !failure.empty())
       throw Disobeyed(fmt::format("not done: {}.\n{}", answer.summary, failure));
   }
@@ -117,11 +114,10 @@ OrderChannel::Advised OrderChannel::give_control(const DeskRequest& request) {
 }
 
 DeskAnswer OrderChannel::move_end(const std::string& match, std::optional<Duration> more,
-                                  std::optional<UtcTime> until) {
-  const DeskRequest request = request_to_move_end(match, more, until);
+                                  std::optional<UtcTime> until, bool is_forced) {
+  const DeskRequest request = request_to_move_end(match, more, until, is_forced);
   return decide(request, [&](const LogClient& client, const std::string& /*author*/) {
-    const FactMap& facts = client.log().facts();
-    return change_of_end(facts, match, request.extension(facts), client.date());
+    return request.move_end(client.log().facts(), client.date());
   });
 }
 
@@ -146,6 +142,8 @@ Change change_of_rights(const LogClient& client, const std::string& author, Righ
   if (!planned.empty()) made_from = {planned.front().stamp.serial};
   change.edits = edits_for_table(facts, facts_of(rights),
                                  {next_serial(facts, client.date()), author}, made_from);
+  if (!order.is_forced && editor != withdraw_rights)
+    refuse_overlaps(facts, change.edits, client.date());
   return change;
 }
 

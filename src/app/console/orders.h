@@ -13,7 +13,7 @@ Duration length_of(const std::string& text);
 ControlRecord latency_record(const std::string& text);
 
 DeskRequest request_to_move_end(const std::string& match, std::optional<Duration> more,
-                                std::optional<UtcTime> until);
+                                std::optional<UtcTime> until, bool is_forced = false);
 
 /// The control is in the log, but a feed does not obey it.
 struct Disobeyed : std::runtime_error {
@@ -33,8 +33,9 @@ class OrderChannel {
 
   /// Only a node on this machine is asked. Without one, the answer is empty.
   virtual std::string ask_beside(Verb verb, const DeskRequest& request) = 0;
-  /// After a latency is ordered. Throws std::runtime_error if nobody answers.
-  virtual Obedience check_latency(const DeskRequest& order) = 0;
+  /// Why a latency that was ordered is not seen to hold, or nothing. Throws std::runtime_error if
+  /// nobody answers.
+  virtual std::string check_latency(const DeskRequest& order) = 0;
   /// `request` asks a source to sign the change that `draft` would make.
   virtual DeskAnswer decide(const DeskRequest& request, const Drafter& draft) = 0;
 
@@ -42,9 +43,13 @@ class OrderChannel {
   Advised give_control(const DeskRequest& request);
   /// With neither `more` nor `until`, the match ends now.
   DeskAnswer move_end(const std::string& match, std::optional<Duration> more,
-                      std::optional<UtcTime> until);
+                      std::optional<UtcTime> until, bool is_forced = false);
   /// `ours` is any key of the set.
   DeskAnswer undo(const Credentials& ours, const std::string& author, std::uint64_t since);
+
+ protected:
+  /// For how long a feed has to take a latency.
+  Duration wait_for_effect_ = 10s;
 
  private:
   /// Returns why a feed does not take it, or nothing.

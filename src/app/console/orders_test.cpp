@@ -15,11 +15,11 @@ using testing::IsEmpty;
 class Orders : public testing::Test, public MemberSet, public ServerDesk, public OrderChannel {
  public:
   DeskAnswer ask(DeskRequest request) override {
-    return MemberSet::ask(source, std::move(request));
+    return MemberSet::ask(*visited, std::move(request));
   }
   std::string ask_beside(Verb /*verb*/, const DeskRequest& /*request*/) override { return {}; }
-  Obedience check_latency(const DeskRequest& order) override {
-    return obedience_seen_at(*this, client, order);
+  std::string check_latency(const DeskRequest& order) override {
+    return disobedience_seen_at(*this, client, order);
   }
   DeskAnswer decide(const DeskRequest& /*request*/, const Drafter& draft) override {
     DeskAnswer answer = client.decide(signer, [&] { return draft(client, name_of(signer)); });
@@ -29,6 +29,7 @@ class Orders : public testing::Test, public MemberSet, public ServerDesk, public
 
  protected:
   Orders() {
+    wait_for_effect_ = 0s;
     add("north", Role::kRelay);
     add("south", Role::kRelay);
     network.run_for(3s);
@@ -65,6 +66,7 @@ class Orders : public testing::Test, public MemberSet, public ServerDesk, public
   }
 
   Member& source = add("source", Role::kSource);
+  Member* visited = &source;
   LogClient client{*this, source.links.credentials()};
   const Signer owner = test_authority();
   const Signer thief = test_credentials("@anna", Role::kEdge);
@@ -137,19 +139,87 @@ TEST_F(ExtraTime, ToAStatedEndIsSafeToRepeat) {
   EXPECT_EQ(matches_in_force(client.log().facts()).front().period.until, kTestDate + 2h);
 }
 
+/// Oslo has the semi-final and Rome the final, which follows it on one feed. Lima has both.
+class MatchesOnOneFeed : public Orders {
+ protected:
+  MatchesOnOneFeed() {
+    run(source, editing([this](Rights& table) { table = plan; }));
+  }
+
+  static auto refuses(const std::string& pattern) {
+    return testing::ThrowsMessage<RefusedChange>(testing::ContainsRegex(pattern));
+  }
+  void grant(const std::string& match, const std::string& site) {
+    decide({}, [&](const LogClient& log, const std::string& author) {
+      Rights rights;
+      return change_of_rights(log, author, grant_rights, {match, {site}}, {}, rights);
+    });
+  }
+
+  Rights plan{.matches = {{"final", {"cup"}, {kTestDate + 2h, kTestDate + 3h}},
+                          {"quiz", {"studio"}, {kTestDate + 1h, kTestDate + 3h}},
+                          {"semi", {"cup"}, {kTestDate, kTestDate + 1h}}},
+              .match_grants = {{"final", {"lima", "rome"}}, {"semi", {"lima", "oslo"}}}};
+};
+
+TEST_F(MatchesOnOneFeed, ExtraTimeRunsIntoTheNextOnlyIfItIsForced) {
+  move_end("semi", 1h, {});
+  const std::string both = "  oslo would get part of final.*  rome would get part of semi.*--force";
+  EXPECT_THAT([&] { move_end("semi", 1s, {}); }, refuses(both));
+  EXPECT_THAT([&] { move_end("semi", {}, kTestDate + 4h); }, refuses(both));
+  EXPECT_THAT(ask(request_to_move_end("semi", 1s, {})).outcome.reason,
+              testing::ContainsRegex(both));
+  require_done(ask(request_to_move_end("semi", 10min, {}, true)));
+  move_end("semi", {}, kTestDate + 130min);
+  EXPECT_THAT([&] { move_end("semi", 1s, {}); }, refuses(both));
+  move_end("semi", {}, {});
+}
+
+TEST_F(MatchesOnOneFeed, TheyMayOverlapWhileEachSiteHasBoth) {
+  grant("final", "oslo");
+  grant("semi", "rome");
+  move_end("semi", 90min, {});
+  EXPECT_THAT([&] { grant("final", "quito"); }, refuses("  quito would get part of semi"));
+  grant("final,semi", "quito");
+}
+
+TEST_F(MatchesOnOneFeed, NoFileMovesTheNextIntoExtraTimeUnawares) {
+  move_end("semi", 1h, {});
+  plan.matches.front().period.from -= 30min;
+  const FactMap& facts = client.log().facts();
+  const std::array previous{FiledTable{*facts.get<TableStamp>(fact::kStamp)}};
+  const RightsFile file = RightsFile::sign(plan, test_authority(), kTestDate + 1s, previous);
+  EXPECT_THAT(source.control.file(network.now, file),
+              testing::HasSubstr("rome would get part of semi"));
+}
+
 using RemoteLatency = Orders;
 
-TEST_F(RemoteLatency, DISABLED_IsNotDoneWhileNoFeedRunsThatCouldObject) {
-  EXPECT_ANY_THROW(give_control({.records = {latency_record("600ms")}})) << "it is Done unseen";
+TEST_F(RemoteLatency, IsNotDoneWhileNoFeedRunsThatCouldObject) {
+  EXPECT_THROW(give_control({.records = {latency_record("600ms")}}), Disobeyed);
+}
+
+TEST_F(RemoteLatency, GoesByTheSourcesLastWordAtARelayWithNoFeed) {
+  source.least_latencies = {{"cup", 720ms}, {"studio", 20ms}};
+  network.run_for(1s);
+  visited = &members[1];
+  cut_off = {source.address};
+  network.run_for(15s);
+  const DeskRequest order{.records = {latency_record("600ms")}};
+  EXPECT_THROW(give_control(order), RefusedChange);
+  EXPECT_NO_THROW(give_control({.records = order.records, .name = "studio"}));
+  EXPECT_THROW(give_control({.records = order.records, .name = "other"}), Disobeyed);
+  EXPECT_NO_THROW(give_control({.records = {latency_record("720ms")}, .name = "cup"}));
 }
 
 TEST_F(RemoteLatency, IsNotObeyedOnceTheSourceHasOverruledIt) {
+  source.least_latencies = {{"cup", 20ms}};
   const DeskRequest order{.records = {latency_record("600ms")}};
   run(source, for_all_feeds(order.records.front()));
-  EXPECT_THAT(check_latency(order).failure, IsEmpty());
+  EXPECT_THAT(check_latency(order), IsEmpty());
   source.control.amend(network.now, latency_record("default"), "cup");
   network.run_for(1s);
-  EXPECT_THAT(check_latency(order).failure, testing::StartsWith("The feed cup has not taken it"));
+  EXPECT_THAT(check_latency(order), testing::StartsWith("The feed cup has not taken it"));
 }
 
 }  // namespace

@@ -3,8 +3,14 @@
 #include "app/keys/mark_file.h"
 #include "app/keys/server_list.h"
 #include "core/crypto/sources_secret.h"
+#include "core/host/reception.h"
 
 namespace lockstep {
+
+std::optional<Duration> latency_in(const Description& feed) {
+  const bool carries_it = feed.state == NodeState::kLive || feed.state == NodeState::kStandby;
+  return carries_it ? std::optional(feed.latency) : std::nullopt;
+}
 
 void ServerDesk::mind_key(const std::filesystem::path& key_file, const PublicKey& authority) {
   authority_ = authority;
@@ -36,6 +42,15 @@ DeskAnswer ServerDesk::noted(DeskAnswer answer) {
   for (const std::filesystem::path& file : key_files_)
     leave_mark_beside(file, authority_, *answer.mark);
   return answer;
+}
+
+ServerDesk::Latencies LocalDesk::latencies_of(const std::set<std::string>& feeds) {
+  Latencies latencies;
+  for (const std::string& feed : feeds) {
+    latencies[feed] =
+        latency_in(ask_node_for<Description>(state_dir_, {Verb::kDescribe, {.name = feed}}));
+  }
+  return latencies;
 }
 
 }  // namespace lockstep

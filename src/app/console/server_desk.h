@@ -7,6 +7,11 @@
 
 namespace lockstep {
 
+struct Description;
+
+/// The latency of a feed that the server carries now, or nothing.
+std::optional<Duration> latency_in(const Description& feed);
+
 /// A running server, as a command deals with it. Each call blocks until it is answered.
 class ServerDesk {
  public:
@@ -55,6 +60,7 @@ class LocalDesk final : public ServerDesk {
       return unanswered(asked, "the node gave no answer; see its log");
     }
   }
+  Latencies latencies_of(const std::set<std::string>& feeds) override;
 
  private:
   std::filesystem::path state_dir_;

@@ -196,8 +196,7 @@ void DeskVisit::handle_message(LocalTime now, LocalTime /*arrived*/, const Peer&
     const auto answer = decode_body<std::tuple<std::string, Description>>(message.subspan(1));
     if (!answer) return;
     const auto& [feed, seen] = *answer;
-    const bool carries_it = seen.state == NodeState::kLive || seen.state == NodeState::kStandby;
-    latencies_[feed] = carries_it ? std::optional(seen.latency) : std::nullopt;
+    latencies_[feed] = latency_in(seen);
   } else if (const auto letter = courier_.handle_message(now, from, message)) {
     std::optional<DeskAnswer> answer = decode_body<DeskAnswer>(letter->body);
     if (answer && from.id == server_ && answer->number == asked_) answer_ = std::move(answer);

@@ -26,6 +26,7 @@ struct Arguments {
   std::string public_key;
   double days = 365;
   bool replace = false;
+  bool is_host = false;
   std::vector<std::string> feeds;
   std::vector<std::string> files;
 
@@ -178,7 +179,10 @@ void admit(const Arguments& arguments) {
 }
 
 /// The plan names an operator as it would a node, but their key bears a mark.
-std::string name_in_key(const Arguments& given) {
+std::string name_in_key(const Arguments& given, const Authority& authority) {
+  if (given.is_host && is_operator(given.name))
+    throw std::runtime_error("--host goes with a name that has no @");
+  if (given.is_host || is_operator(given.name)) return given.name;
   const std::string marked = kOperatorMark + given.name;
   const Admissions list =
       Admissions::load(Admissions::file_beside(given.admitting_key)).value_or(Admissions{});
@@ -188,6 +192,14 @@ std::string name_in_key(const Arguments& given) {
   const bool is_hosts =
       list.find(given.name) != nullptr ||
       (!is_operators && KeyDates(given.admitting_key).latest_key(given.name) != UtcTime{});
+  // A folder from a backup may lack an operator, whom a host's revocation would leave in power.
+  if (const Known known = known_of(given, authority);
+      !is_operators && given.keep.empty() && std::max(known.issued, known.revoked) == UtcTime{}) {
+    throw std::runtime_error(fmt::format(
+        "nothing was written, since this folder knows no key of {}. For an operator write {}, and "
+        "for a host add --host",
+        given.name, marked));
+  }
   if (is_operators == is_hosts) {
     fmt::print("This is for the host {}. For {} operator, write {}.\n", given.name,
                is_operators ? "the" : "an", marked);
@@ -198,8 +210,8 @@ std::string name_in_key(const Arguments& given) {
 
 void revoke(const Arguments& given) {
   Arguments arguments = given;
-  arguments.name = name_in_key(given);
   const Authority authority = load_authority(arguments.admitting_key);
+  arguments.name = name_in_key(given, authority);
   const ControlRecord revocation =
       arguments.keep.empty()
           ? ControlRecord::revocation(authority, arguments.name,
@@ -309,6 +321,8 @@ void add_key_commands(CLI::App& app) {
   add_admitting_key(revoking);
   add_name(revoking, "NAME", ".revocation");
   revoking->add_option("--keep", arguments->keep, "The node's new key: revoke only older ones");
+  revoking->add_flag("--host", arguments->is_host,
+                     "It is a host's name, though this folder may know no key of it");
 
   add("show", "Say what key files hold, without their secrets", show)
       ->add_option("FILE", arguments->files)

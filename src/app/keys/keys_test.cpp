@@ -50,6 +50,15 @@ class KeysTest : public testing::Test {
   fs::path folder_;
 };
 
+TEST_F(KeysTest, ANameThatTheFolderDoesNotKnowIsRevokedOnlyWithItsKind) {
+  EXPECT_THAT([] { run("revoke cup.admitting-key anna"); }, fails_with("write @anna"));
+  EXPECT_FALSE(fs::exists("anna.revocation"));
+  run("revoke cup.admitting-key @anna");
+  EXPECT_EQ(load_revocation("@anna.revocation").subject, "@anna");
+  run("revoke cup.admitting-key lima --host");
+  EXPECT_EQ(load_revocation("lima.revocation").subject, "lima");
+}
+
 TEST_F(KeysTest, ASourcesKeyFileListsEveryServer) {
   run("admit cup.admitting-key source venue");
   const Credentials key = load_credentials("venue.key");

@@ -127,6 +127,8 @@ class PlanReader {
       if (is_valid_name(plan_.name))
         plan_.seal = seal ? seal : seal_of_set(document_.folder() / (plan_.name + ".admitted"));
     }
+    // The API puts it into the copies that it hands out, and is the only one to read it.
+    std::ignore = top_.find("made_from", R"("5f0c9a41d7e2b863")");
     latency_ = top_.find("latency", R"("1200 ms")");
     read_operators();
     read_hosts();

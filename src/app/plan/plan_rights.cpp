@@ -7,6 +7,7 @@
 #include "app/plan/names.h"
 #include "core/base/taker_name.h"
 #include "core/base/utc_text.h"
+#include "core/control/overlaps.h"
 
 namespace lockstep {
 namespace {
@@ -250,6 +251,10 @@ std::vector<std::string> warn_of_unused(const Rights& rights, const Plan& plan) 
   if (!idle_feeds.empty()) {
     warnings.push_back(
         fmt::format("no [[rights]] give {} to an edge", fmt::join(idle_feeds, ", ")));
+  }
+  if (std::string overlaps = describe_planned_overlaps(rights); !overlaps.empty()) {
+    overlaps.pop_back();
+    warnings.push_back("two matches share a feed:\n" + overlaps);
   }
   const Groups regions = group_edges(plan, &PlannedHost::region);
   const bool go_by_region = std::ranges::any_of(

@@ -227,7 +227,7 @@ TEST_F(PlanFollowerTest, APathThatIsNoLongerAllowedCostsOnlyItsOutput) {
   EXPECT_THAT(follower.troubles(network.now), testing::Not(names_it));
 }
 
-TEST_F(PlanFollowerTest, ASlateThatIsNoLongerAllowedIsNotLeftOut) {
+TEST_F(PlanFollowerTest, ASlateOrOnlyInputThatIsNoLongerAllowedStopsItsFeed) {
   save_credentials(folder.path() / "source.key",
                    test_authority().admit("main", Role::kSource, seed_of("main"), utc_now() - 1h,
                                           utc_now() + 1h));
@@ -235,10 +235,14 @@ TEST_F(PlanFollowerTest, ASlateThatIsNoLongerAllowedIsNotLeftOut) {
   std::ofstream(file) << "key = 'source.key'\n" << settings;
   const Config own = read_config(file);
   AppliedPlan applied = AppliedPlan::load(own);
-  applied.part.settings = settings + "slate = '/media/slate.ts'\n";
-  EXPECT_THAT([&] { applied.take_local_file(own); },
-              testing::ThrowsMessage<std::runtime_error>(
-                  testing::HasSubstr("does not allow /media/slate.ts")));
+  for (const char* feed : {"input = 'udp://127.0.0.1:5001'\nslate = '/media/clip.ts'\n",
+                           "input = 'file:/media/clip.ts'\n"}) {
+    applied.part.settings = std::string("listen = '127.0.0.1:7001'\n") + feed;
+    const Config config = applied.take_local_file(own);
+    EXPECT_THAT(config.feeds, testing::IsEmpty());
+    EXPECT_THAT(applied.forbidden, testing::HasSubstr("does not allow /media/clip.ts"));
+    EXPECT_THROW(std::ignore = applied.config_over(own), std::runtime_error);
+  }
 }
 
 TEST_F(PlanFollowerTest, AfterARevocationOnlyTheOperatorsAddressesAreAWayBack) {

@@ -286,21 +286,18 @@ std::vector<Keeper> Census::servers() const {
   return all;
 }
 
-bool Census::may_begin_with_few() const {
-  // Only the source that was admitted first may, so no two do. It must not be a replacement.
-  const auto is_as_old = [this](const auto& other) {
-    return other.first != own_name() && other.second.role == Role::kSource &&
-           other.second.issued <= around_.own().issued;
-  };
-  return folder_seen_at_ && !told_mark_ && in_plan_.empty() &&
-         around_.revocations.find(own_name()) == nullptr &&
-         std::ranges::none_of(servers_, is_as_old);
+std::vector<Keeper> Census::sources() const {
+  std::vector<Keeper> all = servers();
+  std::erase_if(all, [this](const Keeper& one) {
+    const auto known = servers_.find(one.name);
+    return known == servers_.end() || known->second.role != Role::kSource ||
+           (!has_run(one.name) && !names(in_plan_, one.name));
+  });
+  return all;
 }
 
 std::vector<Keeper> Census::first_voters() const {
   std::vector<Keeper> all = servers();
-  if (may_begin_with_few())
-    std::erase_if(all, [this](const Keeper& one) { return holds_nothing(one.name); });
   std::vector<Keeper> planned = all;
   std::erase_if(planned, [this](const Keeper& one) { return !names(in_plan_, one.name); });
   if (planned.size() < 3) return all;
@@ -389,6 +386,10 @@ std::string Census::objection_to_beginning(LocalTime now) const {
     return "this source has heard no other node, so it cannot tell whether another server has the "
            "log. Start an edge, or name the admitting key with --key";
   }
+  if (!told_mark_ && !folder_seen_at_ && around_.revocations.find(own_name()) != nullptr) {
+    return "this source has replaced an earlier one, which may have begun a log. Start a host that "
+           "has it, or name the admitting key with --key";
+  }
   // A revoked relay may have a new key. But it begins no log, and no mark says that a source has.
   const auto is_revoked_relay = [this](const Keeper& one) {
     return servers_.at(one.name).role == Role::kRelay && is_struck_off(one.name);
@@ -397,24 +398,20 @@ std::string Census::objection_to_beginning(LocalTime now) const {
     std::erase_if(all, is_revoked_relay);
     std::erase_if(away, is_revoked_relay);
   }
-  // Two beginnings must have two servers in common, since one of them may have lost its disk.
-  const bool are_most_here = all.size() - away.size() >= majority_of(all.size());
-  if (are_most_here || (all.size() - away.size() > 1 && may_begin_with_few()))
+  // Older files may have named fewer servers, and any that is away may have begun a log with this
+  // source's lost disk. Only a set's first plan shows that there were none. Two beginnings under it
+  // must have two servers in common, since one of them may have lost its disk.
+  const bool may_do_without = !in_plan_.empty() && log_.position().edition == 1 &&
+                              all.size() - away.size() >= majority_of(all.size());
+  if (may_do_without)
     std::erase_if(away, [this](const Keeper& one) { return holds_nothing(one.name); });
-  // Under a set's first plan, no source has older files by which it could have begun with fewer.
-  const bool is_first_plan = !in_plan_.empty() && log_.position().edition == 1;
-  const auto may_have_begun = [&](const Keeper& one) {
-    return !is_first_plan && servers_.at(one.name).role == Role::kSource && !has_run(one.name);
-  };
-  if (away.empty() ||
-      (1 + away.size() < majority_of(all.size()) && std::ranges::none_of(away, may_have_begun))) {
-    return {};
-  }
+  if (away.empty() || (may_do_without && 1 + away.size() < majority_of(all.size()))) return {};
+  for (const Keeper& server : away) around_.reach(now, server.id());
   return fmt::format(
       "{} has not heard from {}, which may have the log. If the set is new, start them{}, or begin "
       "without them by `lockstep keepers --renew`",
       own_name(), names_of(away),
-      are_most_here && !folder_seen_at_ ? ", name the admitting key with --key" : "");
+      may_do_without && !folder_seen_at_ ? ", name the admitting key with --key" : "");
 }
 
 }  // namespace lockstep

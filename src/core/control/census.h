@@ -50,6 +50,8 @@ class Census {
   [[nodiscard]] bool lacks_renewal() const;
   /// All that are not struck off, sources first. They have no keys.
   [[nodiscard]] std::vector<Keeper> servers() const;
+  /// The sources that may be on air: those that have run, and those of the plan in force.
+  [[nodiscard]] std::vector<Keeper> sources() const;
   /// Those that vote on the first keepers.
   [[nodiscard]] std::vector<Keeper> first_voters() const;
   [[nodiscard]] bool has_run(const std::string& server) const;
@@ -100,8 +102,6 @@ class Census {
   void give_up_with_witnesses();
   void clear_successors(LocalTime now);
   void read_candidacies(const Position& before);
-  /// Whether the admitting key lets it begin the log of a set with no plan, though most are away.
-  [[nodiscard]] bool may_begin_with_few() const;
   [[nodiscard]] bool is_witness(const std::string& server) const;
   [[nodiscard]] std::string own_name() const { return std::string(key_name(around_.own().name)); }
 

@@ -348,7 +348,9 @@ void Clerk::review_storing(LocalTime now, bool is_log_stored) {
               ? "another branch of the log has replaced it here"
               : fmt::format(
                     "it is in force at this node, but one disk's loss could undo it until {} has "
-                    "stored it too. If a host is gone for good, revoke it",
+                    "stored it too. If a host is gone for good, revoke it, or run `lockstep "
+                    "keepers "
+                    "--renew`",
                     names_of(lacking));
       waiting.report(now, {kUnknown, reason, waiting.entry.index});
     } else {

@@ -202,7 +202,8 @@ void Control::tell_peers(LocalTime now) {
   const bool is_unread = replica_ && replica_->unread != Unread::kNothing;
   gossip_.set_word(now,
                    {decisions_->position(), !replica_ || (log_saving_.is_stored() && !is_unread),
-                    replica_ && (replica_->voter().has_open_vote() || is_unread)});
+                    replica_ && (replica_->voter().has_open_vote() || is_unread),
+                    view_ ? view_->copy_serial() : 0});
 }
 
 void Control::index_rights() {
@@ -338,9 +339,9 @@ void Control::advance(LocalTime now) {
   }
   if (replica_) {
     replica_->advance(now);
-    tell_peers(now);
     if (replica_->has_lost_rights() != has_lost_rights_) index_rights();
   }
+  tell_peers(now);
   answer_revokers(now);
 }
 

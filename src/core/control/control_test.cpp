@@ -656,12 +656,17 @@ TEST_F(SmallSet, ARenewalGivesAServerUpOnlyUntilTheKeeperRestarts) {
   EXPECT_EQ(run(source, granting("lima")).kind, kDone);
 }
 
-TEST_F(SmallSet, OnlyTheAdmittingKeyBeginsALogWithoutASpareAndNoLaterCommandWaitsForIt) {
+TEST_F(SmallSet, NotEvenTheAdmittingKeyBeginsALogWithoutASpareButNoLaterCommandWaitsForIt) {
   source.control.note_admitted({{Role::kRelay, "relay"}, {Role::kRelay, "spare"}});
   Member& relay = add("relay", Role::kRelay);
   EXPECT_THAT(run(relay, granting("oslo")).reason, HasSubstr("source has not heard from spare"));
   ask(relay,
       {.admitted = {{Role::kSource, "source"}, {Role::kRelay, "relay"}, {Role::kRelay, "spare"}}});
+  EXPECT_THAT(run(relay, granting("oslo")).reason, HasSubstr("source has not heard from spare"));
+  const DeskAnswer survey = ask(source, {.kind = DeskRequest::Kind::kSurvey});
+  const SignedEntry first = source.control.log()->draft_generation(
+      1, {.candidacies = survey.candidacies}, test_authority(), survey.keepers);
+  ask(source, {.kind = DeskRequest::Kind::kPropose, .entry = first});
   EXPECT_EQ(run(relay, granting("oslo")).kind, kDone);
   network.run_for(20s);
   for (const Control::Stored& disk : {source.disk, {}}) {

@@ -6,6 +6,7 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kCopies = 3;
+constexpr Duration kAskAgain = 2s;
 /// What an edge of 0.3.0 can give back.
 constexpr size_t kLongestRest = 1'900'000;
 
@@ -24,6 +25,7 @@ SealedLog::Volume sealed(const SecretSeed& secret, Bytes box) {
 struct OpenedLog {
   std::vector<SignedEntry> entries;
   std::vector<KnownServer> holders;
+  std::uint64_t serial = 0;
 };
 
 std::optional<OpenedLog> opened(const SecretSeed& secret, SealedLog copy) {
@@ -38,16 +40,22 @@ std::optional<OpenedLog> opened(const SecretSeed& secret, SealedLog copy) {
     if (!unpacker.ok()) return std::nullopt;
     std::ranges::move(entries, std::back_inserter(log.entries));
     unpacker.get(log.holders);
+    unpacker.get(log.serial);
   }
-  if (log.entries.empty() || log.entries.back().position() != copy.head) return std::nullopt;
+  if (copy.head != (log.entries.empty() ? Position{} : log.entries.back().position()))
+    return std::nullopt;
   return log;
 }
 
 }  // namespace
 
-std::optional<Position> Copies::position_of(const std::string& edge) const {
+std::optional<Gossip::Word> Copies::word_of(const std::string& edge) const {
   const Peer* peer = around_.links.find(node_id(edge));
-  const auto word = peer != nullptr ? around_.gossip.word_of(*peer) : std::nullopt;
+  return peer != nullptr ? around_.gossip.word_of(*peer) : std::nullopt;
+}
+
+std::optional<Position> Copies::position_of(const std::string& edge) const {
+  const std::optional<Gossip::Word> word = word_of(edge);
   return word ? std::optional(word->position) : std::nullopt;
 }
 
@@ -75,16 +83,24 @@ std::vector<Keeper> Copies::awaited(const Position& entry) const {
   return std::ranges::any_of(edges, has_it) ? std::vector<Keeper>{} : edges;
 }
 
-void Copies::tick() {
+void Copies::tick(LocalTime now) {
   for (const Keeper& edge : unheard()) {
-    const std::optional<Position> position = position_of(edge.name);
-    if (position && !log_.lacks_changes_of(*position)) heard_.insert(edge.name);
+    const std::optional<Gossip::Word> word = word_of(edge.name);
+    if (!word || log_.lacks_changes_of(word->position)) continue;
+    if (!is_news(word->copy_serial) || read_.contains(edge.id())) {
+      heard_.insert(edge.name);
+    } else if (Left& left = left_[edge.id()];
+               !left.was_given_back && now >= left.asked_at + kAskAgain) {
+      left.asked_at = now;
+      around_.courier.send(now, edge.id(), Letter::kAskSealedLog);
+    }
   }
   for (auto& [edge, left] : left_) {
     if (around_.courier.has_failed(edge, Letter::kSealedLog)) {
       left = {.was_given_back = left.was_given_back};
     } else if (!around_.courier.is_sending(edge, Letter::kSealedLog)) {
       left.received = left.sent;
+      left.received_serial = left.sent_serial;
       left.received_digests = left.sent_digests;
     }
   }
@@ -106,10 +122,44 @@ void Copies::choose_holders(LocalTime now) {
   };
   for (const Keeper& edge : holders()) consider(around_.links.find(edge.id()));
   if (chosen.size() < kCopies) std::ranges::for_each(around_.links.peers(), consider);
-  if (chosen.empty() || chosen == voter_.copy_holders()) return;
-  voter_.note_copy_holders(std::move(chosen));
-  // Each copy names the others.
-  for (auto& [edge, left] : left_) left.sent = {};
+  if (chosen.empty()) chosen = voter_.copy_holders();
+  if (serial_ <= voter_.copy_serial()) {
+    chosen_ = voter_.copy_holders();
+    serial_ = voter_.copy_serial();
+  }
+  // Each run has a serial of its own, so that a disk which missed that run reads the copies.
+  if (chosen == chosen_ && (chosen.empty() || has_chosen_)) return;
+  has_chosen_ = true;
+  chosen_ = std::move(chosen);
+  // The edges' copies may be from a disk that this source has lost.
+  for (const KnownServer& edge : chosen_)
+    serial_ = std::max(serial_, word_of(edge.name).value_or(Gossip::Word{}).copy_serial);
+  ++serial_;
+}
+
+bool Copies::may_change_holders() const {
+  const std::vector<Keeper> edges = holders();
+  return edges.empty() || std::ranges::any_of(edges, [this](const Keeper& edge) {
+           return left_.contains(edge.id()) && left_.at(edge.id()).received_serial == serial_;
+         });
+}
+
+std::vector<KnownServer> Copies::named() const {
+  std::vector<KnownServer> edges = chosen_;
+  for (const KnownServer& edge : voter_.copy_holders()) add_server(edges, edge);
+  return edges;
+}
+
+bool Copies::is_other_branch(std::span<const SignedEntry> copy) const {
+  const Position& head = log_.position();
+  if (copy.empty() || !head.has_keepers || copy.back().position().generation != head.generation ||
+      std::ranges::count(copy, head, &SignedEntry::position) > 0) {
+    return false;
+  }
+  return std::ranges::any_of(copy, [this](const SignedEntry& entry) {
+    return entry.position().has_keepers && !log_.contains(entry.position()) &&
+           unpack<Change>(entry.change).value_or(Change{}).candidacies.empty();
+  });
 }
 
 SecretSeed Copies::secret() const {
@@ -120,7 +170,7 @@ SecretSeed Copies::secret() const {
 SealedLog::Volume Copies::seal_rest() {
   const auto seal = [this] {
     const auto rest = log_.entries_after(volumes_.empty() ? Position{} : volumes_.back().second);
-    return sealed(sealed_with_, pack(std::vector(rest.begin(), rest.end()), voter_.copy_holders()));
+    return sealed(sealed_with_, pack(std::vector(rest.begin(), rest.end()), named(), serial_));
   };
   SealedLog::Volume rest = seal();
   if (rest.box.size() <= kLongestRest) return rest;
@@ -131,6 +181,8 @@ SealedLog::Volume Copies::seal_rest() {
 void Copies::send(LocalTime now, NodeId edge, const SealedLog::Volume& rest) {
   Left& left = left_[edge];
   SealedLog copy{log_.position(), rest.digest, rest.box};
+  left.sent_names = named();
+  left.sent_serial = copy.serial = serial_;
   left.sent = copy.head;
   left.sent_digests.clear();
   for (const auto& [volume, last] : volumes_) {
@@ -141,48 +193,63 @@ void Copies::send(LocalTime now, NodeId edge, const SealedLog::Volume& rest) {
   around_.courier.send(now, edge, Letter::kSealedLog, copy);
 }
 
-void Copies::leave(LocalTime now) {
+void Copies::leave(LocalTime now, bool is_only_server) {
   if (around_.own().role != Role::kSource) return;
   choose_holders(now);
+  if (!is_only_server || may_change_holders()) voter_.note_copy_holders(chosen_, serial_);
   if (std::exchange(sealed_with_, secret()) != secret()) {
     volumes_.clear();
     for (auto& [edge, left] : left_) left.sent = {};
   }
   std::erase_if(volumes_, [this](const auto& volume) { return !log_.contains(volume.second); });
-  const auto is_due = [this](const Keeper& edge) {
+  const std::vector<KnownServer> edges = named();
+  const auto is_due = [&](const KnownServer& edge) {
     const std::optional<Position> position = position_of(edge.name);
     if (!position || !log_.contains(*position)) return false;
-    const Left& left = left_[edge.id()];
+    const Left& left = left_[node_id(edge.name)];
+    const bool has_news =
+        left.sent != log_.position() || left.sent_serial != serial_ || left.sent_names != edges;
     // A later letter would take the place of one with volumes, and begin them again.
-    return left.sent != log_.position() && left.sent_digests == left.received_digests &&
-           (volumes_.empty() || !around_.gossip.is_of_earlier_release(edge.id()));
+    return has_news && left.sent_digests == left.received_digests &&
+           (volumes_.empty() || !around_.gossip.is_of_earlier_release(node_id(edge.name)));
   };
-  const std::vector<Keeper> edges = holders();
   if (std::ranges::none_of(edges, is_due)) return;
   const SealedLog::Volume rest = seal_rest();
-  for (const Keeper& edge : edges | std::views::filter(is_due)) send(now, edge.id(), rest);
+  for (const KnownServer& edge : edges | std::views::filter(is_due))
+    send(now, node_id(edge.name), rest);
 }
 
 std::vector<SignedEntry> Copies::open(NodeId edge, ByteView letter) {
   if (std::exchange(left_[edge].was_given_back, true)) return {};
   const std::optional<SealedLog> copy = decode_body<SealedLog>(letter);
-  if (!copy || copy->head <= log_.position()) return {};
+  const bool is_ahead = copy && copy->head > log_.position();
+  const bool is_awaited = std::ranges::count(unheard(), edge, &Keeper::id) > 0;
+  if (!copy || !(is_ahead || (is_awaited && is_news(copy->serial)))) return {};
   // A key from before the sources shared a secret seals with its own.
   for (const SecretSeed& key : {secret(), around_.links.credentials().secret}) {
     std::optional<OpenedLog> log = opened(key, *copy);
     if (!log) continue;
-    auto& [entries, edges] = *log;
+    auto& [entries, edges, serial] = *log;
+    // A branch that only a holder has may be confirmed, so this source must take it or wait. Any
+    // other edge's is not, and must not replace one that is.
+    if (is_other_branch(entries) && !(is_ahead && (is_awaited || holders().empty()))) return {};
     // That of three keepers is left only now and then, so it may be far older than a rights file.
     const auto is_head = [this](const SignedEntry& entry) {
       return entry.hash() == log_.position().hash;
     };
-    if (entries.back().read_header().keepers.size() > 1 &&
-        (log_.keepers().empty() || std::ranges::none_of(entries, is_head))) {
-      return {};
+    if (!is_ahead || (entries.back().read_header().keepers.size() > 1 &&
+                      (log_.keepers().empty() || std::ranges::none_of(entries, is_head)))) {
+      entries.clear();
     }
-    // This edge may have been away when the others were left a later one.
-    for (const KnownServer& known : voter_.copy_holders()) add_server(edges, known);
-    voter_.note_copy_holders(std::move(edges));
+    read_.insert(edge);
+    if (entries.empty() && !is_news(serial)) return {};
+    if (!serial_of_disk_) serial_of_disk_ = voter_.copy_serial();
+    // This edge may have been away when the others were left a later one. The later list comes
+    // first, since holders are chosen in that order.
+    std::vector<KnownServer> others = voter_.copy_holders();
+    if (serial < voter_.copy_serial()) edges.swap(others);
+    for (const KnownServer& known : others) add_server(edges, known);
+    voter_.note_copy_holders(std::move(edges), std::max(serial, voter_.copy_serial()));
     return std::move(entries);
   }
   return {};

@@ -8,6 +8,9 @@
 //
 // For an only server, those edges stand in for the other servers. A change is confirmed once one of
 // them has it, and after a start the source decides nothing until it has heard them all.
+//
+// An old disk remembers earlier holders, so those must lead to the present ones. Each copy names
+// the holders, and an only server changes them only once one of them has a copy with the new list.
 
 #include "core/control/own_view.h"
 #include "core/control/voter.h"
@@ -20,7 +23,7 @@ class Copies {
       : around_(around), log_(log), voter_(voter) {}
 
   /// Call it a few times a second, while no other server lacks the head.
-  void leave(LocalTime now);
+  void leave(LocalTime now, bool is_only_server);
   /// The entries of one that an edge has given back, unless it is false or of no use.
   std::vector<SignedEntry> open(NodeId edge, ByteView letter);
   void forget(NodeId edge) { left_.erase(edge); }
@@ -30,7 +33,7 @@ class Copies {
   [[nodiscard]] std::vector<Keeper> unheard() const;
   /// Nothing once any of them has the log up to there.
   [[nodiscard]] std::vector<Keeper> awaited(const Position& entry) const;
-  void tick();
+  void tick(LocalTime now);
 
  private:
   struct Left {
@@ -39,12 +42,27 @@ class Copies {
     /// Of the volumes.
     std::vector<Digest> sent_digests;
     std::vector<Digest> received_digests;
+    /// The edges that the last copy named.
+    std::vector<KnownServer> sent_names;
+    std::uint64_t sent_serial = 0;
+    std::uint64_t received_serial = 0;
     bool was_given_back = false;
+    LocalTime asked_at = kLongAgo;
   };
 
+  [[nodiscard]] std::optional<Gossip::Word> word_of(const std::string& edge) const;
   [[nodiscard]] std::optional<Position> position_of(const std::string& edge) const;
   [[nodiscard]] std::vector<Keeper> holders() const;
   void choose_holders(LocalTime now);
+  [[nodiscard]] bool may_change_holders() const;
+  /// The edges that get copies and are named in them: the chosen ones, then any other holders.
+  [[nodiscard]] std::vector<KnownServer> named() const;
+  /// Whether a copy with that serial may name holders that this source's disk did not.
+  [[nodiscard]] bool is_news(std::uint64_t serial) const {
+    return serial > serial_of_disk_.value_or(voter_.copy_serial());
+  }
+  /// Whether the copy and this log have forked, and the copy has a decision after that.
+  [[nodiscard]] bool is_other_branch(std::span<const SignedEntry> copy) const;
   [[nodiscard]] SecretSeed secret() const;
   /// Closes a volume if that is due, and returns the rest.
   SealedLog::Volume seal_rest();
@@ -55,6 +73,15 @@ class Copies {
   Voter& voter_;
   std::map<NodeId, Left> left_;
   std::set<std::string> heard_;
+  /// The edges whose copies hide nothing from this source, and the Voter's serial before it opened
+  /// any.
+  std::set<NodeId> read_;
+  std::optional<std::uint64_t> serial_of_disk_;
+  /// The holders that this source wants, and that list's serial. The Voter has both once the
+  /// change is confirmed.
+  std::vector<KnownServer> chosen_;
+  std::uint64_t serial_ = 0;
+  bool has_chosen_ = false;
   /// Each with its last entry.
   std::vector<std::pair<SealedLog::Volume, Position>> volumes_;
   SecretSeed sealed_with_{};

@@ -3,19 +3,24 @@
 #include <fmt/format.h>
 
 #include "core/control/already_so.h"
+#include "core/control/overlaps.h"
 #include "core/control/rules.h"
 #include "core/control/undoing.h"
 
 namespace lockstep {
 
-std::optional<Duration> DeskRequest::extension(const FactMap& facts) const {
-  if (kind != Kind::kExtendUntil) return length;
-  Duration step{};
-  for (const Rights::Match& match : matches_in_force(facts)) {
-    if (until && match.name == name && match.period.has_end()) step = *until - match.period.until;
+Change DeskRequest::move_end(const FactMap& facts, UtcTime date) const {
+  std::optional<Duration> more = length;
+  if (kind == Kind::kExtendUntil) {
+    more = 0ns;
+    for (const Rights::Match& match : matches_in_force(facts)) {
+      if (until && match.name == name && match.period.has_end()) more = *until - match.period.until;
+    }
+    if (more < 0ns) throw AlreadySo(name + " ends later than that already");
   }
-  if (step < 0ns) throw AlreadySo(name + " ends later than that already");
-  return step;
+  Change change = change_of_end(facts, name, more, date);
+  if (more && !is_forced) refuse_overlaps(facts, change.edits, date);
+  return change;
 }
 
 Change change_of_file(const DecisionLog& log, const RightsFile& file, bool is_forced) {

@@ -33,7 +33,8 @@ struct DeskRequest {
   Position have;
   std::optional<SignedEntry> entry;
   RightsFile file;
-  /// Even a file that changes other rights, the server's own revocation, or a renewal with no vote.
+  /// Even a file that changes other rights, the server's own revocation, a renewal with no vote,
+  /// or extra time that runs into another match.
   bool is_forced = false;
   /// Revocations, or one control.
   std::vector<ControlRecord> records;
@@ -55,8 +56,8 @@ struct DeskRequest {
   /// The server signs nothing for a caller that has gone, who may have given a later command since.
   std::function<bool()> is_awaited;
 
-  /// By how much the match is to be extended, or nothing if it ends now. Throws RefusedChange.
-  [[nodiscard]] std::optional<Duration> extension(const FactMap& facts) const;
+  /// What a request to extend or end a match comes to at `date`. Throws RefusedChange.
+  [[nodiscard]] Change move_end(const FactMap& facts, UtcTime date) const;
   /// Of a control that is given at `date`. Throws RefusedChange if it has ended already.
   [[nodiscard]] Period period(UtcTime date) const {
     const Period lasting{date, length ? date + *length : until.value_or(Period{}.until)};
@@ -94,12 +95,21 @@ struct DeskAnswer {
   /// From a lone keeper: all hosts that it has to hear before it decides, if nothing else stops it.
   /// From a survey: see Seats::may_decide_apart().
   std::vector<Keeper> awaited;
+  /// From a change that is done: the sources that this server has not seen to have it.
+  std::vector<Keeper> unaware;
+  /// From a read: whether the server hears most keepers, and none of those is ahead of it.
+  std::optional<bool> is_current;
+  /// The set had no log before this request, as far as its servers knew.
+  bool has_begun_log = false;
+  /// From a read: see LatencyNeeds::all().
+  LeastLatencies least_latencies;
 
   static auto fields(auto& self) {
     return std::tie(self.number, self.outcome, self.date, self.entries, self.revocations,
                     self.summary, self.keepers, self.candidacies, self.generation,
                     self.has_lost_rights, self.head, self.can_all_keep_past, self.mark,
-                    self.awaited);
+                    self.awaited, self.unaware, self.is_current, self.has_begun_log,
+                    self.least_latencies);
   }
 };
 

@@ -18,10 +18,11 @@ struct SumsMessage {
   bool is_unstored = false;
   bool has_open_vote = false;
   Gossip::Release release = Gossip::Release::kEarlier;
+  std::uint64_t copy_serial = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.buckets, self.sums, self.is_established, self.position, self.is_unstored,
-                    self.has_open_vote, self.release);
+                    self.has_open_vote, self.release, self.copy_serial);
   }
 };
 
@@ -240,7 +241,7 @@ void Gossip::handle_sums(LocalTime now, const Peer& from, ByteView body, bool is
   for (size_t bucket = 0, next = 0; bucket < RevocationSet::kBuckets; ++bucket) {
     if (((told->buckets >> bucket) & 1U) != 0) sums.at(bucket) = told->sums[next++];
   }
-  const Word word{told->position, !told->is_unstored, told->has_open_vote};
+  const Word word{told->position, !told->is_unstored, told->has_open_vote, told->copy_serial};
   Neighbour& known = neighbour(now, from);
   if (known.sums != sums || known.word != word) known.stirred = look_at_ = now;
   known.sums = sums;
@@ -264,7 +265,8 @@ void Gossip::send_sums(LocalTime now, const Peer& to, bool is_answer) {
                    .position = word_.position,
                    .is_unstored = !word_.is_stored,
                    .has_open_vote = word_.has_open_vote,
-                   .release = release_};
+                   .release = release_,
+                   .copy_serial = word_.copy_serial};
   for (size_t bucket = 0; const std::uint32_t sum : revocations_.sums()) {
     if (sum != 0) told.sums.push_back(sum);
     told.buckets |= std::uint64_t{sum != 0 ? 1U : 0U} << bucket++;

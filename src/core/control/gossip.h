@@ -32,6 +32,8 @@ class Gossip {
     bool is_stored = true;
     /// It has voted for a next entry, which may be chosen already.
     bool has_open_vote = false;
+    /// The SealedLog::serial of an edge's copy.
+    std::uint64_t copy_serial = 0;
 
     bool operator==(const Word&) const = default;
   };

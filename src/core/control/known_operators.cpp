@@ -7,13 +7,23 @@ namespace {
 
 /// The name in the key follows.
 constexpr std::string_view kOperator = "operator/";
+/// The date of that list, by the clock that dates the keys.
+constexpr std::string_view kListedAt = "operators-listed";
 
 }  // namespace
 
-std::vector<Edit> edits_for_operators(const FactMap& facts, std::span<const Certificate> keys) {
+std::vector<Edit> edits_for_operators(const FactMap& facts, std::span<const Certificate> keys,
+                                      UtcTime date) {
   FactMap wanted;
   for (const Certificate& key : keys) wanted.set(fact::key(kOperator, key.name), key);
-  return facts.edits_towards(wanted, kOperator);
+  std::vector<Edit> edits = facts.edits_towards(wanted, kOperator);
+  edits.push_back({std::string(kListedAt), pack(date)});
+  return edits;
+}
+
+bool is_left_out_of_operators(const Certificate& key, const FactMap& facts) {
+  return is_operator(key.name) && !facts.contains(fact::key(kOperator, key.name)) &&
+         key.issued < facts.get<UtcTime>(kListedAt).value_or(UtcTime::min());
 }
 
 std::map<std::string, Certificate> known_operators(const DecisionLog& log,

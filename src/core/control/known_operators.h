@@ -8,8 +8,13 @@
 
 namespace lockstep {
 
-/// Makes `keys` the operators' keys that the log lists.
-std::vector<Edit> edits_for_operators(const FactMap& facts, std::span<const Certificate> keys);
+/// Makes `keys` the operators' keys that the log lists, as of `date`.
+std::vector<Edit> edits_for_operators(const FactMap& facts, std::span<const Certificate> keys,
+                                      UtcTime date);
+
+/// Whether it is an operator's key that was made before the log's list, which lacks its name. A
+/// folder from a backup cannot revoke an operator of whom neither it nor the log has heard.
+bool is_left_out_of_operators(const Certificate& key, const FactMap& facts);
 
 /// By name, the newest key of each operator who is listed or has signed an entry, unless it is
 /// revoked.

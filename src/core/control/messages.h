@@ -46,7 +46,11 @@ enum class Letter : std::uint8_t {
   kAnswer,
   /// In answer to kAskSeating.
   kWhyNoSeating,
+  /// To an edge, which answers with its kSealedLog.
+  kAskSealedLog,
+  /// From a source to each server: its LeastLatencies.
+  kLeastLatencies,
 };
-inline constexpr Letter kLastLetter = Letter::kWhyNoSeating;
+inline constexpr Letter kLastLetter = Letter::kLeastLatencies;
 
 }  // namespace lockstep

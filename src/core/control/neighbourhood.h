@@ -10,6 +10,9 @@
 
 namespace lockstep {
 
+/// By feed, the shortest latency that its encoder_delay leaves room for.
+using LeastLatencies = std::vector<std::tuple<std::string, Duration>>;
+
 /// What a Control needs to know from the host's feeds. Any of them may be left empty.
 struct ControlHooks {
   /// Called whenever a policy may have changed.
@@ -25,6 +28,8 @@ struct ControlHooks {
   /// Whether a source is heard now, if only through relays, and whether one that led is revoked.
   std::function<bool(LocalTime)> hears_source = [](LocalTime) { return false; };
   std::function<bool()> has_revoked_source = [] { return false; };
+  /// At a source, for each feed that it publishes.
+  std::function<LeastLatencies()> least_latencies = [] { return LeastLatencies(); };
 };
 
 struct Neighbourhood {

@@ -215,6 +215,10 @@ void OwnView::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteVi
   if (kind == Letter::kSealedLog && from.role() == Role::kSource) {
     if (auto copy = decode_body<SealedLog>(body)) keep_copy(*std::move(copy), from);
   }
+  if (kind == Letter::kAskSealedLog && from.role() == Role::kSource && copy_ &&
+      !around_.courier.is_sending(from.id, Letter::kSealedLog)) {
+    around_.courier.send(now, from.id, Letter::kSealedLog, *copy_);
+  }
   // An answer costs signatures to check, so none is taken unasked.
   if (kind != Letter::kView || now > server->second.may_answer_until) return;
   std::optional<View> view = decode_body<View>(body);

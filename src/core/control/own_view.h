@@ -64,9 +64,11 @@ struct SealedLog {
   /// The entries that follow the volumes.
   Bytes box;
   std::vector<Volume> volumes;
+  /// Rises with each change of the list of holders that is sealed in the copy.
+  std::uint64_t serial = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.head, self.digest, self.box, self.volumes);
+    return std::tie(self.head, self.digest, self.box, self.volumes, self.serial);
   }
 };
 
@@ -110,6 +112,7 @@ class OwnView {
 
   [[nodiscard]] const Position& position() const { return position_; }
   [[nodiscard]] FactMap facts() const { return view_.facts(); }
+  [[nodiscard]] std::uint64_t copy_serial() const { return copy_ ? copy_->serial : 0; }
   /// Whether a server has said where the log stands, and this edge has what each had a moment ago.
   bool is_current(LocalTime now);
   /// When it lost touch with all servers, if it has yet to learn what was decided since; otherwise

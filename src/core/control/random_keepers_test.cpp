@@ -295,9 +295,7 @@ class ChangingSet : public MemberSet {
 
   void lose_disk(Machine& server) {
     const bool is_old = random_.chance(0.5) && !server.old_disks.empty();
-    // With no plan, an admitting key that has never seen the log takes a new machine for a new set.
-    const bool is_whole =
-        random_.chance(0.5) && (is_planned_ || mark_ || &server != &machines_.front());
+    const bool is_whole = random_.chance(0.5);
     tell(fmt::format("{} gets an {} {}", server.name(), is_old ? "old" : "empty",
                      is_whole ? "machine" : "state folder"));
     Disk other = is_old ? any_of(server.old_disks) : Disk{};
@@ -418,7 +416,7 @@ TEST_P(FoundKeepers, EveryDoneStandsAndAHealedSetTakesACommand) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FoundKeepers,
                          testing::Values(200675, 200992, 201076, 203060, 203081, 205556, 206301,
-                                         206688, 207334),
+                                         206688, 207334, 500087),
                          testing::PrintToStringParamName());
 
 class RandomKeepers : public testing::TestWithParam<int> {};

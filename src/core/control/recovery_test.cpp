@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/control/known_operators.h"
 #include "core/control/test_member.h"
 #include "core/crypto/sources_secret.h"
 
@@ -111,15 +112,31 @@ TEST_F(Recovery, AnEdgeThatIsAheadVouchesForNoOldDisk) {
   EXPECT_EQ(run(source, granting("rome")).kind, kRefused);
 }
 
-/// An only server has an old disk, and hears only an edge that was away at the last change.
-class OldDiskAndOldEdge : public Recovery {
+TEST_F(Recovery, AnOnlyServerConfirmsNothingThatAnOldDiskWouldNotLearnOf) {
+  const Member& oslo = add("oslo", Role::kEdge);
+  run(source, granting("oslo"));
+  cut_off = {oslo.address};
+  add("rome", Role::kEdge);
+  network.run_for(10s);
+  const Outcome unseen = run(source, granting("lima"));
+  EXPECT_EQ(unseen.kind, kUnknown);
+  EXPECT_THAT(unseen.reason, testing::ContainsRegex("oslo.*keepers --renew"));
+  renew();
+  EXPECT_EQ(run(source, granting("rome")).kind, kDone);
+}
+
+/// An only server has an old disk, and hears only an edge that was away at the last change. The
+/// disk is from after a first command, or before any.
+class OldDiskAndOldEdge : public Recovery, public testing::WithParamInterface<bool> {
  protected:
   OldDiskAndOldEdge() {
     const Member& oslo = add("oslo", Role::kEdge);
-    run(source, granting("oslo"));
+    network.run_for(3s);
+    if (GetParam()) run(source, granting("oslo"));
     const Control::Stored old = source.disk;
-    cut_off = {oslo.address};
     const Member& rome = add("rome", Role::kEdge);
+    network.run_for(3s);
+    cut_off = {oslo.address};
     network.run_for(10s);
     EXPECT_EQ(run(source, granting("lima")).kind, kDone);
     mark = source.control.mark().value();
@@ -128,21 +145,54 @@ class OldDiskAndOldEdge : public Recovery {
     network.run_for(20s);
   }
 
+  void expect_it_to_wait_for_rome() {
+    const Outcome refused = run(source, granting("rome"));
+    EXPECT_EQ(refused.kind, kRefused);
+    EXPECT_THAT(refused.reason, testing::HasSubstr("keepers --renew"));
+    cut_off.clear();
+    network.run_for(30s);
+    EXPECT_EQ(run(source, granting("rome")).kind, kDone);
+    EXPECT_TRUE(source.allows("lima"));
+  }
+
   LogMark mark;
 };
 
-TEST_F(OldDiskAndOldEdge, AMarkMakesItWaitForTheOtherEdge) {
+TEST_P(OldDiskAndOldEdge, AMarkMakesItWaitForTheOtherEdge) {
   source.control.note_mark(mark);
-  EXPECT_EQ(run(source, granting("rome")).kind, kRefused);
-  cut_off.clear();
-  network.run_for(30s);
-  EXPECT_EQ(run(source, granting("rome")).kind, kDone);
-  EXPECT_TRUE(source.allows("lima"));
+  expect_it_to_wait_for_rome();
 }
 
-TEST_F(OldDiskAndOldEdge, DISABLED_ItConfirmsNothingWithoutAMarkEither) {
-  EXPECT_NE(run(source, granting("rome")).kind, kDone) << "the log has forked";
+TEST_P(OldDiskAndOldEdge, ItConfirmsNothingWithoutAMarkEither) { expect_it_to_wait_for_rome(); }
+
+INSTANTIATE_TEST_SUITE_P(Commanded, OldDiskAndOldEdge, testing::Bool());
+
+/// The set has no plan, or one that is not its first.
+class NewMachineAndSpare : public Recovery, public testing::WithParamInterface<bool> {};
+
+TEST_P(NewMachineAndSpare, BeginNoSecondLog) {
+  const Member& relay = add("relay", Role::kRelay);
+  ASSERT_EQ(run(source, granting("oslo")).kind, kDone);
+  cut_off = {relay.address};
+  source.restart({});
+  add("spare", Role::kRelay);
+  if (GetParam()) {
+    Rights plan{.hosts = {{"source", Role::kSource}, {"relay", Role::kRelay}}};
+    const RightsFile first = RightsFile::sign(plan, test_authority(), kTestDate);
+    plan.hosts.push_back({"spare", Role::kRelay});
+    source.control.file(
+        network.now, RightsFile::sign(plan, test_authority(), kTestDate + 1s, first.as_previous()));
+  }
+  network.run_for(5s);
+  ask(source, {.admitted = {{Role::kSource, "source", kTestDate},
+                            {Role::kRelay, "relay", kTestDate + 1s},
+                            {Role::kRelay, "spare", kTestDate + 2s}}});
+  const Outcome first = run(source, granting("rome"));
+  EXPECT_EQ(first.kind, kRefused);
+  EXPECT_THAT(first.reason, testing::ContainsRegex("from relay.*keepers --renew"));
 }
+
+INSTANTIATE_TEST_SUITE_P(Planned, NewMachineAndSpare, testing::Bool());
 
 TEST_F(Recovery, ACopyFromBeforeARenewalReplacesNoLogThatHasBegunAgain) {
   Member& oslo = add("oslo", Role::kEdge);
@@ -276,6 +326,31 @@ class ThreeServers : public Recovery {
   Member& south = add("south", Role::kRelay);
   Member& rome = add("rome", Role::kEdge);
 };
+
+TEST_F(ThreeServers, OneThatIsCutOffSaysThatItsReadsMayBeOld) {
+  for (const bool has_keepers : {false, true}) {
+    if (has_keepers) run(source, granting("oslo"));
+    cut_off = {south.address};
+    network.run_for(4s);
+    EXPECT_EQ(ask(north, {}).is_current, true);
+    EXPECT_EQ(ask(south, {}).is_current, false);
+    cut_off.clear();
+    network.run_for(15s);
+    EXPECT_EQ(ask(south, {}).is_current, true);
+  }
+}
+
+TEST_F(ThreeServers, AnOperatorWhomALaterListLacksChangesNothing) {
+  const Credentials anna = test_credentials("@anna", Role::kEdge);
+  const Credentials bert = test_credentials("@bert", Role::kEdge);
+  run(source, [&](const FactMap& facts) {
+    return Change{.edits = edits_for_operators(facts, {&bert.certificate, 1}, kTestDate + 1s)};
+  });
+  EXPECT_EQ(run(north, granting("oslo"), anna).kind, kRefused);
+  EXPECT_EQ(run(north, granting("oslo"), bert).kind, kDone);
+  const Credentials later = test_credentials("@carl", Role::kEdge, kTestDate + 2s);
+  EXPECT_EQ(run(north, granting("lima"), later).kind, kDone);
+}
 
 TEST_F(ThreeServers, AnEdgeThatWasAwayLeavesAGenerationThatAllKeepersHaveLost) {
   run(source, granting("oslo"));
@@ -442,7 +517,8 @@ TEST(HalvesThatNeverMet, DoNotBothBeginALog) {
       if (names_admitting_key) set.ask(source, {.admitted = folder});
       return set.run(source, granting("oslo")).kind;
     };
-    EXPECT_EQ(first_command(set.members[1]), kDone);
+    // The admitting key's folder names the other half too.
+    EXPECT_EQ(first_command(set.members[1]), names_admitting_key ? kRefused : kDone);
     EXPECT_EQ(first_command(set.members[3]), kRefused);
   }
 }

@@ -17,6 +17,10 @@ constexpr Duration kFirstLinks = 2s;
 constexpr Duration kLongestSurvey = 3s;
 /// By then its proposer has finished it, or is gone.
 constexpr Duration kLongestVote = 5s;
+/// Longer than a round trip to the far side of the world.
+constexpr Duration kWaitForSources = 1s;
+/// For so long after a read, a server keeps links to the keepers, which show that it is current.
+constexpr Duration kReaderStays = 10min;
 constexpr std::string_view kUnread =
     "{} cannot read its state folder, which may hold a change that was confirmed. Its log says why";
 
@@ -48,6 +52,14 @@ void strike_renewed(std::vector<SignedEntry>& former, const SignedEntry& first) 
   const std::optional<Position> head = unpack<Change>(first.change).value_or(Change{}).renews;
   std::erase_if(former,
                 [&](const SignedEntry& entry) { return !head || entry.position() <= *head; });
+}
+
+/// Whether the set's first keepers are followed by no decision but a command's `own`.
+bool is_just_begun(const DecisionLog& log, std::uint64_t own) {
+  const auto first = std::ranges::find_if(
+      log.entries(), [](const SignedEntry& entry) { return entry.position().has_keepers; });
+  return first != log.entries().end() && log.position().generation == 0 &&
+         first->position().decisions + own == log.position().decisions;
 }
 
 bool hears_only_of_log(const Neighbourhood& around, LocalTime now) {
@@ -327,7 +339,7 @@ Change Replica::change_for(LocalTime now, const DeskRequest& request) const {
   Change change;
   std::vector<std::string> feeds{request.name};
   if (request.kind != Asked::kControl) {
-    change = change_of_end(log_.facts(), request.name, request.extension(log_.facts()), date);
+    change = request.move_end(log_.facts(), date);
     feeds = log_.facts().get<MatchFact>(fact::key(fact::kMatch, request.name)).value().feeds;
   } else {
     if (request.name.empty()) feeds = own.published_feeds();
@@ -359,7 +371,58 @@ DeskAnswer Replica::answer_with_log(LocalTime now, const DeskRequest& request) c
     answer.revocations.push_back(held.record);
   answer.can_all_keep_past = around_.gossip.can_all_keep_past();
   answer.awaited = awaited_hosts(now);
+  answer.is_current = is_current(now);
+  answer.least_latencies = needs_.all();
   return answer;
+}
+
+bool Replica::is_current(LocalTime now) const {
+  const std::vector<Keeper> keepers =
+      log_.keepers().empty() ? census_.first_voters() : log_.keepers();
+  const std::vector<const Peer*> live = around_.live_servers(now);
+  const auto vouches = [&](const Keeper& keeper) {
+    if (keeper.id() == around_.own().id()) return doubt_of_vote(now).empty();
+    const auto peer = std::ranges::find(live, keeper.id(), &Peer::id);
+    return peer != live.end() &&
+           around_.gossip.word_of(**peer).value_or(Gossip::Word{}).position <= log_.position();
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(keepers, vouches),
+                                majority_of(keepers.size())) &&
+         !census_.lacks_confirmed() && !census_.lacks_renewal();
+}
+
+DeskReply Replica::with_news(DeskReply reply) {
+  return [this, reply = std::move(reply), had_log = !log_.keepers().empty()](LocalTime now,
+                                                                             DeskAnswer answer) {
+    const std::uint64_t own_entries = answer.outcome.index > 0 ? 1 : 0;
+    answer.has_begun_log = !had_log && is_just_begun(log_, own_entries);
+    if (answer.outcome.kind != Outcome::Kind::kDone || own_entries == 0)
+      return reply(now, std::move(answer));
+    confirmed_.push_back({std::move(answer), reply, now});
+  };
+}
+
+void Replica::answer_confirmed(LocalTime now) {
+  for (Confirmed& one : std::exchange(confirmed_, {})) {
+    const auto has_it = [&](const Keeper& source) {
+      if (source.id() == around_.own().id()) return true;
+      const Peer* peer = around_.links.find(source.id());
+      const auto word = peer != nullptr ? around_.gossip.word_of(*peer) : std::nullopt;
+      return word && word->position.index >= one.answer.outcome.index &&
+             log_.contains(word->position);
+    };
+    std::vector<Keeper>& unaware = one.answer.unaware = census_.sources();
+    std::erase_if(unaware, has_it);
+    const auto is_unaware = [&](const Peer* peer) {
+      return std::ranges::count(unaware, peer->id, &Keeper::id) > 0;
+    };
+    if (now < one.at + kWaitForSources &&
+        std::ranges::any_of(around_.live_servers(now), is_unaware)) {
+      confirmed_.push_back(std::move(one));
+    } else {
+      one.reply(now, std::move(one.answer));
+    }
+  }
 }
 
 void Replica::propose(LocalTime now, DeskRequest request, Duration patience,
@@ -417,6 +480,7 @@ void Replica::sign_for(LocalTime now, const DeskRequest& request, Duration patie
 }
 
 void Replica::serve(LocalTime now, DeskRequest request, Duration patience, DeskReply reply) {
+  reply = with_news(std::move(reply));
   const auto report = [reply](LocalTime at, const Outcome& outcome) {
     reply(at, {.outcome = outcome});
   };
@@ -428,7 +492,10 @@ void Replica::serve(LocalTime now, DeskRequest request, Duration patience, DeskR
     for (const Peer* peer : around_.live_servers(now))
       around_.courier.send(now, peer->id, Letter::kAskSeating, census_.folder(), census_.mark());
   }
-  if (request.kind == Asked::kRead) return reply(now, answer_with_log(now, request));
+  if (request.kind == Asked::kRead) {
+    read_at_ = now;
+    return reply(now, answer_with_log(now, request));
+  }
   if (request.kind == Asked::kSurvey) {
     if (surveys_.size() < 16) surveys_.push_back({std::move(request), std::move(reply), now});
   } else if (request.kind == Asked::kSettle) {
@@ -535,6 +602,8 @@ void Replica::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteVi
       clerk_.handle_answer(now, from.id, *std::move(answer));
   } else if (kind == Letter::kAskCandidacy || kind == Letter::kCandidacy) {
     if (seats_.handle_letter(from, kind, body)) clerk_.begin_again();
+  } else if (kind == Letter::kLeastLatencies) {
+    needs_.handle_letter(from, body);
   } else if (kind == Letter::kAskSeating) {
     answer_plea(now, from, body);
   } else if (kind == Letter::kWhyNoSeating && from.role() == Role::kSource) {
@@ -547,6 +616,7 @@ void Replica::forget(NodeId peer) {
   exchange_.forget(peer);
   copies_.forget(peer);
   seats_.forget(peer);
+  needs_.forget(peer);
 }
 
 void Replica::advance(LocalTime now) {
@@ -565,6 +635,7 @@ void Replica::advance(LocalTime now) {
   // A candidacy would make a voting key, in place of the one on the disk.
   if (unread == Unread::kNothing) seats_.advance(now);
   answer_surveys(now);
+  answer_confirmed(now);
   is_advancing_ = false;
 }
 
@@ -575,7 +646,7 @@ void Replica::leave_copies(LocalTime now) {
   const bool is_only = log_.keepers().size() < 3 && !census_.has_witness();
   if (is_only ? voter_.has_forgotten_nothing() || copies_.unheard().empty()
               : clerk_.awaited(now, log_.position(), true).empty()) {
-    copies_.leave(now);
+    copies_.leave(now, is_only);
   }
 }
 
@@ -584,7 +655,11 @@ void Replica::tick(LocalTime now) {
   if (!log_.keepers().empty() && saving_.is_stored()) old_records_.clear();
   census_.tick(now);
   exchange_.tick(now);
-  copies_.tick();
+  copies_.tick(now);
+  if (!log_.keepers().empty()) needs_.tell(now);
+  if (now < read_at_ + kReaderStays) {
+    for (const Keeper& keeper : log_.keepers()) around_.reach(now, keeper.id(), keeper.address);
+  }
   if (unread != Unread::kNothing) return;
   leave_copies(now);
   propose_file(now);

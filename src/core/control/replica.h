@@ -4,6 +4,7 @@
 
 #include "core/control/copies.h"
 #include "core/control/desk.h"
+#include "core/control/latency_needs.h"
 #include "core/control/log_exchange.h"
 
 namespace lockstep {
@@ -86,7 +87,18 @@ class Replica {
   void review_seats(LocalTime now);
   void answer_surveys(LocalTime now);
   [[nodiscard]] DeskAnswer answer_with_log(LocalTime now, const DeskRequest& request) const;
+  /// See DeskAnswer::is_current.
+  [[nodiscard]] bool is_current(LocalTime now) const;
+  /// Wraps `reply`, so that its answer says what became of the log and who has the change.
+  DeskReply with_news(DeskReply reply);
+  void answer_confirmed(LocalTime now);
 
+  /// A change that is done, whose answer waits a moment for the sources to have it.
+  struct Confirmed {
+    DeskAnswer answer;
+    DeskReply reply;
+    LocalTime at;
+  };
   struct Survey {
     DeskRequest request;
     DeskReply reply;
@@ -103,6 +115,7 @@ class Replica {
   Copies copies_;
   Seats seats_;
   Clerk clerk_;
+  LatencyNeeds needs_{around_, census_};
   std::vector<ControlRecord> old_records_;
   RightsFile file_;
   std::optional<FiledTable> filed_;
@@ -111,6 +124,9 @@ class Replica {
   FileStanding standing_{FileStanding::Kind::kNothingNew};
   std::string complaint_;
   std::vector<Survey> surveys_;
+  std::vector<Confirmed> confirmed_;
+  /// When a command last read the log here.
+  LocalTime read_at_ = kLongAgo;
   LocalTime started_at_ = kNever;
   LocalTime vote_open_since_ = kNever;
   RateLimit own_changes_{1s, 2};

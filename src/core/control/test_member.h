@@ -62,7 +62,12 @@ class Member final : public LinkHost {
   bool is_disk_full = false;
   /// Its peers lie in each message of this type.
   std::optional<ControlMessage> falsified;
-  Control control{links, *this, digest_of(encode(network.random.next()))};
+  /// As if it were a source of those feeds.
+  LeastLatencies least_latencies;
+  Control control{links,
+                  *this,
+                  digest_of(encode(network.random.next())),
+                  {.least_latencies = [this] { return least_latencies; }}};
   size_t control_bytes = 0;
 
  private:

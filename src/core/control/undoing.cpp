@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/control/overlaps.h"
 #include "core/control/rights_change.h"
 
 namespace lockstep {
@@ -145,8 +146,14 @@ FileStanding standing_of_proposal(const FiledTable& file, const FactMap& in_forc
                                   std::span<const SignedEntry> history) {
   FileStanding standing = FileStanding::of(file, in_force);
   const auto held = in_force.get<TableStamp>(fact::kStamp);
-  if (standing.kind != FileStanding::Kind::kSuccessor || !held || file.succeeds(*held))
-    return standing;
+  if (standing.kind != FileStanding::Kind::kSuccessor || !held) return standing;
+  // No file knows of a match's extra time.
+  if (std::string overlaps = describe_new_overlaps(
+          in_force, edits_for_table(in_force, file.facts(), file.stamp), file.stamp.serial);
+      !overlaps.empty()) {
+    return {FileStanding::Kind::kUnforeseen, std::move(overlaps)};
+  }
+  if (file.succeeds(*held)) return standing;
   const Rights running = table_in(in_force).value_or(Rights{});
   const Rights filed = file.rights();
   if (knows_plan(file, filed, running.planned_at) &&

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/base/ensure.h"
+#include "core/control/known_operators.h"
 #include "core/control/rules.h"
 #include "core/control/switches.h"
 
@@ -31,6 +32,7 @@ void Voter::restore(ByteView saved) {
   }
   for (const KnownServer& server : other.servers) note_server(server);
   for (const KnownServer& edge : other.copy_holders) add_server(stored_.copy_holders, edge);
+  stored_.copy_serial = std::max(stored_.copy_serial, other.copy_serial);
 }
 
 const SigningKey& Voter::key() {
@@ -78,7 +80,7 @@ void Voter::note_candidacy(const Candidacy& candidacy, bool begins_generation) {
   has_forgotten_nothing_ = true;
   if (!begins_generation) return;
   is_founder_ = true;
-  note_copy_holders({});
+  note_copy_holders({}, stored_.copy_serial);
 }
 
 const Keeper* Voter::seat() const {
@@ -94,8 +96,9 @@ bool Voter::note_server(const KnownServer& server) {
   return true;
 }
 
-void Voter::note_copy_holders(std::vector<KnownServer> edges) {
-  if (edges != stored_.copy_holders) saving.note_change();
+void Voter::note_copy_holders(std::vector<KnownServer> edges, std::uint64_t serial) {
+  if (edges != stored_.copy_holders || serial != stored_.copy_serial) saving.note_change();
+  stored_.copy_serial = serial;
   stored_.copy_holders = std::move(edges);
 }
 
@@ -180,6 +183,12 @@ std::string Voter::objection_to(LocalTime now, const SignedEntry& entry) const {
       return fmt::format("the key of {}, which signed it, is revoked", key->name);
     if (key && is_operator(key->name) && around_.date(now) > key->expires)
       return fmt::format("the key of {} expired at {}", key->name, date_text(key->expires));
+    if (key && is_left_out_of_operators(*key, log_.facts())) {
+      return fmt::format(
+          "{} is not among the operators of the plan that was applied last; list that name, and "
+          "apply the plan with the admitting key",
+          key->name);
+    }
   }
   const auto is_gone = [this](const Keeper& keeper) {
     return has_left(keeper, around_.revocations, log_.facts());

@@ -85,11 +85,12 @@ class Voter {
   [[nodiscard]] const std::vector<KnownServer>& servers() const { return stored_.servers; }
   /// Returns whether that is news.
   bool note_server(const KnownServer& server);
-  /// Likewise, the edges that were left Copies.
+  /// The edges that were left Copies, and the SealedLog::serial of that list. Both are stored too.
   [[nodiscard]] const std::vector<KnownServer>& copy_holders() const {
     return stored_.copy_holders;
   }
-  void note_copy_holders(std::vector<KnownServer> edges);
+  [[nodiscard]] std::uint64_t copy_serial() const { return stored_.copy_serial; }
+  void note_copy_holders(std::vector<KnownServer> edges, std::uint64_t serial);
   /// Likewise, what a command has brought to seal those with. See DeskRequest::sources_secret.
   [[nodiscard]] const std::optional<SecretSeed>& sources_secret() const {
     return stored_.sources_secret;
@@ -136,10 +137,11 @@ class Voter {
     std::vector<KnownServer> copy_holders;
     std::optional<SecretSeed> sources_secret;
     std::vector<KnownServer> cleared;
+    std::uint64_t copy_serial = 0;
 
     static auto fields(auto& self) {
       return std::tie(self.secret, self.head, self.on_entry, self.on_seating, self.servers,
-                      self.copy_holders, self.sources_secret, self.cleared);
+                      self.copy_holders, self.sources_secret, self.cleared, self.copy_serial);
     }
   };
   struct Asked {

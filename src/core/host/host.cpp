@@ -52,6 +52,13 @@ ControlHooks Host::State::hooks_for_control() {
                   const SignedEpoch* epoch = open.second->node.signed_epoch();
                   return epoch != nullptr && links_.is_revoked(epoch->epoch_start.body.source);
                 });
+              },
+          .least_latencies =
+              [this] {
+                LeastLatencies all;
+                for (const FeedSettings& feed : listed_)
+                  all.emplace_back(feed.name, least_latency(feed.name));
+                return all;
               }};
 }
 

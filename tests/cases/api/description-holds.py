@@ -81,6 +81,9 @@ def get(path, **given):
 
 
 def post(path, **given):
+    if ("post", path) not in used:
+        ask("post", path, given | {"after": 0}, 409)
+        given["after"] = get("matches")["entry"]
     return ask("post", path, given)
 
 
@@ -93,7 +96,7 @@ NEW_PLAN = PLAN.replace("[sources]", f'replay = {{ feeds = ["south"], from = {so
 post("apply", plan=NEW_PLAN, force=False)
 require(get("plan")["plan"] == NEW_PLAN, "the plan that was applied is not stored")
 must("grant", "desk/cup.admitting-key", "desk/by-hand.rights", "north", "rome")
-post("extend", match="final", by="30m")
+post("extend", match="final", by="30m", force=False)
 post("extend", match="final", until=later)
 post("extend", match="final", until=datetime.fromisoformat(later).astimezone(timezone(-timedelta(hours=3.5))).isoformat())
 matches = {match["name"]: match for match in get("matches")["matches"]}

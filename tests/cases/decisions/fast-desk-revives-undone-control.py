@@ -9,7 +9,7 @@ from tests.rig.loopback.clips import clip
 from tests.rig.loopback.decoders import Sink
 from tests.rig.loopback.desk import file, run, start, stop
 from tests.rig.loopback.sandbox import firewall
-from tests.rig.loopback.situations.controls import admit_replaceable_source, give_controls, judge_that_controls_stay_undone, undo_controls
+from tests.rig.loopback.situations.controls import admit_replaceable_source, admit_source, admit_spare, give_controls, judge_that_controls_stay_undone, undo_controls
 from tests.rig.ts import frames
 
 KEY = "cup.admitting-key"
@@ -18,6 +18,8 @@ feed, sink = frames(clip(8)), Sink(6000)
 start("venue", "relay", "oslo")
 time.sleep(4)
 give_controls(KEY)
+admit_source("studio")
+admit_spare()
 undo_controls()
 stop("venue")
 run("keys", "revoke", KEY, "venue", date=None if CONTROL else "+120s")

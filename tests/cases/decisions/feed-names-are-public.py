@@ -42,6 +42,9 @@ for edge, feeds in ("oslo", "studio-uhd"), ("rome", "*"):
     seen = {str(path): path.read_bytes() for path in pathlib.Path("hosts", edge).rglob("*") if path.is_file()}
     seen |= {words[0]: run(*words, file(edge))[1].encode() for words in (["controls"], ["status", "--json", "--feeds"])}
     found += [place for place, data in seen.items() if b"studio-uhd" in data and not CONTROL]
+    if edge == "rome":
+        # The only edge with a copy of the log is off.
+        must("keepers", file("source"), "--renew", "--key", "desk/cup.admitting-key")
     must("grant", "desk/cup.admitting-key", file("source"), feeds, edge)
     for _ in "granted", "restarted":
         time.sleep(5)

@@ -8,15 +8,17 @@ from tests.rig.case import CONTROL
 from tests.rig.loopback.clips import clip
 from tests.rig.loopback.decoders import Sink
 from tests.rig.loopback.desk import file, must, run, start, stop
-from tests.rig.loopback.situations.controls import admit_replaceable_source, give_controls, judge_that_controls_stay_undone, undo_controls
+from tests.rig.loopback.situations.controls import admit_replaceable_source, admit_source, admit_spare, give_controls, judge_that_controls_stay_undone, undo_controls
 from tests.rig.ts import frames
 
 KEY = "cup.admitting-key"
 admit_replaceable_source()
+admit_spare()
 feed, sink = frames(clip(8)), Sink(6000)
 start("venue", "relay", "spare", "oslo")
 time.sleep(4)
 give_controls(KEY)
+admit_source("studio")
 stop("spare")
 undo_controls()
 stop("venue")

@@ -13,12 +13,19 @@ from ..encoders import play, udp
 from ..plans import VENUE
 
 
+def admit_source(name: str) -> None:
+    """By hand. `venue` and its successor `studio` have one address."""
+    host("source", name, 'input = "udp://127.0.0.1:5000"\n' + server_keys(7000, 7001, 7002))
+
+
+def admit_spare() -> None:
+    host("relay", "spare", server_keys(7002, 7000, 7001))
+
+
 def admit_replaceable_source() -> None:
-    """By hand: `venue` and `studio` on one address, the relays `relay` and `spare`, and `oslo`."""
-    for name in ("venue", "studio"):
-        host("source", name, 'input = "udp://127.0.0.1:5000"\n' + server_keys(7000, 7001, 7002))
-    for name, port, other in ("relay", 7001, 7002), ("spare", 7002, 7001):
-        host("relay", name, server_keys(port, 7000, other))
+    """By hand: `venue`, `relay` and `oslo`. A first command would wait for any further server."""
+    admit_source("venue")
+    host("relay", "relay", server_keys(7001, 7000, 7002))
     host("edge", "oslo", 'outputs = ["udp://127.0.0.1:6000"]\n' + server_keys(7003, 7001))
 
 
