@@ -101,6 +101,10 @@ void Watchdog::rest() {
   wound_at_ = kLongAgo;
 }
 
+#ifdef __x86_64__
+// QEMU 7.2 enters a signal's handler with the stack misaligned.
+[[gnu::force_align_arg_pointer]]
+#endif
 void Watchdog::handle_signal(int /*number*/, siginfo_t* info, void* /*context*/) {
   if (info->si_code != SI_TIMER) return;
   const int error = errno;
@@ -113,11 +117,14 @@ void Watchdog::take_step() {
   const Duration ran = had_core - std::exchange(had_core_, had_core);
   const long sleeps = times_slept();
   const bool slept = std::exchange(sleeps_, sleeps) != sleeps && ran < kLongestWaking;
+  // The timer is the kernel's, and runs on while a test's clock stands still.
+  const LocalTime now = local_now();
+  const LocalTime before = std::exchange(stepped_at_, now);
   if (charged_ == 0s) {
     charged_ = kFirstStep;
   } else {
     // A virtual machine's thread can be charged for the time that its processor was taken away.
-    charged_ += slept ? kStep : std::min(ran, kStep);
+    charged_ += std::min({slept ? kStep : ran, kStep, now - before});
   }
   if (charged_ < kLimit) return;
 

@@ -46,6 +46,7 @@ class Watchdog {
   timer_t timer_{};
   /// When the timer was last set.
   LocalTime wound_at_ = kLongAgo;
+  LocalTime stepped_at_ = kLongAgo;
   /// These are zero until the timer has run out.
   Duration charged_{};
   Duration had_core_{};

@@ -20,7 +20,9 @@ void say_and_exit(std::string_view stack) {
 }
 
 void work_for(Duration span) {
-  for (const Duration until = thread_time() + span; thread_time() < until;) {
+  // In a lane, a thread works on while the clock stands still.
+  const LocalTime end = local_now() + span;
+  for (const Duration until = thread_time() + span; thread_time() < until || local_now() < end;) {
   }
 }
 
