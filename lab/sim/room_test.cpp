@@ -34,7 +34,10 @@ TEST(Room, ANewPlanWaitsForTheFeedOnAFullUplink) {
 }
 
 TEST(Room, APlanAddsAFeedAndCostsNoFrame) {
-  EXPECT_EQ(clean_runs(1, "new-plan", {"feed.mbps=1", "region.*.edges=2"}), 1);
+  EXPECT_EQ(clean_runs(1, "new-plan",
+                       {"feed.mbps=1", "region.*.edges=2", "seconds=18",
+                        "fault=[{at_s=2, do='plan', adds='studio'}, {at_s=12, do='plan'}]"}),
+            1);
 }
 
 TEST(Room, AStillPictureKeepsItsKeyframesOfAMegabyte) {

@@ -157,8 +157,8 @@ TEST_F(AttendanceTest, OnlyAHostsOwnOscillatorIsDriftAndAQueueIsJitter) {
   }
 }
 
-TEST_F(AttendanceTest, TwoHundredHostsCostASourceUnderTwelvePacketsASecond) {
-  for (int edge = 0; edge < 200; ++edge)
+TEST_F(AttendanceTest, AThousandHostsCostASourceUnderFortyPacketsASecond) {
+  for (int edge = 0; edge < 1000; ++edge)
     start(fmt::format("edge-{}", edge), Role::kEdge, {edge % 2 == 0 ? "east" : "west"});
   run_for(15s);
   const LinkCounters before = hosts.at("main")->links.counters();
@@ -167,7 +167,7 @@ TEST_F(AttendanceTest, TwoHundredHostsCostASourceUnderTwelvePacketsASecond) {
   const std::uint64_t packets = (after.packets_received - before.packets_received) / 10;
   fmt::print("{} packets and {} bytes a second\n", packets,
              (after.bytes_received - before.bytes_received) / 10);
-  EXPECT_LT(packets, 12);
+  EXPECT_LT(packets, 40);
   for (const AttendanceSheet::Row& one : hosts.at("main")->attendance.sheet().rows)
     ASSERT_TRUE(one.is_present(network.now));
 }

@@ -68,19 +68,17 @@ TEST(UdpInput, HandsOverNothingThatArrivedAfterTheTimeThatItGives) {
   const std::string address = "127.0.0.1:" + free_port();
   ts::EventCollector events;
   Input input({parse_input_url("udp://" + address).value()}, events);
+  std::atomic<int> turns = 0;
   const std::jthread encoder([&](const std::stop_token& stop) {
     const TestSocket socket;
     const Bytes stream = joined(small_frames(5));
-    while (!stop.stop_requested()) socket.send(address, stream);
+    // If it outran the reading, each turn would take a full backlog, and the test many minutes.
+    for (int sent = 0; !stop.stop_requested();) {
+      for (; sent < turns; ++sent) socket.send(address, stream);
+    }
   });
-  // Under a sanitizer the sender outruns the reading, and each turn takes a whole full backlog.
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-  constexpr int kTurns = 5;
-#else
-  constexpr int kTurns = 1000;
-#endif
   EXPECT_TRUE(eventually([&] {
-    for (int turn = 0; turn < kTurns; ++turn) input.drain(sink);
+    for (int turn = 0; turn < 1000; ++turn, ++turns) input.drain(sink);
     return sink.received > 200'000;
   }));
 }
