@@ -11,15 +11,26 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 
-# The build types Sanitized and ThreadSanitized. The instrumentation makes GCC see uninitialized
-# values where there are none, as in <regex>; the release build still looks for them.
+# The build types Sanitized and ThreadSanitized.
 set(sanitizers "-fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer")
-set(CMAKE_CXX_FLAGS_SANITIZED "-O1 -g1 -Wno-maybe-uninitialized -D_GLIBCXX_ASSERTIONS ${sanitizers}")
+if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
+  # Simulations run in three fifths of the time that they take with GCC, under the same checks.
+  # Clang warns of what libstdc++ 12 calls, and the release build looks for warnings.
+  string(APPEND sanitizers " -O2 -w -fno-sanitize=float-cast-overflow,function"
+                           " -fsanitize-address-use-after-return=never")
+else()
+  # The instrumentation makes GCC see uninitialized values where there are none, as in <regex>. The
+  # release build still looks for them.
+  string(APPEND sanitizers " -O1 -Wno-maybe-uninitialized")
+endif()
+set(CMAKE_CXX_FLAGS_SANITIZED "-g1 -D_GLIBCXX_ASSERTIONS ${sanitizers}")
 set(CMAKE_CXX_FLAGS_THREADSANITIZED "-O1 -g1 -Wno-tsan -fsanitize=thread")
 
 include(CTest)
 include(cmake/Libraries.cmake)
+include(cmake/Precompiled.cmake)
 include(cmake/Module.cmake)
+include(cmake/Lanes.cmake)
 
 # What ./run build makes. A folder adds its program with add_dependencies(programs NAME).
 add_custom_target(programs)
@@ -30,3 +41,7 @@ foreach(module IN LISTS modules)
   cmake_path(GET module PARENT_PATH folder)
   add_subdirectory(${folder})
 endforeach()
+
+if(BUILD_TESTING)
+  include(cmake/Schedule.cmake)
+endif()

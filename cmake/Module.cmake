@@ -1,3 +1,14 @@
+# Makes the GoogleTest program NAME_test. Schedule.cmake says how its tests are run.
+function(lockstep_test_program name)
+  add_executable(${name}_test ${ARGN})
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE GTest::gmock_main)
+  target_compile_definitions(${name}_test PRIVATE LOCKSTEP_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
+                                                  LOCKSTEP_BINARY_DIR="${CMAKE_BINARY_DIR}")
+  lockstep_use_precompiled(${name}_test tests)
+  set_property(GLOBAL APPEND PROPERTY lockstep_tested_modules ${name})
+endfunction()
+
 # Makes the current folder the library lockstep_NAME, linked against the further arguments.
 # Its *_test.cpp files become the program NAME_test; main.cpp is left to the caller.
 function(lockstep_module name)
@@ -9,14 +20,11 @@ function(lockstep_module name)
   add_library(lockstep_${name} STATIC ${sources})
   target_include_directories(lockstep_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(lockstep_${name} PUBLIC ${ARGN})
+  lockstep_use_precompiled(lockstep_${name} code)
 
   if(BUILD_TESTING AND tests)
-    add_executable(${name}_test ${tests})
-    set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
-    target_link_libraries(${name}_test PRIVATE lockstep_${name} GTest::gmock_main)
-    target_compile_definitions(${name}_test PRIVATE LOCKSTEP_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
-                                                    LOCKSTEP_BINARY_DIR="${CMAKE_BINARY_DIR}")
-    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST TEST_PREFIX ${name}.)
+    lockstep_test_program(${name} ${tests})
+    target_link_libraries(${name}_test PRIVATE lockstep_${name})
   endif()
 endfunction()
 

@@ -24,8 +24,10 @@ case_packages=(ethtool faketime gstreamer1.0-plugins-bad gstreamer1.0-plugins-ug
 # For packaging/test/boot.
 boot_packages=(e2fsprogs ffmpeg mmdebstrap qemu-system-x86)
 # clang-tidy passes over system headers from version 22 on, which makes it four times as fast.
+# The sanitized build uses the same version, so it compiles whatever clang-tidy does.
 # tests/fuzz/run uses clang 19.
-lint_packages=(clang-19 clang-format-19 clang-tidy-22 flake8 git libclang-rt-19-dev mypy shellcheck)
+lint_packages=(clang-19 clang-22 clang-format-19 clang-tidy-22 flake8 git libclang-rt-19-dev
+  libclang-rt-22-dev llvm-22 mypy shellcheck)
 
 install_packages() {
   local package missing=() as_root=()
@@ -57,6 +59,17 @@ build_jobs() {
     print (room < 1 ? 1 : room < cores ? room : cores) }' /proc/meminfo
 }
 
-# Many tests run several processes in real time, and a timer on each processor that watches for
-# stalls. A host also takes far more from a virtual machine that is full. So each gets five cores.
-test_jobs() { echo $(($(nproc) < 5 ? 1 : $(nproc) / 5)); }
+# run_ctest FOLDER OPTION...: ctest deals our processors out to the tests in real time. On a small
+# machine each counts several times over, so that a test which asks for many still runs, by itself.
+run_ctest() {
+  local resources
+  resources=$(realpath "$1")/processors.json
+  python3 - >"$resources" <<'END'
+import json, os
+ours = sorted(os.sched_getaffinity(0))
+each = [{"id": str(one), "slots": -(-6 // len(ours))} for one in ours]
+print(json.dumps({"version": {"major": 1, "minor": 0}, "local": [{"processors": each}]}))
+END
+  ctest --test-dir "$1" --parallel "$(nproc)" --resource-spec-file "$resources" \
+    --output-on-failure --no-tests=error --timeout 3600 "${@:2}"
+}

@@ -8,6 +8,7 @@
 
 #include "app/keys/key_file.h"
 #include "core/link/wire.h"
+#include "lab/real/logged_gaps.h"
 #include "os/net/os_clock.h"
 #include "os/net/test_helpers.h"
 
@@ -234,8 +235,6 @@ void ProcessCluster::take_output(Site& edge, ByteView bytes) {
 void ProcessCluster::take_turn() {
   constexpr size_t kDatagramBytes = 1316;
   const LocalTime now = local_now();
-  if (const Duration late = now - (started_ + encoder_.time()); late > lab::kIdleTimerPeriod)
-    hold_ups_.push_back({utc_now() - late, utc_now()});
   while (now >= started_ + encoder_.time()) {
     const Bytes frame = encoder_.next_frame();
     encoded_.insert(encoded_.end(), frame.begin(), frame.end());
@@ -281,9 +280,8 @@ std::vector<nlohmann::json> ProcessCluster::events(const std::string& name,
   return events_in(log(name), event);
 }
 
-std::vector<std::string> ProcessCluster::gaps(const std::string& edge) {
-  return gap_judge_.judge(log(edge), {Duration{1s} / 60, {1200ms, 1500ms, 800ms}, hold_ups_})
-      .unexcused;
+std::vector<std::string> ProcessCluster::gaps(const std::string& edge) const {
+  return lab::logged_gaps(log(edge));
 }
 
 }  // namespace lockstep::test

@@ -4,7 +4,6 @@
 #include <nlohmann/json.hpp>
 
 #include "lab/deploy/work_folder.h"
-#include "lab/excuses/gap_judge.h"
 #include "lab/intruders/cluster.h"
 #include "lab/real/child_process.h"
 #include "lab/real/loopback.h"
@@ -74,8 +73,8 @@ class ProcessCluster {
   void clear_log(const std::string& name);
   [[nodiscard]] std::vector<nlohmann::json> events(const std::string& name,
                                                    std::string_view event) const;
-  /// Those in the log that no stall of the machine excuses.
-  [[nodiscard]] std::vector<std::string> gaps(const std::string& edge);
+  /// The lines of its log that tell of missed frames.
+  [[nodiscard]] std::vector<std::string> gaps(const std::string& edge) const;
 
  private:
   struct Site {
@@ -106,8 +105,6 @@ class ProcessCluster {
 
   lab::WorkFolder folder_;
   Bytes encoded_;
-  lab::GapJudge gap_judge_;
-  std::vector<lab::HostStall> hold_ups_;
   lab::Loopback loopback_;
   std::map<std::string, Site> sites_;
   Address input_;

@@ -27,7 +27,7 @@ class ProcessTest : public ::testing::Test {
     for (const char* name : {"north", "oslo", "rome"}) cluster.clear_log(name);
   }
 
-  /// However many late wakings are excused, most of the feed must come out.
+  /// Most of the feed must come out, whatever the log says.
   bool keeps_up(const std::string& edge) {
     return cluster.eventually([&] {
       const size_t encoded = cluster.bytes_encoded();

@@ -1,7 +1,15 @@
-# Loaded ahead of a sanitizer's runtime, and into programs that have none, so it is never sanitized.
-add_library(lockstep_preload MODULE preload.cpp)
-target_include_directories(lockstep_preload PRIVATE ${PROJECT_SOURCE_DIR})
-target_compile_options(lockstep_preload PRIVATE -fno-sanitize=all -fno-exceptions)
-target_link_options(lockstep_preload PRIVATE -fno-sanitize=all LINKER:--as-needed)
-set_target_properties(lockstep_preload PROPERTIES PREFIX "" OUTPUT_NAME lockstep-lab-clocks
-                                                  LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+# These are loaded ahead of a sanitizer's runtime, and into programs that have none, so they are
+# never sanitized.
+function(add_preload target source file)
+  add_library(${target} MODULE ${source})
+  target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR})
+  target_compile_options(${target} PRIVATE -fno-sanitize=all -fno-exceptions -U_GLIBCXX_ASSERTIONS)
+  target_link_options(${target} PRIVATE -fno-sanitize=all LINKER:--as-needed)
+  set_target_properties(${target} PROPERTIES PREFIX "" OUTPUT_NAME ${file}
+                                             LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+endfunction()
+
+add_preload(lockstep_preload skewed.cpp lockstep-lab-clocks)
+if(BUILD_TESTING)
+  add_preload(lockstep_steady steady.cpp tests/steady-clock)
+endif()

@@ -11,6 +11,11 @@ namespace lockstep::lab {
 /// Names the file that holds a process's SharedClock.
 inline constexpr const char* kClockFileVariable = "LOCKSTEP_LAB_CLOCK";
 
+/// The ASAN_OPTIONS of a program with a preloaded clock. It otherwise refuses a library ahead of
+/// the sanitizer's, and its allocator reads the time, while the library's first reading allocates.
+inline constexpr const char* kPreloadAsanOptions =
+    "verify_asan_link_order=0:allocator_release_to_os_interval_ms=-1";
+
 /// What a kernel's stamp must lose to be on the oscillator. `read` gives a clock's nanoseconds.
 /// A reading that was interrupted is made again.
 std::int64_t date_over_oscillator(const auto& read) {

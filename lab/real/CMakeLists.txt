@@ -3,5 +3,5 @@ lockstep_module(real lockstep_audience lockstep_check lockstep_console lockstep_
 add_dependencies(lockstep_real lockstep_preload)
 if(TARGET real_test)
   add_dependencies(real_test programs)
-  target_link_libraries(real_test PRIVATE lockstep_excuses lockstep_wall)
+  target_link_libraries(real_test PRIVATE lockstep_wall)
 endif()

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "core/ts/packet.h"
 #include "lab/real/priority.h"
 #include "lab/world/encoder.h"
 
@@ -12,7 +11,6 @@ namespace lockstep::lab {
 namespace {
 
 constexpr size_t kPacketBytes = 188;
-constexpr size_t kDatagramBytes = 7 * kPacketBytes;
 constexpr Duration kLongestFlush = 5ms;
 constexpr Duration kLongestNap = 20ms;
 /// A source may smooth a real encoder's capture times to this much before their arrival.
@@ -25,16 +23,6 @@ Command encoder_process(std::string command, const Address& to) {
     throw std::runtime_error("the encoder's command must send to {url}");
   command.replace(place, kUrl.size(), "udp://" + to.to_string());
   return {.words = {"sh", "-c", "exec " + command}, .errors = STDERR_FILENO};
-}
-
-/// 0 if none begins.
-size_t last_picture_start(ByteView stream) {
-  size_t last = 0;
-  for (size_t at = 0; at + kPacketBytes <= stream.size(); at += kPacketBytes) {
-    const ts::Packet packet(stream.subspan(at).first<kPacketBytes>());
-    if (const auto start = ts::pes_start(packet); start && start->is_video()) last = at;
-  }
-  return last;
 }
 
 bool is_input_cut(const World& world, NodeIndex source, TrueTime now) {
@@ -115,10 +103,6 @@ void Feeder::pass_on_video(const std::stop_token& stop) {
     poller.visit_ready(kLongestNap, [&](UdpReceiver& ready) {
       while (const ReceivedDatagram* datagram = ready.next()) {
         uncut.insert(uncut.end(), datagram->bytes.begin(), datagram->bytes.end());
-        if (plan_.whole_frames) {
-          send_whole_frames(uncut);
-          continue;
-        }
         const TrueTime now = clock_.now();
         send(now, datagram->bytes);
         // The cutter takes whole transport packets, which a datagram need not hold.
@@ -129,20 +113,6 @@ void Feeder::pass_on_video(const std::stop_token& stop) {
     });
     flush();
   }
-}
-
-void Feeder::send_whole_frames(Bytes& held) {
-  const ByteView frames = ByteView(held).first(last_picture_start(held));
-  if (frames.empty()) return;
-  const TrueTime began = clock_.now();
-  for (size_t at = 0; at < frames.size(); at += kDatagramBytes) {
-    send(began, frames.subspan(at, std::min(kDatagramBytes, frames.size() - at)));
-  }
-  const TrueTime sent = flush();
-  slack_ = kRealEncoderSlack + (sent - began);
-  cutter_.add(sent, frames);
-  cutter_.flush();
-  held.erase(held.begin(), held.begin() + std::ssize(frames));
 }
 
 TrueTime Feeder::flush() {

@@ -22,8 +22,6 @@ class Feeder {
     std::map<NodeIndex, Address> inputs;
     /// A shell command that sends MPEG-TS to {url}. If it is empty the feed is synthetic.
     std::string command;
-    /// Keeps each of the command's frames until the next begins, and sends it in one go.
-    bool whole_frames = false;
     /// Called on a thread of this object's, with how much earlier the frame may have been captured.
     std::function<void(const Sighting&, Duration slack)> on_frame;
     /// How far the clock has run ahead of true time, if it can. The synthetic feed allows for it.
@@ -42,8 +40,6 @@ class Feeder {
   /// Returns false if stopped first.
   bool wait_until(TrueTime time, const std::stop_token& stop);
   void send(TrueTime now, ByteView datagram);
-  /// Sends and removes all that comes before the last picture to begin in `held`.
-  void send_whole_frames(Bytes& held);
   /// Returns when the datagrams left, or the latest that they can have if a stall held that up.
   TrueTime flush();
 

@@ -205,8 +205,7 @@ void Rig::start_feeder(size_t feed, std::uint32_t encoder) {
   const World& part = feed_worlds_[feed];
   Feeder::Plan plan{.encoder = encoder,
                     .command = options_.video ? test_picture_encoder(part.scenario().feed)
-                                              : options_.encoder_command,
-                    .whole_frames = options_.whole_frames};
+                                              : options_.encoder_command};
   if (options_.encoder_of) plan.command = options_.encoder_of(feed);
   for (NodeIndex source = 0; world_.nodes()[source].role == Role::kSource; ++source) {
     if (world_.nodes()[source].encoder == encoder) {
@@ -214,8 +213,6 @@ void Rig::start_feeder(size_t feed, std::uint32_t encoder) {
     }
   }
   plan.on_frame = [this, feed, encoder](const Sighting& frame, Duration slack) {
-    if (options_.on_frame_sent && feed == 0 && encoder == 0)
-      options_.on_frame_sent(clock_.date(frame.first_byte));
     checker_.tell([=, this](Checker& checker) {
       checker.frame_sent(frame, slack, encoder, feed);
       if (frame.first_byte >= kMeasuredStart) encoder_lag_ = std::max(encoder_lag_, slack);

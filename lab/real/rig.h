@@ -37,8 +37,6 @@ struct RigOptions {
   std::filesystem::path keep;
   /// See Feeder::Plan::command.
   std::string encoder_command;
-  /// See Feeder::Plan::whole_frames.
-  bool whole_frames = false;
   /// Has ffmpeg encode each feed live instead.
   bool video = false;
   /// Another build of `lockstep` than the one beside this program.
@@ -65,8 +63,6 @@ struct RigOptions {
   std::function<void(NodeIndex, ByteView)> on_output;
   /// Each line of each node's log.
   std::function<void(NodeIndex, std::string_view)> on_log;
-  /// The date at which the first encoder began to send a frame, on that encoder's thread.
-  std::function<void(UtcTime)> on_frame_sent;
   /// Each fault once aimed, as it begins and as it ends.
   std::function<void(const Fault&, bool ended)> on_fault;
   Emulator::Observer on_packet;

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include <cstdlib>
+
 #include "lab/real/child_process.h"
 #include "os/net/file_descriptor.h"
 
@@ -31,10 +33,12 @@ SkewedClocks::SkewedClocks(const std::filesystem::path& file, const TrueClock& c
 SkewedClocks::~SkewedClocks() { munmap(shared_, sizeof(SharedClock)); }
 
 std::vector<std::string> SkewedClocks::environment() const {
-  return {"LD_PRELOAD=" + beside_this_program("lockstep-lab-clocks.so").string(),
+  std::string libraries = beside_this_program("lockstep-lab-clocks.so");
+  // It comes first, so that the clocks which it skews are those that the lab itself reads.
+  if (const char* ours = std::getenv("LD_PRELOAD")) (libraries += ':') += ours;
+  return {"LD_PRELOAD=" + libraries,
           std::string(kClockFileVariable) + "=" + file_.string(),
-          // A sanitized node otherwise refuses any library loaded ahead of the sanitizer's.
-          "ASAN_OPTIONS=verify_asan_link_order=0"};
+          std::string("ASAN_OPTIONS=") + kPreloadAsanOptions};
 }
 
 void SkewedClocks::boot(const ClockDraw& draw) {

@@ -7,8 +7,6 @@
 #include "app/record/as_run_file.h"
 #include "app/record/as_run_reader.h"
 #include "app/status/status_client.h"
-#include "core/base/utc_text.h"
-#include "lab/excuses/rig_witness.h"
 #include "lab/real/rig.h"
 
 namespace lockstep::lab {
@@ -32,53 +30,21 @@ constexpr std::string_view kTwoRegions = R"(
 /// So that every count comes to rest before the run ends.
 constexpr std::string_view kEncoderStops = "{at_s=20, do='stop_encoder', node='source'}";
 
-/// Stalls for so much of a second or two are enough to make a node fall silent.
-constexpr Duration kMuchStalling = 100ms;
-
 /// A whole run, with the source's wall at each second.
 struct Watched {
   explicit Watched(const std::vector<std::string>& changes)
       : world(parse_scenario(kTwoRegions, "wall", changes)) {
-    Rig rig(world, witness.watching({.keep = folder.path()}));
-    rig.agenda().every(1s, kMeasuredStart, [&] { walls.push_back(wall_at(rig.places()[0])); });
+    Rig rig(world, {.keep = folder.path()});
+    rig.agenda().every(1s, kMeasuredStart,
+                       [&] { walls.push_back(fetch_status(rig.places()[0].feed)); });
     rig.agenda().at(world.measured_end(), [&] {
       for (NodeIndex edge = world.first_edge(); edge < world.size(); ++edge) {
         const std::string& name = world.nodes()[edge].name;
         decoders[name] = rig.progress(edge);
-        own_walls[name] = wall_at(rig.places()[edge]);
+        own_walls[name] = fetch_status(rig.places()[edge].feed);
       }
     });
     verdict = rig.run();
-    for (NodeIndex edge = world.first_edge(); edge < world.size(); ++edge) {
-      judged[world.nodes()[edge].name] = witness.missed_at(edge);
-    }
-  }
-
-  /// A node rightly shows nothing while its picture is a second old. Stalls must account for that.
-  [[nodiscard]] Json wall_at(const Placement& place) {
-    for (const UtcTime since = utc_now() - 2s;; sleep_until(local_now() + 50ms)) {
-      try {
-        return fetch_status(place.feed);
-      } catch (const std::runtime_error&) {
-        const Duration stalled = witness.judge.time_stalled(since, utc_now());
-        if (stalled < kMuchStalling || utc_now() - since > 4s + std::min<Duration>(stalled, 30s))
-          throw;
-      }
-    }
-  }
-
-  [[nodiscard]] std::uint64_t lost_to_stalls(const std::string& edge) const {
-    return judged.at(edge).excused + judged.at(edge).while_joining;
-  }
-
-  /// Stalls of this machine make nodes fall silent, and the wall rightly tells of that too.
-  [[nodiscard]] bool follows_stalls(const Json& incident) {
-    const UtcTime began =
-        parse_utc(incident["from"].get<std::string>()).value() - world.clock(0, 0).date_offset;
-    // One that lasts nearly as long as the cut may be the cut, told twice.
-    return incident["duration_ms"] < 6000 &&
-           witness.judge.time_stalled(began - world.scenario().latency, began + 500ms) >=
-               kMuchStalling;
   }
 
   [[nodiscard]] std::vector<SiteReport> report() const {
@@ -98,26 +64,22 @@ struct Watched {
       EXPECT_EQ(account.frames_played, decoders.at(name).output);
       // It cannot see what it lacked after its last frame, which may be a group of pictures or two.
       EXPECT_GE(account.frames_missed, decoders.at(name).skipped);
-      const std::uint64_t unseen = decoders.at(name).skipped > 0 ? 45 : lost_to_stalls(name);
+      const std::uint64_t unseen = decoders.at(name).skipped > 0 ? 45 : 0;
       EXPECT_LE(account.frames_missed, decoders.at(name).skipped + unseen);
       EXPECT_GT(hosts.at(0).supply.bytes_received, account.frames_played * 2000);
       for (const Json& site : {walls.back()["sites"][index], own_walls.at(name)["sites"][0]}) {
         EXPECT_EQ(site["frames_played"], account.frames_played);
         EXPECT_EQ(site["frames_missed"], account.frames_missed);
-        // An edge that lacks the frames around a pause of the encoder cannot know of the pause.
-        EXPECT_LE(site["frames_unrecorded"].get<std::uint64_t>(),
-                  decoders.at(name).skipped > 0 ? witness.frames_held_up() : 0);
+        EXPECT_EQ(site["frames_unrecorded"], 0);
       }
     }
   }
 
   WorkFolder folder;
   World world;
-  RigWitness witness{world};
   std::vector<Json> walls;
   std::map<std::string, Json> own_walls;
   std::map<std::string, EdgeProgress> decoders;
-  std::map<std::string, MissedFrames> judged;
   Report verdict;
 };
 
@@ -147,29 +109,15 @@ TEST(RealWall, ARegionThatIsCutOffIsToldOnceWithTheDecodersCount) {
   for (const auto& [name, decoder] : run.decoders) {
     if (name.starts_with("Europe")) skipped += decoder.skipped;
   }
-  // A frame that a stall of this machine cost is an incident of its own, and no part of the cut.
-  const std::uint64_t told_apart = missed_in_europe_but_for_the_cut(run.walls.back());
-  std::uint64_t excused = 0;
-  std::string unexcused;
-  for (const auto& [name, seen] : run.judged) {
-    if (!name.starts_with("Europe")) continue;
-    excused += run.lost_to_stalls(name);
-    for (const std::string& line : seen.unexcused) unexcused += line + "\n";
-  }
-  EXPECT_LE(told_apart, excused) << "or the wall may be blaming the host for the cut:\n"
-                                 << unexcused;
-  // A decoder cannot see what a stall cost it after its last frame.
+  EXPECT_EQ(missed_in_europe_but_for_the_cut(run.walls.back()), 0) << run.walls.back()["timeline"];
   std::uint64_t missed = 0;
   for (const SiteReport& site : run.report()) {
     if (site.site.starts_with("Europe")) missed += site.account.frames_missed;
   }
-  EXPECT_LE(missed - skipped, told_apart);
-  skipped = missed - told_apart;
+  EXPECT_EQ(missed, skipped);
   std::vector<std::string> of_europe;
   for (const Json& incident : run.walls.at(19)["timeline"]) {
-    const bool is_fault =
-        incident["severity"] != "info" && incident["duration_ms"] > 500 &&
-        (is_cut(incident) || (incident["kind"] != "gap" && !run.follows_stalls(incident)));
+    const bool is_fault = incident["severity"] != "info" && incident["duration_ms"] > 500;
     if (is_fault && incident.dump().find("Europe") != std::string::npos) {
       of_europe.push_back(incident["text"]);
     }
@@ -194,12 +142,8 @@ TEST(RealWall, AThinLinesCountKeepsUpWithItsDecoder) {
 
 TEST(RealWall, UnevenPathsAreNeverCalledInStepWithoutTrustedClocks) {
   const std::vector<std::string> uneven{"seconds=12", "path.2.asymmetry=0.25"};
-  // A stall can cost a run some of its readings.
-  const auto last_wall = [](const Watched& run) -> const Json& {
-    return run.walls.at(std::min<size_t>(11, run.walls.size() - 1));
-  };
   const Watched untrusted(uneven);
-  const Json& guess = last_wall(untrusted)["alignment"];
+  const Json& guess = untrusted.walls.at(11)["alignment"];
   EXPECT_GT(untrusted.verdict.steady_skew_ms, 16.7);
   EXPECT_EQ(guess["assumes_even_paths"], true);
   EXPECT_GT(guess["at_most_ms"], untrusted.verdict.steady_skew_ms);
@@ -207,7 +151,7 @@ TEST(RealWall, UnevenPathsAreNeverCalledInStepWithoutTrustedClocks) {
   std::vector<std::string> changes = uneven;
   changes.insert(changes.end(), {"source.trusted_clock=true", "region.Europe.trusted_clocks=1"});
   const Watched trusted(changes);
-  const Json& known = last_wall(trusted)["alignment"];
+  const Json& known = trusted.walls.at(11)["alignment"];
   EXPECT_EQ(known["note"], "trusted clocks are in force in every region");
   EXPECT_EQ(known["assumes_even_paths"], false);
   EXPECT_LT(trusted.verdict.steady_skew_ms, 16.7);

@@ -5,6 +5,8 @@ import struct
 import time
 from pathlib import Path
 
+from .native import preloading
+
 _SLOT = struct.Struct("qqqqd")
 
 
@@ -16,7 +18,7 @@ class WrongClock:
     """A process that is started with `environment` sees it. Call `boot` first."""
 
     def __init__(self, file: Path, library: Path) -> None:
-        self.environment = {"LD_PRELOAD": str(library), "WRONG_CLOCK": str(file)}
+        self.environment = {"LD_PRELOAD": preloading(library), "WRONG_CLOCK": str(file)}
         # All that it has had, each after the true date from which it held. The present one is last.
         self.date_offsets_us: list[tuple[int, int]] = []
         file.write_bytes(bytes(8 + 2 * _SLOT.size))

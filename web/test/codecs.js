@@ -4,10 +4,8 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Rig } from "./screens-rig.js";
-import { MOST_STALLED, Witness } from "./witness.js";
 
-const witness = new Witness(process.argv[2]);
-witness.failAfter(240_000);
+setTimeout(() => assert.fail("it has hung"), 240_000);
 
 // Layer II allows no such rate for one channel.
 const sound = ["-c:a", "mp2", "-b:a", "384k"];
@@ -18,17 +16,10 @@ await sleep(12_000);
 const screen = await rig.screen("line");
 
 async function expectPictures(when) {
-  const stalled = witness.tally();
-  for (let seconds = 0, inARow = 0, pictures = 0; inARow < 3; ++seconds) {
-    const { share } = stalled();
-    // Such stalls spoil most groups of pictures at the edge, which then owes viewers only the rest.
-    if (seconds === 60 && share > MOST_STALLED && pictures > 0) {
-      return console.log(`${pictures} pictures ${when} are not judged, as the machine stalled ${Math.round(100 * share)}% of the time`);
-    }
+  for (let seconds = 0, inARow = 0; inARow < 3; ++seconds) {
     assert.ok(seconds < 60, `no pictures ${when}`);
     await sleep(1000);
     await screen.collect();
-    pictures += screen.shown.length;
     inARow = screen.shown.splice(0).length > 10 ? inARow + 1 : 0;
   }
 }

@@ -120,8 +120,7 @@ async function showsAFreezeAndKeepsStill(page) {
   rome.kill("SIGCONT");
 
   await page.mouse.move(0, 0);
-  // If the machine cost oslo a frame within seconds of the freeze, they share a line, which gives each its own count.
-  await waitForText(page, "#timeline li", /rome missed \d{2,} frames|missed \d+ frames in all.*rome \(\d{2,}\)/);
+  await waitForText(page, "#timeline", /rome missed \d{2,} frames/);
   await page.focus('#tree [data-node="rome"]');
   await page.keyboard.press("Enter");
   await waitForText(page, "#detail-timeline", /rome missed \d{2,} frames/);

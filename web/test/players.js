@@ -1,23 +1,18 @@
 // Plays an edge's URL in headless Chromium, and prints what happened as JSON.
-// Usage: node players.js PAGE URL SECONDS [BUILD_FOLDER [PARTS]], where PAGE is any page of another origin.
-//
-// A player that has not shown a second's frames in its last two seconds, or not loaded more than PARTS, is watched
-// until it has. That time is `seconds_over`. With BUILD_FOLDER, `seconds_machine_stalled` may account for it.
+// Usage: node players.js PAGE URL SECONDS, where PAGE is any page of another origin.
 
 import { execSync } from "node:child_process";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
-import { Witness } from "./witness.js";
 
 // Runs in the page.
-async function play({ url, seconds, parts }) {
+async function play({ url, seconds }) {
   const video = document.body.appendChild(document.createElement("video"));
   video.muted = true;
   const seen = { errors: [], fatal: 0, stalls: 0, seconds_stalled: 0, parts: 0 };
   let hls;
   if (url.endsWith(".m3u8")) {
-    // If its worker answers for one part after the next has proved a gap, hls.js 1.7.5 waits in its state PARSING for good.
-    hls = new Hls({ enableWorker: false });
+    hls = new Hls();
     hls.on(Hls.Events.ERROR, (_, error) => {
       seen.errors.push(`${error.details}: ${error.error?.message}`);
       seen.fatal += error.fatal;
@@ -49,16 +44,11 @@ async function play({ url, seconds, parts }) {
   await pause(seconds - 2);
   const earlier = frames();
   await pause(2);
-  const isDone = () => frames() - earlier > 30 && seen.parts > parts;
-  const due = performance.now();
-  let over = 0;
-  for (; !isDone() && over < 30; over = (performance.now() - due) / 1000) await pause(0.02);
   return {
     ...seen,
     media_error: video.error?.message,
     width: video.videoWidth,
     last_frames: frames() - earlier,
-    seconds_over: over,
     audio_bytes: video.webkitAudioDecodedByteCount,
     holes: video.buffered.length - 1,
     discontinuities: hls?.latestLevelDetails?.endCC,
@@ -66,8 +56,7 @@ async function play({ url, seconds, parts }) {
   };
 }
 
-const [pageUrl, url, seconds, build, parts = -1] = process.argv.slice(2);
-const witness = build && new Witness(build);
+const [pageUrl, url, seconds] = process.argv.slice(2);
 const browser = await chromium.launch({
   executablePath: execSync("command -v chromium").toString().trim(),
   args: ["--disable-gpu", "--disable-quic"],
@@ -78,10 +67,7 @@ try {
   for (const script of ["hls.js/dist/hls.js", "mpegts.js/dist/mpegts.js"]) {
     await page.addScriptTag({ path: fileURLToPath(new URL(`../node_modules/${script}`, import.meta.url)) });
   }
-  let stalled;
-  page.on("request", (request) => request.url().endsWith("/playing") && (stalled = witness?.tally()));
-  const seen = await page.evaluate(play, { url, seconds: Number(seconds), parts: Number(parts) });
-  console.log(JSON.stringify({ ...seen, seconds_machine_stalled: stalled && stalled().ms / 1000 }));
+  console.log(JSON.stringify(await page.evaluate(play, { url, seconds: Number(seconds) })));
 } finally {
   await browser.close();
 }

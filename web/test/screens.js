@@ -5,10 +5,8 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Rig, now, quantile, skews } from "./screens-rig.js";
-import { MOST_STALLED, Witness } from "./witness.js";
 
-const witness = new Witness(process.argv[2]);
-witness.failAfter(240_000);
+setTimeout(() => assert.fail("it has hung"), 240_000);
 
 const rig = new Rig(process.argv[2], { renditions: true });
 await rig.goOnAir();
@@ -17,18 +15,12 @@ const [, viaProgramme] = screens;
 
 /** Unsteered players are 200 ms or more apart. */
 async function expectInStep(when, also = () => true) {
-  const stalled = witness.tally();
   for (let tries = 0; tries < 30; ++tries) {
     const from = now();
     await sleep(2000);
     await Promise.all(screens.map((screen) => screen.collect()));
     const apart = skews(...screens, from).map(Math.abs);
     if (apart.length > 30 && quantile(apart, 0.5) < 35 && also()) return console.log(`${when}: ${quantile(apart, 0.5).toFixed(1)} ms apart`);
-    const { share } = stalled();
-    const bothPlay = screens.every(({ shown }) => new Set(shown.filter(({ at }) => at >= from).map(({ number }) => number)).size > 1);
-    if (tries >= 9 && share > MOST_STALLED && bothPlay && also()) {
-      return console.log(`${when}: both play, but their step is not judged, as the machine stalled ${Math.round(100 * share)}% of the time`);
-    }
   }
   assert.fail(`never in step ${when}`);
 }

@@ -11,6 +11,6 @@ set_target_properties(lockstep PROPERTIES ENABLE_EXPORTS ON)
 add_dependencies(programs lockstep)
 
 if(BUILD_TESTING)
-  target_link_libraries(app_test PRIVATE lockstep_excuses)
+  target_link_libraries(app_test PRIVATE lockstep_real)
   add_dependencies(app_test lockstep)
 endif()

@@ -13,7 +13,6 @@
 #include "core/base/utc_text.h"
 #include "core/ts/test_stream.h"
 #include "lab/deploy/work_folder.h"
-#include "lab/excuses/gap_judge.h"
 #include "lab/real/child_process.h"
 #include "lab/real/loopback.h"
 #include "os/io/test_tools.h"
@@ -28,39 +27,12 @@ using testing::ContainsRegex;
 using testing::HasSubstr;
 using testing::Not;
 
-/// The gaps of a feed that are more than a late waking. Two other kinds can come of a stall, and
-/// are passed over only if one was seen at that time.
-std::vector<std::string> interruptions_of(std::string_view feed, const std::string& log,
-                                          lab::GapJudge& judge) {
-  // The narrowest that an edge makes a frame's window.
-  constexpr Duration kLeastStall = 4ms;
-  // An edge does not cut in at the clip's first picture.
-  constexpr std::uint64_t kLongestGroup = std::uint64_t{2} * ts::TestStreamShape().keyframe_every;
+std::vector<std::string> gaps_of(std::string_view feed, const std::string& log) {
   std::vector<std::string> found;
-  std::uint64_t next = 0;
-  std::uint64_t wait_ends_by = 0;
   std::istringstream lines(log);
   for (std::string line; std::getline(lines, line);) {
     const auto gap = nlohmann::json::parse(line);
-    if (gap["event"] != "gap" || gap["feed"] != feed) continue;
-    const std::uint64_t first = gap["first"];
-    const std::uint64_t last = gap["last"];
-    const std::string cause = gap["cause"];
-    const UtcTime logged = parse_utc(gap["time"].get<std::string>()).value();
-    // A stall can leave so little of a window that the other feed's write uses it up.
-    const bool is_stalled =
-        (cause == "this host woke too late" || cause == "the edge had too much to write at once") &&
-        judge.longest_stall_at(logged, 40ms) >= kLeastStall;
-    // A looped file is a slate, and a slate that loses a frame just as its source takes a new key
-    // goes on at its next keyframe.
-    const bool awaits_keyframe =
-        cause == "the source restarted or changed" && first == next && last + 1 < wait_ends_by;
-    if (is_stalled) wait_ends_by = last + 1 + kLongestGroup;
-    if (is_stalled || awaits_keyframe) {
-      next = last + 1;
-    } else if (cause != "this host woke too late") {
-      found.push_back(line);
-    }
+    if (gap["event"] == "gap" && gap["feed"] == feed) found.push_back(line);
   }
   return found;
 }
@@ -206,12 +178,11 @@ outputs = "file:studio.ts"
                     ContainsRegex("Differs .its settings.*: main oslo\n")));
   EXPECT_FALSE(exists(path("desk/hosts/lima")));
 
-  lab::GapJudge judge;
   const size_t logged = log("oslo").size();
   EXPECT_THAT(command("apply cup.toml"),
               HasSubstr("In force, version " LOCKSTEP_VERSION ": main north oslo\n"));
   EXPECT_TRUE(grows("oslo/studio.ts"));
-  EXPECT_THAT(interruptions_of("final", log("oslo").substr(logged), judge), testing::IsEmpty());
+  EXPECT_THAT(gaps_of("final", log("oslo").substr(logged)), testing::IsEmpty());
 
   // The servers keep the parts, and the source its new key, through a restart.
   for (const char* host : {"main", "north", "rome", "lima"}) start(host);
@@ -220,7 +191,6 @@ outputs = "file:studio.ts"
 }
 
 TEST_F(ApplyTest, ReportsEachSitesAvailabilityInAMatch) {
-  lab::GapJudge judge;
   const UtcTime from = utc_now() + 2s;
   plan += fmt::format("[matches]\nsemi = {{ feeds = 'final', from = {}, until = {} }}\n",
                       utc_text(from), utc_text(from + 6s));
@@ -228,16 +198,14 @@ TEST_F(ApplyTest, ReportsEachSitesAvailabilityInAMatch) {
   const auto stop_at = [this](const char* host, UtcTime until) {
     eventually([&] { return utc_now() > until; });
     hosts.at(host).signal(SIGTERM);
-    const Duration late = utc_now() - until;
     hosts.at(host).wait();
-    return late;
   };
   // On time, however long the next commands take.
-  std::future<Duration> stopping_rome = std::async(std::launch::async, stop_at, "rome", from + 4s);
+  std::future<void> stopping_rome = std::async(std::launch::async, stop_at, "rome", from + 4s);
   command("grant cup.admitting-key ../main/node.toml semi oslo");
   EXPECT_THAT(command("withdraw cup.admitting-key ../main/node.toml semi oslo", 1),
               HasSubstr("not granted to oslo by that name alone"));
-  const Duration stopped_late = stopping_rome.get();
+  stopping_rome.get();
   stop_at("oslo", from + 9s);
   const std::string said =
       command("report ../oslo/node.toml ../rome/node.toml --match semi --json");
@@ -248,21 +216,14 @@ TEST_F(ApplyTest, ReportsEachSitesAvailabilityInAMatch) {
     return 100 * site.at("slate_seconds").get<double>() / 6;
   };
   const auto share_of = [](const nlohmann::json& frames) { return frames.get<double>() / 3.6; };
-  // A source that is held up for over half a second plays its file on from where it was. The match
-  // then has that many frames fewer, and the pause may count as the slate's.
-  const double unmade =
-      100 - share_of(sites[0].at("frames_played")) - share_of(sites[0].at("frames_missed"));
-  const double stood_still = 100 * to_seconds(judge.time_stalled(from - 2s, from + 7s)) / 6;
-  const double paused = unmade >= 100 * 0.5 / 6 ? std::min(unmade, stood_still) : 0;
   for (const auto& site : sites) {
     SCOPED_TRACE(site.dump());
     EXPECT_EQ(site.at("availability_percent"), 0);
     EXPECT_GE(percent_of(site), share_of(site.at("frames_played")) - 0.6);
-    EXPECT_LE(percent_of(site), share_of(site.at("frames_played")) + 0.6 + paused);
+    EXPECT_LE(percent_of(site), share_of(site.at("frames_played")) + 0.6);
   }
-  const auto stalled = static_cast<double>(judge.judge(log("oslo"), {Duration{1s} / 60}).excused);
-  EXPECT_GT(percent_of(sites[0]), 90 - (stalled / 3.6) - paused);
-  EXPECT_LT(percent_of(sites[1]), 70 + (100 * to_seconds(stopped_late) / 6));
+  EXPECT_GT(percent_of(sites[0]), 90);
+  EXPECT_LT(percent_of(sites[1]), 70);
   EXPECT_THAT(command("report ../main/node.toml --match final", 1), HasSubstr("it has semi"));
 }
 

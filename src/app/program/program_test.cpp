@@ -11,7 +11,6 @@
 #include "app/console/local_socket.h"
 #include "app/keys/key_file.h"
 #include "lab/deploy/work_folder.h"
-#include "lab/excuses/gap_judge.h"
 #include "lab/real/child_process.h"
 #include "lab/real/line_pipe.h"
 #include "lab/real/loopback.h"
@@ -47,18 +46,6 @@ class Program {
     });
     EXPECT_TRUE(found) << "no " << event << " in " << nlohmann::json(lines_).dump(1);
     return found ? lines_[seen_ - 1].value(field, "") : "";
-  }
-
-  /// The cause of its next stall, leaving out as many late wakings as the machine itself explains.
-  /// A source that has stood still is silent too, until some peer is sure of the time.
-  std::string await_stall(lab::GapJudge& judge) {
-    std::string cause = await("stall", "cause");
-    const auto may_be_stall = [&] {
-      return cause == "this host woke too late" || cause == "no word from the source";
-    };
-    for (size_t late = 0; may_be_stall() && late < judge.stalls_of(8ms); ++late)
-      cause = await("stall", "cause");
-    return cause;
   }
 
   void signal(int number) const { process_.signal(number); }
@@ -176,14 +163,13 @@ TEST_F(ProgramTest, AReloadChangesARunningFeedsInputAndLatency) {
         kLoopback, input, latency);
   };
   rewrite("file:no-such-clip.ts", "1200 ms");
-  lab::GapJudge judge;
   Program source(file);
   const std::string url = source.await("status_port", "url");
   Decoder decoder;
   Program edge(
       configure("edge", Role::kEdge,
                 joining(source.await("started", "listen")) + "outputs = '" + decoder.url() + "'"));
-  EXPECT_EQ(edge.await_stall(judge), "no input at the source");
+  EXPECT_EQ(edge.await("stall", "cause"), "no input at the source");
 
   rewrite("file:clip.ts?loop=1", "700 ms");
   source.signal(SIGHUP);
@@ -195,7 +181,7 @@ TEST_F(ProgramTest, AReloadChangesARunningFeedsInputAndLatency) {
   // An input that is delivering is replaced too.
   rewrite("file:no-such-clip.ts", "700 ms");
   source.signal(SIGHUP);
-  EXPECT_EQ(edge.await_stall(judge), "no input at the source");
+  EXPECT_EQ(edge.await("stall", "cause"), "no input at the source");
 }
 
 TEST_F(ProgramTest, ARelayThatListsNoFeedsIsHealthyInASetOfNamedFeeds) {

@@ -7,15 +7,15 @@ file(GLOB wall_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/wall/*)
 lockstep_embed(wall app/wall/web_files.h web_file ${wall_files})
 
 if(BUILD_TESTING AND NOT CMAKE_BUILD_TYPE STREQUAL Sanitized)
-  add_test(NAME wall.Guide COMMAND ${PROJECT_SOURCE_DIR}/packaging/test/guide ${CMAKE_BINARY_DIR})
-  set_tests_properties(wall.Guide PROPERTIES SKIP_RETURN_CODE 77 RUN_SERIAL ON)
+  lockstep_lane_test(wall.Guide PROCESSORS 6 COST 100
+                     COMMAND ${PROJECT_SOURCE_DIR}/packaging/test/guide ${CMAKE_BINARY_DIR})
+  set(in_browser ${PROJECT_SOURCE_DIR}/web/test/run)
+  lockstep_lane_test(wall.live PROCESSORS 4 COST 100 COMMAND ${in_browser} live ${CMAKE_BINARY_DIR})
   foreach(name IN ITEMS orders site-page)
-    add_test(NAME wall.${name} COMMAND ${PROJECT_SOURCE_DIR}/web/test/run ${name} ${CMAKE_BINARY_DIR})
-    set_tests_properties(wall.${name} PROPERTIES SKIP_RETURN_CODE 77)
+    lockstep_lane_test(wall.${name} COST 30 COMMAND ${in_browser} ${name} ${CMAKE_BINARY_DIR})
   endforeach()
-  # These take longest, and a COST starts them first.
-  foreach(name IN ITEMS live region sites thousand)
-    add_test(NAME wall.${name} COMMAND ${PROJECT_SOURCE_DIR}/web/test/run ${name} ${CMAKE_BINARY_DIR})
-    set_tests_properties(wall.${name} PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 4 COST 100)
+  # These mostly simulate, and time nothing. But a browser's waits end, so they cannot be left idle.
+  foreach(name IN ITEMS region sites thousand)
+    lockstep_lane_test(wall.${name} COST 200 LANE --limit=900 COMMAND ${in_browser} ${name} ${CMAKE_BINARY_DIR})
   endforeach()
 endif()

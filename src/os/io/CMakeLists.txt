@@ -1,5 +1,5 @@
 lockstep_module(io lockstep_crypto lockstep_egress lockstep_fec lockstep_net lockstep_rist OpenSSL::Crypto PkgConfig::srt Threads::Threads)
 if(BUILD_TESTING)
-  target_link_libraries(io_test PRIVATE lockstep_excuses)
+  target_link_libraries(io_test PRIVATE lockstep_real)
   add_dependencies(io_test lockstep)
 endif()

@@ -16,8 +16,6 @@ using Leg = std::map<std::uint16_t, Bytes>;
 
 /// Pictures from one keyframe to the next. A restart leaves a far longer hole.
 constexpr int kGroup = 10;
-constexpr std::string_view kTooEarly =
-    "the machine stalled too early for ffmpeg's merge to be judged";
 
 /// Passes a leg on to a receiver, and keeps a copy. A second output would not do for the copy,
 /// since each output skips frames by itself when its host stalls.
@@ -70,25 +68,15 @@ Bytes merge(const std::array<Leg, 2>& legs) {
   return stream;
 }
 
-struct Hole {
-  size_t leg = 0;
-  /// In the stream that both legs make.
-  size_t bytes_before = 0;
-};
-
-/// The first hole in the leg that leads, other than that of its restart. While ffmpeg waits at one,
-/// it queues both copies of what follows, and may go on repeating datagrams for good.
-std::optional<Hole> first_unplanned_hole(const std::array<Leg, 2>& legs,
-                                         std::uint16_t last_before_kill) {
+/// Whether the leg that leads has no hole but that of its restart. While ffmpeg waits at one, it
+/// queues both copies of what follows, and may go on repeating datagrams for good.
+bool has_only_planned_hole(const std::array<Leg, 2>& legs, std::uint16_t last_before_kill) {
   const std::uint16_t back_at = legs[0].upper_bound(last_before_kill)->first;
-  size_t bytes = 0;
   for (std::uint16_t next = legs[0].begin()->first; next < legs[0].rbegin()->first; ++next) {
     const size_t leads = next > last_before_kill && next < back_at ? 1 : 0;
-    const auto datagram = legs.at(leads).find(next);
-    if (datagram == legs.at(leads).end()) return Hole{leads, bytes};
-    bytes += datagram->second.size() - sizeof(RtpHeader);
+    if (!legs.at(leads).contains(next)) return false;
   }
-  return std::nullopt;
+  return true;
 }
 
 class Twins : public testing::Test {
@@ -129,11 +117,6 @@ class Twins : public testing::Test {
     });
   }
 
-  [[nodiscard]] size_t count_stalls(const std::string& edge) const {
-    return nodes.count_in_log(edge, "woke too late") +
-           nodes.count_in_log(edge, "could not take in time");
-  }
-
   /// The MD5 of each picture that ffmpeg has decoded into this file.
   [[nodiscard]] std::vector<std::string> pictures(const std::string& file) const {
     std::vector<std::string> sums;
@@ -161,10 +144,8 @@ TEST_F(Twins, SendTheSameDatagramsAfterALateJoinAGapATakeoverAndARestart) {
            " caps=application/x-rtp,media=video,clock-rate=90000,encoding-name=MP2T,payload=33 ! "
            "f.";
   };
-  // By its own guess of the rate, GStreamer may drop a datagram that is only ten places out of
-  // order, whatever its latency, and a stall of one tap does that. A time of 0 means 100 places.
   const Command gstreamer(fmt::format(
-      "exec gst-launch-1.0 -q funnel name=f ! rtpjitterbuffer latency=500 max-misorder-time=0 ! "
+      "exec gst-launch-1.0 -q funnel name=f ! rtpjitterbuffer latency=500 ! "
       "rtpmp2tdepay ! filesink buffer-mode=unbuffered location={} {} {}",
       nodes.folder / "merged.ts", leg_from(gstreamer_ports[0]), leg_from(gstreamer_ports[1])));
   const std::string decode =
@@ -193,19 +174,17 @@ TEST_F(Twins, SendTheSameDatagramsAfterALateJoinAGapATakeoverAndARestart) {
   ASSERT_TRUE(play({0, 1}));
   nodes.freeze(kEdges[1], 100ms);
   ASSERT_TRUE(play({0, 1}));
-  const size_t stalls_of_second = count_stalls(kEdges[1]);
   nodes.kill("source");
   ASSERT_TRUE(eventually([&] { return nodes.count_in_log(kEdges[1], "playing from frame") == 2; }));
   ASSERT_TRUE(play({0, 1}));
   nodes.kill(kEdges[0]);
   ASSERT_TRUE(play({1}));
   const std::uint16_t last_before_kill = to_ffmpeg[0].leg().rbegin()->first;
-  // A restart begins its log afresh.
-  const bool has_first_stalled = count_stalls(kEdges[0]) > 0;
   start_twin(0);
   ASSERT_TRUE(play({0, 1}));
 
   const std::array legs{to_ffmpeg[0].leg(), to_ffmpeg[1].leg()};
+  ASSERT_TRUE(has_only_planned_hole(legs, last_before_kill));
   const Bytes stream = merge({to_gstreamer[0].leg(), to_gstreamer[1].leg()});
 
   // A receiver may have been slower to start than the first twin.
@@ -213,26 +192,12 @@ TEST_F(Twins, SendTheSameDatagramsAfterALateJoinAGapATakeoverAndARestart) {
   EXPECT_TRUE(eventually(
       [&] { return text_in(nodes.folder / "merged.ts").find(most) != std::string::npos; }));
 
-  const auto pictures_of = [&](ByteView bytes, const std::string& name) {
-    save_file(nodes.folder / (name + ".ts"), bytes);
-    EXPECT_TRUE(Command(fmt::format(fmt::runtime(decode), "-i " + nodes.folder / (name + ".ts"),
-                                    nodes.folder / (name + ".md5")))
-                    .succeeds());
-    return pictures(name + ".md5");
-  };
-  const Bytes both = merge(legs);
-  std::vector<std::string> expected = pictures_of(both, "legs");
+  save_file(nodes.folder / "legs.ts", merge(legs));
+  EXPECT_TRUE(Command(fmt::format(fmt::runtime(decode), "-i " + nodes.folder / "legs.ts",
+                                  nodes.folder / "legs.md5"))
+                  .succeeds());
+  std::vector<std::string> expected = pictures("legs.md5");
   ASSERT_GT(expected.size(), 200);
-  if (const auto hole = first_unplanned_hole(legs, last_before_kill)) {
-    const size_t planned = hole->leg == 0 ? 0 : stalls_of_second;
-    EXPECT_TRUE(eventually([&] {
-      return (hole->leg == 0 && has_first_stalled) || count_stalls(kEdges.at(hole->leg)) > planned;
-    })) << "only a stall of this machine may make one";
-    if (hole->bytes_before < both.size() / 10) GTEST_SKIP() << kTooEarly;
-    expected =
-        pictures_of(ByteView(both).first(std::min(hole->bytes_before, both.size())), "start");
-  }
-  if (expected.size() <= 50) GTEST_SKIP() << kTooEarly;
   expected = {expected.begin() + 50, expected.end() - 1};
   // At each end of the restart's hole ffmpeg takes a datagram twice, which can spoil a group.
   EXPECT_TRUE(eventually([&] {

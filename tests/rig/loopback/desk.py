@@ -24,7 +24,8 @@ nodes: dict[str, Process] = {}
 def run(*words: str, date: str | None = None) -> tuple[int, str]:
     """Runs a command, if need be on a machine with a wrong date. Returns its exit code and output."""
     ended = subprocess.run(
-        [*(["faketime", "-f", date] if date else []), case.BIN, *words],
+        # A lane's clock would hide faketime's.
+        [*(["env", "-u", "LD_PRELOAD", "faketime", "-f", date] if date else []), case.BIN, *words],
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,

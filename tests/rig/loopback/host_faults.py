@@ -9,6 +9,7 @@ from pathlib import Path
 
 from .. import case
 from ..namespaces import checked, libc
+from ..native import preloading
 from ..threads import in_background
 from .sandbox import DIR, sh
 
@@ -53,7 +54,7 @@ def mock(code: str) -> str:
     """Builds C that stands in for some of the kernel's answers. Returns the prefix that loads it."""
     Path("mock.c").write_text(_MOCK_HEAD + code)
     sh("cc -shared -fPIC -o mock.so mock.c -ldl")
-    return f"env LD_PRELOAD={DIR}/mock.so"
+    return "env LD_PRELOAD=" + preloading(f"{DIR}/mock.so")
 
 
 def mock_passing_time() -> tuple[str, mmap.mmap]:

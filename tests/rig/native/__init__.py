@@ -26,3 +26,8 @@ def build(name: str) -> Path:
         subprocess.run([*_RECIPES[name].split(), "-O2", "-o", fresh], cwd=here, check=True)
         fresh.rename(program)
     return program
+
+
+def preloading(library: object) -> str:
+    """A value for LD_PRELOAD that lays this library over the lane's clock, if the case is in a lane."""
+    return f"{library}:{os.environ.get('LD_PRELOAD', '')}".rstrip(":")

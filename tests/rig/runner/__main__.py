@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 
 from . import endings, lists
 from .endings import Kind
+from .for_ctest import for_ctest
 from .judgement import judge
 from .lists import Case
 
@@ -22,12 +23,13 @@ def _arguments() -> argparse.Namespace:
     )
     which = parser.add_mutually_exclusive_group()
     for name, meaning in {
-        "steady": "those in steady.txt, which timing cannot fail",
+        "steady": "those in steady.txt, which CI must pass",
         "open": "those in open.txt, each of which should show the breach that is named there",
         "update": "the simulations in open.txt, and rewrite each line whose breaches have changed",
         "show": "one script, mended or not, with its arguments and all that it prints",
     }.items():
         which.add_argument(f"--{name}", action="store_true", help=meaning)
+    parser.add_argument("--for-ctest", action="store_true", help="run nothing, but print each as a test for ctest")
     parser.add_argument("patterns", nargs="*", metavar="PATTERN", help="only the cases that match one of these")
     return parser.parse_args()
 
@@ -89,6 +91,9 @@ def main() -> None:
         sys.exit("\n".join(mistakes))
     if not (cases := _choose(options, is_control)):
         sys.exit("No case matches.")
+    if options.for_ctest:
+        of_list = ["--open"] * options.open + ["--steady"] * options.steady
+        return print("".join(for_ctest(case, of_list) for case in cases))
     sys.exit(not _run_all(cases, options, is_control))
 
 

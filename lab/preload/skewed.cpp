@@ -3,7 +3,6 @@
 // packets, and deadlines given as dates. CLOCK_MONOTONIC and the timers that run on it stay true,
 // as under a time daemon, so they disagree with the oscillator just as they do on a real host.
 
-#include <dlfcn.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
@@ -14,15 +13,13 @@
 
 #include <cstdio>
 #include <cstdlib>
-#include <cstring>
 #include <ctime>
 
+#include "lab/preload/original.h"
 #include "lab/preload/shared_clock.h"
 
-namespace lockstep::lab {
+namespace lockstep::lab::preload {
 namespace {
-
-constexpr std::int64_t kSecond = 1'000'000'000;
 
 // Null until the library's constructor has run, and without the variable.
 const SharedClock* shared_clock = nullptr;
@@ -41,17 +38,6 @@ const SharedClock* shared_clock = nullptr;
   shared_clock = static_cast<const SharedClock*>(mapping);
 }
 
-/// The function that `Ours` hides.
-template <auto Ours>
-auto original(const char* name) {
-  static std::atomic<void*> found;
-  if (found.load() == nullptr) found = dlsym(RTLD_NEXT, name);
-  return reinterpret_cast<decltype(Ours)>(found.load());
-}
-
-std::int64_t count(const timespec& time) { return (time.tv_sec * kSecond) + time.tv_nsec; }
-timespec split(std::int64_t time) { return {time / kSecond, time % kSecond}; }
-
 std::int64_t host_reading(clockid_t clock) {
   timespec time{};
   original<::clock_gettime>("clock_gettime")(clock, &time);
@@ -60,24 +46,16 @@ std::int64_t host_reading(clockid_t clock) {
 
 std::int64_t host_date_over_oscillator() { return date_over_oscillator(host_reading); }
 
-/// Condition variables and timers do not say which clock they use, but no host has been up for
-/// thirty years, so a deadline that large is a date.
 timespec host_deadline(const timespec& deadline) {
-  const bool is_date = deadline.tv_sec > 1'000'000'000 && deadline.tv_sec < 8'000'000'000;
-  if (shared_clock == nullptr || !is_date) return deadline;
+  if (shared_clock == nullptr || !is_date(deadline)) return deadline;
   return split(shared_clock->load().date.host_at(count(deadline)) + host_date_over_oscillator());
 }
 
 void skew_stamp(msghdr& message) {
   if (shared_clock == nullptr) return;
-  for (cmsghdr* item = CMSG_FIRSTHDR(&message); item != nullptr;
-       item = CMSG_NXTHDR(&message, item)) {
-    if (item->cmsg_level != SOL_SOCKET || item->cmsg_type != SCM_TIMESTAMPNS) continue;
-    timespec stamp{};
-    std::memcpy(&stamp, CMSG_DATA(item), sizeof stamp);
-    stamp = split(shared_clock->load().date.reading_at(count(stamp) - host_date_over_oscillator()));
-    std::memcpy(CMSG_DATA(item), &stamp, sizeof stamp);
-  }
+  restamp(message, [](std::int64_t stamp) {
+    return shared_clock->load().date.reading_at(stamp - host_date_over_oscillator());
+  });
 }
 
 }  // namespace
@@ -87,13 +65,13 @@ void skew_stamp(msghdr& message) {
 extern "C" {
 
 int clock_gettime(clockid_t clock, timespec* time) noexcept {
-  const bool is_date = clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE;
-  if (shared_clock == nullptr || !(is_date || clock == CLOCK_MONOTONIC_RAW)) {
+  const bool wants_date = clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE;
+  if (shared_clock == nullptr || !(wants_date || clock == CLOCK_MONOTONIC_RAW)) {
     return original<::clock_gettime>("clock_gettime")(clock, time);
   }
   const ClockLines lines = shared_clock->load();
   *time = split(
-      (is_date ? lines.date : lines.oscillator).reading_at(host_reading(CLOCK_MONOTONIC_RAW)));
+      (wants_date ? lines.date : lines.oscillator).reading_at(host_reading(CLOCK_MONOTONIC_RAW)));
   return 0;
 }
 
@@ -143,4 +121,4 @@ int pthread_cond_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex,
 }  // extern "C"
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
 
-}  // namespace lockstep::lab
+}  // namespace lockstep::lab::preload
