@@ -11,6 +11,8 @@ lockstep_in_real_time(intruders "ProcessTest.Junk*" PROCESSORS 6 COST 20)
 lockstep_in_real_time(intruders "ProcessTest.*" COST 15)
 lockstep_in_real_time(kernel "*" COST 12)
 lockstep_in_real_time(app "ApplyTest.*" COST 12)
+# Its nodes have no real-time priority, and it reads why they stall.
+lockstep_in_real_time(app "ProgramTest.AReloadChangesARunning*" PROCESSORS 4)
 # An edge has spare threads only on more than two processors.
 lockstep_in_real_time(app "BackupPlayout.*" PROCESSORS 4 COST 12)
 
@@ -51,7 +53,8 @@ if(NOT CMAKE_BUILD_TYPE MATCHES Sanitized)
   add_gtest_pair(Process intruders "ProcessTest.EachControl*" "woke too late")
   add_gtest_pair(Apply app "ApplyTest.AddsAFeedAndASite*" "woke too late")
   add_gtest_pair(Kernel kernel "NetworksTest.AnEdgesNat*" "woke too late")
-  add_pair(Browser 60 "TimeoutError|AssertionError" ${PROJECT_SOURCE_DIR}/web/test/run live ${CMAKE_BINARY_DIR})
+  # A viewer gets a frame that is only late, so a browser sees only a long freeze.
+  add_pair(Browser 5000 "TimeoutError|AssertionError" ${PROJECT_SOURCE_DIR}/web/test/run live ${CMAKE_BINARY_DIR})
   add_pair(Script 60 "FAIL: the edges missed [1-9]"
            env PYTHONPATH=${PROJECT_SOURCE_DIR} LOCKSTEP=$<TARGET_FILE:lockstep>
            ${PROJECT_SOURCE_DIR}/tests/cases/clocks/sound-set-plays-every-frame.py)

@@ -20,7 +20,7 @@ const lockstep = (...words) => promisify(execFile)(`${build}/lockstep`, words, {
 
 async function startNode(role, name, settings) {
   await lockstep("keys", "admit", "cup.admitting-key", role, name);
-  writeFileSync(`${folder}/${name}.toml`, `key = "${name}.key"\nrealtime = false\n${settings}`, { mode: 0o600 });
+  writeFileSync(`${folder}/${name}.toml`, `key = "${name}.key"\n${settings}`, { mode: 0o600 });
   return start(`${build}/lockstep`, ["run", `${name}.toml`], { cwd: folder, stdio: "ignore" });
 }
 
