@@ -28,7 +28,7 @@ set(CMAKE_CXX_FLAGS_THREADSANITIZED "-O1 -g1 -Wno-tsan -fsanitize=thread")
 
 include(CTest)
 include(cmake/Libraries.cmake)
-include(cmake/Precompiled.cmake)
+include(cmake/ColdBuild.cmake)
 include(cmake/Module.cmake)
 include(cmake/Lanes.cmake)
 
@@ -42,6 +42,9 @@ foreach(module IN LISTS modules)
   add_subdirectory(${folder})
 endforeach()
 
+if(LOCKSTEP_UNITY)
+  lockstep_group_files()
+endif()
 if(BUILD_TESTING)
   include(cmake/Schedule.cmake)
 endif()

@@ -5,7 +5,7 @@ function(lockstep_test_program name)
   target_link_libraries(${name}_test PRIVATE GTest::gmock_main)
   target_compile_definitions(${name}_test PRIVATE LOCKSTEP_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
                                                   LOCKSTEP_BINARY_DIR="${CMAKE_BINARY_DIR}")
-  lockstep_use_precompiled(${name}_test tests)
+  lockstep_build_cold(${name}_test tests)
   set_property(GLOBAL APPEND PROPERTY lockstep_tested_modules ${name})
 endfunction()
 
@@ -20,7 +20,7 @@ function(lockstep_module name)
   add_library(lockstep_${name} STATIC ${sources})
   target_include_directories(lockstep_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(lockstep_${name} PUBLIC ${ARGN})
-  lockstep_use_precompiled(lockstep_${name} code)
+  lockstep_build_cold(lockstep_${name} code)
 
   if(BUILD_TESTING AND tests)
     lockstep_test_program(${name} ${tests})

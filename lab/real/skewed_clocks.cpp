@@ -36,8 +36,7 @@ std::vector<std::string> SkewedClocks::environment() const {
   std::string libraries = beside_this_program("lockstep-lab-clocks.so");
   // It comes first, so that the clocks which it skews are those that the lab itself reads.
   if (const char* ours = std::getenv("LD_PRELOAD")) (libraries += ':') += ours;
-  return {"LD_PRELOAD=" + libraries,
-          std::string(kClockFileVariable) + "=" + file_.string(),
+  return {"LD_PRELOAD=" + libraries, std::string(kClockFileVariable) + "=" + file_.string(),
           std::string("ASAN_OPTIONS=") + kPreloadAsanOptions};
 }
 

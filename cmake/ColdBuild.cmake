@@ -1,13 +1,27 @@
-# Off by default, since it hides a missing #include and defeats ccache. It saves a cold build about a
-# third of its time, so the presets that .ci/run uses turn it on. See journal/steady-clock.md.
+# Two ways to shorten a build that starts from nothing. The presets of .ci/run turn them on. They are
+# off by default, since they hide a missing #include, defeat ccache, and slow a small rebuild.
+# journal/steady-clock.md has what each gains.
 option(LOCKSTEP_PRECOMPILE "Compile the common outside headers once" OFF)
+option(LOCKSTEP_UNITY "Compile several of a folder's files as one" OFF)
 
-# lockstep_use_precompiled(TARGET code|tests)
-function(lockstep_use_precompiled target kind)
+# lockstep_build_cold(TARGET code|tests)
+function(lockstep_build_cold target kind)
   if(LOCKSTEP_PRECOMPILE)
     target_link_libraries(${target} PRIVATE fmt::fmt)
     target_precompile_headers(${target} REUSE_FROM precompiled_${kind})
   endif()
+  if(LOCKSTEP_UNITY)
+    set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP)
+  endif()
+endfunction()
+
+# Call it once every folder has been added. Any edit may change the groups.
+function(lockstep_group_files)
+  file(GLOB_RECURSE read src/*.cpp src/*.h lab/*.cpp lab/*.h bench/*.cpp bench/*.h)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${read} cmake/unity-groups)
+  execute_process(COMMAND ${PROJECT_SOURCE_DIR}/cmake/unity-groups OUTPUT_VARIABLE commands
+                  COMMAND_ERROR_IS_FATAL ANY)
+  cmake_language(EVAL CODE "${commands}")
 endfunction()
 
 function(lockstep_precompile kind library)
