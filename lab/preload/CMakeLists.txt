@@ -12,4 +12,6 @@ endfunction()
 add_preload(lockstep_preload skewed.cpp lockstep-lab-clocks)
 if(BUILD_TESTING)
   add_preload(lockstep_steady steady.cpp tests/steady-clock)
+  # For its tail call.
+  target_compile_options(lockstep_steady PRIVATE -O2)
 endif()

@@ -134,6 +134,9 @@ class Deadline {
   std::int64_t end_;
 };
 
+/// Not inlined, since a function that keeps a Deadline on its stack makes no tail call.
+[[gnu::noinline]] timespec on_host(const timespec& time) { return Deadline(time).on_host(); }
+
 bool is_zero(int result) { return result == 0; }
 auto fails_with(int error) {
   return [error](long result) { return result < 0 && errno == error; };
@@ -288,10 +291,14 @@ int pthread_cond_clockwait(pthread_cond_t* condition, pthread_mutex_t* mutex, cl
   return error == ETIMEDOUT && end.left() > 0 ? 0 : error;
 }
 
+/// This must end in a tail call: ThreadSanitizer ignores libsrt's locks by who has called. So it
+/// may time out early. Its users here, libsrt, ffmpeg and Chromium, then read the clock and wait
+/// anew.
 int pthread_cond_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex,
                            const timespec* time) {
-  return pthread_cond_clockwait(condition, mutex, is_date(*time) ? CLOCK_REALTIME : CLOCK_MONOTONIC,
-                                time);
+  [[gnu::tls_model("initial-exec")]] thread_local timespec host;
+  host = on_host(*time);
+  return original<::pthread_cond_timedwait>("pthread_cond_timedwait")(condition, mutex, &host);
 }
 
 int pthread_mutex_clocklock(pthread_mutex_t* mutex, clockid_t clock,
@@ -337,7 +344,7 @@ int sem_timedwait(sem_t* semaphore, const timespec* date) {
 int timerfd_settime(int timer, int flags, const itimerspec* setting, itimerspec* old) noexcept {
   itimerspec host = *setting;
   if ((flags & TFD_TIMER_ABSTIME) != 0 && count(host.it_value) > 0) {
-    host.it_value = Deadline(host.it_value).on_host();
+    host.it_value = on_host(host.it_value);
   }
   return original<::timerfd_settime>("timerfd_settime")(timer, flags, &host, old);
 }

@@ -1,6 +1,7 @@
 #include "os/net/watchdog.h"
 
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -16,7 +17,8 @@ constexpr Duration kTooLong = Watchdog::kLimit + 500ms;
 
 void say_and_exit(std::string_view stack) {
   std::ignore = write(STDERR_FILENO, stack.data(), stack.size());
-  _exit(kStuck);
+  // ThreadSanitizer's _exit() waits for a second, and the alarm has less.
+  syscall(SYS_exit_group, kStuck);
 }
 
 void work_for(Duration span) {
