@@ -24,7 +24,7 @@ Asia's relays die 21 s after the start, and the leader at 31 s. In the large run
 
 | | limit, and how it is counted | large | slow |
 | --- | --- | --- | --- |
-| frames missed | none: the paths allow a latency of 230 ms | **88.7%**; of the first feed 4.6% | **64.4%**; of the first feed 0.6% |
+| frames missed | none: the longest path takes 125 ms of the 1,200 | **88.7%**; of the first feed 4.6% | **64.4%**; of the first feed 0.6% |
 | the leader's thread | 6% of a core: 19 µs to sign each of 2,650 frames a second, and 2.4 ns a byte. That leaves out clocks and fan-out | 93% | 96% |
 
 | phase, in seconds | limit | large: half, 90%, last | slow: half, 90%, last | why the last were last |
@@ -58,6 +58,23 @@ Asia's relays die 21 s after the start, and the leader at 31 s. In the large run
 
 The disk's column needs the kernel's delay accounting, which was not checked to be on. By design that thread makes no call to a disk.
 A relay's machine was nearly full at the start, at 190% of its two cores. The tunnel took about 30% at the two that were read, and 41% at the leader.
+
+## All the bytes, on one machine
+
+`scenarios/package.toml` has the other half of the size: all 730 Mbps, to seven sites. These are three runs of 0.4.0 on 32 quiet cores of an AMD EPYC. The kernel keeps about 5% of a core from a real-time thread, so one at 94% is full.
+
+| | limit | three runs |
+| --- | --- | --- |
+| frames missed, of 317,400 | none | 113,140; 102,321; 77,019 |
+| feeds that never played, of 48 | none | 21; 21; 12 |
+| start, until the median site plays the first feed, and the last, in s | 2.2 | 15.4, 15.5; 10.3, 10.7; 10.4, 10.5 |
+| skew in ms: steady; slowest 1%; worst | | 2.1 to 2.2; 2.5 to 2.8; 2.8 to 3.9 |
+| the leader's thread from 11 to 51 s, % of a core: computing; kernel; queued; disk | 22 in all, at 2.4 ns a byte | 75 to 79; 9 to 13; 6; 0 |
+| the standby's | 37, at 4.1 ns | 64 to 76; 8 to 14; 5 to 6; 0 |
+| the median relay's | | 42 to 55; 10; 4 to 5; 0 |
+| the hub's | 30, at 3.3 ns | 38 to 54; 5 to 8; 2 to 3; 0 |
+
+Those shares carried only the feeds that were not shed. There is no tail: all sites wait for the leader, and the feeds that are last in the operator's order get nothing.
 
 ## What it shows
 
