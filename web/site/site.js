@@ -159,7 +159,9 @@ async function refreshSchedule() {
     document.title = byId("name").textContent = site = token.site;
     byId("login").textContent = `${token.name}, until ${dateText(token.until)} UTC`;
   }
-  showSchedule(await read("schedule"));
+  const schedule = await read("schedule");
+  showSchedule(schedule);
+  if (schedule.current === false) throw new Error("the server is cut off, and may lack changes to your matches and rights");
 }
 
 /** The status comes from the sources and the schedule from any server, so neither waits for the other. */

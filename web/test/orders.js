@@ -103,6 +103,11 @@ await scene("a question that has stood does not shorten a match that was extende
   await waitForText(page, "#outcome", "Nothing was sent: it now ends at 2027-06-14 22:00:00 UTC");
 });
 
+await scene("an order that is done names the sources that may lack it", async ({ page, order }) => {
+  await answer(await order("#end"), { outcome: "done", unaware: ["main"] });
+  await waitForText(page, "#outcome", "Done: final is ended, but main may not know that yet");
+});
+
 await scene("a slate can be turned off again before the wall has heard that it is on", async ({ page, order }) => {
   await answer(await order("#slates button"), { outcome: "done" });
   await waitForText(page, "#outcome", "Done");

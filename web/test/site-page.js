@@ -72,6 +72,10 @@ await scene("an edge that nobody has seen does not pass for a sound one", {
   assert.match(await page.textContent("#status"), /eastUnknown.*west.*Whether your edge is up is unknown/);
 });
 
+await scene("a schedule from a server that is cut off is out of date", {
+  "site-status": PLAYING, schedule: { ...ALWAYS.schedule, current: false },
+}, (page) => waitForText(page, "#trouble", "the server is cut off"));
+
 await scene("a taker is told why it is not ready", {
   "site-status": { feeds: [{ feed: "north", state: "no_right", hosts: ["oslo@hub"],
     next_match: { name: "final", readiness: "not_ready", why: "oslo@hub has no receiver of north" } }] },

@@ -179,14 +179,14 @@ async function send(by, sent, at) {
     const doubtful = (/** @type {string} */ why) =>
       ({ doubt: `${soFar}It may have taken effect: ${why}`, unsureFrom: order.from ?? before.unsureFrom });
     noteDoubt(at, doubtful(`no answer had come to the order that ${order.done}`));
-    const { outcome, error } = await call(by, order.path, order.body);
+    const { outcome, error, unaware } = await call(by, order.path, order.body);
     if (outcome === "refused") {
       noteDoubt(at, before);
       return [`${soFar}Refused: ${error}`, "error"];
     }
     noteDoubt(at, error ? doubtful(error) : { doubt: undefined, unsureFrom: order.from ? undefined : before.unsureFrom });
     if (error) return ["", "error"];
-    done.push(order.done);
+    done.push(unaware?.length ? `${order.done}, but ${unaware.join(", ")} may not know that yet` : order.done);
     // While its source is down the wall hears of no order, and the button must still offer the way back.
     const slate = slates.find(({ feed }) => feed === order.body.feed);
     if (slate) slate.on = order.body.state === "on";
