@@ -192,8 +192,12 @@ TEST(SrtOutput, SaysWhenItsMaxbwHoldsFramesBack) {
   const TestInput input(url + "?mode=listener");
   TestOutputs test({url + "?maxbw=200000"});
   ASSERT_TRUE(test.logs("sending to"));
-  test.play({ts::TestStream({.keyframe_bytes = 150'000}).next_frame()}, 15ms);
-  EXPECT_TRUE(test.logs("its maxbw holds packets"));
+  // The output looks at its backlog only now and then, so it may not see that of one frame.
+  const Bytes keyframe = ts::TestStream({.keyframe_bytes = 150'000}).next_frame();
+  EXPECT_TRUE(eventually([&] {
+    test.play({keyframe}, 200ms, 0s);
+    return test.events.count("its maxbw holds packets") > 0;
+  }));
 }
 
 TEST(Srt, AListenerTakesANewPassphraseOnItsOldPort) {
