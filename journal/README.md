@@ -151,6 +151,8 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [What a site delivered, and when it is dark](sites.md)
 - [One account, collected off the feed's thread](one-account.md)
 - [The account as a difference of sets](difference-of-sets.md)
+- [A source goes through the entries that it missed](missed-entries.md)
+- [A figure that nobody saw is unknown, and known numbers stand](unknown-time.md)
 - [The report and the wall against the decoders](report-against-decoders.md)
 - [Wrong and missing log lines](gap-lines.md)
 - [Telling a dead node from a lost report](telemetry.md)

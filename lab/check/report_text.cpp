@@ -215,6 +215,8 @@ std::string to_text(const Report& report) {
     std::ranges::stable_sort(faults, std::greater{}, &FaultReport::missed_at_worst_edge);
   }
   text += listing("faults", faults, describe_fault);
+  if (!faults.empty() && !report.feeds.empty())
+    text += fmt::format("{:<9}these count only the frames of the main feed\n", "");
   text += listing("switches", report.switches, describe_switch);
   text += listing("lines", report.lines, describe_line);
   if (report.most_offered_in_5s > 0) {

@@ -8,6 +8,7 @@
 
 #include "app/record/as_run.h"
 #include "app/record/as_run_line.h"
+#include "app/record/recorded_match.h"
 #include "lab/sim/test_seeds.h"
 #include "lab/sim/test_tournament.h"
 
@@ -187,6 +188,87 @@ void expect_true_of_each_match(int seed) {
   }
 }
 
+/// However its frames are dated, an outage costs those that the decoder lacks.
+void expect_true_of_lumps(int seed) {
+  const Tournament world(seed, Tournament::Kind::kLumps);
+  SCOPED_TRACE(fmt::format("seed {}: {}", seed, world.story()));
+  const Duration kick_off = world.breaks().empty() ? 0s : world.breaks().front().to;
+  const Tournament::Spell time{kick_off + 3s, Tournament::whole().to};
+  const std::vector<SiteReport> reports =
+      report_of(world, {{Role::kSource, Role::kEdge}}, {}, time);
+  EXPECT_EQ(reports.size(), Tournament::kSites.size());
+  for (const SiteReport& report : reports) {
+    const Account& account = report.account;
+    const double lost = static_cast<double>(account.frames_missed) +
+                        frames_in(account.unrecorded + account.joining);
+    // A lump lies on one side of a span's or an outage's end, though its frames' times do not.
+    EXPECT_NEAR(lost, world.count(report.site, time).lacks, 15) << report.site;
+    EXPECT_EQ(account.unknown, 0s) << report.site;
+  }
+  for (const SiteReport& report : report_of(world, {{Role::kSource, Role::kEdge}}, {},
+                                            {0s, std::max<Duration>(kick_off - 6s, 0s)}))
+    EXPECT_EQ(report.account.owed, 0s) << report.site << " is owed a feed that only waits";
+}
+
+/// The times in which the plan that was then in force had a match, and passed `test`.
+Spans planned(const Tournament& world, const auto& test) {
+  Spans time;
+  for (const Tournament::Plan& plan : world.plans()) {
+    const Span onwards{Tournament::span({plan.from, plan.from}).from, kAllTime.to};
+    time =
+        (time - onwards) | (test(plan) ? Spans(Tournament::span(plan.match)) & onwards : Spans());
+  }
+  return time;
+}
+
+/// Each moment of a match is in the report of one match, and no other moment is in any.
+void expect_each_match_once(const Tournament& world) {
+  std::vector<NodeEntry> recorded;
+  for (const Tournament::Machine& machine : world.machines())
+    std::ranges::copy(machine.disk.as_run.value(), std::back_inserter(recorded));
+  Spans billed;
+  Duration sum{};
+  for (const auto& [title, match] : known_matches({}, recorded)) {
+    if (match.is_renamed) continue;
+    const Spans time(Span{std::max(match.period.from, match.counts_from), match.period.until});
+    billed = billed | time;
+    sum += time.total();
+  }
+  const Spans truth = planned(world, [](const auto&) { return true; });
+  EXPECT_LT(to_seconds((truth - billed).total()), 1) << "part of a match is in no report";
+  EXPECT_LT(to_seconds((billed - truth).total()), 1) << "a report has a time with no match";
+  EXPECT_LT(to_seconds(sum - billed.total()), 1) << "part of a match is in two reports";
+}
+
+/// A site is charged for the part of an outage in which it had a right to a match.
+void expect_true_of_new_plans(int seed) {
+  const Tournament world(seed, Tournament::Kind::kNewPlans);
+  SCOPED_TRACE(fmt::format("seed {}: {}", seed, world.story()));
+  expect_each_match_once(world);
+  const Tournament::Spell time{world.absence().from + 2s, world.absence().to - 3s};
+  const std::vector<SiteReport> reports =
+      report_of(world, {{Role::kSource, Role::kEdge}}, {}, time);
+  // The encoder never stops, and a source that runs is on air until the first plan that it misses.
+  const bool has_run_on = world.story().find("cut off") != std::string::npos;
+  const Spans aired_in_break =
+      Tournament::span({time.from, has_run_on ? world.plans().at(1).from : 0s});
+  for (const std::string_view site : Tournament::kSites) {
+    const Spans owed = Tournament::span(time) & planned(world, [&](const Tournament::Plan& plan) {
+                         return std::ranges::count(plan.holders, site) > 0;
+                       });
+    const auto row = std::ranges::find(reports, site, &SiteReport::site);
+    const Account account = row != reports.end() ? row->account : Account{};
+    // The end of a right takes the frames that were still to play.
+    const double ends = 1.3 * static_cast<double>(std::ranges::distance(owed));
+    EXPECT_LE(to_seconds(account.owed),
+              to_seconds((owed | (site == "lima" ? Spans() : aired_in_break)).total()) + 0.5)
+        << site << " overcharged";
+    EXPECT_GE(to_seconds(account.owed), to_seconds(owed.total()) - 0.5 - ends)
+        << site << " hidden loss";
+    EXPECT_EQ(account.unknown, 0s) << site;
+  }
+}
+
 auto seeds(int usual_count) {
   int first = 1;
   int last = seeds_to_run(usual_count);
@@ -206,10 +288,23 @@ TEST(Record, BillsEachMatchAndNoBreakWhileTheSourcesAreAway) {
   for (const int seed : seeds(4)) expect_true_of_each_match(seed);
 }
 
+TEST(Record, CountsAnOutageRightlyIfPicturesComeInLumpsOrTheFeedWaitsForItsMatch) {
+  for (const int seed : seeds(6)) expect_true_of_lumps(seed);
+}
+
+TEST(Record, GoesByEachPlanThatTheSourcesMissed) {
+  for (const int seed : seeds(10)) expect_true_of_new_plans(seed);
+}
+
 TEST(Record, IsTrueInTheWorldsWhereItOnceWasNot) {
   constexpr std::array kSeeds{28, 43, 66, 160, 237, 441, 821, 1256, 1298, 2186};
   for (const int seed : std::span(kSeeds).first(seeds_to_run(kSeeds.size()))) expect_true(seed);
   for (const int seed : {31, 33, 94, 105, 111, 120, 150, 1150}) expect_true_of_each_match(seed);
+}
+
+TEST(Record, IsTrueOfLumpsAndMissedPlansWhereItOnceWasNot) {
+  expect_true_of_lumps(9);
+  for (const int seed : {25, 26}) expect_true_of_new_plans(seed);
 }
 
 TEST(Record, OwesNoneOfABreakThatASourceWasAwayFor) {

@@ -50,6 +50,12 @@ class Tournament {
     kAnyTrouble,
     /// Three matches. The sources are away for some or all of the second, and of the breaks.
     kSourcesAway,
+    /// The encoder sends its pictures in lumps, and the sources are away once. In half of these
+    /// worlds the feed waits for its match, and no site has a right before that.
+    kLumps,
+    /// While the sources are away or cut off, the relays confirm new rights and new times and names
+    /// for a match. Some edges are down too.
+    kNewPlans,
   };
 
   class Machine final : public test::TestHost, public VirtualMachine {
@@ -161,6 +167,10 @@ class Tournament {
     };
     if (kind == Kind::kSourcesAway) {
       plan_absence();
+    } else if (kind == Kind::kLumps) {
+      plan_lumps();
+    } else if (kind == Kind::kNewPlans) {
+      plan_changes();
     } else {
       if (random_.chance(0.6)) plan_break();
       if (random_.chance(0.6)) plan_withdrawal();
@@ -181,6 +191,17 @@ class Tournament {
   [[nodiscard]] static bool has_run_all_along(const Machine& one) { return one.started_at < kZero; }
   [[nodiscard]] const std::string& story() const { return story_; }
   [[nodiscard]] int event_count() const { return event_count_; }
+
+  /// What was in force from some time on, in a world of kNewPlans.
+  struct Plan {
+    Duration from;
+    std::vector<std::string> holders;
+    std::string name;
+    Spell match;
+  };
+  [[nodiscard]] const std::vector<Plan>& plans() const { return plans_; }
+  /// When the sources were away, in a world of that kind or of kLumps.
+  [[nodiscard]] const Spell& absence() const { return absence_; }
 
   /// What a source that ran and had its line showed, once a second.
   struct Look {
@@ -342,6 +363,76 @@ class Tournament {
     }
   }
 
+  void send_sources_away(size_t kinds) {
+    for (Machine& one : machines_) {
+      if (one.role != Role::kSource) continue;
+      const auto kind = random_.below(kinds);
+      add_fault(one, kind, tell(fault_name(one, kind), absence_));
+    }
+  }
+
+  void plan_lumps() {
+    longest_lump_ = between(100ms, 380ms);
+    absence_ = draw_spell("lumps", 5s, 10s);
+    if (random_.chance(0.5)) {
+      off_air_ = {tell("it waits", {-2 * kWarmUp, between(15s, 60s)})};
+      if (random_.chance(0.5)) silence_ = {tell("no input", {-2 * kWarmUp, off_air_[0].to - 8s})};
+      has_only_match_rights_ = true;
+    }
+    send_sources_away(3);
+  }
+
+  void plan_changes() {
+    absence_ = {between(20s, 30s), between(80s, 100s)};
+    const Duration kick_off = between(5s, 60s);
+    Plan plan{-kWarmUp, {"oslo", "rome"}, "final", {kick_off, kick_off + between(30s, 60s)}};
+    tell("final", plan.match);
+    plans_ = {plan};
+    for (plan.from = absence_.from + between(4s, 20s); plan.from < absence_.to - 6s;
+         plan.from += between(4s, 20s)) {
+      change(plan);
+      tell(fmt::format("at {:.1f} {} have {}", to_seconds(plan.from), fmt::join(plan.holders, "+"),
+                       plan.name),
+           plan.match);
+      plans_.push_back(plan);
+      agenda_.emplace(plan.from, [this, plan] {
+        file(*std::ranges::find(machines_, "north", &Machine::name), rights_of(plan));
+      });
+    }
+    send_sources_away(4);
+    for (Machine& one : machines_) {
+      if (one.role == Role::kEdge && random_.chance(0.5))
+        add_fault(one, 0, tell(fault_name(one, 0), {absence_.from + 1s, absence_.to}));
+    }
+  }
+
+  void change(Plan& plan) {
+    const auto kind = plan.from < plan.match.to - 2s ? random_.below(5) : random_.below(3);
+    if (kind <= 1) {
+      const std::string site = kind == 0 ? "lima" : "rome";
+      if (std::erase(plan.holders, site) == 0) plan.holders.push_back(site);
+    } else if (kind == 2) {
+      const Duration kick_off = plan.from + between(6s, 30s);
+      plan.match = {kick_off, kick_off + between(10s, 40s)};
+    } else if (kind == 3) {
+      plan.match.to = std::max(plan.from, plan.match.from) + between(3s, 40s);
+    } else {
+      plan.name += "-anew";
+    }
+  }
+
+  [[nodiscard]] Rights rights_of(const Plan& plan) const {
+    Rights all = rights();
+    all.grants = {{"cup", plan.holders}};
+    all.matches = {{plan.name, {"cup"}, {date_at(plan.match.from), date_at(plan.match.to)}}};
+    return all;
+  }
+
+  void file(Machine& server, const Rights& rights) {
+    filed_ = RightsFile::sign(rights, test::test_authority(), date(), filed_.as_previous());
+    server.program->host().control().file(network_.now, filed_);
+  }
+
   static std::string fault_name(const Machine& one, size_t kind) {
     return fmt::format("{} {}", one.name,
                        std::array{"killed", "stopped", "frozen", "cut off"}.at(kind));
@@ -366,6 +457,7 @@ class Tournament {
                               .keyframe_bytes = 2000,
                               .keyframe_every = 25};
     std::optional<ts::TestStream> encoder(shape);
+    Duration lump_leaves = -kWarmUp;
     for (Duration at = 1s - kWarmUp; at < kEnd + kAftermath; at += kFrameTime) {
       if (silence_.holds(at) && encoder_restarts_) {
         if (!silence_.holds(at - kFrameTime)) ++shape.seed;
@@ -375,7 +467,9 @@ class Tournament {
       } else {
         Bytes bytes = encoder->next_frame();
         const Digest digest = digest_of(bytes);
-        frames_.push_back({kZero + at + kFrameTime / 2, std::move(bytes), digest});
+        if (longest_lump_ > 0s && at > lump_leaves) lump_leaves = at + between(0s, longest_lump_);
+        frames_.push_back(
+            {kZero + std::max(at, lump_leaves) + kFrameTime / 2, std::move(bytes), digest});
       }
     }
   }
@@ -400,6 +494,11 @@ class Tournament {
       if (!off_air_.empty())
         rights.matches.push_back({fmt::format("match-{}", rights.matches.size()), {"cup"}, period});
     }
+    if (has_only_match_rights_) {
+      rights.grants.clear();
+      rights.matches.erase(rights.matches.begin());
+      rights.match_grants = {{rights.matches.front().name, {kSites.begin(), kSites.end()}}};
+    }
     return rights;
   }
 
@@ -419,8 +518,7 @@ class Tournament {
   void run() {
     for (Machine& one : machines_) one.start();
 
-    machines_.front().program->host().control().file(
-        network_.now, RightsFile::sign(rights(), test::test_authority(), date()));
+    file(machines_.front(), plans_.empty() ? rights() : rights_of(plans_.front()));
     for (Duration at = 0s; at < kEnd + kAftermath; at += 1s)
       agenda_.emplace(at, [this, at] { look(at); });
     for (const auto& [at, act] : agenda_) {
@@ -442,6 +540,11 @@ class Tournament {
   Spells off_air_;
   Spells withdrawn_;
   bool encoder_restarts_ = false;
+  Duration longest_lump_{};
+  bool has_only_match_rights_ = false;
+  Spell absence_;
+  std::vector<Plan> plans_;
+  RightsFile filed_;
   std::vector<Look> looks_;
   std::string story_;
   int event_count_ = 0;

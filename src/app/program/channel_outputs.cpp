@@ -243,7 +243,8 @@ void ChannelOutputs::judge(const std::string& feed, Release release, bool is_kno
     if (release.shift == 0s) aired_until_ = release.due + (2 * frame->traits.span) + kOutputWindow;
   }
   if (!choice.passes() && release.shift == 0s)
-    note_delivery(unread_[feed].withheld, *frame, choice.only_waits);
+    note_delivery(unread_[feed].withheld, *frame, choice.may_only_wait, /*is_late=*/false,
+                  /*is_unknown=*/choice.may_only_wait && !choice.only_waits);
   if (!is_known && viewers_ && release.shift == 0s)
     viewers_->note_stall(release.due, turns_, feed, Cause::kCutOff);
   // The earliest lane has the least time for repair, so it is the likeliest to miss a cut.
@@ -301,6 +302,10 @@ void ChannelOutputs::take_deliveries(const std::string& feed, std::vector<Output
     all.push_back({std::string(kStandingBy), std::move(unread.withheld)});
     all.back().has_other_feed =
         local_now() < aired_until_ && lanes_.at(0s).switcher.turn().feed != feed;
+    for (auto turn = turns_.begin(); turn != turns_.end(); ++turn) {
+      const UtcTime next = std::next(turn) != turns_.end() ? std::next(turn)->at : turn->until;
+      if (turn->feed == feed) all.back().turns.emplace_back(turn->at, std::min(turn->until, next));
+    }
   }
   for (auto& [name, output] : unread.by_output) all.push_back(std::move(output));
   if (is_watched && (!unread.viewed.empty() || is_carried))

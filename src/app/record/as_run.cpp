@@ -38,6 +38,8 @@ FeedRecord AsRun::record_of(const Feed& feed, UtcTime now) const {
   FeedRecord record = feed.record;
   for (const Entry& entry : feed.source_runs.unfinished()) record.add_from_source(entry);
   if (feed.has_match) record.owed_throughout = {span_.from, std::min(span_.to, now)};
+  if (feed.has_match) record.match = span_;
+  record.is_cut_short = is_cut_short_;
   return record;
 }
 
@@ -124,7 +126,14 @@ std::vector<std::string> AsRun::remarks(const std::vector<SiteReport>& sites) co
     }
     Spans unrecorded;
     for (const SiteReport& site : sites) {
-      if (site.feed == name) unrecorded = unrecorded | site.account.unrecorded_spans;
+      if (site.feed != name) continue;
+      unrecorded = unrecorded | site.account.unrecorded_spans;
+      if (site.account.unknown == 0s) continue;
+      const Span unknown = site.account.unknown_spans.hull();
+      remarks.push_back(fmt::format(
+          "{}: nobody saw whether {} missed {:.3f} s between {} and {}; see unknown_seconds", name,
+          site.site, to_seconds(site.account.unknown), utc_text(unknown.from),
+          utc_text(unknown.to)));
     }
     const FeedRecord record = record_of(feed, kAllTime.to);
     const Axis axis(record, all_of(feed.hosts));

@@ -24,11 +24,14 @@ class AsRun {
   /// The plan has `feed` on air for all of the span, so no record is needed to show that.
   void expect_match(const std::string& feed) { feeds_[feed].has_match = true; }
 
+  /// The record has later days than were read.
+  void note_cut_short() { is_cut_short_ = true; }
+
   /// In order of feed and name. Entries for the last moments before `now` are still on their way,
   /// so nobody is blamed for those.
   [[nodiscard]] std::vector<SiteReport> sites(UtcTime now);
-  /// What the figures of `sites` do not show, in plain words: faults in the sources' input, and
-  /// times that are missing from the sources' records.
+  /// What the figures of `sites` do not show, in plain words: faults in the sources' input,
+  /// times that are missing from the sources' records, and time that is unknown.
   [[nodiscard]] std::vector<std::string> remarks(const std::vector<SiteReport>& sites) const;
 
  private:
@@ -60,6 +63,7 @@ class AsRun {
   [[nodiscard]] FeedRecord record_of(const Feed& feed, UtcTime now) const;
 
   Span span_;
+  bool is_cut_short_ = false;
   std::map<std::string, Feed> feeds_;
 };
 

@@ -58,7 +58,9 @@ NodeEntry entry_of(const Json& line) {
           .issued = UtcTime{line.value("issued_ns", std::int64_t{0}) * 1ns},
           .decided = {line.value("generation", std::uint32_t{0}),
                       line.value("decision", std::uint64_t{0})},
-          .may_be_apart = line.value("apart", false)}};
+          .may_be_apart = line.value("apart", false),
+          .unevenness = std::clamp<Duration>(microseconds_at(line, "uneven_us"), 0s, 24h),
+          .is_from_log = line.value("from_log", false)}};
   for (const Json& period : line.value("periods", Json::array())) {
     named.entry.periods.push_back(
         {UtcTime{microseconds_at(period, "from_us")}, UtcTime{microseconds_at(period, "to_us")}});
@@ -109,6 +111,8 @@ std::string as_run_line(const NodeEntry& named) {
   add("generation", entry.decided.generation);
   add("decision", entry.decided.index);
   add("apart", entry.may_be_apart);
+  add("uneven_us", entry.unevenness / 1us);
+  add("from_log", entry.is_from_log);
   // Sources pass on entries that an earlier release stored, so a file can hold several formats.
   line["v"] = entry.format;
   add("subject", entry.subject);

@@ -79,6 +79,7 @@ struct Listing {
   /// By folder.
   std::map<fs::path, std::optional<RecordHead>> heads;
   std::string newest_day;
+  bool has_later_days = false;
 };
 
 Listing listing_of(const fs::path& folder, const std::set<fs::path>& paths, const Span& span) {
@@ -87,7 +88,10 @@ Listing listing_of(const fs::path& folder, const std::set<fs::path>& paths, cons
   for (const fs::path& path : paths) {
     const AsRunName name(path);
     if (parse_utc(name.day)) listing.newest_day = std::max(listing.newest_day, name.day);
-    if (!name.bears_on(span)) continue;
+    if (!name.bears_on(span)) {
+      listing.has_later_days |= parse_utc(name.day) > span.to;
+      continue;
+    }
     if (name.version == 0) {
       throw std::runtime_error(path.string() + " was written by a newer lockstep; use that one");
     }
@@ -117,6 +121,7 @@ class FolderReader {
 
   AsRunReading read(Listing listing) {
     std::vector<File>& all = listing.files;
+    reading_.is_cut_short = listing.has_later_days;
     if (trust_.node) known_keys_.push_back(*trust_.node);
     for (const Inheritance& one : inheritances_) note_key(one.signer, one.authority);
     for (const File& file : all) {
@@ -175,6 +180,14 @@ class FolderReader {
     });
   }
 
+  /// A key that is still good found the file as it is.
+  [[nodiscard]] bool is_vouched_for(const File& file) const {
+    return std::ranges::any_of(inheritances_, [&](const Inheritance& one) {
+      return trusts(one.authority) && is_own(one.signer) && !is_revoked(one.signer) &&
+             one.holds(file.path, file.seal.value());
+    });
+  }
+
   [[nodiscard]] bool is_doubtful(const File& file) const {
     return AsRunName(file.path).version == 1 ||
            (file.seal && is_given_up(file.seal->signer) && !is_inherited(file));
@@ -197,6 +210,10 @@ class FolderReader {
     if (trusts(seal.authority)) {
       has_proven_file_ = true;
       if (trust_.authorities.empty()) reading_.proof = std::max(reading_.proof, Proof::kUnchecked);
+      if (is_revoked(seal.signer) && !is_vouched_for(file)) {
+        reading_.proof = std::max(reading_.proof, Proof::kSealedByRevokedKey);
+        remark(file.path, "the key of " + seal.signer.name + " has been revoked since");
+      }
     } else if (weaken(Proof::kUnchecked, reaches_span) && is_inherited(file)) {
       remark(file.path, "it is from an earlier admitting key; give a node's key of then as --key");
     }
@@ -385,7 +402,8 @@ class FolderReader {
 }  // namespace
 
 std::string_view proof_name(Proof proof) {
-  constexpr std::array<std::string_view, 4> kNames{"sealed", "unchecked", "unsealed", "edited"};
+  constexpr std::array<std::string_view, 5> kNames{"sealed", "sealed_by_revoked_key", "unchecked",
+                                                   "unsealed", "edited"};
   return kNames.at(static_cast<size_t>(proof));
 }
 

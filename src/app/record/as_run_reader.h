@@ -13,6 +13,8 @@ namespace lockstep {
 enum class Proof : std::uint8_t {
   /// It is as a node of these feeds wrote it.
   kSealed,
+  /// The same, but the node's last key has been revoked, so a thief could have written it too.
+  kSealedByRevokedKey,
   /// It agrees with its seal as far as it goes, but the sealer cannot be checked, or the copy stops
   /// short of its seal.
   kUnchecked,
@@ -39,6 +41,8 @@ struct AsRunReading {
   std::vector<std::string> remarks;
   /// The nodes whose seals were found.
   std::vector<std::string> signers;
+  /// The folder has days after those that were read.
+  bool is_cut_short = false;
 };
 
 /// Is told whether the entry is a node's word about itself, in its own record.

@@ -580,11 +580,11 @@ TEST_F(AsRunTest, ARevokedKeysSealCountsOnlyForWhatItsSuccessorFound) {
   }
 }
 
-TEST_F(AsRunTest, DISABLED_ARevokedKeyWithNoSuccessorKeepsItsFiguresButProvesNothing) {
+TEST_F(AsRunTest, ARevokedKeyWithNoSuccessorKeepsItsFiguresAndSaysSo) {
   write("one", std::vector{entry("lima", kGapEntry, 2s, 4s)});
   trust_.revoked["main"] = key_.certificate.issued;
   EXPECT_EQ(total(0s, 1h).frames_missed, 100U);
-  EXPECT_EQ(reading_.proof, Proof::kUnchecked);
+  EXPECT_EQ(reading_.proof, Proof::kSealedByRevokedKey);
 }
 
 TEST_F(AsRunTest, ANewAdmittingKeyMakesNoEditOfWhatWasSealedUnderTheOldOne) {
@@ -699,10 +699,8 @@ TEST_F(AsRunTest, ARecordAloneGivesAMatchAsItWasLastExtended) {
     app.parse(fmt::format("report {}/one --match {}", root_.string(), name));
   };
   report_of("semi");
-  EXPECT_THAT(
-      printed_,
-      HasSubstr(
-          ",final,unchecked,93.333,28.000,0.000,2.000,0.000,0.000,0.000,0.000,0.000,0.000,0,\n"));
+  EXPECT_THAT(printed_, HasSubstr(",final,unchecked,93.333,28.000,0.000,2.000,0.000,0.000,0.000,0."
+                                  "000,0.000,0.000,0,,0.000\n"));
   EXPECT_THAT([&] { report_of("other"); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("it has semi")));
   NodeEntry forged = claim(kMatchEntry, 0s, "semi");
@@ -729,6 +727,34 @@ TEST_F(AsRunTest, AMatchOnRecordHasBegunWhateverThisMachinesDate) {
   EXPECT_THAT(testing::internal::GetCapturedStdout(),
               testing::AllOf(HasSubstr(R"("match": "semi")"), HasSubstr(R"("site": "oslo")"),
                              testing::Not(HasSubstr("not over"))));
+}
+
+TEST_F(AsRunTest, TwoMatchesThatShareAFeedsTimeSaySo) {
+  std::vector entries = match();
+  entries.emplace_back(claim(kMatchEntry, 0s, "semi")).entry.to += 20s;
+  entries.emplace_back(claim(kMatchEntry, 15s, "final")).entry.to += 15s;
+  for (NodeEntry& named : entries) named.entry.issued = named.entry.from;
+  write("one", entries);
+  testing::internal::CaptureStdout();
+  for (const char* option : {"--json", ""}) {
+    CLI::App app;
+    add_report_command(app);
+    app.parse(fmt::format("report {}/one --all-matches {}", root_.string(), option));
+  }
+  EXPECT_THAT(testing::internal::GetCapturedStdout(),
+              testing::AllOf(HasSubstr("is in the report of semi too"),
+                             HasSubstr("is in the report of final too"),
+                             HasSubstr(",played_means,match,unknown_seconds\n")));
+}
+
+TEST_F(AsRunTest, AReadingSaysIfTheRecordHasLaterDays) {
+  std::vector entries = match();
+  entries.push_back(entry("main", kOnAirEntry, 100h, 100h + 5s));
+  write("one", entries);
+  report(0s, 1h);
+  EXPECT_TRUE(reading_.is_cut_short);
+  report(0s, 200h);
+  EXPECT_FALSE(reading_.is_cut_short);
 }
 
 TEST_F(AsRunTest, ASourceOfNamedFeedsSealsToo) {

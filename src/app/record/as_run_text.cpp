@@ -58,7 +58,7 @@ std::optional<double> availability_percent(const Report& report, const Account& 
   return is_whole ? 100 : std::min(std::floor(share * 1e5) / 1e3, 99.999);
 }
 
-/// The times that a row has beside `unrecorded_seconds`. In the report of a match all but
+/// The times that a row has beside the unrecorded and the unknown. In the report of a match all but
 /// `may_be_apart_seconds` add up to its length, so that each share follows from its own row.
 std::vector<std::pair<std::string_view, double>> times_of(const Report& report,
                                                           const Account& account) {
@@ -112,10 +112,18 @@ std::string_view played_means(const SiteReport& site) {
 
 /// Newer columns come last, so that what reads the others by their place keeps working.
 std::string row(const Report& report, const SiteReport& site, std::string_view cells,
-                std::string_view last_cells = {}) {
-  return fmt::format("{},{},{},{}{}{}\n", csv_text(site.site), cells, csv_text(site.feed),
-                     proof_name(report.record.proof), last_cells,
-                     report.match.empty() ? "" : ',' + csv_text(report.match));
+                std::string_view last_cells = {}, const Account* account = nullptr) {
+  return fmt::format(
+      "{},{},{},{}{}{}{}\n", csv_text(site.site), cells, csv_text(site.feed),
+      proof_name(report.record.proof), last_cells,
+      report.match.empty() ? "" : ',' + csv_text(report.match),
+      account != nullptr ? fmt::format(",{:.3f}", to_seconds(account->unknown)) : "");
+}
+
+/// The headings from the place of `match` on, for the rows that have an account.
+std::string last_columns(const Report& report, bool has_account = true) {
+  return fmt::format("{}{}\n", report.match.empty() ? "" : ",match",
+                     has_account ? ",unknown_seconds" : "");
 }
 
 Json gap_json(const Run& gap) {
@@ -144,6 +152,7 @@ Json with_account(const Report& report, Json row, const Account& account) {
               {"gaps", std::move(gaps)}});
   for (const auto& [name, seconds] : times_of(report, account))
     row[std::string(name)] = rounded(seconds);
+  row["unknown_seconds"] = rounded(to_seconds(account.unknown));
   return row;
 }
 
@@ -193,9 +202,9 @@ Json whole_json(const Report& report) {
 }  // namespace
 
 std::string sites_csv(const Report& report) {
-  std::string csv =
-      fmt::format("site,{},feed,record{}{},played_means\n", kAccountColumns,
-                  report.match_length ? ",availability_percent" : "", time_columns(report));
+  std::string csv = fmt::format("site,{},feed,record{}{},played_means{}", kAccountColumns,
+                                report.match_length ? ",availability_percent" : "",
+                                time_columns(report), last_columns(report));
   for (const SiteReport& site : report.sites) {
     std::string share;
     if (report.match_length) {
@@ -203,21 +212,22 @@ std::string sites_csv(const Report& report) {
       share = percent ? fmt::format(",{:.3f}", *percent) : ",";
     }
     csv += row(report, site, account_cells(site.account),
-               fmt::format("{}{},{}", share, time_cells(report, site.account), played_means(site)));
+               fmt::format("{}{},{}", share, time_cells(report, site.account), played_means(site)),
+               &site.account);
   }
   return csv;
 }
 
 std::string outputs_csv(const Report& report) {
-  std::string csv = fmt::format("site,host,output,{},feed,record{},played_means\n", kAccountColumns,
-                                time_columns(report));
+  std::string csv = fmt::format("site,host,output,{},feed,record{},played_means{}", kAccountColumns,
+                                time_columns(report), last_columns(report));
   for (const SiteReport& site : report.sites) {
     for (const HostReport& host : site.hosts) {
       const auto add = [&](std::string_view output, const Account& account) {
         csv += row(
             report, site,
             fmt::format("{},{},{}", csv_text(host.name), csv_text(output), account_cells(account)),
-            fmt::format("{},{}", time_cells(report, account), played_means(output)));
+            fmt::format("{},{}", time_cells(report, account), played_means(output)), &account);
       };
       add("", host.account);
       for (const auto& [output, account] : host.outputs) add(output, account);
@@ -227,7 +237,8 @@ std::string outputs_csv(const Report& report) {
 }
 
 std::string gaps_csv(const Report& report) {
-  std::string csv = "site,from,to,epoch,first,last,frames,cause,feed,record\n";
+  std::string csv = "site,from,to,epoch,first,last,frames,cause,feed,record" +
+                    last_columns(report, /*has_account=*/false);
   for (const SiteReport& site : report.sites) {
     for (const Run& gap : site.account.gaps) {
       const std::string numbers = gap.is_estimate ? "," : fmt::format("{},{}", gap.first, gap.last);
@@ -245,9 +256,7 @@ std::string matches_csv(const std::vector<Report>& reports, std::string (*csv)(c
   std::string all;
   for (const Report& report : reports) {
     const std::string own = csv(report);
-    const size_t heading = own.find('\n');
-    if (all.empty()) all = own.substr(0, heading) + ",match\n";
-    all.append(own, heading + 1);
+    all.append(own, all.empty() ? 0 : own.find('\n') + 1);
   }
   return all;
 }

@@ -133,6 +133,20 @@ bool covers(const KnownMatch& later, const KnownMatch& former) {
          });
 }
 
+/// A leader that was cut off went by an old plan, and has since put on record what was in force.
+void drop_overruled(std::vector<NodeEntry>& recorded) {
+  std::map<std::pair<std::string, std::string>, LogPlace> in_force;
+  std::vector<NodeEntry> kept;
+  for (NodeEntry& named : recorded) {
+    const Entry& entry = named.entry;
+    LogPlace& newest = in_force[{named.feed, entry.subject}];
+    if (is_of_match(named) && !entry.is_from_log && entry.decided < newest) continue;
+    newest = entry.is_from_log ? std::max(newest, entry.decided) : LogPlace{};
+    kept.push_back(std::move(named));
+  }
+  recorded = std::move(kept);
+}
+
 /// When a name first showed, in the record or else in the plan.
 struct Debut {
   LogPlace decided;
@@ -199,7 +213,10 @@ std::map<std::string, KnownMatch> known_matches(const StoredMatches& planned,
                                                 std::vector<NodeEntry> recorded) {
   std::map<std::string, Showings> by_name;
   std::map<std::string, Debut> debuts;
-  std::ranges::stable_sort(recorded, {}, [](const NodeEntry& one) { return one.entry.issued; });
+  std::ranges::stable_sort(recorded, {}, [](const NodeEntry& one) {
+    return std::pair(one.entry.issued, !one.entry.is_from_log);
+  });
+  drop_overruled(recorded);
   for (const NodeEntry& named : recorded) {
     if (!is_of_match(named)) continue;
     add_recorded(by_name[named.entry.subject], named);

@@ -229,6 +229,7 @@ AsRunReading read_folders(const std::vector<Folder>& folders, const Span& span,
                                           visit(std::move(entry), first_hand);
                                         });
     all.proof = std::max(all.proof, reading.proof);
+    all.is_cut_short = all.is_cut_short || reading.is_cut_short;
     std::ranges::move(reading.signers, std::back_inserter(all.signers));
     std::ranges::move(reading.remarks, std::back_inserter(all.remarks));
   }
@@ -247,6 +248,7 @@ Report make_report(const ReportOptions& options, const std::vector<Folder>& fold
   Report report;
   refuse_mixed_feeds(folders, from, to);
   report.record = read_folders(folders, {from, to}, std::bind_front(&ReportRows::add, &rows));
+  if (report.record.is_cut_short) rows.note_cut_short();
   report.sites = rows.sites();
   if (match) report.match_length = to - from;
   if (report.sites.empty() && options.all_matches)
@@ -264,6 +266,23 @@ Report make_report(const ReportOptions& options, const std::vector<Folder>& fold
   return report;
 }
 
+/// Both have rows for the time that they share, so a sum over all matches counts it twice.
+void remark_on_overlap(Report& report, const KnownMatch& match, const KnownMatch& other) {
+  const auto time_on = [](const KnownMatch& one, const std::string& feed) {
+    return Spans(Span{std::max(one.period.from, one.counts_from), one.end_on(feed)});
+  };
+  std::set<std::string> feeds;
+  for (const SiteReport& site : report.sites) feeds.insert(site.feed);
+  for (const std::string& feed : feeds) {
+    for (const Span& span : (time_on(match, feed) & time_on(other, feed)).longer_than(kSliver)) {
+      const std::string& remark = report.record.remarks.emplace_back(
+          fmt::format("{}: from {} to {} is in the report of {} too; do not add the two", feed,
+                      utc_text(span.from), utc_text(span.to), other.title));
+      fmt::print(stderr, "{}: {}\n", report.match, remark);
+    }
+  }
+}
+
 /// Of each match that has begun, in order of kick-off.
 std::vector<Report> reports_of_matches(const ReportOptions& options,
                                        const std::vector<Folder>& folders) {
@@ -279,6 +298,9 @@ std::vector<Report> reports_of_matches(const ReportOptions& options,
   std::vector<Report> reports;
   for (const auto& [from, match] : begun) {
     Report report = make_report(options, folders, match);
+    for (const KnownMatch& other : std::views::values(begun)) {
+      if (other.title != match.title) remark_on_overlap(report, match, other);
+    }
     if (!report.sites.empty() || report.record.proof == Proof::kEdited)
       reports.push_back(std::move(report));
   }

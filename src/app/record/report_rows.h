@@ -15,6 +15,10 @@ class ReportRows {
 
   /// Only entries that can be trusted. See AsRun::add().
   void add(const NodeEntry& named, bool first_hand);
+  /// Call it after add(), if the record has later days than were read.
+  void note_cut_short() {
+    for (auto& [end, run] : runs_) run.note_cut_short();
+  }
   /// Throws std::runtime_error unless the plan or those entries bear out the match's times.
   [[nodiscard]] std::vector<SiteReport> sites();
   [[nodiscard]] std::vector<std::string> remarks(const std::vector<SiteReport>& sites) const;

@@ -13,6 +13,8 @@ void SourceRuns::add(const NodeEntry& named) {
   const Span span{is_claim ? entry.to : entry.from, entry.to};
   Run& run = runs_.try_emplace({named.node, named.boot}, Run{span}).first->second;
   run.reach = {std::min(run.reach.from, span.from), std::max(run.reach.to, span.to)};
+  if (is_claim) run.first_claim = std::min(run.first_claim, entry.to);
+  if (entry.is_from_log) return;
   std::optional<Entry>& last = is_claim ? run.last_claim : run.last_air;
   if (!last || entry.to > last->to) last = entry;
 }
@@ -23,7 +25,8 @@ std::vector<SourceRuns::Run> SourceRuns::processes() const {
   std::map<std::pair<std::string, UtcTime>, Run> by_first_claim;
   std::vector<Run> all;
   for (const auto& [id, run] : runs_) {
-    if (!run.last_air) by_first_claim.emplace(std::pair(id.first, run.reach.from), run);
+    if (!run.last_air)
+      by_first_claim.emplace(std::pair(id.first, std::min(run.first_claim, run.reach.to)), run);
     if (run.last_air && run.last_claim) all.push_back(run);
   }
   for (const auto& [id, run] : runs_) {
@@ -48,7 +51,7 @@ std::vector<SourceRuns::Run> SourceRuns::processes() const {
 
 std::vector<Entry> SourceRuns::unfinished() const {
   std::vector<Entry> entries;
-  for (const auto& [reach, air, claim] : processes()) {
+  for (const auto& [reach, air, claim, first_claim] : processes()) {
     if (!air || !claim || air->dating.timeline != claim->dating.timeline) continue;
     const UtcTime from = air->to + air->dating.step_to(claim->dating);
     if (claim->to <= from || claim->to > from + air->untold) continue;

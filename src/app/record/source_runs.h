@@ -25,6 +25,7 @@ class SourceRuns {
     Span reach;
     std::optional<Entry> last_air;
     std::optional<Entry> last_claim;
+    UtcTime first_claim = kAllTime.to;
   };
   [[nodiscard]] std::vector<Run> processes() const;
 

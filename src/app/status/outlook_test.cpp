@@ -139,7 +139,7 @@ TEST(Overrun, IsNotSuspectedOfAMatchThatWasEndedByCommand) {
       if (!more) date = at - 1s;
       facts.apply(change_of_end(facts, "on-0", more, date).edits);
     }
-    return !Decisions({}, facts, nullptr, date).policy_for("main", "feed-0", at).awaits_match;
+    return !Decisions({}, facts).policy_for("main", "feed-0", at, date).awaits_match;
   };
   EXPECT_TRUE(is_suspected({}, kTestDate + 21min));
   EXPECT_TRUE(is_suspected({2min}, kTestDate + 23min));

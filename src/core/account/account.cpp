@@ -38,15 +38,28 @@ Spans slate_in(const Runs& played) {
   return time_as(played, kSlate) - time_as(played, "") - time_as(played, kUnwatched);
 }
 
-/// What one host offers to nobody must not hide that the decoder at another gets nothing.
-void drop_unwatched(std::vector<Coverage>& hosts) {
+/// When a host that has a decoder gave it nothing. One with only viewers is at times unwatched.
+Spans decoder_lacks(const Coverage& host, const Spans& owed) {
+  if (host.played.empty() || !time_as(host.played, kUnwatched).empty()) return {};
+  return (owed - host.time()).longer_than(kSliver) | spans_of(host.gaps);
+}
+
+/// What one host offers to nobody must not hide that the decoder at another gets nothing. That is a
+/// loss if the other host had the frames. Returns the rest, in which the offer may have sufficed.
+Spans drop_unwatched(std::vector<Coverage>& hosts, const Spans& lacked) {
   Spans dark;
-  for (const Coverage& host : hosts) dark = dark | time_as(host.gaps, kNoOutputTookIt);
-  if (dark.empty()) return;
+  Spans unwatched;
+  for (const Coverage& host : hosts) {
+    dark = dark | time_as(host.gaps, kNoOutputTookIt);
+    unwatched = unwatched | time_as(host.played, kUnwatched);
+  }
+  if (unwatched.empty()) return {};
+  const Spans dropped = dark | lacked;
   for (Coverage& host : hosts) {
     for (const Run& run : std::exchange(host.played, {}))
-      append(host.played, run.cause == kUnwatched ? outside({run}, dark) : Runs{run});
+      append(host.played, run.cause == kUnwatched ? outside({run}, dropped) : Runs{run});
   }
+  return (unwatched & lacked) - dark;
 }
 
 /// The times between two frames with none lacking between them, as at a change of source or of leg.
@@ -206,7 +219,8 @@ SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const S
   Playback whole;
   Runs played_by_any;
   Debt site_debt;
-  Spans unknown;
+  Spans unheard;
+  Spans lacked;
   UtcTime slowest = kAllTime.to;
   UtcTime furthest{};
   for (const auto& [host_name, host] : hosts) {
@@ -215,6 +229,8 @@ SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const S
     terms.excused = terms.excused | unneeded;
     terms.withheld = terms.withheld | unneeded;
     Playback playback = playback_of(host->boots, feed_, axis_, air_, terms);
+    playback.doubtful =
+        playback.doubtful | axis_.place(host->maybe_unneeded).closed(kShortestAbsence);
     const Debt debt = debt_of(*host, playback, terms, on_air);
     site.hosts.push_back(
         {host_name, settle(playback, slate_in(playback.frames.played), debt, dates)});
@@ -223,8 +239,12 @@ SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const S
       site.account = site.hosts.back().account;
       return site;
     }
-    site_debt = {site_debt.owed | debt.owed, site_debt.joining | debt.joining};
-    unknown = unknown | (may_have_played(*host, playback) - terms.away);
+    site_debt = {site_debt.owed | debt.owed, site_debt.joining | debt.joining,
+                 site_debt.maybe | debt.maybe};
+    unheard = unheard | (may_have_played(*host, playback) - terms.away);
+    lacked = lacked | decoder_lacks(playback.frames, debt.owed);
+    whole.doubtful =
+        whole.doubtful | playback.doubtful | time_as(playback.frames.gaps, kFateUnknown);
     append(whole.stalls, playback.stalls);
     append(played_by_any, playback.frames.played);
     parts.push_back(std::move(playback.frames));
@@ -233,14 +253,15 @@ SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const S
   }
   // What one host lacks is the site's loss only once the others have had their say.
   const Span untold{slowest < furthest ? slowest - kDoubt : slowest, kAllTime.to};
-  unknown = unknown.longer_than(kSliver) | untold;
-  drop_unwatched(parts);
+  unheard = unheard.longer_than(kSliver) | untold;
+  whole.doubtful = whole.doubtful | drop_unwatched(parts, lacked);
   whole.frames = overlay(std::move(parts));
-  whole.frames.gaps = outside(whole.frames.gaps, unknown);
-  whole.stalls = outside(whole.stalls, unknown);
+  whole.frames.gaps = outside(whole.frames.gaps, unheard);
+  whole.stalls = outside(whole.stalls, unheard);
   whole.played_by_any = spans_of(played_by_any);
-  site.account = settle(std::move(whole), slate_in(played_by_any),
-                        {site_debt.owed - untold, site_debt.joining - site_debt.owed}, dates);
+  site.account =
+      settle(std::move(whole), slate_in(played_by_any),
+             {site_debt.owed - untold, site_debt.joining - site_debt.owed, site_debt.maybe}, dates);
   return site;
 }
 
@@ -253,8 +274,8 @@ bool Accountant::has_entries_at(const std::string& site, const std::string& name
 }
 
 bool Accountant::was_owed(const std::string& site, const std::string& name, UtcTime date) const {
-  const std::vector<UtcTime> starts = entitlement(feed_, axis_, air_, site, name, {}).starts;
-  return !starts.empty() && starts.front() < axis_.when({kAllTime.from, date}).hull().to;
+  return entitlement(feed_, axis_, air_, site, name, {}).first_owed <
+         axis_.when({kAllTime.from, date}).hull().to;
 }
 
 // A source that is back with an old disk has a hole in its record, and so in each site's. The
@@ -270,8 +291,9 @@ Spans Accountant::on_air_for(const Hosts& hosts) const {
 
 Accountant::Debt Accountant::debt_of(const HostRecord& host, const Playback& playback,
                                      const Entitlement& entitlement, const Spans& on_air) const {
-  const Spans due = (on_air | playback.unheard).closed(kSliver) - entitlement.excused -
-                    entitlement.away - air_.off_air - Span{host.told_until, kAllTime.to};
+  const Spans unowed =
+      entitlement.excused | entitlement.away | air_.off_air | Span{host.told_until, kAllTime.to};
+  const Spans due = (on_air | playback.unheard).closed(kSliver) - unowed;
   const Spans played = spans_of(playback.frames.played);
   std::vector<Span> waits;
   for (const UtcTime start : entitlement.starts) {
@@ -281,7 +303,7 @@ Accountant::Debt Accountant::debt_of(const HostRecord& host, const Playback& pla
   }
   // In a match with no source there is nothing to join.
   const Spans joining = Spans(std::move(waits)) - air_.due;
-  return {due - joining, due & joining};
+  return {due - joining, due & joining, (air_.may_be_owed | air_.undecided) - unowed};
 }
 
 // A host with no entries was down, unless it had no time to make them or the sources have lost
@@ -314,8 +336,10 @@ void Accountant::add_outputs(HostReport& report, const HostRecord& host, const P
     Playback its{overlay({playback_of(boots, feed_, axis_, air_, entitlement).frames,
                           {.gaps = outside(gaps, absent)}}),
                  outside(playback.stalls, absent)};
+    its.doubtful = playback.doubtful;
     Account account =
-        settle(std::move(its), slate, {debt.owed - absent, debt.joining - absent}, dates);
+        settle(std::move(its), slate,
+               {debt.owed - absent, debt.joining - absent, debt.maybe - absent}, dates);
     if (account.owed + account.spoiled > 0s || account.frames_played + account.frames_missed > 0)
       report.outputs[name] = std::move(account);
   }
@@ -328,8 +352,8 @@ Account Accountant::settle(Playback playback, const Spans& slate, const Debt& de
   add_stalls(frames, std::move(playback.stalls), debt.joining);
 
   const Spans of_frames = spans_of(frames.played);
-  const Spans missed = spans_of(frames.gaps) - of_frames;
-  const Spans pauses = pauses_in(frames.played, playback.played_by_any) - of_frames - missed;
+  const Spans lacked = spans_of(frames.gaps) - of_frames;
+  const Spans pauses = pauses_in(frames.played, playback.played_by_any) - of_frames - lacked;
   const Spans played = of_frames | pauses;
   const Spans late = time_as(frames.played, kWrittenLate);
   // The pause that a source waits out before it turns to a slate is no part of the match.
@@ -340,42 +364,55 @@ Account Accountant::settle(Playback playback, const Spans& slate, const Debt& de
   };
   const Spans standby = with_pauses(time_as(frames.played, kStandingBy)) - late;
   const Spans output = played - standby;
-  const Spans recorded = played | missed;
+  const Spans recorded = played | lacked;
   const Spans seamless = (recorded | seams_in(frames)).closed(kSliver);
   const Duration shortest = air_.is_of_earlier_format ? kSliver : kShortestAbsence;
   const Spans absent =
       (debt.owed - seamless).longer_than(shortest) | ((debt.owed & skips_in(frames)) - recorded);
   const Spans joining = (debt.joining - seamless).longer_than(shortest);
   const Spans slivers = (debt.owed | debt.joining) - recorded - absent - joining;
-  const Spans owed = (debt.owed | debt.joining | recorded) - slivers;
+  const Spans surely_owed = (debt.owed | debt.joining | recorded) - slivers;
+  const Spans in_doubt = playback.doubtful | air_.undecided;
+  const Spans unknown = ((lacked | absent) & (in_doubt | time_as(frames.gaps, kFateUnknown))) |
+                        (debt.maybe - seamless - surely_owed).longer_than(kSliver);
+  const Spans owed = surely_owed | unknown;
+  const Spans missed = lacked - unknown;
+  const Spans down = absent - unknown;
 
   // A frame belongs to the span that holds its own date.
   const Spans asked = moments_in(frames.played, dates) | (moments_in(frames.gaps, dates) - played) |
-                      (axis_.when(dates) - of_frames - missed);
-  const Spans unrecorded = (absent - axis_.between_timelines()) & asked;
+                      (axis_.when(dates) - of_frames - lacked);
+  const Spans unrecorded = (down - axis_.between_timelines()) & asked;
   Account account{.owed = (owed & asked).total(),
                   .played = (output & asked).total(),
                   .missed = (missed & asked).total(),
                   .unrecorded = unrecorded.total(),
                   .joining = (joining & asked).total(),
-                  .down_by_dates = (absent & axis_.between_timelines() & asked).total(),
+                  .down_by_dates = (down & axis_.between_timelines() & asked).total(),
                   .standby = (standby & asked).total(),
+                  .unknown = (unknown & asked).total(),
                   .slate = ((output & with_pauses(slate) & asked) - late).total(),
                   .late = (late & asked).total(),
                   .apart = (output & air_.apart & asked).total(),
                   .missed_slate = (missed & air_.slate & asked).total(),
-                  .unrecorded_spans = axis_.dates_of(unrecorded)};
+                  .unrecorded_spans = axis_.dates_of(unrecorded),
+                  .unknown_spans = axis_.dates_of(unknown & asked)};
   account.down_in_standby = axis_.dates_of(unrecorded & absent.where([&](const Span& span) {
     return standby.meets({span.from - kSliver, span.from}) &&
            standby.meets({span.to, span.to + kSliver});
   }));
+  const size_t unseen =
+      std::erase_if(frames.gaps, [](const Run& gap) { return gap.cause == kFateUnknown; });
+  frames.gaps = outside(frames.gaps, in_doubt);
+  if (unseen > 0 || !in_doubt.empty()) mend_pictures(frames);
   count_played(account, frames.played, dates);
   count_missed(account, frames.gaps, dates);
   count_without_input(account, frames, dates);
-  ensure(account.played + account.missed + account.unrecorded + account.joining +
-                 account.down_by_dates + account.standby ==
-             account.owed,
-         "each moment that was owed is played, missed or unrecorded, and only one of those");
+  ensure(
+      account.played + account.missed + account.unrecorded + account.joining +
+              account.down_by_dates + account.standby + account.unknown ==
+          account.owed,
+      "each moment that was owed is played, missed, unrecorded or unknown, and only one of those");
   return account;
 }
 

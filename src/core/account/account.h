@@ -7,6 +7,7 @@
 //
 // air.h works out what was published, owed.h who was owed it, and losses.h what an edge's stalls
 // cost. An edge that recorded nothing may have played, so that time is unrecorded and not missed.
+// What nobody saw is unknown, and is neither played, missed nor excused.
 // Every moment gets its class from the whole record, and only then is the span cut out. So the
 // accounts of two adjoining spans add up to that of the whole.
 #pragma once
@@ -22,7 +23,7 @@ struct Account {
   /// They left after their window, as an output's URL allows, and are in neither count above.
   std::uint64_t frames_late = 0;
 
-  /// The sum of the six below. It includes all that was played, owed or not.
+  /// The sum of the seven below. It includes all that was played, owed or not.
   Duration owed{};
   Duration played{};
   /// The edge ran and did not play, whether or not frames were made.
@@ -36,6 +37,8 @@ struct Account {
   Duration down_by_dates{};
   /// The edge had the frames, but its channel showed another feed or none.
   Duration standby{};
+  /// Nobody saw whether frames were made or wanted, or whether they reached the decoder.
+  Duration unknown{};
 
   /// The part of `played` that was a slate or a looped file.
   Duration slate{};
@@ -56,7 +59,8 @@ struct Account {
   // In order of time, and on the dates that the frames bore.
   Runs gaps;
   Spans unrecorded_spans;
-  /// Those with standby on both sides.
+  Spans unknown_spans;
+  /// The unrecorded ones with standby on both sides.
   Spans down_in_standby;
 };
 
@@ -115,6 +119,7 @@ class Accountant {
   struct Debt {
     Spans owed;
     Spans joining;
+    Spans maybe;
   };
 
   [[nodiscard]] Spans on_air_for(const Hosts& hosts) const;

@@ -95,9 +95,9 @@ void expect_sum(const Account& first, const Account& second, const Account& whol
   EXPECT_EQ(first.frames_played + second.frames_played, whole.frames_played);
   EXPECT_EQ(first.frames_missed + second.frames_missed, whole.frames_missed);
   EXPECT_EQ(first.frames_without_input + second.frames_without_input, whole.frames_without_input);
-  for (const auto time :
-       {&Account::owed, &Account::played, &Account::missed, &Account::unrecorded, &Account::joining,
-        &Account::down_by_dates, &Account::standby, &Account::slate, &Account::without_input}) {
+  for (const auto time : {&Account::owed, &Account::played, &Account::missed, &Account::unrecorded,
+                          &Account::joining, &Account::down_by_dates, &Account::standby,
+                          &Account::unknown, &Account::slate, &Account::without_input}) {
     EXPECT_EQ(first.*time + second.*time, whole.*time);
   }
   EXPECT_NEAR(to_seconds(first.spoiled + second.spoiled), to_seconds(whole.spoiled), 1e-6);
@@ -141,11 +141,24 @@ TEST(Account, AFeedThatWaitsForTheChannelIsPlayedOnlyWhereAHostGaveItOut) {
   EXPECT_EQ(site.account.owed, 20s);
 }
 
+/// Adds all that can make a time unknown.
+void add_doubts(Record& record, Random& random) {
+  record.feed.is_cut_short = true;
+  for (const Entry& entry : random_entries(random, {kUndecidedEntry, kDueEntry}, {kAfterAll})) {
+    if (random.chance(0.2)) record.add("main", "", entry);
+  }
+  for (const Entry& entry : random_entries(random, {kGapEntry, kPlayedEntry, kMaybeUnneededEntry},
+                                           {kFateUnknown, kUnwatched})) {
+    record.add("c", "oslo", entry);
+  }
+}
+
 TEST(Account, AnyTwoAdjoiningSpansOfAnyRecordAddUpToTheWhole) {
-  for (std::uint64_t seed = 1; seed <= 500 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= 700 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
-    const Record record = random_record(random);
+    Record record = random_record(random);
+    if (seed > 500) add_doubts(record, random);
     for (int cut = 0; cut < 4; ++cut) {
       std::array<UtcTime, 3> at;
       for (UtcTime& time : at) time = kStart + from_seconds(random.between(-20, 140));
@@ -354,7 +367,7 @@ TEST(Account, AFreezeInAPauseCostsFramesOnlyIfTheSourceHadInputAgain) {
   }
 }
 
-TEST(Account, DISABLED_AnEdgeThatBrieflyHeardNoSourceCountsByItsNumbersToo) {
+TEST(Account, AnEdgeThatBrieflyHeardNoSourceCountsByItsNumbersToo) {
   Record record;
   Entry stall = entry_of(kStalledEntry, 8s, 10900ms, to_string(Cause::kSourceSilent));
   Entry pause = entry_of(kStalledEntry, 10900ms, 20s, to_string(Cause::kNoInput));
@@ -364,6 +377,89 @@ TEST(Account, DISABLED_AnEdgeThatBrieflyHeardNoSourceCountsByItsNumbersToo) {
     record.add("a", "oslo", entry);
   }
   EXPECT_EQ(record.report().account.frames_missed, 50U) << "the late word is counted as frames";
+  EXPECT_EQ(record.report().account.unknown, 1900ms);
+  record.add("a", "oslo", entry_of(kPlayedEntry, 20s, 30s));
+  EXPECT_EQ(record.report().account.frames_missed, 50U) << "nor when the input is back";
+  record.add("main", "", entry_of(kOnAirEntry, 0s, 10900ms));
+  EXPECT_EQ(record.report().account.unknown, 0s) << "a source's record says what was made";
+}
+
+TEST(Account, ANewSourcesNumbersStandWhateverPaceLumpsGaveTheEdge) {
+  // 0.4.0 left the frames within a lump out of its mean, and did not say that there were any.
+  for (const auto& [pace, unevenness] :
+       {std::pair(65000us, 0ms), std::pair(20500us, 300ms), std::pair(19500us, 300ms)}) {
+    Record record;
+    Entry last = entry_of(kOnAirEntry, 0s, 10s);
+    last.untold = kEntryPeriod;
+    record.add("main", "", last);
+    record.add("main", "", entry_of(kOnAirEntry, 30s, 40s));
+    Entry stall = entry_of(kStalledEntry, 10s, 30s, to_string(Cause::kSourceSilent));
+    std::tie(stall.frame_time, stall.unevenness) = std::pair(pace, unevenness);
+    Entry gap = entry_of(kGapEntry, 10s, 30s, to_string(Cause::kSourceChanged));
+    gap.last += 11;
+    gap.frames += 11;
+    Entry next = entry_of(kPlayedEntry, 30s, 40s);
+    gap.epoch = next.epoch = 2;
+    next.first += 11;
+    next.last += 11;
+    for (const Entry& entry : {entry_of(kPlayedEntry, 0s, 10s), stall, gap, next})
+      record.add("b", "oslo", entry);
+    EXPECT_EQ(record.report().account.frames_missed, 1011U) << pace.count();
+  }
+}
+
+TEST(Account, AFrameOfUnknownFateIsTheSitesLossOnlyIfNoHostMayHavePlayedIt) {
+  for (const bool is_first : {true, false}) {
+    Record record;
+    record.add("main", "", entry_of(kOnAirEntry, 0s, 20s));
+    const char* unsure = is_first ? "a" : "b";
+    const char* other = is_first ? "b" : "a";
+    record.add(unsure, "oslo", entry_of(kGapEntry, 0s, 15s, kFateUnknown));
+    record.add(unsure, "oslo", entry_of(kGapEntry, 15s, 20s, kNoOutputTookIt));
+    record.add(other, "oslo", entry_of(kPlayedEntry, 0s, 8s));
+    record.add(other, "oslo", entry_of(kGapEntry, 8s, 20s, kNoOutputTookIt));
+    const Account account = record.report().account;
+    EXPECT_EQ(account.played, 8s);
+    EXPECT_EQ(account.unknown, 7s);
+    EXPECT_EQ(account.missed, 5s);
+    EXPECT_EQ(account.frames_missed, 250U);
+  }
+}
+
+TEST(Account, WhatNobodyWatchedIsUnknownWhileTheHostWithTheDecoderIsDown) {
+  Record record;
+  record.add("main", "", entry_of(kOnAirEntry, 0s, 30s));
+  record.add("a", "oslo", entry_of(kPlayedEntry, 0s, 30s, kUnwatched));
+  EXPECT_EQ(record.report().account.played, 30s) << "it has only viewers";
+  record.add("b", "oslo", entry_of(kPlayedEntry, 0s, 10s));
+  record.add("b", "oslo", entry_of(kPlayedEntry, 25s, 30s), 1);
+  const Account account = record.report().account;
+  EXPECT_EQ(account.frames_played, 750U);
+  EXPECT_EQ(account.unknown, 15s);
+}
+
+TEST(Account, ASilenceThatOutlastsWhatWasReadIsUnknown) {
+  Record record;
+  Entry silence = entry_of(kNoInputEntry, 10s, 20s);
+  silence.untold = kEntryPeriod;
+  record.add("main", "", entry_of(kOnAirEntry, 0s, 10s));
+  record.add("main", "", silence);
+  record.add("b", "oslo", entry_of(kPlayedEntry, 0s, 10s));
+  EXPECT_EQ(record.report({kStart, kStart + 1h}).account.owed, 10s) << "the match was over";
+  record.feed.is_cut_short = true;
+  EXPECT_EQ(record.report({kStart, kStart + 1h}).account.unknown, 1h - 10s);
+}
+
+TEST(Account, ThePartOfAMatchWhoseEntriesMayStillComeIsUnknown) {
+  FeedRecord feed;
+  feed.add_from_source(entry_of(kOnAirEntry, 0s, 40s));
+  feed.match = feed.owed_throughout = {kStart, kStart + 30s};
+  const HostRecord silent;
+  const Account account = Accountant(feed, {}, {kStart + 18s, kStart + 62s})
+                              .site("oslo", {{"b", &silent}}, feed.match)
+                              .account;
+  EXPECT_EQ(account.unrecorded, 18s);
+  EXPECT_EQ(account.unknown, 12s);
 }
 
 /// One second's entry, whose first frame is longer by `pause`, and then another second's.

@@ -45,6 +45,16 @@ Spans rest_of_match(const FeedRecord& feed, const Axis& axis, UtcTime last_word,
   return rest;
 }
 
+/// All time after the `last_word`, if the source expected to go on then.
+Spans after_last_word(const FeedRecord& feed, const Axis& axis, UtcTime last_word) {
+  const auto broke_off = [&](const Spell& spell) {
+    return spell.goes_on && axis.place(spell.span, spell.dating).to == last_word;
+  };
+  const bool goes_on =
+      std::ranges::any_of(feed.on_air, broke_off) || std::ranges::any_of(feed.no_input, broke_off);
+  return goes_on ? Span{last_word, kAllTime.to} : Span{};
+}
+
 /// The `holes` that a restart explains. A longer one may hold a time without a right.
 Spans restarts_in(const Spans& holes, const FeedRecord& feed, const Axis& axis) {
   constexpr Duration kLongestRestart = 30s;
@@ -66,7 +76,7 @@ Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
       slate(axis.place(feed.slate) - axis.place(feed.without_slate)),
       watched(axis.place(feed.on_air) | axis.place(feed.no_input)),
       led(watched | axis.place(feed.off_air)),
-      off_air(axis.place(feed.off_air)),
+      off_air(axis.place(feed.off_air) - axis.place(feed.due_after_all)),
       rested(axis.place(feed.rested)),
       due(due_until_watched(feed.due, axis, watched)) {
   is_of_earlier_format = std::ranges::count(feed.on_air, kRecordFormat, &Spell::format) == 0;
@@ -79,6 +89,8 @@ Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
   off_air = off_air - disproved(off_air.where([&](const Span& span) {
               return !(span & followed).longer_than(kUnseenPause).empty();
             }));
+  unseen_breaks = axis.place(feed.off_air_by_log) - axis.place(feed.due_after_all) - followed;
+  off_air = off_air | unseen_breaks;
 
   std::set<UtcTime> leads;
   for (const Spell& lead : feed.led) leads.insert(axis.place(lead.span, lead.dating).to);
@@ -114,6 +126,11 @@ Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
     owed = owed | restarts_in(between_runs(played), feed, axis);
   }
   owed = owed.closed(kSliver) - unsettled;
+  may_be_owed = unsettled & axis.when(feed.match);
+  // Only the days that follow can show that the feed never came back from a silence.
+  if (feed.is_cut_short)
+    may_be_owed = may_be_owed | silences | pauses | after_last_word(feed, axis, led.hull().to);
+  undecided = axis.place(feed.undecided) - (published & followed);
 }
 
 Spans Air::outlasted(const Spans& pauses) const {

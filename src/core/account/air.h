@@ -33,6 +33,8 @@ struct Air {
   Spans led;
   Spans no_input;
   Spans off_air;
+  /// The parts of that which only the log tells of. What a source published then reached nobody.
+  Spans unseen_breaks;
   Spans rested;
   /// Matches that began with no source, until one was there.
   Spans due;
@@ -40,6 +42,10 @@ struct Air {
   Spans expected;
   /// What a site with the right to the feed should have played.
   Spans owed;
+  /// The entries that would say whether it should have were not read, or have yet to come.
+  Spans may_be_owed;
+  /// The decisions of this time are lost, and no source that edges followed was there.
+  Spans undecided;
   /// Edges played, and the sources' records that were named do not have it.
   Spans lost;
   /// On air, or between two entries of the sources, and they have no word of it.

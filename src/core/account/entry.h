@@ -34,6 +34,8 @@ inline constexpr std::string_view kStandingBy = "standing by";
 /// The edge lacked the feed from `from` until `to`, but had no output for it: its channel gave out
 /// another.
 inline constexpr std::string_view kUnneededEntry = "unneeded";
+/// The same, but its channel was silent, and may have missed a switch to this feed.
+inline constexpr std::string_view kMaybeUnneededEntry = "maybe_unneeded";
 /// An edge skipped `frames` frames, which were captured somewhere between `from` and `to`.
 inline constexpr std::string_view kGapEntry = "gap";
 /// An edge ran, and had nothing to play from `from` until `to`.
@@ -59,6 +61,12 @@ inline constexpr std::string_view kOffAirEntry = "off_air";
 inline constexpr std::string_view kRestedEntry = "rested";
 /// The plan had a match from `from` until `to`, which began while no source led.
 inline constexpr std::string_view kDueEntry = "due";
+/// The subject of such an entry, for any time on air that the last word of a leader does not
+/// foretell.
+inline constexpr std::string_view kAfterAll = "after all";
+/// The log was renewed while the source was away, so it cannot say what was decided from `from`
+/// until `to`.
+inline constexpr std::string_view kUndecidedEntry = "decisions_lost";
 /// The plan had the match named by `subject` on this feed from `from` until `to`.
 inline constexpr std::string_view kMatchEntry = "match";
 
@@ -71,9 +79,9 @@ inline constexpr std::string_view kDateStepEntry = "date_stepped";
 /// The stream that it was given had the faults in `message`, which need not have cost a frame.
 inline constexpr std::string_view kInputFaultEntry = "input_fault";
 
-/// From `to` on, the decisions in force made the edge named by `subject` a host of the site named
+/// From `from` on, the decisions in force made the edge named by `subject` a host of the site named
 /// by `message`, and gave it the frames of `periods`. No entry marks when such a period begins or
-/// ends.
+/// ends. The source said so at `to`, which is later if it had missed that decision.
 inline constexpr std::string_view kTermsEntry = "terms";
 /// The leader has just given the terms of every edge that the plan has.
 inline constexpr std::string_view kRollCallEntry = "roll_call";
@@ -160,7 +168,7 @@ struct Entry {
   /// back to when its source last knew of a leader, and one may have led for longer.
   bool timed = false;
   /// Time without a sound picture: missed frames, and those after them until a keyframe. Of
-  /// terms or a roll call: the age of their table, by the date in the log, or zero if unknown.
+  /// terms or a roll call by 0.4.0: the age of their table, by the date in the log, or zero.
   Duration spoiled{};
   /// The worst of the node's own estimates.
   Duration clock_error{};
@@ -188,6 +196,11 @@ struct Entry {
   LogPlace decided;
   /// Of time on air: sites that followed another source may not have been in step with this one's.
   bool may_be_apart = false;
+  /// Of a stall: how far the frames that the edge had played strayed from that mean, as when the
+  /// encoder sends them in lumps.
+  Duration unevenness{};
+  /// The source did not see this time, and has worked it out from the log of decisions.
+  bool is_from_log = false;
 
   [[nodiscard]] Span span() const { return {from, to}; }
   /// Stays within the dates that sums can take, whatever a node has claimed.
@@ -204,8 +217,11 @@ struct Entry {
   }
   /// It is only for the report's figures, and no news.
   [[nodiscard]] bool is_bookkeeping() const {
-    return kind == kReceivedEntry || kind == kDateStepEntry || kind == kUnneededEntry ||
+    return kind == kReceivedEntry || kind == kDateStepEntry || tells_of_need() ||
            tells_of_outputs();
+  }
+  [[nodiscard]] bool tells_of_need() const {
+    return kind == kUnneededEntry || kind == kMaybeUnneededEntry;
   }
   [[nodiscard]] bool tells_of_outputs() const {
     return kind == kFeedOpenedEntry || kind == kOutputOpenedEntry || kind == kOutputClosedEntry ||
@@ -221,7 +237,7 @@ struct Entry {
   [[nodiscard]] bool describes_feed() const {
     return kind == kOnAirEntry || kind == kNoInputEntry || kind == kOffAirEntry ||
            kind == kRestedEntry || kind == kDueEntry || kind == kInputFaultEntry ||
-           kind == kMatchEntry || says_who_is_owed();
+           kind == kMatchEntry || kind == kUndecidedEntry || says_who_is_owed();
   }
   /// Whether it says exactly which frames it holds.
   [[nodiscard]] bool is_numbered() const {
@@ -235,7 +251,7 @@ struct Entry {
                     self.holes, self.timed, self.spoiled, self.clock_error, self.dating, self.bytes,
                     self.least_spare, self.untold, self.is_planned, self.is_repeated, self.format,
                     self.is_pause, self.frame_time, self.issued, self.periods, self.decided,
-                    self.may_be_apart);
+                    self.may_be_apart, self.unevenness, self.is_from_log);
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <functional>
+#include <ranges>
 
 namespace lockstep {
 namespace {
@@ -30,6 +31,42 @@ Spans first_of(const Spans& time, Duration length) {
     length -= span.length();
   }
   return time;
+}
+
+/// What a stall's frames are counted by, where their numbers do not tell.
+struct Pace {
+  Duration frame{};
+  Duration unevenness{};
+};
+
+/// The first ten seconds or so of `runs`, as one spell. It is empty if they are too few.
+Spell sample_of(const auto& runs) {
+  Spell all;
+  for (const Run& run : runs) {
+    all.span.to += run.span.length();
+    all.frames += run.frames;
+    if (all.span.length() >= kEntryPeriod) break;
+  }
+  return all.span.length() >= kUnseenPause ? all : Spell{};
+}
+
+/// Only the edge follows a change of rate within seconds, so its pace stands if anything that was
+/// counted bears it out. But lumps upset a mean of few seconds, and 0.4.0 left their frames out.
+Pace pace_of(const Stall& stall, const Runs& played, Runs::const_iterator next,
+             const FeedRecord& feed) {
+  const Pace own{stall.frame_time, stall.unevenness};
+  const auto agrees = [&](Duration counted) { return abs(counted - own.frame) <= counted / 32; };
+  const Spell before = sample_of(std::views::reverse(std::span(played.begin(), next)));
+  const Spell after = sample_of(std::span(next, played.end()));
+  const Spell both{.span = {before.span.from, before.span.to + after.span.length()},
+                   .frames = before.frames + after.frames};
+  const bool has_both = before.frames > 0 && after.frames > 0;
+  if (has_both && own.unevenness > own.frame) return {both.frame_time(), own.unevenness};
+  if (agrees(before.frame_time()) || agrees(after.frame_time())) return own;
+  const Duration published = feed.frame_time_before(stall.run.span.to + stall.run.to_date);
+  const Duration counted = both.frames > 0 ? both.frame_time() : published;
+  if (counted < kShortestFrame || (!has_both && agrees(published))) return own;
+  return {counted, std::max<Duration>(own.unevenness, kLongestUsualPause)};
 }
 
 /// Whether frames may have been `made` in these stalls whose numbers the edge has not logged. Those
@@ -75,11 +112,11 @@ bool may_be_unnumbered(Stalls stalls, const Runs& numbers, double numbered, cons
 
 /// A new source that has counted a dropout by its stamps has numbered pictures, and not time. So
 /// those that it passed over for a keyframe were lost with the rest.
-Runs with_dropout_joined(Runs numbers, const Stall& first, Duration stalled) {
+Runs with_dropout_joined(Runs numbers, Duration frame, Duration stalled) {
   double lost = 0;
   double all = 0;
   for (const Run& gap : numbers) {
-    const double seconds = static_cast<double>(gap.frames) * to_seconds(first.frame_time);
+    const double seconds = static_cast<double>(gap.frames) * to_seconds(frame);
     all += seconds;
     lost += gap.has_cause(Cause::kDamaged) ? seconds : 0;
   }
@@ -97,11 +134,12 @@ Runs with_dropout_joined(Runs numbers, const Stall& first, Duration stalled) {
 /// The numbers are the count if one source numbered every frame and the edge heard of them. They
 /// are too few if the edge never came back or no source was there, and a new source's go by the
 /// time, even over a night with no input. So in those cases they must fit the time in which frames
-/// were made, or else that time is the count.
+/// were made, as closely as the pace is known, or else that time is the count. Where nobody saw
+/// that frames were made in it, it is added to `doubtful` instead.
 Runs cost_of(Stalls stalls, const Runs& numbers, const Run* next, const Spans& played,
-             const Air& air) {
+             const Pace& pace, const Air& air, Spans& doubtful) {
   // The frame that opens a stream may have no length, and gives no pace to count by.
-  if (stalls.front().frame_time < kShortestFrame) return numbers;
+  if (pace.frame < kShortestFrame) return numbers;
   const Run& first = stalls.front().run;
   const Spans whole = (spans_of(numbers) | Span{first.span.from, stalls.back().run.span.to}).hull();
   const Spans heard_pauses = time_of(stalls, &Stall::is_pause);
@@ -109,7 +147,7 @@ Runs cost_of(Stalls stalls, const Runs& numbers, const Run* next, const Spans& p
   // Numbers for a pause whose end the edge did not hear come only once it plays again.
   const Spans idle = next != nullptr ? pauses - air.disproved(pauses) : pauses;
   const Spans made = whole - idle - air.no_input - air.off_air - air.unknown - played;
-  const double frame = to_seconds(stalls.front().frame_time);
+  const double frame = to_seconds(pace.frame);
   double numbered = 0;
   bool has_new_source = next != nullptr && next->epoch != first.epoch;
   bool were_all_seen_lost = true;
@@ -120,15 +158,30 @@ Runs cost_of(Stalls stalls, const Runs& numbers, const Run* next, const Spans& p
     were_all_seen_lost = were_all_seen_lost && gap.has_cause(Cause::kDamaged);
   }
   const double spare = to_seconds(made.total()) - numbered;
-  const double doubt = numbers.empty() ? frame / 2 : to_seconds(kDoubt + (made.total() / 100));
+  const double least_doubt = to_seconds(kDoubt + (made.total() / 100));
+  // Lumps move both ends of the stall, and those of the seconds in which the pace was measured.
+  const double lumps = to_seconds(pace.unevenness) * (2 + (to_seconds(made.total()) / 5));
+  const double doubt = numbers.empty() ? frame / 2 : least_doubt + lumps;
+  // Numbers that fit the whole stall better than the time with frames have passed over a pause.
+  const double unmade = to_seconds(whole.total() - made.total());
+  const double excess =
+      unmade > least_doubt && !numbers.empty() ? std::clamp(unmade / 2, least_doubt, doubt) : doubt;
   const bool may_lack_numbers =
       has_new_source || may_be_unnumbered(stalls, numbers, numbered, made, next, air);
-  const bool has_too_many = has_new_source && !were_all_seen_lost && spare < -doubt;
+  const bool has_too_many = has_new_source && !were_all_seen_lost && spare < -excess;
   // A silence that has only just begun may be the end of the match.
   const Spans counted = next == nullptr ? made - pauses - air.unsettled : made - pauses;
   const auto frames = static_cast<std::uint64_t>(std::llround(to_seconds(counted.total()) / frame));
-  if (has_too_many ||
-      (may_lack_numbers && spare > doubt && to_seconds(counted.total()) > numbered)) {
+  const bool has_too_few =
+      may_lack_numbers && spare > doubt && to_seconds(counted.total()) > numbered;
+  // An edge hears late or never that the input has stopped, and no source's record is here to say.
+  if (has_too_few && air.published.empty() && air.expected.empty() &&
+      (next == nullptr || !pauses.empty())) {
+    const Spans with_numbers = first_of(counted, from_seconds(numbered));
+    doubtful = doubtful | (counted - with_numbers);
+    return with_numbers.empty() ? numbers : spread(numbers, with_numbers);
+  }
+  if (has_too_many || has_too_few) {
     if (frames == 0) return {};
     Run estimate = std::ranges::min(stalls, {}, &Stall::is_pause).run;
     estimate.frames = frames;
@@ -137,7 +190,7 @@ Runs cost_of(Stalls stalls, const Runs& numbers, const Run* next, const Spans& p
     return spread({estimate}, counted);
   }
   if (numbers.empty() || whole.total() < kShortestFrame) return numbers;
-  if (spare >= -doubt && !made.empty()) return spread(numbers, made);
+  if (spare >= -excess && !made.empty()) return spread(numbers, made);
   // A source may find that pictures were lost on their way in a time when it had no input. Numbers
   // that were logged at once came before the pause.
   const Spans silent = whole - made;
@@ -148,7 +201,8 @@ Runs cost_of(Stalls stalls, const Runs& numbers, const Run* next, const Spans& p
 }
 
 /// The gaps, with those of each stall replaced by its cost. All are in order of time.
-Runs with_costs(const Coverage& frames, Stalls stalls, const Air& air) {
+Runs with_costs(const Coverage& frames, Stalls stalls, const FeedRecord& feed, const Air& air,
+                Spans& doubtful) {
   const Spans played = spans_of(frames.played);
   Runs gaps;
   auto gap = frames.gaps.begin();
@@ -167,8 +221,9 @@ Runs with_costs(const Coverage& frames, Stalls stalls, const Air& air) {
     const auto next = std::ranges::upper_bound(frames.played, span.from + kShortestFrame, {},
                                                [](const Run& run) { return run.span.to; });
     const Run* next_run = next != frames.played.end() ? &*next : nullptr;
-    numbers = with_dropout_joined(std::move(numbers), stalls.front(), span.length());
-    append(gaps, cost_of(stalls.first(count), numbers, next_run, played, air));
+    const Pace pace = pace_of(stalls.front(), frames.played, next, feed);
+    numbers = with_dropout_joined(std::move(numbers), pace.frame, span.length());
+    append(gaps, cost_of(stalls.first(count), numbers, next_run, played, pace, air, doubtful));
     stalls = stalls.subspan(count);
   }
   gaps.insert(gaps.end(), gap, frames.gaps.end());
@@ -198,12 +253,13 @@ Runs owed_of(const Runs& gaps, const Air& air, const Entitlement& entitlement) {
       [&](const Span& span) { return air.off_air.meets({span.from - kShortestFrame, span.from}); });
   const Spans unowed = entitlement.excused | air.off_air | awaited;
   const Spans unmade = unowed | air.no_input | air.unknown;
+  const Spans ungiven = entitlement.withheld | air.unseen_breaks;
   Runs owed;
   for (const Run& gap : gaps) {
     const bool is_guess = gap.is_estimate || gap.has_cause(Cause::kSourceChanged);
     append(owed, outside({gap}, gap.has_cause(Cause::kDamaged) ? unowed
                                 : is_guess                     ? unmade
-                                                               : entitlement.withheld));
+                                                               : ungiven));
   }
   return owed;
 }
@@ -248,8 +304,9 @@ Playback playback_of(const Boots& boots, const FeedRecord& feed, const Axis& axi
     std::vector<Stall> stalls = boot.stalls;
     for (Stall& stall : stalls) stall.run = axis.place(std::move(stall.run));
     std::ranges::stable_sort(stalls, {}, [](const Stall& stall) { return stall.run.span; });
-    const Runs gaps =
-        (boot.format < kRecordFormat ? with_guesses : with_costs)(frames, stalls, air);
+    const Runs gaps = boot.format < kRecordFormat
+                          ? with_guesses(frames, stalls, air)
+                          : with_costs(frames, stalls, feed, air, playback.doubtful);
     parts.push_back({outside(frames.played, entitlement.away),
                      outside(owed_of(gaps, air, entitlement), entitlement.away)});
     if (stalls.empty()) continue;

@@ -17,6 +17,8 @@ struct Playback {
   Spans unheard;
   /// Of a site: when any of its hosts played. Two sources may date one frame differently.
   Spans played_by_any;
+  /// Nobody knows whether what was not played in these times was a loss.
+  Spans doubtful;
 };
 
 Playback playback_of(const Boots& boots, const FeedRecord& feed, const Axis& axis, const Air& air,

@@ -94,8 +94,8 @@ Owed owed_by(const Succession& all, const Air& air, const auto& is_elsewhere) {
     const Entry& entry = *terms.entry;
     const Spans right = is_elsewhere(entry.message) ? Spans() : terms.right;
     UtcTime since = last == nullptr && entry.is_repeated && !right.empty() ? kAllTime.from : at;
-    // Nobody saw when a change was made in the sources' absence, so its own dates decide.
-    if (last != nullptr && last->second.entry->kind != kDroppedEntry) {
+    // Unless the log dates a change that was made in the sources' absence, its own dates decide.
+    if (last != nullptr && last->second.entry->kind != kDroppedEntry && !entry.is_from_log) {
       const Span absence{unwatched_since(last->first, at, entry, air), at};
       if (right.meets(absence) && !(absence - right).empty()) since = absence.from;
     }
@@ -170,7 +170,8 @@ Spans absence_before(UtcTime start, const Succession& all, const Air& air) {
 }
 
 /// When an edge says that it opened and closed the feed. Relays confirm decisions while no source
-/// runs, and then nothing else in the record dates them.
+/// runs, and nothing else in the record dates them until one is back. In the records of 0.4.0
+/// nothing ever does but the age of the last table, which is all that the next five go by.
 struct Heard {
   Heard(const HostRecord& host, const Axis& axis) {
     for (const Entry& entry : host.output_changes) {
@@ -303,8 +304,15 @@ Entitlement entitlement(const FeedRecord& feed, const Axis& axis, const Air& air
   told = told - entitlement.away;
   const UtcTime first = told.empty() ? known_from : std::min(told.hull().from, known_from);
   owed = owed | Span{first, known_from};
+  if (!owed.empty()) entitlement.first_owed = owed.hull().from;
   // A right that begins while no source runs has nothing to join.
-  for (const Span& span : owed) entitlement.starts.push_back(span.from);
+  for (const Span& span : owed) {
+    const auto terms = all.find(span.from);
+    const bool is_unled =
+        terms != all.end() && terms->second.entry->is_from_log && holds(air.untold, span.from);
+    entitlement.starts.push_back(is_unled ? std::min(air.untold.after(span.from)->to, span.to)
+                                          : span.from);
+  }
   const Heard heard(host, axis);
   owed = owed | granted_unseen(owed, heard, all, air);
   owed = as_heard_first(owed, heard, all, is_elsewhere);

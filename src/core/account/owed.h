@@ -16,7 +16,8 @@ struct Entitlement {
   Spans withheld;
   /// The host was of another site, to which its entries belong.
   Spans away;
-  /// The moments from which it was owed the feed anew.
+  UtcTime first_owed = kAllTime.to;
+  /// The moments from which it was owed the feed anew, or a source was there for it to join.
   std::vector<UtcTime> starts;
 };
 

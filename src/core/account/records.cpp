@@ -41,8 +41,8 @@ void add_roughly(Spells& spells, const Entry& entry) {
 
 void add_stall(std::vector<Stall>& stalls, const Entry& entry) {
   const bool has_guess = entry.format < kRecordFormat;
-  Stall stall{run_of(entry), entry.frame_time, has_guess ? entry.frames == 0 : entry.is_pause,
-              entry.kind == kWaitingEntry};
+  Stall stall{run_of(entry), entry.frame_time, entry.unevenness,
+              has_guess ? entry.frames == 0 : entry.is_pause, entry.kind == kWaitingEntry};
   if (!has_guess) stall.run.frames = 0;
   stall.run.is_estimate = true;
   if (!has_guess && !stalls.empty()) {
@@ -71,8 +71,11 @@ void FeedRecord::add_from_source(const Entry& entry) {
   if (entry.kind == kOnAirEntry) add_piece(entry.subject == kSlate ? slate : without_slate, spell);
   if (entry.kind == kNoInputEntry) add_piece(no_input, spell);
   if (entry.kind == kOffAirEntry) add_piece(off_air, spell);
+  if (entry.kind == kOffAirEntry && entry.is_from_log) add_piece(off_air_by_log, spell);
   if (entry.kind == kRestedEntry) add_piece(rested, spell);
   if (entry.kind == kDueEntry) due.push_back(spell);
+  if (entry.kind == kDueEntry && entry.subject == kAfterAll) due_after_all.push_back(spell);
+  if (entry.kind == kUndecidedEntry) undecided.push_back(spell);
   if (entry.kind == kMatchEntry && entry.issued >= matches[entry.subject].issued)
     matches[entry.subject] = entry;
 }
@@ -87,12 +90,16 @@ void FeedRecord::add_from_edge(const Entry& entry, bool is_trusted) {
     add_piece(heard_no_input, spell_of(entry));
 }
 
-std::uint64_t FeedRecord::frames_in(const Span& dates) const {
+Duration FeedRecord::frame_time_before(UtcTime date) const {
   const auto best = std::ranges::max_element(on_air, {}, [&](const Spell& spell) {
     const Duration sample = spell.frames > 0 ? std::min(spell.span.length(), kEntryPeriod / 2) : 0s;
-    return std::pair(sample, spell.span.from < dates.to ? spell.span.from : UtcTime{});
+    return std::pair(sample, spell.span.from < date ? spell.span.from : UtcTime{});
   });
-  const Duration frame = best != on_air.end() ? best->frame_time() : 0s;
+  return best != on_air.end() ? best->frame_time() : 0s;
+}
+
+std::uint64_t FeedRecord::frames_in(const Span& dates) const {
+  const Duration frame = frame_time_before(dates.to);
   return frame >= 1ms ? (dates.length() + (frame / 2)) / frame : 0;
 }
 
@@ -100,6 +107,7 @@ void HostRecord::add(const NodeEntry& named, Duration longest_run) {
   const Entry& entry = named.entry;
   if (entry.tells_of_outputs()) output_changes.push_back(entry);
   if (entry.kind == kUnneededEntry) add_piece(unneeded, spell_of(entry));
+  if (entry.kind == kMaybeUnneededEntry) add_piece(maybe_unneeded, spell_of(entry));
   if (!entry.tells_of_play()) return;
   if (entry.output.empty()) add_roughly(sites[named.site], entry);
   // As those of another boot, late frames are laid over the gaps that they are part of.

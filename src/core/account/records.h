@@ -14,6 +14,8 @@ inline constexpr std::string_view kWithProcess = "with the process";
 
 /// The cause of a gap whose frames the edge had on time.
 inline constexpr std::string_view kNoOutputTookIt = "no output took it";
+/// The cause of a gap whose frames may have reached the decoder, or may not have been wanted.
+inline constexpr std::string_view kFateUnknown = "their fate is unknown";
 /// The subject of played frames that were only on offer to viewers, none of whom was there.
 inline constexpr std::string_view kUnwatched = "unwatched";
 
@@ -40,7 +42,9 @@ struct FeedRecord {
   /// Any edge's frames show which of two sources was followed. They show that the feed was on air
   /// only if `is_trusted`, or one edge could make all the others look absent.
   void add_from_edge(const Entry& entry, bool is_trusted);
-  /// How many frames these dates hold, at the pace at which a source last published by then.
+  /// The mean length of the frames that a source last published before `date`, or zero.
+  [[nodiscard]] Duration frame_time_before(UtcTime date) const;
+  /// How many frames these dates hold, at that pace.
   [[nodiscard]] std::uint64_t frames_in(const Span& dates) const;
 
   Spells on_air;
@@ -50,8 +54,13 @@ struct FeedRecord {
   Spells without_slate;
   Spells no_input;
   Spells off_air;
+  /// The parts of that which no leader saw.
+  Spells off_air_by_log;
   Spells rested;
   Spells due;
+  /// The parts of `due` that overrule a source's word that the feed was off air.
+  Spells due_after_all;
+  Spells undecided;
   /// By name, each as it was last stated.
   std::map<std::string, Entry> matches;
   /// The moments at which a leader gave new terms, as it does on taking the lead.
@@ -67,6 +76,10 @@ struct FeedRecord {
 
   /// Dates that are owed whatever the entries say, as those of a match are.
   Span owed_throughout{};
+  /// All the dates of that match, some of which may be still to come.
+  Span match{};
+  /// The record has later days, which were not read.
+  bool is_cut_short = false;
 };
 
 /// A time in which an edge ran, and had nothing to play.
@@ -74,6 +87,7 @@ struct Stall {
   /// Up to format 3 its frames are the edge's guess. Otherwise it has none.
   Run run;
   Duration frame_time{};
+  Duration unevenness{};
   /// The last that the edge had heard from the source was that it had no input.
   bool is_pause = false;
   bool is_before_first_frame = false;
@@ -99,6 +113,7 @@ struct HostRecord {
   std::map<std::string, Boots> outputs;
   std::vector<Entry> output_changes;
   Spells unneeded;
+  Spells maybe_unneeded;
   /// The times of its entries, by the site that it was of when a source took them.
   std::map<std::string, Spells> sites;
   /// A host goes by its own name until it has heard of its site, and that makes no site of it.

@@ -178,19 +178,6 @@ void merge_into(Runs& runs, Runs more) {
   sort_by_time(runs);
 }
 
-/// A host's picture is spoiled from its own gap to the next keyframe. The site's is spoiled there
-/// only if the site had the gap too.
-void mend_pictures(Coverage& site) {
-  auto gap = site.gaps.begin();
-  bool awaiting_keyframe = false;
-  for (Run& run : site.played) {
-    for (; gap != site.gaps.end() && gap->span.from < run.span.from; ++gap)
-      awaiting_keyframe = true;
-    if (!awaiting_keyframe) run.spoiled = 0s;
-    awaiting_keyframe = run.spoiled > 0s && run.spoiled + kRoundingOfTime >= run.span.length();
-  }
-}
-
 std::uint64_t frames_in(const Runs& runs) {
   std::uint64_t frames = 0;
   for (const Run& run : runs) frames += run.frames;
@@ -304,6 +291,19 @@ void Coverage::add(const Entry& entry, Duration longest) {
       longer.frames += run.frames;
       longer.clock_error = std::max(longer.clock_error, run.clock_error);
     }
+  }
+}
+
+// A host's picture is spoiled from its own gap to the next keyframe. The site's is spoiled there
+// only if the site had the gap too.
+void mend_pictures(Coverage& site) {
+  auto gap = site.gaps.begin();
+  bool awaiting_keyframe = false;
+  for (Run& run : site.played) {
+    for (; gap != site.gaps.end() && gap->span.from < run.span.from; ++gap)
+      awaiting_keyframe = true;
+    if (!awaiting_keyframe) run.spoiled = 0s;
+    awaiting_keyframe = run.spoiled > 0s && run.spoiled + kRoundingOfTime >= run.span.length();
   }
 }
 

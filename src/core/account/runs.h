@@ -70,6 +70,9 @@ struct Coverage {
   Duration longest_run{};
 };
 
+/// Leaves a picture spoiled only after one of these gaps. Both lists are in order of time.
+void mend_pictures(Coverage& site);
+
 /// Each frame once: played if any part played it, on time if any did that, and otherwise a gap if
 /// any part has one. Both lists are in order of time.
 Coverage overlay(std::vector<Coverage> parts);

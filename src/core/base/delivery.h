@@ -32,6 +32,9 @@ struct FrameFate {
   bool taken = false;
   /// It was not taken in time, but left later, as the output's URL allows.
   bool is_late = false;
+  /// It is neither played nor missed. If it was `taken`, nothing shows a fault: its receiver tells
+  /// of no loss, or its channel may have had no use for it. Otherwise it was not confirmed in time.
+  bool is_unknown = false;
 };
 
 /// What a sender knows of the way to its SRT or RIST receivers. It cannot know what they gave up.
@@ -67,14 +70,17 @@ struct OutputDeliveries {
   LastMile last_mile;
   /// It stands for a channel, which is giving out another feed just now.
   bool has_other_feed = false;
+  /// For a channel: from when until when it is to give out this feed, as far as it has heard.
+  std::vector<std::pair<UtcTime, UtcTime>> turns;
 };
 
 /// An output that nobody asks stops noting deliveries at this many.
 inline constexpr size_t kMaxUnreadDeliveries = 4096;
 
 inline void note_delivery(std::vector<FrameFate>& unread, const Frame& frame, bool taken,
-                          bool is_late = false) {
-  if (unread.size() < kMaxUnreadDeliveries) unread.push_back({label_of(frame), taken, is_late});
+                          bool is_late = false, bool is_unknown = false) {
+  if (unread.size() < kMaxUnreadDeliveries)
+    unread.push_back({label_of(frame), taken, is_late, is_unknown});
 }
 
 }  // namespace lockstep

@@ -4,7 +4,6 @@
 
 #include <ranges>
 
-#include "core/control/past.h"
 #include "core/control/plan_revocations.h"
 #include "core/link/wire.h"
 
@@ -15,17 +14,6 @@ namespace {
 constexpr Duration kLongestTail = 15s;
 /// For a control that nobody waits for.
 constexpr Duration kLongPatience = 30s;
-
-/// It reads only the entries that have come since `before`.
-UtcTime date_of_table(std::span<const SignedEntry> log, const Decisions& before) {
-  for (const SignedEntry& entry : std::views::reverse(log)) {
-    if (entry.position() == before.position()) return before.table_date();
-    const Change change = unpack<Change>(entry.change).value_or(Change{});
-    if (!change.document.empty() || std::ranges::any_of(change.edits, changes_table))
-      return change.date;
-  }
-  return {};
-}
 
 }  // namespace
 
@@ -170,12 +158,12 @@ std::string Control::file(LocalTime now, RightsFile file) {
 void Control::put_into_force(LocalTime now, const Position& position, const FactMap& facts) {
   if (position == decisions_->position()) return;
   const std::shared_ptr<const Decisions> before = decisions_;
-  const UtcTime table_date =
-      around_.own().role == Role::kSource ? date_of_table(log()->entries(), *before) : UtcTime{};
-  decisions_ = std::make_shared<Decisions>(position, facts, before.get(), table_date);
+  decisions_ = std::make_shared<Decisions>(position, facts, before.get());
   if (table() != before->table() || has_lost_rights_) index_rights();
-  if (around_.own().role == Role::kSource)
+  if (around_.own().role == Role::kSource) {
     notices_.note_log(now, around_.date(now), log()->entries());
+    history_ = std::make_shared<DecisionHistory>(decisions_, log()->traces(), history_);
+  }
   has_revocations_to_review_ |=
       !before->facts().edits_towards(facts, PlanRevocation::kPrefix).empty();
   log_changes(now, *before);
@@ -214,7 +202,8 @@ void Control::index_rights() {
 }
 
 Policy Control::policy_for(const std::string& feed, UtcTime date) const {
-  Policy policy = decisions_->policy_for(around_.own().name, feed, date);
+  Policy policy = decisions_->policy_for(around_.own().name, feed, date,
+                                         history_ ? history_->end_moved_at() : UtcTime{});
   policy.notices = notices_;
   return policy;
 }
@@ -397,7 +386,21 @@ void Control::peer_down(NodeId peer) {
   if (view_) view_->forget(peer);
 }
 
+bool Control::is_current(LocalTime now) const {
+  const std::vector<Keeper>& keepers = log()->keepers();
+  size_t heard = std::ranges::count(keepers, around_.own().id(), &Keeper::id);
+  const std::vector<const Peer*> servers = around_.live_servers(now);
+  for (const Peer* server : servers) {
+    const std::optional<Gossip::Word> word = gossip_.word_of(*server);
+    if (word && log()->lacks_changes_of(word->position)) return false;
+    heard += std::ranges::count(keepers, server->id, &Keeper::id);
+  }
+  // Until there are keepers, any server may take a rights file.
+  return keepers.empty() ? !servers.empty() : heard >= majority_of(keepers.size());
+}
+
 void Control::tick(LocalTime now) {
+  if (around_.own().role == Role::kSource) lag_.tick(now, is_current(now));
   // It ends links, so it is not done while a peer's message is in hand.
   if (std::exchange(has_revocations_to_review_, false)) take_up_plans_revocations(now);
   is_revoked_ = around_.links.is_revoked(around_.own());

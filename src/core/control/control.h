@@ -4,7 +4,7 @@
 // holds whole and of which an edge holds its own view. Revocations go beside the log, since they
 // need no order. A node obeys the newest that it holds, so the feed never waits for a vote.
 
-#include "core/control/decisions.h"
+#include "core/control/history.h"
 #include "core/control/plan_desk.h"
 #include "core/control/replica.h"
 
@@ -61,6 +61,10 @@ class Control {
 
   /// Never null. A change makes a new one, here and below, so other threads may keep these.
   [[nodiscard]] const std::shared_ptr<const Decisions>& decisions() const { return decisions_; }
+  /// Null but at a source that has a log.
+  [[nodiscard]] const std::shared_ptr<const DecisionHistory>& history() const { return history_; }
+  /// At a source, as in Lag.
+  [[nodiscard]] LocalTime behind_since() const { return lag_.since(); }
   /// The table in force, or null.
   [[nodiscard]] const std::shared_ptr<const Rights>& table() const { return decisions_->table(); }
   [[nodiscard]] const std::shared_ptr<const RightsIndex>& rights_index() const { return rights_; }
@@ -140,6 +144,8 @@ class Control {
   void note_loss(LocalTime now, const std::string& what);
   void log_changes(LocalTime now, const Decisions& before);
   void index_rights();
+  /// As in Lag.
+  [[nodiscard]] bool is_current(LocalTime now) const;
   void advance(LocalTime now);
 
   ControlHooks hooks_;
@@ -158,6 +164,8 @@ class Control {
 
   std::shared_ptr<const Decisions> decisions_ = std::make_shared<Decisions>();
   std::shared_ptr<const RightsIndex> rights_ = std::make_shared<RightsIndex>();
+  std::shared_ptr<const DecisionHistory> history_;
+  Lag lag_;
   RightsIndex::Latencies latencies_;
   Notices notices_;
   /// The log may have brought some.

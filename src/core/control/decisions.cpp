@@ -43,9 +43,8 @@ Decisions::Table::Table(const FactMap& facts)
   }
 }
 
-Decisions::Decisions(const Position& position, FactMap facts, const Decisions* before,
-                     UtcTime table_date)
-    : position_(position), table_date_(table_date), facts_(std::move(facts)) {
+Decisions::Decisions(const Position& position, FactMap facts, const Decisions* before)
+    : position_(position), facts_(std::move(facts)) {
   const bool is_same = before != nullptr &&
                        before->facts_.edits_towards(facts_, fact::kTable).empty() &&
                        before->facts_.edits_towards(facts_, fact::kEnd).empty();
@@ -60,18 +59,20 @@ std::optional<ControlFact> Decisions::control(const std::string& feed, RecordKin
 
 // The facts keep only the end that is in force. One that comes after the planned end may be an
 // extension that has run out, unless it is the moment of the command itself.
-bool Decisions::was_ended(const Rights::Match& match) const {
+bool Decisions::was_ended(const Rights::Match& match, UtcTime end_moved_at) const {
   const auto planned = facts_.get<MatchFact>(fact::key(fact::kMatch, match.name));
-  return match.period.until == table_date_ ||
+  return match.period.until == end_moved_at ||
          (planned && match.period.until < planned->period.until);
 }
 
-Policy Decisions::policy_for(std::string_view node, const std::string& feed, UtcTime date) const {
+Policy Decisions::policy_for(std::string_view node, const std::string& feed, UtcTime date,
+                             UtcTime end_moved_at) const {
   Policy policy{.off_air = is_off_air(feed, date), .membership = table_->membership};
   Duration nearest = Duration::max();
   for (const Rights::Match* match : matches_on(feed)) {
     const Duration away = std::max(match->period.from - date, date - match->period.until);
-    if (away < nearest) policy.awaits_match = date < match->period.from || was_ended(*match);
+    if (away < nearest)
+      policy.awaits_match = date < match->period.from || was_ended(*match, end_moved_at);
     nearest = std::min(nearest, away);
   }
   if (const auto pin = control(feed, RecordKind::kPin, key_name(node)); pin && pin->in_force)

@@ -16,23 +16,21 @@ class Decisions {
  public:
   Decisions() : Decisions({}, {}) {}
   /// It shares the table with `before`, if that is the same.
-  Decisions(const Position& position, FactMap facts, const Decisions* before = nullptr,
-            UtcTime table_date = {});
+  Decisions(const Position& position, FactMap facts, const Decisions* before = nullptr);
 
   [[nodiscard]] const Position& position() const { return position_; }
   [[nodiscard]] const FactMap& facts() const { return facts_; }
   /// With the matches' ends as commands have moved them. Null if no rights were ever stated.
   [[nodiscard]] const std::shared_ptr<const Rights>& table() const { return table_->rights; }
-  /// The date that the log gives to the table's last change. Zero if that is not known.
-  [[nodiscard]] UtcTime table_date() const { return table_date_; }
   /// It knows no feed's latency, so a right to a match ends with the match.
   [[nodiscard]] const RightsIndex& rights() const { return table_->index; }
   [[nodiscard]] std::uint16_t wire_level() const {
     return facts_.get<std::uint16_t>(fact::kWireLevel).value_or(0);
   }
 
-  [[nodiscard]] Policy policy_for(std::string_view node, const std::string& feed,
-                                  UtcTime date) const;
+  /// `end_moved_at` is as in DecisionHistory.
+  [[nodiscard]] Policy policy_for(std::string_view node, const std::string& feed, UtcTime date,
+                                  UtcTime end_moved_at = {}) const;
   /// A feed's own control, or else that for all feeds. It may be an undoing.
   [[nodiscard]] std::optional<ControlFact> control(const std::string& feed, RecordKind kind,
                                                    std::string_view subject = {}) const;
@@ -73,11 +71,10 @@ class Decisions {
   };
 
   /// Whether the operator has said that it is over, so that it cannot be overrunning.
-  [[nodiscard]] bool was_ended(const Rights::Match& match) const;
+  [[nodiscard]] bool was_ended(const Rights::Match& match, UtcTime end_moved_at) const;
   [[nodiscard]] bool is_in_match(const std::string& feed, UtcTime date) const;
 
   Position position_;
-  UtcTime table_date_;
   FactMap facts_;
   std::shared_ptr<const Table> table_;
 };

@@ -131,8 +131,9 @@ Change keeping_past(Change change, bool are_servers_able) {
 }
 
 const LogRules& rules_of_decisions() {
-  static constexpr LogRules kRules{effect_of,
-                                   [](const FactMap& facts) { return Views(facts).root(); }};
+  static constexpr LogRules kRules{
+      effect_of, [](const FactMap& facts) { return Views(facts).root(); },
+      [](const Edit& edit) { return changes_table(edit) || edit.key.starts_with(fact::kControl); }};
   return kRules;
 }
 

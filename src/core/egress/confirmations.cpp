@@ -19,7 +19,8 @@ void Confirmations::add(LocalTime now, const FrameLabel& frame, Duration holds_f
   // A receiver that calls later is not sent this one.
   const LocalTime lost_at =
       heard_at_ ? now + std::min(holds_for + kTimeToAnswer, kLongestWait) : kLongAgo;
-  sent_.push_back({frame, now, lost_at, played_at, false, std::exchange(is_next_given_up_, false)});
+  sent_.push_back({frame, now, lost_at, played_at, false, std::exchange(is_next_given_up_, false),
+                   !tells_of_loss_});
   // A group need not answer.
   if (heard_at_ == kNever) mark_answered(now);
 }
@@ -59,7 +60,10 @@ void Confirmations::settle(LocalTime now, bool has_ended, std::vector<FrameFate>
   for (; !sent_.empty(); sent_.pop_front()) {
     const Sent& sent = sent_.front();
     if (!has_ended && now < (sent.is_answered ? sent.played_at : sent.lost_at)) return;
-    fates.push_back({sent.frame, sent.is_answered && !sent.is_given_up && now >= sent.played_at});
+    const bool may_have_played = sent.is_answered && now >= sent.played_at;
+    fates.push_back({.frame = sent.frame,
+                     .taken = may_have_played && !sent.is_given_up,
+                     .is_unknown = may_have_played && (sent.is_given_up || sent.is_unwitnessed)});
   }
 }
 

@@ -18,8 +18,10 @@ class Confirmations {
   /// The frame has left, and is of use to a receiver for `holds_for`. Until `played_at`, hanging up
   /// would take it back.
   void add(LocalTime now, const FrameLabel& frame, Duration holds_for, LocalTime played_at);
-  /// Whatever its receivers answer, they lack some of the frame that was leaving at `sent_at`.
+  /// Whatever its receivers answer, they may lack some of the frame that was leaving at `sent_at`.
   void note_given_up(LocalTime sent_at);
+  /// Whether some receiver would tell of a loss in the frames that leave from now on.
+  void set_tells_of_loss(bool tells) { tells_of_loss_ = tells; }
   /// No answer is read from here on, so the last frames count as answered if a receiver still was.
   void stop_listening();
   /// Moves the frames whose fate is known to `fates`, in order. Once the output `has_ended`, that
@@ -36,6 +38,7 @@ class Confirmations {
     LocalTime played_at;
     bool is_answered = false;
     bool is_given_up = false;
+    bool is_unwitnessed = false;
   };
 
   void mark_answered(LocalTime until);
@@ -45,6 +48,7 @@ class Confirmations {
   std::deque<Sent> sent_;
   /// A paced frame may be given up while its last part has yet to leave.
   bool is_next_given_up_ = false;
+  bool tells_of_loss_ = true;
 };
 
 }  // namespace lockstep

@@ -251,6 +251,7 @@ Switcher::Choice Switcher::choose(const std::string& feed, const Frame& frame) {
   const bool runs_on = on == slots_.end() && feed == on_.feed && !passed_over_.contains(feed);
   Verdict refusal = Verdict::kNotItsTurn;
   bool only_waits = true;
+  bool may_only_wait = true;
   // Until the keyframe of the feed's latest turn, the frame may belong to an earlier one.
   for (auto slot = slots_.end(); slot != (on != slots_.end() ? on : slots_.begin());) {
     // A turn that has begun holds when another source takes over, whose date is a little behind.
@@ -266,10 +267,12 @@ Switcher::Choice Switcher::choose(const std::string& feed, const Frame& frame) {
     if (verdict != Verdict::kGoesOn) {
       refusal = std::max(refusal, verdict);
       // A channel that has just started waits for the same keyframe as every other site's.
-      const bool awaits_cut =
-          on_.feed.empty() && slot->has_hole && shows_no_keyframe_since(frame, slot->turn.at);
-      only_waits &=
-          verdict == Verdict::kNotItsTurn || awaits_cut || lacks_next_feed(slot, seen_of(frame));
+      const bool is_starting = on_.feed.empty() && slot->has_hole;
+      const bool waits = verdict == Verdict::kNotItsTurn ||
+                         (is_starting && shows_no_keyframe_since(frame, slot->turn.at)) ||
+                         lacks_next_feed(slot, seen_of(frame));
+      only_waits &= waits;
+      may_only_wait &= waits || (is_starting && !follows_keyframe_since(frame, slot->turn.at));
       continue;
     }
     const Choice choice = slot == on || runs_on ? Choice{verdict} : enter(on, slot, frame);
@@ -280,7 +283,7 @@ Switcher::Choice Switcher::choose(const std::string& feed, const Frame& frame) {
     return choice;
   }
   if (refusal == Verdict::kNotItsTurn) passed_over_[feed] = frame.capture_utc;
-  return {.verdict = refusal, .only_waits = only_waits};
+  return {.verdict = refusal, .only_waits = only_waits, .may_only_wait = may_only_wait};
 }
 
 }  // namespace lockstep

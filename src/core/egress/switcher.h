@@ -43,6 +43,8 @@ class Switcher {
     bool is_late = false;
     /// It does not pass, and that is no loss of its own feed's.
     bool only_waits = false;
+    /// Or it may be none: the channel has just started, and cannot tell when the others cut.
+    bool may_only_wait = false;
 
     [[nodiscard]] bool passes() const { return verdict >= Verdict::kGoesOn; }
     /// Twins leave their own pasts behind here, so that any which had come to differ agree again.

@@ -492,6 +492,22 @@ TEST(Switcher, TheOldFeedPlaysUpToTheKeyframeOfOneWhoseDatesAreBehind) {
   }
 }
 
+TEST(Switcher, OneThatStartsOnAFeedWithNoSegmentsCannotTellWhetherItOnlyWaits) {
+  Switcher switcher;
+  switcher.set_schedule({{kStart + 1s, "a"}});
+  int waited = 0;
+  for (auto [feed, frame] : two_feeds()) {
+    if (feed != "a" || frame.capture_utc < kStart + 1300ms) continue;
+    frame.marks = {};
+    const Switcher::Choice choice = switcher.choose(feed, frame);
+    if (choice.passes()) break;
+    EXPECT_FALSE(choice.only_waits);
+    EXPECT_TRUE(choice.may_only_wait);
+    ++waited;
+  }
+  EXPECT_GT(waited, 0);
+}
+
 TEST(Switcher, AFeedThatHasLeftOnlyWaitsThoughTheNextIsSilent) {
   for (const Duration stops : {0ms, 5000ms, 6500ms}) {
     Switcher switcher;

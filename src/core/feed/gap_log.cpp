@@ -96,14 +96,16 @@ void GapLog::flush() {
 
 void GapLog::log(const Gap& gap) {
   const bool is_loss = last_played_ || (has_taken_over_ && gap.cause != Cause::kJoining);
-  events_.report(
-      {is_loss ? Severity::kWarning : Severity::kInfo,
-       "gap",
-       fmt::format("skipped frames {} to {}: {}", gap.first, gap.last, to_string(gap.cause)),
-       {{"epoch", gap.epoch},
-        {"first", gap.first},
-        {"last", gap.last},
-        {"cause", std::string(to_string(gap.cause))}}});
+  Event event{is_loss ? Severity::kWarning : Severity::kInfo,
+              "gap",
+              fmt::format("skipped frames {} to {}: {}", gap.first, gap.last, to_string(gap.cause)),
+              {{"epoch", gap.epoch},
+               {"first", gap.first},
+               {"last", gap.last},
+               {"cause", std::string(to_string(gap.cause))}}};
+  if (is_start_estimated_ && !last_played_ && recent_.empty())
+    event.fields.emplace_back("estimated", std::string("first"));
+  events_.report(std::move(event));
 }
 
 }  // namespace lockstep

@@ -22,6 +22,8 @@ class GapLog {
 
   /// What comes before `number` is not this edge's to account for.
   void start_from(FrameNumber number);
+  /// Whether the first gap's start is only worked out from the time, as after a kill.
+  void set_start_estimated(bool is_estimated) { is_start_estimated_ = is_estimated; }
   /// Numbers begin again, however high they have been.
   void forget();
   void begin_epoch(Epoch epoch, FrameNumber first);
@@ -75,6 +77,7 @@ class GapLog {
   FrameNumber next_ = 0;
   std::optional<FrameNumber> last_played_;
   bool has_taken_over_ = false;
+  bool is_start_estimated_ = false;
   std::uint64_t missed_ = 0;
   /// The newest of those that were skipped and logged. An old epoch can play on after them.
   std::deque<Gap> recent_;

@@ -133,10 +133,13 @@ bool Playout::has_played_out(LocalTime now) const {
          now > last_due_ + std::min(last_released_->traits.span, kLongestUsualPause);
 }
 
+bool Playout::goes_on_from_bookmark() const {
+  return recalled_ && feed_.beacon().time < recalled_->time + kBookmarkLasts &&
+         std::ranges::count(feed_.streams(), recalled_->epoch, &Stream::epoch) > 0;
+}
+
 FrameNumber Playout::first_to_log() const {
-  const bool goes_on = recalled_ && feed_.beacon().time < recalled_->time + kBookmarkLasts &&
-                       std::ranges::count(feed_.streams(), recalled_->epoch, &Stream::epoch) > 0;
-  if (goes_on) return recalled_->next;
+  if (goes_on_from_bookmark()) return recalled_->next;
   const Beacon& oldest = feed_.oldest_epoch().beacon.body;
   if (oldest.epoch == feed_.beacon().epoch) return oldest.oldest_frame;
   // An ended epoch's beacon stands still while its frames fall due, so only the time says which of
@@ -157,6 +160,7 @@ void Playout::follow_epoch(LocalTime now) {
   const EpochStart& epoch_start = feed_.signed_epoch().epoch_start.body;
   const SignedEpoch& oldest = feed_.oldest_epoch();
   joined_at_ = std::min(joined_at_, now);
+  if (!has_played()) gaps_.set_start_estimated(!goes_on_from_bookmark());
   // A node that has just joined may hear of an earlier epoch after the present one.
   if (!has_played() && oldest.epoch() < first_epoch_ && gaps_.next() <= epoch_start.first_frame) {
     first_epoch_ = oldest.epoch();

@@ -94,6 +94,7 @@ class Playout {
   void follow_epoch(LocalTime now);
   /// Where the log of an edge that has yet to play begins.
   [[nodiscard]] FrameNumber first_to_log() const;
+  [[nodiscard]] bool goes_on_from_bookmark() const;
   /// On a new timeline, the number of the first picture that is not accounted for.
   [[nodiscard]] FrameNumber first_unplayed(LocalTime now, const Beacon& beacon) const;
   /// Whether the next frame would be the first since those of a revoked or expired source.

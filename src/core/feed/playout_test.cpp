@@ -134,6 +134,8 @@ TEST_F(PlayoutTest, FramesThatANewEdgeNeverAskedForAreNotBlamedOnTheNetwork) {
   EXPECT_THAT(told("gap"), ElementsAre("skipped frames 0 to 9: the edge was still joining",
                                        "skipped frames 11 to 11: not received in time"));
   EXPECT_EQ(playout.counters().missed, 1);
+  std::erase_if(host.events, [](const Event& one) { return !one.field<std::string>("estimated"); });
+  EXPECT_THAT(told("gap"), ElementsAre("skipped frames 0 to 9: the edge was still joining"));
 }
 
 TEST_F(PlayoutTest, ARestartedEdgeLogsFromWhereItsLastRunEnded) {
@@ -142,6 +144,7 @@ TEST_F(PlayoutTest, ARestartedEdgeLogsFromWhereItsLastRunEnded) {
   run_for(450ms);
   EXPECT_THAT(told("gap"), ElementsAre("skipped frames 4 to 9: the edge was still joining"));
   EXPECT_EQ(playout.bookmark().value().next, 11);
+  for (const Event& event : host.events) EXPECT_FALSE(event.field<std::string>("estimated"));
 }
 
 TEST_F(PlayoutTest, WhatPassedWhileTheEdgeWasStoppedIsNotBlamedOnTheNetwork) {

@@ -41,6 +41,11 @@ class FactMap {
     const auto found = map_.find(key);
     return found == map_.end() ? std::nullopt : unpack<T>(*found->second);
   }
+  /// The edit that makes that fact what it is here.
+  [[nodiscard]] Edit edit_to_keep(const std::string& key) const {
+    const auto found = map_.find(key);
+    return found == map_.end() ? Edit{key} : Edit{key, *found->second};
+  }
   /// Those whose keys begin with `prefix`, in order.
   [[nodiscard]] Range under(std::string_view prefix) const;
   /// The edits that make the facts under `prefix` equal to those of `wanted`.

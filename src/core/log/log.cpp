@@ -83,7 +83,7 @@ DecisionLog::Step DecisionLog::step_for(const Change& change, const Certificate*
     place.edition = std::max(place.edition + 1, effect.edition.value_or(0));
   if (header.keepers == keepers_) ++place.decisions;
   ++place.index;
-  return {place, std::move(effect.edits)};
+  return {place, std::move(effect.edits), change.date, change.renews};
 }
 
 DecisionLog::Step DecisionLog::checked_step(const SignedEntry& entry) const {
@@ -147,12 +147,22 @@ SignedEntry DecisionLog::draft_generation(std::uint32_t generation, Change chang
                 key);
 }
 
+EntryTrace DecisionLog::trace_of(const SignedEntry& entry, const Step& step) const {
+  EntryTrace trace{entry.position(), step.date, step.renews};
+  for (const Edit& edit : step.edits) {
+    if (rules_->is_traced(edit)) trace.undoing.push_back(facts_.edit_to_keep(edit.key));
+  }
+  return trace;
+}
+
 size_t DecisionLog::append(std::span<const SignedEntry> entries) {
   size_t taken = 0;
   for (const SignedEntry& entry : entries) {
     if (!entry.is_certified(keepers_, ours_)) break;
     try {
-      facts_.apply(checked_step(entry).edits);
+      const Step step = checked_step(entry);
+      traces_.push_back(std::make_shared<EntryTrace>(trace_of(entry, step)));
+      facts_.apply(step.edits);
     } catch (const RefusedChange&) {
       break;
     }

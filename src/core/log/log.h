@@ -39,6 +39,17 @@ struct LogRules {
   /// Throws RefusedChange if the author may not make that change.
   Effect (*effect_of)(const Change& change, const Context& context);
   Digest (*root_of_views)(const FactMap& facts);
+  /// Whether a EntryTrace is to keep what the edit replaces.
+  bool (*is_traced)(const Edit& edit) = [](const Edit&) { return false; };
+};
+
+/// What it takes to go back over an entry.
+struct EntryTrace {
+  Position position;
+  /// As in its Change.
+  UtcTime date{};
+  std::optional<Position> renews;
+  std::vector<Edit> undoing;
 };
 
 class DecisionLog {
@@ -55,6 +66,10 @@ class DecisionLog {
   [[nodiscard]] const std::vector<Keeper>& keepers() const { return keepers_; }
   [[nodiscard]] const FactMap& facts() const { return facts_; }
   [[nodiscard]] const std::vector<SignedEntry>& entries() const { return entries_; }
+  /// One for each entry.
+  [[nodiscard]] const std::vector<std::shared_ptr<const EntryTrace>>& traces() const {
+    return traces_;
+  }
   [[nodiscard]] bool is_kept_here_alone() const {
     return keepers_.size() == 1 && keepers_.front().name == ours_.certificate.name;
   }
@@ -101,6 +116,8 @@ class DecisionLog {
   struct Step {
     Position place;
     std::vector<Edit> edits;
+    UtcTime date{};
+    std::optional<Position> renews;
   };
 
   /// Each throws RefusedChange.
@@ -114,12 +131,14 @@ class DecisionLog {
 
   [[nodiscard]] Digest views_after(std::span<const Edit> edits) const;
   [[nodiscard]] bool loses_to(const DecisionLog& rival) const;
+  [[nodiscard]] EntryTrace trace_of(const SignedEntry& entry, const Step& step) const;
   /// Returns how many it took.
   size_t append(std::span<const SignedEntry> entries);
 
   Credentials ours_;
   const LogRules* rules_;
   std::vector<SignedEntry> entries_;
+  std::vector<std::shared_ptr<const EntryTrace>> traces_;
   /// The places in `entries_` of those that proof_of_head() begins with.
   std::vector<size_t> charters_;
   size_t bytes_ = 0;

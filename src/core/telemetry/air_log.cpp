@@ -8,8 +8,6 @@ constexpr Duration kLongestPause = 1500ms;
 /// In a shorter freeze of this process, its socket holds the input, or the stream shows what is
 /// lost.
 constexpr Duration kLongestBriefFreeze = 2500ms;
-/// A leader's last entry may die with it.
-constexpr Duration kLostAtDeath = kEntryPeriod + kLongestPause;
 
 bool leads(const NodeStatus& status) {
   return status.state == NodeState::kLive || status.state == NodeState::kNoInput ||
@@ -18,120 +16,28 @@ bool leads(const NodeStatus& status) {
 
 }  // namespace
 
-void AirLog::note_table(const NodeStatus& status, const Roll& roll) {
-  if (!roll.decisions) return;
-  const auto [table, is_new] = tables_.try_emplace(roll.decisions->table_date());
-  if (!is_new) return;
-  for (const Rights::Match* match : roll.decisions->matches_on(status.feed))
-    table->second.push_back(*match);
-  const UtcTime led = last_word(status);
-  while (tables_.size() > 1 && std::next(tables_.begin())->first < led - kLostAtDeath)
-    tables_.erase(tables_.begin());
-}
-
-UtcTime AirLog::last_word(const NodeStatus& status) const {
-  if (open_) return open_->to;
-  return led_until_ ? UtcTime{led_until_->first.time_since_epoch() + status.date_offset}
-                    : UtcTime{};
-}
-
-std::vector<Rights::Match> AirLog::under_way_at(UtcTime date) const {
-  const auto next = tables_.upper_bound(date);
-  if (next == tables_.begin()) return {};
-  std::vector<Rights::Match> matches = std::prev(next)->second;
-  std::erase_if(matches, [date](const Rights::Match& one) { return !one.period.contains(date); });
-  return matches;
-}
-
-// A leader would have ended the former part at the plan. With its planned end it overlaps the new
-// times, and a report takes those for a correction.
-void AirLog::tell_restarted(UtcTime from, const NodeStatus& status, const Decisions& decisions) {
-  const UtcTime planned = decisions.table_date();
-  if (planned <= from || !decisions.table()) return;
-  for (const Rights::Match& former : under_way_at(from)) {
-    const Rights::Match* anew = decisions.table()->find_match(former.name);
-    if (anew == nullptr || anew->period.from <= planned || anew->period.from >= former.period.until)
-      continue;
-    // It is dated back, so that the word of another feed's source, which saw the plan come, wins.
-    finished_.push_back({.kind = std::string(kMatchEntry),
-                         .from = former.period.from,
-                         .to = std::min(planned, former.period.from + kLongestEntry),
-                         .subject = former.name,
-                         .dating = dating_of(status),
-                         .issued = from,
-                         .decided = {decisions.position().generation, decisions.position().index}});
-  }
-}
-
-Spans AirLog::abandoned_since(UtcTime from, const Decisions& decisions,
-                              const std::string& feed) const {
-  UtcTime until = decisions.table_date();
-  const auto air = decisions.control(feed, RecordKind::kOffAir);
-  Spans abandoned;
-  for (const Rights::Match& former : under_way_at(from)) {
-    const Period& match = former.period;
-    // A match that keeps its kick-off is still in the table, which knows best when it ended.
-    const bool is_kept = std::ranges::any_of(decisions.matches_on(feed), [&](const auto* one) {
-      return one->period.from == match.from;
-    });
-    if (is_kept) continue;
-    if (air && air->in_force && air->period.from > match.from)
-      until = std::min(until, air->period.from);
-    if (until > from) abandoned = abandoned | Span{match.from, std::min(match.until, until)};
-  }
-  return abandoned;
-}
-
 // The running nodes know best when the last leader fell silent. This source's disk may be older.
-void AirLog::note_rest(const NodeStatus& status, const Roll& roll) {
+void AirLog::note_lead(const NodeStatus& status) {
   if (!status.leads) led_until_ = status.led_until;
   if (!status.leads || !status.date) return;
   const auto until = std::exchange(led_until_, {});
   const bool is_first_lead = !std::exchange(has_led_, true);
   if (until && until->second == status.timeline) {
-    tell_unled(UtcTime{until->first.time_since_epoch() + status.date_offset}, kLostAtDeath, status,
-               roll);
-  } else if (is_first_lead && status.recalled_until) {
-    tell_unled(*status.recalled_until, kLostAtDeath, status, roll);
-    // A new timeline's numbers pass over nothing.
-    if (!finished_.empty() && finished_.back().kind == kRestedEntry) finished_.pop_back();
+    note_absence(Absence::Kind::kUnled,
+                 UtcTime{until->first.time_since_epoch() + status.date_offset}, status);
+  } else if (is_first_lead) {
+    note_absence(Absence::Kind::kNewTimeline, status.recalled_until.value_or(UtcTime{}), status);
   }
 }
 
-void AirLog::tell_unled(UtcTime from, Duration untold, const NodeStatus& status, const Roll& roll) {
-  if (*status.date <= from + kLongestPause) return;
-  const auto tell = [&](std::string_view kind, UtcTime since, UtcTime to) {
-    finished_.push_back({.kind = std::string(kind),
-                         .from = std::max(since, to - kLongestEntry),
-                         .to = to,
-                         .dating = dating_of(status)});
-  };
-  const Decisions& decisions = roll.decisions ? *roll.decisions : Decisions();
-  tell_restarted(from, status, decisions);
-  bool has_rested = roll.is_off_air;
-  for (const Rights::Match* match : decisions.matches_on(status.feed)) {
-    const auto [begins, ends] = match->period;
-    if (begins <= from || begins >= *status.date) continue;
-    tell(kDueEntry, begins, std::min(ends, *status.date));
-    has_rested = true;
-  }
-  // Only the last `off-air` or `on-air` is known, and an earlier one may have held before it.
-  const auto air = decisions.control(status.feed, RecordKind::kOffAir);
-  const UtcTime known_from = air ? std::max(from - untold, air->period.from) : from - untold;
-  const Spans abandoned = abandoned_since(from, decisions, status.feed);
-  for (const auto& [begins, ends] : decisions.off_air_periods(status.feed)) {
-    const Span span{begins > from ? begins : std::max(begins, known_from),
-                    std::min(ends, *status.date)};
-    if (ends <= from || span.from >= span.to) continue;
-    for (const Span& part : Spans(span) - abandoned) tell(kOffAirEntry, part.from, part.to);
-  }
-  if (has_rested) tell(kRestedEntry, from, *status.date);
+void AirLog::note_absence(Absence::Kind kind, UtcTime from, const NodeStatus& status) {
+  if (status.date > from + kLongestPause)
+    absence_ = {kind, {from, *status.date}, dating_of(status)};
 }
 
 void AirLog::tick(LocalTime now, const NodeStatus& status, const Roll& roll) {
-  note_table(status, roll);
   if (!status.input) return;
-  note_rest(status, roll);
+  note_lead(status);
   if (!status.date) return;
   const UtcTime date = *status.date - roll.encoder_delay;
   const std::pair tick(now, status.input->frames);
@@ -147,7 +53,7 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, const Roll& roll) {
   if (open_ && now - last_at > kLongestBriefFreeze) {
     const UtcTime frozen_at = open_->to;
     begin_next(is_break ? silence : open_->kind, frames_at_ = date);
-    tell_unled(frozen_at, 0s, status, roll);
+    note_absence(Absence::Kind::kFrozen, frozen_at, status);
     has_frames = has_frames && !is_break;
   }
   if (!open_ && leads(status) && (has_frames || roll.is_off_air))

@@ -53,7 +53,6 @@ constexpr Duration kRepeatTermsEvery = 1h;
 constexpr size_t kMaxEntryBytes = kRoutedMessageBytes - 160;
 constexpr size_t kMaxEpisodesInAll = 200'000;
 constexpr Duration kWeek = 7 * 24h;
-constexpr Duration kStepOfOpenMatch = 10min;
 /// For a source that has lost the lead to find a supplier, by which it can be asked.
 constexpr Duration kTimeToFollow = 1500ms;
 
@@ -63,10 +62,11 @@ bool is_plausible(const Entry& entry) {
   return entry.from >= UtcTime{} && entry.from <= entry.to && entry.to < UtcTime{3 * kForever} &&
          entry.to - entry.from <= kLongestEntry && entry.frames <= kFramesInAWeek &&
          entry.holes.size() <= kMaxHoles && entry.spoiled >= 0s && entry.spoiled <= kWeek &&
-         entry.frame_time >= 0s && entry.frame_time <= kWeek && entry.untold >= 0s &&
-         entry.untold <= 2 * kEntryPeriod && entry.severity <= Severity::kError &&
-         entry.dating.offset >= -kForever && entry.dating.offset <= 2 * kForever &&
-         entry.periods.size() <= kMaxPeriods && listed_bytes(entry) <= kMaxEntryBytes;
+         entry.frame_time >= 0s && entry.frame_time <= kWeek && entry.unevenness >= 0s &&
+         entry.unevenness <= kWeek && entry.untold >= 0s && entry.untold <= 2 * kEntryPeriod &&
+         entry.severity <= Severity::kError && entry.dating.offset >= -kForever &&
+         entry.dating.offset <= 2 * kForever && entry.periods.size() <= kMaxPeriods &&
+         listed_bytes(entry) <= kMaxEntryBytes;
 }
 
 bool are_valid(std::string_view node, std::string_view site, Role role) {
@@ -76,15 +76,6 @@ bool are_valid(std::string_view node, std::string_view site, Role role) {
          (site.empty() || site == node || is_valid_name(site)) && role <= Role::kEdge;
 }
 
-bool takes_part(const Rights::Host& host, const std::string& feed) {
-  return host.role != Role::kRelay && std::ranges::count(host.feeds, feed) > 0;
-}
-
-LogPlace place_in_log(const Roll& roll) {
-  const Position head = roll.decisions ? roll.decisions->position() : Position{};
-  return {head.generation, head.index};
-}
-
 bool is_left_revoked(const Roll& roll, const NodeSummary& node) {
   if (!roll.decisions || !roll.has_revoked(node)) return false;
   const std::string_view name = key_name(node.name);
@@ -92,25 +83,7 @@ bool is_left_revoked(const Roll& roll, const NodeSummary& node) {
          roll.revocations->at(node_id(name));
 }
 
-/// Zero if the log does not date it.
-Duration age_of_table(const Roll& roll, UtcTime date) {
-  const UtcTime changed = roll.decisions ? roll.decisions->table_date() : UtcTime{};
-  return changed == UtcTime{} ? 0s : std::clamp<Duration>(date - changed, 0s, kWeek);
-}
-
 }  // namespace
-
-std::vector<Span> Viewpoint::periods_of(const std::string& edge, Duration early) const {
-  if (!roll.rights) return {{Period{}.from, Period{}.until}};
-  std::vector<Span> periods;
-  for (const auto& [from, until] : roll.rights->periods(node_id(key_name(edge)), feed)) {
-    // Only the right to a match lasts until its last frame has been played.
-    const UtcTime to = roll.allows(edge, feed, until) ? until : until - latency - early;
-    if (to < date && periods.size() == kMaxPeriods / 3) periods.erase(periods.begin());
-    if (to > from && periods.size() < kMaxPeriods) periods.push_back({from, to});
-  }
-  return periods;
-}
 
 bool is_out_of_plan(const Rights* plan, const std::string& feed) {
   return plan != nullptr && !plan->hosts.empty() &&
@@ -167,6 +140,7 @@ void ClusterView::begin_turn(Viewpoint viewpoint) {
     }
   }
   if (here_.leads() && !before.leads()) take_lead(before.leader);
+  catch_up_.begin_turn(before, here_);
   if (here_.role == Role::kSource && (here_.leader || here_.is_leaving) &&
       here_.roll.plan != followed_plan_) {
     follow_plan();
@@ -174,7 +148,7 @@ void ClusterView::begin_turn(Viewpoint viewpoint) {
 }
 
 void ClusterView::take_lead(std::optional<NodeId> former) {
-  recorded_matches_.clear();
+  matches_.clear();
   for (auto& [id, known] : nodes_) {
     if (known.standing != Standing::kAnswering) continue;
     known.heard_at = std::max(known.heard_at, here_.now - known.period);
@@ -230,6 +204,7 @@ void ClusterView::count_match_so_far(const std::vector<NodeEntry>& stored) {
 // Terms stand until the next, and a source gives them only for the edges in its view.
 void ClusterView::recall(const std::vector<NodeEntry>& stored) {
   count_match_so_far(stored);
+  catch_up_.recall(here_, stored);
   std::map<std::string, const Entry*> newest;
   std::map<std::string, UtcTime> keys;
   for (const NodeEntry& named : stored) {
@@ -431,7 +406,7 @@ bool ClusterView::take_entry(NodeEntry& named) {
   Known* known = find_or_add({.name = named.node, .given_site = named.site, .role = named.role});
   if (known == nullptr || !may_bear(*known, entry.from) || !may_bear(*known, entry.to))
     return false;
-  if (entry.kind == kTermsEntry && !entry.message.empty() &&
+  if (entry.kind == kTermsEntry && !entry.is_from_log && !entry.message.empty() &&
       are_valid(entry.subject, entry.message, Role::kEdge))
     find_or_add({.name = entry.subject, .given_site = entry.message});
   if (Known* edge = entry.says_who_is_owed() ? find(node_id(entry.subject)) : nullptr) {
@@ -654,16 +629,14 @@ Entry& ClusterView::record(std::string_view kind) {
                                               .to = here_.date,
                                               .dating = here_.dating,
                                               .untold = here_.latency,
-                                              .decided = place_in_log(here_.roll)});
+                                              .decided = here_.place_in_log()});
 }
 
 void ClusterView::record_terms(Known& known, bool even_if_repeated) {
   const NodeSummary& node = *known.summary;
   if (node.role != Role::kEdge || !here_.has_date()) return;
   const bool is_revoked = known.standing == Standing::kRevoked;
-  const bool has_left = known.is_retired ? known.standing != Standing::kAnswering
-                                         : !known.is_planned && known.standing == Standing::kLeft;
-  Terms terms{is_revoked || has_left ? "" : node.site(), node.key_issued};
+  Terms terms{is_revoked || known.has_left() ? "" : node.site(), node.key_issued};
   const bool is_same_edge =
       known.terms && known.terms->site == terms.site && known.terms->key == terms.key;
   if (is_same_edge && !has_new_rights_ && !even_if_repeated) return;
@@ -676,7 +649,6 @@ void ClusterView::record_terms(Known& known, bool even_if_repeated) {
   entry.is_repeated = before == terms;
   std::tie(entry.message, entry.issued, entry.periods) =
       std::tie(terms.site, terms.key, terms.periods);
-  if (!terms.site.empty()) entry.spoiled = age_of_table(here_.roll, here_.date);
   // A revoked edge is cut off just now, and plays the frames that it holds (zero is "not known").
   // But one whose key has only just been read from the record was owed nothing meanwhile.
   if (is_revoked && before)
@@ -702,42 +674,27 @@ void ClusterView::tell_silence(const Known& known, bool even_if_old) {
   }
 }
 
-void ClusterView::record_match(const std::string& name, Period period, bool goes_on) {
-  if (!here_.leads() || period.until < here_.date - kWeek ||
-      std::exchange(recorded_matches_[name], period) == period) {
-    return;
+void ClusterView::catch_up() {
+  if (!catch_up_.is_due(here_)) return;
+  CatchUp::Edges edges;
+  for (const auto& [id, known] : nodes_) {
+    const NodeSummary& node = *known.summary;
+    if (node.role != Role::kEdge) continue;
+    CatchUp::Edge& edge = edges[node.name] = {known.has_left() ? "" : node.site(), node.key_issued};
+    if (known.standing == Standing::kRevoked && here_.roll.has_revoked(node))
+      edge.revoked_at = here_.roll.revocations->at(node_id(key_name(node.name)));
   }
-  findings_.decided.push_back({.kind = std::string(kMatchEntry),
-                               .from = period.from,
-                               .to = period.until,
-                               .subject = name,
-                               .dating = here_.dating,
-                               .issued = here_.date,
-                               .decided = place_in_log(here_.roll)});
-  if (goes_on) findings_.decided.back().message = "it goes on without this feed";
+  catch_up_.record(here_, edges, matches_, findings_.decided);
 }
 
-// A match goes on record once it has begun, so that its report needs no plan.
 void ClusterView::follow_matches() {
   if (!here_.roll.plan || !here_.has_date()) return;
+  if (here_.leads()) matches_.follow(here_, findings_.decided);
   const Rights::Match* newest = nullptr;
   for (const Rights::Match& match : here_.roll.plan->matches) {
-    auto [from, until] = match.period;
+    const UtcTime from = match.period.from;
     if (from > here_.date || std::ranges::count(match.feeds, here_.feed) == 0) continue;
     if (newest == nullptr || from > newest->period.from) newest = &match;
-    // An entry needs an end, so that of a match with none in sight is kept just ahead.
-    if (until > from + kLongestEntry) {
-      const auto steps = 1 + ((here_.date - from) / kStepOfOpenMatch);
-      until = from + std::min(steps * kStepOfOpenMatch, kLongestEntry);
-    }
-    record_match(match.name, {from, until});
-  }
-  for (const auto& [name, period] : recorded_matches_) {
-    const Rights::Match* match = here_.roll.plan->find_match(name);
-    const bool goes_on = match != nullptr && match->period.from <= here_.date;
-    const bool is_here = goes_on && std::ranges::count(match->feeds, here_.feed) > 0;
-    if (period.contains(here_.date) && !is_here)
-      record_match(name, {period.from, here_.date}, goes_on);
   }
   match_ = newest != nullptr ? decltype(match_)({newest->name, newest->period.from}) : std::nullopt;
   account_.set_match_start(match_ ? match_->second : UtcTime{});
@@ -808,7 +765,8 @@ ClusterView::Findings ClusterView::end_turn() {
                 [now](const auto& key) { return now > key.second.second + kExpiryToldFor; });
   // A source that has restarted cannot name those whom the plan dropped while it was down.
   if (repeats_terms && here_.leads() && here_.has_date() && here_.roll.lists_hosts())
-    record(kRollCallEntry).spoiled = age_of_table(here_.roll, here_.date);
+    record(kRollCallEntry);
+  catch_up();
   follow_matches();
   tell_if_dropped();
   return std::exchange(findings_, {});

@@ -9,10 +9,10 @@
 #pragma once
 
 #include "core/base/rate_limit.h"
+#include "core/telemetry/catch_up.h"
 #include "core/telemetry/cluster_snapshot.h"
 #include "core/telemetry/entry_numbers.h"
 #include "core/telemetry/messages.h"
-#include "core/telemetry/roll.h"
 
 namespace lockstep {
 
@@ -25,31 +25,6 @@ struct LinkedRelay {
   LocalTime last_heard = kLongAgo;
 };
 using LinkedRelays = std::map<std::string, LinkedRelay>;
-
-/// Where the node stands as it collects.
-struct Viewpoint {
-  LocalTime now{};
-  /// Zero if it is unknown.
-  UtcTime date{};
-  Dating dating;
-  Duration latency{};
-  std::string feed;
-  NodeId self{};
-  Role role = Role::kEdge;
-  std::optional<NodeId> leader;
-  /// How many feeds the host has open.
-  size_t feeds = 1;
-  /// This is its last turn, as the host runs on without the feed.
-  bool is_leaving = false;
-  Roll roll;
-
-  [[nodiscard]] bool has_date() const { return date > UtcTime{}; }
-  [[nodiscard]] FeedTime feed_now() const { return FeedTime{date - UtcTime{dating.offset}}; }
-  [[nodiscard]] bool leads() const { return leader == self; }
-  /// The capture times around `date` that an edge has a right to.
-  /// A timed right ends with the frame that is due so `early` before its end.
-  [[nodiscard]] std::vector<Span> periods_of(const std::string& edge, Duration early) const;
-};
 
 /// Whether there is a plan, and it gives the feed no source.
 bool is_out_of_plan(const Rights* plan, const std::string& feed);
@@ -167,6 +142,10 @@ class ClusterView {
     RateLimit new_far_days{1h, kMostFarDays};
 
     [[nodiscard]] Duration overdue_after() const { return period + period / 10 + 300ms; }
+    [[nodiscard]] bool has_left() const {
+      return is_retired ? standing != Standing::kAnswering
+                        : !is_planned && standing == Standing::kLeft;
+    }
     /// A request for a report, if one is due.
     std::optional<Receipt> ask(LocalTime now);
   };
@@ -201,7 +180,7 @@ class ClusterView {
   Entry& record(std::string_view kind);
   void record_terms(Known& known, bool even_if_repeated);
   void tell_silence(const Known& known, bool even_if_old);
-  void record_match(const std::string& name, Period period, bool goes_on = false);
+  void catch_up();
   void follow_matches();
   void count_match_so_far(const std::vector<NodeEntry>& stored);
   void tell_if_dropped();
@@ -230,7 +209,8 @@ class ClusterView {
   EntryNumbers counted_;
   decltype(ClusterSnapshot::match) match_;
   /// As this source has put them on record since it took the lead.
-  std::map<std::string, Period> recorded_matches_;
+  MatchLog matches_;
+  CatchUp catch_up_;
   Findings findings_;
   bool has_started_ = false;
   /// When the leader next says again who is owed the feed, and who is silent.

@@ -35,6 +35,7 @@ void add_counts(FrameCounts& counts, const Account& account) {
   counts.unrecorded += account.unrecorded;
   counts.slate += account.slate;
   counts.standby += account.standby;
+  counts.unknown += account.unknown;
 }
 
 /// A stall's cost depends on all of it, so the runs since the last one played before `until` stay,
@@ -59,6 +60,7 @@ void drop_before(HostRecord& host, UtcTime until, bool too_many) {
   const auto is_past = [until](const Spell& spell) { return spell.span.to < until; };
   for (auto& [site, spells] : host.sites) std::erase_if(spells, is_past);
   std::erase_if(host.unneeded, is_past);
+  std::erase_if(host.maybe_unneeded, is_past);
 }
 
 }  // namespace
@@ -125,12 +127,15 @@ void LiveAccount::set_match_start(UtcTime date) {
 void LiveAccount::add(NodeEntry named, bool is_own) {
   Entry& entry = named.entry;
   if (!entry.output.empty() ||
-      (!entry.tells_of_play() && !entry.describes_feed() && entry.kind != kUnneededEntry))
+      (!entry.tells_of_play() && !entry.describes_feed() && !entry.tells_of_need()))
     return;
   entry.shift(entry.dating.step_to(steady_));
   entry.dating = steady_;
   if (named.role == Role::kSource) return add_from_source(entry);
   feed_.add_from_edge(entry, is_own && entry.kind == kStalledEntry);
+  if ((entry.kind == kPlayedEntry || entry.subject == kFateUnknown) &&
+      entry.to - entry.from >= std::min<Duration>(last_played_.span.length(), 1s))
+    last_played_ = {.span = entry.span(), .frames = entry.frames};
   keep_newest(feed_.played_by_any);
   keep_newest(feed_.heard_no_input);
   const auto site = sites_.find(named.site);
@@ -176,7 +181,8 @@ void LiveAccount::add_from_source(const Entry& entry) {
   if (entry.kind == kMatchEntry) return;
   feed_.add_from_source(entry);
   for (Spells* spells : {&feed_.on_air, &feed_.apart, &feed_.slate, &feed_.without_slate,
-                         &feed_.no_input, &feed_.off_air, &feed_.rested, &feed_.due, &feed_.led}) {
+                         &feed_.no_input, &feed_.off_air, &feed_.off_air_by_log, &feed_.rested,
+                         &feed_.due, &feed_.due_after_all, &feed_.undecided, &feed_.led}) {
     keep_newest(*spells);
   }
   if (entry.says_who_is_owed()) {
@@ -270,6 +276,8 @@ void LiveAccount::count_before_match(Sites::value_type& site, const Accountant& 
 
 void LiveAccount::add_to(Sums& sums, const Account& account, bool is_site) const {
   add_counts(sums.tally, account);
+  sums.recently_unknown =
+      (sums.recently_unknown | account.unknown_spans) & Span{due_ - kRecent, kAllTime.to};
   std::vector<Entry> losses;
   std::vector<Span> spans;
   const auto add = [&](std::string_view kind, const Run& run) {
@@ -327,6 +335,11 @@ std::uint64_t LiveAccount::frames_in(Duration time) const {
   return feed_.frames_in({due_, due_ + time});
 }
 
+std::uint64_t LiveAccount::unknown_frames_in(Duration time) const {
+  const Duration frame = last_played_.frame_time();
+  return feed_.on_air.empty() && frame >= 1ms ? time / frame : frames_in(time);
+}
+
 FrameTally LiveAccount::of_host(const std::string& site, const std::string& host) const {
   const Page& page = sites_.at(site).pages.at(host);
   FrameTally tally = page.all.tally;
@@ -338,11 +351,15 @@ FrameTally LiveAccount::of_host(const std::string& site, const std::string& host
                     less(tally.unrecorded, before.unrecorded),
                     less(tally.slate, before.slate)};
   tally.in_match.standby = less(tally.standby, before.standby);
+  tally.in_match.unknown = less(tally.unknown, before.unknown);
+  tally.recently_unknown =
+      unknown_frames_in((page.all.recently_unknown & Span{due_ - kRecent, kAllTime.to}).total());
   for (FrameCounts* counts : {static_cast<FrameCounts*>(&tally), &tally.in_match}) {
     counts->frames_without_input = frames_in(counts->without_input);
     counts->frames_unrecorded = frames_in(counts->unrecorded);
     counts->frames_of_slate = frames_in(counts->slate);
     counts->frames_of_standby = frames_in(counts->standby);
+    counts->frames_unknown = unknown_frames_in(counts->unknown);
   }
   for (const Run& loss : page.all.recent) {
     if (loss.span.to < due_ - kRecent) continue;

@@ -26,6 +26,9 @@ struct FrameCounts {
   /// Its channel showed another feed.
   Duration standby{};
   std::uint64_t frames_of_standby = 0;
+  /// Nobody saw it played or missed.
+  Duration unknown{};
+  std::uint64_t frames_unknown = 0;
 };
 
 /// The counts are since this node's account began.
@@ -37,6 +40,7 @@ struct FrameTally : FrameCounts {
   /// Those among them that no site got, through a fault at or before the source.
   std::map<Cause, std::uint64_t> recently_lost_upstream;
   std::uint64_t recently_unrecorded = 0;
+  std::uint64_t recently_unknown = 0;
   /// The most that each count has been. An estimate may be revised, and Prometheus would take a
   /// counter that falls for a restart.
   std::uint64_t most_played = 0;
@@ -83,6 +87,7 @@ class LiveAccount {
     FrameTally tally;
     /// The losses of about the last minute. One that is not missed is unrecorded.
     Runs recent;
+    Spans recently_unknown;
   };
   struct Page {
     Sums folded;
@@ -116,6 +121,7 @@ class LiveAccount {
   void count_before_match(Sites::value_type& site, const Accountant& accountant);
   void add_to(Sums& sums, const Account& account, bool is_site) const;
   [[nodiscard]] std::uint64_t frames_in(Duration time) const;
+  [[nodiscard]] std::uint64_t unknown_frames_in(Duration time) const;
 
   Dating dating_;
   /// The first of this timeline. Entries are held by it, so that no step of the date upsets them.
@@ -127,6 +133,8 @@ class LiveAccount {
   size_t history_limit_ = 1;
   FeedRecord feed_;
   std::optional<Entry> air_;
+  /// It gives the pace at an edge, which has no source's entries.
+  Spell last_played_;
   std::optional<UtcTime> since_;
   Sites sites_;
   /// The hosts that have played as a site of their own.

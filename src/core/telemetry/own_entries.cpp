@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 
 #include "core/marks/marks.h"
 
@@ -110,12 +111,7 @@ void OwnEntries::tick(LocalTime now, const NodeStatus& status, const Roll& roll,
   note_waiting(status);
   now_ = now;
   take_deliveries(outputs);
-  const auto wants_none = [&](const OutputDeliveries& one) {
-    return one.has_other_feed || one.is_closing ||
-           (one.is_unwatched && now >= watched_at_ + kWatchedFor);
-  };
-  unneeded_.tick(due_, date_ && std::ranges::any_of(outputs, &OutputDeliveries::has_other_feed) &&
-                           std::ranges::all_of(outputs, wants_none));
+  note_need(now, outputs);
   // Whom an edge turns away is no part of its site's history, and the servers tell of it too.
   if (status.role == Role::kEdge)
     std::erase_if(finished_, [](const Entry& note) { return note.kind == "peer_refused"; });
@@ -128,8 +124,26 @@ void OwnEntries::tick(LocalTime now, const NodeStatus& status, const Roll& roll,
   reception_.tick(status, finished_);
 }
 
+void OwnEntries::note_need(LocalTime now, std::span<const OutputDeliveries> outputs) {
+  const auto is_out_of_turn = [this](const OutputDeliveries& one) {
+    return one.output == kStandingBy && std::ranges::none_of(one.turns, [this](const auto& turn) {
+             return turn.first <= due_ && due_ < turn.second;
+           });
+  };
+  const auto only_output = [&](const auto& test) {
+    return date_ && std::ranges::any_of(outputs, test) &&
+           std::ranges::all_of(outputs, [&](const OutputDeliveries& one) {
+             return std::invoke(test, one) || one.is_closing ||
+                    (one.is_unwatched && now >= watched_at_ + kWatchedFor);
+           });
+  };
+  unneeded_.tick(due_, only_output(&OutputDeliveries::has_other_feed));
+  maybe_unneeded_.tick(due_, only_output(is_out_of_turn));
+}
+
 std::vector<Entry> OwnEntries::take() {
   unneeded_.excuse(finished_);
+  maybe_unneeded_.excuse(finished_);
   for (Entry& entry : finished_) name_timeline(entry);
   return std::exchange(finished_, {});
 }
@@ -205,7 +219,8 @@ void OwnEntries::note_waiting(const NodeStatus& status) {
 }
 
 void OwnEntries::log_fate(RunLog& output, const FrameFate& fate) {
-  const auto& [frame, taken, is_late] = fate;
+  const auto& [frame, taken, is_late, is_unknown] = fate;
+  if (is_unknown) return output.add_gap(now_, gap_of(frame, kFateUnknown));
   if (!taken && !is_late) return output.add_gap(now_, gap_of(frame, kOutputFailed));
   output.add_played(now_, frame, clock_error_, is_late ? kWrittenLate : "");
   if (!is_late || !late_frames_.emplace(frame.epoch, frame.number).second) return;
@@ -217,7 +232,7 @@ void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
   open_outputs_ = std::ranges::count(outputs, false, &OutputDeliveries::is_closing);
   if (std::ranges::none_of(outputs, &OutputDeliveries::is_unwatched)) watched_at_ = now_;
   for (const auto& [name, deliveries, is_unwatched, is_closing, handed_over, site, way,
-                    has_other_feed] : outputs) {
+                    has_other_feed, turns] : outputs) {
     handed_over_ = std::max(handed_over_, handed_over);
     // Frames that are only on offer must not hide that the site's decoder gets none.
     const bool is_seen = !is_unwatched || now_ < watched_at_ + kWatchedFor;
@@ -225,9 +240,12 @@ void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
     auto& [runs, opened_at, told, holds_more] =
         outputs_.try_emplace(name, Output{RunLog(finished_, shorten(name, kOutputBytes))})
             .first->second;
-    for (const auto& [frame, taken, is_late] : deliveries) {
-      if (name != kStandingBy) log_fate(runs, {frame, taken, is_late});
-      Answers& answers = answers_[frame.number];
+    for (const FrameFate& fate : deliveries) {
+      if (name != kStandingBy) log_fate(runs, fate);
+      const bool taken = fate.taken && !fate.is_unknown;
+      Answers& answers = answers_[fate.frame.number];
+      answers.is_unknown |= fate.is_unknown;
+      answers.is_unwitnessed |= fate.is_unknown && fate.taken;
       answers.count += static_cast<size_t>(name != kStandingBy);
       (name == kStandingBy ? answers.stands_by : answers.taken) |= taken && speaks_for_edge;
       answers.is_seen |= taken && is_seen;
@@ -306,8 +324,10 @@ void OwnEntries::settle() {
       if (!is_passed_over(*waiting)) return await_receiver();
     } else {
       untaken_since_ = untaken_since_.value_or(waiting->since);
+      if (answers.is_unwitnessed) untaken_since_.reset();
       if (answers.drops < outputs && now_ < waiting->since + kLongestWait) return;
-      edge_.add_gap(now_, gap_of(waiting->frame, kNoOutputTookIt));
+      edge_.add_gap(now_,
+                    gap_of(waiting->frame, answers.is_unknown ? kFateUnknown : kNoOutputTookIt));
     }
     answers_.erase(answers_.begin(), answers_.upper_bound(waiting->frame.number));
   }

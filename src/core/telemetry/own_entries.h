@@ -55,6 +55,7 @@ class OwnEntries {
 
   /// The entries finished since the last call.
   std::vector<Entry> take();
+  std::optional<Absence> take_absence() { return air_.take_absence(); }
   /// Every entry about the edge's frames before this capture time is finished.
   [[nodiscard]] FeedTime complete_until() const { return edge_.complete_until(); }
   /// The entry of played frames, or of time on air, that has not ended yet.
@@ -85,11 +86,15 @@ class OwnEntries {
     /// By more than a server that nobody watches.
     bool is_seen = false;
     bool stands_by = false;
+    bool is_unknown = false;
+    /// An output has given that answer with no sign of a fault.
+    bool is_unwitnessed = false;
     size_t drops = 0;
   };
 
   void sort_in(LocalTime now, const NodeStatus& status, const Roll& roll);
   void follow_air(LocalTime now, const NodeStatus& status, const Roll& roll, Duration ago);
+  void note_need(LocalTime now, std::span<const OutputDeliveries> outputs);
   void note_waiting(const NodeStatus& status);
   void log_fate(RunLog& output, const FrameFate& fate);
   void take_deliveries(std::span<const OutputDeliveries> outputs);
@@ -142,6 +147,7 @@ class OwnEntries {
   AirLog air_{finished_};
   InputLog input_;
   UnneededLog unneeded_;
+  UnneededLog maybe_unneeded_{kMaybeUnneededEntry};
   ReceptionLog reception_;
   bool opens_with_process_ = false;
   bool has_told_start_ = false;

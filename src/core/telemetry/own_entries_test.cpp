@@ -4,7 +4,9 @@
 
 #include "core/account/account.h"
 #include "core/base/message.h"
+#include "core/control/test_history.h"
 #include "core/marks/marks.h"
+#include "core/telemetry/catch_up.h"
 
 namespace lockstep {
 namespace {
@@ -21,10 +23,24 @@ class OwnEntriesTest : public testing::Test {
       if (elapsed_ % 100ms == 0s) {
         status_.date = kKickOff + kLatency + elapsed_ + date_step_;
         own_entries_.tick(LocalTime{elapsed_}, status_, roll_, outputs_);
+        catch_up();
         for (OutputDeliveries& output : outputs_) output.frames.clear();
       }
       elapsed_ += kSpan;
     }
+  }
+  /// As the collector does, with an empty record.
+  void catch_up() {
+    const Viewpoint here{.date = status_.date.value_or(UtcTime{}),
+                         .dating = dating_of(status_),
+                         .roll = roll_,
+                         .absence = own_entries_.take_absence()};
+    if (!here.absence) return;
+    CatchUp catch_up;
+    MatchLog matches;
+    catch_up.begin_turn({}, here);
+    catch_up.recall(here, {});
+    catch_up.record(here, {}, matches, taken_);
   }
   void play(int frames) {
     for (; frames > 0; --frames, ++next_) {
@@ -74,6 +90,7 @@ class OwnEntriesTest : public testing::Test {
 
   std::vector<Entry> entries(std::string_view kind, std::string_view output = "") {
     if (!is_closed_) own_entries_.tick(LocalTime{elapsed_}, status_, roll_, outputs_);
+    catch_up();
     if (!std::exchange(is_closed_, true)) own_entries_.close();
     std::ranges::move(own_entries_.take(), std::back_inserter(taken_));
     std::vector<Entry> found = taken_;
@@ -266,6 +283,8 @@ TEST_F(OwnEntriesTest, ASourceThatIsDownWhileTheFeedIsOffAirSpoilsNothing) {
   pass(30s);
   roll_.is_off_air = false;
   pass(10s);
+  EXPECT_NEAR(to_seconds(report().account.unknown), 8.8, 0.1) << "no source's record is at hand";
+  tell_on_air(0s, 2s);
   const Runs gaps = report().account.gaps;
   ASSERT_EQ(gaps.size(), 1U);
   EXPECT_EQ(gaps[0].cause, "cut off from the feed");
@@ -443,6 +462,8 @@ TEST_F(OwnEntriesTest, ASourceThatComesBackWithoutInputLostOnlyWhatWasMadeWhileI
   stall("no input at the source");
   pass(60s);
   play(100);
+  EXPECT_NEAR(to_seconds(report().account.unknown), 10, 0.1) << "no source's record is at hand";
+  tell_on_air(0s, 2s);
   const Runs gaps = losses();
   ASSERT_EQ(gaps.size(), 1U);
   EXPECT_NEAR(static_cast<double>(gaps[0].frames), 500, 5);
@@ -729,6 +750,29 @@ TEST_F(OwnEntriesTest, AnEdgesOwnRecordOwesTheTimeOfARestartButNotOneWithoutARig
   EXPECT_NEAR(to_seconds(report().account.unrecorded), 2, 0.001);
 }
 
+TEST_F(OwnEntriesTest, WhatAFeedLacksOnASilentChannelIsMissedOnlyInItsTurn) {
+  outputs_ = {{.output = std::string(kStandingBy), .turns = {{kKickOff + 7s, UtcTime::max()}}}};
+  tell_on_air(0s, 12s);
+  play(100);
+  miss(400, "not received in time");
+  play(100);
+  const Account account = report().account;
+  EXPECT_NEAR(to_seconds(account.unknown), 5, 0.11);
+  EXPECT_NEAR(account.frames_missed, 150, 6);
+}
+
+TEST_F(OwnEntriesTest, FramesThatComeInLumpsHaveTheirTruePace) {
+  for (int frame = 0; frame < 700; ++frame) {
+    span_ = frame % 7 == 0 ? 7 * kSpan : 0s;
+    play(1);
+  }
+  stall("the source is silent");
+  pass(5s);
+  const Entry stalled = whole_gap(kStalledEntry);
+  EXPECT_NEAR(to_ms(stalled.frame_time), to_ms(kSpan), 0.3);
+  EXPECT_NEAR(to_ms(stalled.unevenness), to_ms(6 * kSpan), 5);
+}
+
 TEST_F(OwnEntriesTest, AnEdgeWithNoOutputPlaysNothing) {
   own_entries_.set_needs_output(true);
   play(100);
@@ -832,15 +876,16 @@ struct PlanInOutage {
   Period planned_anew;
   Duration plans_age;
   Duration breaks_age;
-  bool ends_former_part = false;
+  Duration former_ends_age;
 };
 
 class PlanInOutageTest : public OwnEntriesTest, public testing::WithParamInterface<PlanInOutage> {};
 
 TEST_P(PlanInOutageTest, TakesAwayNoPartOfAMatchThatHadBegun) {
-  const auto plan = [this](Period match, UtcTime date) {
-    roll_.decisions = std::make_shared<Decisions>(
-        Position{}, facts_of(Rights{.matches = {{"semi", {""}, match}}}), nullptr, date);
+  test::Past past;
+  const auto plan = [&](Period match, UtcTime date) {
+    past.add(date, facts_of(Rights{.matches = {{"semi", {""}, match}}}));
+    std::tie(roll_.decisions, roll_.history) = std::pair(past.decisions, past.history);
     pass(1s);
   };
   status_.input.emplace();
@@ -849,23 +894,21 @@ TEST_P(PlanInOutageTest, TakesAwayNoPartOfAMatchThatHadBegun) {
   plan(GetParam().planned_anew, kKickOff - GetParam().plans_age);
   status_.leads = true;
   EXPECT_EQ(whole_gap(kOffAirEntry).from, kKickOff - GetParam().breaks_age);
-  const std::vector<Entry> ends = entries(kMatchEntry);
-  ASSERT_EQ(ends.size(), GetParam().ends_former_part ? 1 : 0);
-  for (const Entry& end : ends) {
-    EXPECT_EQ(end.subject, "semi");
-    EXPECT_EQ((Period{end.from, end.to}), (Period{kKickOff - 2h, kKickOff - GetParam().plans_age}));
-    EXPECT_LT(end.issued, GetParam().planned_anew.from) << "the new times must be the last word";
-  }
+  std::vector<Entry> former = entries(kMatchEntry);
+  std::erase_if(former, [](const Entry& one) { return one.from != kKickOff - 2h; });
+  ASSERT_FALSE(former.empty());
+  EXPECT_EQ(former.back().to, kKickOff - GetParam().former_ends_age);
 }
 
 INSTANTIATE_TEST_SUITE_P(
     Plans, PlanInOutageTest,
     testing::Values(
-        PlanInOutage{"Postponed", {kKickOff + 1h, kKickOff + 2h}, 45min, 45min},
-        PlanInOutage{"ReplacedAfterItsEnd", {kKickOff + 1h, kKickOff + 2h}, 5min, 30min},
-        PlanInOutage{"Restarted", {kKickOff - 40min, kKickOff + 1h}, 45min, 45min, true},
-        PlanInOutage{"Corrected", {kKickOff - 50min, kKickOff - 20min}, 45min, 20min},
-        PlanInOutage{"EndedEarly", {kKickOff - 2h, kKickOff - 50min}, 5min, 50min}),
+        PlanInOutage{"Postponed", {kKickOff + 1h, kKickOff + 2h}, 45min, 45min, 45min},
+        PlanInOutage{"ReplacedAfterItsEnd", {kKickOff + 1h, kKickOff + 2h}, 5min, 30min, 30min},
+        PlanInOutage{"Restarted", {kKickOff - 40min, kKickOff + 1h}, 45min, 45min, 45min},
+        PlanInOutage{"Corrected", {kKickOff - 50min, kKickOff - 20min}, 45min, 20min, 30min},
+        PlanInOutage{"EndedEarly", {kKickOff - 2h, kKickOff - 50min}, 50min, 50min, 50min},
+        PlanInOutage{"EndedInRetrospect", {kKickOff - 2h, kKickOff - 50min}, 5min, 30min, 50min}),
     [](const auto& row) { return row.param.name; });
 
 TEST_F(OwnEntriesTest, ASourceThatTakesTheLeadSaysWhenTheFeedWasTakenOffAirWithoutOne) {

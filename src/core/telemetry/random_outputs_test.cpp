@@ -22,6 +22,7 @@ constexpr Duration kLatency = 1200ms;
 constexpr Duration kStep = 20ms;
 constexpr Duration kFrame = 40ms;
 constexpr Duration kTick = 100ms;
+constexpr int kSeedsThatAsk = 1000;
 
 /// An output, with the decoder behind it.
 struct Decoder {
@@ -29,6 +30,9 @@ struct Decoder {
   Duration takes_late{};
   /// Zero unless it is SRT.
   Duration latency{};
+  /// It repairs by FEC alone.
+  bool never_asks = false;
+  std::uint64_t sent = 0;
   std::uint64_t got = 0;
   std::uint64_t got_late = 0;
   /// They fell due while the edge stood still, so it could not see them acknowledged in time.
@@ -39,11 +43,13 @@ struct Decoder {
     if (latency > 0s) {
       const LocalTime due = now - late + latency;
       if (due < now + 100ms) return unread.push_back({frame});
+      ++sent;
       got += now + way < due ? 1 : 0;
       flights.push_back({std::min(now + way, due), way > kStep, due});
       arrears.add(now, 1, due);
       confirmations.add(now, frame, latency, due + kStep);
     } else if (late <= takes_late) {
+      ++sent;
       ++(late > 0s ? got_late : got);
       unread.push_back({frame, late == 0s, late > 0s});
     }
@@ -51,7 +57,8 @@ struct Decoder {
 
   /// A receiver acknowledges in order, what it has and what it has given up alike.
   void tend(LocalTime now) {
-    const bool asks = std::ranges::any_of(flights, &Flight::needs_repair);
+    confirmations.set_tells_of_loss(!never_asks);
+    const bool asks = !never_asks && std::ranges::any_of(flights, &Flight::needs_repair);
     for (; !flights.empty() && flights.front().over_at <= now; flights.pop_front())
       unseen += flights.front().over_at < flights.front().due && flights.front().due <= now ? 1 : 0;
     confirmations.note_receiver(now, now);
@@ -85,6 +92,7 @@ class Day {
       const auto kind = random_.below(3);
       if (kind == 1) decoder.takes_late = draw(1, 25) * kFrame;
       if (kind == 2) decoder.latency = draw(10, 200) * kFrame;
+      decoder.never_asks = kind == 2 && seed > kSeedsThatAsk;
     }
     for (int matches = draw(1, 3); matches > 0; --matches) {
       play_match();
@@ -241,7 +249,7 @@ class Day {
 };
 
 TEST(RandomOutputs, EachRowHasWhatItsDecoderGot) {
-  for (int seed = 1; seed <= 1000 && !HasFailure(); ++seed) {
+  for (int seed = 1; seed <= kSeedsThatAsk + 100 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     const Day day(seed);
     const HostReport edge = day.report(/*of_taker=*/false);
@@ -250,13 +258,17 @@ TEST(RandomOutputs, EachRowHasWhatItsDecoderGot) {
                    << "late=" << decoder.takes_late / 1ms << " latency=" << decoder.latency / 1ms);
       const Account& row = edge.outputs.at(decoder.name);
       EXPECT_LE(row.frames_played, decoder.got);
-      EXPECT_GE(row.frames_played, decoder.got - decoder.unseen);
+      EXPECT_GE(row.frames_played, decoder.never_asks ? 0 : decoder.got - decoder.unseen);
       EXPECT_EQ(row.frames_late, decoder.got_late);
-      EXPECT_EQ(row.frames_missed, day.owed - row.frames_played - decoder.got_late);
+      const std::uint64_t unknown = std::llround(row.unknown / (1.0 * kFrame));
+      EXPECT_EQ(row.frames_missed + unknown, day.owed - row.frames_played - decoder.got_late);
+      EXPECT_EQ(row.frames_missed, day.owed - decoder.sent) << "a frame that was sent is missed";
     }
     const Account& site = edge.account;
     EXPECT_EQ(site.frames_late, day.late_at_any);
-    EXPECT_EQ(site.frames_played + site.frames_late + site.frames_missed, day.owed);
+    EXPECT_EQ(site.frames_played + site.frames_late + site.frames_missed +
+                  std::llround(site.unknown / (1.0 * kFrame)),
+              day.owed);
     // In each match, a taker knows when it began to within a tick.
     EXPECT_NEAR(day.report(/*of_taker=*/true).account.frames_missed, day.lacked_by_taker, 9);
   }

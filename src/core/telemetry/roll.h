@@ -2,7 +2,7 @@
 // so another thread may use it.
 #pragma once
 
-#include "core/control/decisions.h"
+#include "core/control/history.h"
 #include "core/telemetry/summary.h"
 
 namespace lockstep {
@@ -22,6 +22,9 @@ struct Roll {
   bool is_off_air = false;
   /// The record goes by capture times, which lie this much before the input comes.
   Duration encoder_delay{};
+  // As in Control.
+  std::shared_ptr<const DecisionHistory> history;
+  LocalTime behind_since = kNever;
 
   [[nodiscard]] bool lists_hosts() const { return plan && !plan->hosts.empty(); }
   [[nodiscard]] UtcTime plan_stamp() const {

@@ -47,7 +47,8 @@ void StallLog::note_stall(LocalTime now, Duration latency, std::string cause) {
                      .epoch = last_->frame.epoch,
                      .dating = {.offset = date_offset_of(last_->frame)},
                      .is_pause = is_pause,
-                     .frame_time = frame_time()});
+                     .frame_time = frame_time(),
+                     .unevenness = std::max(unevenness_, latest_.unevenness())});
 }
 
 void StallLog::note_played(LocalTime not_before, LocalTime now, const FrameLabel& frame) {
@@ -61,8 +62,9 @@ void StallLog::note_played(LocalTime not_before, LocalTime now, const FrameLabel
     if (frame.epoch != last_->frame.epoch) step = std::min(step, now - last_->not_before + kLag);
     tell(last_->frame.capture_utc + step);
     stalls_.clear();
-  } else if (length_of(last_->frame) >= kShortestFrame) {
-    // The tables that open a stream may be a frame of no length, which would spoil the mean.
+  } else if (sampled_.frames > 0 || length_of(last_->frame) >= kShortestFrame) {
+    // The tables that open a stream may be a frame of no length, which would spoil the mean. Later
+    // ones are pictures that came in a lump, and the long frame before them has their time.
     sample(length_of(last_->frame));
   }
   last_ = LastPlayed{frame, not_before, now};
@@ -71,12 +73,15 @@ void StallLog::note_played(LocalTime not_before, LocalTime now, const FrameLabel
 
 void StallLog::sample(Duration length) {
   for (Sample* sample : {&sampled_, &latest_})
-    *sample = {sample->time + length, sample->frames + 1};
+    *sample = {sample->time + length, sample->frames + 1, std::max(sample->longest, length)};
   if (sampled_.frames == kMaxSampledFrames) sampled_ = {sampled_.time / 2, sampled_.frames / 2};
   if (latest_.time < 1s) return;
   // The nearest rates that encoders use, 24 and 25 a second, are 4% apart.
   const Sample latest = std::exchange(latest_, {});
-  if (std::chrono::abs(latest.mean() - sampled_.mean()) > sampled_.mean() / 32) sampled_ = latest;
+  // A second may also begin or end within a lump.
+  const Duration expected = sampled_.mean() * latest.frames;
+  if (abs(latest.time - expected) > (expected / 32) + (2 * unevenness_)) sampled_ = latest;
+  unevenness_ = std::max(latest.unevenness(), unevenness_ - (unevenness_ / 8));
 }
 
 void StallLog::advance(LocalTime now, UtcTime due) {

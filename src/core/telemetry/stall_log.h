@@ -50,8 +50,10 @@ class StallLog {
   struct Sample {
     Duration time{};
     std::int64_t frames = 0;
+    Duration longest{};
 
     [[nodiscard]] Duration mean() const { return time / frames; }
+    [[nodiscard]] Duration unevenness() const { return frames > 0 ? longest - mean() : 0s; }
   };
 
   void sample(Duration length);
@@ -75,6 +77,8 @@ class StallLog {
   /// Since the frame rate last changed, and of the last second.
   Sample sampled_;
   Sample latest_;
+  /// The most of late. It fades by an eighth each second.
+  Duration unevenness_{};
 };
 
 }  // namespace lockstep

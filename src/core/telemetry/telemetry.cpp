@@ -38,9 +38,10 @@ bool is_without_input(NodeState state) {
 Roll roll_of(Host& host, const std::string& feed, UtcTime today) {
   const Control& control = host.control();
   const Policy policy = control.policy_for(feed, today);
-  return {control.rights_index(), control.revocations(),   policy.membership,
-          control.table(),        control.decisions(),     today,
-          policy.off_air,         host.encoder_delay(feed)};
+  return {control.rights_index(), control.revocations(),    policy.membership,
+          control.table(),        control.decisions(),      today,
+          policy.off_air,         host.encoder_delay(feed), control.history(),
+          control.behind_since()};
 }
 
 }  // namespace
@@ -206,6 +207,7 @@ void Telemetry::hand_over(LocalTime now) {
     inbox_.parcels = lookups_.host->take_parcels(status_.feed);
   }
   inbox_.viewpoint = viewpoint(now);
+  inbox_.viewpoint.absence = own_entries_.take_absence();
   hand_over_(std::exchange(inbox_, {}));
 }
 

@@ -7,6 +7,7 @@
 
 #include "core/base/codec.h"
 #include "core/control/plan_revocations.h"
+#include "core/control/test_history.h"
 #include "core/host/own_rights.h"
 #include "core/link/test_network.h"
 
@@ -102,7 +103,8 @@ class Cluster {
     Roll roll{.membership = membership,
               .plan = plan,
               .decisions = decisions,
-              .today = UtcTime{1'800'000'000s + now.time_since_epoch()}};
+              .today = UtcTime{1'800'000'000s + now.time_since_epoch()},
+              .history = history};
     roll.revocations = std::make_shared<Control::Revocations>(
         Control::Revocations{{node_id(revoked), revoked_up_to}});
     if (!grants.empty()) {
@@ -115,6 +117,7 @@ class Cluster {
   Certificate leader{.name = "main"};
   std::shared_ptr<const Rights> plan;
   std::shared_ptr<const Decisions> decisions;
+  std::shared_ptr<const DecisionHistory> history;
   std::shared_ptr<const Membership> membership;
   std::vector<Rights::Grant> grants;
   std::string revoked;
@@ -595,16 +598,20 @@ TEST_F(TelemetryTest, ASourceThatRestartsOwesARevokedEdgeNothingUnlessItHadANewe
 }
 
 TEST_F(TelemetryTest, AnEdgeThatAPlanDropsInAnOutageIsOwedNothingAfterThatPlan) {
-  const auto plan_with = [this](const char* edge) {
-    cluster_.plan =
-        std::make_shared<Rights>(Rights{.hosts = {{edge, Role::kEdge, "eu", edge, {""}}}});
+  test::Past past;
+  const auto plan_with = [&](const char* edge, UtcTime date) {
+    past.add(date, facts_of({.grants = {{"*", {"*"}}},
+                             .hosts = {{edge, Role::kEdge, "eu", edge, {""}}}}));
+    cluster_.plan = past.decisions->table();
+    std::tie(cluster_.decisions, cluster_.history) = std::pair(past.decisions, past.history);
   };
-  plan_with("edge");
+  plan_with("edge", {});
   broadcast(15s, {&edge_});
   const UtcTime died = *main_.status.date;
   edge_.cut_off = true;
-  plan_with("other");
-  cluster_.decisions = std::make_shared<Decisions>(Position{}, FactMap{}, nullptr, died + 20s);
+  plan_with("other", died + 20s);
+  main_.status.leads = true;
+  main_.status.recalled_until = died;
   cluster_.now += 60s;
   main_.restart();
   broadcast(15s, {});

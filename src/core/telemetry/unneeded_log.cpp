@@ -28,7 +28,7 @@ void UnneededLog::excuse(std::vector<Entry>& entries) const {
     if (entry.output.empty() && entry.tells_of_play() && entry.kind != kPlayedEntry &&
         !is_pause_cause(entry.subject)) {
       for (const Span& span : entry.span() & Spans(std::vector(spans_.begin(), spans_.end()))) {
-        entries.push_back({.kind = std::string(kUnneededEntry),
+        entries.push_back({.kind = std::string(kind_),
                            .from = span.from,
                            .to = span.to,
                            .epoch = entry.epoch,

@@ -160,6 +160,21 @@ TEST(SrtOutput, FitsWholePacketsIntoItsPeersMss) {
   EXPECT_EQ(decoder.received().front().size(), 6 * ts::kPacketBytes);
 }
 
+TEST(SrtOutput, CannotKnowWhatAReceiverGotThatAsksForNoRepairs) {
+  for (const std::string arq : {"never", "onreq"}) {
+    const std::string srt = "srt://127.0.0.1:" + free_port() + "?latency=200";
+    TestOutputs test({srt + "&mode=listener"});
+    const TestInput receiver(srt + "&packetfilter=fec,cols:10,rows:1,arq:" + arq);
+    ASSERT_TRUE(test.logs("sending to"));
+    test.play(ts::TestStream().frames(10));
+    std::vector<FrameFate> fates;
+    ASSERT_TRUE(
+        eventually([&] { return !(fates = test.outputs.take_deliveries()[0].frames).empty(); }));
+    EXPECT_EQ(fates.front().is_unknown, arq == "never");
+    EXPECT_EQ(test.events.count("tells of no loss"), arq == "never" ? 1 : 0);
+  }
+}
+
 TEST(SrtOutput, DoesNotCountAFrameAsSentToAListenerThatHasGone) {
   const std::string url = "srt://127.0.0.1:" + free_port();
   std::optional<TestInput> listener(url + "?mode=listener");

@@ -269,6 +269,13 @@ Duration SrtSocket::latency(SRT_SOCKOPT latency_option) const {
   return option(id_, latency_option) * 1ms;
 }
 
+bool SrtSocket::repairs_by_fec_alone() const {
+  std::array<char, 512> filter{};
+  int size = filter.size() - 1;
+  return srt_getsockflag(id_, SRTO_PACKETFILTER, filter.data(), &size) == 0 &&
+         std::string_view(filter.data()).find("arq:never") != std::string_view::npos;
+}
+
 bool SrtSocket::holds_packets() const { return option(id_, SRTO_RCVDATA) > 0; }
 
 size_t SrtSocket::unconfirmed_packets() const { return option(id_, SRTO_SNDDATA); }

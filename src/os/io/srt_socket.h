@@ -54,6 +54,8 @@ class SrtSocket {
   [[nodiscard]] bool connected() const { return srt_getsockstate(id_) == SRTS_CONNECTED; }
   /// As agreed for one direction: the peer may have raised it.
   [[nodiscard]] Duration latency(SRT_SOCKOPT latency_option) const;
+  /// Whether the packet filter that was agreed has the receiver ask for no repairs.
+  [[nodiscard]] bool repairs_by_fec_alone() const;
   /// Whether packets have come that are not due yet.
   [[nodiscard]] bool holds_packets() const;
   /// How many have been given to it to send, and are not yet known to have arrived.

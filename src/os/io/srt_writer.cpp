@@ -43,7 +43,7 @@ class SrtWriter : public OutputWriter {
     const LocalTime now = local_now();
     std::erase_if(receivers_, [&](const SrtSocket& one) { return !send_to(now, one, bytes); });
     require_connection();
-    if (!receivers_.empty()) hopes_[now] += receivers_.size();
+    if (const size_t count = witnesses(); count > 0) hopes_[now] += count;
     return bytes.size();
   }
 
@@ -87,6 +87,10 @@ class SrtWriter : public OutputWriter {
 
   std::vector<LocalTime> take_given_up() override { return std::exchange(given_up_, {}); }
 
+  [[nodiscard]] bool hears_of_loss() const override {
+    return receivers_.empty() || witnesses() > 0;
+  }
+
   /// Most receivers throw away what is not yet due when their sender hangs up.
   [[nodiscard]] LocalTime played_out_at() const override {
     Duration latency{};
@@ -119,7 +123,17 @@ class SrtWriter : public OutputWriter {
     // Packets, since it was last judged.
     std::int64_t first = 0;
     std::int64_t again = 0;
+    /// Set at its first review.
+    std::optional<bool> never_asks;
   };
+
+  /// How many receivers would ask for what they lack.
+  [[nodiscard]] size_t witnesses() const {
+    return std::ranges::count_if(receivers_, [this](const SrtSocket& receiver) {
+      const auto sends = sends_.find(receiver.id());
+      return sends == sends_.end() || sends->second.never_asks != true;
+    });
+  }
 
   void require_connection() const {
     if (!listener_ && receivers_.empty()) throw std::runtime_error("the connection has ended");
@@ -138,6 +152,7 @@ class SrtWriter : public OutputWriter {
     // A receiver's clock is set by the handshake, so the trip itself is on top of its latency.
     stamp_holds_for_ =
         std::min(stamp_holds_for_, sent_ahead_by_.value_or(receiver.latency(SRTO_PEERLATENCY)));
+    note_filter(receiver);
     note_repairs(receiver, since_last);
     note_given_up(receiver, since_last);
     // libsrt spaces packets by `maxbw`, or by its guess at the rate if that is 0.
@@ -154,6 +169,17 @@ class SrtWriter : public OutputWriter {
         fmt::format("gave up on packets that {} did not confirm in time, so it may get "
                     "parts of frames",
                     receiver.peer().to_string()));
+  }
+
+  void note_filter(const SrtSocket& receiver) {
+    std::optional<bool>& never_asks = sends_[receiver.id()].never_asks;
+    if (never_asks) return;
+    never_asks = receiver.repairs_by_fec_alone();
+    if (!*never_asks) return;
+    worker_.warn(fmt::format(
+        "{} has arq:never and so tells of no loss; the report counts its frames as unknown. Use "
+        "arq:onreq in its packetfilter",
+        receiver.peer().to_string()));
   }
 
   /// A receiver confirms the packets that it has given up too, so its requests are the only sign.
@@ -178,7 +204,7 @@ class SrtWriter : public OutputWriter {
     const size_t open = receiver.unconfirmed_packets();
     for (const LocalTime sent_at :
          sends.arrears.review(local_now(), open, since_last.pktRecvNAK > 0)) {
-      if (--hopes_[sent_at] == 0) given_up_.push_back(sent_at);
+      if (sends.never_asks != true && --hopes_[sent_at] == 0) given_up_.push_back(sent_at);
     }
   }
 
@@ -230,7 +256,7 @@ class SrtWriter : public OutputWriter {
   std::optional<SrtListener> listener_;
   std::vector<SrtSocket> receivers_;
   std::map<SRTSOCKET, Sends> sends_;
-  /// By when it was sent: how many receivers may yet get each piece, or have it.
+  /// By when it was sent: how many of the witnesses may yet get each piece, or have it.
   std::map<LocalTime, size_t> hopes_;
   std::vector<LocalTime> given_up_;
   /// On libsrt's clock. A receiver releases a packet its latency after this.

@@ -59,6 +59,8 @@ class OutputWriter {
   [[nodiscard]] virtual std::optional<LocalTime> heard_at() const { return kNever; }
   /// When each piece was sent that all its receivers have given up since the last call.
   virtual std::vector<LocalTime> take_given_up() { return {}; }
+  /// False if no receiver asks for what it lacks, so that its answers prove nothing.
+  [[nodiscard]] virtual bool hears_of_loss() const { return true; }
   /// With the packets since the last call.
   virtual LastMile take_last_mile() { return {}; }
   /// The errno with which the kernel refused some of the bytes that send() took since the last

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A venue is the only source of its feed. After its last match it is taken out of the plan, which revokes its key. Nothing was stolen or edited.
 The report of that match was `sealed`, and now reads `unchecked` for good. No other source has a record of that feed.
-Right outcome: a match that was played and sealed can still be billed from a sealed record.
+Right outcome: a match that was played and sealed can still be billed from a sealed record, which says that its key is revoked.
 With the argument `control`, the venue stays in the plan."""
 import csv
 import re
@@ -43,4 +43,5 @@ given(before["record"] == "sealed" and int(before["frames_played"]), before)
 apply(PLAN if CONTROL else re.sub(r".*venue.*\n", "", PLAN))
 time.sleep(3)
 after = row_of_semi(*span)
-verdict(after["record"] == "sealed", f"{before['frames_played']} played frames were sealed; now {after['frames_played']} are {after['record']}")
+verdict(after["record"] == ("sealed" if CONTROL else "sealed_by_revoked_key") and after["frames_played"] == before["frames_played"],
+        f"{before['frames_played']} played frames were sealed; now {after['frames_played']} are {after['record']}")

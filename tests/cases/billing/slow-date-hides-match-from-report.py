@@ -2,7 +2,7 @@
 """The source's date is an hour behind, and the other hosts overrule it, so a match airs at its true time. Oslo plays it, and Rome is down throughout.
 `report` at the source goes by that machine's date: `--all-matches` knows no match that has begun, and `--match` has no row for Rome's outage.
 Right outcome: as docs/reports.md says, a wrong date changes no totals. Both reports have Oslo's frames and Rome's unrecorded time.
-With the argument `control`, the source's date is right. With `soon`, the report is made 26 s after the match, and not 36 s."""
+With the argument `control`, the source's date is right. With `soon`, the report is made 26 s after the match, and not 36 s, and the end of Rome's time may be unknown."""
 import csv
 import sys
 import time
@@ -32,7 +32,8 @@ given(got > 280, f"Oslo got {got} frames of the match")
 def seconds(*words: str) -> dict[str, tuple[int, int]]:
     lines = run("report", file("source"), *words, date=DATE)[1].splitlines()
     rows = csv.DictReader(line for line in lines if line.startswith(("site,", "oslo,", "rome,")))
-    return {row["site"]: (round(float(row["played_seconds"])), round(float(row["unrecorded_seconds"]) + float(row["joining_seconds"]))) for row in rows}
+    return {row["site"]: (round(float(row["played_seconds"])), round(float(row["unrecorded_seconds"]) + float(row["joining_seconds"]) + float(row["unknown_seconds"])))
+            for row in rows}
 
 
 one, every = seconds("--match", "final"), seconds("--all-matches")
