@@ -186,6 +186,18 @@ groups:
         annotations:
           summary: "{{ $labels.site }} was down or unheard for part of {{ $labels.feed }} in the last two minutes"
 
+      # As when an SRT receiver confirms too little. Such frames are not counted as missed.
+      - alert: LockstepDeliveryUnknown
+        expr: >-
+          min by (feed, site) (
+            lockstep_delivery_unknown_seconds
+            - min_over_time(lockstep_delivery_unknown_seconds[2m])) > 120 * 0.001
+          unless on (feed) feed:lockstep:off_air
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: "Nobody saw whether {{ $labels.site }} got all of {{ $labels.feed }} in the last two minutes"
+
       - alert: LockstepNoSafeStandby
         expr: >-
           max by (feed, site) (lockstep_site_survives_parent_death{role="edge"}) == 0

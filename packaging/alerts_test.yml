@@ -309,3 +309,16 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 3m
         exp_samples: [{labels: '{alertname="LockstepSiteNotReady",site="rome"}', value: 1}]
+
+  - name: time that nobody saw played is told while it grows
+    interval: 15s
+    input_series:
+      - series: 'lockstep_delivery_unknown_seconds{instance="a",feed="final",site="tv2"}'
+        values: 0+3x4 12x20
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="LockstepDeliveryUnknown",site="tv2"}', value: 1}]
+      - expr: ALERTS
+        eval_time: 5m
+        exp_samples: []

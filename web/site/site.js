@@ -76,14 +76,15 @@ function statusCells(feed) {
   const [level, words] = stateOf(feed);
   return [feed.feed, element("span", lamp(level), words), nextMatchOf(feed),
     feed.hosts ? `${count(feed.hosts_delivering)} of ${feed.hosts.length}` : "–", count(feed.frames_played),
-    count(feed.frames_missed), seconds(feed.unrecorded_seconds), dateText(feed.counted_since, "–")];
+    count(feed.frames_missed), seconds(feed.unrecorded_seconds), seconds(feed.unknown_seconds),
+    dateText(feed.counted_since, "–")];
 }
 
 /** Of a status that is out of date, only the feeds' names still hold. */
 function showStatus() {
   const rows = (feeds ?? []).map((feed) => statusCells(troubles.status ? { feed: feed.feed } : feed));
   show(byId("status"), tableOr(feeds && !troubles.status ? "You have no feed." : "Unknown.",
-    ["Feed", "State", "Next match", "Hosts playing", "Frames played", "Missed", "Unrecorded", "Counted since (UTC)"], rows));
+    ["Feed", "State", "Next match", "Hosts playing", "Frames played", "Missed", "Unrecorded", "Not seen", "Counted since (UTC)"], rows));
 }
 
 function noteTrouble(part, why) {
@@ -117,13 +118,15 @@ function showReport({ sites, remarks, record }) {
     [row.feed, dateText(gap.from), dateText(gap.to), count(gap.frames), gap.cause]));
   const unrecorded = sites.filter((row) => row.unrecorded_seconds > 0).map((row) => element("p",
     `Of ${row.feed}, ${seconds(row.unrecorded_seconds)} are unrecorded and do not count as played: your edge was down, or its account has not arrived.`));
+  const unknown = sites.filter((row) => row.unknown_seconds > 0).map((row) => element("p",
+    `Of ${row.feed}, nobody saw whether ${seconds(row.unknown_seconds)} were played or missed, and they do not count as played.`));
   show(byId("report"),
-    table(["Feed", "Availability", "Played", "Missed", "Unrecorded", "Frames played", "Frames missed"],
+    table(["Feed", "Availability", "Played", "Missed", "Unrecorded", "Not seen", "Frames played", "Frames missed"],
       sites.map((row) => [row.feed, row.availability_percent == null ? "–" : `${row.availability_percent}%`,
-        seconds(row.played_seconds), seconds(row.missed_seconds), seconds(row.unrecorded_seconds),
+        seconds(row.played_seconds), seconds(row.missed_seconds), seconds(row.unrecorded_seconds), seconds(row.unknown_seconds),
         count(row.frames_played), count(row.frames_missed)])),
-    unrecorded,
-    tableOr(unrecorded.length ? "No other gap is on record." : "No gap is on record.", ["Gap in", "From (UTC)", "To (UTC)", "Frames", "Cause"], gaps),
+    unrecorded, unknown,
+    tableOr(unrecorded.length + unknown.length > 0 ? "No other gap is on record." : "No gap is on record.", ["Gap in", "From (UTC)", "To (UTC)", "Frames", "Cause"], gaps),
     [...remarks, `The record is ${record}.`].map((remark) => element("p", remark)));
 }
 

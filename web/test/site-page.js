@@ -93,3 +93,13 @@ await scene("a report with unrecorded time does not deny a gap", {
   await waitForText(page, "#report", "sealed");
   assert.match(await page.textContent("#report"), /14.0 s are unrecorded.*No other gap/);
 });
+
+await scene("nor does one with time that nobody saw", {
+  "site-status": { feeds: [] },
+  report: { sites: [{ feed: "north", unknown_seconds: 9, gaps: [] }], remarks: [], record: "sealed" },
+}, async (page) => {
+  await waitForText(page, "#matches", "final");
+  await page.click("#asking [value=json]");
+  await waitForText(page, "#report", "sealed");
+  assert.match(await page.textContent("#report"), /nobody saw whether 9.0 s.*No other gap/);
+});

@@ -88,6 +88,7 @@ export function detail(name, status) {
     site && factList([["The site delivered", `${count(site.frames_played)} frames, and missed ${missedText(site)}`],
       site.no_input_seconds > 0 && ["With no input", `${site.no_input_seconds.toFixed(1)} s, or ${count(site.no_input_frames)} frames`],
       site.unrecorded_seconds > 0 && ["Down or unheard", `${site.unrecorded_seconds.toFixed(1)} s`],
+      site.unknown_seconds > 0 && ["Not seen played or missed", `${site.unknown_seconds.toFixed(1)} s`],
       isShared && ["Times dark", count(site.outages)]]),
     element("div.hosts", hosts.map((host) => hostPanel(host, isShared))),
   ];

@@ -2,7 +2,7 @@
 
 import { element, linkTo, titled } from "./dom.js";
 import {
-  alignmentOf, count, counted, grade, isExpected, levelOf, missedText, ms, ranked, readings, timeOfDay, worstOf,
+  alignmentOf, count, counted, grade, hasJustLost, isExpected, levelOf, missedText, ms, ranked, readings, timeOfDay, worstOf,
 } from "./readings.js";
 
 const SHOWN_ALARMS = 40;
@@ -21,13 +21,13 @@ function alignmentFigure(status) {
 }
 
 function missedFigure({ totals: total, counted_since }) {
-  const recent = { frames_missed: total.recently_missed, frames_unrecorded: total.recently_unrecorded };
+  const recent = { frames_missed: total.recently_missed, frames_unrecorded: total.recently_unrecorded, frames_unknown: total.recently_unknown };
   const withoutInput = total.no_input_frames;
   const notes = [`${missedText(recent)} in the last minute`, withoutInput > 0 && `${count(withoutInput)} more with no input`];
   const made = figure(`Frames missed${counted_since ? ` since ${timeOfDay(counted_since)}` : ""}`, missedText(total),
     notes.filter(Boolean).join("; "),
-    recent.frames_missed + recent.frames_unrecorded > 0 ? "warning" : "good");
-  return titled(`${count(total.frames_unrecorded)} were owed to sites that were down or unheard`, made);
+    hasJustLost(total) ? "warning" : "good");
+  return titled(`${count(total.frames_unrecorded)} were owed to sites that were down or unheard, and ${count(total.frames_unknown)} were not seen played or missed`, made);
 }
 
 function liveFigure(caption, members, live, expected, note) {

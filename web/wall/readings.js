@@ -21,8 +21,11 @@ export function troubleFirst(items, levelOfItem) {
 export const worstOf = (levels) => WORST_FIRST.find((level) => levels.includes(level)) ?? "idle";
 
 /** Frames that nobody has accounted for may have been played, so with them the count is a bound. */
-export const missedText = ({ frames_missed, frames_unrecorded }) =>
-  (frames_unrecorded > 0 ? `≤ ${count(frames_missed + frames_unrecorded)}` : count(frames_missed));
+export const missedText = ({ frames_missed, frames_unrecorded, frames_unknown = 0 }) =>
+  (frames_unrecorded + frames_unknown > 0 ? `≤ ${count(frames_missed + frames_unrecorded + frames_unknown)}` : count(frames_missed));
+
+export const hasJustLost = ({ recently_missed, recently_unrecorded, recently_unknown }) =>
+  recently_missed + recently_unrecorded + recently_unknown > 0;
 
 export function groupBy(items, keyOf) {
   const groups = new Map();

@@ -3,7 +3,7 @@
 import { element, lamp, linkTo, titled } from "./dom.js";
 import { thumbnail } from "./monitors.js";
 import {
-  answers, count, counted, grade, groupBy, levelOf, missedText, ms, percent, readings, stateOf, troubleFirst, valueOf, worstOf,
+  answers, count, counted, grade, groupBy, hasJustLost, levelOf, missedText, ms, percent, readings, stateOf, troubleFirst, valueOf, worstOf,
 } from "./readings.js";
 import { lineBars } from "./sites.js";
 
@@ -21,7 +21,7 @@ export function edgeTable(edges, status, { withParent = false } = {}) {
     edge.state === "live"
       ? COLUMNS.map((reading) => readingCell(reading, edge, status))
       : [Object.assign(element(`td.state.${levelOf(edge)}`, stateOf(edge)), { colSpan: COLUMNS.length })];
-  const missed = (edge) => element(`td.${edge.recently_missed + edge.recently_unrecorded > 0 ? "warning" : ""}`, missedText(edge));
+  const missed = (edge) => element(`td.${hasJustLost(edge) ? "warning" : ""}`, missedText(edge));
   const row = (edge) =>
     linkTo(edge.name, element("tr",
       element("td.name", lamp(levelOf(edge)), edge.name, " ", lineBars(edge)),

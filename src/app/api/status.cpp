@@ -61,8 +61,9 @@ Json site_row(const std::string& name, const Json& feed, const Json& site) {
   Json row{{"feed", name}};
   row["feed_state"] = feed.is_null() ? Json() : feed.at("state");
   row["counted_since"] = site.is_null() ? Json() : feed.value("counted_since", Json());
-  for (const char* key : {"state", "standing_by", "severity", "hosts", "hosts_delivering",
-                          "frames_played", "frames_missed", "unrecorded_seconds", "outages"}) {
+  for (const char* key :
+       {"state", "standing_by", "severity", "hosts", "hosts_delivering", "frames_played",
+        "frames_missed", "unrecorded_seconds", "unknown_seconds", "outages"}) {
     row[key] = site.is_null() ? Json() : site.value(key, Json());
   }
   if (site.contains("next_match")) row["next_match"] = site.at("next_match");

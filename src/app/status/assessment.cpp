@@ -118,6 +118,12 @@ void judge_losses(const FrameTally& tally, bool delivers, std::vector<Finding>& 
                         fmt::format(" has just been down for {}", counted(frames, "frame")),
                         " have just been down", true});
   }
+  if (const std::uint64_t frames = tally.recently_unknown; delivers && frames > 0) {
+    findings.push_back(
+        {kWarning,
+         fmt::format(" may just have missed {}, which nobody saw played", counted(frames, "frame")),
+         " may just have missed frames, which nobody saw played", true});
+  }
   if (const std::uint64_t frames = tally.recently_missed - tally.all_recently_lost_upstream()) {
     const Severity severity = severity_of_loss(frames);
     findings.push_back(

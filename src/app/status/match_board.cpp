@@ -227,7 +227,7 @@ class BoardPage {
         counts.frames_played - std::min(counts.frames_played, counts.frames_of_slate);
     row.frames_owed += counts.frames_played + counts.frames_missed + counts.frames_late +
                        counts.frames_without_input + counts.frames_unrecorded +
-                       counts.frames_of_standby;
+                       counts.frames_unknown + counts.frames_of_standby;
   }
 
   [[nodiscard]] bool is_found(const SiteRow& row, std::string_view sought) const {

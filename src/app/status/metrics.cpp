@@ -251,6 +251,8 @@ void add_sites(Exposition& out, const Snapshot& snapshot) {
     out.add("frames_missed_total", "Frames that no host delivered.", site.tally.most_missed);
     out.add("unrecorded_seconds", "Time on air in which the site was down or unheard.",
             site.tally.unrecorded);
+    out.add("unknown_seconds", "Time that was owed, and that nobody saw played or missed.",
+            site.tally.unknown);
   }
 }
 

@@ -130,6 +130,23 @@ TEST_F(BeforeKickOff, ASlateThatWaitsToGoDownIsNotBlamedOnTheInput) {
   }
 }
 
+TEST(UnknownTime, LowersAShareAndIsShownEverywhereWithoutBeingCalledMissed) {
+  const TestTournament cup(1, 1, 1);
+  Snapshot& feed = *cup.feeds.front();
+  FrameTally& tally = feed.cluster.sites[0].tally;
+  tally.unknown = 200s;
+  tally.recently_unknown = tally.frames_unknown = tally.in_match.frames_unknown = 10'000;
+  change(feed, "edge-0").tally = tally;
+  EXPECT_EQ(MatchBoard().json(cup.snapshots(), {})["matches"][0]["least_share_percent"], 75);
+  const Json status = status_json(feed);
+  EXPECT_EQ(status["severity"], "warning");
+  EXPECT_EQ(status["sites"][0]["unknown_seconds"], 200);
+  EXPECT_EQ(status["totals"]["frames_missed"], 0);
+  EXPECT_THAT(status_text(status, false), HasSubstr("up to 10000"));
+  EXPECT_THAT(metrics_text(cup.snapshots()),
+              HasSubstr("delivery_unknown_seconds{feed=\"feed-0\",site=\"edge-0\"} 200\n"));
+}
+
 TEST(Overrun, IsNotSuspectedOfAMatchThatWasEndedByCommand) {
   const TestTournament cup(1, 1, 1);
   const auto is_suspected = [&](const std::vector<std::optional<Duration>>& moves, UtcTime at) {

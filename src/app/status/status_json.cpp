@@ -87,13 +87,16 @@ Json counts_json(const FrameCounts& counts) {
           {"no_input_seconds", rounded(to_seconds(counts.without_input))},
           {"no_input_frames", counts.frames_without_input},
           {"unrecorded_seconds", rounded(to_seconds(counts.unrecorded))},
-          {"frames_unrecorded", counts.frames_unrecorded}};
+          {"frames_unrecorded", counts.frames_unrecorded},
+          {"unknown_seconds", rounded(to_seconds(counts.unknown))},
+          {"frames_unknown", counts.frames_unknown}};
 }
 
 Json with_tally(const FrameTally& tally, bool has_match, Json row) {
   row.update(counts_json(tally));
   row.update({{"recently_missed", tally.recently_missed},
-              {"recently_unrecorded", tally.recently_unrecorded}});
+              {"recently_unrecorded", tally.recently_unrecorded},
+              {"recently_unknown", tally.recently_unknown}});
   if (!has_match) return row;
   row["in_match"] = counts_json(tally.in_match);
   row["in_match"]["frames_played"] = tally.in_match.frames_played;
@@ -288,6 +291,7 @@ void add_to(FrameCounts& sum, const FrameCounts& more) {
   sum.frames_late += more.frames_late;
   sum.frames_without_input += more.frames_without_input;
   sum.frames_unrecorded += more.frames_unrecorded;
+  sum.frames_unknown += more.frames_unknown;
 }
 
 /// Over all sites and nodes, listed or not.
@@ -300,6 +304,7 @@ Json totals_json(const ClusterSnapshot& cluster) {
     add_to(sum.in_match, site.tally.in_match);
     sum.recently_missed += site.tally.recently_missed;
     sum.recently_unrecorded += site.tally.recently_unrecorded;
+    sum.recently_unknown += site.tally.recently_unknown;
     const HostCount hosts = count_hosts(site, cluster);
     expected += hosts.expected > 0 ? 1 : 0;
     playing += hosts.delivering > 0 ? 1 : 0;
@@ -315,7 +320,8 @@ Json totals_json(const ClusterSnapshot& cluster) {
             {"frames_missed", counts.frames_missed},
             {"frames_late", counts.frames_late},
             {"no_input_frames", counts.frames_without_input},
-            {"frames_unrecorded", counts.frames_unrecorded}};
+            {"frames_unrecorded", counts.frames_unrecorded},
+            {"frames_unknown", counts.frames_unknown}};
   };
   Json totals{{"sites", cluster.sites.size()},
               {"sites_expected", expected},
@@ -323,7 +329,8 @@ Json totals_json(const ClusterSnapshot& cluster) {
               {"viewers", viewers},
               {"failovers", failovers},
               {"recently_missed", sum.recently_missed},
-              {"recently_unrecorded", sum.recently_unrecorded}};
+              {"recently_unrecorded", sum.recently_unrecorded},
+              {"recently_unknown", sum.recently_unknown}};
   totals.update(frames(sum));
   if (cluster.match) totals["in_match"] = frames(sum.in_match);
   return totals;

@@ -57,8 +57,9 @@ std::string state_cell(const Json& item) {
 /// With the frames that nobody has accounted for.
 std::string missed_cell(const Json& item) {
   const std::uint64_t missed = item.at("frames_missed");
-  const auto unrecorded = item.value("frames_unrecorded", std::uint64_t{0});
-  return unrecorded == 0 ? std::to_string(missed) : fmt::format("up to {}", missed + unrecorded);
+  const auto unseen = item.value("frames_unrecorded", std::uint64_t{0}) +
+                      item.value("frames_unknown", std::uint64_t{0});
+  return unseen == 0 ? std::to_string(missed) : fmt::format("up to {}", missed + unseen);
 }
 
 /// Who sends what by which line, and the lines that are dead. Empty for one supplier over one line.
