@@ -29,3 +29,5 @@ An independent check wrote four more scripts, which failed with 0.4.0: a match i
 | Every time on air after a break may overrule a leader | A thawed source's stale table then outlasted the breaks that it learned next: up to 23 s charged | Only what the last table did not foretell does |
 
 **Left.** If missed entries reach a leader in two lots, extra time in the first outlasts an `end` in the second, until the first lot came. That is by reading.
+
+**Stored records.** Twelve scripts ran with 0.4.0's program, and both programs read its records. Of 15 reports, 14 were equal in every figure and remark. The other was false: [84 frames for 231](unknown-time.md#lumps).
