@@ -127,6 +127,21 @@ Runs with_dropout_joined(Runs numbers, Duration frame, Duration stalled) {
   return numbers;
 }
 
+/// Gives `numbers` their times within the `whole` stall. They leave `spare` seconds of the time in
+/// which frames were `made`, and are taken to fit it unless they need over `excess` more.
+Runs dated(const Runs& numbers, const Spans& whole, const Spans& made, double spare,
+           double excess) {
+  if (numbers.empty() || whole.total() < kShortestFrame) return numbers;
+  if (spare >= -excess && !made.empty()) return spread(numbers, made);
+  // A source may find that pictures were lost on their way in a time when it had no input. Numbers
+  // that were logged at once came before the pause.
+  const Spans silent = whole - made;
+  const Duration lacking = from_seconds(std::min(-spare, to_seconds(silent.total())));
+  const bool came_first = numbers.front().span.from < whole.hull().from + kSliver;
+  return spread(numbers, made | (came_first ? first_of(silent, lacking)
+                                            : silent - first_of(silent, silent.total() - lacking)));
+}
+
 /// What one unbroken stall cost. `numbers` are those that the edge skipped in it, and `next` is the
 /// run that it played afterwards, if any. A longer latency stalls an edge too, but the frames of
 /// that time are then `played` later.
@@ -189,15 +204,7 @@ Runs cost_of(Stalls stalls, const Runs& numbers, const Run* next, const Spans& p
       estimate.cause = std::ranges::max(numbers, {}, &Run::frames).cause;
     return spread({estimate}, counted);
   }
-  if (numbers.empty() || whole.total() < kShortestFrame) return numbers;
-  if (spare >= -excess && !made.empty()) return spread(numbers, made);
-  // A source may find that pictures were lost on their way in a time when it had no input. Numbers
-  // that were logged at once came before the pause.
-  const Spans silent = whole - made;
-  const Duration lacking = from_seconds(std::min(-spare, to_seconds(silent.total())));
-  const bool came_first = numbers.front().span.from < whole.hull().from + kSliver;
-  return spread(numbers, made | (came_first ? first_of(silent, lacking)
-                                            : silent - first_of(silent, silent.total() - lacking)));
+  return dated(numbers, whole, made, spare, excess);
 }
 
 /// The gaps, with those of each stall replaced by its cost. All are in order of time.

@@ -1,6 +1,7 @@
 #include "core/control/history.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace lockstep {
@@ -22,10 +23,11 @@ DecisionHistory::DecisionHistory(std::shared_ptr<const Decisions> head,
                                  const std::shared_ptr<const DecisionHistory>& before)
     : head_(std::move(head)), traces_(std::move(traces)) {
   const auto moves_end = [](const Edit& edit) { return edit.key.starts_with(fact::kEnd); };
-  const auto last = std::find_if(traces_.rbegin(), traces_.rend(), [&](const auto& trace) {
+  const auto newest_first = std::views::reverse(traces_);
+  const auto last = std::ranges::find_if(newest_first, [&](const auto& trace) {
     return std::ranges::any_of(trace->undoing, moves_end);
   });
-  if (last != traces_.rend()) end_moved_at_ = (*last)->date;
+  if (last != newest_first.end()) end_moved_at_ = (*last)->date;
   if (!before || traces_.empty()) return;
   const Position& former = before->head_->position();
   const Position renews = traces_.front()->renews.value_or(Position{});

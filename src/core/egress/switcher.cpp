@@ -37,6 +37,14 @@ bool shows_no_keyframe_since(const Frame& frame, UtcTime since) {
   return marks.target_seconds < kLongestGroup.count() && opened && *opened < since;
 }
 
+/// Whether a withheld frame surely only waits, and whether it may. A channel that `is_starting`
+/// waits for the same keyframe as every other site's, unless one has passed since the `turn`.
+std::pair<bool, bool> judge_wait(bool is_out_of_turn, bool is_starting, const Frame& frame,
+                                 UtcTime turn) {
+  const bool waits = is_out_of_turn || (is_starting && shows_no_keyframe_since(frame, turn));
+  return {waits, waits || (is_starting && !follows_keyframe_since(frame, turn))};
+}
+
 /// Only a flag can show a scrambled keyframe. Until a feed has had one, none is worth waiting for.
 bool may_cut_in(const Frame& frame) {
   if (frame.traits.damaged) return false;
@@ -266,13 +274,11 @@ Switcher::Choice Switcher::choose(const std::string& feed, const Frame& frame) {
       verdict = std::min(verdict, judge_start(*slot, frame));
     if (verdict != Verdict::kGoesOn) {
       refusal = std::max(refusal, verdict);
-      // A channel that has just started waits for the same keyframe as every other site's.
-      const bool is_starting = on_.feed.empty() && slot->has_hole;
-      const bool waits = verdict == Verdict::kNotItsTurn ||
-                         (is_starting && shows_no_keyframe_since(frame, slot->turn.at)) ||
-                         lacks_next_feed(slot, seen_of(frame));
+      const auto [waits, may_wait] =
+          judge_wait(verdict == Verdict::kNotItsTurn || lacks_next_feed(slot, seen_of(frame)),
+                     on_.feed.empty() && slot->has_hole, frame, slot->turn.at);
       only_waits &= waits;
-      may_only_wait &= waits || (is_starting && !follows_keyframe_since(frame, slot->turn.at));
+      may_only_wait &= may_wait;
       continue;
     }
     const Choice choice = slot == on || runs_on ? Choice{verdict} : enter(on, slot, frame);

@@ -53,6 +53,17 @@ Entry gap_of(const Event& event) {
           .frames = last - first + 1};
 }
 
+bool is_surely_taken(const FrameFate& fate) { return fate.taken && !fate.is_unknown; }
+
+std::string_view cause_if_untaken(bool is_unknown) {
+  return is_unknown ? kFateUnknown : kNoOutputTookIt;
+}
+
+/// A frame that went out with no sign of a fault shows that the site is not dark.
+std::optional<LocalTime> dark_since(LocalTime untaken_since, bool is_unwitnessed) {
+  return is_unwitnessed ? std::nullopt : std::optional(untaken_since);
+}
+
 Entry note_of(const Event& event, UtcTime at, Dating dating) {
   const bool is_move = event.name == "parent";
   const bool is_same_parent = is_move && text_of(event, "previous") == text_of(event, "name");
@@ -242,7 +253,7 @@ void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
             .first->second;
     for (const FrameFate& fate : deliveries) {
       if (name != kStandingBy) log_fate(runs, fate);
-      const bool taken = fate.taken && !fate.is_unknown;
+      const bool taken = is_surely_taken(fate);
       Answers& answers = answers_[fate.frame.number];
       answers.is_unknown |= fate.is_unknown;
       answers.is_unwitnessed |= fate.is_unknown && fate.taken;
@@ -323,11 +334,9 @@ void OwnEntries::settle() {
       // Nobody knows the fate of one that is passed over, so it stays unrecorded.
       if (!is_passed_over(*waiting)) return await_receiver();
     } else {
-      untaken_since_ = untaken_since_.value_or(waiting->since);
-      if (answers.is_unwitnessed) untaken_since_.reset();
+      untaken_since_ = dark_since(untaken_since_.value_or(waiting->since), answers.is_unwitnessed);
       if (answers.drops < outputs && now_ < waiting->since + kLongestWait) return;
-      edge_.add_gap(now_,
-                    gap_of(waiting->frame, answers.is_unknown ? kFateUnknown : kNoOutputTookIt));
+      edge_.add_gap(now_, gap_of(waiting->frame, cause_if_untaken(answers.is_unknown)));
     }
     answers_.erase(answers_.begin(), answers_.upper_bound(waiting->frame.number));
   }
