@@ -32,7 +32,8 @@ An edge of 0.4.0 gives no serial, so it shows an old disk only the entries that 
 
 The admitting key let a source begin a log with a spare, while a relay that nobody had met was away. That relay may have begun one with the source's lost disk. To delete that rule was not enough, since two of three are a majority anyway.
 A plan that has been changed has the same hole, since the log may have begun under a smaller one. So a first command now waits for every named server, except under a set's first plan, where the quorums do intersect.
-To wait there too would have stopped `extend` while a venue is not yet switched on (`idle-venue-stops-first-command`). The guide runs all its hosts, and has no further step.
+My first form had the source hear each one itself. Two venues' sources have no link, so that stopped their set for good (`FeedsTest`). A server that another has met now counts, within the old quorum.
+To wait under a first plan too would have stopped `extend` while a venue is not yet switched on (`idle-venue-stops-first-command`). The guide runs all its hosts, and has no further step.
 
 `RandomKeepers` used to leave this trigger out, and now has it. Of 2,000 fresh worlds, 0.4.0 lost a `Done` in one and ended stuck in two. The first form of this work lost the same one, and ended stuck in one of those two.
 Its world 500087 loses a `Done` with 0.4.0 too: a source's replacement began a log with a new relay, on an operator's command. Its own revoked key shows that the set is not new, so it now needs the admitting key, beside which the `.begun` file lies.
@@ -46,7 +47,7 @@ Five scripts admitted a spare before their first command and started it later. T
 | The plan states each feed's least latency | Not built. It leaves out sets with no plan, and sources that run by their own file |
 | **Each source tells the servers its least latencies** | Built. That script's four answers took 0.1 s at most, where an unseen one used to wait 4 s for an objection |
 
-The source tells only once the log has keepers, so a set that takes no commands sends nothing. A server that restarts while the source is down knows nothing, and says `not done`.
+The source tells only once the log has keepers, so a set that takes no commands sends nothing. Relays pass the word on, for another venue's source. A server that restarts while the source is down knows nothing, and says `not done`.
 
 The check proposed one list of those that lack the head, for both `current` and the sources that have not heard. They are two questions: a keeper that is a moment behind makes no read old.
 

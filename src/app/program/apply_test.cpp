@@ -463,7 +463,8 @@ TEST_F(ApplyTest, ARestoredFolderRevokesAnOperatorWhoWasAddedSince) {
   edit(R"(["alice"])", "['alice', 'temp']");
   command("apply cup.toml");
   plan = earlier;
-  EXPECT_THAT(command("keys revoke cup.admitting-key temp", 0, "second"), HasSubstr("@temp"));
+  EXPECT_THAT(command("keys revoke cup.admitting-key temp", 1, "second"), HasSubstr("@temp"));
+  command("keys revoke cup.admitting-key temp --host", 0, "second");
   EXPECT_THAT(command("revoke ../main/node.toml temp.revocation", 1, "second"),
               HasSubstr("temp is an operator"));
   EXPECT_THAT(command("apply cup.toml", 1, "second"), HasSubstr("the operator temp is revoked"));

@@ -398,14 +398,20 @@ std::string Census::objection_to_beginning(LocalTime now) const {
     std::erase_if(all, is_revoked_relay);
     std::erase_if(away, is_revoked_relay);
   }
-  // Older files may have named fewer servers, and any that is away may have begun a log with this
-  // source's lost disk. Only a set's first plan shows that there were none. Two beginnings under it
-  // must have two servers in common, since one of them may have lost its disk.
+  // Older files may have named fewer servers, so any that nobody has met may have begun a log with
+  // this source's lost disk. Only a set's first plan shows that there were no such files.
   const bool may_do_without = !in_plan_.empty() && log_.position().edition == 1 &&
                               all.size() - away.size() >= majority_of(all.size());
   if (may_do_without)
     std::erase_if(away, [this](const Keeper& one) { return holds_nothing(one.name); });
-  if (away.empty() || (may_do_without && 1 + away.size() < majority_of(all.size()))) return {};
+  // One that has been met would have passed such a log on, and may be another venue's source, to
+  // which this one has no link. But two beginnings must have two servers in common, since one of
+  // them may have lost its disk.
+  const auto is_excused = [&](const Keeper& one) { return may_do_without || has_run(one.name); };
+  if (away.empty() ||
+      (1 + away.size() < majority_of(all.size()) && std::ranges::all_of(away, is_excused))) {
+    return {};
+  }
   for (const Keeper& server : away) around_.reach(now, server.id());
   return fmt::format(
       "{} has not heard from {}, which may have the log. If the set is new, start them{}, or begin "

@@ -225,34 +225,33 @@ std::vector<SignedEntry> Copies::open(NodeId edge, ByteView letter) {
   const bool is_ahead = copy && copy->head > log_.position();
   const bool is_awaited = std::ranges::count(unheard(), edge, &Keeper::id) > 0;
   if (!copy || !(is_ahead || (is_awaited && is_news(copy->serial)))) return {};
+  std::optional<OpenedLog> log = opened(secret(), *copy);
   // A key from before the sources shared a secret seals with its own.
-  for (const SecretSeed& key : {secret(), around_.links.credentials().secret}) {
-    std::optional<OpenedLog> log = opened(key, *copy);
-    if (!log) continue;
-    auto& [entries, edges, serial] = *log;
-    // A branch that only a holder has may be confirmed, so this source must take it or wait. Any
-    // other edge's is not, and must not replace one that is.
-    if (is_other_branch(entries) && !(is_ahead && (is_awaited || holders().empty()))) return {};
-    // That of three keepers is left only now and then, so it may be far older than a rights file.
-    const auto is_head = [this](const SignedEntry& entry) {
-      return entry.hash() == log_.position().hash;
-    };
-    if (!is_ahead || (entries.back().read_header().keepers.size() > 1 &&
-                      (log_.keepers().empty() || std::ranges::none_of(entries, is_head)))) {
-      entries.clear();
-    }
-    read_.insert(edge);
-    if (entries.empty() && !is_news(serial)) return {};
-    if (!serial_of_disk_) serial_of_disk_ = voter_.copy_serial();
-    // This edge may have been away when the others were left a later one. The later list comes
-    // first, since holders are chosen in that order.
-    std::vector<KnownServer> others = voter_.copy_holders();
-    if (serial < voter_.copy_serial()) edges.swap(others);
-    for (const KnownServer& known : others) add_server(edges, known);
-    voter_.note_copy_holders(std::move(edges), std::max(serial, voter_.copy_serial()));
-    return std::move(entries);
+  if (!log) log = opened(around_.links.credentials().secret, *copy);
+  if (!log) return {};
+  auto& [entries, edges, serial] = *log;
+  // A branch that only a holder has may be confirmed, so this source must take it or wait. Any
+  // other edge's is not, and must not replace one that is.
+  const bool may_take_branch = is_ahead && (is_awaited || holders().empty());
+  if (is_other_branch(entries) && !may_take_branch) return {};
+  // That of three keepers is left only now and then, so it may be far older than a rights file.
+  const auto is_head = [this](const SignedEntry& entry) {
+    return entry.hash() == log_.position().hash;
+  };
+  if (!is_ahead || (entries.back().read_header().keepers.size() > 1 &&
+                    (log_.keepers().empty() || std::ranges::none_of(entries, is_head)))) {
+    entries.clear();
   }
-  return {};
+  read_.insert(edge);
+  if (entries.empty() && !is_news(serial)) return {};
+  if (!serial_of_disk_) serial_of_disk_ = voter_.copy_serial();
+  // This edge may have been away when the others were left a later one. The later list comes
+  // first, since holders are chosen in that order.
+  std::vector<KnownServer> others = voter_.copy_holders();
+  if (serial < voter_.copy_serial()) edges.swap(others);
+  for (const KnownServer& known : others) add_server(edges, known);
+  voter_.note_copy_holders(std::move(edges), std::max(serial, voter_.copy_serial()));
+  return std::move(entries);
 }
 
 }  // namespace lockstep

@@ -340,6 +340,17 @@ TEST_F(ThreeServers, OneThatIsCutOffSaysThatItsReadsMayBeOld) {
   }
 }
 
+TEST_F(ThreeServers, ASourceKnowsWhatLatencyAnotherVenueNeeds) {
+  Member& venue = add("venue", Role::kSource);
+  venue.dialling = {north.address};
+  venue.least_latencies = {{"studio", 720ms}};
+  network.run_for(3s);
+  ASSERT_EQ(run(source, granting("oslo")).kind, kDone);
+  network.run_for(3s);
+  ASSERT_EQ(source.links.find(venue.id()), nullptr);
+  EXPECT_EQ(ask(source, {}).least_latencies, venue.least_latencies);
+}
+
 TEST_F(ThreeServers, AnOperatorWhomALaterListLacksChangesNothing) {
   const Credentials anna = test_credentials("@anna", Role::kEdge);
   const Credentials bert = test_credentials("@bert", Role::kEdge);
