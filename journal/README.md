@@ -27,6 +27,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Many feeds on one set of nodes](many-feeds.md)
 - [Feeds on several threads](feeds-on-threads.md)
 - [Two questions for separate machines](separate-machines.md)
+- [Where the time goes](where-the-time-goes.md)
 - [What each further feed costs a host](once-for-each-host.md)
 
 ## Lines and their capacity
@@ -115,6 +116,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [RIST without librist](rist.md)
 - [SMPTE 2022-1 FEC](smpte-fec.md)
 - [Other programs' URL options](url-options.md)
+- [Two feeds on one port](contested-ports.md)
 - [An output that changes feed](channel.md)
 - [Passing outputs to the next program](passing-outputs.md)
 
@@ -133,6 +135,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Revocations and controls](controls.md)
 - [One log of decisions](log.md)
 - [The API is a process of its own, and a visitor like any operator](the-api.md)
+- [Answers that hold: old disks, old copies and unseen sources](answers-that-hold.md)
 - [Frames name the log](frames-name-the-log.md)
 - [Requests and their callers](requests-and-their-callers.md)
 - [A schedule whose past does not change](schedule.md)
@@ -143,6 +146,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [A site's own settings, key and image](local-settings.md)
 - [A taker that only speaks SRT or RIST](takers-without-an-edge.md)
 - [An upgrade that costs no frame](upgrades.md)
+- [Upgrades that left a site dark](room-for-an-upgrade.md)
 - [A host's own troubles](a-hosts-own-troubles.md)
 
 ## Reports and the wall
@@ -151,11 +155,14 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [What a site delivered, and when it is dark](sites.md)
 - [One account, collected off the feed's thread](one-account.md)
 - [The account as a difference of sets](difference-of-sets.md)
+- [A source goes through the entries that it missed](missed-entries.md)
+- [A figure that nobody saw is unknown, and known numbers stand](unknown-time.md)
 - [The report and the wall against the decoders](report-against-decoders.md)
 - [Wrong and missing log lines](gap-lines.md)
 - [Telling a dead node from a lost report](telemetry.md)
 - [The wall: sites first, and the page remembers nothing](wall.md)
 - [Match day on the wall](match-day.md)
+- [One judgement of readiness, and a status that says only what it has seen](one-status.md)
 - [Black, frozen and silent, from samples](content-checks.md)
 
 ## CPU and scale

@@ -20,7 +20,7 @@ const lockstep = (...words) => promisify(execFile)(`${build}/lockstep`, words, {
 
 async function startNode(role, name, settings) {
   await lockstep("keys", "admit", "cup.admitting-key", role, name);
-  writeFileSync(`${folder}/${name}.toml`, `key = "${name}.key"\nrealtime = false\n${settings}`, { mode: 0o600 });
+  writeFileSync(`${folder}/${name}.toml`, `key = "${name}.key"\n${settings}`, { mode: 0o600 });
   return start(`${build}/lockstep`, ["run", `${name}.toml`], { cwd: folder, stdio: "ignore" });
 }
 
@@ -120,8 +120,7 @@ async function showsAFreezeAndKeepsStill(page) {
   rome.kill("SIGCONT");
 
   await page.mouse.move(0, 0);
-  // If the machine cost oslo a frame within seconds of the freeze, they share a line, which gives each its own count.
-  await waitForText(page, "#timeline li", /rome missed \d{2,} frames|missed \d+ frames in all.*rome \(\d{2,}\)/);
+  await waitForText(page, "#timeline", /rome missed \d{2,} frames/);
   await page.focus('#tree [data-node="rome"]');
   await page.keyboard.press("Enter");
   await waitForText(page, "#detail-timeline", /rome missed \d{2,} frames/);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "app/config/contested_ports.h"
 #include "app/config/document.h"
 #include "app/config/held_settings.h"
 #include "app/config/local_file.h"
@@ -104,8 +105,8 @@ std::string objection_to(const PathUse& use, const Config& own) {
   return fmt::format("{} {}, among the node's own files", kNotAllowed, use.path.string());
 }
 
-/// Returns the first objection. Throws it if a feed has lost its last input, or its slate, without
-/// which the match would air under `slate on`.
+/// Returns the first objection. A feed that has lost its last input is left out whole. So is one
+/// that has lost its slate, since the match would air under `slate on`.
 std::string leave_out_forbidden(Config& planned, const Config& own) {
   std::string first;
   const auto is_forbidden = [&](const PathUse& use) {
@@ -118,11 +119,13 @@ std::string leave_out_forbidden(Config& planned, const Config& own) {
       return has_path(url) && is_forbidden({url.path, is_written});
     });
   };
-  for (FeedConfig& feed : planned.feeds) {
-    if (!feed.slate.empty() && is_forbidden({feed.slate})) throw std::runtime_error(first);
-    if (feed.has_local_outputs) continue;
-    if (sift(feed.inputs, false) > 0 && feed.inputs.empty()) throw std::runtime_error(first);
-    sift(feed.outputs, true);
+  for (FeedConfig& feed : std::exchange(planned.feeds, {})) {
+    if (!feed.slate.empty() && is_forbidden({feed.slate})) continue;
+    if (!feed.has_local_outputs) {
+      if (sift(feed.inputs, false) > 0 && feed.inputs.empty()) continue;
+      sift(feed.outputs, true);
+    }
+    planned.feeds.push_back(std::move(feed));
   }
   if (!planned.channel.is_local) sift(planned.channel.outputs, true);
   return first;
@@ -155,7 +158,7 @@ Config combine(const Config& own, const AppliedPlan& applied, const std::string&
   Config config = opened;
   if (part.settings && meaning_of(*part.settings) != own.settings) {
     Document document(own.file.parent_path() / "its part", "key = 'its key'\n" + *part.settings);
-    config = read_config_for(key, document, applied.granted);
+    config = read_config_for(key, document, applied.granted, ContestedPorts::kKept);
     document.throw_complaints();
     config.file = own.file;
     config.key_file = own.key_file;
@@ -170,6 +173,7 @@ Config combine(const Config& own, const AppliedPlan& applied, const std::string&
                        .is_new = local_text != applied.local_text,
                        .has_fallback = applied.local_text && local_text != applied.local_text});
   forbidden = leave_out_forbidden(config, opened);
+  if (std::string why = leave_out_contested(config); forbidden.empty()) forbidden = std::move(why);
   for (const FeedConfig& feed : config.feeds) {
     if (!key.for_feed(feed.settings.name)) {
       throw std::runtime_error(no_key_for(feed.settings.name));

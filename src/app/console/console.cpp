@@ -256,7 +256,7 @@ void Console::handle(LocalTime now, const NodeCommand& command, const Reply& rep
       reply(true, control_.listing(std::bind_front(&Host::rights_date, &host_, now)));
       return;
     case Verb::kDescribe: {
-      Description description = Description::of(host_.status(now));
+      Description description = Description::of(host_.status(now, command.request.name));
       description.troubles = host_.troubles(now);
       reply(true, text_of(encode_body(description)));
       return;
@@ -300,6 +300,13 @@ bool Console::is_at_rest() const {
   const std::array others{&memory_file_, &clocks_file_, &receivers_file_, &senders_file_};
   return !look_.valid() && std::ranges::all_of(decision_files_, &StateFile::is_stored) &&
          std::ranges::none_of(others, &StateFile::is_writing);
+}
+
+bool Console::fails_to_store() const {
+  const auto fails = [](const StateFile* file) { return !file->trouble().empty(); };
+  return !problem_.empty() ||
+         std::ranges::any_of(
+             std::array{&memory_file_, &clocks_file_, &receivers_file_, &senders_file_}, fails);
 }
 
 void Console::save(LocalTime now) {

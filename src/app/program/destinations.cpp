@@ -104,9 +104,9 @@ std::vector<OutputName> Destinations::names() {
   return outputs_.names();
 }
 
-void Destinations::prepare_handover() {
+void Destinations::set_batons(Baton::Maker make) {
   const std::scoped_lock lock(writing_);
-  outputs_.prepare_handover();
+  outputs_.set_batons(make);
 }
 
 void Destinations::hand_over(const std::function<bool(Duration shift)>& has_more) {
@@ -199,6 +199,21 @@ std::vector<OutputDeliveries> Destinations::take_deliveries() {
   if (viewed() != nullptr)
     all.push_back({"viewers", std::exchange(given_to_viewers_, {}), !viewed()->take_was_watched()});
   return all;
+}
+
+void Destinations::add_output_states(OutputStates& output_states) const {
+  std::vector<OutputStatus> outputs = outputs_.status();
+  if (channel_ != nullptr) std::ranges::move(channel_->status(), std::back_inserter(outputs));
+  std::map<std::string_view, OutputState> best;
+  for (const OutputStatus& output : outputs) {
+    const OutputState closed = output.working ? OutputState::kNoReceiver : OutputState::kFailing;
+    OutputState& known = best[output.site];
+    known = std::max(known, output.has_receiver.value_or(true) ? OutputState::kOpen : closed);
+  }
+  for (const auto& [site, state] : best) {
+    if (!site.empty() || (state != OutputState::kOpen && !viewers_))
+      output_states.add(site, feed_, state);
+  }
 }
 
 HostStatus Destinations::status() const {

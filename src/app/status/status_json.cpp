@@ -5,6 +5,7 @@
 
 #include "app/status/assessment.h"
 #include "app/status/charts.h"
+#include "app/status/outlook.h"
 #include "app/status/wording.h"
 #include "core/base/utc_text.h"
 #include "core/host/check_in.h"
@@ -86,13 +87,16 @@ Json counts_json(const FrameCounts& counts) {
           {"no_input_seconds", rounded(to_seconds(counts.without_input))},
           {"no_input_frames", counts.frames_without_input},
           {"unrecorded_seconds", rounded(to_seconds(counts.unrecorded))},
-          {"frames_unrecorded", counts.frames_unrecorded}};
+          {"frames_unrecorded", counts.frames_unrecorded},
+          {"unknown_seconds", rounded(to_seconds(counts.unknown))},
+          {"frames_unknown", counts.frames_unknown}};
 }
 
 Json with_tally(const FrameTally& tally, bool has_match, Json row) {
   row.update(counts_json(tally));
   row.update({{"recently_missed", tally.recently_missed},
-              {"recently_unrecorded", tally.recently_unrecorded}});
+              {"recently_unrecorded", tally.recently_unrecorded},
+              {"recently_unknown", tally.recently_unknown}});
   if (!has_match) return row;
   row["in_match"] = counts_json(tally.in_match);
   row["in_match"]["frames_played"] = tally.in_match.frames_played;
@@ -199,26 +203,33 @@ Json nodes_json(const ClusterSnapshot& cluster, const Severities& worst,
   return list;
 }
 
-/// An edge with no right sends no reports, so only its check-ins show whether it is there.
+/// An edge with no right sends no reports, so only its check-ins show whether it is there. A source
+/// that has just started cannot tell yet, and a taker is not there just because its edge is.
+std::optional<bool> stands_by(const Snapshot::Tournament& tournament, size_t host) {
+  const AttendanceSheet& sheet = *tournament.attendance;
+  const LocalTime now = tournament.attendance_at;
+  if (is_taker(sheet.plan->hosts[host].name) || sheet.rows[host].is_awaited(now)) return {};
+  return sheet.rows[host].is_present(now);
+}
+
 void add_attendance(Json& nodes, const Snapshot::Tournament& tournament) {
   std::unordered_map<std::string, Json*> waiting;
   for (Json& node : nodes) {
     if (node.at("state") == "no_right") waiting[node.at("name")] = &node;
   }
   if (waiting.empty() || !tournament.attendance) return;
-  const auto& [plan, rows] = *tournament.attendance;
-  for (size_t host = 0; host < rows.size(); ++host) {
-    const auto found = waiting.find(plan->hosts[host].name);
+  const AttendanceSheet& sheet = *tournament.attendance;
+  for (size_t host = 0; host < sheet.rows.size(); ++host) {
+    const auto found = waiting.find(sheet.plan->hosts[host].name);
     if (found == waiting.end()) continue;
     const LocalTime now = tournament.attendance_at;
-    const LocalTime heard_at = rows[host].heard_at;
-    found->second->update(
-        {{"standing_by", rows[host].is_present(now)},
-         {"checked_in_ms_ago", heard_at == kLongAgo ? Json() : Json((now - heard_at) / 1ms)}});
+    const LocalTime heard_at = sheet.rows[host].heard_at;
+    Json& node = *found->second;
+    node["checked_in_ms_ago"] = heard_at == kLongAgo ? Json() : Json((now - heard_at) / 1ms);
+    if (const auto is_there = stands_by(tournament, host)) node["standing_by"] = *is_there;
   }
 }
 
-/// The same of sites. A taker has no edge, and a source that has just started cannot tell yet.
 void add_attendance_of_sites(Json& sites, const Snapshot::Tournament& tournament) {
   std::unordered_map<std::string, Json*> waiting;
   for (Json& site : sites) {
@@ -226,16 +237,24 @@ void add_attendance_of_sites(Json& sites, const Snapshot::Tournament& tournament
     for (const Json& host : site.at("hosts")) waiting[host] = &site;
   }
   if (waiting.empty() || !tournament.attendance) return;
-  const auto& [plan, rows] = *tournament.attendance;
-  const LocalTime now = tournament.attendance_at;
-  for (size_t host = 0; host < rows.size(); ++host) {
-    const auto found = waiting.find(plan->hosts[host].name);
-    if (found == waiting.end() || !is_valid_name(found->first)) continue;
-    if (rows[host].is_present(now)) {
-      (*found->second)["standing_by"] = true;
-    } else if (now >= rows[host].listed_at + AttendanceSheet::kGoneAfter) {
-      found->second->emplace("standing_by", false);
-    }
+  const AttendanceSheet& sheet = *tournament.attendance;
+  for (size_t host = 0; host < sheet.rows.size(); ++host) {
+    const auto found = waiting.find(sheet.plan->hosts[host].name);
+    const auto is_there = found != waiting.end() ? stands_by(tournament, host) : std::nullopt;
+    Json* site = is_there ? found->second : nullptr;
+    if (site != nullptr) (*site)["standing_by"] = *is_there || site->value("standing_by", false);
+  }
+}
+
+void add_next_match(Json& sites, const Snapshot& snapshot) {
+  const MatchOutlook* next = next_match_of(snapshot);
+  if (next == nullptr) return;
+  for (Json& site : sites) {
+    const Verdict* verdict = next->verdict_of(site.at("name").get_ref<const std::string&>());
+    if (verdict == nullptr) continue;
+    site["next_match"] = {{"name", next->match->name},
+                          {"readiness", readiness_name(verdict->readiness)},
+                          {"why", verdict->why}};
   }
 }
 
@@ -274,6 +293,7 @@ void add_to(FrameCounts& sum, const FrameCounts& more) {
   sum.frames_late += more.frames_late;
   sum.frames_without_input += more.frames_without_input;
   sum.frames_unrecorded += more.frames_unrecorded;
+  sum.frames_unknown += more.frames_unknown;
 }
 
 /// Over all sites and nodes, listed or not.
@@ -286,6 +306,7 @@ Json totals_json(const ClusterSnapshot& cluster) {
     add_to(sum.in_match, site.tally.in_match);
     sum.recently_missed += site.tally.recently_missed;
     sum.recently_unrecorded += site.tally.recently_unrecorded;
+    sum.recently_unknown += site.tally.recently_unknown;
     const HostCount hosts = count_hosts(site, cluster);
     expected += hosts.expected > 0 ? 1 : 0;
     playing += hosts.delivering > 0 ? 1 : 0;
@@ -301,7 +322,8 @@ Json totals_json(const ClusterSnapshot& cluster) {
             {"frames_missed", counts.frames_missed},
             {"frames_late", counts.frames_late},
             {"no_input_frames", counts.frames_without_input},
-            {"frames_unrecorded", counts.frames_unrecorded}};
+            {"frames_unrecorded", counts.frames_unrecorded},
+            {"frames_unknown", counts.frames_unknown}};
   };
   Json totals{{"sites", cluster.sites.size()},
               {"sites_expected", expected},
@@ -309,7 +331,8 @@ Json totals_json(const ClusterSnapshot& cluster) {
               {"viewers", viewers},
               {"failovers", failovers},
               {"recently_missed", sum.recently_missed},
-              {"recently_unrecorded", sum.recently_unrecorded}};
+              {"recently_unrecorded", sum.recently_unrecorded},
+              {"recently_unknown", sum.recently_unknown}};
   totals.update(frames(sum));
   if (cluster.match) totals["in_match"] = frames(sum.in_match);
   return totals;
@@ -412,6 +435,7 @@ Json fed_json(const ClusterSnapshot& cluster, const NodeView& server) {
 Json feed_json(const Snapshot& snapshot, const Assessment& assessment, const Excerpt& excerpt,
                Json sites) {
   add_attendance_of_sites(sites, snapshot.tournament);
+  add_next_match(sites, snapshot);
   const NodeStatus& own = snapshot.own;
   const auto first = [&](const std::vector<std::string>& names) {
     const bool is_whole = snapshot.cluster.sites.size() <= excerpt.most;
@@ -429,7 +453,8 @@ Json feed_json(const Snapshot& snapshot, const Assessment& assessment, const Exc
                       {"node_count", alarm.nodes.size()},
                       {"sites", first(alarm.sites)},
                       {"site_count", alarm.sites.size()},
-                      {"region", alarm.region.empty() ? Json() : Json(alarm.region)}});
+                      {"region", alarm.region.empty() ? Json() : Json(alarm.region)},
+                      {"match", alarm.match.empty() ? Json() : Json(alarm.match)}});
   }
   const std::optional<UtcTime>& since = snapshot.cluster.counted_since;
   const auto& match = snapshot.cluster.match;
@@ -441,7 +466,7 @@ Json feed_json(const Snapshot& snapshot, const Assessment& assessment, const Exc
       {"state", state_name(own.state)},
       {"date", own.date ? Json(utc_text(*own.date)) : Json()},
       {"epoch", own.epoch},
-      {"latency_ms", ms(own.latency)},
+      {"latency_ms", own.latency > 0s ? ms(own.latency) : Json()},
       {"feed_mbps", rounded(own.feed_bps / 1e6)},
       {"input", input_json(snapshot)},
       {"severity", severity_name(assessment.severity)},

@@ -37,6 +37,14 @@ bool shows_no_keyframe_since(const Frame& frame, UtcTime since) {
   return marks.target_seconds < kLongestGroup.count() && opened && *opened < since;
 }
 
+/// Whether a withheld frame surely only waits, and whether it may. A channel that `is_starting`
+/// waits for the same keyframe as every other site's, unless one has passed since the `turn`.
+std::pair<bool, bool> judge_wait(bool is_out_of_turn, bool is_starting, const Frame& frame,
+                                 UtcTime turn) {
+  const bool waits = is_out_of_turn || (is_starting && shows_no_keyframe_since(frame, turn));
+  return {waits, waits || (is_starting && !follows_keyframe_since(frame, turn))};
+}
+
 /// Only a flag can show a scrambled keyframe. Until a feed has had one, none is worth waiting for.
 bool may_cut_in(const Frame& frame) {
   if (frame.traits.damaged) return false;
@@ -251,6 +259,7 @@ Switcher::Choice Switcher::choose(const std::string& feed, const Frame& frame) {
   const bool runs_on = on == slots_.end() && feed == on_.feed && !passed_over_.contains(feed);
   Verdict refusal = Verdict::kNotItsTurn;
   bool only_waits = true;
+  bool may_only_wait = true;
   // Until the keyframe of the feed's latest turn, the frame may belong to an earlier one.
   for (auto slot = slots_.end(); slot != (on != slots_.end() ? on : slots_.begin());) {
     // A turn that has begun holds when another source takes over, whose date is a little behind.
@@ -265,11 +274,11 @@ Switcher::Choice Switcher::choose(const std::string& feed, const Frame& frame) {
       verdict = std::min(verdict, judge_start(*slot, frame));
     if (verdict != Verdict::kGoesOn) {
       refusal = std::max(refusal, verdict);
-      // A channel that has just started waits for the same keyframe as every other site's.
-      const bool awaits_cut =
-          on_.feed.empty() && slot->has_hole && shows_no_keyframe_since(frame, slot->turn.at);
-      only_waits &=
-          verdict == Verdict::kNotItsTurn || awaits_cut || lacks_next_feed(slot, seen_of(frame));
+      const auto [waits, may_wait] =
+          judge_wait(verdict == Verdict::kNotItsTurn || lacks_next_feed(slot, seen_of(frame)),
+                     on_.feed.empty() && slot->has_hole, frame, slot->turn.at);
+      only_waits &= waits;
+      may_only_wait &= may_wait;
       continue;
     }
     const Choice choice = slot == on || runs_on ? Choice{verdict} : enter(on, slot, frame);
@@ -280,7 +289,7 @@ Switcher::Choice Switcher::choose(const std::string& feed, const Frame& frame) {
     return choice;
   }
   if (refusal == Verdict::kNotItsTurn) passed_over_[feed] = frame.capture_utc;
-  return {.verdict = refusal, .only_waits = only_waits};
+  return {.verdict = refusal, .only_waits = only_waits, .may_only_wait = may_only_wait};
 }
 
 }  // namespace lockstep

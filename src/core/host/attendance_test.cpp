@@ -157,8 +157,8 @@ TEST_F(AttendanceTest, OnlyAHostsOwnOscillatorIsDriftAndAQueueIsJitter) {
   }
 }
 
-TEST_F(AttendanceTest, TwoHundredHostsCostASourceUnderTwelvePacketsASecond) {
-  for (int edge = 0; edge < 200; ++edge)
+TEST_F(AttendanceTest, AThousandHostsCostASourceUnderFortyPacketsASecond) {
+  for (int edge = 0; edge < 1000; ++edge)
     start(fmt::format("edge-{}", edge), Role::kEdge, {edge % 2 == 0 ? "east" : "west"});
   run_for(15s);
   const LinkCounters before = hosts.at("main")->links.counters();
@@ -167,9 +167,33 @@ TEST_F(AttendanceTest, TwoHundredHostsCostASourceUnderTwelvePacketsASecond) {
   const std::uint64_t packets = (after.packets_received - before.packets_received) / 10;
   fmt::print("{} packets and {} bytes a second\n", packets,
              (after.bytes_received - before.bytes_received) / 10);
-  EXPECT_LT(packets, 12);
+  EXPECT_LT(packets, 40);
   for (const AttendanceSheet::Row& one : hosts.at("main")->attendance.sheet().rows)
     ASSERT_TRUE(one.is_present(network.now));
+}
+
+TEST_F(AttendanceTest, AFullListOfOutputsReachesTheSourcesAndOneMoreIsUnknown) {
+  OutputStates& output_states = hosts.at("oslo")->own.output_states = OutputStates::none();
+  const auto site = [](size_t number) { return fmt::format("tv{}", number); };
+  for (size_t number = 0; number <= OutputStates::kMost; ++number)
+    output_states.add(site(number), "final", OutputState(number % 3));
+  run_for(5s);
+  const OutputStates told = row("oslo").last.output_states;
+  for (size_t number = 0; number < OutputStates::kMost; ++number)
+    EXPECT_EQ(told.find(site(number), "final"), OutputState(number % 3));
+  EXPECT_EQ(told.find(site(OutputStates::kMost), "final"), std::nullopt);
+  EXPECT_EQ(told.find(site(0), "studio"), std::nullopt);
+  EXPECT_FALSE(told.is_whole());
+}
+
+TEST_F(AttendanceTest, EachChangeIsDueOnceItHasHadTimeToSpreadThoughMoreKeepComing) {
+  Member& source = *hosts.at("main");
+  run_for(10s);
+  for (std::uint64_t made = 1; made < 8; ++made) {
+    ++source.own.progress.decisions;
+    run_for(2s);
+    EXPECT_EQ(source.attendance.sheet().due.decisions, std::max<std::uint64_t>(200, 198 + made));
+  }
 }
 
 }  // namespace
