@@ -92,14 +92,18 @@ std::vector<NodeId> Lease::sources_in_touch(LocalTime now) const {
 }
 
 std::optional<LocalTime> Lease::horizon(LocalTime now, LocalTime renewed_since) const {
+  const LocalTime since = held_from(now, renewed_since);
+  return since <= now ? std::optional(since) : std::nullopt;
+}
+
+LocalTime Lease::held_from(LocalTime now, LocalTime renewed_since) const {
   const LocalTime moment = std::max(now, renewed_since + kLeaseTerm);
   if (!is_needed() || papers_.is_overridden || now < inherited_until_) return kLongAgo;
-  if (!papers_.roll) return std::nullopt;
+  if (!papers_.roll) return kNever;
   LocalTime by_roll = std::max(horizon_by_roll(papers_.roll->body, moment), voter_.free_for(self_));
   if (papers_.previous)
     by_roll = std::max(by_roll, horizon_by_roll(papers_.previous->body, moment));
-  const LocalTime since = std::min(horizon_by_sources(moment), by_roll);
-  return since <= now ? std::optional(std::max(since, least_horizon_)) : std::nullopt;
+  return std::max(std::min(horizon_by_sources(moment), by_roll), least_horizon_);
 }
 
 LocalTime Lease::horizon_by_sources(LocalTime moment) const {

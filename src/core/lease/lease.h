@@ -37,6 +37,10 @@ class Lease {
   /// Otherwise the time since which no other source can have held it.
   [[nodiscard]] std::optional<LocalTime> horizon(LocalTime now,
                                                  LocalTime renewed_since = kLongAgo) const;
+  /// Whether it has such votes, even if they have yet to begin.
+  [[nodiscard]] bool is_elected(LocalTime now, LocalTime renewed_since) const {
+    return held_from(now, renewed_since) != kNever;
+  }
   /// Whether some other source may have to be kept from signing.
   [[nodiscard]] bool is_needed() const;
   [[nodiscard]] bool is_apart(LocalTime now) const;
@@ -84,6 +88,7 @@ class Lease {
     LeaseBallot ballot;
   };
 
+  [[nodiscard]] LocalTime held_from(LocalTime now, LocalTime renewed_since) const;
   [[nodiscard]] std::vector<NodeId> other_sources() const;
   /// Of the votes that last beyond `moment`. Both are kNever if those do not suffice.
   [[nodiscard]] LocalTime horizon_by_sources(LocalTime moment) const;

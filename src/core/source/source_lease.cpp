@@ -14,7 +14,7 @@ constexpr Duration kLongestFlight = 200ms;
 
 void Gate::resign() {
   lease_.resign();
-  may_coast_ = is_past_horizon_ = is_stalled_ = false;
+  may_coast_ = succeeds_level_ = is_past_horizon_ = is_stalled_ = false;
   shut_at_ = kNever;
   review_override();
 }
@@ -35,9 +35,12 @@ std::optional<LocalTime> Gate::note_answer(LocalTime now, std::optional<LocalTim
 std::optional<LocalTime> Gate::horizon(LocalTime now) {
   // A level source may be coasting on the larger side of a split, whatever is left of our term.
   const bool needs_fresh_votes = may_coast_ && lease_.is_apart(now);
-  return note_answer(
-      now,
-      lease_.horizon(now, needs_fresh_votes ? lease_.in_touch_at() + kLongestFlight : kLongAgo));
+  const LocalTime renewed_since =
+      needs_fresh_votes ? lease_.in_touch_at() + kLongestFlight : kLongAgo;
+  // The old leader of a level pair goes by that rule too, so its term covers only what it may sign
+  // by coasting. To wait that out would cost frames and prevent nothing.
+  if (succeeds_level_ && lease_.is_elected(now, renewed_since)) return note_answer(now, kLongAgo);
+  return note_answer(now, lease_.horizon(now, renewed_since));
 }
 
 Gate::Verdict Gate::judge(LocalTime now, LocalTime arrival, bool is_next) {
@@ -57,10 +60,14 @@ bool Gate::review(LocalTime now) {
     word_taken_at_ = word_at;
     may_coast_ = lease_.are_others_level();
   }
+  if (succeeds_level_ && lease_.horizon(now)) {
+    succeeds_level_ = false;
+    is_past_horizon_ = true;
+  }
   review_override();
   if (is_stalled_ || now < shut_at_ + kStalledAfter) return false;
   is_stalled_ = true;
-  may_coast_ = false;
+  may_coast_ = succeeds_level_ = false;
   events_.report({Severity::kError, "no_lease", std::string(kLacksLease)});
   return true;
 }

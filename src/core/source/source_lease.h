@@ -25,7 +25,7 @@ class Gate {
   Gate(Lease& lease, EventSink& events) : lease_(lease), events_(events) {}
 
   /// While following: whether this source has the leader's bytes and times.
-  void set_level(bool is_level) { may_coast_ = is_level; }
+  void set_level(bool is_level) { may_coast_ = succeeds_level_ = is_level; }
   [[nodiscard]] bool may_coast() const { return may_coast_; }
   /// This source follows another.
   void resign();
@@ -61,6 +61,8 @@ class Gate {
   Lease& lease_;
   EventSink& events_;
   bool may_coast_ = false;
+  /// It was level as it took the lead, and the old lease has yet to run out.
+  bool succeeds_level_ = false;
   /// The other sources' word that may_coast_ has taken in.
   LocalTime word_taken_at_ = kLongAgo;
   LocalTime shut_at_ = kNever;
