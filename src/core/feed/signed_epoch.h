@@ -158,6 +158,7 @@ struct Beacon {
   std::uint32_t roll = 0;
   bool is_apart = false;
   Leave leave = Leave::kGiven;
+  Millis16 term{};
 
   /// A source that knows of later decisions, and holds no slate, shows that the command has ended.
   [[nodiscard]] SlateState slate_beside(const Beacon& other) const {
@@ -185,7 +186,7 @@ struct Beacon {
         self.frames_per_second, self.newest_capture, self.newest_run, self.numbers,
         self.stamp_at_zero, self.landmark, self.lacks_pictures, self.unseen_since, self.samples,
         self.unlike, self.lacks_keyframes, self.may_be_apart, self.slate, self.slate_until,
-        self.slate_by, self.last_counts, self.roll, self.is_apart, self.leave);
+        self.slate_by, self.last_counts, self.roll, self.is_apart, self.leave, self.term);
   }
 };
 

@@ -7,17 +7,25 @@
 namespace lockstep {
 namespace {
 
-/// A source votes ten times a second.
-constexpr Duration kInTouch = 330ms;
+/// A source votes ten times a second, so this share of a term is a silence.
+constexpr int kSilencesInATerm = 3;
+/// One slow answer, as after a freeze, must not lengthen the next takeover by much.
+constexpr Duration kMostSlowing = 100ms;
+constexpr int kAnswersToRecover = 16;
 /// With one relay, its word alone would grant the lease, and its death end it.
 constexpr size_t kLeastRelays = 2;
 
 }  // namespace
 
+Duration Lease::term() const {
+  return std::clamp<Duration>(std::chrono::floor<std::chrono::milliseconds>(2 * answer_time_),
+                              kLeaseTerm, kLongestTerm);
+}
+
 Call Lease::call(LocalTime now, std::uint64_t epoch, FeedTime time) {
-  while (!calls_.empty() && now > calls_.front().second + kLeaseTerm) calls_.pop_front();
+  while (!calls_.empty() && now > calls_.front().second + kLongestTerm) calls_.pop_front();
   review_fence(now);
-  const Call call{epoch, time, is_needed() ? papers_.version() : 0, is_apart(now)};
+  const Call call{epoch, time, is_needed() ? papers_.version() : 0, is_apart(now), term()};
   calls_.emplace_back(call, now);
   return call;
 }
@@ -27,9 +35,14 @@ void Lease::count(LocalTime now, NodeId from, Role role, const LeaseBallot& ball
     return made.first.epoch == ballot.epoch && made.first.time == ballot.time;
   });
   if (answered == calls_.end()) return;
-  const Vote vote{now + ballot.begins_in, answered->second + kLeaseTerm, now, ballot};
+  const auto& [call, called_at] = *answered;
+  const Vote vote{now + ballot.begins_in,
+                  called_at + (role == Role::kSource ? call.term : kLeaseTerm), called_at, now,
+                  ballot};
   if (role == Role::kSource) {
-    if (Vote& held = sources_[from]; vote.ends >= held.ends) held = vote;
+    const Duration slower = now - called_at - answer_time_;
+    answer_time_ += slower > 0s ? std::min(slower, kMostSlowing) : slower / kAnswersToRecover;
+    if (Vote& held = sources_[from]; called_at >= held.called_at) held = vote;
     is_roll_sure_ |= papers_.roll && ballot.roll == papers_.version();
     if (horizon_by_sources(now) <= now) papers_.is_overridden = false;
     return review_agreement(now);
@@ -37,7 +50,7 @@ void Lease::count(LocalTime now, NodeId from, Role role, const LeaseBallot& ball
   const Seat seat = seat_of(from);
   const auto is_seated = [seat](const auto& roll) { return roll && roll->body.seats(seat); };
   if (!is_seated(papers_.roll) && !is_seated(papers_.previous)) return;
-  if (Vote& held = voters_[seat]; vote.ends >= held.ends) held = vote;
+  if (Vote& held = voters_[seat]; called_at >= held.called_at) held = vote;
   if (ballot.siding == Siding{self_, papers_.version()}) sided_.try_emplace(seat, vote.begins);
 }
 
@@ -75,7 +88,9 @@ LocalTime Lease::in_touch_at() const {
   return earliest;
 }
 
-bool Lease::is_apart(LocalTime now) const { return is_needed() && now > in_touch_at() + kInTouch; }
+bool Lease::is_apart(LocalTime now) const {
+  return is_needed() && now > in_touch_at() + (term() / kSilencesInATerm);
+}
 
 bool Lease::are_others_level() const {
   return papers_.roll && std::ranges::all_of(other_sources(), [this](NodeId source) {
@@ -86,7 +101,8 @@ bool Lease::are_others_level() const {
 std::vector<NodeId> Lease::sources_in_touch(LocalTime now) const {
   std::vector<NodeId> found;
   for (const auto& [source, vote] : sources_) {
-    if (now <= vote.came_at + kInTouch && now < vote.ends) found.push_back(source);
+    if (now <= vote.came_at + (term() / kSilencesInATerm) && now < vote.ends)
+      found.push_back(source);
   }
   return found;
 }
@@ -97,20 +113,20 @@ std::optional<LocalTime> Lease::horizon(LocalTime now, LocalTime renewed_since) 
 }
 
 LocalTime Lease::held_from(LocalTime now, LocalTime renewed_since) const {
-  const LocalTime moment = std::max(now, renewed_since + kLeaseTerm);
   if (!is_needed() || papers_.is_overridden || now < inherited_until_) return kLongAgo;
   if (!papers_.roll) return kNever;
-  LocalTime by_roll = std::max(horizon_by_roll(papers_.roll->body, moment), voter_.free_for(self_));
+  LocalTime by_roll =
+      std::max(horizon_by_roll(papers_.roll->body, now, renewed_since), voter_.free_for(self_));
   if (papers_.previous)
-    by_roll = std::max(by_roll, horizon_by_roll(papers_.previous->body, moment));
-  return std::max(std::min(horizon_by_sources(moment), by_roll), least_horizon_);
+    by_roll = std::max(by_roll, horizon_by_roll(papers_.previous->body, now, renewed_since));
+  return std::max(std::min(horizon_by_sources(now, renewed_since), by_roll), least_horizon_);
 }
 
-LocalTime Lease::horizon_by_sources(LocalTime moment) const {
+LocalTime Lease::horizon_by_sources(LocalTime now, LocalTime renewed_since) const {
   LocalTime since = papers_.roll ? kLongAgo : kNever;
   for (const NodeId source : other_sources()) {
     const auto vote = sources_.find(source);
-    if (vote == sources_.end() || vote->second.ends <= moment) return kNever;
+    if (vote == sources_.end() || !vote->second.lasts(now, renewed_since)) return kNever;
     since = std::max(since, vote->second.begins);
   }
   return since;
@@ -121,12 +137,13 @@ bool Lease::is_most(size_t count, const LeaseRoll& roll) const {
   return (2 * count) + (wins_ties ? 1 : 0) > roll.size();
 }
 
-LocalTime Lease::horizon_by_roll(const LeaseRoll& roll, LocalTime moment) const {
+LocalTime Lease::horizon_by_roll(const LeaseRoll& roll, LocalTime now,
+                                 LocalTime renewed_since) const {
   if (roll.size() == 0) return kLongAgo;
   std::vector<std::pair<LocalTime, Seat>> votes;
   for (const auto& [seat, vote] : voters_) {
-    if (vote.ends > moment && vote.ballot.is_briefed && vote.ballot.roll <= papers_.version() &&
-        roll.seats(seat))
+    if (vote.lasts(now, renewed_since) && vote.ballot.is_briefed &&
+        vote.ballot.roll <= papers_.version() && roll.seats(seat))
       votes.emplace_back(vote.begins, seat);
   }
   std::ranges::sort(votes);
@@ -231,7 +248,7 @@ bool Lease::has_sidings() const {
 
 LocalTime Lease::held_until(LocalTime now) const {
   for (const auto& [call, made_at] : std::views::reverse(calls_)) {
-    if (horizon(now, made_at - 1ns)) return made_at + kLeaseTerm;
+    if (horizon(now, made_at)) return made_at + kLeaseTerm;
   }
   return inherited_until_;
 }

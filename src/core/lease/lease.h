@@ -84,23 +84,33 @@ class Lease {
   struct Vote {
     LocalTime begins = kNever;
     LocalTime ends = kLongAgo;
+    LocalTime called_at = kLongAgo;
     LocalTime came_at = kLongAgo;
     LeaseBallot ballot;
+
+    [[nodiscard]] bool lasts(LocalTime now, LocalTime renewed_since) const {
+      return now < ends && called_at >= renewed_since;
+    }
   };
 
   [[nodiscard]] LocalTime held_from(LocalTime now, LocalTime renewed_since) const;
   [[nodiscard]] std::vector<NodeId> other_sources() const;
-  /// Of the votes that last beyond `moment`. Both are kNever if those do not suffice.
-  [[nodiscard]] LocalTime horizon_by_sources(LocalTime moment) const;
-  [[nodiscard]] LocalTime horizon_by_roll(const LeaseRoll& roll, LocalTime moment) const;
+  /// Both are kNever if the votes do not suffice.
+  [[nodiscard]] LocalTime horizon_by_sources(LocalTime now,
+                                             LocalTime renewed_since = kLongAgo) const;
+  [[nodiscard]] LocalTime horizon_by_roll(const LeaseRoll& roll, LocalTime now,
+                                          LocalTime renewed_since) const;
   [[nodiscard]] bool is_most(size_t count, const LeaseRoll& roll) const;
+  [[nodiscard]] Duration term() const;
   void review_fence(LocalTime now);
   void review_agreement(LocalTime now);
 
   NodeId self_;
   LeasePapers& papers_;
   const LeaseVoter& voter_;
-  /// The last term's, and when each was made.
+  /// How long the other sources' answers have lately taken.
+  Duration answer_time_{};
+  /// The recent ones, and when each was made.
   std::deque<std::pair<Call, LocalTime>> calls_;
   std::map<NodeId, Vote> sources_;
   std::map<Seat, Vote> voters_;

@@ -36,14 +36,14 @@ class Set {
       : random(seed), nodes(kSources + relays + edges), relays_(relays) {
     for (size_t node = 0; node < nodes.size(); ++node) restart(node, {});
     nodes[0].leads = true;
-    run_for(5s);
+    run_for(6s);
   }
 
   void restart(size_t node, const LeasePapers& disk) {
     Member& member = nodes[node];
     member.clock = std::chrono::seconds(random.below(10'000));
     member.papers = disk;
-    member.voter.emplace(member.papers, now_at(node));
+    member.voter.emplace(member.papers, role_of(node), now_at(node));
     member.lease.emplace(id_of(node), member.papers, *member.voter, now_at(node));
     member.lease->expect_roll(has_roll_);
     member.leads = false;
@@ -76,6 +76,7 @@ class Set {
 
   Random random;
   std::deque<Member> nodes;
+  Duration least_delay{};
   Duration longest_delay = 60ms;
   /// Of a hundred calls that it hears, at how many a leader gives way.
   unsigned yields = 0;
@@ -90,7 +91,8 @@ class Set {
 
   void send(size_t from, size_t to, std::function<void()> deliver) {
     if ((nodes[from].sides & nodes[to].sides) == 0 || random.below(20) == 0) return;
-    const Duration delay(random.below(longest_delay.count()));
+    const Duration delay =
+        least_delay + Duration(random.below((longest_delay - least_delay).count()));
     mail_.emplace(now_ + delay, [this, to, run = nodes[to].run, deliver = std::move(deliver)] {
       if (nodes[to].run == run) deliver();
     });
@@ -104,7 +106,7 @@ class Set {
     }
     const bool is_due = are_rolls_random ? random.below(10) == 0
                                          : !nodes[source].papers.roll || lease.has_sidings();
-    if (is_due && now_ > 2s && lease.may_propose(now_at(source))) propose(source);
+    if (is_due && now_ > 3500ms && lease.may_propose(now_at(source))) propose(source);
   }
 
   void propose(size_t source) {
@@ -195,6 +197,17 @@ TEST_F(TwelveVoters, TheOtherSourcesVoteIsEnough) {
   EXPECT_TRUE(set_.holds(0));
 }
 
+TEST_F(TwelveVoters, SourcesThatAnswerSlowlyStayInTouch) {
+  set_.move(kSources, kEnd, 0);
+  set_.least_delay = 600ms;
+  set_.longest_delay = 700ms;
+  set_.run_for(4s);
+  for (int step = 0; step < 200; ++step) {
+    ASSERT_TRUE(set_.holds(0)) << step;
+    set_.run_for(kStep);
+  }
+}
+
 TEST_F(TwelveVoters, TheLargerSideOfASplitHolds) {
   split_off(7);
   EXPECT_FALSE(set_.holds(0));
@@ -274,7 +287,7 @@ TEST_F(TwelveVoters, ARevokedSourceNeedNotBeAsked) {
 
 TEST(Lease, ASourceThatHasNeverMetAnotherNeedsNobodysLeave) {
   LeasePapers papers;
-  const LeaseVoter voter(papers, LocalTime{});
+  const LeaseVoter voter(papers, Role::kSource, LocalTime{});
   EXPECT_EQ(Lease(id_of(0), papers, voter, LocalTime{}).horizon(LocalTime{}), kLongAgo);
 }
 

@@ -4,7 +4,7 @@ namespace lockstep {
 namespace {
 
 /// A voter's oscillator may be faster than the source's.
-constexpr Duration kPromise = kLeaseTerm + 2ms;
+constexpr Duration kDrift = 2ms;
 /// No frame waits for so long.
 constexpr Duration kAgesAgo = 1min;
 
@@ -15,14 +15,17 @@ std::chrono::duration<std::int32_t, std::milli> time_until(LocalTime now, LocalT
       std::max(moment, now - kAgesAgo) - now);
 }
 
-LeaseVoter::LeaseVoter(LeasePapers& papers, LocalTime now)
+LeaseVoter::LeaseVoter(LeasePapers& papers, Role role, LocalTime now)
     : papers_(papers),
-      promises_{.last_ends = now - kAgesAgo, .others_end = now + kPromise},
+      is_source_(role == Role::kSource),
+      promises_{.last_ends = now - kAgesAgo,
+                .others_end = now + (is_source_ ? kLongestTerm : kLeaseTerm) + kDrift},
       started_at_(now) {}
 
-void LeaseVoter::note_last_call(LocalTime called_at) {
-  if (started_at_)
-    promises_.others_end = std::clamp(called_at, *started_at_ - kAgesAgo, *started_at_) + kPromise;
+void LeaseVoter::note_last_call(LocalTime asked_until) {
+  if (!started_at_) return;
+  promises_.others_end =
+      std::clamp(asked_until, *started_at_ - kAgesAgo, *started_at_ + kLongestTerm) + kDrift;
 }
 
 void LeaseVoter::take(const Briefing& briefing) {
@@ -38,8 +41,9 @@ LocalTime LeaseVoter::free_for(NodeId source) const {
 
 LeaseBallot LeaseVoter::vote(LocalTime now, NodeId source, const Call& call, LocalTime heard_at) {
   const LocalTime begins = free_for(source);
+  const Duration term = is_source_ ? call.term : kLeaseTerm;
   started_at_.reset();
-  promises_ = {source, std::max(promises_.last_ends, heard_at + kPromise), begins};
+  promises_ = {source, std::max(promises_.last_ends, heard_at + term + kDrift), begins};
   if (call.is_apart && call.roll > 0 && call.roll >= papers_.version() && papers_.is_briefed &&
       !papers_.siding) {
     papers_.siding = {source, call.roll};

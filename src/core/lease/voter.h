@@ -10,6 +10,8 @@ namespace lockstep {
 
 /// Time for a beacon to reach the far side of the world and a ballot to come back, with one lost.
 inline constexpr Duration kLeaseTerm = 1s;
+/// Sources that are short of processor time give each other longer votes.
+inline constexpr Duration kLongestTerm = 3s;
 
 /// What a beacon asks of voters.
 struct Call {
@@ -19,6 +21,8 @@ struct Call {
   std::uint32_t roll = 0;
   /// It does not hear every other source.
   bool is_apart = false;
+  /// Of a source's vote. Any other lasts for kLeaseTerm.
+  Duration term = kLeaseTerm;
 };
 
 struct LeaseBallot {
@@ -64,7 +68,7 @@ struct Promises {
 class LeaseVoter {
  public:
   /// It may have voted for anybody just before it started.
-  LeaseVoter(LeasePapers& papers, LocalTime now);
+  LeaseVoter(LeasePapers& papers, Role role, LocalTime now);
 
   /// `heard_at`: when the call came here.
   LeaseBallot vote(LocalTime now, NodeId source, const Call& call, LocalTime heard_at);
@@ -74,8 +78,8 @@ class LeaseVoter {
   [[nodiscard]] LocalTime free_for(NodeId source) const;
 
   /// For a source, whose restart would otherwise cost a whole term: the feed shows that the last
-  /// call which it can have answered before its start was made at `called_at`.
-  void note_last_call(LocalTime called_at);
+  /// call which it can have answered before its start asked for votes until then.
+  void note_last_call(LocalTime asked_until);
 
   [[nodiscard]] const Promises& promises() const { return promises_; }
   void inherit(const Promises& promises) {
@@ -85,6 +89,7 @@ class LeaseVoter {
 
  private:
   LeasePapers& papers_;
+  bool is_source_;
   Promises promises_;
   /// Until it first votes.
   std::optional<LocalTime> started_at_;

@@ -29,7 +29,7 @@ Voting::Voting(TreeContext& context, Routes& routes, const Puller& puller, bool 
       routes_(routes),
       puller_(puller),
       wins_ties_(wins_ties),
-      voter_(papers_, now),
+      voter_(papers_, context.role, now),
       lease_(context.self, papers_, voter_, now) {}
 
 std::optional<Bytes> Voting::take_unsaved() {
@@ -126,21 +126,22 @@ void Voting::vote(LocalTime now, bool is_level) {
   const Certificate& leader = *routes_.leader();
   const Beacon& beacon = context_.feed.beacon();
   const bool is_source = context_.role == Role::kSource;
+  const Duration term = std::clamp<Duration>(beacon.term, kLeaseTerm, kLongestTerm);
   if (is_source)
     lease_.expect_roll(!papers_.roll && beacon.roll > 0 && !context_.feed.is_former(leader));
   if (is_source && leader.id() == context_.self) return voter_.note_last_call(kLongAgo);
   if (is_source && context_.clock.locked(now))
-    voter_.note_last_call(context_.clock.to_local(beacon.time));
+    voter_.note_last_call(context_.clock.to_local(beacon.time) + term);
   const bool is_seated = papers_.roll && papers_.roll->body.seats(seat_of(context_.self));
   const bool is_asked = now < briefed_at_ + kCandidateFor;
   if (!is_source && !is_seated && !is_asked) return;
   // A vote for a source that has gone would only keep its successor waiting.
   const LocalTime heard_at = context_.feed.beacon_rose_at();
-  if (now > heard_at + kLeaseTerm ||
-      (context_.clock.locked(now) && beacon.time < context_.clock.to_feed(now) - (2 * kLeaseTerm)))
+  if (now > heard_at + term ||
+      (context_.clock.locked(now) && beacon.time < context_.clock.to_feed(now) - (2 * term)))
     return;
 
-  const Call call{beacon.epoch, beacon.time, beacon.roll, beacon.is_apart};
+  const Call call{beacon.epoch, beacon.time, beacon.roll, beacon.is_apart, term};
   const bool is_new = call.epoch != answered_.epoch || (call.is_apart && !answered_.is_apart);
   if (is_new) asked_since_ = now;
   const bool is_urgent = is_source || (call.is_apart && now < asked_since_ + kUrgentFor);

@@ -83,6 +83,7 @@ void Gate::call_for_votes(LocalTime now, Beacon& beacon) {
   const Call call = lease_.call(now, beacon.epoch, beacon.time);
   beacon.roll = call.roll;
   beacon.is_apart = call.is_apart;
+  beacon.term = to_millis16(call.term);
   if (is_shut()) {
     beacon.leave = is_stalled_ ? Leave::kStalled : Leave::kAwaited;
   } else if (lease_.horizon(now)) {
