@@ -127,9 +127,11 @@ TEST(Spares, ALeaderThatCannotCountItsLossDoesNotUseTheirNumbersAgain) {
       losing([](int frame) { return frame >= kTrouble && frame < kTrouble + 20; });
   site.source.new_sender_at = kTrouble + 20;
   Machine other_edge{site.network, "other-edge", Role::kEdge};
-  other_edge.join({site.source.address});
+  // With this one the leader has half of the roll, and keeps the lease.
+  Machine voter{site.network, "voter", Role::kEdge};
+  for (Machine* edge : {&other_edge, &voter}) edge->join({site.source.address});
   site.run_until(kTrouble - 10);
-  for (const Machine* one : {&site.source, &other_edge}) {
+  for (const Machine* one : {&site.source, &other_edge, &voter}) {
     for (const Machine* other : {&site.standby, &site.relay, &site.edge})
       site.cuts.emplace_back(one, other);
   }

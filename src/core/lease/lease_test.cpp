@@ -224,6 +224,7 @@ TEST_F(TwelveVoters, AFencedSourceOutlivesEverySiteAndItsOwnRestart) {
   lose_standby();
   set_.move(kFirstEdge, kEnd, 0);
   set_.restart(0, LeasePapers(set_.nodes[0].papers));
+  set_.nodes[0].voter->note_last_call(kLongAgo);
   set_.nodes[0].leads = true;
   set_.run_for(3s);
   EXPECT_TRUE(set_.holds(0));

@@ -15,7 +15,8 @@ from tests.rig.case import main
 from tests.rig.internet.tournament import Tournament
 
 ROUNDS = [12, 32, 52, 72, 92]
-SECONDS, SPLIT_S, REBOOT_AFTER_S = 122, 10, 3
+# The far side stalls from each reboot until the split heals, so the run is that much longer.
+SECONDS, SPLIT_S, REBOOT_AFTER_S = 160, 10, 3
 FAR_SIDE = ["s2", "r2", "eeu", "eeu2"]
 VIEWED = ("ena", "eeu")
 PLAYLIST = "/live.m3u8"
