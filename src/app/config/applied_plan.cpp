@@ -150,8 +150,8 @@ Credentials renewed(const Credentials& own, const HostPart& part) {
   return {own.authority, fresh, own.secret, part.feeds, own.sources_secret};
 }
 
-Config combine(const Config& own, const AppliedPlan& applied, const std::string& local_text,
-               std::string& forbidden) {
+Config combine_keeping_ports(const Config& own, const AppliedPlan& applied,
+                             const std::string& local_text, std::string& forbidden) {
   const HostPart& part = applied.part;
   const Credentials key = renewed(own.credentials, part);
   const Config opened = own.has_sealed_feeds ? read_config(own.file, applied.granted) : own;
@@ -173,12 +173,18 @@ Config combine(const Config& own, const AppliedPlan& applied, const std::string&
                        .is_new = local_text != applied.local_text,
                        .has_fallback = applied.local_text && local_text != applied.local_text});
   forbidden = leave_out_forbidden(config, opened);
-  if (std::string why = leave_out_contested(config); forbidden.empty()) forbidden = std::move(why);
   for (const FeedConfig& feed : config.feeds) {
     if (!key.for_feed(feed.settings.name)) {
       throw std::runtime_error(no_key_for(feed.settings.name));
     }
   }
+  return config;
+}
+
+Config combine(const Config& own, const AppliedPlan& applied, const std::string& local_text,
+               std::string& forbidden) {
+  Config config = combine_keeping_ports(own, applied, local_text, forbidden);
+  if (std::string why = leave_out_contested(config); forbidden.empty()) forbidden = std::move(why);
   return config;
 }
 
@@ -338,6 +344,13 @@ Config AppliedPlan::config_over(const Config& own) const {
 Config AppliedPlan::allowed_config_over(const Config& own) const {
   std::string objection;
   return combine(own, *this, local_text.value_or(""), objection);
+}
+
+void AppliedPlan::refuse_contested_ports(const Config& own) const {
+  std::string ignored;
+  Config config = combine_keeping_ports(own, *this, local_text.value_or(""), ignored);
+  if (const std::string why = leave_out_contested(config); !why.empty())
+    throw std::runtime_error(fmt::format("in the applied plan, {}, and apply that first", why));
 }
 
 Config AppliedPlan::take_local_file(const Config& own) {

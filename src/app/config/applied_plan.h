@@ -100,10 +100,13 @@ struct AppliedPlan {
   [[nodiscard]] Config config_over(const Config& own) const;
   /// The same, but a forbidden path is left out.
   [[nodiscard]] Config allowed_config_over(const Config& own) const;
-  /// The same, with local.toml as it is now. If that is bad, the last good one holds, so that a
-  /// slip costs the site no restart and no new feed. Throws BadLocalFile if there is none.
-  /// A path that the own file forbids sets `forbidden`. It costs only its output or leg, or its
-  /// feed if it is that feed's slate or only input.
+  /// Throws std::runtime_error if the part has two inputs or outputs that need one port. An earlier
+  /// release may be playing through one of them, and an upgrade would leave both out.
+  void refuse_contested_ports(const Config& own) const;
+  /// As allowed_config_over(), with local.toml as it is now. If that is bad, the last good one
+  /// holds, so that a slip costs the site no restart and no new feed. Throws BadLocalFile if there
+  /// is none. A path that the own file forbids sets `forbidden`. It costs only its output or leg,
+  /// or its feed if it is that feed's slate or only input.
   Config take_local_file(const Config& own);
   /// Throws BadLocalFile if take_local_file() had to do without it.
   void require_good_local_file() const;

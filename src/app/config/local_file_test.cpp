@@ -56,6 +56,15 @@ feeds.news.outputs = ['srt://:9000?streamid=news', 'srt://:9001'])");
   EXPECT_THAT(applied.forbidden, HasSubstr("cannot both have port 9000"));
 }
 
+TEST_F(LocalFileTest, SuchAPlanStopsAnUpgradeUnlessThisFileReplacesOneOfThem) {
+  plan("feeds.final.outputs = 'srt://:9000?streamid=final'\nchannel.outputs = 'srt://:9000'");
+  const auto upgrade = [this] { applied.refuse_contested_ports(read_config(file)); };
+  with("");
+  EXPECT_THAT(upgrade, ThrowsMessage<std::runtime_error>(HasSubstr("both have port 9000")));
+  with("channel.outputs = 'srt://:9001'");
+  EXPECT_NO_THROW(upgrade());
+}
+
 TEST_F(LocalFileTest, WinsOverThePlanAndIsNotCompared) {
   const Config planned = with("");
   const Config config =

@@ -61,7 +61,10 @@ bool run_once(const std::string& file, AppliedPlan& applied, const Signals& sign
     if (const auto warning = applied.keep_local_file_private(own.file)) log.report(*warning);
     config->look_up_listen_names();
     if (!config->realtime) forgo_realtime();
-    if (takeover.is_under_way()) try_ports(*config);
+    if (takeover.is_under_way()) {
+      applied.refuse_contested_ports(own);
+      try_ports(*config);
+    }
     Runtime runtime(*config, applied, signals, exit_timer,
                     {handover, takeover, takeover.await_turn(LOCKSTEP_VERSION)}, log);
     runtime.run();
