@@ -203,6 +203,13 @@ TEST_F(UnaskedFeed, IsAnErrorIfThatIsBecauseAllItsEdgesAreDead) {
   EXPECT_EQ(status()["severity"], "error");
 }
 
+TEST_F(UnaskedFeed, IsOffAirThoughAnUpgradeHasHandedItsEpochOver) {
+  feed.own.led_until.emplace();
+  describe_if_unasked(feed);
+  EXPECT_EQ(status()["state"], "off_air");
+  EXPECT_THAT(status().dump(), Not(HasSubstr(std::string(kNobodyAnswers))));
+}
+
 TEST_F(UnaskedFeed, IsStillStartingAtASourceThatHearsNobody) {
   feed.tournament.is_in_touch = false;
   describe_if_unasked(feed);

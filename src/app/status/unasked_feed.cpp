@@ -77,9 +77,7 @@ void describe_if_unasked(Snapshot& feed) {
     return;
   if (!own.date) own.date = feed.tournament.date;
   // A source that hears nobody at all is cut off, and its trouble is true.
-  if (own.led_until || !feed.tournament.is_in_touch ||
-      std::ranges::count(own.troubles, kNobodyAnswers) == 0)
-    return;
+  if (!feed.tournament.is_in_touch || std::ranges::count(own.troubles, kNobodyAnswers) == 0) return;
   rest(feed);
   add_absent_relays(feed);
   add_planned_edges(feed);
