@@ -56,8 +56,8 @@ if(NOT CMAKE_BUILD_TYPE MATCHES Sanitized)
   add_gtest_pair(Process intruders "ProcessTest.EachControl*" "woke too late")
   add_gtest_pair(Apply app "ApplyTest.AddsAFeedAndASite*" "woke too late")
   add_gtest_pair(Kernel kernel "NetworksTest.AnEdgesNat*" "woke too late")
-  # A viewer gets a frame that is only late, so a browser sees only a long freeze.
-  add_pair(Browser 5000 "TimeoutError|AssertionError" ${PROJECT_SOURCE_DIR}/web/test/run live ${CMAKE_BINARY_DIR})
+  # A viewer gets a frame that is only late, so only a freeze for good is sure to fail a browser.
+  add_pair(Browser 600000 "TimeoutError" ${PROJECT_SOURCE_DIR}/web/test/run live ${CMAKE_BINARY_DIR})
   add_pair(Script 60 "FAIL: the edges missed [1-9]"
            env PYTHONPATH=${PROJECT_SOURCE_DIR} LOCKSTEP=$<TARGET_FILE:lockstep>
            ${PROJECT_SOURCE_DIR}/tests/cases/clocks/sound-set-plays-every-frame.py)
