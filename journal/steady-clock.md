@@ -1,0 +1,82 @@
+# A gate that a stalling host cannot fail
+
+**The problem.** CI refused three submissions of five, nearly always for a test in real time on a host that stalled, and took 49 to 55 minutes.
+Half of that was waiting: four passes ran in turn, six tests at a time, each on a machine that was left to it.
+The [excuses for stalls](busy-host-tests-read.md) had grown to over 600 lines, and hid faults: `Nodes.EveryOutput` passed four runs of four with a frozen edge, if the machine stalled too.
+
+**Chosen.** Each test in real time runs in a lane: on processors of its own, and on a clock that stops while one of them is away. The excuses are deleted.
+The lanes run beside the compilers and simulations, which have idle priority.
+
+All figures are from one virtual machine of 32 processors that other work kept full. Its host took up to 26% of its time, and once held two lanes for about a minute.
+
+## The clock
+
+A keeper on each processor, at real-time priority 98, reports twice a millisecond. Time may run 1.5 ms past the oldest report. A preloaded library puts clocks, waits and packets' stamps on that time.
+
+| option | verdict |
+| --- | --- |
+| More excuses | No. Each was strict only on a quiet machine, and by simulation noise excused one late frame 25% of the time |
+| Wait for a quiet machine, as CI did | No. It cannot see a stall that is yet to come, and cost up to two minutes for each pass |
+| Run a failed test again | Against the project's rules, and it hides rare faults |
+| The clock | Chosen. In a first trial, failures under stalls went from 4 of 20 to none, and a frozen edge was caught 8 times in 8, where it had been 4 |
+| One clock for the whole machine | No. It would stand whenever any of 32 processors is away. So each lane has its own, and is no wider than it needs |
+| A slower clock for sanitized nodes | Not needed. They kept every frame at full speed |
+| Three tests to a lane | No. The clock does not stop for another test's load, and the first trial's one failure came of sharing a processor |
+
+An independent check read the clock and the changed tests, and ran nine families under another program's stalls. All passed, and seven failed for the right reason when frozen.
+The other two showed the first two faults below. `pair.*` now repeats that check in every run.
+
+## What went wrong on the way
+
+| fault | cause | now |
+| --- | --- | --- |
+| A node ended itself when the host held one processor for long | The watchdog's timer is the kernel's, and ran on | No step of the watchdog's counts for more than the process's own clock has moved |
+| The browser's test passed with edges frozen for half of the time | Wrong guess. Viewers rightly get frames that are only late | Freezes of 5 s failed it only by chance, so that pair freezes them for good. It shows that a browser's time runs on, and no more |
+| 3 of 6 tests under QEMU crashed | QEMU 7.2 enters a signal's handler with the stack misaligned, and a slow node gets the watchdog's signal | The handler aligns it |
+| Every SRT test failed under TSan | TSan ignores libsrt's locks by the caller's address, and the library had become the caller | `pthread_cond_timedwait` ends in a tail call |
+| Programs with clang's ASan died as they began | Its allocator reads the time, and the first reading calls `dlsym`, which frees | An option stops the allocator from reading it |
+| A test of a flooded input ran for four minutes, where it had taken 0.1 s | On two processors the sender outran the reader. That was also why it had only 5 turns under sanitizers | The sender keeps pace with the turns, and every build has 1,000 |
+| Tests that want four processors ran last | ctest gives a freed pair to the next test that fits | Wide tests cost more, so they start first |
+
+ctest's `PROCESSOR_AFFINITY` was not tried: by our memory of its source it needs CMake's own libuv, which Debian's build lacks. Processors are dealt out as ctest resources instead.
+The nodes of `wall.Guide` have no real-time priority here, since this machine refuses to raise that limit for their user. They have six processors.
+
+## Tests that were put back
+
+All that [the last reading](busy-host-tests-read.md) lists as eased now demand what they first did. Of [the older list](changed-tests-read.md), these are back and pass: the second plan at 12 s (T9), a thousand hosts' check-ins and the thousand turns (T20).
+
+- **One try for `maxbw` (T20) is not back.** It failed 7 runs of 24 with no stall. We guessed that the frame was skipped, and gave it slack, but it failed again. The output samples its backlog, and so can miss one frame's. The test sends keyframes until the warning comes.
+- We first asked the packager for four segments in 9 s, which no test had asked. It takes 9.1 s. It is now stopped after 9 s, as at first.
+
+## The builds
+
+Processor time, on the full machine. Each figure is one run.
+
+| way | 14 files of code | 7 of tests | 10 of `core/source` | the whole build |
+| --- | --- | --- | --- | --- |
+| release | 101 s | 106 s | | |
+| release, common headers precompiled | 64 s | 109 s; we guess that a macro made GCC pass the header over | | |
+| ASan and UBSan, GCC `-O1`, as before | 149 s | 190 s | | |
+| the same, clang 22 `-O2` | | | 74 s | |
+| with the precompiled header | | | 58 s | 137 min |
+| and in groups (unity) | | | 32 s | 96 min |
+| in groups, `-O1` and no header | | | 31 s, against 33 s at `-O2` | |
+| TSan, GCC, with the header | | | | 60 min |
+
+In an earlier trial three simulations took 11.3 s under GCC's sanitizers, and 6.8 s under clang's with short stacks for allocations. Two random worlds gave the same report from both compilers, byte for byte.
+Clang 19 cannot compile `core/log/format.h`. Version 22 is also clang-tidy's.
+
+| how to compile files together | verdict |
+| --- | --- |
+| Rename the 98 file-local names that clash | No. Every later change would have to keep a folder's names apart, and would learn of it only from CI |
+| Keep files that clash in different groups | Chosen. `cmake/unity-groups` reads the declarations in 4 s, and made 202 units of 837 files. It can miss a name, so `.ci/run quick` parses the changed folders' groups |
+| Groups in the release build too | No. CI then tests the code that is shipped, and sees the warnings that a developer sees |
+
+Links are 0.3% of a build, so another linker gains nothing. Nor does ccache, from cold.
+
+## The schedule
+
+With the kernel's autogroups, idle priority counts only within a session. That is all that CI needs. Beside other sessions it is a trap: while a test of ordinary priority spun, a compiler in its session got 14 s of 157.
+
+One ctest cannot take on tests once it has begun. So the lanes run three in turn, one for each build, and each starts as soon as its build is there.
+The browser's tests of 500 and 1,000 sites mostly compute, but stay in lanes, since at idle priority a browser's waits would run out.
