@@ -110,6 +110,8 @@ bool has_fallback_legs(const Record& record) {
 // legs, it must also have brought both sides of the hole, and no raw leg may be the one that goes
 // on: each must be merged with it, and be level with it or still out when the hole ends.
 bool is_loss_numbered(const Record& record, NodeIndex source, TrueTime before, TrueTime after) {
+  // One that has restarted meanwhile has no numbers to compare with.
+  if (record.suffered(source, {FaultKind::kKill}, before, after)) return false;
   const InputSpec& input = record.world->scenario().source.input;
   const auto is_own = [source](const LegSpec& leg) { return leg.source == source && !leg.slate; };
   const auto legs = std::ranges::count_if(input.legs, is_own);

@@ -423,6 +423,7 @@ void Marker::mark(Frame& frame, bool is_slate) const {
   frame.stamp = entry->numbers.clock.stamp;
   Marks marks = entry->numbers.marks;
   marks.opening_may_differ = entry->may_lack_tables;
+  marks.sound_may_differ = entry->sound_may_differ;
   marks.skip = entry->skip;
   marks.is_slate = is_slate;
   frame.marks = encode_body(marks);

@@ -25,6 +25,8 @@ class Marker {
   /// It `follows` a seam if it begins a stream that no other source has, such as a slate.
   /// `is_unchecked` if its input can hide a loss, and no other source is there to show one.
   void add(const Frame& frame, Break follows = Break::kNothing, bool is_unchecked = false);
+  /// Nothing has shown that the frame just added has all the sound that another source's copy has.
+  void doubt_sound() { recent_.back().sound_may_differ = true; }
   /// The frames from `first` on are about to go to edges, so their numbers may never come down.
   /// `is_alone` if no other source could have lent what the input has lately lost.
   void commit(FrameNumber first, double bits_per_second, bool is_alone = true);
@@ -77,6 +79,7 @@ class Marker {
     /// It begins a stream that no other source has.
     bool goes_own_way = false;
     bool may_lack_tables = false;
+    bool sound_may_differ = false;
     Marks::Skip skip = Marks::Skip::kNone;
   };
 

@@ -111,7 +111,8 @@ struct Marks {
   std::optional<Pace> pace;
   /// Its source plays it from a file in a loop, so it may be shown any number of times.
   bool is_slate = false;
-  /// Only a source of 0.4.0 sets it: the other source's copy may have more sound, or less.
+  /// A parted source signed it before the next sound could show whether any was lost. The other
+  /// source's copy may have more bytes, or fewer.
   bool sound_may_differ = false;
   /// Pace::room, while there is no pace.
   std::uint64_t room_without_pace = 0;

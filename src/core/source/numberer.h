@@ -19,6 +19,9 @@ class Numberer {
     bool input_may_hide_loss = false;
     /// When a source that may have our encoder was last out of touch, or failed to lend.
     LocalTime alone_at = kLongAgo;
+    /// If the last piece of sound came after this, frames wait for the next. It is kNever unless
+    /// a parted source may have sound that our input has lost unseen.
+    LocalTime awaits_sound_after = kNever;
   };
 
   Numberer(Intake& intake, bool is_standby) : intake_(intake), marker_(is_standby) {}
@@ -56,6 +59,8 @@ class Numberer {
   void recall(ByteView news) { marker_.recall(news); }
 
  private:
+  /// Whether the next frame may be numbered. It is marked if it turns out that it may lack sound.
+  bool check_sound(const Conditions& conditions);
   void add_next(const Conditions& conditions);
 
   Intake& intake_;
@@ -64,6 +69,8 @@ class Numberer {
   Intake::Serial uncommitted_ = 0;
   /// The capture time of the last frame that was not damaged.
   LocalTime last_whole_ = kLongAgo;
+  /// Of the last that began a piece of sound.
+  LocalTime last_sound_ = kLongAgo;
   bool is_alone_ = true;
   bool is_on_slate_ = false;
 };

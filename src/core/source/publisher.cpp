@@ -14,6 +14,9 @@ constexpr Duration kInTouch = 250ms;
 constexpr Duration kLongestStandIn = 3s;
 /// A frame waits for the encoder's next tables only if that takes at most a quarter of the latency.
 constexpr Duration kLeastLatencyToWait = 480ms;
+/// A parted leader waits so long for its input's next sound, if the latency has that to spare.
+constexpr Duration kLongestWaitForSound = 300ms;
+constexpr Duration kLeastLatencyForSound = 1s;
 /// Until the input has shown its rate.
 constexpr float kAssumedBps = 10e6;
 
@@ -76,6 +79,12 @@ void Publisher::number_input(LocalTime now, const Splicer& splicer,
   if (splicer.new_sender_at() != kNever) new_sender_at_ = splicer.new_sender_at();
   if (other_source_heard_at < now - kInTouch) out_of_touch_at_ = now;
   if (other_source_heard_at > now - kLongestStandIn) numberer_.note_follower();
+  const bool awaits_sound = context_.leading && input_may_hide_loss_ &&
+                            other_source_heard_at != kLongAgo && is_parted(now) &&
+                            !placement_.has_another_encoder();
+  const Duration wait = latency() - settings_.encoder_delay >= kLeastLatencyForSound
+                            ? kLongestWaitForSound + std::min<Duration>(line_.offset(), 0ms)
+                            : 0ms;
   numberer_.catch_up({.input_zero = feeds_zero(now),
                       .utc_offset = utc_offset(now),
                       .bits_per_second = context_.feed.beacon().full_bps(),
@@ -83,7 +92,8 @@ void Publisher::number_input(LocalTime now, const Splicer& splicer,
                       .input_may_hide_loss = splicer.may_hide_loss(),
                       .alone_at = placement_.has_another_encoder()
                                       ? kLongAgo
-                                      : std::max(out_of_touch_at_, splicer.gave_up_at())});
+                                      : std::max(out_of_touch_at_, splicer.gave_up_at()),
+                      .awaits_sound_after = awaits_sound ? now - wait : kNever});
 }
 
 Duration Publisher::latency() const {
