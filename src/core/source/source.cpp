@@ -502,7 +502,7 @@ bool Source::could_mend_leaders_loss(LocalTime now) const {
   if (is_clean && (loans_.has_lost_its_input(leader) || has_match_beside_slate(now))) return true;
   const Beacon& beacon = context_.feed.beacon();
   // An input that is far behind never goes back.
-  if (!is_hot(now) || lag(now) > kFarBehind) return false;
+  if (standing(now) != Standing::kHot || lag(now) > kFarBehind) return false;
   const FeedTime due_after = worth_going_back_after(clock_.to_feed(now), beacon);
   const auto before = placement_.before_loss(beacon.epoch, due_after);
   // No edge would log a loss that the leader has not noticed, so that is mended in any case.
