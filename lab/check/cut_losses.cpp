@@ -144,7 +144,29 @@ class CutLosses {
     while (first < record_.slots.size() && sent(first) < returns) ++first;
     const bool replays =
         has_new_sender && first < record_.slots.size() && has_aired(first, last_played);
-    return replays ? keyframe_from(returns, last_played, legs) : 0;
+    if (replays) return keyframe_from(returns, last_played, legs);
+    const TrueTime until = returns + (is_restart ? unseen_opening(leg, returns) : 0s);
+    while (first < record_.slots.size() && sent(first) < until) ++first;
+    return until > returns ? first : 0;
+  }
+
+  /// Where every run has the same stamps, a new one may be the opening of a recent one that the leg
+  /// missed. Returns how much of a run that can be.
+  [[nodiscard]] Duration unseen_opening(size_t leg, TrueTime when) const {
+    Duration longest{};
+    for (const Fault& fault : record_.faults) {
+      const bool is_down = fault.kind == FaultKind::kKill && fault.nodes[input_.legs[leg].source];
+      if (!(hits(fault, leg) || is_down) || fault.end > when + lag(leg)) continue;
+      const TrueTime back = fault.end - lag(leg);
+      for (const Fault& stop : record_.faults) {
+        if (stop.kind == FaultKind::kStopEncoder && stop.end < back &&
+            stop.end > fault.begin - lag(leg) - kRough && when < back + (2 * kRepeatsWithin))
+          longest = std::max(longest, back - stop.end + kRough);
+      }
+    }
+    const bool has_same_stamps =
+        record_.world->feed_spec(record_.world->feed()).first_stamp.has_value();
+    return has_same_stamps ? std::min(longest, kRepeatsWithin) : 0s;
   }
 
   /// A leg that is listed earlier has come back, and the feed leaps to it at the keyframe `next`.

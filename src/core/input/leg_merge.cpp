@@ -41,7 +41,7 @@ void retie(LegMerge::Lane& lane, std::int64_t offset, int matches, std::int64_t 
 }
 
 void keep_waiting(LegMerge::Lane& lane, Datagram datagram, bool at_front) {
-  if (!datagram.starts.empty()) lane.starts[datagram.hash] = datagram.count;
+  if (datagram.is_landmark) lane.starts[datagram.hash] = datagram.count;
   lane.waiting_bytes += datagram.chunk.bytes.size();
   lane.waiting.insert(at_front ? lane.waiting.begin() : lane.waiting.end(), std::move(datagram));
 }
@@ -88,7 +88,7 @@ void LegMerge::add(Lane& lane, Datagram datagram) {
 // bring a picture again, since a clip may loop.
 bool LegMerge::has_other_number(const Lane& lane, const Datagram& datagram,
                                 std::int64_t number) const {
-  const auto same = datagram.starts.empty() ? numbers_.end() : numbers_.find(datagram.hash);
+  const auto same = !datagram.is_landmark ? numbers_.end() : numbers_.find(datagram.hash);
   if (same == numbers_.end() || (&lane == pace_ && same->second < number)) return false;
   const auto known = known_.find(number);
   return known == known_.end() || known->second.hash != datagram.hash;
@@ -136,7 +136,7 @@ void LegMerge::note_match(Lane& lane, std::int64_t number, const Datagram& datag
     lane.aired = {datagram.count, number};
     lane.aired_at = known.time;
   }
-  if (!known.begins_picture || known.first == nullptr || known.first == &lane) return;
+  if (!known.is_landmark || known.first == nullptr || known.first == &lane) return;
   LaneTime::measure(lane.time, datagram.chunk.arrived, known.first->time, known.arrived);
   // Its way has grown too long, as in a queue.
   if (lane.time.shift() < -kPatience - kJitter) {
@@ -146,17 +146,16 @@ void LegMerge::note_match(Lane& lane, std::int64_t number, const Datagram& datag
 }
 
 void LegMerge::remember(Lane& lane, std::int64_t number, const Datagram& datagram) {
-  const bool begins_picture = !datagram.starts.empty();
-  known_[number] = {datagram.hash, datagram.chunk.arrived + lane.time.shift(), begins_picture,
+  known_[number] = {datagram.hash, datagram.chunk.arrived + lane.time.shift(), datagram.is_landmark,
                     &lane, datagram.chunk.arrived};
-  if (begins_picture) {
+  if (datagram.is_landmark) {
     numbers_[datagram.hash] = number;
     new_starts_.push_back(datagram.hash);
   }
 }
 
 std::optional<std::int64_t> LegMerge::number_of(const Datagram& datagram) const {
-  const auto number = datagram.starts.empty() ? numbers_.end() : numbers_.find(datagram.hash);
+  const auto number = !datagram.is_landmark ? numbers_.end() : numbers_.find(datagram.hash);
   const auto known = number != numbers_.end() ? known_.find(number->second) : known_.end();
   if (known == known_.end() || !is_near(known->second.time, datagram.chunk.arrived))
     return std::nullopt;
@@ -253,7 +252,7 @@ void LegMerge::untie(Lane& lane, std::int64_t after) {
     auto& [number, datagram] = lane.ready.back();
     if (const auto known = known_.find(number);
         known != known_.end() && known->second.hash == datagram.hash) {
-      if (known->second.begins_picture) numbers_.erase(datagram.hash);
+      if (known->second.is_landmark) numbers_.erase(datagram.hash);
       known_.erase(known);
     }
     if (is_trusted(lane)) lane.dispute = {datagram.count, number};
@@ -287,7 +286,7 @@ void LegMerge::put_back(Lane& lane, Datagram rest) {
 
 void LegMerge::drop_first_waiting(Lane& lane) {
   const Datagram& first = lane.waiting.front();
-  if (const auto start = first.starts.empty() ? lane.starts.end() : lane.starts.find(first.hash);
+  if (const auto start = !first.is_landmark ? lane.starts.end() : lane.starts.find(first.hash);
       start != lane.starts.end() && start->second == first.count)
     lane.starts.erase(start);
   lane.waiting_bytes -= std::min(lane.waiting_bytes, first.chunk.bytes.size());
@@ -520,7 +519,7 @@ void LegMerge::forget() {
   while (!known_.empty() && known_.begin()->first < next_) {
     const auto& [number, oldest] = *known_.begin();
     if (last_time_ < oldest.time + kMemory && std::cmp_less(next_ - number, kMostRemembered)) break;
-    if (const auto same = oldest.begins_picture ? numbers_.find(oldest.hash) : numbers_.end();
+    if (const auto same = oldest.is_landmark ? numbers_.find(oldest.hash) : numbers_.end();
         same != numbers_.end() && same->second == number)
       numbers_.erase(same);
     known_.erase(known_.begin());

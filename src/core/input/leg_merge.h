@@ -2,14 +2,14 @@
 
 // Merges the legs that bring the same datagrams at nearly the same time, as SMPTE 2022-7 does.
 //
-// When a leg brings a datagram that begins a picture and that another has brought, their counts are
-// tied together, until they differ under one number. From then on each datagram has one number
-// whichever leg brings it, and the first copy goes on at once. That covers RTP legs that number
-// differently, SRT and RIST alike. A hole that one leg reports is held open for the others. Raw UDP
-// reports none, so a leg whose stream shows a loss is untied, and the others go on. Its stream
-// need not show one either, so its datagrams wait for a second copy from a leg that is near. If the
-// two differ, the leg that has fewer datagrams up to the next picture has lost some, as has one
-// whose stream goes on to show a loss.
+// When a leg brings a landmark, which is a datagram that begins a picture, and another has brought
+// it too, their counts are tied together, until they differ under one number. From then on each
+// datagram has one number whichever leg brings it, and the first copy goes on at once. That covers
+// RTP legs that number differently, SRT and RIST alike. A hole that one leg reports is held open
+// for the others. Raw UDP reports none, so a leg whose stream shows a loss is untied, and the
+// others go on. Its stream need not show one either, so its datagrams wait for a second copy from a
+// leg that is near. If the two differ, the leg that has fewer datagrams up to the next picture has
+// lost some, as has one whose stream goes on to show a loss.
 //
 // A leg that is not tied waits here. Whether it may take over is for LegSelector to say.
 
@@ -109,7 +109,7 @@ class LegMerge {
     size_t hash = 0;
     /// The stream's time for it.
     LocalTime time{};
-    bool begins_picture = false;
+    bool is_landmark = false;
     /// The lane that had it first, unless that has been closed, and when.
     Lane* first = nullptr;
     LocalTime arrived{};

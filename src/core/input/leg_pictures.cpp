@@ -1,6 +1,7 @@
 #include "core/input/leg_pictures.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "core/ts/keyframe_finder.h"
@@ -14,6 +15,8 @@ constexpr Duration kPidSilence = 1s;
 constexpr Duration kLongestPcrStep = 100ms;
 /// Stamps that run further ahead of the arrivals have begun afresh.
 constexpr Duration kMostAhead = 1s;
+/// More than lie between two legs that are merged.
+constexpr int kNearPictures = 32;
 
 }  // namespace
 
@@ -163,9 +166,26 @@ void LegPictures::begin_picture(const ts::Packet& packet, std::uint64_t position
   picture_at_ = picture.added;
   if (is_keyframe || history_.empty()) keyframe_at_ = picture_at_;
   if (picture.opens_stream) opened_at_ = picture.arrived;
+  note_landmark(picture);
   datagram_->starts.push_back(picture.number);
   history_.push_back(picture);
   forget_old_pictures(history_);
+}
+
+void LegPictures::note_landmark(const LegPicture& picture) {
+  const auto is_alike = [&picture](const LegPicture& any) {
+    return any.name.head == picture.name.head;
+  };
+  const bool is_unique =
+      picture.name.stamp ||
+      std::ranges::none_of(history_ | std::views::reverse | std::views::take(kNearPictures),
+                           is_alike);
+  // Among such pictures raw UDP can lose some and still seem equal, so it is not merged.
+  if (!is_unique && datagram_->chunk.may_hide_loss) {
+    datagram_->has_slipped = true;
+    in_doubt_until_ = picture.added + kMostLegLag;
+  }
+  datagram_->is_landmark |= is_unique && picture.added >= in_doubt_until_;
 }
 
 void LegPictures::note_round(LegPicture& picture) {

@@ -26,6 +26,8 @@ struct Datagram {
   std::uint64_t position = 0;
   /// The numbers of those pictures. The first packet of one may begin in an earlier datagram.
   std::vector<std::uint64_t> starts;
+  /// One of them has a stamp or is unlike those before it, so no datagram nearby is equal to this.
+  bool is_landmark = false;
   /// Of its bytes, where there are other legs to compare it with.
   size_t hash = 0;
   /// The stream shows a loss just before it, which its transport has not counted.
@@ -77,6 +79,7 @@ class LegPictures {
   void follow_counter(const ts::Packet& packet, std::uint64_t position);
   void take_packet(const ts::Packet& packet, std::uint64_t position);
   void begin_picture(const ts::Packet& packet, std::uint64_t position, bool counts_on);
+  void note_landmark(const LegPicture& picture);
   void note_round(LegPicture& picture);
   void note_step(const LegPicture& before, const LegPicture& picture);
 
@@ -116,6 +119,7 @@ class LegPictures {
   /// Or when the leg's first picture came.
   LocalTime keyframe_at_ = kLongAgo;
   LocalTime opened_at_ = kLongAgo;
+  LocalTime in_doubt_until_ = kLongAgo;
   /// Between the stamps of the last two pictures.
   std::optional<Duration> step_;
   Duration period_{};

@@ -296,7 +296,9 @@ void LegSelector::lead_with(Leg& leg, const LegPicture* picture) {
 
   if (!leg.is_slate) handover_->sender->skipped_frames += place(leg, picture);
   if (picture != nullptr) leg.cleared_ = picture->number;
-  const bool opens_stream = has_opening && (picture != nullptr ? picture->opens_stream : is_first);
+  const bool opens_stream =
+      has_opening &&
+      (picture != nullptr ? picture->opens_stream : is_first && !first.chunk.under_way);
   // An encoder's restart changes no leg's way.
   if (is_first || !is_same_leg || !opens_stream)
     merge_.begin_times(leg.lane_, std::exchange(leg.inherited_shift, std::nullopt).value_or(0s));
