@@ -237,7 +237,7 @@ const LegPicture* LegSelector::first_start(LocalTime now, Leg& leg) {
   for (const LegPicture& picture : std::ranges::subrange(first, history.end())) {
     if (picture.number < leg.first_unrefused_ || !(is_on_air(leg) || is_fit_for_cut(picture)))
       continue;
-    if (leg.is_slate) return &picture;
+    if (leg.is_slate || (leg.has_one_writer && is_on_air(leg))) return &picture;
     if (!leg.pictures_.has_tables() && now < leg.pictures_.sender_since() + kTablesEvery)
       return nullptr;
     if (picture.pid != leg.pictures_.pid()) continue;
@@ -299,9 +299,12 @@ void LegSelector::lead_with(Leg& leg, const LegPicture* picture) {
   const bool opens_stream =
       has_opening &&
       (picture != nullptr ? picture->opens_stream : is_first && !first.chunk.under_way);
+  // The keyframe may have begun while the last picture on air was still arriving.
+  const Duration overlap = !is_same_leg && last_time_ > led_since_ ? last_time_ - led_since_ : 0s;
   // An encoder's restart changes no leg's way.
   if (is_first || !is_same_leg || !opens_stream)
-    merge_.begin_times(leg.lane_, std::exchange(leg.inherited_shift, std::nullopt).value_or(0s));
+    merge_.begin_times(leg.lane_, std::exchange(leg.inherited_shift, std::nullopt)
+                                      .value_or(std::min(overlap, LegMerge::kPatience)));
   merge_.start_with(leg.lane_, /*may_lack_start=*/opens_stream && !leg.is_slate);
 }
 
@@ -322,7 +325,8 @@ size_t LegSelector::place(const Leg& leg, const LegPicture* picture) {
 // What a sender brings next with no break in it always passes, so loops and restarts need no rule.
 bool LegSelector::has_passed(const Leg& leg, const LegPicture& picture) const {
   if (leg.is_slate || leg.cleared_ >= picture.number) return false;
-  if (picture.opening) return !aired_.is_new(leg.pictures_.history(), picture);
+  if (picture.opening)
+    return !leg.has_one_writer && !aired_.is_new(leg.pictures_.history(), picture);
   // One program may go back while the others go on, and the frame holds them all.
   return !leg.pictures_.has_several_programs() && aired_.goes_back(picture);
 }
@@ -394,6 +398,7 @@ void LegSelector::hand_over(LocalTime now, const Chunk& chunk, InputSink& sink) 
   if (chunk.bytes.empty()) return;
   sink.handle_bytes(now, chunk.arrived, chunk.bytes, chunk.doubt);
   handed_over_at_ = now;
+  last_time_ = chunk.arrived;
 }
 
 }  // namespace lockstep::io

@@ -24,6 +24,8 @@ class LegSelector {
     std::optional<size_t> rank;
     /// It plays a file in a loop, so its pictures may air any number of times.
     bool is_slate = false;
+    /// It is a pipe, so a new writer is no slower way of the last one's stream.
+    bool has_one_writer = false;
     /// It was on air in the last program, which added so much to its arrivals.
     std::optional<Duration> inherited_shift;
 
@@ -130,8 +132,9 @@ class LegSelector {
   std::uint64_t open_number_ = 0;
   LocalTime picture_time_ = kLongAgo;
   bool shows_slate_ = false;
-  /// When bytes last went on air.
+  /// When bytes last went on air, and their time.
   LocalTime handed_over_at_ = kLongAgo;
+  LocalTime last_time_ = kLongAgo;
   size_t largest_datagram_ = 0;
   /// As the sink has been told.
   bool may_hide_loss_ = true;

@@ -33,6 +33,7 @@ Legs::Id Legs::open(std::string name, Kind kind) {
   leg.copy = &selector_.open(kind.replaces_closed);
   leg.has_history = kind.has_history;
   leg.copy->is_slate = kind.is_slate;
+  leg.copy->has_one_writer = kind.has_one_writer;
   return next_id_++;
 }
 

@@ -27,6 +27,8 @@ class Legs {
   struct Kind {
     /// It plays a file in a loop.
     bool is_slate = false;
+    /// It is a pipe or a file.
+    bool has_one_writer = false;
     /// It reads the same port as a leg that has just been closed.
     bool replaces_closed = false;
     /// In an upgrade the next program gets its socket, and the last of what came by it.

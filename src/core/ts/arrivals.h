@@ -29,9 +29,6 @@ class Arrivals {
     pieces_.push_back(newest_);
   }
 
-  /// Another leg's keyframe may have begun while the last leg's picture was still arriving.
-  void allow_earlier() { newest_.arrived = kLongAgo; }
-
   /// The piece that brought the stream up to that many bytes.
   [[nodiscard]] const Piece& reaching(std::uint64_t end) const {
     return *std::ranges::lower_bound(pieces_, end, {}, &Piece::end);

@@ -162,10 +162,7 @@ class Framer::State {
     skipped_frames_ += sender.skipped_frames;
     has_same_stream_ = false;
     has_hole_ |= sender.is_cut && started_;
-    if (sender.is_cut) {
-      last_picture_.reset();
-      arrivals_.allow_earlier();
-    }
+    if (sender.is_cut) last_picture_.reset();
     slack_ = sender.slack;
     sink_.note_slate(sender.is_slate);
     first_arrival_ = kNever;

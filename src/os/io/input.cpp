@@ -207,7 +207,10 @@ class Input::State {
   }
 
   io::Legs::Id open(const StreamUrl& url, const std::string& name) {
-    io::Legs::Kind kind{.is_slate = url.loop, .has_history = url.is_udp()};
+    io::Legs::Kind kind{.is_slate = url.loop,
+                        .has_one_writer = url.transport == Transport::kFile ||
+                                          url.transport == Transport::kStandardStream,
+                        .has_history = url.is_udp()};
     std::vector<io::Worker::Running> in_the_way;
     if (!url.is_udp()) in_the_way.push_back(is_predecessor_running());
     for (Leg& old : open_) {

@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""Two sources have one encoder, the standby 0.5 s later. After 8 s the encoder restarts, and sends its clip again from the start. The
+"""Two sources have one encoder, the standby 0.5 s later. After 11 s the encoder restarts, and sends its clip again from the start. The
 leader is killed 0.2 s into the second run. The standby has had both runs, so it can tell them apart.
 
 Right outcome: the edge is never dark for 3 s, and each picture of both runs plays or is logged. Control: the leader is left alone."""
@@ -12,7 +12,7 @@ from tests.rig.loopback.encoders import play, rtp, udp
 from tests.rig.threads import later
 from tests.rig.ts import frames
 
-FIRST_RUN_S = 8
+FIRST_RUN_S = 11
 feed = frames(clip(14, "-c:v libx264 -preset veryfast -bf 2 -g 30 -b:v 600k", "-omit_video_pes_length 0"))
 
 
