@@ -13,7 +13,7 @@ from tests.rig.ts import frames
 
 STATED = "-omit_video_pes_length 0"
 back = 14 if CONTROL else 4
-slate = frames(clip(8, "-vf hue=h=90 -c:v libx264 -preset ultrafast -g 30 -b:v 600k", STATED))
+slate = frames(clip(8, "-vf vflip,hue=h=90 -c:v libx264 -preset ultrafast -g 30 -b:v 600k", STATED))
 live = frames(clip(13 + back, mux=STATED + " -output_ts_offset 1000"))
 rig = Chain(input=["rtp://127.0.0.1:5000", "rtp://127.0.0.1:5002"])
 loop = [(8 * turn + t, data) for turn in range(6) for t, data in slate]
