@@ -22,6 +22,7 @@ void Intake::begin_frame(LocalTime now, LocalTime capture, bool follows_loss) {
   open_ = {.capture = capture,
            .follows_loss = follows_loss || skipped_ > 0,
            .follows_pause = capture > last_capture_ + kPause,
+           .is_slate = is_on_slate_,
            .bytes = std::exchange(buffer_, {})};
 }
 
@@ -66,7 +67,6 @@ void Intake::end_frame(LocalTime now, const FrameTraits& traits) {
   piece.traits.lacks_keyframes = without_keyframe_ > kLongestWaitForKeyframe;
   piece.opening = openings_.add(piece.bytes, traits.keyframe);
   piece.ended = true;
-  piece.is_slate = is_on_slate_;
   piece.is_cut = traits.discontinuity && std::exchange(awaits_cut_, false);
   last_capture_ = piece.capture;
   last_was_damaged_ = traits.damaged;
