@@ -106,14 +106,16 @@ void Understudy::sign_overdue(Stream& stream, FeedTime input_zero, Duration offs
     } else {
       const FeedTime own = input_zero + piece.capture.time_since_epoch();
       if (feed_now < own + offset + piece.traits.span + wait) break;
-      const FeedTime capture =
-          std::max(own + without_ended_lag(offset, placement_, intake_, next_->first_serial,
-                                           next_->first_number, input_zero),
-                   previous.capture + 1us);
       // The leader may have had this frame sooner than we did. Its next beacon tells whether it has
       // signed it, and then our time for it is of no use.
       const bool is_held_up =
           !is_contradicted_ && splicer_.held_up_at() + kSameMoment >= piece.capture;
+      // A burst after a pause is no sign that our input's lag has ended.
+      const Duration added =
+          is_held_up ? offset
+                     : without_ended_lag(offset, placement_, intake_, next_->first_serial,
+                                         next_->first_number, input_zero);
+      const FeedTime capture = std::max(own + added, previous.capture + 1us);
       if (feed_now < capture + piece.traits.span + wait + (is_held_up ? kLeadersBeaconEvery : 0ms))
         break;
       const RunId run = previous.run;
