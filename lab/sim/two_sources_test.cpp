@@ -156,7 +156,8 @@ TEST(TwoSources, KeepThePromiseThatEachShrunkWorldBroke) {
       {"low-count", "rtp_reused"},        {"restart-with-fields", "skew"},
       {"restart-on-slate", "skew"},       {"program-goes-back", "unlogged"},
       {"backlog-after-loan", "repeated"}, {"many-margins", "rtp_reused"},
-      {"restart-behind", "unlogged"},     {"older-than-leader", "early"}};
+      {"restart-behind", "unlogged"},     {"older-than-leader", "early"},
+      {"spares-space-a-burst", "skew"}};
   for (const auto& [name, kind] : worlds) {
     const Report report = simulate(World(
         load_scenario(fmt::format("{}/scenarios/splits/{}.toml", LOCKSTEP_SOURCE_DIR, name), {})));
