@@ -69,6 +69,22 @@ void add_slate_spells(const Record& record, std::vector<Fault>& outages) {
   }
 }
 
+/// Whether a raw leg beside that numbered one may be what goes on after a hole. It may not if it is
+/// merged with it, and is level with it or still out when the hole ends.
+bool may_raw_leg_go_on(const Record& record, size_t leg, TrueTime before, TrueTime after) {
+  const InputSpec& input = record.world->scenario().source.input;
+  for (size_t other = 0; other < input.legs.size(); ++other) {
+    const LegSpec& raw = input.legs[other];
+    if (raw.source != input.legs[leg].source || raw.slate || raw.rtp) continue;
+    const bool is_out = std::ranges::any_of(record.faults, [&](const Fault& fault) {
+      return cuts(input, fault, other) && fault.covers(after + input.lag_of(raw));
+    });
+    if (!are_merged(record, leg, other, before) || (raw.lag != input.legs[leg].lag && !is_out))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool was_cut_on_the_way(const Record& record, TrueTime from, TrueTime to) {
@@ -107,19 +123,13 @@ bool has_fallback_legs(const Record& record) {
 }
 
 // A leg's numbers show only what it has lost itself, and only within one connection. Of several
-// legs, it must also have brought both sides of the hole, and no raw leg may be the one that goes
-// on: each must be merged with it, and be level with it or still out when the hole ends.
+// legs, it must also have brought both sides of the hole, and be the one that goes on.
 bool is_loss_numbered(const Record& record, NodeIndex source, TrueTime before, TrueTime after) {
   // One that has restarted meanwhile has no numbers to compare with.
   if (record.suffered(source, {FaultKind::kKill}, before, after)) return false;
   const InputSpec& input = record.world->scenario().source.input;
   const auto is_own = [source](const LegSpec& leg) { return leg.source == source && !leg.slate; };
   const auto legs = std::ranges::count_if(input.legs, is_own);
-  const auto has_returned = [&](size_t leg) {
-    return std::ranges::none_of(record.faults, [&](const Fault& fault) {
-      return cuts(input, fault, leg) && fault.covers(after + input.lag_of(input.legs[leg]));
-    });
-  };
   for (size_t leg = 0; leg < input.legs.size(); ++leg) {
     if (!is_own(input.legs[leg]) || !input.legs[leg].rtp) continue;
     const TrueTime from = before + input.lag_of(input.legs[leg]);
@@ -133,11 +143,7 @@ bool is_loss_numbered(const Record& record, NodeIndex source, TrueTime before, T
       has_both_sides &= !fault.covers(from) && !fault.covers(to);
       has_reconnected |= fault.kind == FaultKind::kReconnectLeg;
     }
-    for (size_t other = 0; other < input.legs.size(); ++other) {
-      if (is_own(input.legs[other]) && !input.legs[other].rtp)
-        has_both_sides &= are_merged(record, leg, other, before) &&
-                          (input.legs[other].lag == input.legs[leg].lag || !has_returned(other));
-    }
+    has_both_sides &= !may_raw_leg_go_on(record, leg, before, after);
     if (!has_reconnected && (legs == 1 || (has_lost && has_both_sides))) return true;
   }
   return legs == 0 && input.rtp;

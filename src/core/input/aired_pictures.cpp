@@ -45,6 +45,33 @@ PictureName with_stamp(const PictureHistory& history, const LegPicture& picture)
   return picture.name;
 }
 
+/// What lies between two stamped pictures that have aired in a row. Before the first, the step and
+/// the length are 0.
+struct Hole {
+  /// By the stamps, and by the arrivals.
+  Duration step{};
+  Duration length{};
+  Duration last_step{};
+  bool has_break = false;
+  /// A muxer began at that break.
+  bool opens_stream = false;
+
+  /// Whether it may hold a picture that has come so long `after` the one at its `end`.
+  [[nodiscard]] bool holds(const PictureName& name, const PictureName& end, Duration after) const {
+    const Duration doubt = name.is_rough || end.is_rough ? kJitter : 0s;
+    const Duration early = end.past(name).value();
+    const Duration late = step - early;
+    const bool is_recent = early > -doubt && early + after < kLongestAgo;
+    if (!has_break) return is_recent && late > 0s && step > last_step * 3 / 2;
+    // Stamps that have kept time across a break are of one run.
+    if (step > 0s && std::chrono::abs(step - length) < kMostReordering)
+      return is_recent && late > -doubt && !opens_stream;
+    // At any other, anything may be missing, of this run or of the end of the last.
+    return (is_recent && !opens_stream) ||
+           (late > 0s && late < length && after + length - late < kLongestAgo);
+  }
+};
+
 }  // namespace
 
 void AiredPictures::add(const LegPicture& picture, LocalTime arrived) {
@@ -162,37 +189,23 @@ bool AiredPictures::is_beyond_stream(const Pair& pair, const LegPicture& picture
 bool AiredPictures::lies_in_hole(LocalTime arrived, const PictureName& name,
                                  const Entry* passed) const {
   const Entry* last = nullptr;
-  Duration last_step{};
-  bool has_break = false;
-  bool opens_stream = false;
-  const auto lies_before = [&](const Entry& entry, Duration step) {
-    const Duration doubt = name.is_rough || entry.name.is_rough ? kJitter : 0s;
-    const Duration early = entry.name.past(name).value();
-    const Duration late = step - early;
-    const bool is_recent = early > -doubt && early + (arrived - entry.arrived) < kLongestAgo;
-    if (!has_break) return is_recent && late > 0s && step > last_step * 3 / 2;
-    // Stamps that have kept time across a break are of one run.
-    if (step > 0s && std::chrono::abs(step - (entry.arrived - last->arrived)) < kMostReordering)
-      return is_recent && late > -doubt && !opens_stream;
-    // At any other, anything may be missing, of this run or of the end of the last.
-    return (is_recent && !opens_stream) ||
-           (last != nullptr && late > 0s && late < entry.arrived - last->arrived &&
-            arrived - last->arrived - late < kLongestAgo);
-  };
+  Hole hole;
   bool is_ahead = passed == nullptr;
   for (const Entry& entry : entries_) {
-    if (entry.follows_break) opens_stream = entry.opens_stream;
-    has_break |= entry.follows_break || entry.is_seam;
+    if (entry.follows_break) hole.opens_stream = entry.opens_stream;
+    hole.has_break |= entry.follows_break || entry.is_seam;
     const bool is_other =
         passed != nullptr && entry.place.is_apart && entry.place.stream != passed->place.stream;
     const bool counts = is_ahead && !is_other;
     is_ahead |= &entry == passed;
     if (!entry.name.stamp) continue;
-    const Duration step = last != nullptr ? entry.name.past(last->name).value() : 0s;
-    if (counts && lies_before(entry, step)) return true;
+    if (last != nullptr) {
+      hole.step = entry.name.past(last->name).value();
+      hole.length = entry.arrived - last->arrived;
+    }
+    if (counts && hole.holds(name, entry.name, arrived - entry.arrived)) return true;
     last = &entry;
-    last_step = step;
-    has_break = opens_stream = false;
+    hole = {.last_step = hole.step};
   }
   return false;
 }
