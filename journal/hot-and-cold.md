@@ -62,6 +62,5 @@ To ask the splicer what it holds would have covered only the loan. On real proce
 | `partial-picture-after-a-loan` | One picture plays cut short, with legs at both sources. Not traced |
 | `slate-leg-pauses` | A slate that is a leg pauses for as long as its source stood still |
 | `lagging-backup-encoder-repeats` | Another encoder, seconds behind, shows those seconds again |
-| `numbers-go-back-at-a-takeover` | It was wrong before, and still repeats pictures |
 
 `takeover` 5300037 of `open.txt` still has one RTP header that differs. When a split heals, the holder of the lease goes on from its own input, so the other side skips a hot standby's lag, which 0.4.0 did not.

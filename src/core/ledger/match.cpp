@@ -113,7 +113,8 @@ void pair_by_keyframe(const Ledger& feed, const Ledger& copy, Match& found) {
       continue;
     const Entry& entry = **std::ranges::find(aired, content, content_of);
     const Entry& picture = **std::ranges::find(own, content, content_of);
-    if (std::chrono::abs(picture.time - entry.time) < Ledger::kMemory)
+    if (std::chrono::abs(picture.time - entry.time) < Ledger::kMemory &&
+        (!found.pair || picture.number > found.pair->copy))
       return pair_up(entry, picture, found);
   }
 }
@@ -174,7 +175,8 @@ Match match(const Ledger& feed, const Ledger& copy, Match last) {
   for (const Entry& picture : unpaired(copy, found)) {
     if (const Entry* entry = find_aired(feed, picture, found)) pair_up(*entry, picture, found);
   }
-  if (!found.pair || !found.pair->has_same_stamp) pair_by_keyframe(feed, copy, found);
+  if (!unreached(feed, found).empty() && !unpaired(copy, found).empty())
+    pair_by_keyframe(feed, copy, found);
   if (found.pair) move_to_nearest_round(feed, copy, found);
   if (found.pair && may_be_neighbours(feed, copy, *found.pair)) found.pair.reset();
   const Run entries = unreached(feed, found);

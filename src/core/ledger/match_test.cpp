@@ -119,6 +119,14 @@ TEST_F(Matches, AStillWithoutStampsIsPairedOnlyAtItsVeryTime) {
   EXPECT_TRUE(found.has_same_bytes());
 }
 
+TEST_F(Matches, AMuxerThatBeginsToStampAnewIsKnownByItsNextKeyframe) {
+  add(feed, 0, 110);
+  add(feed, 110, 200, {.restamp = -75});
+  add(copy, 0, 180, {.lag = 20});
+  EXPECT_EQ(first(), std::nullopt);
+  EXPECT_FALSE(found.pair.value().has_same_stamp);
+}
+
 TEST_F(Matches, ALoopIsPairedInItsNearestRound) {
   for (int at = 0; at < 200; ++at) {
     if (at >= 90) add(feed, at, at + 1, {.round = 50});
