@@ -31,7 +31,8 @@ Small worlds have one edge a region and 1 Mbps. The lease, the leg selector and 
 | with the selector and the framer's rules | 4; 49,347 | | |
 | with the later mends of all four | 2; 47,534 | 0; 3,237 | 46; 719 |
 
-The hard worlds were traced and mended on, so they are no untouched sample. Of the studies' 32 wrong takeover and `hiccups` worlds, 20 were wrong on 0.4.0, and 3 are now.
+The hard worlds were traced and mended on, so they are no untouched sample. Of 60 fresh ones from 79052000, run once at the end, 2 were wrong.
+Of the studies' 32 wrong takeover and `hiccups` worlds, 20 were wrong on 0.4.0, and 3 are now.
 The plain worlds' rise is in those with a backup encoder, which now waits for the horizon too. The `hiccups` worlds that were traced lose their frames on the smaller side of a split.
 Twelve `ailing` worlds missed 823 frames for 544, of which one world, 79030001, has 418 for 120. That was not traced.
 
@@ -60,6 +61,8 @@ To ask the splicer what it holds would have covered only the loan. On real proce
 | --- | --- |
 | `early-beside-a-change-of-leg` | Seven frames leave up to 13 ms early. Not traced |
 | `partial-picture-after-a-loan` | One picture plays cut short, with legs at both sources. Not traced |
+| `early-with-fields-on-legs` | Frames leave up to 18 ms early as the feed starts. Not traced |
+| `scrambled-legs-miscount-a-restart` | After a restart of the encoder, 8 frames go unlogged and 308 are logged falsely. Not traced |
 | `slate-leg-pauses` | A slate that is a leg pauses for as long as its source stood still |
 | `lagging-backup-encoder-repeats` | Another encoder, seconds behind, shows those seconds again |
 

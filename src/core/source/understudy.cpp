@@ -86,6 +86,23 @@ void Understudy::advance(LocalTime now, FeedTime input_zero, bool may_sign) {
     sign_beacon(now, *stream);
 }
 
+bool Understudy::is_next_held_up() const {
+  return !is_contradicted_ &&
+         splicer_.held_up_at() + kSameMoment >= intake_[next_->first_serial].capture;
+}
+
+// That beacon tells whether the leader has signed the frame, and then our time for it is of no use.
+Duration Understudy::wait_for_beacon() const {
+  return is_next_held_up() ? kLeadersBeaconEvery : 0ms;
+}
+
+// A burst after a pause is no sign that our input's lag has ended.
+Duration Understudy::offset_for_next(Duration offset, FeedTime input_zero) const {
+  if (is_next_held_up()) return offset;
+  return without_ended_lag(offset, placement_, intake_, next_->first_serial, next_->first_number,
+                           input_zero);
+}
+
 void Understudy::sign_overdue(Stream& stream, FeedTime input_zero, Duration offset,
                               FeedTime feed_now, Duration wait) {
   const Beacon& leader = context_.feed.beacon();
@@ -106,18 +123,9 @@ void Understudy::sign_overdue(Stream& stream, FeedTime input_zero, Duration offs
     } else {
       const FeedTime own = input_zero + piece.capture.time_since_epoch();
       if (feed_now < own + offset + piece.traits.span + wait) break;
-      // The leader may have had this frame sooner than we did. Its next beacon tells whether it has
-      // signed it, and then our time for it is of no use.
-      const bool is_held_up =
-          !is_contradicted_ && splicer_.held_up_at() + kSameMoment >= piece.capture;
-      // A burst after a pause is no sign that our input's lag has ended.
-      const Duration added =
-          is_held_up ? offset
-                     : without_ended_lag(offset, placement_, intake_, next_->first_serial,
-                                         next_->first_number, input_zero);
-      const FeedTime capture = std::max(own + added, previous.capture + 1us);
-      if (feed_now < capture + piece.traits.span + wait + (is_held_up ? kLeadersBeaconEvery : 0ms))
-        break;
+      const FeedTime capture =
+          std::max(own + offset_for_next(offset, input_zero), previous.capture + 1us);
+      if (feed_now < capture + piece.traits.span + wait + wait_for_beacon()) break;
       const RunId run = previous.run;
       previous = piece.numbered;
       previous.epoch = leader.epoch;
@@ -127,7 +135,7 @@ void Understudy::sign_overdue(Stream& stream, FeedTime input_zero, Duration offs
       previous.capture_utc = UtcTime{capture.time_since_epoch() + leader.utc_offset};
       previous.run = run;
       previous.bound_by = context_.policy.notices.binding(context_.clock.to_local(capture));
-      const bool may_be_late = is_held_up && previous.number < leader.next_frame;
+      const bool may_be_late = is_next_held_up() && previous.number < leader.next_frame;
       if (previous.deadline() > feed_now && !may_be_late) sign_frame(stream, previous);
       ++spares_in_a_row_;
     }

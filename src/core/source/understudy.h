@@ -77,6 +77,10 @@ class Understudy {
   [[nodiscard]] Duration latency() const;
   /// How long after its end a frame of the leader's is overdue.
   [[nodiscard]] Duration patience() const;
+  /// Whether the leader may have had the next frame sooner than we did.
+  [[nodiscard]] bool is_next_held_up() const;
+  [[nodiscard]] Duration wait_for_beacon() const;
+  [[nodiscard]] Duration offset_for_next(Duration offset, FeedTime input_zero) const;
   /// Moves past the frames that the leader has sent, and signs those that are `wait` overdue.
   /// `offset` takes our capture times to the leader's.
   void sign_overdue(Stream& stream, FeedTime input_zero, Duration offset, FeedTime feed_now,
