@@ -425,7 +425,9 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
        .leader_is_behind = feed.has_epoch() && feed.beacon().unseen_since,
        .has_nothing_new =
            (is_behind || is_ahead_of_leader(now)) && now < feed.beacon_rose_at() + kSilence,
-       .is_cold = !offers_slate && !is_own_epoch() && !is_in_time && !is_leader_long_gone(now),
+       // At a kick-off there is nothing to cut from, and the first frames cannot wait.
+       .is_cold = !placement_.feed().entries().empty() && !offers_slate && !is_own_epoch() &&
+                  !is_in_time && !is_leader_long_gone(now),
        .signs_spares = understudy_.is_ready(),
        .is_contradicted = understudy_.is_contradicted(),
        .has_understudy = has_understudy(now),
