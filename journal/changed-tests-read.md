@@ -63,3 +63,39 @@ An earlier reading listed what became weaker between `e880e01e` and `4bfc606f`. 
 | Stands: tests | T5, 180 pictures lost for 155. T17, `down_by_dates_seconds` passes for an outage. T20, fewer hosts and turns, and retries |
 | Stands: checkers | T10, T12 and K8, lagging inputs. T11, a feed that is crowded out. T13, judging by an edge's own outputs. T14, a channel's 2 s after an absence |
 | Stands: CI | K1 and K2: steady.txt has 90 scripts of 863, none of clocks and one of sources. K5: the audit is only linted |
+
+## The mends of bills, commands and status
+
+This is an independent check by a model, of the tests that changed between `fcc50b3c` and `17baefb3` in those subjects. It read the diff as well as the authors' lists.
+Verdicts come from reading. No limit, timing or seed was eased, and every test that stopped being an expected failure is now run as an ordinary one.
+
+| change | as strict? | what passes now |
+| --- | --- | --- |
+| `Switcher.ATwinThatMissedACut…` demands that a switch to the same feed moves no number | Rightly replaced | Twins that cannot hear each other stay apart, which is the rule's stated cost. The random day lost its excuse for a renewal |
+| `Offset.AnEarlyOutput…` expects three dropped frames for one | Stricter | Its two matches of the log's text need not be in one line |
+| `OldDiskAndOldEdge` lets Rome join before Oslo is cut off | Rightly replaced | Nothing. The old steps now end as unknown, and a new test holds them to that. Both tests demand a refusal and the recovery |
+| `SmallSet.NotEvenTheAdmittingKey…`, `HalvesThatNeverMet` | Rightly replaced | Nothing. They demand a refusal where the removed mode was done |
+| `RandomKeepers` loses an exclusion | Stricter | Nothing. Its draws are the same |
+| Six scripts admit their spare after the first command, or renew the log | Yes, for what they judge | They no longer show that a first command works without a spare. That was removed on purpose |
+| `restored-desk-misses-operator` takes a refusal by `keys revoke` | Stricter | Nothing. It also demands that the plan stops her |
+| `LogClientTest.DISABLED_ACallThatIsGivenUp…` moved to `api`, with `after` | For callers that send `after` | A call without it still lands late. docs/limits.md argues that, but no expected failure shows it |
+| `SeenPlans.*`, `SentPlanTest` | Stricter | Nothing. An unedited old copy is refused, and a random test checks that no change is undone |
+| `RemoteLatency` waits 0 s for the effect | Yes | Nothing, since virtual time stands meanwhile. No unit test covers the wait itself |
+| `ASlateOrOnlyInputThatIsNoLongerAllowed…` | Rightly replaced | Nothing. It has one feed, so only the script shows that the rest of the plan holds |
+| `ASiteThatNeverCame…` reads its bound once the plan lists the site again | Yes | Nothing |
+| `StatusJson.SaysWhether…` resets the whole row | Yes | Nothing. The old row could not occur |
+| web/test/orders.js and site-page.js | Yes | Nothing |
+| Two tests of `OwnEntriesTest` add a source's entry before their old assertions | Stricter | Nothing. They first demand that the edge's record alone gives that time as unknown |
+| `PlanInOutageTest` checks the former part's last end in each row | Nearly | It no longer counts the entries, nor checks that the new times are the last word. `Record.GoesByEachPlan…` checks the reports that follow from them. The old row `EndedEarly` has another answer, since no change alters the past |
+| `RandomOutputs` sums missed and unknown | Stricter | Nothing. Missed frames must be exactly those that were not sent |
+| `slow-date-hides-match-from-report` adds unknown time to Rome's | As the rule allows | A report that called all of Rome's time unknown. `Account.ThePartOfAMatch…` holds the split |
+| `removed-venue-loses-its-seal`, `srt-fec-only-billed-as-played`, `description-holds` | Stricter | Nothing |
+| `upgrade-from-last-release-ends-drain` is deleted | Rightly | It showed a fault of 0.3.0's program |
+
+Trying other inputs on real processes found three wrong answers that no test had met. Each is mended, with a test.
+
+| found | cause | mend |
+| --- | --- | --- |
+| An upgrade said that it had taken over, and darkened a feed on air | 0.4.0 had stored a plan that gave a second feed its port. The new program left out both | The new program refuses that upgrade |
+| After a source's upgrade, a feed with no input and no edge stayed `starting`, with `no relay or source answers` | The status took a feed with an epoch for one that somebody had asked for, but an upgrade hands the epoch over | The epoch no longer counts |
+| An edge with no output of a feed was `ready`, and delivered nothing at kick-off | A check-in told only of outputs that exist | It tells of their absence too |

@@ -205,6 +205,7 @@ void Destinations::add_output_states(OutputStates& output_states) const {
   std::vector<OutputStatus> outputs = outputs_.status();
   if (channel_ != nullptr) std::ranges::move(channel_->status(), std::back_inserter(outputs));
   std::map<std::string_view, OutputState> best;
+  if (outputs.empty()) best[{}] = OutputState::kAbsent;
   for (const OutputStatus& output : outputs) {
     const OutputState closed = output.working ? OutputState::kNoReceiver : OutputState::kFailing;
     OutputState& known = best[output.site];

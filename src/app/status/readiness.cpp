@@ -41,8 +41,8 @@ Verdict of_output(const OutputStates& output_states, std::string_view site,
   if (state == OutputState::kFailing)
     return {kNotReady, "cannot open or connect its output of " + feed};
   if (state == OutputState::kNoReceiver) return {kNotReady, "has no receiver of " + feed};
-  if (state || site.empty()) return {};
-  if (output_states.is_whole()) return {kNotReady, "has no output of " + feed};
+  if (state == OutputState::kOpen || (!state && site.empty())) return {};
+  if (state || output_states.is_whole()) return {kNotReady, "has no output of " + feed};
   return {kAwaited, "may have no receiver: its edge has not said"};
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-// Whether an edge's SRT and RIST outputs have receivers. Those connect without a right, so a
-// check-in can tell before kick-off that a site would be dark.
+// Whether an edge has outputs, and those of SRT and RIST have receivers. These connect without a
+// right, so a check-in can tell before kick-off that a site would be dark.
 
 #include <algorithm>
 #include <optional>
@@ -13,7 +13,7 @@
 namespace lockstep {
 
 /// The best of one site's outputs of one feed. The worst comes first.
-enum class OutputState : std::uint8_t { kFailing, kNoReceiver, kOpen };
+enum class OutputState : std::uint8_t { kAbsent, kFailing, kNoReceiver, kOpen };
 
 class OutputStates {
  public:
@@ -41,8 +41,7 @@ class OutputStates {
       return static_cast<std::uint32_t>(mark) & ~kStateBits;
     });
     if (found == marks_.end()) return std::nullopt;
-    return std::min(OutputState(static_cast<std::uint32_t>(*found) & kStateBits),
-                    OutputState::kOpen);
+    return OutputState(static_cast<std::uint32_t>(*found) & kStateBits);
   }
 
   /// Whether the edge has no output that find() does not know of.
