@@ -15,6 +15,8 @@ lockstep_in_real_time(app "ApplyTest.*" COST 12)
 lockstep_in_real_time(app "ProgramTest.AReloadChangesARunning*" PROCESSORS 4)
 # An edge has spare threads only on more than two processors.
 lockstep_in_real_time(app "BackupPlayout.*" PROCESSORS 4 COST 12)
+# These only compute, and take minutes under the sanitizers.
+lockstep_discover(sim "Scenarios.*:Record.*:Input.*:Room.*:Failover.*" "" COST 100)
 
 get_property(tested GLOBAL PROPERTY lockstep_tested_modules)
 foreach(module IN LISTS tested)
