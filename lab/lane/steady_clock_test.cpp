@@ -4,7 +4,8 @@
 
 #include <map>
 #include <memory>
-#include <random>
+
+#include "core/base/random.h"
 
 namespace lockstep::lab {
 namespace {
@@ -52,14 +53,14 @@ TEST_F(SteadyClockTest, AReaderThatIsHeldUpInsideItsReadingIsNotAheadOfTheNext) 
 }
 
 TEST_F(SteadyClockTest, NeverGoesBackOrCatchesUpAndRemembersWhatItRead) {
-  std::mt19937_64 random(1);
+  Random random(1);
   std::map<std::int64_t, std::int64_t> lately;
   // So many stops that the first ones are forgotten.
   for (int step = 0; step < 200'000; ++step) {
     const std::int64_t before = now();
-    const auto passed = static_cast<std::int64_t>(random() % (4 * kMs));
+    const auto passed = static_cast<std::int64_t>(random.below(4 * kMs));
     host += passed;
-    run_until(now() - kMs + static_cast<std::int64_t>(random() % (3 * kMs)));
+    run_until(now() - kMs + static_cast<std::int64_t>(random.below(3 * kMs)));
     ASSERT_GE(now(), before);
     ASSERT_LE(now(), before + passed);
     lately[host] = now();
