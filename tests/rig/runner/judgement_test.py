@@ -60,7 +60,8 @@ class Judging(unittest.TestCase):
     def test_the_lists_are_sound(self) -> None:
         self.assertEqual(mistakes(), [])
 
-    def test_the_known_issues_name_the_open_scripts_and_no_others(self) -> None:
-        named = set(re.findall(r"`([\w-]+)`", (ROOT / "docs/known-issues.md").read_text()))
+    def test_the_known_issues_and_limits_name_the_open_scripts_and_no_others(self) -> None:
+        pages = "".join((ROOT / "docs" / page).read_text() for page in ("known-issues.md", "limits.md"))
+        named = set(re.findall(r"`([\w-]+)`", pages))
         still_open = {Path(case.words[0]).stem for case in listed("open.txt") if not case.is_simulated}
         self.assertEqual(named & {Path(script).stem for script in scripts()}, still_open)
