@@ -99,3 +99,6 @@ Trying other inputs on real processes found three wrong answers that no test had
 | An upgrade said that it had taken over, and darkened a feed on air | 0.4.0 had stored a plan that gave a second feed its port. The new program left out both | The new program refuses that upgrade |
 | After a source's upgrade, a feed with no input and no edge stayed `starting`, with `no relay or source answers` | The status took a feed with an epoch for one that somebody had asked for, but an upgrade hands the epoch over | The epoch no longer counts |
 | An edge with no output of a feed was `ready`, and delivered nothing at kick-off | A check-in told only of outputs that exist | It tells of their absence too |
+
+Two things were measured and left. With `ffmpeg -re` at 50 pictures a second, an outage of 12.26 s that no source numbered was billed as 637 frames, where its time holds 613; 0.4.0 billed 767.
+The wall's count of such an outage was up to 4% from the report's. And at a switch to the feed that they have, a twin of 0.4.0 leaps round the circle while a new one does not. They agreed again within about 2 s, and no number had two contents.
