@@ -72,7 +72,7 @@ ProcessCluster::ProcessCluster()
   network_.tamper = [this](Datagram& datagram) { return route(datagram); };
   command("keys new cup");
   add_site("source", Role::kSource);
-  for (const char* name : {"north", "south", "west"}) add_site(name, Role::kRelay);
+  for (const char* name : {"north", "south"}) add_site(name, Role::kRelay);
   for (const char* name : {"oslo", "rome", "pest"}) add_site(name, Role::kEdge);
 }
 
@@ -130,6 +130,8 @@ void ProcessCluster::start(const std::string& name) {
 }
 
 VirtualNode& ProcessCluster::start_in_memory(const std::string& name) {
+  // A set's first command waits for every server that is admitted.
+  if (!sites_.contains(name)) add_site(name, Role::kRelay);
   Site& site = sites_.at(name);
   site.port_in_memory.emplace(site.address);
   return nodes_.emplace_back(network_, site.address, load_credentials(path(name + ".key")),

@@ -38,7 +38,8 @@ void give_way_to_nodes() {
 /// The other calls need no plan, so they are served all the same.
 void note_plan(const ApiSettings& settings, EventSink& log) {
   try {
-    if (exists(settings.plan)) SeenPlans(settings.state_dir).note_at_start(text_in(settings.plan));
+    if (exists(settings.plan))
+      SeenPlans(settings.state_dir).note_at_start(contents_of(settings.plan));
   } catch (const std::runtime_error& error) {
     log.report({Severity::kWarning, "state_unusable", error.what()});
   }

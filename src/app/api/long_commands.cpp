@@ -79,7 +79,7 @@ void refuse_to_undo_unseen(const ApiCall& call, const std::string& sent) {
   const ApiSettings& settings = call.backend.settings;
   if (call.flag("force") || call.flag("check") ||
       SeenPlans(settings.state_dir)
-          .may_replace(call.token.name, text_in(settings.plan), PlanCopy::read(sent))) {
+          .may_replace(call.token.name, contents_of(settings.plan), PlanCopy::read(sent))) {
     return;
   }
   throw ApiFailure(
@@ -190,7 +190,8 @@ HttpResponse show_plan(const ApiCall& call) {
   if (const std::unique_lock turn(call.backend.plan_turns, std::try_to_lock); turn)
     review_sent_plan(call, DeskRequest::Kind::kRead);
   return json_response(
-      {{"plan", SeenPlans(settings.state_dir).copy_for(call.token.name, text_in(settings.plan))}});
+      {{"plan",
+        SeenPlans(settings.state_dir).copy_for(call.token.name, contents_of(settings.plan))}});
 }
 
 HttpResponse apply_plan(const ApiCall& call) {

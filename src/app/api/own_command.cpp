@@ -73,7 +73,7 @@ std::filesystem::path MemoryFile::path() const {
   return "/proc/self/fd/" + std::to_string(file_.get());
 }
 
-std::string text_in(const std::filesystem::path& file) {
+std::string contents_of(const std::filesystem::path& file) {
   std::ifstream stream(file);
   if (!stream) throw std::runtime_error("cannot read " + file.string());
   return {std::istreambuf_iterator<char>(stream), {}};
@@ -88,9 +88,9 @@ CommandResult run_own_command(std::vector<std::string> words,
   if (!WIFEXITED(status))
     throw ApiFailure(ApiFailure::kUnknown,
                      words.front() + " took too much time or memory, and was ended");
-  std::string complaint = text_in(errors.path());
+  std::string complaint = contents_of(errors.path());
   if (complaint.ends_with('\n')) complaint.pop_back();
-  return {WEXITSTATUS(status), text_in(output.path()), std::move(complaint)};
+  return {WEXITSTATUS(status), contents_of(output.path()), std::move(complaint)};
 }
 
 }  // namespace lockstep

@@ -24,7 +24,7 @@ class MemoryFile {
 };
 
 /// Throws std::runtime_error if it cannot be read.
-std::string text_in(const std::filesystem::path& file);
+std::string contents_of(const std::filesystem::path& file);
 
 struct CommandResult {
   int code = 0;

@@ -62,7 +62,7 @@ constexpr const char* kRun = "last run";
 Run load(const std::filesystem::path& file) {
   if (!exists(file)) return {};
   try {
-    const nlohmann::json seen = nlohmann::json::parse(text_in(file));
+    const nlohmann::json seen = nlohmann::json::parse(contents_of(file));
     return seen.contains(kRun) ? seen.at(kRun).get<Run>() : run_in_former_layout(seen);
   } catch (const nlohmann::json::exception&) {
     throw std::runtime_error(file.string() + " is damaged; move it away");

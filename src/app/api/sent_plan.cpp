@@ -25,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sending, token, text, list, replaces, last_ve
 std::optional<Sending> load(const fs::path& file) {
   if (!exists(file)) return std::nullopt;
   try {
-    return nlohmann::json::parse(text_in(file)).get<Sending>();
+    return nlohmann::json::parse(contents_of(file)).get<Sending>();
   } catch (const nlohmann::json::exception&) {
     throw std::runtime_error(file.string() + " is damaged; move it away");
   }
@@ -44,7 +44,7 @@ FileDescriptor await_command(const Sending& sent) {
 
 void SentPlan::note(const std::string& token, const std::string& text, const fs::path& list) const {
   const nlohmann::json sent =
-      Sending{token, text, absolute(list), digest_of(bytes_of(text_in(stored_plan_))),
+      Sending{token, text, absolute(list), digest_of(bytes_of(contents_of(stored_plan_))),
               last_version_in(list)};
   write_whole(file(), sent.dump(), IfExists::kReplace);
 }
@@ -54,7 +54,7 @@ void SentPlan::store() const {
   if (!sent) return;
   const PlanCopy copy = PlanCopy::read(sent->text);
   // To send the stored plan again changes nothing that another token's copy could lack.
-  if (const std::string replaced = text_in(stored_plan_); replaced != copy.text) {
+  if (const std::string replaced = contents_of(stored_plan_); replaced != copy.text) {
     SeenPlans(state_dir_).note_applied(sent->token, replaced, copy);
     write_whole(stored_plan_, copy.text, IfExists::kReplace);
   }
@@ -68,7 +68,7 @@ void SentPlan::review(const std::function<bool(const std::string&, UtcTime)>& is
   const std::int64_t version = last_version_in(sent->list);
   // A plan that was copied in by hand since then is not replaced.
   if (version != sent->last_version &&
-      digest_of(bytes_of(text_in(stored_plan_))) == sent->replaces &&
+      digest_of(bytes_of(contents_of(stored_plan_))) == sent->replaces &&
       is_in_force(sent->token, UtcTime(Duration(version))))
     store();
 }

@@ -28,7 +28,7 @@ class SentPlanTest : public testing::Test {
       EXPECT_EQ(std::pair(token, version), std::pair(std::string("bert"), kVersion));
       return is_in_force;
     });
-    return text_in(plan);
+    return contents_of(plan);
   }
   void hand_in() const { Admissions{.unconfirmed = kVersion}.save(list); }
 

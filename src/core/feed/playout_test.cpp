@@ -1158,8 +1158,8 @@ TEST_F(PlayoutTest, NoShortFreezeTakesTheBlameForAPauseOfTheInput) {
     run_for(10ms);
   }
   EXPECT_THAT(told("stall"),
-              ElementsAre("nothing to play: " + std::string(to_string(Cause::kNoInput)),
-                          "nothing to play: " + std::string(to_string(Cause::kOffAir))));
+              ElementsAre(std::string("nothing to play: ").append(to_string(Cause::kNoInput)),
+                          std::string("nothing to play: ").append(to_string(Cause::kOffAir))));
 }
 
 TEST_F(PlayoutTest, ThePausesOfAFeedThatComesInLumpsAreNoStalls) {
