@@ -33,6 +33,9 @@ constexpr Duration kLongestWithoutTables = 5s;
 constexpr Duration kLongestWithoutStamp = 700ms;
 /// A sender that has paused inside a frame is expected to do so again for so long.
 constexpr Duration kPauseMemory = 10min;
+/// In pictures. Two may be the fields of one.
+constexpr int kLeastLump = 3;
+constexpr Duration kLumpMemory = 1s;
 /// What may have waited unseen counts as new, since a late writer and a backlog look alike. After a
 /// longer freeze it goes by its stamps, or it could play seconds late.
 constexpr Duration kLongestDoubt = 1s;
@@ -258,10 +261,13 @@ class Framer::State {
     return cutter_.lacks_video() && sound_check_.is_unfinished();
   }
 
-  /// By the sender's habits.
-  [[nodiscard]] bool expects_rest() const {
-    return flushes_.expects_more() || now_ < paused_in_frame_at_ + kPauseMemory;
+  /// A sender that has sent a lump of pictures is ahead of their time, and pauses wherever it is.
+  [[nodiscard]] bool may_pause() const {
+    return now_ < lumped_at_ + kLumpMemory || now_ < paused_in_frame_at_ + kPauseMemory;
   }
+
+  /// By the sender's habits.
+  [[nodiscard]] bool expects_rest() const { return flushes_.expects_more() || may_pause(); }
 
   [[nodiscard]] bool lacks_tail() const {
     return frame_ && frame_->has_video && (expects_rest() || !frame_->unfinished.empty());
@@ -315,8 +321,8 @@ class Framer::State {
   [[nodiscard]] bool may_begin_run(const ts::Packet& packet, LocalTime arrived) const {
     if (packet.pid() != ts::kPatPid) return false;
     const bool counts_on = counters_.is_followed_by(packet);
-    // A sender that has yet to flush its frame has not ended its run.
-    if (counts_on && frame_ && frame_->has_video && flushes_.expects_more()) return false;
+    // A sender that is expected to finish its frame has not ended its run.
+    if (counts_on && frame_ && frame_->has_video && expects_rest()) return false;
     const Duration long_pause = cutter_.lacks_video() ? std::max(kIdle, 2 * span_) : kIdle;
     if (packet.counter() == 0) return arrived > last_arrival_ + (counts_on ? long_pause : kGrace);
     return cutter_.lacks_video() && !counts_on && arrived > last_arrival_ + kIdle;
@@ -380,6 +386,9 @@ class Framer::State {
     if (verdict.video && cutter_.pictures().is_broken() && frame.damage.empty()) {
       frame.damage = kLost;
     }
+    // A wait that was needed renews the habit, which would otherwise lapse and cost another rest.
+    if (frame.has_video && !verdict.video && piece.arrived > last_arrival_ + kIdle && may_pause())
+      paused_in_frame_at_ = now_;
     frame.has_video |= verdict.video;
     follow_other_programs(frame, packet, piece.arrived);
     if (frame.finder && verdict.video) frame.finder->add(packet);
@@ -570,6 +579,8 @@ class Framer::State {
     if (last_picture_) picture_span_ = picture.arrived - last_picture_->arrived;
     const Duration step = step_to({.dts = picture.dts, .pcr = picture.pcr}).value_or(0s);
     if (step > 0s && !afresh && !lost_video_) stamp_steps_ = {step, stamp_steps_[0]};
+    lump_ = !afresh && picture_span_ < step / 2 ? std::min(lump_ + 1, kLeastLump) : 1;
+    if (lump_ == kLeastLump) lumped_at_ = now_;
     if (picture.dts) stamped_at_ = picture.arrived;
     is_stamped_lately_ = picture.arrived < stamped_at_ + kLongestWithoutStamp;
     last_picture_ = picture;
@@ -884,6 +895,9 @@ class Framer::State {
   bool is_stamped_lately_ = false;
   /// Since when pictures have been skipped for lack of one.
   LocalTime awaits_stamp_since_ = kNever;
+  /// How many of the last pictures came together, up to kLeastLump.
+  int lump_ = 0;
+  LocalTime lumped_at_ = kLongAgo;
   /// When the sender last paused between a picture and the rest of its frame.
   LocalTime paused_in_frame_at_ = kLongAgo;
   bool started_ = false;

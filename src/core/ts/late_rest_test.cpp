@@ -48,13 +48,40 @@ TEST(Framer, NorDoesOneInTheLastFrameBeforeAStop) {
   EXPECT_THAT(test.having(&FrameTraits::damaged), testing::ElementsAre(51));
 }
 
-TEST(Framer, AnEncoderThatSendsInLumpsLosesOnlyTheFirstLateRest) {
+TEST(Framer, AnEncoderThatStallsInsideFramesLosesOnlyTheFirstLateRest) {
   TestFramer test;
   const std::vector<Bytes> frames = TestStream().frames(200);
   play(test, frames, Duration{1s} / 60, {50, 80, 110, 140}, 500ms);
   EXPECT_THAT(test.having(&FrameTraits::damaged), testing::ElementsAre(51));
   test.cuts.erase(test.cuts.begin(), test.cuts.begin() + 52);
   EXPECT_THAT(test.missed_of({frames.begin() + 51, frames.end()}), testing::IsEmpty());
+}
+
+TEST(Framer, NorDoesItLoseAnotherTenMinutesLater) {
+  TestFramer test;
+  TestStream stream;
+  for (int minutes = 0; minutes < 16; minutes += 4) {
+    play(test, stream.frames(60), Duration{1s} / 60, {50}, 500ms);
+    test.wait_until(test.now + 4min);
+  }
+  EXPECT_THAT(test.having(&FrameTraits::damaged), testing::ElementsAre(51));
+}
+
+TEST(Framer, LumpsThatBeginWithTablesAndSoundLoseNothing) {
+  TestFramer test;
+  test.framer.handle_restart(test.now, {.may_hide_loss = false});
+  int lumps = 0;
+  for (const Bytes& frame : TestStream().frames(600)) {
+    for_each_packet(frame, [&](const Packet& packet) {
+      if (packet.pid() == kPatPid && packet.counter() % 4 == 0 && lumps++ > 0)
+        test.wait_until(test.now + 400ms);
+      test.send(packet.bytes());
+    });
+  }
+  test.finish();
+  EXPECT_GT(lumps, 16);
+  EXPECT_THAT(test.having(&FrameTraits::damaged), testing::IsEmpty());
+  EXPECT_EQ(test.cuts.size(), 600);
 }
 
 TEST(Framer, AFrameThatHasWaitedInVainDoesNotSpanThePause) {
