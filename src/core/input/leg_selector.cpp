@@ -29,7 +29,7 @@ Datagram split(Datagram& datagram, std::uint64_t position) {
   bytes.erase(bytes.begin(), bytes.begin() + static_cast<std::ptrdiff_t>(position - rest.position));
   datagram.chunk.bytes.resize(position - datagram.position);
   rest.position = position;
-  rest.chunk.lost = 0;
+  rest.chunk.lost = rest.chunk.skipped_frames = 0;
   rest.hash = rest.shown_loss = 0;
   return rest;
 }
@@ -275,6 +275,14 @@ void LegSelector::lead_with(Leg& leg, const LegPicture* picture) {
   const bool is_first = handed_over_at_ == kLongAgo;
   const bool is_same_leg = is_first || is_on_air(leg);
   merge_.untie_all();
+  // A pipe's count of what it has skipped holds even if the datagram that bears it is dropped.
+  size_t skipped = 0;
+  for (const Datagram& datagram : leg.lane_.waiting) {
+    if (picture != nullptr ? datagram.position > picture->position
+                           : &datagram != &leg.lane_.waiting.front())
+      break;
+    skipped += datagram.chunk.skipped_frames;
+  }
   const bool has_opening = picture != nullptr
                                ? skip_to(leg, *picture)
                                : leg.lane_.waiting.front().chunk.join == Join::kNewSender;
@@ -283,7 +291,7 @@ void LegSelector::lead_with(Leg& leg, const LegPicture* picture) {
       !std::exchange(leg.is_heir_, false) && is_same_leg && has_opening && !first.chunk.was_ignored;
   handover_ = {.sender = InputSender{.under_way = !has_opening || first.chunk.under_way,
                                      .may_hide_loss = first.chunk.may_hide_loss,
-                                     .skipped_frames = has_opening ? first.chunk.skipped_frames : 0,
+                                     .skipped_frames = is_same_leg || has_opening ? skipped : 0,
                                      .slack = slack_,
                                      .is_slate = leg.is_slate,
                                      .is_cut = !is_first && !is_own_sender}};
