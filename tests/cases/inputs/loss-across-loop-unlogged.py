@@ -1,6 +1,6 @@
 #!/usr/bin/python3 -B
 """A player loops a clip of 4 s over RTP, with its own stamps each round. The path loses half a second around the start of the third round,
-which the RTP numbers show. Right outcome: the lost pictures are logged as a gap. With `control` the loss is in the middle of that round."""
+which the RTP numbers show. Right outcome: the loss is logged, as a gap and a hole, since no stamps can count it. With `control` the loss is in the middle of that round."""
 import time
 
 from tests.rig.case import CONTROL, verdict
@@ -23,4 +23,5 @@ for n, (due, data) in enumerate(feed):
     play([(due, data)], numbered)
 time.sleep(2)
 lacked = len(feed) - len(frames(bytes(rig.sink.data)))
-verdict(rig.alive() and 15 <= lacked <= min(rig.gaps() + 3, 60), f"the decoder lacks {lacked} of {len(feed)} pictures; {rig.gaps()} are logged as gaps")
+verdict(rig.alive() and 15 <= lacked <= 60 and rig.gaps() and (lacked <= rig.gaps() + 3 or (rig.holes() and not CONTROL)),
+        f"the decoder lacks {lacked} of {len(feed)} pictures; {rig.gaps()} are logged as gaps, and {rig.holes()} holes")

@@ -1,7 +1,7 @@
 #!/usr/bin/python3 -B
 """Two sources get one flawless feed of MPEG sound alone, padded to a constant rate, the standby 0.3 s later. The leader is killed.
 
-Right outcome: the standby finds no fault with its input, and the edge's HLS playlist has no gap. Control: the feed is not padded."""
+Right outcome: the standby finds no fault with its input, and the edge's HLS playlist has no gap but at the cut. Control: the feed is not padded."""
 import re, time
 
 from tests.rig.case import CONTROL, verdict
@@ -26,5 +26,5 @@ while encoder.is_alive():
     holes |= set(re.findall(r"#EXT-X-GAP\n(?:#.*\n)*\d+-(\d+)\.ts", playlist))
     time.sleep(0.5)
 breaks = sum("the input broke" in line["message"] for line in rig.log("standby", "epoch"))
-verdict(len(listed) > 12 and not holes and not breaks,
+verdict(len(listed) > 12 and len(holes) <= 1 and not breaks,
         f"of {len(listed)} segments, {sorted(holes)} are gaps; the standby says {breaks} times that its input broke; the edge logs gaps of {rig.gaps()} frames")

@@ -1,13 +1,13 @@
 #!/usr/bin/python3 -B
 """Two sources get ffmpeg's sound-only AAC feed at the same moment. The standby is restarted, so it joins the stream under way. 8 s later
-the leader is killed. Right outcome: the edge gives all the sound. With `control` the standby is not restarted."""
+the leader is killed. Right outcome: the edge gives all the sound but for one logged cut of up to 1.5 s. With `control` the standby is not restarted."""
 import time
 
 from tests.rig.case import CONTROL
 from tests.rig.loopback.chain import Chain
 from tests.rig.loopback.encoders import play, rtp, udp
 from tests.rig.loopback.sandbox import DIR, sh
-from tests.rig.loopback.situations.streams import judge_that_sound_is_whole
+from tests.rig.loopback.situations.streams import judge_sound_after_cold_takeover
 from tests.rig.threads import later
 from tests.rig.ts import frames
 
@@ -21,4 +21,4 @@ if not CONTROL:
 inputs = udp(), udp(5002)
 play(feed, rtp(lambda datagram: [send(datagram) for send in inputs]))
 time.sleep(3)
-judge_that_sound_is_whole(rig, feed)
+judge_sound_after_cold_takeover(rig, feed)

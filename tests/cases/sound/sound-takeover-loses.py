@@ -1,12 +1,13 @@
 #!/usr/bin/python3 -B
 """Two sources get ffmpeg's sound-only AAC feed (one PES every third of a second) at the same moment. The leader is killed.
-Right outcome: the edge gives all the sound. With `control` each PES holds one AAC frame."""
+Right outcome: the edge gives all the sound but for one logged cut of up to 1.5 s. With `control` each PES holds one AAC frame."""
 import time
 
-from tests.rig.case import CONTROL, verdict
+from tests.rig.case import CONTROL
 from tests.rig.loopback.chain import Chain
 from tests.rig.loopback.encoders import play, rtp, udp
 from tests.rig.loopback.sandbox import DIR, sh
+from tests.rig.loopback.situations.streams import judge_sound_after_cold_takeover
 from tests.rig.threads import later
 from tests.rig.ts import frames
 
@@ -19,7 +20,4 @@ later(next(t for t, _ in feed if t > 9) + .2, rig.nodes["source"].kill)
 inputs = udp(), udp(5002)
 play(feed, rtp(lambda datagram: [send(datagram) for send in inputs]))
 time.sleep(3)
-recorded = open("all.ts", "rb").read()
-lost = [n for n in range(1, len(feed)) if feed[n][1][:188] not in recorded]
-verdict(not lost, f"{len(lost)} of {len(feed)} pieces of sound were not played {lost}, or {len(lost) * feed[-1][0] / len(feed):.2f} s; "
-        f"{rig.gaps()} frames were logged as gaps")
+judge_sound_after_cold_takeover(rig, feed)

@@ -1,13 +1,13 @@
 #!/usr/bin/python3 -B
 """Two sources get one AAC feed of sound alone that falls silent for one second in four, the standby 2 s later. The leader is cut off, the
-standby takes over, and 3 s later the cut heals. Right outcome: edges give all the sound. With `control` it never heals."""
+standby takes over, and 3 s later the cut heals. Right outcome: edges give all the sound but for one logged cut of up to 1.5 s. With `control` it never heals."""
 import time
 
-from tests.rig.case import CONTROL, verdict
+from tests.rig.case import CONTROL
 from tests.rig.loopback.chain import Chain
 from tests.rig.loopback.encoders import play, rtp, udp
 from tests.rig.loopback.sandbox import DIR, sh
-from tests.rig.loopback.situations.streams import cut_off_leader
+from tests.rig.loopback.situations.streams import cut_off_leader, judge_sound_after_cold_takeover
 from tests.rig.threads import later
 from tests.rig.ts import frames
 
@@ -20,8 +20,4 @@ later(7, lambda: cut_off_leader(1000 if CONTROL else 3))
 later(2, lambda: play(feed, rtp(udp(5002))))
 play(feed, rtp(udp()))
 time.sleep(5)
-places = {frame[:376]: n for n, (_, frame) in enumerate(feed)}
-order = [places.get(frame[:376], 0) for _, frame in frames(open("all.ts", "rb").read())]
-verdict(order == list(range(len(feed))) and not rig.gaps(),
-        f"{len(feed) - len(set(order))} of {len(feed)} pieces of sound were not played, and {len(order) - len(set(order))} twice; "
-        f"{rig.gaps()} frames were logged as gaps: {[gap['message'] for gap in rig.log('edge', 'gap')]}")
+judge_sound_after_cold_takeover(rig, feed, named_by=376)

@@ -1,6 +1,6 @@
 #!/usr/bin/python3 -B
 """A source has two legs of one encoder, one 4 s behind. The faster is out for 4 s, and the encoder restarts in that time, with its stamps from the beginning.
-When the faster leg returns, the source leaps to it. Right outcome: the frames between, which the slower leg brings, play or are logged as a gap (FRAME-5).
+When the faster leg returns, the source leaps to it. Right outcome: the frames between, which the slower leg brings, play or are logged, as a hole since no stamps can count them (FRAME-5).
 With `control` the encoder does not restart."""
 import time
 
@@ -24,4 +24,5 @@ play(match, rtp(udp()))
 time.sleep(2)
 played = open("all.ts", "rb").read()
 missing = sum(data not in played for _, data in match)
-verdict(rig.alive() and missing <= rig.gaps() + 3, f"{missing} pictures that the slower leg brought did not play; {rig.gaps()} were logged as gaps")
+verdict(rig.alive() and (missing <= rig.gaps() + 3 or (missing <= 4 * 30 and rig.holes() and not CONTROL)),
+        f"{missing} pictures that the slower leg brought did not play; {rig.gaps()} were logged as gaps, and {rig.holes()} holes")

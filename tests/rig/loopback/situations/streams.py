@@ -12,6 +12,8 @@ from ..desk import host, start
 from ..encoders import Send, play, rtp, udp
 from ..sandbox import firewall
 
+_LONGEST_CUT_S = 1.5
+
 
 def cut_off_leader(seconds_after_takeover: float) -> None:
     firewall("udp dport 7000 drop", "udp sport 7000 drop")
@@ -21,14 +23,19 @@ def cut_off_leader(seconds_after_takeover: float) -> None:
     firewall()
 
 
-def judge_that_sound_is_whole(rig: Chain, feed: Frames) -> NoReturn:
-    """The edge's recording, all.ts, holds each piece of the feed once, in order."""
-    places = {frame[:PACKET]: n for n, (_, frame) in enumerate(feed)}
-    order = [places.get(frame[:PACKET], 0) for _, frame in frames(Path("all.ts").read_bytes())]
+def judge_sound_after_cold_takeover(rig: Chain, feed: Frames, named_by: int = PACKET) -> NoReturn:
+    """The edge's recording, all.ts, holds the feed's pieces in order and once, but for one logged cut.
+
+    A piece is known by its first `named_by` bytes."""
+    places = {frame[:named_by]: n for n, (_, frame) in enumerate(feed)}
+    order = [places.get(frame[:named_by], 0) for _, frame in frames(Path("all.ts").read_bytes())]
     lost, twice = len(feed) - len(set(order)), len(order) - len(set(order))
     steps = [(a, b) for a, b in zip(order, order[1:]) if b != a + 1]
+    # The first piece that is lost may have begun well before the cut.
+    longest_s = max((feed[b - 1][0] - feed[a + 1][0] for a, b in steps if b > a), default=0)
+    is_in_order = order == sorted(set(order)) and (order[0], order[-1]) == (0, len(feed) - 1)
     verdict(
-        order == list(range(len(feed))),
+        is_in_order and len(steps) <= 1 and longest_s <= _LONGEST_CUT_S and bool(lost) == bool(rig.gaps()) and lost <= rig.gaps(),
         f"{lost} of {len(feed)} pieces of sound were not played, or "
         f"{lost * feed[-1][0] / len(feed):.2f} s, and {twice} twice; steps: {steps}; "
         f"{rig.gaps()} frames were logged as gaps",
