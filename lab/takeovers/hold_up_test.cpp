@@ -1,4 +1,4 @@
-// Two sources that are in touch, and whose inputs are held up differently.
+// Two sources whose inputs are held up differently.
 
 #include <gmock/gmock.h>
 
@@ -44,6 +44,25 @@ TEST_P(HeldUp, NoPictureIsSignedWithTwoTimes) {
     EXPECT_EQ(logged_gaps(site.edge), missed) << is_raw;
     EXPECT_TRUE(missed == 0 || (!is_leaders && site.standby.count("epoch") > 0)) << is_raw;
   }
+}
+
+TEST(Coasting, EndsWhenTheInputFallsBehindAfterALongPause) {
+  Site site;
+  site.source.input = site.standby.input = encode_frames(1, 10s, kFrames + 200);
+  site.source.arrivals = [](int frame) {
+    return (frame * kFrameTime) + (frame < kTrouble + 100 ? 0s : 2s);
+  };
+  Machine near(site.network, "near", Role::kEdge);
+  near.join({site.source.address});
+  site.cuts = {{&near, &site.standby}, {&near, &site.relay}, {&site.edge, &site.source}};
+  site.run_until(kTrouble);
+  site.cuts.insert(site.cuts.end(), {{&site.source, &site.standby}, {&site.source, &site.relay}});
+  site.run_until(kFrames + 300);
+
+  ASSERT_FALSE(near.played.empty());
+  EXPECT_EQ(near.played.back()->bytes, site.source.input[kTrouble + 99]);
+  EXPECT_EQ(site.source.count("no_lease"), 1);
+  EXPECT_EQ(site.edge.played.back()->bytes, site.source.input.back());
 }
 
 }  // namespace

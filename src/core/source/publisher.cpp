@@ -20,13 +20,13 @@ constexpr Duration kLeastLatencyForSound = 1s;
 /// Until the input has shown its rate.
 constexpr float kAssumedBps = 10e6;
 
-/// Whether that frame has come later or sooner after the one before than their stamps say, by more
-/// than sites may be apart. Another source's input need not have done the same.
+/// Whether that frame may have come later or sooner after the one before than their stamps say, by
+/// more than sites may be apart. Another source's input need not have done the same.
 bool is_off_line(const Intake& intake, Intake::Serial serial) {
-  if (!intake.holds(serial - 1)) return false;
+  if (!intake.holds(serial - 1)) return true;
   const std::optional<ts::Ticks> before = ts::stamped(intake[serial - 1]).stamp;
   const std::optional<ts::Ticks> stamp = ts::stamped(intake[serial]).stamp;
-  return before && stamp &&
+  return !before || !stamp ||
          std::chrono::abs(intake[serial].capture - intake[serial - 1].capture -
                           ts::to_duration(ts::ticks_between(*before, *stamp))) > 8ms;
 }
