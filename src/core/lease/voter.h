@@ -80,6 +80,10 @@ class LeaseVoter {
   /// For a source, whose restart would otherwise cost a whole term: the feed shows that the last
   /// call which it can have answered before its start asked for votes until then.
   void note_last_call(LocalTime asked_until);
+  /// Whether that could still free it sooner. It cannot after the first vote.
+  [[nodiscard]] bool awaits_last_call(LocalTime now) const {
+    return started_at_ && now < *started_at_ + kLongestTerm;
+  }
 
   [[nodiscard]] const Promises& promises() const { return promises_; }
   void inherit(const Promises& promises) {

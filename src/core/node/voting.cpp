@@ -130,8 +130,11 @@ void Voting::vote(LocalTime now, bool is_level) {
   if (is_source)
     lease_.expect_roll(!papers_.roll && beacon.roll > 0 && !context_.feed.is_former(leader));
   if (is_source && leader.id() == context_.self) return voter_.note_last_call(kLongAgo);
-  if (is_source && context_.clock.locked(now))
+  if (is_source && context_.clock.locked(now)) {
     voter_.note_last_call(context_.clock.to_local(beacon.time) + term);
+  } else if (is_source && voter_.awaits_last_call(now)) {
+    return;
+  }
   const bool is_seated = papers_.roll && papers_.roll->body.seats(seat_of(context_.self));
   const bool is_asked = now < briefed_at_ + kCandidateFor;
   if (!is_source && !is_seated && !is_asked) return;
