@@ -81,12 +81,13 @@ bool Succession::is_rival_of_live_leader(LocalTime now, const SignedEpoch& other
          now < context_.feed.beacon_rose_at() + kLeaseTerm;
 }
 
-// The smaller side of a split often has the higher epoch, and nothing to play.
+// The smaller side of a split often has the higher epoch, and nothing to play. One that still
+// coasts keeps the lead, since its edges could not go back for what the holder has signed.
 bool Succession::is_beaten(LocalTime now, const SignedEpoch& other) const {
   const Leave theirs = other.beacon.body.leave;
   return is_rival_of_live_leader(now, other) &&
          (theirs == Leave::kStalled ||
-          (theirs >= Leave::kCoasting && context_.feed.beacon().leave == Leave::kFenced));
+          (theirs == Leave::kAwaited && context_.feed.beacon().leave == Leave::kFenced));
 }
 
 // An edge that reaches both sides of a split can bring the other side's epoch, but not its frames.

@@ -17,6 +17,8 @@ constexpr Duration kLeastLatencyToWait = 480ms;
 /// A parted leader waits so long for its input's next sound, if the latency has that to spare.
 constexpr Duration kLongestWaitForSound = 300ms;
 constexpr Duration kLeastLatencyForSound = 1s;
+/// By then a successor has the lease, if it is going to.
+constexpr Duration kLongestTakeover = 2s;
 /// Until the input has shown its rate.
 constexpr float kAssumedBps = 10e6;
 
@@ -232,8 +234,13 @@ bool Publisher::may_clash_with_spares() const {
 
 Gate::Verdict Publisher::ask_gate(LocalTime now) {
   const Intake::Piece& piece = intake_[next_.first_serial];
-  const bool is_next = next_.first_serial == next_in_line_ && !piece.may_differ() &&
-                       !piece.is_slate && !is_off_line(intake_, next_.first_serial);
+  // Without time to wait for the next sound, a frame may have lost some unseen.
+  const bool may_lack_sound = input_may_hide_loss_ &&
+                              latency() - settings_.encoder_delay < kLeastLatencyForSound &&
+                              now > other_source_heard_at_ + kLongestTakeover;
+  const bool is_next = next_.first_serial == next_in_line_ && !may_lack_sound &&
+                       !piece.may_differ() && !piece.is_slate &&
+                       !is_off_line(intake_, next_.first_serial);
   return gate_.judge(now, piece.capture + line_.offset(), is_next);
 }
 
