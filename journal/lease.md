@@ -11,7 +11,7 @@ A *wrong* world has any breach but `missed`, `slow_recovery` and `flooded`.
 - **The roll is a signed sample** of at most 64 nodes, frozen while the sources are apart. Its author needs both the old and the new one until the other source has it.
 - **The fence takes no round of its own.** A voter's first ballot for a source that is apart sides with it. Once most have, that source needs a fifth of the roll or most relays, and the other four fifths.
 - **A hot pair coasts**: without the lease, either signs the very next whole picture, if it came within 8 ms of its stamp.
-- **An epoch without the lease does not unseat a fenced holder**, and an edge that bridges a split does not carry one side's epoch to the other.
+- **An epoch that waits for the lease does not unseat a fenced holder**, and an edge that bridges a split does not carry one side's epoch to the other.
 
 ## Options
 
@@ -35,7 +35,18 @@ The first five rows are from two studies, with throwaway code on other seeds.
 
 Each was switched off alone ([the patch](trials/lease-switches.patch)), in 50 hard and 20 lagging `splits` from seeds 72006000 and 72007000. The day's other changes to sources stayed on.
 
-ABLATION
+| switched off | wrong of 70 | frames not played |
+| --- | --- | --- |
+| nothing | 3 | 38,027 |
+| the whole gate | 31 | 21,615 |
+| the horizon | 8, five with skew | 36,486 |
+| coasting after 1.5 s | 3 | 40,354 |
+| the holder's keeping the lead at a heal | 4 | 39,629 |
+| fresh votes before a hot pair departs | 3 | 38,029 |
+| the end of coasting at a picture that is off its stamp | 3 | 38,027 |
+| a hot successor's leave to depart before the horizon | 3 | 38,164 |
+
+Few of these worlds have a hot pair, so the last three rows show little. In eleven `ailing` and `hiccups` worlds, the rule for stamps cost 494 frames, and fresh votes none.
 
 ## Before and after
 
@@ -43,16 +54,16 @@ ABLATION
 
 | worlds | wrong | missed | not played | of those, in a split's logged stall |
 | --- | --- | --- | --- | --- |
-| 100 `splits --any-options` | 21, then 6 | 3,587, then 3,762 | 24,032, then 47,421 | 9,722 |
-| 50 lagging `splits` | 5, then 0 | 7,857, then 6,485 | 17,841, then 31,159 | 5,657 |
+| 100 `splits --any-options` | 21, then 3 | 3,587, then 3,430 | 24,032, then 46,723 | 9,667 |
+| 50 lagging `splits` | 5, then 0 | 7,857, then 6,384 | 17,841, then 31,022 | 5,645 |
 | 42 of the studies' wrong worlds with splits | 30, then 4 | 2,606, then 3,345 | 7,045, then 20,320 | 4,222 |
 | 30 plain `splits` | 1, then 0 | 6, then 0 | 1,626, then 4,359 | 1,716 |
 | 24 small `takeover` | 0 | 0 | 1,170, then 1,943 | 0 |
 | 24 small `mixed`, a little earlier | 0 | 1 | 3,360 | 0 |
 | 24 small `ailing` | 0 | 0, then **89** | 838, then 2,186 | 0 |
-| 20 `hiccups` | 0 | 0, then **377** | 0, then 835 | 458 |
+| 20 `hiccups` | 0 | 0, then **365** | 0, then 824 | 459 |
 
-The first three rows were looked at while the rules were made, so they are not fresh. No world that is still wrong has skew or a shared number. Those of the first row were not traced; five begin at a change or a fault of a leg.
+Only the two rows of hard `splits` and that of `hiccups` were run again after the last changes to coasting. The first three rows were looked at while the rules were made, so they are not fresh. No world that is still wrong has skew or a shared number. They were not traced. All three of the first row have several legs.
 In eleven of the `ailing` and `hiccups` worlds that got worse, 251 of 497 missed frames stayed with the gate off. The rest that were traced are the horizon of another encoder, and short stalls in splits that an edge logged under another cause.
 
 On real processes, a set of two sources, a relay and two edges was upgraded from 0.4.0 on air in both orders, on a crowded machine. One edge skipped one frame in one of them; the cause was not looked up.
@@ -61,7 +72,9 @@ On real processes, a set of two sources, a relay and two edges was upgraded from
 
 - **The horizon was too early after a change of roll.** The random test found it within eight seeds, and a second form in 9 of 5,000 worlds: new voters know nothing of the last holder. The horizon now never moves back across a change.
 - **The smaller side won when a split healed**, since it had the higher epoch. The larger side then waited for a cold start, and edges logged false "used numbers".
-- **A hot successor waited out the horizon** at its first departure. That cost 46 frames when the leader died in an encoder's pause, and guards nothing, since the old leader may coast anyway. It now departs once it is elected.
+- **Outbidding a source that still coasts** cost its side 27 frames at the heal, which it could not go back for. Such a source keeps the lead now.
+- **"Most relays" first needed two**, so that no single relay could decide. An independent check found the next match dark, with one relay, other takers and a dead standby. One relay counts now. With none, that is still so.
+- **A hot successor waited out the horizon** at its first departure. That cost 46 frames when the leader died in an encoder's pause, and guards little, since the old leader may coast anyway. It now departs once it is elected. By reading, both can then depart within one term, if the old leader had just done so.
 - **A restarted source sat out a whole term** for votes that it might have cast. `dark/standby-returns` missed 600 frames. It now goes by the feed's last beacon, which leaves [a limit](../docs/limits.md#what-the-lease-rests-on).
 - **A fixed term was too short for an overload.** With 48 feeds on full processors, one real run logged `no_lease` 29 times while both sources were up. Their votes for each other now last twice as long as an answer takes. Only a unit test has shown that since.
 - **A voter that has lost its disk** may have forgotten a siding. It counts only once a source has told it the roll, and is then against both until the next one.

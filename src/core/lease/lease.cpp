@@ -12,8 +12,6 @@ constexpr int kSilencesInATerm = 3;
 /// One slow answer, as after a freeze, must not lengthen the next takeover by much.
 constexpr Duration kMostSlowing = 100ms;
 constexpr int kAnswersToRecover = 16;
-/// With one relay, its word alone would grant the lease, and its death end it.
-constexpr size_t kLeastRelays = 2;
 
 }  // namespace
 
@@ -147,7 +145,6 @@ LocalTime Lease::horizon_by_roll(const LeaseRoll& roll, LocalTime now,
       votes.emplace_back(vote.begins, seat);
   }
   std::ranges::sort(votes);
-  const bool do_relays_count = roll.relays.size() >= kLeastRelays;
   LocalTime by_fence = kNever;
   size_t all = 0;
   size_t relays = 0;
@@ -157,11 +154,9 @@ LocalTime Lease::horizon_by_roll(const LeaseRoll& roll, LocalTime now,
     ++all;
     relays += std::ranges::binary_search(roll.relays, seat) ? 1 : 0;
     unopposed += !siding || siding->source == self_ ? 1 : 0;
-    if (papers_.is_fenced &&
-        (5 * all > roll.size() || (do_relays_count && 2 * relays > roll.relays.size())))
+    if (papers_.is_fenced && (5 * all > roll.size() || 2 * relays > roll.relays.size()))
       by_fence = std::min(by_fence, std::max(begins, fenced_since_));
-    const bool passes_any_fence =
-        5 * all >= 4 * roll.size() && (!do_relays_count || 2 * relays >= roll.relays.size());
+    const bool passes_any_fence = 5 * all >= 4 * roll.size() && 2 * relays >= roll.relays.size();
     if (passes_any_fence || is_most(unopposed, roll)) return std::min(begins, by_fence);
   }
   return by_fence;

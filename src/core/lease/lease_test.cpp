@@ -286,6 +286,15 @@ TEST_F(TwelveVoters, ARevokedSourceNeedNotBeAsked) {
   EXPECT_TRUE(set_.holds(0));
 }
 
+TEST(Lease, AnOnlyRelayKeepsAFencedSourceOnAirWhenTheNextMatchHasOtherTakers) {
+  Set set(1, 1, 10);
+  set.move(1, 2, 0);
+  set.run_for(3s);
+  set.move(kSources + 1, set.nodes.size(), 0);
+  set.run_for(3s);
+  EXPECT_TRUE(set.holds(0));
+}
+
 TEST(Lease, ASourceThatHasNeverMetAnotherNeedsNobodysLeave) {
   LeasePapers papers;
   const LeaseVoter voter(papers, Role::kSource, LocalTime{});
