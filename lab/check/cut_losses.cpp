@@ -13,6 +13,7 @@ constexpr Duration kLongestHold = 150ms;
 constexpr Duration kFailsAfter = 300ms;
 constexpr Duration kSteadyFor = 2s;
 constexpr Duration kRepeatsWithin = 11s;
+constexpr Duration kTakenOverWithin = 2s;
 /// Two legs' times for one frame are rough by so much.
 constexpr Duration kRough = 100ms;
 constexpr Duration kLoggedWithin = 600ms;
@@ -113,10 +114,29 @@ class CutLosses {
         if (input_.legs[leg].slate || !(is_restart || hits(fault, leg))) continue;
         const TrueTime failed = fault.begin - (is_restart ? 0s : lag(leg));
         if (std::chrono::abs(failed - sent(last_played)) > kRough + (2 * period())) continue;
-        back = std::max(back, after_failure(last_played, fault, leg, failed));
+        back = std::max(back, std::min(after_failure(last_played, fault, leg, failed),
+                                       after_takeover(last_played, input_.legs[leg].source)));
       }
     }
     return back;
+  }
+
+  /// The keyframe with which the other source must have taken over, if nothing is wrong but the
+  /// input of `source`. A source that shows a slate need not give way.
+  [[nodiscard]] size_t after_takeover(size_t last_played, NodeIndex source) const {
+    const size_t never = record_.slots.size();
+    if (!record_.world->scenario().source.standby || input_.has_slate()) return never;
+    const TrueTime due = sent(last_played) + kTakenOverWithin + input_.most_lag();
+    size_t slot = last_played + 1;
+    while (slot < never && (sent(slot) < due || !record_.slots[slot].any().keyframe)) ++slot;
+    if (slot == never) return never;
+    const auto may_hinder = [&](const Fault& fault) {
+      const bool is_of_input = is_of_leg(fault.kind) || fault.kind == FaultKind::kCutInput;
+      return !(is_of_input && fault.target == source) &&
+             fault.end > sent(last_played) - kSteadyFor &&
+             fault.begin < sent(slot) + input_.most_lag() + record_.latency();
+    };
+    return std::ranges::any_of(record_.faults, may_hinder) ? never : slot;
   }
 
   [[nodiscard]] size_t after_failure(size_t last_played, const Fault& fault, size_t leg,

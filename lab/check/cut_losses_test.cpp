@@ -15,14 +15,16 @@ struct Outcome {
   size_t first = 105;
   size_t end = 150;
   bool is_logged = true;
+  std::string scenario = "one-path";
+  std::string faults = "{at_s=2.1, for_s=2.9, node='source', do='cut_leg', leg=0}";
 
   [[nodiscard]] size_t lost_in_cuts() const {
-    const World world(load_scenario(
-        LOCKSTEP_SOURCE_DIR "/scenarios/one-path.toml",
-        {"feed.fps=50", "fault=[{at_s=2.1, for_s=2.9, node='source', do='cut_leg', leg=0}]",
-         fmt::format("source.leg=[{{at='source', rtp=true}}, "
-                     "{{at='source', rtp=true, lag_ms={}, second_muxer={}}}]",
-                     second_lag_ms, second_muxer)}));
+    const World world(
+        load_scenario(fmt::format("{}/scenarios/{}.toml", LOCKSTEP_SOURCE_DIR, scenario),
+                      {"feed.fps=50", fmt::format("fault=[{}]", faults),
+                       fmt::format("source.leg=[{{at='source', rtp=true}}, "
+                                   "{{at='source', rtp=true, lag_ms={}, second_muxer={}}}]",
+                                   second_lag_ms, second_muxer)}));
     Record record{.world = &world, .faults = world.faults()};
     NodeRecord edge;
     for (size_t slot = 0; slot < 600; ++slot) {
@@ -49,6 +51,16 @@ TEST(CutLosses, AreNoneUnlessTheBreakIsLogged) {
 
 TEST(CutLosses, EndWhereTheFactsDoHoweverLongTheBreakIs) {
   EXPECT_EQ((Outcome{.second_lag_ms = 200, .end = 300}.lost_in_cuts()), 45);
+}
+
+TEST(CutLosses, EndOnceAStandbyThatWorksMustHaveTakenOver) {
+  Outcome outcome{.second_lag_ms = 200,
+                  .end = 500,
+                  .scenario = "takeover",
+                  .faults = "{at_s=2.1, for_s=7, node='source', do='cut_input'}"};
+  EXPECT_EQ(outcome.lost_in_cuts(), 145);
+  outcome.faults += ", {at_s=1, for_s=9, node='standby', do='kill'}";
+  EXPECT_GE(outcome.lost_in_cuts(), 345);
 }
 
 TEST(CutLosses, AreNoneWithoutAFailure) {

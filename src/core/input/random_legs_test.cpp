@@ -377,8 +377,8 @@ void run_worlds(Kind kind, bool has_reloads) {
     offered += world.offered();
     played += world.played();
   }
-  // Playing nothing is no way to pass. Each cut waits for a keyframe, and in a loop for 11 s.
-  EXPECT_GT(played, offered * 8 / 10);
+  // Playing nothing is no way to pass. A reload may have dropped the only leg that had a picture.
+  EXPECT_GT(played, offered * (has_reloads ? 8 : 9) / 10);
   std::cout << played << " of the " << offered << " pictures that some leg had were played\n";
 }
 

@@ -1,6 +1,6 @@
 #!/usr/bin/python3 -B
 """One encoder comes by two legs, the second 2 s behind. Its video stops, and its sound and PCR go on. Four seconds later the first leg dies.
-Right outcome: the second leg goes on after 10 s, when it cannot repeat any sound. With `control` the video does not stop."""
+Right outcome: the second leg goes on after 10 s, when it cannot repeat any sound, and the edge logs the break. With `control` the video does not stop."""
 import time
 from pathlib import Path
 
@@ -23,4 +23,5 @@ aired = set(packets(Path("aired.ts").read_bytes()))
 owed = [packet for at, data in feed if 13 < at < 25 for packet in packets(data) if pid(packet) == 0x101 and packet[1] & 0x40]
 lacking = sum(packet not in aired for packet in owed)
 gaps = [(gap["last"] - gap["first"] + 1, gap["cause"]) for gap in rig.log("edge", "gap") if "woke" not in gap["cause"]]
-verdict(rig.alive() and lacking * 0.024 <= (1.5 if CONTROL else 10.5) and owed[-1] in aired, f"the site lacks {lacking * 0.024:.1f} s of sound; logged gaps: {gaps}")
+verdict(rig.alive() and lacking * 0.024 <= (1.5 if CONTROL else 10.5) and owed[-1] in aired and (lacking <= 4 or bool(gaps) or rig.holes() > 0),
+        f"the site lacks {lacking * 0.024:.1f} s of sound; logged gaps: {gaps}")
