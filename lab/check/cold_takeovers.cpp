@@ -15,6 +15,8 @@ constexpr Duration kLoggedWithin = 600ms;
 constexpr Duration kMatchedWithin = 1s;
 /// No loan covers a longer dropout of a standby's input.
 constexpr Duration kLongestMended = 500ms;
+/// The sources have settled who leads by then.
+constexpr Duration kAftermath = 5s;
 
 class ColdTakeovers {
  public:
@@ -44,7 +46,8 @@ class ColdTakeovers {
         after == record_.slots.size()
             ? record_.leads(successor, record_.world->run_end())
             : signer_at(record_.output_time(edge_, after)) == successor && is_logged(before, after);
-    if (!has_taken_over || is_level(successor, sent(before))) return;
+    if (!has_taken_over || !follows_fault(sent(before)) || is_level(successor, sent(before)))
+      return;
 
     const Duration ahead = std::ranges::max(lags(*leader, sent(before))) -
                            std::ranges::min(lags(successor, sent(before)));
@@ -58,6 +61,14 @@ class ColdTakeovers {
     for (size_t slot = before; slot-- > 0 && sent(slot) > sent(before) - record_.latency();) {
       if (!edge_.has(slot)) lost.insert(slot);
     }
+  }
+
+  /// A cold standby that unseats the leader for no reason costs frames that were owed.
+  [[nodiscard]] bool follows_fault(TrueTime when) const {
+    const Duration on_the_way = scenario_.source.input.most_lag() + record_.latency();
+    return std::ranges::any_of(record_.faults, [&](const Fault& fault) {
+      return fault.begin < when + on_the_way && fault.end > when - on_the_way - kAftermath;
+    });
   }
 
   /// By the edge's log and the sources'.

@@ -7,10 +7,12 @@ namespace {
 
 /// How many are excused where an edge plays the first source until slot 100, and `successor` from
 /// `back` on. Keyframes are a second apart, at 50 frames a second.
-size_t excused(const std::vector<std::string>& settings, size_t back, bool is_logged = true,
+size_t excused(std::vector<std::string> settings, size_t back, bool is_logged = true,
                NodeIndex successor = 1) {
+  settings.insert(settings.begin(), "fault=[{at_s=2, for_s=20, node='source', do='kill'}]");
   const World world{load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/takeover.toml", settings)};
   Record record{.world = &world, .nodes = std::vector<NodeRecord>(world.size())};
+  record.faults = world.faults();
   for (size_t slot = 0; slot < 500; ++slot)
     record.slots.push_back({{{{kMeasuredStart + (20ms * slot), {}, 1, slot % 50 == 0}}}});
   record.nodes[0].epochs.push_back(1);
@@ -38,6 +40,10 @@ TEST(ColdTakeovers, TheCutLastsUntilTheFirstKeyframeAfterTheHorizon) {
 
 TEST(ColdTakeovers, AStandbyThatIsAheadLeapsOverTheDifferenceToo) {
   EXPECT_EQ(excused({"source.input.lag_ms=-2000"}, 400), 200);
+}
+
+TEST(ColdTakeovers, NothingIsExcusedWhereNothingHasFailed) {
+  EXPECT_EQ(excused({"feed.scrambled=true", "fault=[]"}, 200), 0);
 }
 
 TEST(ColdTakeovers, TheCutMustBeLoggedAndToTheOtherSource) {

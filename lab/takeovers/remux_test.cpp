@@ -101,6 +101,23 @@ TEST_P(TwoMuxers, TheLeadersDeathIsALoggedCutAtAKeyframeThatHasNotAired) {
   }
 }
 
+/// An input that is over 10 s behind passes for another encoder's, and edges skip what has aired.
+TEST(TwoMuxersFarApart, TheLeadersDeathRepeatsNoPictureAndLosesNone) {
+  RemuxSite site(12s);
+  site.fail_over();
+  const std::vector<FramePtr>& played = site.edge.played;
+  ASSERT_GT(played.size(), kRun / 2);
+  for (size_t at = 1; at < played.size(); ++at)
+    EXPECT_EQ(ts::stamp_step(played[at - 1]->bytes, played[at]->bytes), first_muxer().frame_ticks);
+  EXPECT_TRUE(played.back()->bytes == site.standby.input.back());
+}
+
+TEST(TwoMuxersFarApart, DISABLED_NorDoesItLogAGap) {
+  RemuxSite site(12s);
+  site.fail_over();
+  EXPECT_EQ(logged_gaps(site.edge), 0) << "a gap is logged though nothing is lost";
+}
+
 TEST(TwoMuxersInStep, FramesOfOtherSizesAreNoLossToMend) {
   RemuxSite site(0ms);
   site.standby.input = site.source.input;
