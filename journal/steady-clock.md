@@ -55,7 +55,7 @@ Processor time, on the full machine. Each figure is one run.
 | way | 14 files of code | 7 of tests | 10 of `core/source` | the whole build |
 | --- | --- | --- | --- | --- |
 | release | 101 s | 106 s | | |
-| release, common headers precompiled | 64 s | 109 s; we guess that a macro made GCC pass the header over | | |
+| release, common headers precompiled | 64 s | 109 s; we guess that a macro made GCC pass the header over | | 126 min |
 | ASan and UBSan, GCC `-O1`, as before | 149 s | 190 s | | |
 | the same, clang 22 `-O2` | | | 74 s | |
 | with the precompiled header | | | 58 s | 137 min |
@@ -70,7 +70,10 @@ Clang 19 cannot compile `core/log/format.h`. Version 22 is also clang-tidy's.
 | --- | --- |
 | Rename the 98 file-local names that clash | No. Every later change would have to keep a folder's names apart, and would learn of it only from CI |
 | Keep files that clash in different groups | Chosen. `cmake/unity-groups` reads the declarations in 4 s, and made 202 units of 837 files. It can miss a name, so `.ci/run quick` parses the changed folders' groups |
-| Groups in the release build too | No. CI then tests the code that is shipped, and sees the warnings that a developer sees |
+| Groups in the release build too | Not tried. It would save about a minute, but CI would test other code than is shipped |
+
+With the precompiled header GCC gave a false `-Warray-bounds` in one file, which `-Werror` would have made the end of the run. So the release build has no `-Werror`,
+and each file that had a warning is compiled again, with `-Werror` and no header.
 
 Links are 0.3% of a build, so another linker gains nothing. Nor does ccache, from cold.
 
@@ -80,3 +83,18 @@ With the kernel's autogroups, idle priority counts only within a session. That i
 
 One ctest cannot take on tests once it has begun. So the lanes run three in turn, one for each build, and each starts as soon as its build is there.
 The browser's tests of 500 and 1,000 sites mostly compute, but stay in lanes, since at idle priority a browser's waits would run out.
+
+## What was run
+
+| tests in real time | result |
+| --- | --- |
+| release, 894, with all processors stalled for about 25 ms in 85. The clocks stood for 29% of the time | 884 passed and 9 were skipped or disabled. One failed, since its rules were newer than its program |
+| release, the 105 that time most, with no real-time priority, so on the true clock | none failed |
+| ASan and UBSan, and TSan, once each with no added stalls | the failures are in the tables above, but for two tests of the watchdog, whose alarm waited in TSan's `_exit` |
+
+The sanitized tests that only compute took 145 minutes of processor time, and the longest 3.5.
+
+## More scripts in CI
+
+We tried 116 mended scripts that looked short and concern no legs, standbys or splits. 57 passed within 32 s. Those ran three more times, three or four to a lane: under short stalls, with none, and under stalls of about 300 ms.
+One failed under stalls, since it measures the speed of a write. Three scripts of inputs failed on a later build, stalls or none, so none of that kind was added. Of the other 45, one is in `pair.*` and 44 joined `steady.txt`.
