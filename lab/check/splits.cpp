@@ -65,6 +65,23 @@ std::vector<bool> smaller_sides(const Record& record, TrueTime now) {
   return smaller;
 }
 
+std::vector<std::vector<Span>> times_on_smaller_sides(const Record& record) {
+  const World& world = *record.world;
+  std::set<TrueTime> changes;
+  for (const Fault& fault : record.faults) changes.insert({fault.begin, fault.end});
+  changes.erase(kEndOfTime);
+  std::vector<std::vector<Span>> splits(world.size());
+  for (const TrueTime now : changes) {
+    const std::vector<bool> smaller = smaller_sides(record, now);
+    for (NodeIndex edge = world.first_edge(); edge < world.size(); ++edge) {
+      const bool is_open = !splits[edge].empty() && splits[edge].back().end == kEndOfTime;
+      if (is_open && !smaller[edge]) splits[edge].back().end = now;
+      if (!is_open && smaller[edge]) splits[edge].push_back({now});
+    }
+  }
+  return splits;
+}
+
 /// The whole of the stall that the edge was in when it logged that line.
 Span stall_around(const NodeRecord& edge, TrueTime line) {
   std::vector<TrueTime> ends = edge.resumes;
@@ -84,18 +101,7 @@ std::vector<std::vector<Outage>> find_stalls_in_splits(const Record& record) {
   if (!world.scenario().source.standby || std::ranges::none_of(record.nodes, has_logged))
     return stalls;
 
-  std::set<TrueTime> changes;
-  for (const Fault& fault : record.faults) changes.insert({fault.begin, fault.end});
-  changes.erase(kEndOfTime);
-  std::vector<std::vector<Span>> splits(world.size());
-  for (const TrueTime now : changes) {
-    const std::vector<bool> smaller = smaller_sides(record, now);
-    for (NodeIndex edge = world.first_edge(); edge < world.size(); ++edge) {
-      const bool is_open = !splits[edge].empty() && splits[edge].back().end == kEndOfTime;
-      if (is_open && !smaller[edge]) splits[edge].back().end = now;
-      if (!is_open && smaller[edge]) splits[edge].push_back({now});
-    }
-  }
+  const std::vector<std::vector<Span>> splits = times_on_smaller_sides(record);
   for (NodeIndex edge = world.first_edge(); edge < world.size(); ++edge) {
     for (const TrueTime line : record.nodes[edge].stalls_for_lease) {
       const Span stall = stall_around(record.nodes[edge], line);

@@ -122,22 +122,29 @@ void Voting::heed_revocations() {
   lease_.set_revoked(std::move(revoked));
 }
 
+bool Voting::is_to_vote(LocalTime now, Duration term) {
+  if (context_.role != Role::kSource) {
+    const bool is_seated = papers_.roll && papers_.roll->body.seats(seat_of(context_.self));
+    return is_seated || now < briefed_at_ + kCandidateFor;
+  }
+  const Certificate& leader = *routes_.leader();
+  const Beacon& beacon = context_.feed.beacon();
+  lease_.expect_roll(!papers_.roll && beacon.roll > 0 && !context_.feed.is_former(leader));
+  if (leader.id() == context_.self) {
+    voter_.note_last_call(kLongAgo);
+    return false;
+  }
+  if (!context_.clock.locked(now)) return !voter_.awaits_last_call(now);
+  voter_.note_last_call(context_.clock.to_local(beacon.time) + term);
+  return true;
+}
+
 void Voting::vote(LocalTime now, bool is_level) {
   const Certificate& leader = *routes_.leader();
   const Beacon& beacon = context_.feed.beacon();
   const bool is_source = context_.role == Role::kSource;
   const Duration term = std::clamp<Duration>(beacon.term, kLeaseTerm, kLongestTerm);
-  if (is_source)
-    lease_.expect_roll(!papers_.roll && beacon.roll > 0 && !context_.feed.is_former(leader));
-  if (is_source && leader.id() == context_.self) return voter_.note_last_call(kLongAgo);
-  if (is_source && context_.clock.locked(now)) {
-    voter_.note_last_call(context_.clock.to_local(beacon.time) + term);
-  } else if (is_source && voter_.awaits_last_call(now)) {
-    return;
-  }
-  const bool is_seated = papers_.roll && papers_.roll->body.seats(seat_of(context_.self));
-  const bool is_asked = now < briefed_at_ + kCandidateFor;
-  if (!is_source && !is_seated && !is_asked) return;
+  if (!is_to_vote(now, term)) return;
   // A vote for a source that has gone would only keep its successor waiting.
   const LocalTime heard_at = context_.feed.beacon_rose_at();
   if (now > heard_at + term ||

@@ -36,6 +36,8 @@ class Voting {
  private:
   [[nodiscard]] bool is_genuine(const Signed<LeaseRoll>& roll) const;
   void heed_revocations();
+  /// For a source, also notes what the beacon shows of the roll and of its own earlier votes.
+  bool is_to_vote(LocalTime now, Duration term);
   void vote(LocalTime now, bool is_level);
   /// The servers by which a ballot could go, the main supplier first.
   [[nodiscard]] std::vector<NodeId> ways(LocalTime now, NodeId leader) const;
