@@ -91,18 +91,6 @@ class Lagging : public testing::TestWithParam<int> {
            (static_cast<int>(last.number - first.number) * kFrameTime);
   }
 
-  /// The first source keeps that relay and that edge.
-  void split_and_heal(Machine& other, Machine& far) {
-    for (Machine* one : {&other, &far}) one->join({site_.source.address});
-    site_.run_until(kFails);
-    for (const Machine* one : {&site_.source, &other, &far}) {
-      for (const Machine* beyond : {&site_.standby, &site_.relay, &site_.edge})
-        site_.cuts.emplace_back(one, beyond);
-    }
-    site_.run_until(kFails + 400);
-    site_.cuts.clear();
-  }
-
   [[nodiscard]] bool is_hot() const { return std::chrono::abs(lag_) <= 800ms; }
 
   /// Of one takeover. A cold standby waits for a keyframe, of which there is one in 30 frames.
@@ -213,28 +201,24 @@ TEST_P(Lagging, TheTwoSidesOfASplitPlayInStepOrTheSmallerOneStalls) {
 TEST_P(Lagging, NoPictureHasTwoTimesInASplitThatLeavesEachSourceARelay) {
   Machine other(site_.network, "other", Role::kRelay);
   Machine far(site_.network, "far", Role::kEdge);
-  split_and_heal(other, far);
+  for (Machine* one : {&other, &far}) one->join({site_.source.address});
+  site_.run_until(kFails);
+  for (const Machine* one : {&site_.source, &other, &far}) {
+    for (const Machine* beyond : {&site_.standby, &site_.relay, &site_.edge})
+      site_.cuts.emplace_back(one, beyond);
+  }
+  site_.run_until(kFails + 400);
+  site_.cuts.clear();
   const Playback playback = finish();
   EXPECT_EQ(playback.steps_back, 0);
   EXPECT_EQ(playback.logged, playback.missed);
-  // HotAndBehind has the bound that should hold.
-  EXPECT_LE(playback.missed, is_hot() ? std::max<std::int64_t>(12, lag_ / kFrameTime) : 450);
+  EXPECT_LE(playback.missed, is_hot() ? 12 : 450);
   std::map<Digest, FeedTime> times;
   for (const FramePtr& frame : far.played) times[frame->digest] = frame->capture;
   for (const FramePtr& frame : site_.edge.played) {
     const FeedTime theirs = times.try_emplace(frame->digest, frame->capture).first->second;
     ASSERT_NEAR(to_ms(frame->capture - theirs), 0, 8);
   }
-}
-
-class HotAndBehind : public Lagging {};
-INSTANTIATE_TEST_SUITE_P(Milliseconds, HotAndBehind, testing::Values(800));
-
-TEST_P(HotAndBehind, DISABLED_AHealedSplitCostsAtMostTwelveFrames) {
-  Machine other(site_.network, "other", Role::kRelay);
-  Machine far(site_.network, "far", Role::kEdge);
-  split_and_heal(other, far);
-  EXPECT_LE(finish().missed, 12) << "the standby's side skips its lag";
 }
 
 TEST_P(Lagging, SegmentsAreCountedOnThroughAHotTakeoverAndAfreshAfterACut) {
