@@ -146,7 +146,10 @@ void LegPictures::begin_picture(const ts::Packet& packet, std::uint64_t position
                            (*codec_ != ts::VideoCodec::kOther && !packet.scrambled() &&
                             ts::may_start_keyframe(*codec_, packet));
   open_dts_ = dts.value_or(0);
-  if (opening_) ++sender_;
+  // A muxer whose counter and stamps both run straight on is the same, whatever the transport says.
+  const bool runs_on = counts_on && dts && step_ > 0s && !history_.empty() &&
+                       PictureName{.stamp = dts}.past(history_.back().name) == step_;
+  if (opening_ && !runs_on) ++sender_;
   LegPicture picture{.number = history_.empty() ? 0 : history_.back().number + 1,
                      .position = position,
                      .arrived = datagram_->chunk.arrived,
