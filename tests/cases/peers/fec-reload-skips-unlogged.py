@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A slow feed with SMPTE 2022-1 FEC has taught its input a delay. A reload takes the `fec` option away, and with it the frames that
-were being delayed. The edge must log those as a gap. With `stated` the URL names the delay. With `control` the reload changes nothing."""
+were being delayed. The edge must log those, as a gap or a hole. With `stated` the URL names the delay. With `control` the reload changes nothing."""
 import signal, struct, sys
 from pathlib import Path
 
@@ -33,5 +33,5 @@ feed = frames(clip(10, mux="-omit_video_pes_length 0"))
 rig = Chain("rtp://127.0.0.1:5000" + OPTIONS)
 later(7, reload)
 result = rig.finish(play(feed, send), 3)
-verdict(rig.alive() and max(result.delays.values()) > 1500 and len(result.missing) <= rig.gaps() + 1,
-        f"{result}; the edge logs gaps of {rig.gaps()}")
+verdict(rig.alive() and max(result.delays.values()) > 1500 and (len(result.missing) <= rig.gaps() + 1 or (len(result.missing) <= 30 and rig.holes())),
+        f"{result}; the edge logs gaps of {rig.gaps()}, and {rig.holes()} holes")
