@@ -203,6 +203,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [The checker and the tests of sources, read by someone who changed none](changed-tests-of-sources.md)
 - [Chained seals](chained-seals.md)
 - [Every case on e880e01e](cases-of-e880e01e.md)
+- [Legs, standbys and the lease, tried on real processes](sources-on-real-processes.md)
 
 ## The manual
 
