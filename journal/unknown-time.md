@@ -29,3 +29,14 @@ The account then found the new source's numbers too many for the time, and put i
 An edge that is cut off counts no missed frames by itself until it has their numbers.
 
 A revoked key's folder had been `sealed`, then `unchecked`, which [fell on plain use](bugs/revoked-key-seals.md), then `sealed` again. It now has a word of its own, and keeps its figures and exit status.
+
+## Where the two lines of work met
+
+The random test of the bills failed once the sources' new rules were merged in. Both causes were old rules that had rested on the sources' former habits. The figures are simulated.
+
+| cause | showed | mend |
+| --- | --- | --- |
+| With two sources, the first frames on air are counted in a lump, and the source left that lump out of its count. An edge that has never played takes its pace from that count | 490 frames missed for 494 | An entry counts just the frames of its own time |
+| One picture that a dropout had cut short dated all of the stall's numbers at its start, even those that a thawed source counted at its end | 385 frames were missed in a time with no input, and their own time was unrecorded as well | Only numbers that were logged at once come before the pause |
+
+**Wrong guess.** `alerts/cut-off-standby-silences-overrun` seemed to fail too. It does so with a copy of the program outside its tree, beside which the rig finds no `packaging/alerts.yml`. With the built program it passed.

@@ -127,6 +127,19 @@ Runs with_dropout_joined(Runs numbers, Duration frame, Duration stalled) {
   return numbers;
 }
 
+/// The share of `numbers` that the edge logged from the `start` of a stall on, with no break.
+double share_logged_at_once(const Runs& numbers, UtcTime start) {
+  double at_once = 0;
+  double all = 0;
+  for (const Run& gap : numbers) {
+    all += static_cast<double>(gap.frames);
+    if (gap.span.from >= start + kSliver) continue;
+    at_once += static_cast<double>(gap.frames);
+    start = std::max(start, gap.span.to);
+  }
+  return all > 0 ? at_once / all : 0;
+}
+
 /// Gives `numbers` their times within the `whole` stall. They leave `spare` seconds of the time in
 /// which frames were `made`, and are taken to fit it unless they need over `excess` more.
 Runs dated(const Runs& numbers, const Spans& whole, const Spans& made, double spare,
@@ -134,12 +147,13 @@ Runs dated(const Runs& numbers, const Spans& whole, const Spans& made, double sp
   if (numbers.empty() || whole.total() < kShortestFrame) return numbers;
   if (spare >= -excess && !made.empty()) return spread(numbers, made);
   // A source may find that pictures were lost on their way in a time when it had no input. Numbers
-  // that were logged at once came before the pause.
+  // that were logged at once came before the pause, and the others after it.
   const Spans silent = whole - made;
   const Duration lacking = from_seconds(std::min(-spare, to_seconds(silent.total())));
-  const bool came_first = numbers.front().span.from < whole.hull().from + kSliver;
-  return spread(numbers, made | (came_first ? first_of(silent, lacking)
-                                            : silent - first_of(silent, silent.total() - lacking)));
+  const Duration before =
+      from_seconds(to_seconds(lacking) * share_logged_at_once(numbers, whole.hull().from));
+  const Spans after = silent - first_of(silent, silent.total() - (lacking - before));
+  return spread(numbers, made | first_of(silent, before) | after);
 }
 
 /// What one unbroken stall cost. `numbers` are those that the edge skipped in it, and `next` is the

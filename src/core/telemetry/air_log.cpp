@@ -82,7 +82,9 @@ void AirLog::grow(UtcTime date, std::uint64_t frames, bool was_frozen, std::stri
     // The newest frames may be the last, and no site is to be blamed for the moment after them.
     // The encoder does not stop when this process does, so a brief freeze is time on air.
     extend(kOnAirEntry, frames > 0 ? std::max(frames_at_, open_->to) : date);
-    open_->frames += frames;
+    // The account takes a pace from the count, so it has just the frames of the entry's own time.
+    if (open_->from < frames_at_) open_->frames += newest_frames_;
+    newest_frames_ = frames;
     frames_at_ = date;
   } else if (date - frames_at_ > (silence == kOffAirEntry ? kLongestUsualPause : kLongestPause)) {
     extend(silence, date);

@@ -40,6 +40,8 @@ class AirLog {
   bool told_that_it_goes_on_ = false;
   /// The last tick that found new frames.
   UtcTime frames_at_{};
+  /// How many it found.
+  std::uint64_t newest_frames_ = 0;
   std::optional<Entry> open_;
 };
 

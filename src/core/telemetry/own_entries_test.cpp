@@ -416,6 +416,19 @@ TEST_F(OwnEntriesTest, SoAreThoseThatANewSourceThenPassedOverForAKeyframe) {
   EXPECT_EQ(missed(), 200U);
 }
 
+TEST_F(OwnEntriesTest, APictureThatAPauseCutShortDoesNotDateThoseThatWereLostAtItsEnd) {
+  play(100);
+  stall("no input at the source");
+  report_gap(1, "damaged before the source");
+  ++next_;
+  pass(20s);
+  report_gap(200, "damaged before the source");
+  next_ += 200;
+  play(100);
+  EXPECT_EQ(report({kAllTime.from, kKickOff + 17s}).account.frames_missed, 1U);
+  EXPECT_EQ(report({kKickOff + 17s, kAllTime.to}).account.frames_missed, 200U);
+}
+
 TEST_F(OwnEntriesTest, PicturesThatAPipeSkippedAreMissedThoughThereWasNoPause) {
   play(100);
   report_gap(200, "damaged before the source");
@@ -932,6 +945,16 @@ TEST_F(OwnEntriesTest, ASourceThatFindsNobodyRunningGoesByItsDiskForTheMatchesTh
   const Entry due = whole_gap(kDueEntry);
   EXPECT_EQ((Period{due.from, due.to}), missed);
   EXPECT_TRUE(entries(kRestedEntry).empty());
+}
+
+TEST_F(OwnEntriesTest, ASourceGivesTheTruePaceThoughItsFirstFramesWereHeldUp) {
+  for (const std::uint64_t frames : {5, 5, 5, 20, 25, 30, 35, 40}) {
+    status_.input = InputStatus{.frames = frames};
+    pass(100ms);
+  }
+  const Entry on_air = whole_gap(kOnAirEntry);
+  EXPECT_GT(on_air.frames, 0U);
+  EXPECT_EQ(on_air.to - on_air.from, kSpan * on_air.frames);
 }
 
 TEST_F(OwnEntriesTest, ASourceStoresAtOnceThatItsTimeOnAirIsNotToGoOn) {
