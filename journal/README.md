@@ -76,6 +76,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Passing inputs and the lead to the next program](passing-inputs.md)
 - [One flagged packet hung both sources](stuck-nodes.md)
 - [The framer says only what it is sure of](sure-counts.md)
+- [The wrong worlds that the rewrite left](wrong-worlds-traced.md)
 
 ## Two sources
 

@@ -57,6 +57,8 @@ To ask the splicer what it holds would have covered only the loan. On real proce
 
 ## Left
 
+The first two were [traced and mended](wrong-worlds-traced.md) later.
+
 | world in `scenarios/found` | what is wrong |
 | --- | --- |
 | `early-beside-a-change-of-leg` | Seven frames leave up to 13 ms early. Not traced |

@@ -26,7 +26,11 @@ void HoleLog::add(const Frame& frame, bool follows_gap) {
     // Stamps say nothing across a seam, so only the time shows that there was room for a picture.
     const Duration step = pace_.period() ? ts::to_duration(*pace_.period()) : frame.traits.span;
     if (is_unlogged && frame.capture >= *last + (2 * step)) report(frame, std::nullopt);
+    step_before_seam_ = pace_.period() ? std::optional(step) : std::nullopt;
     pace_ = {};
+  } else if (const std::optional<Duration> step = std::exchange(step_before_seam_, std::nullopt)) {
+    // The new run has no pace yet, and may have half the old one's.
+    if (is_unlogged && frame.capture >= *last + (3 * *step)) report(frame, std::nullopt);
   }
   const std::int64_t skipped =
       pace_.add(first, LocalTime{frame.capture.time_since_epoch()}, place_++, has_gap).pictures;

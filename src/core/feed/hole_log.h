@@ -27,6 +27,8 @@ class HoleLog {
   std::int64_t place_ = 0;
   /// Of the last picture, unless that was a slate's.
   std::optional<FeedTime> last_capture_;
+  /// From one picture to the next, if the last one followed a seam.
+  std::optional<Duration> step_before_seam_;
   // Since then.
   bool has_gap_ = false;
   bool has_seam_ = false;

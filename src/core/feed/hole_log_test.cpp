@@ -38,6 +38,12 @@ TEST_F(Holes, BeforeARestartHaveAnUnknownSize) {
   EXPECT_THAT(events_.lines(), testing::ElementsAre(testing::HasSubstr("number is unknown")));
 }
 
+TEST_F(Holes, JustAfterARestartsFirstPictureAreLoggedThoughItHasNoPaceYet) {
+  play(0, 20);
+  play(30, 50);
+  EXPECT_THAT(events_.lines(), testing::ElementsAre(testing::HasSubstr("number is unknown")));
+}
+
 TEST_F(Holes, ThatTheSourceTellsOfHaveAnUnknownSizeEvenBesideAGap) {
   log_.add({.traits = {.follows_hole = true}, .bytes = frames_[25]}, /*follows_gap=*/true);
   EXPECT_THAT(events_.lines(), testing::ElementsAre(testing::HasSubstr("number is unknown")));

@@ -26,7 +26,7 @@ constexpr size_t kPacketsInMessage = 6;
 constexpr size_t kMaxMissingRanges = 32;
 constexpr size_t kMostTimed = 16;
 constexpr size_t kMaxEarlyMessages = 10'000;
-static_assert((kPacketsInMessage * ts::kPacketBytes) + 76 <= kSafeMessageBytes);
+static_assert((kPacketsInMessage * ts::kPacketBytes) + 78 <= kSafeMessageBytes);
 
 bool is_reading(LocalTime time) {
   constexpr Duration kLongestUptime = 50 * 365 * 24h;
@@ -56,15 +56,13 @@ void InputLoans::handle_request(LocalTime now, NodeId from, const Request& reque
   const auto answer = [&] {
     Packets packets{.arrived = request.sent};
     for (const Fingerprint trail : request.to_time | std::views::take(kMostTimed)) {
-      if (const std::optional<LocalTime> time = splicer_.own().find_proof(trail))
-        packets.arrivals.push_back({trail, *time});
+      if (const std::optional<PacketLog::Timing> own = splicer_.own().time_proof(trail))
+        packets.arrivals.push_back({trail, own->arrived});
     }
     links_.send(now, from, encode_message(SourceMessage::kInput, packets));
   };
   if (!request.loan) {
-    const auto is_known = [this](Fingerprint proof) {
-      return splicer_.own().find_proof(proof).has_value();
-    };
+    const auto is_known = [this](Fingerprint proof) { return splicer_.own().knows_proof(proof); };
     if (std::ranges::none_of(request.landmarks, is_known)) return;
     // That shows the same stream as well as an answer would, which comes only after its numbers.
     if (!lender_) lender_ = Lender{.id = from, .answered_at = now, .heard_at = now};
@@ -106,6 +104,7 @@ void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range
     } while (!own[next - 1].ends_datagram && next < range.end &&
              packets.bytes.size() < kPacketsInMessage * ts::kPacketBytes);
     packets.ends_datagram = own[next - 1].ends_datagram;
+    packets.may_hide_loss = splicer_.may_hide_loss();
     links_.send(now, to, encode_message(SourceMessage::kInput, packets));
   }
   bytes_not_to_count_ += links_.wire_bytes_sent() - sent_before;
@@ -121,7 +120,7 @@ void InputLoans::handle_packets(LocalTime now, NodeId from, Packets packets) {
   if (!lender_->borrowing) return;
 
   Borrowing& loan = *lender_->borrowing;
-  if (!loan.is_timed) loan.is_timed = measure_lag(packets.arrivals);
+  loan.is_timed |= measure_lag(packets.arrivals);
   if (loan.id == packets.loan) {
     // A loan that lapsed in a blackout begins again further on.
     if (packets.start > loan.next) {
@@ -135,17 +134,25 @@ void InputLoans::handle_packets(LocalTime now, NodeId from, Packets packets) {
   }
 }
 
-// Either input may have been held up for a moment, so no single packet can tell.
+// Either input may have been held up, even for most of its log, so each is taken where it was the
+// most punctual by the stamps. But ours may have become later for good, which only the newest
+// picture shows, and a loan must not go on from there any earlier.
 bool InputLoans::measure_lag(const std::vector<Arrival>& theirs) {
-  std::vector<Duration> lags;
+  std::optional<ts::Ticks> first_stamp;
+  LocalTime own_best = kNever;
+  LocalTime their_best = kNever;
+  Duration newest{};
   for (const auto& [trail, time] : theirs) {
-    const std::optional<LocalTime> own = splicer_.own().find_proof(trail);
-    if (own && is_reading(time)) lags.push_back(*own - time);
+    const std::optional<PacketLog::Timing> own = splicer_.own().time_proof(trail);
+    if (!own || !is_reading(time)) continue;
+    if (!first_stamp) first_stamp = own->stamp;
+    const Duration after_first = ts::to_duration(ts::ticks_between(*first_stamp, own->stamp));
+    own_best = std::min(own_best, own->arrived - after_first);
+    their_best = std::min(their_best, time - after_first);
+    newest = own->arrived - time;
   }
-  if (lags.empty()) return false;
-  std::ranges::sort(lags);
-  splicer_.set_lag_behind_loan(lags[lags.size() / 2]);
-  return true;
+  if (first_stamp) splicer_.set_lag_behind_loan(std::max(own_best - their_best, newest));
+  return first_stamp.has_value();
 }
 
 bool InputLoans::take_datagram(Borrowing& loan) {
@@ -159,6 +166,7 @@ bool InputLoans::take_datagram(Borrowing& loan) {
     std::optional<PacketLog::Break> gap;
     if (head.lost_bytes_before)
       gap = {.lost_bytes = *head.lost_bytes_before, .is_exact = head.is_loss_exact};
+    splicer_.set_loan_may_hide_loss(head.may_hide_loss);
     splicer_.borrowed().go_on_from(head.trail);
     splicer_.borrowed().add_datagram(datagram, head.arrived, {}, gap);
     loan.next += datagram.size() / ts::kPacketBytes;
@@ -217,7 +225,8 @@ void InputLoans::borrow(LocalTime now, bool leads) {
   next_request_ = now + kAskEvery;
 
   Request request{loan->id, splicer_.landmarks(), {}, has_lost_input(), now};
-  if (!loan->is_timed) request.to_time = splicer_.own().some_proofs();
+  // Our input has run again since a loan that lingers was timed, and may have moved.
+  if (!loan->is_timed || loan->needed_at < now) request.to_time = splicer_.own().some_proofs();
   loan->asked_at.erase(loan->asked_at.begin(), loan->asked_at.lower_bound(loan->next));
   Serial held_until = loan->next;
   for (const auto& [first, packets] : loan->early) {

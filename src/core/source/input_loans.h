@@ -73,7 +73,7 @@ class InputLoans {
     bool has_lost_input = false;
     /// By the borrower's clock. The answer repeats it as `arrived`.
     LocalTime sent{};
-    /// Trails of its own input, until it has been told when the lender had them.
+    /// Trails of its own input, for the lender to say when it had them.
     std::vector<Fingerprint> to_time;
 
     static auto fields(auto& self) {
@@ -105,11 +105,13 @@ class InputLoans {
     Bytes bytes;
     /// For Request::to_time.
     std::vector<Arrival> arrivals;
+    /// The lender's transport does not show every loss.
+    bool may_hide_loss = false;
 
     static auto fields(auto& self) {
       return std::tie(self.loan, self.start, self.first, self.trail, self.arrived,
                       self.lost_bytes_before, self.is_loss_exact, self.ends_datagram, self.bytes,
-                      self.arrivals);
+                      self.arrivals, self.may_hide_loss);
     }
   };
 

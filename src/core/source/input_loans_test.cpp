@@ -35,9 +35,13 @@ class SourceHost final : public test::LinkHost, InputSink {
   /// As RTP does.
   bool tells_of_loss = false;
   LocalTime starts_at;
+  /// What is due in that span comes at its end.
+  LocalTime held_from = kNever;
+  LocalTime held_until = kNever;
 
   Bytes output;
   size_t told_lost = 0;
+  bool was_told_of_hidden_loss = false;
   Duration longest_wait{};
   /// By how much a datagram was dated before its time on this source's own input.
   Duration most_early{};
@@ -60,7 +64,8 @@ class SourceHost final : public test::LinkHost, InputSink {
   }
 
   LocalTime advance(LocalTime now) override {
-    for (; next_ < kDatagrams && starts_at + (next_ * kDatagramTime) <= now; ++next_) {
+    const bool is_held = now >= held_from && now < held_until;
+    for (; !is_held && next_ < kDatagrams && starts_at + (next_ * kDatagramTime) <= now; ++next_) {
       if (next_ == 0) splicer.handle_restart(now, {.may_hide_loss = !tells_of_loss});
       if (next_ >= kFirstLossy && next_ < kEndLossy && is_lost(next_)) {
         ++lost_;
@@ -85,6 +90,7 @@ class SourceHost final : public test::LinkHost, InputSink {
   void handle_loss(LocalTime /*now*/, size_t most_bytes) override { told_lost += most_bytes; }
   void handle_restart(LocalTime /*now*/, InputSender /*sender*/) override {}
   void handle_legs(std::vector<LegStatus> /*legs*/) override {}
+  void expect_hidden_loss() override { was_told_of_hidden_loss = true; }
 
   size_t next_ = 0;
   size_t lost_ = 0;
@@ -180,6 +186,32 @@ TEST_P(InputLoansTest, ALenderThatIsAheadMakesNoPacketEarly) {
   one.is_lost = [](size_t datagram) { return datagram % 500 < 100; };
   expect_both_whole();
   EXPECT_LT(one.most_early, kDatagramTime);
+}
+
+TEST_P(InputLoansTest, ALenderThatHasJustBeenHeldUpMakesNoPacketEarly) {
+  other.held_from = other.starts_at + 2s;
+  other.held_until = other.starts_at + 2900ms;
+  one.is_lost = [](size_t datagram) { return datagram >= 1480 && datagram < 1540; };
+  expect_both_whole();
+  EXPECT_LT(one.most_early, kDatagramTime);
+}
+
+TEST_P(InputLoansTest, ALoanGoesOnAsLateAsItsBorrowersInputHasJustBecome) {
+  one.is_lost = [](size_t datagram) { return datagram >= 1560 && datagram < 1620; };
+  network.run_for(3s);
+  one.starts_at += 70ms;
+  // By the new start, what has been passed on was early.
+  network.run_for(150ms);
+  one.most_early = {};
+  expect_both_whole();
+  EXPECT_LT(one.most_early, kDatagramTime);
+}
+
+TEST_P(InputLoansTest, ABorrowerLooksForTheLossesThatItsLendersTransportHides) {
+  one.tells_of_loss = true;
+  one.is_lost = [](size_t datagram) { return datagram == 1000; };
+  expect_both_whole();
+  EXPECT_EQ(one.was_told_of_hidden_loss, !other.tells_of_loss);
 }
 
 TEST_P(InputLoansTest, OutagesOfEveryLengthAreBridged) {

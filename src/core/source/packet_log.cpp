@@ -71,8 +71,10 @@ PacketLog::Entry& PacketLog::append(LocalTime arrived, std::optional<Break> befo
 
 void PacketLog::follow(Entry& entry) {
   if (entry.is_anchor) {
-    if (telling_packets_ < kPacketsThatProve && trail_ != 0) proofs_.push_back({end_ - 1, trail_});
+    if (telling_packets_ < kPacketsThatProve && trail_ != 0)
+      proofs_.push_back({end_ - 1, trail_, stamp_});
     telling_packets_ = 0;
+    stamp_ = ts::pes_start(entry.packet()).value_or(ts::PesStart{}).dts.value_or(stamp_);
   }
   // What follows a known loss is not what would have followed, however like it it is.
   if (entry.break_before != nullptr && entry.break_before->lost_bytes > 0 && trail_ != 0)
@@ -80,7 +82,7 @@ void PacketLog::follow(Entry& entry) {
   if (entry.is_anchor || trail_ != 0) trail_ = mix((entry.is_anchor ? 0 : trail_) ^ entry.hash);
   entry.trail = trail_;
   if (entry.is_telling() && ++telling_packets_ == kPacketsThatProve && trail_ != 0)
-    proofs_.push_back({end_ - 1, trail_});
+    proofs_.push_back({end_ - 1, trail_, stamp_});
 }
 
 const PacketLog::Entry& PacketLog::operator[](Serial serial) const {
@@ -141,14 +143,23 @@ std::optional<PacketLog::Serial> PacketLog::find_packet(const Entry& entry) cons
 
 std::vector<Fingerprint> PacketLog::some_proofs() const {
   std::vector<Fingerprint> spread;
-  for (size_t at = 0; at < proofs_.size(); at += 1 + (proofs_.size() / kMostProofs))
-    spread.push_back(proofs_[at].trail);
+  const size_t count = std::min(proofs_.size(), kMostProofs);
+  for (size_t at = 0; at < count; ++at)
+    spread.push_back(proofs_[at * (proofs_.size() - 1) / std::max<size_t>(count - 1, 1)].trail);
   return spread;
 }
 
-std::optional<LocalTime> PacketLog::find_proof(Fingerprint trail) const {
+bool PacketLog::knows_proof(Fingerprint trail) const {
+  return std::ranges::find(proofs_, trail, &Proof::trail) != proofs_.end();
+}
+
+std::optional<PacketLog::Timing> PacketLog::time_proof(Fingerprint trail) const {
   const auto proof = std::ranges::find(proofs_, trail, &Proof::trail);
-  return proof == proofs_.end() ? std::nullopt : std::optional(stored(proof->serial).arrived);
+  if (proof == proofs_.end()) return std::nullopt;
+  // A small picture's proof is complete only when the next begins, which a loss puts off.
+  const Entry& last = stored(proof->serial);
+  if (last.break_before != nullptr && !last.break_before->is_only_pause) return std::nullopt;
+  return Timing{last.arrived, proof->stamp};
 }
 
 std::optional<PacketLog::Serial> PacketLog::Index::find(const PacketLog& log, Fingerprint key) {

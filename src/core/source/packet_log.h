@@ -82,11 +82,18 @@ class PacketLog {
   [[nodiscard]] std::optional<Serial> find_packet(const Entry& entry) const;
 
   /// Trails that only a source with the same encoder has: those of whole pictures, or nearly. They
-  /// are spread over the log, since an input that lags has only the older ones.
+  /// are spread over the log, since an input that lags has only the older ones. The oldest comes
+  /// first, and the log's newest is always the last.
   [[nodiscard]] std::vector<Fingerprint> some_proofs() const;
   [[nodiscard]] bool has_proof() const { return !proofs_.empty(); }
-  /// When it arrived, if it is here.
-  [[nodiscard]] std::optional<LocalTime> find_proof(Fingerprint trail) const;
+  [[nodiscard]] bool knows_proof(Fingerprint trail) const;
+  struct Timing {
+    LocalTime arrived{};
+    /// Of its picture.
+    ts::Ticks stamp = 0;
+  };
+  /// Nothing if it is not here, or was completed only after a break.
+  [[nodiscard]] std::optional<Timing> time_proof(Fingerprint trail) const;
 
  private:
   /// Finds packets by a key. Each packet is chained to the last one in its bucket, and a chain ends
@@ -119,6 +126,7 @@ class PacketLog {
   struct Proof {
     Serial serial = 0;
     Fingerprint trail = 0;
+    ts::Ticks stamp = 0;
   };
 
   /// The first packet of a run that arrived together, and how long the log's span grew with it.
@@ -156,6 +164,8 @@ class PacketLog {
   std::deque<Proof> proofs_;
   /// Since the last anchor.
   size_t telling_packets_ = 0;
+  /// Of the last anchor.
+  ts::Ticks stamp_ = 0;
   mutable Index trails_{trail_of};
   mutable Index contents_{content_of};
 };

@@ -274,6 +274,11 @@ bool Splicer::has_unplaced_sender() const {
 }
 
 const PacketLog::Entry* Splicer::own_picture() const {
+  // A cut may lead to a quicker leg, whose pictures say nothing of when the loan's are due.
+  const std::optional<InputSender> sender = has_own() && !skipped_sender_
+                                                ? break_before(own_[own_place_.next]).new_sender
+                                                : skipped_sender_;
+  if (sender && sender->is_cut) return nullptr;
   if (!has_unplaced_sender()) return next_picture(own_, own_place_.next);
   const std::optional<Serial> first = own_start();
   return first ? &own_[*first] : nullptr;
@@ -337,10 +342,11 @@ void Splicer::pass_borrowed_run(LocalTime now) {
   // The loan may run on past our own packets that have no proven place, but not past a picture's.
   const PacketLog::Entry* waiting = own_picture();
   const LocalTime latest = waiting != nullptr ? waiting->arrived : now;
-  // The framer looks for the weaker signs of a loss only if our own transport can hide one.
+  // Unless our own transport can hide a loss, the framer has not been looking for the weaker signs.
   const auto* gap = borrowed_[next].break_before;
   cross_break(now, borrowed_, theirs, borrowed_start().value(),
               gap != nullptr && gap->lost_bytes == 0 && !may_hide_loss_);
+  if (loan_may_hide_loss_ && !may_hide_loss_) output_.expect_hidden_loss();
   while (true) {
     const PacketLog::Entry& entry = borrowed_[next++];
     pass(now, entry, std::min(arrived, latest));

@@ -45,6 +45,8 @@ class Splicer final : public InputSink {
   PacketLog& borrowed() { return borrowed_; }
   /// What to add to those times to get our own input's.
   void set_lag_behind_loan(Duration lag) { lag_behind_loan_ = lag; }
+  /// The output has to look for such losses once it has had any of the loan.
+  void set_loan_may_hide_loss(bool may_hide_loss) { loan_may_hide_loss_ = may_hide_loss; }
   /// Trails of packets that were passed on, the newest first and then ever further apart.
   [[nodiscard]] std::vector<Fingerprint> landmarks() const;
   [[nodiscard]] std::vector<Fingerprint> proofs_of_stream() const { return passed_.some_proofs(); }
@@ -128,7 +130,8 @@ class Splicer final : public InputSink {
   [[nodiscard]] bool is_borrowed_early(LocalTime now) const {
     return borrowed_arrival() > now && own_picture() == nullptr;
   }
-  /// The first in our own input that the output has yet to reach, or null.
+  /// The first in our own input that the output has yet to reach, if it is on the same line of
+  /// time.
   [[nodiscard]] const PacketLog::Entry* own_picture() const;
   /// Whether a new sender has come while a loan stood in for the last. It may be another muxer, so
   /// bytes that the loan lacks do not show that it is further on.
@@ -182,6 +185,7 @@ class Splicer final : public InputSink {
   /// Comes before the output's next packet.
   std::optional<PacketLog::Break> passed_break_;
   bool may_hide_loss_ = true;
+  bool loan_may_hide_loss_ = false;
   Duration lag_behind_loan_{};
   /// The packets of one datagram, which the output takes together.
   Bytes datagram_;

@@ -59,6 +59,10 @@ class Cutter {
   /// Whether the stream carries another program than the one that frames are cut by, and whether
   /// the PID is of such a program.
   [[nodiscard]] bool has_other_programs() const { return other_pids_.any(); }
+  /// Until a new sender's tables come, the last one's have to say.
+  [[nodiscard]] bool may_have_other_programs() const {
+    return has_tables() ? has_other_programs() : had_other_programs_;
+  }
   [[nodiscard]] bool is_of_other_program(Pid pid) const { return other_pids_[pid]; }
   /// Whether it has seen two videos, and nothing has said which to cut by.
   [[nodiscard]] bool is_guessing_program() const { return has_two_videos_ && !has_tables(); }

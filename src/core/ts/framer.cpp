@@ -527,7 +527,10 @@ class Framer::State {
     if (runs_on && !has_same_stream_) return count_across_senders(arrived, *step);
     if (runs_on || (*step > 0s && *step <= (resumes_ ? span_ * 3 / 2 : ts::kLongestLoss)))
       return runs_on;
-    if (arrived <= last_picture_->arrived + (std::max(span_, span_before_) * 3 / 2)) return runs_on;
+    // Two fields that have come together are followed by the time of both.
+    const Duration usual =
+        picture_span_ < span_ / 2 ? span_ + span_before_ : std::max(span_, span_before_);
+    if (arrived <= last_picture_->arrived + (usual * 3 / 2)) return runs_on;
     const bool is_mid_stream = !may_open_stream(packet);
     if (has_had(packet)) return has_same_stream_ || is_mid_stream;
     // Nothing says how much a loss took where the encoder has restarted in it, but it took some.
@@ -693,10 +696,11 @@ class Framer::State {
   /// Takes each frame's start. The first field's stamp says nothing of the other programs there.
   bool is_second_field_in_multiplex(const ts::Packet& packet,
                                     const ts::CaptureClock::Stamps& stamps) {
-    if (!cutter_.has_other_programs() || packet.pcr() || !stamps.dts || !last_picture_)
+    if (!cutter_.may_have_other_programs() || packet.pcr() || !stamps.dts || !last_picture_)
       return false;
-    fields_share_stamp_ = last_picture_->dts == stamps.dts ||
-                          (fields_share_stamp_ && (lost_video_ || cutter_.pictures().has_harm()));
+    const bool follows_loss =
+        lost_video_ || cutter_.pictures().has_harm() || (frame_ && frame_->damage == kLost);
+    fields_share_stamp_ = last_picture_->dts == stamps.dts || (fields_share_stamp_ && follows_loss);
     return fields_share_stamp_;
   }
 
@@ -720,8 +724,10 @@ class Framer::State {
   LocalTime capture_of(const ts::Packet& packet, ts::CaptureClock::Stamps stamps, LocalTime arrived,
                        std::optional<LocalTime> earlier, bool afresh) {
     if (stamps.dts && !earlier) broke_off_at_ = kNever;
-    if ((afresh || steps_back_alone(packet, stamps)) && !earlier) clock_.restart();
-    if (is_second_field_in_multiplex(packet, stamps)) stamps = {};
+    const bool steps_back = steps_back_alone(packet, stamps) && !earlier;
+    if ((afresh && !earlier) || steps_back) clock_.restart();
+    // A clock that has stepped back or stood still says nothing until it runs again.
+    if (is_second_field_in_multiplex(packet, stamps) || steps_back) stamps = {};
     return clock_.capture(earlier.value_or(arrived), stamps);
   }
 

@@ -71,8 +71,11 @@ PicturePace::Room PicturePace::add(const Packet& first, LocalTime capture, std::
   std::optional<Room> room;
   if (std::get<0>(rank(kind))) room = room_by(kind, shown.at(kind), {place, 0, now}, follows_loss);
   has_stepped_as_usual_ = kind == kDts && room && room->pictures == 0 && !room->is_hole;
+  // As after a loss, the first picture after a skip may be a second field.
+  const bool may_be_second_field = clocks_[kDts].is_sparse && room && room->pictures > 0;
   for (const Kind any : {kDts, kPcr, kCapture})
     read(any, shown.at(any), {place, 0, now}, follows_loss);
+  if (may_be_second_field && !shown[kPcr]) clocks_[kDts].last = clocks_[kPcr].last = std::nullopt;
   return room.value_or(Room{});
 }
 

@@ -48,12 +48,17 @@ size_t SoundCount::add_cut(LocalTime arrived, Ticks pcr, Way way) {
     return least_lost_in(silence);
   }
   if (step <= 0s || way == Way::kOtherStream ||
-      !may_be_loss(step, way == Way::kLoss ? silence : 0s))
-    return 0;
+      !may_be_loss(step, way == Way::kLoss ? silence : 0s)) {
+    const size_t least = least_lost_at_seam(silence, hole_bytes, uncut);
+    has_hole_ = least > 0 || is_pause(silence);
+    return least;
+  }
   using enum LumpCheck::Starts;
   const bool is_same_stream = way != Way::kLossOrOtherStream;
   const LumpCheck::Starts starts = is_same_stream ? lumps_.judge(hole_bytes) : kUnknown;
   if (starts == kNoneLost || (way == Way::kWhole && !lumps_.shows_loss())) {
+    // Counters miss one loss in 16, so a pause may be a loss too.
+    has_hole_ = starts != kNoneLost && is_pause(step);
     note_whole_step(step);
     return 0;
   }
@@ -92,6 +97,13 @@ size_t SoundCount::least_lost_in(Duration silence) const {
   return !steps_.empty() && has_room_for_two(silence) && silence < kLongestLoss ? 1 : 0;
 }
 
+size_t SoundCount::least_lost_at_seam(Duration silence, size_t hole_bytes,
+                                      std::int64_t uncut) const {
+  const bool lacks_frame = uncut == 0 && hole_bytes < InputSink::kUnknownLoss && !sizes_.empty() &&
+                           hole_bytes >= std::ranges::max(sizes_);
+  return lacks_frame ? least_lost_in(silence) : 0;
+}
+
 size_t SoundCount::least_lost_in_hole(size_t bytes) const {
   return bytes > 0 && bytes < InputSink::kUnknownLoss && lumps_.has_jumped() ? 1 : 0;
 }
@@ -108,6 +120,11 @@ std::int64_t SoundCount::fit_to_hole(std::int64_t frames, size_t hole_bytes) con
 bool SoundCount::has_room_for_two(Duration step) const {
   // The two may be a little shorter than any so far.
   return step >= std::ranges::min(steps_) * 7 / 4;
+}
+
+bool SoundCount::is_pause(Duration span) const {
+  return std::ssize(steps_) >= kLeastStepsJudged &&
+         span > std::max<Duration>(2 * std::ranges::max(steps_), kLongestStep);
 }
 
 bool SoundCount::is_familiar(Duration step) const {

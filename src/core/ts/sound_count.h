@@ -16,7 +16,7 @@ class SoundCount {
  public:
   /// What is known of the way from the last cut to this one.
   enum class Way : std::uint8_t {
-    /// No loss has shown, so a longer step is the encoder's own pause.
+    /// No loss has shown, so a longer step counts no frames.
     kWhole,
     /// Packets of this same stream are missing.
     kLoss,
@@ -47,8 +47,13 @@ class SoundCount {
   /// For a muxer with other stamps, and for a stream whose pace is not known yet.
   [[nodiscard]] size_t least_lost_in(Duration silence) const;
   [[nodiscard]] size_t least_lost_in_hole(size_t bytes) const;
+  /// Where the stamps count nothing, as in a loop, the transport may still have missed a frame.
+  [[nodiscard]] size_t least_lost_at_seam(Duration silence, size_t hole_bytes,
+                                          std::int64_t uncut) const;
   /// Whether two of the stream's shortest frames fit in the step.
   [[nodiscard]] bool has_room_for_two(Duration step) const;
+  /// Whether it is far longer than any of the stream's frames.
+  [[nodiscard]] bool is_pause(Duration span) const;
   /// Whether the stream has lately made such a step with nothing missing.
   [[nodiscard]] bool is_familiar(Duration step) const;
   /// How many frames the step has room for, besides the last one that came.

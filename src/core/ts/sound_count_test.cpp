@@ -33,6 +33,24 @@ TEST(SoundCount, CountsNoMoreFramesThanTheHoleCanHold) {
   EXPECT_EQ(lost_in(4, 0), 3) << "only the stream's counters showed it";
 }
 
+TEST(SoundCount, WhatNoStampCanCountIsAHole) {
+  using enum SoundCount::Way;
+  const auto after = [](Duration silence, Ticks pcr, SoundCount::Way way, size_t hole_bytes) {
+    SoundCount count;
+    for (int cut = 0; cut <= 20; ++cut) {
+      count.note_whole_frame(kFrameBytes);
+      count.add_cut(LocalTime{cut * 100ms}, cut * kStep, kWhole);
+    }
+    count.note_hole(hole_bytes);
+    const size_t lost = count.add_cut(LocalTime{2s + silence}, pcr, way);
+    return std::pair(static_cast<int>(lost), count.has_hole());
+  };
+  EXPECT_EQ(after(1700ms, 37 * kStep, kWhole, 0), std::pair(0, true)) << "16 that no counter shows";
+  EXPECT_EQ(after(1700ms, 0, kOtherStream, 0), std::pair(0, true)) << "the same at a loop's seam";
+  EXPECT_EQ(after(200ms, 0, kOtherStream, kFrameBytes), std::pair(1, true));
+  EXPECT_EQ(after(100ms, 0, kOtherStream, 0), std::pair(0, false));
+}
+
 /// Sound as ffmpeg sends it: lumps of 16 packets every 100 ms, and small ones far apart in silence.
 class Lumps : public testing::Test {
  protected:
