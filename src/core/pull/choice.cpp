@@ -115,11 +115,9 @@ void Choice::review(const Situation& situation, bool is_quiet) {
     change_main(situation.now, *next, fault, was_drawing ? Severity::kWarning : Severity::kInfo);
   }
   if (main() == nullptr) return;
-  // A path that drops large packets measures as a narrow one, so that has to be ruled out.
-  const bool seems_narrow =
-      situation.line_bps[main()->path.line] || situation.path_bps.contains(main()->path);
-  if (seems_narrow && main()->meter.brings_only_small(situation.now))
-    main()->meter.doubt_large(situation.now);
+  // The next routine test of the size may be five seconds away, and until then a path that drops
+  // large packets can pass for a narrow one.
+  if (main()->meter.brings_only_small(situation.now)) main()->meter.doubt_large(situation.now);
   choose_rest_of_ladder(situation);
 }
 
