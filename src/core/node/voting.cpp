@@ -145,10 +145,11 @@ void Voting::vote(LocalTime now, bool is_level) {
   const bool is_source = context_.role == Role::kSource;
   const Duration term = std::clamp<Duration>(beacon.term, kLeaseTerm, kLongestTerm);
   if (!is_to_vote(now, term)) return;
-  // A vote for a source that has gone would only keep its successor waiting.
+  // A vote for a source that has gone would only keep its successor waiting. So would one for a
+  // call that has run out, such as a relay still holds for a node that has just started.
   const LocalTime heard_at = context_.feed.beacon_rose_at();
   if (now > heard_at + term ||
-      (context_.clock.locked(now) && beacon.time < context_.clock.to_feed(now) - (2 * term)))
+      (context_.clock.locked(now) && beacon.time + term < context_.clock.to_feed(now)))
     return;
 
   const Call call{beacon.epoch, beacon.time, beacon.roll, beacon.is_apart, term};
