@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "lab/world/random_world.h"
 #include "lab/world/world_options.h"
 
@@ -181,12 +183,32 @@ TEST(Scenarios, ARestartedLeaderSoonTakesOverFromAnUnderstudyThatIsCutOff) {
   EXPECT_EQ(report.missed, 0) << to_text(report);
 }
 
+Scenario splits_with_any_options(int seed) {
+  return parse_scenario(with_options(random_world("splits", seed, Lines::kReal), any_options(seed)),
+                        "splits");
+}
+
 TEST(Scenarios, SplitsWithSoundAloneOrFewStampsKeepEveryPromise) {
-  for (const int seed : {9200053, 9200108, 9200161}) {
-    const std::string world =
-        with_options(random_world("splits", seed, Lines::kReal), any_options(seed));
-    const Report report = simulate(World(parse_scenario(world, "splits")));
-    EXPECT_TRUE(report.promises_kept()) << to_text(report);
+  kept(World(splits_with_any_options(9200053)));
+}
+
+/// Such a standby is cold, so it repairs nothing.
+TEST(Scenarios, SplitsWithSoundAloneOrFewStampsMissOnlyWhatAnInputHasDropped) {
+  for (const int seed : {9200108, 9200161}) {
+    Scenario scenario = splits_with_any_options(seed);
+    const Report report = simulate(World(scenario));
+    EXPECT_THAT(report.breaches, testing::Each(testing::Field(&Breach::kind, "missed")))
+        << to_text(report);
+    const auto is_dropout = [](const FaultSpec& fault) {
+      return fault.kind == FaultKind::kCutInput && fault.node == "source";
+    };
+    // A dropout need not begin where a picture does.
+    double dropped = 0;
+    for (const FaultSpec& fault : scenario.faults | std::views::filter(is_dropout))
+      dropped += (to_seconds(fault.end - fault.begin) * scenario.feed.fps) + 1;
+    EXPECT_LE(report.missed_at_worst_edge, dropped) << to_text(report);
+    std::erase_if(scenario.faults, is_dropout);
+    kept(World(scenario));
   }
 }
 
