@@ -426,8 +426,10 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
        .has_nothing_new =
            (is_behind || is_ahead_of_leader(now)) && now < feed.beacon_rose_at() + kSilence,
        // At a kick-off there is nothing to cut from, and the first frames cannot wait.
+       // A leader that is back from its upgrade with no frames has had its time already.
        .is_cold = !placement_.feed().entries().empty() && !offers_slate && !is_own_epoch() &&
-                  !is_in_time && !is_leader_long_gone(now),
+                  !is_in_time && !is_leader_long_gone(now) &&
+                  !is_leader_upgrading_without_frames(now),
        .signs_spares = understudy_.is_ready(),
        .is_contradicted = understudy_.is_contradicted(),
        .has_understudy = has_understudy(now),
