@@ -36,6 +36,8 @@ TEST_F(NetworksTest, ARelayBehindAForwardedPortIsFoundAndFollowedByItsName) {
   add_behind_nat("oslo", kOslo, "join = '10.0.2.2:7000'");
   start("south");
   ASSERT_TRUE(cluster->eventually([&] { return cluster->parent("oslo") == "north"; }));
+  // A set's first command waits for every server that is admitted, unless it begins without them.
+  cluster->command("keepers source.toml --renew --key cup.admitting-key");
   cluster->command("pin source.toml oslo south");
   cluster->start("south");
   ASSERT_TRUE(cluster->logs("oslo", "from north to south"));

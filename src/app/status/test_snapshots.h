@@ -104,7 +104,7 @@ inline Snapshot troubled_cluster(size_t relays, size_t edges) {
     edge.troubles = {std::string(kAwkwardWords)};
     edge.lines.assign(2, {.name = std::string(kAwkwardWords), .state = LineState::kDead});
     edge.parent->loss = -NAN;
-  }).tally = {{.frames_missed = 2}, {.frames_missed = 2}, 2, {}, 0, 0, 2};
+  }).tally = {{.frames_missed = 2}, {.frames_missed = 2}, 2, {}, 0, 0, 0, 2};
 
   const UtcTime at = kTestDate - 20s;
   const auto note = [&](const char* name, Entry entry) {
