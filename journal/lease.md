@@ -80,3 +80,12 @@ On real processes, a set of two sources, a relay and two edges was upgraded from
 - **A voter that has lost its disk** may have forgotten a siding. It counts only once a source has told it the roll, and is then against both until the next one.
 
 Of the second study's rules 7 to 16, the gate has only rule 7's votes dated by the call, and rule 16 for coasting. The horizon replaces rules 10 and 13.
+
+## What the whole simulated tests found afterwards
+
+| failure | cause | mend |
+| --- | --- | --- |
+| In `controls`, both sources die and one returns. Edges played again after 3.6 s, where 0.4.0 took 1.6 s | By reading, the restarted source voted for its dead partner's last beacon, which a relay still held, and then had to wait out its own vote | Nobody votes for a call that has run out. The scenario keeps its promises again. The source still waits for the horizon and a keyframe |
+| The leader's input fails during its upgrade, beside a backup encoder: 1.9 s dark, and 0.4 s without the upgrade | A cold standby gave the new program its long wait afresh | It waits only the short time for an upgraded leader that has no frames |
+| An only path that drops large packets was named too late | Older than the lease. The size was tested early only if the path also measured as narrow. Of eight seeds, one went unnamed in 0.4.0, and another one now | It is tested whenever only small packets come, and all eight are named. Quicker probes on a clogged line were a wrong guess |
+| `beyond`, seed 3, offers a relay's line 1.11 of its rate | Not traced. With fourteen seeds of that world, one floods now, and another in 0.4.0, at 1.20 | None. It is an open case |
