@@ -14,7 +14,7 @@ No new allowance can hide a repeated or reordered frame, since those audits are 
 | A split's stall | Sound. It needs the logged cause and a smaller side by the faults, in which dead nodes do not count, and it ends 2 s after the heal. It would excuse a hot pair that failed to coast, which `lag_test` now forbids |
 | The same in the audit from outside | Sound, but never run, and it has no figure of its own |
 | An honest `hole` | Sound. Something must have been cut, and a lone source still owes a gap for what aired. It also passes where two merged RTP legs lose overlapping spans, though their numbers show the size |
-| A short count at a cut, or where a gap runs into one | Sound. It needs a cut that the world allows, and a logged line |
+| A short count at a cut | Sound. It needs a cut that the world allows, and a logged line |
 | `WindowAudit` | As strict. A run fails exactly when it did, and only the blame moves |
 | A skipped rest, after 200 ms where it was 700, or after a late loan | Sound. It allows one number, after a frame that did play short. The delay is the product's, but the audit of timing bounds it by the world |
 | Time gained at a restart or a cut | Sound. It is one step, never beyond the quickest input, and skew is judged as before. In a world with fallback legs, any `hole` earns that step |
@@ -40,6 +40,8 @@ No file that was in `scenarios/` has changed, but for a sentence of `FORMAT.md`.
 | Scripts that take a `hole` for a count | Fair for the log. But those on a leap no longer demand that the report has the loss, and by reading it has not. That is now a known issue |
 | `clip-again-at-takeover-dark`, `fallback-slate-stays-dark`, `srt-fixed-port-restart` | Their streams changed, to keep clear of the new rule that skips what has aired in the last 11 s. That is the safe side, and it costs users who restart one clip |
 | `encoders-hiccup-costs-viewers-a-second` | Eased with the design. The first stall now costs its sound and an HLS segment, where 0.4.0 lost nothing |
+| `SplitsWithSoundAloneOrFewStamps…` | As strict about a cold standby. Two seeds may miss only what the leader's input dropped, and must keep every promise without those dropouts |
+| `BeyondTheLimits`, seed 3 | Not eased, but no longer passed. It floods a line, and has moved to `open.txt` |
 | `split-hls`, `ALeaderThatCannotCount…`, the splits of `other_encoder_test` | Their worlds changed so that there is still something to compare. The demands follow the stall |
 | Tests of `ts`, `intake`, `feed` and `hls` | Stricter, or rightly a `hole` where counting by time has gone |
 | `join_test`, `leg_times_test`, `HeldLeg`, `TooFarToLend`, three of `LumpsOfSound`, two of `hls`, two of `intake`, two scripts on seamless lagging takeovers | Rightly deleted with their code. `TwoMuxersInASplit` has no successor but the random worlds |
