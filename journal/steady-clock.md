@@ -94,6 +94,10 @@ The browser's tests of 500 and 1,000 sites mostly compute, but stay in lanes, si
 
 The sanitized tests that only compute took 145 minutes of processor time, and the longest 3.5.
 
+A cold run on a later commit was stopped part of the way, since other work starved its idle queues. Its release build took 126 core-minutes, and its sanitized one 108.
+Its lanes took 7.3 minutes for the release build and the scripts, and 2.0 for the sanitized build. The failures that we read were faults of that commit, and none came of timing.
+With guesses for the steps that it did not reach, a whole run is about 650 core-minutes, or 20 minutes on 32 cores. That is calculated, and leaves no room for a host that takes much time.
+
 ## More scripts in CI
 
 We tried 116 mended scripts that looked short and concern no legs, standbys or splits. 57 passed within 32 s. Those ran three more times, three or four to a lane: under short stalls, with none, and under stalls of about 300 ms.
