@@ -89,3 +89,5 @@ Of the second study's rules 7 to 16, the gate has only rule 7's votes dated by t
 | The leader's input fails during its upgrade, beside a backup encoder: 1.9 s dark, and 0.4 s without the upgrade | A cold standby gave the new program its long wait afresh | It waits only the short time for an upgraded leader that has no frames |
 | An only path that drops large packets was named too late | Older than the lease. The size was tested early only if the path also measured as narrow. Of eight seeds, one went unnamed in 0.4.0, and another one now | It is tested whenever only small packets come, and all eight are named. Quicker probes on a clogged line were a wrong guess |
 | `beyond`, seed 3, offers a relay's line 1.11 of its rate | Not traced. With fourteen seeds of that world, one floods now, and another in 0.4.0, at 1.20 | None. It is an open case |
+| `early-beside-a-change-of-leg` has 407 frames 16 ms early at each edge, after a cut of legs | Not traced. It shows only with the change to votes above, which alters the world's packets and no frame's time | None. It is an open case again |
+| `splits` 5100108 shares 13 RTP numbers between two edges of one side, after a heal | Not traced. It shows with and without the mends above, and did not before loans were dated by stamps | None. It is an open case |
