@@ -17,7 +17,7 @@ Duration microseconds_at(const Json& line, const char* key) {
 /// No line has one, and the library would cast it to an integer though it may not fit.
 bool has_fraction(const Json& line, int depth = 3) {
   const auto has_one = [depth](const Json& value) { return has_fraction(value, depth - 1); };
-  return line.is_structured() ? depth > 0 && std::any_of(line.begin(), line.end(), has_one)
+  return line.is_structured() ? depth > 0 && std::ranges::any_of(line, has_one)
                               : line.is_number_float();
 }
 

@@ -381,6 +381,12 @@ std::vector<Alarm> gather_alarms(const Snapshot& snapshot, Cuts cuts) {
   return alarms.worst_first(std::move(cuts.alarms));
 }
 
+std::string all_are_playing(size_t sites, std::string_view noun) {
+  if (sites == 1) return fmt::format("The {} is playing", noun);
+  if (sites == 2) return fmt::format("Both {}s are playing", noun);
+  return fmt::format("All {} {}s are playing", sites, noun);
+}
+
 std::string sites_headline(const ClusterSnapshot& cluster, bool is_off_air) {
   size_t sites = 0;
   size_t dark = 0;
@@ -408,10 +414,8 @@ std::string sites_headline(const ClusterSnapshot& cluster, bool is_off_air) {
     if (count == 0) return std::string();
     return sites == 1 ? fmt::format(", {}", words) : fmt::format(", {} {}", count, words);
   };
-  return (sites == 1   ? fmt::format("The {} is playing", noun)
-          : sites == 2 ? fmt::format("Both {}s are playing", noun)
-                       : fmt::format("All {} {}s are playing", sites, noun)) +
-         remark(with_gaps, "with gaps") + remark(on_one_host, "on one host");
+  return all_are_playing(sites, noun) + remark(with_gaps, "with gaps") +
+         remark(on_one_host, "on one host");
 }
 
 std::optional<Alignment> alignment_of(const ClusterSnapshot& cluster) {
