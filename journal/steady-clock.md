@@ -98,6 +98,9 @@ A cold run on a later commit was stopped part of the way, since other work starv
 Its lanes took 7.3 minutes for the release build and the scripts, and 2.0 for the sanitized build. The failures that we read were faults of that commit, and none came of timing.
 With guesses for the steps that it did not reach, a whole run is about 650 core-minutes, or 20 minutes on 32 cores. That is calculated, and leaves no room for a host that takes much time.
 
+An independent check ran nine families of these tests under a stall program of its own. All nine passed, and eight failed rightly with a frozen edge.
+The browser's pair passed twice with an edge that was frozen briefly, so it now freezes the edge for good. That change was not checked independently.
+
 ## More scripts in CI
 
 We tried 116 mended scripts that looked short and concern no legs, standbys or splits. 57 passed within 32 s. Those ran three more times, three or four to a lane: under short stalls, with none, and under stalls of about 300 ms.
