@@ -301,6 +301,47 @@ TEST(Lease, ASourceThatHasNeverMetAnotherNeedsNobodysLeave) {
   EXPECT_EQ(Lease(id_of(0), papers, voter, LocalTime{}).horizon(LocalTime{}), kLongAgo);
 }
 
+void disturb(Set& set, size_t node, size_t source, std::array<LeasePapers, kSources>& backups,
+             int& old_disks) {
+  Random& random = set.random;
+  switch (random.below(12)) {
+    case 0:
+      set.move(0, set.nodes.size(), 1);
+      set.yields = 50;
+      break;
+    case 1:
+      for (Set::Member& member : set.nodes) member.sides = 1 + random.below(2);
+      break;
+    case 2:
+      for (Set::Member& member : set.nodes) member.sides = random.below(4);
+      break;
+    case 3:
+      set.move(node, set.nodes.size(), 1 + random.below(3));
+      break;
+    case 4:
+      set.restart(node, LeasePapers(set.nodes[node].papers));
+      break;
+    case 5:
+      if (node >= kSources) set.restart(node, {});
+      break;
+    case 6:
+      backups.at(source) = set.nodes[source].papers;
+      break;
+    case 7:
+      // A source with an old disk is told of the present by the voters, so they must know it.
+      if (!set.have_all_one_roll()) break;
+      set.restart(source, random.below(2) == 0 ? backups.at(source) : LeasePapers{});
+      ++old_disks;
+      break;
+    case 8:
+      set.longest_delay = std::array{30ms, 100ms, 400ms, 1500ms}.at(random.below(4));
+      set.yields = random.below(20);
+      break;
+    default:
+      set.nodes[source].leads = true;
+  }
+}
+
 class RandomSets : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomSets, testing::Range(0, 8));
 
@@ -318,42 +359,7 @@ TEST_P(RandomSets, NeverHaveTwoHoldersAndEveryHorizonCoversTheOldLease) {
     for (int step = 0; step < 150 && !HasFailure(); ++step) {
       const size_t node = random.below(set.nodes.size());
       const size_t source = random.below(kSources);
-      switch (random.below(12)) {
-        case 0:
-          set.move(0, set.nodes.size(), 1);
-          set.yields = 50;
-          break;
-        case 1:
-          for (Set::Member& member : set.nodes) member.sides = 1 + random.below(2);
-          break;
-        case 2:
-          for (Set::Member& member : set.nodes) member.sides = random.below(4);
-          break;
-        case 3:
-          set.move(node, set.nodes.size(), 1 + random.below(3));
-          break;
-        case 4:
-          set.restart(node, LeasePapers(set.nodes[node].papers));
-          break;
-        case 5:
-          if (node >= kSources) set.restart(node, {});
-          break;
-        case 6:
-          backups.at(source) = set.nodes[source].papers;
-          break;
-        case 7:
-          // A source with an old disk is told of the present by the voters, so they must know it.
-          if (!set.have_all_one_roll()) break;
-          set.restart(source, random.below(2) == 0 ? backups.at(source) : LeasePapers{});
-          ++old_disks;
-          break;
-        case 8:
-          set.longest_delay = std::array{30ms, 100ms, 400ms, 1500ms}.at(random.below(4));
-          set.yields = random.below(20);
-          break;
-        default:
-          set.nodes[source].leads = true;
-      }
+      disturb(set, node, source, backups, old_disks);
       set.run_for(kStep * random.below(100));
       holders += set.holds(source) ? 1 : 0;
       fenced += set.holds(source) && set.nodes[source].papers.is_fenced ? 1 : 0;

@@ -137,6 +137,8 @@ TEST_F(Matches, ALoopIsPairedInItsNearestRound) {
   EXPECT_EQ(first(), 200);
 }
 
+bool is_lost(int frame, int first_lost) { return frame >= first_lost && frame <= first_lost + 20; }
+
 TEST(RandomCopies, GoOnBeyondTheHorizonAndSoonAfterIt) {
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     Random random(seed);
@@ -157,9 +159,8 @@ TEST(RandomCopies, GoOnBeyondTheHorizonAndSoonAfterIt) {
     std::optional<Ledger::Number> first;
     for (int tick = 0; !first && tick < 2000; ++tick) {
       const int own = tick - way.lag;
-      if (tick < dies && (tick < feed_loses || tick > feed_loses + 20)) add(feed, tick, tick + 1);
-      if (tick >= begins && own >= 0 && (own < copy_loses || own > copy_loses + 20))
-        add(copy, own, own + 1, way);
+      if (tick < dies && !is_lost(tick, feed_loses)) add(feed, tick, tick + 1);
+      if (tick >= begins && own >= 0 && !is_lost(own, copy_loses)) add(copy, own, own + 1, way);
       if (tick % 5 != 0) continue;
       found = match(feed, copy, found);
       if (tick > horizon) first = first_unaired(feed, copy, found, time_of(horizon));

@@ -540,6 +540,16 @@ void Source::choose_past() {
   if (recalled_ && !context_.feed.has_epoch()) numberer_.recall(recalled_->beacon.body.numbers);
 }
 
+void Source::inherit(const SignedEpoch& past, bool keeps_timeline) {
+  const Certificate& source = past.epoch_start.body.source;
+  legacy_.beacon = past.beacon.body;
+  legacy_.is_own = source.id() == context_.self && past.has_numbered();
+  legacy_.is_handed_over = legacy_.is_own && handed_epoch_ == past.epoch();
+  legacy_.has_times = keeps_timeline;
+  if (source.id() != context_.self) last_leader_ = source;
+  if (legacy_.beacon.lacks_keyframes) intake_.expect_no_keyframes();
+}
+
 void Source::take_lead(LocalTime now, std::string_view reason) {
   choose_past();
   const SignedEpoch* signed_epoch =
@@ -558,15 +568,7 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
   context_.leading = true;
 
   legacy_ = {.taken_at = now, .listens_since = awake_since_};
-  if (signed_epoch != nullptr) {
-    const Certificate& source = signed_epoch->epoch_start.body.source;
-    legacy_.beacon = signed_epoch->beacon.body;
-    legacy_.is_own = source.id() == context_.self && signed_epoch->has_numbered();
-    legacy_.is_handed_over = legacy_.is_own && handed_epoch_ == signed_epoch->epoch();
-    legacy_.has_times = keeps_timeline;
-    if (source.id() != context_.self) last_leader_ = source;
-    if (legacy_.beacon.lacks_keyframes) intake_.expect_no_keyframes();
-  }
+  if (signed_epoch != nullptr) inherit(*signed_epoch, keeps_timeline);
   for (const auto& [landmark, serial, capture] : compare(now, /*at_once=*/true))
     line_.note(capture, landmark);
   // If the other source has taken over after all, it stays.

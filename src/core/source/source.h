@@ -134,6 +134,7 @@ class Source : EventSink {
   [[nodiscard]] FeedTime first_reading(LocalTime now) const;
   /// Settles which earlier record a new epoch goes on from, if the node holds none.
   void choose_past();
+  void inherit(const SignedEpoch& past, bool keeps_timeline);
   void take_lead(LocalTime now, std::string_view reason);
   /// What to add to our own capture times to get the feed's. Our input must be placed.
   [[nodiscard]] Duration offset_of_line(LocalTime now) const;
