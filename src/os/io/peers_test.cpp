@@ -164,7 +164,8 @@ TEST(SrtOutput, CannotKnowWhatAReceiverGotThatAsksForNoRepairs) {
   for (const std::string arq : {"never", "onreq"}) {
     const std::string srt = "srt://127.0.0.1:" + free_port() + "?latency=200";
     TestOutputs test({srt + "&mode=listener"});
-    const TestInput receiver(srt + "&packetfilter=fec,cols:10,rows:1,arq:" + arq);
+    const std::string filter = "&packetfilter=fec,cols:10,rows:1,arq:" + arq;
+    const TestInput receiver(srt + filter);
     ASSERT_TRUE(test.logs("sending to"));
     test.play(ts::TestStream().frames(10));
     std::vector<FrameFate> fates;
