@@ -71,4 +71,5 @@ My first form counted a site as having a match if its rights covered that match'
 
 - A forbidden slate or only input stops its feed, where the source used to drop the whole plan.
 - The log's list of operators has a date. Keepers refuse an older key whose name it lacks.
-- The log has each revoked token's hash. To refuse every call until the log has been read would hide the status while the servers are down, so only changes and new tokens wait.
+- The log has each revoked token's hash. At first only changes and new tokens waited for the log, so that the status would show while the servers are down. A revoked token could then read, and revoke others.
+  Nothing in a state folder shows that it is the newest, so now every call waits for the first reading. That costs the status only if the API starts while no server answers.

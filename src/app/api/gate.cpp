@@ -128,8 +128,7 @@ HttpResponse ApiGate::answer(const ApiEndpoint& endpoint, const HttpRequest& req
     // The token may have been revoked while its body came.
     ApiToken token = log_in(request);
     backend_.log.refuse_if_revoked();
-    if (const std::optional<InForce> state = backend_.log.last_known())
-      refuse_if_revoked_in(state->decisions->facts(), token);
+    refuse_unless_known_good(backend_.log, token);
     const ApiCall call{backend_, std::move(token), arguments_of(request, endpoint.fields),
                        request.is_awaited};
     if (call.given.contains("after")) {

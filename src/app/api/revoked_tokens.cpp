@@ -17,6 +17,19 @@ void refuse_if_revoked_in(const FactMap& facts, const ApiToken& token) {
     throw ApiFailure(ApiFailure::kNoLogin, "this token is revoked");
 }
 
+void refuse_unless_known_good(RemoteLog& log, const ApiToken& token) {
+  std::optional<InForce> state = log.last_known();
+  try {
+    if (!state) state = *log.in_force();
+  } catch (const ApiFailure& failure) {
+    throw ApiFailure(ApiFailure::kUnavailable,
+                     fmt::format("the API has not read the log since it started, so it cannot tell "
+                                 "whether this token is revoked: {}",
+                                 failure.what()));
+  }
+  refuse_if_revoked_in(state->decisions->facts(), token);
+}
+
 std::string share_revocations(const TokenStore& tokens, RemoteLog& log, const std::string& by) {
   try {
     const std::shared_ptr<const InForce> state = log.in_force();

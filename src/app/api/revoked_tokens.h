@@ -10,6 +10,9 @@ namespace lockstep {
 
 /// Throws ApiFailure.
 void refuse_if_revoked_in(const FactMap& facts, const ApiToken& token);
+/// The same by the log as it was last read. Only the log shows whether the store is old, so no
+/// token is good until it has been read once.
+void refuse_unless_known_good(RemoteLog& log, const ApiToken& token);
 
 /// Gives each of the store and the log the revocations that only the other has. `by` is the token
 /// that asks for it, if any. Returns a line if the log may still lack one, and otherwise nothing.
