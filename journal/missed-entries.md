@@ -28,6 +28,8 @@ An independent check wrote four more scripts, which failed with 0.4.0: a match i
 | A break excuses itself | Running edges were charged for what a cut-off source published in it, and dead ones were not | Breaks that only the log tells of cut gaps too |
 | Every time on air after a break may overrule a leader | A thawed source's stale table then outlasted the breaks that it learned next: up to 23 s charged | Only what the last table did not foretell does |
 
-**Left.** If missed entries reach a leader in two lots, extra time in the first outlasts an `end` in the second, until the first lot came. That is by reading.
+**Found by reading**, and then shown by unit tests:
+
+- If missed entries reached a leader in two lots, extra time in the first outlasted an `end` in the second. Each time that is worked out from the log now bears its source's place in the log, and a break from a later place overrules it.
 
 **Stored records.** Twelve scripts ran with 0.4.0's program, and both programs read its records. Of 15 reports, 14 were equal in every figure and remark. The other was false: [84 frames for 231](unknown-time.md#lumps).

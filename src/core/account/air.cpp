@@ -15,6 +15,21 @@ Spans due_until_watched(const Spells& matches, const Axis& axis, const Spans& wa
   return Spans(std::move(spans));
 }
 
+/// Missed entries can come in several lots. Time on air that one lot gave holds only as far as no
+/// later lot ends it.
+Spans due_after_all(const FeedRecord& feed, const Axis& axis) {
+  Spans all;
+  for (const Spell& due : feed.due_after_all) {
+    Spans time = axis.place(due.span, due.dating);
+    for (const Spell& off : feed.off_air_by_log) {
+      if (off.dating.timeline == due.dating.timeline && off.decided > due.decided)
+        time = time - axis.place(off.span, off.dating);
+    }
+    all = all | time;
+  }
+  return all;
+}
+
 /// From the end of each spell that was to go on, until somebody next tells of the feed, or a source
 /// takes the lead.
 Spans broken_off(const Spells& spells, const Axis& axis, const Spans& told,
@@ -76,10 +91,11 @@ Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
       slate(axis.place(feed.slate) - axis.place(feed.without_slate)),
       watched(axis.place(feed.on_air) | axis.place(feed.no_input)),
       led(watched | axis.place(feed.off_air)),
-      off_air(axis.place(feed.off_air) - axis.place(feed.due_after_all)),
       rested(axis.place(feed.rested)),
       due(due_until_watched(feed.due, axis, watched)) {
   is_of_earlier_format = std::ranges::count(feed.on_air, kRecordFormat, &Spell::format) == 0;
+  const Spans overruled = due_after_all(feed, axis);
+  off_air = axis.place(feed.off_air) - overruled;
   no_input = axis.place(feed.no_input);
   const Spans heard = axis.place(feed.heard_no_input);
   const Spans pauses = no_input | (heard - outlasted(heard));
@@ -89,7 +105,7 @@ Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
   off_air = off_air - disproved(off_air.where([&](const Span& span) {
               return !(span & followed).longer_than(kUnseenPause).empty();
             }));
-  unseen_breaks = axis.place(feed.off_air_by_log) - axis.place(feed.due_after_all) - followed;
+  unseen_breaks = axis.place(feed.off_air_by_log) - overruled - followed;
   off_air = off_air | unseen_breaks;
 
   std::set<UtcTime> leads;

@@ -4,8 +4,8 @@ namespace lockstep {
 namespace {
 
 Spell spell_of(const Entry& entry) {
-  return {entry.span(), entry.dating, entry.describes_feed() && entry.untold > 0s, entry.format,
-          run_of(entry).frames};
+  return {entry.span(), entry.dating,         entry.describes_feed() && entry.untold > 0s,
+          entry.format, run_of(entry).frames, entry.decided};
 }
 
 /// The nearest rates that encoders use, 24 and 25 a second, are 4% apart. A short piece shows none.
@@ -71,7 +71,7 @@ void FeedRecord::add_from_source(const Entry& entry) {
   if (entry.kind == kOnAirEntry) add_piece(entry.subject == kSlate ? slate : without_slate, spell);
   if (entry.kind == kNoInputEntry) add_piece(no_input, spell);
   if (entry.kind == kOffAirEntry) add_piece(off_air, spell);
-  if (entry.kind == kOffAirEntry && entry.is_from_log) add_piece(off_air_by_log, spell);
+  if (entry.kind == kOffAirEntry && entry.is_from_log) off_air_by_log.push_back(spell);
   if (entry.kind == kRestedEntry) add_piece(rested, spell);
   if (entry.kind == kDueEntry) due.push_back(spell);
   if (entry.kind == kDueEntry && entry.subject == kAfterAll) due_after_all.push_back(spell);

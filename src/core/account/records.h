@@ -28,6 +28,8 @@ struct Spell {
   std::uint8_t format = kRecordFormat;
   /// Of time on air.
   std::uint64_t frames = 0;
+  /// Of time that a source has worked out from the log: how much of the log it had.
+  LogPlace decided;
 
   [[nodiscard]] Duration frame_time() const {
     return frames > 0 ? from_seconds(to_seconds(span.length()) / static_cast<double>(frames)) : 0s;

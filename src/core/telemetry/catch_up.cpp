@@ -125,7 +125,8 @@ class Replay {
            .from = std::max(span.from, span.to - kLongestEntry),
            .to = span.to,
            .subject = std::string(subject),
-           .dating = here_.dating});
+           .dating = here_.dating,
+           .decided = here_.place_in_log()});
     }
   }
 

@@ -236,6 +236,21 @@ TEST_F(CatchUpTest, ExtraTimeIsOwedThoughACutOffLeaderWentOffAir) {
   EXPECT_EQ(account().unrecorded_spans, span(100s, 160s));
 }
 
+TEST_F(CatchUpTest, ExtraTimeInOneLotOfEntriesEndsWithAnEndInTheNext) {
+  decide(0s, plan(true, {match("final", 0s, 130s)}));
+  const Viewpoint before = viewpoint(199s);
+  entries_.push_back({std::string(kOffAirEntry), kZero + 130s, kZero + 200s});
+  entries_.back().dating = kDating;
+  decide(120s, plan(true, {match("final", 0s, 1h)}));
+  hear(before, LocalTime{100s});
+  const Viewpoint between = viewpoint();
+  decide(160s, plan(true, {match("final", 0s, 160s)}));
+  hear(between, LocalTime{100s});
+  EXPECT_EQ(account().unrecorded_spans, span(100s, 160s));
+  std::ranges::reverse(entries_);
+  EXPECT_EQ(account().unrecorded_spans, span(100s, 160s)) << "a record is read in any order";
+}
+
 TEST_F(CatchUpTest, EachBreakInAnOutageEndsWithItsOnAir) {
   decide(0s, plan(true));
   for (const auto& [at, is_off] :
