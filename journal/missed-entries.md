@@ -31,5 +31,6 @@ An independent check wrote four more scripts, which failed with 0.4.0: a match i
 **Found by reading**, and then shown by unit tests:
 
 - If missed entries reached a leader in two lots, extra time in the first outlasted an `end` in the second. Each time that is worked out from the log now bears its source's place in the log, and a break from a later place overrules it.
+- On a feed without matches, no entry marks the end of a timed `off-air`, so the rest of an outage was not owed. That end now counts as an `on-air` does.
 
 **Stored records.** Twelve scripts ran with 0.4.0's program, and both programs read its records. Of 15 reports, 14 were equal in every figure and remark. The other was false: [84 frames for 231](unknown-time.md#lumps).

@@ -103,7 +103,8 @@ class Replay {
     Spans wanted;
     for (const Step& step : known_steps()) {
       breaks = breaks | (breaks_by(*step.decisions) & step.time);
-      wanted = wanted | (wanted_by(*step.decisions) & step.time);
+      const Spans on_air = wanted_by(*step.decisions) | after_lapse(*step.decisions, unseen);
+      wanted = wanted | (on_air & step.time);
     }
     const Spans until_end = breaks & Span{kAllTime.from, unseen.to};
     const Spans told = until_end.where([&](const Span& span) { return span.to > unseen.from; });
@@ -111,6 +112,7 @@ class Replay {
     const auto& former = steps_.front().decisions;
     if (!former) tell(kUndecidedEntry, Span{steps_.front().from, steps_.at(1).from});
     Spans unexpected = former ? breaks_by(*former) : Spans();
+    if (former) unexpected = unexpected | after_lapse(*former, unseen);
     if (const Spans news = told - unexpected; !news.empty())
       unexpected = unexpected | Span{news.hull().from, kAllTime.to};
     tell(kDueEntry, (wanted & unexpected & unseen) - breaks, kAfterAll);
@@ -164,6 +166,16 @@ class Replay {
     for (const auto& [from, until] : decisions.off_air_periods(here_.feed))
       spans.push_back({from, until});
     return Spans(std::move(spans));
+  }
+
+  /// The time after an `off-air` that runs out in `unseen`. A feed without matches is then on air
+  /// again, though no entry says so.
+  [[nodiscard]] Span after_lapse(const Decisions& decisions, const Span& unseen) const {
+    const auto air = decisions.control(here_.feed, RecordKind::kOffAir);
+    if (!air || !air->in_force || air->period.until <= unseen.from ||
+        air->period.until >= unseen.to || !decisions.matches_on(here_.feed).empty())
+      return {};
+    return {air->period.until, kAllTime.to};
   }
 
   /// Its matches, and what an `on-air` adds to them.

@@ -265,6 +265,20 @@ TEST_F(CatchUpTest, EachBreakInAnOutageEndsWithItsOnAir) {
             span(100s, 195s) - (Spans(span(110s, 130s)) | span(160s, 170s)));
 }
 
+TEST_F(CatchUpTest, AnOutageIsOwedFromWhenATimedBreakRunsOut) {
+  for (const Duration begins : {50s, 120s}) {
+    past_ = {};
+    entries_.clear();
+    decide(0s, plan(true));
+    FactMap facts = facts_of(plan(true));
+    facts.set(fact::control(kEvery, RecordKind::kOffAir),
+              ControlFact{.in_force = true, .period = {kZero + begins, kZero + 150s}});
+    past_.add(kZero + begins, std::move(facts));
+    come_back();
+    EXPECT_EQ(account().unrecorded_spans, span(100s, 195s) - Spans(span(begins, 150s)));
+  }
+}
+
 TEST(Lag, LastsFromTheLastMomentInTouchUntilThereHasBeenTimeToLearn) {
   Lag lag;
   const auto run = [&](Duration from, Duration to, bool is_current) {
