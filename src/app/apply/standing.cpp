@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "app/config/applied_plan.h"
+#include "app/config/contested_ports.h"
 
 namespace lockstep {
 namespace {
@@ -64,8 +65,10 @@ HostStanding Expectation::judge(const PlanReceipt& receipt) const {
   };
   const bool lacks_file = receipt.failure.find(HostPart::kLeavesOut) != std::string::npos;
   if (lacks_file || (receipt.settings != expected.settings && !receipt.failure.empty())) {
-    if (!receipt.failure.starts_with(HostPart::kForAnotherKey))
-      return stands(State::kRefused, receipt.failure);
+    std::string why = receipt.failure;
+    if (const size_t aside = why.find(kLikeAFile); aside != std::string::npos)
+      why.erase(aside, kLikeAFile.size());
+    if (!why.starts_with(HostPart::kForAnotherKey)) return stands(State::kRefused, why);
     const std::string_view cure = receipt.key_issued > expected.key_issued
                                       ? "this host's is newer, so copy it to its folder here"
                                       : "give this host its new folder";

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "app/config/applied_plan.h"
+#include "app/config/contested_ports.h"
 #include "core/link/test_network.h"
 
 namespace lockstep::test {
@@ -30,6 +31,9 @@ TEST(Standing, AHostWithThePlansSettingsIsRefusedIfItLeavesAFileOut) {
   EXPECT_NE(expected.judge(receipt).state, HostStanding::State::kRefused);
   receipt.failure = HostPart::kLeavesOut;
   EXPECT_EQ(expected.judge(receipt).state, HostStanding::State::kRefused);
+  receipt.failure = std::string(kLeavesPairOut).append(kLikeAFile);
+  EXPECT_EQ(expected.judge(receipt).state, HostStanding::State::kRefused);
+  EXPECT_EQ(expected.judge(receipt).detail, kLeavesPairOut);
 }
 
 TEST(Standing, APlanGoesToARevokedServerOnlyIfNoOtherAnswers) {

@@ -8,9 +8,8 @@ std::string port_objection(const StreamUrl& url, std::span<const StreamUrl> othe
   for (const StreamUrl& other : others) {
     const std::optional<int> port = &other != &url ? url.port_contested_with(other) : std::nullopt;
     if (!port) continue;
-    return fmt::format(
-        "{} and {} cannot both have port {}; give each its own port, or its own address in numbers",
-        other.name, url.name, *port);
+    return fmt::format("{} and {} {} {}; give each its own port, or its own address in numbers",
+                       other.name, url.name, kCannotShare, *port);
   }
   return {};
 }

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "app/config/contested_ports.h"
 #include "app/keys/key_file.h"
 #include "os/net/os_clock.h"
 
@@ -344,12 +345,15 @@ void PlanFollower::tell_of_forbidden_file() {
   events_.report({Severity::kError, "plan_refused", "the plan is not in force here: " + failure()});
 }
 
-std::string PlanFollower::failure() const {
+std::string PlanFollower::failure(std::string_view aside) const {
   const std::string& why = hindrance_ ? hindrance_->why : applied_.failure;
   if (applied_.forbidden.empty()) return why;
+  const std::string lack = applied_.forbidden.find(kCannotShare) != std::string::npos
+                               ? fmt::format("{}{}", kLeavesPairOut, aside)
+                               : std::string(HostPart::kLeavesOut);
   if (why.empty() || why == applied_.forbidden)
-    return fmt::format("{}, as {}", HostPart::kLeavesOut, applied_.forbidden);
-  return fmt::format("{}; {} too", why, HostPart::kLeavesOut);
+    return fmt::format("{}, as {}", lack, applied_.forbidden);
+  return fmt::format("{}; {} too", why, lack);
 }
 
 void PlanFollower::note_refusal(const SealedPart& part, const std::string& why) {
@@ -476,7 +480,7 @@ void PlanFollower::update_receipt() {
        .file_stamp = applied_.part.settings ? std::nullopt : std::optional(file_stamp_),
        .program = LOCKSTEP_VERSION,
        .for_restart = for_restart_,
-       .failure = failure(),
+       .failure = failure(kLikeAFile),
        .local = local_effect_},
       settings_);
 }

@@ -83,8 +83,8 @@ class PlanFollower {
   [[nodiscard]] bool has_revoked_signer() const;
   bool has_sets_log(LocalTime now);
   void read_stored_again(LocalTime now);
-  /// Why the plan is not in force, or nothing.
-  [[nodiscard]] std::string failure() const;
+  /// Why the plan is not in force, or nothing. `aside` follows kLeavesPairOut.
+  [[nodiscard]] std::string failure(std::string_view aside = {}) const;
   void hear_peers();
   void tell_of_forbidden_file();
   void review_fresh_start(LocalTime now);

@@ -227,6 +227,25 @@ TEST_F(PlanFollowerTest, APathThatIsNoLongerAllowedCostsOnlyItsOutput) {
   EXPECT_THAT(follower.troubles(network.now), testing::Not(names_it));
 }
 
+TEST_F(PlanFollowerTest, AStoredPlanWithTwoOutputsOnOnePortIsBlamedOnThatPort) {
+  const Config own = read_config(file);
+  AppliedPlan applied = AppliedPlan::load(own);
+  applied.part.settings =
+      "join = '192.0.2.2:7000'\noutputs = ['srt://:9000?streamid=a', 'srt://:9000?streamid=b']\n";
+  const Config config = applied.take_local_file(own);
+  TestNetwork network;
+  Edge edge(network);
+  HelperThreads helpers;
+  const PlanFollower follower(applied, config, edge.host, helpers, *this);
+  using testing::HasSubstr;
+  EXPECT_THAT(follower.troubles(network.now),
+              testing::Contains(testing::AllOf(HasSubstr("leaves out both users of a port"),
+                                               HasSubstr("cannot both have port 9000"),
+                                               testing::Not(HasSubstr(HostPart::kLeavesOut)))));
+  EXPECT_THAT(edge.host.control().desk().receipt().failure, HasSubstr("it leaves a file out"))
+      << "`apply` of 0.4.0 looks for these words";
+}
+
 TEST_F(PlanFollowerTest, ASlateOrOnlyInputThatIsNoLongerAllowedStopsItsFeed) {
   save_credentials(folder.path() / "source.key",
                    test_authority().admit("main", Role::kSource, seed_of("main"), utc_now() - 1h,

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "app/config/contested_ports.h"
 #include "app/status/outlook.h"
 #include "app/status/wording.h"
 #include "core/base/utc_text.h"
@@ -59,6 +60,16 @@ std::optional<Finding> judge_standing(const NodeView& node) {
   return std::nullopt;
 }
 
+/// The trouble is the whole host's, so the input that was left out may be another feed's.
+Finding judge_lack_of_input(const NodeSummary& source) {
+  const auto trouble = std::ranges::find_if(source.troubles, [](const std::string& one) {
+    return one.find(kLeavesPairOut) != std::string::npos;
+  });
+  if (trouble != source.troubles.end())
+    return {kError, " has no input, and " + *trouble, " have no input, and " + *trouble};
+  return {kError, " has no input: check the encoder", " have no input: check the encoder"};
+}
+
 std::optional<Finding> judge_state(const NodeSummary& summary) {
   if (summary.state == NodeState::kLive && summary.delivers_nothing) {
     if (is_taker(summary.name))
@@ -76,8 +87,7 @@ std::optional<Finding> judge_state(const NodeSummary& summary) {
                      " are stalled: the feed is not reaching them"};
     case NodeState::kNoInput:
       if (summary.role != Role::kSource) return std::nullopt;
-      return Finding{kError, " has no input: check the encoder",
-                     " have no input: check the encoder"};
+      return judge_lack_of_input(summary);
     case NodeState::kStarting:
       return Finding{kWarning, " is starting", " are starting"};
     case NodeState::kDraining:

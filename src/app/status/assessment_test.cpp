@@ -63,6 +63,16 @@ TEST(Assessment, TheStandbyAlsoSaysThatTheEncoderHasStopped) {
   EXPECT_THAT(alarms_of(snapshot), ElementsAre("main has no input: check the encoder"));
 }
 
+TEST(Assessment, ASourceThatLeftAnInputOutForItsPortDoesNotBlameTheEncoder) {
+  Snapshot snapshot = healthy_cluster(1, 1);
+  for (const char* name : {"main", "relay-0", "edge-0"})
+    change(snapshot, name, [](NodeSummary& node) { node.state = NodeState::kNoInput; });
+  change(snapshot, "main",
+         [](NodeSummary& node) { node.troubles = {"it leaves out both users of a port"}; });
+  EXPECT_THAT(alarms_of(snapshot),
+              ElementsAre("main has no input, and it leaves out both users of a port"));
+}
+
 TEST(Assessment, OffAirQuietsEveryAlarm) {
   Snapshot snapshot = troubled_cluster(4, 60);
   snapshot.own.state = NodeState::kOffAir;
