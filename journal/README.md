@@ -77,6 +77,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [One flagged packet hung both sources](stuck-nodes.md)
 - [The framer says only what it is sure of](sure-counts.md)
 - [The wrong worlds that the rewrite left](wrong-worlds-traced.md)
+- [A sweep after the lease: `takeover` and `mixed`](sweep-after-the-lease-takeovers.md)
 
 ## Two sources
 
