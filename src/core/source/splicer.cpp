@@ -257,7 +257,9 @@ std::optional<Splicer::Serial> Splicer::borrowed_start() const {
   if (borrowed_[place.next].break_before == nullptr)
     return place.lacked == 0 ? std::optional(place.next) : std::nullopt;
   const std::optional<Serial> first = first_ahead(borrowed_, passed_, place);
-  if (!first || has_own() || fits_counters(borrowed_, *first)) return first;
+  // The lender may have a new sender there, whose other bytes can hold pictures that have passed.
+  const bool is_same_sender = borrowed_[place.next].break_before->lost_bytes < kUnknownLoss;
+  if (!first || (is_same_sender && (has_own() || fits_counters(borrowed_, *first)))) return first;
   // The rest of a broken picture is of no use, and our own input may yet come with its start.
   return first_new_picture(borrowed_, passed_, *first);
 }
