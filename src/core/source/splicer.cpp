@@ -202,6 +202,13 @@ void Splicer::find_borrowed_place() {
 }
 
 std::optional<Splicer::Leg> Splicer::next_leg(LocalTime now) const {
+  // A cut with no silence before it leaves no time for the pictures that it leaps over.
+  if (has_own() && own_place_.lacked == 0) {
+    const PacketLog::Entry& next = own_[own_place_.next];
+    if (break_before(next).new_sender.value_or(InputSender{}).is_cut &&
+        next.arrived <= passed_arrival_ + longest_usual_pause())
+      return Leg::kOwn;
+  }
   const std::optional<CopyPlace>& theirs = borrowed_place_;
   const Duration overdue =
       has_own() ? now - own_[own_place_.next].arrived - patience_.value() : -kForever;
