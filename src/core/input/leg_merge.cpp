@@ -46,6 +46,12 @@ void keep_waiting(LegMerge::Lane& lane, Datagram datagram, bool at_front) {
   lane.waiting.insert(at_front ? lane.waiting.begin() : lane.waiting.end(), std::move(datagram));
 }
 
+/// Whether nothing has shown yet how far the lane is from the one that the stream follows. A lane
+/// that is exactly level passes for such a one too.
+bool is_unmeasured(const LegMerge::Lane& lane, const LegMerge::Lane* pace) {
+  return pace != nullptr && pace != &lane && lane.time.shift() == 0s && pace->time.shift() == 0s;
+}
+
 /// Whether it has the other lane's first ready datagram too, under the same number.
 bool agrees_with_first(const LegMerge::Lane& lane, const LegMerge::Lane& other) {
   const auto& [number, datagram] = other.ready.front();
@@ -444,6 +450,9 @@ void LegMerge::settle_disputes() {
 LegMerge::Lane* LegMerge::next(LocalTime now) {
   settle_disputes();
   Lane* const beyond = beyond_hole();
+  const auto order = [this](const Lane& lane) {
+    return std::pair(is_unmeasured(lane, pace_), time_of(lane));
+  };
   Lane* first = nullptr;
   for (Lane& lane : lanes_) {
     if (lane.ready.empty() || !is_trusted(lane)) continue;
@@ -452,12 +461,15 @@ LegMerge::Lane* LegMerge::next(LocalTime now) {
                                   lane.ready.front().second.chunk.may_hide_loss &&
                                   !agrees_with_first(lane, *beyond);
     if (lane.ready.front().first == next_ && !may_have_slipped &&
-        (first == nullptr || time_of(lane) < time_of(*first)))
+        (first == nullptr || order(lane) < order(*first)))
       first = &lane;
   }
   wake_ = kNever;
   if (first != nullptr) {
     wake_ = std::max(first->time.shift() > 0s ? time_of(*first) : now, confirmed_by(now, *first));
+    // It may be ahead of the line, so the leg that the stream follows gets its time.
+    if (is_unmeasured(*first, pace_) && pace_->ready.empty() && works(now, *pace_))
+      wake_ = std::max(wake_, time_of(*first) + std::min(kPatience, slack_));
   } else if (beyond != nullptr) {
     first = beyond;
     const LocalTime added = beyond->ready.front().second.added;
@@ -482,6 +494,9 @@ void LegMerge::compare(Lane& lane, const Datagram& taken) {
 Datagram LegMerge::take(Lane& lane) {
   const Lane* const beyond = beyond_hole();
   const bool is_repair = beyond != nullptr && beyond != &lane;
+  // Its lag goes into the line here, and measuring it later must not take that back.
+  if (!is_repair && is_unmeasured(lane, pace_) && !agrees_with_first(*pace_, lane))
+    begin_times(lane, 0s);
   if (!is_repair) pace_ = &lane;
   // A leg's lag comes out of the time for repair. If there is too little, the stream pauses.
   const auto has_it = [&lane](const Lane& any) { return agrees_with_first(any, lane); };
