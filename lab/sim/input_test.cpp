@@ -47,7 +47,8 @@ TEST(Input, CutsLoansAndRewindsMayCostFramesButGiveNoWrongAnswer) {
         "found/stalled-program-and-a-loss", "found/partial-picture-after-a-loan",
         "found/lone-source-restarts-with-fields", "found/loan-repeats-across-a-new-muxer",
         "found/early-beside-a-change-of-leg", "found/unmeasured-leg-leads-early",
-        "found/raw-fields-lose-their-merge", "pictures/lent-rest-of-a-frame"}) {
+        "found/raw-fields-lose-their-merge", "found/outage-forgets-a-legs-skew",
+        "found/sound-on-legs-miscounted", "pictures/lent-rest-of-a-frame"}) {
     const Report report =
         simulate(World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/" + name + ".toml", {})));
     for (const Breach& breach : report.breaches) EXPECT_EQ(breach.kind, "missed") << name;

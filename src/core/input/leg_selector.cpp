@@ -309,8 +309,9 @@ void LegSelector::lead_with(Leg& leg, const LegPicture* picture) {
       (picture != nullptr ? picture->opens_stream : is_first && !first.chunk.under_way);
   // The keyframe may have begun while the last picture on air was still arriving.
   const Duration overlap = !is_same_leg && last_time_ > led_since_ ? last_time_ - led_since_ : 0s;
-  // An encoder's restart changes no leg's way.
-  if (is_first || !is_same_leg || !opens_stream)
+  // Neither an encoder's restart nor a loss changes a leg's way.
+  const bool has_same_way = opens_stream || leg.pictures_.sender_since() < handed_over_at_;
+  if (is_first || !is_same_leg || !has_same_way)
     merge_.begin_times(leg.lane_, std::exchange(leg.inherited_shift, std::nullopt)
                                       .value_or(std::min(overlap, LegMerge::kPatience)));
   merge_.start_with(leg.lane_, /*may_lack_start=*/opens_stream && !leg.is_slate);
