@@ -207,6 +207,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Every case on e880e01e](cases-of-e880e01e.md)
 - [Legs, standbys and the lease, tried on real processes](sources-on-real-processes.md)
 - [A sweep after the legs and the lease](sweep-after-the-lease.md)
+- [The sweep after the lease: splits](sweep-after-the-lease-splits.md)
 
 ## The manual
 
