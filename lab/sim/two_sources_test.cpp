@@ -157,7 +157,7 @@ TEST(TwoSources, KeepThePromiseThatEachShrunkWorldBroke) {
       {"restart-on-slate", "skew"},       {"program-goes-back", "unlogged"},
       {"backlog-after-loan", "repeated"}, {"many-margins", "rtp_reused"},
       {"restart-behind", "unlogged"},     {"older-than-leader", "early"},
-      {"spares-space-a-burst", "skew"}};
+      {"spares-space-a-burst", "skew"},   {"margin-in-last-term", "rtp_differs"}};
   for (const auto& [name, kind] : worlds) {
     const Report report = simulate(World(
         load_scenario(fmt::format("{}/scenarios/splits/{}.toml", LOCKSTEP_SOURCE_DIR, name), {})));

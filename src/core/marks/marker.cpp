@@ -18,6 +18,7 @@ constexpr size_t kMostRecent = 1024;
 constexpr StreamTime kMostStampHeld = 50ms;
 /// A receiver takes a jump of half the 16-bit sequence for a step back, so margins stay well below.
 constexpr std::uint64_t kWidestMargin = 4000;
+constexpr Duration kStandbysMargin = 8s;
 /// One more of a first source's margins could add up to a standby's single one.
 constexpr int kMostMarginsUnheard = 3;
 constexpr std::uint64_t kLongestJump = 30'000;
@@ -40,6 +41,14 @@ bool repeats_tables(const Frame& frame) {
 std::uint64_t most_datagrams(double bits_per_second, Duration time) {
   const std::uint64_t rate = datagrams_for(static_cast<size_t>(1.25 * bits_per_second / 8)) + 60;
   return rate * (std::clamp<Duration>(time, 0s, 1h) / 1ms) / 1000;
+}
+
+/// How far another source's margins may have moved its count since it was last heard. The cap keeps
+/// the jump as short as a standby's widest margin.
+std::uint64_t most_moved_unheard(double bits_per_second) {
+  return std::min(
+      kMostMarginsUnheard * most_datagrams(bits_per_second, kStandbysMargin + kMostInputLag),
+      4 * kWidestMargin);
 }
 
 Numbering::Counts after(const Numbering::Counts& counts, size_t bytes) {
@@ -310,6 +319,13 @@ void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
     const Duration elapsed =
         std::max(own.time_since(*last_heard_), own.clock.capture - last_heard_->clock.capture);
     own.counts = beyond(last_heard_->counts, elapsed, bits_per_second);
+    // A source that is out of touch signs until its lease ends, and moves by a margin at each loss.
+    // Its edges would stay above a lower count for good, and never merge with ours again.
+    if (is_alone) {
+      const std::uint64_t reach =
+          most_datagrams(bits_per_second, elapsed) + most_moved_unheard(bits_per_second);
+      own.counts.raise_to(last_heard_->counts.plus(std::min(reach, kLongestJump)));
+    }
     unmatched_.clear();
   }
   own.is_guess = false;
@@ -410,7 +426,7 @@ void Marker::take_over_from(const Numbering& theirs, size_t index, bool were_our
 Numbering::Counts Marker::beyond(const Numbering::Counts& counts, Duration time,
                                  double bits_per_second) const {
   const std::uint64_t margin =
-      is_standby_ ? std::min(most_datagrams(bits_per_second, 8s), 4 * kWidestMargin)
+      is_standby_ ? std::min(most_datagrams(bits_per_second, kStandbysMargin), 4 * kWidestMargin)
                   : std::min(most_datagrams(bits_per_second, 1s), kWidestMargin);
   return counts.plus(std::min(most_datagrams(bits_per_second, time) + margin, kLongestJump));
 }
