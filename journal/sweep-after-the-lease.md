@@ -55,3 +55,22 @@ We had guessed that 5 in 93 hard worlds meant under one in a hundred fresh ones.
 | 81007112 | rtp_differs | at 12.3 s, sequence 4578 and stamp 388100918, where a-edge-0 has 4450 and 388100918 |
 | 81007142 | out_of_order, unlogged | at 7.8 s, it skipped 1 frames from number 397 of epoch 4067524581 on, and logged 0 |
 | 81007158 | rtp_differs | at 14.2 s, sequence 4065 and stamp 388271900, where a-edge-0 has 3594 and 388271900 |
+
+## What came of it
+
+The wrong worlds were traced in two halves, and six causes were mended. They close 15 of the 36, by reruns of those worlds alone. No fresh sweep was run after the mends.
+To end coasting in a split would close seven more, but darkens the smaller side of every hot split. That is [a trial](trials/no-coasting-while-apart.patch), and eleven tests fail with it.
+
+## The manual's older figures
+
+Before the lease, `takeover` kept every promise in 94 of 100 worlds and missed 253 frames per million. `splits` had 194 of 200 and 112, so it now misses nine times as many.
+With lagging inputs it had 65 of 200 and 14,447, with skew during the split in 64 worlds. That skew is gone from those seeds, but 24,032 per million are missed.
+These are 0.4.0's worlds with `--any-options`, from seed 9500001 on.
+
+| kind | worlds | kept every promise | a wrong; a partial frame | repeated; reordered | early; late | skew within the slack | an unlogged skip | a false gap |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `splits` | 300 | 147 | 1; 3 | 6; 7 | 10; 8 | 9 | 12 | 9 |
+
+At `efef178`, a real `tournament` missed 10 frames and had one late: the run's largest keyframe, of 226 kB, which sixty edges write at once.
+
+Real `tournament` runs of 70 s alternated between 0.4.0 and 9481dc5a on 32 quiet cores. All six kept every promise. They took 512, 513 and 497 s of processor time with 0.4.0, and 464, 515 and 495 s after.

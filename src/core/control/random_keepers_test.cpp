@@ -401,7 +401,7 @@ TEST(TwoServersAdmittedByHand, OneThatIsCutOffWithAnOldDiskConfirmsNothing) {
   play_and_check(set);
 }
 
-TEST(AHealedSet, DISABLED_TakesACommandThoughAnUnconfirmedEntryWasLostWithItsOnlyDisk) {
+TEST(AHealedSet, TakesACommandThoughAnUnconfirmedEntryWasLostWithItsOnlyDisk) {
   ChangingSet set(205757);
   play_and_check(set);
 }

@@ -402,7 +402,7 @@ TEST_P(RandomLegs, ThatAreCopiesLoseNothingWhileOneIsWhole) {
   }
 }
 
-TEST(OpenLegs, DISABLED_APictureThatStopsAfterPaddingIsNotPlayed) {
+TEST(OpenLegs, APictureThatStopsAfterPaddingIsNotPlayed) {
   EXPECT_EQ(World(Kind::kClear, 5031).run(), "");
 }
 
