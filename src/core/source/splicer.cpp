@@ -201,14 +201,16 @@ void Splicer::find_borrowed_place() {
   borrowed_place_ = find_place(borrowed_, passed_, borrowed_place_);
 }
 
+bool Splicer::is_at_cut_without_silence() const {
+  if (!has_own() || own_place_.lacked != 0) return false;
+  const PacketLog::Entry& next = own_[own_place_.next];
+  return break_before(next).new_sender.value_or(InputSender{}).is_cut &&
+         next.arrived <= passed_arrival_ + longest_usual_pause();
+}
+
 std::optional<Splicer::Leg> Splicer::next_leg(LocalTime now) const {
-  // A cut with no silence before it leaves no time for the pictures that it leaps over.
-  if (has_own() && own_place_.lacked == 0) {
-    const PacketLog::Entry& next = own_[own_place_.next];
-    if (break_before(next).new_sender.value_or(InputSender{}).is_cut &&
-        next.arrived <= passed_arrival_ + longest_usual_pause())
-      return Leg::kOwn;
-  }
+  // Such a cut leaves no time for the pictures that it leaps over.
+  if (is_at_cut_without_silence()) return Leg::kOwn;
   const std::optional<CopyPlace>& theirs = borrowed_place_;
   const Duration overdue =
       has_own() ? now - own_[own_place_.next].arrived - patience_.value() : -kForever;

@@ -109,6 +109,7 @@ class Splicer final : public InputSink {
   /// A slower leg or sender may bring pictures that a loan has passed on, even seconds later.
   void skip_lent_pictures();
   void find_borrowed_place();
+  [[nodiscard]] bool is_at_cut_without_silence() const;
   /// Nothing if it is too soon to say.
   [[nodiscard]] std::optional<Leg> next_leg(LocalTime now) const;
   [[nodiscard]] std::optional<Leg> leg_after_pause(Duration overdue) const;
