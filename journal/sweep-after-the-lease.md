@@ -58,7 +58,7 @@ We had guessed that 5 in 93 hard worlds meant under one in a hundred fresh ones.
 
 ## What came of it
 
-The wrong worlds were traced in two halves, and six causes were mended. They close 15 of the 36, by reruns of those worlds alone. No fresh sweep was run after the mends.
+The wrong worlds were traced in two halves, and six causes were mended. With them 20 of the 36 are still wrong, by a rerun of those worlds alone. Two of the rest may have become right by chance. No fresh sweep was run after the mends.
 To end coasting in a split would close seven more, but darkens the smaller side of every hot split. That is [a trial](trials/no-coasting-while-apart.patch), and eleven tests fail with it.
 
 ## The manual's older figures
