@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "app/program/stuck_node.h"
 #include "os/net/inheritance.h"
 #include "os/net/os_clock.h"
 
@@ -71,10 +72,15 @@ MutableBytes Port::add_datagrams(LineIndex line, const Address& to, size_t size,
     last_to_ = {line, to};
     last_from_ = origin_for(line, to);
     last_sender_ = &station_for(line, to).sender;
+    if (!last_from_ || has_left_) last_sender_ = nullptr;
   }
-  if (last_from_ && !has_left_) return last_sender_->add(to, size, *last_from_, count);
+  if (last_sender_ != nullptr) return last_sender_->add(to, size, *last_from_, count);
   discarded_.resize(size);
   return discarded_;
+}
+
+void Port::seal(const Cipher& key, MutableBytes datagrams, size_t size) {
+  if (last_sender_ != nullptr) last_sender_->seal(key, datagrams, size);
 }
 
 void Port::end_run() {
@@ -98,7 +104,7 @@ Port::Station& Port::station_for(LineIndex line, const Address& to) {
 
 bool Port::is_full(LineIndex line, const Address& to) {
   const auto station = stations_.find(rotation_ ? rotation_->port_of({line, to}) : 0);
-  if (station == stations_.end() || !station->second.sender.has_sidings()) return false;
+  if (station == stations_.end() || !station->second.sender.is_any_full()) return false;
   const std::optional<Origin> from = origin_for(line, to);
   return from && station->second.sender.is_full(to, *from);
 }
@@ -119,8 +125,19 @@ void Port::flush() {
 }
 
 void Port::leave() {
+  first_.sender.stop_thread();
   flush();
   has_left_ = true;
+}
+
+void Port::start_sender(std::function<void()> prepare) {
+  first_.sender.start_thread(std::move(prepare), end_stuck_node);
+}
+
+Duration Port::note_turn(LocalTime now, Duration length, Duration own) {
+  const Duration beyond = load_.note_turn(now, length, own, first_.sender.take_thread_time());
+  first_.sender.use_thread(load_.needs_thread());
+  return beyond;
 }
 
 void Port::report(const SendFailures& failures) {

@@ -7,11 +7,12 @@
 
 #include <map>
 
+#include "app/program/sealing_sender.h"
+#include "app/program/sending_load.h"
 #include "core/host/host.h"
 #include "os/net/port_rotation.h"
 #include "os/net/reply_addresses.h"
 #include "os/net/udp_receiver.h"
-#include "os/net/udp_sender.h"
 
 namespace lockstep {
 
@@ -30,11 +31,19 @@ class Port {
 
   /// As DatagramSink's.
   MutableBytes add_datagrams(LineIndex line, const Address& to, size_t size, size_t count);
+  void seal(const Cipher& key, MutableBytes datagrams, size_t size);
   void end_run();
   bool is_full(LineIndex line, const Address& to);
   void flush();
-  /// Sends what is waiting, and from then on nothing, since another process has the port.
+  /// Sends what is waiting, and from then on nothing, since the node ends or another process
+  /// has the port.
   void leave();
+
+  /// For a server: starts a thread that seals and sends whenever the turns grow long. That calls
+  /// `prepare` first. Throws std::system_error.
+  void start_sender(std::function<void()> prepare);
+  /// As SendingLoad's.
+  Duration note_turn(LocalTime now, Duration length, Duration own);
 
   /// Call it a few times a second.
   void review(LocalTime now);
@@ -56,7 +65,7 @@ class Port {
 
     UdpSocket socket;
     UdpReceiver receiver{socket};
-    UdpSender sender{socket};
+    SealingSender sender{socket};
     /// The kernel's count of the arrivals that it had no room for, which an upgrade does not reset.
     std::optional<std::uint32_t> drops;
   };
@@ -86,7 +95,9 @@ class Port {
   /// The last datagram's ends: most datagrams continue a run to one peer.
   std::optional<std::pair<LineIndex, Address>> last_to_;
   std::optional<Origin> last_from_;
-  UdpSender* last_sender_ = nullptr;
+  /// Null if that datagram was discarded.
+  SealingSender* last_sender_ = nullptr;
+  SendingLoad load_;
 };
 
 }  // namespace lockstep

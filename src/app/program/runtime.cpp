@@ -136,7 +136,7 @@ void Runtime::run() {
   if (ends_.dismiss_backup()) take_turn();
   host_.note_stop();
   operations_.stop(local_now());
-  port_.flush();
+  port_.leave();
   report({.name = "stopped", .message = config_.name() + " has stopped"});
 }
 
@@ -150,6 +150,11 @@ void Runtime::start() {
   const Priority priority =
       config_.role() == Role::kEdge ? Priority::kPlayout : Priority::kForwarding;
   const bool realtime = config_.realtime && raise_priority(priority);
+  if (config_.role() != Role::kEdge && usable_cores() > 1) {
+    port_.start_sender([wanted = config_.realtime, priority] {
+      if (wanted) raise_priority(priority);
+    });
+  }
   const bool locked = config_.realtime && lock_memory();
   report({.name = "started",
           .message = fmt::format("{} {} of the set {}", to_string(config_.role()), config_.name(),
@@ -201,7 +206,10 @@ void Runtime::take_turn() {
     // Reading for longer than its share is a flood's doing, which no shedding of children cures.
     const Duration work = sending + std::min(received - start, kReceivingPerSending * sending);
     const double own = to_seconds(thread_time() - had_core) / to_seconds(end - start + 1ns);
-    host_.note_busy(end, work, from_seconds(to_seconds(work) * std::max(1 - own, 0.0)));
+    // The sending thread's time counts in place of this one's, if it is the busier.
+    Duration ran = from_seconds(to_seconds(work) * std::min(own, 1.0));
+    ran += port_.note_turn(end, end - start, ran);
+    host_.note_busy(end, std::max(work, ran), std::max(work, ran) - ran);
   }
   host_.note_turn(end, end - start);
   // To stop listening costs a wake-up of its own, so it pays only while arrivals come thick.

@@ -51,6 +51,9 @@ class Runtime final : private Platform {
  private:
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;
   MutableBytes add_datagrams(LineIndex line, const Address& to, size_t size, size_t count) override;
+  void seal(Cipher& key, MutableBytes datagrams, size_t size) override {
+    port_.seal(key, datagrams, size);
+  }
   [[nodiscard]] bool joins_runs() const override { return true; }
   void end_run() override { port_.end_run(); }
   bool is_full(LineIndex line, const Address& to) override { return port_.is_full(line, to); }

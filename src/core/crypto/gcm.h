@@ -23,8 +23,8 @@ class Gcm {
 };
 
 /// Runs anywhere.
-std::unique_ptr<Gcm> make_openssl_gcm(const SecretSeed& key);
+std::shared_ptr<Gcm> make_openssl_gcm(const SecretSeed& key);
 /// Several times as fast for a packet, but null unless this is an x86-64 with AES instructions.
-std::unique_ptr<Gcm> make_ipsec_mb_gcm(const SecretSeed& key);
+std::shared_ptr<Gcm> make_ipsec_mb_gcm(const SecretSeed& key);
 
 }  // namespace lockstep

@@ -52,15 +52,15 @@ class IpsecMbGcm final : public Gcm {
 
 }  // namespace
 
-std::unique_ptr<Gcm> make_ipsec_mb_gcm(const SecretSeed& key) {
-  return routines() != nullptr ? std::make_unique<IpsecMbGcm>(key) : nullptr;
+std::shared_ptr<Gcm> make_ipsec_mb_gcm(const SecretSeed& key) {
+  return routines() != nullptr ? std::make_shared<IpsecMbGcm>(key) : nullptr;
 }
 
 }  // namespace lockstep
 
 #else
 
-std::unique_ptr<lockstep::Gcm> lockstep::make_ipsec_mb_gcm(const SecretSeed& /*key*/) {
+std::shared_ptr<lockstep::Gcm> lockstep::make_ipsec_mb_gcm(const SecretSeed& /*key*/) {
   return nullptr;
 }
 

@@ -51,8 +51,8 @@ class OpensslGcm final : public Gcm {
 
 }  // namespace
 
-std::unique_ptr<Gcm> make_openssl_gcm(const SecretSeed& key) {
-  return std::make_unique<OpensslGcm>(key);
+std::shared_ptr<Gcm> make_openssl_gcm(const SecretSeed& key) {
+  return std::make_shared<OpensslGcm>(key);
 }
 
 }  // namespace lockstep

@@ -15,8 +15,8 @@ Bytes random_bytes(Random& random, size_t size) {
 
 TEST(Gcm, EitherLibraryOpensWhatTheOtherSealedAndNothingElse) {
   const SecretSeed key = Digest{7, 8, 9};
-  std::unique_ptr<Gcm> sealer = make_openssl_gcm(key);
-  std::unique_ptr<Gcm> opener = make_ipsec_mb_gcm(key);
+  std::shared_ptr<Gcm> sealer = make_openssl_gcm(key);
+  std::shared_ptr<Gcm> opener = make_ipsec_mb_gcm(key);
   if (!opener) GTEST_SKIP() << "this processor has only OpenSSL's";
   Random random(1);
   for (size_t round = 0; round < 3000; ++round, std::swap(sealer, opener)) {

@@ -113,22 +113,23 @@ bool Link::seal(Session& session, const Path& path, const Address& to, const Mes
   if (sent + count > wire::Counter::kLastNumber) return false;
   const size_t head_bytes = run.head_bytes();
   const size_t size = run.message_bytes() + kSealBytes;
-  MutableBytes room;
-  for (size_t index = 0; index < count; ++index, room = room.subspan(size)) {
+  for (size_t index = 0; index < count;) {
     if (singly) endpoint_.network.end_run();
-    if (room.empty())
-      room = endpoint_.add_datagrams({path.line, to}, size, singly ? 1 : count - index);
-    const wire::DataHeader header{{wire::PacketType::kData, session.their_index},
-                                  {path.line, path.peer_line, sent++}};
-    std::memcpy(room.data(), &header, sizeof header);
-    const MutableBytes text = room.first(size).subspan(sizeof header);
-    const ByteView body = run.bodies[index];
-    ensure(body.size() == run.bodies.front().size(), "a run's messages are of one size");
-    // GCC 12 makes a slow loop of std::ranges::copy here, and calls memmove for this.
-    std::uint8_t* end = std::copy_n(run.prefix.data(), run.prefix.size(), text.data());
-    end = std::copy_n(run.heads.data() + (index * head_bytes), head_bytes, end);
-    std::copy_n(body.data(), body.size(), end);
-    session.sealer.seal(header.counter.word, text);
+    const MutableBytes room =
+        endpoint_.add_datagrams({path.line, to}, size, singly ? 1 : count - index);
+    for (size_t at = 0; at < room.size(); at += size, ++index) {
+      const wire::DataHeader header{{wire::PacketType::kData, session.their_index},
+                                    {path.line, path.peer_line, sent++}};
+      std::memcpy(&room[at], &header, sizeof header);
+      const ByteView body = run.bodies[index];
+      ensure(body.size() == run.bodies.front().size(), "a run's messages are of one size");
+      // GCC 12 makes a slow loop of std::ranges::copy here, and calls memmove for this.
+      std::uint8_t* end = &room[at + sizeof header];
+      end = std::copy_n(run.prefix.data(), run.prefix.size(), end);
+      end = std::copy_n(run.heads.data() + (index * head_bytes), head_bytes, end);
+      std::copy_n(body.data(), body.size(), end);
+    }
+    endpoint_.network.seal(session.sealer, room, size);
   }
   return true;
 }

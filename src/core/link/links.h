@@ -28,6 +28,11 @@ inline constexpr size_t kFeedTagBytes = 2;
 inline constexpr size_t kSafeMessageBytes =
     kDefaultPacketBytes - kIpUdpBytes - kSealBytes - kFeedTagBytes;
 
+class Cipher;
+
+/// Seals a link's datagrams in place. They are of `size` bytes each, and lie end to end.
+void seal_datagrams(Cipher& key, MutableBytes datagrams, size_t size);
+
 class DatagramSink {
  public:
   virtual ~DatagramSink() = default;
@@ -38,6 +43,11 @@ class DatagramSink {
   virtual MutableBytes add_datagrams(LineIndex line, const Address& to, size_t size,
                                      size_t /*count*/) {
     return add_datagram(line, to, size);
+  }
+  /// The room that was given last has been filled, and must be sealed before it leaves. A sink may
+  /// do that later, with a copy of `key`.
+  virtual void seal(Cipher& key, MutableBytes datagrams, size_t size) {
+    seal_datagrams(key, datagrams, size);
   }
   /// Whether such a run crosses the kernel as one packet, which a faulty driver can lose.
   [[nodiscard]] virtual bool joins_runs() const { return false; }

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "core/base/ensure.h"
 #include "os/net/control_message.h"
 #include "os/net/os_clock.h"
 #include "os/net/segmentation.h"
@@ -22,43 +21,17 @@ constexpr Duration kLongestWait = 100ms;
 
 }  // namespace
 
-bool UdpSender::Run::can_take(size_t size) const {
-  return size <= segment_bytes && bytes % segment_bytes == 0 && datagrams() < kMostSegments &&
-         bytes + size <= kMostSegmentedBytes;
-}
-
 UdpSender::UdpSender(const UdpSocket& socket)
     : socket_(socket),
       // A kernel before 4.18 would ignore the request, and send a run as one huge datagram.
-      segmenting_(socket.option(SOL_UDP, UDP_SEGMENT) >= 0),
-      memory_(std::make_unique_for_overwrite<decltype(memory_)::element_type>()) {}
+      segmenting_(socket.option(SOL_UDP, UDP_SEGMENT) >= 0) {}
 
 MutableBytes UdpSender::add(const Address& to, size_t size, const Origin& from, size_t most) {
-  if (size == 0) return {};
-  if (is_run_open_ && runs_.back().to == to && runs_.back().from == from &&
-      runs_.back().can_take(size)) {
-    runs_.back().bytes += size;
-  } else {
-    if (used_ >= kFlushBytes) send_queued();
-    ensure(used_ + size <= kQueueBytes, "a datagram is no larger than UDP allows");
-    const Run run{to, from, memory_->data() + used_, size, size};
-    if (socket_.family() == AF_INET && !to.is_v4()) {
-      count_failure(run, EAFNOSUPPORT);
-      return {run.data, size};
-    }
-    runs_.push_back(run);
-    is_run_open_ = segmenting_ && (unsegmented_.empty() || !unsegmented_.contains(to));
+  if (!own_.can_take(to, size, from)) {
+    send(own_);
+    own_.clear();
   }
-  size_t bytes = size;
-  if (Run& run = runs_.back(); is_run_open_ && size == run.segment_bytes) {
-    const size_t capacity = std::min(kMostSegments * size, kMostSegmentedBytes);
-    const size_t more =
-        std::min(most - 1, (capacity - std::min(capacity, run.bytes)) / size) * size;
-    run.bytes += more;
-    bytes += more;
-  }
-  used_ += bytes;
-  return {memory_->data() + used_ - bytes, bytes};
+  return own_.add(to, size, from, most);
 }
 
 void UdpSender::flush() {
@@ -71,10 +44,20 @@ void UdpSender::flush() {
       close_sidings();
     }
   }
-  send_queued();
+  send(own_);
+  own_.clear();
 }
 
-void UdpSender::send_queued() {
+void UdpSender::send(const DatagramBatch& batch) {
+  for (const DatagramBatch::Run& run : batch.runs()) {
+    if (socket_.family() == AF_INET && !run.to.is_v4()) {
+      count_failure({run}, EAFNOSUPPORT);
+      continue;
+    }
+    runs_.push_back({run});
+    if (!segmenting_ || (!unsegmented_.empty() && unsegmented_.contains(run.to)))
+      split(runs_, runs_.size() - 1);
+  }
   if (!sidings_.empty()) {
     std::erase_if(runs_, [this](const Run& run) {
       const bool has_siding = sidings_.contains({run.to, run.from});
@@ -85,8 +68,6 @@ void UdpSender::send_queued() {
   send(socket_, runs_);
   for (const Run& run : runs_) send_aside(run);
   runs_.clear();
-  is_run_open_ = false;
-  used_ = 0;
 }
 
 void UdpSender::send(const UdpSocket& socket, std::vector<Run>& runs) {
@@ -101,6 +82,8 @@ void UdpSender::send(const UdpSocket& socket, std::vector<Run>& runs) {
     } else if (errno == EAGAIN) {
       break;
     } else if (runs[done].datagrams() > 1 && refuses_to_segment(errno)) {
+      if (unsegmented_.size() >= kMostUnsegmented) unsegmented_.clear();
+      unsegmented_.insert(runs[done].to);
       split(runs, done);
     } else {
       count_failure(runs[done++], errno);
@@ -160,6 +143,14 @@ bool UdpSender::is_full(const Address& to, const Origin& from) const {
   return found != sidings_.end() && !found->second.waiting.empty();
 }
 
+std::vector<UdpSender::Way> UdpSender::full_ways() const {
+  std::vector<Way> ways;
+  for (const auto& [way, siding] : sidings_) {
+    if (!siding.waiting.empty()) ways.push_back(way);
+  }
+  return ways;
+}
+
 msghdr UdpSender::describe(const Run& run, Slot& slot) const {
   slot.to = SocketAddress(run.to, socket_.family());
   slot.buffer = {.iov_base = run.data, .iov_len = run.bytes};
@@ -177,8 +168,6 @@ msghdr UdpSender::describe(const Run& run, Slot& slot) const {
 
 void UdpSender::split(std::vector<Run>& runs, size_t index) {
   const Run run = runs[index];
-  if (unsegmented_.size() >= kMostUnsegmented) unsegmented_.clear();
-  unsegmented_.insert(run.to);
   runs.insert(runs.begin() + static_cast<std::ptrdiff_t>(index), run.datagrams() - 1, run);
   for (size_t done = 0; done < run.bytes; done += run.segment_bytes) {
     Run& single = runs[index++];
@@ -188,7 +177,7 @@ void UdpSender::split(std::vector<Run>& runs, size_t index) {
 }
 
 void UdpSender::count_failure(const Run& run, int error) {
-  failures_ = {.datagrams = failures_.datagrams + run.datagrams(), .error = error, .to = run.to};
+  failures_ += {.datagrams = run.datagrams(), .error = error, .to = run.to};
 }
 
 }  // namespace lockstep

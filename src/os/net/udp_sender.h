@@ -20,7 +20,7 @@
 
 #include "core/base/bytes.h"
 #include "core/base/time.h"
-#include "os/net/local_lines.h"
+#include "os/net/datagram_batch.h"
 #include "os/net/socket_address.h"
 #include "os/net/udp_socket.h"
 
@@ -32,17 +32,25 @@ struct SendFailures {
   /// The errno and the destination of the last. ENOBUFS means that it waited too long for room.
   int error = 0;
   Address to;
+
+  void operator+=(const SendFailures& later) {
+    if (later.datagrams > 0) *this = {datagrams + later.datagrams, later.error, later.to};
+  }
 };
 
 class UdpSender {
  public:
+  using Way = std::pair<Address, Origin>;
+
   /// `socket` must outlive this.
   explicit UdpSender(const UdpSocket& socket);
 
   /// Room for one datagram, or for up to `most` in a row. The caller fills it before its next call.
   MutableBytes add(const Address& to, size_t size, const Origin& from = {}, size_t most = 1);
   /// The next datagram does not join the run of the last.
-  void end_run() { is_run_open_ = false; }
+  void end_run() { own_.end_run(); }
+  /// Sends a batch that was laid out elsewhere, and copies what has to wait for room.
+  void send(const DatagramBatch& batch);
 
   /// Sends what the kernel has room for, and never blocks.
   void flush();
@@ -50,17 +58,14 @@ class UdpSender {
   void watch(std::vector<pollfd>& watched) const;
   /// Whether datagrams for `to` are waiting for room in the kernel.
   [[nodiscard]] bool is_full(const Address& to, const Origin& from = {}) const;
-  /// While it is false, so is every is_full().
+  /// Those that are, in order.
+  [[nodiscard]] std::vector<Way> full_ways() const;
   [[nodiscard]] bool has_sidings() const { return !sidings_.empty(); }
 
   /// Since its last call.
   SendFailures take_failures() { return std::exchange(failures_, {}); }
 
  private:
-  /// Sending this much at a time lets the kernel copy it while it is still in the cache.
-  static constexpr size_t kFlushBytes = size_t{256} << 10U;
-  /// A run that begins below kFlushBytes ends within this.
-  static constexpr size_t kQueueBytes = kFlushBytes + 65'536;
   static constexpr size_t kBatch = 64;
 
   /// A run's own copy of its bytes, while it waits in a siding.
@@ -68,17 +73,8 @@ class UdpSender {
     Bytes bytes;
     LocalTime since;
   };
-  /// Datagrams of `segment_bytes` each, but for the last, which may be shorter.
-  struct Run {
-    Address to;
-    Origin from;
-    std::uint8_t* data = nullptr;
-    size_t bytes = 0;
-    size_t segment_bytes = 0;
+  struct Run : DatagramBatch::Run {
     std::shared_ptr<Kept> kept;
-
-    [[nodiscard]] size_t datagrams() const { return (bytes + segment_bytes - 1) / segment_bytes; }
-    [[nodiscard]] bool can_take(size_t size) const;
   };
   struct Siding {
     UdpSocket socket;
@@ -92,8 +88,6 @@ class UdpSender {
     alignas(cmsghdr) std::array<char, 64> control{};
   };
 
-  /// Empties runs_, into the kernel or into sidings.
-  void send_queued();
   /// Sends from the front of `runs` until the socket is full, and leaves the rest.
   void send(const UdpSocket& socket, std::vector<Run>& runs);
   /// Opens the run's siding if it has none.
@@ -102,19 +96,19 @@ class UdpSender {
   /// Closes those that are no longer needed.
   void close_sidings();
   msghdr describe(const Run& run, Slot& slot) const;
-  /// Turns a run that the kernel would not segment into its datagrams.
-  void split(std::vector<Run>& runs, size_t index);
+  /// Turns a run that the kernel will not segment into its datagrams.
+  static void split(std::vector<Run>& runs, size_t index);
   void count_failure(const Run& run, int error);
 
   const UdpSocket& socket_;
   bool segmenting_;
   /// Where the kernel has lately refused. It depends on the route, so other peers keep the offload.
   std::unordered_set<Address> unsegmented_;
-  std::unique_ptr<std::array<std::uint8_t, kQueueBytes>> memory_;
-  size_t used_ = 0;
+  /// What add() has laid out.
+  DatagramBatch own_;
+  /// Those of the batch that is being sent.
   std::vector<Run> runs_;
-  bool is_run_open_ = false;
-  std::map<std::pair<Address, Origin>, Siding> sidings_;
+  std::map<Way, Siding> sidings_;
   /// When refusals are next forgotten, and sidings closed.
   LocalTime review_at_ = kLongAgo;
   std::array<Slot, kBatch> slots_{};
