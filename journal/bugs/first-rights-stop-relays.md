@@ -12,3 +12,16 @@ for lost, and fed no edge for about a second.
 Seeds 1 to 6 now miss no frame, and have at most 5 such warnings.
 
 `Room.ANewPlanWaitsForTheFeedOnAFullUplink` shows it.
+
+## Again, for a relay with an empty log
+
+**Found** by CI, as a failure of `NetworksTest.ARelayBehindAForwardedPortIsFoundAndFollowedByItsName`: its edge left a sound relay because "it fell silent".
+[steady-clock.md](../steady-clock.md#a-failure-that-was-no-stall) has the search.
+
+**Cause.** The exception above was only for a log with keepers. When the entry that begins a log was lost on its way to a relay, and an edge had it from the source,
+the relay fed no edge until the entry came again, about 200 ms later.
+
+**Fix.** The exception now asks whether the relay has been level, since it started, with a server that has the rights. That also holds for an empty log, and no longer for a relay that restarts with an old disk.
+If the source's word is lost too, the relay still stops until that is repeated, which is every 50 ms.
+
+`SmallSet.ARelayFeedsOnWhileTheFirstEntryReachesItAfterItsEdge` shows it.

@@ -656,6 +656,29 @@ TEST_F(SmallSet, ARenewalGivesAServerUpOnlyUntilTheKeeperRestarts) {
   EXPECT_EQ(run(source, granting("lima")).kind, kDone);
 }
 
+TEST_F(SmallSet, ARelayFeedsOnWhileTheFirstEntryReachesItAfterItsEdge) {
+  const Member& relay = add("relay", Role::kRelay);
+  const Member& oslo = add("oslo", Role::kEdge);
+  network.run_for(3s);
+  const DeskAnswer survey = ask(source, {.kind = Asked::kSurvey});
+  const SignedEntry first = source.control.log()->draft_generation(
+      1, {.candidacies = survey.candidacies}, test_authority(), survey.keepers);
+  // The source's word on where its log stands is short, and gets through.
+  bool loses_entries = true;
+  network.tamper = [&](const Datagram& datagram) {
+    return !loses_entries || datagram.from != source.address || datagram.to != relay.address ||
+           datagram.bytes.size() < 200;
+  };
+  source.control.serve(network.now, {.kind = Asked::kPropose, .entry = first}, [](auto...) {});
+  const auto stops_feeding = [&] { return !relay.allows("oslo"); };
+  EXPECT_FALSE(network.run_until(stops_feeding, 3s));
+  EXPECT_EQ(oslo.control.decisions()->position(), first.position());
+  EXPECT_EQ(relay.control.decisions()->position(), Position{});
+  loses_entries = false;
+  EXPECT_FALSE(network.run_until(stops_feeding, 3s));
+  EXPECT_EQ(relay.control.decisions()->position(), first.position());
+}
+
 TEST_F(SmallSet, NotEvenTheAdmittingKeyBeginsALogWithoutASpareButNoLaterCommandWaitsForIt) {
   source.control.note_admitted({{Role::kRelay, "relay"}, {Role::kRelay, "spare"}});
   Member& relay = add("relay", Role::kRelay);

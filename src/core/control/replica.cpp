@@ -96,14 +96,15 @@ bool Replica::has_lost_rights() const {
   if (unread == Unread::kLog && log_.keepers().empty() && around_.gossip.caught_up_with().empty())
     return true;
   if (log_.facts().contains(fact::kStamp) || !exchange_.knows_of_other_rights()) return false;
-  // A set's first rights are on their way like any other entry. If this relay has restarted without
-  // them, it is not fed until it has them.
-  const auto has_them = [this](const Peer* peer) {
+  // A server that this relay was once level with has had them since, so they are a set's first and
+  // are on their way like any other entry. A relay that has restarted without them was never level.
+  const auto has_new_ones = [this](const Peer* peer) {
     const Position theirs = around_.gossip.word_of(*peer).value_or(Gossip::Word{}).position;
-    return peer->role() != Role::kEdge && theirs.has_keepers && theirs.edition > 0;
+    return around_.gossip.caught_up_with().contains(peer->id) && theirs.has_keepers &&
+           theirs.edition > 0;
   };
-  return around_.own().role != Role::kRelay || log_.keepers().empty() ||
-         log_.position().edition > 0 || std::ranges::none_of(around_.links.peers(), has_them);
+  return around_.own().role != Role::kRelay || log_.position().edition > 0 ||
+         std::ranges::none_of(around_.links.peers(), has_new_ones);
 }
 
 void Replica::note_folder(LocalTime now, std::span<const KnownServer> admitted,
