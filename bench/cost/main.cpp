@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <numeric>
 
 #include "bench/cost/trial.h"
 
@@ -18,6 +19,7 @@ struct Options {
   size_t relays = 1;
   std::optional<double> kill_at;
   size_t feeds = 1;
+  bool uneven = false;
   size_t stand_ins = 0;
   std::vector<std::string> segmenters{"device", "kernel"};
   double loss = 0;
@@ -29,11 +31,23 @@ struct Options {
 constexpr const char* kRow =
     "{:8} {:6} {:>4} {:>5} | {:>7} {:>7} {:>6} | {:>6} {:>6} {:>5} | {:>5} | {:>8} {:>4} {}\n";
 
-World make_world(const Options& options, const std::string& encoder, double mbps, int edges) {
-  const double all_mbps = mbps * static_cast<double>(options.feeds);
+/// Each feed's rate. Uneven ones fall as 1, 1/2, 1/3 and so on, and have the same mean.
+std::vector<double> rates_of_feeds(const Options& options, double mbps) {
+  std::vector<double> rates(options.feeds, mbps);
+  if (!options.uneven) return rates;
+  for (double rank = 1; double& rate : rates) rate = 1 / rank++;
+  const double scale =
+      mbps * static_cast<double>(options.feeds) / std::reduce(rates.begin(), rates.end());
+  for (double& rate : rates) rate *= scale;
+  return rates;
+}
+
+World make_world(const Options& options, const std::string& encoder, std::span<const double> rates,
+                 int edges) {
+  const double all_mbps = std::reduce(rates.begin(), rates.end());
   std::vector<std::string> overrides{
       fmt::format("seconds={}", options.seconds),
-      fmt::format("feed.mbps={}", mbps),
+      fmt::format("feed.mbps={}", rates.front()),
       fmt::format("feed.paced={}", encoder == "paced"),
       fmt::format("source.uplink_mbps={}",
                   25 * std::max(1., all_mbps / 8) * static_cast<double>(options.relays)),
@@ -46,8 +60,9 @@ World make_world(const Options& options, const std::string& encoder, double mbps
   }
   overrides.insert(overrides.end(), options.assignments.begin(), options.assignments.end());
   Scenario scenario = load_scenario(COST_SCENARIO, overrides);
-  for (size_t feed = 1; feed < options.feeds; ++feed) {
+  for (size_t feed = 1; feed < rates.size(); ++feed) {
     scenario.extra_feeds.push_back({scenario.feed, fmt::format("feed-{}", feed), {"eu"}});
+    scenario.extra_feeds.back().mbps = rates[feed];
   }
   return World(scenario);
 }
@@ -100,12 +115,20 @@ void print_crowd(const Outcome& outcome, const std::string& segmenter, int edges
 /// Returns whether the promises were kept.
 bool run_case(const Options& options, const std::string& system, const std::string& encoder,
               double mbps, int edges) {
-  const World world = make_world(options, encoder, mbps, edges);
-  const bool ours = system == "lockstep";
-  if (!ours || options.stand_ins == 0) {
-    const Outcome outcome = ours ? try_lockstep(world, options.rig) : try_srt(world, options.rig);
+  const std::vector<double> rates = rates_of_feeds(options, mbps);
+  if (system == "srt") {
+    std::vector<World> worlds;
+    worlds.reserve(rates.size());
+    for (const double& rate : rates)
+      worlds.push_back(make_world(options, encoder, {&rate, 1}, edges));
+    print_row(try_srt(worlds, options.rig), system, encoder, mbps, edges);
+    return true;
+  }
+  const World world = make_world(options, encoder, rates, edges);
+  if (options.stand_ins == 0) {
+    const Outcome outcome = try_lockstep(world, options.rig);
     print_row(outcome, system, encoder, mbps, edges);
-    return !ours || outcome.report.promises_kept();
+    return outcome.report.promises_kept();
   }
   bool kept = true;
   for (const std::string& segmenter : options.segmenters) {
@@ -161,8 +184,12 @@ int main(int argc, char** argv) {
   app.add_option("--keep", options.rig.keep, "Keeps the last run's log in this folder");
   app.add_option("--loss", options.loss, "Of packets between the relay and its edges, each way")
       ->check(CLI::Range(0.0, 1.0));
-  auto* feeds = app.add_option("--feeds", options.feeds, "Every edge plays them all. Not for SRT")
-                    ->check(CLI::PositiveNumber);
+  auto* feeds =
+      app.add_option("--feeds", options.feeds,
+                     "Every edge plays them all. SRT has processes for each, which are added up")
+          ->check(CLI::PositiveNumber);
+  app.add_flag("--uneven", options.uneven,
+               "The feeds' rates fall as 1, 1/2, 1/3 and so on, and --mbps is their mean");
   app.add_option("--stand-ins", options.stand_ins,
                  "Light edges, besides the others. They need root. Not for SRT")
       ->excludes(feeds);

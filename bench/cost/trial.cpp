@@ -33,6 +33,17 @@ Command srt_command(const World& world, const std::vector<Placement>& places, No
                     feed}};
 }
 
+void add_costs(Report& all, const Report& one) {
+  all.missed_at_worst_edge += one.missed_at_worst_edge;
+  for (size_t at = 0; at < all.roles.size(); ++at) {
+    RoleReport& sum = all.roles[at];
+    const RoleReport& role = one.roles.at(at);
+    sum.mbps_sent += role.mbps_sent;
+    sum.mean_cpu = sum.mean_cpu.value_or(NAN) + role.mean_cpu.value_or(NAN);
+    sum.peak_memory_mb = sum.peak_memory_mb.value_or(NAN) + role.peak_memory_mb.value_or(NAN);
+  }
+}
+
 }  // namespace
 
 Outcome try_lockstep(const World& world, const RigOptions& options) {
@@ -63,9 +74,17 @@ Outcome try_crowd(const World& world, RigOptions options, Segmenter segmenter, s
   return {std::move(report), crowd.finish(), floor.get()};
 }
 
-Outcome try_srt(const World& world, RigOptions options) {
-  options.stand_in = std::bind_front(srt_command, std::cref(world));
-  return {Rig(world, options).run()};
+Outcome try_srt(std::span<const World> worlds, const RigOptions& options) {
+  std::vector<std::future<Report>> runs;
+  for (const World& world : worlds) {
+    RigOptions own = options;
+    own.stand_in = std::bind_front(srt_command, std::cref(world));
+    if (!runs.empty()) own.keep.clear();
+    runs.push_back(std::async(std::launch::async, [&world, own] { return Rig(world, own).run(); }));
+  }
+  Report all = runs.front().get();
+  for (std::future<Report>& run : std::span(runs).subspan(1)) add_costs(all, run.get());
+  return {std::move(all)};
 }
 
 }  // namespace lockstep::lab

@@ -18,7 +18,9 @@ Outcome try_lockstep(const World& world, const RigOptions& options);
 /// timed meanwhile, so that both meet the same machine.
 Outcome try_crowd(const World& world, RigOptions options, Segmenter segmenter, size_t stand_ins,
                   double loss);
-/// srt-live-transmit as source and edges, and srt-gateway between them, all unencrypted.
-Outcome try_srt(const World& world, RigOptions options);
+/// srt-live-transmit as source and edges, and srt-gateway between them, all unencrypted. Each
+/// world has one feed. They run side by side, and their roles' costs and missed frames are added
+/// up.
+Outcome try_srt(std::span<const World> worlds, const RigOptions& options);
 
 }  // namespace lockstep::lab
