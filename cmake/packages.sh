@@ -3,8 +3,8 @@
 
 library_packages=(
   libbitstream-dev libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libgmock-dev
-  libgtest-dev libisal-dev libprotozero-dev libsodium-dev libsrt-openssl-dev libssl-dev
-  libsystemd-dev libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev zlib1g-dev
+  libgtest-dev libisal-dev libmimalloc-dev libprotozero-dev libsodium-dev libsrt-openssl-dev
+  libssl-dev libsystemd-dev libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev zlib1g-dev
 )
 amd64_packages=(libipsec-mb-dev)
 build_packages=(cmake g++ ninja-build pkgconf "${library_packages[@]}")

@@ -6,6 +6,11 @@ target_compile_definitions(lockstep_app PUBLIC LOCKSTEP_VERSION="${PROJECT_VERSI
 
 add_executable(lockstep main.cpp)
 target_link_libraries(lockstep PRIVATE lockstep_app)
+# The sanitizers bring allocators of their own.
+if(NOT CMAKE_BUILD_TYPE MATCHES Sanitized)
+  target_link_libraries(lockstep PRIVATE mimalloc)
+  target_compile_definitions(lockstep PRIVATE LOCKSTEP_MIMALLOC)
+endif()
 # So that a stuck node can name its functions, though the package is stripped.
 set_target_properties(lockstep PROPERTIES ENABLE_EXPORTS ON)
 add_dependencies(programs lockstep)

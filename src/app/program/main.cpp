@@ -1,5 +1,8 @@
 #include <fmt/core.h>
 #include <unistd.h>
+#ifdef LOCKSTEP_MIMALLOC
+#include <mimalloc.h>
+#endif
 
 #include <CLI/CLI.hpp>
 
@@ -15,6 +18,11 @@
 #include "app/status/status_command.h"
 
 int main(int argc, char** argv) {
+#ifdef LOCKSTEP_MIMALLOC
+  // Freed memory is kept for reuse. Returning it to the kernel takes a lock that a preempted
+  // background thread can hold for many milliseconds. Huge pages stay off (journal/feeds-floor.md).
+  mi_option_disable(mi_option_allow_decommit);
+#endif
   CLI::App app("Carries a live feed to many sites, which all output each frame at the same moment.",
                "lockstep");
   app.set_version_flag("--version", "lockstep " LOCKSTEP_VERSION);

@@ -143,7 +143,6 @@ void Runtime::run() {
 void Runtime::start() {
   suspended_ = time_suspended();
   tighten_timers();
-  keep_freed_memory();
   // A stalled interface takes a socket for each peer.
   raise_open_file_limit();
   ends_.keep_apart_from_backup();

@@ -1,6 +1,5 @@
 #include "os/net/scheduling.h"
 
-#include <malloc.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -50,12 +49,6 @@ bool raise_priority(Priority priority, Inherited inherited, pid_t other) {
                                         .runtime_ns = kShortSlice.count()};
   syscall(SYS_sched_setattr, other, &attributes, 0);
   return false;
-}
-
-void keep_freed_memory() {
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, 256 << 20);
-  mallopt(M_TOP_PAD, 16 << 20);
 }
 
 size_t usable_cores() {

@@ -23,10 +23,6 @@ enum class Inherited : bool { kNo, kYes };
 /// it got real-time priority; if not it asks for short time slices, which helps from Linux 6.12 on.
 bool raise_priority(Priority priority, Inherited inherited = Inherited::kNo, pid_t other = 0);
 
-/// Has malloc reuse memory instead of returning it to the kernel. Mapping and unmapping take a lock
-/// that a preempted background thread can hold for many milliseconds.
-void keep_freed_memory();
-
 /// How many the process may run on.
 size_t usable_cores();
 
