@@ -21,7 +21,15 @@ struct FrameStart {
 Bytes seal_frame(const Frame& frame, ByteView packed, FrameStart start, const std::string& feed,
                  const SigningKey& key);
 
-/// The frame in `sealed`, or null unless the epoch's source signed exactly that.
-FramePtr open_frame(ByteView sealed, FrameStart start, const EpochStart& epoch_start);
+/// What shows that a frame is its source's.
+enum class Proof : std::uint8_t {
+  kSignature,
+  /// All of it came over the source's own authenticated link.
+  kLink,
+};
+
+/// The frame in `sealed`, or null unless it is exactly what the epoch's source made.
+FramePtr open_frame(ByteView sealed, FrameStart start, const EpochStart& epoch_start,
+                    Proof proof = Proof::kSignature);
 
 }  // namespace lockstep

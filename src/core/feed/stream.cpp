@@ -7,12 +7,16 @@ namespace {
 
 /// The supplier of a symbol that no one node answers for.
 constexpr NodeId kNobody{};
+/// An edge cannot tell a source that signs wrongly from a relay that alters frames. So a server
+/// checks one frame in so many that the link has proved, and names such a source itself.
+constexpr int kCheckOneIn = 64;
 
 }  // namespace
 
 Stream::Stream(SignedEpoch signed_epoch, FrameListener& listener)
     : signed_epoch_(std::move(signed_epoch)),
       tag_(tag_of(signed_epoch_.epoch())),
+      signer_(signed_epoch_.epoch_start.body.source.id()),
       listener_(listener),
       slots_(signed_epoch_.beacon.body.oldest_seq),
       held_(slots_.begin_seq()),
@@ -119,6 +123,7 @@ void Stream::add_symbol(const Delivery& delivery, Seq seq, ByteView symbol) {
   if (!in_window(seq)) return;
   if (is_contradicted(delivery.from, seq, symbol)) return blame(delivery.now, delivery.from);
   note_supplier(delivery.from);
+  if (delivery.from != signer_ && find(seq) == nullptr) note_foreign(seq);
   accept(delivery, seq, symbol);
   accept_solved(delivery);
 }
@@ -132,6 +137,8 @@ void Stream::add_parity(const Delivery& delivery, std::span<const Seq> members, 
   }
   extend_to(members.back() + 1);
   note_supplier(delivery.from);
+  // Parity carries a wrong symbol's error into every symbol that it helps to rebuild.
+  if (delivery.from != signer_ || members.front() < foreign_before_) note_foreign(members.back());
   ParityDecoder::Equation equation{.sum = Bytes(symbol_bytes())};
   std::ranges::copy(parity, equation.sum.begin());
   for (size_t rank = 0; rank < members.size(); ++rank) {
@@ -157,6 +164,16 @@ bool Stream::is_contradicted(NodeId supplier, Seq seq, ByteView offered) const {
 void Stream::note_supplier(NodeId supplier) {
   const NodeId last = std::exchange(last_supplier_, supplier);
   if (last != supplier && last != kNobody) mixed_before_ = end_seq() + kMaxGroupSpan;
+}
+
+void Stream::note_foreign(Seq seq) { foreign_before_ = std::max(end_seq(), seq + 1); }
+
+Proof Stream::choose_proof(Seq first) {
+  if (listener_.role() == Role::kEdge || first < foreign_before_ || signer_has_erred_)
+    return Proof::kSignature;
+  if (unchecked_left_-- > 0) return Proof::kLink;
+  unchecked_left_ = kCheckOneIn - 1;
+  return Proof::kSignature;
 }
 
 void Stream::accept_solved(const Delivery& delivery) {
@@ -196,21 +213,31 @@ bool Stream::follows(Seq seq) const {
 }
 
 void Stream::assemble(const Delivery& delivery, Seq first, Seq end) {
+  const Proof proof = choose_proof(first);
+  if (proof == Proof::kLink && listener_.role() == Role::kRelay) {
+    note_verified(delivery.now, first, end, slots_[first].capture);
+    return;
+  }
   Bytes sealed;
   sealed.reserve((end - first) * symbol_bytes());
   for (Seq seq = first; seq < end; ++seq) {
     if (find(seq) != nullptr) Writer(sealed).raw(symbol(seq).subspan(SymbolHeader::kBytes));
   }
   const FrameStart start{first, slots_[first].keyframe};
-  const FramePtr frame = open_frame(sealed, start, signed_epoch_.epoch_start.body);
+  const FramePtr frame = open_frame(sealed, start, signed_epoch_.epoch_start.body, proof);
   if (!frame || !agrees_with(*frame, first, end)) {
+    signer_has_erred_ |= first >= foreign_before_;
     reject(delivery.now, first, end);
     return;
   }
-  for (Seq seq = first; seq < end; ++seq) slots_[seq].verified = true;
-  newest_verified_ = std::max(newest_verified_, frame->capture);
-  judge_suspects(delivery.now, first, end);
+  note_verified(delivery.now, first, end, frame->capture);
   listener_.frame_verified(delivery.now, frame);
+}
+
+void Stream::note_verified(LocalTime now, Seq first, Seq end, FeedTime capture) {
+  for (Seq seq = first; seq < end; ++seq) slots_[seq].verified = true;
+  newest_verified_ = std::max(newest_verified_, capture);
+  judge_suspects(now, first, end);
 }
 
 bool Stream::agrees_with(const Frame& frame, Seq first, Seq end) const {

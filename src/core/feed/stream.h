@@ -6,6 +6,8 @@
 // A symbol is forwarded before its frame's signature can be checked, so any of them may be a lie.
 // Only signed beacons and verified frames therefore make the stream give up a symbol. A frame that
 // fails its check becomes holes again, for another supplier to fill.
+//
+// An edge checks every signature. A server need not where the source's own link proves as much.
 
 #include <deque>
 #include <map>
@@ -20,6 +22,8 @@ namespace lockstep {
 class FrameListener {
  public:
   virtual ~FrameListener() = default;
+  /// An edge is given every frame. A relay is given only those whose signatures it has checked.
+  [[nodiscard]] virtual Role role() const { return Role::kEdge; }
   /// In any order.
   virtual void frame_verified(LocalTime now, const FramePtr& frame) = 0;
   /// `supplier` is proved to have sent what the source did not sign. Its symbols are holes again.
@@ -121,9 +125,14 @@ class Stream {
   /// Whether it differs from a verified symbol, or from what the same supplier sent before.
   [[nodiscard]] bool is_contradicted(NodeId supplier, Seq seq, ByteView offered) const;
   void note_supplier(NodeId supplier);
+  /// Bytes that are not the signer's may reach `seq`, and by parity any symbol known so far.
+  void note_foreign(Seq seq);
+  /// For the frame that starts at `first`, and has just become whole.
+  [[nodiscard]] Proof choose_proof(Seq first);
   void accept_solved(const Delivery& delivery);
   [[nodiscard]] bool follows(Seq seq) const;
   void assemble(const Delivery& delivery, Seq first, Seq end);
+  void note_verified(LocalTime now, Seq first, Seq end, FeedTime capture);
   [[nodiscard]] bool agrees_with(const Frame& frame, Seq first, Seq end) const;
   void judge_suspects(LocalTime now, Seq first, Seq end);
   /// The source had ended every frame that began before `begun` by the time that it reached `end`.
@@ -134,6 +143,7 @@ class Stream {
 
   SignedEpoch signed_epoch_;
   StreamTag tag_;
+  NodeId signer_;
   FrameListener& listener_;
   SeqRing<Slot> slots_;
   /// At the place of a frame's first symbol: how many of its symbols are here.
@@ -146,6 +156,10 @@ class Stream {
   NodeId last_supplier_{};
   /// A symbol rebuilt before this may owe its bytes to more than one supplier.
   Seq mixed_before_ = 0;
+  /// No symbol from here on owes anything to another supplier than the signer.
+  Seq foreign_before_ = 0;
+  /// How many more frames may go by the link before one's signature is checked.
+  int unchecked_left_ = 0;
   std::map<Seq, Suspect> suspects_;
   FeedTime newest_capture_{};
   FeedTime newest_verified_{};
@@ -157,6 +171,8 @@ class Stream {
   LocalTime void_from_ = kNever;
   bool is_void_ = false;
   bool is_own_ = false;
+  /// A frame has failed its check though the signer itself sent it.
+  bool signer_has_erred_ = false;
 };
 
 }  // namespace lockstep

@@ -43,6 +43,70 @@ TEST_F(StreamTest, FramesComeOutOnceWhateverTheOrderOfTheirSymbols) {
   EXPECT_THAT(missing(), IsEmpty());
 }
 
+class StreamFromSignerTest : public StreamTest {
+ protected:
+  /// Of one symbol each, so that a frame's number is its symbol's place.
+  void add_frames(size_t count) {
+    while (feed.frames.size() < count) feed.add_frame(188);
+  }
+  void spoil(size_t at) { feed.symbols[at][SymbolHeader::kBytes] ^= 1U; }
+  [[nodiscard]] bool is_verified(size_t at) const {
+    const Stream::Slot* slot = stream.find(kFirstCount + at);
+    return slot != nullptr && slot->verified;
+  }
+
+  Delivery signer{LocalTime{}, feed.source.certificate.id()};
+};
+
+TEST_F(StreamFromSignerTest, AnEdgeChecksEverySignature) {
+  add_frames(3);
+  spoil(2);
+  for (size_t at = 0; at < 3; ++at) deliver(at, signer);
+  EXPECT_EQ(log.verified.size(), 2);
+  EXPECT_THAT(log.blamed, ElementsAre(signer.from));
+}
+
+TEST_F(StreamFromSignerTest, AStandbyIsGivenEveryFrame) {
+  log.own_role = Role::kSource;
+  add_frames(3);
+  for (size_t at = 0; at < 3; ++at) deliver(at, signer);
+  expect_every_frame();
+  EXPECT_EQ(log.verified.back()->digest, feed.frames.back().digest);
+}
+
+TEST_F(StreamFromSignerTest, ARelayOpensFewFramesUntilItFindsThatTheSourceSignsWrongly) {
+  log.own_role = Role::kRelay;
+  add_frames(70);
+  for (size_t at = 60; at < 70; ++at) spoil(at);
+  for (size_t at = 0; at < 70; ++at) deliver(at, signer);
+  EXPECT_EQ(log.verified.size(), 1);
+  for (size_t at = 0; at < 70; ++at) EXPECT_EQ(is_verified(at), at < 64) << at;
+  EXPECT_THAT(log.blamed, testing::AllOf(testing::SizeIs(6), testing::Each(signer.from)));
+}
+
+TEST_F(StreamFromSignerTest, ARelayChecksWhatAnotherSuppliersSymbolHasHelpedToRebuild) {
+  log.own_role = Role::kRelay;
+  feed.add_frame(188);
+  feed.add_frame(2000);
+  deliver(0, signer);
+  // Each group rebuilds one symbol from the last, until far beyond any one group's reach.
+  const size_t step = kMaxGroupSpan / 2;
+  while (feed.symbols.size() < 2 + (4 * step)) feed.add_frame(188);
+  std::vector<std::vector<Seq>> groups;
+  std::vector<Bytes> parities;
+  for (size_t at = 1; at < 1 + (4 * step); at += step) {
+    groups.push_back({kFirstCount + at, kFirstCount + at + step});
+    parities.push_back(feed.parity(groups.back(), 0));
+  }
+  spoil(1);
+  deliver(1, kRogue);
+  deliver(3, signer);
+  for (size_t group = 0; group < groups.size(); ++group) {
+    stream.add_parity(signer, groups[group], 0, parities[group]);
+    EXPECT_FALSE(is_verified(groups[group].back() - kFirstCount));
+  }
+}
+
 TEST_F(StreamTest, AnyRowsOfAGroupReplaceAsManyLostMembers) {
   while (feed.symbols.size() < 100) feed.add_frame(9000);
   std::vector<Seq> members(feed.symbols.size());

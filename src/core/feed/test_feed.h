@@ -9,11 +9,13 @@
 namespace lockstep::test {
 
 struct FrameLog final : FrameListener {
+  [[nodiscard]] Role role() const override { return own_role; }
   void frame_verified(LocalTime /*now*/, const FramePtr& frame) override {
     verified.push_back(frame);
   }
   void frame_rejected(LocalTime /*now*/, NodeId supplier) override { blamed.push_back(supplier); }
 
+  Role own_role = Role::kEdge;
   std::vector<FramePtr> verified;
   std::vector<NodeId> blamed;
 };

@@ -61,7 +61,9 @@ void find_upstream_troubles(LocalTime now, const NodeParts& parts,
                       supplier.name));
     }
     if (supplier.distrust.holds(now)) {
-      found.push_back(fmt::format("{} sent frames that the source did not sign", supplier.name));
+      found.push_back(
+          fmt::format("frames from {} lack the source's signature: it altered them, or got them so",
+                      supplier.name));
     }
   }
   if (!parts.puller.in_contact()) {
