@@ -40,6 +40,7 @@ class BackupPlayout {
 
     /// As in FrameOutput, on the edge's own thread.
     std::vector<TakenCue> play(LocalTime now, std::vector<Cue> cues);
+    std::vector<TakenCue> collect_taken();
 
    private:
     friend class BackupPlayout;
@@ -65,7 +66,6 @@ class BackupPlayout {
     /// Outputs the next cue, unless it is due after `time` or the other thread has taken it.
     /// `queued_for` is the processor time that this thread has just spent on other writes.
     bool take_next(LocalTime time, Duration queued_for = {});
-    std::vector<TakenCue> collect_taken();
     /// Nothing, while another thread is writing this lane's frame.
     std::optional<LocalTime> next_due();
 

@@ -142,7 +142,7 @@ std::vector<TakenCue> Destinations::play(LocalTime now, Duration shift, std::vec
   for (Cue& cue : cues) {
     Duration writing = outputs_.write_time(*cue.frame);
     if (channel_ != nullptr) {
-      channel_->foresee(feed_, shift, *cue.frame);
+      if (cue.due <= now + kCuesShownAhead) channel_->foresee(feed_, shift, *cue.frame);
       writing = std::max(writing, channel_->write_time(*cue.frame));
     }
     if (cue.latest > cue.due + kLeastWindow)
@@ -151,6 +151,11 @@ std::vector<TakenCue> Destinations::play(LocalTime now, Duration shift, std::vec
   const auto output_cue = [this](const Cue& cue) { return output(cue); };
   if (backup_ == nullptr) return play_due(now, cues, output_cue);
   return lanes_.try_emplace(shift, *backup_, output_cue).first->second.play(now, std::move(cues));
+}
+
+std::vector<TakenCue> Destinations::collect(Duration shift) {
+  const auto lane = lanes_.find(shift);
+  return lane != lanes_.end() ? lane->second.collect_taken() : std::vector<TakenCue>{};
 }
 
 void Destinations::note_stall(Duration shift, Cause cause) {

@@ -54,6 +54,8 @@ class Destinations final : public FrameOutput {
   void tick(LocalTime now);
 
   std::vector<TakenCue> play(LocalTime now, Duration shift, std::vector<Cue> cues) override;
+  [[nodiscard]] bool keeps_cues() const override { return backup_ != nullptr; }
+  std::vector<TakenCue> collect(Duration shift) override;
   void note_stall(Duration shift, Cause cause) override;
   void note_pause(Duration shift, LocalTime due) override;
   bool note_uncued(Duration shift, const Frame& frame) override;

@@ -187,6 +187,7 @@ void FrameOrder::note_released(const FramePtr& frame, const Frames& waiting) {
   if (!hash) return;
   if (pictures_.size() == kMostPictures) pictures_.pop_front();
   pictures_.push_back({*hash, position_of(*frame), since_restart_});
+  if (places_.upper_bound(frame->epoch) == places_.end()) return;
   for (const FramePtr& other : waiting | std::views::values) {
     if (other->epoch > frame->epoch && is_same_picture(*other, *frame) && !is_looping())
       place_by_repeat(*other, pictures_.back());

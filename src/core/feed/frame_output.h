@@ -13,6 +13,9 @@
 
 namespace lockstep {
 
+/// A channel is shown each cue so long before it is due, and no sooner: what it has seen binds it.
+inline constexpr Duration kCuesShownAhead = 200ms;
+
 /// A frame, and the window in which its write must start.
 struct Cue {
   FramePtr frame;
@@ -39,6 +42,13 @@ class FrameOutput {
   /// and output each in order as its time comes. If it has, the next call only returns those: its
   /// own cues were chosen without knowing of them.
   virtual std::vector<TakenCue> play(LocalTime now, Duration shift, std::vector<Cue> cues) = 0;
+
+  /// Whether the host does keep cues.
+  [[nodiscard]] virtual bool keeps_cues() const { return false; }
+  /// Returns those that it has output by itself, and leaves it the rest.
+  virtual std::vector<TakenCue> collect(Duration /*shift*/) { return {}; }
+  /// Whether the site has a right to it. The host keeps no cue from a barred one on.
+  [[nodiscard]] virtual bool may_play(const Frame& /*frame*/) const { return true; }
 
   /// The outputs that leave at `shift` have run dry, or their reason has changed.
   virtual void note_stall(Duration /*shift*/, Cause /*cause*/) {}

@@ -15,8 +15,11 @@ constexpr Duration kSkewGate = 16700us;
 constexpr Duration kLeastRoom = 4ms;
 /// A frame that has just come needs the rest of its window to reach the write.
 constexpr Duration kMostSafeLateness = kLatestWriteStart - 500us;
-/// Several times the longest that a host has been seen to take one processor away.
-constexpr Duration kCueAhead = 200ms;
+/// A host that keeps cues plays on through a stall of the core of 650 ms.
+constexpr Duration kKeptCuesAhead = 700ms;
+constexpr Duration kCuesLast = 50ms;
+/// The end of a cue's window moves all the time with the clock's error.
+constexpr Duration kSameWindow = 50us;
 /// Half of a long queue. A frame that is due by a clock so far ahead can be played once it locks.
 constexpr Duration kRoughClockAhead = 200ms;
 constexpr Duration kDryAfter = 60ms;
@@ -82,6 +85,11 @@ bool is_more_complete(const Frame& frame, const Frame& other) {
   return flaws(frame.traits) < flaws(other.traits);
 }
 
+bool is_same_cue(const Cue& one, const Cue& other) {
+  return one.frame == other.frame && one.due == other.due &&
+         one.latest <= other.latest + kSameWindow && other.latest <= one.latest + kSameWindow;
+}
+
 }  // namespace
 
 Playout::Playout(const Feed& feed, const FeedClock& clock, const FreezeWatch& freezes,
@@ -124,6 +132,7 @@ const Frame* Playout::last_in_hand() const {
 
 void Playout::end_before(FrameNumber end) {
   is_ending_ = true;
+  given_until_ = kLongAgo;
   ready_.erase(ready_.lower_bound(end), ready_.end());
 }
 
@@ -172,6 +181,7 @@ void Playout::follow_epoch(LocalTime now) {
     }
   }
   if (epoch_ == epoch_start.epoch) return;
+  given_until_ = kLongAgo;
   first_epoch_ = std::min(first_epoch_, epoch_start.epoch);
   if (!epoch_ || epoch_start.timeline != timeline_) {
     timeline_ = epoch_start.timeline;
@@ -218,6 +228,10 @@ void Playout::forget_revoked_source(LocalTime now) {
 std::optional<FeedTime> Playout::add(LocalTime now, LocalTime arrived, const FramePtr& frame) {
   follow_epoch(now);
   order_.note_arrival(*frame, ready_);
+  // Another epoch's frame can change the order of those that are cued, however far off it is.
+  if (!clock_.has_mapping() || due_of(*frame) <= now + cue_ahead() || !has_played() ||
+      frame->epoch != last_released_->epoch)
+    given_until_ = kLongAgo;
   if (frame->number < gaps_.next() || leaps_waiting_leader(*frame) || is_outranked(*frame))
     return std::nullopt;
   // One that came in time is kept however late it is read: the host is then the cause of its gap.
@@ -243,6 +257,7 @@ std::optional<FeedTime> Playout::add(LocalTime now, LocalTime arrived, const Fra
 }
 
 void Playout::drop_if(const std::function<bool(const FramePtr&)>& is_barred) {
+  given_until_ = kLongAgo;
   for (auto* frames : {&ready_, &set_aside_})
     std::erase_if(*frames, [&](const auto& entry) { return is_barred(entry.second); });
 }
@@ -379,10 +394,7 @@ void Playout::advance(LocalTime now, bool in_contact) {
   forget_revoked_source(now);
   // A stolen key could have signed frames for long ahead.
   if (feed_.streams().back().is_void()) ready_.clear();
-  for (bool took = true; took;) {
-    std::vector<Cue> cues = next_cues(now);
-    next_wake_ = cues.empty() ? kNever : cues.front().due;
-    took = play(now, std::move(cues));
+  while (renew_cues(now)) {
   }
   // Whatever is still here at its time was not to be played.
   while (!ready_.empty() && clock_.has_mapping()) {
@@ -457,23 +469,30 @@ void Playout::account_until(LocalTime now, const Frame& frame) {
   gaps_.skip_to(now, frame.number, is_cut ? kSourceChanged : kDamaged, frame.epoch);
 }
 
-std::vector<Cue> Playout::next_cues(LocalTime now) const {
-  std::vector<Cue> cues;
-  if (!clock_.has_mapping()) return cues;
+Duration Playout::cue_ahead() const {
+  return output_.keeps_cues() ? kKeptCuesAhead : kCuesShownAhead;
+}
+
+void Playout::next_cues(LocalTime now, const std::function<bool(Cue)>& take) const {
+  if (!clock_.has_mapping()) return;
+  const LocalTime until = now + cue_ahead();
+  const Frame* first = last_played_.get();
   const Frame* previous = last_released_.get();
   LocalTime last_due = last_due_;
+  bool is_far = false;
   bool is_previous_in_time = last_played_ == last_released_;
   // A frame that follows on has waited here, and needs none of its window to reach the write.
   const Duration in_a_run = std::min(kLatestWriteStart, room_for_lateness(now));
   for (const auto& [number, frame] : ready_) {
     if (is_superseded(*frame, previous)) continue;
     const LocalTime due = due_of(*frame);
-    if (due > now + kCueAhead) {
+    if (!is_far && due > now + kCuesShownAhead) {
+      is_far = true;
       if (previous != nullptr && number == previous->number + 1 &&
           frame->latency > previous->latency)
         output_.note_pause(shift_, due);
-      break;
     }
+    if (due > until) return;
     if (why_barred(now, *frame, previous)) continue;
 
     const bool follows_on =
@@ -481,19 +500,56 @@ std::vector<Cue> Playout::next_cues(LocalTime now) const {
     const Duration window = follows_on ? in_a_run : safe_lateness(now);
     // The other source's copy of the frame before may be due a little later.
     last_due = std::max(last_due + 1us, due);
-    cues.push_back(
-        {frame, last_due, follows_late_keyframe(*frame) ? kLongAgo : due + window, shift_});
+    const LocalTime latest = follows_late_keyframe(*frame) ? kLongAgo : due + window;
+    if (!take({frame, last_due, latest, shift_})) return;
     // What may follow a cut depends on whether its keyframe is in time.
-    const Frame& first = *(last_played_ ? last_played_ : cues.front().frame);
-    if (order_.step(first, *frame) == Step::kCut) break;
+    if (first == nullptr) first = frame.get();
+    if (order_.step(*first, *frame) == Step::kCut) return;
     previous = frame.get();
-    is_previous_in_time = now <= cues.back().latest;
+    is_previous_in_time = now <= latest;
   }
-  return cues;
+}
+
+bool Playout::do_cues_stand(LocalTime now) const {
+  if (now >= given_until_ || given_.empty() || given_.front().due <= now) return false;
+  bool is_same = false;
+  next_cues(now, [&](const Cue& first) {
+    is_same = is_same_cue(first, given_.front());
+    return false;
+  });
+  return is_same && output_.may_play(*given_.front().frame);
+}
+
+bool Playout::renew_cues(LocalTime now) {
+  if (!given_.empty() && given_.front().due <= now) {
+    const std::vector<TakenCue> taken = output_.collect(shift_);
+    for (size_t count = taken.size(); count > 0 && !given_.empty(); --count) given_.pop_front();
+    note_taken(now, taken);
+  }
+  if (do_cues_stand(now)) {
+    next_wake_ = given_.front().due;
+    return false;
+  }
+  std::vector<Cue> cues;
+  next_cues(now, [&](Cue cue) {
+    cues.push_back(std::move(cue));
+    return true;
+  });
+  next_wake_ = cues.empty() ? kNever : cues.front().due;
+  return play(now, std::move(cues));
 }
 
 bool Playout::play(LocalTime now, std::vector<Cue> cues) {
+  given_.assign(cues.begin(), cues.end());
+  given_until_ = now + kCuesLast;
   const std::vector<TakenCue> all = output_.play(now, shift_, std::move(cues));
+  // The host may have taken them from its earlier list, and ignored this one.
+  if (!all.empty()) given_.clear();
+  note_taken(now, all);
+  return !all.empty();
+}
+
+void Playout::note_taken(LocalTime now, std::span<const TakenCue> all) {
   for (const TakenCue& taken : all) {
     const Frame& frame = *taken.cue.frame;
     while (!ready_.empty() && ready_.begin()->first < frame.number) pass_over_first(now);
@@ -501,7 +557,6 @@ bool Playout::play(LocalTime now, std::vector<Cue> cues) {
     account_until(now, frame);
     note_released(now, taken);
   }
-  return !all.empty();
 }
 
 void Playout::pass_over_first(LocalTime now) {

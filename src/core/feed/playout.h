@@ -9,8 +9,10 @@
 //
 // There is one way to decide what leaves: next_cues() lists the coming frames, as if nothing more
 // were to arrive. The host plays that list until it is given another, and whatever the list passed
-// over is logged afterwards.
+// over is logged afterwards. A list is long, so that it outlasts a stall of the core. It is made
+// anew only when its first cue no longer stands, when the waiting frames change, and now and then.
 
+#include <deque>
 #include <functional>
 #include <limits>
 #include <map>
@@ -150,9 +152,15 @@ class Playout {
   /// Why `frame` may not be output, if it may not.
   [[nodiscard]] std::optional<Cause> why_barred(LocalTime now, const Frame& frame,
                                                 const Frame* previous) const;
-  [[nodiscard]] std::vector<Cue> next_cues(LocalTime now) const;
+  /// Calls `take` with each cue in turn, for as long as it returns true.
+  void next_cues(LocalTime now, const std::function<bool(Cue)>& take) const;
+  [[nodiscard]] Duration cue_ahead() const;
+  [[nodiscard]] bool do_cues_stand(LocalTime now) const;
+  /// Gives the host fresh cues if it needs them, and returns whether it took any frame.
+  bool renew_cues(LocalTime now);
   /// Returns whether the host took any frame, in which case it needs fresh cues.
   bool play(LocalTime now, std::vector<Cue> cues);
+  void note_taken(LocalTime now, std::span<const TakenCue> all);
   /// Logs the first waiting frame, and those missing before it, as gaps.
   void pass_over_first(LocalTime now);
   void note_released(LocalTime now, const TakenCue& taken);
@@ -181,6 +189,9 @@ class Playout {
   Duration shift_;
 
   std::map<FrameNumber, FramePtr> ready_;
+  /// The cues that the host has and has not yet taken, and when it needs others at the latest.
+  std::deque<Cue> given_;
+  LocalTime given_until_ = kLongAgo;
   std::set<FrameNumber> came_late_;
   /// Frames that would count back.
   std::map<FrameNumber, FramePtr> set_aside_;

@@ -116,6 +116,97 @@ class PlayoutTest : public testing::Test, public FrameOutput {
   Duration window{};
 };
 
+/// A host that plays its cues by itself, as the program's backup thread does.
+class KeptCuesTest : public PlayoutTest {
+ protected:
+  KeptCuesTest() {
+    for (FrameNumber number = 0; number < 100; ++number) add(number, 7, 1200ms);
+    run_for(1205ms);
+  }
+
+  [[nodiscard]] bool keeps_cues() const override { return true; }
+  std::vector<TakenCue> play(LocalTime /*now*/, Duration shift, std::vector<Cue> next) override {
+    if (!played_on_cue.empty()) return collect(shift);
+    ++lists;
+    cues = std::move(next);
+    cues.erase(std::ranges::find_if(cues, [&](const Cue& cue) { return !may_play(*cue.frame); }),
+               cues.end());
+    take_due();
+    return collect(shift);
+  }
+  std::vector<TakenCue> collect(Duration /*shift*/) override {
+    return std::exchange(played_on_cue, {});
+  }
+  [[nodiscard]] bool may_play(const Frame& /*frame*/) const override { return has_right; }
+
+  void take_due() {
+    for (; !cues.empty() && cues.front().due <= now; cues.erase(cues.begin()))
+      played_on_cue.push_back({cues.front(), output(cues.front())});
+  }
+  void stall_for(Duration span) {
+    for (const LocalTime end = now + span; now < end; now += 1ms) take_due();
+  }
+  void turn_for(Duration span) {
+    for (const LocalTime end = now + span; now < end;) {
+      take_due();
+      run_for(1ms);
+    }
+  }
+
+  int lists = 0;
+  bool has_right = true;
+};
+
+TEST_F(KeptCuesTest, AStallOfTheCoreCostsNoFrame) {
+  for (const Duration lead_in : {1ms, 17ms, 49ms}) {
+    turn_for(lead_in);
+    stall_for(600ms);
+  }
+  turn_for(200ms);
+  EXPECT_EQ(played.size(), 100);
+  EXPECT_EQ(playout.counters().output, 100);
+  EXPECT_THAT(told("gap"), ElementsAre());
+}
+
+TEST_F(KeptCuesTest, AListThatStandsIsNotGivenAtEveryTurnOrFrame) {
+  lists = 0;
+  turn_for(1s);
+  EXPECT_EQ(playout.counters().output, 51);
+  EXPECT_LE(lists, 21);
+}
+
+TEST_F(KeptCuesTest, ASlateWithdrawsCuesAtTheNextTurn) {
+  playouts.drop_if([](const FramePtr& frame) { return frame->number > 5; });
+  turn_for(1ms);
+  stall_for(600ms);
+  EXPECT_EQ(played.back(), Name(7, 5));
+}
+
+TEST_F(KeptCuesTest, ALostRightWithdrawsCuesAtTheNextTurn) {
+  has_right = false;
+  turn_for(1ms);
+  stall_for(600ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}));
+}
+
+TEST_F(KeptCuesTest, ALostLockWithdrawsCuesAtTheNextTurn) {
+  clock.set_leading(now, false);
+  clock.handle_suspension(now);
+  turn_for(1ms);
+  stall_for(600ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, 0}));
+}
+
+TEST_F(KeptCuesTest, AnotherEpochsFrameReplacesACueAtTheNextTurn) {
+  Frame other = *playout.waiting().at(20);
+  other.epoch = 8;
+  other.digest = {};
+  add(other);
+  turn_for(1ms);
+  stall_for(600ms);
+  EXPECT_EQ(played.back(), Name(8, 20));
+}
+
 TEST_F(PlayoutTest, FramesLeaveInOrderAndEveryOtherNumberIsLoggedOnce) {
   for (const FrameNumber number : {4, 0, 1, 1}) add(number);
   add(5, 7, 200ms, true);
