@@ -73,7 +73,14 @@ std::vector<Keeper> Copies::unheard() const {
   return edges;
 }
 
+std::vector<Keeper> Copies::untold() const {
+  std::vector<Keeper> edges = holders();
+  std::erase_if(edges, [this](const Keeper& edge) { return !untold_.contains(edge.id()); });
+  return edges;
+}
+
 std::vector<Keeper> Copies::awaited(const Position& entry) const {
+  if (std::vector<Keeper> edges = untold(); !edges.empty()) return edges;
   const std::vector<Keeper> edges = holders();
   // Its word is what stops a source with an old disk, until the copy has come back.
   const auto has_it = [&](const Keeper& edge) {
@@ -89,6 +96,8 @@ void Copies::tick(LocalTime now) {
     if (!word || log_.lacks_changes_of(word->position)) continue;
     if (!is_news(word->copy_serial) || read_.contains(edge.id())) {
       heard_.insert(edge.name);
+      // Such an edge cannot take a long log's copy.
+      if (!around_.gossip.is_of_earlier_release(edge.id())) untold_.insert(edge.id());
     } else if (Left& left = left_[edge.id()];
                !left.was_given_back && now >= left.asked_at + kAskAgain) {
       left.asked_at = now;
@@ -102,6 +111,7 @@ void Copies::tick(LocalTime now) {
       left.received = left.sent;
       left.received_serial = left.sent_serial;
       left.received_digests = left.sent_digests;
+      if (!left.sent_names.empty()) untold_.erase(edge);
     }
   }
 }
@@ -138,6 +148,7 @@ void Copies::choose_holders(LocalTime now) {
 }
 
 bool Copies::may_change_holders() const {
+  if (!untold().empty()) return false;
   const std::vector<Keeper> edges = holders();
   return edges.empty() || std::ranges::any_of(edges, [this](const Keeper& edge) {
            return left_.contains(edge.id()) && left_.at(edge.id()).received_serial == serial_;

@@ -11,6 +11,8 @@
 //
 // An old disk remembers earlier holders, so those must lead to the present ones. Each copy names
 // the holders, and an only server changes them only once one of them has a copy with the new list.
+// After a start it cannot tell the holders from edges that a copy only proposed. So it confirms
+// nothing until each that it had to hear has a copy from this run.
 
 #include "core/control/own_view.h"
 #include "core/control/voter.h"
@@ -31,7 +33,7 @@ class Copies {
   /// The edges that were left a copy and have not shown since this server started that they have
   /// nothing later.
   [[nodiscard]] std::vector<Keeper> unheard() const;
-  /// Nothing once any of them has the log up to there.
+  /// Nothing once none is untold, and any holder has the log up to there.
   [[nodiscard]] std::vector<Keeper> awaited(const Position& entry) const;
   void tick(LocalTime now);
 
@@ -53,6 +55,8 @@ class Copies {
   [[nodiscard]] std::optional<Gossip::Word> word_of(const std::string& edge) const;
   [[nodiscard]] std::optional<Position> position_of(const std::string& edge) const;
   [[nodiscard]] std::vector<Keeper> holders() const;
+  /// The holders that were heard after the start, and have had no copy since.
+  [[nodiscard]] std::vector<Keeper> untold() const;
   void choose_holders(LocalTime now);
   [[nodiscard]] bool may_change_holders() const;
   /// The edges that get copies and are named in them: the chosen ones, then any other holders.
@@ -73,6 +77,7 @@ class Copies {
   Voter& voter_;
   std::map<NodeId, Left> left_;
   std::set<std::string> heard_;
+  std::set<NodeId> untold_;
   /// The edges whose copies hide nothing from this source, and the Voter's serial before it opened
   /// any.
   std::set<NodeId> read_;

@@ -13,7 +13,13 @@ namespace {
 
 class OnlyServer : public MemberSet {
  public:
-  explicit OnlyServer(std::uint64_t seed) : MemberSet(seed), random_(~seed) {
+  /// With `loses_copies`, some edges are heard but get no copy.
+  OnlyServer(std::uint64_t seed, bool loses_copies)
+      : MemberSet(seed), random_(~seed), loses_copies_(loses_copies) {
+    network.tamper = [this, by_sides = network.tamper](Datagram& datagram) {
+      return by_sides(datagram) &&
+             (!starved_.contains(datagram.to) || datagram.bytes.size() < Courier::kSliceBytes);
+    };
     network.one_way = 1ms * (5 + random_.below(190));
     network.loss = random_.between(0, 0.05);
     add("edge-0", Role::kEdge);
@@ -51,19 +57,22 @@ class OnlyServer : public MemberSet {
 
   void split() {
     cut_off.clear();
+    starved_.clear();
     std::string away;
     for (const Member& member : members) {
       if (&member == &source_ || !random_.chance(0.4)) continue;
-      cut_off.insert(member.address);
-      away += " " + member.name();
+      const bool is_heard = loses_copies_ && random_.chance(0.5);
+      (is_heard ? starved_ : cut_off).insert(member.address);
+      away += " " + member.name() + (is_heard ? " (only for copies)" : "");
     }
     tell("away are:" + away);
   }
 
   void give_command() {
     const std::string summary = fmt::format("command {}", disks_.size());
-    const Outcome outcome = run(source_, [summary](const FactMap&) {
-      return Change{.summary = summary, .edits = {{summary, Bytes{}}}};
+    const Bytes value(loses_copies_ ? Courier::kSliceBytes : 0);
+    const Outcome outcome = run(source_, [summary, value](const FactMap&) {
+      return Change{.summary = summary, .edits = {{summary, value}}};
     });
     tell(fmt::format("entry {}: {}", outcome.index,
                      outcome.kind == kDone ? "Done" : outcome.reason));
@@ -78,6 +87,8 @@ class OnlyServer : public MemberSet {
   }
 
   Random random_;
+  bool loses_copies_;
+  std::set<Address> starved_;
   Member& source_ = add("source", Role::kSource);
   std::vector<Control::Stored> disks_;
   std::string story_;
@@ -87,12 +98,12 @@ class RandomHolders : public testing::TestWithParam<int> {};
 
 TEST_P(RandomHolders, NoOldDiskConfirmsAChangeThatForksTheLog) {
   SCOPED_TRACE(shuffled(GetParam()));
-  OnlyServer set(shuffled(GetParam()));
+  OnlyServer set(shuffled(GetParam()), /*loses_copies=*/GetParam() >= 60);
   for (int steps = 0; steps < 40 && !HasFailure(); ++steps) set.step();
   RecordProperty("done", static_cast<int>(set.done.size()));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomHolders, testing::Range(0, 60));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomHolders, testing::Range(0, 90));
 
 }  // namespace
 }  // namespace lockstep::test::operators

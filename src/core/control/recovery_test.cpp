@@ -125,6 +125,36 @@ TEST_F(Recovery, AnOnlyServerConfirmsNothingThatAnOldDiskWouldNotLearnOf) {
   EXPECT_EQ(run(source, granting("rome")).kind, kDone);
 }
 
+TEST_F(Recovery, AnEdgeThatWasOnlyProposedConfirmsNothingAfterARestore) {
+  const Member& oslo = add("oslo", Role::kEdge);
+  ASSERT_EQ(add_bytes(10'000).kind, kDone);
+  const Control::Stored old = source.disk;
+  cut_off = {oslo.address};
+  const Member& rome = add("rome", Role::kEdge);
+  network.run_for(10s);
+  ASSERT_EQ(run(source, granting("lima")).kind, kUnknown);
+  source.restart(old);
+  network.run_for(10s);
+  ASSERT_TRUE(source.allows("lima")) << "rome has given its copy back";
+  // Oslo is heard, but gets no copy, so it cannot lead the old disk to rome.
+  const auto by_sides = network.tamper;
+  network.tamper = [&](const Datagram& datagram) {
+    return datagram.to != oslo.address || datagram.bytes.size() < Courier::kSliceBytes;
+  };
+  network.run_for(20s);
+  const Outcome unseen = run(source, granting("quito"));
+  EXPECT_EQ(unseen.kind, kUnknown);
+  EXPECT_THAT(unseen.reason, testing::ContainsRegex("oslo.*keepers --renew"));
+
+  network.tamper = by_sides;
+  cut_off.clear();
+  ASSERT_EQ(run(source, granting("cairo")).kind, kDone);
+  cut_off = {rome.address};
+  source.restart(old);
+  network.run_for(20s);
+  EXPECT_TRUE(source.allows("cairo"));
+}
+
 /// An only server has an old disk, and hears only an edge that was away at the last change. The
 /// disk is from after a first command, or before any.
 class OldDiskAndOldEdge : public Recovery, public testing::WithParamInterface<bool> {
