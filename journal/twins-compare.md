@@ -92,3 +92,15 @@ That check traced the day that is left, 32,750 here: both twins lose their disks
 Its trial kept the count at the cut for the whole turn. A new timeline counts from lower down, and would then have kept a restarted twin silent, so the word has the lowest count so far. That is by reading.
 
 **Cost.** A switch no longer joins the RTP numbers of twins that cannot hear each other. They say that they differ. A pair of 0.4.0 and this was not tried.
+
+## Both lose their disks
+
+One random day in 4,000 gave two frames one RTP number within a second (seed 32750, simulated). Both twins had restarted with empty disks. Each waits a second for the other's numbers, but on hearing that the other had none either, both began at once.
+
+| option | verdict |
+| --- | --- |
+| Call it a limit | It stood so for a while. But the output could have been withheld |
+| Begin at a random lead | Not tried. It makes a collision rare, and the twins need a further word to agree on it |
+| **Two twins that know nothing both wait their whole second** | Chosen. None of the same 4,000 days fails |
+
+**Cost.** Twins that start together on a running feed, with no stored numbers, send RTP up to a second later.

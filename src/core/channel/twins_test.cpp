@@ -337,8 +337,7 @@ TEST(ChannelTwins, WhateverEachMissesNoNumberHasTwoContentsAndTheyComeToAgree) {
 
 TEST(ChannelTwins, NoNumberComesTwiceAfterSeveralFaultsAtACut) { check_random_day(21'317); }
 
-// No design mends this (docs/limits.md). tests/cases/open.txt runs it.
-TEST(ChannelTwins, DISABLED_NoNumberComesTwiceAfterBothLoseTheirDisks) { check_random_day(32'750); }
+TEST(ChannelTwins, NoNumberComesTwiceAfterBothLoseTheirDisks) { check_random_day(32'750); }
 
 TEST(ChannelTwins, OneThatRestartsOntoAnOldLeadersFramesDoesNotStepBack) {
   using enum Switcher::Verdict;

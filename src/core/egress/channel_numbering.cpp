@@ -124,6 +124,8 @@ void ChannelNumbering::begin_turn(const Frame& frame, const Turn& turn, Switcher
 }
 
 void ChannelNumbering::follow(const Word& word) {
+  // Neither knows which numbers went out just before their start, so both wait their whole time.
+  if (word.standing == kWaitsWithNothing && standing() == kWaitsWithNothing) return;
   const Counts furthest{further(leads_.whole, word.leads.whole),
                         further(leads_.paced, word.leads.paced)};
   const auto seem_alike = [](std::uint64_t one, std::uint64_t other) {
