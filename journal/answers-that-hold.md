@@ -28,6 +28,19 @@ An edge of 0.4.0 gives no serial, so it shows an old disk only the entries that 
 
 **Left.** A disk from before the first edge, and holders that were given up, are in the limits. By reading, two restores in a row can still fork: after the first, an edge that was only proposed counts as a holder.
 
+### Two restores
+
+A test then showed that fork's first half. A restored source reads a proposed edge's copy, hears its old holder, and confirms a change with the proposed edge alone, before the old holder has any copy that names it.
+The same disk, put back again, then hears only the old holder.
+
+| option | result |
+| --- | --- |
+| Let only the disk's own holders confirm | Not built. The source stores the wider list, so a plain restart would make the proposed edge one of those |
+| Mark the proposed edges in copies and on the disk | Not built. It changes both formats |
+| **After a start, every edge that had to be heard must also have a copy from this run** | Built. It needs no stored state, and those edges were all in touch a moment ago |
+
+**Cost.** If such an edge is heard and then lost before its copy arrives, changes are `unknown` until it is back. `RandomHolders` has 30 more worlds, with edges that are heard but get no copy. None of them failed without the mend, so the test of this order of events is what guards it.
+
 ## A new set with no plan
 
 The admitting key let a source begin a log with a spare, while a relay that nobody had met was away. That relay may have begun one with the source's lost disk. To delete that rule was not enough, since two of three are a majority anyway.
@@ -73,3 +86,5 @@ My first form counted a site as having a match if its rights covered that match'
 - The log's list of operators has a date. Keepers refuse an older key whose name it lacks.
 - The log has each revoked token's hash. At first only changes and new tokens waited for the log, so that the status would show while the servers are down. A revoked token could then read, and revoke others.
   Nothing in a state folder shows that it is the newest, so now every call waits for the first reading. That costs the status only if the API starts while no server answers.
+  An independent check then saw that the first server may itself be behind, and `old-server-revives-token` got 200 for a revoked token. The first reading must now be one that most keepers vouch for, and the API keeps it beside later ones.
+  A server's own word that it is current can be seconds old, so with several keepers they are asked too. To ask at once was not tried: in a new set that waits for every server. So an API that starts while most keepers are down now gives 503.

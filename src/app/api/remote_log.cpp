@@ -100,6 +100,28 @@ std::optional<InForce> RemoteLog::last_known() {
   return last_read_.decisions ? std::optional(last_read_) : std::nullopt;
 }
 
+std::shared_ptr<const FactMap> RemoteLog::first_confirmed() {
+  if (const std::lock_guard lock(asking_mutex_); first_confirmed_) return first_confirmed_;
+  const auto confirm = [this](const Signer& /*key*/) {
+    DeskAnswer answer = client_.read(DeskRequest::Kind::kRead);
+    if (answer.is_current == false)
+      throw std::runtime_error("no server that answers can show that its log is the newest");
+    // That goes by what the other keepers last said, which can be seconds old.
+    if (client_.log().keepers().size() > 1) client_.read(DeskRequest::Kind::kSettle);
+    return answer;
+  };
+  std::shared_ptr<const FactMap> facts = confirmation_.get([&] {
+    FactMap read;
+    change([&](const Turn& turn) {
+      visit(turn, confirm);
+      read = client_.log().facts();
+    });
+    return read;
+  });
+  const std::lock_guard lock(asking_mutex_);
+  return first_confirmed_ = std::move(facts);
+}
+
 bool RemoteLog::leave_if_behind(const Position& have) {
   // In a vote the servers differ anyway.
   if (!Turn(turns_, kReadersWait)) return false;

@@ -40,6 +40,8 @@ class RemoteLog final : ServerDesk {
   std::shared_ptr<const InForce> in_force();
   /// What was last read, however old. It never waits for a server.
   std::optional<InForce> last_known();
+  /// The first reading that most keepers vouched for, so it has all that was done before the start.
+  std::shared_ptr<const FactMap> first_confirmed();
   void read(DeskRequest::Kind how, const std::function<void(const DecisionLog&)>& use);
   /// The same within change(). The log is good until the turn ends.
   const DecisionLog& read(const Turn& turn, DeskRequest::Kind how);
@@ -63,6 +65,9 @@ class RemoteLog final : ServerDesk {
   Recent<InForce> recent_{500ms};
   OtherServers others_{settings_};
   Recent<bool> comparison_{500ms};
+  Recent<FactMap> confirmation_{500ms};
+  /// `asking_mutex_` guards it.
+  std::shared_ptr<const FactMap> first_confirmed_;
   /// Only `recent_` fetches change it, and they hold `asking_mutex_` to do so.
   InForce last_read_;
   LocalTime read_at_ = kLongAgo;

@@ -18,15 +18,20 @@ void refuse_if_revoked_in(const FactMap& facts, const ApiToken& token) {
 }
 
 void refuse_unless_known_good(RemoteLog& log, const ApiToken& token) {
-  std::optional<InForce> state = log.last_known();
+  std::shared_ptr<const FactMap> at_start;
+  std::optional<InForce> state;
   try {
+    at_start = log.first_confirmed();
+    state = log.last_known();
     if (!state) state = *log.in_force();
   } catch (const ApiFailure& failure) {
-    throw ApiFailure(ApiFailure::kUnavailable,
-                     fmt::format("the API has not read the log since it started, so it cannot tell "
-                                 "whether this token is revoked: {}",
-                                 failure.what()));
+    throw ApiFailure(
+        ApiFailure::kUnavailable,
+        fmt::format("the API has not read the newest log since it started, so it cannot tell "
+                    "whether this token is revoked: {}",
+                    failure.what()));
   }
+  refuse_if_revoked_in(*at_start, token);
   refuse_if_revoked_in(state->decisions->facts(), token);
 }
 

@@ -11,7 +11,7 @@ namespace lockstep {
 /// Throws ApiFailure.
 void refuse_if_revoked_in(const FactMap& facts, const ApiToken& token);
 /// The same by the log as it was last read. Only the log shows whether the store is old, so no
-/// token is good until it has been read once.
+/// token is good until most keepers have once vouched for a reading.
 void refuse_unless_known_good(RemoteLog& log, const ApiToken& token);
 
 /// Gives each of the store and the log the revocations that only the other has. `by` is the token
