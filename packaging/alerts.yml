@@ -73,7 +73,7 @@ groups:
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.node }} has no input for {{ $labels.feed }}: check the encoder"
+          summary: "{{ $labels.node }} has no input for {{ $labels.feed }}; the wall says whether to check its settings or the encoder"
 
       - alert: LockstepInputDamaged
         expr: >-
