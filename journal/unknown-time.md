@@ -40,3 +40,26 @@ The random test of the bills failed once the sources' new rules were merged in. 
 | One picture that a dropout had cut short dated all of the stall's numbers at its start, even those that a thawed source counted at its end | 385 frames were missed in a time with no input, and their own time was unrecorded as well | Only numbers that were logged at once come before the pause |
 
 **Wrong guess.** `alerts/cut-off-standby-silences-overrun` seemed to fail too. It does so with a copy of the program outside its tree, beside which the rig finds no `packaging/alerts.yml`. With the built program it passed.
+
+## What an independent check left
+
+**Counts by time with lumps.** On real processes, with `ffmpeg -re` and the only source killed, three reports had 744, 732 and 604 frames missed for times that hold 727, 723 and 590. The edge's own pace was 7 to 10% off, and ten seconds of played entries up to 3%.
+
+| option | result |
+| --- | --- |
+| Take the pace from the pictures' time stamps | Not built. Scrambled streams have none, stored records lack it, and the stall's ends would still be a lump out |
+| Measure over a longer time | Not tried. It follows no change of rate, and an outage can come early |
+| **The end of the time is unknown, by as much as lumps can move the count** | Chosen. That is twice their unevenness, and as much again for each length of the sample. The same records now give 667, 677 and 537, with 3.0, 2.2 and 2.6 s unknown |
+
+It applies only where the unevenness is over 100 ms and over a frame. Known numbers stand, as before. An edge that has never played counts by the source's pace, so the source now records its lulls too.
+My first form counted any lull, and one hold-up of the first frames then made half a second unknown in `Record.*` (simulated). Only lulls that follow each other count.
+
+**Holes.** A leap to a quicker leg loses pictures and no capture time, so no column could hold it.
+
+| option | result |
+| --- | --- |
+| Add the pictures' time to `unknown_seconds` | Not built. Their number is mostly unknown, and a match's times would no longer add up to its length |
+| Call the next frame unknown | Not built. It was played |
+| **A column that counts the places, with a remark** | Chosen. An edge records at most one a second, since an encoder with a varying rate can leave one at every frame |
+
+The wall does not show holes. It shows the source's change of leg.

@@ -128,6 +128,12 @@ std::vector<std::string> AsRun::remarks(const std::vector<SiteReport>& sites) co
     for (const SiteReport& site : sites) {
       if (site.feed != name) continue;
       unrecorded = unrecorded | site.account.unrecorded_spans;
+      if (const std::vector<UtcTime>& holes = site.account.holes; !holes.empty()) {
+        remarks.push_back(fmt::format(
+            "{}: an unknown number of pictures never reached {}, and are in no figure; see holes "
+            "(the first at {}, the last at {})",
+            name, site.site, utc_text(holes.front()), utc_text(holes.back())));
+      }
       if (site.account.unknown == 0s) continue;
       const Span unknown = site.account.unknown_spans.hull();
       remarks.push_back(fmt::format(

@@ -700,7 +700,7 @@ TEST_F(AsRunTest, ARecordAloneGivesAMatchAsItWasLastExtended) {
   };
   report_of("semi");
   EXPECT_THAT(printed_, HasSubstr(",final,unchecked,93.333,28.000,0.000,2.000,0.000,0.000,0.000,0."
-                                  "000,0.000,0.000,0,,0.000\n"));
+                                  "000,0.000,0.000,0,,0.000,0\n"));
   EXPECT_THAT([&] { report_of("other"); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("it has semi")));
   NodeEntry forged = claim(kMatchEntry, 0s, "semi");
@@ -744,7 +744,7 @@ TEST_F(AsRunTest, TwoMatchesThatShareAFeedsTimeSaySo) {
   EXPECT_THAT(testing::internal::GetCapturedStdout(),
               testing::AllOf(HasSubstr("is in the report of semi too"),
                              HasSubstr("is in the report of final too"),
-                             HasSubstr(",played_means,match,unknown_seconds\n")));
+                             HasSubstr(",played_means,match,unknown_seconds,holes\n")));
 }
 
 TEST_F(AsRunTest, AReadingSaysIfTheRecordHasLaterDays) {

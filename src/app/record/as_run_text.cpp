@@ -113,17 +113,18 @@ std::string_view played_means(const SiteReport& site) {
 /// Newer columns come last, so that what reads the others by their place keeps working.
 std::string row(const Report& report, const SiteReport& site, std::string_view cells,
                 std::string_view last_cells = {}, const Account* account = nullptr) {
-  return fmt::format(
-      "{},{},{},{}{}{}{}\n", csv_text(site.site), cells, csv_text(site.feed),
-      proof_name(report.record.proof), last_cells,
-      report.match.empty() ? "" : ',' + csv_text(report.match),
-      account != nullptr ? fmt::format(",{:.3f}", to_seconds(account->unknown)) : "");
+  return fmt::format("{},{},{},{}{}{}{}\n", csv_text(site.site), cells, csv_text(site.feed),
+                     proof_name(report.record.proof), last_cells,
+                     report.match.empty() ? "" : ',' + csv_text(report.match),
+                     account != nullptr ? fmt::format(",{:.3f},{}", to_seconds(account->unknown),
+                                                      account->holes.size())
+                                        : "");
 }
 
 /// The headings from the place of `match` on, for the rows that have an account.
 std::string last_columns(const Report& report, bool has_account = true) {
   return fmt::format("{}{}\n", report.match.empty() ? "" : ",match",
-                     has_account ? ",unknown_seconds" : "");
+                     has_account ? ",unknown_seconds,holes" : "");
 }
 
 Json gap_json(const Run& gap) {
@@ -153,6 +154,7 @@ Json with_account(const Report& report, Json row, const Account& account) {
   for (const auto& [name, seconds] : times_of(report, account))
     row[std::string(name)] = rounded(seconds);
   row["unknown_seconds"] = rounded(to_seconds(account.unknown));
+  row["holes"] = account.holes.size();
   return row;
 }
 

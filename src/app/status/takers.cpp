@@ -143,7 +143,7 @@ void Takers::observe(const Event& event) {
     stall_ = event;
   } else if (event.name == "resume") {
     stall_.reset();
-  } else if (event.name != "gap") {
+  } else if (event.name != "gap" && event.name != "hole") {
     return;
   }
   for (const auto& [site, taker] : running_) taker->telemetry().observe(event);

@@ -231,6 +231,8 @@ SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const S
     Playback playback = playback_of(host->boots, feed_, axis_, air_, terms);
     playback.doubtful =
         playback.doubtful | axis_.place(host->maybe_unneeded).closed(kShortestAbsence);
+    playback.holes = axis_.place(host->holes);
+    whole.holes = whole.holes | playback.holes;
     const Debt debt = debt_of(*host, playback, terms, on_air);
     site.hosts.push_back(
         {host_name, settle(playback, slate_in(playback.frames.played), debt, dates)});
@@ -337,6 +339,7 @@ void Accountant::add_outputs(HostReport& report, const HostRecord& host, const P
                           {.gaps = outside(gaps, absent)}}),
                  outside(playback.stalls, absent)};
     its.doubtful = playback.doubtful;
+    its.holes = playback.holes;
     Account account =
         settle(std::move(its), slate,
                {debt.owed - absent, debt.joining - absent, debt.maybe - absent}, dates);
@@ -401,6 +404,10 @@ Account Accountant::settle(Playback playback, const Spans& slate, const Debt& de
     return standby.meets({span.from - kSliver, span.from}) &&
            standby.meets({span.to, span.to + kSliver});
   }));
+  for (const Span& hole : (playback.holes & (owed - standby)).closed(kDoubt)) {
+    const Span moment{hole.from, hole.from + 1ns};
+    if (asked.meets(moment)) account.holes.push_back(axis_.dates_of(moment).hull().from);
+  }
   const size_t unseen =
       std::erase_if(frames.gaps, [](const Run& gap) { return gap.cause == kFateUnknown; });
   frames.gaps = outside(frames.gaps, in_doubt);

@@ -60,6 +60,8 @@ struct Account {
   Runs gaps;
   Spans unrecorded_spans;
   Spans unknown_spans;
+  /// The moments before which pictures may be lacking that no figure above has.
+  std::vector<UtcTime> holes;
   /// The unrecorded ones with standby on both sides.
   Spans down_in_standby;
 };

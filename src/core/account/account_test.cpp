@@ -94,6 +94,7 @@ Record random_record(Random& random) {
 void expect_sum(const Account& first, const Account& second, const Account& whole) {
   EXPECT_EQ(first.frames_played + second.frames_played, whole.frames_played);
   EXPECT_EQ(first.frames_missed + second.frames_missed, whole.frames_missed);
+  EXPECT_EQ(first.holes.size() + second.holes.size(), whole.holes.size());
   EXPECT_EQ(first.frames_without_input + second.frames_without_input, whole.frames_without_input);
   for (const auto time : {&Account::owed, &Account::played, &Account::missed, &Account::unrecorded,
                           &Account::joining, &Account::down_by_dates, &Account::standby,
@@ -151,6 +152,8 @@ void add_doubts(Record& record, Random& random) {
                                            {kFateUnknown, kUnwatched})) {
     record.add("c", "oslo", entry);
   }
+  for (const Entry& entry : random_entries(random, {kHoleEntry}, {""}))
+    record.add("c", "oslo", entry);
 }
 
 TEST(Account, AnyTwoAdjoiningSpansOfAnyRecordAddUpToTheWhole) {

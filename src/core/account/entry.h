@@ -38,6 +38,9 @@ inline constexpr std::string_view kUnneededEntry = "unneeded";
 inline constexpr std::string_view kMaybeUnneededEntry = "maybe_unneeded";
 /// An edge skipped `frames` frames, which were captured somewhere between `from` and `to`.
 inline constexpr std::string_view kGapEntry = "gap";
+/// Pictures that no number stands for are absent before the frame that was captured at `from`.
+/// They take no time there if the feed has leapt over them. An edge tells of one hole a second.
+inline constexpr std::string_view kHoleEntry = "hole";
 /// An edge ran, and had nothing to play from `from` until `to`.
 inline constexpr std::string_view kStalledEntry = "stalled";
 /// The same before its first frame. It counts as a stall where the feed was owed.
@@ -197,7 +200,7 @@ struct Entry {
   /// Of time on air: sites that followed another source may not have been in step with this one's.
   bool may_be_apart = false;
   /// Of a stall: how far the frames that the edge had played strayed from that mean, as when the
-  /// encoder sends them in lumps.
+  /// encoder sends them in lumps. Of time on air: the longest that the source saw no frame come.
   Duration unevenness{};
   /// The source did not see this time, and has worked it out from the log of decisions.
   bool is_from_log = false;
@@ -217,8 +220,8 @@ struct Entry {
   }
   /// It is only for the report's figures, and no news.
   [[nodiscard]] bool is_bookkeeping() const {
-    return kind == kReceivedEntry || kind == kDateStepEntry || tells_of_need() ||
-           tells_of_outputs();
+    return kind == kReceivedEntry || kind == kDateStepEntry || kind == kHoleEntry ||
+           tells_of_need() || tells_of_outputs();
   }
   [[nodiscard]] bool tells_of_need() const {
     return kind == kUnneededEntry || kind == kMaybeUnneededEntry;

@@ -37,7 +37,18 @@ Spans first_of(const Spans& time, Duration length) {
 struct Pace {
   Duration frame{};
   Duration unevenness{};
+  /// The time in which it was measured.
+  Duration sample{};
 };
+
+/// The end of `time`, whose frames may never have been made though `pace` counts them. Lumps move
+/// both ends of that time, and both ends of the sample.
+Spans unsure_end(const Spans& time, const Pace& pace) {
+  if (pace.unevenness <= std::max(pace.frame, kDoubt)) return {};
+  const double samples = to_seconds(time.total()) / to_seconds(std::max(pace.sample, kUnseenPause));
+  const Duration doubt = from_seconds(2 * to_seconds(pace.unevenness) * (1 + samples));
+  return time - first_of(time, time.total() - std::min(doubt, time.total()));
+}
 
 /// The first ten seconds or so of `runs`, as one spell. It is empty if they are too few.
 Spell sample_of(const auto& runs) {
@@ -54,19 +65,21 @@ Spell sample_of(const auto& runs) {
 /// counted bears it out. But lumps upset a mean of few seconds, and 0.4.0 left their frames out.
 Pace pace_of(const Stall& stall, const Runs& played, Runs::const_iterator next,
              const FeedRecord& feed) {
-  const Pace own{stall.frame_time, stall.unevenness};
-  const auto agrees = [&](Duration counted) { return abs(counted - own.frame) <= counted / 32; };
+  const auto agrees = [&](Duration one) { return abs(one - stall.frame_time) <= one / 32; };
   const Spell before = sample_of(std::views::reverse(std::span(played.begin(), next)));
   const Spell after = sample_of(std::span(next, played.end()));
   const Spell both{.span = {before.span.from, before.span.to + after.span.length()},
                    .frames = before.frames + after.frames};
+  const Duration sample = std::max(before.span.length(), after.span.length());
+  const Pace own{stall.frame_time, stall.unevenness, sample};
   const bool has_both = before.frames > 0 && after.frames > 0;
-  if (has_both && own.unevenness > own.frame) return {both.frame_time(), own.unevenness};
+  if (has_both && own.unevenness > own.frame) return {both.frame_time(), own.unevenness, sample};
   if (agrees(before.frame_time()) || agrees(after.frame_time())) return own;
-  const Duration published = feed.frame_time_before(stall.run.span.to + stall.run.to_date);
+  const Duration published =
+      feed.published_before(stall.run.span.to + stall.run.to_date).frame_time();
   const Duration counted = both.frames > 0 ? both.frame_time() : published;
   if (counted < kShortestFrame || (!has_both && agrees(published))) return own;
-  return {counted, std::max<Duration>(own.unevenness, kLongestUsualPause)};
+  return {counted, std::max<Duration>(own.unevenness, kLongestUsualPause), sample};
 }
 
 /// Whether frames may have been `made` in these stalls whose numbers the edge has not logged. Those
@@ -216,6 +229,8 @@ Runs cost_of(Stalls stalls, const Runs& numbers, const Run* next, const Spans& p
     estimate.frames = frames;
     if (has_new_source && !numbers.empty())
       estimate.cause = std::ranges::max(numbers, {}, &Run::frames).cause;
+    const Spans with_numbers = first_of(counted, has_too_few ? from_seconds(numbered) : 0s);
+    doubtful = doubtful | (unsure_end(counted, pace) - with_numbers);
     return spread({estimate}, counted);
   }
   return dated(numbers, whole, made, spare, excess);
@@ -292,8 +307,10 @@ Spans unheard_in(Stalls stalls, const Air& air) {
   return ((unheard & Span{kAllTime.from, air.owed.hull().to}) - air.no_input).longer_than(kSliver);
 }
 
-Runs as_gaps(Stalls stalls, const FeedRecord& feed, const Air& air, const Spans& left_out) {
+Runs as_gaps(Stalls stalls, const FeedRecord& feed, const Air& air, const Spans& left_out,
+             Spans& doubtful) {
   Runs gaps;
+  Runs by_time;
   for (const Stall& stall : stalls) {
     Run gap = stall.run;
     gap.frames = 0;
@@ -308,8 +325,14 @@ Runs as_gaps(Stalls stalls, const FeedRecord& feed, const Air& air, const Spans&
     if (stall.is_before_first_frame && !stall.is_pause) {
       pieces = outside(pieces, air.no_input | air.unknown);
       for (Run& piece : pieces) piece.frames = feed.frames_in(piece.span.moved(piece.to_date));
+      append(by_time, pieces);
     }
     append(gaps, std::move(pieces));
+  }
+  if (!by_time.empty()) {
+    const Spell sample = feed.published_before(by_time.back().span.to + by_time.back().to_date);
+    doubtful = doubtful | unsure_end(spans_of(by_time), {sample.frame_time(), sample.unevenness,
+                                                         sample.span.length()});
   }
   return gaps;
 }
@@ -337,7 +360,8 @@ Playback playback_of(const Boots& boots, const FeedRecord& feed, const Axis& axi
     append(playback.stalls,
            as_gaps(stalls, feed, air,
                    entitlement.excused | entitlement.away | air.off_air | unsettled | unheard |
-                       air.disproved(time_of(stalls, &Stall::is_pause))));
+                       air.disproved(time_of(stalls, &Stall::is_pause)),
+                   playback.doubtful));
     playback.unheard = playback.unheard | unheard;
   }
   playback.frames = overlay(std::move(parts));

@@ -19,6 +19,8 @@ struct Playback {
   Spans played_by_any;
   /// Nobody knows whether what was not played in these times was a loss.
   Spans doubtful;
+  /// As in HostRecord.
+  Spans holes;
 };
 
 Playback playback_of(const Boots& boots, const FeedRecord& feed, const Axis& axis, const Air& air,

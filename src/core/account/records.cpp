@@ -4,8 +4,9 @@ namespace lockstep {
 namespace {
 
 Spell spell_of(const Entry& entry) {
-  return {entry.span(), entry.dating,         entry.describes_feed() && entry.untold > 0s,
-          entry.format, run_of(entry).frames, entry.decided};
+  return {entry.span(),    entry.dating,         entry.describes_feed() && entry.untold > 0s,
+          entry.format,    run_of(entry).frames, entry.decided,
+          entry.unevenness};
 }
 
 /// The nearest rates that encoders use, 24 and 25 a second, are 4% apart. A short piece shows none.
@@ -24,6 +25,7 @@ void add_piece(Spells& spells, const Spell& piece) {
   spells.back().span.to = piece.span.to;
   spells.back().frames += piece.frames;
   spells.back().goes_on = piece.goes_on;
+  spells.back().unevenness = std::max(spells.back().unevenness, piece.unevenness);
 }
 
 /// For entries that overlap, or leave slivers.
@@ -90,16 +92,16 @@ void FeedRecord::add_from_edge(const Entry& entry, bool is_trusted) {
     add_piece(heard_no_input, spell_of(entry));
 }
 
-Duration FeedRecord::frame_time_before(UtcTime date) const {
+Spell FeedRecord::published_before(UtcTime date) const {
   const auto best = std::ranges::max_element(on_air, {}, [&](const Spell& spell) {
     const Duration sample = spell.frames > 0 ? std::min(spell.span.length(), kEntryPeriod / 2) : 0s;
     return std::pair(sample, spell.span.from < date ? spell.span.from : UtcTime{});
   });
-  return best != on_air.end() ? best->frame_time() : 0s;
+  return best != on_air.end() ? *best : Spell{};
 }
 
 std::uint64_t FeedRecord::frames_in(const Span& dates) const {
-  const Duration frame = frame_time_before(dates.to);
+  const Duration frame = published_before(dates.to).frame_time();
   return frame >= 1ms ? (dates.length() + (frame / 2)) / frame : 0;
 }
 
@@ -108,6 +110,7 @@ void HostRecord::add(const NodeEntry& named, Duration longest_run) {
   if (entry.tells_of_outputs()) output_changes.push_back(entry);
   if (entry.kind == kUnneededEntry) add_piece(unneeded, spell_of(entry));
   if (entry.kind == kMaybeUnneededEntry) add_piece(maybe_unneeded, spell_of(entry));
+  if (entry.kind == kHoleEntry) holes.push_back({{entry.from, entry.from + 1ms}, entry.dating});
   if (!entry.tells_of_play()) return;
   if (entry.output.empty()) add_roughly(sites[named.site], entry);
   // As those of another boot, late frames are laid over the gaps that they are part of.

@@ -30,6 +30,8 @@ struct Spell {
   std::uint64_t frames = 0;
   /// Of time that a source has worked out from the log: how much of the log it had.
   LogPlace decided;
+  /// Of time on air, as in Entry.
+  Duration unevenness{};
 
   [[nodiscard]] Duration frame_time() const {
     return frames > 0 ? from_seconds(to_seconds(span.length()) / static_cast<double>(frames)) : 0s;
@@ -44,8 +46,8 @@ struct FeedRecord {
   /// Any edge's frames show which of two sources was followed. They show that the feed was on air
   /// only if `is_trusted`, or one edge could make all the others look absent.
   void add_from_edge(const Entry& entry, bool is_trusted);
-  /// The mean length of the frames that a source last published before `date`, or zero.
-  [[nodiscard]] Duration frame_time_before(UtcTime date) const;
+  /// The time on air that best shows the pace before `date`. It may be empty.
+  [[nodiscard]] Spell published_before(UtcTime date) const;
   /// How many frames these dates hold, at that pace.
   [[nodiscard]] std::uint64_t frames_in(const Span& dates) const;
 
@@ -116,6 +118,8 @@ struct HostRecord {
   std::vector<Entry> output_changes;
   Spells unneeded;
   Spells maybe_unneeded;
+  /// The first moment after each.
+  Spells holes;
   /// The times of its entries, by the site that it was of when a source took them.
   std::map<std::string, Spells> sites;
   /// A host goes by its own name until it has heard of its site, and that makes no site of it.

@@ -84,10 +84,17 @@ void AirLog::grow(UtcTime date, std::uint64_t frames, bool was_frozen, std::stri
     extend(kOnAirEntry, frames > 0 ? std::max(frames_at_, open_->to) : date);
     // The account takes a pace from the count, so it has just the frames of the entry's own time.
     if (open_->from < frames_at_) open_->frames += newest_frames_;
+    // One lull is a hold-up. Lumps leave one after another.
+    const Duration lull = std::exchange(lull_, 0s);
+    if (lull > 0s && date - std::exchange(lull_ended_at_, date) < kLongestPause)
+      open_->unevenness = std::max(open_->unevenness, lull);
     newest_frames_ = frames;
     frames_at_ = date;
   } else if (date - frames_at_ > (silence == kOffAirEntry ? kLongestUsualPause : kLongestPause)) {
     extend(silence, date);
+    lull_ = 0s;
+  } else {
+    lull_ = date - frames_at_;
   }
 }
 

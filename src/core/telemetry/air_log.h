@@ -42,6 +42,9 @@ class AirLog {
   UtcTime frames_at_{};
   /// How many it found.
   std::uint64_t newest_frames_ = 0;
+  /// Since then, as of the last tick that brought none.
+  Duration lull_{};
+  UtcTime lull_ended_at_{};
   std::optional<Entry> open_;
 };
 

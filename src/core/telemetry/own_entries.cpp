@@ -88,7 +88,15 @@ void OwnEntries::observe_frame(const Frame& frame) {
       Waiting{.frame = label_of(frame), .subject = is_slate(frame) ? kSlate : ""});
 }
 
+// A hole is logged just after its frame is released. One that left too late has only the time due.
+void OwnEntries::note_hole(FrameNumber before) {
+  if (!date_ || !holes_.allow(now_)) return;
+  const UtcTime captured{last_released_.capture.time_since_epoch() + dating_.offset};
+  tell(kHoleEntry, "", last_released_.number >= before ? captured : due_);
+}
+
 void OwnEntries::observe(const Event& event) {
+  if (event.name == kHoleEntry) return note_hole(number_of(event, "number"));
   if (event.name != kGapEntry) {
     if (event.name == kStall) unsorted_.emplace_back(note_of(event, {}, {}));
     // A switch's receipt is proof, so no flood of other notes may crowd it out.

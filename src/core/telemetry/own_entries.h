@@ -96,6 +96,7 @@ class OwnEntries {
   void follow_air(LocalTime now, const NodeStatus& status, const Roll& roll, Duration ago);
   void note_need(LocalTime now, std::span<const OutputDeliveries> outputs);
   void note_waiting(const NodeStatus& status);
+  void note_hole(FrameNumber before);
   void log_fate(RunLog& output, const FrameFate& fate);
   void take_deliveries(std::span<const OutputDeliveries> outputs);
   void close_outputs_but(std::span<const OutputDeliveries> outputs);
@@ -118,6 +119,7 @@ class OwnEntries {
   std::map<Epoch, std::uint32_t> timelines_;
   Duration clock_error_{};
   RateLimit notes_{1s, 12};
+  RateLimit holes_{1s};
 
   /// Since the last tick: frames played, gaps, and stalls.
   std::vector<std::variant<Waiting, Entry>> unsorted_;

@@ -786,6 +786,41 @@ TEST_F(OwnEntriesTest, FramesThatComeInLumpsHaveTheirTruePace) {
   EXPECT_NEAR(to_ms(stalled.unevenness), to_ms(6 * kSpan), 5);
 }
 
+class LumpsTest : public OwnEntriesTest, public testing::WithParamInterface<int> {};
+
+// The edge's few seconds end just after a lump, or just before one.
+TEST_P(LumpsTest, ACountByTimeHasOnlySureFramesAndTheRestIsUnknown) {
+  for (int frame = 0; frame < GetParam(); ++frame) {
+    span_ = frame % 20 == 19 ? 20 * kSpan : 0s;
+    play(1);
+  }
+  stall("no word from the source");
+  pass(60s);
+  tell_on_air(0s, 100s);
+  const Account account = report({kKickOff, kKickOff + elapsed_ - 1s}).account;
+  const auto made = static_cast<std::uint64_t>((elapsed_ - 1s) / kSpan) - account.frames_played;
+  EXPECT_LE(account.frames_missed, made);
+  EXPECT_GE(account.frames_missed + (account.unknown / kSpan), made - 20);
+  EXPECT_GT(account.frames_missed, made * 3 / 4);
+}
+
+INSTANTIATE_TEST_SUITE_P(Frames, LumpsTest, testing::Values(259, 260, 499, 519, 530));
+
+TEST_F(OwnEntriesTest, AHoleThatTakesNoTimeIsInTheAccountOfItsSpan) {
+  outputs_ = {{"good"}};
+  play(100);
+  for (int flood = 0; flood < 10; ++flood) {
+    play(1);
+    own_entries_.observe({.name = "hole", .fields = {{"number", next_ - 1}}});
+  }
+  play(100);
+  const HostReport host = report();
+  EXPECT_EQ(host.account.holes, std::vector{kKickOff + 2s});
+  EXPECT_EQ(host.outputs.at("good").holes, host.account.holes);
+  EXPECT_EQ(host.account.frames_played, 210U);
+  EXPECT_TRUE(report({kKickOff, kKickOff + 2s}).account.holes.empty());
+}
+
 TEST_F(OwnEntriesTest, AnEdgeWithNoOutputPlaysNothing) {
   own_entries_.set_needs_output(true);
   play(100);
@@ -908,6 +943,11 @@ TEST_P(PlanInOutageTest, TakesAwayNoPartOfAMatchThatHadBegun) {
   status_.leads = true;
   EXPECT_EQ(whole_gap(kOffAirEntry).from, kKickOff - GetParam().breaks_age);
   std::vector<Entry> former = entries(kMatchEntry);
+  for (const Entry& one : former) {
+    EXPECT_EQ(one.subject, "semi");
+    if (one.from == GetParam().planned_anew.from) continue;
+    EXPECT_LE(one.issued, kKickOff - GetParam().plans_age) << "the new times must be the last word";
+  }
   std::erase_if(former, [](const Entry& one) { return one.from != kKickOff - 2h; });
   ASSERT_FALSE(former.empty());
   EXPECT_EQ(former.back().to, kKickOff - GetParam().former_ends_age);
@@ -955,6 +995,26 @@ TEST_F(OwnEntriesTest, ASourceGivesTheTruePaceThoughItsFirstFramesWereHeldUp) {
   const Entry on_air = whole_gap(kOnAirEntry);
   EXPECT_GT(on_air.frames, 0U);
   EXPECT_EQ(on_air.to - on_air.from, kSpan * on_air.frames);
+}
+
+TEST_F(OwnEntriesTest, ASourceTellsOfLumpsSoThatAnEdgeThatNeverPlayedIsBilledOnlySureFrames) {
+  for (std::uint64_t tick = 0; tick < 80; ++tick) {
+    status_.input = InputStatus{.frames = 20 * (1 + (tick / 4))};
+    pass(100ms);
+  }
+  for (const Entry& entry : entries(kOnAirEntry)) feed_.add_from_source(entry);
+  const Spell sample = feed_.published_before(kAllTime.to);
+  EXPECT_EQ(sample.unevenness, 300ms);
+  HostRecord host;
+  host.add({.site = "lima",
+            .entry = {.kind = std::string(kWaitingEntry),
+                      .from = sample.span.from,
+                      .to = sample.span.to,
+                      .subject = std::string(to_string(Cause::kCutOff)),
+                      .dating = sample.dating}});
+  const Account account = Accountant(feed_).site("lima", {{"lima", &host}}, kAllTime).account;
+  EXPECT_EQ(account.unknown, 1200ms);
+  EXPECT_EQ(account.missed + account.unknown, sample.span.length());
 }
 
 TEST_F(OwnEntriesTest, ASourceStoresAtOnceThatItsTimeOnAirIsNotToGoOn) {
