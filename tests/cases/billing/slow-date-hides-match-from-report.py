@@ -32,8 +32,8 @@ given(got > 280, f"Oslo got {got} frames of the match")
 def seconds(*words: str) -> dict[str, tuple[int, int]]:
     lines = run("report", file("source"), *words, date=DATE)[1].splitlines()
     rows = csv.DictReader(line for line in lines if line.startswith(("site,", "oslo,", "rome,")))
-    return {row["site"]: (round(float(row["played_seconds"])), round(float(row["unrecorded_seconds"]) + float(row["joining_seconds"]) + float(row["unknown_seconds"])))
-            for row in rows}
+    unplayed = ["unrecorded_seconds", "joining_seconds"] + (["unknown_seconds"] if "soon" in sys.argv else [])
+    return {row["site"]: (round(float(row["played_seconds"])), round(sum(float(row[column]) for column in unplayed))) for row in rows}
 
 
 one, every = seconds("--match", "final"), seconds("--all-matches")
