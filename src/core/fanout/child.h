@@ -24,7 +24,13 @@ class Child {
   /// The rate that the uplink can spare it when all children are busy.
   void set_share(double bits_per_second) { share_bps_ = bits_per_second; }
   /// Its place on the uplink; see seating.h.
-  enum class Place : std::uint8_t { kMember, kGuest, kTurnedAway };
+  enum class Place : std::uint8_t {
+    /// A guest whose seat is lent to another while it is hushed.
+    kAway,
+    kMember,
+    kGuest,
+    kTurnedAway
+  };
   void set_place(Place place) { place_ = place; }
   [[nodiscard]] bool is(Place place) const { return place_ == place && has_order(); }
 
@@ -51,6 +57,9 @@ class Child {
   [[nodiscard]] LocalTime ordered_at() const { return ordered_at_; }
   /// Whether its orders have stopped, or show that nothing has reached it for a while.
   [[nodiscard]] bool is_out_of_reach(LocalTime now) const;
+  /// It is a server that subscribes, and its host has said nothing on any feed for a moment.
+  [[nodiscard]] bool is_hushed() const { return is_hushed_; }
+  void set_hushed(bool is_hushed) { is_hushed_ = is_hushed; }
   /// As it reports, unless nothing has reached it for so long that the figure is stale.
   [[nodiscard]] double loss(LocalTime now) const;
   /// Whether it has no seat, and gets less than it asks for.
@@ -91,6 +100,7 @@ class Child {
   Place place_ = Place::kGuest;
   bool pressed_ = false;
   bool is_dead_end_ = false;
+  bool is_hushed_ = false;
   LocalTime last_chance_ = kNever;
   double share_bps_ = 1e12;
   bool backlogged_ = false;

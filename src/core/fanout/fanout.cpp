@@ -25,6 +25,17 @@ constexpr Duration kFarthestChild = 260ms;
 constexpr Duration kLeastSlack = 50ms;
 /// A process that has run for so long since a freeze is well again.
 constexpr Duration kLongestThaw = 500ms;
+/// A server that subscribes orders every 40 ms at the least.
+constexpr Duration kHushedAfter = 60ms;
+
+bool is_relay_in_need(const Child& child) {
+  return child.role() == Role::kRelay && child.terms().stands_in;
+}
+
+/// What an order can change that calls for seating at once.
+auto claim_of(const Child& child) {
+  return std::tuple(child.has_order(), child.is_subscribed(), is_relay_in_need(child));
+}
 
 }  // namespace
 
@@ -38,8 +49,11 @@ void Fanout::handle_probe(LocalTime now, LocalTime arrived, const Peer& from, Pa
   Watchers::Watcher* watcher = watchers_.handle_probe(arrived, path, from.role(), probe);
   if (watcher == nullptr) return;
   watcher->may_feed = may_feed;
-  if (const auto child = children_.find(path); child != children_.end())
+  if (const auto child = children_.find(path); child != children_.end()) {
     child->second->set_dead_end(probe.is_dead_end);
+    // The offer must not send one that is back elsewhere.
+    if (child->second->is_hushed()) seat_children(now);
+  }
   context_.note_heard(arrived - probe.heard_ago);
   const Millis16 held = to_millis16(std::chrono::floor<std::chrono::milliseconds>(now - arrived));
   send_offer(now, path, *watcher, Offer::Echo{probe.number, held});
@@ -114,12 +128,12 @@ void Fanout::handle_order(LocalTime now, LocalTime arrived, const Peer& from, Pa
   if (!place) place = std::make_unique<Child>(path, from.role(), order);
   Child& child = *place;
   prefetch(child);
-  const auto before = std::pair(child.has_order(), child.is_subscribed());
+  const auto before = claim_of(child);
   std::optional<PathDelivery> delivery = child.handle_order(
       now, context_.clock.to_feed(arrived), context_.links.address_of(path), context_.feed, order);
   if (delivery) delivery->voices = voices_of(child);
   if (delivery && delivery->voices > 0) seats_.at(path.line).deliveries().push_back(*delivery);
-  if (before != std::pair(child.has_order(), child.is_subscribed())) next_seating_ = kLongAgo;
+  if (before != claim_of(child) || child.is_hushed()) next_seating_ = kLongAgo;
   if (known_to_all_ && !child.knows(*known_to_all_)) known_to_all_.reset();
   next_wake_ = std::min(next_wake_, turn_for(child.next_wake(), arrived));
 }
@@ -183,6 +197,26 @@ void Fanout::repeat_announcement(LocalTime now) {
   }
 }
 
+bool Fanout::is_hushed(LocalTime now, NodeId server) const {
+  const Peer* peer = context_.links.find(server);
+  return peer != nullptr && now > peer->last_heard + kHushedAfter;
+}
+
+Seating::Position Fanout::position(LocalTime now) const {
+  using enum Seating::Position;
+  if (!context_.leading)
+    return context_.role == Role::kSource && supply_.path.size() > 2 ? kBelowRelay : kOrdinary;
+  bool is_any_hushed = false;
+  bool is_any_in_need = false;
+  for (const auto& [path, child] : children_) {
+    if (child->role() != Role::kRelay || child->is_out_of_reach(now)) continue;
+    if (child->is_subscribed() && !child->is_hushed()) return kOrdinary;
+    is_any_hushed |= child->is_hushed();
+    is_any_in_need |= is_relay_in_need(*child);
+  }
+  return is_any_hushed && !is_any_in_need ? kOrdinary : kWithoutWayOut;
+}
+
 void Fanout::seat_children(LocalTime now) {
   next_seating_ = now + 100ms;
   erase_if(children_,
@@ -190,19 +224,19 @@ void Fanout::seat_children(LocalTime now) {
   std::vector<std::vector<Child*>> by_line(seats_.size());
   Duration least_gathering = kForever;
   int count = 0;
-  bool lacks_way_out = context_.leading;
+  hushes_.clear();
   for (auto& [path, child] : children_) {
     child->lapse(now);
+    const bool is_watched = child->role() != Role::kEdge && child->is_subscribed();
+    child->set_hushed(is_watched && is_hushed(now, path.peer));
+    if (is_watched) hushes_.emplace_back(path.peer, child->is_hushed());
     if (!child->has_order()) continue;
     by_line.at(path.line).push_back(child.get());
     least_gathering = std::min<Duration>(least_gathering, child->terms().gathering);
     ++count;
-    if (child->role() == Role::kRelay && child->is_subscribed() && !child->is_out_of_reach(now))
-      lacks_way_out = false;
   }
-  for (size_t line = 0; line < seats_.size(); ++line) {
-    seats_[line].seat(now, by_line[line], lacks_way_out);
-  }
+  const Seating::Position own = position(now);
+  for (size_t line = 0; line < seats_.size(); ++line) seats_[line].seat(now, by_line[line], own);
   keeps_relay_waiting_ = std::ranges::any_of(seats_, &Seating::keeps_relay_waiting);
   patience_ = std::min<Duration>(count * kPatiencePerChild, kPatienceWithoutSlack);
   for (const Duration longer : kPatiencesWithSlack) {
@@ -217,7 +251,10 @@ LocalTime Fanout::turn_for(LocalTime due, LocalTime known) const {
 }
 
 void Fanout::set_ceilings(LocalTime now, LineIndex line, const std::optional<Ceilings>& ceilings) {
-  if (seats_[line].set_ceilings(ceilings)) seat_children(now);
+  const auto has_changed = [&](const auto& was) { return is_hushed(now, was.first) != was.second; };
+  if (seats_[line].set_ceilings(ceilings) ||
+      (ceilings && std::ranges::any_of(hushes_, has_changed)))
+    seat_children(now);
   if (line == 0)
     context_.uplink_bps = ceilings ? std::optional(std::max(ceilings->needed, 0.0)) : std::nullopt;
 }

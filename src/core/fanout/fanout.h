@@ -38,6 +38,12 @@ class Fanout {
   [[nodiscard]] Load load_on(LineIndex line) const {
     return is_flowing_ ? seats_[line].load() : Load{};
   }
+  /// What its first copy takes, whether or not anybody has asked for that yet.
+  [[nodiscard]] double first_copy_bps() const { return seats_.front().least_bps(); }
+  [[nodiscard]] bool is_flowing() const { return is_flowing_; }
+  void set_room_to_lead(RoomToLead room) { context_.room_to_lead = room; }
+  /// Only while there is somebody to serve.
+  [[nodiscard]] Duration latency() const { return context_.feed.beacon().latency; }
   /// A source's input comes in batches already, so it never waits.
   [[nodiscard]] bool is_due(LocalTime now) const {
     return now >= next_wake_ || context_.role == Role::kSource;
@@ -70,6 +76,8 @@ class Fanout {
   [[nodiscard]] int voices_of(const Child& child) const;
   /// Whether a seat at its own supplier would bring the feed to nobody else in good time.
   [[nodiscard]] bool is_dead_end(LocalTime now) const;
+  [[nodiscard]] bool is_hushed(LocalTime now, NodeId server) const;
+  [[nodiscard]] Seating::Position position(LocalTime now) const;
   void seat_children(LocalTime now);
   void gather_demand();
   void repeat_announcement(LocalTime now);
@@ -84,6 +92,8 @@ class Fanout {
   LocalTime next_announcement_ = kLongAgo;
   /// One for each line.
   std::vector<Seating> seats_;
+  /// The servers that subscribe, and whether each was hushed at the last seating.
+  std::vector<std::pair<NodeId, bool>> hushes_;
   PeakRate peak_rate_;
   Watchers watchers_;
   Demand demand_;

@@ -85,15 +85,16 @@ bool Seating::is_sick(const Child& child) const {
          wire_bps(context_.feed.beacon());
 }
 
-void Seating::seat(LocalTime now, std::span<Child* const> children, bool lacks_way_out) {
+void Seating::seat(LocalTime now, std::span<Child* const> children, Position position) {
   seated_at_ = now;
+  position_ = position;
   const auto rank_of = [&](const Child& child) {
     const bool is_relay = child.role() == Role::kRelay;
     // One that is out of reach may be dead, and must not hold a member's share.
-    return std::tuple(child.is_out_of_reach(now), child.role() == Role::kEdge, is_sick(child),
-                      !child.is_subscribed(), !(is_relay && child.is(Place::kMember)),
-                      is_relay ? child.terms().round_trip : Millis16::max(), child.senior_since(),
-                      child.path());
+    return std::tuple(
+        child.is_out_of_reach(now), child.role() == Role::kEdge, child.is_hushed(), is_sick(child),
+        !child.is_subscribed(), !child.is(Place::kAway), !(is_relay && child.is(Place::kMember)),
+        is_relay ? child.terms().round_trip : Millis16::max(), child.senior_since(), child.path());
   };
   std::vector<std::pair<decltype(rank_of(*children[0])), Child*>> queue;
   for (Child* child : children) {
@@ -115,7 +116,7 @@ void Seating::seat(LocalTime now, std::span<Child* const> children, bool lacks_w
     const bool counts = child->is_subscribed() && !child->is_out_of_reach(now);
     if (!child->is_subscribed() && !is_sick(*child)) asking_bps += bps_for(child->role());
     if (counts) count_subscriber(*child);
-    const bool is_way_out = lacks_way_out && given_ && !first_copy_ &&
+    const bool is_way_out = position == Position::kWithoutWayOut && given_ && !first_copy_ &&
                             child->role() == Role::kRelay && !child->is_out_of_reach(now);
     const bool needed = is_needed(child->role());
     const double kept_bps = (is_sick(*child) ? asking_bps : 0) + (needed ? 0 : own_edges_bps);
@@ -142,9 +143,10 @@ bool Seating::admit(const Child& child, bool is_needed, double kept_bps) {
   is_overloaded_ |= !fits;
   lacks_room_ |= !fits && is_needed;
   // However thin the line, one child is served as well as may be.
-  if (!fits && (!members_.empty() || kept_bps > 0 || most.needed < most.whole)) return false;
+  if (!fits && (!is_needed || !members_.empty() || kept_bps > 0 || most.needed < most.whole))
+    return false;
   load_ += load;
-  if (child.role() != Role::kEdge && !first_copy_) first_copy_ = child.path();
+  if (child.role() != Role::kEdge && is_needed) first_copy_ = child.path();
   return true;
 }
 
@@ -155,10 +157,15 @@ void Seating::place(LocalTime now, Child& child, bool fits) {
     stand_in_bps_ += needed ? bps_for(Role::kEdge) : 0;
     needed &= load_.all + stand_in_bps_ <= ceilings().needed;
   }
-  (fits ? members_ : guests_).push_back({&child, child.rests_until(), needed});
+  const bool comes_last = child.is_hushed() && !(fits && needed);
+  (fits ? members_ : guests_)
+      .push_back({&child, child.rests_until(), needed && !comes_last, comes_last});
   if (fits) return child.set_place(Place::kMember);
   // One that was turned away falls silent, which must not let it back in.
   const bool is_silent = child.is_out_of_reach(now);
+  if (child.is_hushed() && !is_silent && child.role() == Role::kRelay &&
+      (child.is(Place::kMember) || child.is(Place::kAway)))
+    return child.set_place(Place::kAway);
   const bool is_turned_away = is_silent ? child.is(Place::kTurnedAway) : is_crowded();
   child.set_place(is_turned_away ? Place::kTurnedAway : Place::kGuest);
   if (!is_silent && child.is_waiting(now)) ++waiting_;
@@ -202,20 +209,24 @@ Room Seating::room_for(Role asker, const Child* child) const {
       wanted_bps() - yielding - (is_counted ? bps_for(asker) * child->terms().stripe.share() : 0);
   const Ceilings most = ceilings();
   const bool is_first = first_copy_ && child != nullptr && child->path() == first_copy_;
-  const bool would_be_first = asker != Role::kEdge && others < 1;
+  const bool would_be_first = asker != Role::kEdge && others < 1 && makes_first_copy();
   const double ceiling =
       is_first || would_be_first || is_needed(asker) ? most.needed : most.further;
   const double whole = given_ ? most.whole : kChildrenWithoutLimit * bps_for(Role::kEdge);
   const double fits = std::clamp((std::min(ceiling, whole) - others) / bps_for(asker), 0.0, 9999.0);
   const bool has_first_seat =
-      others < 1 && (most.needed >= most.whole || bps_for(Role::kEdge) <= kMostLoad * most.needed);
+      others < 1 && makes_first_copy() &&
+      (most.needed >= most.whole || bps_for(Role::kEdge) <= kMostLoad * most.needed);
   // Those that get nothing ask the most, and hearing and answering them would cost the members.
   const bool is_left_out =
       !is_member && fits < 1 &&
       (is_bound_by_processor() || (asker == Role::kEdge && most.needed < most.whole));
   const double load = (most.whole - most.unclaimed + others + bps_for(asker)) / whole;
   const bool is_thin = context_.links.lines().size() > 1 && most.whole < bps_for(Role::kEdge);
-  const Duration spacing = (std::ssize(members_) + std::ssize(guests_)) * kSpacingPerChild;
+  // Those that lack the feed probe many times as often, and the answers would make them lack more.
+  const Duration spacing = !is_member && given_ && given_->is_noisy
+                               ? kLongestSpacingOfMember
+                               : (std::ssize(members_) + std::ssize(guests_)) * kSpacingPerChild;
   return {.spare = std::max<std::uint16_t>(static_cast<std::uint16_t>(fits),
                                            is_member || has_first_seat ? 1 : 0),
           .load_percent = static_cast<std::uint8_t>(std::clamp(std::ceil(100 * load), 0.0, 255.0)),
@@ -271,6 +282,17 @@ double Seating::serve(const SendTurn& turn, Round round, Allowance given) {
   if (round >= Round::kGuests) sent = serve_guests(turn, round, given);
   if (round != Round::kRest && sent < given.line)
     sent += share_evenly(turn, given.line - sent, round);
+  if (round == Round::kRest) sent += serve_those_last(turn, given.line - sent);
+  return sent;
+}
+
+double Seating::serve_those_last(const SendTurn& turn, double allowance) {
+  double sent = 0;
+  for (std::vector<Seat>* seats : {&members_, &guests_}) {
+    for (Seat& seat : *seats) {
+      if (seat.comes_last) sent += serve(seat, turn, allowance - sent);
+    }
+  }
   return sent;
 }
 
@@ -281,6 +303,7 @@ double Seating::serve_guests(const SendTurn& turn, Round round, Allowance given)
     // Even a look at a child takes time, and a full relay may have thousands of guests.
     if (sent >= given.processor || (most <= 0 && round != Round::kGuests)) break;
     Child& child = *seat.child;
+    if (seat.comes_last && given.line < kUnlimited / 2) continue;
     if (round == Round::kSeats ? !seat.is_needed : round == Round::kRest && !child.wants_more())
       continue;
     const bool is_paced =
@@ -344,7 +367,7 @@ double Seating::share_evenly(const SendTurn& turn, double allowance, Round round
   thread_local std::vector<Seat*> wanting;
   wanting.clear();
   for (Seat& seat : members_) {
-    if (turn.now < seat.rests_until) continue;
+    if (turn.now < seat.rests_until || seat.comes_last) continue;
     if (is_first || (seat.child->wants_more() && has_part_in(round, seat)))
       wanting.push_back(&seat);
   }

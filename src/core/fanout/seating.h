@@ -13,11 +13,16 @@
 // from the first, as could a source's edges. So these are seated only in the room that every feed's
 // needed copies leave. When that shrinks, the nearest relays stay, since they add the least delay.
 // Relays that all leave a full source for each other would have nothing to pass on, so then the
-// nearest that merely asks is sent the whole feed.
+// nearest that merely asks is sent the whole feed. A standby that draws from a relay makes only
+// further copies, or it would starve the feeds that it leads for children who have another way.
 //
 // A relay holds its seat by delivering. One whose own orders show that the feed does not get
 // through to it, or which says that it passes the feed on to nobody, goes to the back of the
 // queue, behind any relay that merely asks. Nobody else's word can unseat it.
+//
+// A relay that falls silent may be dead, or may only have stalled, and waiting to learn which costs
+// frames. So its seat is lent at once to a relay that needs it, and is given back if it soon
+// speaks.
 
 #include "core/fanout/child.h"
 #include "core/fanout/rate_cap.h"
@@ -66,6 +71,8 @@ struct Ceilings {
   bool is_measured = false;
   /// The line itself has lately dropped packets, which is no child's fault.
   bool has_overflowed = false;
+  /// Offers and the like take much of the line, while members are short of it.
+  bool is_noisy = false;
 };
 
 /// The bytes that may leave in one turn.
@@ -92,13 +99,22 @@ enum class Round : std::uint8_t {
 
 class Seating {
  public:
+  /// Where a source stands in the tree.
+  enum class Position : std::uint8_t {
+    kOrdinary,
+    /// It leads, and no relay that it hears subscribes.
+    kWithoutWayOut,
+    /// It follows, and draws the feed from a relay.
+    kBelowRelay,
+  };
+
   explicit Seating(const TreeContext& context) : context_(context) {}
 
   /// Nothing where no limit is known. Returns whether the members no longer fit.
   bool set_ceilings(const std::optional<Ceilings>& ceilings);
   /// `children` are those with an order on this line. If one ends, seat the rest before
-  /// the next serve() or next_wake(). `lacks_way_out`: this source leads, and no relay subscribes.
-  void seat(LocalTime now, std::span<Child* const> children, bool lacks_way_out);
+  /// the next serve() or next_wake().
+  void seat(LocalTime now, std::span<Child* const> children, Position position);
   /// The most that messages from the source to the nodes have lately taken.
   void set_routed_bps(double bps) { routed_bps_ = bps; }
   /// Returns how many bytes it has sent.
@@ -108,6 +124,8 @@ class Seating {
   [[nodiscard]] LocalTime last_chance() const;
   /// Whether the needed copies have room for ordinary repair, behind those of earlier feeds.
   [[nodiscard]] bool fits_well() const;
+  /// What one copy takes, with room for ordinary repair.
+  [[nodiscard]] double least_bps() const { return bps_for(Role::kEdge); }
   /// What the children have reported, until the line's meter takes it.
   std::vector<PathDelivery>& deliveries() { return deliveries_; }
 
@@ -140,6 +158,8 @@ class Seating {
     Child* child = nullptr;
     LocalTime rests_until;
     bool is_needed = false;
+    /// It is hushed and others have the feed, so it gets only what they all leave.
+    bool comes_last = false;
   };
 
   /// Less what the source's messages take.
@@ -154,6 +174,7 @@ class Seating {
   [[nodiscard]] bool is_narrow_place(Role asker) const;
   void set_shares();
   double serve(Seat& seat, const SendTurn& turn, double allowance) const;
+  double serve_those_last(const SendTurn& turn, double allowance);
   double serve_guests(const SendTurn& turn, Round round, Allowance given);
   [[nodiscard]] bool has_part_in(Round round, const Seat& seat) const;
   /// Returns how many of the `allowance` bytes the members have taken.
@@ -165,13 +186,16 @@ class Seating {
   [[nodiscard]] bool is_sick(const Child& child) const;
   /// Whether a child could get the feed from none of those that have been seated.
   [[nodiscard]] bool is_needed(Role child) const {
-    return first_copy_ == std::nullopt || (child == Role::kEdge && context_.role == Role::kRelay);
+    return (!first_copy_ && makes_first_copy()) ||
+           (child == Role::kEdge && context_.role == Role::kRelay);
   }
+  [[nodiscard]] bool makes_first_copy() const { return position_ != Position::kBelowRelay; }
   /// With room for keyframes, bursts and catching up.
   [[nodiscard]] double bps_for(Role child) const;
 
   const TreeContext& context_;
   std::optional<Ceilings> given_;
+  Position position_ = Position::kOrdinary;
   std::vector<Seat> members_;
   std::vector<Seat> guests_;
   /// The first server among the members.

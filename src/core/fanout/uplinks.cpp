@@ -5,6 +5,14 @@ namespace {
 
 /// Well within what a budget may save up, so that none of it is lost.
 constexpr Duration kPacingStep = 3ms;
+/// By then the backlog of a takeover or a sag has shrunk, if the feeds fit.
+constexpr Duration kLastingShortage = 1500ms;
+/// A feed is late once it has less than this share of its latency left.
+constexpr double kShareLeftWhenLate = 1.0 / 3;
+/// A feed that is far behind leaves out a group of pictures, and looks well for a moment.
+constexpr Duration kShortageLingers = 1s;
+/// Of a line: more than offers, orders and the clocks should take from members.
+constexpr double kNoisyShare = 0.1;
 
 /// Hands out one limit's room, to each feed in turn.
 class Division {
@@ -52,6 +60,10 @@ std::uint64_t Uplinks::bytes_sent(LineIndex line) const {
   return counters.bytes_sent + (counters.packets_sent * kIpUdpBytes);
 }
 
+std::optional<double> Uplinks::bps_of(LineIndex line) const {
+  return tighter(links_.lines()[line].uplink_bps, lines_[line].meter.bps());
+}
+
 void Uplinks::measure(LocalTime now, LineIndex line) {
   UplinkMeter& meter = lines_[line].meter;
   double needed_bps = 0;
@@ -81,9 +93,10 @@ std::optional<double> Uplinks::share(LocalTime now, const Limits& limits) {
   shared_at_ = now;
   Division host(host_bps, host_bps == limits.stated ? other_bps : 0);
   std::array<Division, kMaxLines> lines;
+  double lines_bps = 0;
   for (LineIndex line = 0; line < line_count(); ++line) {
-    lines.at(line) = Division(tighter(links_.lines()[line].uplink_bps, lines_[line].meter.bps()),
-                              lines_[line].other_bps);
+    lines.at(line) = Division(bps_of(line), lines_[line].other_bps);
+    lines_bps += bps_of(line).value_or(kUnlimited);
     for (const Fanout* feed : feeds_) {
       lines.at(line).expect(feed->load_on(line));
       host.expect(feed->load_on(line));
@@ -104,15 +117,42 @@ std::optional<double> Uplinks::share(LocalTime now, const Limits& limits) {
         ceilings->is_processors = ceilings->whole == limits.processor_capacity;
         ceilings->is_measured = lines_[line].meter.bps().has_value();
         ceilings->has_overflowed = lines_[line].meter.has_overflowed(now);
+        ceilings->is_noisy = now < lines_[line].held_back_at + kShortageLingers &&
+                             lines_[line].other_bps > kNoisyShare * ceilings->whole;
       }
       feed->set_ceilings(now, line, ceilings);
       lines.at(line).take(feed->load_on(line));
       host.take(feed->load_on(line));
     }
   }
+  find_room_to_lead(std::min(lines_bps, host_bps.value_or(kUnlimited)), other_bps);
   std::optional<double> spare = host.spare();
   for (const Division& line : lines) spare = tighter(spare, line.spare());
   return spare;
+}
+
+void Uplinks::find_room_to_lead(double bps, double other_bps) {
+  // A feed counts from the moment that it is led, or all would be taken before the first had a
+  // seat.
+  const auto claim_of = [this](const Fanout* feed) {
+    double seated = 0;
+    for (LineIndex line = 0; line < line_count(); ++line) seated += feed->load_on(line).least;
+    return feed->leads() && feed->is_flowing() ? std::max(seated, feed->first_copy_bps()) : seated;
+  };
+  double all = 0;
+  for (const Fanout* feed : feeds_) all += claim_of(feed);
+  double earlier = 0;
+  for (Fanout* feed : feeds_) {
+    // However thin the line, one feed is carried as well as may be.
+    const auto fits_beside = [&](double taken) {
+      return taken < 1 || other_bps + taken + feed->first_copy_bps() <= bps;
+    };
+    const double own = claim_of(feed);
+    feed->set_room_to_lead(fits_beside(all - own) ? RoomToLead::kEnough
+                           : fits_beside(earlier) ? RoomToLead::kAtOthersCost
+                                                  : RoomToLead::kNone);
+    earlier += own;
+  }
 }
 
 void Uplinks::send(LocalTime now) {
@@ -134,13 +174,20 @@ void Uplinks::send(LocalTime now) {
         line.cap.allowance(now, tighter(links_.lines()[index].uplink_bps, line.meter.pace_bps(now)),
                            bytes_sent(index));
   }
-  const size_t fitting = queue_turns(is_short);
+  const size_t fitting = queue_turns(now, is_short);
   const std::span queue(queue_);
-  for (const std::span turns : {queue.first(fitting), queue.subspan(fitting)}) {
+  const auto serve_members = [&](std::span<const Turn* const> turns) {
     for (const Round round : {Round::kSeats, Round::kNeeded, Round::kPressed})
       serve(turns, round, host);
+  };
+  serve_members(queue.first(fitting));
+  const auto has_more = [&](const Line& line) { return std::min(line.bytes_left, host.line) > 0; };
+  if (!is_short || std::ranges::all_of(lines_, has_more)) kept_up_at_ = now;
+  serve_members(queue.subspan(fitting));
+  for (Line& line : lines_) {
+    line.holds_back_members = line.bytes_left <= 0;
+    if (!has_more(line)) line.held_back_at = now;
   }
-  for (Line& line : lines_) line.holds_back_members = line.bytes_left <= 0;
   // Guests go by the operator's order, which is that of `turns_`.
   std::ranges::sort(queue_);
   for (const Round round : {Round::kGuests, Round::kRest}) serve(queue, round, host);
@@ -158,11 +205,11 @@ void Uplinks::send(LocalTime now) {
       held = is_needed ? Held::kThoseInNeed : Held::kThoseWhoCanGoElsewhere;
     }
     line.meter.note_turn(now, bytes_sent(index), held);
-    if (std::min(line.bytes_left, host.line) <= 0) resume_at_ = now + kPacingStep;
+    if (!has_more(line)) resume_at_ = now + kPacingStep;
   }
 }
 
-size_t Uplinks::queue_turns(bool is_short) {
+size_t Uplinks::queue_turns(LocalTime now, bool is_short) {
   queue_.clear();
   for (const Turn& turn : turns_) queue_.push_back(&turn);
   if (!is_short || turns_.size() == 1) return queue_.size();
@@ -171,9 +218,13 @@ size_t Uplinks::queue_turns(bool is_short) {
     for (const Seating& seats : turn.feed->seats()) {
       if (turn.fits_well) turn.last_chance = std::min(turn.last_chance, seats.last_chance());
     }
+    if (now >= kept_up_at_ + kLastingShortage &&
+        turn.last_chance <
+            now + from_seconds(kShareLeftWhenLate * to_seconds(turn.feed->latency())))
+      in_order_until_ = now + kShortageLingers;
   }
-  std::ranges::sort(queue_, {}, [](const Turn* turn) {
-    return std::tuple(!turn->fits_well, turn->last_chance, turn);
+  std::ranges::sort(queue_, {}, [&](const Turn* turn) {
+    return std::tuple(!turn->fits_well, now < in_order_until_ ? kNever : turn->last_chance, turn);
   });
   return std::ranges::count(turns_, true, &Turn::fits_well);
 }

@@ -9,6 +9,9 @@
 // The feeds that fit well go first, and among them the one with the least time left. A backlog, as
 // after a sag or a failover, is then a short delay to all of them. By the operator's order it would
 // all fall on the last, and be too long for it. A feed that only just fits has what they leave.
+//
+// That is best only while all can be on time. If the line stays short until a feed is late, they do
+// not fit after all, and the operator's order decides, so that the last bears it alone.
 
 #include "core/fanout/fanout.h"
 #include "core/fanout/uplink_meter.h"
@@ -47,6 +50,8 @@ class Uplinks {
     /// In this turn.
     double bytes_left = 0;
     bool holds_back_members = false;
+    /// When it, or the host as a whole, last did.
+    LocalTime held_back_at = kLongAgo;
   };
 
   struct Turn {
@@ -57,7 +62,10 @@ class Uplinks {
   };
 
   /// Fills `queue_`, and returns how many at its head fit well.
-  size_t queue_turns(bool is_short);
+  size_t queue_turns(LocalTime now, bool is_short);
+  /// `bps` is what all lines carry together, and `other_bps` what they carry beside the feeds.
+  void find_room_to_lead(double bps, double other_bps);
+  [[nodiscard]] std::optional<double> bps_of(LineIndex line) const;
   void measure(LocalTime now, LineIndex line);
   /// `host` is what is left for all lines together.
   void serve(std::span<const Turn* const> turns, Round round, Allowance& host);
@@ -73,6 +81,9 @@ class Uplinks {
   RateCap processor_cap_;
   /// Set while the last turn has used up a budget, so that any feed may have more to send.
   LocalTime resume_at_ = kNever;
+  /// When the feeds that fit well last had all that they wanted.
+  LocalTime kept_up_at_ = kLongAgo;
+  LocalTime in_order_until_ = kLongAgo;
   std::vector<Turn> turns_;
   std::vector<const Turn*> queue_;
 };

@@ -101,7 +101,7 @@ std::optional<std::string_view> LeaderWatch::reason_to_lead(LocalTime now,
       situation.signs_spares && now < peers_.relay_was_fed_at() + kUplinkSettles;
   // A new leader starts with a backlog, which every node lacks for a while.
   if (can_judge && situation.is_locked && situation.is_falling_behind && !may_get_through &&
-      now < input_at_ + kNewsInterval &&
+      has_room(now, situation) && now < input_at_ + kNewsInterval &&
       peers_.do_most_lack_much(now, awake_since() + kLongSilence)) {
     return "too little of the last source's feed gets through";
   }
@@ -112,6 +112,13 @@ std::optional<std::string_view> LeaderWatch::reason_to_lead(LocalTime now,
     }
   }
   return std::nullopt;
+}
+
+bool LeaderWatch::has_room(LocalTime now, const Situation& situation) const {
+  // The later feeds that this source has just taken may have been all the relief that was needed.
+  return situation.room == RoomToLead::kEnough ||
+         (situation.room == RoomToLead::kAtOthersCost &&
+          now >= std::max(peers_.relay_was_fed_at(), following_since_) + kUplinkSettles);
 }
 
 bool LeaderWatch::is_first(LocalTime now, const Situation& situation) const {

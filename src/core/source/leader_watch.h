@@ -6,12 +6,16 @@
 // epoch, frames, or beacons. A node that lacks it too must have heard this source since, or the
 // failure may be this source's own. Where the leader's own words show the fault, such as lost
 // input, it is enough that any node hears this source.
+//
+// A leader that is only short of uplink is relieved only by a source that has room. Otherwise each
+// would find the other failing, and they would take the lead from each other without end.
 
 #include <array>
 #include <variant>
 
 #include "core/base/freeze_watch.h"
 #include "core/source/starved_peers.h"
+#include "core/tree/context.h"
 
 namespace lockstep {
 
@@ -46,6 +50,7 @@ class LeaderWatch {
     bool has_understudy = false;
     /// The leader's stream comes here so slowly or so late that much of it is lacking.
     bool is_falling_behind = false;
+    RoomToLead room = RoomToLead::kEnough;
     /// The leader's encoder has stopped making pictures, and this source's has not.
     bool alone_has_pictures = false;
     /// The leader's input has lost frames that this source could still supply.
@@ -89,6 +94,7 @@ class LeaderWatch {
     LocalTime since;
   };
 
+  [[nodiscard]] bool has_room(LocalTime now, const Situation& situation) const;
   [[nodiscard]] bool is_first(LocalTime now, const Situation& situation) const;
   [[nodiscard]] std::optional<Lack> lack_of_frames(LocalTime now, const Situation& situation) const;
   [[nodiscard]] std::optional<Lack> lack_of_beacons(LocalTime now,

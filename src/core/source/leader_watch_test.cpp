@@ -147,6 +147,25 @@ TEST_F(LeaderWatchTest, LeadsOnceEveryRelayLacksMuchOfAFeedThatGoesOn) {
   EXPECT_EQ(run(2s, trickle), 510ms);
 }
 
+TEST_F(LeaderWatchTest, RelievesAThinLeaderOnlyWithRoomAndIsSlowToDisplaceOtherFeeds) {
+  const auto says_that_it_lacks = [&] {
+    const Frontier thin{kEpoch, live().beacon, live().capture, Millis16{800}};
+    watch.observe(now, thin);
+    says(kRelay, thin);
+  };
+  situation.is_falling_behind = true;
+  situation.room = RoomToLead::kAtOthersCost;
+  EXPECT_EQ(run(10s, says_that_it_lacks), 3s);
+  situation.room = RoomToLead::kNone;
+  EXPECT_FALSE(run(10s, says_that_it_lacks));
+}
+
+TEST_F(LeaderWatchTest, SucceedsADeadLeaderEvenWithoutRoom) {
+  const Frontier last = play_for_a_second();
+  situation.room = RoomToLead::kNone;
+  EXPECT_TRUE(run(1s, [&] { says(kRelay, last); }));
+}
+
 TEST_F(LeaderWatchTest, DoesNotLeadForALackThatOneRelayDoesNotShare) {
   play_for_a_second();
   situation.is_falling_behind = true;

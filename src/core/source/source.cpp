@@ -435,6 +435,7 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
        .has_understudy = has_understudy(now),
        .is_falling_behind = understudy_.is_ready() ? understudy_.is_busy()
                                                    : feed.frontier().holes >= kSilence && is_slow,
+       .room = context_.room_to_lead,
        .alone_has_pictures =
            alone_has_pictures(now) ||
            (offers_slate && feeds_slate() == SlateState::kNoClip && feed.beacon().lacks_pictures),

@@ -19,6 +19,14 @@ enum class Duty : std::uint8_t {
   kServing,
 };
 
+/// Whether a source's uplink could carry one more feed.
+enum class RoomToLead : std::uint8_t {
+  kNone,
+  /// Only if later feeds that it leads gave way.
+  kAtOthersCost,
+  kEnough,
+};
+
 /// What the parts of a node's place in the tree share.
 struct TreeContext {
   FeedLinks& links;
@@ -36,6 +44,7 @@ struct TreeContext {
   Ration ration;
   /// What the feeds that come before this one leave of a limited uplink.
   std::optional<double> uplink_bps;
+  RoomToLead room_to_lead = RoomToLead::kEnough;
   /// A relay that draws the feed only while some node depends on it.
   bool on_demand = false;
   /// The host has other feeds, whose messages go in the same datagrams.
