@@ -30,11 +30,12 @@ void deliver(std::deque<PacketPtr>& socket, PacketPtr packet, TrueTime when) {
 }  // namespace
 
 SimulatedMachine::SimulatedMachine(const World& world, NodeIndex index, Network& network,
-                                   Checker& checker)
+                                   Checker& checker, const JobRunner& run_jobs)
     : world_(world),
       index_(index),
       network_(network),
       checker_(checker),
+      run_jobs_(run_jobs),
       port_(world, index),
       cutter_(
           [this](const Sighting& frame) { checker_.frame_output(index_, frame, feed_being_cut_); }),

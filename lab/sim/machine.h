@@ -26,7 +26,8 @@ class SimulatedMachine final : public VirtualMachine {
     Event event;
   };
 
-  SimulatedMachine(const World& world, NodeIndex index, Network& network, Checker& checker);
+  SimulatedMachine(const World& world, NodeIndex index, Network& network, Checker& checker,
+ const JobRunner& run_jobs);
 
   /// Does all that happens before `end`, which is at most the network's least delay away.
   void run_until(TrueTime end);
@@ -77,6 +78,7 @@ class SimulatedMachine final : public VirtualMachine {
     return channel_ && channel_->needs_more_of(feed);
   }
   void play(const std::string& feed, const FramePtr& frame) override;
+  [[nodiscard]] const JobRunner* job_runner() const override { return run_jobs_ ? &run_jobs_ : nullptr; }
 
   [[nodiscard]] TrueTime present() const { return now_ + processor_.writing(); }
   void start_program(TrueTime now);
@@ -104,6 +106,7 @@ class SimulatedMachine final : public VirtualMachine {
   NodeIndex index_;
   Network& network_;
   Checker& checker_;
+  const JobRunner& run_jobs_;
   Port port_;
   FrameCutter cutter_;
   size_t feed_being_cut_ = 0;

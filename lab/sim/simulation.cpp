@@ -23,7 +23,7 @@ class Simulation {
   Simulation(const World& world, const SimulationOptions& options)
       : world_(world), options_(options), checker_(world), network_(world), crew_(options.threads) {
     for (NodeIndex node = 0; node < world.size(); ++node) {
-      machines_.emplace_back(world, node, network_, checker_);
+      machines_.emplace_back(world, node, network_, checker_, options_.run_jobs);
     }
     for (size_t feed = 0; feed < world.feeds(); ++feed) {
       const World part = world.of_feed(feed);

@@ -114,6 +114,14 @@ void VirtualHost::feed_closing(LocalTime now, Node& node) {
   leftovers_.add(now, watch->telemetry.leftover());
 }
 
+LocalTime VirtualHost::run_jobs(LocalTime now, size_t count,
+                                const std::function<void(size_t)>& job) {
+  const JobRunner* runner = machine_.job_runner();
+  if (runner == nullptr) return Platform::run_jobs(now, count, job);
+  (*runner)(count, job);
+  return now;
+}
+
 std::vector<TakenCue> VirtualHost::Output::play(LocalTime now, Duration /*shift*/,
                                                 std::vector<Cue> cues) {
   for (const Cue& cue : cues) machine_.foresee(feed_, *cue.frame);

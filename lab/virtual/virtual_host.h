@@ -11,6 +11,8 @@
 
 namespace lockstep::lab {
 
+using JobRunner = std::function<void(size_t count, const std::function<void(size_t)>& job)>;
+
 /// What a VirtualHost runs on.
 class VirtualMachine : public DatagramSink, public EventSink {
  public:
@@ -24,6 +26,8 @@ class VirtualMachine : public DatagramSink, public EventSink {
   [[nodiscard]] virtual bool needs_more_of(const std::string& /*feed*/) const { return false; }
   /// A frame that leaves inside its window.
   virtual void play(const std::string& feed, const FramePtr& frame) = 0;
+  /// If it is set, it takes the place of Platform::run_jobs.
+  [[nodiscard]] virtual const JobRunner* job_runner() const { return nullptr; }
 };
 
 class VirtualHost final : public Platform {
@@ -108,6 +112,7 @@ class VirtualHost final : public Platform {
   }
   void feed_opened(LocalTime now, Node& node) override;
   void feed_closing(LocalTime now, Node& node) override;
+  LocalTime run_jobs(LocalTime now, size_t count, const std::function<void(size_t)>& job) override;
 
   VirtualMachine& machine_;
   Disk& disk_;

@@ -12,6 +12,7 @@
 #include "app/keys/key_file.h"
 #include "core/host/messages.h"
 #include "core/input/leg_merge.h"
+#include "os/net/job_pool.h"
 
 namespace lockstep {
 namespace {
@@ -176,6 +177,9 @@ class ConfigReader {
     }
     if (const auto setting = top_.find("realtime", "false")) {
       assign(config_.realtime, setting->flag());
+    }
+    if (const auto setting = top_.find("threads", "4")) {
+      config_.threads = setting->integer(1, JobPool::kMostThreads);
     }
   }
 
@@ -666,6 +670,7 @@ std::vector<std::string> keys_needing_restart(const Config& running, const Confi
   compare("downlink", running.node.downlink_bps, fresh.node.downlink_bps);
   compare("trusted_clock", running.node.trusted_clock, fresh.node.trusted_clock);
   compare("realtime", running.realtime, fresh.realtime);
+  compare("threads", running.threads, fresh.threads);
   compare("state_dir", running.state_dir, fresh.state_dir);
   for (const FeedConfig& feed : fresh.feeds) {
     const std::string& name = feed.settings.name;

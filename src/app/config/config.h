@@ -88,6 +88,8 @@ struct Config {
   /// Empty unless the file lists them.
   std::vector<LineConfig> lines;
   bool realtime = true;
+  /// How many may run the feeds' jobs. By default it follows from the processors.
+  std::optional<size_t> threads;
 
   std::vector<FeedConfig> feeds;
   ChannelConfig channel;

@@ -31,7 +31,7 @@ std::string settings_until_restart(std::string_view held, std::string_view fresh
   toml::table running = after;
   copy_keys(&before, running,
             {"join", "region", "site", "listen", "lines", "public_address", "uplink", "downlink",
-             "trusted_clock", "realtime", "status"});
+             "trusted_clock", "realtime", "threads", "status"});
   if (toml::table* status = running["status"].as_table())
     copy_keys(after["status"].as_table(), *status, {"check_content"});
   if (!before.contains("viewers")) running.erase("viewers");

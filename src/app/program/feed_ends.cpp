@@ -167,25 +167,17 @@ void FeedEnds::run_channel(Host& host, const Config& config) {
   }
 }
 
-void FeedEnds::review_slates(Host& host) {
-  for (const auto& [name, ends] : feeds_) {
-    if (!ends->input) continue;
-    Node& node = *host.feed(name);
-    const std::shared_ptr<const io::SlateClip> clip = ends->input->poll_slate();
-    node.set_slate(clip, ends->input->is_slate_awaited());
-    ends->content->show_slate(local_now(), node.is_slate_up() ? clip : nullptr);
-  }
-}
+void FeedEnds::read_input(Host& host, Node& node) {
+  const std::string& name = node.feed();
+  Ends& ends = *feeds_.at(name);
+  const std::shared_ptr<const io::SlateClip> clip = ends.input->poll_slate();
+  node.set_slate(clip, ends.input->is_slate_awaited());
+  ends.content->show_slate(local_now(), node.is_slate_up() ? clip : nullptr);
 
-void FeedEnds::drain_inputs(Host& host) {
-  review_slates(host);
-  for (const auto& [name, ends] : feeds_) {
-    if (!ends->input) continue;
-    io::ContentWatch::Tap tap(*ends->content, host.feed(name)->input());
-    ends->input->set_shed(host.is_shed(name));
-    ends->input->drain(tap, host.feed(name)->input_slack());
-    host.note_input(name, ends->input->added_at());
-  }
+  io::ContentWatch::Tap tap(*ends.content, node.input());
+  ends.input->set_shed(host.is_shed(name));
+  ends.input->drain(tap, node.input_slack());
+  host.note_input(name, ends.input->added_at());
 }
 
 void FeedEnds::close_inputs() {

@@ -64,7 +64,8 @@ class FeedEnds {
   void run_channel(Host& host, const Config& config);
   /// Only of a source's feed.
   io::ContentWatch& content(const std::string& feed) { return *feeds_.at(feed)->content; }
-  void drain_inputs(Host& host);
+  /// In the job of a source's feed.
+  void read_input(Host& host, Node& node);
   /// Returns once their UDP sockets are free for another process to read.
   void close_inputs();
   /// Appends a descriptor for each input.
@@ -87,9 +88,6 @@ class FeedEnds {
     std::optional<io::ContentWatch> content;
     std::optional<Destinations> destinations;
   };
-
-  /// Tells each input whether `slate on` holds, and each feed whether its input has a clip.
-  void review_slates(Host& host);
 
   HelperThreads& helpers_;
   EventSink& log_;

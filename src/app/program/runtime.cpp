@@ -20,11 +20,19 @@ constexpr Duration kShortestReceive = 250us;
 constexpr Duration kUsualReceive = 2ms;
 constexpr Duration kLongestReceive = 100ms;
 constexpr int kReceivingPerSending = 2;
+/// Reading arrivals takes about one part in so many of that. The rest comes later, in the jobs.
+constexpr int kPartsOfReceiving = 3;
 /// A relay stops after this even if some child has nowhere else to go.
 constexpr Duration kLongestDrain = 10s;
 /// At a stop. A slow disk must still get the record.
 constexpr Duration kLongestSaving = 8s;
 constexpr Duration kLongestClosing = 2s;
+
+/// Of the threads that carry feeds, unless the node's file wants none.
+std::optional<Priority> priority_of(const Config& config) {
+  if (!config.realtime) return std::nullopt;
+  return config.role() == Role::kEdge ? Priority::kPlayout : Priority::kForwarding;
+}
 
 }  // namespace
 
@@ -52,7 +60,9 @@ Runtime::Runtime(Config config, AppliedPlan& applied, const Signals& signals, Ex
            .restore_senders = io::restore_srt_peers,
            .take_unsaved_senders = io::take_unsaved_srt_peers}),
       plan_(applied, config_, host_, helpers_, log),
-      saving_state_(exit_timer, kLongestSaving, "the disk of its state folder") {
+      saving_state_(exit_timer, kLongestSaving, "the disk of its state folder"),
+      jobs_(config_.threads.value_or(default_job_threads()), priority_of(config_), watchdog_,
+            end_stuck_node) {
   if (!upgrades.state.empty()) host_.take_over(local_now(), utc_now(), upgrades.state);
   host_.handle_date(local_now(), utc_now());
   console_.take_signed_files(local_now(), config_);
@@ -121,6 +131,16 @@ void Runtime::feed_closing(LocalTime now, Node& node) {
   }
 }
 
+LocalTime Runtime::run_jobs(LocalTime /*now*/, size_t count, const JobPool::Job& job) {
+  jobs_.run(count, job, [this] { ends_.output_due(); });
+  return jobs_ended_at_ = local_now();
+}
+
+LocalTime Runtime::read_input(LocalTime /*now*/, Node& node) {
+  ends_.read_input(host_, node);
+  return local_now();
+}
+
 void Runtime::run() {
   start();
   while (stop_at_ == kNever || (local_now() < stop_at_ && !host_.drained())) {
@@ -130,10 +150,10 @@ void Runtime::run() {
     if (handover_.is_committed()) return play_out();
     wait();
   }
-  // A stop has the exit timer's limits.
-  watchdog_.rest();
   // The as-run record must have what it played last.
   if (ends_.dismiss_backup()) take_turn();
+  // A stop has the exit timer's limits.
+  watchdog_.rest();
   host_.note_stop();
   operations_.stop(local_now());
   port_.leave();
@@ -146,12 +166,11 @@ void Runtime::start() {
   // A stalled interface takes a socket for each peer.
   raise_open_file_limit();
   ends_.keep_apart_from_backup();
-  const Priority priority =
-      config_.role() == Role::kEdge ? Priority::kPlayout : Priority::kForwarding;
-  const bool realtime = config_.realtime && raise_priority(priority);
+  const std::optional<Priority> priority = priority_of(config_);
+  const bool realtime = priority && raise_priority(*priority);
   if (config_.role() != Role::kEdge && usable_cores() > 1) {
-    port_.start_sender([wanted = config_.realtime, priority] {
-      if (wanted) raise_priority(priority);
+    port_.start_sender([priority] {
+      if (priority) raise_priority(*priority);
     });
   }
   const bool locked = config_.realtime && lock_memory();
@@ -188,7 +207,6 @@ void Runtime::take_turn() {
     follow_plan(start);
   }
   const bool busy = port_.receive(host_, end_of_receiving(start)) || input_ready_;
-  ends_.drain_inputs(host_);
   ends_.output_due();
   const LocalTime received = local_now();
   console_.store_decisions(received);
@@ -196,14 +214,15 @@ void Runtime::take_turn() {
   host_.advance(received);
   port_.flush();
   // The feed's packets do not wait for the collector's.
-  operations_.advance(received);
+  operations_.advance(jobs_ended_at_);
   port_.flush();
   const LocalTime end = local_now();
-  const Duration sending = end - received;
+  const Duration sending = end - jobs_ended_at_;
   sending_time_ = std::max(sending_time_ * 7 / 8, sending);
   if (is_server) {
-    // Reading for longer than its share is a flood's doing, which no shedding of children cures.
-    const Duration work = sending + std::min(received - start, kReceivingPerSending * sending);
+    // Receiving for longer than its share is a flood's doing, which no shedding of children cures.
+    const Duration work =
+        sending + std::min(jobs_ended_at_ - start, kReceivingPerSending * sending);
     const double own = to_seconds(thread_time() - had_core) / to_seconds(end - start + 1ns);
     // The sending thread's time counts in place of this one's, if it is the busier.
     Duration ran = from_seconds(to_seconds(work) * std::min(own, 1.0));
@@ -220,11 +239,13 @@ Duration Runtime::patience() const { return std::min(host_.patience(), port_.pat
 
 LocalTime Runtime::end_of_receiving(LocalTime start) const {
   if (config_.role() == Role::kEdge) {
-    return std::clamp(host_.next_wake(), start + kShortestReceive, start + kUsualReceive);
+    const Duration until_due = host_.next_wake() - start;
+    return start + (std::clamp(until_due, kShortestReceive, kUsualReceive) / kPartsOfReceiving);
   }
   // An overloaded server must not fall behind on arrivals: its children would find it deaf and ask
   // all the more. Sending less often only makes each send cheaper.
-  return start + std::clamp(kReceivingPerSending * sending_time_, kUsualReceive, kLongestReceive);
+  return start + (std::clamp(kReceivingPerSending * sending_time_, kUsualReceive, kLongestReceive) /
+                  kPartsOfReceiving);
 }
 
 void Runtime::wait() {

@@ -1,8 +1,8 @@
 #pragma once
 
-// The event loop: it gives a Host its port, its clock, and its inputs or outputs. One thread runs
-// the whole core, which therefore needs no locks. A turn reads what has arrived, advances the host
-// and sends. Whatever may block runs on another thread.
+// The event loop: it gives a Host its port, its clock, and its inputs or outputs. A turn reads what
+// has arrived, advances the host and sends. One thread does that, and a pool helps it with the
+// feeds' jobs, which share nothing. So the core needs no locks. Whatever may block runs elsewhere.
 
 #include <optional>
 
@@ -22,7 +22,7 @@
 #include "app/upgrade/handover.h"
 #include "app/upgrade/takeover.h"
 #include "app/wall/operations.h"
-#include "os/net/watchdog.h"
+#include "os/net/job_pool.h"
 
 namespace lockstep {
 
@@ -62,6 +62,8 @@ class Runtime final : private Platform {
   bool are_outputs_current(LocalTime now) override;
   void feed_opened(LocalTime now, Node& node) override;
   void feed_closing(LocalTime now, Node& node) override;
+  LocalTime run_jobs(LocalTime now, size_t count, const JobPool::Job& job) override;
+  LocalTime read_input(LocalTime now, Node& node) override;
 
   void start();
   /// Hands the node what has arrived, and sends what it has to say.
@@ -128,6 +130,8 @@ class Runtime final : private Platform {
   ExitTimer::Stage saving_state_;
 
   Watchdog watchdog_{end_stuck_node};
+  JobPool jobs_;
+  LocalTime jobs_ended_at_ = kLongAgo;
   Duration suspended_{};
   LocalTime chores_at_ = kLongAgo;
   /// Arrivals do not wake the thread before this, so that they are handled in batches.
@@ -135,7 +139,7 @@ class Runtime final : private Platform {
   /// The start of the last turn that had arrivals.
   LocalTime heard_at_ = kLongAgo;
   LocalTime stop_at_ = kNever;
-  /// The recent longest that a turn took after its arrivals.
+  /// The recent longest that a turn took after its jobs.
   Duration sending_time_{};
   bool input_ready_ = false;
   bool has_batons_ = false;

@@ -35,6 +35,18 @@ class Downlinks {
 
   [[nodiscard]] std::span<LineMeter> meters() { return meters_; }
 
+  /// Keeps a note for the meters, or a place for one that a job is to write. Returns its number.
+  size_t add_note(const LineNote& note = {}) {
+    notes_.push_back(note);
+    return notes_.size() - 1;
+  }
+  LineNote& note(size_t number) { return notes_[number]; }
+  /// Gives the meters this turn's notes, in the order in which they were added.
+  void read_notes() {
+    for (const LineNote& note : notes_) meters_.at(note.from.line).add(note);
+    notes_.clear();
+  }
+
   /// Sets each taker's ration. They are in the operator's order, and `host_bps` is what the
   /// operator states for all lines together.
   void share(LocalTime now, std::span<Taker* const> takers, std::span<const LineSettings> lines,
@@ -60,6 +72,7 @@ class Downlinks {
   void share_in_doubt(LineIndex line, std::span<Taker* const> takers) const;
 
   std::vector<LineMeter> meters_;
+  std::vector<LineNote> notes_;
   /// By line: since when one path alone has been too thin for the feeds.
   std::vector<LocalTime> doubted_since_;
   /// When no feed last had to catch up.

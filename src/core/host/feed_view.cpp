@@ -1,6 +1,7 @@
 #include "core/host/feed_view.h"
 
 #include "core/base/codec.h"
+#include "core/base/ensure.h"
 
 namespace lockstep {
 
@@ -30,6 +31,7 @@ std::vector<const Peer*> FeedView::peers() const {
 }
 
 void FeedView::dial(LocalTime now, const Address& address, Urgency urgency) {
+  if (is_holding_) return held_dials_.push_back({address, urgency});
   links_.dial(now, address, urgency);
   if (tag_ == FeedTag::kSetsOwn) return;
   // A source that publishes the feed answers with its proof.
@@ -43,7 +45,30 @@ void FeedView::introduce(LocalTime now, NodeId to) {
   if (credentials_.certificate.role == Role::kSource) {
     introduction.publisher = credentials_.certificate;
   }
-  links_.send(now, to, encode_message(HostMessage::kIntroduction, introduction));
+  post(now, {to, /*goes_alone=*/true}, encode_message(HostMessage::kIntroduction, introduction));
+}
+
+bool FeedView::post(LocalTime now, const Sending& sending, ByteView head, ByteView body) {
+  if (!is_holding_) {
+    return sending.goes_alone ? outbox_.send_alone(now, sending.to, head, body)
+                              : outbox_.send(now, sending.to, head, body);
+  }
+  const Path* path = std::get_if<Path>(&sending.to);
+  if (path != nullptr && !links_.address_of(*path)) return false;
+  held_.push(sending, head, body);
+  return true;
+}
+
+void FeedView::release(LocalTime now) {
+  is_holding_ = false;
+  for (const auto& [address, urgency] : held_dials_) dial(now, address, urgency);
+  held_dials_.clear();
+  held_.drain([&](const Sending& sending, ByteView message) { post(now, sending, message); });
+}
+
+bool FeedView::is_full(Path path) const {
+  ensure(!is_holding_, "only the host's part of a turn asks after its sockets");
+  return links_.is_full(path);
 }
 
 bool FeedView::prepare_to_send(LocalTime now, NodeId to) {
@@ -82,7 +107,7 @@ bool FeedView::count_sent(bool was_sent, size_t message_bytes, size_t count) {
 bool FeedView::send(LocalTime now, NodeId to, ByteView head, ByteView body) {
   if (!prepare_to_send(now, to)) return false;
   head = tagged(head);
-  return count_sent(outbox_.send(now, to, head, body), head.size() + body.size());
+  return count_sent(post(now, {to}, head, body), head.size() + body.size());
 }
 
 bool FeedView::send(LocalTime now, Path path, ByteView head, ByteView body) {
@@ -91,13 +116,11 @@ bool FeedView::send(LocalTime now, Path path, ByteView head, ByteView body) {
   const bool is_symbol = channel_of(head[0]) == Channel::kFeed &&
                          static_cast<FeedMessage>(head[0]) != FeedMessage::kOrder;
   head = tagged(head);
-  if (is_symbol) outbox_.flush(now, path);
-  return count_sent(
-      is_symbol ? links_.send(now, path, head, body) : outbox_.send(now, path, head, body),
-      head.size() + body.size());
+  return count_sent(post(now, {path, is_symbol}, head, body), head.size() + body.size());
 }
 
 bool FeedView::send_run(LocalTime now, Path path, const MessageRun& run) {
+  ensure(!is_holding_, "symbols leave only in the host's part of a turn");
   if (!prepare_to_send(now, path.peer)) return false;
   outbox_.flush(now, path);
   const MessageRun whole{tagged({}), run.heads, run.bodies};

@@ -3,10 +3,14 @@
 // One feed's view of a host's links. Everything that the feed sends or receives passes through
 // here, so this is the one place that decides who may have to do with it: every relay, the sources
 // that publish it, and the edges that have a right to it now.
+//
+// The links belong to all feeds, so a job only reads them. What it sends and dials is held until
+// the host's own part of the turn.
 
 #include <functional>
 
 #include "core/base/flat_map.h"
+#include "core/host/message_queue.h"
 #include "core/host/outbox.h"
 #include "core/host/peer_feeds.h"
 
@@ -51,7 +55,7 @@ class FeedView final : public FeedLinks {
   [[nodiscard]] bool works(LocalTime now, Path path) const override {
     return links_.works(now, path);
   }
-  [[nodiscard]] bool is_full(Path path) const override { return links_.is_full(path); }
+  [[nodiscard]] bool is_full(Path path) const override;
   [[nodiscard]] const std::vector<LineSettings>& lines() const override { return links_.lines(); }
   [[nodiscard]] bool is_revoked(const Certificate& certificate) const override {
     return links_.is_revoked(certificate);
@@ -81,12 +85,24 @@ class FeedView final : public FeedLinks {
   /// Call it when the host's key has changed.
   void renew_credentials();
 
+  void hold() { is_holding_ = true; }
+  [[nodiscard]] bool is_holding() const { return is_holding_; }
+  /// Sends and dials what has been held, and holds no more.
+  void release(LocalTime now);
+
  private:
   struct Contact {
     bool needs_right = false;
     LocalTime sent_at = kLongAgo;
   };
 
+  struct Sending {
+    Outbox::Target to;
+    /// It shares its datagram with no other message.
+    bool goes_alone = false;
+  };
+
+  bool post(LocalTime now, const Sending& sending, ByteView head, ByteView body = {});
   [[nodiscard]] const Peer* if_member(const Peer* peer) const {
     return peer != nullptr && is_member(*peer) ? peer : nullptr;
   }
@@ -109,6 +125,10 @@ class FeedView final : public FeedLinks {
   std::uint64_t wire_bytes_sent_ = 0;
   RateLimit inquiries_{100ms, 8};
   Bytes scratch_;
+
+  bool is_holding_ = false;
+  MessageQueue<Sending> held_;
+  std::vector<std::pair<Address, Urgency>> held_dials_;
 };
 
 }  // namespace lockstep

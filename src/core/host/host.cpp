@@ -105,8 +105,10 @@ void Host::set_priority(std::vector<std::string> feeds) { state_->priority_ = st
 
 void Host::handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
                            MutableBytes datagram) {
-  if (const std::span meters = state_->downlinks_.meters(); line < meters.size())
-    meters[line].add_datagram(arrived, datagram.size() + kIpUdpBytes);
+  state_->downlinks_.add_note({.kind = LineNote::Kind::kDatagram,
+                               .from = {.line = line},
+                               .arrived = arrived,
+                               .packet = {.wire_bytes = datagram.size() + kIpUdpBytes}});
   state_->turn_.wait = std::max(state_->turn_.wait, now - arrived);
   state_->links_.handle_datagram(now, arrived, line, from, datagram);
 }

@@ -8,6 +8,7 @@
 // only while it has a right to it. A relay opens a feed when it is asked for it, and closes it a
 // minute after the last edge has asked anyone below it.
 
+#include <functional>
 #include <memory>
 
 #include "core/control/control.h"
@@ -32,6 +33,16 @@ class Platform : public DatagramSink, public EventSink {
   virtual void feed_opened(LocalTime /*now*/, Node& /*node*/) {}
   /// The node ends when this returns. It is not called when the whole host ends.
   virtual void feed_closing(LocalTime /*now*/, Node& /*node*/) {}
+
+  /// Calls `job` once with each number below `count`, in any order and on any threads. Returns the
+  /// time when all have ended.
+  virtual LocalTime run_jobs(LocalTime now, size_t count, const std::function<void(size_t)>& job) {
+    for (size_t number = 0; number < count; ++number) job(number);
+    return now;
+  }
+  /// Gives a source's node what its encoder has sent, and returns the time after that. It is the
+  /// only call that a job makes, so it may write nothing but that feed's state.
+  virtual LocalTime read_input(LocalTime now, Node& /*node*/) { return now; }
 };
 
 /// A source, relay or edge, with no sockets, clocks, threads or OS randomness.
@@ -76,7 +87,8 @@ class Host {
   void note_turn(LocalTime now, Duration length);
   /// A source's input for such a feed is to be thrown away unread.
   [[nodiscard]] bool is_shed(std::string_view feed) const;
-  /// When a source's input for the feed last brought anything, read or not.
+  /// When a source's input for the feed last brought anything, read or not. That feed's job may
+  /// call these two.
   void note_input(std::string_view feed, LocalTime at);
   [[nodiscard]] LocalTime next_wake() const;
   /// How long arriving datagrams may wait, so that they are handled in batches.

@@ -1,4 +1,4 @@
-// The part of a Host that opens, drives and closes its feeds.
+// The part of a Host that opens and closes its feeds, and shares its lines and time among them.
 
 #include "core/base/host_name.h"
 #include "core/host/host_state.h"
@@ -86,7 +86,7 @@ OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
   FrameOutput* output = role() == Role::kEdge ? &platform_.output_for(settings.name) : nullptr;
   auto opened =
       std::make_unique<OpenFeed>(OpenFeed::Shared{settings_, links_, outbox_, peer_feeds_, control_,
-                                                  dates_, platform_, downlinks_},
+                                                  dates_, platform_},
                                  settings, tag, secrets_.next(), output, now);
   OpenFeed& feed = *(feeds_[settings.name] = std::move(opened));
   feed.wanted_at = next_sharing_ = now;
@@ -190,29 +190,6 @@ void Host::State::remind(Node& node) {
   if (const SignedEpoch* signed_epoch = memory_.epoch_of(node.feed())) node.recall(*signed_epoch);
   if (const Bytes* papers = memory_.papers_of(node.feed())) node.recall_papers(*papers);
   if (const auto bookmark = memory_.take_bookmark(node.feed())) node.recall(*bookmark);
-}
-
-void Host::State::advance(LocalTime now) {
-  if (has_handed_over_) return advance_feeds(now);
-  if (now >= next_sharing_) share_rates(now);
-  if (feeds_.size() > 1) {
-    outbox_.gather(now, [&] { advance_feeds(now); });
-  } else {
-    advance_feeds(now);
-  }
-  uplinks_.send(now);
-  if (now >= next_tick_) tick(now);
-  links_.advance(now);
-}
-
-void Host::State::advance_feeds(LocalTime now) {
-  for (Scheduled& entry : schedule_) {
-    // A source's input goes straight to its nodes.
-    if (now < entry.wake && role() != Role::kSource) continue;
-    Node& node = entry.feed->node;
-    node.advance(now);
-    entry = {entry.feed, node.next_wake(), node.patience()};
-  }
 }
 
 void Host::State::tick(LocalTime now) {

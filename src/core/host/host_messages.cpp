@@ -1,4 +1,4 @@
-// The part of a Host that answers its peers, and hands each feed the messages that are for it.
+// The part of a Host that answers its peers, and queues for each feed the messages that are for it.
 
 #include "core/base/codec.h"
 #include "core/feed/messages.h"
@@ -25,6 +25,7 @@ void Host::State::peer_up(LocalTime now, const Peer& peer) {
 
 void Host::State::peer_down(LocalTime now, NodeId peer) {
   for (const auto& [name, feed] : feeds_) {
+    feed->messages.drop_if([peer](const auto& one) { return one.envelope.path.peer == peer; });
     feed->node.peer_down(now, peer);
     feed->view.forget(peer);
   }
@@ -45,10 +46,10 @@ void Host::State::handle_message(LocalTime now, LocalTime arrived, const Peer& f
     return control_.handle_message(now, from, message);
   }
   if (static_cast<HostMessage>(message[0]) == HostMessage::kBundle) {
-    return outbox_.gather(now, [&, body = message.subspan(1)]() mutable {
-      for (ByteView one = take_bundled(body); !one.empty(); one = take_bundled(body))
-        handle_feed_message(now, arrived, from, path, one);
-    });
+    ByteView body = message.subspan(1);
+    for (ByteView one = take_bundled(body); !one.empty(); one = take_bundled(body))
+      handle_feed_message(now, arrived, from, path, one);
+    return;
   }
   if (channel_of(message[0]) == Channel::kHost)
     return handle_host_message(now, arrived, from, message);
@@ -91,7 +92,9 @@ void Host::State::handle_feed_message(LocalTime now, LocalTime arrived, const Pe
     return;
   if (is_from_edge) feed->wanted_at = now;
   schedule_[feed->place].wake = kLongAgo;
-  feed->node.handle_message(now, arrived, from, path, message);
+  const bool may_feed =
+      role() != Role::kEdge && asks_for_feed(message) && control_.may_feed(now, from);
+  feed->messages.push({{arrived, &from, path, may_feed}, downlinks_.add_note()}, message);
 }
 
 void Host::State::handle_host_message(LocalTime now, LocalTime arrived, const Peer& from,

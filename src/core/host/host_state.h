@@ -1,7 +1,7 @@
 #pragma once
 
-// What a Host holds. host_messages.cpp takes what its peers say, and host_feeds.cpp opens, drives
-// and closes its feeds.
+// What a Host holds. host_messages.cpp takes what its peers say, host_turn.cpp drives its feeds, and
+// host_feeds.cpp opens and closes them.
 
 #include "core/fanout/uplinks.h"
 #include "core/host/attendance.h"
@@ -77,7 +77,8 @@ class Host::State final : LinkListener, EventSink {
   void reschedule();
   void rank_uplinks();
   void advance(LocalTime now);
-  void advance_feeds(LocalTime now);
+  void run_job(LocalTime now, OpenFeed& feed);
+  void conclude_jobs(LocalTime now);
   void tick(LocalTime now);
   void review_air(LocalTime now, OpenFeed& feed);
   void give_up_name_if_taken(LocalTime now);
@@ -114,6 +115,8 @@ class Host::State final : LinkListener, EventSink {
   Downlinks downlinks_{links_.lines().size()};
   OpenFeeds feeds_;
   std::vector<Scheduled> schedule_;
+  /// The feeds that have a job in this turn.
+  std::vector<OpenFeed*> due_;
   Memory memory_;
   SavedClocks clocks_;
   Hellos hellos_;

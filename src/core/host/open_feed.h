@@ -13,9 +13,6 @@
 namespace lockstep {
 
 class OpenFeed final : NodeHost {
-  /// Before the node, which asks for them as it is made.
-  std::span<LineMeter> meters_;
-
  public:
   /// What all of a host's feeds have in common.
   struct Shared {
@@ -23,16 +20,20 @@ class OpenFeed final : NodeHost {
     Links& links;
     Outbox& outbox;
     const PeerFeeds& peer_feeds;
-    Control& control;
+    const Control& control;
     const FeedDates& dates;
     Platform& platform;
-    Downlinks& downlinks;
+  };
+
+  struct Queued {
+    Envelope envelope;
+    /// Of the place that Downlinks keeps for what the message tells of its line.
+    size_t note = 0;
   };
 
   OpenFeed(const Shared& shared, const FeedSettings& feed, FeedTag tag, const SecretSeed& seed,
            FrameOutput* output, LocalTime now)
-      : meters_(shared.downlinks.meters()),
-        view(shared.links, shared.outbox, shared.peer_feeds,
+      : view(shared.links, shared.outbox, shared.peer_feeds,
              std::bind_front(&OpenFeed::has_right, this), feed.name, tag),
         node(shared.settings, feed, view, seed, *this, output, now),
         control_(shared.control),
@@ -48,8 +49,18 @@ class OpenFeed final : NodeHost {
     return taker.appetite.feed_bps > 0 || now < input_at + 3s;
   }
 
+  /// From here on, what the feed sends and reports waits for end_job().
+  void begin_job() { view.hold(); }
+  void end_job(LocalTime now) {
+    view.release(now);
+    for (Event& event : events_) platform_.report(std::move(event));
+    events_.clear();
+  }
+
   FeedView view;
   Node node;
+  /// For its next job.
+  MessageQueue<Queued> messages;
   Downlinks::Taker taker;
   /// When an edge last asked for it, here or at a relay that looks to this one.
   LocalTime wanted_at = kLongAgo;
@@ -76,9 +87,8 @@ class OpenFeed final : NodeHost {
   }
   void report(Event event) override {
     event.fields.emplace_back("feed", view.feed());
-    platform_.report(std::move(event));
+    view.is_holding() ? events_.push_back(std::move(event)) : platform_.report(std::move(event));
   }
-  bool may_feed(LocalTime now, const Peer& peer) override { return control_.may_feed(now, peer); }
   [[nodiscard]] bool may_lead() const override {
     return control_.may_lead() && !taker.ration.is_shed;
   }
@@ -90,13 +100,13 @@ class OpenFeed final : NodeHost {
     const auto slate = control_.decisions()->control(view.feed(), RecordKind::kSlateOn);
     return slate ? std::optional(slate->period.from) : std::nullopt;
   }
-  std::span<LineMeter> line_meters() override { return meters_; }
 
-  Control& control_;
+  const Control& control_;
   const FeedDates& dates_;
   FeedId id_;
   NodeId self_;
   Platform& platform_;
+  std::vector<Event> events_;
 };
 
 using OpenFeeds = std::map<std::string, std::unique_ptr<OpenFeed>, std::less<>>;

@@ -14,10 +14,7 @@ constexpr size_t kLoneOverhead = sizeof(HostMessage) + sizeof(Length);
 bool Outbox::send(LocalTime now, Target to, ByteView head, ByteView body) {
   const size_t size = head.size() + body.size();
   // A large message gains nothing, and a padded offer must keep the size that it tests.
-  if (!is_gathering_ || size > kSafeMessageBytes / 2) {
-    flush(now, to);
-    return std::visit([&](auto target) { return links_.send(now, target, head, body); }, to);
-  }
+  if (!is_gathering_ || size > kSafeMessageBytes / 2) return send_alone(now, to, head, body);
   if (const Path* path = std::get_if<Path>(&to); path != nullptr && !links_.address_of(*path)) {
     return false;
   }
@@ -32,6 +29,11 @@ bool Outbox::send(LocalTime now, Target to, ByteView head, ByteView body) {
   writer.raw(head);
   writer.raw(body);
   return true;
+}
+
+bool Outbox::send_alone(LocalTime now, Target to, ByteView head, ByteView body) {
+  flush(now, to);
+  return std::visit([&](auto target) { return links_.send(now, target, head, body); }, to);
 }
 
 void Outbox::flush(LocalTime now, Target to) {

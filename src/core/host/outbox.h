@@ -4,8 +4,7 @@
 //
 // A small datagram costs a host nearly as much as a full one. If each feed sent its own, a relay
 // would spend most of its core on hearing its children, and more still when they lack the feed and
-// ask faster. So what the feeds have for one peer in one turn leaves together, and the peer answers
-// a bundle with a bundle. Nothing waits for a later turn.
+// ask faster. So what the feeds have for one peer in one turn leaves together. Nothing waits for a later turn.
 
 #include <map>
 #include <variant>
@@ -30,6 +29,8 @@ class Outbox {
 
   // As in FeedLinks.
   bool send(LocalTime now, Target to, ByteView head, ByteView body);
+  /// Likewise, but in a datagram of its own.
+  bool send_alone(LocalTime now, Target to, ByteView head, ByteView body);
   /// Call it before sending to `to` by any other way, so that nothing overtakes what is gathered.
   void flush(LocalTime now, Target to);
 

@@ -36,9 +36,13 @@ class LinkTable {
   [[nodiscard]] Link* find(NodeId id) const {
     if (last_found_ != nullptr && last_found_->peer.id == id) return last_found_;
     const auto found = links_.find(id);
-    if (found == links_.end()) return nullptr;
-    prefetch(*found->second);
-    return last_found_ = found->second.get();
+    return found == links_.end() ? nullptr : found->second.get();
+  }
+  /// As find(), which feeds' jobs call side by side, and which so may remember nothing.
+  [[nodiscard]] Link* find_to_send(NodeId id) {
+    Link* link = find(id);
+    if (link != nullptr && std::exchange(last_found_, link) != link) prefetch(*link);
+    return link;
   }
   [[nodiscard]] Link* find(const Address& address) const;
   /// By id.
@@ -71,7 +75,7 @@ class LinkTable {
   LinkListener* visitor_listener_ = nullptr;
   FlatMap<NodeId, std::unique_ptr<Link>> links_;
   /// Packets leave in runs to one peer.
-  mutable Link* last_found_ = nullptr;
+  Link* last_found_ = nullptr;
   std::unordered_map<Address, Link*> by_address_;
   /// The links that have several paths.
   std::map<NodeId, Link*> with_choice_;

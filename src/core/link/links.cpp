@@ -184,17 +184,17 @@ void Links::dial(LocalTime now, const Address& address, Urgency urgency) {
 }
 
 bool Links::send(LocalTime now, NodeId to, ByteView head, ByteView body) {
-  Link* link = state_->table.find(to);
+  Link* link = state_->table.find_to_send(to);
   return link != nullptr && link->send(now, head, body);
 }
 
 bool Links::send(LocalTime now, Path path, ByteView head, ByteView body) {
-  Link* link = state_->table.find(path.peer);
+  Link* link = state_->table.find_to_send(path.peer);
   return link != nullptr && link->send(now, path, head, body);
 }
 
 bool Links::send_run(LocalTime now, Path path, const MessageRun& run) {
-  Link* link = state_->table.find(path.peer);
+  Link* link = state_->table.find_to_send(path.peer);
   return link != nullptr && link->send(now, path, run);
 }
 

@@ -5,6 +5,9 @@
 // and a source a Source. So a source that does not lead is just a relay, and a takeover changes no
 // wiring. The node holds no rule of the protocol: it hands each message to its part, and runs the
 // parts on one timer.
+//
+// handle_message() and advance() run in the feed's job, beside other feeds' jobs. They write nothing
+// that feeds share. What does is left to conclude().
 
 #include <memory>
 
@@ -28,14 +31,12 @@ struct SlateClip;
 
 struct FeedHandover;
 class Fanout;
-class LineMeter;
+struct LineNote;
 class Routes;
 
 /// What a node asks of the host that it is part of.
 class NodeHost : public EventSink {
  public:
-  /// While it says no, the peer's requests for the feed are ignored.
-  virtual bool may_feed(LocalTime now, const Peer& peer) = 0;
   /// While it says no, a source does not take the lead.
   [[nodiscard]] virtual bool may_lead() const = 0;
   /// While it says no, an edge does not begin to play.
@@ -44,11 +45,21 @@ class NodeHost : public EventSink {
   [[nodiscard]] virtual bool may_play(const Frame& frame) const = 0;
   /// The date of the feed's latest `slate on` or `off`.
   [[nodiscard]] virtual std::optional<UtcTime> slate_given() const = 0;
-  /// One for each of the host's lines, which all its feeds tell of their packets.
-  virtual std::span<LineMeter> line_meters() = 0;
 };
 
-/// A part that rides on a node's links without carrying the feed, such as telemetry.
+/// How a message came.
+struct Envelope {
+  LocalTime arrived{};
+  const Peer* from = nullptr;
+  Path path;
+  /// Whether the host lets that peer have the feed. Only for a message that asks_for_feed().
+  bool may_feed = false;
+};
+
+[[nodiscard]] bool asks_for_feed(ByteView message);
+
+/// A part that rides on a node's links without carrying the feed, such as telemetry. Only tick()
+/// and observe_frame() may write what feeds share, since the other calls can come from a job.
 class NodeService {
  public:
   virtual ~NodeService() = default;
@@ -66,19 +77,19 @@ class NodeService {
 };
 
 /// One feed at one source, relay or edge. A Host drives it.
-class Node final : public LinkListener {
+class Node {
  public:
   /// Only an edge needs an `output`.
   Node(const NodeSettings& settings, const FeedSettings& feed, FeedLinks& links,
        const SecretSeed& seed, NodeHost& host, FrameOutput* output, LocalTime now);
-  ~Node() override;
+  ~Node();
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
 
-  void peer_up(LocalTime now, const Peer& peer) override;
-  void peer_down(LocalTime now, NodeId peer) override;
-  void handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
-                      ByteView message) override;
+  // As in LinkListener.
+  void peer_up(LocalTime now, const Peer& peer);
+  void peer_down(LocalTime now, NodeId peer);
+  [[nodiscard]] LineNote handle_message(LocalTime now, const Envelope& envelope, ByteView message);
   /// Shows the services an event of the whole host's.
   void observe(const Event& event);
   /// The host's date at `now`. Call it at the start and a few times a second.
@@ -93,6 +104,8 @@ class Node final : public LinkListener {
   [[nodiscard]] bool is_slate_up() const;
 
   void advance(LocalTime now);
+  /// After each job, on the host's thread: cues an edge's frames, and runs the services.
+  void conclude(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const;
   /// How long arriving datagrams may wait, so that they are handled in batches.
   [[nodiscard]] Duration patience() const;

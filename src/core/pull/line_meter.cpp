@@ -88,6 +88,21 @@ void LineMeter::add_answer(Path from, Duration queue) {
   if (queued_answers_ > 1) limit_->only_path.reset();
 }
 
+void LineMeter::add(const LineNote& note) {
+  switch (note.kind) {
+    case LineNote::Kind::kNothing:
+      return;
+    case LineNote::Kind::kDatagram:
+      return add_datagram(note.arrived, note.packet.wire_bytes);
+    case LineNote::Kind::kPacket:
+      return add_packet(note.arrived, note.from, note.packet);
+    case LineNote::Kind::kLeftOut:
+      return leave_out(note.from, note.packet.wire_bytes);
+    case LineNote::Kind::kAnswer:
+      return add_answer(note.from, note.packet.queue);
+  }
+}
+
 void LineMeter::advance(LocalTime now, const Load& load) {
   if (now >= step_began_ + (sent_in_step_ < kLeastPackets ? kLongestStep : kStep)) {
     const Step step = take_step(now);

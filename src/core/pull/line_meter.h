@@ -19,9 +19,8 @@
 #include <cmath>
 #include <map>
 
-#include "core/link/line.h"
-#include "core/pull/arrivals.h"
 #include "core/pull/brim.h"
+#include "core/pull/line_note.h"
 
 namespace lockstep {
 
@@ -56,6 +55,8 @@ class LineMeter {
   void leave_out(Path from, size_t wire_bytes);
   /// Or if it was a server's answer to a probe, which took `queue` longer than those before it.
   void add_answer(Path from, Duration queue);
+  /// Makes whichever of those calls the note stands for.
+  void add(const LineNote& note);
   /// Called every few hundredths of a second.
   void advance(LocalTime now, const Load& load);
 

@@ -45,19 +45,17 @@ Duration quick_probe_interval(const Supplier& supplier) {
 
 }  // namespace
 
-Puller::Puller(TreeContext& context, Scout& scout, const Directory& directory,
-               std::span<LineMeter> meters)
+Puller::Puller(TreeContext& context, Scout& scout, const Directory& directory)
     : context_(context),
       scout_(scout),
-      receiver_(context, scout.suppliers(), meters),
+      receiver_(context, scout.suppliers()),
       choice_(context, scout.suppliers(), directory),
       contact_(context) {}
 
-void Puller::handle_packet(LocalTime now, LocalTime arrived, Path from, ByteView message) {
+LineNote Puller::handle_packet(LocalTime now, LocalTime arrived, Path from, ByteView message) {
   Supplier* supplier = scout_.find(from);
-  if (supplier != nullptr && !context_.leading) {
-    receiver_.handle_packet(now, arrived, *supplier, message);
-  }
+  if (supplier == nullptr || context_.leading) return {};
+  return receiver_.handle_packet(now, arrived, *supplier, message);
 }
 
 void Puller::frame_rejected(LocalTime now, NodeId supplier) {

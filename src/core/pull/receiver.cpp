@@ -30,15 +30,12 @@ bool is_unasked(const Supplier& from, const Stream& stream, Seq seq, FeedTime no
 
 }  // namespace
 
-Receiver::Receiver(TreeContext& context, Suppliers& suppliers, std::span<LineMeter> meters)
-    : context_(context), suppliers_(suppliers), meters_(meters) {}
-
-void Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, ByteView message) {
+LineNote Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, ByteView message) {
   Reader reader(message);
   const auto type = reader.take<FeedMessage>();
   const auto head = reader.take<DataHead>();
   // Symbols are taken only from those that were asked, or any relay could put lies into frames.
-  if (!reader.ok() || now > from.ordered_at + kLongestAnswer) return;
+  if (!reader.ok() || now > from.ordered_at + kLongestAnswer) return {};
   const Duration transit = context_.clock.has_mapping()
                                ? time_since(head.sent, context_.clock.to_feed(arrived))
                                : from.meter.usual_transit();
@@ -46,11 +43,9 @@ void Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, B
   Arrivals::Packet packet = from.arrivals.add(arrived, head.link_number, message.size(), transit);
   if (was_dark && from.arrivals.last_outage_at() == arrived) from.returned_at = now;
   packet.pair_gap = from.pairs.add(arrived, head.sent);
-  if (from.offer.room.is_narrow_place) {
-    meters_[from.path.line].leave_out(from.path, packet.wire_bytes);
-  } else {
-    meters_[from.path.line].add_packet(arrived, from.path, packet);
-  }
+  const LineNote note{
+      from.offer.room.is_narrow_place ? LineNote::Kind::kLeftOut : LineNote::Kind::kPacket,
+      from.path, arrived, packet};
   ++from.symbols_brought;
   from.receipt.add(head.sent, transit);
 
@@ -58,14 +53,18 @@ void Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, B
   from.meter.note_packet(now, stream != nullptr && message.size() >= stream->symbol_bytes(),
                          std::max(packet.sent - 1, 0));
   // What a trial of the line brings would play as scraps.
-  if (context_.ration.gives_way) return;
-  if (stream == nullptr || (from.distrust.holds(now) && from.id() != context_.parent)) return;
-  if (type != FeedMessage::kPacked) return store(now, from, *stream, type, head.seq, reader.rest());
+  if (context_.ration.gives_way) return note;
+  if (stream == nullptr || (from.distrust.holds(now) && from.id() != context_.parent)) return note;
+  if (type != FeedMessage::kPacked) {
+    store(now, from, *stream, type, head.seq, reader.rest());
+    return note;
+  }
   bool is_first = true;
   from.unpacker.read(head.link_number, reader.rest(), [&](Low24 seq, ByteView symbol) {
     if (!std::exchange(is_first, false)) ++from.symbols_brought;
     store(now, from, *stream, FeedMessage::kData, seq, symbol);
   });
+  return note;
 }
 
 void Receiver::store(LocalTime now, Supplier& from, Stream& stream, FeedMessage type, Low24 low_seq,
@@ -123,7 +122,7 @@ void Receiver::measure_paths(LocalTime now) {
 
 void Receiver::describe_lines(Situation& situation, bool is_catching_up) const {
   situation.host_bps = context_.ration.host_bps;
-  for (size_t index = 0; index < meters_.size(); ++index) {
+  for (size_t index = 0; index < context_.links.lines().size(); ++index) {
     Ration::Line line = context_.ration.lines.at(index);
     if (line.is_crowded || line.is_choppy)
       situation.crowded_lines.insert(static_cast<LineIndex>(index));

@@ -3,17 +3,17 @@
 // Takes in the feed's packets from all suppliers: into the streams, and into the figures for each
 // path and for the host's lines.
 
-#include "core/pull/line_meter.h"
+#include "core/pull/line_note.h"
 #include "core/pull/plan.h"
 
 namespace lockstep {
 
 class Receiver {
  public:
-  Receiver(TreeContext& context, Suppliers& suppliers, std::span<LineMeter> meters);
+  Receiver(TreeContext& context, Suppliers& suppliers) : context_(context), suppliers_(suppliers) {}
 
   /// Data or parity.
-  void handle_packet(LocalTime now, LocalTime arrived, Supplier& from, ByteView message);
+  LineNote handle_packet(LocalTime now, LocalTime arrived, Supplier& from, ByteView message);
   void frame_rejected(LocalTime now, NodeId supplier);
   void frame_spoiled(LocalTime now);
 
@@ -33,7 +33,6 @@ class Receiver {
 
   TreeContext& context_;
   Suppliers& suppliers_;
-  std::span<LineMeter> meters_;
   LocalTime step_began_ = kLongAgo;
   RecentMost<size_t> largest_frame_bytes_{20s};
   /// After a forgery with several suspects, the suppliers take turns, so that the frame either

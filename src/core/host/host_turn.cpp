@@ -1,0 +1,51 @@
+// One turn of a Host, in three stages.
+//
+// 1. The host reads what has arrived, and queues each feed's messages (host_messages.cpp).
+// 2. Each feed that has work runs a job: it takes its messages and its input, and advances. A job
+//    writes only its own feed's state, and the host stands still meanwhile. So the jobs may run in
+//    any order and on any threads, and the result is the same.
+// 3. The host does what the jobs left for it, in the order of the feeds, and sends.
+
+#include "core/host/host_state.h"
+
+namespace lockstep {
+
+void Host::State::advance(LocalTime now) {
+  const bool has_input = role() == Role::kSource && !has_handed_over_;
+  due_.clear();
+  for (const Scheduled& entry : schedule_) {
+    if (has_input || now >= entry.wake) due_.push_back(entry.feed);
+  }
+  if (has_handed_over_) return conclude_jobs(now);
+
+  now = platform_.run_jobs(now, due_.size(), [this, now](size_t job) { run_job(now, *due_[job]); });
+  downlinks_.read_notes();
+  // A lone feed repeats some messages against loss, and those must not share a datagram.
+  if (feeds_.size() > 1) {
+    outbox_.gather(now, [&] { conclude_jobs(now); });
+  } else {
+    conclude_jobs(now);
+  }
+  if (now >= next_sharing_) share_rates(now);
+  uplinks_.send(now);
+  if (now >= next_tick_) tick(now);
+  links_.advance(now);
+}
+
+void Host::State::run_job(LocalTime now, OpenFeed& feed) {
+  feed.begin_job();
+  feed.messages.drain([&](const OpenFeed::Queued& queued, ByteView message) {
+    downlinks_.note(queued.note) = feed.node.handle_message(now, queued.envelope, message);
+  });
+  feed.node.advance(role() == Role::kSource ? platform_.read_input(now, feed.node) : now);
+}
+
+void Host::State::conclude_jobs(LocalTime now) {
+  for (OpenFeed* feed : due_) {
+    feed->end_job(now);
+    feed->node.conclude(now);
+    schedule_[feed->place] = {feed, feed->node.next_wake(), feed->node.patience()};
+  }
+}
+
+}  // namespace lockstep

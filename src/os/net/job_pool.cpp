@@ -1,0 +1,128 @@
+#include "os/net/job_pool.h"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "os/net/os_clock.h"
+#include "os/net/throttling.h"
+
+namespace lockstep {
+namespace {
+
+constexpr double kProcessorsLeftFree = 2;
+/// The host's own thread is full long before more would be of use.
+constexpr double kMostThreadsByDefault = 16;
+/// The jobs may take one part in so many of the time from turn to turn. The caller needs the rest.
+constexpr int kPartsOfTurn = 4;
+/// The least and the most work that a thread is woken for.
+constexpr Duration kLeastShare = 250us;
+constexpr Duration kMostShare = 2ms;
+
+}  // namespace
+
+size_t default_job_threads() {
+  const double processors = std::min(static_cast<double>(usable_cores()), processor_quota());
+  return static_cast<size_t>(
+      std::clamp(processors - kProcessorsLeftFree, 1.0, kMostThreadsByDefault));
+}
+
+void JobPool::Semaphore::wait() { TEMP_FAILURE_RETRY(sem_wait(&semaphore_)); }
+
+JobPool::JobPool(size_t threads, std::optional<Priority> priority, Watchdog& watchdog,
+                 Watchdog::Alarm alarm)
+    : most_threads_(threads), priority_(priority), watchdog_(watchdog), alarm_(alarm) {}
+
+JobPool::~JobPool() {
+  for (Worker& worker : workers_) {
+    worker.thread.request_stop();
+    worker.calls.post();
+  }
+}
+
+void JobPool::run(size_t count, const Job& job, const std::function<void()>& between) {
+  if (count == 0) return;
+  const LocalTime began = local_now();
+  const Duration share =
+      std::clamp((began - std::exchange(last_began_, began)) / kPartsOfTurn, kLeastShare, kMostShare);
+  job_ = &job;
+  count_ = count;
+  unfinished_ = count + 1;
+  unclaimed_ = count;
+
+  Duration each{};
+  size_t team = 1;
+  for (int done = 1;; ++done) {
+    const size_t left = unclaimed_;
+    const Duration work_left = std::max(each, usual_job_) * static_cast<int>(left);
+    while (team < left && work_left > share * static_cast<int>(team) && call(team - 1)) ++team;
+    if (!run_one()) break;
+    between();
+    each = (local_now() - began) / done;
+  }
+  usual_job_ += (std::min(each, kMostShare) - usual_job_) / 8;
+
+  if (--unfinished_ > 0) {
+    // A worker that merely lacks a processor is not stuck, and only its own watchdog can tell.
+    watchdog_.rest();
+    finished_.wait();
+    watchdog_.check_in();
+  }
+  if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
+}
+
+bool JobPool::run_one() {
+  size_t left = unclaimed_;
+  while (left > 0 && !unclaimed_.compare_exchange_weak(left, left - 1)) {
+  }
+  if (left == 0) return false;
+  try {
+    (*job_)(count_ - left);
+  } catch (...) {
+    const std::scoped_lock lock(failure_mutex_);
+    failure_ = std::current_exception();
+  }
+  if (--unfinished_ == 0) finished_.post();
+  return true;
+}
+
+bool JobPool::call(size_t number) {
+  if (number == workers_.size()) {
+    if (threads() >= most_threads_ || last_began_ < may_start_at_) return false;
+    Worker& worker = workers_.emplace_back();
+    try {
+      worker.thread =
+          std::jthread([this, &worker](const std::stop_token& stop) { work(stop, worker); });
+    } catch (const std::system_error&) {
+      workers_.pop_back();
+      may_start_at_ = last_began_ + 1s;
+      return false;
+    }
+  }
+  if (Worker& worker = workers_[number]; !worker.is_called.exchange(true)) worker.calls.post();
+  return true;
+}
+
+void JobPool::work(const std::stop_token& stop, Worker& worker) {
+  pthread_setname_np(pthread_self(), "feeds");
+  if (priority_) raise_priority(*priority_);
+  std::optional<Watchdog> watchdog;
+  try {
+    watchdog.emplace(alarm_);
+  } catch (const std::system_error&) {
+    // No job may run unwatched, so the other threads do them all.
+    return;
+  }
+  for (worker.calls.wait(); !stop.stop_requested(); worker.calls.wait()) {
+    worker.is_called = false;
+    while (unclaimed_ > 0) {
+      watchdog->check_in();
+      run_one();
+    }
+    watchdog->rest();
+  }
+}
+
+}  // namespace lockstep
