@@ -22,7 +22,7 @@ get_property(tested GLOBAL PROPERTY lockstep_tested_modules)
 foreach(module IN LISTS tested)
   get_property(folder TARGET ${module}_test PROPERTY SOURCE_DIR)
   cmake_path(RELATIVE_PATH folder BASE_DIRECTORY ${PROJECT_SOURCE_DIR})
-  if(folder MATCHES "^lab/(intruders|releases|sim|takeovers)$")
+  if(folder MATCHES "^lab/(intruders|jobs|releases|sim|takeovers)$")
     # Whole worlds take longest.
     lockstep_discover(${module} "*" "" COST 10)
   elseif(folder MATCHES "^(src/core/.*|lab/(check|lane|schedule|virtual|world))$")

@@ -27,7 +27,7 @@ class SimulatedMachine final : public VirtualMachine {
   };
 
   SimulatedMachine(const World& world, NodeIndex index, Network& network, Checker& checker,
- const JobRunner& run_jobs);
+                   const JobRunner& run_jobs);
 
   /// Does all that happens before `end`, which is at most the network's least delay away.
   void run_until(TrueTime end);
@@ -78,7 +78,9 @@ class SimulatedMachine final : public VirtualMachine {
     return channel_ && channel_->needs_more_of(feed);
   }
   void play(const std::string& feed, const FramePtr& frame) override;
-  [[nodiscard]] const JobRunner* job_runner() const override { return run_jobs_ ? &run_jobs_ : nullptr; }
+  [[nodiscard]] const JobRunner* job_runner() const override {
+    return run_jobs_ ? &run_jobs_ : nullptr;
+  }
 
   [[nodiscard]] TrueTime present() const { return now_ + processor_.writing(); }
   void start_program(TrueTime now);

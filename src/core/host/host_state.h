@@ -1,7 +1,7 @@
 #pragma once
 
-// What a Host holds. host_messages.cpp takes what its peers say, host_turn.cpp drives its feeds, and
-// host_feeds.cpp opens and closes them.
+// What a Host holds. host_messages.cpp takes what its peers say, host_turn.cpp drives its feeds,
+// and host_feeds.cpp opens and closes them.
 
 #include "core/fanout/uplinks.h"
 #include "core/host/attendance.h"

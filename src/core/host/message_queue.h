@@ -6,8 +6,8 @@
 
 namespace lockstep {
 
-/// Messages that wait for another part of the same turn, each with a `Label`. It keeps its room from
-/// turn to turn, so a steady load allocates nothing.
+/// Messages that wait for another part of the same turn, each with a `Label`. It keeps its room
+/// from turn to turn, so a steady load allocates nothing.
 template <class Label>
 class MessageQueue {
  public:

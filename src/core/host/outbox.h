@@ -4,7 +4,8 @@
 //
 // A small datagram costs a host nearly as much as a full one. If each feed sent its own, a relay
 // would spend most of its core on hearing its children, and more still when they lack the feed and
-// ask faster. So what the feeds have for one peer in one turn leaves together. Nothing waits for a later turn.
+// ask faster. So what the feeds have for one peer in one turn leaves together. Nothing waits for a
+// later turn.
 
 #include <map>
 #include <variant>

@@ -6,8 +6,8 @@
 // wiring. The node holds no rule of the protocol: it hands each message to its part, and runs the
 // parts on one timer.
 //
-// handle_message() and advance() run in the feed's job, beside other feeds' jobs. They write nothing
-// that feeds share. What does is left to conclude().
+// handle_message() and advance() run in the feed's job, beside other feeds' jobs. They write
+// nothing that feeds share. What does is left to conclude().
 
 #include <memory>
 

@@ -30,7 +30,8 @@ bool is_unasked(const Supplier& from, const Stream& stream, Seq seq, FeedTime no
 
 }  // namespace
 
-LineNote Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from, ByteView message) {
+LineNote Receiver::handle_packet(LocalTime now, LocalTime arrived, Supplier& from,
+                                 ByteView message) {
   Reader reader(message);
   const auto type = reader.take<FeedMessage>();
   const auto head = reader.take<DataHead>();

@@ -45,8 +45,8 @@ JobPool::~JobPool() {
 void JobPool::run(size_t count, const Job& job, const std::function<void()>& between) {
   if (count == 0) return;
   const LocalTime began = local_now();
-  const Duration share =
-      std::clamp((began - std::exchange(last_began_, began)) / kPartsOfTurn, kLeastShare, kMostShare);
+  const Duration share = std::clamp((began - std::exchange(last_began_, began)) / kPartsOfTurn,
+                                    kLeastShare, kMostShare);
   job_ = &job;
   count_ = count;
   unfinished_ = count + 1;

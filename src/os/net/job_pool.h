@@ -39,8 +39,8 @@ class JobPool {
   JobPool(const JobPool&) = delete;
   JobPool& operator=(const JobPool&) = delete;
 
-  /// Calls `job` once with each number below `count`, and returns when all have ended. It then throws
-  /// what any of them threw. The calling thread runs `between` after each job of its own.
+  /// Calls `job` once with each number below `count`, and returns when all have ended. It then
+  /// throws what any of them threw. The calling thread runs `between` after each job of its own.
   void run(size_t count, const Job& job, const std::function<void()>& between);
 
   /// Those that have been started, and the caller's.
