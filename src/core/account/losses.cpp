@@ -42,12 +42,14 @@ struct Pace {
 };
 
 /// The end of `time`, whose frames may never have been made though `pace` counts them. Lumps move
-/// both ends of that time, and both ends of the sample.
-Spans unsure_end(const Spans& time, const Pace& pace) {
+/// both ends of that time, and both ends of the sample. Frames that are `numbered` are sure, if
+/// they fit.
+Spans unsure_end(const Spans& time, const Pace& pace, Duration numbered = {}) {
   if (pace.unevenness <= std::max(pace.frame, kDoubt)) return {};
   const double samples = to_seconds(time.total()) / to_seconds(std::max(pace.sample, kUnseenPause));
   const Duration doubt = from_seconds(2 * to_seconds(pace.unevenness) * (1 + samples));
-  return time - first_of(time, time.total() - std::min(doubt, time.total()));
+  return time -
+         first_of(time, std::max(time.total() - doubt, numbered <= time.total() ? numbered : 0s));
 }
 
 /// The first ten seconds or so of `runs`, as one spell. It is empty if they are too few.
@@ -229,8 +231,7 @@ Runs cost_of(Stalls stalls, const Runs& numbers, const Run* next, const Spans& p
     estimate.frames = frames;
     if (has_new_source && !numbers.empty())
       estimate.cause = std::ranges::max(numbers, {}, &Run::frames).cause;
-    const Spans with_numbers = first_of(counted, has_too_few ? from_seconds(numbered) : 0s);
-    doubtful = doubtful | (unsure_end(counted, pace) - with_numbers);
+    doubtful = doubtful | unsure_end(counted, pace, from_seconds(numbered));
     return spread({estimate}, counted);
   }
   return dated(numbers, whole, made, spare, excess);
