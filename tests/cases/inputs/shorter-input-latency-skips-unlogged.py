@@ -36,6 +36,6 @@ else:
 until(zero + 24 + 20)
 lacked, row = lacks(sent, sink, zero + 2, zero + 20), report("source")["rome"]
 logged = sum(line["last"] - line["first"] + 1 for line in log("rome") if line["event"] == "gap")
-verdict(lacked < 150 and (bool(log("rome", "hole")) or min(logged, row["frames_missed"]) >= lacked - 2),
+verdict(lacked < 150 and (bool(log("rome", "hole") and row["holes"]) or min(logged, row["frames_missed"]) >= lacked - 2),
         f"the decoder lacks {lacked} of {len(feed)} pictures; {logged} are logged as gaps; the report has {row['frames_missed']} missed "
         f"and {row['unrecorded_seconds']} s unrecorded")
