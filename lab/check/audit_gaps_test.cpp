@@ -118,6 +118,14 @@ TEST(Holes, WillNotDoWhereRtpShowsTheLoss) {
 
 TEST(Holes, WillNotDoWhereNothingWasCut) { EXPECT_FALSE(is_hole_enough(kRaw, "")); }
 
+TEST(Holes, WillDoForWhatIsPassedOverAfterARestartOrACutFromALegThatIsHeldUp) {
+  EXPECT_TRUE(is_hole_enough(kRtp, "{at_s=1, for_s=0.1, do='stop_encoder', node='source'}"));
+  EXPECT_FALSE(is_hole_enough(kRtp, "{at_s=0.1, for_s=0.1, do='stop_encoder', node='source'}"));
+  const std::string hold = "{at_s=1, for_s=0.5, do='hold_leg', node='source', leg=0}";
+  EXPECT_TRUE(is_hole_enough(kRaw + kRaw, hold));
+  EXPECT_FALSE(is_hole_enough(kRaw, hold));
+}
+
 TEST(Holes, WillDoThoughALegThatCannotShowTheLossIsRtp) {
   EXPECT_TRUE(is_hole_enough(kRaw + "{at='standby', rtp=true}", kInputCut));
   EXPECT_TRUE(is_hole_enough(

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kSlateAfter = 250ms;
 constexpr Duration kSlateStays = 2s;
 constexpr Duration kMergedWithin = 150ms;
+/// A silence of 250 ms ends a frame, and the pause before a hold-up is part of it.
+constexpr Duration kSilentAfter = 200ms;
 
 bool cuts(const InputSpec& input, const Fault& fault, size_t leg) {
   if (fault.kind == FaultKind::kCutInput) return fault.target == input.legs[leg].source;
@@ -97,6 +99,15 @@ bool was_cut_on_the_way(const Record& record, TrueTime from, TrueTime to) {
       return std::ranges::any_of(input.lags_at(fault.target), hits);
     return is_of_leg(fault.kind) && cuts(input, fault, fault.leg) &&
            hits(input.lag_of(input.legs[fault.leg]));
+  });
+}
+
+bool was_held_on_the_way(const Record& record, TrueTime from, TrueTime to) {
+  const InputSpec& input = record.world->scenario().source.input;
+  return std::ranges::any_of(record.faults, [&](const Fault& fault) {
+    if (fault.kind != FaultKind::kHoldLeg || fault.end < fault.begin + kSilentAfter) return false;
+    const Duration lag = input.lag_of(input.legs[fault.leg]);
+    return fault.begin <= to + lag && fault.end >= from + lag;
   });
 }
 

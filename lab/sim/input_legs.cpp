@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/input/rtp.h"
+#include "core/ts/replay_schedule.h"
 #include "lab/sim/input_path.h"
 #include "lab/world/encoder.h"
 
@@ -184,9 +185,9 @@ void InputLegs::read_socket(Leg& leg, TrueTime now, const Oscillator& oscillator
 }
 
 void InputLegs::read_slate(size_t index, TrueTime now, const Oscillator& oscillator) {
-  constexpr Duration kMostFileLag = 500ms;
   Leg& leg = legs_[index];
-  if (const Duration lag = now - leg.next_slate_time(); lag > kMostFileLag) leg.slate_began += lag;
+  if (const Duration lag = now - leg.next_slate_time(); lag > ts::kMostLoopLag)
+    leg.slate_began += lag;
   while (leg.next_slate_time() <= now) {
     chunks_.emplace_back(
         index,

@@ -48,7 +48,10 @@ TEST(Input, CutsLoansAndRewindsMayCostFramesButGiveNoWrongAnswer) {
         "found/lone-source-restarts-with-fields", "found/loan-repeats-across-a-new-muxer",
         "found/early-beside-a-change-of-leg", "found/unmeasured-leg-leads-early",
         "found/raw-fields-lose-their-merge", "found/outage-forgets-a-legs-skew",
-        "found/sound-on-legs-miscounted", "pictures/lent-rest-of-a-frame"}) {
+        "found/sound-on-legs-miscounted", "found/unmeasured-leg-repairs-late",
+        "found/restart-lies-in-an-old-hole", "found/restart-passes-for-a-loss",
+        "found/loan-in-a-multiplex-is-partial", "found/slate-leg-pauses",
+        "found/restart-while-source-is-deaf", "pictures/lent-rest-of-a-frame"}) {
     const Report report =
         simulate(World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/" + name + ".toml", {})));
     for (const Breach& breach : report.breaches) EXPECT_EQ(breach.kind, "missed") << name;

@@ -29,8 +29,8 @@ void HoleLog::add(const Frame& frame, bool follows_gap) {
     step_before_seam_ = pace_.period() ? std::optional(step) : std::nullopt;
     pace_ = {};
   } else if (const std::optional<Duration> step = std::exchange(step_before_seam_, std::nullopt)) {
-    // The new run has no pace yet, and may have half the old one's.
-    if (is_unlogged && frame.capture >= *last + (3 * *step)) report(frame, std::nullopt);
+    // The new run has no pace yet, so a slower one looks like a loss here, and is logged too.
+    if (is_unlogged && frame.capture >= *last + (*step * 7 / 4)) report(frame, std::nullopt);
   }
   const std::int64_t skipped =
       pace_.add(first, LocalTime{frame.capture.time_since_epoch()}, place_++, has_gap).pictures;

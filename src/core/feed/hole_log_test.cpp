@@ -44,6 +44,12 @@ TEST_F(Holes, JustAfterARestartsFirstPictureAreLoggedThoughItHasNoPaceYet) {
   EXPECT_THAT(events_.lines(), testing::ElementsAre(testing::HasSubstr("number is unknown")));
 }
 
+TEST_F(Holes, SoIsOneOfASinglePicture) {
+  play(0, 20);
+  play(2, 22);
+  EXPECT_THAT(events_.lines(), testing::ElementsAre(testing::HasSubstr("number is unknown")));
+}
+
 TEST_F(Holes, ThatTheSourceTellsOfHaveAnUnknownSizeEvenBesideAGap) {
   log_.add({.traits = {.follows_hole = true}, .bytes = frames_[25]}, /*follows_gap=*/true);
   EXPECT_THAT(events_.lines(), testing::ElementsAre(testing::HasSubstr("number is unknown")));

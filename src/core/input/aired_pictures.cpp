@@ -81,6 +81,7 @@ void AiredPictures::add(const LegPicture& picture, LocalTime arrived) {
                       .sender = picture.sender,
                       .place = place_,
                       .follows_break = follows_break,
+                      .follows_loss = picture.follows_loss,
                       .opens_stream = picture.opens_stream,
                       .is_seam = entries_.empty() || picture.opens_stream ||
                                  picture.name.past(last_stamped_).value_or(0s) < 0s});
@@ -231,6 +232,39 @@ bool AiredPictures::is_new(const PictureHistory& history, const LegPicture& pict
   const LegPicture& previous = before(history, picture).front();
   return previous.name.whole && find(previous).entry == nullptr && passes(previous) &&
          passes(picture);
+}
+
+bool AiredPictures::may_be_behind(const PictureHistory& history, const LegPicture& picture,
+                                  LocalTime heard_since) const {
+  if (entries_.empty()) return false;
+  // The stream on air may be an earlier one further ahead, unless it is known not to be.
+  const std::uint64_t stream = entries_.back().place.stream;
+  const auto first =
+      std::ranges::find(entries_, stream, [](const Entry& any) { return any.place.stream; });
+  const bool may_have_leapt = first != entries_.begin() && !first->place.is_apart &&
+                              picture.arrived < first->arrived + kMostLegLag;
+  if (const std::optional<Pair> pair = last_pair(history, picture))
+    return may_have_leapt && pair->entry->arrived < first->arrived;
+  const auto is_stamped = [](const Entry& any) { return any.name.stamp.has_value(); };
+  if (may_have_leapt && std::none_of(first, entries_.end(), is_stamped)) return true;
+  // The picture itself may still be arriving.
+  std::optional<std::uint64_t> whole = picture.name.whole;
+  for (const LegPicture& earlier : before(history, picture)) {
+    if (whole) break;
+    whole = earlier.name.whole;
+  }
+  const Entry* last = nullptr;
+  for (const Entry& entry : entries_) {
+    const Entry* const previous = std::exchange(last, &entry);
+    if (picture.arrived - entry.arrived >= kLongestAgo) continue;
+    // A picture that recurs places no leg, and another muxer's stamps cannot tell its rounds apart.
+    if (whole && entry.name.whole == whole && entry.sender != picture.sender) return true;
+    // All that the leg has brought may lie in a hole of what has aired.
+    if (previous != nullptr && (entry.follows_loss || entry.follows_break) &&
+        picture.arrived - heard_since < entry.arrived - previous->arrived)
+      return true;
+  }
+  return false;
 }
 
 bool AiredPictures::opens_round(const PictureHistory& history, const LegPicture& picture) const {

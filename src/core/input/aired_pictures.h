@@ -49,6 +49,10 @@ class AiredPictures {
   [[nodiscard]] Approach approach(const PictureHistory& history, const LegPicture& picture) const;
   /// Whether the stream may go on with that picture after a break.
   [[nodiscard]] bool is_new(const PictureHistory& history, const LegPicture& picture) const;
+  /// Whether a picture of another leg than the one on air may lie before what has aired, though
+  /// nothing places it there. That leg has been heard without a silence since `heard_since`.
+  [[nodiscard]] bool may_be_behind(const PictureHistory& history, const LegPicture& picture,
+                                   LocalTime heard_since) const;
   /// For a picture that the sender on air brings next: whether it has gone back to what has passed.
   /// A clip that loops has not.
   [[nodiscard]] bool goes_back(const LegPicture& picture) const;
@@ -67,6 +71,8 @@ class AiredPictures {
     Place place;
     /// Nothing is known of what lies just before it.
     bool follows_break = false;
+    /// Its leg has lost something just before it.
+    bool follows_loss = false;
     /// Nothing lies before it, since its muxer had only just begun.
     bool opens_stream = false;
     /// The stamps begin afresh here.

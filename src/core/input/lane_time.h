@@ -6,6 +6,8 @@
 // the line waits for it, so that no picture is captured earlier than the one before.
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "core/base/time.h"
@@ -25,6 +27,20 @@ class LaneTime {
 
   /// What is added to the leg's arrivals.
   [[nodiscard]] Duration shift() const { return shift_; }
+
+  [[nodiscard]] bool is_measured() const { return samples_.size() >= kLeastSamples; }
+  /// Until then, the shift that its datagrams have shown so far, if they have kept the line's pace.
+  /// Those of a burst after a stall do not.
+  [[nodiscard]] std::optional<Duration> first_shift() const { return first_shift_; }
+  /// The leg has brought a datagram that has gone on with that `time`.
+  void note_copy(LocalTime arrived, LocalTime time) {
+    if (time < copy_time_ + (4 * kLevel)) return;
+    const Duration shift = time - arrived;
+    if (copy_time_ != kLongAgo && std::chrono::abs(shift - copy_shift_) <= kLevel)
+      first_shift_ = shift;
+    copy_time_ = time;
+    copy_shift_ = shift;
+  }
 
   /// Two legs have brought one datagram, at those times.
   static void measure(LaneTime& one, LocalTime at_one, LaneTime& other, LocalTime at_other) {
@@ -53,6 +69,7 @@ class LaneTime {
   void move(Duration later) {
     shift_ += later;
     for (Duration& sample : samples_) sample += later;
+    if (first_shift_) *first_shift_ += later;
   }
 
   void follow(LocalTime arrived, LaneTime& other, LocalTime at_other) {
@@ -69,7 +86,7 @@ class LaneTime {
     shift_ = sorted[sorted.size() / 2];
     if (!is_settled) hold_ = std::max<Duration>(shift_, 0s);
     // Its first sample may be from a burst, and must not make what it brings next early.
-    if (samples_.size() < kLeastSamples) shift_ = hold_;
+    if (!is_measured()) shift_ = hold_;
     if (shift_ <= hold_ + kLevel) return;
     // A queue on the reference must not delay the line any further.
     other.move(hold_ - shift_);
@@ -85,6 +102,10 @@ class LaneTime {
   /// Of the last sample.
   LocalTime last_arrived_ = kLongAgo;
   LocalTime last_at_other_ = kLongAgo;
+  std::optional<Duration> first_shift_;
+  /// Of the last copy that was noted.
+  LocalTime copy_time_ = kLongAgo;
+  Duration copy_shift_{};
 };
 
 }  // namespace lockstep::io

@@ -46,10 +46,9 @@ void keep_waiting(LegMerge::Lane& lane, Datagram datagram, bool at_front) {
   lane.waiting.insert(at_front ? lane.waiting.begin() : lane.waiting.end(), std::move(datagram));
 }
 
-/// Whether nothing has shown yet how far the lane is from the one that the stream follows. A lane
-/// that is exactly level passes for such a one too.
+/// Whether nothing has shown yet how far the lane is from the one that the stream follows.
 bool is_unmeasured(const LegMerge::Lane& lane, const LegMerge::Lane* pace) {
-  return pace != nullptr && pace != &lane && lane.time.shift() == 0s && pace->time.shift() == 0s;
+  return pace != nullptr && pace != &lane && !lane.time.is_measured();
 }
 
 /// Whether it has the other lane's first ready datagram too, under the same number.
@@ -105,7 +104,7 @@ bool LegMerge::place(Lane& lane, Datagram& datagram) {
   // The common count may have slipped while this leg was away, by a raw leg's loss.
   const LocalTime before = std::exchange(lane.arrived, datagram.chunk.arrived);
   if (lane.arrived > before + kPatience && &lane != pace_ && datagram.chunk.lost > 0 &&
-      std::cmp_less(number - next_, datagram.chunk.lost))
+      std::cmp_less(number - last_raw_ - 1, datagram.chunk.lost))
     lane.matches = std::min(lane.matches, kMatchesToTrust - 1);
   const auto differ = [&] {
     if (is_trusted(lane)) lane.dispute = {datagram.count, number};
@@ -141,6 +140,7 @@ void LegMerge::note_match(Lane& lane, std::int64_t number, const Datagram& datag
   if (number < next_ && is_trusted(lane)) {
     lane.aired = {datagram.count, number};
     lane.aired_at = known.time;
+    lane.time.note_copy(datagram.chunk.arrived, known.time);
   }
   if (!known.is_landmark || known.first == nullptr || known.first == &lane) return;
   LaneTime::measure(lane.time, datagram.chunk.arrived, known.first->time, known.arrived);
@@ -397,8 +397,11 @@ Duration LegMerge::patience(const Lane& beyond) const {
   return longest;
 }
 
-LocalTime LegMerge::time_of(const Lane& lane) {
-  return lane.ready.front().second.chunk.arrived + lane.time.shift();
+LocalTime LegMerge::time_of(const Lane& lane) const {
+  const LocalTime arrived = lane.ready.front().second.chunk.arrived;
+  if (!is_unmeasured(lane, pace_)) return arrived + lane.time.shift();
+  // The line never steps back for a leg that may be ahead of it.
+  return std::max(arrived + lane.time.first_shift().value_or(lane.time.shift()), last_time_);
 }
 
 LocalTime LegMerge::confirmed_by(LocalTime now, const Lane& lane) const {
@@ -487,6 +490,7 @@ void LegMerge::compare(Lane& lane, const Datagram& taken) {
   if (is_trusted(lane)) {
     lane.aired = {own.count, number};
     lane.aired_at = last_time_;
+    lane.time.note_copy(own.chunk.arrived, last_time_);
   }
   lane.ready.pop_front();
 }
@@ -494,9 +498,9 @@ void LegMerge::compare(Lane& lane, const Datagram& taken) {
 Datagram LegMerge::take(Lane& lane) {
   const Lane* const beyond = beyond_hole();
   const bool is_repair = beyond != nullptr && beyond != &lane;
-  // Its lag goes into the line here, and measuring it later must not take that back.
+  // The line goes on from its time here, and measuring it later must not take that back.
   if (!is_repair && is_unmeasured(lane, pace_) && !agrees_with_first(*pace_, lane))
-    begin_times(lane, 0s);
+    begin_times(lane, time_of(lane) - lane.ready.front().second.chunk.arrived);
   if (!is_repair) pace_ = &lane;
   // A leg's lag comes out of the time for repair. If there is too little, the stream pauses.
   const auto has_it = [&lane](const Lane& any) { return agrees_with_first(any, lane); };
@@ -513,6 +517,7 @@ Datagram LegMerge::take(Lane& lane) {
   lane.ready.pop_front();
   datagram.chunk.arrived = time;
   datagram.chunk.lost = std::exchange(is_at_start_, false) ? 0 : number - next_;
+  if (datagram.chunk.may_hide_loss) last_raw_ = number;
   next_ = number + 1;
   lane.aired = {datagram.count, number};
   lane.aired_at = time;

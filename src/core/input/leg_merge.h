@@ -144,7 +144,8 @@ class LegMerge {
   void untie(Lane& lane, std::int64_t after);
   /// Takes back those after its last picture's start that no other leg has confirmed.
   void untie_unproven(Lane& lane);
-  [[nodiscard]] static LocalTime time_of(const Lane& lane);
+  /// The stream's time for the lane's first ready datagram.
+  [[nodiscard]] LocalTime time_of(const Lane& lane) const;
   /// The lane with the first datagram beyond a hole, or null.
   [[nodiscard]] Lane* beyond_hole();
   [[nodiscard]] Duration patience(const Lane& beyond) const;
@@ -158,6 +159,8 @@ class LegMerge {
   std::int64_t next_ = 0;
   const Lane* pace_ = nullptr;
   bool is_at_start_ = true;
+  /// The last number that a raw leg has supplied. The common count may have slipped up to there.
+  std::int64_t last_raw_ = -1;
   /// What the recent and coming numbers stand for, and the numbers of those that begin pictures.
   std::map<std::int64_t, Known> known_;
   std::unordered_map<size_t, std::int64_t> numbers_;

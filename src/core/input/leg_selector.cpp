@@ -248,7 +248,10 @@ const LegPicture* LegSelector::first_start(LocalTime now, Leg& leg) {
     const bool loops =
         is_on_air(leg) ? aired_.opens_round(history, picture) || aired_.is_in_next_round(picture)
                        : aired_.is_of_own_loop(picture);
-    if (loops || aired_.is_new(history, picture)) return &picture;
+    const auto may_be_behind = [&] {
+      return !is_on_air(leg) && aired_.may_be_behind(history, picture, leg.heard_since_);
+    };
+    if (loops || (aired_.is_new(history, picture) && !may_be_behind())) return &picture;
     leg.first_unrefused_ = picture.number + 1;
   }
   return nullptr;

@@ -816,6 +816,57 @@ TEST_F(TwoLegs, OneWhoseMuxerStampsAnewGoesOnAtAKeyframeThatHasNotAired) {
   EXPECT_THAT(missed(), ElementsAreArray(places_from(310, 330)));
 }
 
+TEST_F(TwoLegs, NorDoesSuchALegStepBackInAClipThatLoops) {
+  const auto looped = [](ts::Ticks first_dts) {
+    std::vector<Bytes> all;
+    for (int round = 0; round < 20; ++round) {
+      const ts::Ticks dts = first_dts + (round * ts::kTicksPerSecond);
+      std::ranges::move(ts::TestStream({.first_dts = dts}).frames(60), std::back_inserter(all));
+    }
+    return all;
+  };
+  send(0, looped(100 * ts::kTicksPerSecond),
+       {.loses = [](size_t, Duration at) { return at > 6s; }});
+  send(1, looped(500 * ts::kTicksPerSecond), {.delay = 2500ms});
+  run_until(8500ms);
+  EXPECT_EQ(test_.events.count("leg_changed"), 0);
+  run_until(19s);
+  EXPECT_EQ(test_.events.count("leg_changed"), 1);
+}
+
+TEST_F(TwoLegs, NorIfItIsFirstHeardWithPicturesThatTheOtherHasLost) {
+  const std::vector<Bytes> restamped =
+      ts::TestStream({.first_dts = 500 * ts::kTicksPerSecond}).frames(600);
+  send(0, frames_, {.loses = [](size_t, Duration at) { return (at > 3s && at < 4s) || at > 5s; }});
+  send(1, restamped, {.delay = 2500ms, .loses = [](size_t, Duration at) { return at < 3100ms; }});
+  std::copy(restamped.begin() + 181, restamped.begin() + 240, frames_.begin() + 181);
+  std::copy(restamped.begin() + 301, restamped.end(), frames_.begin() + 301);
+  EXPECT_EQ(played().back(), 599);
+  EXPECT_THAT(cuts(), ElementsAre(330));
+}
+
+TEST_F(TwoLegs, OneThatHasOnlyJustComeKeepsTheLinesTimesWhenItRepairsOrGoesOnAlone) {
+  legs_.set_slack(800ms);
+  send(0, frames_, {.loses = [](size_t, Duration at) {
+         return (at > 2100ms && at < 2180ms) || at > 2200ms + (kFrameTime / 2);
+       }});
+  send(1, frames_, {.delay = 100ms, .loses = [](size_t, Duration at) { return at < 2020ms; }});
+  ASSERT_THAT(missed(), IsEmpty());
+  for (size_t at = 20; at < 600; ++at)
+    ASSERT_NEAR(to_ms(test_.cuts[at].capture - start_), to_ms(kFrameTime * at), 2) << at;
+}
+
+TEST_F(TwoLegs, OfRtpThatBothDropOutGoOnWithNoCut) {
+  for (const size_t leg : {0, 1}) {
+    const Duration delay = leg * 40ms;
+    send(leg, frames_, {.delay = delay, .loses = [=](size_t, Duration at) {
+                          return at + delay > 3s && at + delay < 3600ms;
+                        }});
+  }
+  EXPECT_EQ(played().back(), 599);
+  EXPECT_THAT(test_.having(&FrameTraits::discontinuity), IsEmpty());
+}
+
 TEST_F(TwoLegs, MissOnlyTheFrameThatBothLack) {
   const auto loses = [](size_t, Duration sent) { return sent == kFrameTime * 100; };
   send(0, frames_, {.loses = loses});

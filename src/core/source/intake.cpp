@@ -57,6 +57,11 @@ void Intake::end_frame(LocalTime now, const FrameTraits& traits) {
   const FrameTraits counted = std::exchange(piece.traits, traits);
   piece.traits.lost_before = counted.lost_before;
   piece.traits.follows_hole |= counted.follows_hole;
+  // The next clock would put the loss before its own picture, which is too late.
+  if (std::exchange(may_follow_hole_, false) && traits.incomplete) {
+    piece.traits.follows_hole = true;
+    pace_.note_hole();
+  }
   without_keyframe_ =
       traits.keyframe ? 0s : without_keyframe_ + std::clamp<Duration>(traits.span, 0s, kPause);
   has_had_keyframe_ |= traits.keyframe;
@@ -88,6 +93,7 @@ void Intake::count_picture(const ts::Packet& first) {
   const auto [room, is_hole] =
       pace_.add(first, open_->capture, static_cast<std::int64_t>(place), open_->follows_loss);
   if (!open_->follows_loss) {
+    may_follow_hole_ = is_hole;
     open_->skipped = std::min<std::int64_t>(room, UINT16_MAX);
     if (room > 0 || pace_.has_stepped_as_usual()) open_->follows_pause = room > 0;
   } else if (last_picture_) {

@@ -134,6 +134,8 @@ class Intake final : public FrameSink {
   bool is_on_slate_ = false;
   bool awaits_cut_ = false;
   bool last_was_damaged_ = false;
+  /// The open picture shows no clock, and there is time for others before it.
+  bool may_follow_hole_ = false;
   LocalTime newest_at_ = kLongAgo;
   LocalTime damaged_at_ = kLongAgo;
 };

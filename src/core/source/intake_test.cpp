@@ -287,7 +287,7 @@ TEST(Intake, PicturesThatAreLostAcrossTheStartOfALoopAreAHole) {
   EXPECT_TRUE(input.intake[kTrouble + 1].traits.follows_hole);
 }
 
-TEST(Intake, ASenderThatCallsAgainWithOtherStampsHasLostNoMoreThanIsSure) {
+TEST(Intake, ASenderThatCallsAgainHasItsLossCountedOnlyIfItsStampsFitTheSilence) {
   for (const int later : {-11, 0, 11}) {
     Input input;
     for (int index = 0; index < 23; ++index) input.next_picture();
@@ -295,9 +295,26 @@ TEST(Intake, ASenderThatCallsAgainWithOtherStampsHasLostNoMoreThanIsSure) {
     input.reconnect();
     const std::int64_t surplus = input.surplus_places();
     input.wait(1s);
-    EXPECT_EQ(surplus, later > 0 ? -3 : later);
+    EXPECT_EQ(surplus, later == 0 ? 0 : -23);
     EXPECT_EQ(input.intake[input.intake.end_serial() - 1].traits.follows_hole, later != 0);
   }
+}
+
+TEST(Intake, ALossBeforeAPictureThatShowsNoClockIsAHoleThereAndIsNotCountedLater) {
+  ts::TestStream stream({.pcr_pid = ts::TestStream::kAudioPid, .frame_ticks = kFrameTicks});
+  Intake intake;
+  for (int place = 0; place < 40; ++place) {
+    Bytes frame = stream.next_frame();
+    if (place > 20 && place < 29) continue;
+    // The flags of the PES header.
+    if (place % 2 != 0) frame[4 + 7] = 0;
+    const LocalTime now{1s + (kFrameTime * place)};
+    intake.begin_frame(now, now, /*follows_loss=*/false);
+    intake.add_bytes(now, frame, /*keyframe=*/false);
+    intake.end_frame(now, {.incomplete = place == 29});
+  }
+  EXPECT_TRUE(intake[21].traits.follows_hole);
+  EXPECT_EQ(intake[22].skipped, 0);
 }
 
 TEST(Intake, APictureThatIsLeftForAnotherSenderPlaysOnlyIfItShowsItsEnd) {

@@ -392,6 +392,8 @@ void Splicer::cross_break(LocalTime now, const PacketLog& input, CopyPlace& plac
   place.lacked = 0;
   pass_break(now, gap);
   if (!gap.is_exact || gap.lost_bytes > 0) passed_break_ = gap;
+  // Each PID shows this loss only with its next packet, which must not pass for another loss.
+  if (gap.lost_bytes > 0) passed_counters_ = {};
 }
 
 void Splicer::pass_break(LocalTime now, const PacketLog::Break& gap) {

@@ -178,6 +178,13 @@ TEST_F(Damage, SoIsOneThatStopsAfterAsMuchAsItsMuxerHasPutInsideAnother) {
   EXPECT_THAT(damaged(), ElementsAre(119));
 }
 
+TEST_F(Damage, OrAfterMoreThanThat) {
+  pad(frames_[10], 5, 10);
+  pad(frames_.back(), 5, 40);
+  frames_.back().resize(6 * kPacketBytes);
+  EXPECT_THAT(damaged(), ElementsAre(119));
+}
+
 TEST_F(Damage, NullPacketsFromBeyondALossCostTheFrameThatTookThemIn) {
   Bytes null(kPacketBytes);
   std::ranges::copy(Bytes{kSyncByte, 0x1f, 0xff, 0x10}, null.begin());

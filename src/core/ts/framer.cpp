@@ -543,18 +543,14 @@ class Framer::State {
   }
 
   /// A new sender may have another muxer's stamps, or come by another way, so the size of a loss is
-  /// known only if the stamps and the silence agree. Otherwise the lesser is what is surely lost.
-  /// Returns whether that is anything.
+  /// known only if the stamps and the silence agree. Returns whether they do.
   bool count_across_senders(LocalTime arrived, Duration step) {
     const Duration silence = arrived - last_picture_.value().arrived;
     const Duration period = stamp_period();
     if (period == 0s || step < period * 3 / 2 || std::chrono::abs(step - silence) < period / 2)
       return true;
     has_hole_ = true;
-    if (step < silence) return true;
-    const std::int64_t least = ((silence - kGrace) / period) - 1;
-    if (least > 0) sink_.note_skipped(least);
-    return least > 0;
+    return false;
   }
 
   /// Before the tables come, only the last sender's codec can show a plain picture.

@@ -365,11 +365,8 @@ void PictureCheck::learn() {
   if (!open_.is_broken && !is_odd() && open_.step > 0s) {
     sound_steps_[size_class(*open_.step)] = arrived_;
   }
-  if (open_.padded_inside && !open_.is_broken && !skips(open_.step)) {
-    if (arrived_ >= padded_inside_at_ + kSkipMemory) least_inner_payload_ = kPacketBytes;
-    least_inner_payload_ = std::min(least_inner_payload_, open_.least_inner_payload);
+  if (open_.least_inner_payload < kBarelyPadded && !open_.is_broken && !skips(open_.step))
     padded_inside_at_ = arrived_;
-  }
   if (recent_.size() == kMemory) recent_.erase(recent_.begin());
   recent_.push_back(open_);
   habits_ = {};
@@ -408,9 +405,8 @@ bool PictureCheck::unfinished() const {
 }
 
 bool PictureCheck::is_padded_as_end() const {
-  const size_t inner =
-      arrived_ < padded_inside_at_ + kSkipMemory ? least_inner_payload_ : kPacketBytes;
-  return open_.ends_padded && open_.last_payload < std::min(inner, kBarelyPadded);
+  return open_.ends_padded && open_.last_payload < kBarelyPadded &&
+         arrived_ >= padded_inside_at_ + kSkipMemory;
 }
 
 // Null packets have no counter, and another PID's fits one time in 16. The loss lies between two

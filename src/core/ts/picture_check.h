@@ -183,7 +183,7 @@ class PictureCheck {
   [[nodiscard]] bool goes_back(std::optional<Duration> step) const;
   [[nodiscard]] std::optional<Duration> step_to(const Packet& packet) const;
   [[nodiscard]] bool is_odd() const;
-  /// Whether the last packet has more padding than this muxer puts inside a picture.
+  /// Whether the last packet has padding, and this muxer puts none inside a picture.
   [[nodiscard]] bool is_padded_as_end() const;
   /// Whether a packet that came after the open picture's last may lie beyond the loss at hand.
   [[nodiscard]] bool may_end_beyond_loss() const;
@@ -207,8 +207,7 @@ class PictureCheck {
   /// A picture's first packet has been padded though more of it followed, so that shows no end.
   bool pads_starts_ = false;
   bool follows_padded_start_ = false;
-  /// The least payload of a padded packet inside a whole picture lately, and when it came.
-  size_t least_inner_payload_ = kPacketBytes;
+  /// When a whole picture last had more than an empty adaptation field as padding inside it.
   LocalTime padded_inside_at_ = kLongAgo;
   bool has_any_loss_ = false;
   /// No PAT has come since the last loss, and whether the stamps have skipped meanwhile.

@@ -75,7 +75,7 @@ PicturePace::Room PicturePace::add(const Packet& first, LocalTime capture, std::
   const bool may_be_second_field = clocks_[kDts].is_sparse && room && room->pictures > 0;
   for (const Kind any : {kDts, kPcr, kCapture})
     read(any, shown.at(any), {place, 0, now}, follows_loss);
-  if (may_be_second_field && !shown[kPcr]) clocks_[kDts].last = clocks_[kPcr].last = std::nullopt;
+  if (may_be_second_field && !shown[kPcr]) note_hole();
   return room.value_or(Room{});
 }
 
@@ -91,7 +91,8 @@ std::optional<PicturePace::Room> PicturePace::room_by(Kind kind, std::optional<T
   const std::int64_t room = pictures_between(step, period.value_or(clock.steps.mean())) - placed;
   if (period && stamped > 0 && kind != kCapture && may_be_loss(to_duration(step), unheard))
     return Room{.pictures = std::max<std::int64_t>(room, 0)};
-  return follows_loss ? std::optional(Room{.is_hole = room > 0}) : std::nullopt;
+  if (follows_loss || (room > 0 && (!shown || kind == kCapture))) return Room{.is_hole = room > 0};
+  return std::nullopt;
 }
 
 void PicturePace::read(Kind kind, std::optional<Ticks> shown, Reading next, bool follows_loss) {
@@ -114,6 +115,8 @@ void PicturePace::read(Kind kind, std::optional<Ticks> shown, Reading next, bool
       to_duration(step) <= (kind == kDts ? kLongestLoss : kLongestUsualPause))
     clock.steps.add(step / pictures);
 }
+
+void PicturePace::note_hole() { clocks_[kDts].last = clocks_[kPcr].last = std::nullopt; }
 
 void PicturePace::move_last(std::int64_t places) {
   const std::int64_t place = clocks_[kCapture].last.value().place;

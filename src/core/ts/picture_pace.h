@@ -34,7 +34,7 @@ class PicturePace {
   struct Room {
     /// By a clock that keeps a period.
     std::int64_t pictures = 0;
-    /// No such clock says how many were lost, and there is room for some.
+    /// No such clock says how many were lost, if any were, and there is room for some.
     bool is_hole = false;
   };
 
@@ -45,6 +45,8 @@ class PicturePace {
   /// Takes each picture's first packet, with the place that it has if none is missing. Returns the
   /// room before it.
   Room add(const Packet& first, LocalTime capture, std::int64_t place, bool follows_loss);
+  /// A hole of unknown size lies before the last picture, so no clock counts across it.
+  void note_hole();
   /// The last picture has been given a place so much later.
   void move_last(std::int64_t places);
 

@@ -11,6 +11,10 @@
 
 namespace lockstep::ts {
 
+/// A file that loops keeps its schedule through a stall of its source, as an encoder would. After
+/// one as long as this, which edges log, it goes on from where it was.
+inline constexpr Duration kMostLoopLag = 2s;
+
 class ReplaySchedule {
  public:
   /// `at` counts from the first packet, and runs on across a loop or any other jump in the stamps.

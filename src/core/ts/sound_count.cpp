@@ -123,8 +123,10 @@ bool SoundCount::has_room_for_two(Duration step) const {
 }
 
 bool SoundCount::is_pause(Duration span) const {
-  return std::ssize(steps_) >= kLeastStepsJudged &&
-         span > std::max<Duration>(2 * std::ranges::max(steps_), kLongestStep);
+  if (std::ssize(steps_) < kLeastStepsJudged) return false;
+  const auto [shortest, longest] = std::ranges::minmax(steps_);
+  const bool is_even = longest < shortest * 5 / 4;
+  return is_even ? has_room_for_two(span) : span > std::max<Duration>(2 * longest, kLongestStep);
 }
 
 bool SoundCount::is_familiar(Duration step) const {

@@ -46,6 +46,7 @@ TEST(SoundCount, WhatNoStampCanCountIsAHole) {
     return std::pair(static_cast<int>(lost), count.has_hole());
   };
   EXPECT_EQ(after(1700ms, 37 * kStep, kWhole, 0), std::pair(0, true)) << "16 that no counter shows";
+  EXPECT_EQ(after(200ms, 22 * kStep, kWhole, 0), std::pair(0, true)) << "or in one even frame";
   EXPECT_EQ(after(1700ms, 0, kOtherStream, 0), std::pair(0, true)) << "the same at a loop's seam";
   EXPECT_EQ(after(200ms, 0, kOtherStream, kFrameBytes), std::pair(1, true));
   EXPECT_EQ(after(100ms, 0, kOtherStream, 0), std::pair(0, false));

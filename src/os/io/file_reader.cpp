@@ -114,7 +114,8 @@ void play_file(int descriptor, bool loop, Worker& worker, const ChunkHandler& de
   // Each round is a new sender, so that a picture that the file's end cuts short is found.
   Join join = Join::kNewSender;
   ts::ReplaySchedule schedule([&](Duration at, ByteView packets) {
-    if (const LocalTime now = local_now(); now - (start + at) > kMostFileLag) start = now - at;
+    const LocalTime now = local_now();
+    if (now - (start + at) > (loop ? ts::kMostLoopLag : kMostFileLag)) start = now - at;
     worker.sleep_until(start + at);
     if (join == Join::kNewSender) worker.report_working(loop ? "playing in a loop" : "playing");
     deliver({.arrived = start + at,
