@@ -209,6 +209,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Legs, standbys and the lease, tried on real processes](sources-on-real-processes.md)
 - [A sweep after the legs and the lease](sweep-after-the-lease.md)
 - [The sweep after the lease: splits](sweep-after-the-lease-splits.md)
+- [One source's input: a size only where it is certain](certain-sizes.md)
 
 ## The manual
 

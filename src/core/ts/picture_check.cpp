@@ -86,11 +86,11 @@ PictureCheck::Place PictureCheck::add(const Packet& packet, bool keyframe) {
   open_.has_tables_inside = open_.tables > 0;
   open_.ends_in_doubt = false;
   last_packet_was_video_ = true;
+  open_.seemed_to_end |=
+      open_.ends_padded && !follows_padded_start_ && open_.last_payload < kBarelyPadded;
   const bool is_padded_start = packet.starts_unit() && packet.padded();
   pads_starts_ |= std::exchange(follows_padded_start_, is_padded_start) && !packet.starts_unit() &&
                   step == Counter::Step::kNext;
-  if (open_.ends_padded)
-    open_.least_inner_payload = std::min(open_.least_inner_payload, open_.last_payload);
   open_.last_payload = packet.payload().size();
   open_.padded_inside |=
       std::exchange(open_.ends_padded, packet.padded() && !(is_padded_start && pads_starts_));
@@ -365,8 +365,7 @@ void PictureCheck::learn() {
   if (!open_.is_broken && !is_odd() && open_.step > 0s) {
     sound_steps_[size_class(*open_.step)] = arrived_;
   }
-  if (open_.least_inner_payload < kBarelyPadded && !open_.is_broken && !skips(open_.step))
-    padded_inside_at_ = arrived_;
+  if (open_.seemed_to_end && !open_.is_broken && !skips(open_.step)) padded_inside_at_ = arrived_;
   if (recent_.size() == kMemory) recent_.erase(recent_.begin());
   recent_.push_back(open_);
   habits_ = {};

@@ -107,9 +107,10 @@ class PictureCheck {
     std::optional<std::int64_t> bytes_due;
     bool ends_padded = false;
     bool padded_inside = false;
-    /// The payload of its last packet, and the least of a padded one that more of it followed.
+    /// The payload of its last packet.
     size_t last_payload = 0;
-    size_t least_inner_payload = kPacketBytes;
+    /// More of it followed a packet, other than its first, that was padded like an end.
+    bool seemed_to_end = false;
     /// The last other PID whose counter jumped in its frame.
     std::optional<Pid> jumped_pid;
     /// The longest between its first packet and its last.
@@ -207,7 +208,7 @@ class PictureCheck {
   /// A picture's first packet has been padded though more of it followed, so that shows no end.
   bool pads_starts_ = false;
   bool follows_padded_start_ = false;
-  /// When a whole picture last had more than an empty adaptation field as padding inside it.
+  /// When a whole picture last seemed to end before it did.
   LocalTime padded_inside_at_ = kLongAgo;
   bool has_any_loss_ = false;
   /// No PAT has come since the last loss, and whether the stamps have skipped meanwhile.
