@@ -11,7 +11,7 @@ namespace {
 
 using testing::IsEmpty;
 
-/// A thin feed, for speed. The inputs break at 25 s, which ends any coasting.
+/// A thin feed, for speed.
 Report run(const std::string& name, std::vector<std::string> settings = {}) {
   settings.insert(settings.begin(), {"seconds=28", "feed.mbps=0.2"});
   return simulate(World(load_scenario(
@@ -41,7 +41,7 @@ std::string name_of(const testing::TestParamInfo<std::string>& info) {
 class Losses : public testing::TestWithParam<std::string> {};
 INSTANTIATE_TEST_SUITE_P(Dark, Losses,
                          testing::Values("cascade-1s", "cascade-5s", "power-60-with-relays",
-                                         "power-80", "three-relays", "standby-returns",
+                                         "power-80", "three-of-four-relays-die", "standby-returns",
                                          "leader-and-half-the-relays-die",
                                          "standby-and-half-the-relays-die"),
                          name_of);
@@ -88,15 +88,17 @@ TEST(Lease, EdgesThatReachNoSourceVoteThroughTheRelayThatIsLeft) {
       "{at_s=10, do='kill', node='source'}, {at_s=10, do='kill', node='a-relay-0'},"
       "{at_s=10, do='kill', node='a-relay-1'}, {at_s=10, do='kill', node='b-relay-0'},"
       "{at_s=15, do='cut_input', node='standby', for_s=0.05}]";
-  const Report report = run("three-relays", {"seconds=20", "region.*.twins=false", faults});
+  const Report report =
+      run("three-of-four-relays-die", {"seconds=20", "region.*.twins=false", faults});
   EXPECT_FALSE(names_the_override(report)) << to_text(report);
   EXPECT_THAT(wrong_answers(report), IsEmpty()) << to_text(report);
 }
 
 TEST(Lease, PassesToTheNextProgramWhenALeaderIsUpgradedWithItsStandbyDead) {
-  const Report report = run("three-relays", {"seconds=15",
-                                             "fault=[{at_s=3, do='kill', node='standby'},"
-                                             "{at_s=8, do='upgrade', node='source'}]"});
+  const Report report =
+      run("three-of-four-relays-die", {"seconds=15",
+                                       "fault=[{at_s=3, do='kill', node='standby'},"
+                                       "{at_s=8, do='upgrade', node='source'}]"});
   EXPECT_TRUE(report.promises_kept()) << to_text(report);
   EXPECT_EQ(report.not_played, 0) << to_text(report);
 }

@@ -46,23 +46,55 @@ TEST_P(HeldUp, NoPictureIsSignedWithTwoTimes) {
   }
 }
 
-TEST(Coasting, EndsWhenTheInputFallsBehindAfterALongPause) {
-  Site site;
-  site.source.input = site.standby.input = encode_frames(1, 10s, kFrames + 200);
-  site.source.arrivals = [](int frame) {
-    return (frame * kFrameTime) + (frame < kTrouble + 100 ? 0s : 2s);
-  };
-  Machine near(site.network, "near", Role::kEdge);
-  near.join({site.source.address});
-  site.cuts = {{&near, &site.standby}, {&near, &site.relay}, {&site.edge, &site.source}};
-  site.run_until(kTrouble);
-  site.cuts.insert(site.cuts.end(), {{&site.source, &site.standby}, {&site.source, &site.relay}});
-  site.run_until(kFrames + 300);
+/// The leader and an edge of its own are on one side of a split, and the standby on the other.
+class SplitPair : public testing::Test {
+ protected:
+  SplitPair() {
+    near_.join({site_.source.address});
+    site_.cuts = {{&near_, &site_.standby}, {&near_, &site_.relay}, {&site_.edge, &site_.source}};
+  }
 
-  ASSERT_FALSE(near.played.empty());
-  EXPECT_EQ(near.played.back()->bytes, site.source.input[kTrouble + 99]);
-  EXPECT_EQ(site.source.count("no_lease"), 1);
-  EXPECT_EQ(site.edge.played.back()->bytes, site.source.input.back());
+  void split_at(int frame) {
+    site_.run_until(frame);
+    site_.cuts.insert(site_.cuts.end(),
+                      {{&site_.source, &site_.standby}, {&site_.source, &site_.relay}});
+    site_.run_until(kFrames, 1s);
+  }
+
+  void expect_one_time_for_each_picture() const {
+    std::map<Digest, FeedTime> times;
+    for (const FramePtr& frame : near_.played) times[frame->digest] = frame->capture;
+    for (const FramePtr& frame : site_.edge.played) {
+      const FeedTime theirs = times.try_emplace(frame->digest, frame->capture).first->second;
+      ASSERT_NEAR(to_ms(frame->capture - theirs), 0, 8) << frame->number;
+    }
+  }
+
+  Site site_;
+  Machine near_{site_.network, "near", Role::kEdge};
+};
+
+TEST_F(SplitPair, TheSmallerSideStallsAfterItsTermThoughBothInputsAreWhole) {
+  split_at(kTrouble);
+  const auto last = std::ranges::find(site_.source.input, near_.played.back()->bytes);
+  EXPECT_LE(last - site_.source.input.begin(), kTrouble + (1s / kFrameTime));
+  EXPECT_EQ(site_.finish(), Site::every_frame());
+  EXPECT_EQ(site_.source.count("no_lease"), 1);
+  EXPECT_GT(near_.count("stall"), 0);
+}
+
+/// How many frames into the split.
+class LeaderFallsBehind : public SplitPair, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Frames, LeaderFallsBehind, testing::Values(0, 8, 25));
+
+TEST_P(LeaderFallsBehind, NoPictureHasTwoTimesWhileThePairOverlaps) {
+  site_.source.arrivals = [](int frame) {
+    return (frame * kFrameTime) + (frame < kTrouble + GetParam() ? 0ms : 150ms);
+  };
+  split_at(kTrouble);
+  site_.finish();
+  expect_one_time_for_each_picture();
+  EXPECT_EQ(site_.edge.played.back()->bytes, site_.source.input.back());
 }
 
 }  // namespace

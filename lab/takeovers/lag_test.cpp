@@ -179,7 +179,7 @@ TEST_P(Lagging, AStandbySaysWhetherItIsHotAndWarnsIfItIsTooFarBehind) {
   EXPECT_EQ(site_.source.status().why_cold, std::nullopt);
 }
 
-TEST_P(Lagging, TheTwoSidesOfASplitPlayInStepOrTheSmallerOneStalls) {
+TEST_P(Lagging, TheSmallerSideOfASplitPlaysInStepUntilItStalls) {
   Machine far(site_.network, "far", Role::kEdge);
   far.join({site_.source.address});
   site_.run_until(kFails);
@@ -192,10 +192,10 @@ TEST_P(Lagging, TheTwoSidesOfASplitPlayInStepOrTheSmallerOneStalls) {
   if (there != site_.edge.played.end()) {
     EXPECT_NEAR(to_ms((*there)->capture - far.played.back()->capture), 0, 2);
   }
-  if (far.played.back()->bytes != site_.edge.played.back()->bytes) {
-    EXPECT_FALSE(is_hot());
-    EXPECT_GT(far.count("stall"), 0);
-  }
+  EXPECT_TRUE(there != site_.edge.played.end() || !is_hot());
+  EXPECT_NE(far.played.back()->bytes, site_.edge.played.back()->bytes);
+  EXPECT_GT(far.count("stall"), 0);
+  EXPECT_EQ(site_.source.count("no_lease"), 1);
 }
 
 TEST_P(Lagging, NoPictureHasTwoTimesInASplitThatLeavesEachSourceARelay) {
@@ -212,7 +212,9 @@ TEST_P(Lagging, NoPictureHasTwoTimesInASplitThatLeavesEachSourceARelay) {
   const Playback playback = finish();
   EXPECT_EQ(playback.steps_back, 0);
   EXPECT_EQ(playback.logged, playback.missed);
-  EXPECT_LE(playback.missed, is_hot() ? 12 : 450);
+  // The first source wins the tie, so the standby's side stalls until the split ends.
+  EXPECT_EQ(site_.standby.count("no_lease"), 1);
+  EXPECT_LE(playback.missed, 450);
   std::map<Digest, FeedTime> times;
   for (const FramePtr& frame : far.played) times[frame->digest] = frame->capture;
   for (const FramePtr& frame : site_.edge.played) {

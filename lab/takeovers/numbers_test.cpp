@@ -68,7 +68,9 @@ TEST(Takeover, TwinsThatPlayAPictureFromDifferentSourcesGiveItOneRtpHeader) {
     ASSERT_NE(twin.played.back()->epoch, site.edge.played.back()->epoch);
     const auto one = rtp_headers(site.edge, site.source.input);
     const auto other = rtp_headers(twin, site.source.input);
-    for (int place = lost_at - 10; place < lost_at + 70; ++place) {
+    // The smaller side plays out its source's term, beside the other's spares.
+    EXPECT_FALSE(one.contains(lost_at + 60) && other.contains(lost_at + 60)) << lost_at;
+    for (int place = lost_at - 10; place < lost_at + 35; ++place) {
       ASSERT_EQ(one.at(place), other.at(place)) << lost_at << " " << place;
     }
   }

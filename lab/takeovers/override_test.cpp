@@ -43,5 +43,19 @@ TEST(Override, PutsAStalledSourceOnAirUntilTheSourcesMeet) {
   EXPECT_EQ(site.edge.status().state, NodeState::kLive);
 }
 
+TEST(Roll, OutlastsTheFeedsTakersSoThatASplitBetweenMatchesHasNoTwoLeaders) {
+  Site site;
+  site.source.input = site.standby.input = encode_frames(1, 10s, 2700);
+  site.run_until(kTrouble);
+  site.isolate(site.relay);
+  site.isolate(site.edge);
+  site.run_until(2300);
+  site.cuts = {{&site.source, &site.source}};
+  site.run_until(2700);
+  EXPECT_EQ(site.source.count("no_lease"), 1);
+  EXPECT_EQ(site.standby.count("no_lease"), 0);
+  EXPECT_EQ(site.edge.status().state, NodeState::kLive);
+}
+
 }  // namespace
 }  // namespace lockstep::test::races

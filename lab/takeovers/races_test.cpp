@@ -122,7 +122,12 @@ TEST(Takeover, AStandbyThatIsIsolatedWhileTheEncoderStuttersDoesNotLead) {
     site.isolate(site.standby);
     site.run_until(kTrouble + 80);
     site.cuts.clear();
-    EXPECT_EQ(site.finish(), Site::every_frame()) << to_ms(after);
+    // The standby may have had the stutter's ten pictures on time, so the leader may skip those.
+    std::vector<int> missed;
+    std::ranges::set_difference(Site::every_frame(), site.finish(), std::back_inserter(missed));
+    EXPECT_TRUE(missed.empty() || (missed.front() >= kTrouble && missed.back() < kTrouble + 10))
+        << to_ms(after) << testing::PrintToString(missed);
+    EXPECT_EQ(logged_gaps(site.edge), missed.size()) << to_ms(after);
     EXPECT_EQ(site.standby.count("epoch"), 0) << to_ms(after);
   }
 }

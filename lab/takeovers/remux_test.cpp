@@ -101,6 +101,25 @@ TEST_P(TwoMuxers, TheLeadersDeathIsALoggedCutAtAKeyframeThatHasNotAired) {
   }
 }
 
+TEST(TwoMuxersOfAStill, AStandbyThatLagsBehindNewStampsShowsNoMomentAgain) {
+  for (const Duration lag : {3s, 9s}) {
+    RemuxSite site(lag);
+    ts::TestStreamShape own = first_muxer();
+    ts::TestStreamShape other = second_muxer();
+    own.is_still = other.is_still = true;
+    other.first_dts = ts::wrapped(other.first_dts + (500 * ts::kTicksPerSecond));
+    site.source.input = ts::TestStream(own).frames(2 * kRun);
+    site.standby.input = ts::TestStream(other).frames(2 * kRun);
+    site.fail_over();
+    const auto [last, first] = first_change(site.edge);
+    const auto place_of = [](const Frame& frame, const std::vector<Bytes>& input) {
+      return std::ranges::find(input, frame.bytes) - input.begin();
+    };
+    EXPECT_GT(place_of(first, site.standby.input), place_of(last, site.source.input));
+    EXPECT_LE(first.capture - last.capture, kColdWait + 10s + (50 * kFrameTime));
+  }
+}
+
 /// An input that is over 10 s behind passes for another encoder's, and edges skip what has aired.
 TEST(TwoMuxersFarApart, TheLeadersDeathRepeatsNoPictureAndLosesNone) {
   RemuxSite site(12s);

@@ -164,18 +164,19 @@ TEST(LumpsOfSound, OneThatTheLeaderLosesUnnoticedIsNotPlayedTwiceOrOutOfTurn) {
   EXPECT_EQ(playback.missed, logged_gaps(site.edge));
 }
 
-TEST(OtherSound, AnotherEncoderWaitsForTheHorizonAndForStampsThatMayHaveAired) {
+TEST(OtherSound, AnotherEncoderWaitsOutTheGreatestLagSinceItMayBeAMuxerThatStampsAnew) {
   for (const Duration later : {-8s, -3s, 0s, 3s, 8s}) {
     SoundSite site(48ms, 0ms);
     site.standby.input = encode_sound(48ms, 2, kFirstStamp - later);
     site.run_until(0, kFails);
     site.isolate(site.source);
-    site.run_until(0, kFails + 12s);
+    site.run_until(0, kFails + 14s);
     const std::vector<FramePtr>& played = site.edge.played;
     const auto cut = std::ranges::adjacent_find(played, std::not_equal_to{}, &Frame::epoch);
     ASSERT_NE(cut, played.end()) << to_ms(later);
     const Duration pause = cut[1]->capture - cut[0]->capture;
-    EXPECT_LT(to_ms(pause), to_ms(kColdWait + std::max<Duration>(later, 0s))) << to_ms(later);
+    EXPECT_GT(pause, 10s) << to_ms(later);
+    EXPECT_LT(pause, 10s + kColdWait) << to_ms(later);
     EXPECT_GT(logged_gaps(site.edge), 0) << to_ms(later);
   }
 }

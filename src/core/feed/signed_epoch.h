@@ -94,11 +94,12 @@ enum class Leave : std::uint8_t {
   kGiven,
   /// It holds it, and most nodes have sided with it since the sources parted.
   kFenced,
-  kCoasting,
+  /// It lacks the lease, but has had to hold no frame back.
+  kPending,
   kAwaited,
   kStalled,
 };
-constexpr bool is_signing(Leave leave) { return leave <= Leave::kCoasting; }
+constexpr bool is_signing(Leave leave) { return leave <= Leave::kPending; }
 
 /// Proves that the source is alive, and says where the feed stands.
 struct Beacon {

@@ -150,7 +150,8 @@ void Legs::review(LocalTime now, Leg& leg) {
                             return any.health.has_had_pictures();
                           });
   status.is_fallback = status.receiving && !leg.was_skipped && selector_.is_fallback(*leg.copy);
-  status.plays_slate = leg.copy->is_slate && selector_.is_on_air(*leg.copy);
+  status.is_slate = leg.copy->is_slate;
+  status.plays_slate = status.is_slate && selector_.is_on_air(*leg.copy);
   status.is_losing = now < leg.lost_at + kLosingFor;
   status.errors = leg.health.errors();
   report_errors(now, leg);

@@ -90,10 +90,9 @@ bool Lease::is_apart(LocalTime now) const {
   return is_needed() && now > in_touch_at() + (term() / kSilencesInATerm);
 }
 
-bool Lease::are_others_level() const {
-  return papers_.roll && std::ranges::all_of(other_sources(), [this](NodeId source) {
-           return sources_.contains(source) && sources_.at(source).ballot.is_level;
-         });
+bool Lease::may_others_stand_in() const {
+  return std::ranges::any_of(sources_,
+                             [](const auto& entry) { return entry.second.ballot.may_stand_in; });
 }
 
 std::vector<NodeId> Lease::sources_in_touch(LocalTime now) const {
@@ -105,8 +104,8 @@ std::vector<NodeId> Lease::sources_in_touch(LocalTime now) const {
   return found;
 }
 
-std::optional<LocalTime> Lease::horizon(LocalTime now, LocalTime renewed_since) const {
-  const LocalTime since = held_from(now, renewed_since);
+std::optional<LocalTime> Lease::horizon(LocalTime now) const {
+  const LocalTime since = held_from(now);
   return since <= now ? std::optional(since) : std::nullopt;
 }
 
@@ -243,7 +242,7 @@ bool Lease::has_sidings() const {
 
 LocalTime Lease::held_until(LocalTime now) const {
   for (const auto& [call, made_at] : std::views::reverse(calls_)) {
-    if (horizon(now, made_at)) return made_at + kLeaseTerm;
+    if (held_from(now, made_at) <= now) return made_at + kLeaseTerm;
   }
   return inherited_until_;
 }

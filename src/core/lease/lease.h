@@ -33,22 +33,22 @@ class Lease {
   /// This source follows another, so the votes that it has are void.
   void resign();
 
-  /// Nothing unless the lease is held now, by votes for calls made at `renewed_since` or later.
-  /// Otherwise the time since which no other source can have held it.
-  [[nodiscard]] std::optional<LocalTime> horizon(LocalTime now,
-                                                 LocalTime renewed_since = kLongAgo) const;
-  /// Whether it has such votes, even if they have yet to begin.
-  [[nodiscard]] bool is_elected(LocalTime now, LocalTime renewed_since) const {
-    return held_from(now, renewed_since) != kNever;
-  }
+  /// Nothing unless the lease is held now. Otherwise the time since which no other source can have
+  /// held it.
+  [[nodiscard]] std::optional<LocalTime> horizon(LocalTime now) const;
+  /// The same, but for votes that have yet to begin too, and by calls made at `renewed_since` or
+  /// later. It is kNever if the votes do not suffice.
+  [[nodiscard]] LocalTime held_from(LocalTime now, LocalTime renewed_since = kLongAgo) const;
+  /// Of the other sources' votes.
+  [[nodiscard]] Duration term() const;
   /// Whether some other source may have to be kept from signing.
   [[nodiscard]] bool is_needed() const;
   [[nodiscard]] bool is_apart(LocalTime now) const;
   [[nodiscard]] bool is_fenced() const { return papers_.is_fenced; }
   /// When the ballots of all other sources had last come.
   [[nodiscard]] LocalTime in_touch_at() const;
-  /// Whether the last of each said that it is level.
-  [[nodiscard]] bool are_others_level() const;
+  /// Whether the last of any said so.
+  [[nodiscard]] bool may_others_stand_in() const;
   /// The sources whose ballots come now, on the roll or not.
   [[nodiscard]] std::vector<NodeId> sources_in_touch(LocalTime now) const;
 
@@ -93,7 +93,6 @@ class Lease {
     }
   };
 
-  [[nodiscard]] LocalTime held_from(LocalTime now, LocalTime renewed_since) const;
   [[nodiscard]] std::vector<NodeId> other_sources() const;
   /// Both are kNever if the votes do not suffice.
   [[nodiscard]] LocalTime horizon_by_sources(LocalTime now,
@@ -101,7 +100,6 @@ class Lease {
   [[nodiscard]] LocalTime horizon_by_roll(const LeaseRoll& roll, LocalTime now,
                                           LocalTime renewed_since) const;
   [[nodiscard]] bool is_most(size_t count, const LeaseRoll& roll) const;
-  [[nodiscard]] Duration term() const;
   void review_fence(LocalTime now);
   void review_agreement(LocalTime now);
 

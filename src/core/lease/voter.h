@@ -35,12 +35,12 @@ struct LeaseBallot {
   std::uint32_t roll = 0;
   bool is_briefed = false;
   std::optional<Siding> siding;
-  /// From a source: it has the leader's bytes and times, and would go straight on from them.
-  bool is_level = false;
+  /// From a source: it is hot, or may be with its next pictures, and so may sign spares.
+  bool may_stand_in = false;
 
   static auto fields(auto& self) {
     return std::tie(self.epoch, self.time, self.begins_in, self.roll, self.is_briefed, self.siding,
-                    self.is_level);
+                    self.may_stand_in);
   }
 };
 
@@ -77,9 +77,9 @@ class LeaseVoter {
   /// When its votes for all sources but that one end.
   [[nodiscard]] LocalTime free_for(NodeId source) const;
 
-  /// For a source, whose restart would otherwise cost a whole term: the feed shows that the last
-  /// call which it can have answered before its start asked for votes until then.
-  void note_last_call(LocalTime asked_until);
+  /// For a source, whose restart would otherwise cost the longest term: the last call that it can
+  /// have answered asked for `term`, and that vote has `ended_by` then, if this is known.
+  void note_last_call(Duration term, LocalTime ended_by = kNever);
   /// Whether that could still free it sooner. It cannot after the first vote.
   [[nodiscard]] bool awaits_last_call(LocalTime now) const {
     return started_at_ && now < *started_at_ + kLongestTerm;

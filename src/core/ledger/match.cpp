@@ -93,17 +93,19 @@ void move_to_nearest_round(const Ledger& feed, const Ledger& copy, Match& found)
   feed.for_each_with(newest.id.head, [&](const Entry& entry) { offer(entry, newest); });
 }
 
+std::vector<const Entry*> keyframes_of(const Ledger& ledger) {
+  std::vector<const Entry*> all;
+  for (const Entry& entry : ledger.entries()) {
+    if (entry.id.keyframe && entry.id.whole && entry.id.stamp) all.push_back(&entry);
+  }
+  return all;
+}
+
+std::uint64_t content_of(const Entry* any) { return any->id.picture - any->id.stamp.value(); }
+
 /// A muxer that stamps the pictures anew is known by the newest keyframe of either ledger. One that
 /// recurs, as in a still or a loop, shows nothing, and nor does one that has not had time to.
 void pair_by_keyframe(const Ledger& feed, const Ledger& copy, Match& found) {
-  const auto keyframes_of = [](const Ledger& ledger) {
-    std::vector<const Entry*> all;
-    for (const Entry& entry : ledger.entries()) {
-      if (entry.id.keyframe && entry.id.whole && entry.id.stamp) all.push_back(&entry);
-    }
-    return all;
-  };
-  const auto content_of = [](const Entry* any) { return any->id.picture - any->id.stamp.value(); };
   const std::vector<const Entry*> aired = keyframes_of(feed);
   const std::vector<const Entry*> own = keyframes_of(copy);
   if (aired.empty() || own.empty() || aired.size() + own.size() < 3) return;
@@ -198,6 +200,20 @@ bool may_share_pictures(const Ledger& feed, const Ledger& copy, const Match& fou
   };
   return found.pair || !has_keyframe(feed) || !has_keyframe(copy) ||
          time_by_stamps(feed, copy.entries().back());
+}
+
+LocalTime may_be_restamped_until(const Ledger& feed, const Ledger& copy, const Match& found) {
+  if (found.is_told_apart || feed.entries().empty() || copy.entries().empty()) return kLongAgo;
+  const std::vector<const Entry*> aired = keyframes_of(feed);
+  // Two muxers cut sound and scrambled pictures into other frames, and a still's keyframes recur.
+  const auto proves_nothing = [&](const Entry* own) {
+    return !own->id.is_stamped_video || std::ranges::count(aired, content_of(own), content_of) > 0;
+  };
+  if (std::ranges::any_of(keyframes_of(copy), proves_nothing)) return kNever;
+  if (time_by_stamps(feed, copy.entries().back())) return kLongAgo;
+  if (aired.empty()) return kNever;
+  // By then the copy has had that keyframe, if it is going to. Nothing has aired before the first.
+  return feed.entries().front().number == 0 ? kLongAgo : aired.front()->time + Ledger::kMostLag;
 }
 
 std::optional<Ledger::Number> first_unaired(const Ledger& feed, const Ledger& copy,

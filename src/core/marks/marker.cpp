@@ -261,6 +261,7 @@ void Marker::commit(FrameNumber first, double bits_per_second, bool is_alone) {
 
 void Marker::go_on_from(const Frame* frame) {
   copies_.clear();
+  replaced_until_.reset();
   is_taking_over_ = true;
   last_word_.reset();
   may_be_outrun_ = false;
@@ -273,6 +274,10 @@ void Marker::sign_again(FrameNumber number, const Frame& theirs) {
   if (theirs.traits.damaged) return;
   const Numbering::Counts first{theirs.first_datagram, theirs.first_packet};
   copies_[number] = {first, after(first, theirs.bytes.size()), !theirs.traits.incomplete};
+}
+
+void Marker::sign_instead_of(const Frame& theirs) {
+  replaced_until_ = after({theirs.first_datagram, theirs.first_packet}, theirs.bytes.size());
 }
 
 /// Some edges play the last source's copies while others play ours. So a frame keeps the numbers of
@@ -329,13 +334,14 @@ void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
     unmatched_.clear();
   }
   own.is_guess = false;
-  const bool may_clash =
-      std::exchange(is_taking_over_, false) && may_have_moved_unseen(index, bits_per_second);
+  const bool may_clash = std::exchange(is_taking_over_, false) &&
+                         (replaced_until_ || may_have_moved_unseen(index, bits_per_second));
   own.counts.raise_to(least_counts_);
   own.counts.raise_to(least_beside_copies(index));
   if (may_clash) {
     own.counts.raise_to(recent_.back().numbers.counts);
     if (!copies_.empty()) own.counts.raise_to(copies_.rbegin()->second.end);
+    if (replaced_until_) own.counts.raise_to(*replaced_until_);
     own.counts = beyond(own.counts, others_lead_, bits_per_second);
   }
   // No edge plays a damaged frame, and only the next will show how much was lost.

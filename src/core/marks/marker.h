@@ -39,6 +39,9 @@ class Marker {
   /// it.
   void sign_again(FrameNumber number, const Frame& theirs);
 
+  /// Or: edges may play `theirs`, which our input never had, in the place of one of ours.
+  void sign_instead_of(const Frame& theirs);
+
   // At the ends of a slate.
   /// The frames from `first` on have not gone to edges, and never will.
   void forget_from(FrameNumber first);
@@ -125,6 +128,8 @@ class Marker {
   Numbering::Counts least_counts_;
   /// The last source's copies of the frames that we have gone back for.
   std::map<FrameNumber, Copy> copies_;
+  /// Where its frames end that ours replace with other pictures.
+  std::optional<Numbering::Counts> replaced_until_;
   bool is_taking_over_ = false;
   /// The input has lost something since it last brought the tables.
   bool may_lack_tables_ = false;

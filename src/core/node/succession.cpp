@@ -81,8 +81,7 @@ bool Succession::is_rival_of_live_leader(LocalTime now, const SignedEpoch& other
          now < context_.feed.beacon_rose_at() + kLeaseTerm;
 }
 
-// The smaller side of a split often has the higher epoch, and nothing to play. One that still
-// coasts keeps the lead, since its edges could not go back for what the holder has signed.
+// The smaller side of a split often has the higher epoch, and nothing to play.
 bool Succession::is_beaten(LocalTime now, const SignedEpoch& other) const {
   const Leave theirs = other.beacon.body.leave;
   return is_rival_of_live_leader(now, other) &&

@@ -14,8 +14,6 @@ constexpr Duration kUrgentFor = 1500ms;
 constexpr Duration kCandidateFor = 3s;
 constexpr Duration kInviteEvery = 400ms;
 constexpr Duration kProposeEvery = 500ms;
-/// Longer than both sources are likely to be cut off together.
-constexpr Duration kKeepDesertedRollFor = 30s;
 /// An edge probes a server that it does not need once a second.
 constexpr Duration kWayUnheard = 1300ms;
 
@@ -94,12 +92,11 @@ void Voting::brief(LocalTime now, NodeId node, const std::optional<Briefing>& br
     routes_.send_from_source(now, node, encode_message(TreeMessage::kBriefing, *briefing));
 }
 
-void Voting::tick(LocalTime now, bool is_level) {
+void Voting::tick(LocalTime now, bool may_stand_in) {
   if (std::exchange(leads_, context_.leading) != context_.leading) {
     candidates_.start_from(now, papers_.roll ? &papers_.roll->body : nullptr);
-    had_voters_at_ = now;
   }
-  if (!context_.leading && context_.feed.has_epoch()) vote(now, is_level);
+  if (!context_.leading && context_.feed.has_epoch()) vote(now, may_stand_in);
   if (now < next_review_) return;
   next_review_ = now + kReviewEvery;
   heed_revocations();
@@ -130,16 +127,19 @@ bool Voting::is_to_vote(LocalTime now, Duration term) {
   const Certificate& leader = *routes_.leader();
   const Beacon& beacon = context_.feed.beacon();
   lease_.expect_roll(!papers_.roll && beacon.roll > 0 && !context_.feed.is_former(leader));
+  // It may have answered later calls on the other side of a split. But sources that meet make a new
+  // roll, so there were none if the feed's last leader is still fenced under the roll on our disk.
+  const bool has_not_met = beacon.leave == Leave::kFenced && beacon.roll == papers_.version();
   if (leader.id() == context_.self) {
-    voter_.note_last_call(kLongAgo);
+    voter_.note_last_call(term, has_not_met ? kLongAgo : kNever);
     return false;
   }
   if (!context_.clock.locked(now)) return !voter_.awaits_last_call(now);
-  voter_.note_last_call(context_.clock.to_local(beacon.time) + term);
+  voter_.note_last_call(term, has_not_met ? context_.clock.to_local(beacon.time) + term : kNever);
   return true;
 }
 
-void Voting::vote(LocalTime now, bool is_level) {
+void Voting::vote(LocalTime now, bool may_stand_in) {
   const Certificate& leader = *routes_.leader();
   const Beacon& beacon = context_.feed.beacon();
   const bool is_source = context_.role == Role::kSource;
@@ -166,7 +166,7 @@ void Voting::vote(LocalTime now, bool is_level) {
   LeaseBallot ballot = voter_.vote(now, leader.id(), call, heard_at);
   if (is_source) {
     lease_.amend_own(now, call, ballot);
-    ballot.is_level = is_level;
+    ballot.may_stand_in = may_stand_in;
   }
   const Bytes message = encode_message(TreeMessage::kBallot, ballot);
   ++turn_;
@@ -217,10 +217,10 @@ void Voting::keep_roll(LocalTime now) {
   }
   if (now < proposed_at_ + kProposeEvery || !lease_.may_propose(now)) return;
   LeaseRoll roll = next_roll(now);
-  if (roll.size() > 0) had_voters_at_ = now;
   // Nodes of release 0.4.0 do not vote, and the rest must not decide for them.
-  if (!papers_.roll && (!mute.empty() || roll.size() == 0)) return;
-  if (roll.size() == 0 && now < had_voters_at_ + kKeepDesertedRollFor) return;
+  if (!papers_.roll && !mute.empty()) return;
+  // Between matches the last takers keep their seats, or a split then would have two leaders.
+  if (roll.size() == 0) return;
   if (papers_.roll && !lease_.has_sidings()) {
     const LeaseRoll& last = papers_.roll->body;
     if (last.sources == roll.sources && last.relays == roll.relays && last.edges == roll.edges)

@@ -26,8 +26,8 @@ class Voting {
   void handle_briefing(LocalTime now, const Briefing& briefing);
   /// At a source, from any node.
   void handle_roll(Signed<LeaseRoll> roll);
-  /// Called every kPullTick. `is_level` is as in a LeaseBallot.
-  void tick(LocalTime now, bool is_level);
+  /// Called every kPullTick. `may_stand_in` is as in a LeaseBallot.
+  void tick(LocalTime now, bool may_stand_in);
 
   /// What to store, if it has changed since the last call.
   std::optional<Bytes> take_unsaved();
@@ -38,7 +38,7 @@ class Voting {
   void heed_revocations();
   /// For a source, also notes what the beacon shows of the roll and of its own earlier votes.
   bool is_to_vote(LocalTime now, Duration term);
-  void vote(LocalTime now, bool is_level);
+  void vote(LocalTime now, bool may_stand_in);
   /// The servers by which a ballot could go, the main supplier first.
   [[nodiscard]] std::vector<NodeId> ways(LocalTime now, NodeId leader) const;
   void keep_roll(LocalTime now);
@@ -70,7 +70,6 @@ class Voting {
   bool leads_ = false;
   LocalTime proposed_at_ = kLongAgo;
   LocalTime invited_at_ = kLongAgo;
-  LocalTime had_voters_at_ = kLongAgo;
 };
 
 }  // namespace lockstep

@@ -39,6 +39,7 @@ class Numberer {
     marker_.sign_again(serial, theirs);
   }
   // As the Marker's.
+  void sign_instead_of(const Frame& theirs) { marker_.sign_instead_of(theirs); }
   void forget_from(Intake::Serial first) { marker_.forget_from(first); }
   void move_above_heard() { marker_.move_above_heard(); }
   void doubt_all() { marker_.doubt_all(); }

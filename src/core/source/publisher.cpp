@@ -17,21 +17,11 @@ constexpr Duration kLeastLatencyToWait = 480ms;
 /// A parted leader waits so long for its input's next sound, if the latency has that to spare.
 constexpr Duration kLongestWaitForSound = 300ms;
 constexpr Duration kLeastLatencyForSound = 1s;
-/// By then a successor has the lease, if it is going to.
-constexpr Duration kLongestTakeover = 2s;
 /// Until the input has shown its rate.
 constexpr float kAssumedBps = 10e6;
-
-/// Whether that frame may have come later or sooner after the one before than their stamps say, by
-/// more than sites may be apart. Another source's input need not have done the same.
-bool is_off_line(const Intake& intake, Intake::Serial serial) {
-  if (!intake.holds(serial - 1)) return true;
-  const std::optional<ts::Ticks> before = ts::stamped(intake[serial - 1]).stamp;
-  const std::optional<ts::Ticks> stamp = ts::stamped(intake[serial]).stamp;
-  return !before || !stamp ||
-         std::chrono::abs(intake[serial].capture - intake[serial - 1].capture -
-                          ts::to_duration(ts::ticks_between(*before, *stamp))) > 8ms;
-}
+constexpr Duration kMostSmoothing = ts::CaptureClock::kMostSmoothing;
+/// Sites may be so far apart.
+constexpr Duration kMostOffLine = 8ms;
 
 void tell_of_slate(Beacon& beacon, SlateState state, const Policy& policy) {
   beacon.slate = state;
@@ -78,12 +68,12 @@ void Publisher::number_input(LocalTime now, const Splicer& splicer,
                              LocalTime other_source_heard_at) {
   other_source_heard_at_ = other_source_heard_at;
   input_may_hide_loss_ = splicer.may_hide_loss();
+  held_up_at_ = splicer.held_up_at();
   if (splicer.new_sender_at() != kNever) new_sender_at_ = splicer.new_sender_at();
   if (other_source_heard_at < now - kInTouch) out_of_touch_at_ = now;
   if (other_source_heard_at > now - kLongestStandIn) numberer_.note_follower();
-  const bool awaits_sound = context_.leading && input_may_hide_loss_ &&
-                            other_source_heard_at != kLongAgo && is_parted(now) &&
-                            !placement_.has_another_encoder();
+  const bool awaits_sound =
+      context_.leading && input_may_hide_loss_ && is_parted(now) && now < gate_.overlap_ends(now);
   const Duration wait = latency() - settings_.encoder_delay >= kLeastLatencyForSound
                             ? kLongestWaitForSound + std::min<Duration>(line_.offset(), 0ms)
                             : 0ms;
@@ -92,7 +82,7 @@ void Publisher::number_input(LocalTime now, const Splicer& splicer,
                       .bits_per_second = context_.feed.beacon().full_bps(),
                       .is_leading = context_.leading && !is_waiting_ && !gate_.is_shut(),
                       .input_may_hide_loss = splicer.may_hide_loss(),
-                      .alone_at = placement_.has_another_encoder()
+                      .alone_at = placement_.has_another_encoder() && now >= gate_.overlap_ends(now)
                                       ? kLongAgo
                                       : std::max(out_of_touch_at_, splicer.gave_up_at()),
                       .awaits_sound_after = awaits_sound ? now - wait : kNever});
@@ -117,7 +107,7 @@ void Publisher::go_on(const Start& start, Epoch epoch) {
   is_waiting_ = false;
   unseen_since_.reset();
   counts_on_ = start.counts_on;
-  next_in_line_ = counts_on_ ? std::optional(start.first_serial) : std::nullopt;
+  has_departed_ = false;
   // The frame before may have been a spare of ours.
   if (counts_on_ && placement_.feed().find(start.first_number - 1) == nullptr) {
     placement_.admit({.epoch = epoch,
@@ -232,16 +222,27 @@ bool Publisher::may_clash_with_spares() const {
          other_source_heard_at_ > opened_at_ - kLongestStandIn && !next_.counts_skip;
 }
 
+std::optional<Duration> Publisher::lateness(LocalTime now, const Intake::Piece& piece) const {
+  const std::optional<ts::Ticks> stamp = ts::stamped(piece).stamp;
+  if (!stamp || !beacon_.stamp_at_zero) return std::nullopt;
+  const Duration late = ts::to_duration(ts::ticks_between(
+      stamp_at_zero(*stamp, own_capture(now, piece)), *beacon_.stamp_at_zero % ts::kTickWrap));
+  return std::chrono::abs(late) < Ledger::kMemory ? std::optional(late) : std::nullopt;
+}
+
 Gate::Verdict Publisher::ask_gate(LocalTime now) {
   const Intake::Piece& piece = intake_[next_.first_serial];
-  // Without time to wait for the next sound, a frame may have lost some unseen.
-  const bool may_lack_sound = input_may_hide_loss_ &&
-                              latency() - settings_.encoder_delay < kLeastLatencyForSound &&
-                              now > other_source_heard_at_ + kLongestTakeover;
-  const bool is_next = next_.first_serial == next_in_line_ && !may_lack_sound &&
-                       !piece.may_differ() && !piece.is_slate &&
-                       !is_off_line(intake_, next_.first_serial);
-  return gate_.judge(now, piece.capture + line_.offset(), is_next);
+  const LocalTime arrival = piece.capture + line_.offset();
+  // The frames of an encoder at a constant rate never keep to their stamps, but do so alike at both
+  // sources. Only a break or an unusual pause can be this input's alone.
+  const bool is_upset = has_departed_ || piece.follows_loss || has_new_sender(now, piece) ||
+                        held_up_at_ + kSameMoment >= piece.capture;
+  const bool begins_slate = piece.is_slate && !is_slate(newest_);
+  if (open_ || !(is_upset || begins_slate)) return gate_.judge(now, arrival, std::nullopt);
+  const std::optional<Duration> late = lateness(now, piece);
+  has_departed_ = !late || std::chrono::abs(*late) > kMostOffLine || begins_slate;
+  const LocalTime was_due_at = arrival - std::max<Duration>(late.value_or(0s), 0s);
+  return gate_.judge(now, arrival, has_departed_ ? std::optional(was_due_at) : std::nullopt);
 }
 
 bool Publisher::find_usable_frame(LocalTime now) {
@@ -275,6 +276,8 @@ bool Publisher::find_usable_frame(LocalTime now) {
     // An open frame may yet turn out to be a keyframe.
     if (!piece.ended) break;
     next_.counts_skip = false;
+    if (verdict == Gate::Verdict::kSkip && (piece.traits.discontinuity || piece.is_slate))
+      next_.is_cut = next_.discontinuity = true;
   }
   return false;
 }
@@ -311,10 +314,15 @@ std::optional<Landmark> Publisher::landmark() const {
   return landmark;
 }
 
+// The sender's first frames may have been passed over.
+bool Publisher::has_new_sender(LocalTime now, const Intake::Piece& piece) const {
+  const Duration since_last = own_capture(now, piece) - newest_.capture;
+  return new_sender_at_ >= piece.capture - std::max(since_last, kMostSmoothing) &&
+         new_sender_at_ <= piece.capture + kMostSmoothing;
+}
+
 void Publisher::move_line(LocalTime now, const Intake::Piece& piece) {
-  constexpr Duration kMostSmoothing = ts::CaptureClock::kMostSmoothing;
-  if (new_sender_at_ < piece.capture - kMostSmoothing ||
-      new_sender_at_ > piece.capture + kMostSmoothing) {
+  if (!has_new_sender(now, piece)) {
     line_.keep(without_ended_lag(line_.offset(), placement_, intake_, next_.first_serial,
                                  next_.first_number, input_zero(now)));
     return;
@@ -376,7 +384,8 @@ void Publisher::close_frame(Intake::Piece& piece) {
   placement_.add_own(frame, next_.first_serial);
   next_.is_cut = next_.counts_skip = false;
   counts_on_ = true;
-  next_in_line_ = ++next_.first_serial;
+  has_departed_ = false;
+  ++next_.first_serial;
   ++next_.first_number;
   open_.reset();
 }

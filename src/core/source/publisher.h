@@ -92,6 +92,10 @@ class Publisher {
   /// and its time, since a clip may loop.
   [[nodiscard]] FeedTime feeds_zero(LocalTime now) const;
   [[nodiscard]] bool may_clash_with_spares() const;
+  [[nodiscard]] bool has_new_sender(LocalTime now, const Intake::Piece& piece) const;
+  /// How much later it has come than its stamp and the feed's last picture would have it. Nothing
+  /// if the stamps do not tell.
+  [[nodiscard]] std::optional<Duration> lateness(LocalTime now, const Intake::Piece& piece) const;
   /// Of the next frame.
   Gate::Verdict ask_gate(LocalTime now);
   bool find_usable_frame(LocalTime now);
@@ -128,8 +132,8 @@ class Publisher {
   std::optional<OpenFrame> open_;
   /// As in a Start, for the next frame.
   bool counts_on_ = false;
-  /// The frame that follows straight on from the feed's last.
-  std::optional<Intake::Serial> next_in_line_;
+  /// The input has left the feed's line of time since the last frame was signed.
+  bool has_departed_ = false;
   /// The last frame signed, or else the one that the epoch goes on from, without its bytes.
   Frame newest_;
   RecentFrames recent_;
@@ -139,6 +143,7 @@ class Publisher {
   LocalTime other_source_heard_at_ = kLongAgo;
   bool input_may_hide_loss_ = true;
   LocalTime new_sender_at_ = kLongAgo;
+  LocalTime held_up_at_ = kLongAgo;
   LocalTime out_of_touch_at_ = kLongAgo;
   LocalTime opened_at_ = kLongAgo;
   LocalTime next_beacon_ = kLongAgo;

@@ -20,6 +20,7 @@ constexpr Duration kTimeToSettle = 2s;
 /// Of the feed's rate. More than this comes from a leader that is only busy with a large keyframe.
 constexpr double kLeastShare = 0.75;
 constexpr Duration kTellNumbersEvery = 100ms;
+constexpr Duration kLeaderHearsWithin = 2 * kTellNumbersEvery;
 /// Long enough for one message of several to get through.
 constexpr Duration kTellPartingFor = 700ms;
 /// Just short of where microseconds wrap on the wire, so that every run crosses it.
@@ -289,7 +290,7 @@ bool Source::advance(LocalTime now, bool may_lead) {
   if (!context_.leading) {
     if (clock_.has_mapping()) sightings = compare(now, /*at_once=*/is_resuming(now));
     follow_slate();
-    gate_.set_level(understudy_.is_ready() || is_hot(now));
+    gate_.set_level(may_overlap(now) && (understudy_.is_ready() || is_hot(now)));
     if (const auto reason = reason_to_lead(now); reason && may_lead) take_lead(now, *reason);
   } else if (const EpochStart& epoch_start = context_.feed.signed_epoch().epoch_start.body;
              must_move_above_ && now > deferred_to_.second + kLongestAnswer &&
@@ -317,16 +318,19 @@ bool Source::advance(LocalTime now, bool may_lead) {
 
 void Source::stand_in(LocalTime now, std::span<const Placement::Sighting> sightings,
                       bool may_lead) {
+  same_bytes_since_ = placement_.has_same_bytes() ? std::min(same_bytes_since_, now) : kNever;
   for (const Placement::Sighting& sighting : sightings) {
-    // A source that has restarted must not stand in for itself.
-    if (!is_own_epoch()) understudy_.take_place(sighting);
+    // A leader that has yet to hear that we have its stream neither borrows at a loss nor leaves
+    // room for our spares. And a source that has restarted must not stand in for itself.
+    if (sighting.capture - lag(now) - kLeaderHearsWithin >= same_bytes_since_ && !is_own_epoch())
+      understudy_.take_place(sighting);
     if (!understudy_.is_contradicted()) line_.note(sighting.capture, sighting.landmark);
   }
   // A leader that contradicts the spares is the one that has left the line.
   const bool is_level = is_hot(now) || understudy_.is_contradicted();
-  understudy_.advance(
-      now, publisher_.input_zero(now),
-      is_level && may_lead && !is_slate_held() && first_locked_at_ <= now - kTimeToSettle);
+  understudy_.advance(now, publisher_.input_zero(now),
+                      is_level && may_overlap(now) && may_lead && !is_slate_held() &&
+                          first_locked_at_ <= now - kTimeToSettle);
 }
 
 bool Source::check_clock(LocalTime now) {
@@ -616,6 +620,19 @@ std::optional<Duration> Source::recalled_offset(LocalTime now) const {
                                                                : std::nullopt;
 }
 
+LocalTime Source::end_of_repeats(LocalTime now, LocalTime horizon) const {
+  const Ledger& feed = placement_.feed();
+  if (feed.entries().empty() || placement_.match().pair || intake_.is_on_slate()) return horizon;
+  const LocalTime latest = std::max(horizon, feed.entries().back().time) + Ledger::kMostLag;
+  // Nothing tells us how far the legs are apart, and the one on air may be the slower.
+  const bool has_far_leg = std::ranges::any_of(framer_.status(now).legs, [](const LegStatus& leg) {
+    return !leg.is_slate && (leg.is_fallback || leg.is_down);
+  });
+  if (has_far_leg) return latest;
+  return std::clamp(may_be_restamped_until(feed, placement_.input(), placement_.match()), horizon,
+                    latest);
+}
+
 void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
   // After a break that the operator has announced, the encoder need not be running.
   if (is_open && context_.policy.off_air) {
@@ -624,8 +641,9 @@ void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
   }
   if (is_slate_due(now)) return start_on_slate(now, epoch);
   const std::optional<LocalTime> horizon = gate_.horizon(now);
-  if (!horizon && !gate_.may_coast()) return;
+  if (!horizon && !gate_.succeeds_level()) return;
   legacy_.not_before = horizon.value_or(kLongAgo);
+  legacy_.repeats_until = end_of_repeats(now, legacy_.not_before);
   if (intake_.is_on_slate()) placement_.forget_for_slate();
   // After an upgrade this source goes on from its own frames, whatever its stream is like.
   const bool is_level = legacy_.is_own
@@ -635,7 +653,8 @@ void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
   const Way way = !is_level ? Way::kCold : is_open ? Way::kOnward : Way::kBack;
   std::optional<Start> start = find_start(intake_, placement_, legacy_, clock_.to_feed(now),
                                           publisher_.input_zero(now) + offset.value_or(0ms), way);
-  if (!start || (!horizon && !start->counts_on)) return;
+  if (!start) return;
+  if (!horizon && !start->counts_on && (start->is_cut || !gate_.is_elected(now))) return;
   if (is_open) {
     // The epoch may have moved above another source's numbers while it waited.
     const FrameNumber first = publisher_.next().first_number;
@@ -654,6 +673,8 @@ void Source::go_on(const Start& start, Epoch epoch, std::optional<Duration> offs
   numberer_.go_on_from(placement_.whole_before(start.first_number));
   for (const auto& [number, entry] : placement_.frames()) {
     if (entry.twin >= start.first_serial) numberer_.sign_again(*entry.twin, *entry.frame);
+    if (number >= start.first_number && is_slate(*entry.frame))
+      numberer_.sign_instead_of(*entry.frame);
   }
 }
 

@@ -144,6 +144,9 @@ class Source : EventSink {
   [[nodiscard]] Duration most_lag() const {
     return most_lag_in(publisher_.latency() - settings_.encoder_delay);
   }
+  /// Until when our input may bring moments that the feed has had by `horizon`, with nothing in the
+  /// pictures to show it.
+  [[nodiscard]] LocalTime end_of_repeats(LocalTime now, LocalTime horizon) const;
   /// Ends the publisher's wait if the input has a frame to go on with. `is_open` if the epoch has
   /// begun, so that it cannot go back.
   void try_start(LocalTime now, Epoch epoch, bool is_open);
@@ -176,6 +179,8 @@ class Source : EventSink {
   // In source_lease.cpp.
   /// While leading. A source that has stalled waits for a start, as it does after a restart.
   void review_lease(LocalTime now);
+  /// While following: whether the leader still allows for what this source signs beside it.
+  [[nodiscard]] bool may_overlap(LocalTime now) const;
   /// Whether any lease of its must have ended, so that there is no horizon to wait for.
   [[nodiscard]] bool is_leader_long_gone(LocalTime now) const;
 
@@ -234,6 +239,8 @@ class Source : EventSink {
   /// The other source that it went on from.
   std::optional<Certificate> last_leader_;
   LocalTime first_locked_at_ = kNever;
+  /// Since when it has known, as a follower, that its input is the feed's stream.
+  LocalTime same_bytes_since_ = kNever;
   LocalTime other_source_heard_at_ = kLongAgo;
   /// The next epoch of ours must be above these.
   Epoch epoch_floor_ = 0;

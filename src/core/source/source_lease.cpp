@@ -7,14 +7,14 @@ namespace {
 
 /// A successor has the lease by then, if it is going to.
 constexpr Duration kStalledAfter = 2s;
-/// Votes for earlier calls may have been on their way as a split began.
-constexpr Duration kLongestFlight = 200ms;
+/// From the last ballot that a leader has, until the standby hears its last call.
+constexpr Duration kLongestFlight = 300ms;
 
 }  // namespace
 
 void Gate::resign() {
   lease_.resign();
-  may_coast_ = succeeds_level_ = is_past_horizon_ = is_stalled_ = false;
+  succeeds_level_ = is_past_horizon_ = is_stalled_ = false;
   shut_at_ = kNever;
   review_override();
 }
@@ -33,41 +33,38 @@ std::optional<LocalTime> Gate::note_answer(LocalTime now, std::optional<LocalTim
 }
 
 std::optional<LocalTime> Gate::horizon(LocalTime now) {
-  // A level source may be coasting on the larger side of a split, whatever is left of our term.
-  const bool needs_fresh_votes = may_coast_ && lease_.is_apart(now);
-  const LocalTime renewed_since =
-      needs_fresh_votes ? lease_.in_touch_at() + kLongestFlight : kLongAgo;
-  // The old leader of a level pair goes by that rule too, so its term covers only what it may sign
-  // by coasting. To wait that out would cost frames and prevent nothing.
-  if (succeeds_level_ && lease_.is_elected(now, renewed_since)) return note_answer(now, kLongAgo);
-  return note_answer(now, lease_.horizon(now, renewed_since));
+  return note_answer(now, lease_.horizon(now));
 }
 
-Gate::Verdict Gate::judge(LocalTime now, LocalTime arrival, bool is_next) {
-  if (is_next && may_coast_) {
-    note_answer(now, kLongAgo);
-    return Verdict::kSign;
-  }
-  const std::optional<LocalTime> since = horizon(now);
+LocalTime Gate::overlap_ends(LocalTime now) const {
+  if (succeeds_level_) return lease_.held_from(now);
+  if (!lease_.may_others_stand_in()) return succeeded_at_;
+  return lease_.in_touch_at() + kLongestFlight + lease_.term() + kStandInBeyondTerm;
+}
+
+Gate::Verdict Gate::judge(LocalTime now, LocalTime arrival, std::optional<LocalTime> was_due_at) {
+  const std::optional<LocalTime> since =
+      succeeds_level_ && is_elected(now) ? note_answer(now, kLongAgo) : horizon(now);
   if (!since) return Verdict::kWait;
-  may_coast_ = false;
+  if (was_due_at && lease_.is_needed() && *was_due_at < overlap_ends(now)) {
+    // A successor has only just called for votes, and the old leader's may yet come.
+    if (lease_.is_apart(now)) return succeeds_level_ ? Verdict::kWait : Verdict::kSkip;
+    if (lease_.in_touch_at() < std::min(arrival, now)) return Verdict::kWait;
+  }
   is_past_horizon_ |= arrival >= *since;
   return is_past_horizon_ ? Verdict::kSign : Verdict::kSkip;
 }
 
 bool Gate::review(LocalTime now) {
-  if (const LocalTime word_at = lease_.in_touch_at(); word_at > word_taken_at_ && word_at <= now) {
-    word_taken_at_ = word_at;
-    may_coast_ = lease_.are_others_level();
-  }
-  if (succeeds_level_ && lease_.horizon(now)) {
+  if (const std::optional<LocalTime> since = lease_.horizon(now); since && succeeds_level_) {
     succeeds_level_ = false;
+    succeeded_at_ = *since;
     is_past_horizon_ = true;
   }
   review_override();
   if (is_stalled_ || now < shut_at_ + kStalledAfter) return false;
   is_stalled_ = true;
-  may_coast_ = succeeds_level_ = false;
+  succeeds_level_ = false;
   events_.report({Severity::kError, "no_lease", std::string(kLacksLease)});
   return true;
 }
@@ -89,7 +86,7 @@ void Gate::call_for_votes(LocalTime now, Beacon& beacon) {
   } else if (lease_.horizon(now)) {
     beacon.leave = lease_.is_fenced() && call.is_apart ? Leave::kFenced : Leave::kGiven;
   } else {
-    beacon.leave = Leave::kCoasting;
+    beacon.leave = Leave::kPending;
   }
 }
 
@@ -97,6 +94,14 @@ bool Source::override_lease(LocalTime now) {
   const bool hears_leader = context_.feed.has_epoch() && !is_own_epoch() &&
                             now < context_.feed.beacon_rose_at() + kLongestAnswer;
   return !hears_leader && gate_.override_lease(now);
+}
+
+bool Source::may_overlap(LocalTime now) const {
+  if (!context_.feed.has_epoch() || is_own_epoch()) return false;
+  const Beacon& beacon = context_.feed.beacon();
+  const Duration term = std::clamp<Duration>(beacon.term, kLeaseTerm, kLongestTerm);
+  return beacon.leave != Leave::kFenced &&
+         now < context_.feed.beacon_rose_at() + term + kStandInBeyondTerm;
 }
 
 bool Source::is_leader_long_gone(LocalTime now) const {

@@ -2,16 +2,22 @@
 
 // The one gate before signing, by which two sources never sign different things for one moment.
 //
-// The holder of the lease may sign whatever came in after its horizon. Without the lease, a source
-// of a level pair may still coast: sign the very next whole picture, which is just what the other
-// would sign. Anything else is a departure, and waits. A source that has waited for long is
-// stalled, and numbers nothing until it has the lease.
+// The holder of the lease may sign whatever came in after its horizon. A source without it waits,
+// and one that has waited for long is stalled, and numbers nothing until it has the lease.
+//
+// A hot pair overlaps for a moment, so that a death costs no frame: the standby signs spares, and
+// goes on as soon as it is elected, though the old term has yet to run out. Both then sign the same
+// pictures at the same times. A *departure* from those times waits for a word from the other
+// source, and without one is skipped until the overlap is over (journal/no-coasting.md).
 
 #include "core/base/event.h"
 #include "core/feed/signed_epoch.h"
 #include "core/lease/lease.h"
 
 namespace lockstep {
+
+/// A hot standby signs spares for so much longer than the term of the leader's last call.
+inline constexpr Duration kStandInBeyondTerm = 500ms;
 
 class Gate {
  public:
@@ -24,18 +30,22 @@ class Gate {
 
   Gate(Lease& lease, EventSink& events) : lease_(lease), events_(events) {}
 
-  /// While following: whether this source has the leader's bytes and times.
-  void set_level(bool is_level) { may_coast_ = succeeds_level_ = is_level; }
-  [[nodiscard]] bool may_coast() const { return may_coast_; }
+  /// While following: whether this source has the bytes and times of another that leads.
+  void set_level(bool is_level) { succeeds_level_ = is_level; }
+  /// Whether it may go on from that source's frames before the horizon.
+  [[nodiscard]] bool succeeds_level() const { return succeeds_level_; }
+  [[nodiscard]] bool is_elected(LocalTime now) const { return lease_.held_from(now) != kNever; }
+  /// The other source, if this one is apart from it, may have signed the pictures until then.
+  [[nodiscard]] LocalTime overlap_ends(LocalTime now) const;
   /// This source follows another.
   void resign();
 
-  /// For a start that does not go straight on. Nothing if it must wait; otherwise nothing may be
-  /// signed that came to the leading source before the time returned.
+  /// Nothing if it must wait. Otherwise nothing may be signed that came to the leading source
+  /// before the time returned.
   std::optional<LocalTime> horizon(LocalTime now);
-  /// Of a frame that came in at `arrival`. `is_next`: it is whole, and follows straight on from the
-  /// last in its bytes and its time.
-  Verdict judge(LocalTime now, LocalTime arrival, bool is_next);
+  /// Of a frame that came in at `arrival`. If it departs, `was_due_at` is when the other source may
+  /// have had it.
+  Verdict judge(LocalTime now, LocalTime arrival, std::optional<LocalTime> was_due_at);
   void note_signed(LocalTime now) { lease_.note_use(now); }
   /// Whether the last answer was to wait.
   [[nodiscard]] bool is_shut() const { return shut_at_ != kNever; }
@@ -60,11 +70,10 @@ class Gate {
 
   Lease& lease_;
   EventSink& events_;
-  bool may_coast_ = false;
   /// It was level as it took the lead, and the old lease has yet to run out.
   bool succeeds_level_ = false;
-  /// The other sources' word that may_coast_ has taken in.
-  LocalTime word_taken_at_ = kLongAgo;
+  /// When the old lease ran out, if this source went on before that.
+  LocalTime succeeded_at_ = kLongAgo;
   LocalTime shut_at_ = kNever;
   /// It has signed beyond its horizon, and has not had to wait since. A voter that restarts cannot
   /// vouch for the past, which would otherwise move the horizon over frames that lag.

@@ -82,7 +82,8 @@ class Finder {
 
     const bool is_next =
         is_level_ && !is_cut && placement_.has_next_picture() && intake_.holds(*unaired);
-    const Intake::Serial first = is_next ? *unaired : first_to_send(*unaired, horizon);
+    const LocalTime safe_from = is_cut ? std::max(horizon, legacy_.repeats_until) : kLongAgo;
+    const Intake::Serial first = is_next ? *unaired : first_to_send(*unaired, safe_from);
     if (!intake_.holds(first) || intake_[first].bytes.empty()) return std::nullopt;
     Start start{.first_serial = first,
                 .first_number = reached_.next_number,

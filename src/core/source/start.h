@@ -43,6 +43,8 @@ struct Legacy {
   LocalTime listens_since = kNever;
   /// The horizon: the last source may have signed, unheard, whatever it had until then.
   LocalTime not_before = kLongAgo;
+  /// What our input brings until then may be of moments that have aired, with nothing to show it.
+  LocalTime repeats_until = kLongAgo;
 };
 
 /// Where the last source is known to have got to. An epoch stands there until it has a Start.

@@ -121,6 +121,10 @@ void Understudy::sign_overdue(Stream& stream, FeedTime input_zero, Duration offs
           .capture = theirs->second.frame->capture, .traits = piece.traits, .run = previous.run};
       spares_in_a_row_ = 0;
     } else {
+      // If only a silence has ended it, the leader's copy may have more sound or tables.
+      const Intake::Serial after = next_->first_serial + 1;
+      if (!intake_.holds(after) || intake_[after].follows_loss || intake_[after].follows_pause)
+        break;
       const FeedTime own = input_zero + piece.capture.time_since_epoch();
       if (feed_now < own + offset + piece.traits.span + wait) break;
       const FeedTime capture =

@@ -54,7 +54,9 @@ struct LegStatus {
   bool is_fallback = false;
   /// It has lost a datagram in the last ten seconds.
   bool is_losing = false;
-  /// It is a slate or a file that loops, and is what is on air.
+  /// It is a slate or a file that loops.
+  bool is_slate = false;
+  /// It is that, and is what is on air.
   bool plays_slate = false;
   std::uint64_t datagrams = 0;
   /// As far as its transport tells.
