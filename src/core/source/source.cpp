@@ -206,6 +206,8 @@ void Source::follow(LocalTime now, std::string_view reason) {
   if (context_.leading || !is_own_epoch()) gate_.resign();
   watch_.follow(now, context_.feed.frontier(), context_.leading);
   if (!std::exchange(context_.leading, false)) return;
+  // A successor that counts on from our frames knows that we have its stream.
+  same_bytes_since_ = context_.feed.signed_epoch().epoch_start.body.landmark ? kLongAgo : kNever;
   parting_numbers_ = numberer_.news();
   parted_at_ = now;
   slate_.drop();
@@ -318,7 +320,11 @@ bool Source::advance(LocalTime now, bool may_lead) {
 
 void Source::stand_in(LocalTime now, std::span<const Placement::Sighting> sightings,
                       bool may_lead) {
-  same_bytes_since_ = placement_.has_same_bytes() ? std::min(same_bytes_since_, now) : kNever;
+  if (stays_cold(standing(now))) {
+    same_bytes_since_ = kNever;
+  } else if (placement_.has_same_bytes()) {
+    same_bytes_since_ = std::min(same_bytes_since_, now);
+  }
   for (const Placement::Sighting& sighting : sightings) {
     // A leader that has yet to hear that we have its stream neither borrows at a loss nor leaves
     // room for our spares. And a source that has restarted must not stand in for itself.
