@@ -7,8 +7,7 @@
 #include <random>
 
 #include "lab/sim/crew.h"
-#include "lab/sim/simulation.h"
-#include "lab/world/random_world.h"
+#include "lab/sim/test_seeds.h"
 
 namespace lockstep::lab {
 namespace {
@@ -38,17 +37,18 @@ void expect_same(const Outcome& one, const Outcome& other) {
 }
 
 /// Six feeds, while a relay dies, a relay and an edge are upgraded, and the leader dies.
-World busy_world() {
-  return World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/six-feeds.toml",
-                             {"seconds=5", "feed.mbps=0.3", "extra_feed.*.mbps=0.3",
-                              "fault=[{at_s=0.2, for_s=1, do='kill', node='eu-relay-0'},"
-                              "{at_s=0.5, do='upgrade', node='eu-edge-0'},"
-                              "{at_s=2, do='upgrade', node='eu-relay-1'},"
-                              "{at_s=3, do='kill', node='source'}]"}));
+World busy_world(int seed) {
+  return World(load_scenario(
+      LOCKSTEP_SOURCE_DIR "/scenarios/six-feeds.toml",
+      {"seed=" + std::to_string(seed), "seconds=5", "feed.mbps=0.3", "extra_feed.*.mbps=0.3",
+       "fault=[{at_s=0.2, for_s=1, do='kill', node='eu-relay-0'},"
+       "{at_s=0.5, do='upgrade', node='eu-edge-0'},"
+       "{at_s=2, do='upgrade', node='eu-relay-1'},"
+       "{at_s=3, do='kill', node='source'}]"}));
 }
 
 TEST(Jobs, GiveTheSameResultOnSeveralThreads) {
-  const World world = busy_world();
+  const World world = busy_world(1);
   Crew crew(2);
   const auto side_by_side = [&](size_t count, const Job& job) {
     if (count == 1) return job(0);
@@ -60,7 +60,7 @@ TEST(Jobs, GiveTheSameResultOnSeveralThreads) {
 class RandomJobs : public testing::TestWithParam<int> {};
 
 TEST_P(RandomJobs, GiveTheSameResultInAnyOrder) {
-  const World world(parse_scenario(random_world("feeds", GetParam(), Lines::kReal), "feeds"));
+  const World world = busy_world(GetParam());
   std::mt19937 random(GetParam());
   std::vector<size_t> order;
   const auto shuffled = [&](size_t count, const Job& job) {
@@ -72,7 +72,7 @@ TEST_P(RandomJobs, GiveTheSameResultInAnyOrder) {
   expect_same(outcome_of(world, shuffled), outcome_of(world));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomJobs, testing::Values(5, 9));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomJobs, testing::Range(2, 2 + seeds_to_run(4)));
 
 }  // namespace
 }  // namespace lockstep::lab

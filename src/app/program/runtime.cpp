@@ -22,6 +22,10 @@ constexpr Duration kLongestReceive = 100ms;
 constexpr int kReceivingPerSending = 2;
 /// Reading arrivals takes about one part in so many of that. The rest comes later, in the jobs.
 constexpr int kPartsOfReceiving = 3;
+/// Much of a turn's cost is the same however little it has to do. So a server whose turns take over
+/// a third of its time rests between them, though only as long as no child can notice.
+constexpr int kPeriodPerTurn = 3;
+constexpr Duration kLongestPeriod = 4ms;
 /// A relay stops after this even if some child has nowhere else to go.
 constexpr Duration kLongestDrain = 10s;
 /// At a stop. A slow disk must still get the record.
@@ -229,7 +233,9 @@ void Runtime::take_turn() {
     ran += port_.note_turn(end, end - start, ran);
     host_.note_busy(end, std::max(work, ran), std::max(work, ran) - ran);
   }
-  host_.note_turn(end, end - start);
+  // The time for which other programs kept this thread from waking is as lost as that of its work.
+  host_.note_turn(end, end - std::min(start, wake_at_));
+  if (is_server) rest_until_ = start + std::min(kPeriodPerTurn * (end - start), kLongestPeriod);
   // To stop listening costs a wake-up of its own, so it pays only while arrivals come thick.
   const bool is_thick = busy && start < std::exchange(heard_at_, start) + 2 * patience();
   listen_at_ = std::min(start + patience(), is_thick ? kNever : listen_at_);
@@ -249,13 +255,14 @@ LocalTime Runtime::end_of_receiving(LocalTime start) const {
 }
 
 void Runtime::wait() {
+  if (!port_.behind()) sleep_until(rest_until_);
   const LocalTime now = local_now();
   const LocalTime wake =
       std::min({host_.next_wake(), operations_.next_wake(now), console_.next_wake(now),
                 now + kChoresEvery, stop_at_, now < listen_at_ ? listen_at_ : kNever});
   const bool listening = now >= listen_at_ && wake > now + patience();
-  const timespec timeout =
-      to_timespec(port_.behind() ? 0ns : safe_sleep(std::max(wake, now) - now));
+  wake_at_ = port_.behind() ? now : std::max(wake, now);
+  const timespec timeout = to_timespec(safe_sleep(wake_at_ - now));
   watched_ = {{.fd = signals_.descriptor(), .events = POLLIN},
               {.fd = mailbox_.descriptor(), .events = POLLIN}};
   port_.watch(watched_, listening);

@@ -138,6 +138,9 @@ class Runtime final : private Platform {
   LocalTime listen_at_ = kLongAgo;
   /// The start of the last turn that had arrivals.
   LocalTime heard_at_ = kLongAgo;
+  LocalTime rest_until_ = kLongAgo;
+  /// When the next turn is to begin, at the latest.
+  LocalTime wake_at_ = kNever;
   LocalTime stop_at_ = kNever;
   /// The recent longest that a turn took after its jobs.
   Duration sending_time_{};

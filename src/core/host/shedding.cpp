@@ -1,6 +1,7 @@
 #include "core/host/shedding.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace lockstep {
@@ -30,11 +31,24 @@ constexpr Duration kCalmToTry = 8s;
 /// If the next feed would fit only by being smaller than the others.
 constexpr unsigned kDoublingsIfUnlikely = 3;
 constexpr unsigned kMostDoublings = 5;
+/// Turns are running away if each is so much longer than the one before, up to these two lengths.
+/// One stall makes only one turn longer than the last.
+constexpr double kRunaway = 1.2;
+constexpr Duration kRunawayTurn = 200ms;
+constexpr Duration kTurnBeforeRunaway = 50ms;
 
 }  // namespace
 
 void Shedding::note(LocalTime now, const Turn& turn) {
   count_ = std::min(count_, std::max<size_t>(turn.feeds, 1) - 1);
+  std::shift_right(lengths_.begin(), lengths_.end(), 1);
+  lengths_[0] = turn.length;
+  const size_t kept = turn.feeds - count_;
+  if (const std::optional<double> load = runaway_load(); load && kept > 1) {
+    sample_ = calm_ = {.began = now};
+    return shed(now, kept,
+                kept - static_cast<size_t>(kEasyShare / *load * static_cast<double>(kept)));
+  }
   sample_.busy += turn.length;
   sample_.longest_turn = std::max(sample_.longest_turn, turn.length);
   sample_.lag = std::max({sample_.lag, turn.length, turn.wait});
@@ -45,7 +59,6 @@ void Shedding::note(LocalTime now, const Turn& turn) {
   const auto busy_share = [now](const Sample& of) {
     return to_seconds(of.busy) / to_seconds(now - of.began);
   };
-  const size_t kept = turn.feeds - count_;
   if (busy_share(sample) < kFullShare || (sample.lag < kBehind && !sample.is_pressed)) {
     strain_ = {};
     calm_.busy += sample.busy;
@@ -62,16 +75,30 @@ void Shedding::note(LocalTime now, const Turn& turn) {
   const bool has_lasted =
       is_near_limit ? strain_.samples >= kFurtherSamples
                     : strain_.unrelieved >= kFirstSamples && now >= strain_.since + kFirstStrain;
-  if (has_lasted && kept > 1) shed(now, kept);
+  if (!has_lasted || kept <= 1) return;
+  const size_t step = has_return_failed(now) ? returned_ : kept / 4;
+  shed(now, kept, strain_.longest_turn > kHopelessTurn ? kept / 2 : step);
 }
 
-void Shedding::shed(LocalTime now, size_t kept) {
-  const bool has_return_failed = returned_at_ > shed_at_ && now < returned_at_ + kReturnProvenAfter;
-  if (returned_at_ > shed_at_) failed_returns_ = has_return_failed ? failed_returns_ + 1 : 0;
-  const size_t step = has_return_failed ? returned_ : kept / 4;
-  count_ += std::clamp<size_t>(strain_.longest_turn > kHopelessTurn ? kept / 2 : step, 1, kept - 1);
+std::optional<double> Shedding::runaway_load() const {
+  if (lengths_[0] < kRunawayTurn || lengths_[1] < kTurnBeforeRunaway) return std::nullopt;
+  double least = HUGE_VAL;
+  for (size_t turn = 1; turn < lengths_.size(); ++turn)
+    least =
+        std::min(least, to_seconds(lengths_.at(turn - 1)) / to_seconds(lengths_.at(turn) + 1ns));
+  return least >= kRunaway ? std::optional(least) : std::nullopt;
+}
+
+bool Shedding::has_return_failed(LocalTime now) const {
+  return returned_at_ > shed_at_ && now < returned_at_ + kReturnProvenAfter;
+}
+
+void Shedding::shed(LocalTime now, size_t kept, size_t step) {
+  if (returned_at_ > shed_at_) failed_returns_ = has_return_failed(now) ? failed_returns_ + 1 : 0;
+  count_ += std::clamp<size_t>(step, 1, kept - 1);
   shed_at_ = now;
   strain_ = {};
+  lengths_ = {};
 }
 
 void Shedding::take_back(LocalTime now, size_t kept, double busy_share) {

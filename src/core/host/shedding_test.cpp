@@ -59,6 +59,20 @@ TEST(Shedding, AnOnlyFeedIsKeptOnAnyProcessor) {
   EXPECT_EQ(thread.most_shed, 0);
 }
 
+TEST(Shedding, ASuddenOverloadIsShedBeforeTheFirstFeedsRunOutOfTime) {
+  for (int seed = 1; seed <= 200; ++seed) {
+    Random random(seed);
+    Thread thread{.feeds = static_cast<size_t>(random.between(8, 256)), .load = 0.5};
+    thread.run(5s);
+    thread.load = random.between(1.25, 2.5);
+    thread.run(6s);
+    // Input waits through one turn, and leaves at the end of the next.
+    EXPECT_LT(thread.longest_turn, 500ms) << seed;
+    EXPECT_GT(thread.kept_load(), 0.5) << seed;
+    EXPECT_LT(thread.kept_load(), 1) << seed;
+  }
+}
+
 TEST(Shedding, AnOverloadedHostKeepsWhatFitsAndTakesTheRestBackAfterwards) {
   for (int seed = 1; seed <= 50; ++seed) {
     Random random(seed);
