@@ -1,6 +1,6 @@
 # Feeds on several threads
 
-**This is a design. None of it is built**, and one thread still runs all of a host's feeds.
+The first three sections are the design as it stood on paper, when one thread ran all of a host's feeds. The rest is what was then tried and built.
 
 ## The problem
 
@@ -30,3 +30,65 @@ A relay needs a second fork, by peer, for sealing and sending. With a fifth of i
 | The caches in `LinkTable::find` and `ReplyAddresses::source_for` | Readers that do not write |
 
 A queued message points to its `Peer`, so the queue must drop those of a peer that goes down.
+
+## A prototype, at 0.4.0
+
+A throwaway of 600 lines tried the design on a shared Zen 3 machine. `C` is `bench-cost --system lockstep --input bursty --loss 0.03 --edges 2 --mbps 15`.
+
+| design | evidence | verdict |
+| --- | --- | --- |
+| Fork and join | `C --feeds 48` was whole on three threads, with source, relay and edge at 161, 99 and 109% of a core | Built |
+| Shards, as four sets of 12 feeds or two of 24 | Whole, at 175, 118 and 130%; and at 162, 111 and 122% | It saves nothing. Shards must split a link's nonces, and `Uplinks` serves all feeds by deadline |
+| A pipeline alone | The pure work is 39% of a source, 61% of a relay and 49% of an edge, so it gains at most 1.6, 2.6 and 2.0 times (calculated) | Only sealing and sending were taken from it |
+
+| `package-small` for 12 s, with no fault | missed of 42,600 | turns' share of the time: source; relay |
+| --- | --- | --- |
+| 0.4.0 | 19,200 | |
+| a sending thread and cheaper work, but no fork | 22,026 | |
+| the fork alone, on four threads | 13 | 96%; 83% |
+| the fork and the sending thread | 0 | 85%; 59% |
+
+On 22 cores it missed 0, 5 and 28 of `package`'s 317,400 frames. On 12 it was never whole, since real-time threads filled the cores.
+
+## What was built
+
+It is the only path, for one feed too, and the simulator runs it. It differs from the prototype in these ways.
+
+| the prototype | the product | why |
+| --- | --- | --- |
+| Playout ran in the job | It runs on the host's thread, after the job | A channel is shared by all feeds, so the order of jobs could have changed what it airs. The price is an edge's own thread, below |
+| A lock around the services | Only their `tick` touches what feeds share, and that is put off too | No lock, and one order |
+| A meter got its datagrams at once, and its packets later | Both wait in one list, in the order of arrival | A loss is placed by the datagrams around it |
+| A count of packets and jobs said how many threads to wake | The caller times its own jobs, and wakes threads while the rest would take it over a quarter of a turn | No constant for a processor or a role. A thread that is never needed is never started |
+| No watchdog | Each thread has its own, and the host's rests while it waits for them | Otherwise a worker that merely lacks a core would end the node, and a stuck one would show the wrong stack |
+
+`Jobs.*` runs a world of six feeds, with two deaths and two upgrades, in order, shuffled and on threads. The reports and the logs are equal.
+Two random worlds of `feeds` were too, but took minutes, so they are not in the test. All 3,005 tests in virtual time passed unchanged with the new turn.
+
+## What each step gained
+
+`package` on real processes, on 32 quiet cores of an AMD EPYC.
+
+| | missed of 317,400 | |
+| --- | --- | --- |
+| one thread, with the lease (`73991a22`), seed 1 | 168,026; 197,626; 168,588 | 0.4.0 had missed 77,019 to 113,140 on another day |
+| the jobs alone (`99044583`), alternately with that | 53,206; 90,304; 50,420 | Some feeds were shed for the whole run |
+| with the sending thread, mimalloc, cheaper signatures and cues, rests between turns and lent seats; seeds 1 to 6 | **22,960**; 38; 35; 1; 6; 23 | In the first the machine stalled, the lab fell 153 ms behind, and the centre shed feeds for 18 s. Most of the others' misses were one or two feeds at the centre, just after the leader's death |
+
+**A wrong guess:** that the jobs alone would nearly carry it, as they had carried `package-small`. By reading, a server that turns without a pause is busy by the clock whatever its load, so what it has shed at the start never returns.
+
+**Rests between turns**, by themselves, on 13 cores of a busy machine with `package-small`, one run each:
+
+| | turns a second | the leader's own thread, % of a core | the whole leader | a relay's own thread |
+| --- | --- | --- | --- | --- |
+| without | 600 to 670 | 49 to 54 | 215 to 240 | 41 to 44 |
+| with: a turn's period is three times its length, up to 4 ms | 290 to 370 | 40 to 46 | 190 to 215 | 37 to 39 |
+
+## Overload
+
+A source's turn takes in all that came during the last, so past its processors its turns grow by a constant factor. Waiting 2 s to be sure cost every feed frames.
+`Shedding` now acts on four turns that each grew by a fifth, if the last two took over 50 and 200 ms, and keeps what that factor allows. One stall cannot make that pattern.
+In the model of `shedding_test.cpp`, a sudden load of 1.25 to 2.5 then never makes a turn of 500 ms.
+
+Not built: running only the first feeds' jobs when time is short, and leaving the others' input queued. It would lose nothing by a false alarm. But after a stall it would make the last feeds wait longer than they do now (calculated: 1.25 s for 0.8, after 500 ms at a load of 0.6).
+A relay or an edge reads for a bounded time, so its turns do not run away, and it still waits 2 s.
