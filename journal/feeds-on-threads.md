@@ -92,3 +92,6 @@ In the model of `shedding_test.cpp`, a sudden load of 1.25 to 2.5 then never mak
 
 Not built: running only the first feeds' jobs when time is short, and leaving the others' input queued. It would lose nothing by a false alarm. But after a stall it would make the last feeds wait longer than they do now (calculated: 1.25 s for 0.8, after 500 ms at a load of 0.6).
 A relay or an edge reads for a bounded time, so its turns do not run away, and it still waits 2 s.
+
+**A source that another program starves** (`starved-source-sheds-nothing`) shed nothing in 30 s. We guessed that its late wakings were not counted as load. With those counted it shed after 25 s in one run and 10 s in another.
+A print showed the rest: its turns wandered between 190 and 480 ms, and each shorter one began the count of its strain afresh. A shorter turn now takes back only half a step.

@@ -16,9 +16,11 @@ constexpr Duration kBehind = 100ms;
 /// Of the lag. A host that has made up more is catching up.
 constexpr double kGain = 0.2;
 constexpr Duration kFirstStrain = 2s;
-/// A stall of any length is one sample, and the turns get shorter after it.
-constexpr int kFirstSamples = 3;
+/// A stall of any length is one sample, and the turns get shorter after it. Those of an overloaded
+/// host wander, so one that is shorter does not undo one that is not.
+constexpr double kFirstSetbacks = 3;
 constexpr double kShorter = 0.9;
+constexpr double kReliefCounts = 0.5;
 /// A host with turns so long has few chances to shed, and plays nothing meanwhile.
 constexpr Duration kHopelessTurn = 1s;
 /// Once a host is known to be near its limit, to wait as long again would cost the first feeds.
@@ -65,19 +67,20 @@ void Shedding::note(LocalTime now, const Turn& turn) {
     return take_back(now, kept, busy_share(calm_));
   }
   calm_ = {.began = now};
+  if (strain_.samples == 0) strain_ = {.since = now};
   const bool is_gaining = strain_.lag >= kBehind && sample.lag < (1 - kGain) * strain_.lag;
-  if (strain_.samples == 0 || is_gaining) strain_ = {.since = now};
-  strain_.lag = std::max(strain_.lag, sample.lag);
-  ++strain_.samples;
+  strain_.lag = is_gaining ? sample.lag : std::max(strain_.lag, sample.lag);
+  strain_.samples = is_gaining ? 1 : strain_.samples + 1;
   const Duration before = std::exchange(strain_.longest_turn, sample.longest_turn);
-  strain_.unrelieved = sample.longest_turn < kShorter * before ? 0 : strain_.unrelieved + 1;
+  const bool is_relieved = is_gaining || sample.longest_turn < kShorter * before;
+  strain_.setbacks = std::max(strain_.setbacks + (is_relieved ? -kReliefCounts : 1), 0.0);
   const bool is_near_limit = strain_.since < std::max(shed_at_, returned_at_) + kNearLimitFor;
   const bool has_lasted =
       is_near_limit ? strain_.samples >= kFurtherSamples
-                    : strain_.unrelieved >= kFirstSamples && now >= strain_.since + kFirstStrain;
+                    : strain_.setbacks >= kFirstSetbacks && now >= strain_.since + kFirstStrain;
   if (!has_lasted || kept <= 1) return;
   const size_t step = has_return_failed(now) ? returned_ : kept / 4;
-  shed(now, kept, strain_.longest_turn > kHopelessTurn ? kept / 2 : step);
+  shed(now, kept, sample.longest_turn > kHopelessTurn ? kept / 2 : step);
 }
 
 std::optional<double> Shedding::runaway_load() const {

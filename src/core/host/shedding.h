@@ -47,15 +47,16 @@ class Shedding {
     Duration lag{};
     bool is_pressed = false;
   };
-  /// Samples in a row in which the thread was full and behind, and gained nothing.
+  /// Samples in a row in which the thread was full and behind.
   struct Strain {
     LocalTime since;
-    /// The most so far.
+    /// The most since it last gained, and how many samples that is.
     Duration lag{};
     int samples = 0;
-    /// Of the last sample, and how many in a row had none much shorter than the one before.
+    /// Of the last sample.
     Duration longest_turn{};
-    int unrelieved = 0;
+    /// Rises with each sample that brings no relief.
+    double setbacks = 0;
   };
 
   /// The factor by which the last turns have grown, if no stall can explain that.

@@ -73,6 +73,19 @@ TEST(Shedding, ASuddenOverloadIsShedBeforeTheFirstFeedsRunOutOfTime) {
   }
 }
 
+TEST(Shedding, AStarvedHostWhoseTurnsWanderShedsWithinSeconds) {
+  for (int seed = 1; seed <= 200; ++seed) {
+    Random random(seed);
+    Shedding shedding;
+    const LocalTime start{1h};
+    for (LocalTime now = start; now < start + 10s;) {
+      const Duration length = from_seconds(random.between(0.2, 0.45));
+      shedding.note(now += length, {.length = length, .feeds = 3});
+    }
+    EXPECT_GT(shedding.count(), 0) << seed;
+  }
+}
+
 TEST(Shedding, AnOverloadedHostKeepsWhatFitsAndTakesTheRestBackAfterwards) {
   for (int seed = 1; seed <= 50; ++seed) {
     Random random(seed);
