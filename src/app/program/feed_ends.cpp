@@ -167,6 +167,10 @@ void FeedEnds::run_channel(Host& host, const Config& config) {
   }
 }
 
+bool FeedEnds::has_input(const std::string& feed) const {
+  return feeds_.at(feed)->input->is_ready();
+}
+
 void FeedEnds::read_input(Host& host, Node& node) {
   const std::string& name = node.feed();
   Ends& ends = *feeds_.at(name);

@@ -66,6 +66,7 @@ class FeedEnds {
   io::ContentWatch& content(const std::string& feed) { return *feeds_.at(feed)->content; }
   /// In the job of a source's feed.
   void read_input(Host& host, Node& node);
+  [[nodiscard]] bool has_input(const std::string& feed) const;
   /// Returns once their UDP sockets are free for another process to read.
   void close_inputs();
   /// Appends a descriptor for each input.

@@ -63,6 +63,9 @@ class Runtime final : private Platform {
   void feed_opened(LocalTime now, Node& node) override;
   void feed_closing(LocalTime now, Node& node) override;
   LocalTime run_jobs(LocalTime now, size_t count, const JobPool::Job& job) override;
+  [[nodiscard]] bool may_have_input(const Node& node) const override {
+    return ends_.has_input(node.feed());
+  }
   LocalTime read_input(LocalTime now, Node& node) override;
 
   void start();

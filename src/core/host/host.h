@@ -40,6 +40,8 @@ class Platform : public DatagramSink, public EventSink {
     for (size_t number = 0; number < count; ++number) job(number);
     return now;
   }
+  /// Whether read_input() has anything that cannot wait for the node's own next wake.
+  [[nodiscard]] virtual bool may_have_input(const Node& /*node*/) const { return true; }
   /// Gives a source's node what its encoder has sent, and returns the time after that. It is the
   /// only call that a job makes, so it may write nothing but that feed's state.
   virtual LocalTime read_input(LocalTime now, Node& /*node*/) { return now; }

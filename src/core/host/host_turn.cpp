@@ -14,7 +14,8 @@ void Host::State::advance(LocalTime now) {
   const bool has_input = role() == Role::kSource && !has_handed_over_;
   due_.clear();
   for (const Scheduled& entry : schedule_) {
-    if (has_input || now >= entry.wake) due_.push_back(entry.feed);
+    if (now >= entry.wake || (has_input && platform_.may_have_input(entry.feed->node)))
+      due_.push_back(entry.feed);
   }
   if (has_handed_over_) return conclude_jobs(now);
 

@@ -347,7 +347,8 @@ bool Source::check_clock(LocalTime now) {
             .era = own.era,
             .zero = publisher_.input_zero(now),
             .is_sure = own.is_sure(),
-            .is_borne_out = clock_.is_borne_out(),
+            // It takes a walk over every peer, and only ends a doubt.
+            .is_borne_out = clock_check_.is_in_doubt() && clock_.is_borne_out(),
             .thawed_at = freezes_.last(now).ended,
             .slack = slack_in(publisher_.latency() - settings_.encoder_delay)});
   if (asks_peers) clock_.question(now);

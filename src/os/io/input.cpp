@@ -126,6 +126,7 @@ class Input::State {
   [[nodiscard]] LocalTime added_at() const { return legs_.added_at(); }
 
   [[nodiscard]] int fd() const { return doorbell_.fd(); }
+  [[nodiscard]] bool is_ready() const { return has_rung_; }
 
   void drain(InputSink& sink, std::optional<Duration> slack) {
     open_.remove_if([](const Leg& leg) { return leg.is_closed && leg.worker.finished(); });
@@ -135,7 +136,7 @@ class Input::State {
     {
       const std::lock_guard lock(mutex_);
       is_draining_ = holds_history_ = false;
-      if (std::exchange(has_rung_, false)) doorbell_.clear();
+      if (has_rung_.exchange(false)) doorbell_.clear();
       draining_.swap(queue_);
       queued_bytes_ = 0;
       if (slack) longest_wait_ = *slack + kOverdueBy;
@@ -203,7 +204,7 @@ class Input::State {
     leg.is_closed = true;
     leg.worker.request_stop();
     std::erase_if(queue_, [&leg](const auto& queued) { return queued.first == &leg; });
-    if (queue_.empty() && std::exchange(has_rung_, false)) doorbell_.clear();
+    if (queue_.empty() && has_rung_.exchange(false)) doorbell_.clear();
   }
 
   io::Legs::Id open(const StreamUrl& url, const std::string& name) {
@@ -249,7 +250,7 @@ class Input::State {
     }
     dropped = io::Join::kFollows;
     if (queue_.empty()) queued_since_ = local_now();
-    if (!is_draining_ && !is_shed_ && !holds_history_ && !std::exchange(has_rung_, true))
+    if (!is_draining_ && !is_shed_ && !holds_history_ && !has_rung_.exchange(true))
       doorbell_.ring();
     queued_bytes_ += cost;
     queue_.emplace_back(&leg, std::move(chunk));
@@ -265,7 +266,8 @@ class Input::State {
   bool holds_history_ = *is_predecessor_running();
   std::optional<io::SlateFile> slate_;
   Doorbell doorbell_;
-  bool has_rung_ = false;
+  /// Changing it needs the lock.
+  std::atomic<bool> has_rung_ = false;
   /// The queue is about to be taken, so nobody need be woken for it.
   std::atomic<bool> is_draining_ = false;
   /// The legs' own threads then empty the sockets, and wake nobody.
@@ -301,6 +303,7 @@ void Input::set_shed(bool is_shed) { state_->set_shed(is_shed); }
 LocalTime Input::added_at() const { return state_->added_at(); }
 
 int Input::fd() const { return state_->fd(); }
+bool Input::is_ready() const { return state_->is_ready(); }
 void Input::drain(InputSink& sink, std::optional<Duration> slack) { state_->drain(sink, slack); }
 
 }  // namespace lockstep

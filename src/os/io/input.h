@@ -50,6 +50,8 @@ class Input {
 
   /// Readable while drain() has something to hand over. Never changes.
   [[nodiscard]] int fd() const;
+  /// Whether it is readable, without a system call.
+  [[nodiscard]] bool is_ready() const;
   /// Hands over what has arrived, with its arrival times. Never blocks. Call it every 10 ms or so
   /// even if nothing has, to end the wait for what one leg lost. `slack` is what the latency
   /// leaves for such waits. Where that is ample, UDP waits in its socket for this call, and does
