@@ -63,14 +63,17 @@ bool Feed::is_lacking(LocalTime now, const SignedEpoch& offered) const {
                                 : count_epochs() < kMaxEpochs;
 }
 
-Feed::Verdict Feed::offer(LocalTime now, const Signed<Beacon>& offered) {
+Feed::Verdict Feed::offer(LocalTime now, const Signed<Beacon>& offered,
+                          std::optional<NodeId> from) {
   if (!has_epoch() || offered.body.epoch != beacon().epoch || offered.body.time <= beacon().time) {
     return Verdict::kStale;
   }
   const Certificate& source = signed_epoch().epoch_start.body.source;
   // A source that has been revoked still needs its own beacons to free its symbols.
   const bool is_own = source.key == links_.credentials().certificate.key;
-  if ((is_former(source) && !is_own) || !offered.is_by(source.key)) return Verdict::kForged;
+  if (is_former(source) && !is_own) return Verdict::kForged;
+  const bool is_proved = listener_.role() != Role::kEdge && from == streams_.back().signer();
+  if (!is_proved && !offered.is_by(source.key)) return Verdict::kForged;
   streams_.back().follow(now, offered);
   beacon_rose_at_ = now;
   return Verdict::kFresher;

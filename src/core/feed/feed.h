@@ -48,8 +48,8 @@ class Feed {
   Feed(const FeedLinks& links, FrameListener& listener) : links_(links), listener_(listener) {}
 
   Verdict offer(LocalTime now, const SignedEpoch& offered);
-  /// For an epoch whose start is here.
-  Verdict offer(LocalTime now, const Signed<Beacon>& offered);
+  /// For an epoch whose start is here. A server checks no signature that comes `from` the signer.
+  Verdict offer(LocalTime now, const Signed<Beacon>& offered, std::optional<NodeId> from = {});
   /// Follows a genuine signed epoch, whatever came before.
   void open(LocalTime now, const SignedEpoch& opened);
   /// Takes a genuine stream of spares for the current epoch, in the place of any other.

@@ -40,6 +40,21 @@ TEST_F(JoiningFeed, TakesNoEarlierEpochOnceItHasJoined) {
   EXPECT_THAT(held_after({9, 7, 8}, 600ms), ElementsAre(7, 9));
 }
 
+TEST_F(JoiningFeed, OnlyAServerTakesABeaconOnTheWordOfItsSignersLink) {
+  const test::TestFeed source(7);
+  const NodeId signer = source.source.certificate.id();
+  Feed feed(host.links, log);
+  feed.open(network.now, source.signed_epoch);
+  Signed<Beacon> altered = source.signed_epoch.beacon;
+  altered.body.time += 100ms;
+  altered.signature[0] ^= 1U;
+  EXPECT_EQ(feed.offer(network.now, altered, signer), Feed::Verdict::kForged);
+  log.own_role = Role::kRelay;
+  EXPECT_EQ(feed.offer(network.now, altered, node_id("relay")), Feed::Verdict::kForged);
+  EXPECT_EQ(feed.offer(network.now, altered), Feed::Verdict::kForged);
+  EXPECT_EQ(feed.offer(network.now, altered, signer), Feed::Verdict::kFresher);
+}
+
 /// A relay with three frames of three symbols each, from the leader and as spares.
 class SparesAtRelay : public JoiningFeed {
  protected:

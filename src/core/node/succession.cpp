@@ -62,7 +62,7 @@ void Succession::handle_offer(LocalTime now, NodeId from, const Offer& offer) {
   if (offer.beacon && offer.epoch_start) {
     handle_epoch(now, {*offer.epoch_start, *offer.beacon});
   } else if (offer.beacon && !context_.leading) {
-    context_.feed.offer(now, *offer.beacon);
+    context_.feed.offer(now, *offer.beacon, from);
   }
   if (context_.feed.has_epoch() && offer.frontier.epoch != context_.feed.signed_epoch().epoch()) {
     context_.send(now, from, TreeMessage::kShow, context_.feed.signed_epoch());
