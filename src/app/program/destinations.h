@@ -58,6 +58,7 @@ class Destinations final : public FrameOutput {
   std::vector<TakenCue> collect(Duration shift) override;
   void note_stall(Duration shift, Cause cause) override;
   void note_pause(Duration shift, LocalTime due) override;
+  [[nodiscard]] bool looks_ahead() const override { return channel_ != nullptr; }
   bool note_uncued(Duration shift, const Frame& frame) override;
   [[nodiscard]] std::span<const Duration> shifts() const override { return shifts_; }
 

@@ -47,13 +47,16 @@ class FrameOutput {
   [[nodiscard]] virtual bool keeps_cues() const { return false; }
   /// Returns those that it has output by itself, and leaves it the rest.
   virtual std::vector<TakenCue> collect(Duration /*shift*/) { return {}; }
-  /// Whether the site has a right to it. The host keeps no cue from a barred one on.
+  /// Whether the site has a right to it. play() cuts off the barred cues at a list's end, and
+  /// keeps none if the first is barred.
   [[nodiscard]] virtual bool may_play(const Frame& /*frame*/) const { return true; }
 
   /// The outputs that leave at `shift` have run dry, or their reason has changed.
   virtual void note_stall(Duration /*shift*/, Cause /*cause*/) {}
   /// The next frame is in hand and follows on, but is not `due` for a while.
   virtual void note_pause(Duration /*shift*/, LocalTime /*due*/) {}
+  /// Whether anything heeds note_uncued().
+  [[nodiscard]] virtual bool looks_ahead() const { return true; }
   /// It is in hand but not cued: the edge has no right to it, it is damaged, or its time is
   /// still far. Returns whether the frame after it is of interest too.
   virtual bool note_uncued(Duration /*shift*/, const Frame& /*frame*/) { return false; }

@@ -531,7 +531,13 @@ bool Playout::renew_cues(LocalTime now) {
     return false;
   }
   std::vector<Cue> cues;
+  cues.reserve(given_.size() + 4);
   next_cues(now, [&](Cue cue) {
+    // The host judges a list by its ends. A short break in the rights can lie between them, so each
+    // frame is judged once as it joins.
+    const bool is_new = given_.empty() || cue.frame->number > given_.back().frame->number;
+    if (is_new && !cues.empty() && output_.keeps_cues() && !output_.may_play(*cue.frame))
+      return false;
     cues.push_back(std::move(cue));
     return true;
   });

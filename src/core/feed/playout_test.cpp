@@ -129,15 +129,16 @@ class KeptCuesTest : public PlayoutTest {
     if (!played_on_cue.empty()) return collect(shift);
     ++lists;
     cues = std::move(next);
-    cues.erase(std::ranges::find_if(cues, [&](const Cue& cue) { return !may_play(*cue.frame); }),
-               cues.end());
+    if (!cues.empty() && !may_play(*cues.front().frame)) cues.clear();
     take_due();
     return collect(shift);
   }
   std::vector<TakenCue> collect(Duration /*shift*/) override {
     return std::exchange(played_on_cue, {});
   }
-  [[nodiscard]] bool may_play(const Frame& /*frame*/) const override { return has_right; }
+  [[nodiscard]] bool may_play(const Frame& frame) const override {
+    return has_right && frame.number != barred;
+  }
 
   void take_due() {
     for (; !cues.empty() && cues.front().due <= now; cues.erase(cues.begin()))
@@ -155,6 +156,7 @@ class KeptCuesTest : public PlayoutTest {
 
   int lists = 0;
   bool has_right = true;
+  std::optional<FrameNumber> barred;
 };
 
 TEST_F(KeptCuesTest, AStallOfTheCoreCostsNoFrame) {
@@ -187,6 +189,13 @@ TEST_F(KeptCuesTest, ALostRightWithdrawsCuesAtTheNextTurn) {
   turn_for(1ms);
   stall_for(600ms);
   EXPECT_THAT(played, ElementsAre(Name{7, 0}));
+}
+
+TEST_F(KeptCuesTest, NoCueIsKeptAcrossAShortBreakInTheRights) {
+  barred = 50;
+  turn_for(600ms);
+  stall_for(600ms);
+  EXPECT_EQ(played.back(), Name(7, 49));
 }
 
 TEST_F(KeptCuesTest, ALostLockWithdrawsCuesAtTheNextTurn) {

@@ -110,7 +110,7 @@ void Playouts::advance(LocalTime now, bool in_contact) {
 
 void Playouts::advance_one(LocalTime now, bool in_contact, Duration shift, Playout& playout) {
   playout.advance(now, in_contact);
-  if (!clock_.locked(now)) return;
+  if (!output_.looks_ahead() || !clock_.locked(now)) return;
   // A channel must know that no keyframe lies among the frames that are not cued.
   const Frame* before = nullptr;
   for (const auto& [number, frame] : playout.waiting()) {
