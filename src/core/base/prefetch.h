@@ -4,14 +4,19 @@
 
 namespace lockstep {
 
-/// Asks for all of an object at once. A relay's children are long out of the processor's cache when
-/// their turn comes, and it would otherwise wait for memory once for each line that it touches.
+/// Asks for all of that memory at once. A relay's children, and the buffers of a latency ago, are
+/// long out of the processor's cache when their turn comes. It would otherwise wait for memory once
+/// for each line that it touches.
+inline void prefetch(const void* start, size_t size) {
+  constexpr size_t kLineBytes = 64;
+  const char* const bytes = static_cast<const char*>(start);
+  for (size_t at = 0; at < size; at += kLineBytes) __builtin_prefetch(bytes + at);
+  if (size > 0) __builtin_prefetch(bytes + size - 1);
+}
+
 template <class T>
 void prefetch(const T& object) {
-  constexpr size_t kLineBytes = 64;
-  const char* const bytes = reinterpret_cast<const char*>(&object);
-  for (size_t at = 0; at < sizeof(T); at += kLineBytes) __builtin_prefetch(bytes + at);
-  __builtin_prefetch(bytes + sizeof(T) - 1);
+  prefetch(&object, sizeof object);
 }
 
 }  // namespace lockstep

@@ -46,6 +46,11 @@ class SeqRing {
     }
   }
 
+  /// The value that reuse_to() will take after `others`, or null.
+  [[nodiscard]] const T* to_be_reused(Seq others) const {
+    return !values_.empty() && dropped_ + others < begin_ ? &(*this)[dropped_ + others] : nullptr;
+  }
+
   void drop_before(Seq begin) {
     begin_ = std::max(begin_, begin);
     end_ = std::max(end_, begin_);

@@ -1,10 +1,9 @@
 #include "core/feed/shorthand.h"
 
 #include <algorithm>
+#include <cstring>
 
-#include "core/base/codec.h"
 #include "core/base/frame.h"
-#include "core/base/progress.h"
 
 namespace lockstep {
 namespace {
@@ -58,7 +57,7 @@ std::uint8_t Shorthand::follow(const ts::Packet& packet) {
     std::ranges::copy(bytes, model_.begin());
     return ts::kSyncByte;
   }
-  const bool goes_on = std::ranges::equal(bytes.first(kHeaderBytes), next_header_);
+  const bool goes_on = std::memcmp(bytes.data(), next_header_.data(), kHeaderBytes) == 0;
   // The same PID and scrambling, with no start of a unit, no adaptation field and the next count.
   next_header_ = {ts::kSyncByte, static_cast<std::uint8_t>(bytes[1] & 0xbfU), bytes[2],
                   static_cast<std::uint8_t>((bytes[kCounterAt] & 0xc0U) | 0x10U |
@@ -70,38 +69,44 @@ std::uint8_t Shorthand::follow(const ts::Packet& packet) {
 
 void Shorthand::add(ByteView packets) {
   taken_ += packets.size();
+  size_t end = packed_.size();
+  packed_.resize(end + packets.size());
   ts::for_each_packet(packets, [&](const ts::Packet& packet) {
     const std::uint8_t first = follow(packet);
     const size_t rest = bytes_after(first);
     if (rest == 0) padding_ += ts::kPacketBytes - 1;
-    packed_.push_back(first);
-    Writer(packed_).raw(packet.bytes().last(rest));
+    packed_[end++] = first;
+    std::ranges::copy(packet.bytes().last(rest), packed_.data() + end);
+    end += rest;
   });
+  packed_.resize(end);
 }
 
 std::optional<Bytes> Shorthand::restore(ByteView packed) {
-  Bytes bytes;
-  bytes.reserve(packed.size() + (packed.size() / 32));
-  Writer writer(bytes);
+  size_t end = 0;
+  size_t whole_bytes = 0;
+  for (; end < packed.size(); whole_bytes += ts::kPacketBytes) end += 1 + bytes_after(packed[end]);
+  if (end > packed.size() || whole_bytes > kMaxFrameBytes) return std::nullopt;
+
+  Bytes bytes(whole_bytes);
   Shorthand writing;
-  for (Progress progress; progress.has_left(packed.size());) {
+  for (size_t at = 0; at < whole_bytes; at += ts::kPacketBytes) {
+    const MutableBytes packet = MutableBytes(bytes).subspan(at, ts::kPacketBytes);
     const std::uint8_t first = packed[0];
-    const size_t size = 1 + bytes_after(first);
-    if (size > packed.size()) return std::nullopt;
-    if (size == 1) {
-      writer.raw(with_counter(first >= kLikeModel ? writing.model_ : kZeros, first));
+    const ByteView form = packed.first(1 + bytes_after(first));
+    if (form.size() == 1) {
+      std::ranges::copy(with_counter(first >= kLikeModel ? writing.model_ : kZeros, first),
+                        packet.begin());
     } else if (first == ts::kSyncByte) {
-      writer.raw(packed.first(size));
+      std::memcpy(packet.data(), form.data(), ts::kPacketBytes);
     } else {
-      writer.raw(writing.next_header_);
-      writer.raw(packed.first(size).last(ts::kPacketBytes - kHeaderBytes));
+      constexpr size_t kPayloadBytes = ts::kPacketBytes - kHeaderBytes;
+      std::memcpy(packet.data(), writing.next_header_.data(), kHeaderBytes);
+      std::memcpy(&packet[kHeaderBytes], form.last(kPayloadBytes).data(), kPayloadBytes);
     }
-    packed = packed.subspan(size);
-    const ByteView packet = ByteView(bytes).last(ts::kPacketBytes);
-    if (bytes.size() > kMaxFrameBytes || packet[0] != ts::kSyncByte ||
-        writing.follow(ts::Packet(packet)) != first) {
+    packed = packed.subspan(form.size());
+    if (packet[0] != ts::kSyncByte || writing.follow(ts::Packet(packet)) != first)
       return std::nullopt;
-    }
   }
   return bytes;
 }

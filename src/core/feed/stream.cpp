@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "core/base/prefetch.h"
+
 namespace lockstep {
 namespace {
 
@@ -60,6 +62,7 @@ void Stream::extend_to(Seq end) {
   slots_.extend_to(end);
   held_.extend_to(end);
   bytes_.reuse_to(end);
+  if (const Bytes* buffer = bytes_.to_be_reused(1)) prefetch(buffer->data(), buffer->capacity());
 }
 
 bool Stream::store(NodeId supplier, Seq seq, ByteView symbol) {
@@ -78,8 +81,6 @@ bool Stream::store(NodeId supplier, Seq seq, ByteView symbol) {
              hole != holes_.end() && *hole == seq) {
     holes_.erase(hole);
   }
-  bytes_[seq].reserve(symbol_bytes());
-  bytes_[seq].assign(symbol.data(), symbol.data() + size);
   slots_[seq] = {.capture = header.capture,
                  .supplier = supplier,
                  .latency = header.latency,
@@ -87,6 +88,8 @@ bool Stream::store(NodeId supplier, Seq seq, ByteView symbol) {
                  .index = header.index,
                  .last = header.last,
                  .keyframe = header.keyframe};
+  bytes_[seq].reserve(symbol_bytes());
+  bytes_[seq].assign(symbol.data(), symbol.data() + size);
   ++stored_;
   // A forged stamp far ahead would make every honest supplier look starved.
   if (header.capture < signed_epoch_.beacon.body.time + 2s) {
@@ -102,6 +105,7 @@ void Stream::append(ByteView symbol) {
 
 void Stream::append(const Frame& frame, FrameStart start, ByteView bytes, bool is_end) {
   Bytes symbol;
+  if (!bytes.empty()) symbol.reserve(symbol_bytes());
   while (!bytes.empty()) {
     const size_t size = std::min(bytes.size(), symbol_bytes() - SymbolHeader::kBytes);
     symbol.clear();
@@ -263,8 +267,9 @@ void Stream::judge_suspects(LocalTime now, Seq first, Seq end) {
 
 // Symbols that fit together but never make a frame would leave nothing to ask for, and no blame.
 void Stream::reject_unending(LocalTime now, Seq begun, Seq end) {
-  Seq first = std::max(whole_before_, begin_seq());
+  Seq first = std::max({whole_before_, begin_seq(), verified_before_});
   while (find(first) != nullptr && slots_[first].verified) ++first;
+  verified_before_ = first;
   Seq seq = first;
   while (seq < end && find(seq) != nullptr && !slots_[seq].verified) ++seq;
   if (first < begun && (seq == end || find(seq) != nullptr)) reject(now, first, seq);

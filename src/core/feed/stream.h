@@ -66,6 +66,7 @@ class Stream {
     return signed_epoch_.epoch_start.body.epoch_of_frames();
   }
   [[nodiscard]] bool is_of_spares() const { return signed_epoch_.is_of_spares(); }
+  [[nodiscard]] NodeId signer() const { return signer_; }
   [[nodiscard]] StreamTag tag() const { return tag_; }
   [[nodiscard]] size_t symbol_bytes() const { return signed_epoch_.epoch_start.body.symbol_bytes; }
   [[nodiscard]] Seq begin_seq() const { return slots_.begin_seq(); }
@@ -166,6 +167,8 @@ class Stream {
   /// Of the last frame that is whole with all before it.
   Millis16 whole_latency_{};
   Seq whole_before_;
+  /// Where reject_unending() last found the first symbol that is not verified.
+  Seq verified_before_ = 0;
   FeedTime whole_until_{-kForever};
   std::uint64_t stored_ = 0;
   LocalTime void_from_ = kNever;

@@ -145,8 +145,8 @@ bool StreamHealth::check_counter(Track& track, const ts::Packet& packet) {
   const std::optional<unsigned> last = std::exchange(track.counter, packet.counter());
   const unsigned advance = (packet.counter() - last.value_or(0)) % 16;
   if (packet.has_payload()) {
-    const size_t hash = ts::hash_of(packet.payload());
-    const bool is_repeat = std::exchange(track.payload_hash, hash) == hash && last && advance == 0;
+    const bool is_repeat = last && advance == 0 && track.payload.is_in(packet);
+    track.payload.keep(packet);
     if (!std::exchange(track.was_repeated, is_repeat) && is_repeat) return false;
   }
   if (last && advance != (packet.has_payload() ? 1U : 0U)) {

@@ -33,7 +33,7 @@ class StreamHealth {
  private:
   struct Track {
     std::optional<unsigned> counter;
-    size_t payload_hash = 0;
+    ts::LastPayload payload;
     bool was_repeated = false;
     ts::SectionReader sections;
     std::optional<ts::Ticks> dts;

@@ -1,17 +1,17 @@
 #include "core/ledger/picture_id.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <utility>
 
 #include "core/ts/picture_stamp.h"
+#include "core/ts/xxh3.h"
 
 namespace lockstep {
 namespace {
 
 /// What a packet holds beside a PCR and a long PES header.
 constexpr size_t kHeadBytes = 128;
+constexpr size_t kGatheredBytes = 4096;
 
 std::uint64_t hash(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
@@ -20,16 +20,24 @@ std::uint64_t hash(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size
 PictureHasher::PictureHasher()
     : state_(XXH3_createState(), [](XXH3_state_t* state) { XXH3_freeState(state); }) {
   XXH3_64bits_reset(state_.get());
+  gathered_.reserve(kGatheredBytes);
 }
 
 void PictureHasher::add(const ts::Packet& packet) {
   const std::optional<ts::PesStart> start = ts::pes_start(packet);
   if (start) stamp_ = start->dts.value_or(0);
   const ByteView data = start ? start->data : packet.payload();
-  XXH3_64bits_update(state_.get(), data.data(), data.size());
+  if (gathered_.size() + data.size() > kGatheredBytes) hash_gathered();
+  gathered_.insert(gathered_.end(), data.begin(), data.end());
+}
+
+void PictureHasher::hash_gathered() {
+  XXH3_64bits_update(state_.get(), gathered_.data(), gathered_.size());
+  gathered_.clear();
 }
 
 std::uint64_t PictureHasher::take() {
+  hash_gathered();
   const std::uint64_t digest = XXH3_64bits_digest(state_.get());
   XXH3_64bits_reset(state_.get());
   return digest + std::exchange(stamp_, 0);

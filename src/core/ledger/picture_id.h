@@ -56,7 +56,11 @@ class PictureHasher {
   std::uint64_t take();
 
  private:
+  void hash_gathered();
+
   std::unique_ptr<XXH3_state_s, void (*)(XXH3_state_s*)> state_;
+  /// XXH3 is several times slower on pieces as short as a payload.
+  Bytes gathered_;
   ts::Ticks stamp_ = 0;
 };
 

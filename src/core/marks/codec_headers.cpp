@@ -41,10 +41,16 @@ Front front_of(ByteView frame, ts::Pid pid) {
   return front;
 }
 
+/// It looks for a start code's last byte, as the C library does that many bytes at a time.
+ByteView from_next_unit(ByteView bytes) {
+  const std::string_view text = text_of(bytes);
+  for (size_t at = text.find('\1', 2); at != std::string_view::npos; at = text.find('\1', at + 1)) {
+    if (bytes[at - 1] == 0 && bytes[at - 2] == 0) return bytes.subspan(at - 2);
+  }
+  return {};
+}
+
 std::map<unsigned, Bytes> parameter_sets(const Front& front, ts::VideoCodec codec) {
-  const auto from_next_unit = [](ByteView bytes) {
-    return ByteView(std::ranges::search(bytes, kStartCode).begin(), bytes.end());
-  };
   std::map<unsigned, Bytes> sets;
   for (ByteView rest = from_next_unit(front.data); rest.size() > kStartCode.size();) {
     const ByteView after = from_next_unit(rest.subspan(kStartCode.size()));

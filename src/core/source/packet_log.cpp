@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/base/ensure.h"
+#include "core/base/prefetch.h"
 #include "core/base/random.h"
 
 namespace lockstep {
@@ -19,6 +20,7 @@ constexpr Duration kLongestStep = 100ms;
 /// That long at the highest rate.
 constexpr size_t kMaxEntries = 100'000;
 constexpr size_t kEntriesInBlock = 128;
+constexpr size_t kEntriesFetchedAhead = 4;
 /// Two encoders' pictures may begin alike, with their headers, but not for so many packets.
 constexpr size_t kPacketsThatProve = 32;
 constexpr size_t kMostProofs = 16;
@@ -64,6 +66,8 @@ PacketLog::Entry& PacketLog::append(LocalTime arrived, std::optional<Break> befo
   if ((end_++ - first_in_blocks_) % kEntriesInBlock == 0)
     blocks_.emplace_back(std::exchange(spare_block_, {})).reserve(kEntriesInBlock);
   Entry& entry = blocks_.back().emplace_back();
+  if (blocks_.back().size() + kEntriesFetchedAhead <= kEntriesInBlock)
+    prefetch(&entry + kEntriesFetchedAhead, sizeof entry);
   entry.arrived = arrived;
   if (before) entry.break_before = &breaks_.emplace_back(end_ - 1, *before).second;
   return entry;

@@ -65,7 +65,7 @@ void Aligner::add(ByteView bytes) {
     bytes = held_;
   }
   const ByteView rest = consume(bytes);
-  held_ = Bytes(rest.begin(), rest.end());
+  if (!rest.empty() || !held_.empty()) held_ = Bytes(rest.begin(), rest.end());
 }
 
 void Aligner::reset() {
@@ -111,9 +111,10 @@ ByteView Aligner::take_packets(ByteView bytes) {
 
     size_t run = 0;
     while (run + kPacketBytes <= bytes.size() && (run == 0 || stride_ == kPacketBytes)) {
-      const ByteView rest = bytes.subspan(run);
-      if (!is_known_header(rest) && !starts_new_pid(rest)) break;
-      if (const Packet packet(rest); !packet.has_error()) known_pids_.set(packet.pid());
+      if (const ByteView rest = bytes.subspan(run); !is_known_header(rest)) {
+        if (!starts_new_pid(rest)) break;
+        if (const Packet packet(rest); !packet.has_error()) known_pids_.set(packet.pid());
+      }
       run += kPacketBytes;
     }
     if (run == 0) break;
@@ -144,7 +145,7 @@ bool Aligner::is_known_header(ByteView bytes) const {
   if (bytes.size() < kHeaderBytes || bytes[0] != kSyncByte) return false;
   const bool has_error = (bytes[1] & 0x80U) != 0;
   const bool has_content = (bytes[3] & 0x30U) != 0;
-  return !has_error && has_content && known_pids_[big_endian(bytes.subspan(1, 2)) & kNullPid];
+  return !has_error && has_content && known_pids_[((bytes[1] << 8U) | bytes[2]) & kNullPid];
 }
 
 // Junk may start with a sync byte too. Then no other follows in line, or a packet starts inside it.

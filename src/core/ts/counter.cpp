@@ -27,8 +27,8 @@ Counter::Step Counter::add(const Packet& packet) {
     ++empty_packets_;
     return Step::kNext;
   }
-  const size_t hash = hash_of(packet.payload());
-  const bool is_same = std::exchange(payload_hash_, hash) == hash && last_ == packet.counter();
+  const bool is_same = last_ == packet.counter() && payload_.is_in(packet);
+  payload_.keep(packet);
   Step step = is_same ? Step::kDuplicate : Step::kNewCount;
   if (last_ && !is_same) step = judge(packet, (packet.counter() - *last_) % kCounts);
   last_ = packet.counter();

@@ -44,7 +44,7 @@ class Counter {
   Step judge(const Packet& packet, unsigned advance);
 
   std::optional<unsigned> last_;
-  size_t payload_hash_ = 0;
+  LastPayload payload_;
   /// Packets without payload since the last with. By the standard they do not move the counter.
   unsigned empty_packets_ = 0;
   /// Whether the last ones did.

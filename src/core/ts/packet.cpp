@@ -1,18 +1,16 @@
 #include "core/ts/packet.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
+
+#include "core/ts/xxh3.h"
 
 namespace lockstep::ts {
 namespace {
 
-constexpr unsigned kPcrFlag = 0x10;
 constexpr unsigned kOriginalPcrFlag = 0x08;
 constexpr unsigned kSplicePointFlag = 0x04;
 constexpr unsigned kPrivateDataFlag = 0x02;
 constexpr unsigned kExtensionFlag = 0x01;
-constexpr size_t kPcrBytes = 6;
 /// The PES packet's length counts from here.
 constexpr size_t kPesPrefixBytes = 6;
 constexpr size_t kPesHeaderBytes = 9;
@@ -30,8 +28,7 @@ Ticks read_stamp(ByteView bytes) {
 
 size_t hash_of(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
-bool Packet::padded() const {
-  if (!has_adaptation()) return false;
+bool Packet::has_stuffing() const {
   if (flags() == 0) return true;
   size_t end = 6;
   if ((flags() & kPcrFlag) != 0) end += kPcrBytes;
@@ -43,16 +40,14 @@ bool Packet::padded() const {
   return end < 5 + size_t{bytes_[4]};
 }
 
-std::optional<Ticks> Packet::pcr() const {
-  if ((flags() & kPcrFlag) == 0 || bytes_[4] <= kPcrBytes) return std::nullopt;
+Ticks Packet::read_pcr() const {
   const std::uint64_t bits = big_endian(bytes_.subspan(6, kPcrBytes));
   return static_cast<Ticks>(((bits >> 15U) * 300) + (bits & 0x1ffU));
 }
 
-ByteView Packet::payload() const {
-  if (!has_payload()) return {};
-  const size_t start = has_adaptation() ? 5 + size_t{bytes_[4]} : 4;
-  return bytes_.subspan(std::min(start, kPacketBytes));
+bool LastPayload::is_in(const Packet& packet) const {
+  const Packet last(bytes_);
+  return last.has_payload() && std::ranges::equal(last.payload(), packet.payload());
 }
 
 bool PesStart::is_video() const {
@@ -72,9 +67,7 @@ bool is_whole_packets(ByteView bytes) {
   return is_whole;
 }
 
-std::optional<PesStart> pes_start(const Packet& packet) {
-  if (!packet.starts_unit() || packet.scrambled()) return std::nullopt;
-  const ByteView payload = packet.payload();
+std::optional<PesStart> read_pes_start(ByteView payload) {
   if (payload.size() < kPesHeaderBytes || big_endian(payload.first(3)) != 1) return std::nullopt;
 
   PesStart start{.stream_id = payload[3]};

@@ -3,7 +3,10 @@
 // The few fields of a transport packet and a PES header that the relay reads. These are views that
 // never alter or reject the bytes, since the feed must reach the edges as it came.
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 
 #include "core/base/bytes.h"
@@ -46,6 +49,9 @@ size_t hash_of(ByteView bytes);
 ///
 /// Any bit of a packet with its error flag set may be wrong, so nothing may be learnt from it. It
 /// therefore reads as a null packet with no payload and no flags.
+///
+/// Several parts of a source ask the same of every packet. Nearly all packets go on with a picture
+/// and have only a header, so each question is answered inline from that where it can be.
 class Packet {
  public:
   /// Views the first 188 of `bytes`.
@@ -54,7 +60,7 @@ class Packet {
   [[nodiscard]] ByteView bytes() const { return bytes_; }
   [[nodiscard]] Pid pid() const { return has_error() ? kNullPid : stated_pid(); }
   /// What the header says, even if it is flagged.
-  [[nodiscard]] Pid stated_pid() const { return big_endian(bytes_.subspan(1, 2)) & kNullPid; }
+  [[nodiscard]] Pid stated_pid() const { return ((bytes_[1] << 8U) | bytes_[2]) & kNullPid; }
   [[nodiscard]] bool has_error() const { return (bytes_[1] & 0x80U) != 0; }
   /// A PES packet or a table section starts here.
   [[nodiscard]] bool starts_unit() const { return (bytes_[1] & 0x40U) != 0 && has_payload(); }
@@ -65,11 +71,22 @@ class Packet {
   [[nodiscard]] bool random_access() const { return (flags() & 0x40U) != 0; }
 
   /// Filled up with stuffing, as the last packet of a PES packet nearly always is.
-  [[nodiscard]] bool padded() const;
-  [[nodiscard]] std::optional<Ticks> pcr() const;
-  [[nodiscard]] ByteView payload() const;
+  [[nodiscard]] bool padded() const { return has_adaptation() && has_stuffing(); }
+  [[nodiscard]] std::optional<Ticks> pcr() const {
+    if ((flags() & kPcrFlag) == 0 || bytes_[4] <= kPcrBytes) return std::nullopt;
+    return read_pcr();
+  }
+  [[nodiscard]] ByteView payload() const {
+    if (!has_payload()) return {};
+    return bytes_.subspan(has_adaptation() ? std::min(5 + size_t{bytes_[4]}, kPacketBytes) : 4);
+  }
 
  private:
+  static constexpr unsigned kPcrFlag = 0x10;
+  static constexpr size_t kPcrBytes = 6;
+
+  [[nodiscard]] bool has_stuffing() const;
+  [[nodiscard]] Ticks read_pcr() const;
   [[nodiscard]] unsigned control() const { return has_error() ? 0 : bytes_[3]; }
   [[nodiscard]] bool has_adaptation() const { return (control() & 0x20U) != 0; }
   [[nodiscard]] unsigned flags() const { return has_adaptation() && bytes_[4] > 0 ? bytes_[5] : 0; }
@@ -100,7 +117,26 @@ struct PesStart {
   [[nodiscard]] bool is_video() const;
 };
 
+/// The head of the PES packet with which `payload` starts, if it does.
+std::optional<PesStart> read_pes_start(ByteView payload);
+
 /// The head of the PES packet that starts in `packet`, if one does and is not scrambled.
-std::optional<PesStart> pes_start(const Packet& packet);
+inline std::optional<PesStart> pes_start(const Packet& packet) {
+  if (!packet.starts_unit() || packet.scrambled()) return std::nullopt;
+  return read_pes_start(packet.payload());
+}
+
+/// A PID's last packet with a payload, by which a duplicate is known. A copy costs less than a
+/// hash.
+class LastPayload {
+ public:
+  void keep(const Packet& packet) {
+    std::memcpy(bytes_.data(), packet.bytes().data(), kPacketBytes);
+  }
+  [[nodiscard]] bool is_in(const Packet& packet) const;
+
+ private:
+  std::array<std::uint8_t, kPacketBytes> bytes_{};
+};
 
 }  // namespace lockstep::ts

@@ -30,6 +30,9 @@ void Steps::add(Ticks step) {
 
 std::optional<Ticks> Steps::period(int strictness) const {
   if (all_.empty()) return std::nullopt;
+  // Nearly always they are all alike, and the median need not be found.
+  if (const auto [least, most] = std::ranges::minmax(all_); strictness * (most - least) < least)
+    return mean();
   std::vector<Ticks> steps = all_;
   const auto middle = steps.begin() + (std::ssize(steps) / 2);
   std::ranges::nth_element(steps, middle);

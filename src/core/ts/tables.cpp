@@ -115,11 +115,16 @@ bool take_pmt(Program& program, Bytes section) {
 }  // namespace
 
 std::uint32_t section_crc(ByteView bytes) {
+  static constexpr auto kSteps = [] {
+    std::array<std::uint32_t, 256> steps{};
+    for (std::uint32_t byte = 0; std::uint32_t& step : steps) {
+      step = byte++ << 24U;
+      for (int bit = 0; bit < 8; ++bit) step = (step << 1U) ^ ((step >> 31U) * 0x04c11db7U);
+    }
+    return steps;
+  }();
   std::uint32_t crc = 0xffffffff;
-  for (const std::uint8_t byte : bytes) {
-    crc ^= std::uint32_t{byte} << 24U;
-    for (int bit = 0; bit < 8; ++bit) crc = (crc << 1U) ^ ((crc >> 31U) * 0x04c11db7U);
-  }
+  for (const std::uint8_t byte : bytes) crc = (crc << 8U) ^ kSteps.at((crc >> 24U) ^ byte);
   return crc;
 }
 
@@ -242,15 +247,18 @@ std::optional<Stream> Program::video() const {
   return std::nullopt;
 }
 
-bool Tables::add(const Packet& packet) {
+bool Tables::read(const Packet& packet) {
   const Pid pid = packet.pid();
   bool changed = false;
+  plain_pid_ = pid;
   if (pid == kPatPid) {
+    plain_pid_.reset();
     for (Bytes& section : pat_reader_.add(packet)) changed |= take_pat(std::move(section));
     return changed;
   }
   for (size_t i = 0; i < programs_.size(); ++i) {
     if (programs_[i].pmt_pid != pid) continue;
+    plain_pid_.reset();
     for (Bytes& section : pmt_readers_[i].add(packet)) {
       changed |= take_pmt(programs_[i], std::move(section));
     }

@@ -117,7 +117,9 @@ struct Program {
 class Tables {
  public:
   /// Takes any packet. Returns whether a table or the main program changed.
-  bool add(const Packet& packet);
+  bool add(const Packet& packet) {
+    return (packet.pid() != plain_pid_ || packet.starts_unit()) && read(packet);
+  }
   /// That video was on air just now, so another that shows first does not take its place.
   void assume_on_air(Pid video) { last_picture_[video] = pictures_; }
 
@@ -132,10 +134,13 @@ class Tables {
   [[nodiscard]] const Program* main_program() const;
 
  private:
+  bool read(const Packet& packet);
   bool take_pat(Bytes section);
   /// Returns whether that changes the main program.
   bool note_unit_start(Pid pid);
 
+  /// That of the last packet, unless it carries a table.
+  std::optional<Pid> plain_pid_;
   SectionReader pat_reader_;
   std::map<std::uint8_t, Bytes> pat_sections_;
   std::vector<Program> programs_;
