@@ -132,6 +132,11 @@ TEST(Holes, WillDoThoughALegThatCannotShowTheLossIsRtp) {
       kRaw + kRtp, kInputCut + ", {at_s=0, for_s=5, do='cut_leg', node='source', leg=1}"));
 }
 
+TEST(Holes, WillDoAtACutBetweenRtpLegsThatAreNotMerged) {
+  EXPECT_TRUE(is_hole_enough(kRtp + "{at='source', rtp=true, lag_ms=300}", kInputCut));
+  EXPECT_FALSE(is_hole_enough(kRtp + kRtp, kInputCut));
+}
+
 TEST(Holes, WillDoAfterAReconnection) {
   EXPECT_TRUE(
       is_hole_enough(kRtp, "{at_s=1, for_s=0.5, do='reconnect_leg', node='source', leg=0}"));

@@ -71,17 +71,18 @@ void add_slate_spells(const Record& record, std::vector<Fault>& outages) {
   }
 }
 
-/// Whether a raw leg beside that numbered one may be what goes on after a hole. It may not if it is
-/// merged with it, and is level with it or still out when the hole ends.
-bool may_raw_leg_go_on(const Record& record, size_t leg, TrueTime before, TrueTime after) {
+/// Whether a leg beside that numbered one may be what goes on after a hole. Any may that is not
+/// merged with it. So may a raw one that is, unless it is level or still out when the hole ends.
+bool may_other_leg_go_on(const Record& record, size_t leg, TrueTime before, TrueTime after) {
   const InputSpec& input = record.world->scenario().source.input;
-  for (size_t other = 0; other < input.legs.size(); ++other) {
-    const LegSpec& raw = input.legs[other];
-    if (raw.source != input.legs[leg].source || raw.slate || raw.rtp) continue;
+  for (size_t index = 0; index < input.legs.size(); ++index) {
+    const LegSpec& other = input.legs[index];
+    if (index == leg || other.source != input.legs[leg].source || other.slate) continue;
     const bool is_out = std::ranges::any_of(record.faults, [&](const Fault& fault) {
-      return cuts(input, fault, other) && fault.covers(after + input.lag_of(raw));
+      return cuts(input, fault, index) && fault.covers(after + input.lag_of(other));
     });
-    if (!are_merged(record, leg, other, before) || (raw.lag != input.legs[leg].lag && !is_out))
+    if (!are_merged(record, leg, index, before) ||
+        (!other.rtp && other.lag != input.legs[leg].lag && !is_out))
       return true;
   }
   return false;
@@ -154,7 +155,7 @@ bool is_loss_numbered(const Record& record, NodeIndex source, TrueTime before, T
       has_both_sides &= !fault.covers(from) && !fault.covers(to);
       has_reconnected |= fault.kind == FaultKind::kReconnectLeg;
     }
-    has_both_sides &= !may_raw_leg_go_on(record, leg, before, after);
+    has_both_sides &= !may_other_leg_go_on(record, leg, before, after);
     if (!has_reconnected && (legs == 1 || (has_lost && has_both_sides))) return true;
   }
   return legs == 0 && input.rtp;
