@@ -101,10 +101,13 @@ bool LegMerge::has_other_number(const Lane& lane, const Datagram& datagram,
 
 bool LegMerge::place(Lane& lane, Datagram& datagram) {
   const std::int64_t number = datagram.count + lane.offset.value();
-  // The common count may have slipped while this leg was away, by a raw leg's loss.
+  // The common count may have slipped while this leg was away: by a raw leg's loss, or by a leg
+  // with other datagrams. What no such leg can have brought yet is new all the same.
   const LocalTime before = std::exchange(lane.arrived, datagram.chunk.arrived);
+  const std::int64_t first_lost = number - static_cast<std::int64_t>(datagram.chunk.lost);
+  const bool is_new = last_raw_ < first_lost && lane.arrived > last_time_ + kPatience + kJitter;
   if (lane.arrived > before + kPatience && &lane != pace_ && datagram.chunk.lost > 0 &&
-      std::cmp_less(number - last_raw_ - 1, datagram.chunk.lost))
+      first_lost < next_ && !is_new)
     lane.matches = std::min(lane.matches, kMatchesToTrust - 1);
   const auto differ = [&] {
     if (is_trusted(lane)) lane.dispute = {datagram.count, number};

@@ -206,7 +206,7 @@ void LegPictures::note_step(const LegPicture& before, const LegPicture& picture)
   if (step > elapsed + kMostAhead) step.reset();
   std::optional<Duration> last_step = std::exchange(step_, step);
   // Two fields may share a stamp, and the step after them is then the usual one.
-  if (last_step == 0s) last_step = period_;
+  if (last_step == 0s) last_step = period_ > 0s ? std::optional(period_) : std::nullopt;
   if (!picture.follows_loss && step.value_or(elapsed) > 0s) period_ = step.value_or(elapsed);
   // Raw UDP can lose a multiple of 16 packets, and leave no sign but a longer step.
   if (step && last_step && *step > std::chrono::abs(*last_step) * 3 / 2) {

@@ -245,16 +245,21 @@ const LegPicture* LegSelector::first_start(LocalTime now, Leg& leg) {
     if (picture.opening && &picture == &history.back() && !aired_.is_empty() &&
         now < picture.added + LegMerge::kPatience)
       return nullptr;
-    const bool loops =
-        is_on_air(leg) ? aired_.opens_round(history, picture) || aired_.is_in_next_round(picture)
-                       : aired_.is_of_own_loop(picture);
-    const auto may_be_behind = [&] {
-      return !is_on_air(leg) && aired_.may_be_behind(history, picture, leg.heard_since_);
-    };
-    if (loops || (aired_.is_new(history, picture) && !may_be_behind())) return &picture;
+    if (may_air(leg, picture)) return &picture;
     leg.first_unrefused_ = picture.number + 1;
   }
   return nullptr;
+}
+
+bool LegSelector::may_air(const Leg& leg, const LegPicture& picture) const {
+  const PictureHistory& history = leg.pictures_.history();
+  if (is_on_air(leg)) {
+    return aired_.opens_round(history, picture) || aired_.is_in_next_round(picture) ||
+           aired_.is_new(history, picture);
+  }
+  return aired_.is_of_own_loop(picture) ||
+         (aired_.is_new(history, picture) &&
+          !aired_.may_be_behind(history, picture, leg.heard_since_));
 }
 
 bool LegSelector::skip_to(Leg& leg, const LegPicture& picture) {

@@ -97,6 +97,8 @@ class LegSelector {
   std::optional<Start> preferred(LocalTime now);
   /// The leg's first picture that waits and may go on air, or null.
   const LegPicture* first_start(LocalTime now, Leg& leg);
+  /// Whether what has aired allows the stream to go on with that picture after a break.
+  [[nodiscard]] bool may_air(const Leg& leg, const LegPicture& picture) const;
 
   /// Without a picture it starts with the first bytes that wait.
   void lead_with(Leg& leg, const LegPicture* picture);

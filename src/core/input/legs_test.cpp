@@ -137,6 +137,18 @@ class TwoLegs : public testing::Test {
   std::multimap<LocalTime, std::pair<size_t, Chunk>> arrivals_;
 };
 
+TEST(LegPictures, TheStepAfterTheFirstTwoFieldsIsNoHiddenLoss) {
+  ts::TestStream stream;
+  LegPictures pictures(1);
+  for (int field = 0; field < 6; ++field) {
+    // The second field of each picture bears the first one's stamp.
+    if (field % 2 != 0) stream.shape.first_dts -= stream.shape.frame_ticks;
+    const LocalTime now{1s + (kFrameTime * (field / 2))};
+    const Chunk chunk{.arrived = now, .bytes = stream.next_frame(), .may_hide_loss = true};
+    EXPECT_FALSE(pictures.add(now, chunk, /*has_rivals=*/true).has_slipped) << field;
+  }
+}
+
 class RawLeg : public TwoLegs, public testing::WithParamInterface<std::tuple<int, bool>> {};
 
 INSTANTIATE_TEST_SUITE_P(LagAndTransportOfTheOther, RawLeg,

@@ -402,6 +402,11 @@ TEST_P(RandomLegs, ThatAreCopiesLoseNothingWhileOneIsWhole) {
   }
 }
 
+TEST(MergedLegs, WhoseCountsSlipWhileOneIsAwayRepeatNoSound) {
+  for (const std::uint64_t seed : {1109, 1302, 1360})
+    EXPECT_EQ(World(Kind::kSoundAlone, seed).run(), "") << seed;
+}
+
 TEST(OpenLegs, APictureThatStopsAfterPaddingIsNotPlayed) {
   EXPECT_EQ(World(Kind::kClear, 5031).run(), "");
 }
