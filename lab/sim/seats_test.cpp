@@ -49,6 +49,22 @@ TEST(Seats, ALastingShortageSparesTheFirstFeeds) {
   }
 }
 
+TEST(Seats, ASagOfTheSourcesLineCostsTheFeedsThatFitNoFrame) {
+  std::uint64_t missed = 0;
+  for (int seed = 1; seed <= seeds_to_run(6); ++seed) {
+    Random random(mix(seed));
+    // Room for two of the four feeds.
+    const std::string sag =
+        fmt::format("fault=[{{at_s={:.2f}, do='throttle', node='source', mbps={:.1f}}}]",
+                    random.between(0, 1), random.between(6.5, 8));
+    missed += simulate(world_of("short-pair", seed,
+                                {"seconds=4", "source={region='na', uplink_mbps=40}", "feed.mbps=2",
+                                 "extra_feed.*.mbps=2", sag}))
+                  .missed;
+  }
+  EXPECT_LT(missed, 150);
+}
+
 TEST(Seats, TwoShortSourcesShareTheFeedsAndThenLeaveTheLeadAlone) {
   for (int seed = 1; seed <= seeds_to_run(3); ++seed) {
     Random random(mix(seed));

@@ -40,7 +40,10 @@ constexpr Duration kStaleAfter = 1500ms;
 constexpr Duration kForgetAfter = 2s;
 /// The longest dropout that costs no frame.
 constexpr Duration kLongestDip = 650ms;
-/// For so long after a dip began, its limit is tried boldly and without a pause.
+/// Of what all feeds need. In a deeper dip, too many would be held up for the sake of too few.
+constexpr double kLeastOfAPartialDip = 0.4;
+/// For so long after a dip began, its limit is tried boldly. There is no pause between trials
+/// either, unless they would cost feeds that fit.
 constexpr Duration kLongestSag = 2500ms;
 
 }  // namespace
@@ -55,9 +58,10 @@ void UplinkMeter::note_turn(LocalTime now, std::uint64_t bytes_sent, Held held) 
       held == Held::kThoseInNeed || (held != Held::kNobody && now > confirmed_at_ + kTrialEvery);
   deliveries_.note_sent(now, bytes_sent);
   (is_held ? in_use_at_ : unheld_at_) = now;
-  if (now < dipped_at_ + kLongestSag) {
+  if (dip_.bps) return;
+  if (now < dip_.from + kLongestSag) {
     trials_passed_ = std::max(trials_passed_, 1);
-    next_trial_ = now;
+    if (!dip_.is_partial) next_trial_ = now;
   }
   if (!limit_ || trial_ || cut_ || is_stale(now) ||
       now < std::max({next_trial_, unheld_at_ + kHeldBeforeTrial, drain_.until()}))
@@ -68,6 +72,7 @@ void UplinkMeter::note_turn(LocalTime now, std::uint64_t bytes_sent, Held held) 
 }
 
 std::optional<double> UplinkMeter::pace_bps(LocalTime now) const {
+  if (dip_.bps) return kGains.front() * *dip_.bps;
   if (!limit_ || (is_stale(now) && !trial_)) return std::nullopt;
   if (trial_ && now >= trial_->from && now < trial_->from + kSpan)
     return trial_->gain * limit_->bps;
@@ -84,7 +89,7 @@ double UplinkMeter::gain_at(LocalTime time) const {
 }
 
 bool UplinkMeter::has_overflowed(LocalTime now) const {
-  return limit_ && now < overflowed_at_ + kLossLingers;
+  return bps() && now < overflowed_at_ + kLossLingers;
 }
 
 double UplinkMeter::Drain::gain() const {
@@ -100,8 +105,9 @@ void UplinkMeter::drain(LocalTime now, Duration queue) {
   }
 }
 
-void UplinkMeter::review(LocalTime now, double needed_bps) {
-  needed_bps_ = needed_bps;
+void UplinkMeter::review(LocalTime now, Need need) {
+  need_ = need;
+  if (now > dip_.from + kStaleAfter) dip_.bps.reset();
   if (limit_ && now > in_use_at_ + kForgetAfter) {
     limit_.reset();
     cut_.reset();
@@ -136,10 +142,11 @@ void UplinkMeter::judge(LocalTime now, const Passage& passage) {
       limit_->bps = limit_->full_bps = again->carried_bps();
     cut_.reset();
   }
-  if (is_full(passage) && (passage.is_borne_out || limit_)) {
-    if (!may_be_dip(now, passage)) note_full(now, passage);
-    return;
-  }
+  if (dip_.bps && is_full(passage))
+    return now < dip_.from + kLongestDip ? note_dip(now, passage) : limit_to_dip(now, passage);
+  if (is_full(passage) && (passage.is_borne_out || limit_))
+    return may_be_dip(now, passage) ? note_dip(now, passage) : note_full(now, passage);
+  if (passage.queue <= kQueue && passage.common_loss < kLossOfAFlood) dip_.bps.reset();
   full_steps_ = 0;
   // What left before the cut puts it to the test: a line that has just overflowed has nothing
   // saved up, and cannot pass more than its rate.
@@ -187,13 +194,32 @@ bool UplinkMeter::is_full(const Passage& passage) const {
 bool UplinkMeter::may_be_dip(LocalTime now, const Passage& passage) {
   // One server's word paces nobody until it has lasted.
   if (passage.is_hearsay) return false;
-  const bool had_room = !limit_ || limit_->bps >= needed_bps_;
-  if (had_room && passage.carried_bps() < needed_bps_ && now > dipped_at_ + kStaleAfter) {
-    dipped_at_ = cut_ ? cut_->at : now;
+  const bool had_room = !limit_ || limit_->bps >= need_.all;
+  if (had_room && passage.carried_bps() < need_.all && now > dip_.from + kStaleAfter) {
+    dip_.from = cut_ ? cut_->at : now;
     // The first span took in some time before the dip.
     if (cut_) withdraw_cut();
   }
-  return now < dipped_at_ + kLongestDip;
+  return now < dip_.from + kLongestDip;
+}
+
+void UplinkMeter::note_dip(LocalTime now, const Passage& passage) {
+  dip_.is_partial =
+      dip_.bps || passage.carried_bps() > std::max(need_.first, kLeastOfAPartialDip * need_.all);
+  if (!dip_.is_partial) return;
+  dip_.bps = passage.carried_bps();
+  overflowed_at_ = now;
+}
+
+void UplinkMeter::limit_to_dip(LocalTime now, Passage passage) {
+  // Enough children bore it out when it began, and few have been served since.
+  passage.is_borne_out = true;
+  passage.is_hearsay = false;
+  dip_.bps.reset();
+  note_full(now, passage);
+  // The whole dip has been a trial, so the rate is known, and needs no margin or second reading.
+  cut_.reset();
+  tried_until_ = now;
 }
 
 void UplinkMeter::note_full(LocalTime now, const Passage& passage) {

@@ -10,7 +10,9 @@
 //
 // A source's line that dips below what its feeds need is at first treated like one that has dropped
 // out. News of a short dip comes when it is over, and a limit would then hold the backlog up for
-// nothing.
+// nothing. But a flood spoils all feeds alike. So if the line still carries the first feed and a
+// good part of the rest, they are seated by what it carries, and it is offered only a little more:
+// enough to show at once when the dip has ended.
 //
 // While a limit holds something back, the host tries a higher rate for a moment, and waits to hear
 // what came of it. A trial that fails costs a few hundredths of the line. One that passes is
@@ -28,12 +30,17 @@ class UplinkMeter {
   enum class Held : std::uint8_t { kNobody, kThoseWhoCanGoElsewhere, kThoseInNeed };
   /// After each turn of sending. `bytes_sent` is the line's running total.
   void note_turn(LocalTime now, std::uint64_t bytes_sent, Held held);
-  /// Weighs what has been reported. A limit below `needed_bps` would cost frames.
-  void review(LocalTime now, double needed_bps = 0);
+  /// In bits a second, for one copy of each feed that a source leads.
+  struct Need {
+    double first;
+    double all;
+  };
+  /// Weighs what has been reported. A limit below `need` would cost frames.
+  void review(LocalTime now, Need need = {});
 
   /// What the line carries, if it has shown a limit.
   [[nodiscard]] std::optional<double> bps() const {
-    return limit_ ? std::optional(limit_->bps) : std::nullopt;
+    return limit_ && !dip_.bps ? limit_->bps : dip_.bps;
   }
   /// Whether the losses that children report may still be of the line's last overflow.
   [[nodiscard]] bool has_overflowed(LocalTime now) const;
@@ -76,11 +83,22 @@ class UplinkMeter {
     LocalTime confirmed_before;
   };
 
+  /// The last spell in which a source's line carried less than its feeds need.
+  struct Dip {
+    LocalTime from = kLongAgo;
+    /// It left room for some of them.
+    bool is_partial = false;
+    /// What it carries, from when it is found partial until it ends or becomes a limit.
+    std::optional<double> bps;
+  };
+
   void judge(LocalTime now, const Passage& passage);
   void withdraw_cut();
   [[nodiscard]] bool is_full(const Passage& passage) const;
   /// Whether a full line may only be dipping for a moment, and is not to be limited for that.
   bool may_be_dip(LocalTime now, const Passage& passage);
+  void note_dip(LocalTime now, const Passage& passage);
+  void limit_to_dip(LocalTime now, Passage passage);
   void note_full(LocalTime now, const Passage& passage);
   /// Whether a line that one server alone has found full at that rate may yet be wider.
   [[nodiscard]] bool is_in_doubt(LocalTime now, double carried_bps) const;
@@ -99,9 +117,8 @@ class UplinkMeter {
   std::optional<Trial> trial_;
   std::optional<Cut> cut_;
   Drain drain_;
-  double needed_bps_ = 0;
-  /// When the line last began to carry less than that.
-  LocalTime dipped_at_ = kLongAgo;
+  Need need_{};
+  Dip dip_;
   int trials_passed_ = 0;
   int full_steps_ = 0;
   LocalTime cut_at_ = kLongAgo;

@@ -66,15 +66,20 @@ std::optional<double> Uplinks::bps_of(LineIndex line) const {
 
 void Uplinks::measure(LocalTime now, LineIndex line) {
   UplinkMeter& meter = lines_[line].meter;
-  double needed_bps = 0;
+  UplinkMeter::Need need{};
   for (Fanout* feed : feeds_) {
     Seating& seats = feed->seats()[line];
     // A relay's children can go elsewhere, and the sooner they hear of its limit the better.
-    if (feed->leads()) needed_bps += feed->load_on(line).least;
+    if (feed->leads()) {
+      // A feed that has lost its seat needs one all the same, unless another line may have it.
+      const bool is_owed = line_count() == 1 && feed->is_flowing() && feed->is_wanted();
+      need.all += std::max(feed->load_on(line).least, is_owed ? feed->first_copy_bps() : 0);
+      if (need.first == 0) need.first = need.all;
+    }
     for (const PathDelivery& delivery : seats.deliveries()) meter.add(now, delivery);
     seats.deliveries().clear();
   }
-  meter.review(now, needed_bps);
+  meter.review(now, need);
   const auto sent = static_cast<double>(bytes_sent(line));
   const double other_bits = 8 * (sent - std::exchange(lines_[line].bytes_explained, sent));
   // A mean over about a second.
