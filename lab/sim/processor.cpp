@@ -1,5 +1,6 @@
 #include "lab/sim/processor.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace lockstep::lab {
@@ -29,15 +30,22 @@ SimulatedProcessor::SimulatedProcessor(const World& world, NodeIndex node) {
   } else if (const auto speed = spec.role == Role::kEdge ? region.edge_core_speed
                                                          : world.scenario().source.core_speed) {
     slowness_ = 1 / *speed;
+    threads_ = spec.role == Role::kEdge ? region.edge_threads : world.scenario().source.threads;
     packet_time_ = from_seconds(slowness_ * kPacket);
   }
+}
+
+void SimulatedProcessor::add_job(double seconds) {
+  const Duration job = from_seconds(slowness_ * seconds);
+  jobs_ += job;
+  longest_job_ = std::max(longest_job_, job);
 }
 
 void SimulatedProcessor::hear() {
   working_ += kWorkOfHearing * packet_time_;
   if (frames_unpaid_ == 0) return;
   --frames_unpaid_;
-  working_ += from_seconds(slowness_ * kFrameAtEdge);
+  add_job(kFrameAtEdge);
 }
 
 void SimulatedProcessor::send(const Address& to) {
@@ -45,8 +53,7 @@ void SimulatedProcessor::send(const Address& to) {
 }
 
 void SimulatedProcessor::take_in_frame(size_t bytes) {
-  working_ +=
-      from_seconds(slowness_ * (kFrameAtSource + (kByteAtSource * static_cast<double>(bytes))));
+  add_job(kFrameAtSource + (kByteAtSource * static_cast<double>(bytes)));
 }
 
 void SimulatedProcessor::write_frame(size_t bytes) {
@@ -55,7 +62,9 @@ void SimulatedProcessor::write_frame(size_t bytes) {
 }
 
 Duration SimulatedProcessor::end_turn() {
-  return std::exchange(working_, {}) + std::exchange(writing_, {});
+  const Duration jobs =
+      std::max(std::exchange(jobs_, {}) / threads_, std::exchange(longest_job_, {}));
+  return jobs + std::exchange(working_, {}) + std::exchange(writing_, {});
 }
 
 }  // namespace lockstep::lab

@@ -4,8 +4,9 @@
 
 namespace lockstep::lab {
 
-/// The time that a simulated host's one thread takes over its work. Unless the scenario gives the
-/// host a processor, that is none.
+/// The time that a simulated host takes over a turn. Unless the scenario gives the host a
+/// processor, that is none. Its own thread hears, sends and writes. The work on each frame is a
+/// job, which its threads share evenly and at no cost.
 class SimulatedProcessor {
  public:
   SimulatedProcessor(const World& world, NodeIndex node);
@@ -25,6 +26,8 @@ class SimulatedProcessor {
   Duration end_turn();
 
  private:
+  void add_job(double seconds);
+
   /// Over the times of the core that was measured.
   double slowness_ = 0;
   /// To send a full packet.
@@ -32,6 +35,9 @@ class SimulatedProcessor {
   Address last_to_;
   Duration working_{};
   Duration writing_{};
+  std::uint32_t threads_ = 1;
+  Duration jobs_{};
+  Duration longest_job_{};
   /// An edge checks frames as their packets come, and not as they fall due together. But only a
   /// write shows the simulator a frame, so a later packet pays for each.
   size_t frames_unpaid_ = 0;

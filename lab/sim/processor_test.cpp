@@ -22,6 +22,14 @@ TEST(Processor, ASourcePaysWhatARealOneDoesForAFeed) {
   EXPECT_EQ(processor.end_turn(), 0ns);
 }
 
+TEST(Processor, ThreadsShareFramesButDoNotSplitOne) {
+  SimulatedProcessor processor(three_feeds("source={region='a', core_speed=1, threads=4}"), 0);
+  for (int frame = 0; frame < 60; ++frame) processor.take_in_frame(1'000'000 / 60);
+  EXPECT_NEAR(to_ms(processor.end_turn()), 19.0 / 4, 0.25);
+  processor.take_in_frame(1'000'000);
+  EXPECT_NEAR(to_ms(processor.end_turn()), 4.4, 0.1);
+}
+
 TEST(Processor, OnlyOneThatIsTooSlowCostsFrames) {
   for (const std::string key : {"source.core_speed", "region.b.edge_core_speed"}) {
     const Report fast = simulate(three_feeds(key + "=1"));

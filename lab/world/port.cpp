@@ -36,9 +36,13 @@ std::array<Bursts, 3> bursts_on_path(const World& world, NodeLine from, NodeLine
     const RegionSpec& region = world.scenario().regions[world.nodes()[end.node].region];
     return Bursts(region.node_burst, world.random("node bursts", world.key(end)));
   };
-  const Random of_pair = world.random("bursts", std::min(world.key(from), world.key(to)),
-                                      std::max(world.key(from), world.key(to)));
-  return {Bursts(world.path(from, to).spec->burst, of_pair), of_end(from), of_end(to)};
+  const PathSpec& spec = *world.path(from, to).spec;
+  const auto key_of = [&](NodeLine end) -> std::uint64_t {
+    return spec.one_cable ? world.nodes()[end.node].region : world.key(end);
+  };
+  const Random of_pair = world.random("bursts", std::min(key_of(from), key_of(to)),
+                                      std::max(key_of(from), key_of(to)));
+  return {Bursts(spec.burst, of_pair), of_end(from), of_end(to)};
 }
 
 Port::Port(const World& world, NodeIndex node)

@@ -30,6 +30,7 @@ constexpr Range kSeconds{0, 1e7};
 constexpr Range kLatencyMs{10, 60'000};
 constexpr Range kMbps{0.01, 1e6};
 constexpr Range kCoreSpeed{0.001, 64};
+constexpr Range kThreads{1, 256};
 constexpr Range kPpm{-1e4, 1e4};
 constexpr Range kOffsetMs{-1e11, 1e11};
 constexpr std::uint32_t kMostNodes = 20'000;
@@ -215,6 +216,7 @@ RegionSpec read_region(Section& section, const Scenario& scenario) {
   region.relay_core_mbps = section.optional_number("relay_core_mbps", kMbps);
   region.edge_downlink_mbps = section.optional_number("edge_downlink_mbps", kMbps);
   region.edge_core_speed = section.optional_number("edge_core_speed", kCoreSpeed);
+  region.edge_threads = section.whole("edge_threads", kThreads, 1);
   region.trusted_clocks = section.whole("trusted_clocks", {0, 1.0 * region.edges}, 0);
   region.viewers = section.whole("viewers", {0, 1e10}, 0);
   region.nat = section.flag("nat");
@@ -233,6 +235,7 @@ SourceSpec read_source(Section section, const Scenario& scenario) {
                     .uplink_mbps = section.optional_number("uplink_mbps", kMbps),
                     .downlink_mbps = section.optional_number("downlink_mbps", kMbps),
                     .core_speed = section.optional_number("core_speed", kCoreSpeed),
+                    .threads = static_cast<std::uint32_t>(section.whole("threads", kThreads, 1)),
                     .trusted_clock = section.flag("trusted_clock"),
                     .standby = section.flag("standby"),
                     .second_encoder = section.flag("second_encoder"),
@@ -281,6 +284,7 @@ PathSpec read_path(Section& section, const Scenario& scenario) {
   path.duplicate = section.number("duplicate", kShare, 0);
   path.corrupt = section.number("corrupt", kShare, 0);
   path.burst = read_burst(section, "burst");
+  path.one_cable = section.flag("one_cable");
   section.finish();
   return path;
 }

@@ -200,6 +200,8 @@ struct SourceSpec {
   std::optional<double> downlink_mbps;
   /// Of its processor, where 1 is one core of a fast server. Only the simulator heeds it.
   std::optional<double> core_speed;
+  /// Of that speed, for its feeds' jobs.
+  std::uint32_t threads = 1;
   bool trusted_clock = false;
   bool standby = false;
   /// The standby has an encoder of its own.
@@ -232,6 +234,7 @@ struct RegionSpec {
   std::optional<double> edge_downlink_mbps;
   /// As SourceSpec::core_speed.
   std::optional<double> edge_core_speed;
+  std::uint32_t edge_threads = 1;
   std::uint32_t trusted_clocks = 0;
   std::uint64_t viewers = 0;
   Line edge_lines = 1;
@@ -256,6 +259,8 @@ struct PathSpec {
   double duplicate = 0;
   double corrupt = 0;
   std::optional<BurstSpec> burst;
+  /// All paths between the two regions have their bursts at the same moments.
+  bool one_cable = false;
 };
 
 enum class FaultKind : std::uint8_t {

@@ -138,6 +138,19 @@ TEST(Port, BurstsHitBothDirectionsTogether) {
   EXPECT_GT(lost, 0);
 }
 
+TEST(Port, PathsOnOneCableHaveTheirBurstsTogether) {
+  for (const bool one_cable : {false, true}) {
+    const World world = world_of("tournament", {"path.*.burst={loss=1, ms=500, every_s=20}",
+                                                one_cable ? "path.*.one_cable=true" : "seed=1"});
+    const auto blackouts_to = [&](NodeIndex edge) {
+      return bursts_on_path(world, {0, 0}, {edge, 0}).front().blackouts_until(at_second(200));
+    };
+    const auto last = static_cast<NodeIndex>(world.size() - 1);
+    EXPECT_EQ(blackouts_to(last) == blackouts_to(last - 1), one_cable);
+    EXPECT_NE(blackouts_to(last), blackouts_to(world.first_edge()));
+  }
+}
+
 TEST(Port, KeepsOrderThroughJitter) {
   const World world = world_of("one-path", {"path.2.loss=0", "path.*.burst="});
   Port port(world, 0);
