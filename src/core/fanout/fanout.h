@@ -63,6 +63,7 @@ class Fanout {
   [[nodiscard]] bool is_serving() const;
   /// Whether some node takes the feed from here, or some edge counts on it as a backup.
   [[nodiscard]] bool is_wanted() const { return watchers_.has_takers(); }
+  [[nodiscard]] const Watchers& watchers() const { return watchers_; }
   [[nodiscard]] bool leads() const { return context_.leading; }
   [[nodiscard]] bool draining() const { return draining_; }
   [[nodiscard]] const SendCounters& counters() const { return counters_; }

@@ -66,6 +66,22 @@ std::uint16_t Watchers::takers_with(const Watcher& watcher) const {
       std::min<size_t>(takers_ + (is_taker(watcher) ? 0 : 1), UINT16_MAX));
 }
 
+std::vector<HomeCount> Watchers::edges_by_home(RegionId here) const {
+  std::vector<HomeCount> all;
+  for (const auto& [path, watcher] : watchers_) {
+    if (watcher.role != Role::kEdge ||
+        (watcher.probe.use != Use::kMain && watcher.probe.home == RegionId::kNone))
+      continue;
+    const RegionId home = watcher.probe.home == RegionId::kNone ? here : watcher.probe.home;
+    if (const auto found = std::ranges::find(all, home, &HomeCount::home); found != all.end()) {
+      ++found->edges;
+    } else if (all.size() < RelayState::kMostHomes) {
+      all.push_back({home, 1});
+    }
+  }
+  return all;
+}
+
 void Watchers::describe_rivals(Path path, const Watcher& watcher, Room& room) const {
   if (watcher.probe.use == Use::kFirstBackup) {
     room.claims_ahead = watcher.claims_ahead;

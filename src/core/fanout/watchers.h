@@ -35,6 +35,8 @@ class Watchers {
   [[nodiscard]] bool is_counted_on(LocalTime now) const;
   /// How many would depend on this server for the feed, if `watcher` did.
   [[nodiscard]] std::uint16_t takers_with(const Watcher& watcher) const;
+  /// The edges whose main supplier this server is. One that names no home is from `here`.
+  [[nodiscard]] std::vector<HomeCount> edges_by_home(RegionId here) const;
   [[nodiscard]] const FlatMap<Path, Watcher>& all() const { return watchers_; }
 
  private:

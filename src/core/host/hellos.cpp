@@ -28,7 +28,7 @@ std::vector<std::vector<Item>> pages_of(const std::vector<Item>& items) {
 
 }  // namespace
 
-void Hellos::send(LocalTime now, const NodeSettings& settings) {
+void Hellos::send(LocalTime now, const NodeSettings& settings, bool is_draining) {
   std::vector<const Peer*> servers = links_.peers();
   std::erase_if(servers, [](const Peer* peer) { return peer->role() == Role::kEdge; });
   for (const Peer* peer : servers) {
@@ -43,10 +43,12 @@ void Hellos::send(LocalTime now, const NodeSettings& settings) {
     if (peer->role() == Role::kSource) {
       hello.contacts = contacts_for(*peer, servers);
       hello.date_nearby = median_of(links_.peer_dates(now, peer->id));
-      hello.announcement = {.region = settings.region,
-                            .public_address = settings.public_address,
-                            .source_address = peer->address,
-                            .line_addresses = addresses_of(links_.lines())};
+      hello.announcement = {
+          .region = settings.region,
+          .public_address = settings.public_address,
+          .source_address = peer->address,
+          .line_addresses = addresses_of(links_.lines()),
+          .relay = RelayState{stated_kbps(settings.uplink_bps, links_.lines()), is_draining}};
     } else if (role() == Role::kRelay) {
       const auto pages = pages_of(reach_for(peer->id));
       for (size_t number = 0; number < pages.size(); ++number) {

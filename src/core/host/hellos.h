@@ -19,7 +19,7 @@ class Hellos {
       : links_(links), peer_feeds_(peer_feeds), feeds_(feeds), random_(seed) {}
 
   /// Sends each server its hello, if that is due or says something new.
-  void send(LocalTime now, const NodeSettings& settings);
+  void send(LocalTime now, const NodeSettings& settings, bool is_draining);
   /// Whether to act on a hello from `from`, who could send any number. At a source, dials the
   /// servers that it names.
   bool receive(LocalTime now, const Peer& from, const Hello& hello);

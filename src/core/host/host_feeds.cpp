@@ -223,14 +223,21 @@ void Host::State::tick(LocalTime now) {
     follow_rights(now);
     own_rights_.ask_dates(now, listed_, !feeds_.empty());
   } else {
-    hellos_.send(now, settings_);
+    hellos_.send(now, settings_, draining_);
   }
+  if (role() == Role::kSource) review_shortlists(now);
   if (memory_.review(now, links_.credentials().certificate, feeds_)) {
     for (const auto& [name, feed] : feeds_) feed->node.set_join(contacts());
   }
   // Each open feed does this for itself.
   if (!feeds_.empty()) return;
   for (const Address& address : contacts()) links_.dial(now, address, Urgency::kBackground);
+}
+
+void Host::State::review_shortlists(LocalTime now) {
+  RelayLoads loads;
+  for (const auto& [name, feed] : feeds_) feed->node.directory().add_loads(loads);
+  for (OpenFeed* feed : ranked()) feed->node.directory().review_shortlist(now, loads);
 }
 
 // Matches begin and end. A feed without any is on air again once its encoder is back, or an
@@ -308,7 +315,8 @@ void Host::State::share_processor(LocalTime now, std::span<OpenFeed* const> feed
     place += makes_work(feed) ? 1 : 0;
     const bool is_shed = makes_work(feed) && place > 1 && place + shedding_.count() > turn_.feeds;
     if (is_shed != taker.ration.is_shed) taker.ration = {.gives_way = is_shed, .is_shed = is_shed};
-    turn_.is_pressed |= taker.appetite.is_pressed && !taker.ration.gives_way;
+    turn_.is_pressed |=
+        taker.appetite.is_pressed && !taker.appetite.is_held_up_above && !taker.ration.gives_way;
   }
 }
 

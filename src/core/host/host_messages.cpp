@@ -163,7 +163,8 @@ void Host::State::handle_hello(LocalTime now, const Peer& from, const Hello& hel
   }
   if (role() != Role::kSource || from.role() != Role::kRelay) return;
   for (const auto& [name, feed] : feeds_) {
-    feed->node.list_relay(now, from, hello.announcement);
+    feed->node.directory().handle_announcement(now, {from.id, from.role(), from.address},
+                                               hello.announcement);
   }
 }
 

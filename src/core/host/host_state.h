@@ -81,6 +81,7 @@ class Host::State final : LinkListener, EventSink {
   void conclude_jobs(LocalTime now);
   void tick(LocalTime now);
   void review_air(LocalTime now, OpenFeed& feed);
+  void review_shortlists(LocalTime now);
   void give_up_name_if_taken(LocalTime now);
   void take_name_back_if_free(LocalTime now);
   void drop_presumed_feed(LocalTime now);

@@ -30,6 +30,7 @@ struct SlateClip;
 }  // namespace io
 
 struct FeedHandover;
+class Directory;
 class Fanout;
 struct LineNote;
 class Routes;
@@ -117,8 +118,6 @@ class Node {
   /// Takes up a source's changed `latency`.
   void set_latency(const FeedSettings& feed);
   void set_policy(const Policy& policy);
-  /// Tells a source of a relay, which may not have the feed open.
-  void list_relay(LocalTime now, const Peer& relay, const Announcement& announcement);
   [[nodiscard]] Appetite appetite(LocalTime now) const;
   void set_ration(const Ration& ration);
   /// Whether the host has other feeds, whose messages go in the same datagrams.
@@ -167,6 +166,8 @@ class Node {
   void attach(Channel channel, NodeService& service);
   Router& router();
   Routes& routes();
+  /// A source's host spreads its feeds' shortlists over the relays.
+  Directory& directory();
   /// The host sends for it, since all feeds share its lines.
   Fanout& fanout();
 

@@ -33,6 +33,9 @@ constexpr Duration kLivesOnSpares = 1500ms;
 /// More than any backup that answers can cost.
 constexpr Duration kUnheard = 2min;
 constexpr size_t kBackups = 2;
+/// A further copy helps only on a relay that has this much room. Otherwise overload would make
+/// load.
+constexpr int kRoomyPercent = 50;
 
 /// Null if `cost_of` gives no cost for any.
 Supplier* cheapest(Suppliers& suppliers, auto cost_of) {
@@ -69,6 +72,7 @@ std::string_view reason_for_move(const Policy& policy, const Supplier& from, con
   if (policy.pinned_to == to.id()) return "the operator's pin";
   if (policy.bans(from.id())) return "the operator's ban";
   if (from.offer.draining) return "it asked this node to leave";
+  if (from.is_needless) return "the source has listed other relays";
   if (from.offer.room.spare == 0) return "it has no room";
   return from.loss() > kLossWorthLeaving ? "the path loses too much" : "a better one is on offer";
 }
@@ -102,7 +106,28 @@ void Choice::clear() {
   for (auto& [path, supplier] : suppliers_) supplier.use = Use::kCandidate;
 }
 
+void Choice::follow_shortlist(LocalTime now) {
+  bool has_listed = false;
+  bool has_other_seat = false;
+  for (const auto& [path, supplier] : suppliers_) {
+    if (!directory_.shortlists(supplier.id())) continue;
+    const bool is_new =
+        supplier.meter.answers() == 0 && !supplier.meter.has_missed(now, kProbesForDeath);
+    const bool is_fit = supplier.fitness(now, context_) == Fitness::kFit;
+    has_listed |= is_fit || is_new;
+    has_other_seat |= &supplier != main() && (is_new || (is_fit && !lacks_seat(supplier)));
+  }
+  for (auto& [path, supplier] : suppliers_) {
+    const bool is_optional = supplier.offer.room.takers > 0 &&
+                             !directory_.shortlists(supplier.id()) &&
+                             supplier.id() != context_.policy.pinned_to;
+    supplier.is_needless = is_optional && has_listed &&
+                           (has_other_seat || supplier.offer.room.load_percent >= kRoomyPercent);
+  }
+}
+
 void Choice::review(const Situation& situation, bool is_quiet) {
+  follow_shortlist(situation.now);
   if (main() == nullptr) {
     choose_first(situation);
   } else if (const std::string_view fault = find_fault(situation, is_quiet); fault.empty()) {
@@ -249,6 +274,8 @@ void Choice::consider_better(const Situation& situation) {
       situation.line_bps[current.path.line] && current.arrivals.recent_loss() > kLossOnFullLine;
   if (is_line_full && !current.offer.draining) return;
   const Fitness least_fitness = lacks_seat(current) ? Fitness::kResting : Fitness::kFit;
+  // Nothing flows yet, so a move risks nothing.
+  const bool is_free = current.is_needless && context_.duty == Duty::kIdle;
   const auto cost_of = [&](const Supplier& supplier) {
     return cost_as_main(context_, situation, supplier) +
            cost_of_cover(context_, situation, suppliers_, supplier) +
@@ -256,9 +283,9 @@ void Choice::consider_better(const Situation& situation) {
   };
   Supplier* best = cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
     if (&supplier == &current || supplier.fitness(now, context_) < least_fitness ||
-        supplier.meter.answers() < 3 ||
-        cost_of_starving(context_, suppliers_, supplier) >
-            cost_of_starving(context_, suppliers_, current)) {
+        (!is_free &&
+         (supplier.meter.answers() < 3 || cost_of_starving(context_, suppliers_, supplier) >
+                                              cost_of_starving(context_, suppliers_, current)))) {
       return std::nullopt;
     }
     return cost_of(supplier);
@@ -278,7 +305,7 @@ void Choice::consider_better(const Situation& situation) {
   // a source.
   const bool is_unseated =
       lacks_seat(current) && best->offer.room.spare > 0 && best->role == Role::kRelay;
-  const Duration longest_wait = is_unseated ? 100ms : is_pressing ? 1s : 10s;
+  const Duration longest_wait = is_free ? 0ms : is_unseated ? 100ms : is_pressing ? 1s : 10s;
   if (!move_at_ || *move_at_ > now + longest_wait) {
     move_at_ = now + from_seconds(context_.random.between(0.2, 1) * to_seconds(longest_wait));
   }
@@ -390,6 +417,7 @@ bool Choice::add_backup(const Situation& situation, bool must_lead) {
         fitness == Fitness::kSilent && supplier.use != Use::kCandidate &&
         supplier.answered_at != kLongAgo &&
         (ladder_.main_state == MainState::kSilent || main()->has_just_returned(situation.now));
+    if (supplier.is_needless && !ladder_.backups.empty()) return std::nullopt;
     if (is_taken || would_be_idle || (must_lead && !supplier.leads()) ||
         (fitness < Fitness::kResting && !may_be_unheard)) {
       return std::nullopt;

@@ -45,6 +45,7 @@ class Choice {
     LocalTime until;
   };
 
+  void follow_shortlist(LocalTime now);
   /// Empty if the main supplier is doing its job.
   std::string_view find_fault(const Situation& situation, bool is_quiet);
   [[nodiscard]] bool brings_too_little(LocalTime now);

@@ -27,9 +27,12 @@ constexpr Duration kOneRegion = 4500ms;
 constexpr Duration kEdgeAtSource = 5s;
 constexpr Duration kSameHost = 5s;
 constexpr Duration kNoRoom = 6s;
+/// A relay whose listed fellows are all starved has to find the feed elsewhere. Its edges stay.
+constexpr Duration kUnlistedForRelay = 9s;
 constexpr Duration kTooLate = 12s;
 constexpr Duration kOperatorsWord = 15s;
 constexpr Duration kStarved = 20s;
+constexpr Duration kUnlistedForEdge = 40s;
 
 /// Where time is short, each millisecond of it costs frames, and so outweighs tiers and regions.
 constexpr int kWeightOfScarceTime = 40;
@@ -81,6 +84,7 @@ Duration cost_in_any_use(const TreeContext& context, const Situation& situation,
   }
   cost += cost_of_lateness(situation, supplier);
   if (offer.room.turns_away || offer.gives_way) cost += kNoRoom;
+  if (supplier.is_needless) cost += situation.is_edge ? kUnlistedForEdge : kUnlistedForRelay;
   if (context.policy.bans(supplier.id())) cost += kOperatorsWord;
   return cost;
 }

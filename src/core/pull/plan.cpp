@@ -95,7 +95,7 @@ void spend_slack(const Situation& situation, const Supplier& carrier, bool is_al
     terms.reserve_is_firm = is_firm;
   }
 
-  if (!situation.is_edge || terms.kbps * 1e3 < kWideLine * bps) return;
+  if (terms.kbps * 1e3 < kWideLine * bps) return;
   // A symbol waits once to be sent, and each of two rounds of repair waits at both ends.
   const Duration repaired =
       std::max<Duration>(carrier.offer.repaired_age, carrier.offer.age + (2 * round));
@@ -103,8 +103,11 @@ void spend_slack(const Situation& situation, const Supplier& carrier, bool is_al
       std::clamp(from_seconds(8 * kLargestSendBytes / bps), kTickGathering, kLongestGathering);
   // Short sends are what fills a processor. That loses frames for certain, and a dropout only may.
   const bool are_sends_short = bps * to_seconds(kLongestGathering) < 8 * kLargestSendBytes;
-  const Duration kept =
-      carrier.offer.room.is_short_of_time && are_sends_short ? wanted - kDropout : wanted;
+  const bool saves_processor = carrier.offer.room.is_short_of_time && are_sends_short;
+  if (!situation.is_edge && !saves_processor) return;
+  const Duration kept = !situation.is_edge ? transit + situation.demand.last
+                        : saves_processor  ? wanted - kDropout
+                                           : wanted;
   terms.gathering = to_millis16(std::min((latency - kept - repaired) / 5, worthwhile));
 }
 

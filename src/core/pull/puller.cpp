@@ -15,6 +15,9 @@ constexpr Duration kHeadStart = 600ms;
 constexpr Duration kDropoutsRecurFor = 5min;
 /// A few orders, so that one arrives.
 constexpr Duration kFarewell = 30ms;
+/// For an edge's home to reach the source, and the list to come back and be measured.
+constexpr Duration kWaitForShortlist = 2500ms;
+constexpr int kFullPercent = 95;
 constexpr double kBitsOfASeal = 8 * 150;
 constexpr size_t kMaxReportBytes = 1000;
 
@@ -123,7 +126,15 @@ void Puller::replan(LocalTime now) {
   next_plan_ = now + kPlanEvery;
   const Situation present = situation(now);
   choice_.review(present, quiet_since_.has_value());
-  if (main() != nullptr) plan_ = make_plan(present, choice_.ladder());
+  if (main() == nullptr) return;
+  first_chose_at_ = std::min(first_chose_at_, now);
+  plan_ = make_plan(present, choice_.ladder());
+}
+
+bool Puller::awaits_shortlist(LocalTime now) const {
+  return !context_.is_server() && !has_drawn_ && main() != nullptr &&
+         main()->offer.room.takers > 0 && now < first_chose_at_ + kWaitForShortlist &&
+         resumes_at_ == FeedTime{-kForever};
 }
 
 void Puller::stand_by(LocalTime now, FeedTime feed_now) {
@@ -260,12 +271,18 @@ void Puller::hold_orders(LocalTime now, FeedTime feed_now) {
 Duration Puller::order_interval(LocalTime now, const Rung& rung) const {
   const Supplier& supplier = *rung.supplier;
   const Terms& terms = rung.terms;
-  const auto spaced = [&](Duration wanted) { return std::max(wanted, supplier.spacing()); };
-  if (terms.stripe.empty() || supplier.last_terms.stripe.empty()) return spaced(8ms);
-  if (quiet_since_) return spaced(now < *quiet_since_ + 2s ? 18ms : 58ms);
   const Duration slack =
       context_.feed.beacon().latency - supplier.offer.age - Duration(terms.last_lead);
-  if (slack < 3 * (terms.round_trip + kReportDelay)) return 8ms;
+  const bool is_hurried = slack < 3 * (terms.round_trip + kReportDelay);
+  // With many feeds, the orders for what a busy server is late with would make it later still.
+  const bool is_spared = context_.shares_datagrams && !is_hurried &&
+                         (supplier.offer.room.is_short_of_time || supplier.offer.gives_way);
+  const auto spaced = [&](Duration wanted) {
+    return std::max<Duration>({wanted, supplier.spacing(), is_spared ? 38ms : 0ms});
+  };
+  if (terms.stripe.empty() || supplier.last_terms.stripe.empty()) return spaced(8ms);
+  if (quiet_since_) return spaced(now < *quiet_since_ + 2s ? 18ms : 58ms);
+  if (is_hurried) return 8ms;
   if (now < supplier.arrivals.last_loss_at() + terms.gathering + 35ms) {
     return spaced(std::max<Duration>(18ms, terms.gathering - 2ms));
   }
@@ -314,6 +331,12 @@ Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool se
   // Quick probes and their answers would fill such a line by themselves.
   if (context_.ration.lines.at(supplier.path.line).is_clogged) return is_in_use ? 200ms : 1s;
   if (searching) return now > *quiet_since_ + 2s ? 100ms : is_in_use ? 18ms : 48ms;
+  // Nobody depends on this relay. Only its votes need fresh beacons.
+  if (context_.on_demand && context_.duty == Duty::kIdle && context_.feed.has_epoch() &&
+      supplier.meter.answers() > 0 && !supplier.meter.has_missed(now, 2)) {
+    if (supplier.use == Use::kMain) return context_.feed.beacon().roll > 0 ? 100ms : 400ms;
+    return supplier.role == Role::kSource ? 1s : 2s;
+  }
   // Others may be waiting for this node's seat.
   const bool has_news =
       supplier.use == Use::kMain && context_.is_dead_end && now < passed_on_at_ + kFarewell;
@@ -333,8 +356,9 @@ void Puller::send_probe(LocalTime now, Supplier& supplier) {
   has_drawn_ = has_drawn_ || (main() != nullptr && main()->offer.frontier.holes);
   // An edge is idle only until its clock locks, and keeps its place meanwhile. It wakes its backups
   // last, so that a scarce seat at the source goes to its main supplier.
-  const bool depends_on_it = context_.is_server() ? context_.duty != Duty::kIdle
-                                                  : supplier.use == Use::kMain || has_drawn_;
+  const bool depends_on_it =
+      context_.is_server() ? context_.duty != Duty::kIdle
+                           : has_drawn_ || (supplier.use == Use::kMain && !awaits_shortlist(now));
   Probe probe{.use = depends_on_it ? supplier.use : Use::kCandidate,
               .epoch = frontier.epoch,
               .beacon = frontier.beacon,
@@ -346,6 +370,7 @@ void Puller::send_probe(LocalTime now, Supplier& supplier) {
               .spared = frontier.spared,
               .is_joining = context_.feed.is_joining(now),
               .is_dead_end = context_.is_dead_end};
+  if (!context_.is_server() && supplier.use == Use::kMain) probe.home = scout_.home();
   if (const Stream* spares = context_.feed.spares())
     probe.spares_beacon = spares->signed_epoch().beacon.body.time;
   if (const auto rung = std::ranges::find(plan_, &supplier, &Rung::supplier); rung != plan_.end()) {
@@ -367,6 +392,8 @@ Appetite Puller::appetite(LocalTime now) const {
   appetite.is_pressed =
       state >= MainState::kBehind ||
       backlog > (beacon.latency - main()->offer.age - main()->round_trip(now)) / 2;
+  appetite.is_held_up_above =
+      main()->offer.room.is_short_of_time || main()->offer.room.load_percent >= kFullPercent;
   for (const auto& [path, supplier] : scout_.suppliers()) {
     if (state == MainState::kSilent ? supplier.use != Use::kCandidate : supplier.use == Use::kMain)
       appetite.uses.set(path.line);
@@ -396,7 +423,7 @@ Supply Puller::supply(LocalTime now) const {
   if (plan_.empty()) return {};
   const Offer& offer = main()->offer;
   const Terms& terms = plan_.front().terms;
-  const Duration transit = main()->transit(now) + kHandlingTime;
+  const Duration transit = main()->transit(now) + kHandlingTime + terms.gathering;
   const Duration repaired = std::min(
       std::max<Duration>(offer.repaired_age, offer.age + terms.round_trip + kReportDelay),
       Duration(context_.feed.beacon().latency) - std::max(terms.reserve_lead, terms.last_lead));

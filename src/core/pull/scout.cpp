@@ -9,11 +9,16 @@ namespace {
 constexpr size_t kEdgeSample = 7;
 constexpr size_t kServerSample = 12;
 constexpr size_t kNearServers = 4;
+/// Of a sample, for relays that are not on the shortlist. They show whether some other region is
+/// nearer, and are at hand if the listed ones fail.
+constexpr size_t kRoomForUnlisted = 2;
 constexpr size_t kJoinAtOnce = 6;
 /// An edge among so many relays leaves the source alone.
 constexpr size_t kEnoughRelays = 5;
 /// For the handshake and a few answers over a long path.
 constexpr Duration kTimeToAnswer = 1500ms;
+/// A relay that is not in use is probed once a second, and sooner if it does not answer.
+constexpr Duration kHomeUnheard = 2500ms;
 
 auto paths_to(auto& suppliers, NodeId id) {
   return std::ranges::subrange(suppliers.lower_bound({id, 0, 0}),
@@ -135,6 +140,8 @@ bool Scout::explore(LocalTime now, bool searching) {
     sample_changed_at_ = now;
     if (directory_.servers().size() > room() + 1) drop_worst(now);
   }
+  find_home(now);
+  add_from_shortlist(now);
   add_from_directory(now, wants_sources);
 
   for (const auto& [id, watched] : watched_) {
@@ -144,6 +151,54 @@ bool Scout::explore(LocalTime now, bool searching) {
   }
   dial_join_addresses(now);
   return true;
+}
+
+size_t Scout::shortlisted_in_sample() const {
+  return std::ranges::count_if(directory_.shortlist(),
+                               [this](NodeId id) { return watched_.contains(id); });
+}
+
+bool Scout::was_just_dropped(LocalTime now, NodeId id) const {
+  return id == dropped_.first && now < dropped_.second + kTimeToAnswer;
+}
+
+// Load plays no part. Edges that flee a full region would otherwise have more copies made, which
+// would fill the next.
+void Scout::find_home(LocalTime now) {
+  Duration least = kForever;
+  const RegionId before = home_;
+  for (const auto& [path, relay] : suppliers_) {
+    if (relay.role != Role::kRelay || now > relay.answered_at + kHomeUnheard ||
+        relay.offer.draining || context_.policy.bans(relay.id()))
+      continue;
+    const RegionId region = region_of(relay.id(), relay.region);
+    const Duration distance = relay.meter.distance() * (region == before ? 4 : 5);
+    if (distance >= least) continue;
+    least = distance;
+    home_ = region;
+  }
+}
+
+void Scout::add_from_shortlist(LocalTime now) {
+  const std::vector<NodeId>& list = directory_.shortlist();
+  if (list.empty()) return;
+  size_t all = shortlisted_in_sample();
+  auto near = static_cast<size_t>(std::ranges::count_if(watched_, [&](const auto& entry) {
+    return region_of(entry.first, entry.second.region) == home_ &&
+           directory_.shortlists(entry.first);
+  }));
+  const size_t start = context_.random.below(list.size());
+  for (size_t step = 0; step < list.size(); ++step) {
+    const Router::Server* relay = directory_.find(list[(start + step) % list.size()]);
+    if (relay == nullptr || relay->id == context_.self || watched_.contains(relay->id) ||
+        was_just_dropped(now, relay->id))
+      continue;
+    const bool is_near = region_of(relay->id, relay->region) == home_;
+    if (all + kRoomForUnlisted >= room() && (!is_near || near >= kNearServers)) continue;
+    watched_[relay->id] = {relay->role, relay->region, now};
+    ++all;
+    near += is_near ? 1 : 0;
+  }
 }
 
 void Scout::add_from_directory(LocalTime now, bool wants_sources) {
@@ -157,8 +212,7 @@ void Scout::add_from_directory(LocalTime now, bool wants_sources) {
   for (size_t step = 0; step < servers.size(); ++step) {
     const Router::Server& server = servers[(start + step) % servers.size()];
     if (server.id == context_.self || watched_.contains(server.id)) continue;
-    // Its last answers are still on their way, and would pass for quick ones to new probes.
-    if (server.id == dropped_.first && now < dropped_.second + kTimeToAnswer) continue;
+    if (was_just_dropped(now, server.id)) continue;
     const bool is_near = server.region == context_.region;
     const bool is_elsewhere = regions.size() < 2 && !regions.contains(server.region);
     const bool is_wanted =
@@ -186,8 +240,10 @@ void Scout::drop(NodeId id) {
 void Scout::drop_worst(LocalTime now) {
   std::optional<NodeId> worst;
   Duration worst_distance{-1};
+  const bool keeps_listed = shortlisted_in_sample() + kRoomForUnlisted <= room();
   for (const auto& [id, server] : watched_) {
-    if (is_in_use(id) || is_essential(id, server.role) || now < server.since + kTimeToAnswer) {
+    if (is_in_use(id) || is_essential(id, server.role) || now < server.since + kTimeToAnswer ||
+        (keeps_listed && directory_.shortlists(id))) {
       continue;
     }
     Duration distance = kForever;

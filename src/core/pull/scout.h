@@ -26,6 +26,8 @@ class Scout {
   /// Dials, and changes the sample. `searching`: the feed is not coming as it should.
   /// False if it was too soon for that.
   bool explore(LocalTime now, bool searching);
+  /// As in a Probe.
+  [[nodiscard]] RegionId home() const { return home_; }
   /// When any server last answered.
   [[nodiscard]] LocalTime answered_at() const { return answered_at_; }
 
@@ -39,8 +41,13 @@ class Scout {
   [[nodiscard]] size_t room() const;
   [[nodiscard]] bool is_essential(NodeId id, Role role) const;
   [[nodiscard]] bool is_in_use(NodeId id) const;
+  [[nodiscard]] size_t shortlisted_in_sample() const;
   void add_paths(NodeId id);
   void add_from_directory(LocalTime now, bool wants_sources);
+  void find_home(LocalTime now);
+  void add_from_shortlist(LocalTime now);
+  /// Its last answers are still on their way, and would pass for quick ones to new probes.
+  [[nodiscard]] bool was_just_dropped(LocalTime now, NodeId id) const;
   void drop(NodeId id);
   void drop_worst(LocalTime now);
   void dial_join_addresses(LocalTime now);
@@ -53,6 +60,7 @@ class Scout {
   /// The last that was dropped as the worst, and when.
   std::pair<NodeId, LocalTime> dropped_{{}, kLongAgo};
   Suppliers suppliers_;
+  RegionId home_ = RegionId::kNone;
   LocalTime started_at_;
   LocalTime answered_at_ = kLongAgo;
   LocalTime explored_at_ = kLongAgo;

@@ -55,6 +55,8 @@ struct Supplier {
   Address address;
   /// A line at either end is paid for by the byte.
   bool costly = false;
+  /// A relay that the feed's shortlist leaves out, and that this node can do without.
+  bool is_needless = false;
   Use use = Use::kCandidate;
 
   PathMeter meter;

@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMaxServers = 1000;
 /// Leaves room for the source's certificate and signature.
-constexpr size_t kPageBytes = 665;
+constexpr size_t kPageBytes = 662;
 /// As many versions as fit in a request. Pages beyond are sent every time.
 constexpr size_t kMostPagesNamed = 128;
 constexpr Duration kForgetAfter = 10min;
@@ -49,6 +49,13 @@ std::vector<Address> addresses_of(const std::vector<LineSettings>& lines) {
     if (line.address) addresses.push_back(*line.address);
   }
   return addresses;
+}
+
+std::uint32_t stated_kbps(std::optional<double> host_bps, const std::vector<LineSettings>& lines) {
+  double bps = 0;
+  for (const LineSettings& line : lines) bps += line.uplink_bps.value_or(HUGE_VAL);
+  const double kbps = std::min(bps, host_bps.value_or(HUGE_VAL)) / 1e3;
+  return kbps < UINT32_MAX ? static_cast<std::uint32_t>(kbps) : 0;
 }
 
 Directory::Directory(TreeContext& context, std::optional<Address> public_address)
@@ -147,9 +154,15 @@ void Directory::handle_page(const Signed<DirectoryPage>& page) {
   version_ = newest_of(pages_).version;
   // Those that we are linked to stay: the list may be older than they are.
   std::erase_if(servers_, [&](const auto& server) { return !context_.links.find(server.id); });
+  shortlist_.clear();
   for (const auto& [number, received] : pages_) {
-    for (const Router::Server& server : received.body.servers) list(kLongAgo, server);
+    const std::vector<Router::Server>& servers = received.body.servers;
+    for (const Router::Server& server : servers) list(kLongAgo, server);
+    for (const size_t place : received.body.shortlisted) {
+      if (place < servers.size()) shortlist_.push_back(servers[place].id);
+    }
   }
+  std::ranges::sort(shortlist_);
   confirmed_at_.clear();
 }
 
@@ -162,6 +175,8 @@ void Directory::handle_announcement(LocalTime now, const Sender& sender,
   list(now, with_lines({sender.id, sender.role, announcement.region,
                         announcement.public_address.value_or(seen_at)},
                        announcement.line_addresses));
+  if (sender.role == Role::kRelay && find(sender.id) != nullptr)
+    shortlister_.hear(now, sender.id, announcement.relay);
 
   if (announcement.source_address && find(sender.id) != nullptr) {
     auto& [address, said_at] = reached_at_[sender.id];
@@ -194,13 +209,33 @@ void Directory::forget_version() {
   has_own_edition_ = false;
 }
 
-void Directory::tick(LocalTime now, Router& router) {
+double Directory::feed_bps() const {
+  return context_.feed.has_epoch() ? context_.feed.beacon().full_bps() : 0;
+}
+
+void Directory::add_loads(RelayLoads& loads) const {
+  shortlister_.add_loads(shortlist_, feed_bps(), loads);
+}
+
+void Directory::review_shortlist(LocalTime now, RelayLoads& loads) {
+  if (!context_.leading) return shortlister_.stand_by(now);
+  const std::vector<NodeId> before = shortlist_;
+  shortlister_.review(now, {servers_, context_.policy, context_.region, feed_bps()}, shortlist_,
+                      loads);
+  changed_ |= shortlist_ != before;
+}
+
+void Directory::tick(LocalTime now, Router& router, const std::optional<RelayState>& own) {
   if (context_.leading) return publish(now);
   has_own_edition_ = false;
+  const bool has_edges = own && own->work && !own->work->takers.empty();
+  // Its first edges have no backups until the source has listed some.
+  if (!std::exchange(had_edges_, has_edges) && has_edges) next_announcement_ = now;
   if (context_.is_server() && router.parent() && now >= next_announcement_) {
     Announcement announcement{.region = context_.region,
                               .public_address = public_address_,
-                              .line_addresses = addresses_of(context_.links.lines())};
+                              .line_addresses = addresses_of(context_.links.lines()),
+                              .relay = own};
     const Certificate* leader = router.leader();
     if (const Peer* source = leader != nullptr ? context_.links.find(leader->id()) : nullptr) {
       announcement.source_address = source->address;
@@ -228,9 +263,16 @@ void Directory::publish(LocalTime now) {
   if (!std::exchange(has_own_edition_, true)) pages_.clear();
   for (std::uint8_t number = 0; std::vector<Router::Server> & servers : lay_out()) {
     const auto [page, is_new] = pages_.try_emplace(number);
-    if (is_new || encode(page->second.body.servers) != encode(servers)) {
-      page->second.body = {
-          version, edition, 0, number, std::move(servers), credentials.certificate};
+    std::vector<std::uint8_t> shortlisted = shortlisted_among(servers);
+    if (is_new || encode(page->second.body.servers) != encode(servers) ||
+        page->second.body.shortlisted != shortlisted) {
+      page->second.body = {version,
+                           edition,
+                           0,
+                           number,
+                           std::move(servers),
+                           credentials.certificate,
+                           std::move(shortlisted)};
       version_ = version;
     }
     ++number;
@@ -245,12 +287,22 @@ void Directory::publish(LocalTime now) {
   incoming_ = pages_;
 }
 
+std::vector<std::uint8_t> Directory::shortlisted_among(
+    std::span<const Router::Server> servers) const {
+  std::vector<std::uint8_t> places;
+  for (size_t place = 0; place < servers.size(); ++place) {
+    if (shortlists(servers[place].id)) places.push_back(static_cast<std::uint8_t>(place));
+  }
+  return places;
+}
+
 std::vector<std::vector<Router::Server>> Directory::lay_out() const {
   std::vector<std::vector<Router::Server>> pages(std::max<size_t>(pages_.size(), 1));
   std::vector<size_t> bytes(pages.size());
   const auto add = [&](size_t number, const Router::Server& server) {
     if (bytes[number] > kPageBytes) return false;
-    bytes[number] += listed_bytes(server);
+    // It may need a byte among the shortlisted too.
+    bytes[number] += listed_bytes(server) + 1;
     pages[number].push_back(server);
     return true;
   };

@@ -50,6 +50,14 @@ enum class Use : std::uint8_t {
 /// and a main supplier normally brings each one first.
 constexpr Duration lead_for_beacon(Use use) { return use == Use::kMain ? 0ms : 400ms; }
 
+/// A relay's region in four bytes.
+enum class RegionId : std::uint32_t { kNone = 0 };
+
+/// A relay that names no region may be anywhere, so it is a region by itself.
+constexpr RegionId region_of(NodeId relay, std::string_view region) {
+  return region.empty() ? static_cast<RegionId>(relay) : static_cast<RegionId>(stable_hash(region));
+}
+
 /// Measures one path to a relay or source, and asks what it has to offer.
 struct Probe {
   std::uint16_t number = 0;
@@ -78,11 +86,14 @@ struct Probe {
   bool is_joining = false;
   /// The asker passes the feed on to nobody, or only in fits and starts.
   bool is_dead_end = false;
+  /// From an edge to its main supplier, even before it depends on that: the region of the nearest
+  /// relay that it could use.
+  RegionId home = RegionId::kNone;
 
   static auto fields(auto& self) {
     return std::tie(self.number, self.use, self.full_size, self.epoch, self.beacon, self.last_lead,
                     self.main, self.site, self.heard_ago, self.capture, self.holes, self.spared,
-                    self.spares_beacon, self.is_joining, self.is_dead_end);
+                    self.spares_beacon, self.is_joining, self.is_dead_end, self.home);
   }
 };
 
@@ -166,6 +177,41 @@ struct Offer {
   }
 };
 
+/// So many edges have that home.
+struct HomeCount {
+  RegionId home = RegionId::kNone;
+  std::uint16_t edges = 0;
+
+  static auto fields(auto& self) { return std::tie(self.home, self.edges); }
+};
+
+/// What a leading source goes by in choosing a feed's shortlist.
+struct RelayState {
+  struct Work {
+    /// Those whose main supplier it is, from at most kMostHomes.
+    std::vector<HomeCount> takers;
+    /// As in Room.
+    std::uint8_t load_percent = 0;
+    /// To the leading source, if that answers.
+    std::optional<Millis16> round_trip;
+
+    static auto fields(auto& self) {
+      return std::tie(self.takers, self.load_percent, self.round_trip);
+    }
+  };
+
+  static constexpr size_t kMostHomes = 16;
+
+  /// Zero unless the operator has stated it.
+  std::uint32_t uplink_kbps = 0;
+  bool is_draining = false;
+  /// Of one feed, so a host's hello has none. Nor has a relay whose own file names the feed: it
+  /// draws that in any case, and needs no list.
+  std::optional<Work> work;
+
+  static auto fields(auto& self) { return std::tie(self.uplink_kbps, self.is_draining, self.work); }
+};
+
 /// A relay or standby source asks to be listed.
 struct Announcement {
   std::string region;
@@ -173,9 +219,11 @@ struct Announcement {
   /// Where it reaches the source, which cannot see its own address.
   std::optional<Address> source_address;
   std::vector<Address> line_addresses;
+  std::optional<RelayState> relay;
 
   static auto fields(auto& self) {
-    return std::tie(self.region, self.public_address, self.source_address, self.line_addresses);
+    return std::tie(self.region, self.public_address, self.source_address, self.line_addresses,
+                    self.relay);
   }
 };
 
@@ -202,10 +250,12 @@ struct DirectoryPage {
   std::uint8_t page = 0;
   std::vector<Router::Server> servers;
   Certificate source;
+  /// The places in `servers` of those that are on the feed's shortlist.
+  std::vector<std::uint8_t> shortlisted;
 
   static auto fields(auto& self) {
-    return std::tie(self.version, self.edition, self.checksum, self.page, self.servers,
-                    self.source);
+    return std::tie(self.version, self.edition, self.checksum, self.page, self.servers, self.source,
+                    self.shortlisted);
   }
 };
 

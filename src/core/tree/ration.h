@@ -26,6 +26,8 @@ struct Appetite {
   double seals_bps = 0;
   /// How much more it could take at any moment, as after a slate.
   double return_bps = 0;
+  /// Its supplier is full, so a lag says nothing of this host's processor.
+  bool is_held_up_above = false;
 };
 
 struct Ration {
