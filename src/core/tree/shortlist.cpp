@@ -8,8 +8,8 @@ namespace {
 /// A relay speaks once a second by two ways, and at least by one if it is cut off from the source.
 constexpr Duration kGoneAfter = 2500ms;
 constexpr Duration kWorkHoldsFor = 4s;
-/// Edges that a failure has driven elsewhere are back by then.
-constexpr Duration kSurplusLingers = 10s;
+/// Long enough for an edge's restart, or for a new leader to hear of all edges.
+constexpr Duration kSurplusLingers = 5s;
 /// A site's two hosts keep to different relays.
 constexpr size_t kLeastInRegion = 2;
 /// An edge has a main supplier and two backups.
