@@ -74,6 +74,7 @@ void Puller::tick(LocalTime now, const Demand& children) {
     demand_.reserve_is_firm = choice_.ladder().main_state == MainState::kSilent ||
                               now < main()->arrivals.last_outage_at() + kDropoutsRecurFor;
   }
+  if (awaits_shortlist(now)) awaited_shortlist_at_ = now;
   const bool is_quiet_now = !context_.leading && is_quiet(now);
   if (is_quiet_now != quiet_since_.has_value()) next_plan_ = now;
   quiet_since_ = is_quiet_now ? std::optional(quiet_since_.value_or(now)) : std::nullopt;
@@ -90,7 +91,7 @@ void Puller::tick(LocalTime now, const Demand& children) {
     if (has_explored || searching || now >= next_plan_) replan(now);
     if (const auto feed_now = main() != nullptr ? feed_time(now) : std::nullopt) {
       stand_by(now, *feed_now);
-      if (context_.duty != Duty::kIdle) place_orders(now, *feed_now);
+      if (context_.duty != Duty::kIdle && !awaits_shortlist(now)) place_orders(now, *feed_now);
       if (context_.ration.gives_way) hold_orders(now, *feed_now);
     }
   }
@@ -209,10 +210,12 @@ Duration Puller::lead_after_break(FeedTime now) const {
                             std::min<Duration>(lead, terms.last_lead));
 }
 
-FeedTime Puller::whole_until(FeedTime now) {
+FeedTime Puller::whole_until(LocalTime local_now, FeedTime now) {
   const Duration latency = context_.feed.beacon().latency;
   // From a near supplier, time for the order and two rounds of repair is enough.
-  const Duration repaired = (3 * (plan_.front().terms.round_trip + kReportDelay)) + kLag;
+  Duration repaired = (3 * (plan_.front().terms.round_trip + kReportDelay)) + kLag;
+  // But a relay that has only just been listed starts by its own supplier's distance.
+  if (local_now < awaited_shortlist_at_ + kHeadStart) repaired = kHeadStart;
   const FeedTime fresh_start = now + std::min({kHeadStart, repaired, latency * 2 / 3});
   starts_at_ = std::min(starts_at_, now < resumes_at_ ? resumes_at_ : fresh_start);
   // Once the latency is shorter, pictures that are not held can be due before the last that is.
@@ -225,7 +228,7 @@ FeedTime Puller::whole_until(FeedTime now) {
 }
 
 void Puller::place_orders(LocalTime now, FeedTime feed_now) {
-  const Duration whole_for = whole_until(feed_now) - feed_now;
+  const Duration whole_for = whole_until(now, feed_now) - feed_now;
   if (context_.role == Role::kRelay) context_.feed.drop_needless_spares(feed_now);
   const Duration latency = context_.feed.beacon().latency;
   for (auto& [path, supplier] : scout_.suppliers()) {
