@@ -40,8 +40,7 @@ void expect_no_shared_number(const char* kind, int seed, Lines lines) {
     EXPECT_THAT(breach.kind, testing::Not(testing::StartsWith("rtp_"))) << to_text(report);
 }
 
-// Both worlds are in tests/cases/open.txt.
-TEST(Numbers, DISABLED_AreNotSharedWhenASourceDiesInASplitJustAfterItsCountMoved) {
+TEST(Numbers, AreNotSharedWhenASourceDiesInASplitJustAfterItsCountMoved) {
   expect_no_shared_number("splits", 5100108, Lines::kReal);
   expect_no_shared_number("splits", 5100108, Lines::kPlain);
 }

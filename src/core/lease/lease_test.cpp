@@ -299,7 +299,7 @@ TEST(Lease, ARestartedSourceWaitsOutAVoteThatItMayHaveCastOnTheOtherSideOfASplit
   LeasePapers papers;
   LeaseVoter voter(papers, Role::kSource, LocalTime{});
   voter.note_last_call(kLeaseTerm);
-  EXPECT_GE(voter.free_for(id_of(0)), LocalTime{kLeaseTerm});
+  EXPECT_GE(voter.free_for(id_of(0)), LocalTime{relied_part_of(kLeaseTerm)});
   EXPECT_LT(voter.free_for(id_of(0)), LocalTime{kLongestTerm});
 }
 

@@ -25,7 +25,7 @@ LeaseVoter::LeaseVoter(LeasePapers& papers, Role role, LocalTime now)
 void LeaseVoter::note_last_call(Duration term, LocalTime ended_by) {
   if (!started_at_) return;
   promises_.others_end =
-      std::clamp(ended_by, *started_at_ - kAgesAgo, *started_at_ + term) + kDrift;
+      std::clamp(ended_by, *started_at_ - kAgesAgo, *started_at_ + relied_part_of(term)) + kDrift;
 }
 
 void LeaseVoter::take(const Briefing& briefing) {

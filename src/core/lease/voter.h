@@ -13,6 +13,10 @@ inline constexpr Duration kLeaseTerm = 1s;
 /// Sources that are short of processor time give each other longer votes.
 inline constexpr Duration kLongestTerm = 3s;
 
+/// A leader counts on the other source's vote for only so long, since that source must wait as long
+/// after a restart, and edges are to be back within 2 s.
+constexpr Duration relied_part_of(Duration term) { return term * 3 / 4; }
+
 /// What a beacon asks of voters.
 struct Call {
   std::uint64_t epoch = 0;

@@ -238,9 +238,13 @@ Gate::Verdict Publisher::ask_gate(LocalTime now) {
   const bool is_upset = has_departed_ || piece.follows_loss || has_new_sender(now, piece) ||
                         held_up_at_ + kSameMoment >= piece.capture;
   const bool begins_slate = piece.is_slate && !is_slate(newest_);
-  if (open_ || !(is_upset || begins_slate)) return gate_.judge(now, arrival, std::nullopt);
+  // The RTP count moves by a margin there. On the smaller side of a split, edges would stay above
+  // the holder's count.
+  const bool moves_count = numberer_.is_alone() && (piece.follows_loss || newest_.traits.damaged);
+  if (open_ || !(is_upset || begins_slate || moves_count))
+    return gate_.judge(now, arrival, std::nullopt);
   const std::optional<Duration> late = lateness(now, piece);
-  has_departed_ = !late || std::chrono::abs(*late) > kMostOffLine || begins_slate;
+  has_departed_ = !late || std::chrono::abs(*late) > kMostOffLine || begins_slate || moves_count;
   const LocalTime was_due_at = arrival - std::max<Duration>(late.value_or(0s), 0s);
   return gate_.judge(now, arrival, has_departed_ ? std::optional(was_due_at) : std::nullopt);
 }

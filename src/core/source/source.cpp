@@ -80,6 +80,9 @@ void Source::handle_message(LocalTime now, const Peer& from, ByteView message) {
   if (from.role() != Role::kSource) return;
   other_source_heard_at_ = now;
   loans_.handle_message(now, from.id, message);
+  // A standby that does not lend may still go on with frames that our input has lost.
+  if (context_.leading && now < gate_.overlap_ends(now) && !loans_.shares_stream_with(from.id))
+    publisher_.note_out_of_touch(now);
   const auto type = static_cast<SourceMessage>(message[0]);
   if (type == SourceMessage::kHasPictures) others_picture_at_ = now;
   if (type == SourceMessage::kUpgrades)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The network splits in two for 35 s. Each side has a source with the same encoder, a relay and a site. One more site, Oslo, reaches both sides.
 
-Right outcome: both sources lead, or the feed gets to every site in another way. Each site plays from 5 s into the split.
+Right outcome: from 5 s into the split, Oslo and the site on the side that holds the lease play every second. The other site does too, or logs that its source lacks the lease.
 In `control` Oslo is on one side."""
 
 from tests.rig.case import VERBOSE, main
@@ -22,7 +22,9 @@ def check(control):
         for node in c.nodes:
             print(node, [(round(line["t"], 1), line["message"]) for line in record.log(node) if line["event"] in ("epoch", "standby", "stall")])
     dark = {edge: sum(not record.carried(edge, "pitch", second, second + 1) for second in range(15, 45)) for edge in c.edges}
-    return not any(dark.values()), f"whole seconds with no frame, of 30: {dark}"
+    stalled = [edge for edge in c.edges if dark[edge]]
+    is_told = all(any("lacks the lease" in line["message"] for line in record.log(edge)) for edge in stalled)
+    return stalled in ([], ["rome"], ["bern"]) and is_told, f"whole seconds with no frame, of 30: {dark}"
 
 
 main(check)
