@@ -48,7 +48,7 @@ Gate::Verdict Gate::judge(LocalTime now, LocalTime arrival, std::optional<LocalT
   if (!since) return Verdict::kWait;
   if (was_due_at && lease_.is_needed() && *was_due_at < overlap_ends(now)) {
     // A successor has only just called for votes, and the old leader's may yet come.
-    if (lease_.is_apart(now)) return succeeds_level_ ? Verdict::kWait : Verdict::kSkip;
+    if (lease_.is_apart(now)) return lease_.horizon(now) ? Verdict::kSkip : Verdict::kWait;
     if (lease_.in_touch_at() < std::min(arrival, now)) return Verdict::kWait;
   }
   is_past_horizon_ |= arrival >= *since;
@@ -56,7 +56,9 @@ Gate::Verdict Gate::judge(LocalTime now, LocalTime arrival, std::optional<LocalT
 }
 
 bool Gate::review(LocalTime now) {
-  if (const std::optional<LocalTime> since = lease_.horizon(now); since && succeeds_level_) {
+  // A ballot that comes by a slower way can still move the horizon, and must cost no frame.
+  if (const std::optional<LocalTime> since = lease_.horizon(now);
+      succeeds_level_ && since && now > *since + kLongestFlight) {
     succeeds_level_ = false;
     succeeded_at_ = *since;
     is_past_horizon_ = true;
