@@ -83,6 +83,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 
 - [Restart, takeover and split brain as one rule](source-succession.md)
 - [A lease before signing](lease.md)
+- [No coasting](no-coasting.md)
 - [Hot and cold standbys](hot-and-cold.md)
 - [Either source will do](either-source.md)
 - [When the leader's input drops out](input-dropouts.md)

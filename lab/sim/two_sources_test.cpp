@@ -152,12 +152,24 @@ TEST(TwoSources, PlayTheNextRoundOfALoopAtEdgesThatHadFallenBehind) {
 
 TEST(TwoSources, KeepThePromiseThatEachShrunkWorldBroke) {
   const std::vector<std::pair<std::string, std::string>> worlds{
-      {"lost-sound", "part_differs"},     {"hidden-loss", "unlogged"},
-      {"low-count", "rtp_reused"},        {"restart-with-fields", "skew"},
-      {"restart-on-slate", "skew"},       {"program-goes-back", "unlogged"},
-      {"backlog-after-loan", "repeated"}, {"many-margins", "rtp_reused"},
-      {"restart-behind", "unlogged"},     {"older-than-leader", "early"},
-      {"spares-space-a-burst", "skew"},   {"margin-in-last-term", "rtp_differs"}};
+      {"lost-sound", "part_differs"},
+      {"hidden-loss", "unlogged"},
+      {"low-count", "rtp_reused"},
+      {"restart-with-fields", "skew"},
+      {"restart-on-slate", "skew"},
+      {"program-goes-back", "unlogged"},
+      {"backlog-after-loan", "repeated"},
+      {"many-margins", "rtp_reused"},
+      {"restart-behind", "unlogged"},
+      {"older-than-leader", "early"},
+      {"spares-space-a-burst", "skew"},
+      {"margin-in-last-term", "rtp_differs"},
+      {"spare-ended-by-silence", "rtp_reused"},
+      {"spares-before-leader-knows", "rtp_reused"},
+      {"offset-outlasts-a-cut", "late"},
+      {"far-leg-beside-a-split", "skew"},
+      {"loss-in-the-overlap", "rtp_reused"},
+      {"standby-that-does-not-lend", "rtp_reused"}};
   for (const auto& [name, kind] : worlds) {
     const Report report = simulate(World(
         load_scenario(fmt::format("{}/scenarios/splits/{}.toml", LOCKSTEP_SOURCE_DIR, name), {})));
@@ -165,6 +177,12 @@ TEST(TwoSources, KeepThePromiseThatEachShrunkWorldBroke) {
                 testing::Each(testing::Not(testing::StartsWith(kind + " at"))))
         << name;
   }
+}
+
+TEST(TwoSources, ABackupEncoderOnAFarLegShowsNoMomentAgain) {
+  const Report report = simulate(World(load_scenario(
+      LOCKSTEP_SOURCE_DIR "/scenarios/found/lagging-backup-encoder-repeats.toml", {})));
+  EXPECT_THAT(wrong_answers(report), testing::IsEmpty()) << to_text(report);
 }
 
 TEST(TwoSources, NameAPartByItsBytesIfThereIsNoTimeToWaitForSound) {

@@ -70,7 +70,7 @@ TEST(Takeover, TwinsThatPlayAPictureFromDifferentSourcesGiveItOneRtpHeader) {
     const auto other = rtp_headers(twin, site.source.input);
     // The smaller side plays out its source's term, beside the other's spares.
     EXPECT_FALSE(one.contains(lost_at + 60) && other.contains(lost_at + 60)) << lost_at;
-    for (int place = lost_at - 10; place < lost_at + 25; ++place) {
+    for (int place = lost_at - 10; place < lost_at + 35; ++place) {
       ASSERT_EQ(one.at(place), other.at(place)) << lost_at << " " << place;
     }
   }

@@ -221,7 +221,7 @@ TEST(Takeover, WithOneEncoderTheLosingSideOfASplitWaitsForNoKeyframe) {
   const auto [last, first] = heal_a_split(site, kTrouble);
   EXPECT_FALSE(first.traits.keyframe);
   // It has played out its source's term, and gets what was still due as the split healed.
-  EXPECT_LT(first.capture - last.capture, 25 * kFrameTime);
+  EXPECT_LT(first.capture - last.capture, 12 * kFrameTime);
   EXPECT_EQ(logged_gaps(site.edge), first.number - last.number - 1);
   EXPECT_EQ(site.finish(), Site::every_frame());
 }

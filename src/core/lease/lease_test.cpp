@@ -224,7 +224,7 @@ TEST_F(TwelveVoters, AFencedSourceOutlivesEverySiteAndItsOwnRestart) {
   lose_standby();
   set_.move(kFirstEdge, kEnd, 0);
   set_.restart(0, LeasePapers(set_.nodes[0].papers));
-  set_.nodes[0].voter->note_last_call(kLeaseTerm);
+  set_.nodes[0].voter->note_last_call(kLongAgo);
   set_.nodes[0].leads = true;
   set_.run_for(3s);
   EXPECT_TRUE(set_.holds(0));
@@ -293,14 +293,6 @@ TEST(Lease, AnOnlyRelayKeepsAFencedSourceOnAirWhenTheNextMatchHasOtherTakers) {
   set.move(kSources + 1, set.nodes.size(), 0);
   set.run_for(3s);
   EXPECT_TRUE(set.holds(0));
-}
-
-TEST(Lease, ARestartedSourceWaitsOutAVoteThatItMayHaveCastOnTheOtherSideOfASplit) {
-  LeasePapers papers;
-  LeaseVoter voter(papers, Role::kSource, LocalTime{});
-  voter.note_last_call(kLeaseTerm);
-  EXPECT_GE(voter.free_for(id_of(0)), LocalTime{relied_part_of(kLeaseTerm)});
-  EXPECT_LT(voter.free_for(id_of(0)), LocalTime{kLongestTerm});
 }
 
 TEST(Lease, ASourceThatHasNeverMetAnotherNeedsNobodysLeave) {

@@ -13,10 +13,6 @@ inline constexpr Duration kLeaseTerm = 1s;
 /// Sources that are short of processor time give each other longer votes.
 inline constexpr Duration kLongestTerm = 3s;
 
-/// A leader counts on the other source's vote for only so long, since that source must wait as long
-/// after a restart, and edges are to be back within 2 s.
-constexpr Duration relied_part_of(Duration term) { return term * 3 / 4; }
-
 /// What a beacon asks of voters.
 struct Call {
   std::uint64_t epoch = 0;
@@ -81,9 +77,9 @@ class LeaseVoter {
   /// When its votes for all sources but that one end.
   [[nodiscard]] LocalTime free_for(NodeId source) const;
 
-  /// For a source, whose restart would otherwise cost the longest term: the last call that it can
-  /// have answered asked for `term`, and that vote has `ended_by` then, if this is known.
-  void note_last_call(Duration term, LocalTime ended_by = kNever);
+  /// For a source, whose restart would otherwise cost a whole term: the feed shows that the last
+  /// call which it can have answered before its start asked for votes until then.
+  void note_last_call(LocalTime asked_until);
   /// Whether that could still free it sooner. It cannot after the first vote.
   [[nodiscard]] bool awaits_last_call(LocalTime now) const {
     return started_at_ && now < *started_at_ + kLongestTerm;

@@ -202,18 +202,15 @@ bool may_share_pictures(const Ledger& feed, const Ledger& copy, const Match& fou
          time_by_stamps(feed, copy.entries().back());
 }
 
-LocalTime may_be_restamped_until(const Ledger& feed, const Ledger& copy, const Match& found) {
-  if (found.is_told_apart || feed.entries().empty() || copy.entries().empty()) return kLongAgo;
+bool may_hide_lag(const Ledger& feed, const Ledger& copy, const Match& found) {
+  if (found.is_told_apart || feed.entries().empty() || copy.entries().empty()) return false;
   const std::vector<const Entry*> aired = keyframes_of(feed);
   // Two muxers cut sound and scrambled pictures into other frames, and a still's keyframes recur.
   const auto proves_nothing = [&](const Entry* own) {
     return !own->id.is_stamped_video || std::ranges::count(aired, content_of(own), content_of) > 0;
   };
-  if (std::ranges::any_of(keyframes_of(copy), proves_nothing)) return kNever;
-  if (time_by_stamps(feed, copy.entries().back())) return kLongAgo;
-  if (aired.empty()) return kNever;
-  // By then the copy has had that keyframe, if it is going to. Nothing has aired before the first.
-  return feed.entries().front().number == 0 ? kLongAgo : aired.front()->time + Ledger::kMostLag;
+  return std::ranges::any_of(keyframes_of(copy), proves_nothing) ||
+         (aired.empty() && !time_by_stamps(feed, copy.entries().back()));
 }
 
 std::optional<Ledger::Number> first_unaired(const Ledger& feed, const Ledger& copy,

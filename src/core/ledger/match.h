@@ -48,10 +48,9 @@ struct Match {
 /// Whether anything suggests that the copy has the feed's pictures, sooner or later.
 [[nodiscard]] bool may_share_pictures(const Ledger& feed, const Ledger& copy, const Match& found);
 
-/// For a copy that has no pair: until when it may yet be the feed's stream, lagging behind a muxer
-/// that stamps it anew. It is kNever if no keyframe can show that.
-[[nodiscard]] LocalTime may_be_restamped_until(const Ledger& feed, const Ledger& copy,
-                                               const Match& found);
+/// For a copy that has no pair: whether nothing could show it, if it were the feed's stream,
+/// lagging behind a muxer that stamps it anew.
+[[nodiscard]] bool may_hide_lag(const Ledger& feed, const Ledger& copy, const Match& found);
 
 /// The copy's first picture from which on none can have aired, even if the feed has gone on unseen
 /// until `horizon`. Nothing if it has none yet.

@@ -127,15 +127,12 @@ bool Voting::is_to_vote(LocalTime now, Duration term) {
   const Certificate& leader = *routes_.leader();
   const Beacon& beacon = context_.feed.beacon();
   lease_.expect_roll(!papers_.roll && beacon.roll > 0 && !context_.feed.is_former(leader));
-  // It may have answered later calls on the other side of a split. But sources that meet make a new
-  // roll, so there were none if the feed's last leader is still fenced under the roll on our disk.
-  const bool has_not_met = beacon.leave == Leave::kFenced && beacon.roll == papers_.version();
   if (leader.id() == context_.self) {
-    voter_.note_last_call(term, has_not_met ? kLongAgo : kNever);
+    voter_.note_last_call(kLongAgo);
     return false;
   }
   if (!context_.clock.locked(now)) return !voter_.awaits_last_call(now);
-  voter_.note_last_call(term, has_not_met ? context_.clock.to_local(beacon.time) + term : kNever);
+  voter_.note_last_call(context_.clock.to_local(beacon.time) + term);
   return true;
 }
 

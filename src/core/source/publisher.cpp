@@ -422,8 +422,11 @@ void Publisher::sign_beacon(LocalTime now) {
   if (context_.policy.off_air) unseen_since_.reset();
   beacon_.unseen_since = unseen_since_;
   // The numbers of lost pictures go with the frame after them, which tells edges their cause.
-  beacon_.oldest_frame = open_ ? intake_[next_.first_serial].traits.first_lost(next_.first_number)
-                               : next_.first_number;
+  const bool has_next =
+      open_ || (has_departed_ && !is_waiting_ && intake_.holds(next_.first_serial));
+  beacon_.oldest_frame = has_next
+                             ? intake_[next_.first_serial].traits.first_lost(next_.first_number)
+                             : next_.first_number;
   beacon_.oldest_seq = open_ ? open_->start.seq : beacon_.next_seq;
   recent_.describe(beacon_);
   gate_.call_for_votes(now, beacon_);

@@ -633,14 +633,12 @@ std::optional<Duration> Source::recalled_offset(LocalTime now) const {
 LocalTime Source::end_of_repeats(LocalTime now, LocalTime horizon) const {
   const Ledger& feed = placement_.feed();
   if (feed.entries().empty() || placement_.match().pair || intake_.is_on_slate()) return horizon;
-  const LocalTime latest = std::max(horizon, feed.entries().back().time) + Ledger::kMostLag;
   // Nothing tells us how far the legs are apart, and the one on air may be the slower.
   const bool has_far_leg = std::ranges::any_of(framer_.status(now).legs, [](const LegStatus& leg) {
     return !leg.is_slate && (leg.is_fallback || leg.is_down);
   });
-  if (has_far_leg) return latest;
-  return std::clamp(may_be_restamped_until(feed, placement_.input(), placement_.match()), horizon,
-                    latest);
+  if (!has_far_leg && !may_hide_lag(feed, placement_.input(), placement_.match())) return horizon;
+  return std::max(horizon, feed.entries().back().time) + Ledger::kMostLag;
 }
 
 void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
