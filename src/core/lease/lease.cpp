@@ -35,8 +35,8 @@ void Lease::count(LocalTime now, NodeId from, Role role, const LeaseBallot& ball
   if (answered == calls_.end()) return;
   const auto& [call, called_at] = *answered;
   const Vote vote{now + ballot.begins_in,
-                  called_at + (role == Role::kSource ? call.term : kLeaseTerm),
-                  called_at, now, ballot};
+                  called_at + (role == Role::kSource ? call.term : kLeaseTerm), called_at, now,
+                  ballot};
   if (role == Role::kSource) {
     const Duration slower = now - called_at - answer_time_;
     answer_time_ += slower > 0s ? std::min(slower, kMostSlowing) : slower / kAnswersToRecover;
