@@ -30,6 +30,9 @@ In that time a frame that *departs*, by its time or by a margin in its count, wa
 
 The margins could not be deleted. A hot standby that is too far away to lend still signs spares beside a leader's loss, and a successor must still go above what it has not heard of. The wait for sound now ends with the overlap.
 
+With all the rules, 30 small plain `takeover` worlds missed 15 frames, from none, and 3,725 were not played, from 3,493. For 15 `ailing` worlds it was 2, from none, and 1,576, from 1,321.
+The 15 are of one world, in which a leader freezes. Which rule cost them was not traced.
+
 ## The sweep
 
 It ran once, before the last two rules. The earlier sweep had other seeds.
