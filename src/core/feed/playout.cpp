@@ -85,6 +85,11 @@ bool is_more_complete(const Frame& frame, const Frame& other) {
   return flaws(frame.traits) < flaws(other.traits);
 }
 
+bool follows_with_longer_latency(const Frame& frame, const Frame* previous) {
+  return previous != nullptr && frame.number == previous->number + 1 &&
+         frame.latency > previous->latency;
+}
+
 bool is_same_cue(const Cue& one, const Cue& other) {
   return one.frame == other.frame && one.due == other.due &&
          one.latest <= other.latest + kSameWindow && other.latest <= one.latest + kSameWindow;
@@ -486,12 +491,9 @@ void Playout::next_cues(LocalTime now, const std::function<bool(Cue)>& take) con
   for (const auto& [number, frame] : ready_) {
     if (is_superseded(*frame, previous)) continue;
     const LocalTime due = due_of(*frame);
-    if (!is_far && due > now + kCuesShownAhead) {
-      is_far = true;
-      if (previous != nullptr && number == previous->number + 1 &&
-          frame->latency > previous->latency)
-        output_.note_pause(shift_, due);
-    }
+    const bool is_first_far = due > now + kCuesShownAhead && !std::exchange(is_far, true);
+    if (is_first_far && follows_with_longer_latency(*frame, previous))
+      output_.note_pause(shift_, due);
     if (due > until) return;
     if (why_barred(now, *frame, previous)) continue;
 
