@@ -172,6 +172,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 ## CPU and scale
 
 - [What a relay and an edge cost](cost.md)
+- [A feed's own work, against its floor](feeds-floor.md)
 - [What a relay costs when it gathers by slack](cost-of-a-crowd.md)
 - [A relay's cycles, against the floor](sending-path.md)
 - [A relay that is past its core](full-core.md)
