@@ -39,7 +39,13 @@ file(GLOB modules CONFIGURE_DEPENDS src/*/*/CMakeLists.txt lab/*/CMakeLists.txt
                                      bench/*/CMakeLists.txt tests/fuzz/CMakeLists.txt)
 foreach(module IN LISTS modules)
   cmake_path(GET module PARENT_PATH folder)
-  add_subdirectory(${folder})
+  file(GLOB tests ${folder}/*_test.cpp)
+  # Sanitizers see only what a test runs.
+  if(CMAKE_BUILD_TYPE MATCHES Sanitized AND folder MATCHES "/bench/[^/]+$" AND NOT tests)
+    add_subdirectory(${folder} EXCLUDE_FROM_ALL)
+  else()
+    add_subdirectory(${folder})
+  endif()
 endforeach()
 
 if(LOCKSTEP_UNITY)

@@ -1,5 +1,5 @@
-# Two ways to shorten a build that starts from nothing. The presets of .ci/run turn them on. They are
-# off by default, since they hide a missing #include, defeat ccache, and slow a small rebuild.
+# Two ways to shorten a build that starts from nothing. The sanitized presets turn them on. They
+# are off by default, since they hide a missing #include, defeat ccache, and slow a small rebuild.
 # journal/steady-clock.md has what each gains.
 option(LOCKSTEP_PRECOMPILE "Compile the common outside headers once" OFF)
 option(LOCKSTEP_UNITY "Compile several of a folder's files as one" OFF)

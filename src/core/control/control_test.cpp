@@ -669,7 +669,8 @@ TEST_F(SmallSet, ARelayFeedsOnWhileTheFirstEntryReachesItAfterItsEdge) {
     return !loses_entries || datagram.from != source.address || datagram.to != relay.address ||
            datagram.bytes.size() < 200;
   };
-  source.control.serve(network.now, {.kind = Asked::kPropose, .entry = first}, [](auto...) {});
+  source.control.serve(network.now, {.kind = Asked::kPropose, .entry = first},
+                       [](LocalTime, const DeskAnswer&) {});
   const auto stops_feeding = [&] { return !relay.allows("oslo"); };
   EXPECT_FALSE(network.run_until(stops_feeding, 3s));
   EXPECT_EQ(oslo.control.decisions()->position(), first.position());

@@ -455,6 +455,16 @@ TEST_P(LegsWithASlate, NorIfTheNewRunHasOvertakenTheOldWhenItComesOnAir) {
   EXPECT_GE(played().size(), frames_.size() - 180);
 }
 
+TEST_P(LegsWithASlate, DISABLED_SuchARestartCostsAtMost155Pictures) {
+  restart_after(8s);
+  EXPECT_GE(played().size(), frames_.size() - 155) << "too many pictures are left out";
+}
+
+TEST_P(LegsWithASlate, DISABLED_AndSoDoesOneThatOvertakesTheOldRun) {
+  restart_after(2200ms);
+  EXPECT_GE(played().size(), frames_.size() - 155) << "too many pictures are left out";
+}
+
 /// The first leg is 6 s behind. The other is out for a while, and the encoder restarts meanwhile.
 class MissedRestart : public TwoLegs {
  protected:
