@@ -13,6 +13,7 @@ lockstep_in_real_time(kernel "*" COST 12)
 lockstep_in_real_time(app "ApplyTest.*" COST 12)
 # Its nodes have no real-time priority, and it reads why they stall.
 lockstep_in_real_time(app "ProgramTest.AReloadChangesARunning*" PROCESSORS 4)
+lockstep_in_real_time(app "ProgramTest.ManyFeeds*" PROCESSORS 4)
 # An edge has spare threads only on more than two processors.
 lockstep_in_real_time(app "BackupPlayout.*" PROCESSORS 4 COST 12)
 # These only compute, and take minutes under the sanitizers.

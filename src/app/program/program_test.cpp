@@ -50,14 +50,25 @@ class Program {
 
   void signal(int number) const { process_.signal(number); }
   std::optional<int> exit_code() {
-    eventually([this] { return process_.exit_code().has_value(); });
+    eventually([this] {
+      const bool has_ended = process_.exit_code().has_value();
+      pipe_.drain();
+      return has_ended;
+    });
     return process_.exit_code();
   }
 
  private:
+  void take(std::string_view line) {
+    nlohmann::json parsed = nlohmann::json::parse(line, nullptr, false);
+    // Such as a sanitizer's report.
+    ASSERT_TRUE(parsed.is_object()) << line;
+    lines_.push_back(std::move(parsed));
+  }
+
   std::vector<nlohmann::json> lines_;
   size_t seen_ = 0;
-  lab::LinePipe pipe_{[this](auto line) { lines_.push_back(nlohmann::json::parse(line)); }};
+  lab::LinePipe pipe_{[this](auto line) { take(line); }};
   lab::ChildProcess process_;
 };
 
@@ -90,12 +101,16 @@ class ProgramTest : public testing::Test {
     return fmt::format("listen = '{}'\njoin = '{}'\n", kLoopback, parent);
   }
 
-  fs::path configure_source() {
+  void write_clip(const std::string& mbps) const {
     const lab::World world(
-        lab::load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/storm.toml", {"feed.mbps=1"}));
+        lab::load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/storm.toml", {"feed.mbps=" + mbps}));
     lab::Encoder encoder(world);
     std::ofstream clip(folder.path() / "clip.ts");
     for (int datagram = 0; datagram < 2000; ++datagram) clip << text_of(encoder.take());
+  }
+
+  fs::path configure_source() {
+    write_clip("1");
     return configure("source", Role::kSource,
                      fmt::format("listen = '{}'\ninput = 'file:clip.ts?loop=1'", kLoopback));
   }
@@ -148,6 +163,38 @@ TEST_F(ProgramTest, PlaysReloadsAndStops) {
   edge.await("reloaded");
   EXPECT_TRUE(second.is_fed());
 
+  for (Program* program : {&edge, &relay, &source}) {
+    program->signal(SIGTERM);
+    EXPECT_EQ(program->exit_code(), 0);
+  }
+}
+
+// A host calls on more threads only for much work. Under ThreadSanitizer these feeds are that.
+TEST_F(ProgramTest, ManyFeedsPlayAndStopOnSeveralThreads) {
+  write_clip("0.3");
+  std::array<Decoder, 24> decoders;
+  std::vector<std::string> feeds;
+  const std::string threads = "threads = 3\n";
+  std::string inputs = threads;
+  std::string outputs = threads;
+  for (const Decoder& decoder : decoders) {
+    const std::string& feed = feeds.emplace_back(fmt::format("feed-{}", feeds.size()));
+    fs::copy_file(folder.path() / "clip.ts", folder.path() / (feed + ".ts"));
+    inputs += fmt::format("feeds.{0}.input = 'file:{0}.ts?loop=1'\n", feed);
+    outputs += fmt::format("feeds.{}.outputs = '{}'\n", feed, decoder.url());
+  }
+  const fs::path file =
+      configure("source", Role::kSource, fmt::format("listen = '{}'\n{}", kLoopback, inputs));
+  save_credentials(
+      folder.path() / "source.key",
+      authority.admit_source("source", feeds, random_seed(), utc_now(), utc_now() + 2400h));
+  Program source(file);
+  Program relay(
+      configure("relay", Role::kRelay, joining(source.await("started", "listen")) + threads));
+  Program edge(configure("edge", Role::kEdge, joining(relay.await("started", "listen")) + outputs));
+  for (Decoder& decoder : decoders)
+    ASSERT_TRUE(eventually([&] { return decoder.receiver.next() != nullptr; }));
+  sleep_until(local_now() + 3s);
   for (Program* program : {&edge, &relay, &source}) {
     program->signal(SIGTERM);
     EXPECT_EQ(program->exit_code(), 0);

@@ -49,15 +49,15 @@ struct Listener {
   /// Whether all that was sent to it comes, in order and sealed.
   bool hears_all() {
     bool is_right = true;
-    return eventually([&] {
-             while (const ReceivedDatagram* datagram = receiver.next()) {
-               const MutableBytes text = datagram->bytes.subspan(sizeof(wire::DataHeader));
-               is_right &= opener.open(heard, text) && text[0] == static_cast<std::uint8_t>(heard);
-               ++heard;
-             }
-             return heard >= sent;
-           }) &&
-           is_right && heard == sent;
+    const auto has_heard_enough = [&] {
+      while (const ReceivedDatagram* datagram = receiver.next()) {
+        const MutableBytes text = datagram->bytes.subspan(sizeof(wire::DataHeader));
+        is_right &= opener.open(heard, text) && text[0] == static_cast<std::uint8_t>(heard);
+        ++heard;
+      }
+      return heard >= sent;
+    };
+    return eventually(has_heard_enough) && is_right && heard == sent;
   }
 
   UdpSocket socket{kAnyLocalPort};
