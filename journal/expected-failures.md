@@ -58,6 +58,6 @@ import in the tidying. Both showed as crashes in the first run. The old runner w
 
 - The audit still runs only by hand, and the lab still levels lagging inputs by the middle edge.
 - `paced-skip-costs-picture` and `sound-pause-at-constant-rate-false-gap` stay deleted. Each asks the source to take the unsafe side
-  where it [cannot know](../docs/limits.md#what-an-input-cannot-show).
+  where it [cannot know](../docs/limits.md#what-an-input-cannot-show). They [came back later](steady-clock.md#more-tests-that-were-put-back).
 - Most mended scripts count frames or stage a race, so CI does not run them. Their mends rest on tests in virtual time, where they have one.
 - Scripts still share plans and openings: 45 pairs of six lines or more came in. They were left, so that each does what its finder ran.
