@@ -210,21 +210,21 @@ Duration Puller::lead_after_break(FeedTime now) const {
                             std::min<Duration>(lead, terms.last_lead));
 }
 
-FeedTime Puller::whole_until(LocalTime local_now, FeedTime now) {
+FeedTime Puller::whole_until(LocalTime now, FeedTime feed_now) {
   const Duration latency = context_.feed.beacon().latency;
   // From a near supplier, time for the order and two rounds of repair is enough.
   Duration repaired = (3 * (plan_.front().terms.round_trip + kReportDelay)) + kLag;
   // But a relay that has only just been listed starts by its own supplier's distance.
-  if (local_now < awaited_shortlist_at_ + kHeadStart) repaired = kHeadStart;
-  const FeedTime fresh_start = now + std::min({kHeadStart, repaired, latency * 2 / 3});
-  starts_at_ = std::min(starts_at_, now < resumes_at_ ? resumes_at_ : fresh_start);
+  if (now < awaited_shortlist_at_ + kHeadStart) repaired = kHeadStart;
+  const FeedTime fresh_start = feed_now + std::min({kHeadStart, repaired, latency * 2 / 3});
+  starts_at_ = std::min(starts_at_, feed_now < resumes_at_ ? resumes_at_ : fresh_start);
   // Once the latency is shorter, pictures that are not held can be due before the last that is.
   const FeedTime held_until = held_until_ - std::max<Duration>(held_latency_ - latency, 0ms);
-  if (held_until < now + latency) starts_at_ = std::max(starts_at_, held_until - kReportDelay);
-  if (const Duration lead = lead_after_break(now); lead > 0ms) {
-    starts_at_ = std::max(starts_at_, now + lead - main()->meter.slow_transit());
+  if (held_until < feed_now + latency) starts_at_ = std::max(starts_at_, held_until - kReportDelay);
+  if (const Duration lead = lead_after_break(feed_now); lead > 0ms) {
+    starts_at_ = std::max(starts_at_, feed_now + lead - main()->meter.slow_transit());
   }
-  return std::max(context_.feed.expire(std::max(now, starts_at_)), starts_at_);
+  return std::max(context_.feed.expire(std::max(feed_now, starts_at_)), starts_at_);
 }
 
 void Puller::place_orders(LocalTime now, FeedTime feed_now) {
