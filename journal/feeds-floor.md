@@ -49,8 +49,9 @@ The list is replaced if that differs, if the waiting frames have changed, or aft
 With a real edge's own thread stopped for 500 ms, four times, it missed 73 frames before and none after. The price is that a thread which has stalled cannot withdraw a cue:
 a slate that is ordered in the stall may come 700 ms late at that site.
 
-The trial's one failing test was the world `splits` 5100108. That world had since broken without any trial, through two sources' numbers ([the lease](lease.md)), so we take it
-that the trial only moved the timing onto that fault. It was not traced on the old code. The new rule moves no wake-up.
+The trial's one failing test was the world `splits` 5100108, where two edges shared 12 RTP numbers after a takeover. We ran it again on 0.4.0. The trial delays log lines from the first second on,
+so the world takes another random course, with another epoch. At the takeover both courses play the same frames at the same times: one edge resumes at frame 371, and the other at 372.
+So the fault is in the numbers that those frames leave with, not in the cues. It later showed without any trial ([the lease](lease.md)). The new rule moves no wake-up and no log line.
 
 A wrong step: asking for every cue's right in every list. That searches the site's rights by name, 840 times a second for each feed. Now a frame is judged once as it joins, and then at the ends.
 
