@@ -107,7 +107,9 @@ void Host::State::close_if(LocalTime now, const std::function<bool(const OpenFee
     platform_.feed_closing(now, entry.second->node);
     return true;
   });
-  if (closed > 0) reschedule();
+  if (closed == 0) return;
+  peer_feeds_.forget_open_feeds();
+  reschedule();
 }
 
 void Host::State::reschedule() {

@@ -59,22 +59,29 @@ void Host::State::handle_message(LocalTime now, LocalTime arrived, const Peer& f
 void Host::State::handle_feed_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                                       ByteView message) {
   const FeedTag tag = take_tag(message);
-  const std::string* name = message.empty() ? nullptr : peer_feeds_.name_of(now, from.id, tag);
-  OpenFeed* feed = name != nullptr ? find(*name) : nullptr;
+  PeerFeeds::Meaning* meaning = message.empty() ? nullptr : peer_feeds_.meaning_of(now, from, tag);
+  if (meaning == nullptr) return;
+  const std::string& name = meaning->name;
+  if (meaning->feed == nullptr) meaning->feed = find(name);
+  OpenFeed* feed = meaning->feed;
   const bool is_from_edge = from.role() == Role::kEdge;
-  if (feed == nullptr && name != nullptr && is_from_edge &&
-      control_.rights().allows(from.id, *name, dates_.of(now, feed_id(*name), kKeptUnwanted))) {
-    feed = find_or_open(now, *name);
+  if (feed == nullptr && is_from_edge &&
+      control_.rights().allows(from.id, name, dates_.of(now, feed_id(name), kKeptUnwanted))) {
+    feed = find_or_open(now, name);
   }
-  if (feed == nullptr && name != nullptr) stray_bytes_ += message.size();
-  if (feed == nullptr) return;
+  if (feed == nullptr) {
+    stray_bytes_ += message.size();
+    return;
+  }
   const bool is_last_report = is_from_edge && message[0] == static_cast<int>(TreeMessage::kUp) &&
                               now < feed->view.sent_at(from.id) + kReportsAfterRight;
   // An edge is not told of another's rights, and has nothing to give it but the time.
   const bool is_fellows_probe =
       is_from_edge && role() == Role::kEdge && channel_of(message[0]) == Channel::kClock &&
       (feed->view.has_sent_to(from.id) || feed->node.clock().is_on_timeline(message));
-  if (!is_last_report && !is_fellows_probe && !feed->view.admits(now, from)) return;
+  if (!is_last_report && !is_fellows_probe && !meaning->is_published &&
+      !feed->view.admits(now, from))
+    return;
   // A relay that lacks some revocation or right is not even told where the feed stands.
   if (from.role() == Role::kRelay && channel_of(message[0]) == Channel::kTree &&
       role() != Role::kEdge && !control_.may_feed(now, from)) {
@@ -153,11 +160,11 @@ void Host::State::handle_introduction(LocalTime now, const Peer& from,
 void Host::State::handle_hello(LocalTime now, const Peer& from, const Hello& hello) {
   if (!hellos_.receive(now, from, hello)) return;
   for (const Hello::Feed& listed : hello.feeds) {
-    const std::string* name = peer_feeds_.name_of(now, from.id, listed.tag);
-    if (name == nullptr || from.role() != Role::kRelay || listed.unwanted_for >= kKeptUnwanted) {
+    const PeerFeeds::Meaning* meaning = peer_feeds_.meaning_of(now, from, listed.tag);
+    if (meaning == nullptr || from.role() != Role::kRelay || listed.unwanted_for >= kKeptUnwanted) {
       continue;
     }
-    if (OpenFeed* feed = find_or_open(now, *name)) {
+    if (OpenFeed* feed = find_or_open(now, meaning->name)) {
       feed->wanted_at = std::max(feed->wanted_at, now - listed.unwanted_for);
     }
   }
