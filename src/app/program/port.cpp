@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kDatagramsPerClockReading = 8;
 /// Over the average rate: a keyframe or a catch-up from two parents, with repairs.
 constexpr double kBurstFactor = 12;
+/// In datagrams a second. Reading fewer takes under a twentieth of a processor.
+constexpr double kThickRate = 20'000;
+constexpr Duration kKeysLentFor = 1s;
 /// Debian's default is a fifth of this, which holds under 200 packets.
 constexpr int kEnoughBufferBytes = 1 << 20;
 
@@ -42,28 +45,42 @@ bool Port::receive(Host& host, LocalTime until) {
   size_t count = 0;
   behind_ = false;
   for (auto& [turn, station] : stations_) count += receive(turn, station, host, until);
-  received_since_review_ += count;
   return count > 0;
 }
 
 size_t Port::receive(PortRotation::Turn turn, Station& station, Host& host, LocalTime until) {
   size_t count = 0;
   LocalTime now = received_at_ = local_now();
-  while (const ReceivedDatagram* datagram = station.receiver.next()) {
-    if (++count % kDatagramsPerClockReading == 0 || datagram->arrived > now) now = local_now();
-    const auto line = static_cast<LineIndex>(lines_.line_of(datagram->to));
-    replies_[line].note(now, datagram->from, datagram->to);
-    if (rotation_) rotation_->note_heard({line, datagram->from}, turn);
+  const OpeningReceiver::Lender lender = [&host](std::uint32_t index) {
+    return host.links().lend_key(index);
+  };
+  std::optional<std::pair<Address, Address>> ends;
+  LineIndex line = 0;
+  station.receiver.begin_turn();
+  while (true) {
+    const OpeningReceiver::Arrival arrival = station.receiver.next(lender);
+    if (arrival.datagram == nullptr) break;
+    const ReceivedDatagram& datagram = *arrival.datagram;
+    if (++count % kDatagramsPerClockReading == 0 || datagram.arrived > now) now = local_now();
+    // Most datagrams continue a run from one peer.
+    if (!ends || ends->first != datagram.from || ends->second != datagram.to) {
+      ends = {datagram.from, datagram.to};
+      line = static_cast<LineIndex>(lines_.line_of(datagram.to));
+      replies_[line].note(now, datagram.from, datagram.to);
+      if (rotation_) rotation_->note_heard({line, datagram.from}, turn);
+      last_to_.reset();
+    }
     drops_ +=
-        datagram->drops - std::exchange(station.drops, datagram->drops).value_or(datagram->drops);
-    last_to_.reset();
-    host.handle_datagram(now, datagram->arrived, line, datagram->from, datagram->bytes);
+        datagram.drops - std::exchange(station.drops, datagram.drops).value_or(datagram.drops);
+    host.handle_datagram(now, datagram.arrived, line, datagram.from, datagram.bytes,
+                         arrival.opened_by, arrival.lasts);
     if (now >= until) {
       behind_ = true;
       break;
     }
   }
   received_at_ = now;
+  station.received_since_review += count;
   return count;
 }
 
@@ -125,19 +142,28 @@ void Port::flush() {
 }
 
 void Port::leave() {
+  for (auto& [turn, station] : stations_) station.receiver.stop_thread();
   first_.sender.stop_thread();
   flush();
   has_left_ = true;
 }
 
-void Port::start_sender(std::function<void()> prepare) {
-  first_.sender.start_thread(std::move(prepare), end_stuck_node);
+void Port::allow_threads(size_t threads, std::optional<Priority> priority) {
+  const SpareThread::Terms terms{priority, end_stuck_node};
+  const bool is_server = !rotation_;
+  if (is_server && threads > 1) sending_thread_ = terms;
+  if (threads > (is_server ? 2 : 1)) receiving_thread_ = terms;
 }
 
-Duration Port::note_turn(LocalTime now, Duration length, Duration own) {
-  const Duration beyond = load_.note_turn(now, length, own, first_.sender.take_thread_time());
-  first_.sender.use_thread(load_.needs_thread());
-  return beyond;
+void Port::note_turn(LocalTime now, Duration length) {
+  sending_time_ = first_.sender.take_thread_time();
+  Duration work = length + sending_time_;
+  for (auto& [turn, station] : stations_) work += station.receiver.take_thread_time();
+  load_.note_turn(now, work);
+  const bool is_pressed = load_.needs_threads();
+  first_.sender.use_thread(is_pressed ? sending_thread_ : std::nullopt);
+  for (auto& [turn, station] : stations_)
+    station.receiver.use_thread(is_pressed && station.is_thick ? receiving_thread_ : std::nullopt);
 }
 
 void Port::report(const SendFailures& failures) {
@@ -161,8 +187,17 @@ void Port::report(const SendFailures& failures) {
 }
 
 void Port::review(LocalTime now) {
-  const double packets_a_second = static_cast<double>(std::exchange(received_since_review_, 0)) /
-                                  to_seconds(now - std::exchange(reviewed_at_, now));
+  const double seconds = to_seconds(now - std::exchange(reviewed_at_, now));
+  const bool forgets_keys = now >= forget_keys_at_;
+  if (forgets_keys) forget_keys_at_ = now + kKeysLentFor;
+  double packets_a_second = 0;
+  for (auto& [turn, station] : stations_) {
+    const double rate =
+        static_cast<double>(std::exchange(station.received_since_review, 0)) / seconds;
+    station.is_thick = rate > kThickRate;
+    packets_a_second += rate;
+    if (forgets_keys) station.receiver.forget_keys();
+  }
   const double room = static_cast<double>(first_.socket.buffer_bytes()) / kDefaultPacketBytes;
   patience_ = from_seconds(room / (kBurstFactor * (packets_a_second + 1)));
   if (!rotation_) return;
@@ -174,7 +209,7 @@ void Port::review(LocalTime now) {
 
 void Port::watch(std::vector<pollfd>& watched, bool listening) const {
   for (const auto& [turn, station] : stations_) {
-    if (listening) watched.push_back({.fd = station.socket.descriptor(), .events = POLLIN});
+    if (listening) station.receiver.watch(watched);
     station.sender.watch(watched);
   }
 }

@@ -7,12 +7,12 @@
 
 #include <map>
 
+#include "app/program/opening_receiver.h"
+#include "app/program/port_load.h"
 #include "app/program/sealing_sender.h"
-#include "app/program/sending_load.h"
 #include "core/host/host.h"
 #include "os/net/port_rotation.h"
 #include "os/net/reply_addresses.h"
-#include "os/net/udp_receiver.h"
 
 namespace lockstep {
 
@@ -24,7 +24,8 @@ class Port {
   static void try_listen(const Address& listen);
 
   /// Hands the node what has arrived, and stops early at about `until`, so that a flood cannot keep
-  /// it from its deadlines. Returns whether there was anything.
+  /// it from its deadlines. Returns whether there was anything. The host must advance before the
+  /// next call.
   bool receive(Host& host, LocalTime until);
   /// Whether receive() stopped early, and so must be called again without waiting.
   [[nodiscard]] bool behind() const { return behind_; }
@@ -39,11 +40,12 @@ class Port {
   /// has the port.
   void leave();
 
-  /// For a server: starts a thread that seals and sends whenever the turns grow long. That calls
-  /// `prepare` first. Throws std::system_error.
-  void start_sender(std::function<void()> prepare);
-  /// As SendingLoad's.
-  Duration note_turn(LocalTime now, Duration length, Duration own);
+  /// Lets it start threads whenever the turns grow long, so that up to `threads` run with the
+  /// host's own. A server's first one sends, and the next receives.
+  void allow_threads(size_t threads, std::optional<Priority> priority);
+  void note_turn(LocalTime now, Duration length);
+  /// As PortLoad's, for the turn that was noted last.
+  Duration senders_excess(Duration own) { return load_.senders_excess(own, sending_time_); }
 
   /// Call it a few times a second.
   void review(LocalTime now);
@@ -64,10 +66,13 @@ class Port {
         : socket(listen, /*shared=*/false, /*interface=*/0, lasting_name) {}
 
     UdpSocket socket;
-    UdpReceiver receiver{socket};
+    OpeningReceiver receiver{socket};
     SealingSender sender{socket};
     /// The kernel's count of the arrivals that it had no room for, which an upgrade does not reset.
     std::optional<std::uint32_t> drops;
+    size_t received_since_review = 0;
+    /// So much arrives that a thread would be worth its wakings.
+    bool is_thick = false;
   };
 
   size_t receive(PortRotation::Turn turn, Station& station, Host& host, LocalTime until);
@@ -89,7 +94,6 @@ class Port {
   bool has_left_ = false;
   Duration patience_{};
   LocalTime reviewed_at_ = kLongAgo;
-  size_t received_since_review_ = 0;
   std::uint64_t drops_ = 0;
   LocalTime received_at_ = kLongAgo;
   /// The last datagram's ends: most datagrams continue a run to one peer.
@@ -97,7 +101,12 @@ class Port {
   std::optional<Origin> last_from_;
   /// Null if that datagram was discarded.
   SealingSender* last_sender_ = nullptr;
-  SendingLoad load_;
+  PortLoad load_;
+  std::optional<SpareThread::Terms> sending_thread_;
+  std::optional<SpareThread::Terms> receiving_thread_;
+  /// What the sending thread worked in the last turn.
+  Duration sending_time_{};
+  LocalTime forget_keys_at_ = kLongAgo;
 };
 
 }  // namespace lockstep

@@ -10,6 +10,7 @@
 #include "os/io/srt_peers.h"
 #include "os/net/os_clock.h"
 #include "os/net/scheduling.h"
+#include "os/net/throttling.h"
 
 namespace lockstep {
 namespace {
@@ -172,11 +173,9 @@ void Runtime::start() {
   ends_.keep_apart_from_backup();
   const std::optional<Priority> priority = priority_of(config_);
   const bool realtime = priority && raise_priority(*priority);
-  if (config_.role() != Role::kEdge && usable_cores() > 1) {
-    port_.start_sender([priority] {
-      if (priority) raise_priority(*priority);
-    });
-  }
+  const auto processors =
+      static_cast<size_t>(std::min(static_cast<double>(usable_cores()), processor_quota()));
+  port_.allow_threads(std::min(config_.threads.value_or(processors), processors), priority);
   const bool locked = config_.realtime && lock_memory();
   report({.name = "started",
           .message = fmt::format("{} {} of the set {}", to_string(config_.role()), config_.name(),
@@ -223,6 +222,7 @@ void Runtime::take_turn() {
   const LocalTime end = local_now();
   const Duration sending = end - jobs_ended_at_;
   sending_time_ = std::max(sending_time_ * 7 / 8, sending);
+  port_.note_turn(end, end - start);
   if (is_server) {
     // Receiving for longer than its share is a flood's doing, which no shedding of children cures.
     const Duration work =
@@ -230,7 +230,7 @@ void Runtime::take_turn() {
     const double own = to_seconds(thread_time() - had_core) / to_seconds(end - start + 1ns);
     // The sending thread's time counts in place of this one's, if it is the busier.
     Duration ran = from_seconds(to_seconds(work) * std::min(own, 1.0));
-    ran += port_.note_turn(end, end - start, ran);
+    ran += port_.senders_excess(ran);
     host_.note_busy(end, std::max(work, ran), std::max(work, ran) - ran);
   }
   // The time for which other programs kept this thread from waking is as lost as that of its work.

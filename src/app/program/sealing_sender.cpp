@@ -1,9 +1,6 @@
 #include "app/program/sealing_sender.h"
 
-#include <pthread.h>
-
 #include <algorithm>
-#include <future>
 
 #include "core/link/links.h"
 #include "os/net/os_clock.h"
@@ -25,28 +22,8 @@ void SealingSender::Batch::clear() {
   unsealed.clear();
 }
 
-void SealingSender::start_thread(std::function<void()> prepare, Watchdog::Alarm alarm) {
-  doorbell_.emplace();
-  std::promise<void> started;
-  std::future<void> start = started.get_future();
-  thread_ = std::thread(
-      [this, prepare = std::move(prepare), alarm, started = std::move(started)]() mutable {
-        pthread_setname_np(pthread_self(), "sender");
-        prepare();
-        std::optional<Watchdog> watchdog;
-        try {
-          watchdog.emplace(alarm);
-        } catch (const std::system_error&) {
-          return started.set_exception(std::current_exception());
-        }
-        started.set_value();
-        work(*watchdog);
-      });
-  start.get();
-}
-
 void SealingSender::stop_thread() {
-  if (!thread_.joinable()) return;
+  uses_thread_ = false;
   {
     const std::scoped_lock lock(mutex_);
     is_stopping_ = true;
@@ -70,7 +47,7 @@ void SealingSender::dispatch(bool is_flush) {
   open_->is_flush = is_flush;
   const bool is_empty = open_->datagrams.runs().empty();
   std::unique_lock lock(mutex_);
-  if (std::exchange(has_rung_, false)) doorbell_->clear();
+  if (std::exchange(has_rung_, false)) doorbell_.clear();
   has_sent_.wait(lock, [&] {
     return is_empty || queued_.empty() ||
            (queued_.size() < kMostQueued && local_now() < queued_.front()->queued_at + kLongestLag);
@@ -81,7 +58,7 @@ void SealingSender::dispatch(bool is_flush) {
   }
   sent_.clear();
 
-  if (queued_.empty() && (is_empty || !wants_thread_ || !thread_.joinable())) {
+  if (queued_.empty() && (is_empty || !uses_thread_)) {
     send(*open_);
     note_outcome();
     open_->clear();
@@ -126,7 +103,7 @@ void SealingSender::work(Watchdog& watchdog) {
     note_outcome();
     sent_.push_back(std::move(queued_.front()));
     queued_.pop_front();
-    if (queued_.empty() && !full_.empty() && !std::exchange(has_rung_, true)) doorbell_->ring();
+    if (queued_.empty() && !full_.empty() && !std::exchange(has_rung_, true)) doorbell_.ring();
     has_sent_.notify_one();
   }
 }
@@ -136,7 +113,7 @@ void SealingSender::watch(std::vector<pollfd>& watched) const {
   if (queued_.empty()) {
     sender_.watch(watched);
   } else {
-    watched.push_back({.fd = doorbell_->fd(), .events = POLLIN});
+    watched.push_back({.fd = doorbell_.fd(), .events = POLLIN});
   }
 }
 

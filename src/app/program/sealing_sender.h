@@ -4,7 +4,7 @@
 //
 // The host's thread numbers each datagram and lays it out in a batch. A batch that another thread
 // sends has to cross between processors, which costs cycles and a waking. So the thread is used
-// only while the host is short of time; see sending_load.h.
+// only while the host is short of time; see port_load.h.
 //
 // The keys' contexts and the UdpSender belong to the thread while any batch is queued, and to the
 // host while none is. So batches leave in order, and no context seals on two threads at once.
@@ -14,12 +14,11 @@
 #include <deque>
 #include <functional>
 #include <mutex>
-#include <thread>
 
 #include "core/crypto/cipher.h"
 #include "os/net/doorbell.h"
+#include "os/net/spare_thread.h"
 #include "os/net/udp_sender.h"
-#include "os/net/watchdog.h"
 
 namespace lockstep {
 
@@ -32,12 +31,13 @@ class SealingSender {
   SealingSender(const SealingSender&) = delete;
   SealingSender& operator=(const SealingSender&) = delete;
 
-  /// The thread calls `prepare` first, and `alarm` if it is ever stuck. Throws std::system_error.
-  void start_thread(std::function<void()> prepare, Watchdog::Alarm alarm);
-  /// Returns when the thread has sent all that it was given, and has ended.
+  /// With terms, batches go to the thread from when it has started. Call it again until then.
+  /// Returns whether they do.
+  bool use_thread(const std::optional<SpareThread::Terms>& terms) {
+    return uses_thread_ = terms && thread_.start(*terms);
+  }
+  /// Returns when the thread has sent all that it was given, and has ended for good.
   void stop_thread();
-  /// Whether batches go to the thread, if there is one.
-  void use_thread(bool is_wanted) { wants_thread_ = is_wanted; }
   /// For how long the thread has worked since the last call.
   Duration take_thread_time() { return Duration(thread_time_.exchange(0)); }
 
@@ -81,7 +81,7 @@ class SealingSender {
   std::unique_ptr<Batch> open_ = std::make_unique<Batch>();
   /// The last is the likeliest to be in the cache.
   std::vector<std::unique_ptr<Batch>> spare_;
-  bool wants_thread_ = false;
+  bool uses_thread_ = false;
 
   mutable std::mutex mutex_;
   std::condition_variable has_work_;
@@ -97,8 +97,8 @@ class SealingSender {
   std::atomic<bool> is_any_full_ = false;
   std::atomic<Duration::rep> thread_time_ = 0;
   /// Rung when the thread has finished, and has left datagrams waiting for room.
-  std::optional<Doorbell> doorbell_;
-  std::thread thread_;
+  Doorbell doorbell_;
+  SpareThread thread_{"sender", std::bind_front(&SealingSender::work, this)};
 };
 
 }  // namespace lockstep

@@ -7,7 +7,6 @@
 #include <future>
 #include <random>
 
-#include "app/program/sending_load.h"
 #include "core/link/wire.h"
 #include "os/net/test_helpers.h"
 #include "os/net/test_network.h"
@@ -35,6 +34,7 @@ class WatchedGcm final : public Gcm {
             Tag /*tag*/) override {
     return false;
   }
+  [[nodiscard]] std::shared_ptr<Gcm> clone() const override { return nullptr; }
 
  private:
   std::function<void()> before_;
@@ -70,8 +70,12 @@ struct Listener {
 
 struct Server {
   explicit Server(const Address& listen = kAnyLocalPort) : socket(listen) {
-    sender.start_thread([] {}, exit_as_stuck);
-    sender.use_thread(true);
+    EXPECT_TRUE(eventually([this] { return use_thread(true); }));
+  }
+
+  bool use_thread(bool is_wanted) {
+    const SpareThread::Terms terms{.alarm = exit_as_stuck};
+    return sender.use_thread(is_wanted ? std::optional(terms) : std::nullopt);
   }
 
   void add(Listener& to, const Cipher& key, size_t count = 1, size_t size = 1200) {
@@ -100,7 +104,7 @@ TEST(SealingSender, KeepsEachPeersOrderWhicheverThreadSends) {
   for (int round = 0; round < 60; ++round) {
     const Cipher key = key_that_calls([&] { ++sealed_by.at(std::this_thread::get_id() == host); });
     for (int turn = 0; turn < 3; ++turn) {
-      server.sender.use_thread(round > 0 && random() % 3 != 0);
+      server.use_thread(round > 0 && random() % 3 != 0);
       for (Listener& peer : peers) {
         server.add(peer, key, random() % 2 * (random() % 3), 30 + (random() % 100));
         server.add(peer, key, turn == round % 3 ? 20 + (random() % 10) : 0);
@@ -121,7 +125,7 @@ TEST(SealingSender, TheHostWaitsForAThreadThatIsBehindAndDoesNotOvertakeIt) {
   server.add(peer, key_that_calls([opened = gate.get_future().share()] { opened.wait(); }));
   server.sender.flush();
   sleep_until(local_now() + 10ms);
-  server.sender.use_thread(false);
+  server.use_thread(false);
   server.add(peer, Cipher(SecretSeed{}));
   const auto flushed = std::async(std::launch::async, [&] { server.sender.flush(); });
   EXPECT_EQ(flushed.wait_for(20ms), std::future_status::timeout);
@@ -203,35 +207,6 @@ TEST(SealingSenderDeathTest, AThreadThatIsStuckEndsTheProcess) {
     server.sender.flush();
   };
   EXPECT_EXIT(get_stuck(), testing::ExitedWithCode(kStuck), "");
-}
-
-/// A second of turns that are 2 ms apart. Returns the share of it that was added to the host's.
-double run_second(SendingLoad& load, LocalTime& now, Duration host, Duration sending) {
-  Duration added{};
-  // The thread's time is reported unevenly, since its batches end in any turn.
-  for (int turn = 0; turn < 500; ++turn)
-    added += load.note_turn(now += 2ms, host, host, turn % 5 == 4 ? 5 * sending : 0ns);
-  return to_seconds(added);
-}
-
-TEST(SendingLoad, WantsTheThreadOnlyWhileTheHostWouldBeShortOfTime) {
-  SendingLoad load;
-  LocalTime now{};
-  run_second(load, now, 500us, 0ns);
-  EXPECT_FALSE(load.needs_thread());
-  run_second(load, now, 1500us, 0ns);
-  EXPECT_TRUE(load.needs_thread());
-  run_second(load, now, 500us, 1000us);
-  EXPECT_TRUE(load.needs_thread());
-  run_second(load, now, 200us, 400us);
-  EXPECT_FALSE(load.needs_thread());
-}
-
-TEST(SendingLoad, CountsTheBusierThread) {
-  SendingLoad load;
-  LocalTime now{};
-  EXPECT_NEAR(run_second(load, now, 600us, 1800us), 0.6, 0.01);
-  EXPECT_EQ(run_second(load, now, 1000us, 900us), 0);
 }
 
 }  // namespace

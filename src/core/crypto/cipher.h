@@ -14,6 +14,9 @@ class Cipher {
   explicit Cipher(const SecretSeed& key);
   explicit Cipher(std::shared_ptr<Gcm> gcm) : gcm_(std::move(gcm)) {}
 
+  /// The same key, for another thread.
+  [[nodiscard]] Cipher with_own_context() const { return Cipher(gcm_->clone()); }
+
   /// No nonce may be used twice.
   void seal(std::uint64_t nonce, MutableBytes text_and_tag, ByteView associated = {});
   /// On failure the text is garbage.

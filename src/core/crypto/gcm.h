@@ -20,6 +20,8 @@ class Gcm {
   virtual ~Gcm() = default;
   virtual void seal(const Iv& iv, ByteView associated, MutableBytes text, Tag tag) = 0;
   virtual bool open(const Iv& iv, ByteView associated, MutableBytes text, Tag tag) = 0;
+  /// The same key, with a context of its own.
+  [[nodiscard]] virtual std::shared_ptr<Gcm> clone() const = 0;
 };
 
 /// Runs anywhere.

@@ -39,6 +39,10 @@ class IpsecMbGcm final : public Gcm {
     return crypto_verify_16(expected.data(), tag.data()) == 0;
   }
 
+  [[nodiscard]] std::shared_ptr<Gcm> clone() const override {
+    return std::make_shared<IpsecMbGcm>(*this);
+  }
+
  private:
   void transform(aes_gcm_enc_dec_t routine, const Iv& iv, ByteView associated, MutableBytes text,
                  Tag tag) const {

@@ -17,6 +17,9 @@ class OpensslGcm final : public Gcm {
     static const EVP_CIPHER* const gcm = EVP_CIPHER_fetch(nullptr, "AES-256-GCM", nullptr);
     require(EVP_CipherInit_ex2(context_.get(), gcm, key.data(), nullptr, 1, nullptr));
   }
+  explicit OpensslGcm(const EVP_CIPHER_CTX* original) {
+    require(EVP_CIPHER_CTX_copy(context_.get(), original));
+  }
 
   void seal(const Iv& iv, ByteView associated, MutableBytes text, Tag tag) override {
     transform(true, iv, associated, text);
@@ -30,6 +33,10 @@ class OpensslGcm final : public Gcm {
     require(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag.data()));
     int size = 0;
     return EVP_CipherFinal_ex(context_.get(), tag.data(), &size) == 1;
+  }
+
+  [[nodiscard]] std::shared_ptr<Gcm> clone() const override {
+    return std::make_shared<OpensslGcm>(context_.get());
   }
 
  private:

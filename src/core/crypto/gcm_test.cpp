@@ -23,6 +23,7 @@ TEST(Gcm, EitherLibraryOpensWhatTheOtherSealedAndNothingElse) {
     const Gcm::Iv iv{static_cast<std::uint8_t>(round), static_cast<std::uint8_t>(round >> 8U)};
     const Bytes associated = random_bytes(random, random.below(3) * 16);
     const Bytes plain = random_bytes(random, round / 2);
+    if (round % 7 == 0) opener = opener->clone();
     Bytes text = plain;
     std::array<std::uint8_t, kTagBytes> tag{};
     sealer->seal(iv, associated, text, tag);

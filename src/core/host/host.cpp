@@ -104,13 +104,14 @@ void Host::set_feeds(LocalTime now, std::vector<FeedSettings> feeds) {
 void Host::set_priority(std::vector<std::string> feeds) { state_->priority_ = std::move(feeds); }
 
 void Host::handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
-                           MutableBytes datagram) {
+                           MutableBytes datagram, KeySerial opened_by, bool lasts) {
   state_->downlinks_.add_note({.kind = LineNote::Kind::kDatagram,
                                .from = {.line = line},
                                .arrived = arrived,
                                .packet = {.wire_bytes = datagram.size() + kIpUdpBytes}});
   state_->turn_.wait = std::max(state_->turn_.wait, now - arrived);
-  state_->links_.handle_datagram(now, arrived, line, from, datagram);
+  state_->datagram_lasts_ = lasts;
+  state_->links_.handle_datagram(now, arrived, line, from, datagram, opened_by);
 }
 
 void Host::handle_date(LocalTime now, UtcTime date) {

@@ -75,9 +75,11 @@ class Host {
   /// Which feeds get a short line first. Those not listed come last, and equally.
   void set_priority(std::vector<std::string> feeds);
 
-  /// `arrived` is when the datagram reached the machine, and never too early.
+  /// `arrived` is when the datagram reached the machine, and never too early. One that `lasts` is
+  /// not copied: it stays as it is until the next advance() has returned.
   void handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
-                       MutableBytes datagram);
+                       MutableBytes datagram, KeySerial opened_by = KeySerial::kNone,
+                       bool lasts = false);
   /// The host's date at `now`. Call it at the start and a few times a second.
   void handle_date(LocalTime now, UtcTime date);
 

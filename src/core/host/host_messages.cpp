@@ -101,7 +101,9 @@ void Host::State::handle_feed_message(LocalTime now, LocalTime arrived, const Pe
   schedule_[feed->place].wake = kLongAgo;
   const bool may_feed =
       role() != Role::kEdge && asks_for_feed(message) && control_.may_feed(now, from);
-  feed->messages.push({{arrived, &from, path, may_feed}, downlinks_.add_note()}, message);
+  const OpenFeed::Queued queued{{arrived, &from, path, may_feed}, downlinks_.add_note()};
+  datagram_lasts_ ? feed->messages.push_lasting(queued, message)
+                  : feed->messages.push(queued, message);
 }
 
 void Host::State::handle_host_message(LocalTime now, LocalTime arrived, const Peer& from,

@@ -134,6 +134,8 @@ class Host::State final : LinkListener, EventSink {
   std::uint64_t junk_before_turn_ = 0;
   Uplinks uplinks_{links_};
   bool has_children_ = false;
+  /// The one that is being handled stays valid until the jobs have run.
+  bool datagram_lasts_ = false;
   OwnRights own_rights_{links_, control_, dates_, platform_};
 
   std::vector<FeedSettings> listed_;

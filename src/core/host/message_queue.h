@@ -18,6 +18,11 @@ class MessageQueue {
     bytes_.insert(bytes_.end(), body.begin(), body.end());
   }
 
+  /// Makes no copy, so `message` must last until drain().
+  void push_lasting(const Label& label, ByteView message) {
+    entries_.push_back({label, message.size(), message.data()});
+  }
+
   void drop_if(auto is_unwanted) {
     for (Entry& entry : entries_) entry.is_dropped |= is_unwanted(entry.label);
   }
@@ -26,8 +31,9 @@ class MessageQueue {
   void drain(auto handle) {
     ByteView rest = bytes_;
     for (const Entry& entry : entries_) {
-      if (!entry.is_dropped) handle(entry.label, rest.first(entry.size));
-      rest = rest.subspan(entry.size);
+      const ByteView message(entry.lasting != nullptr ? entry.lasting : rest.data(), entry.size);
+      if (entry.lasting == nullptr) rest = rest.subspan(entry.size);
+      if (!entry.is_dropped) handle(entry.label, message);
     }
     entries_.clear();
     bytes_.clear();
@@ -37,6 +43,8 @@ class MessageQueue {
   struct Entry {
     Label label;
     size_t size = 0;
+    /// Null if it lies in `bytes_`.
+    const std::uint8_t* lasting = nullptr;
     bool is_dropped = false;
   };
 

@@ -105,6 +105,7 @@ struct Endpoint {
   Digest prologue;
   Admission admission;
   IndexTable indexes;
+  std::uint64_t sessions_made = 0;
   LinkCounters counters;
   DatagramSink& network;
   EventSink& events;

@@ -23,12 +23,13 @@ struct Session {
     ReplayWindow received;
   };
 
-  Session(LocalTime now, Link& owner, LinkAgreement& agreement);
+  Session(LocalTime now, Link& owner, LinkAgreement& agreement, KeySerial own_serial);
   Counts& counts_of(const Path& path);
 
   Link& link;
   Cipher sealer;
   Cipher opener;
+  KeySerial serial;
   wire::Index their_index;
   /// The peer is known to hold these keys.
   bool confirmed = true;

@@ -7,6 +7,7 @@
 #include "core/base/host_name.h"
 #include "core/crypto/record.h"
 #include "core/link/message_type.h"
+#include "core/link/opening.h"
 
 namespace lockstep {
 namespace {
@@ -84,7 +85,7 @@ void LinkTable::announce(LocalTime now, const Link& link) {
 }
 
 void LinkTable::handle_data(LocalTime now, LocalTime arrived, const Remote& from,
-                            MutableBytes datagram) {
+                            MutableBytes datagram, KeySerial opened_by) {
   LinkCounters& counters = endpoint_.counters;
   if (datagram.size() <= kSealBytes) {
     ++counters.dropped_malformed;
@@ -102,12 +103,15 @@ void LinkTable::handle_data(LocalTime now, LocalTime arrived, const Remote& from
     return;
   }
   Session& session = *named->second;
-  prefetch(session);
+  if (std::exchange(last_index_, index) != index) {
+    prefetch(session);
+    prefetch(session.link);
+  }
   Link& link = session.link;
-  prefetch(link);
   last_found_ = &link;
   PathState* path = link.find({link.peer.id, from.line, header.counter.sender_line()});
-  if (path == nullptr || header.counter.receiver_line() != from.line) {
+  if (path == nullptr || header.counter.receiver_line() != from.line ||
+      (opened_by != KeySerial::kNone && opened_by != session.serial)) {
     ++counters.dropped_stale;
     return;
   }
@@ -118,7 +122,7 @@ void LinkTable::handle_data(LocalTime now, LocalTime arrived, const Remote& from
     ++counters.dropped_replayed;
     return;
   }
-  if (!session.opener.open(header.counter.word, datagram.subspan(sizeof header))) {
+  if (opened_by == KeySerial::kNone && !open_datagram(session.opener, datagram)) {
     ++counters.dropped_forged;
     return;
   }

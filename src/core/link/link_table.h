@@ -23,7 +23,8 @@ class LinkTable {
   Installed install(LocalTime now, LinkAgreement agreement, bool confirmed, bool replaces_broken);
   void announce(LocalTime now, const Link& link);
 
-  void handle_data(LocalTime now, LocalTime arrived, const Remote& from, MutableBytes datagram);
+  void handle_data(LocalTime now, LocalTime arrived, const Remote& from, MutableBytes datagram,
+                   KeySerial opened_by);
   /// Ends links that are silent, revoked or expired.
   void sweep(LocalTime now);
   void end_all(LocalTime now);
@@ -76,6 +77,8 @@ class LinkTable {
   FlatMap<NodeId, std::unique_ptr<Link>> links_;
   /// Packets leave in runs to one peer.
   Link* last_found_ = nullptr;
+  /// They arrive in runs too.
+  wire::Index last_index_ = 0;
   std::unordered_map<Address, Link*> by_address_;
   /// The links that have several paths.
   std::map<NodeId, Link*> with_choice_;

@@ -5,6 +5,7 @@
 #include "core/base/ensure.h"
 #include "core/base/host_name.h"
 #include "core/link/dialer.h"
+#include "core/link/opening.h"
 #include "core/link/responder.h"
 
 namespace lockstep {
@@ -235,18 +236,24 @@ void Links::set_line_address(LineIndex line, std::optional<Address> address) {
 }
 
 void Links::handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
-                            MutableBytes datagram) {
+                            MutableBytes datagram, KeySerial opened_by) {
   ensure(line < lines().size(), "a datagram arrives by one of the node's lines");
   LinkCounters& counters = state_->endpoint.counters;
   ++counters.packets_received;
   counters.bytes_received += datagram.size();
   counters.lines[line].bytes_received += datagram.size();
   if (!datagram.empty() && wire::PacketType{datagram[0]} == wire::PacketType::kData) {
-    state_->table.handle_data(now, arrived, {line, from}, datagram);
+    state_->table.handle_data(now, arrived, {line, from}, datagram, opened_by);
   } else {
     state_->next_sweep = std::min(state_->next_sweep, now + kSweepInterval);
     state_->handle_handshake(now, {line, from}, datagram);
   }
+}
+
+std::optional<LentKey> Links::lend_key(std::uint32_t index) const {
+  const auto named = state_->endpoint.indexes.find(index);
+  if (named == state_->endpoint.indexes.end() || named->second == nullptr) return std::nullopt;
+  return LentKey{named->second->opener.with_own_context(), named->second->serial};
 }
 
 void Links::advance(LocalTime now) {

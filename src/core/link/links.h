@@ -29,6 +29,10 @@ inline constexpr size_t kSafeMessageBytes =
     kDefaultPacketBytes - kIpUdpBytes - kSealBytes - kFeedTagBytes;
 
 class Cipher;
+struct LentKey;
+
+/// Names a session's key. A node never uses a number twice, as it may an index.
+enum class KeySerial : std::uint64_t { kNone };
 
 /// Seals a link's datagrams in place. They are of `size` bytes each, and lie end to end.
 void seal_datagrams(Cipher& key, MutableBytes datagrams, size_t size);
@@ -252,9 +256,12 @@ class Links final : public FeedLinks {
   [[nodiscard]] const std::vector<LineSettings>& lines() const override;
   void set_line_address(LineIndex line, std::optional<Address> address);
 
-  /// `datagram` is opened in place. Messages of Channel::kLink are not passed on.
+  /// `datagram` is opened in place, unless a lent key has done that. Messages of Channel::kLink are
+  /// not passed on.
   void handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,
-                       MutableBytes datagram);
+                       MutableBytes datagram, KeySerial opened_by = KeySerial::kNone);
+  /// For the session with that index, if there is one; see opening.h.
+  [[nodiscard]] std::optional<LentKey> lend_key(std::uint32_t index) const;
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const;
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "core/link/opening.h"
 #include "core/link/test_network.h"
 #include "core/link/wire.h"
 
@@ -55,6 +56,30 @@ TEST_F(LinksTest, CarriesMessagesAndNamesThePeer) {
   network.run_for(20ms);
   EXPECT_THAT(relay->messages, ElementsAre(Bytes{0x10, 1, 2, 3}));
   EXPECT_EQ(size, 4 + kSealBytes);
+}
+
+TEST_F(LinksTest, TakesWhatALentKeyHasOpenedOnceAndOnlyForThatKeysSession) {
+  connect();
+  Bytes datagram;
+  network.tamper = [&](Datagram& sent) {
+    datagram = sent.bytes;
+    return false;
+  };
+  edge.links.send(network.now, relay->id(), numbered(1));
+  network.run_for(1ms);
+  const std::uint32_t index = session_index_of(datagram).value();
+  EXPECT_FALSE(relay->links.lend_key(index ^ 1U));
+  LentKey key = relay->links.lend_key(index).value();
+  ASSERT_TRUE(open_datagram(key.cipher, datagram));
+
+  const auto deliver = [&](KeySerial opened_by) {
+    relay->links.handle_datagram(network.now, network.now, 0, edge.address, datagram, opened_by);
+  };
+  deliver(KeySerial{static_cast<std::uint64_t>(key.serial) + 1});
+  EXPECT_THAT(relay->messages, ElementsAre());
+  deliver(key.serial);
+  deliver(key.serial);
+  EXPECT_THAT(relay->messages, ElementsAre(numbered(1)));
 }
 
 TEST_F(LinksTest, InitiatorSendsAfterOneRoundTrip) {

@@ -42,6 +42,9 @@ class UdpReceiver {
   const ReceivedDatagram* next();
   /// Whether it has taken more from the socket than next() has given.
   [[nodiscard]] bool holds_more() const { return !rest_.empty() || opened_ < count_; }
+  /// Whether the datagram is of the batch that emptied the socket. It then stays valid until the
+  /// call after the one that returns null.
+  [[nodiscard]] bool is_in_last_batch() const { return emptied_; }
 
  private:
   static constexpr size_t kBatch = 32;
