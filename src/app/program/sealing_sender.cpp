@@ -47,11 +47,11 @@ void SealingSender::dispatch(bool is_flush) {
   open_->is_flush = is_flush;
   const bool is_empty = open_->datagrams.runs().empty();
   std::unique_lock lock(mutex_);
-  if (std::exchange(has_rung_, false)) doorbell_.clear();
   has_sent_.wait(lock, [&] {
     return is_empty || queued_.empty() ||
            (queued_.size() < kMostQueued && local_now() < queued_.front()->queued_at + kLongestLag);
   });
+  if (std::exchange(has_rung_, false)) doorbell_.clear();
   for (std::unique_ptr<Batch>& batch : sent_) {
     batch->clear();
     spare_.push_back(std::move(batch));
