@@ -105,3 +105,69 @@ The browser's pair passed twice with an edge that was frozen briefly, so it now 
 
 We tried 116 mended scripts that looked short and concern no legs, standbys or splits. 57 passed within 32 s. Those ran three more times, three or four to a lane: under short stalls, with none, and under stalls of about 300 ms.
 One failed under stalls, since it measures the speed of a write. Three scripts of inputs failed on a later build, stalls or none, so none of that kind was added. Of the other 45, one is in `pair.*` and 44 joined `steady.txt`.
+
+## A failure that was no stall
+
+A submission was refused for `NetworksTest.ARelayBehindAForwardedPortIsFoundAndFollowedByItsName`. Its edge left a relay that "fell silent", in a run whose clock had stood for a tenth of the time.
+
+| guess | what we found |
+| --- | --- |
+| A sleep in the kernel that the clock misses: a page fault, a page's migration, or a lock whose holder is outside the lane | Wrong. A watcher sampled every thread of the lanes each 10 ms. In a whole pass, the only such sleeps of over 80 ms were a tool's as it ended |
+| `fsync`, or a thread that the relay starts | Wrong. Its folder is in memory, and `strace` showed neither on its own thread |
+| The link's handshake, whose finish is repeated for 3 s | Wrong. The time fitted only because the test is regular |
+| A fault of the product | Right. See [first-rights-stop-relays](bugs/first-rights-stop-relays.md#again-for-a-relay-with-an-empty-log) |
+
+We ran the test's first 6 s over and over, twenty at once on eight processors. It went wrong in 8 of 534 runs, also where the clock had stood for 0.00 s.
+A capture at the router showed the relay talking to the source all along, while it sent its edge nothing of the feed for 200 ms. With the mend, 0 of 546 went wrong. The test is unchanged.
+
+We had nearly made the clock stop for any thread's uninterruptible sleep. That would have mended nothing, and hidden a node that waits for its disk.
+Five passes of the whole gate would most likely have missed a fault of 1.5%. So a test that loses packets at random is best traced by hundreds of repeats of its own.
+
+## A shorter run
+
+A cold run took 22.8 and 23.4 minutes, and about 595 core-minutes. These are samples in processor time, one run each, on the full machine.
+
+| change | sample | verdict |
+| --- | --- | --- |
+| clang-tidy reads each group of files as one | Parsing was 72% of its time. A group of 13 tests took 26 s, where one of them alone took 17. The whole step took 43 core-minutes, where it had taken 82 and 88; that includes two groups that had true findings and were read again | Chosen. An unused `using` is missed if another file of the group has the same one and uses it |
+| clang-tidy with a folder's header precompiled | 10.1 s for 17.3, and 3.7 for 6.4 | No. It gains less, and needs a header for each folder |
+| The release build without the precompiled header | The header had saved 6% in eight files | Chosen, at that cost. With clang-tidy in groups, nothing else would find a missing `#include`. The second compilation of files with warnings is gone too |
+| GCC collects no garbage below 1 GiB | 3, 4 and 13% less in three files | Chosen |
+| No benchmarks in the sanitized builds, where no test ran them | Five programs; not timed | Chosen |
+| clang-tidy follows the sanitized tests, and not the release ones | For the last 5.7 minutes only one queue had work | Chosen |
+| Huge pages for the compilers' heaps | 12% less for clang, 11% for clang-tidy and up to 8% for GCC | No. The kernel would move the lanes' pages to make them, at idle priority. We did not measure that harm |
+| Release tests in groups | 24 s for a group of ten | No. Then no step would compile a test by itself |
+| Release tests at `-O1` | 15 to 35% less | No. The linker would take the tests' copies of inline functions for the product's |
+| Sanitized tests at `-O0` | 12 s for 29 | No, for the same reason, and tests in real time would have less to spare |
+| UBSan's traps, outlined checks, less inlining, `-Os`, a quicker code generator | From 3% more to 15% less | No |
+| Quicker sanitized simulations | No function had over 4.1% of a profile | Nothing to gain but by running fewer worlds |
+
+That is about 50 core-minutes by calculation, and half of the 100 that we wanted.
+
+## The feeds' threads under ThreadSanitizer
+
+`Jobs.*` runs a simulated world's jobs on two threads, in about two core-minutes. `ProgramTest.ManyFeedsPlayAndStopOnSeveralThreads` runs a source, a relay and an edge with three threads each.
+With 24 feeds the sanitized hosts were overloaded, and some feeds never played. With eight, each host's workers still used over a second of processor time between them. Under that sanitizer the test asks for no frame, since that would be a test of speed.
+
+## More tests that were put back
+
+| of [the older list](changed-tests-read.md) | now |
+| --- | --- |
+| T5, at most 155 pictures lost | Back as two disabled tests in `open.txt`. All eight cases lose 180 |
+| T6, two scripts | Back in `open.txt`. Both fail as they did, by choices that `docs/limits.md` argues |
+| T10 to T14, rules of the checker | Not back. Each needs a stricter mode of the checker beside the present one |
+| T17, an outage that is `down_by_dates_seconds` | Not back. The report has that column by design, and the first verdict would fail for its name alone |
+| T20, one try for `maxbw` | Not back, for the reason above |
+
+## Passes of the tests in real time
+
+The release build's tests and the steady scripts, on eight processors beside other people's compilers. One pass would take half an hour there, so from the second on three queues shared those processors, which is harder than CI.
+The stalls took all eight for about 25 ms in 110.
+
+| pass | program | stalls | result |
+| --- | --- | --- | --- |
+| 0 | before the mend | none | Stopped within a minute, to give it a session that outranks the compilers |
+| 1 | mended after 50 tests | none | Stopped for its length after 99 of 1,083, with no failure |
+| 2 | mended | none | 1,077 passed and 6 were skipped. The clocks stood for 17% of the time |
+| 3 | mended | yes | 1,077 passed and 6 were skipped. The clocks stood for 35% |
+| 4 | with feeds' jobs and sending on threads | none | 1,093 passed and 6 were skipped |
