@@ -15,6 +15,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Who bears a backlog](backlog.md)
 - [Thin lines in heavy jitter](clumps.md)
 - [Spares, dead ends and full processors](scarce-servers.md)
+- [Silent relays, lasting shortages and sags](seats.md)
 
 ## Relays and routes
 
