@@ -126,6 +126,25 @@ TEST(Holes, WillDoForWhatIsPassedOverAfterARestartOrACutFromALegThatIsHeldUp) {
   EXPECT_FALSE(is_hole_enough(kRaw, hold));
 }
 
+TEST(Holes, WillNotDoForWhatCameWholeBeforeARestart) {
+  EXPECT_FALSE(is_hole_enough(kRtp, "{at_s=1.4, for_s=0.05, do='stop_encoder', node='source'}"));
+}
+
+TEST(Holes, WillNotDoAtAHeldLegUnlessTheLeaderCanCutFromIt) {
+  const std::string standbys = "{at='standby', rtp=false},";
+  const std::string hold = "{at_s=1, for_s=0.5, do='hold_leg', node='source', leg=0}";
+  EXPECT_FALSE(is_hole_enough(kRaw + standbys, hold));
+  EXPECT_FALSE(is_hole_enough(kRaw + "{at='source', slate=true}", hold));
+  EXPECT_FALSE(is_hole_enough(kRaw + kRaw + standbys + standbys,
+                              "{at_s=1, for_s=0.5, do='hold_leg', node='standby', leg=2}"));
+}
+
+TEST(Holes, WillNotDoForAFallbackThatIsOutAllTheWhile) {
+  EXPECT_FALSE(
+      is_hole_enough(kRtp + "{at='source', rtp=true, lag_ms=300}",
+                     kInputCut + ", {at_s=0, for_s=5, do='cut_leg', node='source', leg=1}"));
+}
+
 TEST(Holes, WillDoThoughALegThatCannotShowTheLossIsRtp) {
   EXPECT_TRUE(is_hole_enough(kRaw + "{at='standby', rtp=true}", kInputCut));
   EXPECT_TRUE(is_hole_enough(

@@ -72,17 +72,22 @@ void add_slate_spells(const Record& record, std::vector<Fault>& outages) {
 }
 
 /// Whether a leg beside that numbered one may be what goes on after a hole. Any may that is not
-/// merged with it. So may a raw one that is, unless it is level or still out when the hole ends.
+/// merged with it, unless it is out from before the hole until after it. So may a raw one that is
+/// merged, unless it is level or still out when the hole ends.
 bool may_other_leg_go_on(const Record& record, size_t leg, TrueTime before, TrueTime after) {
   const InputSpec& input = record.world->scenario().source.input;
   for (size_t index = 0; index < input.legs.size(); ++index) {
     const LegSpec& other = input.legs[index];
     if (index == leg || other.source != input.legs[leg].source || other.slate) continue;
-    const bool is_out = std::ranges::any_of(record.faults, [&](const Fault& fault) {
-      return cuts(input, fault, index) && fault.covers(after + input.lag_of(other));
-    });
-    if (!are_merged(record, leg, index, before) ||
-        (!other.rtp && other.lag != input.legs[leg].lag && !is_out))
+    const auto is_out_since = [&](TrueTime sent) {
+      return std::ranges::any_of(record.faults, [&](const Fault& fault) {
+        return cuts(input, fault, index) && fault.covers(sent + input.lag_of(other)) &&
+               fault.covers(after + input.lag_of(other));
+      });
+    };
+    if (are_merged(record, leg, index, before)
+            ? !other.rtp && other.lag != input.legs[leg].lag && !is_out_since(after)
+            : !is_out_since(before))
       return true;
   }
   return false;
@@ -103,12 +108,14 @@ bool was_cut_on_the_way(const Record& record, TrueTime from, TrueTime to) {
   });
 }
 
-bool was_held_on_the_way(const Record& record, TrueTime from, TrueTime to) {
+bool may_have_left_held_leg(const Record& record, NodeIndex source, TrueTime from, TrueTime to) {
   const InputSpec& input = record.world->scenario().source.input;
+  const auto is_own = [source](const LegSpec& leg) { return leg.source == source && !leg.slate; };
+  if (std::ranges::count_if(input.legs, is_own) < 2) return false;
   return std::ranges::any_of(record.faults, [&](const Fault& fault) {
     if (fault.kind != FaultKind::kHoldLeg || fault.end < fault.begin + kSilentAfter) return false;
     const Duration lag = input.lag_of(input.legs[fault.leg]);
-    return fault.begin <= to + lag && fault.end >= from + lag;
+    return is_own(input.legs[fault.leg]) && fault.begin <= to + lag && fault.end >= from + lag;
   });
 }
 

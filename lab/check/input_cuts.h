@@ -8,8 +8,9 @@ namespace lockstep::lab {
 
 /// Whether some source or leg lost any of what the encoder sent from `from` to `to`.
 bool was_cut_on_the_way(const Record& record, TrueTime from, TrueTime to);
-/// Whether some leg held any of that up for so long that a source takes it for silent.
-bool was_held_on_the_way(const Record& record, TrueTime from, TrueTime to);
+/// Whether a leg of `source` held any of that up for so long that it passes for silent, and the
+/// source has another leg of the encoder to cut to.
+bool may_have_left_held_leg(const Record& record, NodeIndex source, TrueTime from, TrueTime to);
 
 /// Whether two legs bring what the encoder sent then as equal datagrams, close in time.
 bool are_merged(const Record& record, size_t leg, size_t other, TrueTime sent);

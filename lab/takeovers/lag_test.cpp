@@ -214,7 +214,9 @@ TEST_P(Lagging, NoPictureHasTwoTimesInASplitThatLeavesEachSourceARelay) {
   EXPECT_EQ(playback.logged, playback.missed);
   // The first source wins the tie, so the standby's side stalls until the split ends.
   EXPECT_EQ(site_.standby.count("no_lease"), 1);
-  EXPECT_LE(playback.missed, 450);
+  EXPECT_LE(playback.missed, 400 + 12);
+  EXPECT_EQ(logged_gaps(far), 0);
+  EXPECT_EQ(far.played.size(), kLongRun - far.played.front()->number);
   std::map<Digest, FeedTime> times;
   for (const FramePtr& frame : far.played) times[frame->digest] = frame->capture;
   for (const FramePtr& frame : site_.edge.played) {
