@@ -49,7 +49,7 @@ The 1,000 worlds of `RandomLegs` play 569,086 pictures for 571,116, which is 0.4
 
 | world | what happens | why it stays |
 | --- | --- | --- |
-| `hiccups` 7910006 | The encoder leaves out 13 pictures, and the next 8 are lost. The gap has 21 | We had blamed a source that stood still, but the pause is the encoder's. Any loss can hide one, so the only other answer is to count no loss on any input. It is among the limits |
+| `hiccups` 7910006 | The encoder leaves out 13 pictures, and the next 8 are lost. The gap has 21 | We had blamed a source that stood still, but the pause is the encoder's. Any loss can hide one, so the only other answer is to count no loss on any input. An independent check has made it [a known issue](changed-tests-after-coasting.md#the-limits) again |
 | 81006019, 82520029 | A leg is held up for over 700 ms between a whole picture and the sound or null packets that end its frame. The picture plays, and the rest is a logged gap | It is the last row of the input's limits, and the checker still calls it `partial` or `corrupt`. To withhold it, every frame that ends a full datagram before a silence must be skipped: the last of one clip in seven. That was not tried |
 | `RandomLegs` 1121 and 1385, of 3,000 further worlds | Scrambled pictures, few stamps or sound alone. A picture steps back after a reload, and in 1385 a scrambled one is changed without any | They were as wrong before these rules, and were not traced |
 | The padded stop | A muxer pads inside a picture for the first time in ten minutes, and the input stops at that very packet | To withhold it costs every slide, and the last picture before every stop, of ffmpeg's default stream. That was not tried |

@@ -179,17 +179,9 @@ TEST(Scenarios, ManyFeedsOnScarceLinesStayExact) {
   }
 }
 
-World with_cut_off_understudy() {
-  return World(parse_scenario(random_world("takeover", 9600017, Lines::kReal), "takeover"));
-}
-
 TEST(Scenarios, ARestartedLeaderSoonTakesOverFromAnUnderstudyThatIsCutOff) {
-  kept(with_cut_off_understudy());
-}
-
-// Each edge skips one frame (docs/known-issues.md).
-TEST(Scenarios, DISABLED_ARestartedLeaderMissesNoFrameAfterAnUnderstudyThatIsCutOff) {
-  const Report report = simulate(with_cut_off_understudy());
+  const Report report =
+      kept(World(parse_scenario(random_world("takeover", 9600017, Lines::kReal), "takeover")));
   EXPECT_EQ(report.missed, 0) << to_text(report);
 }
 
