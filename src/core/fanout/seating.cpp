@@ -223,16 +223,11 @@ Room Seating::room_for(Role asker, const Child* child) const {
       (is_bound_by_processor() || (asker == Role::kEdge && most.needed < most.whole));
   const double load = (most.whole - most.unclaimed + others + bps_for(asker)) / whole;
   const bool is_thin = context_.links.lines().size() > 1 && most.whole < bps_for(Role::kEdge);
-  // Those that lack the feed probe many times as often, and the answers would make them lack more.
-  const Duration spacing = !is_member && given_ && given_->is_noisy
-                               ? kLongestSpacingOfMember
-                               : (std::ssize(members_) + std::ssize(guests_)) * kSpacingPerChild;
   return {.spare = std::max<std::uint16_t>(static_cast<std::uint16_t>(fits),
                                            is_member || has_first_seat ? 1 : 0),
           .load_percent = static_cast<std::uint8_t>(std::clamp(std::ceil(100 * load), 0.0, 255.0)),
           .children = static_cast<std::uint16_t>(subscribers_),
-          .spacing = to_millis16(is_left_out ? kLongestSpacing
-                                             : std::min(spacing, kLongestSpacingOfMember)),
+          .spacing = to_millis16(is_left_out ? kLongestSpacing : spacing_for(is_member)),
           .turns_away = asker == Role::kEdge &&
                         (child != nullptr && child->has_order() ? child->is(Place::kTurnedAway)
                                                                 : is_crowded()),
@@ -240,6 +235,13 @@ Room Seating::room_for(Role asker, const Child* child) const {
               static_cast<std::uint32_t>(is_thin ? kShareForOneChild * most.whole / 1e3 : 0),
           .is_narrow_place = is_narrow_place(asker),
           .is_short_of_time = is_bound_by_processor() && load > kBusyProcessor};
+}
+
+Duration Seating::spacing_for(bool is_member) const {
+  // Those that lack the feed probe many times as often, and the answers would make them lack more.
+  if (!is_member && given_ && given_->is_noisy) return kLongestSpacingOfMember;
+  return std::min((std::ssize(members_) + std::ssize(guests_)) * kSpacingPerChild,
+                  kLongestSpacingOfMember);
 }
 
 bool Seating::is_narrow_place(Role asker) const {

@@ -171,6 +171,7 @@ class Seating {
   void place(LocalTime now, Child& child, bool fits);
   /// Whether a further guest would be turned away.
   [[nodiscard]] bool is_crowded() const;
+  [[nodiscard]] Duration spacing_for(bool is_member) const;
   [[nodiscard]] bool is_narrow_place(Role asker) const;
   void set_shares();
   double serve(Seat& seat, const SendTurn& turn, double allowance) const;

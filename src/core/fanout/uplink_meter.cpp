@@ -142,10 +142,7 @@ void UplinkMeter::judge(LocalTime now, const Passage& passage) {
       limit_->bps = limit_->full_bps = again->carried_bps();
     cut_.reset();
   }
-  if (dip_.bps && is_full(passage))
-    return now < dip_.from + kLongestDip ? note_dip(now, passage) : limit_to_dip(now, passage);
-  if (is_full(passage) && (passage.is_borne_out || limit_))
-    return may_be_dip(now, passage) ? note_dip(now, passage) : note_full(now, passage);
+  if (is_full(passage) && (passage.is_borne_out || bps())) return judge_full(now, passage);
   if (passage.queue <= kQueue && passage.common_loss < kLossOfAFlood) dip_.bps.reset();
   full_steps_ = 0;
   // What left before the cut puts it to the test: a line that has just overflowed has nothing
@@ -164,6 +161,12 @@ void UplinkMeter::judge(LocalTime now, const Passage& passage) {
   // Near a limit, further loss may be the line's own.
   const bool may_rise = !limit_ && passage.common_loss < kLossOfAFlood;
   deliveries_.learn_loss(from, known_until_, 0.04, may_rise ? 0.004 : 0.001);
+}
+
+void UplinkMeter::judge_full(LocalTime now, const Passage& passage) {
+  if (dip_.bps)
+    return now < dip_.from + kLongestDip ? note_dip(now, passage) : limit_to_dip(now, passage);
+  return may_be_dip(now, passage) ? note_dip(now, passage) : note_full(now, passage);
 }
 
 void UplinkMeter::withdraw_cut() {

@@ -93,6 +93,7 @@ class UplinkMeter {
   };
 
   void judge(LocalTime now, const Passage& passage);
+  void judge_full(LocalTime now, const Passage& passage);
   void withdraw_cut();
   [[nodiscard]] bool is_full(const Passage& passage) const;
   /// Whether a full line may only be dipping for a moment, and is not to be limited for that.

@@ -199,19 +199,18 @@ void Uplinks::send(LocalTime now) {
 
   for (const Turn& turn : turns_) turn.feed->end_turn(now);
   for (LineIndex index = 0; index < line_count(); ++index) {
-    Line& line = lines_[index];
-    const auto lacks_room = [index](const Fanout* feed) {
-      return feed->seats()[index].lacks_room();
-    };
-    using Held = UplinkMeter::Held;
-    Held held = Held::kNobody;
-    if (line.bytes_left <= 0) {
-      const bool is_needed = line.holds_back_members || std::ranges::any_of(feeds_, lacks_room);
-      held = is_needed ? Held::kThoseInNeed : Held::kThoseWhoCanGoElsewhere;
-    }
-    line.meter.note_turn(now, bytes_sent(index), held);
-    if (!has_more(line)) resume_at_ = now + kPacingStep;
+    lines_[index].meter.note_turn(now, bytes_sent(index), who_is_held(index));
+    if (!has_more(lines_[index])) resume_at_ = now + kPacingStep;
   }
+}
+
+UplinkMeter::Held Uplinks::who_is_held(LineIndex line) const {
+  using enum UplinkMeter::Held;
+  if (lines_[line].bytes_left > 0) return kNobody;
+  const auto lacks_room = [line](const Fanout* feed) { return feed->seats()[line].lacks_room(); };
+  return lines_[line].holds_back_members || std::ranges::any_of(feeds_, lacks_room)
+             ? kThoseInNeed
+             : kThoseWhoCanGoElsewhere;
 }
 
 size_t Uplinks::queue_turns(LocalTime now, bool is_short) {

@@ -66,6 +66,8 @@ class Uplinks {
   /// `bps` is what all lines carry together, and `other_bps` what they carry beside the feeds.
   void find_room_to_lead(double bps, double other_bps);
   [[nodiscard]] std::optional<double> bps_of(LineIndex line) const;
+  /// After a turn of sending.
+  [[nodiscard]] UplinkMeter::Held who_is_held(LineIndex line) const;
   void measure(LocalTime now, LineIndex line);
   /// `host` is what is left for all lines together.
   void serve(std::span<const Turn* const> turns, Round round, Allowance& host);
