@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <type_traits>
 
 namespace lockstep {
 
@@ -14,7 +15,9 @@ inline void prefetch(const void* start, size_t size) {
   if (size > 0) __builtin_prefetch(bytes + size - 1);
 }
 
+/// Not for a pointer, or it would be chosen for Boost's own calls of that name.
 template <class T>
+  requires std::is_class_v<T>
 void prefetch(const T& object) {
   prefetch(&object, sizeof object);
 }
