@@ -19,13 +19,6 @@ constexpr Duration kMostStray = 1s;
 /// Where pictures have no stamps, positions move only with the PCR.
 constexpr Duration kLongestPcrStep = 100ms;
 
-/// A keyframe is known whichever muxer has packed it. Any other picture may be the same from two
-/// encoders, if nothing moves in it, so it goes by all its bytes.
-std::optional<std::uint64_t> hash_of(const Frame& frame) {
-  if (frame.traits.damaged || !ts::has_content(frame.bytes) || is_slate(frame)) return std::nullopt;
-  return frame.traits.keyframe ? ts::content_hash(frame.bytes) : short_digest(frame.digest);
-}
-
 bool is_same_picture(const Frame& one, const Frame& other) {
   if (one.digest == other.digest) return ts::has_content(one.bytes);
   return one.traits.keyframe && other.traits.keyframe &&
@@ -35,6 +28,15 @@ bool is_same_picture(const Frame& one, const Frame& other) {
 bool is_next(const Frame& from, const Frame& to) { return to.follows(short_digest(from.digest)); }
 
 }  // namespace
+
+// A keyframe is known whichever muxer has packed it. Any other picture may be the same from two
+// encoders, if nothing moves in it, so it goes by all its bytes.
+std::optional<std::uint64_t> FrameOrder::hash_of(const Frame& frame) const {
+  if (frame.traits.damaged || !ts::has_content(frame.bytes) || is_slate(frame)) return std::nullopt;
+  if (!frame.traits.keyframe) return short_digest(frame.digest);
+  const auto made = keyframes_.find(frame.digest);
+  return made != keyframes_.end() ? made->second : ts::content_hash(frame.bytes);
+}
 
 FrameOrder::Place FrameOrder::place_by_run(const Frame& frame) const {
   for (const auto& [epoch, place] : std::views::reverse(places_)) {
@@ -105,6 +107,9 @@ void FrameOrder::note_arrival(const Frame& frame, const Frames& waiting) {
   places_.try_emplace(frame.epoch, place_of(frame));
   if (places_.size() > kMostEpochs) places_.erase(places_.begin());
   if (frame.traits.discontinuity) restart_ = frame;
+  // Those of frames that were never released would pile up.
+  if (keyframes_.size() > 2 * waiting.size()) keyframes_.clear();
+  if (frame.traits.keyframe) keyframes_[frame.digest] = ts::content_hash(frame.bytes);
   if (!last_ || frame.epoch <= last_->epoch) return;
   const std::optional<std::uint64_t> hash = hash_of(frame);
   if (!hash || is_looping()) return;
@@ -184,6 +189,7 @@ void FrameOrder::note_released(const FramePtr& frame, const Frames& waiting) {
   last_ = frame;
 
   const std::optional<std::uint64_t> hash = hash_of(*frame);
+  keyframes_.erase(frame->digest);
   if (!hash) return;
   if (pictures_.size() == kMostPictures) pictures_.pop_front();
   pictures_.push_back({*hash, position_of(*frame), since_restart_});

@@ -76,6 +76,7 @@ class FrameOrder {
     bool may_be_replay = false;
   };
 
+  [[nodiscard]] std::optional<std::uint64_t> hash_of(const Frame& frame) const;
   [[nodiscard]] Place place_by_run(const Frame& frame) const;
   [[nodiscard]] Place place_of(const Frame& frame) const;
   [[nodiscard]] Position position_of(const Frame& frame) const;
@@ -89,6 +90,9 @@ class FrameOrder {
   std::map<Epoch, Place> places_;
   /// Those released since the last cut.
   std::deque<Picture> pictures_;
+  /// The content hashes of waiting keyframes, by their digests. They are made on arrival, in the
+  /// feed's job, since all feeds' frames are released on one thread.
+  std::map<decltype(Frame::digest), std::uint64_t> keyframes_;
   FramePtr last_;
   /// The encoder's stamp of the last of them that had one.
   std::optional<std::int64_t> last_stamp_;
