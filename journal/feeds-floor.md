@@ -8,6 +8,34 @@ A source took 18 ns a byte against a floor of 2.4, with a flat profile. An edge 
 `C` is `bench-cost --input bursty --loss 0.03 --mbps 8 --edges 2 --feeds 16`. Single changes ran once each, at the same time as their control, on four cores of a Xeon
 that other work kept full. There a signature took 33 µs to make and 89 µs to check. Two runs of one program differed by up to 2%.
 
+## Where it stands
+
+These are three runs on 32 quiet cores of an AMD EPYC, at `f71362e7`, each beside libsrt on eight cores of its own. That commit also has the feeds' threads, and the lease.
+
+| CPU over libsrt's | source | relay | edge |
+| --- | --- | --- | --- |
+| `C`: the target | 0.5 | 0.15 | 0.35 |
+| `C` | **0.78 to 0.81** | 0.11 to 0.12 | **0.48 to 0.52** |
+| `C` with `threads = 1` | 0.66 to 0.73 | 0.11 to 0.12 | 0.41 to 0.46 |
+| `C` with the C library's allocator | 0.81 to 0.85 | 0.11 to 0.12 | 0.50 to 0.55 |
+| one feed and 60 edges: the target | 1.0 | 0.12 | 0.5 |
+| one feed and 60 edges | **3.5 to 3.6** | **0.16 to 0.17** | **0.69 to 0.72** |
+
+**Only the relay with 16 feeds meets its target.** And these ratios flatter us beside the earlier 1.09, 0.34 and 0.65, which came from another run, with another figure for libsrt.
+Timed in turn with 0.4.0, three times:
+
+| over 0.4.0's | source | relay | edge |
+| --- | --- | --- | --- |
+| CPU with `C` | 0.94 to 1.06 | 0.49 to 0.53 | 0.95 to 1.07 |
+| CPU with one feed and 60 edges | 1.07 to 1.11 | 0.91 to 0.97 | 0.91 to 0.96 |
+| memory with `C` | 1.26 | 1.18 | 1.44 to 1.47 |
+
+So threads, which cost a source and an edge 11 to 19%, have taken most of what was gained below. We guess that a feed's state follows its job from core to core. Keeping a feed on one thread was not tried.
+With 48 feeds of 15 Mbps and a standby, the larger source has 1,080 to 1,110 MB, and 945 with the C library's allocator. The target of 700 is missed either way.
+
+In one of the three rounds the machine's processors waited 62 s for their host. In it those 48 feeds missed 600 frames, and 12 paced feeds with `--uneven` broke `early`, which was not traced.
+Both were whole in the other two.
+
 ## What each change gained
 
 | CPU over the control's, with `C` | source | relay | edge | verdict |
@@ -29,8 +57,8 @@ that other work kept full. There a signature took 33 µs to make and 89 µs to c
 | source: shorthand written in place; symbols' buffers fetched ahead | 2.5; 2.2 | 1.9; 1.3 |
 | relay: beacons' signatures, which were left out | 13.1 | |
 
-Not timed by themselves: fetching a `PacketLog`'s entries ahead, the table for sections' CRCs, the short way to a steady period, and the walk over peers that now waits for a doubt.
-After each batch, ten simulated worlds (`takeover`, `splits` and `mixed`) wrote the same reports as before it, byte for byte.
+Not timed by themselves: hashing an edge's keyframes in their jobs, fetching a `PacketLog`'s entries ahead, the table for sections' CRCs, the short way to a steady period, and the walk over peers that now waits for a doubt.
+After each of the two large batches, ten simulated worlds (`takeover`, `splits` and `mixed`) wrote the same reports as before it, byte for byte.
 
 ## Signatures at a server
 
