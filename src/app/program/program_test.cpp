@@ -10,6 +10,7 @@
 
 #include "app/console/local_socket.h"
 #include "app/keys/key_file.h"
+#include "core/ts/test_stream.h"
 #include "lab/deploy/work_folder.h"
 #include "lab/real/child_process.h"
 #include "lab/real/line_pipe.h"
@@ -86,6 +87,42 @@ struct Decoder {
   }
 };
 
+/// A feed that a source plays from a file, and that an edge records.
+struct RecordedFeed {
+  static constexpr int kFramesPerSecond = 25;
+
+  RecordedFeed(const fs::path& folder, std::uint64_t number)
+      : name(fmt::format("feed-{}", number)), recording(folder / (name + "-out.ts")) {
+    ts::TestStream stream({.frame_ticks = ts::kTicksPerSecond / kFramesPerSecond,
+                           .picture_bytes = 500,
+                           .keyframe_bytes = 20'000,
+                           .keyframe_every = kFramesPerSecond,
+                           .seed = number});
+    frames = stream.frames(size_t{90} * kFramesPerSecond);
+    std::ofstream clip(folder / (name + ".ts"));
+    for (const Bytes& frame : frames) clip << text_of(frame);
+  }
+
+  [[nodiscard]] size_t recorded_bytes() const {
+    return fs::exists(recording) ? fs::file_size(recording) : 0;
+  }
+
+  /// How much of the recording is left when the clip's frames are taken off its front, in order.
+  /// An edge may skip frames.
+  [[nodiscard]] size_t foreign_bytes() const {
+    const std::string recorded = text_in(recording);
+    std::string_view rest = recorded;
+    for (const Bytes& frame : frames) {
+      if (rest.starts_with(text_of(frame))) rest.remove_prefix(frame.size());
+    }
+    return rest.size();
+  }
+
+  std::string name;
+  fs::path recording;
+  std::vector<Bytes> frames;
+};
+
 class ProgramTest : public testing::Test {
  protected:
   fs::path configure(const std::string& name, Role role, const std::string& rest) {
@@ -101,16 +138,12 @@ class ProgramTest : public testing::Test {
     return fmt::format("listen = '{}'\njoin = '{}'\n", kLoopback, parent);
   }
 
-  void write_clip(const std::string& mbps) const {
+  fs::path configure_source() {
     const lab::World world(
-        lab::load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/storm.toml", {"feed.mbps=" + mbps}));
+        lab::load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/storm.toml", {"feed.mbps=1"}));
     lab::Encoder encoder(world);
     std::ofstream clip(folder.path() / "clip.ts");
     for (int datagram = 0; datagram < 2000; ++datagram) clip << text_of(encoder.take());
-  }
-
-  fs::path configure_source() {
-    write_clip("1");
     return configure("source", Role::kSource,
                      fmt::format("listen = '{}'\ninput = 'file:clip.ts?loop=1'", kLoopback));
   }
@@ -170,38 +203,51 @@ TEST_F(ProgramTest, PlaysReloadsAndStops) {
 }
 
 // A host calls on more threads only for much work. Under ThreadSanitizer these feeds are that.
-TEST_F(ProgramTest, ManyFeedsPlayAndStopOnSeveralThreads) {
-  write_clip("0.3");
-  std::array<Decoder, 8> decoders;
-  std::vector<std::string> feeds;
-  const std::string threads = "threads = 3\n";
-  std::string inputs = threads;
-  std::string outputs = threads;
-  for (const Decoder& decoder : decoders) {
-    const std::string& feed = feeds.emplace_back(fmt::format("feed-{}", feeds.size()));
-    fs::copy_file(folder.path() / "clip.ts", folder.path() / (feed + ".ts"));
-    inputs += fmt::format("feeds.{0}.input = 'file:{0}.ts?loop=1'\n", feed);
-    outputs += fmt::format("feeds.{}.outputs = '{}'\n", feed, decoder.url());
+TEST_F(ProgramTest, ManyFeedsStayWholeAndInOrderOnSeveralThreads) {
+  std::vector<RecordedFeed> feeds;
+  std::vector<std::string> names;
+  std::string inputs;
+  std::string outputs;
+  for (std::uint64_t number = 1; number <= 8; ++number) {
+    const std::string& name = names.emplace_back(feeds.emplace_back(folder.path(), number).name);
+    inputs += fmt::format("feeds.{0}.input = 'file:{0}.ts'\n", name);
+    outputs += fmt::format("feeds.{0}.outputs = 'file:{0}-out.ts'\n", name);
   }
-  const fs::path file =
-      configure("source", Role::kSource, fmt::format("listen = '{}'\n{}", kLoopback, inputs));
+  // A slow host may shed feeds, so this only gives them their chance.
+  const auto play_on = [&] {
+    std::vector<size_t> wanted;
+    for (const RecordedFeed& feed : feeds) wanted.push_back(feed.recorded_bytes() + 100'000);
+    eventually([&] {
+      return std::ranges::equal(feeds, wanted, std::greater{}, &RecordedFeed::recorded_bytes);
+    });
+  };
+  const auto stop = [](Program& node) {
+    node.signal(SIGTERM);
+    EXPECT_EQ(node.exit_code(), 0);
+  };
+  const std::string threads = "threads = 4\n";
+  const fs::path file = configure("source", Role::kSource,
+                                  fmt::format("listen = '{}'\n", kLoopback) + threads + inputs);
   save_credentials(
       folder.path() / "source.key",
-      authority.admit_source("source", feeds, random_seed(), utc_now(), utc_now() + 2400h));
+      authority.admit_source("source", names, random_seed(), utc_now(), utc_now() + 2400h));
   Program source(file);
-  Program relay(
-      configure("relay", Role::kRelay, joining(source.await("started", "listen")) + threads));
-  Program edge(configure("edge", Role::kEdge, joining(relay.await("started", "listen")) + outputs));
-  edge.await("parent");
-  sleep_until(local_now() + 5s);
-  // That sanitizer can make every frame late, and any slow host may shed all feeds but the first.
+  const std::string joining_source = joining(source.await("started", "listen")) + threads;
+  Program first(configure("first", Role::kRelay, joining_source));
+  Program edge(configure("edge", Role::kEdge,
+                         joining(first.await("started", "listen")) + threads + outputs));
+  play_on();
+
+  Program second(configure("second", Role::kRelay, joining_source));
+  second.await("started");
+  stop(first);
+  play_on();
+  for (Program* node : {&edge, &second, &source}) stop(*node);
+  for (const RecordedFeed& feed : feeds) EXPECT_EQ(feed.foreign_bytes(), 0) << feed.name;
+  // That sanitizer can make every frame late.
 #ifndef __SANITIZE_THREAD__
-  EXPECT_TRUE(decoders.front().is_fed());
+  EXPECT_GT(feeds.front().recorded_bytes(), 0);
 #endif
-  for (Program* program : {&edge, &relay, &source}) {
-    program->signal(SIGTERM);
-    EXPECT_EQ(program->exit_code(), 0);
-  }
 }
 
 TEST_F(ProgramTest, AReloadChangesARunningFeedsInputAndLatency) {
