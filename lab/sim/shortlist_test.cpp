@@ -67,9 +67,20 @@ TEST(Shortlist, UnlistedRelaysVoteSoTheLeaseOutlivesTheListedOnes) {
   for (const std::string& relay : run(1, 1, "").drawing) faults += fault("kill", relay);
   // Level sources coast without the lease until their input breaks.
   faults += "{at_s=5, do='cut_input', node='standby', for_s=0.05}";
-  const Outcome after = run(1, 10, faults, {"region.hub.edges=1"});
+  const Outcome after = run(1, 10, faults, {"region.hub.edges=2"});
   EXPECT_EQ(after.report.lost_in_splits, 0) << to_text(after.report);
   EXPECT_LT(after.report.not_played_at_worst_edge, 50) << to_text(after.report);
+}
+
+TEST(FirstCopy, GoesToTheNearRelaySoATakeoverIsInTime) {
+  std::uint64_t missed = 0;
+  for (int seed = 105; seed < 105 + seeds_to_run(8); ++seed) {
+    missed += simulate(World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/cliffs/one-copy.toml",
+                                           {fmt::format("seed={}", seed)})))
+                  .missed;
+  }
+  // With whichever relay asks first, about half of all seeds lose over 50.
+  EXPECT_LT(missed, 200);
 }
 
 class RandomTrouble : public testing::TestWithParam<int> {};

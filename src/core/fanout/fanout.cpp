@@ -28,6 +28,12 @@ constexpr Duration kLongestThaw = 500ms;
 /// A server that subscribes orders every 40 ms at the least.
 constexpr Duration kHushedAfter = 60ms;
 
+constexpr Duration kNewHolderFor = 8s;
+constexpr Duration kNearEnough = 20ms;
+constexpr int kRoundTripsToMove = 4;
+/// A relay probes a source that it does not draw from at least once a second.
+constexpr Duration kBidLasts = 1200ms;
+
 bool is_relay_in_need(const Child& child) {
   return child.role() == Role::kRelay && child.terms().stands_in;
 }
@@ -78,6 +84,7 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
               .directory_version = directory_.version(),
               .gives_way = supply_.gives_way ||
                            (child != nullptr && seats_.at(path.line).gives_way(now, *child))};
+  if (context_.role == Role::kSource) name_first_copy(now, path, offer);
   watchers_.describe_rivals(path, watcher, offer.room);
   if (context_.on_demand) offer.room.takers = watchers_.takers_with(watcher);
   if (context_.clock.has_mapping()) offer.sent = context_.clock.to_feed(now);
@@ -101,6 +108,37 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
   const bool is_owed = watcher.role != Role::kEdge || (child != nullptr && child->is_subscribed());
   if (is_owed || can_afford_offer(now, path, wire_bytes(message.size()))) {
     context_.links.send(now, path, message);
+  }
+}
+
+// Every node's frames, and the standby's news of a failure, take the way of the first copy. So a
+// much nearer relay is offered its seat, and the holder is sent to that one. The move can cost
+// frames, so it is made only as a feed begins to flow.
+void Fanout::name_first_copy(LocalTime now, Path asker, Offer& offer) const {
+  const Seating& seats = seats_.at(asker.line);
+  const auto first = seats.first_copy() ? children_.find(*seats.first_copy()) : children_.end();
+  if (first == children_.end()) return;
+  const Child& holder = *first->second;
+  const Duration round_trip = holder.terms().round_trip;
+  if (now > holder.senior_since() + kNewHolderFor ||
+      context_.feed.beacon().latency < kRoundTripsToMove * round_trip ||
+      (asker == holder.path() ? seats.room_for(Role::kRelay, nullptr) : offer.room).spare > 0)
+    return;
+  std::optional<NodeId> nearest;
+  Duration to_beat = (round_trip * 2 / 3) - kNearEnough;
+  for (const auto& [path, watcher] : watchers_.all()) {
+    if (!watcher.probe.bid || *watcher.probe.bid >= to_beat || watcher.role != Role::kRelay ||
+        now > watcher.probed_at + kBidLasts)
+      continue;
+    const auto child = children_.find(path);
+    if (child != children_.end() && child->second->is(Child::Place::kMember)) continue;
+    to_beat = *watcher.probe.bid;
+    nearest = path.peer;
+  }
+  if (nearest == asker.peer) {
+    offer.room.spare = 1;
+  } else {
+    offer.first_copy = nearest;
   }
 }
 

@@ -139,6 +139,7 @@ class Seating {
   [[nodiscard]] bool is_overloaded() const { return is_overloaded_; }
   [[nodiscard]] bool is_bound_by_processor() const { return given_ && given_->is_processors; }
   [[nodiscard]] const Load& load() const { return load_; }
+  [[nodiscard]] const std::optional<Path>& first_copy() const { return first_copy_; }
   [[nodiscard]] bool is_empty() const { return members_.empty(); }
   /// Whether a relay that subscribes has no seat, and gets less than it asks for.
   [[nodiscard]] bool keeps_relay_waiting() const;

@@ -72,6 +72,7 @@ std::string_view reason_for_move(const Policy& policy, const Supplier& from, con
   if (policy.pinned_to == to.id()) return "the operator's pin";
   if (policy.bans(from.id())) return "the operator's ban";
   if (from.offer.draining) return "it asked this node to leave";
+  if (from.defers) return "a nearer relay takes the first copy";
   if (from.is_needless) return "the source has listed other relays";
   if (from.offer.room.spare == 0) return "it has no room";
   return from.loss() > kLossWorthLeaving ? "the path loses too much" : "a better one is on offer";
@@ -98,6 +99,21 @@ Supplier* standby_below(LocalTime now, Suppliers& suppliers, NodeId self) {
   });
 }
 
+/// The named relay has no seat until the others leave the source, so it may look starved meanwhile.
+bool defers(LocalTime now, const TreeContext& context, const Suppliers& suppliers,
+            const Supplier& source) {
+  const std::optional<NodeId>& holder = source.offer.first_copy;
+  if (!holder || source.role != Role::kSource) return false;
+  return std::ranges::any_of(suppliers, [&](const auto& entry) {
+    const Supplier& relay = entry.second;
+    return relay.role == Role::kRelay &&
+           (context.is_server() ? relay.id() == *holder : relay.runs_through(*holder)) &&
+           relay.fitness(now, context) >= Fitness::kResting &&
+           !relay.meter.has_missed(now, kProbesForDoubt + 1) && !lacks_seat(relay) &&
+           !relay.offer.room.is_short_of_time;
+  });
+}
+
 }  // namespace
 
 void Choice::clear() {
@@ -109,11 +125,15 @@ void Choice::clear() {
 void Choice::follow_shortlist(LocalTime now) {
   bool has_listed = false;
   bool has_other_seat = false;
+  bool is_any_short_of_time = false;
   for (const auto& [path, supplier] : suppliers_) {
     if (!directory_.shortlists(supplier.id())) continue;
     const bool is_new =
         supplier.meter.answers() == 0 && !supplier.meter.has_missed(now, kProbesForDeath);
-    const bool is_fit = supplier.fitness(now, context_) == Fitness::kFit;
+    // One that has failed for lack of time would not be helped by more copies.
+    const bool is_fit = supplier.fitness(now, context_) >=
+                        (supplier.offer.room.is_short_of_time ? Fitness::kResting : Fitness::kFit);
+    is_any_short_of_time |= is_fit && supplier.offer.room.is_short_of_time;
     has_listed |= is_fit || is_new;
     has_other_seat |= &supplier != main() && (is_new || (is_fit && !lacks_seat(supplier)));
   }
@@ -122,12 +142,15 @@ void Choice::follow_shortlist(LocalTime now) {
                              !directory_.shortlists(supplier.id()) &&
                              supplier.id() != context_.policy.pinned_to;
     supplier.is_needless = is_optional && has_listed &&
-                           (has_other_seat || supplier.offer.room.load_percent >= kRoomyPercent);
+                           (has_other_seat || is_any_short_of_time ||
+                            supplier.offer.room.load_percent >= kRoomyPercent);
   }
 }
 
 void Choice::review(const Situation& situation, bool is_quiet) {
   follow_shortlist(situation.now);
+  for (auto& [path, supplier] : suppliers_)
+    supplier.defers = defers(situation.now, context_, suppliers_, supplier);
   if (main() == nullptr) {
     choose_first(situation);
   } else if (const std::string_view fault = find_fault(situation, is_quiet); fault.empty()) {
@@ -274,8 +297,8 @@ void Choice::consider_better(const Situation& situation) {
       situation.line_bps[current.path.line] && current.arrivals.recent_loss() > kLossOnFullLine;
   if (is_line_full && !current.offer.draining) return;
   const Fitness least_fitness = lacks_seat(current) ? Fitness::kResting : Fitness::kFit;
-  // Nothing flows yet, so a move risks nothing.
-  const bool is_free = current.is_needless && context_.duty == Duty::kIdle;
+  // The source has asked for the move, or nothing flows that it could disturb.
+  const bool is_free = current.defers || (current.is_needless && context_.duty == Duty::kIdle);
   const auto cost_of = [&](const Supplier& supplier) {
     return cost_as_main(context_, situation, supplier) +
            cost_of_cover(context_, situation, suppliers_, supplier) +
@@ -288,6 +311,9 @@ void Choice::consider_better(const Situation& situation) {
                                               cost_of_starving(context_, suppliers_, current)))) {
       return std::nullopt;
     }
+    // Any other relay may be waiting at the source too, and two could choose each other.
+    if (current.defers && context_.is_server() && supplier.id() != current.offer.first_copy)
+      return std::nullopt;
     return cost_of(supplier);
   });
   Duration gain{};

@@ -122,6 +122,7 @@ Duration cost_as_main(const TreeContext& context, const Situation& situation,
   Duration cost = cost_in_any_use(context, situation, supplier) +
                   share_of_copy(situation, supplier, kCopyAsMain);
   if (supplier.offer.room.spare == 0) cost += kNoRoom;
+  if (supplier.defers) cost += kStarved;
   if (supplier.offer.room.serves_twin) cost += kSharedWithTwin;
   if (supplier.costly) cost += kCostlyLine;
   if (supplier.id() == context.policy.pinned_to) cost -= kOperatorsWord;

@@ -17,6 +17,12 @@ constexpr Duration kDropoutsRecurFor = 5min;
 constexpr Duration kFarewell = 30ms;
 /// For an edge's home to reach the source, and the list to come back and be measured.
 constexpr Duration kWaitForShortlist = 2500ms;
+/// A relay asks for the first copy only while it is new to the feed. One that then lost the seat by
+/// failing would otherwise take it again and again.
+constexpr Duration kBidsFor = 8s;
+constexpr double kLossOfBidder = 0.12;
+/// It needs room for all the other relays besides its edges.
+constexpr double kFeedsOfBidder = 16;
 constexpr int kFullPercent = 95;
 constexpr double kBitsOfASeal = 8 * 150;
 constexpr size_t kMaxReportBytes = 1000;
@@ -374,6 +380,12 @@ void Puller::send_probe(LocalTime now, Supplier& supplier) {
               .is_joining = context_.feed.is_joining(now),
               .is_dead_end = context_.is_dead_end};
   if (!context_.is_server() && supplier.use == Use::kMain) probe.home = scout_.home();
+  if (context_.role == Role::kRelay && supplier.leads() && context_.duty != Duty::kIdle &&
+      now < first_chose_at_ + kBidsFor && supplier.meter.answers() >= 4 &&
+      supplier.meter.loss() < kLossOfBidder && supplier.fitness(now, context_) == Fitness::kFit &&
+      !context_.is_dead_end &&
+      context_.uplink_bps.value_or(HUGE_VAL) > kFeedsOfBidder * context_.feed.beacon().full_bps())
+    probe.bid = to_millis16(supplier.meter.round_trip());
   if (const Stream* spares = context_.feed.spares())
     probe.spares_beacon = spares->signed_epoch().beacon.body.time;
   if (const auto rung = std::ranges::find(plan_, &supplier, &Rung::supplier); rung != plan_.end()) {

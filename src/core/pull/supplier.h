@@ -57,6 +57,8 @@ struct Supplier {
   bool costly = false;
   /// A relay that the feed's shortlist leaves out, and that this node can do without.
   bool is_needless = false;
+  /// A source that is handing its first copy to a relay which this node can draw from.
+  bool defers = false;
   Use use = Use::kCandidate;
 
   PathMeter meter;

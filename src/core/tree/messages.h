@@ -89,11 +89,13 @@ struct Probe {
   /// From an edge to its main supplier, even before it depends on that: the region of the nearest
   /// relay that it could use.
   RegionId home = RegionId::kNone;
+  /// From a relay that asks a source for the first copy: the round trip between them.
+  std::optional<Millis16> bid;
 
   static auto fields(auto& self) {
     return std::tie(self.number, self.use, self.full_size, self.epoch, self.beacon, self.last_lead,
                     self.main, self.site, self.heard_ago, self.capture, self.holes, self.spared,
-                    self.spares_beacon, self.is_joining, self.is_dead_end, self.home);
+                    self.spares_beacon, self.is_joining, self.is_dead_end, self.home, self.bid);
   }
 };
 
@@ -168,12 +170,14 @@ struct Offer {
   std::optional<Signed<Beacon>> beacon;
   /// The asker would get nothing, since the feed has given way to others, here or above.
   bool gives_way = false;
+  /// From a full source that is handing its first copy to a nearer relay: that relay.
+  std::optional<NodeId> first_copy;
 
   static auto fields(auto& self) {
     return std::tie(self.echo, self.sent, self.frontier, self.ready, self.draining, self.room,
                     self.age, self.usual_age, self.repaired_age, self.capture_lag,
                     self.narrowest_kbps, self.path, self.directory_version, self.epoch_start,
-                    self.beacon, self.gives_way);
+                    self.beacon, self.gives_way, self.first_copy);
   }
 };
 

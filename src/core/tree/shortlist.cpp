@@ -97,21 +97,25 @@ size_t Shortlister::quota_for_edges(const Region& region, double feed_bps) const
 void Shortlister::add_reserves(Regions& regions) {
   size_t total = 0;
   size_t regions_used = 0;
-  bool has_edges = false;
+  size_t edges = 0;
   std::vector<Region*> order;
   for (auto& [name, region] : regions) {
-    has_edges |= region.edges > 0;
+    edges += region.edges;
     total += region.quota;
     regions_used += region.quota > 0 ? 1 : 0;
     order.push_back(&region);
   }
-  if (!has_edges) return;
+  if (edges == 0) return;
+  // If a lone edge's relays die, the seat that they leave at the source is enough for it.
+  const bool is_lone = edges == 1;
   std::ranges::stable_sort(order, {}, [](const Region* region) {
     return std::tuple(region->quota > 0, region->listed.empty(), region->round_trip);
   });
   for (size_t round = 0; round < kLeastInAll; ++round) {
     for (Region* region : order) {
-      const bool is_wanted = total < kLeastInAll || (regions_used < 2 && region->quota == 0);
+      const bool is_wanted = is_lone
+                                 ? total < kLeastInRegion
+                                 : total < kLeastInAll || (regions_used < 2 && region->quota == 0);
       if (!is_wanted || region->quota == region->listed.size() + region->unlisted.size()) continue;
       regions_used += region->quota++ == 0 ? 1 : 0;
       ++total;

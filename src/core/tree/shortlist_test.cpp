@@ -62,9 +62,15 @@ TEST_F(ShortlistTest, FollowsTheEdgesHomesAndNotTheirSuppliers) {
 }
 
 TEST_F(ShortlistTest, TakersBesideTheSourceHaveAReserveInTheNextRegion) {
-  add_edges("na-0", "na", 1);
+  add_edges("na-0", "na", 2);
   run_for(1s);
   EXPECT_THAT(by_region(), ElementsAre(Pair("eu", 1), Pair("na", 2)));
+}
+
+TEST_F(ShortlistTest, TheSourceIsALoneEdgesReserve) {
+  add_edges("eu-0", "eu", 1);
+  run_for(1s);
+  EXPECT_THAT(by_region(), ElementsAre(Pair("eu", 2)));
 }
 
 TEST_F(ShortlistTest, ManyEdgesOrThinUplinksGetMoreRelays) {
@@ -99,7 +105,7 @@ TEST_F(ShortlistTest, ANewLeaderKeepsTheListUntilItHasHeardTheRelays) {
 }
 
 TEST_F(ShortlistTest, ThereIsNoneWhileARelayIsOfAnOlderRelease) {
-  add_edges("eu-0", "eu", 1);
+  add_edges("eu-0", "eu", 2);
   const auto upgraded = std::exchange(states[node_id("as-3")], std::nullopt);
   run_for(1s);
   EXPECT_THAT(list, IsEmpty());
