@@ -69,9 +69,7 @@ std::uint16_t Watchers::takers_with(const Watcher& watcher) const {
 std::vector<HomeCount> Watchers::edges_by_home(RegionId here) const {
   std::vector<HomeCount> all;
   for (const auto& [path, watcher] : watchers_) {
-    if (watcher.role != Role::kEdge ||
-        (watcher.probe.use != Use::kMain && watcher.probe.home == RegionId::kNone))
-      continue;
+    if (watcher.role != Role::kEdge || watcher.probe.use != Use::kMain) continue;
     const RegionId home = watcher.probe.home == RegionId::kNone ? here : watcher.probe.home;
     if (const auto found = std::ranges::find(all, home, &HomeCount::home); found != all.end()) {
       ++found->edges;

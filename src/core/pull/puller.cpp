@@ -15,8 +15,6 @@ constexpr Duration kHeadStart = 600ms;
 constexpr Duration kDropoutsRecurFor = 5min;
 /// A few orders, so that one arrives.
 constexpr Duration kFarewell = 30ms;
-/// For an edge's home to reach the source, and the list to come back and be measured.
-constexpr Duration kWaitForShortlist = 2500ms;
 /// A relay asks for the first copy only while it is new to the feed. One that then lost the seat by
 /// failing would otherwise take it again and again.
 constexpr Duration kBidsFor = 8s;
@@ -80,7 +78,6 @@ void Puller::tick(LocalTime now, const Demand& children) {
     demand_.reserve_is_firm = choice_.ladder().main_state == MainState::kSilent ||
                               now < main()->arrivals.last_outage_at() + kDropoutsRecurFor;
   }
-  if (awaits_shortlist(now)) awaited_shortlist_at_ = now;
   const bool is_quiet_now = !context_.leading && is_quiet(now);
   if (is_quiet_now != quiet_since_.has_value()) next_plan_ = now;
   quiet_since_ = is_quiet_now ? std::optional(quiet_since_.value_or(now)) : std::nullopt;
@@ -97,7 +94,7 @@ void Puller::tick(LocalTime now, const Demand& children) {
     if (has_explored || searching || now >= next_plan_) replan(now);
     if (const auto feed_now = main() != nullptr ? feed_time(now) : std::nullopt) {
       stand_by(now, *feed_now);
-      if (context_.duty != Duty::kIdle && !awaits_shortlist(now)) place_orders(now, *feed_now);
+      if (context_.duty != Duty::kIdle) place_orders(now, *feed_now);
       if (context_.ration.gives_way) hold_orders(now, *feed_now);
     }
   }
@@ -136,12 +133,6 @@ void Puller::replan(LocalTime now) {
   if (main() == nullptr) return;
   first_chose_at_ = std::min(first_chose_at_, now);
   plan_ = make_plan(present, choice_.ladder());
-}
-
-bool Puller::awaits_shortlist(LocalTime now) const {
-  return !context_.is_server() && !has_drawn_ && main() != nullptr &&
-         main()->offer.room.takers > 0 && now < first_chose_at_ + kWaitForShortlist &&
-         resumes_at_ == FeedTime{-kForever};
 }
 
 void Puller::stand_by(LocalTime now, FeedTime feed_now) {
@@ -216,25 +207,23 @@ Duration Puller::lead_after_break(FeedTime now) const {
                             std::min<Duration>(lead, terms.last_lead));
 }
 
-FeedTime Puller::whole_until(LocalTime now, FeedTime feed_now) {
+FeedTime Puller::whole_until(FeedTime now) {
   const Duration latency = context_.feed.beacon().latency;
   // From a near supplier, time for the order and two rounds of repair is enough.
-  Duration repaired = (3 * (plan_.front().terms.round_trip + kReportDelay)) + kLag;
-  // But a relay that has only just been listed starts by its own supplier's distance.
-  if (now < awaited_shortlist_at_ + kHeadStart) repaired = kHeadStart;
-  const FeedTime fresh_start = feed_now + std::min({kHeadStart, repaired, latency * 2 / 3});
-  starts_at_ = std::min(starts_at_, feed_now < resumes_at_ ? resumes_at_ : fresh_start);
+  const Duration repaired = (3 * (plan_.front().terms.round_trip + kReportDelay)) + kLag;
+  const FeedTime fresh_start = now + std::min({kHeadStart, repaired, latency * 2 / 3});
+  starts_at_ = std::min(starts_at_, now < resumes_at_ ? resumes_at_ : fresh_start);
   // Once the latency is shorter, pictures that are not held can be due before the last that is.
   const FeedTime held_until = held_until_ - std::max<Duration>(held_latency_ - latency, 0ms);
-  if (held_until < feed_now + latency) starts_at_ = std::max(starts_at_, held_until - kReportDelay);
-  if (const Duration lead = lead_after_break(feed_now); lead > 0ms) {
-    starts_at_ = std::max(starts_at_, feed_now + lead - main()->meter.slow_transit());
+  if (held_until < now + latency) starts_at_ = std::max(starts_at_, held_until - kReportDelay);
+  if (const Duration lead = lead_after_break(now); lead > 0ms) {
+    starts_at_ = std::max(starts_at_, now + lead - main()->meter.slow_transit());
   }
-  return std::max(context_.feed.expire(std::max(feed_now, starts_at_)), starts_at_);
+  return std::max(context_.feed.expire(std::max(now, starts_at_)), starts_at_);
 }
 
 void Puller::place_orders(LocalTime now, FeedTime feed_now) {
-  const Duration whole_for = whole_until(now, feed_now) - feed_now;
+  const Duration whole_for = whole_until(feed_now) - feed_now;
   if (context_.role == Role::kRelay) context_.feed.drop_needless_spares(feed_now);
   const Duration latency = context_.feed.beacon().latency;
   for (auto& [path, supplier] : scout_.suppliers()) {
@@ -365,9 +354,8 @@ void Puller::send_probe(LocalTime now, Supplier& supplier) {
   has_drawn_ = has_drawn_ || (main() != nullptr && main()->offer.frontier.holes);
   // An edge is idle only until its clock locks, and keeps its place meanwhile. It wakes its backups
   // last, so that a scarce seat at the source goes to its main supplier.
-  const bool depends_on_it =
-      context_.is_server() ? context_.duty != Duty::kIdle
-                           : has_drawn_ || (supplier.use == Use::kMain && !awaits_shortlist(now));
+  const bool depends_on_it = context_.is_server() ? context_.duty != Duty::kIdle
+                                                  : supplier.use == Use::kMain || has_drawn_;
   Probe probe{.use = depends_on_it ? supplier.use : Use::kCandidate,
               .epoch = frontier.epoch,
               .beacon = frontier.beacon,

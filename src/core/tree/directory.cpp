@@ -229,7 +229,7 @@ void Directory::tick(LocalTime now, Router& router, const std::optional<RelaySta
   if (context_.leading) return publish(now);
   has_own_edition_ = false;
   const bool has_edges = own && own->work && !own->work->takers.empty();
-  // Its first edges have no backups until the source has listed some.
+  // Until the source knows, its first edges wake backups of their own.
   if (!std::exchange(had_edges_, has_edges) && has_edges) next_announcement_ = now;
   if (context_.is_server() && router.parent() && now >= next_announcement_) {
     Announcement announcement{.region = context_.region,
