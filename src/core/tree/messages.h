@@ -86,8 +86,7 @@ struct Probe {
   bool is_joining = false;
   /// The asker passes the feed on to nobody, or only in fits and starts.
   bool is_dead_end = false;
-  /// From an edge to its main supplier: the region of the nearest
-  /// relay that it could use.
+  /// From an edge to its main supplier: the region of the nearest relay that it could use.
   RegionId home = RegionId::kNone;
   /// From a relay that asks a source for the first copy: the round trip between them.
   std::optional<Millis16> bid;
