@@ -114,6 +114,23 @@ bool defers(LocalTime now, const TreeContext& context, const Suppliers& supplier
   });
 }
 
+/// The source has asked for the move, or nothing flows that it could disturb.
+bool is_free_to_leave(const TreeContext& context, const Supplier& current) {
+  return current.defers || (current.is_needless && context.duty == Duty::kIdle);
+}
+
+/// Whether `other` may take the place of a main supplier that has no fault.
+bool may_replace(LocalTime now, const TreeContext& context, const Suppliers& suppliers,
+                 const Supplier& current, const Supplier& other) {
+  const Fitness least_fitness = lacks_seat(current) ? Fitness::kResting : Fitness::kFit;
+  if (&other == &current || other.fitness(now, context) < least_fitness) return false;
+  // Any other relay may be waiting at the source too, and two could choose each other.
+  if (current.defers && context.is_server()) return other.id() == current.offer.first_copy;
+  return is_free_to_leave(context, current) ||
+         (other.meter.answers() >= 3 && cost_of_starving(context, suppliers, other) <=
+                                            cost_of_starving(context, suppliers, current));
+}
+
 }  // namespace
 
 void Choice::clear() {
@@ -296,24 +313,13 @@ void Choice::consider_better(const Situation& situation) {
   const bool is_line_full =
       situation.line_bps[current.path.line] && current.arrivals.recent_loss() > kLossOnFullLine;
   if (is_line_full && !current.offer.draining) return;
-  const Fitness least_fitness = lacks_seat(current) ? Fitness::kResting : Fitness::kFit;
-  // The source has asked for the move, or nothing flows that it could disturb.
-  const bool is_free = current.defers || (current.is_needless && context_.duty == Duty::kIdle);
   const auto cost_of = [&](const Supplier& supplier) {
     return cost_as_main(context_, situation, supplier) +
            cost_of_cover(context_, situation, suppliers_, supplier) +
            cost_of_spares(supplier.offer.frontier);
   };
   Supplier* best = cheapest(suppliers_, [&](const Supplier& supplier) -> std::optional<Duration> {
-    if (&supplier == &current || supplier.fitness(now, context_) < least_fitness ||
-        (!is_free &&
-         (supplier.meter.answers() < 3 || cost_of_starving(context_, suppliers_, supplier) >
-                                              cost_of_starving(context_, suppliers_, current)))) {
-      return std::nullopt;
-    }
-    // Any other relay may be waiting at the source too, and two could choose each other.
-    if (current.defers && context_.is_server() && supplier.id() != current.offer.first_copy)
-      return std::nullopt;
+    if (!may_replace(now, context_, suppliers_, current, supplier)) return std::nullopt;
     return cost_of(supplier);
   });
   Duration gain{};
@@ -331,7 +337,8 @@ void Choice::consider_better(const Situation& situation) {
   // a source.
   const bool is_unseated =
       lacks_seat(current) && best->offer.room.spare > 0 && best->role == Role::kRelay;
-  const Duration longest_wait = is_free ? 0ms : is_unseated ? 100ms : is_pressing ? 1s : 10s;
+  Duration longest_wait = is_unseated ? 100ms : is_pressing ? 1s : 10s;
+  if (is_free_to_leave(context_, current)) longest_wait = {};
   if (!move_at_ || *move_at_ > now + longest_wait) {
     move_at_ = now + from_seconds(context_.random.between(0.2, 1) * to_seconds(longest_wait));
   }

@@ -50,6 +50,16 @@ Duration quick_probe_interval(const Supplier& supplier) {
   return supplier.use == Use::kCandidate ? 78ms : 48ms;
 }
 
+/// For a relay that nobody depends on. Only its votes need fresh beacons.
+std::optional<Duration> idle_probe_interval(LocalTime now, const TreeContext& context,
+                                            const Supplier& supplier) {
+  if (!context.on_demand || context.duty != Duty::kIdle || !context.feed.has_epoch() ||
+      supplier.meter.answers() == 0 || supplier.meter.has_missed(now, 2))
+    return std::nullopt;
+  if (supplier.use == Use::kMain) return context.feed.beacon().roll > 0 ? 100ms : 400ms;
+  return supplier.role == Role::kSource ? 1s : 2s;
+}
+
 }  // namespace
 
 Puller::Puller(TreeContext& context, Scout& scout, const Directory& directory)
@@ -329,12 +339,7 @@ Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool se
   // Quick probes and their answers would fill such a line by themselves.
   if (context_.ration.lines.at(supplier.path.line).is_clogged) return is_in_use ? 200ms : 1s;
   if (searching) return now > *quiet_since_ + 2s ? 100ms : is_in_use ? 18ms : 48ms;
-  // Nobody depends on this relay. Only its votes need fresh beacons.
-  if (context_.on_demand && context_.duty == Duty::kIdle && context_.feed.has_epoch() &&
-      supplier.meter.answers() > 0 && !supplier.meter.has_missed(now, 2)) {
-    if (supplier.use == Use::kMain) return context_.feed.beacon().roll > 0 ? 100ms : 400ms;
-    return supplier.role == Role::kSource ? 1s : 2s;
-  }
+  if (const auto interval = idle_probe_interval(now, context_, supplier)) return *interval;
   // Others may be waiting for this node's seat.
   const bool has_news =
       supplier.use == Use::kMain && context_.is_dead_end && now < passed_on_at_ + kFarewell;
