@@ -123,6 +123,14 @@ A capture at the router showed the relay talking to the source all along, while 
 We had nearly made the clock stop for any thread's uninterruptible sleep. That would have mended nothing, and hidden a node that waits for its disk.
 Five passes of the whole gate would most likely have missed a fault of 1.5%. So a test that loses packets at random is best traced by hundreds of repeats of its own.
 
+### Another, found by repeats
+
+We then repeated all the tests of `lab/kernel`, twenty at once. One run of 329 failed: `LinesTest.AnEdgeTakesUpALineThatComesLate...`, which had run 21 times.
+Its edge lost a frame when the first line died, about 3 s after the second had come. By our reading, a line that has long been missing was tried once in 2 s, so one lost packet left it closed. We made no capture.
+
+A line that gets a new address is now tried every 100 ms for 1.6 s, as a new link's are. `PathsTest.ALineThatGetsItsAddressLateIsTriedAtOnceAndOften` fails without that.
+The real test is unchanged, and then passed 51 runs of 51. That is too few to prove a rate of 1 in 21 gone. A line that keeps its address and returns is still tried every 2 s.
+
 ## A shorter run
 
 A cold run took 22.8 and 23.4 minutes, and about 595 core-minutes. These are samples in processor time, one run each, on the full machine.
@@ -171,3 +179,5 @@ The stalls took all eight for about 25 ms in 110.
 | 2 | mended | none | 1,077 passed and 6 were skipped. The clocks stood for 17% of the time |
 | 3 | mended | yes | 1,077 passed and 6 were skipped. The clocks stood for 35% |
 | 4 | with feeds' jobs and sending on threads | none | 1,093 passed and 6 were skipped |
+
+Five passes in a row were wanted, two of them under stalls. There was time for these three, and no pass on the threads had added stalls, but for `pair.*`.

@@ -81,6 +81,8 @@ class Link {
   void set_main(PathState& path);
   /// Opens and checks paths, and picks the main one. Only for a link that has several.
   void tend_paths(LocalTime now);
+  /// That line of ours has a new address, so its earlier failures say nothing of it.
+  void try_afresh(LineIndex line);
 
   /// Drops sessions that are superseded or revoked. False if none is left.
   bool prune(LocalTime now);
@@ -111,6 +113,8 @@ class Link {
   wire::LineAddresses claimed_addresses{};
 
  private:
+  static RateLimit fresh_openings() { return RateLimit(2s, 16); }
+
   bool seal(Session& session, const Path& path, const Address& to, const MessageRun& run,
             bool singly);
   void open_paths(LocalTime now);
@@ -127,7 +131,7 @@ class Link {
   PathState* main_ = nullptr;
   LocalTime used_at_ = kLongAgo;
   LocalTime main_used_at_ = kLongAgo;
-  RateLimit openings_{2s, 16};
+  RateLimit openings_ = fresh_openings();
   LocalTime opened_at_ = kLongAgo;
 };
 

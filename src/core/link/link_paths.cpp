@@ -24,6 +24,13 @@ void Link::tend_paths(LocalTime now) {
   choose_main_path(now);
 }
 
+void Link::try_afresh(LineIndex line) {
+  openings_ = fresh_openings();
+  for (PathState& path : paths_) {
+    if (path.id.line == line && !path.is_open()) path.address.forget_challenges();
+  }
+}
+
 void Link::open_paths(LocalTime now) {
   const auto works = [now](const PathState& path) { return path.works(now); };
   if (std::ranges::all_of(paths_, works) || now < opened_at_ + kOpeningInterval ||

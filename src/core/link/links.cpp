@@ -232,7 +232,9 @@ bool Links::is_full(Path path) const {
 const std::vector<LineSettings>& Links::lines() const { return state_->endpoint.lines; }
 
 void Links::set_line_address(LineIndex line, std::optional<Address> address) {
-  state_->endpoint.lines.at(line).address = address;
+  if (std::exchange(state_->endpoint.lines.at(line).address, address) == address || !address)
+    return;
+  for (Link* link : state_->table.all()) link->try_afresh(line);
 }
 
 void Links::handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, const Address& from,

@@ -28,6 +28,7 @@ class AddressProof {
   /// The address that `token` proves, if any.
   std::optional<Address> take_proof(std::uint64_t token);
   void move_to(LocalTime now, const Address& address);
+  void forget_challenges() { challenges_.clear(); }
 
  private:
   struct Challenge {

@@ -126,6 +126,21 @@ TEST_F(PathsTest, LinesThatAreDeadAtTheStartJoinLater) {
   EXPECT_EQ(edge->ups + relay->ups, 2);
 }
 
+TEST_F(PathsTest, ALineThatGetsItsAddressLateIsTriedAtOnceAndOften) {
+  start(std::vector<LineSettings>(1), std::vector<LineSettings>(2));
+  const Address late = edge->line_addresses[1];
+  edge->links.set_line_address(1, std::nullopt);
+  kill(late);
+  network.run_for(1min);
+  expect_paths(1);
+  edge->links.set_line_address(1, late);
+  // The first tries are lost.
+  network.run_for(250ms);
+  mute = deaf = {};
+  network.run_for(300ms);
+  expect_paths(2);
+}
+
 TEST_F(PathsTest, MessagesLeaveADeadLineWithinAFewHundredMilliseconds) {
   for (const Duration one_way : {10ms, 100ms}) {
     for (int fault = 0; fault < 6; ++fault) {
