@@ -29,6 +29,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Many feeds on one set of nodes](many-feeds.md)
 - [Feeds on several threads](feeds-on-threads.md)
 - [The threads and the short lists, tried on real processes](threads-on-real-processes.md)
+- [Threads for the port: sealing and sending, receiving and opening](sender-thread.md)
 - [Two questions for separate machines](separate-machines.md)
 - [Where the time goes](where-the-time-goes.md)
 - [What each further feed costs a host](once-for-each-host.md)

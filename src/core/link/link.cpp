@@ -19,12 +19,6 @@ constexpr Duration kRekeyAge = 4min;
 constexpr Duration kRekeySpread = 20s;
 /// A peer that cannot or will not renew its keys loses the link. Links are pruned each second.
 constexpr Duration kLongestKeyLife = 5min - 2s;
-/// How many messages ahead of the one that is being copied.
-constexpr size_t kPrefetched = 2;
-
-void prefetch_bytes(ByteView bytes) {
-  for (size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at]);
-}
 
 }  // namespace
 
@@ -129,8 +123,6 @@ bool Link::seal(Session& session, const Path& path, const Address& to, const Mes
       const wire::DataHeader header{{wire::PacketType::kData, session.their_index},
                                     {path.line, path.peer_line, sent++}};
       std::memcpy(&room[at], &header, sizeof header);
-      // Each symbol lies by itself, and another processor may have written it.
-      if (index + kPrefetched < count) prefetch_bytes(run.bodies[index + kPrefetched]);
       const ByteView body = run.bodies[index];
       ensure(body.size() == run.bodies.front().size(), "a run's messages are of one size");
       // GCC 12 makes a slow loop of std::ranges::copy here, and calls memmove for this.
