@@ -158,7 +158,8 @@ bool AiredPictures::is_in_last_run(const Pair& pair) const {
 AiredPictures::Approach AiredPictures::approach(const PictureHistory& history,
                                                 const LegPicture& picture) const {
   const std::optional<Pair> pair = last_pair(history, picture);
-  if (!pair) return {};
+  const auto has_aired = [this](const LegPicture& earlier) { return has(earlier); };
+  if (!pair) return {.has_likeness = std::ranges::any_of(before(history, picture), has_aired)};
   Approach found{.place = pair->entry->place, .is_same_run = is_in_last_run(*pair)};
   found.place->offset = pair->entry->position() - pair->picture->arrived;
   const bool had_last = pair->entry == &entries_.back();
@@ -195,8 +196,9 @@ bool AiredPictures::lies_in_hole(LocalTime arrived, const PictureName& name,
   for (const Entry& entry : entries_) {
     if (entry.follows_break) hole.opens_stream = entry.opens_stream;
     hole.has_break |= entry.follows_break || entry.is_seam;
-    const bool is_other =
-        passed != nullptr && entry.place.is_apart && entry.place.stream != passed->place.stream;
+    // Of two streams, only the later can be known to be apart from the other.
+    const bool is_other = passed != nullptr && entry.place.stream != passed->place.stream &&
+                          std::ranges::max(entry.place, passed->place, {}, &Place::stream).is_apart;
     const bool counts = is_ahead && !is_other;
     is_ahead |= &entry == passed;
     if (!entry.name.stamp) continue;

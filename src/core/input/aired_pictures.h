@@ -28,6 +28,8 @@ class AiredPictures {
   struct Approach {
     /// Nothing if none of its pictures has aired.
     std::optional<Place> place;
+    /// It has no place, but one of its pictures begins like one that has aired in part.
+    bool has_likeness = false;
     /// The muxer of the last picture on air has run on to it.
     bool is_same_run = false;
     /// So many of its pictures are sure to lie between the two.

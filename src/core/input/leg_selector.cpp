@@ -195,9 +195,11 @@ bool LegSelector::go_on_without_pictures(LocalTime now, Leg& leg) {
   const auto opening = std::ranges::find(newest, Join::kNewSender,
                                          [](const Datagram& any) { return any.chunk.join; });
   const bool has_opening = opening != newest.end();
-  if (!(has_opening && is_on_air(leg)) && now < handed_over_at_ + kMostLegLag) return false;
+  const Datagram& start = has_opening ? *opening : waiting.back();
+  // What came within that wait may be behind, however long it has lain here since.
+  if (!(has_opening && is_on_air(leg)) && start.added < handed_over_at_ + kMostLegLag) return false;
   if (has_opening && now < opening->added + kSilence) return false;
-  const std::int64_t first = (has_opening ? *opening : waiting.back()).count;
+  const std::int64_t first = start.count;
   while (waiting.front().count < first) LegMerge::drop_first_waiting(leg.lane_);
   lead_with(leg, nullptr);
   return true;
@@ -332,8 +334,9 @@ size_t LegSelector::place(const Leg& leg, const LegPicture* picture) {
   // A leg that is ahead would have been placed, had it been heard for long or from its start.
   const bool is_known =
       leg.heard_since_ <= led_since_ - kMostLegLag || leg.pictures_.opened_at() >= leg.heard_since_;
-  aired_.note_break(approach.place ? *approach.place : aired_.new_place(is_known),
-                    approach.is_same_run);
+  aired_.note_break(
+      approach.place ? *approach.place : aired_.new_place(is_known && !approach.has_likeness),
+      approach.is_same_run);
   if (!approach.place && !is_known) leap_ends_at_ = led_since_ + kMostLegLag;
   // A slate has stood in for those frames, and sound is not cut into frames at each piece.
   return shows_slate_ || !leg.pictures_.codec() ? 0 : approach.skipped;

@@ -407,6 +407,26 @@ TEST(MergedLegs, WhoseCountsSlipWhileOneIsAwayRepeatNoSound) {
     EXPECT_EQ(World(Kind::kSoundAlone, seed).run(), "") << seed;
 }
 
+std::string run_with_reloads(Kind kind, std::uint64_t seed) {
+  World world(kind, seed);
+  world.add_reloads();
+  return world.run();
+}
+
+TEST(OpenLegs, WhatALegWithoutPicturesBroughtBeforeItStoppedDoesNotAirLater) {
+  EXPECT_EQ(run_with_reloads(Kind::kScrambled, 1121), "");
+  EXPECT_EQ(run_with_reloads(Kind::kFewStamps, 1121), "");
+}
+
+TEST(OpenLegs, OneThatHasAiredOnlyAPictureInPartIsNotTakenForAnotherStream) {
+  EXPECT_EQ(run_with_reloads(Kind::kSoundAlone, 1385), "");
+}
+
+TEST(OpenLegs, AScrambledTailAfterALossDoesNotPlayWhileTheTablesAreUnknown) {
+  EXPECT_EQ(World(Kind::kScrambled, 1385).run(), "");
+  EXPECT_EQ(run_with_reloads(Kind::kScrambled, 1385), "");
+}
+
 TEST(OpenLegs, APictureThatStopsAfterPaddingIsNotPlayed) {
   EXPECT_EQ(World(Kind::kClear, 5031).run(), "");
 }

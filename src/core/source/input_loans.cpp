@@ -33,6 +33,20 @@ bool is_reading(LocalTime time) {
   return time > LocalTime{-kLongestUptime} && time < LocalTime{kLongestUptime};
 }
 
+/// From the earliest of some times to the latest.
+class Spread {
+ public:
+  void add(Duration time) {
+    least_ = std::min(least_, time);
+    most_ = std::max(most_, time);
+  }
+  [[nodiscard]] Duration length() const { return most_ - least_; }
+
+ private:
+  Duration least_ = Duration::max();
+  Duration most_ = Duration::min();
+};
+
 }  // namespace
 
 void InputLoans::handle_message(LocalTime now, NodeId from, ByteView message) {
@@ -142,6 +156,9 @@ bool InputLoans::measure_lag(const std::vector<Arrival>& theirs) {
   LocalTime own_best = kNever;
   LocalTime their_best = kNever;
   Duration newest{};
+  Spread own_spread;
+  Spread their_spread;
+  Spread stamp_spread;
   for (const auto& [trail, time] : theirs) {
     const std::optional<PacketLog::Timing> own = splicer_.own().time_proof(trail);
     if (!own || !is_reading(time)) continue;
@@ -150,9 +167,16 @@ bool InputLoans::measure_lag(const std::vector<Arrival>& theirs) {
     own_best = std::min(own_best, own->arrived - after_first);
     their_best = std::min(their_best, time - after_first);
     newest = own->arrived - time;
+    own_spread.add(own->arrived.time_since_epoch());
+    their_spread.add(time.time_since_epoch());
+    stamp_spread.add(after_first);
   }
-  if (first_stamp) splicer_.set_lag_behind_loan(std::max(own_best - their_best, newest));
-  return first_stamp.has_value();
+  // If the lender had them all in one burst, none was punctual, and the loan would be dated early.
+  if (!first_stamp ||
+      their_spread.length() < std::min(own_spread.length(), stamp_spread.length()) / 2)
+    return false;
+  splicer_.set_lag_behind_loan(std::max(own_best - their_best, newest));
+  return true;
 }
 
 bool InputLoans::take_datagram(Borrowing& loan) {

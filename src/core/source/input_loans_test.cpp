@@ -196,6 +196,15 @@ TEST_P(InputLoansTest, ALenderThatHasJustBeenHeldUpMakesNoPacketEarly) {
   EXPECT_LT(one.most_early, kDatagramTime);
 }
 
+TEST_P(InputLoansTest, NorDoesOneThatWasHeldUpForAllThatItsBorrowerRemembers) {
+  other.held_from = other.starts_at + 1200ms;
+  other.held_until = other.starts_at + 4s;
+  one.is_lost = [](size_t datagram) { return datagram >= 1950 && datagram < 2030; };
+  run();
+  EXPECT_TRUE(one.output == one.what_came());
+  EXPECT_LT(one.most_early, kDatagramTime);
+}
+
 TEST_P(InputLoansTest, ALoanGoesOnAsLateAsItsBorrowersInputHasJustBecome) {
   one.is_lost = [](size_t datagram) { return datagram >= 1560 && datagram < 1620; };
   network.run_for(3s);

@@ -86,6 +86,8 @@ struct OpenFrame {
   bool follows_hole = false;
   bool opens_after_loss = false;
   bool has_video = false;
+  /// It has scrambled packets, and no tables have said which are video, so no check follows them.
+  bool is_unchecked = false;
   /// It goes on from a picture's frame, which could not wait for it.
   bool is_rest = false;
   /// It was a silence that ended the frame before it.
@@ -94,6 +96,9 @@ struct OpenFrame {
   bool lacks_head = false;
   /// It has outlasted its time for the rest of a piece of sound.
   bool awaits_sound = false;
+  /// The last piece of sound that began in it, and how much of its stated length has yet to come.
+  ts::Pid sound_pid = ts::kNullPid;
+  std::int64_t sound_due = 0;
   /// The other programs' PIDs whose last packet has shown no end.
   std::vector<ts::Pid> unfinished;
   /// When the input came back from a stall that began while there were such.
@@ -266,8 +271,15 @@ class Framer::State {
     return now_ < lumped_at_ + kLumpMemory || now_ < paused_in_frame_at_ + kPauseMemory;
   }
 
-  /// By the sender's habits.
-  [[nodiscard]] bool expects_rest() const { return flushes_.expects_more() || may_pause(); }
+  /// Between slides, a sender of full datagrams holds the end of the sound back by habit.
+  [[nodiscard]] bool is_inside_sound() const {
+    return frame_ && frame_->has_video && frame_->sound_due > 0 && picture_span_ < kIdle;
+  }
+
+  /// By a stated length, or by the sender's habits.
+  [[nodiscard]] bool expects_rest() const {
+    return is_inside_sound() || flushes_.expects_more() || may_pause();
+  }
 
   [[nodiscard]] bool lacks_tail() const {
     return frame_ && frame_->has_video && (expects_rest() || !frame_->unfinished.empty());
@@ -362,6 +374,17 @@ class Framer::State {
     }
   }
 
+  /// Takes each packet that is not of the video.
+  void follow_length_of_sound(OpenFrame& frame, const ts::Packet& packet) const {
+    if (packet.has_error() || cutter_.is_of_other_program(packet.pid())) return;
+    if (const auto start = packet.starts_unit() ? ts::pes_start(packet) : std::nullopt;
+        start && start->size && packet.pid() != cutter_.video_pid()) {
+      frame.sound_pid = packet.pid();
+      frame.sound_due = static_cast<std::int64_t>(*start->size);
+    }
+    if (packet.pid() == frame.sound_pid) frame.sound_due -= std::ssize(packet.payload());
+  }
+
   void take_packet(const ts::Packet& packet, const ts::Arrivals::Piece& piece,
                    size_t packets_after) {
     follow_new_run(packet);
@@ -390,7 +413,9 @@ class Framer::State {
     if (frame.has_video && !verdict.video && piece.arrived > last_arrival_ + kIdle && may_pause())
       paused_in_frame_at_ = now_;
     frame.has_video |= verdict.video;
+    frame.is_unchecked |= packet.scrambled() && !cutter_.has_tables() && !verdict.video;
     follow_other_programs(frame, packet, piece.arrived);
+    if (!verdict.video) follow_length_of_sound(frame, packet);
     if (frame.finder && verdict.video) frame.finder->add(packet);
 
     if (allowance_ < 0 && frame.bytes == ts::kPacketBytes) frame.refused_for = kTooFast;
@@ -795,6 +820,13 @@ class Framer::State {
       sink_.end_frame(now_, *traits);
   }
 
+  /// Of the open frame, if it ends so. No check of its picture can show these.
+  [[nodiscard]] std::string_view harm_beside_pictures(Ending ending) {
+    if (ending == Ending::kSilence && is_inside_sound()) return kBrokeOff;
+    const bool has_loss = frame_->opens_after_loss || cutter_.pictures().has_any_loss();
+    return frame_->is_unchecked && !frame_->has_video && has_loss ? kLost : "";
+  }
+
   /// Returns what the sink has yet to be told of the frame, if one was open.
   std::optional<FrameTraits> close_frame(Ending ending) {
     using Harm = ts::PictureCheck::Harm;
@@ -809,6 +841,7 @@ class Framer::State {
     if (harm != Harm::kNone && frame_->has_video && frame_->damage.empty()) {
       frame_->damage = harm == Harm::kLoss ? kLost : kBrokeOff;
     }
+    if (frame_->damage.empty()) frame_->damage = harm_beside_pictures(ending);
     if (ending == Ending::kSilence) sound_check_.note_pause();
     if (ending == Ending::kSilence && picture_span_ < kIdle) skip_late_rest(picture_span_);
     if (cutter_.lacks_video() && sound_check_.is_harmed() && frame_->damage.empty())

@@ -158,6 +158,54 @@ TEST(Framer, OtherProgramsThatRunOnAreNotHeldForTheFirstsTail) {
   EXPECT_LT(test.now - stopped, 450ms);
 }
 
+/// Sends the frames, and holds up the last packet of one's sound for `wait`. Returns its place.
+size_t hold_inside_sound(TestFramer& test, const std::vector<Bytes>& frames, Duration period,
+                         Duration wait) {
+  test.framer.handle_restart(test.now, {.may_hide_loss = false});
+  std::optional<size_t> held;
+  for (size_t place = 0; place < frames.size(); ++place) {
+    const ByteView frame = frames[place];
+    size_t end = frame.size();
+    for (size_t at = 0; at < frame.size() && place >= 50 && !held; at += kPacketBytes) {
+      const Packet packet(frame.subspan(at));
+      if (packet.pid() == TestStream::kAudioPid && !packet.starts_unit()) end = at;
+    }
+    const LocalTime next = test.now + period;
+    test.send(frame.first(end), kPacketBytes);
+    if (end < frame.size()) {
+      held = place;
+      test.wait_until(test.now + wait);
+      test.send(frame.subspan(end), kPacketBytes);
+    }
+    test.wait_until(next);
+  }
+  test.finish();
+  return held.value();
+}
+
+TEST(Framer, AFrameThatASilenceEndsInsideItsSoundIsSkipped) {
+  TestFramer test;
+  const std::vector<Bytes> frames = TestStream({.states_pes_length = true}).frames(120);
+  const size_t held = hold_inside_sound(test, frames, Duration{1s} / 60, 1100ms);
+  EXPECT_THAT(test.having(&FrameTraits::damaged), testing::ElementsAre(held, held + 1));
+  EXPECT_EQ(test.cuts.size(), frames.size() + 1);
+}
+
+TEST(Framer, AShorterSilenceInsideItsSoundIsWaitedOut) {
+  TestFramer test;
+  const std::vector<Bytes> frames = TestStream({.states_pes_length = true}).frames(120);
+  hold_inside_sound(test, frames, Duration{1s} / 60, 600ms);
+  EXPECT_THAT(test.missed_of(frames), testing::IsEmpty());
+  EXPECT_EQ(test.cuts.size(), frames.size());
+}
+
+TEST(Framer, ASlidePlaysThoughTheEndOfItsSoundWaitsForTheNext) {
+  TestFramer test;
+  TestStream slides({.frame_ticks = kTicksPerSecond, .states_pes_length = true});
+  hold_inside_sound(test, slides.frames(60), 1s, 900ms);
+  EXPECT_THAT(test.having(&FrameTraits::damaged), testing::IsEmpty());
+}
+
 TEST(Framer, WhatLiesBetweenTwoSlidesIsInTime) {
   TestFramer test;
   play(test, TestStream({.frame_ticks = kTicksPerSecond}).frames(60), 1s, {50}, 900ms);
