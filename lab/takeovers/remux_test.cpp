@@ -131,7 +131,7 @@ TEST(TwoMuxersFarApart, TheLeadersDeathRepeatsNoPictureAndLosesNone) {
   EXPECT_TRUE(played.back()->bytes == site.standby.input.back());
 }
 
-TEST(TwoMuxersFarApart, DISABLED_NorDoesItLogAGap) {
+TEST(TwoMuxersFarApart, NorDoesItLogAGap) {
   RemuxSite site(12s);
   site.fail_over();
   EXPECT_EQ(logged_gaps(site.edge), 0) << "a gap is logged though nothing is lost";

@@ -418,7 +418,11 @@ void Playout::advance(LocalTime now, bool in_contact) {
 
   // The beacon vouches that these frames are past, unless an earlier epoch's are still to play.
   const Beacon& beacon = feed_.beacon();
-  if (beacon.oldest_frame > feed_.signed_epoch().epoch_start.body.first_frame && ready_.empty()) {
+  // But only a new source's first picture can show whether the numbers that it left stand for any.
+  const bool awaits_first_picture = is_first_of(beacon.epoch) && beacon.oldest_seq == kFirstCount &&
+                                    beacon.input == InputState::kReceiving;
+  if (beacon.oldest_frame > feed_.signed_epoch().epoch_start.body.first_frame && ready_.empty() &&
+      !awaits_first_picture) {
     if (has_just_joined) gaps_.skip_to(now, beacon.oldest_frame, kJoining, beacon.epoch);
     skip_missing(now, std::min(beacon.oldest_frame, end_of_due(now)), beacon.epoch);
   } else if (!clock_.locked(now)) {
@@ -703,6 +707,12 @@ bool Playout::is_thawing(LocalTime now) const {
 
 // An outage that had begun before a freeze keeps its cause, but for the frames that were due in it.
 void Playout::skip_missing(LocalTime now, FrameNumber end, Epoch epoch) {
+  // A restarted source leaves numbers from its last stored word on, and an earlier run of this edge
+  // may have played those. So with no bookmark, only what fell due since it joined is its to log.
+  if (const Beacon& beacon = feed_.beacon();
+      !has_played() && !goes_on_from_bookmark() && beacon.frames_per_second > 0 &&
+      end > gaps_.next() + frames_in(now - joined_at_ + beacon.latency, beacon.frames_per_second))
+    gaps_.start_from(end - frames_in(now - joined_at_, beacon.frames_per_second));
   const Cause cause = why_missing(now);
   if (has_played() && long_freeze_.ended > last_due_ &&
       (cause == kCutOff || cause == kSourceSilent)) {

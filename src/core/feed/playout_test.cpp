@@ -262,6 +262,18 @@ TEST_F(PlayoutTest, WhatPassedWhileTheEdgeWasStoppedIsNotBlamedOnTheNetwork) {
   EXPECT_THAT(told("gap"), ElementsAre("skipped frames 4 to 7: the edge was still joining"));
 }
 
+TEST_F(PlayoutTest, WithoutABookmarkItClaimsNoFrameThatWasDueBeforeItJoined) {
+  run_for(1s);
+  // The source has gone on from a stored word that is 10 s old.
+  Signed<Beacon> beacon = feed.signed_epoch().beacon;
+  beacon.body.time += 1s;
+  beacon.body.oldest_frame = beacon.body.next_frame = 500;
+  beacon.body.frames_per_second = 50;
+  feed.streams().back().follow({}, beacon);
+  run_for(600ms);
+  EXPECT_THAT(told("gap"), ElementsAre(testing::StartsWith("skipped frames 450 to 499")));
+}
+
 TEST_F(PlayoutTest, AfterAnUpgradeItWaitsItsTurnAndWhatWasLostMeanwhileIsALoss) {
   playouts.recall({7, 4, feed.beacon().time, kStart + 200ms + (3 * kFrameTime)});
   playouts.take_over();
