@@ -217,6 +217,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [A sweep after the legs and the lease](sweep-after-the-lease.md)
 - [The sweep after the lease: splits](sweep-after-the-lease-splits.md)
 - [One source's input: a size only where it is certain](certain-sizes.md)
+- [The input's last wrong answers](last-wrong-inputs.md)
 
 ## The manual
 

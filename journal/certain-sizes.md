@@ -47,6 +47,8 @@ The 1,000 worlds of `RandomLegs` play 569,086 pictures for 571,116, which is 0.4
 
 ## Not mended
 
+All but the first were [taken up later](last-wrong-inputs.md).
+
 | world | what happens | why it stays |
 | --- | --- | --- |
 | `hiccups` 7910006 | The encoder leaves out 13 pictures, and the next 8 are lost. The gap has 21 | We had blamed a source that stood still, but the pause is the encoder's. Any loss can hide one, so the only other answer is to count no loss on any input. An independent check has made it [a known issue](changed-tests-after-coasting.md#the-limits) again |
