@@ -40,6 +40,8 @@ It first demanded that every feed plays. A slow host may shed feeds, so it now o
 
 - **An edge that awaited a short list started late, and logged a false cause.** The first frame after a grant on air came after 0.3 s with 0.4.0, 1.7 s with the lists, and 3.1 s while one relay was old.
   In that last case about 70 frames were logged as `not received in time`, with an error, though the edge had not ordered them. The report billed none.
+  No edge waits for the list any more. The same trials then gave 0.2 s in both cases, and no false cause.
+  The trial of short lists then missed 90 of 87,621 frames, each alone, and logged as waking too late or having too much to write. A whole CI run shared the cores, which is the likely cause but was not proved.
 - A worker that is refused its watchdog's timer ends, and keeps its place in the pool. After 2 s without timers, each host ran its jobs on one thread for the rest of the run. That cost no frame at 96 Mbps.
 - Hosts with 12 feeds and no input yet had started their whole pool within 3 s, since a feed's first jobs are long.
 
