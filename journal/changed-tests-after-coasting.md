@@ -32,6 +32,8 @@ No file that was in `scenarios/` has changed, but for one new name.
 | `OtherSound` | Sound. The pause of 10 s is bounded on both sides |
 | `ASenderThatCallsAgain…` | As strict. It demands no count and a `hole`, where it demanded an estimate |
 | The lab's looping file, which keeps its schedule for 2 s | Sound. It has the product's constant in place of a copy |
+| `UnlistedRelaysVote…` | **Its world was changed, and is put back.** It passes with one edge, as before. Two tests of `ShortlistTest` rightly have two, since a lone edge's reserve is now the source |
+| `ManyFeedsPlayAndStop…` | Replaced by one that also checks bytes and order. It records to files, so it no longer sends to UDP outputs |
 | `SendingLoad` | Replaced with its code by `PortLoad`'s tests |
 | `RandomHolders`, the account's sums, the report's columns, `Program`'s reading of logs, two scripts on bills and inputs | Stricter, with the old draws |
 | `RandomSets`, `RandomCopies`, the test of SRT without repairs | Only split up or renamed |
@@ -46,6 +48,8 @@ A limit must be something that no design can mend. An output that could have bee
 | A slower backup encoder on its only leg | **A known issue.** No wait covers every delay, but 10 s covers all that are supported, and a standby with unmerged legs already waits so long. At 3 s an edge repeats 35 frames (`slower-backup-encoder-repeats`) |
 | The encoder leaves pictures out during a loss | **A known issue.** The count could be withheld, and a `hole` logged. The argument against that was its cost. An edge that lacks 9 frames logs 24 (`pause-beside-a-loss`) |
 | A pause in sound alone at a constant rate | **A known issue**, for the same reason. The row was older than these changes |
+| The padded stop | **A known issue**, as the last check found. To skip every picture that only a silence ends would withhold it, at the cost of every slide and every clip's last picture. Only a decoder could tell that it is short, and none if it is scrambled |
+| A frame's rest that comes after a silence | Sound. The picture and sound that play are whole, and the rest is skipped and logged |
 | A restarted encoder's first stamps; a leg that returns by a faster way; how many pictures a `hole` stands for; pictures in lumps | Sound. Each skips, or says that it does not know |
 | Twins that both lose their disks; a host that goes back from a bad `listen` | Sound, as [an earlier check](changed-tests-of-answers.md#the-arguments-in-the-limits) found |
 
@@ -53,7 +57,7 @@ A limit must be something that no design can mend. An output that could have bee
 
 Two of the 297 worlds, small `takeover --any-options` 83001111 and 83001126, leave sites apart: 20 frames by up to 442 ms, and 4 by up to 74 ms.
 In both, a leg of the leader is held up and the other source takes over. Neither did so before coasting ended and the inputs were mended, though that may be chance.
-They were not traced. The first is `held-leg-parts-sites`.
+This check did not trace them. They are `held-leg-parts-sites` and `late-frames-meet-spares`.
 
 ## Switches and leftovers
 

@@ -65,9 +65,9 @@ TEST(Shortlist, AFeedThatAPlanAddsOnAirHasOneToo) {
 TEST(Shortlist, UnlistedRelaysVoteSoTheLeaseOutlivesTheListedOnes) {
   std::string faults = fault("kill", "source");
   for (const std::string& relay : run(1, 1, "").drawing) faults += fault("kill", relay);
-  // Level sources coast without the lease until their input breaks.
+  // Only the holder of the lease goes on after a break in its input.
   faults += "{at_s=5, do='cut_input', node='standby', for_s=0.05}";
-  const Outcome after = run(1, 10, faults, {"region.hub.edges=2"});
+  const Outcome after = run(1, 10, faults, {"region.hub.edges=1"});
   EXPECT_EQ(after.report.lost_in_splits, 0) << to_text(after.report);
   EXPECT_LT(after.report.not_played_at_worst_edge, 50) << to_text(after.report);
 }
