@@ -154,7 +154,7 @@ That is about 50 core-minutes by calculation, and half of the 100 that we wanted
 
 ## The feeds' threads under ThreadSanitizer
 
-`Jobs.*` runs a simulated world's jobs on two threads, in about two core-minutes. `ProgramTest.ManyFeedsPlayAndStopOnSeveralThreads` runs a source, a relay and an edge with three threads each.
+`Jobs.*` runs a simulated world's jobs on two threads, in about two core-minutes. A test in `ProgramTest`, [since extended](threads-on-real-processes.md), ran a source, a relay and an edge with three threads each.
 With 24 feeds the sanitized hosts were overloaded, and some feeds never played. With eight, each host's workers still used over a second of processor time between them. Under that sanitizer the test asks for no frame, since that would be a test of speed.
 
 ## More tests that were put back
