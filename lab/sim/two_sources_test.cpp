@@ -185,6 +185,12 @@ TEST(TwoSources, ABackupEncoderOnAFarLegShowsNoMomentAgain) {
   EXPECT_THAT(wrong_answers(report), testing::IsEmpty()) << to_text(report);
 }
 
+TEST(TwoSources, ALeaderThatIsReplacedWhileItsLegIsHeldSignsNoLateSpare) {
+  const Report report = simulate(World(load_scenario(
+      LOCKSTEP_SOURCE_DIR "/scenarios/found/held-leg-parts-sites.toml", {"seconds=10"})));
+  EXPECT_THAT(wrong_answers(report), testing::IsEmpty()) << to_text(report);
+}
+
 TEST(TwoSources, NameAPartByItsBytesIfThereIsNoTimeToWaitForSound) {
   const Report report = simulate(World(
       load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/splits/lost-sound.toml", {"latency_ms=900"})));
