@@ -95,3 +95,26 @@ A relay or an edge reads for a bounded time, so its turns do not run away, and i
 
 **A source that another program starves** (`starved-source-sheds-nothing`) shed nothing in 30 s. We guessed that its late wakings were not counted as load. With those counted it shed after 25 s in one run and 10 s in another.
 A print showed the rest: its turns wandered between 190 and 480 ms, and each shorter one began the count of its strain afresh. A shorter turn now takes back only half a step.
+
+## What one thread carried
+
+These stood in the manual while one thread ran all feeds. `L` is `lockstep-lab`.
+
+### A standby's cost
+
+Real, with `L run scenarios/cliffs/NAME.toml`, and with `--set source.standby=false` for one source alone. Shares of a core are the busier source's.
+
+| scenario | frames missed | alone, % | with a standby, % |
+| --- | --- | --- | --- |
+| `standby-16-feeds`, three pairs of runs | 0, 0, and 16 of 14,400 in a run in which the machine stalled | 45 to 53 | 57 to 66; 22 to 32% more |
+| `standby-one-fast-feed --set feed.mbps=200`, two pairs | 0 of 720 | 18 to 20 | 25 to 27; 28 to 53% more |
+
+### Many fast feeds at one edge
+
+Real, at `14758d92`, with `L run scenarios/cliffs/one-site-16-feeds.toml` on ten cores of a quiet machine, three times each. Every run kept every promise.
+
+| | frames missed | the edge, % of a core |
+| --- | --- | --- |
+| 16 feeds of 25 Mbps, whose keyframes fall together | 0 of 19,200 | 38 to 41 |
+| the same, with `offload=0` on the outputs | 0 of 19,200 | 55 to 64 |
+| one feed, with `--set 'extra_feed=[]' --set feed.mbps=200` | 0 of 1,200 | 9 to 10 |

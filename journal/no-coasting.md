@@ -60,3 +60,12 @@ The three lagging worlds are mended above. Three of the first four were right on
 - Lost sound on raw UDP shows only with the next sound. To close that, no such pair could be hot.
 - In 82000171, 21 frames leave 16 ms early, as a new leader on merged legs loses input while the other's is held up. It was not traced.
 - With the shorter vote, `takeover` 5300024 with lagging inputs made the RTP sequence jump by over half of its range. The vote probably only changed the draw. It was not traced.
+
+## Held legs
+
+[An independent check](changed-tests-after-coasting.md#found-on-the-way) found two takeovers that left sites apart. Both were traced by prints.
+
+- **`held-leg-parts-sites` is mended.** The old leader's input was held for 481 ms, and the other source took over. While that one waited for its lease, its beacons said that it had not signed those pictures, so the old leader signed them as spares, by their late times.
+  A follower now signs no held-up frame while the leader waits for the lease. The world's first 10 s then miss 9 frames, where they missed 17.
+- **A wrong guess:** that the old leader had signed them as leader, on a ballot that was cast before the takeover. Waiting for the answer to a later call changed nothing, and was taken out.
+- **`late-frames-meet-spares` is open.** The leader waited 249 ms for a loan, and then signed its own frames 90 ms late, though the follower had them on time and signed spares. Why the loan failed was not traced. A leader that has seen any of a loan could skip such frames, which was not tried.

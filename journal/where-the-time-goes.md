@@ -91,3 +91,26 @@ A wrong guess: I expected the tunnels to be the limit, and the slow run to be wh
 
 **Other breaches.** Frames left 9 to 39 ms late at 16 and 19 sites, on machines that stalled for up to 270 ms. At one site of the slow run the checker found a frame out of order and a false gap.
 That edge's own stamps were in order, and its `playing` line reached the checker late, so by reading that is the lab's.
+
+## After the threads
+
+`package` again, at `e4840a6d`, with jobs, the port's threads and short lists, on the same kind of machine. These are five runs. A sixth, in which a bare timer stalled 297 times, missed 7,814 frames.
+The large run on separate machines was not repeated: what filled its sources grows with the pairs of a peer and a feed, and one clock and one probe for each host are not built yet.
+
+| | limit | five runs |
+| --- | --- | --- |
+| frames missed, of 317,400 | none | 1; 0; 16; 0; 80 |
+| start, until the last site plays, in s | 2.2 | 4.3; 5.0; 4.1; 5.4; 4.4 |
+| skew in ms: steady; slowest 1%; worst | | 1.5 to 2.3; 2.3 to 2.9; 2.6 to 6.6 |
+| wire | 2.2, with one relay's and the standby's copies | 3.7 to 3.8 |
+
+| from 12 to 50 s, % of a core | limit, for the whole node | own thread: computing | kernel | queued | disk | asleep, or waiting for jobs | other threads |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| leader | 22, at 2.4 ns a byte | 38 to 41 | 5 to 8 | 3 to 4 | 0 | about 50 | 151 to 167 |
+| standby | 37 | 32 to 37 | 5 to 7 | 3 | 0 | about 55 | 162 to 170 |
+| median relay | | 28 to 29 | 6 to 9 | 3 | 0 | about 60 | 20 to 55 |
+| hub | 30 | 32 to 37 | 10 to 15 | 2 | 0 | about 50 | 68 to 73 |
+| median edge | | 11 to 12 | 3 to 5 | 1 | 0 | about 84 | 4 to 5 |
+
+**No thread is full now, and nobody waits for a processor.** The frames that were missed in runs 3 and 5 are a tail of the takeover: one or two feeds that only the hub takes, for under a second. Why they are last was not traced.
+A source still costs nine times its floor, and [its profile is flat](feeds-floor.md). At twice this load the first thread to fill is [an edge's own](sender-thread.md).
