@@ -73,6 +73,12 @@ Random worlds from seed 8800001 were run with the wait, and beside the code of t
 Of 33 `feeds`, 24 kept every promise before and 30 after, and 10,377 missed became 144. Of 35 `takeover`, 29 did and then 24, and 103 became 3,533.
 One world lost 3,264 of those, and loses none now. The other four that newly broke were not traced. The sweep was cut short, and `mixed` was not run.
 
+## A fault that the lists did not cause
+
+With the lists, `flapping` missed 62 frames at an edge whose main path lost 60%. No relay was needless there. The probes' meter takes six or more lost in a row for an outage, so it read 4 to 6%, and the edge stayed and took its line for full.
+A main supplier whose probes go unanswered while its packets arrive with heavy loss is now left, if the backup's probes are answered. With that fault alone, 48 seeds missed 261 frames in six seeds before, and none after.
+The meter still reads such loss as slight, so the edge may go back to that relay after its rest, and leave it again.
+
 ## What is left
 
 - `package` cannot reach a wire of 2.2 while a backup relay draws the feed. Its edges take 1,210 Mbps, and one relay's and the standby's copies of 730 Mbps already make 2.2 before headers and repair (calculated). It would take backups that are woken only in need, which was not tried.

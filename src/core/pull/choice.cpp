@@ -227,8 +227,14 @@ std::string_view Choice::find_fault(const Situation& situation, bool is_quiet) {
 bool Choice::loses_alone(LocalTime now) const {
   if (ladder_.backups.empty() || now < main_since_ + kTallyTime) return false;
   const Supplier& backup = *ladder_.backups.front();
-  return main()->arrivals.recent_loss() > kWorseThanABurst && !backup.meter.has_missed(now, 1) &&
-         main()->meter.loss() > (2 * backup.meter.loss()) + kLossByChance;
+  if (main()->arrivals.recent_loss() <= kWorseThanABurst || backup.meter.has_missed(now, 1))
+    return false;
+  // The meter takes a long run of lost probes for an outage, so it reads the worst loss as slight.
+  // It is no outage if the feed's packets go on arriving.
+  const bool is_beyond_meter = main()->fitness(now, context_) == Fitness::kSilent &&
+                               now < main()->arrivals.last_at() + kReportDelay;
+  const double loss = is_beyond_meter ? kLossWorthLeaving : 0;
+  return std::max(loss, main()->meter.loss()) > (2 * backup.meter.loss()) + kLossByChance;
 }
 
 MainState Choice::judge_flow(const Situation& situation, bool is_quiet, bool is_left_behind) const {
