@@ -89,6 +89,12 @@ In `cliffs/feeds-uplinks-sag`, seed 101, the third feed misses 2,118 of 9,600. T
 
 Each edge chooses for itself by offers that are a round trip old, and that does not find a packing of 90%. It would take one place that assigns edges to relays, within a latency of the sag.
 
+## A dead end that nobody subscribed to
+
+In `found/dead-end`, seed 6, the far relay left the full one to wait at the source. With no relay subscribed to it, the full one no longer called itself a dead end and kept the only seat, and 642 frames were missed.
+A relay whose line has overflowed and has no seat now also counts a waiting relay that only asks in need. That seed then misses none, and seeds 101 to 130 go from 546 to 440; five of their six losses are unchanged and were not traced.
+Counting any waiting relay missed 112 in seed 6. Counting any relay with an order missed none, but is the wider rule.
+
 ## On fresh worlds
 
 Seeds from 8800001, before and after these rules alone. The machine was overloaded, so two sweeps were cut short, and the `feeds` worlds are not all fresh: about 25 of the first 200 were traced or used in trials.

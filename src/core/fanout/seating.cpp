@@ -255,9 +255,15 @@ bool Seating::gives_way(LocalTime now, const Child& child) const {
 }
 
 bool Seating::keeps_relay_waiting() const {
+  // A relay that has left a full line to wait at the source still asks here in need. It gets no
+  // seat there for as long as this node keeps its own.
+  const bool has_no_seat =
+      given_ && given_->has_overflowed && kMostLoad * ceilings().needed < bps_for(Role::kEdge);
   return std::ranges::any_of(guests_, [&](const Seat& seat) {
-    return seat.child->role() == Role::kRelay && seat.child->is_subscribed() &&
-           seat.child->is_waiting(seated_at_);
+    const Child& child = *seat.child;
+    const bool asks_in_need = child.terms().stands_in && !child.is_out_of_reach(seated_at_);
+    return child.role() == Role::kRelay && child.is_waiting(seated_at_) &&
+           (child.is_subscribed() || (has_no_seat && asks_in_need));
   });
 }
 
