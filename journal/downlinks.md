@@ -85,6 +85,12 @@ On seeds that no trial had used. The code had other changes too, among them the 
 
 Of those 173, 88 are in seed 70087, which also fails without this change, and 56 in 70075, where an edge's clock unlocks.
 
+## Trials that fall short
+
+A trial lasts some 70 ms and counts on the running feeds' mean rate, so in a lull it brings too little to look promising. In `worlds feeds` 5 with plain lines, three in a row did so after a throttle had ended.
+A line that has overflowed within 4 s has shown what its bucket lends, so 40 kbit more than that, with no queue, now counts as promising. Before, it took twice as much.
+Over 12 packet seeds of that world (simulated), the slowest recovery fell from 4,645 to 1,645 ms and the median from 1,382 to 1,112 ms. Seven were sooner, two later by up to 100 ms, and none took over 2 s, where two had.
+
 ## What is left
 
 - Lines of two to four feeds in heavy jitter are no better: `worlds ailing` 6000156 misses 693 frames, from 727. Nor is `found/restart-behind-download`: 253 in eight seeds, from 215.

@@ -330,9 +330,15 @@ void LineMeter::try_limit(LocalTime now, const Load& load) {
     trial_.next = trial_.ends + kTrialEvery;
   }
   const bool is_gauged = now < gauged_at_ + kGaugeLasts;
+  // A short trial brings less than it asks for if the running feeds are in a lull. But a line that
+  // has lately overflowed has shown all that its bucket lends, so clearly more than that is news.
+  const bool knows_bucket = !load.fills_budget && now < overflowed_at_ + kRecursWithin &&
+                            last_queue_ <= real_queue() && !is_choppy();
+  const double news_bits =
+      trial_.passed_before + std::min(trial_.passed_before, knows_bucket ? kMarginBits : HUGE_VAL);
   const bool is_promising =
       (trial_.bits > 0 && trial_.passed_bits > trial_.bits - (margin_bits * 3 / 4)) ||
-      (!is_gauged && !overflows(now) && trial_.passed_bits > 2 * trial_.passed_before);
+      (!is_gauged && !overflows(now) && trial_.passed_bits > news_bits);
   const bool is_due = now >= trial_.next && overdrawn_ < kMargin && own_queue_ == 0ms &&
                       (!is_gauged || now >= trial_.next + kTrialOfGaugeEvery);
   const double used_bps = load.fills_budget ? kEase * bps : mean_bps_;
