@@ -118,3 +118,9 @@ Real, at `14758d92`, with `L run scenarios/cliffs/one-site-16-feeds.toml` on ten
 | 16 feeds of 25 Mbps, whose keyframes fall together | 0 of 19,200 | 38 to 41 |
 | the same, with `offload=0` on the outputs | 0 of 19,200 | 55 to 64 |
 | one feed, with `--set 'extra_feed=[]' --set feed.mbps=200` | 0 of 1,200 | 9 to 10 |
+
+## Beside 0.4.0
+
+At `2c1175ed`, alternately with 0.4.0 on seeds 11 to 13, `package` missed no frame and kept every promise. 0.4.0 missed 176,521, 161,593 and 101,540. The lab's own sockets lost about 5,000 packets in two of the three new runs.
+
+One weakness is left in the pool: a thread that is refused its watchdog's timer ends but keeps its place, so the pool stays that much smaller until a restart.

@@ -38,13 +38,14 @@ void expect_same(const Outcome& one, const Outcome& other) {
 
 /// Six feeds, while a relay dies, a relay and an edge are upgraded, and the leader dies.
 World busy_world(int seed) {
-  return World(load_scenario(
-      LOCKSTEP_SOURCE_DIR "/scenarios/six-feeds.toml",
-      {"seed=" + std::to_string(seed), "seconds=5", "feed.mbps=0.3", "extra_feed.*.mbps=0.3",
-       "fault=[{at_s=0.2, for_s=1, do='kill', node='eu-relay-0'},"
-       "{at_s=0.5, do='upgrade', node='eu-edge-0'},"
-       "{at_s=2, do='upgrade', node='eu-relay-1'},"
-       "{at_s=3, do='kill', node='source'}]"}));
+  const std::string faults =
+      "fault=[{at_s=0.2, for_s=1, do='kill', node='eu-relay-0'},"
+      "{at_s=0.5, do='upgrade', node='eu-edge-0'},"
+      "{at_s=2, do='upgrade', node='eu-relay-1'},"
+      "{at_s=3, do='kill', node='source'}]";
+  return World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/six-feeds.toml",
+                             {"seed=" + std::to_string(seed), "seconds=5", "feed.mbps=0.3",
+                              "extra_feed.*.mbps=0.3", faults}));
 }
 
 TEST(Jobs, GiveTheSameResultOnSeveralThreads) {

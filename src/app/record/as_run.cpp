@@ -20,6 +20,20 @@ std::vector<const HostRecord*> all_of(const std::map<std::string, HostRecord>& h
   return all;
 }
 
+void remark_on_unknowns(const SiteReport& site, std::vector<std::string>& remarks) {
+  if (const std::vector<UtcTime>& holes = site.account.holes; !holes.empty()) {
+    remarks.push_back(fmt::format(
+        "{}: an unknown number of pictures never reached {}, and are in no figure; see holes "
+        "(the first at {}, the last at {})",
+        site.feed, site.site, utc_text(holes.front()), utc_text(holes.back())));
+  }
+  if (site.account.unknown == 0s) return;
+  const Span unknown = site.account.unknown_spans.hull();
+  remarks.push_back(fmt::format(
+      "{}: nobody saw whether {} missed {:.3f} s between {} and {}; see unknown_seconds", site.feed,
+      site.site, to_seconds(site.account.unknown), utc_text(unknown.from), utc_text(unknown.to)));
+}
+
 }  // namespace
 
 bool AsRun::Seen::add(std::uint64_t number) {
@@ -128,18 +142,7 @@ std::vector<std::string> AsRun::remarks(const std::vector<SiteReport>& sites) co
     for (const SiteReport& site : sites) {
       if (site.feed != name) continue;
       unrecorded = unrecorded | site.account.unrecorded_spans;
-      if (const std::vector<UtcTime>& holes = site.account.holes; !holes.empty()) {
-        remarks.push_back(fmt::format(
-            "{}: an unknown number of pictures never reached {}, and are in no figure; see holes "
-            "(the first at {}, the last at {})",
-            name, site.site, utc_text(holes.front()), utc_text(holes.back())));
-      }
-      if (site.account.unknown == 0s) continue;
-      const Span unknown = site.account.unknown_spans.hull();
-      remarks.push_back(fmt::format(
-          "{}: nobody saw whether {} missed {:.3f} s between {} and {}; see unknown_seconds", name,
-          site.site, to_seconds(site.account.unknown), utc_text(unknown.from),
-          utc_text(unknown.to)));
+      remark_on_unknowns(site, remarks);
     }
     const FeedRecord record = record_of(feed, kAllTime.to);
     const Axis axis(record, all_of(feed.hosts));

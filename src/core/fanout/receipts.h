@@ -21,7 +21,7 @@ class Receipts {
         static_cast<std::uint16_t>(receipt.packets - std::exchange(packets_, receipt.packets));
     const LocalTime to = now - time_since(receipt.sent, arrived);
     LocalTime from = std::exchange(reported_until_, to);
-    if (sent < 0 || received > sent + kMostOvertaking || to > now) return std::nullopt;
+    if (sent < 0 || received - kMostOvertaking > sent || to > now) return std::nullopt;
     if (to > from + kDropout + (2 * order.terms.gathering)) {
       // What was lost in a dropout says nothing of the line's rate.
       if (sent - received > kLostInAPause) return std::nullopt;

@@ -31,7 +31,10 @@ std::vector<const Peer*> FeedView::peers() const {
 }
 
 void FeedView::dial(LocalTime now, const Address& address, Urgency urgency) {
-  if (is_holding_) return held_dials_.push_back({address, urgency});
+  if (is_holding_) {
+    held_dials_.emplace_back(address, urgency);
+    return;
+  }
   links_.dial(now, address, urgency);
   if (tag_ == FeedTag::kSetsOwn) return;
   // A source that publishes the feed answers with its proof.

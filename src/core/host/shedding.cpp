@@ -43,7 +43,7 @@ constexpr Duration kTurnBeforeRunaway = 50ms;
 
 void Shedding::note(LocalTime now, const Turn& turn) {
   count_ = std::min(count_, std::max<size_t>(turn.feeds, 1) - 1);
-  std::shift_right(lengths_.begin(), lengths_.end(), 1);
+  std::ranges::rotate(lengths_, lengths_.end() - 1);
   lengths_[0] = turn.length;
   const size_t kept = turn.feeds - count_;
   if (const std::optional<double> load = runaway_load(); load && kept > 1) {

@@ -356,11 +356,8 @@ INSTANTIATE_TEST_SUITE_P(Streams, RandomLegs,
                          testing::Values(Kind::kClear, Kind::kScrambled, Kind::kFewStamps,
                                          Kind::kSoundAlone, Kind::kLoops));
 
-#ifdef __SANITIZE_ADDRESS__
-constexpr std::uint64_t kWorlds = 10;
-#else
+/// Under the sanitizers too, since the share that plays in a few worlds is mostly chance.
 constexpr std::uint64_t kWorlds = 100;
-#endif
 
 std::uint64_t first_seed() {
   return GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kWorlds : 0;

@@ -310,11 +310,11 @@ bool Source::advance(LocalTime now, bool may_lead) {
     compare(now);
     try_start(now, context_.feed.signed_epoch().epoch(), /*is_open=*/true);
   }
-  if (context_.feed.has_epoch() && clock_.has_mapping())
-    publisher_.number_input(now, splicer_, other_source_heard_at_);
+  const bool has_timeline = context_.feed.has_epoch() && clock_.has_mapping();
+  if (has_timeline) publisher_.number_input(now, splicer_, other_source_heard_at_);
   if (context_.leading) {
     publish(now);
-  } else if (context_.feed.has_epoch() && clock_.has_mapping()) {
+  } else if (has_timeline) {
     stand_in(now, sightings, may_lead);
   }
   drop_old_input(now);

@@ -15,8 +15,10 @@ constexpr Duration kIdleBeaconEvery = 1s;
 /// With the time that a beacon can take on its way.
 constexpr Duration kMostClockError = 2s;
 
-bool awaits_lease(const Beacon& leader) {
-  return leader.leave == Leave::kPending || leader.leave == Leave::kAwaited;
+/// A leader that waits for its lease may have the frame on time, and sign it yet.
+bool may_have_signed(const Beacon& leader, FrameNumber number) {
+  return number < leader.next_frame || leader.leave == Leave::kPending ||
+         leader.leave == Leave::kAwaited;
 }
 
 }  // namespace
@@ -143,9 +145,7 @@ void Understudy::sign_overdue(Stream& stream, FeedTime input_zero, Duration offs
       previous.capture_utc = UtcTime{capture.time_since_epoch() + leader.utc_offset};
       previous.run = run;
       previous.bound_by = context_.policy.notices.binding(context_.clock.to_local(capture));
-      // A leader that waits for its lease may have the frame on time, and sign it yet.
-      const bool may_be_late =
-          is_next_held_up() && (previous.number < leader.next_frame || awaits_lease(leader));
+      const bool may_be_late = is_next_held_up() && may_have_signed(leader, previous.number);
       if (previous.deadline() > feed_now && !may_be_late) sign_frame(stream, previous);
       ++spares_in_a_row_;
     }
