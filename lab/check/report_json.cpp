@@ -37,6 +37,8 @@ LOCKSTEP_TO_JSON(LineReport, node, line, begin, end, mbps, offered_in, offered_o
                  offered_in_busiest_second, dropped, played, decodable)
 LOCKSTEP_TO_JSON(DownloadReport, from, to, begin, end, mbps)
 LOCKSTEP_TO_JSON(RoleReport, role, nodes, mbps_sent, cpu, mean_cpu, peak_memory_mb)
+LOCKSTEP_TO_JSON(MessageRate, messages, kbps)
+LOCKSTEP_TO_JSON(MessageReport, senders, datagrams, beside_feed, kinds)
 LOCKSTEP_TO_JSON(Usage, bytes_sent, cpu, peak_memory_mb, busiest_thread, busiest_thread_at_peak)
 LOCKSTEP_TO_JSON(ProcessReport, node, usage)
 LOCKSTEP_TO_JSON(HostFigures, due, missed, missed_at_worst)
@@ -56,6 +58,7 @@ std::string to_json(const Report& report) {
   nlohmann::json json = report;
   json["format"] = 1;
   json["lost_in_splits"] = report.lost_in_splits;
+  json["messages"] = report.messages;
   json["processes"] = report.processes;
   json["promises_kept"] = report.promises_kept();
   json["kept_what_could_be"] = report.kept_what_could_be();

@@ -69,6 +69,16 @@ std::string describe_line(const LineReport& line) {
   return text;
 }
 
+std::string describe_messages(const MessageReport& sent) {
+  std::string text =
+      fmt::format("{}: {:.0f} a second beside the feed, {:.0f} kbps; {:.0f} datagrams in all",
+                  sent.senders, sent.beside_feed.messages, sent.beside_feed.kbps, sent.datagrams);
+  for (const auto& [kind, rate] : sent.kinds) {
+    if (rate.messages >= 0.5) text += fmt::format("; {} {:.0f}", kind, rate.messages);
+  }
+  return text;
+}
+
 std::string describe_download(const DownloadReport& download) {
   return fmt::format("{} to {} from {:.1f} s: {:.1f} Mbps", download.from, download.to,
                      second_of(download.begin), download.mbps);
@@ -215,6 +225,7 @@ std::string to_text(const Report& report) {
   text += headline_figures(report);
   text += listing("feeds", report.feeds, describe_feed);
   text += listing("cost", report.roles, describe_role);
+  text += listing("messages", report.messages, describe_messages);
   text += listing("threads", report.processes, describe_process);
   std::vector<FaultReport> faults = report.faults;
   if (faults.size() > kMostListed) {

@@ -23,6 +23,7 @@ struct SimOptions {
   std::vector<std::uint64_t> seeds;
   size_t jobs = 1;
   bool finds_least_latency = false;
+  bool times_hosts = false;
   /// Where to serve the wall, if anywhere.
   std::string wall;
   std::optional<double> hold_at_s;
@@ -34,6 +35,7 @@ void run_once(const SimOptions& options) {
   const World world(options.make(options.scenario.seed));
   SimulationOptions simulation = tracing(world, options.trace);
   simulation.threads = options.jobs;
+  simulation.times_hosts = options.times_hosts;
   std::optional<SimulatedWall> wall;
   if (!options.wall.empty()) {
     const std::optional<Address> listen = Address::parse(options.wall);
@@ -79,6 +81,8 @@ void add_sim_flags(CLI::App& command, SimOptions& options) {
       .add_flag("--least-latency", options.finds_least_latency,
                 "Reports each seed at the least latency at which every edge plays 99.9%")
       ->needs(seeds);
+  command.add_flag("--cpu", options.times_hosts, "Also measures each role's real CPU time")
+      ->excludes("--seeds");
   command.add_option("-j,--jobs", options.jobs, "Threads; they change no result")
       ->check(CLI::Range(1, 1024));
   command

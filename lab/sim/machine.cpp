@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/link/wire.h"
 #include "lab/world/encoder.h"
 #include "lab/world/new_plan.h"
 #include "lab/world/switch_order.h"
@@ -241,6 +242,7 @@ void SimulatedMachine::read_sockets(Host& host) {
 MutableBytes SimulatedMachine::add_datagram(LineIndex line, const Address& to, size_t size) {
   processor_.send(to);
   const std::optional<NodeLine> owner = network_.owner_of(to);
+  is_for_source_ = owner && owner->node == 0;
   const Faces faces{face_towards(to), Network::face_of(to), line, owner ? owner->line : Line{}};
   if (faces.from == lost_face_) replies_ = {};
   const bool routable =
@@ -262,6 +264,17 @@ MutableBytes SimulatedMachine::add_datagram(LineIndex line, const Address& to, s
   const MutableBytes room = packet->bytes();
   network_.inbox(owner->node).post(std::move(packet), packets_sent_++);
   return room;
+}
+
+void SimulatedMachine::seal(Cipher& key, MutableBytes datagrams, size_t size) {
+  if (now_ >= kMeasuredStart && now_ < world_.measured_end()) {
+    for (size_t at = 0; at < datagrams.size(); at += size) {
+      const ByteView message = datagrams.subspan(at + sizeof(wire::DataHeader), size - kSealBytes);
+      sent_.count(message);
+      if (is_for_source_) sent_to_source_.count(message);
+    }
+  }
+  seal_datagrams(key, datagrams, size);
 }
 
 void SimulatedMachine::report(Event event) {

@@ -4,6 +4,7 @@
 
 #include "lab/check/checker.h"
 #include "lab/check/numbers.h"
+#include "lab/sim/census.h"
 #include "lab/sim/channel.h"
 #include "lab/sim/input_legs.h"
 #include "lab/sim/input_path.h"
@@ -59,6 +60,9 @@ class SimulatedMachine final : public VirtualMachine {
   [[nodiscard]] const VirtualHost* program() const { return program_.get(); }
   /// Of all its feeds and runs of the program.
   [[nodiscard]] std::uint64_t clock_bytes() const;
+  /// What it has sent in measured time, and the part of that which was for the first source.
+  [[nodiscard]] const Census& sent() const { return sent_; }
+  [[nodiscard]] const Census& sent_to_source() const { return sent_to_source_; }
   /// Events since the last call.
   std::vector<Logged> take_log() { return std::exchange(log_, {}); }
   /// The frames played since the last call, each with its feed.
@@ -69,6 +73,7 @@ class SimulatedMachine final : public VirtualMachine {
   using Socket = std::deque<PacketPtr>;
 
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;
+  void seal(Cipher& key, MutableBytes datagrams, size_t size) override;
   void report(Event event) override;
   [[nodiscard]] LocalTime now() const override { return oscillator_.read(present()); }
   [[nodiscard]] UtcTime date() const override { return oscillator_.date(now_); }
@@ -145,6 +150,10 @@ class SimulatedMachine final : public VirtualMachine {
   std::deque<InputLegs> legs_;
   /// Where a packet that is going to be lost is written.
   Bytes scrap_;
+  Census sent_;
+  Census sent_to_source_;
+  /// Of the newest datagram.
+  bool is_for_source_ = false;
   std::uint32_t packets_sent_ = 0;
   std::uint32_t starts_ = 0;
   std::uint64_t earlier_clock_bytes_ = 0;

@@ -1,6 +1,7 @@
 #include "lab/sim/simulation.h"
 
 #include <algorithm>
+#include <ctime>
 #include <map>
 
 #include "core/ts/capture_clock.h"
@@ -15,6 +16,12 @@ namespace {
 /// From a change of address until nodes that know the name have looked it up again.
 constexpr Duration kNameLookupLag = 30s;
 constexpr Duration kWanderEvery = 10s;
+
+Duration time_of_thread() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return (time.tv_sec * 1s) + (time.tv_nsec * 1ns);
+}
 
 /// Time passes in steps no longer than the shortest path, so that within a step no machine can
 /// affect another. Faults and readings fall between steps.
@@ -51,7 +58,11 @@ class Simulation {
   Report run() {
     const std::function<void(size_t)> run_machine = [this](size_t node) {
       if (options_.on_turn) options_.on_turn(node);
+      const Duration before = options_.times_hosts ? time_of_thread() : 0ns;
       machines_[node].run_until(now_);
+      if (options_.times_hosts)
+        (now_ > kMeasuredStart ? measured_work_ : starting_work_)[node] +=
+            time_of_thread() - before;
     };
     while (now_ < world_.run_end()) {
       while (!agenda_.empty() && agenda_.begin()->first <= now_) {
@@ -293,6 +304,37 @@ class Simulation {
     });
   }
 
+  /// Each source by itself, then the relays, then the edges.
+  [[nodiscard]] std::vector<std::pair<std::string, std::vector<NodeIndex>>> groups() const {
+    std::vector<std::pair<std::string, std::vector<NodeIndex>>> all;
+    for (NodeIndex node = 0; node < world_.size(); ++node) {
+      const NodeSpec& spec = world_.nodes()[node];
+      const std::string name(spec.role == Role::kSource ? spec.name : to_string(spec.role));
+      if (all.empty() || all.back().first != name) all.push_back({name, {}});
+      all.back().second.push_back(node);
+    }
+    return all;
+  }
+
+  void add_costs(Report& report) const {
+    const Duration measured = world_.measured_end() - kMeasuredStart;
+    Census to_source;
+    for (const auto& [name, nodes] : groups()) {
+      Census sent;
+      const auto count = static_cast<double>(nodes.size());
+      for (const NodeIndex node : nodes) {
+        sent.add(machines_[node].sent());
+        to_source.add(machines_[node].sent_to_source());
+        if (!options_.times_hosts) continue;
+        report.extras[name + "_core_seconds_to_start"] += to_seconds(starting_work_[node]) / count;
+        report.extras[name + "_cores"] +=
+            to_seconds(measured_work_[node]) / to_seconds(now_ - kMeasuredStart) / count;
+      }
+      report.messages.push_back(sent.report(name, nodes.size(), measured));
+    }
+    report.messages.push_back(to_source.report("all, to " + world_.nodes()[0].name, 1, measured));
+  }
+
   Report judge() {
     double dropped = 0;
     for (NodeIndex node = 0; node < world_.size(); ++node) {
@@ -307,6 +349,7 @@ class Simulation {
     }
     Report report = checker_.report();
     if (dropped > 0) report.extras["packets_over_uplink"] = dropped;
+    add_costs(report);
     return report;
   }
 
@@ -325,6 +368,9 @@ class Simulation {
   std::deque<NumberAudit> numbers_;
   std::multimap<TrueTime, std::function<void()>> agenda_;
   std::vector<std::uint64_t> clock_bytes_;
+  // The CPU time of each machine, before measured time and from then on.
+  std::vector<Duration> starting_work_ = std::vector<Duration>(world_.size());
+  std::vector<Duration> measured_work_ = starting_work_;
   TrueTime now_ = kNodesStart;
   Crew crew_;
 };

@@ -20,6 +20,8 @@ inline constexpr Duration kViewsEvery = 100ms;
 /// Ways to watch a simulation. None of them, nor the number of threads, changes its course.
 struct SimulationOptions {
   size_t threads = 1;
+  /// Adds each role's real CPU time to the report, which then differs from run to run.
+  bool times_hosts = false;
   /// Runs the jobs of each host's turn, if they are not to run in order.
   std::function<void(size_t count, const std::function<void(size_t)>& job)> run_jobs;
   /// Before each spell of a machine's work, on the thread that does it.

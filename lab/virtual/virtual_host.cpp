@@ -79,6 +79,10 @@ MutableBytes VirtualHost::add_datagram(LineIndex line, const Address& to, size_t
   return unsent_;
 }
 
+void VirtualHost::seal(Cipher& key, MutableBytes datagrams, size_t size) {
+  if (!has_handed_over_) machine_.seal(key, datagrams, size);
+}
+
 FrameOutput& VirtualHost::output_for(const std::string& feed) {
   return outputs_.try_emplace(feed, machine_, feed).first->second;
 }

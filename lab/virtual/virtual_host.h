@@ -105,6 +105,7 @@ class VirtualHost final : public Platform {
   };
 
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;
+  void seal(Cipher& key, MutableBytes datagrams, size_t size) override;
   void report(Event event) override { machine_.report(std::move(event)); }
   FrameOutput& output_for(const std::string& feed) override;
   bool are_outputs_current(LocalTime now) override {
