@@ -500,11 +500,27 @@ class ConfigReader {
     if (const auto setting = section.find("max_connections", "50000")) {
       assign(viewers.max_connections, setting->integer(1, 1'000'000));
     }
+    read_selection(section, viewers.selection);
     if (const std::string problem = viewers.access.problem(); !problem.empty()) {
       (keys && problem.find("signing") != problem.npos ? *keys : tokens.value_or(table))
           .complain(problem);
     }
     section.reject_unknown_keys(&top_);
+  }
+
+  static void read_selection(Section& section, TrackSelection& selection) {
+    if (const auto setting = section.find("program", "1")) {
+      assign(selection.program, setting->integer(1, 65535));
+    }
+    const auto audio = section.find("audio", R"(["eng", "fra"])");
+    if (!audio) return;
+    selection.audio.clear();
+    const std::vector<Setting> items = audio->items();
+    if (items.empty()) audio->complain("name a language, or remove this key for all of them");
+    for (const Setting& item : items) {
+      if (const auto code = item.text(); code && !selection.add_language(*code))
+        item.reject(fmt::format("a list of {}", TrackSelection::kLanguageRule));
+    }
   }
 
   void read_programmes(const Setting& table) {
@@ -651,7 +667,7 @@ std::vector<std::string> keys_needing_restart(const Config& running, const Confi
     const ViewerSettings held = config.viewers.value_or(ViewerSettings{});
     return std::tuple{config.viewers.has_value(),
                       as_written(held.listen, config.listen_names.viewers), held.threads,
-                      held.max_connections};
+                      held.max_connections, held.selection};
   };
   const auto page = [](const Config& config) {
     const StatusSettings& status = config.status;
@@ -685,7 +701,8 @@ std::vector<std::string> keys_needing_restart(const Config& running, const Confi
     compare(table + "packet_size", held->settings.packet_bytes, feed.settings.packet_bytes);
     compare(table + "standby", held->settings.standby, feed.settings.standby);
   }
-  compare("[viewers] listen, threads and max_connections", server(running), server(fresh));
+  compare("[viewers] listen, threads, max_connections, program and audio", server(running),
+          server(fresh));
   compare("[status]", page(running), page(fresh));
   return keys;
 }

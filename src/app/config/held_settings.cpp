@@ -36,7 +36,8 @@ std::string settings_until_restart(std::string_view held, std::string_view fresh
     copy_keys(after["status"].as_table(), *status, {"check_content"});
   if (!before.contains("viewers")) running.erase("viewers");
   if (toml::table* viewers = running["viewers"].as_table())
-    copy_keys(before["viewers"].as_table(), *viewers, {"listen", "threads", "max_connections"});
+    copy_keys(before["viewers"].as_table(), *viewers,
+              {"listen", "threads", "max_connections", "program", "audio"});
   return written(running);
 }
 

@@ -234,8 +234,9 @@ void ChannelOutputs::judge(const std::string& feed, Release release, bool is_kno
     if (numbered) release.frame = std::make_shared<Frame>(*std::move(numbered));
     outputs_.write(release);
     if (viewers_ && marked) {
-      viewers_->publish(feed, std::make_shared<Frame>(*std::move(marked)), release.due);
-      note_delivery(unread_[feed].viewed, *frame, true);
+      const bool is_given =
+          viewers_->publish(feed, std::make_shared<Frame>(*std::move(marked)), release.due);
+      note_delivery(unread_[feed].viewed, *frame, is_given);
     }
     given_.push_front({feed, frame->number, frame->capture});
     if (given_.size() > kMaxUnreadDeliveries) given_.pop_back();

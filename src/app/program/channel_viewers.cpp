@@ -31,13 +31,13 @@ ChannelViewers::ChannelViewers(ViewerServer& server) : feed_(server, kChannelNam
   feed_.open(local_now());
 }
 
-void ChannelViewers::publish(const std::string& feed, const FramePtr& frame, LocalTime due) {
+bool ChannelViewers::publish(const std::string& feed, const FramePtr& frame, LocalTime due) {
   if (!feed_.is_open()) feed_.open(due);
   carried_ = feed;
   due_ = due;
   captured_ = frame->capture_utc;
   feed_.present()->note_begun();
-  feed_.present()->publish(frame, due);
+  return feed_.present()->publish(frame, due);
 }
 
 void ChannelViewers::note_stall(LocalTime now, std::span<const Turn> turns, const std::string& feed,

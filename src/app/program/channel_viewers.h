@@ -17,7 +17,7 @@ class ChannelViewers {
  public:
   explicit ChannelViewers(ViewerServer& server);
 
-  void publish(const std::string& feed, const FramePtr& frame, LocalTime due);
+  bool publish(const std::string& feed, const FramePtr& frame, LocalTime due);
   /// It heeds only the feed that it carries or waits for.
   void note_stall(LocalTime now, std::span<const Turn> turns, const std::string& feed, Cause cause);
   void tick(LocalTime now, std::span<const Turn> turns);

@@ -23,6 +23,8 @@ void add_outputs(HostStatus& status, const std::vector<OutputStatus>& outputs) {
   for (const OutputStatus& output : outputs) {
     dropped += output.dropped_frames;
     late += output.late_frames;
+    if (!output.lacks.empty())
+      status.troubles.push_back("output " + output.name + ": " + output.lacks);
     if (output.working) continue;
     ++failing;
     status.troubles.push_back("output " + output.name + ": " + output.detail);
@@ -37,6 +39,7 @@ void add_outputs(HostStatus& status, const std::vector<OutputStatus>& outputs) {
 void add_viewers(HostStatus& status, const ViewerCounters& viewers, const ViewerFeedStatus& feed) {
   status.viewers = feed.viewers;
   status.lacks_playlist = !feed.has_playlist;
+  if (!feed.lacks.empty()) status.troubles.push_back("viewers: " + feed.lacks);
   add_figure(status, "viewer_streams", "Continuous streams open now.", feed.streams);
   add_figure(status, "viewer_requests_total", "Viewers' HTTP requests.", viewers.requests);
   add_figure(status, "viewer_sent_bytes_total", "Bytes sent to viewers.", viewers.bytes_sent);
@@ -185,8 +188,9 @@ bool Destinations::output(const Cue& cue) {
     channel_holds_.try_emplace(shift, "the channel").first->second.note(events_, *frame, is_held);
   }
   if (viewed() != nullptr && shift == 0s) {
-    viewed()->publish(std::exchange(has_no_past_, false) ? as_fresh_start(*frame) : frame, due);
-    note_delivery(given_to_viewers_, *frame, true);
+    const bool is_given = viewed()->publish(has_no_past_ ? as_fresh_start(*frame) : frame, due);
+    has_no_past_ &= !is_given;
+    note_delivery(given_to_viewers_, *frame, is_given);
   }
   if (is_late) return false;
   // The host can stop between the reading above and the write, and nothing can prevent that.

@@ -1,4 +1,4 @@
-lockstep_module(viewers lockstep_crypto lockstep_hls lockstep_http)
+lockstep_module(viewers lockstep_crypto lockstep_hls lockstep_http lockstep_selection)
 
 # The watch page is built into the program, with hls.js if `npm ci --prefix web` has fetched it.
 file(GLOB watch_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/watch/*

@@ -31,6 +31,10 @@ FeedService::FeedService(std::shared_ptr<const ServedFeed> served)
 
 void FeedService::handle_request(HttpConnection& connection, const HttpRequest& request,
                                  const ViewerTarget& target, Sharing sharing, UtcTime until) {
+  if (request.parameter("program") || request.parameter("audio")) {
+    return connection.reply_and_close(
+        refusal(400, "The edge's [viewers] settings choose the program and the languages."));
+  }
   const bool refuses_gaps = request.header("lockstep-gaps") == "refuse";
   if (target.file == "live.ts") {
     if (refuses_gaps && served_->is_cut_off) return connection.reply(refusals().no_feed);

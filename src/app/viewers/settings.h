@@ -9,6 +9,7 @@
 
 #include "core/base/address.h"
 #include "core/base/time.h"
+#include "core/selection/track_selection.h"
 
 namespace lockstep {
 
@@ -40,6 +41,8 @@ struct ViewerSettings {
   unsigned threads = 0;
   /// Further clients get a 503. The limit on open files may lower it.
   size_t max_connections = 50'000;
+  /// The program and the languages that viewers get, of every feed.
+  TrackSelection selection;
 };
 
 }  // namespace lockstep

@@ -8,8 +8,10 @@
 
 #include "app/viewers/programme.h"
 #include "app/viewers/viewer_service.h"
+#include "core/selection/selector.h"
 #include "os/http/listener.h"
 #include "os/http/loop.h"
+#include "os/net/inheriting_mutex.h"
 #include "os/net/scheduling.h"
 
 namespace lockstep {
@@ -54,6 +56,10 @@ struct QueuedFeed {
   std::atomic<LocalTime> has_playlist_until = kLongAgo;
   /// Since the last frame its source has been silent, though the edge was not cut off.
   std::atomic<bool> has_paused_everywhere = false;
+  /// The publisher's, which is also the only one to change `lacks`.
+  Selector selector;
+  InheritingMutex lacks_mutex;
+  std::string lacks;
 
   void prepare_frames() {
     queue.consume_all([this](const FramePtr& frame) {
@@ -71,7 +77,10 @@ struct QueuedFeed {
 class ViewerServer::State {
  public:
   State(const ViewerSettings& settings, EventSink* events)
-      : limit_(limit_for(settings.max_connections)), programmes_(events) {
+      : selection_(settings.selection),
+        events_(events),
+        limit_(limit_for(settings.max_connections)),
+        programmes_(events) {
     set_access(settings.access);
     const unsigned threads = settings.threads > 0 ? settings.threads : default_threads();
     for (FileDescriptor& listener : listen_tcp(settings.listen, threads)) {
@@ -116,6 +125,19 @@ class ViewerServer::State {
     });
     const std::scoped_lock lock(feeds_mutex_);
     std::erase(feeds_, feed);
+  }
+
+  /// Null if viewers are not to have it.
+  FramePtr select(QueuedFeed& feed, const FramePtr& frame) const {
+    if (selection_.is_whole_feed()) return frame;
+    FramePtr selected = feed.selector.select(*frame, selection_, Selector::Rest::kLeftOut);
+    const std::string& lacks = feed.selector.trouble();
+    if (lacks == feed.lacks) return selected;
+    if (events_ != nullptr)
+      events_->report(selection_event("viewers of " + feed.served->name, lacks));
+    const std::scoped_lock lock(feed.lacks_mutex);
+    feed.lacks = lacks;
+    return selected;
   }
 
   void wake_preparer() { eventfd_write(queued_.get(), 1); }
@@ -166,6 +188,8 @@ class ViewerServer::State {
     }
   }
 
+  TrackSelection selection_;
+  EventSink* events_;
   ConnectionLimit limit_;
   SharedLineup lineup_;
   ProgrammeWatch programmes_;
@@ -203,18 +227,20 @@ ViewerFeed::ViewerFeed(ViewerServer& server, const std::string& name)
 
 ViewerFeed::~ViewerFeed() { server_.remove(feed_); }
 
-void ViewerFeed::publish(const FramePtr& frame, LocalTime due) {
+bool ViewerFeed::publish(const FramePtr& frame, LocalTime due) {
   feed_->served->is_cut_off = false;
   feed_->served->time.note(*frame, due);
-  FramePtr queued = frame;
+  FramePtr queued = server_.select(*feed_, frame);
+  if (!queued) return false;
   if (feed_->has_paused_everywhere.exchange(false)) {
     // What a source made while it was cut off reached no edge, so none has a better playlist.
-    auto copy = std::make_shared<Frame>(*frame);
+    auto copy = std::make_shared<Frame>(*queued);
     copy->traits.lost_before = UINT16_MAX;
     queued = std::move(copy);
   }
   if (!feed_->queue.push(queued)) ++feed_->frames_dropped;
   server_.wake_preparer();
+  return true;
 }
 
 void ViewerFeed::finish() {
@@ -237,10 +263,12 @@ bool ViewerFeed::take_was_watched() {
 }
 
 ViewerFeedStatus ViewerFeed::status() const {
+  const std::scoped_lock lock(feed_->lacks_mutex);
   return {.viewers = feed_->served->viewers.get(),
           .streams = feed_->served->streams.get(),
           .frames_dropped = feed_->frames_dropped,
-          .has_playlist = local_now() <= feed_->has_playlist_until.load()};
+          .has_playlist = local_now() <= feed_->has_playlist_until.load(),
+          .lacks = feed_->lacks};
 }
 
 }  // namespace lockstep

@@ -67,6 +67,8 @@ struct ViewerFeedStatus {
   /// Frames that viewers lost because the server's threads were seconds behind.
   std::uint64_t frames_dropped = 0;
   bool has_playlist = false;
+  /// What is selected for viewers and the feed lacks, if anything.
+  std::string lacks;
 };
 
 struct QueuedFeed;
@@ -82,9 +84,9 @@ class ViewerFeed {
   ViewerFeed(const ViewerFeed&) = delete;
   ViewerFeed& operator=(const ViewerFeed&) = delete;
 
-  /// For each frame, in order, when it is `due` or any time after, from one thread at a time. Takes
-  /// no lock and never blocks. Gaps need no call.
-  void publish(const FramePtr& frame, LocalTime due = local_now());
+  /// For each frame, in order, when it is `due` or any time after, from one thread at a time. Never
+  /// blocks. Gaps need no call. Returns false if the selection withholds the frame.
+  bool publish(const FramePtr& frame, LocalTime due = local_now());
   /// After the last frame. Players that are behind can then play to the end.
   void finish();
   /// Says why the edge has nothing to play, which holds until the next frame.
@@ -92,7 +94,7 @@ class ViewerFeed {
   /// Its match has begun, so the earlier one's playlist would tell viewers of a false end.
   void note_begun();
 
-  /// From any thread; takes no lock.
+  /// From any thread.
   [[nodiscard]] ViewerFeedStatus status() const;
   /// Whether it has had a viewer since the last call.
   bool take_was_watched();

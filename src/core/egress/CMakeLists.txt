@@ -1,1 +1,1 @@
-lockstep_module(egress lockstep_input lockstep_marks)
+lockstep_module(egress lockstep_input lockstep_marks lockstep_selection)

@@ -11,6 +11,7 @@
 #include "core/egress/pacer.h"
 #include "core/egress/rtp_numbering.h"
 #include "core/egress/rtp_seam.h"
+#include "core/selection/selector.h"
 
 namespace lockstep {
 
@@ -32,7 +33,7 @@ struct FeedCount {
   static auto fields(auto& self) { return std::tie(self.timeline, self.datagrams); }
 };
 
-/// Cuts and numbers a receiver's datagrams. Only one output may use it at a time.
+/// Selects, cuts and numbers what a receiver gets. Only one output may use it at a time.
 class Cutter {
  public:
   struct Settings {
@@ -62,6 +63,9 @@ class Cutter {
   void go_on_after(std::uint16_t sequence, std::optional<FeedCount> count, const Settings& before,
                    const Settings& now);
 
+  /// For an output that has only a part of the feed. What it makes is cut in the frame's place.
+  [[nodiscard]] Selector& selector() { return selector_; }
+
   /// For an RTP output that is not paced. Frames must come in order.
   std::vector<io::RtpHeader> headers(const Frame& frame);
   [[nodiscard]] DatagramNumber first_number() const { return numbering_.first_number(); }
@@ -78,7 +82,7 @@ class Cutter {
   /// In an upgrade it passes to the next release, so it and its parts can only grow.
   static auto fields(auto& self) {
     return std::tie(self.settings_, self.pacer_, self.numbering_, self.seam_, self.earlier_run_,
-                    self.last_);
+                    self.last_, self.selector_);
   }
 
  private:
@@ -104,6 +108,7 @@ class Cutter {
   /// From go_on_after(), until the first frame.
   std::optional<std::tuple<std::uint16_t, FeedCount>> earlier_run_;
   std::optional<Last> last_;
+  Selector selector_;
 };
 
 }  // namespace lockstep

@@ -82,6 +82,20 @@ void read_descriptor(Stream& stream, std::uint8_t tag, ByteView body) {
   }
 }
 
+bool take_pmt(Program& program, Bytes section) {
+  if (section == program.pmt) return false;
+  const std::optional<ProgramMap> map = ProgramMap::of(section);
+  if (!map || map->number != program.number) return false;
+
+  program.pcr_pid = map->pcr_pid;
+  program.streams.clear();
+  std::ranges::transform(map->entries, std::back_inserter(program.streams), read_stream);
+  program.pmt = std::move(section);
+  return true;
+}
+
+}  // namespace
+
 Stream read_stream(const ProgramMap::Entry& entry) {
   using enum AudioCodec;
   Stream stream{.pid = entry.pid, .type = entry.type};
@@ -99,20 +113,6 @@ Stream read_stream(const ProgramMap::Entry& entry) {
   }
   return stream;
 }
-
-bool take_pmt(Program& program, Bytes section) {
-  if (section == program.pmt) return false;
-  const std::optional<ProgramMap> map = ProgramMap::of(section);
-  if (!map || map->number != program.number) return false;
-
-  program.pcr_pid = map->pcr_pid;
-  program.streams.clear();
-  std::ranges::transform(map->entries, std::back_inserter(program.streams), read_stream);
-  program.pmt = std::move(section);
-  return true;
-}
-
-}  // namespace
 
 std::uint32_t section_crc(ByteView bytes) {
   static constexpr auto kSteps = [] {

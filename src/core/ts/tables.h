@@ -100,6 +100,8 @@ struct Stream {
   }
 };
 
+Stream read_stream(const ProgramMap::Entry& entry);
+
 struct Program {
   std::uint16_t number = 0;
   Pid pmt_pid = 0;

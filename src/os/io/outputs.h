@@ -32,6 +32,8 @@ struct OutputStatus {
   std::string site;
   /// Whether one is connected. Nothing for an output without connections, which cannot tell.
   std::optional<bool> has_receiver;
+  /// What its URL selects and the feed lacks, if anything.
+  std::string lacks;
 };
 
 /// A frame whose time has come, for the outputs that have this shift.

@@ -161,13 +161,31 @@ class Parser {
   }
 
   void read_option(const Option& option) {
-    if (url_.port != 0) {
+    if (!input_ && is_one_of(option.key, {"program", "audio"})) {
+      read_selection(option);
+    } else if (url_.port != 0) {
       read_network_option(option);
     } else if (input_ && url_.transport == Transport::kFile) {
       if (option.key != "loop") fail("unknown option \"{}\"; a file takes only loop", option.key);
       url_.loop = option.flag();
     } else {
-      fail("unknown option \"{}\"; this {} takes none", option.key, input_ ? "input" : "output");
+      fail("unknown option \"{}\"; this {}", option.key,
+           input_ ? "input takes none" : "output takes only program and audio");
+    }
+  }
+
+  void read_selection(const Option& option) {
+    TrackSelection& selection = url_.selection;
+    if (option.key == "program" ? selection.program != 0 : !selection.audio.empty())
+      fail("give {} only once, as in program=1&audio=eng,fra", option.key);
+    if (option.key == "program") {
+      selection.program = option.number<std::uint16_t>(1, 65535);
+      return;
+    }
+    const std::string list = option.value + ",";
+    for (std::string_view rest = list; !rest.empty(); rest = split(rest, ',').second) {
+      if (!selection.add_language(split(rest, ',').first))
+        fail("audio must list {}, as in audio=eng,fra", TrackSelection::kLanguageRule);
     }
   }
 

@@ -13,6 +13,7 @@
 
 #include "core/base/time.h"
 #include "core/fec/matrix.h"
+#include "core/selection/track_selection.h"
 #include "os/rist/tuning.h"
 
 namespace lockstep {
@@ -44,6 +45,8 @@ struct StreamUrl {
   Duration takes_late{};
   /// An SRT or RIST output is sent early by its receiver's buffer, to come out at the deadline.
   bool ahead = false;
+  /// The program and the languages that an output has.
+  TrackSelection selection;
 
   /// Something that the operator should hear at the start, or nothing.
   std::string caution;

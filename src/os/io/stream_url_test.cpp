@@ -23,6 +23,17 @@ TEST(StreamUrl, ReadsMulticastAsEachToolSpellsIt) {
   EXPECT_EQ(input("rtp://[2001:db8::1]@[ff3e::1]:5000").sender, "2001:db8::1");
 }
 
+TEST(StreamUrl, AnyOutputCanSelectAProgramAndLanguages) {
+  for (const std::string place : {"rtp://127.0.0.1:6000", "srt://:9000", "match.ts", "-"}) {
+    EXPECT_EQ(output(place + "?program=2&audio=ENG,fre,fra").selection,
+              (TrackSelection{2, {"eng", "fra"}}));
+    EXPECT_FALSE(parse_input_url(place + "?program=2"));
+    for (const char* wrong : {"?program=0", "?program=65536", "?program=1&program=2", "?audio=",
+                              "?audio=en", "?audio=eng,", "?audio=e1g", "?audio=eng&audio=fra"})
+      EXPECT_FALSE(parse_output_url(place + wrong)) << place << wrong;
+  }
+}
+
 TEST(StreamUrl, APortWithoutAPasswordStaysOnLoopback) {
   EXPECT_EQ(input("udp://:5000").host, "127.0.0.1");
   EXPECT_EQ(input("udp://0.0.0.0:5000?open=1").host, "0.0.0.0");

@@ -1,0 +1,1 @@
+lockstep_module(selection lockstep_marks)
