@@ -2,7 +2,7 @@
 # The Debian 12 packages that each task needs, and helpers for ./run and .ci/run.
 
 library_packages=(
-  libbitstream-dev libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libgmock-dev
+  libbitstream-dev libboost1.81-dev libcctz-dev libcli11-dev libexpected-dev libfmt-dev libgmock-dev
   libgtest-dev libisal-dev libmimalloc-dev libprotozero-dev libsodium-dev libsrt-openssl-dev
   libssl-dev libsystemd-dev libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev zlib1g-dev
 )
@@ -10,14 +10,15 @@ amd64_packages=(libipsec-mb-dev)
 build_packages=(cmake g++ ninja-build pkgconf "${library_packages[@]}")
 [[ $(uname -m) != x86_64 ]] || build_packages+=("${amd64_packages[@]}")
 test_packages=(curl ffmpeg gstreamer1.0-plugins-good gstreamer1.0-tools
-  python3 qemu-user rist-tools srt-tools)
+  python3 qemu-user rist-tools srt-tools tzdata)
 packaging_packages=(dpkg-dev file)
 # For packaging/unpack-debian, which needs no root with uidmap.
 unpacking_packages=(mmdebstrap uidmap)
 image_packages=(jq umoci "${unpacking_packages[@]}")
 # Tests that need one of these are skipped without it. ./run test leaves them out, since they are
 # large, and Debian starts nginx and Prometheus as services when it installs them.
-integration_packages=(chromium iproute2 man-db nftables nginx-light openssl prometheus)
+integration_packages=(chromium iproute2 man-db nftables nginx-light openssl prometheus
+  prometheus-alertmanager)
 # For the scripts in tests/cases.
 case_packages=(ethtool faketime gstreamer1.0-plugins-bad gstreamer1.0-plugins-ugly python3-numpy
   python3-jsonschema)

@@ -1,5 +1,6 @@
 # Prometheus alert rules. They need only the sources to be scraped, by a job named "lockstep":
-# a source reports on every node. While a feed is off air, only the last three fire for it.
+# a source reports on every node. While a feed is off air, only the last four fire for it.
+# A critical alert is meant to wake somebody, and one cause raises one. See alertmanager.yml.
 #
 # A node's own figures have a feed label on every feed but its default one, whose name is in
 # lockstep_info. A host of a site has a host_of label; its faults are warnings, and the site's are not.
@@ -54,11 +55,119 @@ groups:
             or (last_over_time(lockstep_info[1d])
                 and on (instance) last_over_time(lockstep_state{state="off_air", feed=""}[1d])))
 
+      # The faults of a site that wake somebody. Each has an alert below, unless it has an excuse.
+      - record: feed_site:lockstep:silent
+        expr: >-
+          max by (feed, site) (lockstep_site_up{host_of=""}) == 0
+          unless on (feed) feed:lockstep:off_air
+      - record: feed_site:lockstep:stalled
+        expr: >-
+          max by (feed, site) (lockstep_site_stalled{host_of=""}) == 1
+          unless on (feed) feed:lockstep:off_air
+      - record: feed_site:lockstep:dark
+        expr: >-
+          max by (feed, site) (lockstep_delivery_hosts_delivering) == 0
+          unless on (feed, site) (feed_site:lockstep:silent or feed_site:lockstep:stalled)
+          unless on (feed) max by (feed) (lockstep_delivery_on_air) == 0
+          unless on (feed) feed:lockstep:off_air
+      - record: feed_site:lockstep:missed_frames
+        expr: >-
+          max by (feed, site) (
+            (lockstep_site_frames_missed_total
+               - last_over_time(off_air:lockstep_site_frames_missed_total[2m]) >= 0
+             or increase(lockstep_site_frames_missed_total{host_of=""}[2m]))
+            / (increase(lockstep_site_frames_missed_total[2m])
+               + increase(lockstep_site_frames_output_total[2m]))
+            or (lockstep_delivery_frames_missed_total
+                  - last_over_time(off_air:lockstep_delivery_frames_missed_total[2m]) >= 0
+                or increase(lockstep_delivery_frames_missed_total[2m]))
+            / (increase(lockstep_delivery_frames_missed_total[2m])
+               + increase(lockstep_delivery_frames_played_total[2m]))) > 0.001
+          unless on (feed) feed:lockstep:off_air
+      # An edge that is down misses no frame in anybody's record, and one that keeps coming back is
+      # never silent for long. The figure falls again if a site that was unheard shows that it played.
+      - record: feed_site:lockstep:was_down
+        expr: >-
+          min by (feed, site) (
+            lockstep_delivery_unrecorded_seconds
+            - (since_break:lockstep_delivery_unrecorded_seconds:min
+               or min_over_time(lockstep_delivery_unrecorded_seconds[2m]))) > 120 * 0.001
+          unless on (feed) feed:lockstep:off_air
+
+      # It is muted or closed, or else LockstepSharedFailure or its cause's own alert tells of it.
+      - record: feed_site:lockstep:excused
+        expr: group by (feed, site) (lockstep_site_quiet or lockstep_site_failed_by)
+
+      - alert: LockstepNodeSilent
+        expr: count by (site) (feed_site:lockstep:silent unless feed_site:lockstep:excused)
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} is not answering: dead, or cut off"
+
+      - alert: LockstepNodeStalled
+        expr: feed_site:lockstep:stalled unless feed_site:lockstep:excused
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} is stalled: {{ $labels.feed }} is not reaching it"
+
+      - alert: LockstepSiteDark
+        expr: feed_site:lockstep:dark unless feed_site:lockstep:excused
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} is dark: no host delivers {{ $labels.feed }} to an output"
+
+      # One of those three has told of the site or is about to, so its losses are no news.
+      - record: site:lockstep:told
+        expr: >-
+          group by (site) (
+            ALERTS{alertname=~"Lockstep(NodeSilent|NodeStalled|SiteDark)"}
+            or last_over_time(
+              ALERTS{alertname=~"Lockstep(NodeSilent|NodeStalled|SiteDark)", alertstate="firing"}[150s]))
+
+      - alert: LockstepFramesMissed
+        expr: >-
+          feed_site:lockstep:missed_frames
+          unless last_over_time(feed_site:lockstep:excused[150s]) unless on (site) site:lockstep:told
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} played under 99.9% of {{ $labels.feed }} in the last two minutes"
+
+      - alert: LockstepSiteWasDown
+        expr: >-
+          feed_site:lockstep:was_down
+          unless last_over_time(feed_site:lockstep:excused[150s]) unless on (site) site:lockstep:told
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} was down or unheard for part of {{ $labels.feed }} in the last two minutes"
+
+      # It fires if a cause keeps any of those five from firing, and has no alert of its own.
+      - alert: LockstepSharedFailure
+        expr: >-
+          count by (cause) (group by (cause, site) (
+            last_over_time(lockstep_site_failed_by[150s])
+            and on (feed, site)
+              {__name__=~"feed_site:lockstep:(silent|stalled|dark|missed_frames|was_down)"}
+            unless on (feed, site) lockstep_site_quiet))
+          unless on (cause) label_replace(site:lockstep:told, "cause", "$1", "site", "(.*)")
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.cause }} has failed, and {{ $value }} sites or hosts have lost frames by it"
+
+      # Unless the other source has said that this one is dead.
       - alert: LockstepScrapeFailing
         expr: >-
           up{job="lockstep"} == 0 unless on (instance) (
             instance_feed:lockstep:last_known unless on (instance) (
               instance_feed:lockstep:last_known unless on (feed) feed:lockstep:off_air))
+          unless on (instance) (
+            last_over_time(lockstep_info[1d]) and on (node) label_replace(
+              ALERTS{alertname="LockstepNodeSilent"} or lockstep_site_quiet, "node", "$1", "site", "(.*)"))
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -102,47 +211,17 @@ groups:
       - alert: LockstepLineDead
         expr: >-
           max by (feed, site, line) (lockstep_site_line_dead) == 1
-          unless on (feed) feed:lockstep:off_air
+          unless on (feed) feed:lockstep:off_air unless on (feed, site) feed_site:lockstep:excused
         for: 30s
         labels: {severity: warning}
         annotations:
           summary: "The line {{ $labels.line }} of {{ $labels.site }} is dead"
 
-      - alert: LockstepNodeSilent
-        expr: >-
-          max by (feed, site) (lockstep_site_up{host_of=""}) == 0
-          unless on (feed) feed:lockstep:off_air
-        for: 10s
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.site }} is not answering: dead, or cut off"
-
-      - alert: LockstepNodeStalled
-        expr: >-
-          max by (feed, site) (lockstep_site_stalled{host_of=""}) == 1
-          unless on (feed) feed:lockstep:off_air
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.site }} is stalled: {{ $labels.feed }} is not reaching it"
-
-      # Only where no alert above has named the cause.
-      - alert: LockstepSiteDark
-        expr: >-
-          max by (feed, site) (lockstep_delivery_hosts_delivering) == 0
-          unless on (feed, site) max by (feed, site) (lockstep_site_up{host_of=""}) == 0
-          unless on (feed, site) lockstep_site_stalled{host_of=""} == 1
-          unless on (feed) max by (feed) (lockstep_delivery_on_air) == 0
-          unless on (feed) feed:lockstep:off_air
-        for: 10s
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.site }} is dark: no host delivers {{ $labels.feed }} to an output"
-
       - alert: LockstepSiteOnOneHost
         expr: >-
           max by (feed, site) (lockstep_delivery_hosts_delivering) == 1
           and max by (feed, site) (lockstep_delivery_hosts) > 1
-          unless on (feed) feed:lockstep:off_air
+          unless on (feed) feed:lockstep:off_air unless on (feed, site) feed_site:lockstep:excused
         for: 30s
         labels: {severity: warning}
         annotations:
@@ -154,45 +233,13 @@ groups:
         annotations:
           summary: "Two hosts are running with the key of {{ $labels.site }}"
 
-      - alert: LockstepFramesMissed
-        expr: >-
-          max by (feed, site) (
-            (lockstep_site_frames_missed_total
-               - last_over_time(off_air:lockstep_site_frames_missed_total[2m]) >= 0
-             or increase(lockstep_site_frames_missed_total{host_of=""}[2m]))
-            / (increase(lockstep_site_frames_missed_total[2m])
-               + increase(lockstep_site_frames_output_total[2m]))
-            or (lockstep_delivery_frames_missed_total
-                  - last_over_time(off_air:lockstep_delivery_frames_missed_total[2m]) >= 0
-                or increase(lockstep_delivery_frames_missed_total[2m]))
-            / (increase(lockstep_delivery_frames_missed_total[2m])
-               + increase(lockstep_delivery_frames_played_total[2m]))) > 0.001
-          unless on (feed) feed:lockstep:off_air
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.site }} played under 99.9% of {{ $labels.feed }} in the last two minutes"
-
-      # An edge that is down misses no frame in anybody's record, and one that keeps coming back is
-      # never silent for long. The figure falls again if a site that was unheard shows that it played.
-      - alert: LockstepSiteWasDown
-        expr: >-
-          min by (feed, site) (
-            lockstep_delivery_unrecorded_seconds
-            - (since_break:lockstep_delivery_unrecorded_seconds:min
-               or min_over_time(lockstep_delivery_unrecorded_seconds[2m]))) > 120 * 0.001
-          unless on (feed) feed:lockstep:off_air
-        for: 10s
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.site }} was down or unheard for part of {{ $labels.feed }} in the last two minutes"
-
       # As when an SRT receiver confirms too little. Such frames are not counted as missed.
       - alert: LockstepDeliveryUnknown
         expr: >-
           min by (feed, site) (
             lockstep_delivery_unknown_seconds
             - min_over_time(lockstep_delivery_unknown_seconds[2m])) > 120 * 0.001
-          unless on (feed) feed:lockstep:off_air
+          unless on (feed) feed:lockstep:off_air unless on (feed, site) feed_site:lockstep:excused
         for: 10s
         labels: {severity: warning}
         annotations:
@@ -201,7 +248,7 @@ groups:
       - alert: LockstepNoSafeStandby
         expr: >-
           max by (feed, site) (lockstep_site_survives_parent_death{role="edge"}) == 0
-          unless on (feed) feed:lockstep:off_air
+          unless on (feed) feed:lockstep:off_air unless on (feed, site) feed_site:lockstep:excused
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -213,7 +260,7 @@ groups:
             lockstep_site_lowest_latency_seconds > on (instance, feed) group_left () (
               lockstep_latency_seconds{feed!=""}
               or lockstep_latency_seconds{feed=""} * on (instance) group_left (feed) lockstep_info))
-          unless on (feed) feed:lockstep:off_air
+          unless on (feed) feed:lockstep:off_air unless on (feed, site) feed_site:lockstep:excused
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -223,14 +270,16 @@ groups:
         expr: >-
           max by (feed, site) (lockstep_site_clock_error_seconds{role="edge"} > 0.008
                                or lockstep_site_clock_locked{role="edge"} == 0)
-          unless on (feed) feed:lockstep:off_air
+          unless on (feed) feed:lockstep:off_air unless on (feed, site) feed_site:lockstep:excused
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} cannot be sure that it is in step"
 
       - alert: LockstepNodeTrouble
-        expr: max by (feed, site) (lockstep_site_troubles) > 0 unless on (feed) feed:lockstep:off_air
+        expr: >-
+          max by (feed, site) (lockstep_site_troubles) > 0
+          unless on (feed) feed:lockstep:off_air unless on (feed, site) feed_site:lockstep:excused
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -245,6 +294,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} is not ready for {{ $labels.match }}, or is at risk; the wall says why"
+
+      # One page for a match, while there is still time to act.
+      - alert: LockstepMatchNotReady
+        expr: >-
+          count by (match) (
+            min by (match, site) (lockstep_match_site_would_be_dark) == 1
+            unless on (match, site) lockstep_match_site_ready == 1
+            unless on (site) site:lockstep:told)
+          and on (match) min by (match) (lockstep_match_begins_in_seconds) < 600
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} sites would be dark at the kick-off of {{ $labels.match }}; the wall says which, and why"
 
       # If the encoder never stops, nothing ends such an `off-air`, and a match would have no alerts.
       - alert: LockstepPlayingOffAir

@@ -56,7 +56,6 @@ tests:
           - {labels: '{alertname="LockstepInputDamaged"}', value: 1}
           - {labels: '{alertname="LockstepNodeSilent",site="lima"}', value: 1}
           - {labels: '{alertname="LockstepNodeStalled",site="lima"}', value: 1}
-          - {labels: '{alertname="LockstepFramesMissed",site="lima"}', value: 1}
           - {labels: '{alertname="LockstepNoSafeStandby",site="lima"}', value: 1}
           - {labels: '{alertname="LockstepLatencyTooLow",site="lima"}', value: 1}
           - {labels: '{alertname="LockstepClockError",site="lima"}', value: 1}
@@ -243,7 +242,10 @@ tests:
     promql_expr_test:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 2m
-        exp_samples: [{labels: '{alertname="LockstepNodeSilent",site="rome"}', value: 2}]
+        exp_samples: [{labels: '{alertname="LockstepNodeSilent",site="rome"}', value: 1}]
+      - expr: count by (site) (feed_site:lockstep:silent)
+        eval_time: 2m
+        exp_samples: [{labels: '{site="rome"}', value: 2}]
 
   - name: what went wrong in a break raises nothing in the next match, and what goes wrong in that does
     interval: 15s
@@ -322,3 +324,107 @@ tests:
       - expr: ALERTS
         eval_time: 5m
         exp_samples: []
+
+  - name: a hub's death is one alert, also once it is back
+    interval: 15s
+    input_series:
+      - series: 'lockstep_site_up{feed="a",site="hub"}'
+        values: 1x3 0x8 1x27
+      - series: 'lockstep_site_up{feed="b",site="hub"}'
+        values: 1x3 0x8 1x27
+      - series: 'lockstep_delivery_unrecorded_seconds{feed="a",site="hub"}'
+        values: 0x3 15+15x8 135x27
+      - series: 'lockstep_delivery_hosts_delivering{feed="a",site="tv2"}'
+        values: 1x3 0x8 1x27
+      - series: 'lockstep_delivery_unrecorded_seconds{feed="a",site="tv2"}'
+        values: 0x3 15+15x8 135x27
+      - series: 'lockstep_site_failed_by{feed="a",site="tv2",cause="hub"}'
+        values: _x4 1x8 stale
+    promql_expr_test:
+      - expr: count by (alertname, site, cause, match) (max_over_time(ALERTS{alertstate="firing",severity="critical"}[10m]))
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="LockstepNodeSilent",site="hub"}', value: 1}
+
+  - name: a cause with no alert of its own gets one, and hides no other site's fault
+    interval: 15s
+    input_series:
+      - series: 'lockstep_site_up{feed="a",site="oslo"}'
+        values: 1x3 0x16
+      - series: 'lockstep_site_up{feed="a",site="rome"}'
+        values: 1x3 0x16
+      - series: 'lockstep_site_up{feed="a",site="lima"}'
+        values: 1x3 0x16
+      - series: 'lockstep_site_failed_by{feed="a",site="oslo",cause="the region eu"}'
+        values: _x4 1x16
+      - series: 'lockstep_site_failed_by{feed="a",site="rome",cause="the region eu"}'
+        values: _x4 1x16
+    promql_expr_test:
+      - expr: count by (alertname, site, cause, match) (max_over_time(ALERTS{alertstate="firing",severity="critical"}[10m]))
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="LockstepSharedFailure",cause="the region eu"}', value: 1}
+          - {labels: '{alertname="LockstepNodeSilent",site="lima"}', value: 1}
+
+  - name: a shop that is closed raises nothing as it opens, and one that stays off does
+    interval: 15s
+    input_series:
+      - series: 'lockstep_site_up{feed="a",site="shop"}'
+        values: 0x11 1x20
+      - series: 'lockstep_site_up{feed="a",site="late"}'
+        values: 0x32
+      - series: 'lockstep_delivery_unrecorded_seconds{feed="a",site="shop"}'
+        values: 0+15x11 165x20
+      - series: 'lockstep_site_quiet{feed="a",site="shop"}'
+        values: 1x12 stale
+      - series: 'lockstep_site_quiet{feed="a",site="late"}'
+        values: 1x12 stale
+    promql_expr_test:
+      - expr: count by (alertname, site, cause, match) (max_over_time(ALERTS{alertstate="firing",severity="critical"}[10m]))
+        eval_time: 3m
+        exp_samples: []
+      - expr: count by (alertname, site, cause, match) (max_over_time(ALERTS{alertstate="firing",severity="critical"}[10m]))
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="LockstepNodeSilent",site="late"}', value: 1}
+
+  - name: sites that would be dark are one page, ten minutes before the kick-off
+    interval: 15s
+    input_series:
+      - series: 'lockstep_match_begins_in_seconds{match="final"}'
+        values: 720-15x20
+      - series: 'lockstep_match_begins_in_seconds{match="third"}'
+        values: 720-15x20
+      - series: 'lockstep_match_site_would_be_dark{match="final",site="oslo"}'
+        values: 1x20
+      - series: 'lockstep_match_site_would_be_dark{match="final",site="rome"}'
+        values: 1x20
+      - series: 'lockstep_match_site_would_be_dark{match="third",site="lima"}'
+        values: 0x20
+      - series: 'lockstep_match_site_would_be_dark{match="third",site="pune",instance="cut"}'
+        values: 1x20
+      - series: 'lockstep_match_site_ready{match="third",site="pune",instance="a"}'
+        values: 1x20
+    promql_expr_test:
+      - expr: count by (alertname, site, cause, match) (max_over_time(ALERTS{alertstate="firing",severity="critical"}[10m]))
+        eval_time: 2m
+        exp_samples: []
+      - expr: count by (alertname, site, cause, match) (max_over_time(ALERTS{alertstate="firing",severity="critical"}[10m]))
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="LockstepMatchNotReady",match="final"}', value: 1}
+
+  - name: a source's death is one alert if the other source tells of it
+    interval: 15s
+    input_series:
+      - series: 'up{instance="b",job="lockstep"}'
+        values: 1x3 0x16
+      - series: 'lockstep_info{instance="b",feed="a",node="backup"}'
+        values: 1x3 stale
+      - series: 'lockstep_site_up{feed="a",site="backup"}'
+        values: 1x3 0x16
+    promql_expr_test:
+      - expr: count by (alertname, site, cause, match) (max_over_time(ALERTS{alertstate="firing",severity="critical"}[10m]))
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="LockstepNodeSilent",site="backup"}', value: 1}

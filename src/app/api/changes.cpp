@@ -8,6 +8,7 @@
 #include "app/api/scope.h"
 #include "app/keys/key_file.h"
 #include "core/base/utc_text.h"
+#include "core/control/mutes.h"
 #include "core/control/switches.h"
 
 namespace lockstep::api {
@@ -167,6 +168,14 @@ HttpResponse switch_channels(const ApiCall& call) {
   return done(
       TokensChannel(call).decide({}, [&](const LogClient& client, const std::string& /*author*/) {
         return change_of_switch(client.log().facts(), order, client.date());
+      }));
+}
+
+HttpResponse mute_sites(const ApiCall& call) {
+  const MuteOrder order{call.names("sites"), call.length("for")};
+  return done(
+      TokensChannel(call).decide({}, [&](const LogClient& client, const std::string& author) {
+        return change_of_mute(client.log().facts(), order, client.date(), author);
       }));
 }
 

@@ -12,6 +12,8 @@ HttpResponse give_control(const ApiCall& call, const ControlRecord& control);
 HttpResponse set_latency(const ApiCall& call);
 HttpResponse extend_match(const ApiCall& call);
 HttpResponse switch_channels(const ApiCall& call);
+/// Without `for`, it ends the mutes.
+HttpResponse mute_sites(const ApiCall& call);
 HttpResponse end_match(const ApiCall& call);
 
 /// `name` and `members` are the fields that hold those parts of a RightsOrder.

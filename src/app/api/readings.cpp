@@ -1,6 +1,7 @@
 #include "app/api/readings.h"
 
 #include "core/base/utc_text.h"
+#include "core/control/mutes.h"
 
 namespace lockstep::api {
 namespace {
@@ -123,6 +124,16 @@ HttpResponse list_controls(const ApiCall& call) {
                      {"by", control.signed_by},
                      {"text", line.substr(0, line.size() - 1)}},
                     control.period));
+  }
+  for (const auto& [name, mute] : mutes_in(decisions.facts(), state->date)) {
+    controls.push_back(with_period({{"control", "mute"},
+                                    {"feed", kEvery},
+                                    {"node", name},
+                                    {"relay", nullptr},
+                                    {"latency_ms", nullptr},
+                                    {"by", mute.signed_by},
+                                    {"text", line_for_mute(name, mute)}},
+                                   mute.period));
   }
   return dated(*state, {{"controls", controls}});
 }

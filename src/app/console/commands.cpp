@@ -6,6 +6,7 @@
 
 #include "app/config/config.h"
 #include "app/console/log_commands.h"
+#include "app/console/mute_commands.h"
 #include "app/console/orders.h"
 #include "app/console/rights_commands.h"
 #include "app/console/switch_command.h"
@@ -243,6 +244,7 @@ void add_control_commands(CLI::App& app) {
   add_rights_commands(app);
   add_log_commands(app);
   add_switch_command(app);
+  add_mute_commands(app);
   set.add_remote("controls", "List the controls, revocations and rights in force", "NODE.toml",
                  list_controls);
   set.add("take-lease", "Have a source sign without the lease, if the other is surely not on air",

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "app/config/opening_hours.h"
 #include "app/config/values.h"
 #include "app/keys/admissions.h"
 #include "app/keys/key_file.h"
@@ -240,10 +241,20 @@ class PlanReader {
     }
     if (const auto setting = own.find("public_key", R"("Qm9k...")"))
       read_public_key(*setting, host);
+    if (const auto setting = tables.find("hours", R"("09:00-18:00 Europe/Oslo")"))
+      read_hours(*setting, host);
     // So that the mistake is not reported again in the `join` of every other host.
     if (host.addresses.empty() && role != Role::kEdge) host.addresses = {{"unknown", kDefaultPort}};
     plan_.hosts.push_back(std::move(host));
     tables_.push_back(tables);
+  }
+
+  void read_hours(const Setting& setting, const PlannedHost& host) {
+    const std::string text = setting.node().value_or(std::string{});
+    if (host.role != Role::kEdge) return setting.complain("only an edge has this; remove it");
+    if (!OpeningHours::parse(text)) return setting.reject(OpeningHours::kRule);
+    if (plan_.opening_hours.emplace(host.site, text).first->second != text)
+      setting.complain("another host of the site " + host.site + " has other hours");
   }
 
   void read_public_key(const Setting& setting, PlannedHost& host) {
@@ -408,7 +419,8 @@ class PlanReader {
   void add_table(const PlannedHost& host, const Setting& table, bool is_own, Draft& draft) const {
     for (const Setting& setting : named_entries(table)) {
       const std::string key(setting.key());
-      if (key == "takes" || ((key == "address" || key == "public_key") && is_own)) continue;
+      if (key == "takes" || key == "hours" || ((key == "address" || key == "public_key") && is_own))
+        continue;
       if (key == "feeds") {
         for (const Setting& feed : named_entries(setting)) add_to_feed(host, feed, is_own, draft);
       } else if (is_set_for_each_feed(key)) {

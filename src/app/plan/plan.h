@@ -52,6 +52,8 @@ struct Plan {
   std::vector<PlannedHost> hosts;
   std::vector<Rights::Match> matches;
   std::vector<Rights::Group> groups;
+  /// By site.
+  std::map<std::string, std::string> opening_hours;
   /// Those who get a key for the daily work.
   std::vector<std::string> operators;
   /// Without a table, every edge has every feed.

@@ -456,6 +456,17 @@ TEST_F(PlanTest, RefusesOrPointsOutEverySlipInARegionThatHasRights) {
   }
 }
 
+TEST_F(PlanTest, OpeningHoursAreTheSitesAndGoIntoTheTable) {
+  edit("oslo = {", "oslo = { hours = '09:00-18:00 Europe/Oslo',");
+  run();
+  EXPECT_THAT(node("north").rights.read().value().rights().opening_hours,
+              ElementsAre(testing::Pair("oslo", "09:00-18:00 Europe/Oslo")));
+  edit("oslo-b = {", "oslo-b = { hours = '09:00-17:00 Europe/Oslo',");
+  EXPECT_THAT([&] { run(); }, refuses("another host of the site oslo has other hours"));
+  edit("17:00 Europe/Oslo", "18:00");
+  EXPECT_THAT([&] { run(); }, refuses("a time zone"));
+}
+
 TEST_F(PlanTest, AnEdgesFileNamesNoFeedOfOthersAndAGrantOpensIt) {
   edit("[feeds.match-a]", "priority = ['match-b', 'match-a']\n[feeds.match-a]");
   edit("latency =", "outputs = 'udp://127.0.0.1:6543'\nlatency =");

@@ -9,6 +9,7 @@
 
 #include "app/config/contested_ports.h"
 #include "app/status/outlook.h"
+#include "app/status/quiet_sites.h"
 #include "app/status/wording.h"
 #include "core/base/utc_text.h"
 #include "core/node/line_verdict.h"
@@ -33,6 +34,12 @@ struct Finding {
   std::string of_many = of_one;
   /// It tells of frames that were missed.
   bool is_loss = false;
+
+  /// The fault of a site that is muted or closed is still told, but raises no alarm.
+  [[nodiscard]] Finding quieted(std::string_view why) const {
+    if (why.empty()) return *this;
+    return {kInfo, fmt::format("{} ({})", of_one, why), fmt::format("{} ({})", of_many, why)};
+  }
 };
 
 std::optional<Finding> judge_standing(const NodeView& node) {
@@ -366,6 +373,7 @@ std::vector<Alarm> gather_alarms(const Snapshot& snapshot, Cuts cuts) {
   };
   if (is_on_air) add_alarms_of_input(snapshot, cuts.alarms);
 
+  const QuietSites quiet(snapshot.tournament);
   Alarms alarms;
   std::vector<bool> is_covered(cluster.nodes.size());
   for (const SiteView& site : cluster.sites) {
@@ -374,7 +382,7 @@ std::vector<Alarm> gather_alarms(const Snapshot& snapshot, Cuts cuts) {
       continue;
     for (const Finding& finding : judge(site, hosts)) {
       if (!cuts.explains(cluster.nodes[site.hosts.front()], finding))
-        alarms.add(site, cluster, finding);
+        alarms.add(site, cluster, finding.quieted(quiet.why(site.name)));
     }
     for (const size_t host : site.hosts) is_covered[host] = hosts.delivering > 0;
   }
@@ -384,7 +392,8 @@ std::vector<Alarm> gather_alarms(const Snapshot& snapshot, Cuts cuts) {
     for (Finding& finding : judge(node, snapshot.own, is_on_air)) {
       if (is_covered[index]) finding.severity = std::min(finding.severity, kWarning);
       soften_if_harmless(node, cluster, finding);
-      if (!cuts.explains(node, finding)) alarms.add(*node.summary, finding);
+      if (!cuts.explains(node, finding))
+        alarms.add(*node.summary, finding.quieted(quiet.why(*node.summary)));
     }
   }
   add_alarm_of_other_keys(cluster, cuts.alarms);
@@ -397,7 +406,10 @@ std::string all_are_playing(size_t sites, std::string_view noun) {
   return fmt::format("All {} {}s are playing", sites, noun);
 }
 
-std::string sites_headline(const ClusterSnapshot& cluster, bool is_off_air) {
+std::string sites_headline(const Snapshot& snapshot) {
+  const ClusterSnapshot& cluster = snapshot.cluster;
+  const QuietSites quiet(snapshot.tournament);
+  size_t resting = 0;
   size_t sites = 0;
   size_t dark = 0;
   size_t with_gaps = 0;
@@ -406,6 +418,10 @@ std::string sites_headline(const ClusterSnapshot& cluster, bool is_off_air) {
   for (const SiteView& site : cluster.sites) {
     const HostCount hosts = count_hosts(site, cluster);
     if (hosts.expected == 0) continue;
+    if (hosts.delivering == 0 && !quiet.why(site.name).empty()) {
+      ++resting;
+      continue;
+    }
     if (site.hosts.size() > 1) noun = "site";
     ++sites;
     dark += hosts.delivering == 0 ? 1 : 0;
@@ -413,7 +429,8 @@ std::string sites_headline(const ClusterSnapshot& cluster, bool is_off_air) {
         site.tally.recently_missed + site.tally.recently_unrecorded > kTolerableMisses ? 1 : 0;
     on_one_host += hosts.on_one_host() ? 1 : 0;
   }
-  if (sites == 0 && is_off_air) return "Off air";
+  if (sites == 0 && snapshot.is_off_air) return "Off air";
+  if (sites == 0 && resting > 0) return "Every site is closed or muted";
   if (sites == 0)
     return cluster.sites.empty() ? "No edge has joined" : "No edge may play this feed";
   if (dark > 0) {
@@ -425,7 +442,8 @@ std::string sites_headline(const ClusterSnapshot& cluster, bool is_off_air) {
     return sites == 1 ? fmt::format(", {}", words) : fmt::format(", {} {}", count, words);
   };
   return all_are_playing(sites, noun) + remark(with_gaps, "with gaps") +
-         remark(on_one_host, "on one host");
+         remark(on_one_host, "on one host") +
+         (resting > 0 ? fmt::format("; {} more closed or muted", resting) : "");
 }
 
 std::optional<Alignment> alignment_of(const ClusterSnapshot& cluster) {
@@ -479,7 +497,7 @@ std::string headline(const Snapshot& snapshot, const std::vector<std::string>& c
                        cut_regions.size() == 1 ? "is" : "are");
   }
   if (own.role == Role::kSource && own.state != NodeState::kStarting)
-    return sites_headline(snapshot.cluster, snapshot.is_off_air);
+    return sites_headline(snapshot);
   const NodeView* self = snapshot.own_view();
   if (self != nullptr && own.state == NodeState::kLive && self->summary->delivers_nothing) {
     return "This edge delivers nothing";
@@ -532,7 +550,7 @@ std::vector<Alarm> alarms_before_kick_off(const MatchOutlook& one, const Outlook
        {std::pair{Readiness::kNotReady, "not ready"}, {Readiness::kAtRisk, "at risk"}}) {
     Alarm alarm{.match = one.match->name};
     for (size_t index = 0; index < one.verdicts.size(); ++index) {
-      if (one.verdicts[index].readiness != readiness) continue;
+      if (one.verdicts[index].readiness != readiness || one.verdicts[index].is_quiet) continue;
       const EntitledSite& site = (*one.sites)[index];
       alarm.sites.push_back(site.name);
       for (const size_t host : site.hosts) alarm.nodes.push_back((*outlook.hosts)[host].name);

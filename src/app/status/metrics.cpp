@@ -1,6 +1,6 @@
 #include "app/status/metrics.h"
 
-#include <fmt/format.h>
+#include <fmt/compile.h>
 
 #include <map>
 #include <set>
@@ -9,6 +9,8 @@
 #include "app/record/json.h"
 #include "app/status/assessment.h"
 #include "app/status/outlook.h"
+#include "app/status/quiet_sites.h"
+#include "app/status/shared_causes.h"
 #include "app/status/wording.h"
 #include "core/base/codec.h"
 #include "core/node/source_verdict.h"
@@ -17,6 +19,7 @@ namespace lockstep {
 namespace {
 
 std::string label(std::string_view name, std::string_view value) {
+  if (is_valid_name(value)) return fmt::format(FMT_COMPILE("{}=\"{}\""), name, value);
   std::string printable(value);
   std::erase_if(printable, [](unsigned char letter) { return letter < ' '; });
   // Without control characters, the format's escapes are JSON's.
@@ -33,21 +36,26 @@ class Exposition {
   }
 
   template <Scalar Number>
-  void add(std::string_view name, std::string_view help, Number value, std::string labels = {}) {
+  void add(std::string_view name, std::string_view help, Number value,
+           std::string_view labels = {}) {
     // Prometheus refuses a whole scrape over one "-nan", and these numbers come from other nodes.
     if (!std::isfinite(static_cast<double>(value))) return;
-    const std::string full_name = fmt::format("{}{}", prefix_, name);
-    std::string& family = families_[full_name];
+    std::string& family = families_[{prefix_, name}];
     if (family.empty()) {
-      family = fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", full_name, help,
+      family = fmt::format("# HELP {0}{1} {2}\n# TYPE {0}{1} {3}\n", prefix_, name, help,
                            name.ends_with("_total") ? "counter" : "gauge");
     }
-    const bool is_named = !labels.empty();
-    if (!labels_.empty()) labels = labels_ + (labels.empty() ? "" : ",") + labels;
     // A scrape fails as a whole on a repeated series, and a node may give two lines one name.
-    if (is_named && !named_.insert(full_name + labels).second) return;
-    fmt::format_to(std::back_inserter(family), "{}{} {}\n", full_name,
-                   labels.empty() ? "" : '{' + labels + '}', +value);
+    if (!labels.empty() &&
+        !named_.insert(fmt::format("{}{}{},{}", prefix_, name, labels_, labels)).second) {
+      return;
+    }
+    family.append(prefix_).append(name);
+    if (!labels_.empty() || !labels.empty()) {
+      family.append("{").append(labels_).append(labels_.empty() || labels.empty() ? "" : ",");
+      family.append(labels).append("}");
+    }
+    family += fmt::format(FMT_COMPILE(" {}\n"), +value);
   }
   void add(std::string_view name, std::string_view help, Duration value) {
     add(name, help, to_seconds(value));
@@ -66,7 +74,8 @@ class Exposition {
  private:
   std::string_view prefix_;
   std::string labels_;
-  std::map<std::string, std::string> families_;
+  /// By prefix and name, which are string literals.
+  std::map<std::pair<std::string_view, std::string_view>, std::string> families_;
   std::unordered_set<std::string> named_;
 };
 
@@ -203,7 +212,16 @@ void add_own(Exposition& out, const Snapshot& snapshot) {
   for (const Figure& figure : snapshot.figures) out.add(figure.name, figure.help, figure.value);
 }
 
-void add_nodes(Exposition& out, const Snapshot& snapshot) {
+std::unordered_set<std::string> nodes_in_alarms(const Snapshot& snapshot) {
+  std::unordered_set<std::string> names;
+  for (const Alarm& alarm : assess(snapshot).alarms)
+    names.insert(alarm.nodes.begin(), alarm.nodes.end());
+  return names;
+}
+
+void add_nodes(Exposition& out, const Snapshot& snapshot, size_t most) {
+  const bool is_large = snapshot.cluster.sites.size() > most;
+  const auto in_alarms = is_large ? nodes_in_alarms(snapshot) : std::unordered_set<std::string>{};
   std::set<std::string> twins;
   for (const SiteView& site : snapshot.cluster.sites) {
     if (site.hosts.size() > 1) twins.insert(site.name);
@@ -224,6 +242,7 @@ void add_nodes(Exposition& out, const Snapshot& snapshot) {
                     is_host ? ',' + label("host_of", summary.site()) : ""));
     out.add("up", "1 while the node answers the source.", node.answers());
     if (!node.answers()) continue;
+    if (is_large && summary.role == Role::kEdge && !in_alarms.contains(summary.name)) continue;
     out.add("key_shared", "1 while two hosts run with the node's key.", node.key_shared);
     add_summary(out, node);
   }
@@ -256,6 +275,28 @@ void add_sites(Exposition& out, const Snapshot& snapshot) {
   }
 }
 
+/// What keeps a site or a host from having an alert of its own.
+void add_excuses(Exposition& out, const Snapshot& snapshot) {
+  const std::string feed = label("feed", snapshot.own.feed) + ',';
+  const QuietSites quiet(snapshot.tournament);
+  std::set<std::string_view> quiet_names;
+  for (const NodeView& node : snapshot.cluster.nodes) {
+    if (!quiet.why(*node.summary).empty()) quiet_names.insert(node.summary->name);
+  }
+  for (const SiteView& site : snapshot.cluster.sites) {
+    // A mute of the host that bears the site's name is that of the site.
+    if (!quiet.why(site.name).empty()) quiet_names.insert(site.name);
+  }
+  for (const std::string_view name : quiet_names) {
+    out.select("lockstep_site_", feed + label("site", name));
+    out.add("quiet", "1 while the site or host is muted, or outside its opening hours.", 1);
+  }
+  for (const auto& [name, cause] : shared_causes(snapshot)) {
+    out.select("lockstep_site_", feed + label("site", name) + ',' + label("cause", cause));
+    out.add("failed_by", "1 while the site's or host's trouble is due to this cause.", 1);
+  }
+}
+
 void add_next_matches(Exposition& out, const Outlook& outlook, UtcTime date) {
   using enum Readiness;
   for (const MatchOutlook& one : outlook.matches) {
@@ -269,17 +310,22 @@ void add_next_matches(Exposition& out, const Outlook& outlook, UtcTime date) {
     }
     for (size_t index = 0; index < one.verdicts.size(); ++index) {
       const Readiness readiness = one.verdicts[index].readiness;
-      if (readiness == kAwaited) continue;
+      if (readiness == kAwaited || one.verdicts[index].is_quiet) continue;
+      const std::string site = label("site", (*one.sites)[index].name);
+      if (readiness != kReady) {
+        out.add("site_would_be_dark", "1 if the site is not ready, and 0 if it is only at risk.",
+                readiness == kNotReady, site);
+      }
       out.add("site_ready",
               "1 if the site is ready for the match, and 0 if it is not or is at risk.",
-              readiness == kReady, label("site", (*one.sites)[index].name));
+              readiness == kReady, site);
     }
   }
 }
 
 }  // namespace
 
-std::string metrics_text(const Snapshots& feeds) {
+std::string metrics_text(const Snapshots& feeds, size_t most) {
   Exposition out;
   out.select("lockstep_");
   add_host(out, *feeds.front());
@@ -289,8 +335,9 @@ std::string metrics_text(const Snapshots& feeds) {
     add_own(out, *snapshot);
     if (const NodeView* self = snapshot->own_view()) add_summary(out, *self);
     if (own.role != Role::kSource) continue;
-    add_nodes(out, *snapshot);
+    add_nodes(out, *snapshot, most);
     add_sites(out, *snapshot);
+    add_excuses(out, *snapshot);
   }
   if (const Snapshot& first = *feeds.front(); first.outlook)
     add_next_matches(out, *first.outlook, first.tournament.date);

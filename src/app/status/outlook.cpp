@@ -1,5 +1,6 @@
 #include "app/status/outlook.h"
 
+#include "app/status/quiet_sites.h"
 #include "core/control/decisions.h"
 
 namespace lockstep {
@@ -45,7 +46,8 @@ class SiteJudge {
 
   std::vector<Verdict> verdicts(const MatchOutlook& one) {
     if (one.sites->empty()) return {};
-    find_rates(std::max(one.match->period.from, tournament_.date));
+    const UtcTime date = std::max(one.match->period.from, tournament_.date);
+    find_rates(date);
     Duration latency{};
     for (const NodeStatus* feed : feeds_of(*one.match)) {
       if (feed->latency > 0ns && (latency == 0ns || feed->latency < latency))
@@ -53,11 +55,19 @@ class SiteJudge {
     }
     std::vector<Verdict> all;
     all.reserve(one.sites->size());
-    for (const EntitledSite& site : *one.sites) all.push_back(of_site(site, *one.match, latency));
+    for (const EntitledSite& site : *one.sites) {
+      Verdict& verdict = all.emplace_back(of_site(site, *one.match, latency));
+      verdict.is_quiet =
+          verdict.readiness != kReady && (is_quiet(site, tournament_.date) || is_quiet(site, date));
+    }
     return all;
   }
 
  private:
+  bool is_quiet(const EntitledSite& site, UtcTime date) {
+    return !quiet_.try_emplace(date, tournament_, date).first->second.why(site.name).empty();
+  }
+
   /// Those that this source has.
   [[nodiscard]] std::vector<const NodeStatus*> feeds_of(const Match& match) const {
     std::vector<const NodeStatus*> own;
@@ -107,6 +117,7 @@ class SiteJudge {
   const std::vector<Rights::Host>& hosts_;
   ReadinessJudge judge_;
   std::map<std::string_view, const NodeStatus*> feeds_;
+  std::map<UtcTime, QuietSites> quiet_;
   /// By host, at `rates_at_`.
   std::vector<double> bps_;
   std::optional<UtcTime> rates_at_;

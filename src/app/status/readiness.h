@@ -15,6 +15,8 @@ struct Verdict {
   Readiness readiness = Readiness::kReady;
   /// Follows the host's name. Empty if it is ready.
   std::string why;
+  /// Of a site that is muted or closed, now or at the kick-off.
+  bool is_quiet = false;
 };
 
 /// What a host's feeds would ask of it. Zero where that is not known.

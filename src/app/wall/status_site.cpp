@@ -145,13 +145,15 @@ HttpResponse StatusSite::answer(const HttpRequest& request, const Snapshots& fee
   // An old picture of a healthy cluster is worse than none.
   if (frozen(*feeds.front(), now))
     return {.status = 503, .body = "the node's loop is not running\n"};
-  if (request.path == "/metrics")
-    return serve(request, "", now, [&] { return metrics_text(feeds); });
   if (request.path == "/incidents.json")
     return serve(request, "", now, [&] { return json_text(incidents_json(feeds)); });
   const std::optional<Excerpt> excerpt = excerpt_for(request);
   if (!excerpt)
     return {400, "application/json", json_text({{"error", "most takes a number of sites"}})};
+  if (request.path == "/metrics") {
+    const size_t most = request.parameter("most") ? excerpt->most : kMostSitesInFull;
+    return serve(request, "", now, [&] { return metrics_text(feeds, most); });
+  }
   if (request.path == "/feeds.json") {
     const bool own_only = request.parameter("own").has_value();
     return serve(request, "", now, [&] { return json_text(overview(feeds, own_only, *excerpt)); });

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/base/host_name.h"
+#include "core/control/mutes.h"
 #include "core/control/switches.h"
 
 namespace lockstep {
@@ -204,6 +205,9 @@ std::string Decisions::line_for(const std::string& key, const DateOfFeed& date_o
 std::string Decisions::listing(const DateOfFeed& date_of) const {
   std::string lines;
   for (const auto& [key, value] : facts_.under(fact::kControl)) lines += line_for(key, date_of);
+  for (const auto& [name, mute] :
+       mutes_in(facts_, date_of ? date_of(std::string(kEvery)) : UtcTime{}))
+    lines += line_for_mute(name, mute) + '\n';
   lines += listing_of_switches(facts_);
   return table() ? lines + table()->listing() : lines;
 }

@@ -12,6 +12,7 @@
 //   table/clock/HOST           the region in which its clock is trusted
 //   table/match/MATCH          MatchFact, as it is planned
 //   table/grants/HOLDER        GrantsFact
+//   table/hours/SITE           its opening hours, as text
 //   table/seal                 Rights::seal
 //   pass/FEED                  only in the view of an edge with a right to the feed
 //   stamp                      TableStamp of the last change to the table
@@ -19,6 +20,7 @@
 //   end/MATCH                  where `extend` or `end` has put a match's end
 //   control/FEED/KIND/SUBJECT  ControlFact; the feed is * for all that have none of their own
 //   control/FEED/breaks/MATCH  the Periods in which it was over, until an `extend` came
+//   mute/NAME                  MuteFact
 //   host/EDGE/past             PastFact
 //   host/HOST/...              for that host alone, such as its part of the plan
 //   all/...                    for every node
@@ -44,11 +46,13 @@ inline constexpr std::string_view kGroup = "table/group/";
 inline constexpr std::string_view kClock = "table/clock/";
 inline constexpr std::string_view kMatch = "table/match/";
 inline constexpr std::string_view kGrants = "table/grants/";
+inline constexpr std::string_view kHours = "table/hours/";
 inline constexpr std::string_view kSeal = "table/seal";
 inline constexpr std::string_view kPass = "pass/";
 inline constexpr std::string_view kStamp = "stamp";
 inline constexpr std::string_view kEnd = "end/";
 inline constexpr std::string_view kControl = "control/";
+inline constexpr std::string_view kMute = "mute/";
 inline constexpr std::string_view kForHost = "host/";
 inline constexpr std::string_view kForAll = "all/";
 /// A 16-bit number: the lowest level of the wire that every host has.

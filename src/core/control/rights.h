@@ -151,6 +151,8 @@ struct Rights {
   std::vector<MatchGrant> match_grants;
   /// What the passes of sealed feeds are made from; see pass_for(). No edge is told it.
   std::optional<SecretSeed> seal;
+  /// By site, as the plan words them. Only alarms go by them.
+  std::map<std::string, std::string> opening_hours;
 
   /// What holds while no table has been signed.
   static Rights open_to_all();

@@ -1,8 +1,10 @@
-"""Runs nginx and Prometheus with the files that the product ships for them."""
+"""Runs nginx, Prometheus and Alertmanager with the files that the product ships for them."""
 
 import json
 import os
 import re
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 from ..case import PROGRAMS_TREE
@@ -29,7 +31,7 @@ def start_proxy(port: int = 8000, edges: tuple[int, int] = (8080, 8081)) -> None
     spawn(["nginx", "-p", DIR, "-c", "nginx.conf", "-e", "/dev/null"])
 
 
-def start_prometheus(*status_ports: int, port: int = 9090) -> None:
+def start_prometheus(*status_ports: int, port: int = 9090, alertmanager: int | None = None) -> None:
     """It scrapes these nodes, and evaluates packaging/alerts.yml, every second."""
     targets = [f"127.0.0.1:{status_port}" for status_port in status_ports]
     settings = {
@@ -37,6 +39,26 @@ def start_prometheus(*status_ports: int, port: int = 9090) -> None:
         "rule_files": [str(PROGRAMS_TREE / "packaging/alerts.yml")],
         "scrape_configs": [{"job_name": "lockstep", "static_configs": [{"targets": targets}]}],
     }
+    if alertmanager:
+        settings["alerting"] = {"alertmanagers": [{"static_configs": [{"targets": [f"127.0.0.1:{alertmanager}"]}]}]}
     Path("prometheus.yml").write_text(json.dumps(settings))
     options = "--config.file=prometheus.yml --storage.tsdb.path=tsdb"
     spawn(f"prometheus {options} --web.listen-address=127.0.0.1:{port}".split())
+
+
+def start_pager(port: int = 9093) -> list[list[dict[str, str]]]:
+    """Alertmanager, and its webhooks. Each call of the pager adds the labels of its firing alerts to the list."""
+    pages: list[list[dict[str, str]]] = []
+
+    class Webhook(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            message = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            if self.path == "/pager" and message["status"] == "firing":
+                pages.append([alert["labels"] for alert in message["alerts"] if alert["status"] == "firing"])
+            self.send_response_only(200)
+            self.end_headers()
+
+    threading.Thread(target=HTTPServer(("127.0.0.1", 9095), Webhook).serve_forever, daemon=True).start()
+    spawn(["prometheus-alertmanager", f"--config.file={PROGRAMS_TREE}/packaging/alertmanager.yml", "--storage.path=pager",
+           "--cluster.listen-address=", f"--web.listen-address=127.0.0.1:{port}"])
+    return pages

@@ -1,0 +1,36 @@
+#include "app/status/quiet_sites.h"
+
+#include "app/config/opening_hours.h"
+#include "core/control/decisions.h"
+#include "core/control/mutes.h"
+
+namespace lockstep {
+
+QuietSites::QuietSites(const Snapshot::Tournament& tournament, UtcTime date) {
+  if (!tournament.decisions) return;
+  for (const auto& [name, mute] : mutes_in(tournament.decisions->facts(), date))
+    reasons_.emplace(name, "muted");
+  if (!tournament.decisions->table()) return;
+  // Thousands of sites share a few texts.
+  std::map<std::string_view, bool> is_closed;
+  for (const auto& [site, text] : tournament.decisions->table()->opening_hours) {
+    const auto [known, is_new] = is_closed.try_emplace(text);
+    if (is_new) {
+      const std::optional<OpeningHours> hours = OpeningHours::parse(text);
+      known->second = hours && !hours->is_open(date);
+    }
+    if (known->second) reasons_.emplace_hint(reasons_.end(), site, "closed");
+  }
+}
+
+std::string_view QuietSites::why(std::string_view site) const {
+  const auto found = reasons_.find(site);
+  return found != reasons_.end() ? found->second : "";
+}
+
+std::string_view QuietSites::why(const NodeSummary& node) const {
+  const std::string_view own = why(node.name);
+  return own.empty() && node.role == Role::kEdge ? why(node.site()) : own;
+}
+
+}  // namespace lockstep
