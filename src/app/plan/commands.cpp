@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "app/plan/rollout.h"
+#include "app/plan/sizing.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -39,7 +40,9 @@ void print(const Arguments& given, const Plan& plan, const Layout& layout, const
 
 void run_plan(const Arguments& given) {
   Document document(given.file);
-  const Plan plan = read_plan(document);
+  Plan plan = read_plan(document);
+  const std::vector<LineLoad> loads = loads_of(plan, utc_now());
+  std::ranges::move(warn_of_loads(plan, loads), std::back_inserter(plan.warnings));
   const Layout layout = layout_of(plan, given.file, given.out);
   const FileDescriptor lock = lock_folder(document.folder());
   roll_out(plan, layout, utc_now(), given.check ? Writing::kNothing : Writing::kFiles,
@@ -47,6 +50,10 @@ void run_plan(const Arguments& given) {
              if (!given.check) write_inventory(plan, layout);
              print(given, plan, layout, rollout);
            });
+  if (!given.check) return;
+  fmt::print("{}", table_of_loads(loads));
+  if (std::ranges::any_of(loads, &LineLoad::is_short))
+    throw std::runtime_error("a stated line is too small for its feeds, even with no failure");
 }
 
 }  // namespace
@@ -58,7 +65,8 @@ void add_plan_command(CLI::App& app) {
   command->add_option("PLAN.toml", given->file, "Its admitting key is kept beside it")->required();
   command->add_option("-o,--out", given->out,
                       "The hosts' folder, by default hosts/ beside the plan");
-  command->add_flag("--check", given->check, "Say what would change, and write nothing");
+  command->add_flag("--check", given->check,
+                    "Say what would change and what each line must carry, and write nothing");
   command->callback([given] { run_plan(*given); });
 }
 

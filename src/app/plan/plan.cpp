@@ -358,6 +358,9 @@ class PlanReader {
     } else {
       sources_are_known_ = false;
     }
+    if (const auto setting = section.find("rate", R"("8 Mbps")")) {
+      if (const auto bps = read_bit_rate(*setting)) plan_.rates_bps.emplace(table.key(), *bps);
+    }
     if (latency_) feed.for_sources.push_back(*latency_);
     for (const std::string_view key :
          {"input", "latency", "encoder_delay", "packet_size", "slate"}) {
@@ -540,6 +543,8 @@ class PlanReader {
     if (host.role == Role::kEdge) hide_others_feeds(index, rights, config.priority, draft);
     host.text = draft.text();
     host.ports = ports_of(config);
+    host.uplink_bps = config.node.uplink_bps;
+    host.downlink_bps = config.node.downlink_bps;
     FeedConfig channel;
     channel.outputs = config.channel.outputs;
     note_outputs(host, channel, rights);

@@ -43,6 +43,8 @@ struct PlannedHost {
   std::vector<PlannedPort> ports;
   /// The feeds for which it has a slate.
   std::vector<std::string> slates;
+  std::optional<double> uplink_bps;
+  std::optional<double> downlink_bps;
 };
 
 struct Plan {
@@ -52,6 +54,8 @@ struct Plan {
   std::vector<PlannedHost> hosts;
   std::vector<Rights::Match> matches;
   std::vector<Rights::Group> groups;
+  /// Of the feeds that state one.
+  std::map<std::string, double> rates_bps;
   /// By site.
   std::map<std::string, std::string> opening_hours;
   /// Those who get a key for the daily work.

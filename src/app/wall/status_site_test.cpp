@@ -321,9 +321,13 @@ TEST(Metrics, PassPromtool) {
 TEST(Metrics, AlertRulesFireAsTestedAndUseOnlyMetricsThatExist) {
   if (!succeeds("command -v promtool")) GTEST_SKIP() << "needs promtool";
   EXPECT_TRUE(succeeds("promtool test rules '" LOCKSTEP_SOURCE_DIR "/packaging/alerts_test.yml'"));
-  const TestTournament cup(1, 1, 1);
+  TestTournament cup(1, 1, 1);
+  cup.plan.opening_hours["edge-5"] = "Sun 09:00-10:00 UTC";
+  cup.sign();
+  cup.kill("edge-0");
   Snapshot snapshot = troubled_cluster(4, 60);
   snapshot.outlook = cup.snapshots().front()->outlook;
+  snapshot.tournament = cup.feeds.front()->tournament;
   const ServedSnapshot served(snapshot);
   EXPECT_TRUE(succeeds(fmt::format(
       "for name in $(grep -o 'lockstep_[a-z_]*' '{}/packaging/alerts.yml' | sort -u); do "

@@ -3,7 +3,8 @@
 // A mute quiets the alarms of one site or host for a time. It is the fact mute/NAME and no control,
 // since edges are told every control, and must not learn of other sites.
 
-#include "core/control/schedule.h"
+#include "core/control/rights.h"
+#include "core/log/log.h"
 
 namespace lockstep {
 
