@@ -171,6 +171,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Telling a dead node from a lost report](telemetry.md)
 - [The wall: sites first, and the page remembers nothing](wall.md)
 - [Match day on the wall](match-day.md)
+- [One page for each cause](paging.md)
 - [One judgement of readiness, and a status that says only what it has seen](one-status.md)
 - [Black, frozen and silent, from samples](content-checks.md)
 

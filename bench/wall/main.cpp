@@ -35,6 +35,7 @@ void time_pages(TestTournament& cup) {
                                     {"/status.json", "most=1000"},
                                     {"/feeds.json", ""},
                                     {"/feeds.json", "most=100"},
+                                    {"/metrics", "full=1"},
                                     {"/metrics", ""}}) {
     std::array<double, 3> times{};
     size_t bytes = 0;

@@ -219,8 +219,7 @@ std::unordered_set<std::string> nodes_in_alarms(const Snapshot& snapshot) {
   return names;
 }
 
-void add_nodes(Exposition& out, const Snapshot& snapshot, size_t most) {
-  const bool is_large = snapshot.cluster.sites.size() > most;
+void add_nodes(Exposition& out, const Snapshot& snapshot, bool is_large) {
   const auto in_alarms = is_large ? nodes_in_alarms(snapshot) : std::unordered_set<std::string>{};
   std::set<std::string> twins;
   for (const SiteView& site : snapshot.cluster.sites) {
@@ -326,6 +325,8 @@ void add_next_matches(Exposition& out, const Outlook& outlook, UtcTime date) {
 }  // namespace
 
 std::string metrics_text(const Snapshots& feeds, size_t most) {
+  size_t sites = 0;
+  for (const auto& snapshot : feeds) sites += snapshot->cluster.sites.size();
   Exposition out;
   out.select("lockstep_");
   add_host(out, *feeds.front());
@@ -335,7 +336,7 @@ std::string metrics_text(const Snapshots& feeds, size_t most) {
     add_own(out, *snapshot);
     if (const NodeView* self = snapshot->own_view()) add_summary(out, *self);
     if (own.role != Role::kSource) continue;
-    add_nodes(out, *snapshot, most);
+    add_nodes(out, *snapshot, sites > most);
     add_sites(out, *snapshot);
     add_excuses(out, *snapshot);
   }

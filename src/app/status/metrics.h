@@ -8,13 +8,14 @@
 
 namespace lockstep {
 
-/// Ten thousand sites of five feeds would otherwise be over a million series.
-inline constexpr size_t kMostSitesInFull = 1000;
+/// A site counts once for each of its feeds. Ten thousand with five each would otherwise be over a
+/// million series.
+inline constexpr size_t kMostSitesInFull = 5000;
 
 /// In Prometheus's text format. Every node describes itself, with a `feed` label on all feeds but
 /// the default one. A source also describes every node as lockstep_site_*, since an edge behind NAT
 /// cannot be scraped, and what each site delivered as lockstep_delivery_*.
-/// In a feed of more than `most` sites, an edge that no alarm names has only lockstep_site_up.
+/// With more than `most` sites, an edge that no alarm names has only lockstep_site_up.
 std::string metrics_text(const Snapshots& feeds, size_t most = kMostSitesInFull);
 
 }  // namespace lockstep

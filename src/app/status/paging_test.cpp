@@ -148,7 +148,7 @@ TEST_F(Quiet, ASiteRaisesAlarmsOnlyInItsOpeningHours) {
   }
 }
 
-TEST(Metrics, ALargeFeedHasDetailsOnlyOfTheEdgesInAlarms) {
+TEST(Metrics, ALargeSetHasDetailsOnlyOfTheEdgesInAlarms) {
   const std::string text = metrics_text(only(troubled_cluster(4, 60)), 59);
   EXPECT_THAT(text, HasSubstr(R"(lockstep_site_stalled{feed="final",site="edge-1",)"));
   EXPECT_THAT(text,

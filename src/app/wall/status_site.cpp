@@ -151,7 +151,7 @@ HttpResponse StatusSite::answer(const HttpRequest& request, const Snapshots& fee
   if (!excerpt)
     return {400, "application/json", json_text({{"error", "most takes a number of sites"}})};
   if (request.path == "/metrics") {
-    const size_t most = request.parameter("most") ? excerpt->most : kMostSitesInFull;
+    const size_t most = request.parameter("full") ? SIZE_MAX : kMostSitesInFull;
     return serve(request, "", now, [&] { return metrics_text(feeds, most); });
   }
   if (request.path == "/feeds.json") {
