@@ -94,9 +94,22 @@ groups:
                or min_over_time(lockstep_delivery_unrecorded_seconds[2m]))) > 120 * 0.001
           unless on (feed) feed:lockstep:off_air
 
+      # A source that is cut off blames the relays, so every source that has the site must name a cause.
+      - record: feed_site_cause:lockstep:failed_by
+        expr: >-
+          group by (feed, site, cause) (lockstep_site_failed_by) unless on (feed, site) (
+            (lockstep_site_up or lockstep_delivery_hosts)
+            unless on (instance, feed, site) lockstep_site_failed_by)
+
       # It is muted or closed, or else LockstepSharedFailure or its cause's own alert tells of it.
       - record: feed_site:lockstep:excused
-        expr: group by (feed, site) (lockstep_site_quiet or lockstep_site_failed_by)
+        expr: group by (feed, site) (lockstep_site_quiet or feed_site_cause:lockstep:failed_by)
+
+      # Frames that were lost by another's fault do not excuse a site that is down later.
+      - record: feed_site:lockstep:excused_outage
+        expr: >-
+          group by (feed, site) (lockstep_site_quiet) or feed_site:lockstep:excused
+          and (feed_site:lockstep:silent or feed_site:lockstep:stalled or feed_site:lockstep:dark)
 
       - alert: LockstepNodeSilent
         expr: count by (site) (feed_site:lockstep:silent unless feed_site:lockstep:excused)
@@ -139,7 +152,8 @@ groups:
       - alert: LockstepSiteWasDown
         expr: >-
           feed_site:lockstep:was_down
-          unless last_over_time(feed_site:lockstep:excused[150s]) unless on (site) site:lockstep:told
+          unless last_over_time(feed_site:lockstep:excused_outage[150s])
+          unless on (site) site:lockstep:told
         for: 10s
         labels: {severity: critical}
         annotations:
@@ -149,7 +163,7 @@ groups:
       - alert: LockstepSharedFailure
         expr: >-
           count by (cause) (group by (cause, site) (
-            last_over_time(lockstep_site_failed_by[150s])
+            last_over_time(feed_site_cause:lockstep:failed_by[150s])
             and on (feed, site)
               {__name__=~"feed_site:lockstep:(silent|stalled|dark|missed_frames|was_down)"}
             unless on (feed, site) lockstep_site_quiet))

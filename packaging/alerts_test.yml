@@ -428,3 +428,17 @@ tests:
         eval_time: 4m
         exp_samples:
           - {labels: '{alertname="LockstepNodeSilent",site="backup"}', value: 1}
+
+  - name: a cause that only one source sees excuses nothing
+    interval: 15s
+    input_series:
+      - series: 'lockstep_site_up{instance="a",feed="a",site="rome"}'
+        values: 0x8
+      - series: 'lockstep_site_up{instance="cut",feed="a",site="rome"}'
+        values: 0x8
+      - series: 'lockstep_site_failed_by{instance="cut",feed="a",site="rome",cause="relay"}'
+        values: 1x8
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="LockstepNodeSilent",site="rome"}', value: 1}]

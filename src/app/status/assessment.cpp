@@ -406,29 +406,40 @@ std::string all_are_playing(size_t sites, std::string_view noun) {
   return fmt::format("All {} {}s are playing", sites, noun);
 }
 
-std::string sites_headline(const Snapshot& snapshot) {
-  const ClusterSnapshot& cluster = snapshot.cluster;
-  const QuietSites quiet(snapshot.tournament);
-  size_t resting = 0;
+/// Of the sites that should play.
+struct SiteCount {
   size_t sites = 0;
   size_t dark = 0;
   size_t with_gaps = 0;
   size_t on_one_host = 0;
+  /// These are dark and quiet, and not among the others.
+  size_t resting = 0;
   std::string_view noun = "edge";
-  for (const SiteView& site : cluster.sites) {
-    const HostCount hosts = count_hosts(site, cluster);
+};
+
+SiteCount count_sites(const Snapshot& snapshot) {
+  const QuietSites quiet(snapshot.tournament);
+  SiteCount count;
+  for (const SiteView& site : snapshot.cluster.sites) {
+    const HostCount hosts = count_hosts(site, snapshot.cluster);
     if (hosts.expected == 0) continue;
     if (hosts.delivering == 0 && !quiet.why(site.name).empty()) {
-      ++resting;
+      ++count.resting;
       continue;
     }
-    if (site.hosts.size() > 1) noun = "site";
-    ++sites;
-    dark += hosts.delivering == 0 ? 1 : 0;
-    with_gaps +=
+    if (site.hosts.size() > 1) count.noun = "site";
+    ++count.sites;
+    count.dark += hosts.delivering == 0 ? 1 : 0;
+    count.with_gaps +=
         site.tally.recently_missed + site.tally.recently_unrecorded > kTolerableMisses ? 1 : 0;
-    on_one_host += hosts.on_one_host() ? 1 : 0;
+    count.on_one_host += hosts.on_one_host() ? 1 : 0;
   }
+  return count;
+}
+
+std::string sites_headline(const Snapshot& snapshot) {
+  const ClusterSnapshot& cluster = snapshot.cluster;
+  const auto [sites, dark, with_gaps, on_one_host, resting, noun] = count_sites(snapshot);
   if (sites == 0 && snapshot.is_off_air) return "Off air";
   if (sites == 0 && resting > 0) return "Every site is closed or muted";
   if (sites == 0)
@@ -437,7 +448,7 @@ std::string sites_headline(const Snapshot& snapshot) {
     return fmt::format("{} of {} {} not playing", dark, counted(sites, noun),
                        dark == 1 ? "is" : "are");
   }
-  const auto remark = [sites](size_t count, std::string_view words) {
+  const auto remark = [sites = sites](size_t count, std::string_view words) {
     if (count == 0) return std::string();
     return sites == 1 ? fmt::format(", {}", words) : fmt::format(", {} {}", count, words);
   };

@@ -4,6 +4,7 @@
 #include "app/status/metrics.h"
 #include "app/status/shared_causes.h"
 #include "app/status/test_tournament.h"
+#include "core/base/taker_name.h"
 #include "core/control/mutes.h"
 #include "core/control/views.h"
 
@@ -29,8 +30,8 @@ void add_taker(Snapshot& snapshot, const std::string& site, const std::vector<st
     const NodeView& carrier = change(snapshot, hub);
     view.hosts.push_back(snapshot.cluster.nodes.size());
     snapshot.cluster.nodes.push_back(
-        {std::make_shared<NodeSummary>(
-             NodeSummary{.name = site + '@' + hub, .role = Role::kEdge, .state = NodeState::kLive}),
+        {std::make_shared<NodeSummary>(NodeSummary{
+             .name = taker_name(site, hub), .role = Role::kEdge, .state = NodeState::kLive}),
          carrier.standing});
   }
 }

@@ -90,16 +90,16 @@ class CauseFinder {
   static bool could_follow(const NodeView& node, const NodeView& supplier) {
     if (is_taker(node.summary->name)) return true;
     return is_down(node) && node.standing != Standing::kStopped &&
+           node.standing != Standing::kAbsent &&
            node.last_heard_ago < supplier.last_heard_ago + kAfterSilence;
   }
 
   /// Empty unless one cause accounts for all that the site has lately lost.
   [[nodiscard]] std::string of_losses(const FrameTally& tally) const {
-    if (tally.recently_missed + tally.recently_unrecorded == 0) return {};
-    if (tally.recently_unrecorded == 0 &&
-        tally.recently_missed == tally.all_recently_lost_upstream()) {
+    // No server's death takes a site's own host down.
+    if (tally.recently_missed == 0 || tally.recently_unrecorded > 0) return {};
+    if (tally.recently_missed == tally.all_recently_lost_upstream())
       return "the input of " + snapshot_.own.feed;
-    }
     const auto accounts_for_all = [&](const Silence& silence) {
       return std::ranges::all_of(*tally.losses.episodes(), [&](const auto& loss) {
         const Entry& entry = loss->entry;
