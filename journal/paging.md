@@ -19,7 +19,7 @@ The first three were reasoned about and not built.
 The rules record each fault without an alert. A site's own alert fires for a fault with no excuse, and `LockstepSharedFailure` for a fault with a cause that has not paged.
 So a cause can move a page but cannot lose one. The first draft gave a site the cause of any of its hosts. A taker with two hubs, one of them long dead, would then never have paged for its own receiver.
 Now a cause must account for every host.
-Two older cases found two more faults. A site that was stopped near a source's restart was blamed on the frames that the restart had lost, so only a cause of an outage now excuses an outage. My first guess, that its own silence had been matched to the source's, was wrong, though that is ruled out too now. A standby that was cut off blamed the relays, so every source must now name a cause.
+Two older cases found two more faults. A site that was down in two matches in a row paged only for the first, since that page was under 150 s old. A page now covers no loss after a break. I first blamed a source's restart in the same case, twice and wrongly. Both of those holes were real, though, so a host's own outage is never put down to a server's death or to lost input. A standby that was cut off blamed the relays, so every source must now name a cause.
 
 `LockstepNodeStalled` and `LockstepFramesMissed` used to fire at the first scrape. They now wait 10 s, since a relay's death is known a few seconds after the frames that it costs.
 

@@ -132,18 +132,30 @@ groups:
         annotations:
           summary: "{{ $labels.site }} is dark: no host delivers {{ $labels.feed }} to an output"
 
-      # One of those three has told of the site or is about to, so its losses are no news.
+      # When one of those three last told of the site, or now if one is about to.
+      - record: site:lockstep:paged
+        expr: >-
+          group by (site) (ALERTS{alertname=~"Lockstep(NodeSilent|NodeStalled|SiteDark)", alertstate="firing"})
+          * time()
       - record: site:lockstep:told
         expr: >-
-          group by (site) (
-            ALERTS{alertname=~"Lockstep(NodeSilent|NodeStalled|SiteDark)"}
-            or last_over_time(
-              ALERTS{alertname=~"Lockstep(NodeSilent|NodeStalled|SiteDark)", alertstate="firing"}[150s]))
+          group by (site) (ALERTS{alertname=~"Lockstep(NodeSilent|NodeStalled|SiteDark)"}) * time()
+          or last_over_time(site:lockstep:paged[150s])
+      - record: feed:lockstep:off_air:time
+        expr: group by (feed) (feed:lockstep:off_air) * time()
+      # Its losses are then no news, unless that was before the feed's last break.
+      - record: feed_site:lockstep:losses_told
+        expr: >-
+          (0 * (feed_site:lockstep:missed_frames or feed_site:lockstep:was_down)
+             + on (site) group_left () site:lockstep:told)
+          > on (feed) group_left () (
+            last_over_time(feed:lockstep:off_air:time[150s])
+            or 0 * group by (feed) (feed_site:lockstep:missed_frames or feed_site:lockstep:was_down))
 
       - alert: LockstepFramesMissed
         expr: >-
           feed_site:lockstep:missed_frames
-          unless last_over_time(feed_site:lockstep:excused[150s]) unless on (site) site:lockstep:told
+          unless last_over_time(feed_site:lockstep:excused[150s]) unless feed_site:lockstep:losses_told
         for: 10s
         labels: {severity: critical}
         annotations:
@@ -152,8 +164,7 @@ groups:
       - alert: LockstepSiteWasDown
         expr: >-
           feed_site:lockstep:was_down
-          unless last_over_time(feed_site:lockstep:excused_outage[150s])
-          unless on (site) site:lockstep:told
+          unless last_over_time(feed_site:lockstep:excused_outage[150s]) unless feed_site:lockstep:losses_told
         for: 10s
         labels: {severity: critical}
         annotations:
