@@ -178,6 +178,9 @@ class ConfigReader {
     if (const auto setting = top_.find("realtime", "false")) {
       assign(config_.realtime, setting->flag());
     }
+    if (const auto setting = top_.find("keep_records", R"("400 d")")) {
+      config_.keep_records = read_duration(*setting, 2 * 24h, 36'500 * 24h);
+    }
     if (const auto setting = top_.find("threads", "4")) {
       config_.threads = setting->integer(1, JobPool::kMostThreads);
     }

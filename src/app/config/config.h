@@ -90,6 +90,8 @@ struct Config {
   bool realtime = true;
   /// How many may run the feeds' jobs. By default it follows from the processors.
   std::optional<size_t> threads;
+  /// Without it, no day of the as-run record is ever deleted.
+  std::optional<Duration> keep_records;
 
   std::vector<FeedConfig> feeds;
   ChannelConfig channel;

@@ -131,6 +131,7 @@ class PlanReader {
     // The API puts it into the copies that it hands out, and is the only one to read it.
     std::ignore = top_.find("made_from", R"("5f0c9a41d7e2b863")");
     latency_ = top_.find("latency", R"("1200 ms")");
+    keep_records_ = top_.find("keep_records", R"("400 d")");
     read_operators();
     read_hosts();
     read_feeds();
@@ -528,6 +529,7 @@ class PlanReader {
     if (host.role != Role::kEdge) {
       draft.set({"listen"}, toml::value(fmt::format(":{}", host.addresses.front().port)), line);
     }
+    if (keep_records_) draft.set({"keep_records"}, keep_records_->node());
     add_order(host, draft);
     add_feeds(host, draft);
     if (tables.shared) add_table(host, *tables.shared, false, draft);
@@ -574,6 +576,7 @@ class PlanReader {
   std::map<PublicKey, std::string> key_owners_;
   std::optional<Setting> latency_;
   std::optional<Setting> priority_;
+  std::optional<Setting> keep_records_;
   /// Every feed, in the order in which they get a short line.
   std::vector<std::string> order_;
   /// False if a feed's list of sources has a mistake, which may be why a source seems idle.

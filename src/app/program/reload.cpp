@@ -143,6 +143,7 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
   }
   config_.feeds = std::move(running);
   config_.channel = fresh.channel;
+  config_.keep_records = fresh.keep_records;
   config_.status.checks_content = fresh.status.checks_content;
   reply(refusals.empty(), refusals.empty() ? remark : remark + "reloaded, but " + refusals);
   finish_reload();

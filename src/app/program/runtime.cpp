@@ -118,6 +118,7 @@ void Runtime::feed_opened(LocalTime now, Node& node) {
     HostStatus status = read_ends ? read_ends() : HostStatus{};
     std::ranges::move(host_troubles_.current(local_now()), std::back_inserter(status.troubles));
     std::ranges::move(plan_.troubles(local_now()), std::back_inserter(status.troubles));
+    if (const auto& trouble = record_upkeep_.trouble()) status.troubles.push_back(*trouble);
     if (console_.fails_to_store())
       status.troubles.emplace_back("this host cannot store its state, and its log says why");
     return status;
@@ -202,6 +203,7 @@ void Runtime::take_turn() {
     host_.handle_date(local_now(), date);
     port_.review(start);
     host_troubles_.tick(start, port_.take_drops());
+    record_upkeep_.tick(start, config_, host_.links().credentials().certificate);
     address_book_.tick(start);
     line_watch_.tick(start);
     ends_.tick(start, host_);

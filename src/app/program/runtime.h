@@ -17,6 +17,7 @@
 #include "app/program/mailbox.h"
 #include "app/program/plan_follower.h"
 #include "app/program/port.h"
+#include "app/program/record_upkeep.h"
 #include "app/program/signals.h"
 #include "app/program/stuck_node.h"
 #include "app/upgrade/handover.h"
@@ -119,6 +120,7 @@ class Runtime final : private Platform {
   HelperThreads helpers_;
   Mailbox mailbox_{helpers_};
   HostTroubles host_troubles_{helpers_, log_};
+  RecordUpkeep record_upkeep_{helpers_, log_};
   ContentChecks content_checks_{helpers_, log_};
   Port port_;
   FeedEnds ends_;

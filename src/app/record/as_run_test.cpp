@@ -14,6 +14,7 @@
 #include "app/record/as_run_writer.h"
 #include "app/record/json.h"
 #include "app/record/report_command.h"
+#include "app/record/retention.h"
 #include "core/base/random.h"
 #include "core/base/utc_text.h"
 #include "os/net/os_clock.h"
@@ -302,6 +303,29 @@ TEST_F(AsRunTest, AnOldDayMayBeRemovedWhole) {
   write("one", std::vector{entry("lima", kPlayedEntry, 30s, 35s)});
   EXPECT_EQ(proof(), Proof::kSealed);
   EXPECT_EQ(read_head(root_ / "one").value().files.size(), 2U);
+}
+
+TEST_F(AsRunTest, OnlyDaysThatAreOverdueByASoundDateAreRemovedAndTheRestStaysSealed) {
+  write("one", match());
+  const fs::path folder = root_ / "one";
+  fs::copy(folder, root_ / "copy");
+  fs::rename(root_ / "copy", folder / "restored");
+  const Certificate key{.issued = kStart - 24h, .expires = kStart + 2400h};
+  EXPECT_TRUE(remove_old_days(folder, 48h, kStart + 48h, key).empty());
+  EXPECT_TRUE(remove_old_days(folder, 48h, kStart + 2401h, key).empty());
+  EXPECT_THAT(remove_old_days(folder, 48h, kStart + 240h, key), testing::ElementsAre("2027-06-14"));
+  EXPECT_EQ(as_run_files_in(folder).size(), 3U);
+  fs::remove_all(folder / "restored");
+  EXPECT_EQ(proof(), Proof::kSealed);
+}
+
+TEST_F(AsRunTest, ADiskIsFillingWhenItHasNoRoomForAWeek) {
+  write("one", match());
+  const std::uint64_t day =
+      std::max(size_of(file_of("one", "2027-06-14.1")), size_of(file_of("one", "2027-06-15.1")));
+  EXPECT_FALSE(warning_of_room(root_ / "one", 7 * day));
+  EXPECT_THAT(warning_of_room(root_ / "one", 2 * day).value(), HasSubstr("under 3 more days"));
+  EXPECT_FALSE(warning_of_room(root_ / "none", 0));
 }
 
 TEST_F(AsRunTest, ALateEntryTellsADayThatWasRemovedWholeFromOneRemovedInPart) {
