@@ -1,5 +1,6 @@
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
+find_package(Decaf REQUIRED)
 find_package(fmt REQUIRED)
 find_package(mimalloc 2 REQUIRED)
 find_package(OpenSSL REQUIRED)

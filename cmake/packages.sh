@@ -2,9 +2,10 @@
 # The Debian 12 packages that each task needs, and helpers for ./run and .ci/run.
 
 library_packages=(
-  libbitstream-dev libboost1.81-dev libcctz-dev libcli11-dev libexpected-dev libfmt-dev libgmock-dev
-  libgtest-dev libisal-dev libmimalloc-dev libprotozero-dev libsodium-dev libsrt-openssl-dev
-  libssl-dev libsystemd-dev libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev zlib1g-dev
+  libbitstream-dev libboost1.81-dev libcctz-dev libcli11-dev libdecaf-dev libexpected-dev libfmt-dev
+  libgmock-dev libgtest-dev libisal-dev libmimalloc-dev libprotozero-dev libsodium-dev
+  libsrt-openssl-dev libssl-dev libsystemd-dev libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev
+  zlib1g-dev
 )
 amd64_packages=(libipsec-mb-dev)
 build_packages=(cmake g++ ninja-build pkgconf "${library_packages[@]}")

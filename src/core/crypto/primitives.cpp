@@ -13,26 +13,6 @@ namespace {
 /// libsodium wants this before any other call, wherever in the program. Only a mutex could fail.
 [[maybe_unused]] const int kSodiumStarted = sodium_init();
 
-Bytes with_purpose(std::string_view purpose, ByteView message) {
-  Bytes bytes = encode(std::string(purpose));
-  Writer(bytes).raw(message);
-  return bytes;
-}
-
-Digest claim_of(Bytes text, const PublicKey& key, const Signature& signature) {
-  Writer writer(text);
-  writer.put(key);
-  writer.put(signature);
-  return digest_of(text);
-}
-
-/// Where this thread keeps `claim`, if it has lately made or checked that signature.
-Digest& memory_of(const Digest& claim) {
-  constexpr size_t kRemembered = 4096;
-  thread_local std::vector<Digest> verified(kRemembered);
-  return verified[Reader(claim).take<std::uint32_t>() % kRemembered];
-}
-
 }  // namespace
 
 Digest digest_of(ByteView bytes) {
@@ -72,31 +52,5 @@ SecretSeed SecretSource::next() {
 }
 
 std::uint64_t SecretSource::next_number() { return Reader(next()).take<std::uint64_t>(); }
-
-SigningKey::SigningKey(const SecretSeed& seed) {
-  crypto_sign_seed_keypair(public_key_.data(), secret_.data(), seed.data());
-}
-
-Signature SigningKey::sign(std::string_view purpose, ByteView message) const {
-  const Bytes bytes = with_purpose(purpose, message);
-  Signature signature{};
-  crypto_sign_detached(signature.data(), nullptr, bytes.data(), bytes.size(), secret_.data());
-  const Digest claim = claim_of(bytes, public_key_, signature);
-  memory_of(claim) = claim;
-  return signature;
-}
-
-bool verify(const PublicKey& key, std::string_view purpose, ByteView message,
-            const Signature& signature) {
-  const Bytes bytes = with_purpose(purpose, message);
-  const Digest claim = claim_of(bytes, key, signature);
-  if (memory_of(claim) == claim) return true;
-
-  if (crypto_sign_verify_detached(signature.data(), bytes.data(), bytes.size(), key.data()) != 0) {
-    return false;
-  }
-  memory_of(claim) = claim;
-  return true;
-}
 
 }  // namespace lockstep

@@ -73,7 +73,7 @@ Feed::Verdict Feed::offer(LocalTime now, const Signed<Beacon>& offered,
   const bool is_own = source.key == links_.credentials().certificate.key;
   if (is_former(source) && !is_own) return Verdict::kForged;
   const bool is_proved = listener_.role() != Role::kEdge && from == streams_.back().signer();
-  if (!is_proved && !offered.is_by(source.key)) return Verdict::kForged;
+  if (!is_proved && !streams_.back().is_by_signer(offered)) return Verdict::kForged;
   streams_.back().follow(now, offered);
   beacon_rose_at_ = now;
   return Verdict::kFresher;

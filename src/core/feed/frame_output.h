@@ -45,6 +45,8 @@ class FrameOutput {
 
   /// Whether the host does keep cues.
   [[nodiscard]] virtual bool keeps_cues() const { return false; }
+  /// Whether it now shares nothing with other feeds, so that the feed's job may call it.
+  [[nodiscard]] virtual bool stands_alone() const { return false; }
   /// Returns those that it has output by itself, and leaves it the rest.
   virtual std::vector<TakenCue> collect(Duration /*shift*/) { return {}; }
   /// Whether the site has a right to it. play() cuts off the barred cues at a list's end, and

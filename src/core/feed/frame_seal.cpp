@@ -66,7 +66,8 @@ Bytes seal_frame(const Frame& frame, ByteView packed, FrameStart start, const st
   return trailer;
 }
 
-FramePtr open_frame(ByteView sealed, FrameStart start, const EpochStart& epoch_start, Proof proof) {
+FramePtr open_frame(ByteView sealed, FrameStart start, const EpochStart& epoch_start,
+                    VerifyingKey& key, Proof proof) {
   if (sealed.size() < sizeof(TrailerSize)) return nullptr;
   const size_t trailer =
       sizeof(TrailerSize) + Reader(sealed.last(sizeof(TrailerSize))).take<TrailerSize>();
@@ -87,7 +88,7 @@ FramePtr open_frame(ByteView sealed, FrameStart start, const EpochStart& epoch_s
   const Epoch epoch = epoch_start.epoch_of_frames();
   if (proof == Proof::kSignature) {
     const Bytes text = signed_text(epoch_start.source.feed, epoch, start, written, digest);
-    if (!verify(epoch_start.source.key, kPurpose, text, signature)) return nullptr;
+    if (!key.verify(kPurpose, text, signature)) return nullptr;
   }
   return std::make_shared<const Frame>(Frame{.epoch = epoch,
                                              .number = seal.number,

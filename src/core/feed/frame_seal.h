@@ -2,6 +2,7 @@
 
 // A frame travels as its bytes followed by a seal: its name, times and the source's signature.
 
+#include "core/crypto/verifying_key.h"
 #include "core/feed/signed_epoch.h"
 
 namespace lockstep {
@@ -28,8 +29,9 @@ enum class Proof : std::uint8_t {
   kLink,
 };
 
-/// The frame in `sealed`, or null unless it is exactly what the epoch's source made.
+/// The frame in `sealed`, or null unless it is exactly what the epoch's source made. `key` is that
+/// source's.
 FramePtr open_frame(ByteView sealed, FrameStart start, const EpochStart& epoch_start,
-                    Proof proof = Proof::kSignature);
+                    VerifyingKey& key, Proof proof);
 
 }  // namespace lockstep

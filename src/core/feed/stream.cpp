@@ -19,6 +19,7 @@ Stream::Stream(SignedEpoch signed_epoch, FrameListener& listener)
     : signed_epoch_(std::move(signed_epoch)),
       tag_(tag_of(signed_epoch_.epoch())),
       signer_(signed_epoch_.epoch_start.body.source.id()),
+      key_(signed_epoch_.epoch_start.body.source.key),
       listener_(listener),
       slots_(signed_epoch_.beacon.body.oldest_seq),
       held_(slots_.begin_seq()),
@@ -228,7 +229,7 @@ void Stream::assemble(const Delivery& delivery, Seq first, Seq end) {
     if (find(seq) != nullptr) Writer(sealed).raw(symbol(seq).subspan(SymbolHeader::kBytes));
   }
   const FrameStart start{first, slots_[first].keyframe};
-  const FramePtr frame = open_frame(sealed, start, signed_epoch_.epoch_start.body, proof);
+  const FramePtr frame = open_frame(sealed, start, signed_epoch_.epoch_start.body, key_, proof);
   if (!frame || !agrees_with(*frame, first, end)) {
     signer_has_erred_ |= first >= foreign_before_;
     reject(delivery.now, first, end);

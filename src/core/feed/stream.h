@@ -93,6 +93,9 @@ class Stream {
   void wind_up(LocalTime now);
   [[nodiscard]] bool is_void() const { return is_void_; }
 
+  [[nodiscard]] bool is_by_signer(const Signed<Beacon>& beacon) {
+    return key_.verify(Beacon::kPurpose, beacon.text, beacon.signature);
+  }
   /// `beacon` is genuine and newer.
   void follow(LocalTime now, const Signed<Beacon>& beacon);
   /// The source's own next symbol.
@@ -145,6 +148,7 @@ class Stream {
   SignedEpoch signed_epoch_;
   StreamTag tag_;
   NodeId signer_;
+  VerifyingKey key_;
   FrameListener& listener_;
   SeqRing<Slot> slots_;
   /// At the place of a frame's first symbol: how many of its symbols are here.
