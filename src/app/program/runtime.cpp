@@ -257,13 +257,13 @@ LocalTime Runtime::end_of_receiving(LocalTime start) const {
 }
 
 void Runtime::wait() {
-  if (!port_.behind()) sleep_until(rest_until_);
   const LocalTime now = local_now();
+  const LocalTime rested = port_.behind() ? now : std::max(rest_until_, now);
   const LocalTime wake =
       std::min({host_.next_wake(), operations_.next_wake(now), console_.next_wake(now),
-                now + kChoresEvery, stop_at_, now < listen_at_ ? listen_at_ : kNever});
-  const bool listening = now >= listen_at_ && wake > now + patience();
-  wake_at_ = port_.behind() ? now : std::max(wake, now);
+                now + kChoresEvery, stop_at_, rested < listen_at_ ? listen_at_ : kNever});
+  const bool listening = rested >= listen_at_ && wake > rested + patience();
+  wake_at_ = port_.behind() ? now : std::max(wake, rested);
   const timespec timeout = to_timespec(safe_sleep(wake_at_ - now));
   watched_ = {{.fd = signals_.descriptor(), .events = POLLIN},
               {.fd = mailbox_.descriptor(), .events = POLLIN}};
@@ -275,8 +275,11 @@ void Runtime::wait() {
   const pollfd mailbox = watched_[1];
   input_ready_ = std::ranges::any_of(std::span(watched_).subspan(first_input), &pollfd::revents);
   if (mailbox.revents != 0) mailbox_.run_finished();
-  if (signals.revents == 0) return;
-  while (const auto number = signals_.next()) handle_signal(*number);
+  if (signals.revents != 0) {
+    while (const auto number = signals_.next()) handle_signal(*number);
+  }
+  // The rest is nearly always over by now. To take it first would cost each turn a second waking.
+  sleep_until(rested);
 }
 
 void Runtime::handle_signal(int number) {
