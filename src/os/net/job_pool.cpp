@@ -20,6 +20,11 @@ constexpr int kPartsOfTurn = 4;
 /// The least and the most work that a thread is woken for.
 constexpr Duration kLeastShare = 250us;
 constexpr Duration kMostShare = 2ms;
+/// Jobs that take less of a processor are left to the caller, however they bunch, unless that would
+/// hold a turn up for longer than this. The same work costs more on several threads.
+constexpr double kLightLoad = 1. / 3;
+constexpr Duration kLightShare = 4ms;
+constexpr Duration kLoadRemembered = 250ms;
 
 }  // namespace
 
@@ -45,8 +50,11 @@ JobPool::~JobPool() {
 void JobPool::run(size_t count, const Job& job, const std::function<void()>& between) {
   if (count == 0) return;
   const LocalTime began = local_now();
-  const Duration share = std::clamp((began - std::exchange(last_began_, began)) / kPartsOfTurn,
-                                    kLeastShare, kMostShare);
+  const Duration period = std::min(began - std::exchange(last_began_, began), kLoadRemembered);
+  recent_work_ -= from_seconds(to_seconds(recent_work_) * (1.0 * period / kLoadRemembered));
+  const Duration share = recent_work_ < kLightLoad * kLoadRemembered
+                             ? kLightShare
+                             : std::clamp(period / kPartsOfTurn, kLeastShare, kMostShare);
   job_ = &job;
   count_ = count;
   unfinished_ = count + 1;
@@ -63,6 +71,7 @@ void JobPool::run(size_t count, const Job& job, const std::function<void()>& bet
     each = (local_now() - began) / done;
   }
   usual_job_ += (std::min(each, kMostShare) - usual_job_) / 8;
+  recent_work_ += each * static_cast<int>(count);
 
   if (--unfinished_ > 0) {
     // A worker that merely lacks a processor is not stuck, and only its own watchdog can tell.

@@ -81,6 +81,8 @@ class JobPool {
 
   LocalTime last_began_ = kLongAgo;
   Duration usual_job_{};
+  /// Of all threads, fading with time.
+  Duration recent_work_{};
   /// A host at its limit of tasks is not asked for a thread in every turn.
   LocalTime may_start_at_ = kLongAgo;
 
