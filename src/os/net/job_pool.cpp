@@ -26,6 +26,14 @@ constexpr double kLightLoad = 1. / 3;
 constexpr Duration kLightShare = 4ms;
 constexpr Duration kLoadRemembered = 250ms;
 
+/// Where among the jobs thread `number` begins, from 0 to 1: at 0, 1/2, 1/4, 3/4, 1/8 and so on. So
+/// the first few are evenly spread, however many they are.
+double home_of(size_t number) {
+  double home = 0;
+  for (double step = 0.5; number > 0; number /= 2, step /= 2) home += number % 2 == 1 ? step : 0;
+  return home;
+}
+
 }  // namespace
 
 size_t default_job_threads() {
@@ -57,6 +65,8 @@ void JobPool::run(size_t count, const Job& job, const std::function<void()>& bet
                              : std::clamp(period / kPartsOfTurn, kLeastShare, kMostShare);
   job_ = &job;
   count_ = count;
+  if (count > is_claimed_.size()) is_claimed_ = std::vector<std::atomic<bool>>(count);
+  for (size_t at = 0; at < count; ++at) is_claimed_[at].store(false, std::memory_order_relaxed);
   unfinished_ = count + 1;
   unclaimed_ = count;
 
@@ -66,7 +76,7 @@ void JobPool::run(size_t count, const Job& job, const std::function<void()>& bet
     const size_t left = unclaimed_;
     const Duration work_left = std::max(each, usual_job_) * static_cast<int>(left);
     while (team < left && work_left > share * static_cast<int>(team) && call(team - 1)) ++team;
-    if (!run_one()) break;
+    if (!run_one(0)) break;
     between();
     each = (local_now() - began) / done;
   }
@@ -82,13 +92,22 @@ void JobPool::run(size_t count, const Job& job, const std::function<void()>& bet
   if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
 }
 
-bool JobPool::run_one() {
+size_t JobPool::claim_near(double home) {
+  const auto first = static_cast<size_t>(home * static_cast<double>(count_));
+  for (size_t tried = 0;; ++tried) {
+    const size_t away = (tried + 1) / 2;
+    const size_t job = (tried % 2 == 1 ? first + away : first + count_ - away) % count_;
+    if (!is_claimed_[job] && !is_claimed_[job].exchange(true)) return job;
+  }
+}
+
+bool JobPool::run_one(double home) {
   size_t left = unclaimed_;
   while (left > 0 && !unclaimed_.compare_exchange_weak(left, left - 1)) {
   }
   if (left == 0) return false;
   try {
-    (*job_)(count_ - left);
+    (*job_)(claim_near(home));
   } catch (...) {
     const std::scoped_lock lock(failure_mutex_);
     failure_ = std::current_exception();
@@ -101,6 +120,7 @@ bool JobPool::call(size_t number) {
   if (number == workers_.size()) {
     if (threads() >= most_threads_ || last_began_ < may_start_at_) return false;
     Worker& worker = workers_.emplace_back();
+    worker.home = home_of(workers_.size());
     try {
       worker.thread =
           std::jthread([this, &worker](const std::stop_token& stop) { work(stop, worker); });
@@ -128,7 +148,7 @@ void JobPool::work(const std::stop_token& stop, Worker& worker) {
     worker.is_called = false;
     while (unclaimed_ > 0) {
       watchdog->check_in();
-      run_one();
+      run_one(worker.home);
     }
     watchdog->rest();
   }
