@@ -55,6 +55,10 @@ class Destinations final : public FrameOutput {
 
   std::vector<TakenCue> play(LocalTime now, Duration shift, std::vector<Cue> cues) override;
   [[nodiscard]] bool keeps_cues() const override { return backup_ != nullptr; }
+  /// A channel is shared by all feeds, and so is the list of lanes, which the first play() joins.
+  [[nodiscard]] bool stands_alone() const override {
+    return channel_ == nullptr && lanes_.size() > shifts_.size();
+  }
   std::vector<TakenCue> collect(Duration shift) override;
   void note_stall(Duration shift, Cause cause) override;
   void note_pause(Duration shift, LocalTime due) override;
