@@ -156,6 +156,8 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [A taker that only speaks SRT or RIST](takers-without-an-edge.md)
 - [An upgrade that costs no frame](upgrades.md)
 - [Upgrades that left a site dark](room-for-an-upgrade.md)
+- [Reaching any host through the set](remote-hosts.md)
+- [Enrolling by a code](enrolment.md)
 - [A host's own troubles](a-hosts-own-troubles.md)
 
 ## Reports and the wall

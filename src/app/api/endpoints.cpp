@@ -3,6 +3,7 @@
 #include "app/api/changes.h"
 #include "app/api/long_commands.h"
 #include "app/api/readings.h"
+#include "app/api/remote_hosts.h"
 #include "app/api/status.h"
 
 namespace lockstep {
@@ -44,6 +45,7 @@ const ApiField kSite{"site", &kName, "A site's token need not give it, and can g
 const ApiField kMatch{"match", &kName, "A match of the plan", kRequired};
 const ApiField kEdge{"edge", &kName, "The edge's name", kRequired};
 const ApiField kRelay{"relay", &kName, "The relay's name", kRequired};
+const ApiField kHost{"host", &kName, "Any host, which is reached through the set", kRequired};
 const ApiField kWhat{"what", &kNamesOrAll, "Feeds or matches", kRequired};
 const ApiField kForce{"force", &kFlag,
                       "Even if that changes other rights, or the plan lacks a name"};
@@ -161,6 +163,16 @@ const std::vector<ApiEndpoint> kEndpoints{
      {}, bind_front(examine_node, "check"), "Examination"},
     {"GET", "doctor", kAdministrator, "Try the real network from the node beside the API",
      {}, bind_front(examine_node, "doctor"), "Examination"},
+
+    {"GET", "host-doctor", kOperatorOfAllFeeds, "Try the real network from any host",
+     {kHost}, bind_front(call_host, RemoteAction::kDoctor), "Examination"},
+    {"GET", "logs", kOperatorOfAllFeeds, "Show the last lines of any host's log",
+     {kHost, {"lines", &kNumber, "How many; by default 100"}},
+     bind_front(call_host, RemoteAction::kLogs), "HostAnswer"},
+    {"POST", "restart", kAdministrator, "Have any host stop its node and start it again",
+     {kHost}, bind_front(call_host, RemoteAction::kRestart), "HostAnswer"},
+    {"POST", "upgrade", kAdministrator, "Have any host go to the program that is installed there, on air",
+     {kHost}, bind_front(call_host, RemoteAction::kUpgrade), "HostAnswer"},
 
     {"GET", "tokens", kAdministrator, "List the tokens", {}, list_tokens, "Tokens"},
     {"POST", "tokens", kAdministrator, "Make a token, which is shown only this once",

@@ -10,6 +10,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
+#include "app/apply/enrolled.h"
 #include "app/apply/standing.h"
 #include "app/config/applied_plan.h"
 #include "app/console/log_client.h"
@@ -35,6 +36,8 @@ using State = HostStanding::State;
 constexpr Duration kWaitForServers = 1s;
 constexpr Duration kWaitForReceipts = 3s;
 constexpr Duration kWaitForSpread = 5s;
+/// For a host that has taken a new key to move all its links to it.
+constexpr Duration kTimeToRekey = 5s;
 /// One host's word must not push the serial numbers years ahead.
 constexpr Duration kFurthestStamp = 24h;
 constexpr Duration kFastestDesk = 24h;
@@ -51,24 +54,13 @@ struct Arguments {
 };
 
 fs::path key_file_for(const Arguments& given, const Layout& layout, const fs::path& folder) {
-  if (!given.key.empty()) return given.key;
-  if (exists(layout.admitting_key)) return layout.admitting_key;
-  std::vector<fs::path> keys;
-  std::ranges::copy_if(fs::directory_iterator(folder), std::back_inserter(keys),
-                       [](const fs::path& file) { return file.extension() == ".operator-key"; });
-  if (keys.size() == 1) return keys.front();
-  throw std::runtime_error(fmt::format(
-      "beside the plan there is neither {} nor one operator's key; name one with --key. A new set "
-      "starts with `lockstep plan`",
-      layout.admitting_key.filename().string()));
+  return given.key.empty() ? key_beside(layout, folder) : given.key;
 }
 
 std::vector<HostPort> places_of(const Arguments& given, const Plan& plan) {
   std::vector<HostPort> places;
   for (const std::string& text : given.via) places.push_back(HostPort::parse(text).value());
-  for (const PlannedHost& host : plan.hosts) {
-    if (host.role != Role::kEdge) std::ranges::copy(host.addresses, std::back_inserter(places));
-  }
+  std::ranges::copy(servers_of(plan), std::back_inserter(places));
   return places;
 }
 
@@ -143,6 +135,7 @@ class Application {
                  (receipt.part_version >= version || unchanged_.contains(receipt.host));
         });
     const Standing standing{changes(), expectation.judge(receipts)};
+    notes += retire_first_keys();
     print(standing, true, fmt::format("Applied {} at {}.", plan_.name, date_text(version)));
     if (!given_.json) fmt::print("{}", notes);
     if (!given_.json && standing.has_any(State::kSilent)) {
@@ -359,6 +352,8 @@ class Application {
     std::string notes;
     std::string hindrance = "only the admitting key can change that";
     if (std::holds_alternative<Authority>(signer_) && exists(layout_.admitting_key)) {
+      certify_enrolled(client_.log().facts(), revoked_, std::get<Authority>(signer_), layout_,
+                       admitted_, utc_now());
       auto [keys, list, finish] = plan_keys(plan_, layout_, utc_now(), revoked_);
       finish_keys_ = std::move(finish);
       for (const std::string& note : keys.notes) notes += note + "\n";
@@ -536,6 +531,24 @@ class Application {
       if (stamp < date + kFurthestStamp) date = std::max(date, stamp + 1ns);
     }
     return next_serial(client_.log().facts(), serial_after(previous, date));
+  }
+
+  /// The plan is in force whatever comes of this, and the next one tries again.
+  std::string retire_first_keys() {
+    if (!finish_keys_) return {};
+    const auto draft = [this] {
+      return change_to_retire(client_.log().facts(), std::get<Authority>(signer_), admitted_);
+    };
+    if (draft().edits.empty()) return {};
+    visit_.wait(kTimeToRekey);
+    try {
+      const DeskAnswer answer = client_.decide(signer_, draft);
+      require_done(answer);
+      return "The " + answer.summary + ".\n";
+    } catch (const std::runtime_error& error) {
+      return fmt::format("Warning: the keys that enrolled hosts began with may still count: {}.\n",
+                         error.what());
+    }
   }
 
   /// Has the revocations confirmed, and hands them to a server that did not take them from the log.

@@ -11,6 +11,7 @@
 #include "app/config/secrets.h"
 #include "app/keys/files.h"
 #include "app/keys/own_secret.h"
+#include "core/crypto/public_half.h"
 #include "core/log/format.h"
 
 namespace lockstep {
@@ -139,21 +140,26 @@ std::string no_key_for(const std::string& feed) {
   return fmt::format("this source's key may not publish the feed {}; give it its new folder", feed);
 }
 
-Credentials renewed(const Credentials& own, const HostPart& part) {
+Credentials renewed(const Config& config, const HostPart& part) {
+  const Credentials& own = config.credentials;
   const Certificate& fresh = part.certificate;
+  const bool is_for_next =
+      config.next_secret && PublicHalf::of(*config.next_secret) == PublicHalf::of(fresh);
   const auto is_genuine = [&](const Certificate& one) { return one.is_signed_by(own.authority); };
-  if (fresh.link_key != own.certificate.link_key || fresh.name != own.certificate.name ||
-      fresh.role != own.certificate.role || fresh.issued <= own.certificate.issued ||
-      !is_genuine(fresh) || !std::ranges::all_of(part.feeds, is_genuine)) {
+  if ((fresh.link_key != own.certificate.link_key && !is_for_next) ||
+      fresh.name != own.certificate.name || fresh.role != own.certificate.role ||
+      fresh.issued <= own.certificate.issued || !is_genuine(fresh) ||
+      !std::ranges::all_of(part.feeds, is_genuine)) {
     return own;
   }
-  return {own.authority, fresh, own.secret, part.feeds, own.sources_secret};
+  return {own.authority, fresh, is_for_next ? *config.next_secret : own.secret, part.feeds,
+          own.sources_secret};
 }
 
 Config combine_keeping_ports(const Config& own, const AppliedPlan& applied,
                              const std::string& local_text, std::string& forbidden) {
   const HostPart& part = applied.part;
-  const Credentials key = renewed(own.credentials, part);
+  const Credentials key = renewed(own, part);
   const Config opened = own.has_sealed_feeds ? read_config(own.file, applied.granted) : own;
   Config config = opened;
   if (part.settings && meaning_of(*part.settings) != own.settings) {
@@ -164,6 +170,7 @@ Config combine_keeping_ports(const Config& own, const AppliedPlan& applied,
     config.key_file = own.key_file;
     config.state_dir = own.state_dir;
     config.servers = own.servers;
+    config.allowed_remote = own.allowed_remote;
     config.rights = own.rights;
     config.revocations = own.revocations;
   }
@@ -322,7 +329,7 @@ void AppliedPlan::return_to_owners_settings() {
 
 std::vector<std::string> AppliedPlan::leave_out_lost_feeds(Config& own) const {
   if (part.settings) return {};
-  const Credentials key = renewed(own.credentials, part);
+  const Credentials key = renewed(own, part);
   std::vector<std::string> reasons;
   std::erase_if(own.feeds, [&](const FeedConfig& feed) {
     const std::string& name = feed.settings.name;
@@ -352,6 +359,8 @@ void AppliedPlan::refuse_contested_ports(const Config& own) const {
   if (const std::string why = leave_out_contested(config); !why.empty())
     throw std::runtime_error(fmt::format("in the applied plan, {}, and apply that first", why));
 }
+
+Credentials AppliedPlan::key_over(const Config& own) const { return renewed(own, part); }
 
 Config AppliedPlan::take_local_file(const Config& own) {
   local_failure.clear();

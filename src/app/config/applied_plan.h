@@ -96,6 +96,8 @@ struct AppliedPlan {
   /// So that a source whose key is newer than its file starts, and can be sent its part. Returns a
   /// complaint for each feed. Throws std::runtime_error if none is left.
   std::vector<std::string> leave_out_lost_feeds(Config& own) const;
+  /// The part's key, if that is newer and for a secret that the host has.
+  [[nodiscard]] Credentials key_over(const Config& own) const;
   /// Throws std::runtime_error if this host cannot, or may not, run with the part.
   [[nodiscard]] Config config_over(const Config& own) const;
   /// The same, but a forbidden path is left out.

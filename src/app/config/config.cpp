@@ -10,8 +10,10 @@
 #include "app/config/sealed_feed.h"
 #include "app/config/values.h"
 #include "app/keys/key_file.h"
+#include "app/keys/own_secret.h"
 #include "core/host/messages.h"
 #include "core/input/leg_merge.h"
+#include "core/remote/messages.h"
 #include "os/net/job_pool.h"
 
 namespace lockstep {
@@ -94,6 +96,7 @@ class ConfigReader {
     std::swap(local.feeds, config_.feeds);
     take_lines();
     read_services();
+    read_allowed_remote();
     top_.reject_unknown_keys();
 
     const toml::table& top = document_.root();
@@ -108,6 +111,19 @@ class ConfigReader {
   }
 
  private:
+  void read_allowed_remote() {
+    if (!document_.text().empty()) config_.allowed_remote.reset();
+    const auto setting = top_.find("allow_remote", R"(["doctor", "logs"])");
+    for (const Setting& item : setting ? setting->items() : std::vector<Setting>{}) {
+      const auto action = std::ranges::find(kRemoteActions, item.node().value_or(std::string()));
+      if (action == kRemoteActions.end()) {
+        item.reject(R"(a list of any of "doctor", "logs", "restart" and "upgrade")");
+      } else {
+        config_.allowed_remote.set(action - kRemoteActions.begin());
+      }
+    }
+  }
+
   void read_services() {
     const auto viewers = find_for({Role::kEdge}, "viewers", R"({ listen = ":8080" })");
     const auto status = top_.find("status", R"({ listen = "127.0.0.1:7080" })");
@@ -137,7 +153,13 @@ class ConfigReader {
     try {
       config_.key_file = *path;
       config_.credentials = remote_key_ != nullptr ? *remote_key_ : load_credentials(*path);
-      if (remote_key_ == nullptr) config_.servers = load_key_notes(*path).servers;
+      if (remote_key_ == nullptr) {
+        config_.servers = load_key_notes(*path).servers;
+        if (kind_of(*path) != FileKind::kCertificate) {
+          config_.allowed_remote.set();
+          config_.next_secret = secret_beside(*path);
+        }
+      }
       role_ = config_.role();
     } catch (const std::runtime_error& error) {
       setting->complain(error.what());

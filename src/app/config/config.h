@@ -5,6 +5,7 @@
 //
 // Reading looks up no name, so that commands and reloads work while name servers do not.
 
+#include <bitset>
 #include <filesystem>
 #include <optional>
 #include <vector>
@@ -64,8 +65,14 @@ struct Config {
   std::filesystem::path key_file;
   std::filesystem::path state_dir;
   Credentials credentials;
+  /// What `lockstep enrol` has made, while the key file still holds the key that the host began
+  /// with.
+  std::optional<SecretSeed> next_secret;
   /// Folders in which an applied plan may name files.
   std::vector<std::filesystem::path> allow_paths;
+  /// By RemoteAction. A host with a local.toml, or with a key from `keys make`, may be another
+  /// company's, and so allows only what that file lists. No plan changes it.
+  std::bitset<4> allowed_remote;
   /// The version of the plan's last table when it wrote this file. A later part overrides the file.
   UtcTime planned_at{};
   /// See meaning_of().

@@ -20,6 +20,7 @@ constexpr Duration kStep = 4ms;
 /// Longer than a round trip to the far side of the world.
 constexpr Duration kAskAgain = 500ms;
 constexpr Duration kPatience = 4s;
+constexpr std::uint16_t kMostServers = 1024;
 constexpr size_t kHostsPerCall = (kSafeMessageBytes - 16) / sizeof(NodeId);
 
 /// The admitting key cannot shake hands, so it makes itself an operator for one visit.
@@ -186,6 +187,50 @@ DeskVisit::Receipts DeskVisit::call_roll(const std::vector<NodeId>& hosts, Durat
   return heard;
 }
 
+void DeskVisit::call_hosts(std::span<const RemoteRequest> requests,
+                           const std::function<void(size_t, const RemoteAnswer&)>& tell) {
+  calls_ = std::vector<std::optional<RemoteCall>>(requests.size());
+  for (size_t index = 0; index < requests.size(); ++index)
+    calls_[index].emplace(links_, requests[index], random_seed(), local_now());
+  RateLimit questions(kAskAgain);
+  run(kForever / 2, [&](LocalTime now) {
+    // An edge has links to only a few of the servers.
+    if (!has_all_addresses_ && questions.allow(now))
+      links_.send(now, server_, encode_message(VisitType::kDirectory, ServerPage{}));
+    for (size_t index = 0; std::optional<RemoteCall> & call : calls_) {
+      if (call) call->tick(now, servers_);
+      std::optional<RemoteAnswer> answer = call ? call->answer() : std::nullopt;
+      if (answer && answer->kind == RemoteAnswer::Kind::kSilent && !refusal_of_server().empty())
+        answer = {RemoteAnswer::Kind::kRefused, refusal_};
+      if (answer) {
+        call.reset();
+        tell(index, *answer);
+      }
+      ++index;
+    }
+    return std::ranges::none_of(calls_, [](const auto& call) { return call.has_value(); });
+  });
+}
+
+RemoteAnswer DeskVisit::call_host(const RemoteRequest& request) {
+  RemoteAnswer answer;
+  call_hosts({&request, 1}, [&](size_t /*index*/, const RemoteAnswer& given) { answer = given; });
+  return answer;
+}
+
+void DeskVisit::take_server_page(LocalTime now, NodeId from, ByteView body) {
+  const ServerPage page = decode_body<ServerPage>(body).value_or(ServerPage{});
+  if (page.servers.empty() || has_all_addresses_) return;
+  for (const Router::Server& server : page.servers) {
+    if (links_.find(server.id) == nullptr && std::ranges::count(addresses_, server.address) == 0)
+      addresses_.push_back(server.address);
+  }
+  const auto next = static_cast<std::uint16_t>(page.first + page.servers.size());
+  has_all_addresses_ = next >= std::min(page.total, kMostServers);
+  if (!has_all_addresses_)
+    links_.send(now, from, encode_message(VisitType::kDirectory, ServerPage{next}));
+}
+
 void DeskVisit::handle_message(LocalTime now, LocalTime /*arrived*/, const Peer& from,
                                Path /*path*/, ByteView message) {
   if (ControlMessage{message[0]} == ControlMessage::kRollCall) {
@@ -197,6 +242,13 @@ void DeskVisit::handle_message(LocalTime now, LocalTime /*arrived*/, const Peer&
     if (!answer) return;
     const auto& [feed, seen] = *answer;
     latencies_[feed] = latency_in(seen);
+  } else if (VisitType{message[0]} == VisitType::kDirectory) {
+    take_server_page(now, from.id, message.subspan(1));
+  } else if (RemoteMessage{message[0]} == RemoteMessage::kPacket) {
+    const auto packet = decode_body<RemotePacket>(message.subspan(1)).value_or(RemotePacket{});
+    for (std::optional<RemoteCall>& call : calls_) {
+      if (call) call->handle_packet(now, from.id, packet);
+    }
   } else if (const auto letter = courier_.handle_message(now, from, message)) {
     std::optional<DeskAnswer> answer = decode_body<DeskAnswer>(letter->body);
     if (answer && from.id == server_ && answer->number == asked_) answer_ = std::move(answer);

@@ -10,6 +10,7 @@
 #include "app/config/config.h"
 #include "app/console/server_desk.h"
 #include "core/control/plan_desk.h"
+#include "core/remote/remote_call.h"
 #include "os/net/udp_receiver.h"
 #include "os/net/udp_sender.h"
 
@@ -38,6 +39,15 @@ class DeskVisit final : public ServerDesk, DatagramSink, LinkListener, EventSink
   /// Asks each host until its receipt `is_final`, for at most `limit`. Returns the last of each.
   Receipts call_roll(const std::vector<NodeId>& hosts, Duration limit,
                      const std::function<bool(const PlanReceipt&)>& is_final);
+  /// Makes the calls side by side, through every server that the first one lists. `tell` gets each
+  /// request's place and its answer, as that comes.
+  void call_hosts(std::span<const RemoteRequest> requests,
+                  const std::function<void(size_t, const RemoteAnswer&)>& tell);
+  RemoteAnswer call_host(const RemoteRequest& request);
+  /// Keeps the links up meanwhile.
+  void wait(Duration span) {
+    run(span, [](LocalTime /*now*/) { return false; });
+  }
   /// In the order in which they answered.
   [[nodiscard]] const std::vector<NodeId>& servers() const { return servers_; }
   /// What each of them takes the date to be.
@@ -52,6 +62,7 @@ class DeskVisit final : public ServerDesk, DatagramSink, LinkListener, EventSink
   /// Empty while the link to the chosen server stands.
   [[nodiscard]] std::string refusal_of_server() const;
   [[nodiscard]] std::vector<NodeId> other_names_of(const std::set<NodeId>& hosts) const;
+  void take_server_page(LocalTime now, NodeId from, ByteView body);
   void ask_for_receipts(LocalTime now, NodeId server, std::span<const NodeId> hosts);
 
   MutableBytes add_datagram(LineIndex /*line*/, const Address& to, size_t size) override {
@@ -81,6 +92,9 @@ class DeskVisit final : public ServerDesk, DatagramSink, LinkListener, EventSink
   std::map<NodeId, NodeId> renamed_;
 
   std::vector<PlanReceipt> receipts_;
+  /// Each is emptied once it has been told.
+  std::vector<std::optional<RemoteCall>> calls_;
+  bool has_all_addresses_ = false;
   Latencies latencies_;
   Courier courier_{links_};
   NodeId server_{};

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 
-#include <CLI/CLI.hpp>
+#include <CLI/Error.hpp>
 #include <fstream>
 #include <future>
 
@@ -158,6 +158,8 @@ Facts gather(const Config& config) {
   return facts;
 }
 
+}  // namespace
+
 void run_doctor(const std::string& file) {
   const Config config = read_running_config(file);
   fmt::print("Trying the network from {} {}; this takes a few seconds.\n\n",
@@ -177,16 +179,6 @@ void run_doctor(const std::string& file) {
   }
   fmt::print("\n{}\n", kConclusions.at(worst));
   if (worst == static_cast<size_t>(Verdict::kBroken)) throw CLI::RuntimeError(1);
-}
-
-}  // namespace
-
-void add_doctor_command(CLI::App& app) {
-  CLI::App* command = app.add_subcommand(
-      "doctor", "Try the real network from a node, and say what would break the promises");
-  const CLI::Option* file =
-      command->add_option("NODE.toml", "The node's file; the node may be running")->required();
-  command->callback([file] { run_doctor(file->as<std::string>()); });
 }
 
 }  // namespace lockstep

@@ -1,11 +1,10 @@
 #pragma once
 
-namespace CLI {  // NOLINT(readability-identifier-naming)
-class App;
-}
+#include <string>
 
 namespace lockstep {
 
-void add_doctor_command(CLI::App& app);
+/// Prints its findings on the node with that file. Throws CLI::RuntimeError if any is a fault.
+void run_doctor(const std::string& file);
 
 }  // namespace lockstep

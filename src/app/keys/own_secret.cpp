@@ -33,6 +33,14 @@ void save_secret(const std::filesystem::path& file, const SecretSeed& secret) {
                 encode(secret), IfExists::kRefuse);
 }
 
+std::optional<SecretSeed> secret_beside(const std::filesystem::path& key_file) {
+  try {
+    return load_secret(secret_file_beside(key_file));
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
 std::string public_text(const PublicHalf& half) {
   std::string text = to_base64_lines(with_sum(half));
   std::erase(text, '\n');

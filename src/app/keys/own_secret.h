@@ -15,6 +15,9 @@ std::filesystem::path secret_file_beside(std::filesystem::path key_file);
 SecretSeed load_secret(const std::filesystem::path& file);
 void save_secret(const std::filesystem::path& file, const SecretSeed& secret);
 
+/// Nothing if there is none that can be read.
+std::optional<SecretSeed> secret_beside(const std::filesystem::path& key_file);
+
 std::string public_text(const PublicHalf& half);
 /// Nothing if a letter is wrong or missing, or if nothing could be sealed to that key.
 std::optional<PublicHalf> parse_public_text(std::string_view text);

@@ -8,6 +8,7 @@
 #include "app/keys/admissions.h"
 #include "app/keys/key_dates.h"
 #include "app/keys/key_file.h"
+#include "app/keys/own_secret.h"
 #include "app/plan/names.h"
 #include "app/plan/plan_rights.h"
 #include "app/plan/site_pages.h"
@@ -23,8 +24,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view kStamp = "planned_at = ";
 constexpr std::string_view kFromThePlan = ", from the plan ";
 constexpr std::string_view kFormerly = ", formerly ";
+constexpr const char* kEnrolled = ".enrolled";
 constexpr size_t kMostStamps = 10'000;
-constexpr Duration kKeyLife = 24h * 365;
 /// So that a key outlasts any tournament that begins after this run.
 constexpr Duration kLeastLifeLeft = 24h * 60;
 
@@ -73,7 +74,7 @@ class Roller {
     take_in_files();
     earlier_revocations_ = next_.revocations;
     for (const PlannedHost& host : plan.hosts) {
-      const Credentials& key = keys_.emplace_back(key_for(host)).credentials;
+      const Credentials& key = keys_.emplace_back(key_for(with_enrolled_key(host))).credentials;
       next_.hosts.push_back(key.certificate);
       next_.feeds.insert(next_.feeds.end(), key.feeds.begin(), key.feeds.end());
     }
@@ -345,6 +346,15 @@ class Roller {
     return is_there(file) ? HostKey{key} : written(file, key);
   }
 
+  [[nodiscard]] PlannedHost with_enrolled_key(PlannedHost host) const {
+    const auto own = parse_public_text(text_or_nothing(enrolled_file(layout_, host.name)));
+    if (!own || host.public_key || host.role != Role::kEdge) return host;
+    const Credentials held =
+        or_nothing([&] { return load_as_admitted(file_of(host.name, ".key")); });
+    if (PublicHalf::of(held.certificate) == own) host.public_key = own;
+    return host;
+  }
+
   HostKey key_for(const PlannedHost& host) {
     const fs::path file = file_of(host.name, ".key");
     std::optional<Credentials> held = held_key(host, file);
@@ -466,7 +476,7 @@ class Roller {
       rollout.changes.push_back(
           {key.name, Step::kStop, "removed; it is shut out once a source or relay is reloaded"});
       revoking_writes_.emplace_back([this, name = key.name] {
-        for (const char* ending : {".toml", ".key", ".rights", ".revocations"}) {
+        for (const char* ending : {".toml", ".key", ".rights", ".revocations", kEnrolled}) {
           fs::remove(file_of(name, ending));
         }
         std::error_code not_empty;
@@ -631,6 +641,30 @@ Layout layout_of(const Plan& plan, const fs::path& file, fs::path out) {
   if (out.empty()) out = file.parent_path() / "hosts";
   return {.admitting_key = file.parent_path() / (plan.name + ".admitting-key"),
           .stem_of = [out](const std::string& host) { return out / host / "node"; }};
+}
+
+fs::path enrolled_file(const Layout& layout, const std::string& host) {
+  return layout.stem_of(host) += kEnrolled;
+}
+
+fs::path key_beside(const Layout& layout, const fs::path& folder) {
+  if (exists(layout.admitting_key)) return layout.admitting_key;
+  std::vector<fs::path> keys;
+  std::ranges::copy_if(fs::directory_iterator(folder), std::back_inserter(keys),
+                       [](const fs::path& file) { return file.extension() == ".operator-key"; });
+  if (keys.size() == 1) return keys.front();
+  throw std::runtime_error(fmt::format(
+      "beside the plan there is neither {} nor one operator's key; name one with --key. A new set "
+      "starts with `lockstep plan`",
+      layout.admitting_key.filename().string()));
+}
+
+std::vector<HostPort> servers_of(const Plan& plan) {
+  std::vector<HostPort> places;
+  for (const PlannedHost& host : plan.hosts) {
+    if (host.role != Role::kEdge) std::ranges::copy(host.addresses, std::back_inserter(places));
+  }
+  return places;
 }
 
 void write_inventory(const Plan& plan, const Layout& layout) {

@@ -15,6 +15,8 @@
 
 namespace lockstep {
 
+inline constexpr Duration kKeyLife = 24h * 365;
+
 struct Layout {
   /// The list of admitted hosts has the same path, but ends in ".admitted".
   std::filesystem::path admitting_key;
@@ -29,6 +31,15 @@ struct Layout {
 
 /// Hosts' folders in `out`, or else in hosts/ beside the plan's file.
 Layout layout_of(const Plan& plan, const std::filesystem::path& file, std::filesystem::path out);
+
+/// Holds the public half of the key that the host has made as it enrolled. While its key file is
+/// for that, it stands for a `public_key` in the plan.
+std::filesystem::path enrolled_file(const Layout& layout, const std::string& host);
+
+/// The admitting key, or else the only operator's key in the plan's `folder`. Throws
+/// std::runtime_error.
+std::filesystem::path key_beside(const Layout& layout, const std::filesystem::path& folder);
+std::vector<HostPort> servers_of(const Plan& plan);
 
 /// From the text of a node's file, as the plan wrote it.
 std::optional<UtcTime> planned_at_in(const std::string& text);

@@ -46,14 +46,14 @@ class Log::State {
     if (queue_.push(local_now(), {utc_now(), std::move(event)})) changed_.ring();
   }
 
-  void write_until_closed(int descriptor) {
-    const auto format = isatty(descriptor) == 1 ? format_text : format_json;
+  void write_until_closed(const LineWriter& write_line, bool as_text) {
+    const auto format = as_text ? format_text : format_json;
     std::unique_lock lock(mutex_);
     while (true) {
       if (const auto entry = queue_.pop(closing_ ? kNever : local_now())) {
         lock.unlock();
         // A write for each line keeps it whole in a pipe that several nodes share.
-        write_all(descriptor, format(*entry));
+        write_line(format(*entry));
         lock.lock();
       } else if (closing_) {
         break;
@@ -84,9 +84,13 @@ class Log::State {
   bool closing_ = false;
 };
 
-Log::Log(int descriptor)
+Log::Log(int descriptor) : Log(std::bind_front(write_all, descriptor), isatty(descriptor) == 1) {}
+
+Log::Log(LineWriter write, bool as_text)
     : state_(std::make_shared<State>()),
-      thread_([state = state_, descriptor] { state->write_until_closed(descriptor); }) {}
+      thread_(&State::write_until_closed, state_, std::move(write), as_text) {}
+
+void Log::copy_to(LineWriter write) { copy_.reset(new Log(std::move(write), /*as_text=*/true)); }
 
 Log::~Log() {
   if (state_->close()) {
@@ -96,10 +100,14 @@ Log::~Log() {
   }
 }
 
-void Log::report(Event event) { state_->report(std::move(event)); }
+void Log::report(Event event) {
+  if (copy_) copy_->state_->report(event);
+  state_->report(std::move(event));
+}
 
 void Log::end_process(int code) {
   state_->close();
+  if (copy_) copy_->state_->close();
   thread_.detach();
   _exit(code);
 }

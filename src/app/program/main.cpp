@@ -9,7 +9,6 @@
 #include "app/api/commands.h"
 #include "app/apply/commands.h"
 #include "app/console/commands.h"
-#include "app/doctor/commands.h"
 #include "app/keys/commands.h"
 #include "app/plan/commands.h"
 #include "app/program/log.h"
@@ -35,7 +34,6 @@ int main(int argc, char** argv) {
   lockstep::add_status_command(app);
   lockstep::add_report_command(app);
   lockstep::add_control_commands(app);
-  lockstep::add_doctor_command(app);
   lockstep::add_api_commands(app, [] { return std::make_unique<lockstep::Log>(STDERR_FILENO); });
   try {
     app.parse(argc, argv);

@@ -8,8 +8,11 @@
 #include "app/config/local_file.h"
 #include "app/config/secrets.h"
 #include "app/config/values.h"
+#include "app/doctor/commands.h"
+#include "app/fleet/commands.h"
 #include "app/keys/key_file.h"
 #include "app/program/log.h"
+#include "app/program/recent_log.h"
 #include "app/program/runtime.h"
 #include "os/http/listener.h"
 #include "os/io/slate_file.h"
@@ -37,8 +40,8 @@ void try_ports(const Config& config) {
   if (config.status.listen) try_listen_tcp(*config.status.listen);
 }
 
-/// Returns whether to start again, with a plan that it had missed or the settings from before the
-/// last.
+/// Returns whether to start again: on request, with a plan that it had missed, or with the settings
+/// from before the last.
 bool run_once(const std::string& file, AppliedPlan& applied, const Signals& signals,
               Handover& handover, Takeover& takeover, Log& log) {
   Config own = read_config(file);
@@ -95,7 +98,9 @@ void run_node(const std::string& file) {
   Log log(STDERR_FILENO);
   Handover handover(file, log);
   try {
-    AppliedPlan applied = load_applied_plan(read_config(file));
+    const Config first = read_config(file);
+    log.copy_to(std::bind_front(add_to_recent_log, first.state_dir));
+    AppliedPlan applied = load_applied_plan(first);
     if (const auto warning = keep_secrets_private(file)) log.report(*warning);
     for (bool again = true; again;) {
       again = run_once(file, applied, signals, handover, takeover, log);
@@ -122,9 +127,7 @@ void check_node(const std::string& file) {
     if (!config.credentials.for_feed(feed.settings.name))
       std::ignore = applied.allowed_config_over(config);
   }
-  const Certificate& renewed = applied.part.certificate;
-  const UtcTime expires =
-      renewed.link_key == own.link_key ? std::max(own.expires, renewed.expires) : own.expires;
+  const UtcTime expires = std::max(own.expires, applied.key_over(config).certificate.expires);
   if (expires < utc_now()) {
     throw std::runtime_error(fmt::format(
         "{} expired at {}, by this host's date; renew it with `lockstep plan` or `lockstep keys "
@@ -186,8 +189,8 @@ void add_command(CLI::App& app, const std::string& name, const std::string& desc
 
 void add_node_commands(CLI::App& app) {
   add_command(app, "run", "Run a source, relay or edge in the foreground", run_node);
-  add_command(app, "upgrade", "Have this program take a running node over, on air", upgrade_node);
   add_command(app, "check", "Validate a node's file without starting the node", check_node);
+  add_fleet_commands(app, {.doctor = run_doctor, .upgrade = upgrade_node});
 }
 
 }  // namespace lockstep

@@ -6,6 +6,7 @@
 
 #include "app/config/contested_ports.h"
 #include "app/keys/key_file.h"
+#include "core/crypto/public_half.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -165,6 +166,10 @@ PlanFollower::Reading PlanFollower::read(const std::filesystem::path& file, Appl
     std::optional<Bytes> opened = part->open(own.credentials);
     if (const auto former = opened ? std::nullopt : load_key_notes(own.key_file).former)
       opened = part->open(*former);
+    if (!opened && own.next_secret) {
+      const PublicKey next = PublicHalf::of(*own.next_secret).link_key;
+      opened = part->open({.certificate = {.link_key = next}, .secret = *own.next_secret});
+    }
     content = HostPart::from_bytes(opened.value_or(Bytes{}));
     if (!content) throw BadPart(std::string(HostPart::kForAnotherKey));
     if (would_undo_edit(own, applied, *content)) content->settings.reset();

@@ -44,7 +44,9 @@ bool Runtime::are_outputs_current(LocalTime now) {
 void Runtime::reload(const Reply& reply) {
   if (reloading_) {
     // That reading may have begun before the file changed.
-    if (next_reload_) next_reload_(false, "a later request has taken this one's place");
+    if (next_reload_)
+      next_reload_(false,
+                   std::string(kNothingChanged) + "a later request has taken this one's place");
     next_reload_ = reply;
     return;
   }
@@ -144,6 +146,7 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
   config_.feeds = std::move(running);
   config_.channel = fresh.channel;
   config_.keep_records = fresh.keep_records;
+  config_.allowed_remote = fresh.allowed_remote;
   config_.status.checks_content = fresh.status.checks_content;
   reply(refusals.empty(), refusals.empty() ? remark : remark + "reloaded, but " + refusals);
   finish_reload();

@@ -210,6 +210,7 @@ void Runtime::take_turn() {
     operations_.note_output_states(ends_.output_states());
     console_.serve(local_now());
     follow_plan(start);
+    remote_work_.serve(takeover_.is_under_way());
   }
   const bool busy = port_.receive(host_, end_of_receiving(start)) || input_ready_;
   ends_.output_due();
@@ -283,10 +284,13 @@ void Runtime::wait() {
 }
 
 void Runtime::handle_signal(int number) {
-  const LocalTime now = local_now();
-  if (number == SIGHUP) {
-    reload([](bool /*done*/, std::string_view /*text*/) {});
-  } else if (config_.role() == Role::kRelay && stop_at_ == kNever) {
+  if (number == SIGHUP) return reload([](bool /*done*/, std::string_view /*text*/) {});
+  restarts_ = false;
+  stop(local_now());
+}
+
+void Runtime::stop(LocalTime now) {
+  if (config_.role() == Role::kRelay && stop_at_ == kNever) {
     report({.name = "stopping",
             .message = "handing the children over first; a second signal stops at once"});
     host_.drain(now);
@@ -294,6 +298,22 @@ void Runtime::handle_signal(int number) {
   } else {
     stop_at_ = now;
   }
+}
+
+RemoteWork::Hooks Runtime::hooks_for_remote_work() {
+  return {.check_files =
+              [this](const Reply& reply) {
+                reload([reply](bool /*done*/, std::string_view text) {
+                  reply(!text.starts_with(kNothingChanged), text);
+                });
+              },
+          .restart =
+              [this] {
+                require_steady();
+                restarts_ = true;
+                stop(local_now());
+              },
+          .upgrade = std::bind_front(&Runtime::upgrade, this)};
 }
 
 void Runtime::drain(const Reply& reply) {

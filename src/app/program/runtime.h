@@ -18,6 +18,7 @@
 #include "app/program/plan_follower.h"
 #include "app/program/port.h"
 #include "app/program/record_upkeep.h"
+#include "app/program/remote_work.h"
 #include "app/program/signals.h"
 #include "app/program/stuck_node.h"
 #include "app/upgrade/handover.h"
@@ -47,7 +48,7 @@ class Runtime final : private Platform {
   /// Returns when a signal has stopped the node, a plan has lost it the set, or it has handed over.
   void run();
   [[nodiscard]] bool has_lost_set() const { return plan_.has_lost_set(); }
-  [[nodiscard]] bool must_start_again() const { return plan_.must_start_again(); }
+  [[nodiscard]] bool must_start_again() const { return restarts_ || plan_.must_start_again(); }
 
  private:
   MutableBytes add_datagram(LineIndex line, const Address& to, size_t size) override;
@@ -78,8 +79,13 @@ class Runtime final : private Platform {
   /// Sleeps until there is something for the next turn, and sees to signals and finished tasks.
   void wait();
   void handle_signal(int number);
+  /// A relay first hands its children over.
+  void stop(LocalTime now);
   void drain(const Reply& reply);
+  RemoteWork::Hooks hooks_for_remote_work();
 
+  /// Throws std::runtime_error while the node stops, or is in an upgrade.
+  void require_steady() const;
   void upgrade(const std::filesystem::path& program, const Reply& reply);
   /// Hands over when the new program is ready and the moment is good, and reports to an old one.
   void follow_upgrade(LocalTime now);
@@ -132,6 +138,7 @@ class Runtime final : private Platform {
   Operations operations_;
   Console console_;
   PlanFollower plan_;
+  RemoteWork remote_work_{host_.remote_desk(), config_, helpers_, log_, hooks_for_remote_work()};
   ExitTimer::Stage saving_state_;
 
   Watchdog watchdog_{end_stuck_node};
@@ -151,6 +158,7 @@ class Runtime final : private Platform {
   Duration sending_time_{};
   bool input_ready_ = false;
   bool has_batons_ = false;
+  bool restarts_ = false;
   std::optional<Reloading> reloading_;
   std::uint64_t reloads_ = 0;
   std::uint64_t reloads_before_upgrade_ = 0;

@@ -5,12 +5,16 @@
 
 namespace lockstep {
 
-void Runtime::upgrade(const std::filesystem::path& program, const Reply& reply) {
-  if (getpid() == 1)
-    throw std::runtime_error("a container ends with its first process; replace the container");
+void Runtime::require_steady() const {
   if (handover_.is_under_way() || takeover_.is_under_way())
     throw std::runtime_error("an upgrade is under way already");
   if (stop_at_ != kNever) throw std::runtime_error("the node is stopping");
+}
+
+void Runtime::upgrade(const std::filesystem::path& program, const Reply& reply) {
+  if (getpid() == 1)
+    throw std::runtime_error("a container ends with its first process; replace the container");
+  require_steady();
   if (const std::string& key = plan_.obstacle_to_upgrade(); !key.empty()) {
     throw std::runtime_error("a new " + key +
                              " waits for a restart, and cannot be taken up on air. Restart the "

@@ -1,5 +1,5 @@
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
-lockstep_module(upgrade lockstep_net PkgConfig::systemd Threads::Threads)
+lockstep_module(upgrade lockstep_crypto lockstep_net PkgConfig::systemd Threads::Threads)
 if(BUILD_TESTING)
   target_link_libraries(upgrade_test PRIVATE lockstep_deploy)
 endif()

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "app/upgrade/installed.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -158,8 +159,7 @@ std::string Handover::go_back(const std::vector<LastingSocket>& sockets, bool ha
     // The failed program may have played on from that state, so this is a restart like any other.
     if (has_worked && has_played_out_) state_.clear();
     try {
-      // That name opens this program even after a package has replaced its file.
-      Successor again("/proc/self/exe", node_file_, sockets);
+      Successor again(kOwnProgram, node_file_, sockets);
       await_ready(again);
       install(again, /*needs_proof=*/false);
       return fmt::format("the old version plays on, as process {}", again.id());

@@ -8,6 +8,7 @@
 #include <array>
 #include <csignal>
 
+#include "app/upgrade/installed.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -47,7 +48,8 @@ Successor::Successor(const std::filesystem::path& program, const std::string& no
   for (const auto& [name, socket, history] : sockets)
     list.sockets.push_back({name, pass(socket), pass(history)});
 
-  std::vector<std::string> arguments{program, "run", node_file};
+  std::vector<std::string> arguments{program == kOwnProgram ? installed_program() : program, "run",
+                                     node_file};
   std::vector<std::string> variables{fmt::format("{}={}", kUpgradeVariable, pass(its_end_))};
   for (char* const* variable = environ; *variable != nullptr; ++variable)
     variables.emplace_back(*variable);

@@ -149,7 +149,8 @@ void Control::answer_revokers(LocalTime now) {
 std::vector<Bytes> Control::notices_for(const Certificate& refused) const {
   const std::string name(key_name(refused.name));
   std::vector<Bytes> notices;
-  if (!around_.links.is_revoked(refused)) {
+  // A key that an enrolled host began with is refused without one, and its part has the next.
+  if (!revoked_.covers(name, refused.issued)) {
     for (const ControlRecord& page : decisions_->part_pages(name, false))
       notices.push_back(encode(page));
     if (notices.size() > kMostNotices) notices.clear();

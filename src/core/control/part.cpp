@@ -29,17 +29,21 @@ std::optional<Cipher> cipher_for(const std::optional<SecretSeed>& agreed, const 
 
 }  // namespace
 
-std::vector<ControlRecord> seal_part(ByteView content, const Certificate& host,
-                                     const SecretSeed& seed, const Signer& signer,
-                                     UtcTime version) {
+std::optional<Bytes> seal_box(ByteView content, const PublicKey& link_key, const SecretSeed& seed) {
   const ExchangeKey sender(seed);
+  std::optional<Cipher> cipher = cipher_for(sender.agree(link_key), sender.public_key(), link_key);
+  if (!cipher) return std::nullopt;
   Bytes box = encode(sender.public_key());
   Writer(box).raw(content);
   box.resize(box.size() + kTagBytes);
-  cipher_for(sender.agree(host.link_key), sender.public_key(), host.link_key)
-      .value()
-      .seal(0, MutableBytes(box).subspan(sizeof(PublicKey)));
+  cipher->seal(0, MutableBytes(box).subspan(sizeof(PublicKey)));
+  return box;
+}
 
+std::vector<ControlRecord> seal_part(ByteView content, const Certificate& host,
+                                     const SecretSeed& seed, const Signer& signer,
+                                     UtcTime version) {
+  const Bytes box = seal_box(content, host.link_key, seed).value();
   const size_t room = page_room(signer) - kLongestHeading;
   const size_t count = (box.size() + room - 1) / room;
   if (count > kMostPages) {

@@ -24,6 +24,9 @@ struct SealedPart {
   static std::optional<SealedPart> from_pages(std::span<const ControlRecord> pages);
 };
 
+/// What SealedPart::open() opens. `seed` is used once. Nothing if that key is weak.
+std::optional<Bytes> seal_box(ByteView content, const PublicKey& link_key, const SecretSeed& seed);
+
 /// `seed` is used once. Throws std::runtime_error if `content` is too long.
 std::vector<ControlRecord> seal_part(ByteView content, const Certificate& host,
                                      const SecretSeed& seed, const Signer& signer, UtcTime version);

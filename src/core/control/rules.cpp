@@ -8,6 +8,7 @@
 #include "core/control/already_so.h"
 #include "core/control/old_records.h"
 #include "core/control/past.h"
+#include "core/control/tickets.h"
 #include "core/control/views.h"
 
 namespace lockstep {
@@ -115,6 +116,9 @@ LogRules::Effect effect_of(const Change& change, const Context& context) {
   } else if (!context.has_keepers && change.candidacies.empty()) {
     throw RefusedChange("the log has no keepers yet");
   }
+  if (!change.claims.empty())
+    std::ranges::move(edits_for_claims(change.claims, context.facts),
+                      std::back_inserter(effect.edits));
   if (!context.facts.contains(fact::kSalt))
     effect.edits.push_back({std::string(fact::kSalt), pack(change.nonce)});
   return effect;

@@ -1,1 +1,1 @@
-lockstep_module(host lockstep_node)
+lockstep_module(host lockstep_enrol lockstep_node lockstep_remote)

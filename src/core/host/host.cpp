@@ -14,8 +14,10 @@ Host::State::State(NodeSettings settings, const Credentials& credentials, const 
       links_(credentials, settings_.region, keyed_digest(seed, bytes_of("links")), platform, *this,
              *this, Presence::kMember, settings_.lines),
       control_(links_, platform, keyed_digest(seed, bytes_of("control")), hooks_for_control()),
+      registrar_(links_, control_, platform, platform, keyed_digest(seed, bytes_of("registrar"))),
+      remote_desk_(links_, control_, platform, keyed_digest(seed, bytes_of("remote"))),
       reception_(
-          links_, control_, peer_feeds_,
+          links_, control_, remote_desk_, peer_feeds_,
           [this](LocalTime at, const std::string& feed) { return status(at, feed); },
           std::bind_front(&State::known_servers, this)),
       hellos_(links_, peer_feeds_, feeds_, secrets_.next_number()),
@@ -111,6 +113,9 @@ void Host::handle_datagram(LocalTime now, LocalTime arrived, LineIndex line, con
                                .packet = {.wire_bytes = datagram.size() + kIpUdpBytes}});
   state_->turn_.wait = std::max(state_->turn_.wait, now - arrived);
   state_->datagram_lasts_ = lasts;
+  if (!datagram.empty() && EnrolmentPacket{datagram[0]} == EnrolmentPacket::kQuestion &&
+      state_->registrar_.handle_datagram(now, line, from, datagram))
+    return;
   state_->links_.handle_datagram(now, arrived, line, from, datagram, opened_by);
 }
 
@@ -272,6 +277,8 @@ std::vector<Parcel> Host::take_parcels(std::string_view feed) {
   }
   return taken;
 }
+
+RemoteDesk& Host::remote_desk() { return state_->remote_desk_; }
 
 TwinNotes& Host::twin_notes() { return state_->twin_notes_; }
 

@@ -19,6 +19,7 @@ namespace lockstep {
 
 struct AttendanceSheet;
 class OutputStates;
+class RemoteDesk;
 class TwinNotes;
 
 /// The world around a host: the program, or the simulator.
@@ -157,6 +158,7 @@ class Host {
 
   Links& links();
   Control& control();
+  RemoteDesk& remote_desk();
   TwinNotes& twin_notes();
 
  private:

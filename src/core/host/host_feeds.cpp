@@ -199,6 +199,8 @@ void Host::State::tick(LocalTime now) {
   give_up_name_if_taken(now);
   take_name_back_if_free(now);
   control_.tick(now);
+  registrar_.tick(now);
+  remote_desk_.tick(now);
   // A source whose date is early must not keep expired keys alive for the others' feeds.
   std::optional<UtcTime> latest;
   bool has_beacon = false;

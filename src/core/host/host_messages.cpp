@@ -51,6 +51,8 @@ void Host::State::handle_message(LocalTime now, LocalTime arrived, const Peer& f
       handle_feed_message(now, arrived, from, path, one);
     return;
   }
+  if (RemoteMessage{message[0]} == RemoteMessage::kPacket)
+    return remote_desk_.handle_message(now, from, message);
   if (channel_of(message[0]) == Channel::kHost)
     return handle_host_message(now, arrived, from, message);
   handle_feed_message(now, arrived, from, path, message);

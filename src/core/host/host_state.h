@@ -3,6 +3,7 @@
 // What a Host holds. host_messages.cpp takes what its peers say, host_turn.cpp drives its feeds,
 // and host_feeds.cpp opens and closes them.
 
+#include "core/enrol/registrar.h"
 #include "core/fanout/uplinks.h"
 #include "core/host/attendance.h"
 #include "core/host/hellos.h"
@@ -16,6 +17,7 @@
 #include "core/host/source_date.h"
 #include "core/host/twin_notes.h"
 #include "core/node/feed_handover.h"
+#include "core/remote/remote_desk.h"
 
 namespace lockstep {
 
@@ -112,6 +114,8 @@ class Host::State final : LinkListener, EventSink {
   Outbox outbox_{links_};
   PeerFeeds peer_feeds_{links_};
   Control control_;
+  Registrar registrar_;
+  RemoteDesk remote_desk_;
   Reception reception_;
   Downlinks downlinks_{links_.lines().size()};
   OpenFeeds feeds_;

@@ -32,6 +32,7 @@ inline FeedTag take_tag(ByteView& message) {
   return static_cast<FeedTag>(((tagged[0] & 0x7fU) << 8U) | tagged[1]);
 }
 
+/// The last but one, 0x7e, is that of remote/messages.h.
 enum class HostMessage : std::uint8_t {
   kIntroduction = static_cast<std::uint8_t>(Channel::kHost),
   /// A FeedTag: introduce it.

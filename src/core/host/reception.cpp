@@ -1,6 +1,7 @@
 #include "core/host/reception.h"
 
 #include "core/base/codec.h"
+#include "core/remote/remote_desk.h"
 
 namespace lockstep {
 namespace {
@@ -23,10 +24,12 @@ Description Description::of(const NodeStatus& status) {
           .troubles = status.troubles};
 }
 
-Reception::Reception(Links& links, Control& control, const PeerFeeds& peer_feeds, StatusOf status,
+Reception::Reception(Links& links, Control& control, RemoteDesk& remote_desk,
+                     const PeerFeeds& peer_feeds, StatusOf status,
                      std::function<std::span<const Router::Server>()> servers)
     : links_(links),
       control_(control),
+      remote_desk_(remote_desk),
       peer_feeds_(peer_feeds),
       status_(std::move(status)),
       servers_(std::move(servers)) {
@@ -35,6 +38,8 @@ Reception::Reception(Links& links, Control& control, const PeerFeeds& peer_feeds
 
 void Reception::handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path /*path*/,
                                ByteView message) {
+  if (RemoteMessage{message[0]} == RemoteMessage::kPacket)
+    return remote_desk_.handle_visitor(now, from, message);
   if (message[0] >= static_cast<int>(ControlMessage::kSlice)) {
     return control_.handle_visitor(now, from, message);
   }

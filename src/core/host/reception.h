@@ -15,6 +15,8 @@
 
 namespace lockstep {
 
+class RemoteDesk;
+
 inline constexpr size_t kLargestMessageBytes = kMaxPacketBytes - kIpUdpBytes - kSealBytes;
 
 /// Each answer has the type of its question. kDescribe names a feed in both, or with an empty name
@@ -72,8 +74,8 @@ struct TrialPacket {
 class Reception final : public LinkListener {
  public:
   using StatusOf = std::function<NodeStatus(LocalTime, const std::string& feed)>;
-  Reception(Links& links, Control& control, const PeerFeeds& peer_feeds, StatusOf status,
-            std::function<std::span<const Router::Server>()> servers);
+  Reception(Links& links, Control& control, RemoteDesk& remote_desk, const PeerFeeds& peer_feeds,
+            StatusOf status, std::function<std::span<const Router::Server>()> servers);
 
   void peer_up(LocalTime /*now*/, const Peer& /*peer*/) override {}
   void peer_down(LocalTime /*now*/, NodeId peer) override {
@@ -90,6 +92,7 @@ class Reception final : public LinkListener {
 
   Links& links_;
   Control& control_;
+  RemoteDesk& remote_desk_;
   const PeerFeeds& peer_feeds_;
   StatusOf status_;
   std::function<std::span<const Router::Server>()> servers_;

@@ -116,10 +116,13 @@ struct Change {
   std::vector<Edit> stated;
   /// If it begins a generation: the head that it was made from. What followed that is lost.
   std::optional<Position> renews;
+  /// Those of hosts that enrol, which the LogRules turn into edits that no view holds. So 0.4.0,
+  /// which sees an empty change, can still vote on it.
+  Bytes claims;
 
   static auto fields(auto& self) {
     return std::tie(self.summary, self.date, self.nonce, self.edits, self.feeds, self.candidacies,
-                    self.document, self.stated, self.renews);
+                    self.document, self.stated, self.renews, self.claims);
   }
 };
 

@@ -74,7 +74,8 @@ DecisionLog::Step DecisionLog::step_for(const Change& change, const Certificate*
   const bool begins_generation = entries_.empty() && author == nullptr;
   // What has no votes confirms nothing, so it holds only what was signed beforehand.
   require(!header.is_unvoted || begins_generation ||
-              (change.edits.empty() && (change.document.empty() || header.keepers.empty())),
+              (change.edits.empty() && change.claims.empty() &&
+               (change.document.empty() || header.keepers.empty())),
           "a change needs the keepers' votes");
   Position place = position_;
   if (begins_generation) place.generation = header.place.generation;

@@ -1,0 +1,27 @@
+# Enrolling by a code
+
+## The problem
+
+`plan` wrote 2,003 folders in 12 s, and each had to reach the right box by hand. A blank host should need only an address and a code, and should make its own key.
+But only the admitting key can certify a key, that key must stay off the network, and a certificate's layout is fixed for good.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| The desk stays online, and certifies each host as it calls | Not built. It is the least code, but makes the desk a server that holds the admitting key, and an installer at night would find it off |
+| The ticket delegates: a key that follows from the code signs the host's certificate | Not built. Whoever finds a used code could sign another key, and no node could tell. Every 0.4.0 node would refuse such a host |
+| Servers accept a key because the log lists it | Not built. Edges link to each other too, and have no log |
+| The ticket holds the host's folder, and that is all | The desk would keep every secret, and a used code with any server's disk would give the key for a year |
+| **That, and the host names its own key in its claim. The next `apply` certifies it** | Chosen. The host plays at once, and the change of key is the renewal that exists already |
+
+## What makes it work once
+
+Two servers must not both honour one code, so a claim is an entry of the log. As a new kind of document it would have stopped every server on 0.4.0, which refuses what it cannot read.
+It is an added field instead. Those servers see an empty change, vote on it, and come to the same views, since no view holds a claim. They find the claims when they are upgraded and read their log again.
+A server puts all claims that came during one vote into the next.
+
+## What went wrong first
+
+- The first keys were to be revoked. But a set holds 2,048 revocations, and each goes to every edge, so 2,000 shops would have used them up. They are facts of the log instead, which only servers obey. Such a key can still open a link to another edge, which gives it no feed.
+- To retire a key in the entry that brings the next would cut the host off before it had heard. So `apply` makes a second entry, 5 s after its roll call. A host that was off gets its part with the refusal of its first key, as one with an expired key does.

@@ -1,0 +1,1 @@
+lockstep_module(fleet lockstep_console lockstep_plan)

@@ -1,0 +1,1 @@
+lockstep_module(enrol lockstep_control)

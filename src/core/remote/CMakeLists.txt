@@ -1,0 +1,1 @@
+lockstep_module(remote lockstep_control)
