@@ -48,6 +48,14 @@ TEST(Upgrade, NorAtHalfASecondNearARelay) {
   expect_unseen(upgrade({"latency_ms=500", "region.af.relays=2", "path.1.rtt_ms=10", kOfEdges}), 2);
 }
 
+TEST(Upgrade, NorAQuarterOfASecondFromItsRelay) {
+  for (int seed = 1; seed <= seeds_to_run(4); ++seed) {
+    expect_unseen(upgrade({"seed=" + std::to_string(seed), "region.na.relays=1", "path.0.rtt_ms=20",
+                           "path.2.rtt_ms=242", "path.2.loss=0.06", kOfEdges}),
+                  2);
+  }
+}
+
 TEST(Upgrade, NorWithSeveralFeeds) {
   expect_unseen(
       upgrade(
