@@ -129,6 +129,7 @@ std::string leave_out_forbidden(Config& planned, const Config& own) {
     planned.feeds.push_back(std::move(feed));
   }
   if (!planned.channel.is_local) sift(planned.channel.outputs, true);
+  planned.has_left_some_out |= !first.empty();
   return first;
 }
 

@@ -631,6 +631,12 @@ const FeedConfig* Config::find_feed(std::string_view feed) const {
   return found != feeds.end() ? &*found : nullptr;
 }
 
+bool Config::has_no_use_for(const FeedConfig& feed) const {
+  return feed.outputs.empty() && planned_at != UtcTime{} && !channel.exists && !viewers &&
+         !has_left_some_out &&
+         std::ranges::any_of(feeds, [](const FeedConfig& other) { return !other.outputs.empty(); });
+}
+
 std::string settings_in(std::string_view text) {
   std::string settings;
   while (!text.empty()) {

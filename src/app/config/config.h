@@ -102,6 +102,8 @@ struct Config {
 
   std::vector<FeedConfig> feeds;
   ChannelConfig channel;
+  /// An input or output of the plan was refused, so a feed may lack one against the plan's will.
+  bool has_left_some_out = false;
   /// See sealed_feed.h. Those that were opened are among `feeds`.
   bool has_sealed_feeds = false;
   /// Names of feeds, the most important first.
@@ -120,6 +122,9 @@ struct Config {
   [[nodiscard]] const std::string& name() const { return credentials.certificate.name; }
   /// Null if the file does not list it.
   [[nodiscard]] const FeedConfig* find_feed(std::string_view feed) const;
+  /// Whether a planned edge would give the feed to nothing, though it gives others to something.
+  /// One with no output at all is yet to be wired, and draws its feeds so that the wall says so.
+  [[nodiscard]] bool has_no_use_for(const FeedConfig& feed) const;
   [[nodiscard]] Role role() const { return credentials.certificate.role; }
 };
 

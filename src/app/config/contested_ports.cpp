@@ -26,6 +26,7 @@ std::string leave_out_contested(Config& config) {
     if (first.empty()) first = objection;
     for (auto* list : lists) std::erase(*list, url);
   }
+  config.has_left_some_out |= !first.empty();
   return first;
 }
 

@@ -71,6 +71,7 @@ void FeedEnds::add(const Config& config) {
       }
     }
     if (!ends->destinations) continue;
+    ends->is_drawn = !config.has_no_use_for(feed);
     ends->destinations->set_channel(config.channel.exists ? &channel_ : nullptr);
     ends->destinations->set_outputs(feed.outputs);
     if (viewers_) ends->destinations->set_viewers(*viewers_, name);
@@ -141,6 +142,7 @@ OutputStates FeedEnds::output_states() const {
   OutputStates output_states = OutputStates::none();
   for (const auto& [name, ends] : feeds_) {
     if (ends->destinations) ends->destinations->add_output_states(output_states);
+    if (!ends->is_drawn) output_states.add(OutputStates::kNotDrawn, name, OutputState::kAbsent);
   }
   return output_states;
 }

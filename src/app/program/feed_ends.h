@@ -88,6 +88,7 @@ class FeedEnds {
     std::optional<Input> input;
     std::optional<io::ContentWatch> content;
     std::optional<Destinations> destinations;
+    bool is_drawn = true;
   };
 
   HelperThreads& helpers_;

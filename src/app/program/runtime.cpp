@@ -78,7 +78,9 @@ Runtime::Runtime(Config config, AppliedPlan& applied, const Signals& signals, Ex
 void Runtime::instruct_host(const Config& config) {
   std::vector<FeedSettings> feeds;
   feeds.reserve(config.feeds.size());
-  for (const FeedConfig& feed : config.feeds) feeds.push_back(feed.settings);
+  for (const FeedConfig& feed : config.feeds) {
+    if (!config.has_no_use_for(feed)) feeds.push_back(feed.settings);
+  }
   host_.set_feeds(local_now(), std::move(feeds));
   host_.set_priority(config.priority);
 }

@@ -38,6 +38,10 @@ struct Finding {
   /// The fault of a site that is muted or closed is still told, but raises no alarm.
   [[nodiscard]] Finding quieted(std::string_view why) const {
     if (why.empty()) return *this;
+    if (why == QuietSites::kHasNoUse) {
+      return {kInfo, " has no output of this feed, and so does not draw it",
+              " have no output of this feed, and so do not draw it"};
+    }
     return {kInfo, fmt::format("{} ({})", of_one, why), fmt::format("{} ({})", of_many, why)};
   }
 };
@@ -373,7 +377,7 @@ std::vector<Alarm> gather_alarms(const Snapshot& snapshot, Cuts cuts) {
   };
   if (is_on_air) add_alarms_of_input(snapshot, cuts.alarms);
 
-  const QuietSites quiet(snapshot.tournament);
+  const QuietSites quiet(snapshot);
   Alarms alarms;
   std::vector<bool> is_covered(cluster.nodes.size());
   for (const SiteView& site : cluster.sites) {
@@ -418,7 +422,7 @@ struct SiteCount {
 };
 
 SiteCount count_sites(const Snapshot& snapshot) {
-  const QuietSites quiet(snapshot.tournament);
+  const QuietSites quiet(snapshot);
   SiteCount count;
   for (const SiteView& site : snapshot.cluster.sites) {
     const HostCount hosts = count_hosts(site, snapshot.cluster);
@@ -441,7 +445,7 @@ std::string sites_headline(const Snapshot& snapshot) {
   const ClusterSnapshot& cluster = snapshot.cluster;
   const auto [sites, dark, with_gaps, on_one_host, resting, noun] = count_sites(snapshot);
   if (sites == 0 && snapshot.is_off_air) return "Off air";
-  if (sites == 0 && resting > 0) return "Every site is closed or muted";
+  if (sites == 0 && resting > 0) return "Every site is closed, muted or without an output";
   if (sites == 0)
     return cluster.sites.empty() ? "No edge has joined" : "No edge may play this feed";
   if (dark > 0) {
@@ -454,7 +458,7 @@ std::string sites_headline(const Snapshot& snapshot) {
   };
   return all_are_playing(sites, noun) + remark(with_gaps, "with gaps") +
          remark(on_one_host, "on one host") +
-         (resting > 0 ? fmt::format("; {} more closed or muted", resting) : "");
+         (resting > 0 ? fmt::format("; {} more closed, muted or without an output", resting) : "");
 }
 
 std::optional<Alignment> alignment_of(const ClusterSnapshot& cluster) {

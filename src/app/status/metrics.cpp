@@ -277,7 +277,7 @@ void add_sites(Exposition& out, const Snapshot& snapshot) {
 /// What keeps a site or a host from having an alert of its own.
 void add_excuses(Exposition& out, const Snapshot& snapshot) {
   const std::string feed = label("feed", snapshot.own.feed) + ',';
-  const QuietSites quiet(snapshot.tournament);
+  const QuietSites quiet(snapshot);
   std::set<std::string_view> quiet_names;
   for (const NodeView& node : snapshot.cluster.nodes) {
     if (!quiet.why(*node.summary).empty()) quiet_names.insert(node.summary->name);
@@ -288,7 +288,7 @@ void add_excuses(Exposition& out, const Snapshot& snapshot) {
   }
   for (const std::string_view name : quiet_names) {
     out.select("lockstep_site_", feed + label("site", name));
-    out.add("quiet", "1 while the site or host is muted, or outside its opening hours.", 1);
+    out.add("quiet", "1 while the site or host is muted, closed, or has no use for the feed.", 1);
   }
   for (const auto& [name, cause] : shared_causes(snapshot)) {
     out.select("lockstep_site_", feed + label("site", name) + ',' + label("cause", cause));

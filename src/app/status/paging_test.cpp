@@ -114,7 +114,8 @@ TEST_F(Quiet, AMuteHoldsUntilItsEndOrItsUndoing) {
   EXPECT_EQ(assessment().severity, Severity::kError);
   mute({{"edge-1"}, 2h});
   EXPECT_EQ(assessment().severity, Severity::kInfo);
-  EXPECT_EQ(assessment().headline, "Both edges are playing; 1 more closed or muted");
+  EXPECT_EQ(assessment().headline,
+            "Both edges are playing; 1 more closed, muted or without an output");
   EXPECT_THAT(assessment().alarms.at(0).text, HasSubstr("dead, or cut off (muted)"));
   const std::string metrics = metrics_text(cup.snapshots());
   EXPECT_THAT(metrics, HasSubstr(R"(lockstep_site_quiet{feed="feed-0",site="edge-1"} 1)"));

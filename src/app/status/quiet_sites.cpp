@@ -3,6 +3,7 @@
 #include "app/config/opening_hours.h"
 #include "core/control/decisions.h"
 #include "core/control/mutes.h"
+#include "core/host/check_in.h"
 
 namespace lockstep {
 
@@ -20,6 +21,28 @@ QuietSites::QuietSites(const Snapshot::Tournament& tournament, UtcTime date) {
       known->second = hours && !hours->is_open(date);
     }
     if (known->second) reasons_.emplace_hint(reasons_.end(), site, "closed");
+  }
+}
+
+QuietSites::QuietSites(const Snapshot& feed) : QuietSites(feed.tournament, feed.tournament.date) {
+  if (feed.tournament.attendance) add_those_without_use(feed);
+}
+
+// A host that has died since is told of by its other feeds.
+void QuietSites::add_those_without_use(const Snapshot& feed) {
+  const AttendanceSheet& sheet = *feed.tournament.attendance;
+  std::set<std::string_view> hosts;
+  for (size_t host = 0; host < sheet.rows.size(); ++host) {
+    if (sheet.rows[host].last.output_states.find(OutputStates::kNotDrawn, feed.own.feed))
+      hosts.insert(sheet.plan->hosts[host].name);
+  }
+  if (hosts.empty()) return;
+  for (const SiteView& site : feed.cluster.sites) {
+    const auto has_no_use = [&](size_t host) {
+      return hosts.contains(feed.cluster.nodes[host].summary->name);
+    };
+    // Twins that differ are a mistake, and the site has lost its protection.
+    if (std::ranges::all_of(site.hosts, has_no_use)) reasons_.emplace(site.name, kHasNoUse);
   }
 }
 

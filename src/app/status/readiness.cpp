@@ -118,6 +118,15 @@ Verdict ReadinessJudge::of_way_out(size_t host, const std::string& feed, const R
   };
   Verdict verdict =
       of_output(sheet_.rows[host].last.output_states, site_of_taker(planned.name), feed);
+  const auto is_not_drawn = [&](const std::string& one) {
+    return std::ranges::count(planned.feeds, one) == 0 ||
+           sheet_.rows[host].last.output_states.find(OutputStates::kNotDrawn, one);
+  };
+  // A site that has wired up only some of a match's feeds will play the match.
+  if (!is_taker(planned.name) && is_not_drawn(feed) &&
+      !std::ranges::all_of(match.feeds, is_not_drawn)) {
+    return {};
+  }
   if (is_taker(planned.name) && !may_have(carrier_of(planned.name)))
     verdict = {kNotReady, "is on an edge that has no right to " + feed};
   const bool matters = verdict.readiness != kReady && std::ranges::count(planned.feeds, feed) > 0 &&

@@ -19,6 +19,8 @@ class OutputStates {
  public:
   /// A check-in with this many still fits in one packet.
   static constexpr size_t kMost = 256;
+  /// In a site's place, for a feed that the edge has no use for, and so does not draw.
+  static constexpr std::string_view kNotDrawn = "@";
 
   /// One that is made otherwise, as for a program that does not tell, knows of nothing.
   static OutputStates none() {
