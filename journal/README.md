@@ -121,6 +121,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Frames lost to a processor that is taken away](taken-processors.md)
 - [Keyframes that fall together](keyframes-together.md)
 - [One program, or some languages](selection.md)
+- [Adverts, languages and captions in HLS](hls-tracks.md)
 - [Inputs, outputs and the kernel](outputs-and-the-kernel.md)
 - [RIST without librist](rist.md)
 - [SMPTE 2022-1 FEC](smpte-fec.md)

@@ -43,8 +43,11 @@ void run(Reader script) {
     describer.add(frame);
     std::ignore = gate.admit(frame);
     std::ignore = pacer.cut(frame, cut.capture);
-    for (const Packager::WholePart& part : packager.add(frame).parts)
+    for (const Packager::WholePart& part : packager.add(frame).parts) {
       require(ts::is_whole_packets(part.bytes), "viewers get whole packets");
+      for (const SoundTrack& track : describer.sound_tracks())
+        require(ts::is_whole_packets(sound_alone(part.bytes, track)), "so they do of sound alone");
+    }
   }
   std::ignore = describer.description();
   std::ignore = packager.finish();

@@ -5,7 +5,8 @@
 /**
  * A track's name is empty if there is none, and its codec if that is unknown.
  * @typedef {{name: string, video: string, video_codec: string, intra_refresh: boolean,
- *   sound: string, sound_codec: string, sound_lag_ms: number}} Feed
+ *   sound: string, sound_codec: string, sound_lag_ms: number,
+ *   languages?: {name: string, pid: number}[], captions?: string[]}} Feed
  */
 
 /** How far this device's oscillator may stray, so how fast an answer ages. */

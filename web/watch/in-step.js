@@ -20,6 +20,7 @@ import { FeedClock } from "./feed-clock.js";
 import { intercept } from "./intercept.js";
 import { markRecoveryPoints } from "./intra-refresh.js";
 import { leaveOutSound, overlookSoundCodecs, timeMpegAudio } from "./sound.js";
+import { CAPTION_LABELS, keepUpWithCaptions, loaderWithout, showCaptions } from "./tracks.js";
 
 /** @typedef {import("hls.js").default} Hls */
 
@@ -63,6 +64,10 @@ export class InStep {
   late = 0;
   /** The browser could not play the sound when it was last turned on, so the player muted it. */
   soundFailed = false;
+  /** Set it to one of `languages`. While the feed lacks that, its first is played. */
+  language = "";
+  /** Set it to one of `captionChannels`, or to nothing. */
+  captions = "";
 
   #Hls;
   #video;
@@ -78,6 +83,7 @@ export class InStep {
   /** The names of the listed parts at which the decoder can start. @type {Set<string | undefined>} */
   #starts = new Set();
   #hasSound = false;
+  #openedLanguage = "";
   #reopenAt = 0;
   /** The name of the part that was loaded last, until it is no longer the last that the edge lists. @type {string | undefined} */
   #lastPart;
@@ -132,6 +138,16 @@ export class InStep {
     };
   }
 
+  /** The names of the feed's sound tracks, such as "eng" and "fra", if it has several. */
+  get languages() {
+    return [...new Set(this.#clock.feeds.flatMap((feed) => feed.languages ?? []).map((track) => track.name))];
+  }
+
+  /** hls.js reads only those of CEA-608. */
+  get captionChannels() {
+    return ["CC1", "CC3"].filter((channel) => this.#clock.feeds.some((feed) => feed.captions?.includes(channel)));
+  }
+
   /** By how much a screen with sound must be later than the others. */
   get waitForSound() {
     const lag = Math.max(0, ...this.#clock.feeds.map((feed) => feed.sound_lag_ms / 1000));
@@ -147,6 +163,14 @@ export class InStep {
     return this.hls?.loadLevelObj?.uri.match(/\/feeds\/([^/]+)\/[^?]*\?rendition/)?.[1] ?? this.#openedFor.at(0);
   }
 
+  /** The PIDs of the languages that were not chosen, in the feed that `url` is of. */
+  #otherLanguages(/** @type {string} */ url) {
+    const { feeds } = this.#clock;
+    const tracks = (feeds.find(({ name }) => url.includes(`/feeds/${name}/`)) ?? feeds.at(0))?.languages ?? [];
+    const others = tracks.filter((track) => track.name !== this.#openedLanguage);
+    return others.length < tracks.length ? others.map((track) => track.pid) : [];
+  }
+
   get #refreshes() {
     return this.#clock.feeds.some((feed) => feed.intra_refresh);
   }
@@ -155,6 +179,7 @@ export class InStep {
     this.#openedFor = this.#playable.map((feed) => feed.name);
     this.hls?.destroy();
     this.#hasFailed = false;
+    this.#openedLanguage = this.language;
     this.#anchors = [];
     this.#segment = NaN;
     this.#lastPart = undefined;
@@ -165,11 +190,14 @@ export class InStep {
       manifestLoadPolicy: insistent(1500),
       playlistLoadPolicy: insistent(1500),
       fragLoadPolicy: insistent(1500),
+      fLoader: loaderWithout(this.#Hls, (url) => this.#otherLanguages(url)),
+      ...CAPTION_LABELS,
     }));
     const { Events } = this.#Hls;
     this.#allowForRefresh(hls);
     this.#goByKeyframes(hls);
     overlookSoundCodecs(hls, Events);
+    keepUpWithCaptions(hls, Events);
     (this.#hasSound ? timeMpegAudio : leaveOutSound)(hls, Events);
     // Parts that are already there are loaded in a row, and only the last of them is reported parsed.
     let opensSegment = false;
@@ -314,7 +342,8 @@ export class InStep {
     const isOverdue = now >= this.#reopenAt;
     const isWithdrawn = this.#openedFor.some((name) => name === this.#loading && !playable.some((feed) => feed.name === name));
     const hasOtherFeeds = isWithdrawn || playable.some((feed) => !this.#openedFor.includes(feed.name));
-    if (hasOtherFeeds || video.muted === this.#hasSound || (isOverdue && (!this.#lastPart || this.#hasFailed))) {
+    const hasOtherSound = video.muted === this.#hasSound || (this.#hasSound && this.language !== this.#openedLanguage);
+    if (hasOtherFeeds || hasOtherSound || (isOverdue && (!this.#lastPart || this.#hasFailed))) {
       this.#hasSound = !video.muted;
       this.soundFailed &&= video.muted;
       this.#open();
@@ -329,6 +358,7 @@ export class InStep {
     const date = this.#clock.dateAt(now);
     if (date === undefined) return;
     this.#keepOpen(now);
+    showCaptions(video, this.captions);
     const time = video.currentTime;
     if (time > this.#lastTime && time < this.#lastTime + 1 && !video.seeking && !video.paused) this.#movedAt = now;
     this.#lastTime = time;

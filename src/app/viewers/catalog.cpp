@@ -1,6 +1,7 @@
 #include "app/viewers/catalog.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "os/net/os_clock.h"
@@ -17,11 +18,21 @@ constexpr std::chrono::seconds kCacheNewest = 1s;
 
 }  // namespace
 
+const ReadyResponse* Catalog::find(const MediaName& name, std::string_view sound,
+                                   Sharing sharing) const {
+  const auto found = media.find(name);
+  if (found == media.end()) return nullptr;
+  const auto version = found->second.versions->find(sound);
+  return version != found->second.versions->end() ? &version->second.responses.of(sharing)
+                                                  : nullptr;
+}
+
 Cataloguer::Prepared Cataloguer::add(const Frame& frame) {
   const Packager::Step step = packager_.add(frame);
+  // These came before the frame, and so under the tables before its opening.
+  for (const Packager::WholePart& part : step.parts) add_part(part);
   describer_.add(frame);
   Prepared prepared{.frame = stream_frame(frame)};
-  for (const Packager::WholePart& part : step.parts) add_part(part);
   if (!step.parts.empty()) forget_old_media();
   // While a playlist starts again, players are better served by the old one than by none.
   has_playlist_ |= packager_.playlist().ready();
@@ -60,16 +71,25 @@ StreamFrame Cataloguer::stream_frame(const Frame& frame) {
   return streamed;
 }
 
+Catalog::Version Cataloguer::store(ByteView part) {
+  // The usual head lies right before the body, so that one call sends both.
+  const std::string head = media_head(part.size(), Sharing::kByUrl);
+  const Piece whole = parts_.add(bytes_of(head), part);
+  const Piece body = whole.after(head.size());
+  return {{.by_url = {{whole}, head.size()}, .by_token = media_response({body}, Sharing::kByToken)},
+          body};
+}
+
 void Cataloguer::add_part(const Packager::WholePart& part) {
   listed_ += std::chrono::duration_cast<Duration>(kUsualPartLength);
-  // The usual head lies right before the body, so that one call sends both.
-  const std::string head = media_head(part.bytes.size(), Sharing::kByUrl);
-  const Piece whole = parts_.add(bytes_of(head), part.bytes);
-  const Piece body = whole.after(head.size());
-  const CacheableResponse responses{.by_url = {{whole}, head.size()},
-                                    .by_token = media_response({body}, Sharing::kByToken)};
-  media_[part.name] = {std::make_shared<const CacheableResponse>(responses), body, listed_};
-  part_bytes_ += body.bytes.size();
+  Catalog::Versions versions{{"", store(part.bytes)}};
+  for (const SoundTrack& track : describer_.sound_tracks() | std::views::drop(1))
+    versions[track.name] = store(sound_alone(part.bytes, track));
+  size_t bytes = 0;
+  for (const auto& [sound, version] : versions) bytes += version.body.bytes.size();
+  media_[part.name] = {std::make_shared<const Catalog::Versions>(std::move(versions)), bytes,
+                       listed_};
+  part_bytes_ += bytes;
 
   for (const Segment& segment : packager_.playlist().segments) {
     if (segment.number == part.name.segment && segment.ended) add_segment(segment);
@@ -77,15 +97,21 @@ void Cataloguer::add_part(const Packager::WholePart& part) {
 }
 
 void Cataloguer::add_segment(const Segment& segment) {
-  std::vector<Piece> bodies;
+  std::map<std::string, std::vector<Piece>> bodies;
   for (size_t index = 0; index < segment.parts.size(); ++index) {
     const auto part = media_.find(segment.name_of_part(index));
     if (part == media_.end()) return;
-    bodies.push_back(part->second.body);
+    for (const auto& [sound, version] : *part->second.versions)
+      bodies[sound].push_back(version.body);
   }
-  const CacheableResponse responses{.by_url = media_response(bodies, Sharing::kByUrl),
-                                    .by_token = media_response(bodies, Sharing::kByToken)};
-  media_[segment.name()] = {std::make_shared<const CacheableResponse>(responses), {}, listed_};
+  Catalog::Versions versions;
+  for (const auto& [sound, pieces] : bodies) {
+    if (pieces.size() < segment.parts.size()) continue;
+    versions[sound].responses = {.by_url = media_response(pieces, Sharing::kByUrl),
+                                 .by_token = media_response(pieces, Sharing::kByToken)};
+  }
+  media_[segment.name()] = {std::make_shared<const Catalog::Versions>(std::move(versions)), 0,
+                            listed_};
 }
 
 void Cataloguer::forget_old_media() {
@@ -100,7 +126,7 @@ void Cataloguer::forget_old_media() {
         media_, {}, [](const auto& entry) { return entry.second.finished; });
     const bool expired = playlist.target > 0s && listed_ - oldest->second.finished > kept;
     if (!expired && part_bytes_ <= kMostPartBytes && media_.size() <= kMostMedia) return;
-    part_bytes_ -= oldest->second.body.bytes.size();
+    part_bytes_ -= oldest->second.bytes;
     media_.erase(oldest);
   }
 }
@@ -117,6 +143,8 @@ std::shared_ptr<const Catalog> Cataloguer::catalog() const {
     const std::string text = catalog->playlist.render();
     const std::string gzipped = gzip(text);
     catalog->newest = {text, gzipped, kCacheNewest};
+    const std::string plain = catalog->playlist.render(Playlist::Latency::kOrdinary);
+    catalog->without_parts = {plain, gzip(plain), kCacheNewest};
     // An ended playlist answers for any part, also for those that the next match will come to have.
     catalog->reloaded = {text, gzipped,
                          catalog->playlist.has_ended

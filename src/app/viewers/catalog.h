@@ -21,10 +21,16 @@ enum class PlaylistReach : std::uint8_t { kNotYet, kFull, kNotAgainYet };
 
 /// Every HLS response of one moment, ready to send. Threads share it, so it never changes.
 struct Catalog {
-  struct Media {
-    std::shared_ptr<const CacheableResponse> responses;
+  struct Version {
+    CacheableResponse responses;
     /// Of a part, for its segment to share; empty for a segment.
     Piece body;
+  };
+  /// By the name of the sound track that it has alone. The whole has no name.
+  using Versions = std::map<std::string, Version, std::less<>>;
+  struct Media {
+    std::shared_ptr<const Versions> versions;
+    size_t bytes = 0;
     /// By Cataloguer's count of the feed that it has listed.
     Duration finished{};
   };
@@ -39,8 +45,12 @@ struct Catalog {
   /// Empty unless the playlist is ready. The answer to a blocking reload may be cached longer.
   PlaylistResponses newest;
   PlaylistResponses reloaded;
+  PlaylistResponses without_parts;
   std::map<MediaName, Media> media;
 
+  /// Null if it has no such part or segment.
+  [[nodiscard]] const ReadyResponse* find(const MediaName& name, std::string_view sound,
+                                          Sharing sharing) const;
   /// After this, an edge that is making its playlist anew refuses to serve this one.
   [[nodiscard]] LocalTime outrun_at() const {
     if (reach == PlaylistReach::kFull) return kNever;
@@ -78,6 +88,7 @@ class Cataloguer {
 
  private:
   StreamFrame stream_frame(const Frame& frame);
+  Catalog::Version store(ByteView part);
   void add_part(const Packager::WholePart& part);
   void add_segment(const Segment& segment);
   void forget_old_media();

@@ -67,7 +67,8 @@ TEST(Cataloguer, AFinishedFeedListsItsLastFrameUnderANameThatNoOtherBytesHave) {
     EXPECT_FALSE(segment.has_gap());
     EXPECT_TRUE(ended->media.contains(segment.name()));
     const MediaName part = segment.name_of_part(segment.parts.size() - 1);
-    EXPECT_TRUE(text_of(ended->media.at(part).body.bytes).ends_with(text_of(frame.bytes)));
+    EXPECT_TRUE(
+        text_of(ended->media.at(part).versions->at("").body.bytes).ends_with(text_of(frame.bytes)));
 
     std::shared_ptr<const Catalog> other;
     for (int more = 0; more < 130; ++more) {

@@ -36,14 +36,18 @@ void FeedService::handle_request(HttpConnection& connection, const HttpRequest& 
         refusal(400, "The edge's [viewers] settings choose the program and the languages."));
   }
   const bool refuses_gaps = request.header("lockstep-gaps") == "refuse";
-  if (target.file == "live.ts") {
+  if (target.file == "live.ts" && target.sound.empty()) {
     if (refuses_gaps && served_->is_cut_off) return connection.reply(refusals().no_feed);
     if (known_.catalog->playlist.has_ended) return connection.reply(refusals().not_found);
     return streams_.add(connection, target.token, until, served_->streams);
   }
-  Wanted wanted{.sharing = sharing, .media = MediaName::parse(target.file)};
+  Wanted wanted{.sharing = sharing,
+                .media = MediaName::parse(target.file),
+                .sound = std::string(target.sound)};
   if (!wanted.media) {
-    if (target.file != "live.m3u8") return connection.reply(refusals().not_found);
+    wanted.lacks_parts = target.file == kPlaylistOfSegments;
+    if (!wanted.lacks_parts && (target.file != "live.m3u8" || !target.sound.empty()))
+      return connection.reply(refusals().not_found);
     wanted.gzip = accepts_gzip(request);
     wanted.refuses_gaps = refuses_gaps;
     wanted.is_rendition = request.parameter("rendition").has_value();
@@ -82,8 +86,7 @@ const ReadyResponse* FeedService::answer(const Wanted& wanted) {
   const Catalog& catalog = *known_.catalog;
   const Playlist& playlist = catalog.playlist;
   if (wanted.media) {
-    const auto found = catalog.media.find(*wanted.media);
-    if (found != catalog.media.end()) return &found->second.responses->of(wanted.sharing);
+    if (const auto* found = catalog.find(*wanted.media, wanted.sound, wanted.sharing)) return found;
     if (const ReadyResponse* earlier = answer_from_earlier(wanted)) return earlier;
     const bool is_due = playlist.ready() && !catalog.is_early && playlist.expects(*wanted.media) &&
                         !has_fallen_behind(wanted.media->segment, wanted.media->part);
@@ -104,8 +107,8 @@ const ReadyResponse* FeedService::answer_from_earlier(const Wanted& wanted) {
       return has_ended && !wanted.may_do_better_than(*catalog) ? &wanted.playlist_in(*catalog)
                                                                : nullptr;
     }
-    const auto found = catalog->media.find(*wanted.media);
-    if (found != catalog->media.end()) return &found->second.responses->of(wanted.sharing);
+    if (const auto* found = catalog->find(*wanted.media, wanted.sound, wanted.sharing))
+      return found;
   }
   return nullptr;
 }
@@ -118,7 +121,9 @@ bool FeedService::Wanted::may_do_better_than(const Catalog& ended) const {
 }
 
 const ReadyResponse& FeedService::Wanted::playlist_in(const Catalog& catalog) const {
-  const PlaylistResponses& responses = segment ? catalog.reloaded : catalog.newest;
+  const PlaylistResponses& responses = lacks_parts ? catalog.without_parts
+                                       : segment   ? catalog.reloaded
+                                                   : catalog.newest;
   return (gzip ? responses.gzipped : responses.plain).of(sharing);
 }
 

@@ -30,10 +30,13 @@ class FeedService {
   struct Wanted {
     Sharing sharing{};
     std::optional<MediaName> media;
+    /// As in ViewerTarget.
+    std::string sound;
     // What a blocking reload waits for.
     std::optional<std::uint64_t> segment;
     std::optional<std::uint64_t> part;
     bool gzip = false;
+    bool lacks_parts = false;
     /// A proxy asks so while it has other edges to try.
     bool refuses_gaps = false;
     /// The player came by a programme, and changes to another feed if it is refused.

@@ -47,6 +47,32 @@ std::string attributes_of(const FeedDescription& feed) {
   return text;
 }
 
+/// Appends a tag for each language and each channel of captions, and returns the attributes that
+/// tie them to their feed. `folder` leads to that feed's files.
+std::string declare_tracks(std::string& text, const Rendition& one, std::string_view folder,
+                           std::string_view playlist) {
+  const FeedDescription& feed = one.catalog->description;
+  const std::string& group = one.feed->name;
+  for (const SoundTrack& track : feed.sound_tracks) {
+    const bool is_usual = &track == feed.sound_tracks.data();
+    text += fmt::format(R"(#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="{}",NAME="{}",LANGUAGE="{}",{})"
+                        "\n",
+                        group, track.name, track.language,
+                        is_usual ? "DEFAULT=YES,AUTOSELECT=YES"
+                                 : fmt::format(R"(AUTOSELECT={},URI="{}{}{}/{}")",
+                                               track.name == track.language ? "YES" : "NO", folder,
+                                               kSoundFolder, track.name, playlist));
+  }
+  for (const std::string_view channel : feed.captions) {
+    text += fmt::format(
+        R"(#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="{0}",NAME="{1}",INSTREAM-ID="{1}")"
+        "\n",
+        group, channel);
+  }
+  return (feed.sound_tracks.empty() ? "" : fmt::format(R"(,AUDIO="{}")", group)) +
+         (feed.captions.empty() ? "" : fmt::format(R"(,CLOSED-CAPTIONS="{}")", group));
+}
+
 }  // namespace
 
 std::vector<Rendition> renditions_of(std::span<const std::shared_ptr<const ServedFeed>> feeds) {
@@ -92,10 +118,17 @@ std::string multivariant_playlist(std::span<const Rendition> renditions, const V
   for (const Rendition& one : renditions) {
     if (one.standing != Standing::kOffered) continue;
     if (!is_soonest && one.catalog->reach == PlaylistReach::kNotYet) continue;
-    text += fmt::format("#EXT-X-STREAM-INF:{}\n{}../../feeds/{}/{}live.m3u8?rendition=1{}\n",
-                        attributes_of(one.catalog->description), target.is_monitor ? "../" : "",
-                        one.feed->name, target.is_monitor ? "~monitor/" : "",
-                        is_soonest ? "&soonest=1" : "");
+    const bool is_main = target.file == kMainPlaylist;
+    std::string folder;
+    std::string playlist(is_main ? kPlaylistOfSegments : "live.m3u8");
+    if (!is_main || !target.programme.empty()) {
+      folder = fmt::format("{}../../feeds/{}/{}", target.is_monitor ? "../" : "", one.feed->name,
+                           target.is_monitor ? "~monitor/" : "");
+      playlist += is_soonest ? "?rendition=1&soonest=1" : "?rendition=1";
+    }
+    const std::string groups = is_main ? declare_tracks(text, one, folder, playlist) : "";
+    text += fmt::format("#EXT-X-STREAM-INF:{}{}\n{}{}\n", attributes_of(one.catalog->description),
+                        groups, folder, playlist);
   }
   return text.empty() ? text : "#EXTM3U\n" + text;
 }

@@ -107,14 +107,22 @@ const ReadyResponse* watch_response(std::string_view file, const HttpRequest& re
 ReadyResponse time_response(
     UtcTime due, Duration delay,
     std::span<const std::pair<std::string_view, const FeedDescription*>> feeds) {
-  // No name of a feed or a codec has a character that JSON escapes.
+  // No name of a feed, a codec or a track has a character that JSON escapes.
   std::vector<std::string> described;
   for (const auto& [name, feed] : feeds) {
+    std::vector<std::string> languages;
+    for (const SoundTrack& track : feed->sound_tracks)
+      languages.push_back(fmt::format(R"({{"name": "{}", "pid": {}}})", track.name, track.pid));
+    std::vector<std::string> captions;
+    for (const std::string_view channel : feed->captions)
+      captions.push_back(fmt::format(R"("{}")", channel));
     described.push_back(
         fmt::format(R"({{"name": "{}", "video": "{}", "video_codec": "{}", "intra_refresh": {}, )"
-                    R"("sound": "{}", "sound_codec": "{}", "sound_lag_ms": {}}})",
+                    R"("sound": "{}", "sound_codec": "{}", "sound_lag_ms": {}, )"
+                    R"("languages": [{}], "captions": [{}]}})",
                     name, feed->video.name, feed->video.codec, feed->has_intra_refresh,
-                    feed->sound.name, feed->sound.codec, feed->sound_lag / 1ms));
+                    feed->sound.name, feed->sound.codec, feed->sound_lag / 1ms,
+                    fmt::join(languages, ", "), fmt::join(captions, ", ")));
   }
   return ReadyResponse::of(for_any_origin(
       {.content_type = "application/json",

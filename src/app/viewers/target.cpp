@@ -16,6 +16,9 @@ std::string_view take_last_name(std::string_view& path) {
 ViewerTarget ViewerTarget::of(const HttpRequest& request) {
   std::string_view path = request.path;
   ViewerTarget target{.file = take_last_name(path)};
+  if (const std::string_view folder = path.substr(path.rfind('/') + 1);
+      folder.starts_with(kSoundFolder) && folder != kSoundFolder)
+    target.sound = take_last_name(path).substr(kSoundFolder.size());
   target.is_monitor = path.ends_with("/~monitor");
   if (target.is_monitor) take_last_name(path);
   std::string_view before_feed = path;

@@ -44,7 +44,7 @@ void ViewerService::handle_request(HttpConnection& connection, const HttpRequest
     return connection.reply(*file);
   }
   if (selected.feeds.empty()) return connection.reply(refusals().unknown_feed);
-  if (!target.programme.empty())
+  if (!target.programme.empty() || target.file == kMainPlaylist)
     return list_renditions(connection, request, target, selected, sharing);
   const std::shared_ptr<const ServedFeed>& served = selected.feeds.front();
   if (!target.is_monitor) {
@@ -70,7 +70,8 @@ void ViewerService::tell_time(HttpConnection& connection, const Lineup::Selectio
 void ViewerService::list_renditions(HttpConnection& connection, const HttpRequest& request,
                                     const ViewerTarget& target, const Lineup::Selection& selected,
                                     Sharing sharing) {
-  if (target.file != "live.m3u8") return connection.reply(refusals().not_found);
+  if ((target.file != "live.m3u8" && target.file != kMainPlaylist) || !target.sound.empty())
+    return connection.reply(refusals().not_found);
   const std::string text = multivariant_playlist(renditions_of(selected.feeds), target,
                                                  request.parameter("soonest").has_value());
   connection.reply(text.empty() ? refusals().no_playlist : multivariant_response(text, sharing));

@@ -1,1 +1,1 @@
-lockstep_module(hls lockstep_marks PkgConfig::xxhash)
+lockstep_module(hls lockstep_marks lockstep_selection PkgConfig::xxhash)

@@ -15,6 +15,8 @@ constexpr size_t kMostPacketsRead = 32;
 constexpr std::chrono::seconds kLagRemembered = 10s;
 /// The standard lets no data wait longer in a decoder, so more is a jump of the time stamps.
 constexpr ts::Ticks kLongestLag = ts::kTicksPerSecond;
+/// Players read a multivariant playlist once, perhaps in a break that has no captions.
+constexpr Duration kCaptionsRemembered = 10min;
 constexpr ts::Ticks kLongestPicture = ts::kTicksPerSecond;
 
 FeedDescription::Track track_of(ts::AudioCodec codec) {
@@ -44,18 +46,6 @@ FeedDescription::Track track_of(ts::AudioCodec codec) {
       break;
   }
   return {"SMPTE 302M", ""};
-}
-
-/// Browsers play the first track of AAC or MPEG audio, and only some play AC-3.
-std::optional<ts::Stream> sound_of(const ts::Program& program) {
-  const auto rank = [](const ts::Stream& stream) {
-    using enum ts::AudioCodec;
-    if (!stream.is_audio) return 0;
-    if (stream.audio_codec == kAac || stream.audio_codec == kMpeg) return 3;
-    return stream.audio_codec == kAc3 ? 2 : 1;
-  };
-  const auto best = std::ranges::max_element(program.streams, {}, rank);
-  return best != program.streams.end() && best->is_audio ? std::optional(*best) : std::nullopt;
 }
 
 /// The start of the elementary stream of `pid`, with any headers that the opening supplies.
@@ -91,6 +81,7 @@ void Describer::add(const Frame& frame) {
         ts::ticks_between((date_of(frame) / 1ms) * (ts::kTicksPerSecond / 1000), *start->dts);
     if (video_ && first.pid() == video_->pid) count_picture(*start, frame.traits.keyframe);
   }
+  if (video_) read_captions(frame, video_->pid);
   if (frame.traits.keyframe) known_.has_intra_refresh = frame.traits.intra_refresh;
 
   size_t video_bytes = 0;
@@ -108,7 +99,8 @@ void Describer::read_opening(const Frame& frame) {
   const ts::Program* program = tables.main_program();
   if (program == nullptr) return;
 
-  const std::optional<ts::Stream> sound = sound_of(*program);
+  const std::optional<ts::Stream> sound = usual_sound_of(*program);
+  known_.sound_tracks = sound_tracks_of(tables);
   if (sound != sound_ || (sound && sound_ && sound->audio_codec != sound_->audio_codec)) {
     known_.sound = sound ? track_of(sound->audio_codec) : FeedDescription::Track{};
     sound_ = sound;
@@ -137,6 +129,26 @@ void Describer::count_picture(const ts::PesStart& start, bool keyframe) {
   known_.frame_rate =
       static_cast<double>(std::exchange(counted_pictures_, 0) * ts::kTicksPerSecond) /
       static_cast<double>(std::exchange(counted_ticks_, 0));
+}
+
+// ATSC A/53's user data is the same in MPEG-2, H.264 and HEVC.
+void Describer::read_captions(const Frame& frame, ts::Pid video) {
+  constexpr std::string_view kMark = "GA94\3";
+  const Milliseconds date = date_of(frame);
+  std::erase_if(captions_,
+                [&](const auto& seen) { return abs(date - seen.second) > kCaptionsRemembered; });
+  const Bytes front = front_of(frame, video);
+  const size_t at = text_of(front).find(kMark);
+  if (at == std::string_view::npos || front.size() < at + kMark.size() + 2) return;
+  ByteView rest = ByteView(front).subspan(at + kMark.size() + 2);
+  for (unsigned count = front[at + kMark.size()] & 0x1fU; count > 0 && rest.size() >= 3; --count) {
+    // A flag that it is valid, and its type. Many encoders pad a second field that they never use.
+    const unsigned kind = rest[0] & 7U;
+    if (kind == 4) captions_["CC1"] = date;
+    if (kind == 5 && (rest[1] & 0x7fU) >= 0x10) captions_["CC3"] = date;
+    if (kind == 7) captions_["SERVICE1"] = date;
+    rest = rest.subspan(3);
+  }
 }
 
 void Describer::read_sound(const ts::Packet& packet) {
@@ -172,6 +184,7 @@ void Describer::note_sound_lag(const Frame& frame) {
 FeedDescription Describer::description() const {
   FeedDescription description = known_;
   description.rates = meter_.rates();
+  for (const auto& [channel, seen] : captions_) description.captions.push_back(channel);
   for (const Lag& lag : lags_) {
     description.sound_lag = std::max(description.sound_lag, ts::to_duration(lag.most));
   }

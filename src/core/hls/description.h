@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "core/hls/bandwidth_meter.h"
+#include "core/hls/sound_tracks.h"
 
 namespace lockstep {
 
@@ -21,6 +22,10 @@ struct FeedDescription {
   Track video;
   /// Of several, the one that browsers play.
   Track sound;
+  /// Empty unless there is a choice.
+  std::vector<SoundTrack> sound_tracks;
+  /// The channels that the pictures carry, as HLS names them: "CC1", "CC3" and "SERVICE1".
+  std::vector<std::string_view> captions;
   /// Empty until a sequence header has been read.
   std::optional<VideoFormat> format;
   /// 0 until it is known.
@@ -41,6 +46,7 @@ class Describer {
   /// Takes frames in rising order; any may be missing.
   void add(const Frame& frame);
   [[nodiscard]] FeedDescription description() const;
+  [[nodiscard]] const std::vector<SoundTrack>& sound_tracks() const { return known_.sound_tracks; }
 
  private:
   struct Lag {
@@ -51,6 +57,7 @@ class Describer {
 
   void read_opening(const Frame& frame);
   void count_picture(const ts::PesStart& start, bool keyframe);
+  void read_captions(const Frame& frame, ts::Pid video);
   void read_sound(const ts::Packet& packet);
   void note_sound_lag(const Frame& frame);
 
@@ -69,6 +76,8 @@ class Describer {
   std::optional<ts::Ticks> sound_pts_;
   std::optional<ts::Ticks> earliest_sound_;
   std::deque<Lag> lags_;
+  /// The date at which each channel was last seen.
+  std::map<std::string_view, Milliseconds> captions_;
 };
 
 }  // namespace lockstep

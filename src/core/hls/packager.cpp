@@ -288,6 +288,7 @@ void Packager::open_part(const Frame& frame, const Marks& marks) {
 }
 
 void Packager::extend_part(const Frame& frame, const Marks& marks) {
+  cues_.add(frame, marks, playlist_.segments.back());
   part_.whole = part_.whole && frame.number == part_.last_frame + 1 && !frame.traits.damaged &&
                 marks.start == Marks::Start::kKnown && marks.frame_in_part != Marks::kUncounted &&
                 part_.bytes.size() + frame.bytes.size() <= kLargestPart;

@@ -7,6 +7,7 @@
 // elsewhere. A frame names only its own segment and the one before, so after a longer hole the
 // playlist starts again. No clock is read: a frame that is handed over late is as good as any.
 
+#include "core/hls/cues.h"
 #include "core/hls/player_tables.h"
 #include "core/hls/playlist.h"
 
@@ -69,6 +70,7 @@ class Packager {
   /// The next part of the last segment, unless that has ended.
   OpenPart part_;
   PlayerTables tables_;
+  CueReader cues_;
   /// Names the last segment apart if another source may have opened it otherwise; 0 if none may.
   std::uint32_t opening_variant_ = 0;
   std::optional<LastFrame> last_;

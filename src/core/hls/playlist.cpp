@@ -17,6 +17,7 @@ constexpr auto kPartHoldBack = 3 * kPartTarget;
 constexpr std::uint64_t kMostPartsAhead = 3s / kPartTarget;
 /// Bounds the playlist of a feed that is nothing but discontinuities.
 constexpr size_t kMostSegments = 256;
+constexpr size_t kMostEarlierCues = 32;
 
 /// Takes a number and the character after it from the front of `text`.
 std::optional<std::uint64_t> take_number(std::string_view& text, char separator) {
@@ -45,12 +46,16 @@ Duration length_of(const Segment& segment) {
   return std::chrono::duration_cast<Duration>(segment.duration());
 }
 
-void append_parts(std::string& text, const Segment& segment) {
+/// Each cue comes with its part, so that a playlist only ever grows at its end.
+void append_parts(std::string& text, const Segment& segment, bool are_listed) {
   StreamTime start{};
-  for (size_t index = 0; const Part& part : segment.parts) {
+  for (size_t index = 0; index < segment.parts.size(); ++index) {
+    const Part& part = segment.parts[index];
+    for (const DateRange& cue : segment.cues) text += cue.part == index ? cue.tag : "";
+    if (!are_listed) continue;
     append(text, "#EXT-X-PART:DURATION={:.3f},URI=\"{}\"{}{}\n",
            listed_seconds(part.end) - listed_seconds(start),
-           segment.name_of_part(index++).to_string(), part.independent ? ",INDEPENDENT=YES" : "",
+           segment.name_of_part(index).to_string(), part.independent ? ",INDEPENDENT=YES" : "",
            part.gap ? ",GAP=YES" : "");
     start = part.end;
   }
@@ -137,42 +142,50 @@ void Playlist::trim() {
   while (segments.size() > kMostSegments ||
          (target > 0s && is_listed_whole(segments.front().number + kSegmentsListed) &&
           duration() - unlisted - length_of(segments.front()) >= kTargetsListed * target)) {
+    std::ranges::move(segments.front().cues, std::back_inserter(earlier_cues));
     segments.pop_front();
+    std::erase_if(earlier_cues,
+                  [this](const DateRange& cue) { return cue.ends < segments.front().date; });
+    if (earlier_cues.size() > kMostEarlierCues)
+      earlier_cues.erase(earlier_cues.begin(), earlier_cues.end() - kMostEarlierCues);
   }
   if (target > 0s && duration() >= kTargetsListed * target) lacks_past = false;
 }
 
-std::string Playlist::render() const {
-  std::string text = fmt::format(
-      "#EXTM3U\n"
-      "#EXT-X-VERSION:3\n"
-      "#EXT-X-TARGETDURATION:{}\n"
-      "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK={:.3f}\n"
-      "#EXT-X-PART-INF:PART-TARGET={:.3f}\n"
-      "#EXT-X-MEDIA-SEQUENCE:{}\n"
-      "#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
-      target.count(), to_seconds(kPartHoldBack), to_seconds(kPartTarget), segments.front().number,
-      segments.front().discontinuities);
+std::string Playlist::render(Latency latency) const {
+  const bool has_parts = latency == Latency::kLow;
+  std::string text =
+      fmt::format("#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{}\n", target.count());
+  if (has_parts) {
+    append(text,
+           "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK={:.3f}\n"
+           "#EXT-X-PART-INF:PART-TARGET={:.3f}\n",
+           to_seconds(kPartHoldBack), to_seconds(kPartTarget));
+  }
+  append(text, "#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
+         segments.front().number, segments.front().discontinuities);
 
+  for (const DateRange& cue : earlier_cues) text += cue.tag;
   Duration to_end = duration();
   std::uint64_t discontinuities = segments.front().discontinuities;
   for (const Segment& segment : segments) {
-    if (segment.parts.empty()) break;
+    const bool whole = is_listed_whole(segment.number);
+    if (segment.parts.empty() || (!whole && !has_parts)) break;
     if (std::exchange(discontinuities, segment.discontinuities) != segment.discontinuities) {
       text += "#EXT-X-DISCONTINUITY\n";
     }
     append_date(text, segment.date);
-    const bool whole = is_listed_whole(segment.number);
-    if (to_end <= kTargetsWithParts * target && !(whole && segment.follows_restart)) {
-      append_parts(text, segment);
-    }
+    append_parts(
+        text, segment,
+        has_parts && to_end <= kTargetsWithParts * target && !(whole && segment.follows_restart));
     to_end -= length_of(segment);
     if (!whole) break;
     append(text, "{}#EXTINF:{:.3f},\n{}\n", segment.has_gap() ? "#EXT-X-GAP\n" : "",
            listed_seconds(segment.duration()), segment.name().to_string());
   }
   if (has_ended) return text + "#EXT-X-ENDLIST\n";
-  append(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{}\"\n", next_part().to_string());
+  if (has_parts)
+    append(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{}\"\n", next_part().to_string());
   return text;
 }
 

@@ -37,6 +37,17 @@ struct Part {
   bool independent = false;
 };
 
+/// An SCTE-35 cue (cues.h).
+struct DateRange {
+  std::string id;
+  /// The part of its segment in which it came.
+  size_t part = 0;
+  /// Since 1970.
+  Milliseconds ends{};
+  /// The whole line.
+  std::string tag;
+};
+
 struct Segment {
   SegmentTag tag{};
   std::uint64_t number = 0;
@@ -51,6 +62,7 @@ struct Segment {
   /// listed without parts. A returning hls.js loads it whole, and stalls if it has parts too.
   bool follows_restart = false;
   std::uint32_t variant = 0;
+  std::vector<DateRange> cues;
 
   [[nodiscard]] StreamTime duration() const { return parts.empty() ? 0s : parts.back().end; }
   [[nodiscard]] MediaName name() const { return {varied(tag, variant), number}; }
@@ -72,11 +84,15 @@ struct Playlist {
   static constexpr int kTargetsListed = 3;
   static constexpr size_t kSegmentsListed = 6;
 
+  /// At the ordinary latency only whole segments are listed.
+  enum class Latency : std::uint8_t { kLow, kOrdinary };
   enum class Reload : std::uint8_t { kReady, kWait, kTooFarAhead };
 
   /// 0 while the source has not chosen it.
   std::chrono::seconds target{};
   std::deque<Segment> segments;
+  /// Of segments that have been dropped. HLS has them listed for as long as any of their time is.
+  std::vector<DateRange> earlier_cues;
   /// It began after segments that other edges list, and does not yet reach as far back as their
   /// players may be. Those would skip what lies between.
   bool lacks_past = false;
@@ -103,7 +119,7 @@ struct Playlist {
   /// Drops the segments that are no longer needed.
   void trim();
   /// It must be ready().
-  [[nodiscard]] std::string render() const;
+  [[nodiscard]] std::string render(Latency latency = Latency::kLow) const;
 };
 
 }  // namespace lockstep

@@ -25,6 +25,13 @@ bool is_text_or_cues(const ts::ProgramMap::Entry& entry) {
          });
 }
 
+ChosenProgram begin_program(ts::Pid pcr_pid) {
+  ChosenProgram chosen{.pmt = Bytes(PMT_HEADER_SIZE), .pcr_pid = pcr_pid};
+  pmt_init(chosen.pmt.data());
+  pmt_set_pcrpid(chosen.pmt.data(), pcr_pid);
+  return chosen;
+}
+
 /// Returns their length.
 std::uint16_t add_descriptors(ChosenProgram& chosen, const std::vector<ByteView>& descriptors) {
   const size_t before = chosen.pmt.size();
@@ -75,9 +82,7 @@ std::vector<std::string> languages_of(const ts::ProgramMap::Entry& entry) {
 std::optional<ChosenProgram> ChosenProgram::of(ByteView section, const TrackSelection& selection) {
   const std::optional<ts::ProgramMap> map = ts::ProgramMap::of(section);
   if (!map) return std::nullopt;
-  ChosenProgram chosen{.pmt = Bytes(PMT_HEADER_SIZE), .pcr_pid = map->pcr_pid};
-  pmt_init(chosen.pmt.data());
-  pmt_set_pcrpid(chosen.pmt.data(), map->pcr_pid);
+  ChosenProgram chosen = begin_program(map->pcr_pid);
   const std::uint16_t length = add_descriptors(chosen, map->descriptors);
   pmt_set_desclength(chosen.pmt.data(), length);
 
@@ -95,6 +100,13 @@ std::optional<ChosenProgram> ChosenProgram::of(ByteView section, const TrackSele
   }
   finish_like(chosen.pmt, section);
   return chosen;
+}
+
+Bytes pmt_of_one_stream(ByteView section, ts::Pid pcr_pid, const ts::ProgramMap::Entry& entry) {
+  ChosenProgram chosen = begin_program(pcr_pid);
+  add_stream(chosen, entry);
+  finish_like(chosen.pmt, section);
+  return chosen.pmt;
 }
 
 Bytes chosen_pat(ByteView section, std::optional<ts::ListedProgram> program) {

@@ -25,6 +25,9 @@ struct ChosenProgram {
   std::vector<std::string> languages;
 };
 
+/// A PMT that lists one entry of `section`, and none of the program's own descriptors.
+Bytes pmt_of_one_stream(ByteView section, ts::Pid pcr_pid, const ts::ProgramMap::Entry& entry);
+
 /// A PAT that lists `program` alone, or nothing. `section` is part of a PAT that is in force.
 Bytes chosen_pat(ByteView section, std::optional<ts::ListedProgram> program);
 

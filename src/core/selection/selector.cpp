@@ -1,7 +1,6 @@
 #include "core/selection/selector.h"
 
 #include <bitstream/mpeg/psi/psi.h>
-#include <bitstream/mpeg/ts.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -20,11 +19,6 @@ constexpr ts::Pid kDatePid = 0x14;
 constexpr size_t kMostPrograms = 253;
 /// A longer table may not fit in one packet beside a PCR.
 constexpr size_t kLongestShortTable = 175;
-
-void append_null(Bytes& out) {
-  out.resize(out.size() + TS_SIZE);
-  ts_pad(&out[out.size() - TS_SIZE]);
-}
 
 /// All of it but its packets.
 Frame heading_of(const Frame& frame) {

@@ -35,6 +35,11 @@ MutableBytes append_blank(const ts::Packet& packet, bool has_payload, Bytes& out
 
 }  // namespace
 
+void append_null(Bytes& out) {
+  out.resize(out.size() + TS_SIZE);
+  ts_pad(&out[out.size() - TS_SIZE]);
+}
+
 // Its counter stays 0, since a packet without a payload does not step it.
 void append_clock_of(const ts::Packet& packet, Bytes& out) { append_blank(packet, false, out); }
 

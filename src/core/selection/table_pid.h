@@ -60,6 +60,7 @@ class TablePid {
   std::vector<size_t> places_;
 };
 
+void append_null(Bytes& out);
 /// A packet with nothing but the PCR of `packet`, which has one.
 void append_clock_of(const ts::Packet& packet, Bytes& out);
 

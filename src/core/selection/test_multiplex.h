@@ -2,6 +2,8 @@
 
 // For tests: a multiplex of several programs and languages, whose packets say what they carry.
 
+#include <fmt/core.h>
+
 #include <deque>
 #include <map>
 
@@ -49,8 +51,7 @@ class TestMultiplex {
 
   /// What a packet of that track has in its payload, and no other.
   static std::string label(const Service& service, const Track& track) {
-    return "<" + std::to_string(service.number) + " " + std::to_string(track.type) + " " +
-           track.language + ">";
+    return fmt::format("<{} {} {}>", service.number, track.type, track.language);
   }
 
   /// A change of `services` shows in the packets once the next tables have been sent.

@@ -21,9 +21,10 @@ CUE_EVERY, CUE_AHEAD, BREAK = 4, 2, 1.5
 
 
 def _with_captions(video: bytes) -> bytes:
-    """A pop-on caption each second."""
-    pairs = [b"\x14\x20", b"\x14\x70", CAPTION[:2].encode(), CAPTION[2:].encode(), b"\x14\x2f"]
-    pairs += [b"\0\0"] * (FPS - len(pairs))
+    """A pop-on caption, which takes half a second to send. It comes each second, and is taken down after 0.4 s."""
+    sent = [b"\x14\x20", b"\x14\x70", CAPTION[:2].encode(), CAPTION[2:].encode(), b"\x14\x2f"]
+    pairs = [sent[index // 3] if index % 3 == 0 and index < 3 * len(sent) else b"\0\0" for index in range(FPS)]
+    pairs[22] = b"\x14\x2c"
     count = 0
 
     def captioned(picture: re.Match[bytes]) -> bytes:
@@ -71,7 +72,7 @@ def multiplex(seconds: float) -> bytes:
     return _with_cues(
         sh(
             f"ffmpeg -v error -fflags +genpts -r {FPS} -i captioned.h264 {tones} -t {seconds} -map 0 -map 1 -map 2 -map 3 -map 0 -map 1"
-            f" -c:v copy -bsf:v setts=pts=DTS -c:a aac -b:a 32k {languages} -pes_payload_size 0"
+            f" -c:v copy -bsf:v setts=pts=DTS -c:a aac -b:a 32k {languages}"
             " -program st=0:st=1:st=2:st=3 -program st=4:st=5 -omit_video_pes_length 0 -f mpegts -"
         )
     )
