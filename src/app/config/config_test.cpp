@@ -202,7 +202,9 @@ TEST_F(ConfigTest, RefusesTwoInputsOrOutputsThatCannotBothHaveTheirPort) {
                      "'");
   };
   const Pairs listeners{{"srt://:9000?latency=120", "srt://:9000?latency=200"},
-                        {"srt://:9000?streamid=a", "srt://:9000?streamid=b"},
+                        {"srt://:9000?streamid=a", "srt://:9000?streamid=a&latency=200"},
+                        {"srt://:9000?streamid=a", "srt://:9000?streamid=b&ttl=9"},
+                        {"srt://:9000?streamid=a", "srt://:9000"},
                         {"srt://:9000?passphrase=0123456789", "srt://:9000"},
                         {"srt://[::]:9000?open=1", "srt://192.0.2.1:9000?mode=listener"},
                         {"srt://localhost:9000?mode=listener", "rist://@127.0.0.1:9000"},
@@ -228,6 +230,7 @@ TEST_F(ConfigTest, RefusesTwoInputsOrOutputsThatCannotBothHaveTheirPort) {
              {"udp://:9000?interface=red&open=1", "udp://:9000?interface=blue&open=1"},
              {"udp://0.0.0.0:9000?open=1", "udp://[::1]:9000"},
              {"rtp://:9000?fec=1", "udp://:9001"},
+             {"srt://:9000?streamid=a", "srt://:9000?streamid=b"},
              {"srt://a:9000?streamid=a", "srt://:9000"}}) {
     EXPECT_EQ(inputs(one, other), "accepted") << other;
   }

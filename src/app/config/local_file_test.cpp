@@ -49,7 +49,7 @@ status = { listen = 7081, others = '192.0.2.9:7080' })");
 
 TEST_F(LocalFileTest, AStoredPlanThatGaveTwoOutputsOnePortLosesOnlyThose) {
   plan(R"(feeds.final.outputs = ['udp://127.0.0.1:6000', 'srt://:9000?streamid=final']
-feeds.news.outputs = ['srt://:9000?streamid=news', 'srt://:9001'])");
+feeds.news.outputs = ['srt://:9000?latency=200', 'srt://:9001'])");
   const Config config = with("");
   EXPECT_THAT(ports(config, "final"), ElementsAre(6000));
   EXPECT_THAT(ports(config, "news"), ElementsAre(9001));

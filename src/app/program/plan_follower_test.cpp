@@ -231,7 +231,7 @@ TEST_F(PlanFollowerTest, AStoredPlanWithTwoOutputsOnOnePortIsBlamedOnThatPort) {
   const Config own = read_config(file);
   AppliedPlan applied = AppliedPlan::load(own);
   applied.part.settings =
-      "join = '192.0.2.2:7000'\noutputs = ['srt://:9000?streamid=a', 'srt://:9000?streamid=b']\n";
+      "join = '192.0.2.2:7000'\noutputs = ['srt://:9000?streamid=a', 'srt://:9000?latency=200']\n";
   const Config config = applied.take_local_file(own);
   TestNetwork network;
   Edge edge(network);

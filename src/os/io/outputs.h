@@ -89,6 +89,8 @@ class Outputs {
   void set_batons(Baton::Maker make);
   /// Passes each output to the next program, unless it `has_more` frames to come at its shift.
   void hand_over(const std::function<bool(Duration shift)>& has_more);
+  /// Hangs up on the receivers of that taker's stream at a hub. They may call again.
+  void dismiss_receivers(std::string_view site);
   /// Sends the frame to unpaced UDP and RTP outputs, in one system call each, and queues it for the
   /// rest, and for any that would keep the caller long.
   void write(const Release& release);

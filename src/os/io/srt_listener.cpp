@@ -1,147 +1,214 @@
 #include "os/io/srt_listener.h"
 
 #include <fmt/format.h>
-#include <srt/access_control.h>
 
+#include <map>
 #include <mutex>
 
-#include "os/io/srt_tuning.h"
+#include "os/io/srt_doors.h"
+#include "os/net/inheritance.h"
 #include "os/net/os_clock.h"
+#include "os/net/scheduling.h"
 
 namespace lockstep::io {
 namespace {
 
-constexpr int kBacklog = 16;
-/// Each costs two of libsrt's threads.
-constexpr size_t kMostAddresses = 32;
-constexpr int kMostKnocksAtOnce = 64;
+/// A caller that is refused tries again and again.
+constexpr Duration kRepeatRefusalAfter = 5s;
+/// In that time. Anyone can call, and must not fill the log.
+constexpr size_t kMostRefusalsLogged = 32;
 
-bool takes_only_ipv6(const StreamUrl& url) {
-  return srt_tuning_of(url, "ipv6only").value_or(0) == 1;
-}
-
-std::string explain_own_refusal(int reason) {
-  if (reason == SRT_REJX_FORBIDDEN) return "its stream id does not match";
-  if (reason == SRT_REJ_BADSECRET) return "its passphrase does not match";
-  if (reason == SRT_REJ_UNSECURE) return "its passphrase does not match, as only one side has one";
-  return reason == SRT_REJ_FILTER ? explain_srt_refusal(reason) : srt_rejectreason_str(reason);
-}
-
-/// libsrt keeps a socket for some seconds after it is closed. The next listener on that port must
-/// not take it for a stranger's, nor leave it the calls.
-class ClosedSockets {
- public:
-  void add(const Address& address) {
-    const std::lock_guard lock(mutex_);
-    closed_at_[address] = local_now();
-  }
-
-  std::vector<Address> on(std::uint16_t port) {
-    const std::lock_guard lock(mutex_);
-    std::erase_if(closed_at_, [](const auto& one) { return one.second + kKeptFor < local_now(); });
-    std::vector<Address> addresses;
-    for (const auto& [address, time] : closed_at_) {
-      if (address.port == port) addresses.push_back(address);
-    }
-    return addresses;
-  }
-
- private:
-  static constexpr Duration kKeptFor = 6s;
-
-  std::mutex mutex_;
-  std::map<Address, LocalTime> closed_at_;
+/// A port speaks through its listeners.
+struct NoEvents : EventSink {
+  void report(Event /*event*/) override {}
 };
 
-ClosedSockets closed_sockets;
+/// Which ports there are, and which listeners each has. The callers are under it too.
+InheritingMutex ports_mutex;
+std::vector<std::weak_ptr<SrtPort>> ports;
 
 }  // namespace
 
-SrtListener::Door::Door(const Place& place, bool shared)
-    : socket(place.own, shared, place.interface) {
-  // Only now, so that a port that is taken is still noticed.
-  socket.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
-}
+/// Its calls need the lock, unless they are its thread's.
+class SrtPort {
+ public:
+  explicit SrtPort(StreamUrl url) : url_(std::move(url)) {}
+
+  /// `others` keeps the rest until the lock is given up, since the last owner of one waits for it.
+  static std::shared_ptr<SrtPort> of(const StreamUrl& listener,
+                                     std::vector<std::shared_ptr<SrtPort>>& others) {
+    const StreamUrl url = listener.srt_port();
+    std::erase_if(ports, [](const auto& port) { return port.expired(); });
+    // libsrt keeps its ports to the end of the last program.
+    std::vector<Worker::Running> in_the_way{is_predecessor_running()};
+    for (const std::weak_ptr<SrtPort>& known : ports) {
+      const std::shared_ptr<SrtPort> other = others.emplace_back(known.lock());
+      if (other && other->url_ == url && !other->worker_.stopping()) return other;
+      if (other && other->url_.port_contested_with(url))
+        in_the_way.push_back(other->worker_.running());
+    }
+    const auto port = std::make_shared<SrtPort>(url);
+    ports.push_back(port);
+    port->worker_.start([self = port.get()] { self->run(); }, std::move(in_the_way));
+    return port;
+  }
+
+  void add(SrtListener& listener) {
+    listeners_[listener.stream_] = &listener;
+    screen_.add(listener.stream_);
+    tell(listener, /*is_news=*/true);
+  }
+
+  void remove(const SrtListener& listener) {
+    if (listeners_.erase(listener.stream_) == 0) return;
+    screen_.remove(listener.stream_);
+    if (listeners_.empty()) worker_.request_stop();
+  }
+
+  /// A hub has thousands of streams, so only each taker's channel logs the port's `news`.
+  void tell(const SrtListener& listener, bool is_news) const {
+    if (!health_ || !listener.is_resting_) return;
+    const StreamUrl& url = *listener.stream_;
+    listener.worker_.set_health(*health_,
+                                is_news && url.is_hub_stream && url.stream_id != url.site);
+  }
+
+  void review() {
+    worker_.start_if_refused();
+    if (const Worker::Health own = worker_.health(); !own.working && own != Worker::Health{})
+      announce(own);
+  }
+
+  [[nodiscard]] bool is_closing() const { return worker_.stopping() && !worker_.finished(); }
+
+ private:
+  void announce(const Worker::Health& health) {
+    if (std::exchange(health_, health) == health) return;
+    for (const auto& [stream, listener] : listeners_) tell(*listener, /*is_news=*/true);
+  }
+
+  void run() {
+    // libsrt's own threads do the sending, and take their priority from this one.
+    if (!url_.is_input) raise_priority(Priority::kForwarding, Inherited::kYes);
+    try {
+      serve();
+    } catch (const std::runtime_error& error) {
+      const std::lock_guard lock(ports_mutex);
+      worker_.report_retry(error.what());
+      announce(worker_.health());
+      throw;
+    }
+  }
+
+  void serve() {
+    const Place place = worker_.locate(url_);
+    SrtDoors doors(url_, place, screen_);
+    {
+      const std::lock_guard lock(ports_mutex);
+      worker_.report_working("listening on " + place.address.to_string());
+      announce(worker_.health());
+    }
+    while (!worker_.stopping()) {
+      worker_.leave_if_moved();
+      while (std::optional<SrtSocket> caller = doors.accept()) pass_on(*caller);
+      for (const SrtScreen::Refusal& refusal : screen_.take_refusals()) log(refusal);
+      if (const std::optional<std::string> trouble = doors.take_trouble()) warn({}, *trouble, {});
+      doors.wait();
+    }
+  }
+
+  /// Leaves the caller where it is if nobody takes it.
+  void pass_on(SrtSocket& caller) {
+    const SrtScreen::Stream stream = screen_.seat(caller);
+    const std::lock_guard lock(ports_mutex);
+    const auto found = listeners_.find(stream);
+    if (found == listeners_.end()) return;
+    SrtListener& listener = *found->second;
+    listener.callers_.push_back(std::move(caller));
+    listener.is_resting_ = false;
+    listener.worker_.demand();
+  }
+
+  void log(const SrtScreen::Refusal& refusal) {
+    const auto& [from, stream, reason] = refusal;
+    warn(stream, fmt::format("refused {}: {}", from.to_string(), reason),
+         fmt::format("{} {} {}", Address{from.ip}.to_string(), stream ? stream->stream_id : "",
+                     reason));
+  }
+
+  /// In the port's name if `stream` is null. Nothing is said twice of one `subject` in a short
+  /// time.
+  void warn(const SrtScreen::Stream& stream, std::string_view message, const std::string& subject) {
+    const LocalTime now = local_now();
+    std::erase_if(logged_,
+                  [now](const auto& one) { return one.second + kRepeatRefusalAfter < now; });
+    if (logged_.size() == kMostRefusalsLogged || !logged_.emplace(subject, now).second) return;
+    const std::lock_guard lock(ports_mutex);
+    if (const auto own = listeners_.find(stream); own != listeners_.end()) {
+      own->second->worker_.warn_as(own->second->worker_.name(), message);
+    } else if (!listeners_.empty()) {
+      listeners_.begin()->second->worker_.warn_as(url_.name, message);
+    }
+  }
+
+  const StreamUrl url_;
+  SrtScreen screen_;
+  std::map<SrtScreen::Stream, SrtListener*> listeners_;
+  /// Nothing until it has first been tried.
+  std::optional<Worker::Health> health_;
+  /// The thread's own.
+  std::map<std::string, LocalTime> logged_;
+  NoEvents no_events_;
+  /// Last, so that its thread ends before the rest goes.
+  Worker worker_{url_.is_input ? Worker::Kind::kInput : Worker::Kind::kOutput, url_.name,
+                 no_events_};
+};
 
 SrtListener::SrtListener(const StreamUrl& url, Worker& worker)
-    : url_(url), worker_(worker), place_(worker.locate(url)) {
-  const std::vector<Address> former = closed_sockets.on(place_.own.port);
-  shares_port_ = !former.empty();
-  if (!is_every_address(place_.own)) {
-    listen_on(place_.own);
-    return;
-  }
-  door_.emplace(place_, std::exchange(shares_port_, true));
-  for (const Address& address : former) {
-    if (address.is_v4() || !place_.own.is_v4()) open_address(address);
-  }
+    : stream_(std::make_shared<const StreamUrl>(url)), worker_(worker) {
+  std::vector<std::shared_ptr<SrtPort>> others;
+  const std::lock_guard lock(ports_mutex);
+  port_ = SrtPort::of(url, others);
+  port_->add(*this);
 }
 
-SrtListener::~SrtListener() {
-  for (const auto& [address, socket] : sockets_) closed_sockets.add(address);
-}
-
-void SrtListener::listen_on(const Address& address) {
-  const std::string failure = "cannot listen on " + address.to_string();
-  SrtSocket socket(url_);
-  UdpSocket port =
-      socket.bind({.own = address, .interface = place_.interface}, shares_port_, failure);
-  screen_.guard(socket.id(), failure);
-  srt_checked(srt_listen(socket.id(), kBacklog), failure);
-  sockets_.emplace(address, std::move(socket));
-  peers_.try_emplace(address, std::move(port));
-}
-
-void SrtListener::open_called_addresses(Door& door) {
-  for (int knocks = 0; knocks < kMostKnocksAtOnce; ++knocks) {
-    const ReceivedDatagram* knock = door.receiver.next();
-    if (knock == nullptr) return;
-    // A call that came while the door was being opened names no address. A socket on every address
-    // would take all later calls, and answer from the wrong one. The caller knocks again.
-    const Address called{knock->to.ip, place_.own.port};
-    if (!is_every_address(called)) open_address(called);
-  }
-}
-
-void SrtListener::open_address(const Address& called) {
-  if (sockets_.contains(called) || sockets_.size() == kMostAddresses || is_multicast(called) ||
-      (called.is_v4() && takes_only_ipv6(url_))) {
-    return;
-  }
-  try {
-    listen_on(called);
-  } catch (const std::runtime_error& error) {
-    // Those who are connected at other addresses play on.
-    worker_.warn(error.what());
-  }
-}
+SrtListener::~SrtListener() { close(); }
 
 std::optional<SrtSocket> SrtListener::accept() {
-  worker_.leave_if_moved();
-  if (door_) open_called_addresses(*door_);
-  warn_of_refusal();
-  for (auto& [address, peers] : peers_) peers.tend(local_now());
-  for (const auto& [address, socket] : sockets_) {
-    sockaddr_storage storage{};
-    auto* from = reinterpret_cast<sockaddr*>(&storage);
-    int size = sizeof storage;
-    const SRTSOCKET accepted = srt_accept(socket.id(), from, &size);
-    if (accepted != SRT_INVALID_SOCK) {
-      const Address peer = address_of(*from);
-      return SrtSocket(accepted, peer,
-                       url_.is_input ? nullptr : peers_.at(address).hold(local_now(), peer));
-    }
-    if (srt_getsockstate(socket.id()) != SRTS_LISTENING)
-      srt_checked(accepted, "cannot take callers");
-  }
-  return std::nullopt;
+  const std::lock_guard lock(ports_mutex);
+  if (callers_.empty()) return std::nullopt;
+  SrtSocket caller = std::move(callers_.front());
+  callers_.pop_front();
+  return caller;
 }
 
-void SrtListener::warn_of_refusal() {
-  const std::optional<SrtScreen::Refusal> refusal = screen_.take_refusal();
-  if (!refusal) return;
-  worker_.warn(fmt::format("refused {}: {}", refusal->from.to_string(),
-                           explain_own_refusal(refusal->reason)));
+void SrtListener::rest() {
+  const std::lock_guard lock(ports_mutex);
+  if (!callers_.empty() || std::exchange(is_resting_, true)) return;
+  is_dismissed_ = false;
+  port_->tell(*this, /*is_news=*/false);
 }
+
+void SrtListener::dismiss() {
+  const std::lock_guard lock(ports_mutex);
+  is_dismissed_ = !is_resting_;
+}
+
+bool SrtListener::take_dismissal() {
+  const std::lock_guard lock(ports_mutex);
+  return std::exchange(is_dismissed_, false);
+}
+
+void SrtListener::review() {
+  const std::lock_guard lock(ports_mutex);
+  port_->review();
+}
+
+void SrtListener::close() {
+  const std::lock_guard lock(ports_mutex);
+  port_->remove(*this);
+}
+
+bool SrtListener::has_closed() const { return !port_->is_closing(); }
 
 }  // namespace lockstep::io

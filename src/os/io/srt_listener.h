@@ -1,58 +1,52 @@
 #pragma once
 
-// Takes callers that have the URL's passphrase and, if it names one, its stream id.
-//
-// A libsrt socket on every address answers from whichever the routing table picks, which a caller
-// of a second or floating address ignores. So a socket of ours waits there instead, and libsrt is
-// given one for each address that is called. The caller asks again within 250 ms.
+// One stream of an SRT port. All listeners of the program that have the same port, and agree on
+// what belongs to it, share its sockets and one thread. That thread gives each caller to the
+// listener whose stream id it named, and whose passphrase it has shown.
 
-#include <map>
+#include <deque>
+#include <memory>
 #include <optional>
 
-#include "os/io/srt_peers.h"
 #include "os/io/srt_screen.h"
-#include "os/io/srt_socket.h"
-#include "os/net/udp_receiver.h"
 
 namespace lockstep::io {
 
+class SrtPort;
+
+/// No call but the destructor blocks. The port is opened, and opened again, by its own thread.
 class SrtListener {
  public:
+  /// `worker` is told of refusals, and is demanded for each caller.
   SrtListener(const StreamUrl& url, Worker& worker);
   ~SrtListener();
   SrtListener(const SrtListener&) = delete;
   SrtListener& operator=(const SrtListener&) = delete;
 
-  [[nodiscard]] std::string describe() const {
-    return "listening on " + place_.address.to_string();
-  }
-  /// A caller that is waiting. Call it many times a second. It also warns of refused ones, and
-  /// throws if its place has moved.
+  /// A caller that is waiting.
   std::optional<SrtSocket> accept();
+  /// It has no connection, as at first. Until the next caller, the worker's health is the port's.
+  void rest();
+  /// Asks its worker to hang up on those who are connected now. They may call again.
+  void dismiss();
+  bool take_dismissal();
+  /// Starts the port's thread if the host refused that before.
+  void review();
+  /// It takes no more callers, and the port closes with its last listener.
+  void close();
+  /// After close(): whether the destructor would not have to wait.
+  [[nodiscard]] bool has_closed() const;
 
  private:
-  struct Door {
-    Door(const Place& place, bool shared);
+  friend class SrtPort;
 
-    UdpSocket socket;
-    UdpReceiver receiver{socket};
-  };
-
-  void listen_on(const Address& address);
-  void open_called_addresses(Door& door);
-  void open_address(const Address& called);
-  void warn_of_refusal();
-
-  StreamUrl url_;
+  SrtScreen::Stream stream_;
   Worker& worker_;
-  Place place_;
-  /// The port may be held by another of our sockets.
-  bool shares_port_ = false;
-  std::optional<Door> door_;
-  SrtScreen screen_{url_.stream_id};
-  std::map<Address, SrtSocket> sockets_;
-  /// For each of the sockets.
-  std::map<Address, SrtPeers> peers_;
+  std::shared_ptr<SrtPort> port_;
+  // These need the port's lock.
+  std::deque<SrtSocket> callers_;
+  bool is_resting_ = true;
+  bool is_dismissed_ = false;
 };
 
 }  // namespace lockstep::io

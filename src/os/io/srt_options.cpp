@@ -67,6 +67,24 @@ void read_srt_tuning(StreamUrl& url, const Option& option) {
   }
 }
 
+/// Returns whether the option says who may call.
+bool read_srt_admission(StreamUrl& url, const Option& option) {
+  if (option.key == "receivers") {
+    if (url.is_input) fail("remove receivers: an input has none");
+    url.most_receivers = option.number(1, kMostSrtReceivers);
+    return true;
+  }
+  if (option.key != "allow") return false;
+  std::string_view rest = option.value;
+  do {
+    const std::optional<Subnet> subnet = Subnet::parse(split(rest, ',').first);
+    if (!subnet) fail("allow must list {}", kSubnetRule);
+    url.allowed.push_back(*subnet);
+    rest = split(rest, ',').second;
+  } while (!rest.empty());
+  return true;
+}
+
 void read_srt_option(StreamUrl& url, const Option& option) {
   const auto& [key, value] = option;
   if (key == "mode") {
@@ -114,9 +132,15 @@ void check_srt(const StreamUrl& url) {
 }  // namespace
 
 void read_srt_options(StreamUrl& url, std::span<const Option> options) {
+  std::string_view for_listener;
   for (const Option& option : options) {
-    if (!read_srt_room(url, option)) read_srt_option(url, option);
+    if (read_srt_admission(url, option)) {
+      for_listener = option.key;
+    } else if (!read_srt_room(url, option)) {
+      read_srt_option(url, option);
+    }
   }
+  if (!url.listener && !for_listener.empty()) fail("remove {}: it is for a listener", for_listener);
   check_srt(url);
 }
 

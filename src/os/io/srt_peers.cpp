@@ -17,8 +17,12 @@ namespace {
 constexpr Duration kLongestQuiet = 5s;
 constexpr Duration kHangUpEvery = 100ms;
 constexpr int kHangUps = 10;
-constexpr size_t kMostConnections = 64;
-constexpr int kMostCopiesAtOnce = 256;
+constexpr size_t kMostConnections = 1024;
+constexpr size_t kMostCalled = 64;
+/// About as many as the socket's buffer holds.
+constexpr int kMostCopiesAtOnce = 8192;
+constexpr Duration kTendEvery = 10ms;
+constexpr Duration kAnswerTakes = 200ms;
 
 constexpr size_t kUdpHeaderBytes = 8;
 constexpr size_t kSrtHeaderBytes = 16;
@@ -123,10 +127,21 @@ std::shared_ptr<SrtPeers> SrtPeers::of_shared_port(const Address& own, const Add
     if (!socket) return nullptr;
     ports[own] = peers = std::make_shared<SrtPeers>(*std::move(socket));
   }
-  const std::lock_guard lock(peers->mutex_);
-  if (peers->called_.size() == kMostConnections) peers->called_.erase(peers->called_.begin());
-  peers->called_.insert(called);
+  peers->note_call(called);
   return peers;
+}
+
+void SrtPeers::note_call(const Address& called) {
+  const std::lock_guard own_lock(mutex_);
+  if (called_.size() == kMostCalled && !called_.contains(called)) called_.erase(called_.begin());
+  called_.insert(called);
+}
+
+void SrtPeers::expect(LocalTime now, const Address& caller) {
+  const std::lock_guard own_lock(mutex_);
+  if (expected_.size() == kMostConnections) return;
+  expected_[caller] = {now + kAnswerTakes};
+  make_copies(true);
 }
 
 SrtPeers::~SrtPeers() {
@@ -136,14 +151,24 @@ SrtPeers::~SrtPeers() {
   for (const auto& [connection, sent] : present_) book.present.erase(connection);
 }
 
-void SrtPeers::tend(LocalTime now) {
-  const std::lock_guard own_lock(mutex_);
+void SrtPeers::read_copies(LocalTime now) {
   std::array<std::uint8_t, 2048> copy{};
   for (int copies = 0; copies < kMostCopiesAtOnce; ++copies) {
     const ssize_t size = recv(socket_.descriptor(), copy.data(), copy.size(), MSG_ERRQUEUE);
     if (size < 0) break;
     note_sent(now, ByteView(copy).first(size));
   }
+}
+
+void SrtPeers::tend_if_due(LocalTime now) {
+  if (now < tended_at_.load() + kTendEvery) return;
+  tended_at_ = now;
+  tend(now);
+}
+
+void SrtPeers::tend(LocalTime now) {
+  const std::lock_guard own_lock(mutex_);
+  read_copies(now);
   follow_receivers(now);
   {
     const std::lock_guard lock(book.mutex);
@@ -178,7 +203,10 @@ SrtPeers::Hold SrtPeers::hold(LocalTime now, const Address& receiver) {
   std::erase_if(present_, is_there);
   Hold hold = std::make_shared<const Address>(receiver);
   receivers_.insert_or_assign(receiver, Receiver{hold, now + kLongestQuiet});
-  make_copies(true);
+  if (expected_.contains(receiver)) read_copies(now);
+  if (const auto answered = expected_.extract(receiver); answered && answered.mapped().connection)
+    present_[*answered.mapped().connection] = now;
+  follow_receivers(now);
   return hold;
 }
 
@@ -196,7 +224,10 @@ void SrtPeers::follow_receivers(LocalTime now) {
     receiver->second.sought_until = kLongAgo;
   }
   const auto is_sought = [now](const auto& one) { return now < one.second.sought_until; };
-  make_copies(receivers_.empty() || std::ranges::any_of(receivers_, is_sought));
+  std::erase_if(expected_, [now](const auto& one) { return one.second.until < now; });
+  const auto is_unanswered = [](const auto& one) { return !one.second.connection; };
+  make_copies(receivers_.empty() || std::ranges::any_of(receivers_, is_sought) ||
+              std::ranges::any_of(expected_, is_unanswered));
 }
 
 void SrtPeers::note_sent(LocalTime now, ByteView packet) {
@@ -207,7 +238,11 @@ void SrtPeers::note_sent(LocalTime now, ByteView packet) {
   if (!sent || sent->type == kShutdown) return;
   former_.erase(sent->connection);
   // Any stranger is answered a handshake, and must not fill the list or keep the disk busy.
-  if (sent->type == kHandshake) return;
+  if (sent->type == kHandshake) {
+    const auto expected = expected_.find(sent->connection.peer);
+    if (expected != expected_.end()) expected->second.connection = sent->connection;
+    return;
+  }
   if (present_.size() < kMostConnections || present_.contains(sent->connection)) {
     present_[sent->connection] = now;
   }

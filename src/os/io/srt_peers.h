@@ -8,6 +8,7 @@
 // libsrt does not tell it. So it is read from the copies of sent packets with which the kernel
 // returns their time stamps. Where the kernel gives none, the peer waits as it would anyway.
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <optional>
@@ -51,6 +52,13 @@ class SrtPeers {
 
   /// Call it many times a second. It never blocks.
   void tend(LocalTime now);
+  /// The same for each of the many calls that may share it.
+  void tend_if_due(LocalTime now);
+  /// The socket is about to call that peer too.
+  void note_call(const Address& called);
+  /// That caller is about to be answered, and the answer bears its id. The next packet to it may be
+  /// a second away, and a hub could not copy all that it sends to the others meanwhile.
+  void expect(LocalTime now, const Address& caller);
   /// For a connection that has just been made. Copies take room from what the socket
   /// receives, so while it has such receivers they are made only until each one's id is known.
   [[nodiscard]] Hold hold(LocalTime now, const Address& receiver);
@@ -61,7 +69,13 @@ class SrtPeers {
     LocalTime sought_until;
   };
 
+  struct Expected {
+    LocalTime until;
+    std::optional<SrtConnection> connection;
+  };
+
   void make_copies(bool wanted);
+  void read_copies(LocalTime now);
   void follow_receivers(LocalTime now);
   void note_sent(LocalTime now, ByteView packet);
   void hang_up_on_former(LocalTime now);
@@ -76,6 +90,8 @@ class SrtPeers {
   std::map<SrtConnection, int> former_;
   LocalTime hang_up_at_ = kLongAgo;
   std::map<Address, Receiver> receivers_;
+  std::map<Address, Expected> expected_;
+  std::atomic<LocalTime> tended_at_ = kLongAgo;
   bool makes_copies_ = false;
 };
 

@@ -14,7 +14,7 @@ namespace {
 
 /// An encoder that reconnects leaves its old connection behind for five seconds.
 constexpr size_t kMostConnections = 8;
-constexpr int kWaitMs = 20;
+constexpr Duration kLongestWait = 20ms;
 constexpr Duration kLookAtTailEvery = 1ms;
 constexpr Duration kTailSlack = 100ms;
 constexpr Duration kCallEvery = 100ms;
@@ -24,16 +24,12 @@ constexpr std::uint32_t kSequenceMask = 0x7fffffff;
 class SrtReader {
  public:
   SrtReader(Worker& worker, const ChunkHandler& deliver) : worker_(worker), unwrapper_(deliver) {}
-  ~SrtReader() { srt_epoll_release(poller_); }
-  SrtReader(const SrtReader&) = delete;
-  SrtReader& operator=(const SrtReader&) = delete;
 
   void add(SrtSocket socket) {
     if (connections_.size() == kMostConnections) {
       connections_.erase(std::ranges::min_element(connections_, {}, &Connection::heard));
     }
-    const int events = int{SRT_EPOLL_IN} | int{SRT_EPOLL_ERR};
-    srt_checked(srt_epoll_add_usock(poller_, socket.id(), &events), "cannot poll");
+    poller_.add(socket.id(), SRT_EPOLL_IN);
     worker_.report_working("connected to " + socket.describe(SRTO_RCVLATENCY));
     const LocalTime now = local_now();
     const Duration latency = socket.latency(SRTO_RCVLATENCY);
@@ -60,9 +56,8 @@ class SrtReader {
 
   /// Waits a moment for something to happen, and reads all that there is.
   void read() {
-    SRT_EPOLL_EVENT event{};
     if (has_tail()) worker_.wait(local_now() + kLookAtTailEvery);
-    srt_epoll_uwait(poller_, &event, 1, has_tail() ? 0 : kWaitMs);
+    poller_.wait(has_tail() ? 0ms : kLongestWait);
     const LocalTime before_reading = local_now();
     backlog_.note_awake(before_reading);
     for (auto connection = connections_.begin(); connection != connections_.end();) {
@@ -100,7 +95,7 @@ class SrtReader {
   bool awaits_tail(Connection& connection, LocalTime now) {
     if (!connection.has_ended()) {
       connection.ended = now;
-      srt_epoll_remove_usock(poller_, connection.socket.id());
+      poller_.remove(connection.socket.id());
     }
     if (!connection.socket.holds_packets()) return false;
     if (now < connection.ended + connection.latency + kTailSlack) return true;
@@ -140,7 +135,7 @@ class SrtReader {
   RtpUnwrapper unwrapper_;
   Backlog backlog_{local_now()};
   SenderLock lock_{[this](Chunk chunk) { unwrapper_.add(std::move(chunk)); }};
-  int poller_ = open_srt_poller();
+  SrtPoller poller_;
   std::vector<Connection> connections_;
 };
 
@@ -169,7 +164,8 @@ void read_srt(const StreamUrl& url, Worker& worker, const ChunkHandler& deliver)
 
   SrtListener listener(url, worker);
   while (!worker.stopping()) {
-    if (!reader.connected()) worker.report_working(listener.describe());
+    if (!reader.connected()) listener.rest();
+    listener.review();
     reader.read();
     while (std::optional<SrtSocket> caller = listener.accept()) reader.add(std::move(*caller));
   }

@@ -1,69 +1,175 @@
 #include "os/io/srt_screen.h"
 
+#include <fmt/format.h>
 #include <srt/access_control.h>
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 
-#include "os/io/srt_socket.h"
+#include "os/net/os_clock.h"
 #include "os/net/socket_address.h"
 
 namespace lockstep::io {
 namespace {
 
-struct Entry {
-  std::string stream_id;
-  std::optional<SrtScreen::Refusal> refusal;
-};
+constexpr size_t kMostRefusalsKept = 64;
 
 /// Never held during a call into libsrt, which holds locks of its own when it calls us.
-std::mutex entries_mutex;
-std::map<const void*, Entry> entries;
+InheritingMutex screens_mutex;
 
-bool lets_pass(const void* key, std::string_view stream_id) {
-  const std::lock_guard lock(entries_mutex);
-  const auto entry = entries.find(key);
-  return entry != entries.end() &&
-         (entry->second.stream_id.empty() || entry->second.stream_id == stream_id);
+std::string explain_own_refusal(int reason) {
+  if (reason == SRT_REJ_BADSECRET) return "its passphrase does not match";
+  if (reason == SRT_REJ_UNSECURE) return "its passphrase does not match, as only one side has one";
+  return reason == SRT_REJ_FILTER ? explain_srt_refusal(reason) : srt_rejectreason_str(reason);
 }
 
-void note_refusal(const void* key, const SrtScreen::Refusal& refusal) {
-  const std::lock_guard lock(entries_mutex);
-  if (const auto entry = entries.find(key); entry != entries.end()) entry->second.refusal = refusal;
-}
-
-int judge(void* key, SRTSOCKET caller, int /*version*/, const sockaddr* from,
-          const char* stream_id) {
-  const Address address = address_of(*from);
-  if (lets_pass(key, stream_id)) {
-    on_srt_refusal([key, address](int reason) { note_refusal(key, {address, reason}); });
-    return 0;
-  }
-  on_srt_refusal({});
-  note_refusal(key, {address, SRT_REJX_FORBIDDEN});
-  srt_setrejectreason(caller, SRT_REJX_FORBIDDEN);
-  return -1;
+bool allows(const StreamUrl& url, const Address& from) {
+  return url.allowed.empty() ||
+         std::ranges::any_of(url.allowed, [&](const Subnet& one) { return one.contains(from); });
 }
 
 }  // namespace
 
-SrtScreen::SrtScreen(const std::string& stream_id) {
-  const std::lock_guard lock(entries_mutex);
-  entries[this].stream_id = stream_id;
+/// All of it needs the lock.
+struct SrtScreen::State {
+  /// By id, the oldest first.
+  std::multimap<std::string, Stream, std::less<>> streams;
+  /// The calls that were let through, until libsrt has accepted or refused them.
+  std::map<SRTSOCKET, std::pair<Stream, LocalTime>> admitted;
+  std::map<std::string, std::shared_ptr<const bool>> seats;
+  std::vector<Refusal> refusals;
+
+  [[nodiscard]] Stream find(std::string_view id) const {
+    for (const std::string_view wanted : {id, std::string_view{}}) {
+      if (const auto [first, end] = streams.equal_range(wanted); first != end)
+        return std::prev(end)->second;
+    }
+    return nullptr;
+  }
+
+  /// Each receiver holds a copy. A hub's taker has its seats for all of its streams together.
+  const std::shared_ptr<const bool>& seat_of(const StreamUrl& url) {
+    auto& seat = seats[url.is_hub_stream ? "site " + url.site : "id " + url.stream_id];
+    if (!seat) seat = std::make_shared<const bool>();
+    return seat;
+  }
+
+  void refuse(Refusal refusal) {
+    if (refusals.size() < kMostRefusalsKept) refusals.push_back(std::move(refusal));
+  }
+
+  /// Notes the refusal if it is.
+  bool is_full(const Stream& stream, const Address& from) {
+    if (stream->is_input || seat_of(*stream).use_count() <= stream->most_receivers) return false;
+    refuse({from, stream,
+            fmt::format("the limit is {} receiver{}", stream->most_receivers,
+                        stream->most_receivers == 1 ? "" : "s")});
+    return true;
+  }
+
+  /// Returns what to tell a caller that is refused, or 0.
+  int objection(const Stream& stream, const Address& from) {
+    if (!stream) {
+      refuse({from, stream, "its stream id does not match"});
+      return SRT_REJX_FORBIDDEN;
+    }
+    if (!allows(*stream, from)) {
+      refuse({from, stream, "its address is not allowed"});
+      return SRT_REJX_UNAUTHORIZED;
+    }
+    return is_full(stream, from) ? SRT_REJX_OVERLOAD : 0;
+  }
+};
+
+namespace {
+
+/// What a listening socket's key stands for.
+struct Post {
+  std::weak_ptr<SrtScreen::State> screen;
+  std::weak_ptr<SrtPeers> peers;
+};
+
+std::map<const void*, Post> posts;
+
+int turn_away(SRTSOCKET caller, int reason) {
+  srt_setrejectreason(caller, reason);
+  return -1;
 }
 
-SrtScreen::~SrtScreen() {
-  const std::lock_guard lock(entries_mutex);
-  entries.erase(this);
+// libsrt takes an exception for a refusal.
+int judge(void* key, SRTSOCKET caller, int /*version*/, const sockaddr* from, const char* id) {
+  on_srt_refusal({});
+  const Address address = address_of(*from);
+  std::unique_lock lock(screens_mutex);
+  const Post post = posts.contains(key) ? posts.at(key) : Post{};
+  const std::shared_ptr<SrtScreen::State> screen = post.screen.lock();
+  const SrtScreen::Stream stream = screen ? screen->find(id) : nullptr;
+  const int objection = screen ? screen->objection(stream, address) : SRT_REJX_DOWN;
+  if (objection == 0) screen->admitted[caller] = {stream, local_now()};
+  lock.unlock();
+  if (objection != 0) return turn_away(caller, objection);
+
+  on_srt_refusal([post, stream, address, caller](int reason) {
+    const std::lock_guard later(screens_mutex);
+    if (const auto still = post.screen.lock()) {
+      still->admitted.erase(caller);
+      still->refuse({address, stream, explain_own_refusal(reason)});
+    }
+  });
+  set_srt_options(caller, *stream);
+  if (const auto peers = stream->is_input ? nullptr : post.peers.lock())
+    peers->expect(local_now(), address);
+  return 0;
 }
 
-void SrtScreen::guard(SRTSOCKET socket, std::string_view failure) {
-  srt_checked(srt_listen_callback(socket, judge, this), failure);
+}  // namespace
+
+SrtScreen::SrtScreen() : state_(std::make_shared<State>()) {}
+
+SrtScreen::~SrtScreen() = default;
+
+void SrtScreen::add(Stream stream) {
+  const std::lock_guard lock(screens_mutex);
+  const std::string id = stream->stream_id;
+  state_->streams.emplace(id, std::move(stream));
 }
 
-std::optional<SrtScreen::Refusal> SrtScreen::take_refusal() {
-  const std::lock_guard lock(entries_mutex);
-  return std::exchange(entries.at(this).refusal, std::nullopt);
+void SrtScreen::remove(const Stream& stream) {
+  const std::lock_guard lock(screens_mutex);
+  const auto [first, end] = state_->streams.equal_range(stream->stream_id);
+  const auto own = std::find_if(first, end, [&](const auto& one) { return one.second == stream; });
+  if (own != end) state_->streams.erase(own);
+}
+
+void SrtScreen::guard(SRTSOCKET socket, const std::shared_ptr<SrtPeers>& peers,
+                      std::string_view failure) {
+  {
+    const std::lock_guard lock(screens_mutex);
+    std::erase_if(posts, [](const auto& post) { return post.second.peers.expired(); });
+    posts[peers.get()] = {state_, peers};
+  }
+  srt_checked(srt_listen_callback(socket, judge, peers.get()), failure);
+}
+
+SrtScreen::Stream SrtScreen::seat(SrtSocket& caller) {
+  const std::lock_guard lock(screens_mutex);
+  const auto call = state_->admitted.extract(caller.id());
+  if (call.empty()) return nullptr;
+  const Stream& stream = call.mapped().first;
+  // Several may have called for the last seat at once.
+  if (state_->find(stream->stream_id) != stream || state_->is_full(stream, caller.peer()))
+    return nullptr;
+  caller.keep(state_->seat_of(*stream));
+  return stream;
+}
+
+std::vector<SrtScreen::Refusal> SrtScreen::take_refusals() {
+  const std::lock_guard lock(screens_mutex);
+  // libsrt does not tell of every call that comes to nothing.
+  const LocalTime stale = local_now() - 10s;
+  std::erase_if(state_->admitted, [stale](const auto& one) { return one.second.second < stale; });
+  return std::exchange(state_->refusals, {});
 }
 
 }  // namespace lockstep::io

@@ -1,36 +1,53 @@
 #pragma once
 
-// Judges a listener's calls on libsrt's threads, and keeps the last refusal for ours.
+// Judges the calls to one port on libsrt's threads: which stream a caller asks for, whether it may
+// have that, and with which passphrase. It keeps its verdicts for our thread.
 //
-// Those threads may outlive a listener, since the next one on its port inherits them. So they hold
-// only a key, and look it up under a lock.
+// libsrt's threads may outlive a port, so they hold only a key, and look it up under a lock.
 
 #include <srt/srt.h>
 
-#include <optional>
+#include <memory>
 #include <string>
+#include <vector>
 
 #include "core/base/address.h"
+#include "os/io/srt_socket.h"
 
 namespace lockstep::io {
 
 class SrtScreen {
  public:
+  /// One listener's URL. Two that are equal are still two streams.
+  using Stream = std::shared_ptr<const StreamUrl>;
   struct Refusal {
     Address from;
-    /// As libsrt numbers them.
-    int reason = 0;
+    /// Null if no stream has the id.
+    Stream stream;
+    std::string reason;
   };
 
-  /// An empty `stream_id` lets every one pass.
-  explicit SrtScreen(const std::string& stream_id);
+  SrtScreen();
   ~SrtScreen();
   SrtScreen(const SrtScreen&) = delete;
   SrtScreen& operator=(const SrtScreen&) = delete;
 
-  /// For a socket that does not listen yet. Throws `failure` if it cannot.
-  void guard(SRTSOCKET socket, std::string_view failure);
-  std::optional<Refusal> take_refusal();
+  /// Of two with one id, as in a reload, the later gets the callers. One with no id gets those that
+  /// no other does.
+  void add(Stream stream);
+  void remove(const Stream& stream);
+
+  /// For a socket that does not listen yet, and its record. Throws `failure` if it cannot.
+  void guard(SRTSOCKET socket, const std::shared_ptr<SrtPeers>& peers, std::string_view failure);
+  /// Seats a caller that libsrt has accepted, and returns the stream whose passphrase it has shown.
+  /// Null if that has gone, or has no seat left.
+  Stream seat(SrtSocket& caller);
+  std::vector<Refusal> take_refusals();
+
+  struct State;
+
+ private:
+  std::shared_ptr<State> state_;
 };
 
 }  // namespace lockstep::io

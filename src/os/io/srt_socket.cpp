@@ -9,6 +9,7 @@
 #include <charconv>
 #include <csignal>
 
+#include "os/io/srt_call_ports.h"
 #include "os/io/srt_tuning.h"
 #include "os/net/os_clock.h"
 #include "os/net/socket_address.h"
@@ -23,6 +24,7 @@ constexpr int kMostPacketsASecond = 20'000;
 constexpr Duration kRaisedLatency = 1s;
 /// IP, UDP and SRT, as libsrt counts them.
 constexpr int kHeaderBytes = 44;
+constexpr int kMoreForIpv6 = 20;
 
 /// For the call that this thread of libsrt's is judging.
 thread_local std::function<void(int reason)> on_refusal;
@@ -68,6 +70,11 @@ void start_library() { static const Library kLibrary; }
 SRTSOCKET create_socket() {
   start_library();
   return srt_checked(srt_create_socket(), "cannot open an SRT socket");
+}
+
+int create_poller() {
+  start_library();
+  return srt_checked(srt_epoll_create(), "cannot poll");
 }
 
 void set_option(SRTSOCKET socket, SRT_SOCKOPT option, const void* value, size_t size) {
@@ -122,33 +129,13 @@ std::int32_t option(SRTSOCKET socket, SRT_SOCKOPT name) {
   return value;
 }
 
-/// Tells when a call has been answered or has failed. Its socket's state does not: that reads as
-/// broken for a moment while libsrt takes the answer.
-class CallWatch {
- public:
-  explicit CallWatch(SRTSOCKET socket) {
-    const int events = int{SRT_EPOLL_OUT} | int{SRT_EPOLL_ERR};
-    if (srt_epoll_add_usock(poller_, socket, &events) == 0) return;
-    srt_epoll_release(poller_);
-    throw std::runtime_error("cannot poll");
-  }
-  ~CallWatch() { srt_epoll_release(poller_); }
-  CallWatch(const CallWatch&) = delete;
-  CallWatch& operator=(const CallWatch&) = delete;
-
-  [[nodiscard]] bool ends_within(Duration wait) const {
-    SRT_EPOLL_EVENT event{};
-    return srt_epoll_uwait(poller_, &event, 1, wait / 1ms) != 0;
-  }
-
- private:
-  int poller_ = open_srt_poller();
-};
-
 }  // namespace
 
 // libsrt does nothing if it has not started, or has stopped already.
-void stop_srt_library() { srt_cleanup(); }
+void stop_srt_library() {
+  close_srt_call_ports();
+  srt_cleanup();
+}
 
 int srt_packets_for(const StreamUrl& url, Duration latency) {
   return std::max(static_cast<int>(kMostPacketsASecond * to_seconds(latency + 2s)),
@@ -160,17 +147,24 @@ std::string explain_srt_refusal(int reason) {
   if (reason == SRT_REJ_BADSECRET) return "the passphrase is wrong";
   if (reason == SRT_REJ_UNSECURE) return "only one side has a passphrase";
   if (reason == SRT_REJ_FILTER) return "the two sides' packetfilter options do not agree";
+  if (reason == SRT_REJX_UNAUTHORIZED) return "the listener does not allow this caller";
+  if (reason == SRT_REJX_OVERLOAD) return "the listener has as many callers as it takes";
   if (reason == SRT_REJ_PEER || reason >= SRT_REJC_PREDEFINED) {
     return "the listener refuses (check the stream id)";
   }
   return srt_rejectreason_str(reason);
 }
 
-int open_srt_poller() {
-  start_library();
-  const int poller = srt_checked(srt_epoll_create(), "cannot poll");
-  srt_epoll_set(poller, SRT_EPOLL_ENABLE_EMPTY);
-  return poller;
+SrtPoller::SrtPoller() : id_(create_poller()) { srt_epoll_set(id_, SRT_EPOLL_ENABLE_EMPTY); }
+
+void SrtPoller::add(SRTSOCKET socket, SRT_EPOLL_OPT event) const {
+  const int events = int{event} | int{SRT_EPOLL_ERR};
+  srt_checked(srt_epoll_add_usock(id_, socket, &events), "cannot poll");
+}
+
+bool SrtPoller::wait(Duration longest) const {
+  SRT_EPOLL_EVENT event{};
+  return srt_epoll_uwait(id_, &event, 1, longest / 1ms) != 0;
 }
 
 void on_srt_refusal(std::function<void(int reason)> handler) { on_refusal = std::move(handler); }
@@ -185,29 +179,34 @@ int srt_checked(int result, std::string_view what) {
       fmt::format("{}: {}", what, error != 0 ? srt_getlasterror_str() : "failed"));
 }
 
-SrtSocket::SrtSocket(const StreamUrl& url) : SrtSocket(create_socket(), {}) {
-  set_option(id_, SRTO_RCVSYN, 0);
-  set_option(id_, SRTO_SNDSYN, 0);
-  set_option(id_, SRTO_IPV6ONLY, 0);
-  set_buffers(id_, url);
-  set_option(id_, SRTO_LATENCY, static_cast<std::int32_t>(url.latency / 1ms));
+void set_srt_options(SRTSOCKET socket, const StreamUrl& url) {
+  set_option(socket, SRTO_RCVSYN, 0);
+  set_option(socket, SRTO_SNDSYN, 0);
+  set_option(socket, SRTO_IPV6ONLY, 0);
+  set_buffers(socket, url);
+  set_option(socket, SRTO_LATENCY, static_cast<std::int32_t>(url.latency / 1ms));
   if (url.srt_back_latency) {
-    set_option(id_, url.is_input ? SRTO_PEERLATENCY : SRTO_RCVLATENCY,
+    set_option(socket, url.is_input ? SRTO_PEERLATENCY : SRTO_RCVLATENCY,
                static_cast<std::int32_t>(*url.srt_back_latency / 1ms));
   }
-  set_option(id_, SRTO_PASSPHRASE, url.passphrase);
-  if (url.key_bytes) set_option(id_, SRTO_PBKEYLEN, *url.key_bytes);
-  if (url.ttl) set_option(id_, SRTO_IPTTL, *url.ttl);
-  if (url.tos) set_option(id_, SRTO_IPTOS, *url.tos);
-  if (!url.listener) set_option(id_, SRTO_STREAMID, url.stream_id);
+  set_option(socket, SRTO_PASSPHRASE, url.passphrase);
+  if (url.key_bytes) set_option(socket, SRTO_PBKEYLEN, *url.key_bytes);
+  if (url.ttl) set_option(socket, SRTO_IPTTL, *url.ttl);
+  if (url.tos) set_option(socket, SRTO_IPTOS, *url.tos);
+  if (!url.listener) set_option(socket, SRTO_STREAMID, url.stream_id);
   const std::string& filter = url.srt_packet_filter;
   if (!filter.empty()) {
-    set_named("packetfilter; write it as in fec,cols:10,rows:5,layout:even", id_, SRTO_PACKETFILTER,
-              filter.data(), filter.size());
+    set_named("packetfilter; write it as in fec,cols:10,rows:5,layout:even", socket,
+              SRTO_PACKETFILTER, filter.data(), filter.size());
   }
   const auto payload_bytes = static_cast<std::int32_t>(url.datagram_bytes);
-  set_named("pkt_size", id_, SRTO_PAYLOADSIZE, &payload_bytes, sizeof payload_bytes);
-  for (const auto& [place, value] : url.srt_tunings) set_tuning(id_, kSrtTunings.at(place), value);
+  set_named("pkt_size", socket, SRTO_PAYLOADSIZE, &payload_bytes, sizeof payload_bytes);
+  for (const auto& [place, value] : url.srt_tunings)
+    set_tuning(socket, kSrtTunings.at(place), value);
+}
+
+SrtSocket::SrtSocket(const StreamUrl& url) : SrtSocket(create_socket(), {}) {
+  set_srt_options(id_, url);
 }
 
 UdpSocket SrtSocket::bind(const Place& place, bool shared, std::string_view failure) const {
@@ -229,7 +228,7 @@ SrtSocket& SrtSocket::operator=(SrtSocket other) noexcept {
   std::swap(id_, other.id_);
   peer_ = other.peer_;
   std::swap(record_, other.record_);
-  std::swap(hold_, other.hold_);
+  std::swap(kept_, other.kept_);
   return *this;
 }
 
@@ -239,19 +238,29 @@ SrtSocket SrtSocket::call(const StreamUrl& url, Worker& worker,
   const Place place = worker.locate(url);
   socket.peer_ = place.address;
   const std::string failure = "cannot call from " + place.own.to_string();
-  if (place.interface == 0 && place.own.port != 0) {
-    // This way several callers can have one port.
-    const SocketAddress own(place.own);
+  // This way several callers can have one port.
+  const auto share = [&](const Address& port) {
+    const SocketAddress own(port);
     srt_checked(srt_bind(socket.id_, own.get(), static_cast<int>(own.size())), failure);
+  };
+  if (place.own.port == 0) {
+    const SrtCallPort port = lease_srt_call_port(url, place, failure);
+    share(port.own);
+    socket.record_ = port.record;
+    socket.keep(port.lease);
+  } else if (place.interface == 0) {
+    share(place.own);
     socket.record_ = SrtPeers::of_shared_port(place.own, socket.peer_);
   } else {
     UdpSocket port = socket.bind(place, /*shared=*/false, failure);
     socket.record_ = std::make_shared<SrtPeers>(std::move(port), socket.peer_);
   }
   const SocketAddress name(socket.peer_);
-  const CallWatch watch(socket.id_);
+  // The socket's state reads as broken for a moment while libsrt takes the answer.
+  const SrtPoller ending;
+  ending.add(socket.id_, SRT_EPOLL_OUT);
   srt_checked(srt_connect(socket.id_, name.get(), static_cast<int>(name.size())), "cannot call");
-  while (!watch.ends_within(meanwhile ? 0ms : 10ms) && !worker.stopping() &&
+  while (!ending.wait(meanwhile ? 0ms : 10ms) && !worker.stopping() &&
          srt_getrejectreason(socket.id_) == SRT_REJ_UNKNOWN) {
     socket.tend(local_now());
     if (meanwhile) meanwhile();
@@ -260,7 +269,7 @@ SrtSocket SrtSocket::call(const StreamUrl& url, Worker& worker,
     throw std::runtime_error("cannot call: " +
                              explain_srt_refusal(srt_getrejectreason(socket.id_)));
   }
-  if (socket.record_) socket.hold_ = socket.record_->hold(local_now(), socket.peer_);
+  if (socket.record_) socket.keep(socket.record_->hold(local_now(), socket.peer_));
   worker.note_answer();
   return socket;
 }
@@ -282,6 +291,10 @@ size_t SrtSocket::unconfirmed_packets() const { return option(id_, SRTO_SNDDATA)
 
 size_t SrtSocket::payload_bytes() const {
   return std::max(option(id_, SRTO_MSS) - kHeaderBytes, 1);
+}
+
+size_t SrtSocket::fitting_bytes() const {
+  return std::max(option(id_, SRTO_MSS) - kHeaderBytes - (peer_.is_v4() ? 0 : kMoreForIpv6), 1);
 }
 
 std::string SrtSocket::describe(SRT_SOCKOPT latency_option) const {

@@ -9,6 +9,7 @@
 #include <memory>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "core/base/address.h"
 #include "os/io/srt_peers.h"
@@ -26,14 +27,13 @@ class SrtSocket {
  public:
   /// With the URL's options set. Throws, as do the others here.
   explicit SrtSocket(const StreamUrl& url);
-  SrtSocket(SRTSOCKET accepted, const Address& peer, SrtPeers::Hold hold = {})
-      : id_(accepted), peer_(peer), hold_(std::move(hold)) {}
+  SrtSocket(SRTSOCKET accepted, const Address& peer) : id_(accepted), peer_(peer) {}
   ~SrtSocket();
   SrtSocket(SrtSocket&& other) noexcept
       : id_(std::exchange(other.id_, SRT_INVALID_SOCK)),
         peer_(other.peer_),
         record_(std::move(other.record_)),
-        hold_(std::move(other.hold_)) {}
+        kept_(std::move(other.kept_)) {}
   SrtSocket& operator=(SrtSocket other) noexcept;
 
   /// Waits until the call is answered or has failed. `meanwhile` takes the place of a short sleep.
@@ -46,8 +46,10 @@ class SrtSocket {
 
   /// Keeps a call on record for the next run, and ends the last run's. Call it many times a second.
   void tend(LocalTime now) {
-    if (record_) record_->tend(now);
+    if (record_) record_->tend_if_due(now);
   }
+  /// For what counts the connection for as long as it lasts.
+  void keep(std::shared_ptr<const void> token) { kept_.push_back(std::move(token)); }
 
   [[nodiscard]] SRTSOCKET id() const { return id_; }
   [[nodiscard]] const Address& peer() const { return peer_; }
@@ -62,20 +64,40 @@ class SrtSocket {
   [[nodiscard]] size_t unconfirmed_packets() const;
   /// What one packet carries, by the smaller `mss` of the two ends. libsrt splits a longer message.
   [[nodiscard]] size_t payload_bytes() const;
+  /// What fits within that `mss` in truth, since libsrt counts IPv4's header over IPv6 too.
+  [[nodiscard]] size_t fitting_bytes() const;
   [[nodiscard]] std::string describe(SRT_SOCKOPT latency_option) const;
 
  private:
   SRTSOCKET id_;
   Address peer_;
   std::shared_ptr<SrtPeers> record_;
-  SrtPeers::Hold hold_;
+  std::vector<std::shared_ptr<const void>> kept_;
 };
 
 /// How many packets of the usual size the fastest feed needs room for at that latency.
 int srt_packets_for(const StreamUrl& url, Duration latency);
 
-/// One of libsrt's, which waits even while it has no sockets.
-int open_srt_poller();
+/// For a socket that is not yet bound or connected. Throws.
+void set_srt_options(SRTSOCKET socket, const StreamUrl& url);
+
+/// Waits for any of its sockets, and even while it has none.
+class SrtPoller {
+ public:
+  SrtPoller();
+  ~SrtPoller() { srt_epoll_release(id_); }
+  SrtPoller(const SrtPoller&) = delete;
+  SrtPoller& operator=(const SrtPoller&) = delete;
+
+  /// For that event, or an error. Throws.
+  void add(SRTSOCKET socket, SRT_EPOLL_OPT event) const;
+  void remove(SRTSOCKET socket) const { srt_epoll_remove_usock(id_, socket); }
+  /// Returns false if the time ran out.
+  bool wait(Duration longest) const;
+
+ private:
+  int id_;
+};
 
 /// Has `handler` told why libsrt refuses the call that this thread of libsrt's is judging, if it
 /// does.

@@ -17,23 +17,21 @@
 namespace lockstep::io {
 namespace {
 
-constexpr size_t kMostReceivers = 16;
 constexpr Duration kTimeToRead = 30ms;
+/// So that the last frames are seen to have played while the receiver was still there.
+constexpr Duration kDismissalSlack = 100ms;
 constexpr std::int64_t kPacketsToJudge = 200;
 /// libsrt forgets a packet after this or the latency, as if it had been acknowledged.
 constexpr Duration kLeastKept = 1s;
 
 class SrtWriter : public OutputWriter {
  public:
-  SrtWriter(const StreamUrl& url, Worker& worker)
+  SrtWriter(const StreamUrl& url, Worker& worker, SrtListener* listener)
       : url_(url),
         worker_(worker),
-        sent_ahead_by_(url.ahead ? std::optional(url.latency) : std::nullopt) {
-    if (url.listener) {
-      listener_.emplace(url, worker);
-    } else {
-      receivers_.push_back(SrtSocket::call(url, worker));
-    }
+        sent_ahead_by_(url.ahead ? std::optional(url.latency) : std::nullopt),
+        listener_(listener) {
+    if (listener == nullptr) receivers_.push_back(SrtSocket::call(url, worker));
   }
 
   size_t send(const Piece& piece) override {
@@ -50,14 +48,7 @@ class SrtWriter : public OutputWriter {
   void tend() override {
     std::erase_if(receivers_, [](const SrtSocket& receiver) { return !receiver.connected(); });
     require_connection();
-    while (std::optional<SrtSocket> caller = listener_ ? listener_->accept() : std::nullopt) {
-      if (receivers_.size() < kMostReceivers) {
-        receivers_.push_back(std::move(*caller));
-      } else {
-        worker_.warn(fmt::format("refused {}: the limit is {} receivers",
-                                 caller->peer().to_string(), kMostReceivers));
-      }
-    }
+    if (listener_ != nullptr) follow_listener();
     std::erase_if(sends_, [this](const auto& one) {
       return std::ranges::count(receivers_, one.first, &SrtSocket::id) == 0;
     });
@@ -69,7 +60,7 @@ class SrtWriter : public OutputWriter {
       oldest_open = std::min(oldest_open, sends_[receiver.id()].arrears.oldest());
     }
     hopes_.erase(hopes_.begin(), hopes_.lower_bound(oldest_open));
-    worker_.report_working(describe());
+    if (!receivers_.empty()) worker_.report_working(describe());
   }
 
   [[nodiscard]] LocalTime next_wake() const override {
@@ -106,7 +97,7 @@ class SrtWriter : public OutputWriter {
   [[nodiscard]] Duration stamp_holds_for() const override { return stamp_holds_for_; }
 
   [[nodiscard]] std::string describe() const override {
-    if (receivers_.empty()) return listener_ ? listener_->describe() : "not connected";
+    if (receivers_.empty()) return "not connected";
     std::string text;
     for (const SrtSocket& receiver : receivers_) {
       text += (text.empty() ? "sending to " : ", and to ") + receiver.describe(SRTO_PEERLATENCY);
@@ -135,8 +126,22 @@ class SrtWriter : public OutputWriter {
     });
   }
 
+  void follow_listener() {
+    const LocalTime now = local_now();
+    if (listener_->take_dismissal()) hang_up_at_ = std::max(now, played_out_at()) + kDismissalSlack;
+    if (now >= hang_up_at_) {
+      receivers_.clear();
+      hang_up_at_ = kNever;
+    }
+    // A new caller waits until those who are dismissed have gone.
+    if (hang_up_at_ != kNever) return;
+    while (std::optional<SrtSocket> caller = listener_->accept())
+      receivers_.push_back(*std::move(caller));
+  }
+
   void require_connection() const {
-    if (!listener_ && receivers_.empty()) throw std::runtime_error("the connection has ended");
+    if (listener_ == nullptr && receivers_.empty())
+      throw std::runtime_error("the connection has ended");
   }
 
   void review(const SrtSocket& receiver) {
@@ -211,7 +216,7 @@ class SrtWriter : public OutputWriter {
   /// Returns false if the receiver is gone, or so far behind that its buffer is full.
   bool send_to(LocalTime now, const SrtSocket& receiver, ByteView bytes) {
     // Live mode promises its receivers one packet for each message.
-    const size_t fitting = receiver.payload_bytes() / ts::kPacketBytes * ts::kPacketBytes;
+    const size_t fitting = receiver.fitting_bytes() / ts::kPacketBytes * ts::kPacketBytes;
     const size_t message_bytes = std::clamp(fitting, ts::kPacketBytes, url_.datagram_bytes);
     const size_t room = srt_packets_for(url_, receiver.latency(SRTO_PEERLATENCY));
     if (receiver.unconfirmed_packets() * message_bytes > room * kRtpPayloadBytes) {
@@ -253,7 +258,9 @@ class SrtWriter : public OutputWriter {
   StreamUrl url_;
   Worker& worker_;
   std::optional<Duration> sent_ahead_by_;
-  std::optional<SrtListener> listener_;
+  /// Null for a caller.
+  SrtListener* listener_;
+  LocalTime hang_up_at_ = kNever;
   std::vector<SrtSocket> receivers_;
   std::map<SRTSOCKET, Sends> sends_;
   /// By when it was sent: how many of the witnesses may yet get each piece, or have it.
@@ -268,8 +275,9 @@ class SrtWriter : public OutputWriter {
 
 }  // namespace
 
-std::unique_ptr<OutputWriter> open_srt_writer(const StreamUrl& url, Worker& worker) {
-  return std::make_unique<SrtWriter>(url, worker);
+std::unique_ptr<OutputWriter> open_srt_writer(const StreamUrl& url, Worker& worker,
+                                              SrtListener* listener) {
+  return std::make_unique<SrtWriter>(url, worker, listener);
 }
 
 }  // namespace lockstep::io

@@ -11,6 +11,7 @@
 #include "core/crypto/credentials.h"
 #include "core/ts/packet.h"
 #include "os/io/place.h"
+#include "os/io/srt_tuning.h"
 #include "os/io/url_options.h"
 #include "os/net/socket_address.h"
 
@@ -268,7 +269,7 @@ class Parser {
     if (is_group(url_.host)) return;
     if (is_address(url_.interface)) url_.host = std::exchange(url_.interface, {});
     // A port that anyone could use stays on this machine unless the URL says otherwise.
-    const bool guarded = !url_.passphrase.empty() || !url_.sender.empty();
+    const bool guarded = !url_.passphrase.empty() || !url_.sender.empty() || !url_.allowed.empty();
     if (url_.host.empty())
       url_.host = guarded || open_ || !url_.interface.empty() ? "0.0.0.0" : "127.0.0.1";
     if (!is_every_address(url_.host) || guarded || open_) return;
@@ -348,10 +349,15 @@ bool may_bind_one_address(const StreamUrl& one, const StreamUrl& other) {
   return covers(*ones, *others) || covers(*others, *ones);
 }
 
+bool are_streams_of_one_port(const StreamUrl& one, const StreamUrl& other) {
+  return one.is_srt_listener() && other.is_srt_listener() && one.stream_id != other.stream_id &&
+         !one.stream_id.empty() && !other.stream_id.empty() && one.srt_port() == other.srt_port();
+}
+
 /// Each member of a group gets every datagram, and libsrt and UDP can send from one port for many.
 bool can_share_port(const StreamUrl& one, const StreamUrl& other) {
   const auto both = [&](const auto& holds) { return holds(one) && holds(other); };
-  return both([](const StreamUrl& url) {
+  return are_streams_of_one_port(one, other) || both([](const StreamUrl& url) {
            return url.listener && is_group(url.host) && url.shares_port.value_or(true);
          }) ||
          both([](const StreamUrl& url) {
@@ -361,6 +367,25 @@ bool can_share_port(const StreamUrl& one, const StreamUrl& other) {
 }
 
 }  // namespace
+
+StreamUrl StreamUrl::srt_port() const {
+  StreamUrl own{.transport = transport,
+                .is_input = is_input,
+                .interface = interface,
+                .listener = listener,
+                .ttl = ttl,
+                .tos = tos,
+                .least_socket_bytes = least_socket_bytes};
+  const size_t ipv6_only = find_srt_tuning("ipv6only").value_or(0);
+  if (srt_tunings.contains(ipv6_only)) own.srt_tunings[ipv6_only] = srt_tunings.at(ipv6_only);
+  if (!listener) return own;
+  own.name = "srt://" + HostPort{host, port}.to_string();
+  own.host = host;
+  own.port = port;
+  // A listener names the length before it hears which stream is wanted.
+  own.key_bytes = key_bytes;
+  return own;
+}
 
 std::optional<int> StreamUrl::port_contested_with(const StreamUrl& other) const {
   const std::optional<int> shared = port_bound_by_both(*this, other);
@@ -377,13 +402,15 @@ bool StreamUrl::may_share_peer(const StreamUrl& other) const {
     return false;
   }
   if (port == 0) return path.lexically_normal() == other.path.lexically_normal();
+  if (are_streams_of_one_port(*this, other)) return false;
   // A name may stand for any address.
   return listener || other.listener || !is_address(host) || !is_address(other.host) ||
          is_same_host(host, other.host);
 }
 
 bool StreamUrl::may_collide(const StreamUrl& other) const {
-  return may_share_peer(other) || port_bound_by_both(*this, other);
+  return may_share_peer(other) ||
+         (port_bound_by_both(*this, other) && !are_streams_of_one_port(*this, other));
 }
 
 bool StreamUrl::mixes_with(const StreamUrl& other) const {

@@ -10,15 +10,19 @@
 #include <string>
 #include <string_view>
 #include <tl/expected.hpp>
+#include <vector>
 
 #include "core/base/time.h"
 #include "core/fec/matrix.h"
 #include "core/selection/track_selection.h"
+#include "os/io/subnet.h"
 #include "os/rist/tuning.h"
 
 namespace lockstep {
 
 enum class Transport : std::uint8_t { kUdp, kRtp, kSrt, kRist, kStandardStream, kFile };
+
+inline constexpr int kMostSrtReceivers = 1000;
 
 /// Where a feed comes from or goes to.
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): grouped by meaning; there are few.
@@ -101,6 +105,12 @@ struct StreamUrl {
   std::string srt_packet_filter;
   /// The least that libsrt is given of packets in flight or held.
   int srt_least_packets = 0;
+  /// Who may call an SRT listener. Anyone may if it is empty.
+  std::vector<Subnet> allowed;
+  /// At an SRT listener.
+  int most_receivers = 16;
+  /// It is one of those that a hub makes for a [takers.NAME]. The URL does not say so.
+  bool is_hub_stream = false;
   /// The simple profile, and not the main one.
   bool rist_simple = false;
   rist::Tuning rist;
@@ -119,6 +129,9 @@ struct StreamUrl {
   [[nodiscard]] bool has_connection() const {
     return transport == Transport::kSrt || transport == Transport::kRist;
   }
+  [[nodiscard]] bool is_srt_listener() const { return transport == Transport::kSrt && listener; }
+  /// Only what an SRT port has once for all of its streams or calls.
+  [[nodiscard]] StreamUrl srt_port() const;
   /// From a frame's deadline to when this output is given it.
   [[nodiscard]] Duration shift() const { return ahead ? offset - latency : offset; }
 

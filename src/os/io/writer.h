@@ -12,6 +12,8 @@
 
 namespace lockstep::io {
 
+class SrtListener;
+
 /// What is to leave next.
 struct Piece {
   ByteView bytes;
@@ -82,7 +84,9 @@ struct FileInUse : std::runtime_error {
 // These may block, and throw when the output cannot be opened.
 
 std::unique_ptr<OutputWriter> open_udp_writer(const StreamUrl& url, Worker& worker);
-std::unique_ptr<OutputWriter> open_srt_writer(const StreamUrl& url, Worker& worker);
+/// It calls, unless it is given the `listener` whose callers it is to serve.
+std::unique_ptr<OutputWriter> open_srt_writer(const StreamUrl& url, Worker& worker,
+                                              SrtListener* listener = nullptr);
 /// It goes on with `flow`, or begins one there. A receiver throws away what it holds of a flow when
 /// another comes.
 std::unique_ptr<OutputWriter> open_rist_writer(const StreamUrl& url, Worker& worker,
