@@ -71,6 +71,7 @@ class ConfigReader {
     config_.revocations = read_signed<std::vector<ControlRecord>>(
         "revocations", R"("cup.revocations")", load_revocations);
     read_channel();
+    read_takers();
     read_services();
     top_.reject_unknown_keys();
     return std::move(config_);
@@ -87,6 +88,7 @@ class ConfigReader {
       // These open ports too, and call others.
       config_.viewers.reset();
       config_.channel.outputs.clear();
+      config_.takers.clear();
       config_.status = {};
       config_.listen_names = {.node = config_.listen_names.node};
     }
@@ -393,6 +395,20 @@ class ConfigReader {
     return has_outputs;
   }
 
+  void read_takers() {
+    const auto listen = find_for({Role::kEdge}, "srt_listen", R"(":9000")");
+    const auto tables =
+        find_for({Role::kEdge}, "takers", R"({ tv2 = { passphrase = "10-to-79-letters" } })");
+    if (tables) config_.takers = read_hub_takers(*tables, listen);
+    if (config_.takers.empty()) return;
+    const StreamUrl port = port_of(config_.takers.front());
+    std::string objection = port_objection(port, config_.channel.outputs);
+    for (const FeedConfig& feed : config_.feeds) {
+      if (objection.empty()) objection = port_objection(port, feed.outputs);
+    }
+    if (tables && !objection.empty()) listen.value_or(*tables).complain(objection);
+  }
+
   static void warn_of_filler(std::vector<StreamUrl>& outputs) {
     for (StreamUrl& url : outputs) {
       if (!url.fills || url.transport != Transport::kRtp) continue;
@@ -632,7 +648,7 @@ const FeedConfig* Config::find_feed(std::string_view feed) const {
 }
 
 bool Config::has_no_use_for(const FeedConfig& feed) const {
-  return feed.outputs.empty() && planned_at != UtcTime{} && !channel.exists && !viewers &&
+  return feed.outputs.empty() && planned_at != UtcTime{} && !has_channels() && !viewers &&
          !has_left_some_out &&
          std::ranges::any_of(feeds, [](const FeedConfig& other) { return !other.outputs.empty(); });
 }

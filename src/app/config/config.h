@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "app/config/hub.h"
 #include "app/config/lines.h"
 #include "app/config/status_settings.h"
 #include "app/viewers/settings.h"
@@ -104,6 +105,7 @@ struct Config {
   ChannelConfig channel;
   /// An input or output of the plan was refused, so a feed may lack one against the plan's will.
   bool has_left_some_out = false;
+  std::vector<HubTaker> takers;
   /// See sealed_feed.h. Those that were opened are among `feeds`.
   bool has_sealed_feeds = false;
   /// Names of feeds, the most important first.
@@ -125,6 +127,7 @@ struct Config {
   /// Whether a planned edge would give the feed to nothing, though it gives others to something.
   /// One with no output at all is yet to be wired, and draws its feeds so that the wall says so.
   [[nodiscard]] bool has_no_use_for(const FeedConfig& feed) const;
+  [[nodiscard]] bool has_channels() const { return channel.exists || !takers.empty(); }
   [[nodiscard]] Role role() const { return credentials.certificate.role; }
 };
 

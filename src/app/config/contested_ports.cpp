@@ -8,7 +8,7 @@ std::string port_objection(const StreamUrl& url, std::span<const StreamUrl> othe
   for (const StreamUrl& other : others) {
     const std::optional<int> port = &other != &url ? url.port_contested_with(other) : std::nullopt;
     if (!port) continue;
-    const bool may_share = url.is_srt_listener() && other.is_srt_listener();
+    const bool may_share = url.is_srt_listener() && other.is_srt_listener() && !url.is_hub_stream;
     return fmt::format("{} and {} {} {}; give each its own port, or its own address in numbers{}",
                        other.name, url.name, kCannotShare, *port,
                        may_share ? ", or else its own streamid, with the same address, interface, "

@@ -27,6 +27,10 @@ void take_outputs(Config& config, LocalOutputs local) {
   } else if (std::erase_if(config.channel.outputs, is_taken) > 0) {
     config.local.cautions.emplace_back("takes the address of an output of the channel");
   }
+  if (!config.takers.empty() && is_taken(port_of(config.takers.front()))) {
+    config.takers.clear();
+    config.local.cautions.emplace_back("takes the port of the takers");
+  }
   for (FeedConfig& feed : config.feeds) {
     const std::string& name = feed.settings.name;
     const auto own = std::ranges::find(local.feeds, name,

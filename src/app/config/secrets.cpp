@@ -33,7 +33,9 @@ bool holds_secret(const toml::table& root) {
     const toml::node& node = *waiting.back();
     waiting.pop_back();
     if (const toml::table* table = node.as_table()) {
-      if (table->contains("tokens") || table->contains("signing_keys")) return true;
+      if (table->contains("tokens") || table->contains("signing_keys") ||
+          table->contains("passphrase"))
+        return true;
       for (const auto& [key, value] : *table) waiting.push_back(&value);
     } else if (const toml::array* array = node.as_array()) {
       for (const toml::node& item : *array) waiting.push_back(&item);

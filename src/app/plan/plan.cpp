@@ -13,6 +13,7 @@
 #include "app/plan/joins.h"
 #include "app/plan/names.h"
 #include "app/plan/plan_rights.h"
+#include "app/plan/plan_takers.h"
 #include "core/host/messages.h"
 
 namespace lockstep {
@@ -35,6 +36,7 @@ std::string_view objection_to(std::string_view key) {
       key == "sealed_feeds") {
     return "the plan writes this itself; remove it";
   }
+  if (key == "takers") return "write a [takers.NAME] at the top of the plan, with this host in via";
   if (key == "standby") return "a feed's first source leads, and the others stand by; remove it";
   if (key == "latency" || key == "packet_size") {
     return "all of a feed's sources must agree on it; move it to the feed's table";
@@ -136,6 +138,8 @@ class PlanReader {
     read_hosts();
     read_feeds();
     for (size_t host = 0; host < plan_.hosts.size(); ++host) find_takers(host);
+    if (const auto setting = top_.find("takers", R"({ tv2 = { via = "hub-1" } })"))
+      takers_.read(*setting, plan_);
     priority_ = top_.find("priority", R"(["match-a", "match-b"])");
     if (priority_) order_ = read_names(*priority_, "feed", plan_.feeds);
     for (const std::string& feed : plan_.feeds) {
@@ -150,6 +154,7 @@ class PlanReader {
     if (const auto setting = top_.find("rights", R"([{ feeds = "match-a", to = "oslo" }])")) {
       plan_.rights = read_rights(*setting, plan_);
     }
+    PlanTakers::grant_to_hubs(plan_);
     const RightsIndex rights(plan_.rights.value_or(Rights::open_to_all()));
     for (size_t host = 0; host < plan_.hosts.size(); ++host) choose_feeds(host, rights);
     if (plan_.rights) plan_.warnings = warn_of_unused(*plan_.rights, plan_);
@@ -534,6 +539,7 @@ class PlanReader {
     add_feeds(host, draft);
     if (tables.shared) add_table(host, *tables.shared, false, draft);
     add_table(host, tables.own, true, draft);
+    takers_.add_to(draft, host, plan_, rights);
     draft.insert_secrets(document_);
 
     const Authority stand_in{.feed = plan_.name};
@@ -564,6 +570,7 @@ class PlanReader {
         }
       }
     }
+    PlanTakers::note_served(config, host, plan_);
   }
 
   Document& document_;
@@ -571,6 +578,7 @@ class PlanReader {
   Plan plan_;
   /// One for each of the plan's hosts.
   std::vector<HostTables> tables_;
+  PlanTakers takers_;
   std::map<std::string, FeedTable> feeds_;
   std::map<HostPort, std::string> servers_;
   std::map<PublicKey, std::string> key_owners_;

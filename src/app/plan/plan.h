@@ -34,7 +34,7 @@ struct PlannedHost {
   std::vector<std::string> feeds;
   /// How long after the deadline an edge's last output leaves.
   Duration lag{};
-  /// The sites that an edge's outputs name, each with its feeds.
+  /// The sites that an edge's outputs name or that it is a hub for, each with its feeds.
   std::map<std::string, std::vector<std::string>> takers;
   /// Its node file, but for the lines that name other files.
   std::string text;
@@ -47,11 +47,22 @@ struct PlannedHost {
   std::optional<double> downlink_bps;
 };
 
+/// A site that runs no edge, and calls hubs.
+struct PlannedTaker {
+  std::vector<std::string> via;
+  std::string region;
+  /// Where it calls each of them.
+  std::map<std::string, HostPort> addresses;
+  /// Its channel at one of them.
+  StreamUrl stream;
+};
+
 struct Plan {
   std::string name;
   std::vector<std::string> feeds;
   /// Sources, then relays, then edges.
   std::vector<PlannedHost> hosts;
+  std::map<std::string, PlannedTaker> takers;
   std::vector<Rights::Match> matches;
   std::vector<Rights::Group> groups;
   /// Of the feeds that state one.

@@ -15,13 +15,21 @@ namespace {
 /// The edges in each site, or in each region.
 using Groups = std::map<std::string, std::vector<std::string>>;
 
+/// It is never its edge's, since what is granted to that is not meant for the taker.
+std::string region_of_taker(const Plan& plan, const std::string& site) {
+  return plan.takers.contains(site) ? plan.takers.at(site).region : "";
+}
+
 Groups group_edges(const Plan& plan, std::string PlannedHost::* by) {
   Groups groups;
   for (const PlannedHost& host : plan.hosts) {
     if (host.role == Role::kEdge && !(host.*by).empty()) groups[host.*by].push_back(host.name);
-    if (by != &PlannedHost::site) continue;
-    for (const auto& [site, feeds] : host.takers)
-      groups[site].push_back(taker_name(site, host.name));
+    for (const auto& [site, feeds] : host.takers) {
+      const std::string region = region_of_taker(plan, site);
+      if (by == &PlannedHost::site) groups[site].push_back(taker_name(site, host.name));
+      if (by == &PlannedHost::region && !region.empty())
+        groups[region].push_back(taker_name(site, host.name));
+    }
   }
   for (auto& [name, edges] : groups) std::ranges::sort(edges);
   return groups;
@@ -193,10 +201,16 @@ Rights table_to_sign(const Plan& plan) {
     if (!plan.matches.empty()) listed.lag = host.lag;
     std::ranges::copy_if(plan.feeds, std::back_inserter(listed.feeds),
                          [&](const std::string& feed) { return contains(host.feeds, feed); });
-    // A taker has no region, since what is granted to its edge's is not meant for it.
     for (const Duration lag = listed.lag; const auto& taker : host.takers) {
-      Rights::Host& carried = table.hosts.emplace_back(
-          Rights::Host{taker_name(taker.first, host.name), Role::kEdge, "", taker.first, {}, lag});
+      Rights::Host& carried =
+          table.hosts.emplace_back(Rights::Host{taker_name(taker.first, host.name),
+                                                Role::kEdge,
+                                                region_of_taker(plan, taker.first),
+                                                taker.first,
+                                                {},
+                                                lag});
+      carried.is_hub_taker =
+          plan.takers.contains(taker.first) && contains(plan.takers.at(taker.first).via, host.name);
       std::ranges::copy_if(plan.feeds, std::back_inserter(carried.feeds),
                            [&](const std::string& feed) { return contains(taker.second, feed); });
     }
@@ -244,6 +258,10 @@ std::vector<std::string> warn_of_unused(const Rights& rights, const Plan& plan) 
       idle_feeds.erase(feed);
     }
     if (!gets_any) idle_edges.push_back(host.name);
+  }
+  for (const auto& [site, taker] : plan.takers) {
+    if (!taker.via.empty() && !index.allows_some(node_id(taker_name(site, taker.via[0])), kEvery))
+      idle_edges.push_back(site);
   }
   std::vector<std::string> warnings;
   if (!idle_edges.empty()) {

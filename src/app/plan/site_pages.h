@@ -1,7 +1,7 @@
 #pragma once
 
-// What a host broadcaster hands each taker: one page in Markdown, with no secret and nothing of any
-// other site.
+// What a host broadcaster hands each taker: one page in Markdown, with nothing of any other site.
+// Only that of a taker without an edge holds a secret, which is its passphrase.
 
 #include "app/plan/plan.h"
 

@@ -42,9 +42,6 @@ struct PassedLane {
   }
 };
 
-/// Later releases must spell it alike.
-constexpr const char* kBatonName = "channel's turn";
-
 /// The words of more would not fit in a datagram.
 constexpr size_t kMostLanesTold = 3;
 /// A turn of the host's loop that takes longer has had a stall in it.
@@ -70,6 +67,11 @@ Event receipt_for(const Turn& turn, const std::string& from, const Frame& frame,
 
 }  // namespace
 
+OutputState state_of(const OutputStatus& output) {
+  if (output.has_receiver.value_or(true)) return OutputState::kOpen;
+  return output.working ? OutputState::kNoReceiver : OutputState::kFailing;
+}
+
 void ChannelOutputs::set_outputs(const std::vector<StreamUrl>& outputs, ViewerServer* viewers,
                                  bool has_twin) {
   const std::scoped_lock lock(mutex_);
@@ -91,9 +93,14 @@ void ChannelOutputs::set_outputs(const std::vector<StreamUrl>& outputs, ViewerSe
   has_outputs_ = !outputs.empty();
 }
 
+// Later releases must spell it alike.
+std::string ChannelOutputs::baton_name() const {
+  return "channel's turn" + (taker_.empty() ? "" : " for " + taker_);
+}
+
 void ChannelOutputs::take_over() {
   using Passed = std::vector<PassedLane>;
-  const Bytes state = Baton::from_predecessor(kBatonName).take();
+  const Bytes state = Baton::from_predecessor(baton_name()).take();
   for (const PassedLane& passed : decode_body<Passed>(state).value_or(Passed{})) {
     const auto lane = lanes_.find(passed.shift);
     if (lane == lanes_.end()) continue;
@@ -117,7 +124,7 @@ bool ChannelOutputs::is_near_cut(UtcTime date, const LatencyOf& latency_of) cons
 
 void ChannelOutputs::set_batons(Baton::Maker make) {
   const std::scoped_lock lock(mutex_);
-  next_baton_ = make(kBatonName);
+  next_baton_ = make(baton_name());
   outputs_.set_batons(make);
 }
 
@@ -224,10 +231,16 @@ void ChannelOutputs::judge(const std::string& feed, Release release, bool is_kno
   const Switcher& switcher = lane->second.switcher;
   const FramePtr frame = release.frame;
   const std::string from = switcher.turn().feed;
-  auto [choice, numbered, marked] =
-      is_known ? lane->second.offer(feed, *frame, release.due, has_twin_ ? &twins_ : nullptr,
-                                    viewers_ && release.shift == 0s)
-               : ChannelLane::Outcome{{kUnsure}};
+  ChannelLane::Outcome outcome{{kUnsure}};
+  if (is_known && taker_.empty()) {
+    outcome = lane->second.offer(feed, *frame, release.due, has_twin_ ? &twins_ : nullptr,
+                                 viewers_ && release.shift == 0s);
+  } else if (is_known) {
+    // SRT needs no numbers, which would cost a copy of each frame for each taker.
+    outcome.choice = lane->second.switcher.choose(feed, *frame);
+    release.sites = {taker_};
+  }
+  auto& [choice, numbered, marked] = outcome;
   if (choice.passes()) {
     release.lacks_numbers = !numbered;
     if (numbered && !recalled_.empty()) keep_to_twins_count(release.shift, lane->second, *numbered);
@@ -273,7 +286,7 @@ std::string ChannelOutputs::feed() const {
 void ChannelOutputs::share_out_deliveries() {
   for (const OutputDeliveries& output : outputs_.take_deliveries()) {
     const auto share_of = [&](const std::string& feed) -> OutputDeliveries& {
-      const OutputDeliveries none{.output = output.output, .is_closing = true};
+      const OutputDeliveries none{.output = output.output, .is_closing = true, .site = taker_};
       return unread_[feed].by_output.try_emplace(output.output, none).first->second;
     };
     for (const FrameFate& fate : output.frames) {
@@ -286,7 +299,11 @@ void ChannelOutputs::share_out_deliveries() {
       const auto given = std::ranges::find(given_, *output.handed_over, &Given::number);
       if (given != given_.end()) share_of(given->feed).handed_over = output.handed_over;
     }
-    if (!given_.empty()) share_of(given_.front().feed).is_closing = output.is_closing;
+    if (!taker_.empty() && !output.is_closing) has_outputs_ = !output.is_unwatched;
+    if (given_.empty()) continue;
+    OutputDeliveries& carried = share_of(given_.front().feed);
+    carried.is_closing = output.is_closing;
+    if (!taker_.empty()) carried.last_mile = output.last_mile;
   }
 }
 
@@ -297,10 +314,13 @@ void ChannelOutputs::take_deliveries(const std::string& feed, std::vector<Output
   const bool is_watched = viewers_ && viewers_->is_watched(local_now());
   const bool is_carried =
       !unread.by_output.empty() || (!given_.empty() && given_.front().feed == feed);
+  const bool has_own_output = std::ranges::any_of(
+      all, [this](const OutputDeliveries& one) { return one.site == taker_ && !one.is_unwatched; });
   // A feed that only waits for its turn has no decoder to be dark. A taker's is not the site's.
-  if (std::ranges::count(all, "", &OutputDeliveries::site) == 0 && (has_outputs_ || is_watched) &&
+  if (!has_own_output && (has_outputs_ || is_watched) &&
       (!unread.withheld.empty() || !is_carried)) {
     all.push_back({std::string(kStandingBy), std::move(unread.withheld)});
+    all.back().site = taker_;
     all.back().has_other_feed =
         local_now() < aired_until_ && lanes_.at(0s).switcher.turn().feed != feed;
     for (auto turn = turns_.begin(); turn != turns_.end(); ++turn) {

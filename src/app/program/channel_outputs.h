@@ -10,16 +10,21 @@
 #include "app/program/channel_viewers.h"
 #include "core/channel/lane.h"
 #include "core/control/notice.h"
+#include "core/host/output_states.h"
 #include "os/io/outputs.h"
 #include "os/net/baton.h"
 #include "os/net/inheriting_mutex.h"
 
 namespace lockstep {
 
+OutputState state_of(const OutputStatus& output);
+
 /// write() may be called from any playout thread, and the rest only from the host's own.
 class ChannelOutputs {
  public:
-  explicit ChannelOutputs(EventSink& events) : outputs_(events) {}
+  /// With a `taker`, it is that site's channel at this hub.
+  explicit ChannelOutputs(EventSink& events, std::string taker = "")
+      : taker_(std::move(taker)), outputs_(events) {}
 
   /// `viewers` may be null. If it `has_twin`, its numbers must be those of another edge.
   void set_outputs(const std::vector<StreamUrl>& outputs, ViewerServer* viewers, bool has_twin);
@@ -96,10 +101,13 @@ class ChannelOutputs {
   /// At the first frame of each shift after a restart.
   void keep_to_twins_count(Duration shift, const ChannelLane& lane, const Frame& frame);
   void share_out_deliveries();
+  [[nodiscard]] std::string baton_name() const;
 
+  std::string taker_;
   mutable InheritingMutex mutex_;
   Outputs outputs_;
   std::optional<ChannelViewers> viewers_;
+  /// A taker's counts only while it has a receiver, since the taker may call for the feeds instead.
   bool has_outputs_ = false;
   bool has_twin_ = false;
   std::vector<Turn> turns_;
@@ -122,5 +130,8 @@ class ChannelOutputs {
   std::map<std::string, Unread> unread_;
   std::vector<std::pair<std::string, Event>> receipts_;
 };
+
+/// By site.
+using TakerChannels = std::map<std::string, std::shared_ptr<ChannelOutputs>, std::less<>>;
 
 }  // namespace lockstep

@@ -63,9 +63,10 @@ FramePtr as_fresh_start(Frame frame) {
 Destinations::Destinations(const std::string& feed, EventSink& events, BackupPlayout* backup)
     : events_(events), outputs_(events, feed), feed_(feed), backup_(backup) {}
 
-void Destinations::set_channel(ChannelOutputs* channel) {
+void Destinations::set_channel(ChannelOutputs* channel, TakerChannels takers) {
   const std::scoped_lock lock(writing_);
   channel_ = channel;
+  taker_channels_.swap(takers);
 }
 
 void Destinations::set_outputs(const std::vector<StreamUrl>& outputs) {
@@ -144,10 +145,8 @@ void Destinations::tick(LocalTime now) {
 std::vector<TakenCue> Destinations::play(LocalTime now, Duration shift, std::vector<Cue> cues) {
   for (Cue& cue : cues) {
     Duration writing = outputs_.write_time(*cue.frame);
-    if (channel_ != nullptr) {
-      if (cue.due <= now + kCuesShownAhead) channel_->foresee(feed_, shift, *cue.frame);
-      writing = std::max(writing, channel_->write_time(*cue.frame));
-    }
+    if (cue.due <= now + kCuesShownAhead) foresee(shift, *cue.frame);
+    if (channel_ != nullptr) writing = std::max(writing, channel_->write_time(*cue.frame));
     if (cue.latest > cue.due + kLeastWindow)
       cue.latest = std::max(cue.latest - writing, cue.due + kLeastWindow);
   }
@@ -173,19 +172,29 @@ void Destinations::note_pause(Duration shift, LocalTime due) {
 }
 
 // It shows a channel that no keyframe lies in a time for which nothing is cued.
-bool Destinations::note_uncued(Duration shift, const Frame& frame) {
-  return channel_ != nullptr && channel_->foresee(feed_, shift, frame);
+bool Destinations::note_uncued(Duration shift, const Frame& frame) { return foresee(shift, frame); }
+
+bool Destinations::foresee(Duration shift, const Frame& frame) {
+  bool needs_more = channel_ != nullptr && channel_->foresee(feed_, shift, frame);
+  for (const auto& [site, channel] : taker_channels_) {
+    if (takers_.rights().times.contains(site)) needs_more |= channel->foresee(feed_, shift, frame);
+  }
+  return needs_more;
 }
 
 bool Destinations::output(const Cue& cue) {
   const auto& [frame, due, latest, shift] = cue;
   const std::scoped_lock lock(writing_);
-  std::vector<std::string_view> sites = takers_.admit(*frame, due - shift, shift);
+  const std::vector<std::string_view> sites = takers_.admit(*frame, due - shift, shift);
   const bool is_late = local_now() > latest;
-  outputs_.write({frame, due, shift, is_late, latest, std::move(sites)});
+  outputs_.write({frame, due, shift, is_late, latest, sites});
   if (channel_ != nullptr) {
     const bool is_held = !channel_->write(feed_, {frame, due, shift, is_late, latest});
     channel_holds_.try_emplace(shift, "the channel").first->second.note(events_, *frame, is_held);
+  }
+  for (const std::string_view site : sites) {
+    if (const auto taker = taker_channels_.find(site); taker != taker_channels_.end())
+      taker->second->write(feed_, {frame, due, shift, is_late, latest});
   }
   if (viewed() != nullptr && shift == 0s) {
     const bool is_given = viewed()->publish(has_no_past_ ? as_fresh_start(*frame) : frame, due);
@@ -205,6 +214,7 @@ std::vector<OutputDeliveries> Destinations::take_deliveries() {
   std::vector<OutputDeliveries> all = outputs_.take_deliveries();
   if (takers_.has_held()) takers_.add_held(outputs_.names(), all);
   if (channel_ != nullptr) channel_->take_deliveries(feed_, all);
+  for (const auto& [site, channel] : taker_channels_) channel->take_deliveries(feed_, all);
   if (viewed() != nullptr)
     all.push_back({"viewers", std::exchange(given_to_viewers_, {}), !viewed()->take_was_watched()});
   return all;
@@ -216,11 +226,12 @@ void Destinations::add_output_states(OutputStates& output_states) const {
   std::map<std::string_view, OutputState> best;
   if (outputs.empty()) best[{}] = OutputState::kAbsent;
   for (const OutputStatus& output : outputs) {
-    const OutputState closed = output.working ? OutputState::kNoReceiver : OutputState::kFailing;
     OutputState& known = best[output.site];
-    known = std::max(known, output.has_receiver.value_or(true) ? OutputState::kOpen : closed);
+    known = std::max(known, state_of(output));
   }
   for (const auto& [site, state] : best) {
+    // Its channel speaks for it.
+    if (state != OutputState::kOpen && taker_channels_.contains(site)) continue;
     if (!site.empty() || (state != OutputState::kOpen && !viewers_))
       output_states.add(site, feed_, state);
   }

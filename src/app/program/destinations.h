@@ -25,8 +25,9 @@ class Destinations final : public FrameOutput {
   /// `backup` may be null.
   Destinations(const std::string& feed, EventSink& events, BackupPlayout* backup);
 
-  /// Before set_outputs(): the frames are offered to the site's channel too, unless that is null.
-  void set_channel(ChannelOutputs* channel);
+  /// Before set_outputs(): the frames are offered to the site's channel too, unless that is null,
+  /// and to those of the `takers` that have a right to them.
+  void set_channel(ChannelOutputs* channel, TakerChannels takers = {});
   /// Leaves the outputs that have not changed undisturbed.
   void set_outputs(const std::vector<StreamUrl>& outputs);
   /// Calls `use` with the outputs, while no frame is written to them.
@@ -57,12 +58,14 @@ class Destinations final : public FrameOutput {
   [[nodiscard]] bool keeps_cues() const override { return backup_ != nullptr; }
   /// A channel is shared by all feeds, and so is the list of lanes, which the first play() joins.
   [[nodiscard]] bool stands_alone() const override {
-    return channel_ == nullptr && lanes_.size() > shifts_.size();
+    return !looks_ahead() && lanes_.size() > shifts_.size();
   }
   std::vector<TakenCue> collect(Duration shift) override;
   void note_stall(Duration shift, Cause cause) override;
   void note_pause(Duration shift, LocalTime due) override;
-  [[nodiscard]] bool looks_ahead() const override { return channel_ != nullptr; }
+  [[nodiscard]] bool looks_ahead() const override {
+    return channel_ != nullptr || !taker_channels_.empty();
+  }
   bool note_uncued(Duration shift, const Frame& frame) override;
   [[nodiscard]] std::span<const Duration> shifts() const override { return shifts_; }
 
@@ -75,12 +78,15 @@ class Destinations final : public FrameOutput {
  private:
   /// Returns whether it was in time. Either playout thread may call it.
   bool output(const Cue& cue);
+  /// Returns whether any channel needs to see further.
+  bool foresee(Duration shift, const Frame& frame);
   [[nodiscard]] ViewerFeed* viewed() const { return viewers_ ? viewers_->present() : nullptr; }
 
   EventSink& events_;
   InheritingMutex writing_;
   Outputs outputs_;
   ChannelOutputs* channel_ = nullptr;
+  TakerChannels taker_channels_;
   std::string feed_;
   /// By shift.
   std::map<Duration, HoldLog> channel_holds_;

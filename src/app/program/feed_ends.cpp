@@ -56,6 +56,7 @@ void FeedEnds::add(const Config& config) {
   channel_.set_outputs(config.channel.outputs, serves_channel ? &*viewers_ : nullptr,
                        config.node.site.has_value());
   scheduled_.ask_again();
+  takers_.set(config.takers);
   // Taking [viewers] out of the file shuts everyone out at once, though the port stays open.
   if (viewers_) viewers_->set_access(config.viewers.value_or(ViewerSettings{}).access);
   const std::string& set = config.credentials.certificate.feed;
@@ -72,8 +73,9 @@ void FeedEnds::add(const Config& config) {
     }
     if (!ends->destinations) continue;
     ends->is_drawn = !config.has_no_use_for(feed);
-    ends->destinations->set_channel(config.channel.exists ? &channel_ : nullptr);
-    ends->destinations->set_outputs(feed.outputs);
+    ends->destinations->set_channel(config.channel.exists ? &channel_ : nullptr,
+                                    takers_.channels());
+    ends->destinations->set_outputs(takers_.outputs_of(feed));
     if (viewers_) ends->destinations->set_viewers(*viewers_, name);
   }
   // By the file alone, so that a reload, a restart and a twin all answer alike.
@@ -144,11 +146,12 @@ OutputStates FeedEnds::output_states() const {
     if (ends->destinations) ends->destinations->add_output_states(output_states);
     if (!ends->is_drawn) output_states.add(OutputStates::kNotDrawn, name, OutputState::kAbsent);
   }
+  takers_.add_output_states(output_states);
   return output_states;
 }
 
 void FeedEnds::run_channel(Host& host, const Config& config) {
-  if (!config.channel.exists) return;
+  if (!config.has_channels()) return;
   const LocalTime now = local_now();
   std::optional<UtcTime> date;
   for (const auto& [name, ends] : feeds_) {
@@ -157,6 +160,12 @@ void FeedEnds::run_channel(Host& host, const Config& config) {
       date = std::max(date, node->signed_date(now));
   }
   const std::string edge(key_name(config.name()));
+  takers_.run_channels(now, host, edge, date);
+  takers_.review_rights(now, host, edge, [this](const std::string& feed, const std::string& site) {
+    if (feeds_.contains(feed))
+      destinations(feed).with_outputs([&site](Outputs& own) { own.dismiss_receivers(site); });
+  });
+  if (!config.channel.exists) return;
   if (const auto facts = scheduled_.follow(host.control().decisions(), edge, date))
     channel_.set_schedule(schedule_of(*facts, edge, host.listed_feeds(), config.channel.feed));
   channel_.set_freshness(host.control().freshness(now));

@@ -11,6 +11,7 @@
 
 #include "app/program/destinations.h"
 #include "app/program/feed_events.h"
+#include "app/program/hub_takers.h"
 #include "core/control/channel_facts.h"
 #include "core/host/host.h"
 #include "core/input/content_watch.h"
@@ -60,7 +61,7 @@ class FeedEnds {
                                  : std::vector<OutputDeliveries>{};
   }
   [[nodiscard]] OutputStates output_states() const;
-  /// Gives an edge's channel its schedule, and records the cuts that it has made.
+  /// Gives an edge's channel, and its takers', their schedules, and records the cuts.
   void run_channel(Host& host, const Config& config);
   /// Only of a source's feed.
   io::ContentWatch& content(const std::string& feed) { return *feeds_.at(feed)->content; }
@@ -97,6 +98,7 @@ class FeedEnds {
   ChannelOutputs channel_{log_};
   /// What the channel's schedule was last made from.
   ChannelFacts scheduled_;
+  HubTakers takers_{log_};
   std::optional<BackupPlayout> backup_;
   std::map<std::string, std::unique_ptr<Ends>> feeds_;
   std::vector<ReceiverNote> saved_notes_;

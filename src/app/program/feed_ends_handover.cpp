@@ -14,6 +14,7 @@ bool holds_frames(Host& host, const std::string& feed, Duration shift) {
 
 void FeedEnds::set_batons(Baton::Maker make) {
   channel_.set_batons(make);
+  for (const auto& [site, channel] : takers_.channels()) channel->set_batons(make);
   for (const auto& [name, ends] : feeds_) {
     if (ends->destinations) ends->destinations->set_batons(make);
   }
@@ -42,12 +43,19 @@ bool FeedEnds::is_near_cut(LocalTime now, Host& host) const {
   // Each feed bears the date of its own source.
   return std::ranges::any_of(host.feeds(), [&](const Node* node) {
     const std::optional<UtcTime> date = node->signed_date(now);
-    return date && channel_.is_near_cut(*date, latency_of);
+    if (!date) return false;
+    const auto is_near = [&](const auto& taker) {
+      return taker.second->is_near_cut(*date, latency_of);
+    };
+    return channel_.is_near_cut(*date, latency_of) ||
+           std::ranges::any_of(takers_.channels(), is_near);
   });
 }
 
 void FeedEnds::hand_over_finished(Host& host) {
-  channel_.hand_over(std::bind_front(holds_frames, std::ref(host)));
+  const auto has_more = std::bind_front(holds_frames, std::ref(host));
+  channel_.hand_over(has_more);
+  for (const auto& [site, channel] : takers_.channels()) channel->hand_over(has_more);
   for (const auto& [name, ends] : feeds_) {
     if (ends->destinations)
       ends->destinations->hand_over(std::bind_front(holds_frames, std::ref(host), name));

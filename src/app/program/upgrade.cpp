@@ -71,7 +71,7 @@ void Runtime::leave_network() {
   if (config_.role() != Role::kEdge) operations_.stop(local_now());
   port_.leave();
   console_.leave_folder();
-  Bytes state = host_.hand_over(local_now(), utc_now(), config_.channel.exists);
+  Bytes state = host_.hand_over(local_now(), utc_now(), config_.has_channels());
   ends_.hand_over_finished(host_);
   handover_.go(std::move(state));
 }

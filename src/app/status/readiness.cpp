@@ -37,7 +37,8 @@ Verdict of_clock(const CheckIn& said) {
 /// `site` is empty for an edge's own outputs, of which it tells only if none is open.
 Verdict of_output(const OutputStates& output_states, std::string_view site,
                   const std::string& feed) {
-  const std::optional<OutputState> state = output_states.find(site, feed);
+  std::optional<OutputState> state = output_states.find(site, feed);
+  if (!state && !site.empty()) state = output_states.find(site, OutputStates::kAnyFeed);
   if (state == OutputState::kFailing)
     return {kNotReady, "cannot open or connect its output of " + feed};
   if (state == OutputState::kNoReceiver) return {kNotReady, "has no receiver of " + feed};

@@ -128,6 +128,7 @@ FactMap facts_of(const Rights& table) {
     HostFact stated{host.role, host.region, host.site, std::nullopt, host.lag};
     if (host.feeds != table.feeds) sort_and_merge(stated.feeds.emplace(host.feeds));
     facts.set(fact::key(fact::kHost, host.name), stated);
+    if (host.is_hub_taker) facts.set(fact::key(fact::kHubTaker, host.name), true);
   }
   for (const std::string& feed : table.slates) facts.set(fact::key(fact::kSlate, feed), true);
   for (const auto& [site, hours] : table.opening_hours)
@@ -171,8 +172,9 @@ std::optional<Rights> table_in(const FactMap& facts) {
   for (const auto& [key, value] : facts.under(fact::kFeed))
     table.feeds.emplace_back(fact::word(key, 2));
   for_each<HostFact>(facts, fact::kHost, [&](std::string name, HostFact host) {
+    const bool is_hub_taker = facts.contains(fact::key(fact::kHubTaker, name));
     table.hosts.push_back({std::move(name), host.role, std::move(host.region), std::move(host.site),
-                           std::move(host.feeds).value_or(table.feeds), host.lag});
+                           std::move(host.feeds).value_or(table.feeds), host.lag, is_hub_taker});
   });
   for_each<std::string>(facts, fact::kClock, [&](std::string node, std::string region) {
     table.trusted_clocks.push_back({std::move(node), std::move(region)});

@@ -7,6 +7,7 @@
 //   table/feed/FEED            a feed of the plan
 //   table/slate/FEED           the plan gives that feed a slate
 //   table/host/HOST            HostFact
+//   table/hub-taker/HOST       that host is a taker at a hub, and so has a channel
 //   table/site/SITE/[EDGE]     a site, and each of its hosts
 //   table/group/GROUP/[NAME]   a group, and each site or edge in it
 //   table/clock/HOST           the region in which its clock is trusted
@@ -41,6 +42,7 @@ inline constexpr std::string_view kPlan = "table/plan";
 inline constexpr std::string_view kFeed = "table/feed/";
 inline constexpr std::string_view kSlate = "table/slate/";
 inline constexpr std::string_view kHost = "table/host/";
+inline constexpr std::string_view kHubTaker = "table/hub-taker/";
 inline constexpr std::string_view kSite = "table/site/";
 inline constexpr std::string_view kGroup = "table/group/";
 inline constexpr std::string_view kClock = "table/clock/";

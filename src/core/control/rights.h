@@ -102,10 +102,13 @@ struct Rights {
     std::vector<std::string> feeds;
     /// How long after the deadline an edge's last output leaves.
     Duration lag{};
+    /// It is one of a plan's [takers], at one of its hubs.
+    bool is_hub_taker = false;
 
-    /// A taker without an edge has none, and its host's name is none that a key could bear.
+    /// A taker that only an output's URL names has none. Its host's name is none that a key could
+    /// bear.
     [[nodiscard]] bool may_have_channel() const {
-      return role == Role::kEdge && is_valid_name(name);
+      return role == Role::kEdge && (is_hub_taker || is_valid_name(name));
     }
     bool operator==(const Host&) const = default;
   };

@@ -21,6 +21,8 @@ class OutputStates {
   static constexpr size_t kMost = 256;
   /// In a site's place, for a feed that the edge has no use for, and so does not draw.
   static constexpr std::string_view kNotDrawn = "@";
+  /// For a taker at a hub: the state of every feed that has none of its own. Add these last.
+  static constexpr std::string_view kAnyFeed = "*";
 
   /// One that is made otherwise, as for a program that does not tell, knows of nothing.
   static OutputStates none() {

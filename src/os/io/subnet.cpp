@@ -34,6 +34,14 @@ std::optional<Subnet> Subnet::parse(std::string_view text) {
   return subnet.contains(subnet.first) ? std::optional(subnet) : std::nullopt;
 }
 
+std::string Subnet::to_string() const {
+  std::string text = first.to_string();
+  text.resize(text.rfind(':'));
+  std::erase_if(text, [](char letter) { return letter == '[' || letter == ']'; });
+  if (bits == kAllBits) return text;
+  return text + "/" + std::to_string(first.is_v4() ? bits - (kAllBits - 32) : bits);
+}
+
 bool Subnet::contains(const Address& address) const {
   return address.is_v4() == first.is_v4() && masked(address, bits) == first;
 }

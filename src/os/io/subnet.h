@@ -18,6 +18,7 @@ struct Subnet {
   static std::optional<Subnet> parse(std::string_view text);
   /// No IPv6 subnet has an IPv4 address in it.
   [[nodiscard]] bool contains(const Address& address) const;
+  [[nodiscard]] std::string to_string() const;
 
   bool operator==(const Subnet&) const = default;
 };

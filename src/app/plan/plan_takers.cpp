@@ -1,0 +1,121 @@
+#include "app/plan/plan_takers.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "app/plan/names.h"
+#include "core/base/taker_name.h"
+
+namespace lockstep {
+namespace {
+
+/// Every copy of the plan's folder, and the API, come to the same one, and no file has to hold it.
+/// No feed's name has a slash, so it is no feed's pass.
+std::string passphrase_for(const SecretSeed& seal, const std::string& taker) {
+  const Digest digest = keyed_digest(seal, bytes_of("passphrase/" + taker));
+  return fmt::format("{:02x}", fmt::join(std::span(digest).first(16), ""));
+}
+
+std::string objection_to_name(const std::string& name, const Plan& plan) {
+  if (!is_valid_name(name)) return fmt::format("a taker's name has {}", kNameRule);
+  const bool is_taken = std::ranges::any_of(
+      plan.hosts, [&](const PlannedHost& host) { return host.name == name || host.site == name; });
+  return is_taken ? "a host or its site has this name; rename one of them" : "";
+}
+
+/// Without matches, nothing else would ever put a feed on its channel.
+std::string first_feed_for(const std::string& taker, const PlannedHost& hub, const Plan& plan,
+                           const RightsIndex& rights) {
+  const auto first = std::ranges::find_if(hub.feeds, [&](const std::string& feed) {
+    return rights.allows(node_id(taker_name(taker, hub.name)), feed, std::nullopt);
+  });
+  return plan.matches.empty() && first != hub.feeds.end() ? *first : "";
+}
+
+}  // namespace
+
+void PlanTakers::read(const Setting& tables, Plan& plan) {
+  std::vector<std::string> edges;
+  for (const PlannedHost& host : plan.hosts) {
+    if (host.role == Role::kEdge) edges.push_back(host.name);
+  }
+  if (!plan.seal) plan.seal = random_seed();
+  for (const auto& [name, table] : tables.entries()) {
+    if (const std::string objection = objection_to_name(name, plan); !objection.empty()) {
+      table.complain(objection);
+      continue;
+    }
+    Section section(table);
+    PlannedTaker& taker = plan.takers[name];
+    if (const auto via = section.require("via", R"(["hub-1", "hub-2"])"))
+      taker.via = read_names(*via, "edge", edges);
+    if (const auto region = section.find("region", R"("europe")")) {
+      taker.region = region->text().value_or("none");
+      if (!is_valid_name(taker.region)) region->reject(kNameRule);
+    }
+    Table& own = tables_[name] = {table.node().source().begin.line};
+    for (const std::string_view key :
+         {"passphrase", "allow", "receivers", "latency", "first_feed"}) {
+      if (const auto setting = section.find(key, "")) own.settings.push_back(*setting);
+    }
+    const auto first = section.find("first_feed", "");
+    if (first && first->node().is_string())
+      check_known(*first, first->node().value_or(std::string{}), "feed", plan.feeds);
+    section.reject_unknown_keys();
+    for (PlannedHost& host : plan.hosts) {
+      if (contains(taker.via, host.name)) host.takers.try_emplace(name);
+    }
+  }
+}
+
+void PlanTakers::grant_to_hubs(Plan& plan) {
+  if (!plan.rights || plan.takers.empty()) return;
+  const auto add_hubs = [&plan](std::vector<std::string>& holders) {
+    std::set<std::string> hubs;
+    for (const std::string& holder : holders) {
+      for (const std::string& host : plan.rights->edges_of(holder)) {
+        if (plan.takers.contains(std::string(site_of_taker(host)))) hubs.emplace(carrier_of(host));
+      }
+    }
+    for (const std::string& hub : hubs) {
+      if (!contains(holders, hub)) holders.push_back(hub);
+    }
+  };
+  for (Rights::Grant& grant : plan.rights->grants) add_hubs(grant.holders);
+  for (Rights::MatchGrant& grant : plan.rights->match_grants) add_hubs(grant.holders);
+}
+
+void PlanTakers::add_to(Draft& draft, const PlannedHost& hub, const Plan& plan,
+                        const RightsIndex& rights) const {
+  for (const auto& [name, table] : tables_) {
+    if (!contains(plan.takers.at(name).via, hub.name)) continue;
+    const auto set = [&](const char* key, const std::string& text) {
+      if (!text.empty()) draft.set({"takers", name, key}, toml::value(text), table.line);
+    };
+    set("passphrase", passphrase_for(plan.seal.value_or(SecretSeed{}), name));
+    set("first_feed", first_feed_for(name, hub, plan, rights));
+    for (const Setting& setting : table.settings)
+      draft.set({"takers", name, std::string(setting.key())}, setting.node());
+  }
+}
+
+void PlanTakers::note_served(const Config& config, PlannedHost& hub, Plan& plan) {
+  for (const HubTaker& served : config.takers) {
+    if (!plan.takers.contains(served.name())) continue;
+    hub.takers[served.name()] = hub.feeds;
+    PlannedTaker& taker = plan.takers.at(served.name());
+    taker.stream = served.channel;
+    const std::string& host = hub.addresses.empty() ? hub.name : hub.addresses.front().host;
+    taker.addresses[hub.name] = {host, served.channel.port};
+  }
+  if (config.takers.empty()) return;
+  hub.ports.push_back({"takers", fmt::format("UDP port {}", config.takers.front().channel.port)});
+  if (hub.addresses.empty()) {
+    plan.warnings.push_back(
+        fmt::format("{} has no address, so its takers' pages give its name instead", hub.name));
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,32 @@
+#pragma once
+
+// A plan's [takers]: sites that run no edge, and call the hubs that the plan names for them.
+
+#include "app/plan/draft.h"
+#include "app/plan/plan.h"
+
+namespace lockstep {
+
+class PlanTakers {
+ public:
+  /// Adds them to `plan`, which has its hosts and feeds.
+  void read(const Setting& tables, Plan& plan);
+  /// A hub can pass on only what it has, so it gets each right that one of its takers gets.
+  static void grant_to_hubs(Plan& plan);
+  /// Writes a hub's [takers] into its file.
+  void add_to(Draft& draft, const PlannedHost& hub, const Plan& plan,
+              const RightsIndex& rights) const;
+  /// Notes for their pages what the hub's file has come to say of them.
+  static void note_served(const Config& config, PlannedHost& hub, Plan& plan);
+
+ private:
+  struct Table {
+    size_t line = 0;
+    /// Those that go to the hubs' files.
+    std::vector<Setting> settings;
+  };
+
+  std::map<std::string, Table> tables_;
+};
+
+}  // namespace lockstep

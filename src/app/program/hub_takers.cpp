@@ -1,0 +1,96 @@
+#include "app/program/hub_takers.h"
+
+#include "core/base/taker_name.h"
+#include "core/control/schedule.h"
+#include "os/net/os_clock.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kReviewEvery = 1s;
+/// A stream stays open through a shorter pause between two rights.
+constexpr Duration kShortPause = 30s;
+/// Longer than any receiver holds a frame.
+constexpr Duration kClosingTakes = 30s;
+
+}  // namespace
+
+void HubTakers::set(const std::vector<HubTaker>& takers) {
+  const LocalTime now = local_now();
+  std::map<std::string, Taker> former = std::exchange(takers_, {});
+  for (const HubTaker& settings : takers) {
+    const std::string& name = settings.name();
+    takers_[name] = {.settings = settings, .feeds = std::move(former[name].feeds)};
+    former.erase(name);
+    left_at_.erase(name);
+    if (!channels_.contains(name)) channels_[name] = std::make_shared<ChannelOutputs>(log_, name);
+    channels_.at(name)->set_outputs({settings.channel}, nullptr, /*has_twin=*/false);
+  }
+  for (const auto& [name, taker] : former) {
+    channels_.at(name)->set_outputs({}, nullptr, /*has_twin=*/false);
+    left_at_[name] = now;
+  }
+  std::erase_if(left_at_, [&](const auto& left) {
+    return left.second + kClosingTakes < now && channels_.erase(left.first) > 0;
+  });
+}
+
+std::vector<StreamUrl> HubTakers::outputs_of(const FeedConfig& feed) const {
+  std::vector<StreamUrl> outputs = feed.outputs;
+  for (const auto& [name, taker] : takers_)
+    outputs.push_back(taker.settings.stream_of(feed.settings.name));
+  return outputs;
+}
+
+void HubTakers::run_channels(LocalTime now, Host& host, std::string_view edge,
+                             std::optional<UtcTime> date) {
+  if (takers_.empty()) return;
+  const std::shared_ptr<const Decisions> decisions = host.control().decisions();
+  const Freshness freshness = host.control().freshness(now);
+  for (auto& [site, taker] : takers_) {
+    ChannelOutputs& channel = *channels_.at(site);
+    const std::string name = taker_name(site, edge);
+    if (const auto facts = taker.scheduled.follow(decisions, name, date)) {
+      channel.set_schedule(
+          schedule_of(*facts, name, host.listed_feeds(), taker.settings.first_feed));
+    }
+    channel.set_freshness(freshness);
+    channel.advance(now);
+    for (auto& [feed, receipt] : channel.take_receipts()) {
+      receipt.message = site + ": " + receipt.message;
+      receipt.fields.emplace_back("site", site);
+      log_.report(std::move(receipt));
+    }
+  }
+}
+
+void HubTakers::review_rights(LocalTime now, const Host& host, std::string_view edge,
+                              const Dismiss& dismiss) {
+  if (takers_.empty() || now < review_at_) return;
+  review_at_ = now + kReviewEvery;
+  const RightsIndex& rights = host.control().rights();
+  std::map<std::string, UtcTime> dates;
+  for (const std::string& feed : host.listed_feeds()) dates[feed] = host.rights_date(now, feed);
+  for (auto& [site, taker] : takers_) {
+    const NodeId id = node_id(taker_name(site, edge));
+    const std::set<std::string> before = std::exchange(taker.feeds, {});
+    for (const auto& [feed, date] : dates) {
+      if (rights.allows_some(id, feed, {date - kReviewEvery, date + kShortPause})) {
+        taker.feeds.insert(feed);
+      } else if (before.contains(feed)) {
+        dismiss(feed, site);
+      }
+    }
+    if (!before.empty() && taker.feeds.empty())
+      channels_.at(site)->with_outputs([&site](Outputs& own) { own.dismiss_receivers(site); });
+  }
+}
+
+void HubTakers::add_output_states(OutputStates& output_states) const {
+  for (const auto& [site, taker] : takers_) {
+    for (const OutputStatus& output : channels_.at(site)->status())
+      output_states.add(site, OutputStates::kAnyFeed, state_of(output));
+  }
+}
+
+}  // namespace lockstep
