@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "app/keys/key_file.h"
 #include "app/plan/names.h"
 #include "core/base/taker_name.h"
 

@@ -659,6 +659,67 @@ TEST_F(PlanTest, NamesEachMistakeOnceAtItsLine) {
   EXPECT_TRUE(fs::is_empty(folder.path()));
 }
 
+constexpr std::string_view kTakers = R"([takers]
+tv2 = { via = ["oslo", "lima"], allow = ["192.0.2.0/24", "2001:db8::7"], receivers = 2 }
+rai = { via = "lima", region = "europe", latency = "400 ms" }
+)";
+
+TEST_F(PlanTest, ATakerHasOnePassphraseForGoodWhichOnlyItsPageAndHubsHold) {
+  edit(R"(oslo = { region)", R"(oslo = { address = "hub.example", srt_listen = 9100, region)");
+  text += kTakers;
+  run();
+  const HubTaker tv2 = node("oslo").takers.at(0);
+  const HubTaker rai = node("lima").takers.at(0);
+  EXPECT_EQ(tv2.stream_of("match-b").stream_id, "tv2/match-b");
+  EXPECT_EQ(tv2.first_feed, "match-a");
+  EXPECT_EQ(rai.channel.latency, 400ms);
+  EXPECT_EQ(node("lima").takers.at(1).channel.passphrase, tv2.channel.passphrase);
+  EXPECT_THAT(run(), HasSubstr("No host's files change"));
+
+  Document document(folder.path() / "cup.toml", text);
+  const std::map<std::string, std::string> pages = site_pages(read_plan(document));
+  EXPECT_THAT(pages.at("tv2"), HasSubstr("srt://hub.example:9100?streamid=tv2&passphrase=" +
+                                         tv2.channel.passphrase));
+  EXPECT_THAT(pages.at("tv2"), HasSubstr("`192.0.2.0/24` or `2001:db8::7`"));
+  for (const auto& [site, page] : pages)
+    EXPECT_EQ(page.find(rai.channel.passphrase) != page.npos, site == "rai") << site;
+  EXPECT_EQ(text_or_nothing(hosts / "oslo/node.toml").find(rai.channel.passphrase), text.npos);
+}
+
+TEST_F(PlanTest, ATakerHasItsOwnRegionsRightsAndItsHubHasThoseToo) {
+  run();
+  EXPECT_FALSE(may_have("lima", "match-b"));
+  text += kTakers;
+  run();
+  EXPECT_TRUE(may_have("rai@lima", "match-b"));
+  EXPECT_TRUE(may_have("lima", "match-b"));
+  EXPECT_FALSE(may_have("tv2@oslo", "match-b")) << "its hub's region is not its own";
+  EXPECT_FALSE(may_have("tv2@lima", "match-b"));
+  for (const Rights::Host& host : node("north").rights.read().value().rights().hosts)
+    EXPECT_EQ(host.may_have_channel(), host.role == Role::kEdge) << host.name;
+}
+
+TEST_F(PlanTest, ATakersMistakesAreNamed) {
+  const std::map<std::string, std::string> mistakes{
+      {"tv2 = {}", "via"},
+      {"tv2 = { via = 'north' }", "north"},
+      {"oslo = { via = 'lima' }", "a host or its site has this name"},
+      {"'a/b' = { via = 'lima' }", "a taker's name has"},
+      {"tv2 = { via = 'lima', allow = [] }", "allow must be"},
+      {"tv2 = { via = 'lima', allow = '192.0.2.7/24' }", "allow must be"},
+      {"tv2 = { via = 'lima', receivers = 0 }", "receivers must be"},
+      {"tv2 = { via = 'lima', passphrase = '0123456789&open=1' }", "passphrase must be"},
+      {"tv2 = { via = 'lima', first_feed = 'match-c' }", "match-c"},
+      {"tv2 = { via = 'lima', recievers = 2 }", "receivers"}};
+  for (const auto& [table, words] : mistakes) {
+    text = std::string(kPlan) + "[takers]\n" + table;
+    EXPECT_THAT([&] { run(); }, refuses(words)) << table;
+  }
+  text = std::string(kPlan).append(kTakers);
+  edit("udp://127.0.0.1:6100", "srt://:9000?streamid=tv2/match-b&open=1");
+  EXPECT_THAT([&] { run(); }, refuses("cannot both have port 9000"));
+}
+
 TEST_F(PlanTest, TheExampleHasSixtySitesThatEachCallRelaysNearAndFar) {
   Document document(LOCKSTEP_SOURCE_DIR "/examples/tournament.toml");
   const Plan plan = read_plan(document);

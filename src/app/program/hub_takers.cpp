@@ -64,7 +64,7 @@ void HubTakers::run_channels(LocalTime now, Host& host, std::string_view edge,
   }
 }
 
-void HubTakers::review_rights(LocalTime now, const Host& host, std::string_view edge,
+void HubTakers::review_rights(LocalTime now, Host& host, std::string_view edge,
                               const Dismiss& dismiss) {
   if (takers_.empty() || now < review_at_) return;
   review_at_ = now + kReviewEvery;

@@ -28,8 +28,7 @@ class HubTakers {
   void run_channels(LocalTime now, Host& host, std::string_view edge, std::optional<UtcTime> date);
   /// Hangs up on the streams whose right has ended, by `dismiss` if they are a feed's.
   using Dismiss = std::function<void(const std::string& feed, const std::string& site)>;
-  void review_rights(LocalTime now, const Host& host, std::string_view edge,
-                     const Dismiss& dismiss);
+  void review_rights(LocalTime now, Host& host, std::string_view edge, const Dismiss& dismiss);
   /// After the feeds' own, which they stand in for where those say nothing.
   void add_output_states(OutputStates& output_states) const;
 

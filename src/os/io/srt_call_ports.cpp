@@ -76,7 +76,10 @@ SrtCallPort lease_srt_call_port(const StreamUrl& url, const Place& place,
     port = all.insert(all.end(), {kind, std::move(anchor), own,
                                   std::make_shared<SrtPeers>(std::move(socket), place.address)});
   }
-  const auto lease = std::make_shared<const bool>();
+  const auto end_call = [record = port->record, peer = place.address](const void* /*port*/) {
+    record->end_call(local_now(), peer);
+  };
+  const std::shared_ptr<const void> lease(&*port, end_call);
   port->calls[place.address] = lease;
   port->used_at = local_now();
   port->record->note_call(place.address);

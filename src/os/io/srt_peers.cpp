@@ -137,6 +137,22 @@ void SrtPeers::note_call(const Address& called) {
   called_.insert(called);
 }
 
+void SrtPeers::end_call(LocalTime now, const Address& called) {
+  const std::lock_guard own_lock(mutex_);
+  read_copies(now);
+  forget(called);
+  called_.erase(called);
+}
+
+void SrtPeers::forget(const Address& peer) {
+  const auto is_there = [&](const auto& one) { return one.first.peer == peer; };
+  std::erase_if(former_, is_there);
+  std::erase_if(present_, is_there);
+  const std::lock_guard lock(book.mutex);
+  std::erase_if(book.present,
+                [&](const SrtConnection& one) { return one.own == own_ && one.peer == peer; });
+}
+
 void SrtPeers::expect(LocalTime now, const Address& caller) {
   const std::lock_guard own_lock(mutex_);
   if (expected_.size() == kMostConnections) return;
@@ -192,15 +208,7 @@ void SrtPeers::tend(LocalTime now) {
 SrtPeers::Hold SrtPeers::hold(LocalTime now, const Address& receiver) {
   const std::lock_guard own_lock(mutex_);
   // Whatever was at that address has gone, and a hang-up might now hit the new connection.
-  const auto is_there = [&](const auto& one) { return one.first.peer == receiver; };
-  std::erase_if(former_, is_there);
-  {
-    const std::lock_guard lock(book.mutex);
-    std::erase_if(book.present, [&](const SrtConnection& one) {
-      return one.own == own_ && one.peer == receiver;
-    });
-  }
-  std::erase_if(present_, is_there);
+  forget(receiver);
   Hold hold = std::make_shared<const Address>(receiver);
   receivers_.insert_or_assign(receiver, Receiver{hold, now + kLongestQuiet});
   if (expected_.contains(receiver)) read_copies(now);

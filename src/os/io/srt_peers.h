@@ -56,6 +56,8 @@ class SrtPeers {
   void tend_if_due(LocalTime now);
   /// The socket is about to call that peer too.
   void note_call(const Address& called);
+  /// The socket's only call to that peer has ended, and the socket may not be tended again.
+  void end_call(LocalTime now, const Address& called);
   /// That caller is about to be answered, and the answer bears its id. The next packet to it may be
   /// a second away, and a hub could not copy all that it sends to the others meanwhile.
   void expect(LocalTime now, const Address& caller);
@@ -76,6 +78,7 @@ class SrtPeers {
 
   void make_copies(bool wanted);
   void read_copies(LocalTime now);
+  void forget(const Address& peer);
   void follow_receivers(LocalTime now);
   void note_sent(LocalTime now, ByteView packet);
   void hang_up_on_former(LocalTime now);

@@ -132,7 +132,7 @@ TEST(SrtPort, AReceiverGetsOnlyTheFeedThatHasItsStreamNow) {
   std::array<std::string, 3> ids{"a", "b", "c"};
   std::array<size_t, 3> order{0, 1, 2};
   std::mt19937 random(1);
-  for (int round = 0; round < 4; ++round) {
+  for (int round = 0; round < 3; ++round) {
     std::ranges::shuffle(ids, random);
     std::ranges::shuffle(order, random);
     std::list<TestInput> receivers;

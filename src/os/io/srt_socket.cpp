@@ -158,7 +158,7 @@ std::string explain_srt_refusal(int reason) {
 SrtPoller::SrtPoller() : id_(create_poller()) { srt_epoll_set(id_, SRT_EPOLL_ENABLE_EMPTY); }
 
 void SrtPoller::add(SRTSOCKET socket, SRT_EPOLL_OPT event) const {
-  const int events = int{event} | int{SRT_EPOLL_ERR};
+  const int events = static_cast<int>(event) | int{SRT_EPOLL_ERR};
   srt_checked(srt_epoll_add_usock(id_, socket, &events), "cannot poll");
 }
 

@@ -376,7 +376,7 @@ StreamUrl StreamUrl::srt_port() const {
                 .ttl = ttl,
                 .tos = tos,
                 .least_socket_bytes = least_socket_bytes};
-  const size_t ipv6_only = find_srt_tuning("ipv6only").value_or(0);
+  const size_t ipv6_only = io::find_srt_tuning("ipv6only").value_or(0);
   if (srt_tunings.contains(ipv6_only)) own.srt_tunings[ipv6_only] = srt_tunings.at(ipv6_only);
   if (!listener) return own;
   own.name = "srt://" + HostPort{host, port}.to_string();
