@@ -54,6 +54,27 @@ class TakerUrl {
   std::string text_;
 };
 
+/// A key that the section lacks is as in `usual`.
+TrackSelection read_selection(Section& section, const HostPort& place, TrackSelection usual) {
+  TakerUrl url(place);
+  url.add(section.find("program", "1"), "a program's number, from 1 to 65535");
+  url.add(section.find("audio", R"(["eng", "fra"])"),
+          fmt::format("a list of {}", TrackSelection::kLanguageRule));
+  const TrackSelection stated = url.url().selection;
+  if (stated.program != 0) usual.program = stated.program;
+  if (!stated.audio.empty()) usual.audio = stated.audio;
+  return usual;
+}
+
+void read_feeds(const Setting& tables, const HostPort& place, HubTaker& taker) {
+  for (const auto& [feed, table] : tables.entries()) {
+    if (!is_valid_name(feed)) table.complain(fmt::format("a feed's name has {}", kNameRule));
+    Section section(table);
+    taker.selections[feed] = read_selection(section, place, taker.channel.selection);
+    section.reject_unknown_keys();
+  }
+}
+
 HubTaker read_taker(const std::string& name, const Setting& table, const HostPort& place) {
   Section section(table);
   TakerUrl url(place);
@@ -70,6 +91,9 @@ HubTaker read_taker(const std::string& name, const Setting& table, const HostPor
   taker.channel.site = taker.channel.stream_id = name;
   taker.channel.name += " " + name;
   taker.channel.is_hub_stream = true;
+  taker.channel.selection = read_selection(section, place, {});
+  if (const auto feeds = section.find("feeds", R"({ match-a = { audio = ["eng"] } })"))
+    read_feeds(*feeds, place, taker);
   if (const auto setting = section.find("first_feed", R"("studio")")) {
     taker.first_feed = setting->text().value_or("none");
     if (!is_valid_name(taker.first_feed)) setting->reject("a feed's name");
@@ -84,6 +108,7 @@ StreamUrl HubTaker::stream_of(std::string_view feed) const {
   StreamUrl url = channel;
   url.stream_id.append("/").append(feed);
   url.name.append("/").append(feed);
+  if (const auto own = selections.find(feed); own != selections.end()) url.selection = own->second;
   return url;
 }
 

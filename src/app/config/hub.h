@@ -17,6 +17,8 @@ struct HubTaker {
   StreamUrl channel;
   /// What that carries before any match or switch. It may be empty.
   std::string first_feed;
+  /// For the feeds of which it gets other programs or languages than `channel` selects.
+  std::map<std::string, TrackSelection, std::less<>> selections;
 
   [[nodiscard]] const std::string& name() const { return channel.site; }
   [[nodiscard]] StreamUrl stream_of(std::string_view feed) const;

@@ -153,6 +153,7 @@ class PlanReader {
     }
     if (const auto setting = top_.find("rights", R"([{ feeds = "match-a", to = "oslo" }])")) {
       plan_.rights = read_rights(*setting, plan_);
+      for (const Setting& right : setting->items()) takers_.read_selection(right, plan_);
     }
     PlanTakers::grant_to_hubs(plan_);
     const RightsIndex rights(plan_.rights.value_or(Rights::open_to_all()));

@@ -53,8 +53,8 @@ struct PlannedTaker {
   std::string region;
   /// Where it calls each of them.
   std::map<std::string, HostPort> addresses;
-  /// Its channel at one of them.
-  StreamUrl stream;
+  /// As one of them has it.
+  HubTaker served;
 };
 
 struct Plan {

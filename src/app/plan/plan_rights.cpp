@@ -110,6 +110,8 @@ class RightsReader {
     const auto to = section.require("to", R"(["oslo", "europe"])");
     const auto from = section.find("from", "2027-06-14T18:30:00Z");
     const auto until = section.find("until", "2027-06-14T22:00:00Z");
+    // PlanTakers reads these.
+    for (const char* key : {"program", "audio"}) std::ignore = section.find(key, "");
     section.reject_unknown_keys();
 
     const Period period = read_period(from, until);

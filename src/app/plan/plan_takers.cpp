@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <sstream>
 
 #include "app/keys/key_file.h"
 #include "app/plan/names.h"
@@ -35,7 +36,87 @@ std::string first_feed_for(const std::string& taker, const PlannedHost& hub, con
   return plan.matches.empty() && first != hub.feeds.end() ? *first : "";
 }
 
+/// Whatever is wrong with them has been said.
+std::vector<std::string> names_in(Section& section, std::string_view key) {
+  std::vector<std::string> names;
+  const auto setting = section.find(key, "");
+  for (const Setting& item : setting ? setting->items() : std::vector<Setting>{})
+    names.push_back(item.node().value_or(std::string{}));
+  return names;
+}
+
+std::vector<std::string> feeds_of(Section& right, const Plan& plan) {
+  std::vector<std::string> feeds = names_in(right, "feeds");
+  if (contains(feeds, kEvery)) return plan.feeds;
+  const std::vector<std::string> matches = names_in(right, "matches");
+  for (const Rights::Match& match : plan.matches) {
+    if (contains(matches, match.name)) std::ranges::copy(match.feeds, std::back_inserter(feeds));
+  }
+  return feeds;
+}
+
+/// The [takers] that a right is for, and the other hosts or holders.
+std::pair<std::set<std::string>, std::set<std::string>> holders_of(Section& right,
+                                                                   const Plan& plan) {
+  std::set<std::string> takers;
+  std::set<std::string> others;
+  for (const std::string& holder : names_in(right, "to")) {
+    for (const auto& [name, taker] : plan.takers) {
+      if (holder == kEvery) takers.insert(name);
+    }
+    for (const std::string& host :
+         plan.rights ? plan.rights->edges_of(holder) : std::vector{holder}) {
+      const std::string site(site_of_taker(host));
+      const bool is_served =
+          plan.takers.contains(site) && contains(plan.takers.at(site).via, carrier_of(host));
+      is_served ? takers.insert(site) : others.insert(host);
+    }
+  }
+  return {takers, others};
+}
+
+std::string text_of(const std::vector<Setting>& selection) {
+  std::ostringstream text;
+  for (const Setting& setting : selection) {
+    for (const Setting& item : setting.items())
+      text << setting.key() << toml::toml_formatter(item.node());
+  }
+  return text.str();
+}
+
 }  // namespace
+
+void PlanTakers::read_selection(const Setting& right, const Plan& plan) {
+  if (!right.node().is_table()) return;
+  Section section(right);
+  std::vector<Setting> selection;
+  for (const std::string_view key : {"program", "audio"}) {
+    if (const auto setting = section.find(key, "")) selection.push_back(*setting);
+  }
+  if (selection.empty() && plan.takers.empty()) return;
+  const auto [takers, others] = holders_of(section, plan);
+  if (!selection.empty() && !others.empty()) {
+    return selection.front().complain(fmt::format(
+        "only one of the [takers] can be held to it, and {} would get the whole feed; give that a "
+        "right of its own",
+        *others.begin()));
+  }
+  for (const std::string& feed : feeds_of(section, plan)) {
+    for (const std::string& taker : takers)
+      select(tables_.at(taker), feed, selection, right, taker);
+  }
+}
+
+void PlanTakers::select(Table& table, const std::string& feed,
+                        const std::vector<Setting>& selection, const Setting& right,
+                        const std::string& taker) {
+  const auto [known, is_new] = table.selections.emplace(feed, selection);
+  if (is_new || text_of(known->second) == text_of(selection)) return;
+  right.complain(
+      fmt::format("another right gives {} another program or audio of {}; all its rights to one "
+                  "feed must agree",
+                  taker, feed));
+}
 
 void PlanTakers::read(const Setting& tables, Plan& plan) {
   std::vector<std::string> edges;
@@ -58,7 +139,7 @@ void PlanTakers::read(const Setting& tables, Plan& plan) {
     }
     Table& own = tables_[name] = {table.node().source().begin.line};
     for (const std::string_view key :
-         {"passphrase", "allow", "receivers", "latency", "first_feed"}) {
+         {"passphrase", "allow", "receivers", "latency", "first_feed", "program", "audio"}) {
       if (const auto setting = section.find(key, "")) own.settings.push_back(*setting);
     }
     const auto first = section.find("first_feed", "");
@@ -99,6 +180,10 @@ void PlanTakers::add_to(Draft& draft, const PlannedHost& hub, const Plan& plan,
     set("first_feed", first_feed_for(name, hub, plan, rights));
     for (const Setting& setting : table.settings)
       draft.set({"takers", name, std::string(setting.key())}, setting.node());
+    for (const auto& [feed, selection] : table.selections) {
+      for (const Setting& setting : selection)
+        draft.set({"takers", name, "feeds", feed, std::string(setting.key())}, setting.node());
+    }
   }
 }
 
@@ -107,7 +192,7 @@ void PlanTakers::note_served(const Config& config, PlannedHost& hub, Plan& plan)
     if (!plan.takers.contains(served.name())) continue;
     hub.takers[served.name()] = hub.feeds;
     PlannedTaker& taker = plan.takers.at(served.name());
-    taker.stream = served.channel;
+    taker.served = served;
     const std::string& host = hub.addresses.empty() ? hub.name : hub.addresses.front().host;
     taker.addresses[hub.name] = {host, served.channel.port};
   }

@@ -11,6 +11,8 @@ class PlanTakers {
  public:
   /// Adds them to `plan`, which has its hosts and feeds.
   void read(const Setting& tables, Plan& plan);
+  /// Notes the `program` and `audio` of one of the [[rights]], which `plan` has.
+  void read_selection(const Setting& right, const Plan& plan);
   /// A hub can pass on only what it has, so it gets each right that one of its takers gets.
   static void grant_to_hubs(Plan& plan);
   /// Writes a hub's [takers] into its file.
@@ -24,7 +26,12 @@ class PlanTakers {
     size_t line = 0;
     /// Those that go to the hubs' files.
     std::vector<Setting> settings;
+    /// By feed: the `program` and `audio` that its rights state.
+    std::map<std::string, std::vector<Setting>> selections;
   };
+
+  static void select(Table& table, const std::string& feed, const std::vector<Setting>& selection,
+                     const Setting& right, const std::string& taker);
 
   std::map<std::string, Table> tables_;
 };

@@ -1,5 +1,6 @@
 #include "app/plan/plan.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -699,6 +700,24 @@ TEST_F(PlanTest, ATakerHasItsOwnRegionsRightsAndItsHubHasThoseToo) {
     EXPECT_EQ(host.may_have_channel(), host.role == Role::kEdge) << host.name;
 }
 
+TEST_F(PlanTest, ARightSelectsOnlyForTakersAndOnlyOneWayForAFeed) {
+  const std::string takers = "[takers]\ntv2 = { via = 'lima', program = 1, audio = 'eng' }\n";
+  const auto right = [](std::string_view feed, std::string_view to) {
+    return fmt::format("[[rights]]\nfeeds = '{}'\nto = '{}'\naudio = ['fre', 'spa']\n", feed, to);
+  };
+  text += right("match-b", "tv2") + takers;
+  run();
+  const HubTaker tv2 = node("lima").takers.at(0);
+  EXPECT_EQ(tv2.stream_of("match-a").selection, (TrackSelection{1, {"eng"}}));
+  EXPECT_EQ(tv2.stream_of("match-b").selection, (TrackSelection{1, {"fra", "spa"}}));
+  for (const char* others : {"oslo", "europe", "*"}) {
+    text = std::string(kPlan) + right("match-b", others) + takers;
+    EXPECT_THAT([&] { run(); }, refuses("would get the whole feed")) << others;
+  }
+  text = std::string(kPlan) + right("match-a", "tv2") + takers;
+  EXPECT_THAT([&] { run(); }, refuses("all its rights to one feed must agree"));
+}
+
 TEST_F(PlanTest, ATakersMistakesAreNamed) {
   const std::map<std::string, std::string> mistakes{
       {"tv2 = {}", "via"},
@@ -707,6 +726,7 @@ TEST_F(PlanTest, ATakersMistakesAreNamed) {
       {"'a/b' = { via = 'lima' }", "a taker's name has"},
       {"tv2 = { via = 'lima', allow = [] }", "allow must be"},
       {"tv2 = { via = 'lima', allow = '192.0.2.7/24' }", "allow must be"},
+      {"tv2 = { via = 'lima', audio = [] }", "audio must be"},
       {"tv2 = { via = 'lima', receivers = 0 }", "receivers must be"},
       {"tv2 = { via = 'lima', passphrase = '0123456789&open=1' }", "passphrase must be"},
       {"tv2 = { via = 'lima', first_feed = 'match-c' }", "match-c"},

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "app/keys/files.h"
 #include "app/plan/names.h"
@@ -71,6 +72,7 @@ ffplay '{url}'
 
 Dates are the plan's. A right that is given or moved on the day needs no change at your end.
 
+{selections}
 {feeds}{matches})";
 
 /// A table's cell that shows `text` as it is.
@@ -98,6 +100,14 @@ std::string allowed_text(const std::vector<Subnet>& allowed) {
   for (const Subnet& subnet : allowed)
     text += (text.empty() ? "" : " or ") + code_cell(subnet.to_string());
   return text.empty() ? "any address" : text;
+}
+
+std::string selection_line(const std::string& feed, const TrackSelection& selection) {
+  return fmt::format(
+      "- Of {} you get {}, with {}.\n", feed,
+      selection.program == 0 ? "every program" : fmt::format("program {}", selection.program),
+      selection.audio.empty() ? "all sound"
+                              : fmt::format("sound in {}", fmt::join(selection.audio, ", ")));
 }
 
 class PageWriter {
@@ -136,11 +146,12 @@ class PageWriter {
   }
 
   [[nodiscard]] std::string page(const std::string& site, const PlannedTaker& taker) const {
-    const StreamUrl& stream = taker.stream;
+    const StreamUrl& stream = taker.served.channel;
     std::string calls;
     std::string feeds;
     std::string matches;
     std::string first_url;
+    std::set<std::string> selections;
     for (const PlannedHost& hub : plan_.hosts) {
       if (!taker.addresses.contains(hub.name)) continue;
       const std::string address = taker.addresses.at(hub.name).to_string();
@@ -148,7 +159,8 @@ class PageWriter {
           fmt::format("srt://{}?streamid={}&passphrase={}", address, site, stream.passphrase);
       calls += fmt::format("| {} | {} | {} |\n", hub.name, code_cell(address), code_cell(url));
       if (first_url.empty()) first_url = url;
-      add_feed_rows(taker_name(site, hub.name), hub, feeds);
+      for (const std::string& feed : add_feed_rows(taker_name(site, hub.name), hub, feeds))
+        selections.insert(selection_line(feed, taker.served.stream_of(feed).selection));
       matches += match_rows(taker_name(site, hub.name), hub);
     }
     std::erase(first_url, '\'');
@@ -162,6 +174,7 @@ class PageWriter {
         fmt::arg("allowed", allowed_text(stream.allowed)),
         fmt::arg("latency", stream.latency / 1ms),
         fmt::arg("feeds", table("| hub | feed | yours |", feeds, "You have no feed yet.\n")),
+        fmt::arg("selections", fmt::join(selections, "")),
         fmt::arg("matches", table("\n| hub | match | time |", matches, "")));
   }
 

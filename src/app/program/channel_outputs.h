@@ -33,6 +33,8 @@ class ChannelOutputs {
     const std::scoped_lock lock(mutex_);
     use(outputs_);
   }
+  /// By feed, in the place of what the URLs select.
+  void set_selections(const std::map<std::string, TrackSelection, std::less<>>& selections);
   void set_schedule(std::vector<Turn> turns);
   /// That of the schedule, so call it after set_schedule().
   void set_freshness(const Freshness& freshness);
@@ -110,6 +112,7 @@ class ChannelOutputs {
   /// A taker's counts only while it has a receiver, since the taker may call for the feeds instead.
   bool has_outputs_ = false;
   bool has_twin_ = false;
+  std::map<std::string, std::shared_ptr<const TrackSelection>> selections_;
   std::vector<Turn> turns_;
   Freshness freshness_;
   std::map<Duration, ChannelLane> lanes_;

@@ -248,6 +248,9 @@ HostStatus Destinations::status() const {
     std::ranges::move(channel_->status(), std::back_inserter(outputs));
     if (const auto trouble = channel_->trouble()) status.troubles.push_back(*trouble);
   }
+  for (const auto& [site, channel] : taker_channels_) {
+    if (channel->feed() == feed_) std::ranges::move(channel->status(), std::back_inserter(outputs));
+  }
   add_outputs(status, outputs);
   if (viewers_ && viewed() != nullptr) {
     ViewerFeedStatus all = viewed()->status();

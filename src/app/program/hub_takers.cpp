@@ -24,6 +24,7 @@ void HubTakers::set(const std::vector<HubTaker>& takers) {
     former.erase(name);
     left_at_.erase(name);
     if (!channels_.contains(name)) channels_[name] = std::make_shared<ChannelOutputs>(log_, name);
+    channels_.at(name)->set_selections(settings.selections);
     channels_.at(name)->set_outputs({settings.channel}, nullptr, /*has_twin=*/false);
   }
   for (const auto& [name, taker] : former) {

@@ -50,6 +50,8 @@ struct Release {
   std::vector<std::string_view> sites;
   /// Its channel waits to hear a twin's RTP numbers, so outputs that need those skip it.
   bool lacks_numbers = false;
+  /// Takes the place of the URL's, for a channel whose feeds each have their own.
+  std::shared_ptr<const TrackSelection> selection;
 };
 
 /// For a frame whose write ended so long after its time.
