@@ -65,6 +65,17 @@ Event receipt_for(const Turn& turn, const std::string& from, const Frame& frame,
        {"captured", utc_text(frame.capture_utc)}}};
 }
 
+/// The record counts a frame as missed once every output that it knew of has dropped it. So a
+/// taker's channel answers for the frames that it leaves to the feed's own stream too, and excuses
+/// none of them.
+OutputDeliveries refusing(const std::string& taker, std::vector<FrameFate> withheld) {
+  for (FrameFate& fate : withheld) fate = {fate.frame};
+  return {.output = std::string(kStandingBy),
+          .frames = std::move(withheld),
+          .site = taker,
+          .turns = {{UtcTime::min(), UtcTime::max()}}};
+}
+
 }  // namespace
 
 OutputState state_of(const OutputStatus& output) {
@@ -91,6 +102,7 @@ void ChannelOutputs::set_outputs(const std::vector<StreamUrl>& outputs, ViewerSe
   take_over();
   outputs_.set(outputs);
   has_outputs_ = !outputs.empty();
+  has_receiver_ &= has_outputs_;
 }
 
 // Later releases must spell it alike.
@@ -308,12 +320,24 @@ void ChannelOutputs::share_out_deliveries() {
       const auto given = std::ranges::find(given_, *output.handed_over, &Given::number);
       if (given != given_.end()) share_of(given->feed).handed_over = output.handed_over;
     }
-    if (!taker_.empty() && !output.is_closing) has_outputs_ = !output.is_unwatched;
+    if (!taker_.empty() && !output.is_closing) has_receiver_ = !output.is_unwatched;
     if (given_.empty()) continue;
     OutputDeliveries& carried = share_of(given_.front().feed);
     carried.is_closing = output.is_closing;
     if (!taker_.empty()) carried.last_mile = output.last_mile;
   }
+}
+
+OutputDeliveries ChannelOutputs::standing_by(const std::string& feed,
+                                             std::vector<FrameFate> withheld) const {
+  OutputDeliveries own{
+      .output = std::string(kStandingBy), .frames = std::move(withheld), .site = taker_};
+  own.has_other_feed = local_now() < aired_until_ && lanes_.at(0s).switcher.turn().feed != feed;
+  for (auto turn = turns_.begin(); turn != turns_.end(); ++turn) {
+    const UtcTime next = std::next(turn) != turns_.end() ? std::next(turn)->at : turn->until;
+    if (turn->feed == feed) own.turns.emplace_back(turn->at, std::min(turn->until, next));
+  }
+  return own;
 }
 
 void ChannelOutputs::take_deliveries(const std::string& feed, std::vector<OutputDeliveries>& all) {
@@ -326,15 +350,13 @@ void ChannelOutputs::take_deliveries(const std::string& feed, std::vector<Output
   const bool has_own_output = std::ranges::any_of(
       all, [this](const OutputDeliveries& one) { return one.site == taker_ && !one.is_unwatched; });
   // A feed that only waits for its turn has no decoder to be dark. A taker's is not the site's.
-  if (!has_own_output && (has_outputs_ || is_watched) &&
-      (!unread.withheld.empty() || !is_carried)) {
-    all.push_back({std::string(kStandingBy), std::move(unread.withheld)});
-    all.back().site = taker_;
-    all.back().has_other_feed =
-        local_now() < aired_until_ && lanes_.at(0s).switcher.turn().feed != feed;
-    for (auto turn = turns_.begin(); turn != turns_.end(); ++turn) {
-      const UtcTime next = std::next(turn) != turns_.end() ? std::next(turn)->at : turn->until;
-      if (turn->feed == feed) all.back().turns.emplace_back(turn->at, std::min(turn->until, next));
+  const bool waits =
+      !has_own_output && (taker_.empty() ? has_outputs_ || is_watched : has_receiver_);
+  if (!unread.withheld.empty() || !is_carried) {
+    if (waits) {
+      all.push_back(standing_by(feed, std::move(unread.withheld)));
+    } else if (!taker_.empty() && has_outputs_) {
+      all.push_back(refusing(taker_, std::move(unread.withheld)));
     }
   }
   for (auto& [name, output] : unread.by_output) all.push_back(std::move(output));

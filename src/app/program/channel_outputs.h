@@ -103,14 +103,18 @@ class ChannelOutputs {
   /// At the first frame of each shift after a restart.
   void keep_to_twins_count(Duration shift, const ChannelLane& lane, const Frame& frame);
   void share_out_deliveries();
+  [[nodiscard]] OutputDeliveries standing_by(const std::string& feed,
+                                             std::vector<FrameFate> withheld) const;
   [[nodiscard]] std::string baton_name() const;
 
   std::string taker_;
   mutable InheritingMutex mutex_;
   Outputs outputs_;
   std::optional<ChannelViewers> viewers_;
-  /// A taker's counts only while it has a receiver, since the taker may call for the feeds instead.
   bool has_outputs_ = false;
+  /// A taker's channel excuses a feed only while it has one, since the taker may call for that
+  /// feed.
+  bool has_receiver_ = false;
   bool has_twin_ = false;
   std::map<std::string, std::shared_ptr<const TrackSelection>> selections_;
   std::vector<Turn> turns_;

@@ -46,7 +46,7 @@ await_given("the hub listens", lambda: has_logged("hub-1", "listening on"))
 FROM_RAI = "&mode=caller&adapter=127.0.0.2&port=4001"
 tv2, tv2_receiver = call(url_on_page("tv2", "hub-1"), 6000)
 rai, rai_receiver = call(url_on_page("rai", "hub-1", "b") + FROM_RAI, 6001)
-unbought, _ = call(url_on_page("rai", "hub-1", "a") + FROM_RAI.replace("4001", "4002"), 6002)
+unbought, waiting_receiver = call(url_on_page("rai", "hub-1", "a") + FROM_RAI.replace("4001", "4002"), 6002)
 twin, _ = call(url_on_page("tv2", "hub-2"), 6003)
 await_given("the takers are connected", lambda: has_logged("hub-1", "sending to") >= 3)
 WRONG = {"stream id does not match": url_on_page("zdf", "hub-1", "c"), "address is not allowed": url_on_page("rai", "hub-1"),
@@ -65,7 +65,7 @@ expect(comes_about(lambda: unready() == ["zdf"], 12), f"not ready are {unready()
 desk.until(zero + 2)
 desk.apply(PLAN + 'bbc = { via = "hub-1" }\n')
 desk.until(zero + 20)
-expect(tv2_receiver.poll() is None and rai_receiver.poll() is None, "a stream closed before its right ended")
+expect(all(one.poll() is None for one in (tv2_receiver, rai_receiver, waiting_receiver)), "a stream closed before its right ended")
 expect(comes_about(lambda: None not in (tv2_receiver.poll(), rai_receiver.poll()), 15), "a stream stays open after its right")
 
 # A channel cuts at a keyframe, and the encoder's times are not quite the source's.
