@@ -7,6 +7,8 @@ library_packages=(
   libsrt-openssl-dev libssl-dev libsystemd-dev libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev
   zlib1g-dev
 )
+# See Libraries.cmake.
+library_packages+=(libsrt1.5-gnutls)
 amd64_packages=(libipsec-mb-dev)
 build_packages=(cmake g++ ninja-build pkgconf "${library_packages[@]}")
 [[ $(uname -m) != x86_64 ]] || build_packages+=("${amd64_packages[@]}")

@@ -13,7 +13,7 @@
 #ifdef __SANITIZE_THREAD__
 // Debian's libsrt is not built for ThreadSanitizer, so its own calls are ignored.
 // Our callbacks on its threads are still checked.
-extern "C" const char* __tsan_default_suppressions() { return "called_from_lib:libsrt.so\n"; }
+extern "C" const char* __tsan_default_suppressions() { return "called_from_lib:libsrt\n"; }
 #endif
 
 namespace lockstep::io {

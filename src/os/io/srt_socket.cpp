@@ -45,7 +45,7 @@ void read_log(void* /*unused*/, int /*level*/, const char* /*file*/, int /*line*
 
 struct Library {
   Library() {
-    // So that OpenSSL is torn down after libsrt's threads, which use it, have ended.
+    // So that OpenSSL is torn down after libsrt's threads, which may use it, have ended.
     OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CONFIG, nullptr);
     srt_setloghandler(nullptr, read_log);
     // Checking a URL may start its first thread before the program has arranged its signals.
