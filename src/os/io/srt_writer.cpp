@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <list>
 #include <map>
 #include <vector>
 
@@ -31,7 +32,7 @@ class SrtWriter : public OutputWriter {
         worker_(worker),
         sent_ahead_by_(url.ahead ? std::optional(url.latency) : std::nullopt),
         listener_(listener) {
-    if (listener == nullptr) receivers_.push_back(SrtSocket::call(url, worker));
+    if (listener == nullptr) add(SrtSocket::call(url, worker));
   }
 
   size_t send(const Piece& piece) override {
@@ -39,34 +40,32 @@ class SrtWriter : public OutputWriter {
     source_time_ = std::max(source_time_, srt_time_now() - (late / 1us));
     const ByteView bytes = piece.bytes;
     const LocalTime now = local_now();
-    std::erase_if(receivers_, [&](const SrtSocket& one) { return !send_to(now, one, bytes); });
+    drop_if([&](Receiver& one) { return !send_to(now, one, bytes); });
     require_connection();
     if (const size_t count = witnesses(); count > 0) hopes_[now] += count;
     return bytes.size();
   }
 
   void tend() override {
-    std::erase_if(receivers_, [](const SrtSocket& receiver) { return !receiver.connected(); });
+    drop_if([](const Receiver& receiver) { return !receiver.socket.connected(); });
     require_connection();
     if (listener_ != nullptr) follow_listener();
-    std::erase_if(sends_, [this](const auto& one) {
-      return std::ranges::count(receivers_, one.first, &SrtSocket::id) == 0;
-    });
     stamp_holds_for_ = kForever;
     LocalTime oldest_open = kNever;
-    for (SrtSocket& receiver : receivers_) {
-      receiver.tend(local_now());
+    for (Receiver& receiver : receivers_) {
+      receiver.socket.tend(local_now());
       review(receiver);
-      oldest_open = std::min(oldest_open, sends_[receiver.id()].arrears.oldest());
+      oldest_open = std::min(oldest_open, receiver.arrears.oldest());
     }
     hopes_.erase(hopes_.begin(), hopes_.lower_bound(oldest_open));
-    if (!receivers_.empty()) worker_.report_working(describe());
+    if (std::exchange(has_changed_, false) && !receivers_.empty())
+      worker_.report_working(describe());
   }
 
   [[nodiscard]] LocalTime next_wake() const override {
     LocalTime next = kNever;
-    for (const auto& [id, sends] : sends_)
-      next = std::min(next, sends.arrears.next_review(local_now()));
+    for (const Receiver& receiver : receivers_)
+      next = std::min(next, receiver.arrears.next_review(local_now()));
     return next;
   }
 
@@ -85,11 +84,9 @@ class SrtWriter : public OutputWriter {
   /// Most receivers throw away what is not yet due when their sender hangs up.
   [[nodiscard]] LocalTime played_out_at() const override {
     Duration latency{};
-    for (const SrtSocket& receiver : receivers_) {
-      const auto sends = sends_.find(receiver.id());
-      const Duration trip = sends != sends_.end() ? sends->second.round_trip.value_or(0s) : 0s;
-      latency = std::max(latency, receiver.latency(SRTO_PEERLATENCY) + trip + kTimeToRead);
-    }
+    for (const Receiver& receiver : receivers_)
+      latency =
+          std::max(latency, receiver.latency + receiver.round_trip.value_or(0s) + kTimeToRead);
     const Duration since_last = (srt_time_now() - source_time_) * 1us;
     return since_last < latency ? local_now() + latency - since_last : kLongAgo;
   }
@@ -99,31 +96,52 @@ class SrtWriter : public OutputWriter {
   [[nodiscard]] std::string describe() const override {
     if (receivers_.empty()) return "not connected";
     std::string text;
-    for (const SrtSocket& receiver : receivers_) {
-      text += (text.empty() ? "sending to " : ", and to ") + receiver.describe(SRTO_PEERLATENCY);
+    for (const Receiver& receiver : receivers_) {
+      text +=
+          (text.empty() ? "sending to " : ", and to ") + receiver.socket.describe(SRTO_PEERLATENCY);
     }
     return text;
   }
 
  private:
-  /// To one receiver.
-  struct Sends {
+  /// What the handshake has settled is kept here, since each question to libsrt takes the lock that
+  /// all connections share.
+  struct Receiver {
+    SrtSocket socket;
+    Duration latency{};
+    size_t message_bytes = 0;
+    /// On libsrt's clock.
+    std::int64_t connected_at = 0;
+    bool never_asks = false;
     Arrears arrears;
     /// The shortest, since no queue on the way there moves the receiver's clock.
     std::optional<Duration> round_trip;
     // Packets, since it was last judged.
     std::int64_t first = 0;
     std::int64_t again = 0;
-    /// Set at its first review.
-    std::optional<bool> never_asks;
   };
+
+  void add(SrtSocket socket) {
+    // Live mode promises its receivers one packet for each message.
+    const size_t fitting = socket.fitting_bytes() / ts::kPacketBytes * ts::kPacketBytes;
+    Receiver& receiver = receivers_.emplace_back(Receiver{std::move(socket)});
+    receiver.latency = receiver.socket.latency(SRTO_PEERLATENCY);
+    receiver.message_bytes = std::clamp(fitting, ts::kPacketBytes, url_.datagram_bytes);
+    receiver.connected_at = srt_connection_time(receiver.socket.id());
+    receiver.never_asks = receiver.socket.repairs_by_fec_alone();
+    has_changed_ = true;
+    if (!receiver.never_asks) return;
+    worker_.warn(fmt::format(
+        "{} has arq:never and so tells of no loss; the report counts its frames as unknown. Use "
+        "arq:onreq in its packetfilter",
+        receiver.socket.peer().to_string()));
+  }
+
+  void drop_if(const auto& is_gone) { has_changed_ |= receivers_.remove_if(is_gone) > 0; }
 
   /// How many receivers would ask for what they lack.
   [[nodiscard]] size_t witnesses() const {
-    return std::ranges::count_if(receivers_, [this](const SrtSocket& receiver) {
-      const auto sends = sends_.find(receiver.id());
-      return sends == sends_.end() || sends->second.never_asks != true;
-    });
+    return std::ranges::count(receivers_, false, &Receiver::never_asks);
   }
 
   void follow_listener() {
@@ -135,8 +153,7 @@ class SrtWriter : public OutputWriter {
     }
     // A new caller waits until those who are dismissed have gone.
     if (hang_up_at_ != kNever) return;
-    while (std::optional<SrtSocket> caller = listener_->accept())
-      receivers_.push_back(*std::move(caller));
+    while (std::optional<SrtSocket> caller = listener_->accept()) add(*std::move(caller));
   }
 
   void require_connection() const {
@@ -144,9 +161,9 @@ class SrtWriter : public OutputWriter {
       throw std::runtime_error("the connection has ended");
   }
 
-  void review(const SrtSocket& receiver) {
+  void review(Receiver& receiver) {
     SRT_TRACEBSTATS since_last{};
-    if (srt_bstats(receiver.id(), &since_last, 1) != 0) return;
+    if (srt_bstats(receiver.socket.id(), &since_last, 1) != 0) return;
     if (since_last.pktRecvACK > 0) confirmed_at_ = local_now();
     // Until its first answer, libsrt gives a guess for the round trip.
     last_mile_.add(
@@ -155,93 +172,74 @@ class SrtWriter : public OutputWriter {
          static_cast<std::uint64_t>(since_last.pktSndLoss),
          static_cast<std::uint64_t>(since_last.pktRetrans)});
     // A receiver's clock is set by the handshake, so the trip itself is on top of its latency.
-    stamp_holds_for_ =
-        std::min(stamp_holds_for_, sent_ahead_by_.value_or(receiver.latency(SRTO_PEERLATENCY)));
-    note_filter(receiver);
+    stamp_holds_for_ = std::min(stamp_holds_for_, sent_ahead_by_.value_or(receiver.latency));
     note_repairs(receiver, since_last);
     note_given_up(receiver, since_last);
     // libsrt spaces packets by `maxbw`, or by its guess at the rate if that is 0.
     const int unsent = since_last.pktSndBuf - since_last.pktFlightSize;
     const Duration backlog = from_ms(unsent * since_last.usPktSndPeriod / 1000);
-    if (srt_tuning_of(url_, "maxbw") >= 0 && backlog > receiver.latency(SRTO_PEERLATENCY)) {
+    if (srt_tuning_of(url_, "maxbw") >= 0 && backlog > receiver.latency) {
       worker_.warn(fmt::format(
           "its maxbw holds packets for {} back for longer than the latency; raise either",
-          receiver.peer().to_string()));
+          receiver.socket.peer().to_string()));
     }
     // Only those at this end: a receiver tells nobody of the late packets that it skips.
     if (since_last.pktSndDrop == 0) return;
     worker_.warn(
         fmt::format("gave up on packets that {} did not confirm in time, so it may get "
                     "parts of frames",
-                    receiver.peer().to_string()));
-  }
-
-  void note_filter(const SrtSocket& receiver) {
-    std::optional<bool>& never_asks = sends_[receiver.id()].never_asks;
-    if (never_asks) return;
-    never_asks = receiver.repairs_by_fec_alone();
-    if (!*never_asks) return;
-    worker_.warn(fmt::format(
-        "{} has arq:never and so tells of no loss; the report counts its frames as unknown. Use "
-        "arq:onreq in its packetfilter",
-        receiver.peer().to_string()));
+                    receiver.socket.peer().to_string()));
   }
 
   /// A receiver confirms the packets that it has given up too, so its requests are the only sign.
-  void note_repairs(const SrtSocket& receiver, const SRT_TRACEBSTATS& since_last) {
-    Sends& sends = sends_[receiver.id()];
-    sends.first += since_last.pktSentUnique;
-    sends.again += since_last.pktRetrans;
-    if (sends.first < kPacketsToJudge) return;
-    if (sends.again > 2 * sends.first) {
+  void note_repairs(Receiver& receiver, const SRT_TRACEBSTATS& since_last) {
+    receiver.first += since_last.pktSentUnique;
+    receiver.again += since_last.pktRetrans;
+    if (receiver.first < kPacketsToJudge) return;
+    if (receiver.again > 2 * receiver.first) {
       worker_.warn(fmt::format(
           "{} asks for its packets again and again, so it may get few of them; check the way "
           "there, or lower pkt_size",
-          receiver.peer().to_string()));
+          receiver.socket.peer().to_string()));
     }
-    sends.first = sends.again = 0;
+    receiver.first = receiver.again = 0;
   }
 
-  void note_given_up(const SrtSocket& receiver, const SRT_TRACEBSTATS& since_last) {
-    Sends& sends = sends_[receiver.id()];
+  void note_given_up(Receiver& receiver, const SRT_TRACEBSTATS& since_last) {
     if (since_last.pktRecvACK > 0)
-      sends.round_trip = std::min(sends.round_trip.value_or(kForever), from_ms(since_last.msRTT));
-    const size_t open = receiver.unconfirmed_packets();
+      receiver.round_trip =
+          std::min(receiver.round_trip.value_or(kForever), from_ms(since_last.msRTT));
+    const size_t open = receiver.socket.unconfirmed_packets();
     for (const LocalTime sent_at :
-         sends.arrears.review(local_now(), open, since_last.pktRecvNAK > 0)) {
-      if (sends.never_asks != true && --hopes_[sent_at] == 0) given_up_.push_back(sent_at);
+         receiver.arrears.review(local_now(), open, since_last.pktRecvNAK > 0)) {
+      if (!receiver.never_asks && --hopes_[sent_at] == 0) given_up_.push_back(sent_at);
     }
   }
 
   /// Returns false if the receiver is gone, or so far behind that its buffer is full.
-  bool send_to(LocalTime now, const SrtSocket& receiver, ByteView bytes) {
-    // Live mode promises its receivers one packet for each message.
-    const size_t fitting = receiver.fitting_bytes() / ts::kPacketBytes * ts::kPacketBytes;
-    const size_t message_bytes = std::clamp(fitting, ts::kPacketBytes, url_.datagram_bytes);
-    const size_t room = srt_packets_for(url_, receiver.latency(SRTO_PEERLATENCY));
-    if (receiver.unconfirmed_packets() * message_bytes > room * kRtpPayloadBytes) {
+  bool send_to(LocalTime now, Receiver& receiver, ByteView bytes) {
+    const size_t message_bytes = receiver.message_bytes;
+    const size_t room = srt_packets_for(url_, receiver.latency);
+    if (receiver.socket.unconfirmed_packets() * message_bytes > room * kRtpPayloadBytes) {
       return hang_up_on(receiver);
     }
     // A receiver may ask for more latency than the frame was sent ahead by. Its stamps make up for
     // it.
-    const Duration extra =
-        sent_ahead_by_ ? receiver.latency(SRTO_PEERLATENCY) - *sent_ahead_by_ : 0s;
+    const Duration extra = sent_ahead_by_ ? receiver.latency - *sent_ahead_by_ : 0s;
     // libsrt refuses a time from before the connection.
-    const std::int64_t stamp =
-        std::max(source_time_ - (extra / 1us), srt_connection_time(receiver.id()));
-    Sends& sends = sends_[receiver.id()];
-    const Duration latency = receiver.latency(SRTO_PEERLATENCY);
+    const std::int64_t stamp = std::max(source_time_ - (extra / 1us), receiver.connected_at);
+    const Duration latency = receiver.latency;
     const Duration open_for =
-        std::min(latency + sends.round_trip.value_or(0s), std::max(latency, kLeastKept));
-    sends.arrears.add(now, (bytes.size() + message_bytes - 1) / message_bytes,
-                      local_now() + ((stamp - srt_time_now()) * 1us) + open_for);
+        std::min(latency + receiver.round_trip.value_or(0s), std::max(latency, kLeastKept));
+    receiver.arrears.add(now, (bytes.size() + message_bytes - 1) / message_bytes,
+                         local_now() + ((stamp - srt_time_now()) * 1us) + open_for);
     while (!bytes.empty()) {
       const std::string_view message = text_of(bytes).substr(0, message_bytes);
       SRT_MSGCTRL control = srt_msgctrl_default;
       control.srctime = stamp;
       const int size = static_cast<int>(message.size());
       // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): it is given the size.
-      if (srt_sendmsg2(receiver.id(), message.data(), size, &control) < 0) {
+      if (srt_sendmsg2(receiver.socket.id(), message.data(), size, &control) < 0) {
         return srt_getlasterror(nullptr) == SRT_EASYNCSND && hang_up_on(receiver);
       }
       bytes = bytes.subspan(message.size());
@@ -250,8 +248,8 @@ class SrtWriter : public OutputWriter {
   }
 
   /// Returns false, as send_to() then does.
-  bool hang_up_on(const SrtSocket& receiver) {
-    worker_.warn("hung up on " + receiver.peer().to_string() + ", which does not keep up");
+  bool hang_up_on(const Receiver& receiver) {
+    worker_.warn("hung up on " + receiver.socket.peer().to_string() + ", which does not keep up");
     return false;
   }
 
@@ -261,8 +259,9 @@ class SrtWriter : public OutputWriter {
   /// Null for a caller.
   SrtListener* listener_;
   LocalTime hang_up_at_ = kNever;
-  std::vector<SrtSocket> receivers_;
-  std::map<SRTSOCKET, Sends> sends_;
+  std::list<Receiver> receivers_;
+  /// Since the worker was last told who they are.
+  bool has_changed_ = false;
   /// By when it was sent: how many of the witnesses may yet get each piece, or have it.
   std::map<LocalTime, size_t> hopes_;
   std::vector<LocalTime> given_up_;
