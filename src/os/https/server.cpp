@@ -122,7 +122,7 @@ class HttpsServer::State {
   }
 
  private:
-  /// The oldest go first, so that connections which say nothing cannot shut anybody out.
+  /// The longest unused go first, so that connections which say nothing cannot shut anybody out.
   void drop_idle(size_t keep) {
     for (auto client = clients_.begin(); client != clients_.end() && clients_.size() > keep;) {
       if ((*client)->has_job) {
@@ -132,6 +132,11 @@ class HttpsServer::State {
         client = clients_.erase(client);
       }
     }
+  }
+
+  void note_use(const Client& client) {
+    const auto place = std::ranges::find(clients_, &client, &std::shared_ptr<Client>::get);
+    if (place != clients_.end()) clients_.splice(clients_.end(), clients_, place);
   }
 
   asio::awaitable<void> accept() {
@@ -168,6 +173,7 @@ class HttpsServer::State {
       }
       std::string text = response.head(response.body.size());
       if (parser.get().method() != http::verb::head) text += response.body;
+      note_use(client);
       client.has_job = false;
       co_await send(client, std::move(text));
       if (goes_on && client.buffer.size() == 0) co_await await_request(client);
