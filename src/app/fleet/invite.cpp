@@ -95,7 +95,7 @@ class Inviter {
       if (!facts.contains(claim_fact(old.key))) {
         if (is_named || old.expires < client_.date()) change.edits.push_back({key});
         without_code.erase(old.host);
-      } else if (tickets_.contains(old.host) && tickets_.at(old.host).issued == old.issued) {
+      } else if (tickets_.contains(old.host) && !revoked_.covers(old.host, old.issued)) {
         refuse(old.host, "has enrolled. " + replacing(old.host));
       }
     }
