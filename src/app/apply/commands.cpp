@@ -328,8 +328,9 @@ class Application {
     if (describe_rights_changes(running_, wanted_).empty()) return false;
     const Rights last = admitted_.rights.read().value_or(FiledTable{}).rights();
     // A table that was planned and never applied says nothing of what was in force.
-    return last.planned_at > running_.planned_at ||
-           !describe_rights_changes(running_, last).empty() ||
+    if (last.planned_at > running_.planned_at) return true;
+    if (keeps_what_was_added(last, running_, wanted_)) return false;
+    return !describe_rights_changes(running_, last).empty() ||
            !describe_rights_changes(last, running_).empty();
   }
 
