@@ -26,6 +26,11 @@ constexpr double kRoomToResend = 3;
 constexpr double kRowsForABurst = 0.6;
 /// For jitter beyond the round trip that the child measured.
 constexpr Duration kLateness = 20ms;
+constexpr Duration kLongestPause = 200ms;
+
+Duration usual_silence(const Terms& terms) {
+  return terms.gathering + std::min<Duration>(terms.pause, kLongestPause);
+}
 
 }  // namespace
 
@@ -78,11 +83,11 @@ std::optional<PathDelivery> Child::handle_order(LocalTime now, FeedTime arrived,
 }
 
 bool Child::is_unheard(LocalTime now) const {
-  return is_subscribed() && now > ordered_at_ + kFewOrders + terms().gathering;
+  return is_subscribed() && now > ordered_at_ + kFewOrders + usual_silence(terms());
 }
 
 bool Child::is_out_of_reach(LocalTime now) const {
-  const Duration patience = kOutOfReach + terms().gathering;
+  const Duration patience = kOutOfReach + usual_silence(terms());
   return now > std::min(ordered_at_, reached_at_ + terms().round_trip) + patience;
 }
 

@@ -83,7 +83,8 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
               .path = supply_.path,
               .directory_version = directory_.version(),
               .gives_way = supply_.gives_way ||
-                           (child != nullptr && seats_.at(path.line).gives_way(now, *child))};
+                           (child != nullptr && seats_.at(path.line).gives_way(now, *child)),
+              .allows_rest = true};
   if (context_.role == Role::kSource) name_first_copy(now, path, offer);
   watchers_.describe_rivals(path, watcher, offer.room);
   if (context_.on_demand) offer.room.takers = watchers_.takers_with(watcher);
@@ -217,7 +218,7 @@ bool Fanout::is_dead_end(LocalTime now) const {
   const auto [began, ended] = context_.freeze;
   if (now < ended + std::min(ended - began, kLongestThaw)) return true;
   return std::ranges::all_of(seats_, &Seating::is_empty) &&
-         (keeps_relay_waiting_ || !watchers_.is_counted_on(now));
+         (keeps_relay_waiting_ || !watchers_.is_counted_on(now, context_.links));
 }
 
 // The announcement of a new epoch can be lost, and its symbols are no use without the epoch start.

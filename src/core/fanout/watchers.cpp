@@ -31,6 +31,18 @@ Watchers::Watcher* Watchers::handle_probe(LocalTime arrived, Path path, Role rol
   return &watcher;
 }
 
+std::optional<Probe> Watchers::recall(Path path, const ProbeAgain& again) const {
+  const auto found = watchers_.find(path);
+  if (found == watchers_.end()) return std::nullopt;
+  Probe probe = found->second.probe;
+  probe.number = again.number;
+  probe.beacon = again.beacon;
+  probe.spares_beacon = again.spares_beacon;
+  probe.full_size = false;
+  probe.heard_ago = Probe{}.heard_ago;
+  return probe;
+}
+
 void Watchers::rank(NodeId id, Watcher& watcher) {
   const Probe& probe = watcher.probe;
   if (is_taker(watcher)) ++takers_;
@@ -55,9 +67,16 @@ void Watchers::take_stock(LocalTime now) {
   for (const auto& [since, path] : by_seniority) rank(path.peer, watchers_.at(path));
 }
 
-bool Watchers::is_counted_on(LocalTime now) const {
-  return std::ranges::any_of(watchers_, [now](const auto& entry) {
-    return entry.second.probe.use != Use::kCandidate && now < entry.second.probed_at + kHeardLately;
+bool Watchers::is_counted_on(LocalTime now, const FeedLinks& links) const {
+  return std::ranges::any_of(watchers_, [&](const auto& entry) {
+    const auto& [path, watcher] = entry;
+    if (watcher.probe.use == Use::kCandidate) return false;
+    if (now < watcher.probed_at + kHeardLately) return true;
+    // An edge at rest leaves most probes of its first backup to another of its feeds.
+    const bool may_rest = watcher.role == Role::kEdge && watcher.probe.use == Use::kFirstBackup &&
+                          now < watcher.probed_at + kRestingProbeInterval + kHeardLately;
+    const Peer* peer = may_rest ? links.find(path.peer) : nullptr;
+    return peer != nullptr && now < peer->last_heard + kHeardLately;
   });
 }
 

@@ -25,6 +25,8 @@ class Watchers {
 
   /// Null if it asks far too often. It is valid until the next call.
   Watcher* handle_probe(LocalTime arrived, Path path, Role role, const Probe& probe);
+  /// The whole probe that `again` stands for, unless the last one has been forgotten.
+  [[nodiscard]] std::optional<Probe> recall(Path path, const ProbeAgain& again) const;
   void forget(NodeId peer);
   /// Drops the silent, and ranks the rest afresh.
   void take_stock(LocalTime now);
@@ -32,7 +34,7 @@ class Watchers {
   void describe_rivals(Path path, const Watcher& watcher, Room& room) const;
   [[nodiscard]] bool has_takers() const { return takers_ > 0; }
   /// Whether a node that is in reach just now has this server as its supplier or a backup.
-  [[nodiscard]] bool is_counted_on(LocalTime now) const;
+  [[nodiscard]] bool is_counted_on(LocalTime now, const FeedLinks& links) const;
   /// How many would depend on this server for the feed, if `watcher` did.
   [[nodiscard]] std::uint16_t takers_with(const Watcher& watcher) const;
   /// The edges whose main supplier this server is. One that names no home is from `here`.

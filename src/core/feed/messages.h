@@ -126,11 +126,13 @@ struct Terms {
   std::uint32_t kbps = 0;
   /// The main supplier is failing, so what this backup sends is no spare copy.
   bool stands_in = false;
+  /// The next order may come this much later than usual, since nothing is lacking.
+  Millis16 pause{};
 
   static auto fields(auto& self) {
     return std::tie(self.stripe, self.fill_lead, self.reserve_lead, self.reserve_is_firm,
                     self.last_lead, self.useless_lead, self.round_trip, self.gathering,
-                    self.loss_percent, self.kbps, self.stands_in);
+                    self.loss_percent, self.kbps, self.stands_in, self.pause);
   }
 };
 
@@ -149,6 +151,15 @@ struct PathReceipt {
   static auto fields(auto& self) { return std::tie(self.packets, self.sent, self.transit); }
 };
 
+/// Stands for the child's last Probe, with these of its fields changed.
+struct ProbeAgain {
+  std::uint16_t number = 0;
+  FeedTime beacon{};
+  FeedTime spares_beacon{};
+
+  static auto fields(auto& self) { return std::tie(self.number, self.beacon, self.spares_beacon); }
+};
+
 /// The one message by which a node gets the feed. It is complete each time, so a lost one costs
 /// only time, and it lapses unless another follows.
 struct Order {
@@ -160,9 +171,11 @@ struct Order {
   PathReceipt receipt;
   Terms terms;
   std::vector<LossReport> reports;
+  std::optional<ProbeAgain> probe;
 
   static auto fields(auto& self) {
-    return std::tie(self.count, self.settled, self.quiet, self.receipt, self.terms, self.reports);
+    return std::tie(self.count, self.settled, self.quiet, self.receipt, self.terms, self.reports,
+                    self.probe);
   }
 };
 

@@ -84,9 +84,10 @@ OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
     tag = static_cast<FeedTag>(++feeds_opened_ & static_cast<unsigned>(FeedTag::kLast));
   }
   FrameOutput* output = role() == Role::kEdge ? &platform_.output_for(settings.name) : nullptr;
-  auto opened = std::make_unique<OpenFeed>(
-      OpenFeed::Shared{settings_, links_, outbox_, peer_feeds_, control_, dates_, platform_},
-      settings, tag, secrets_.next(), output, now);
+  auto opened =
+      std::make_unique<OpenFeed>(OpenFeed::Shared{settings_, links_, outbox_, path_meters_,
+                                                  peer_feeds_, control_, dates_, platform_},
+                                 settings, tag, secrets_.next(), output, now);
   OpenFeed& feed = *(feeds_[settings.name] = std::move(opened));
   feed.wanted_at = next_sharing_ = now;
   reschedule();

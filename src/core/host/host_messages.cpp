@@ -30,6 +30,7 @@ void Host::State::peer_down(LocalTime now, NodeId peer) {
     feed->view.forget(peer);
   }
   control_.peer_down(peer);
+  path_meters_.forget(peer);
   peer_feeds_.forget(peer);
   hellos_.forget(peer);
   attendance_.forget(peer);

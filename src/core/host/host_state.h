@@ -17,6 +17,7 @@
 #include "core/host/source_date.h"
 #include "core/host/twin_notes.h"
 #include "core/node/feed_handover.h"
+#include "core/pull/path_meter.h"
 #include "core/remote/remote_desk.h"
 
 namespace lockstep {
@@ -112,6 +113,7 @@ class Host::State final : LinkListener, EventSink {
   SecretSource secrets_;
   Links links_;
   Outbox outbox_{links_};
+  PathMeters path_meters_;
   PeerFeeds peer_feeds_{links_};
   Control control_;
   Registrar registrar_;

@@ -19,6 +19,7 @@ class OpenFeed final : NodeHost {
     const NodeSettings& settings;
     Links& links;
     Outbox& outbox;
+    PathMeters& path_meters;
     const PeerFeeds& peer_feeds;
     const Control& control;
     const FeedDates& dates;
@@ -35,7 +36,7 @@ class OpenFeed final : NodeHost {
            FrameOutput* output, LocalTime now)
       : view(shared.links, shared.outbox, shared.peer_feeds,
              std::bind_front(&OpenFeed::has_right, this), feed.name, tag),
-        node(shared.settings, feed, view, seed, *this, output, now),
+        node(shared.settings, feed, view, shared.path_meters, seed, *this, output, now),
         control_(shared.control),
         dates_(shared.dates),
         id_(feed_id(feed.name)),

@@ -33,6 +33,7 @@ struct FeedHandover;
 class Directory;
 class Fanout;
 struct LineNote;
+class PathMeters;
 class Routes;
 
 /// What a node asks of the host that it is part of.
@@ -81,7 +82,7 @@ class NodeService {
 class Node {
  public:
   /// Only an edge needs an `output`.
-  Node(const NodeSettings& settings, const FeedSettings& feed, FeedLinks& links,
+  Node(const NodeSettings& settings, const FeedSettings& feed, FeedLinks& links, PathMeters& meters,
        const SecretSeed& seed, NodeHost& host, FrameOutput* output, LocalTime now);
   ~Node();
   Node(const Node&) = delete;
@@ -105,7 +106,8 @@ class Node {
   [[nodiscard]] bool is_slate_up() const;
 
   void advance(LocalTime now);
-  /// After each job, on the host's thread: cues an edge's frames, and runs the services.
+  /// After each job, on the host's thread: writes the paths' meters, cues an edge's frames, and
+  /// runs the services.
   void conclude(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const;
   /// How long arriving datagrams may wait, so that they are handled in batches.

@@ -31,6 +31,7 @@ class Choice {
   [[nodiscard]] bool is_handing_over(LocalTime now, Path path) const {
     return handover_ && handover_->from == path && now < handover_->until;
   }
+  [[nodiscard]] bool is_about_to_move() const { return move_at_.has_value(); }
   [[nodiscard]] std::uint64_t failovers() const { return failovers_; }
 
  private:

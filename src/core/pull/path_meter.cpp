@@ -1,110 +1,106 @@
 #include "core/pull/path_meter.h"
 
 #include <cmath>
+#include <ranges>
+#include <span>
 #include <utility>
 
 namespace lockstep {
 namespace {
 
 constexpr double kLossWeight = 1.0 / 48;
-constexpr Duration kSizeTestEvery = 5s;
-/// So many small answers with no large one between them do not happen by chance, even in a burst.
-constexpr unsigned kSmallAnswersForProof = 24;
-constexpr unsigned kSmallAnswersForDoubt = 2;
-constexpr int kLossesForDoubt = 12;
-constexpr Duration kLongestBurst = 600ms;
 constexpr int kOutageProbes = 6;
-constexpr Duration kLateness = 30ms;
+/// Over a second of the quickest probes.
+constexpr size_t kMostProbes = 128;
+/// A path that no feed has probed for so long has left every sample, and is measured afresh.
+constexpr Duration kStaleAfter = 10s;
+/// Probes leave on a tick.
+constexpr Duration kKeepersGrace = 30ms;
+/// While one feed's clock is locked, the guesses of another's are not wanted.
+constexpr Duration kTimedFor = 2500ms;
 
 }  // namespace
 
-void PathMeter::send(LocalTime now, Probe& probe) {
-  probe.number = static_cast<std::uint16_t>(++next_number_);
-  probe.full_size = probe.epoch != 0 && now >= next_size_test_ && probe.number % 2 == 0;
-  outstanding_[probe.number % outstanding_.size()] = {now, next_number_, probe.full_size};
+void PathMeter::add(Prober feed, const ProbeNote& probe) {
+  if (!probes_.empty() && probe.sent > probes_.back().sent + kStaleAfter) *this = {};
+  review_keeper(feed, probe);
+  if (probe.misses_feed) reading_.feed_missed_at = probe.sent;
+  if (!probes_.empty() && probes_.back().sent == probe.sent) {
+    if (!probes_.back().is_in_doubt || probe.is_in_doubt) return;
+    probes_.pop_back();
+  }
+  probes_.push_back({feed, probe.sent, probe.is_in_doubt});
+  if (probes_.size() > kMostProbes) probes_.pop_front();
 }
 
-void PathMeter::answer(LocalTime arrived, const Offer::Echo& echo,
-                       std::optional<Duration> transit) {
-  Outstanding& probe = outstanding_[echo.number % outstanding_.size()];
-  if (static_cast<std::uint16_t>(probe.number) != echo.number || probe.sent == kLongAgo ||
-      probe.answered)
-    return;
-  const Duration round_trip = std::max(arrived - probe.sent - echo.held, Duration{});
-  probe.answered = true;
-  least_round_trip_.add(arrived, round_trip);
-  distance_ = least_round_trip_.get(arrived).value_or(round_trip);
-
-  if (probe.full_size) {
-    note_packet(arrived, /*is_full_size=*/true, 0);
-    next_size_test_ = arrived + kSizeTestEvery;
-    small_answers_in_test_ = 0;
-  } else if (probe.sent >= next_size_test_ && transit) {
-    ++small_answers_in_test_;
+// A keeper that goes unanswered steps down, so that every feed asks for itself at once.
+void PathMeter::review_keeper(Prober feed, const ProbeNote& probe) {
+  PathReading::Keeper& keeper = reading_.keeper;
+  if (probe.is_in_doubt) {
+    if (keeper.feed == feed) keeper = {};
+  } else if (keeper.feed == feed || probe.sent >= keeper.until ||
+             probe.usual_interval < keeper.interval) {
+    keeper = {feed, probe.usual_interval, probe.sent + probe.usual_interval + kKeepersGrace};
   }
+}
 
+void PathMeter::add(Prober feed, const AnswerNote& answer) {
+  if (answer.passed_bytes > 0 && (answer.passed_bytes >= reading_.passed_bytes ||
+                                  answer.arrived > reading_.passed_at + (2 * kSizeTestEvery))) {
+    reading_.passed_bytes = answer.passed_bytes;
+    reading_.passed_at = answer.arrived;
+  }
+  const auto probe = std::ranges::lower_bound(probes_, answer.sent, {}, &Counted::sent);
+  if (probe != probes_.end() && probe->sent == answer.sent && probe->feed == feed) {
+    count_losses(*probe);
+    add_sample(answer);
+  } else if (sample_count_ == 0) {
+    add_sample(answer);
+  }
+}
+
+void PathMeter::count_losses(Counted& answered) {
+  answered.is_answered = true;
+  if (answered.is_passed) return;
+  int lost = 0;
+  for (Counted& probe : std::views::reverse(probes_)) {
+    if (probe.sent > answered.sent) continue;
+    if (std::exchange(probe.is_passed, true)) break;
+    if (!probe.is_answered && (!probe.is_in_doubt || probe.feed == answered.feed)) ++lost;
+  }
   // A long silence is an outage, which says nothing of the loss after it.
-  if (const Count step = probe.number - last_answered_; step > 0) {
-    const Count lost = step > kOutageProbes || answers_ == 0 ? 0 : step - 1;
-    unanswered_share_ = 1 - ((1 - unanswered_share_) * std::pow(1 - kLossWeight, lost));
-    unanswered_share_ *= 1 - kLossWeight;
-    last_answered_ = probe.number;
-  }
-
-  // Beyond these limits it is a clock that is wrong, not the path that is uneven.
-  const Duration one_way =
-      std::clamp(transit.value_or(round_trip / 2), round_trip / 4, round_trip + 10ms);
-  samples_[answers_++ % samples_.size()] = {round_trip, one_way};
-  summarize();
+  if (lost >= kOutageProbes || sample_count_ == 0) lost = 0;
+  unanswered_share_ = 1 - ((1 - unanswered_share_) * std::pow(1 - kLossWeight, lost));
+  unanswered_share_ *= 1 - kLossWeight;
 }
 
-void PathMeter::note_packet(LocalTime now, bool is_full_size, int lost) {
-  if (is_full_size) passed_large_at_ = now;
-  lost_since_large_ = is_full_size ? 0 : lost_since_large_ + lost;
-}
+void PathMeter::add_sample(const AnswerNote& answer) {
+  if (answer.is_timed) timed_at_ = answer.arrived;
+  const bool is_guess = !answer.is_timed && answer.arrived < timed_at_ + kTimedFor;
+  samples_[sample_count_++ % samples_.size()] = {
+      answer.round_trip, is_guess ? reading_.figures.value().usual_transit : answer.transit};
+  least_round_trip_.add(answer.arrived, answer.round_trip);
 
-void PathMeter::summarize() {
+  PathFigures& figures = reading_.figures.emplace();
+  figures.distance = least_round_trip_.get(answer.arrived).value_or(answer.round_trip);
+  figures.unanswered_share = unanswered_share_;
   auto sorted = samples_;
-  const auto held = std::span(sorted).first(std::min<size_t>(answers_, sorted.size()));
+  const auto held = std::span(sorted).first(std::min<size_t>(sample_count_, sorted.size()));
   std::ranges::sort(held, {}, &Sample::round_trip);
-  round_trip_ = held[held.size() * 2 / 3].round_trip;
+  figures.round_trip = held[held.size() * 2 / 3].round_trip;
   std::ranges::sort(held, {}, &Sample::transit);
-  fast_transit_ = held.front().transit;
-  usual_transit_ = held[held.size() / 2].transit;
-  slow_transit_ = held[held.size() * 5 / 6].transit;
+  figures.fast_transit = held.front().transit;
+  figures.usual_transit = held[held.size() / 2].transit;
+  figures.slow_transit = held[held.size() * 5 / 6].transit;
 }
 
-bool PathMeter::has_missed(LocalTime now, unsigned count) const {
-  const auto waiting = static_cast<size_t>(next_number_ - last_answered_);
-  if (waiting < count) return false;
-  const Outstanding& last = outstanding_[(last_answered_ + count) % outstanding_.size()];
-  return waiting >= outstanding_.size() || now > last.sent + round_trip_ + kLateness;
+const PathMeter* PathMeters::find(Path path) const {
+  const auto found = meters_.find(path);
+  return found == meters_.end() ? nullptr : &found->second;
 }
 
-double PathMeter::loss() const { return 1 - std::sqrt(1 - unanswered_share_); }
-
-bool PathMeter::drops_large() const { return small_answers_in_test_ >= kSmallAnswersForProof; }
-
-bool PathMeter::brings_only_small(LocalTime now) const {
-  return lost_since_large_ >= kLossesForDoubt && now > passed_large_at_ + kLongestBurst;
-}
-
-bool PathMeter::doubts_large() const {
-  return small_answers_in_test_ >= kSmallAnswersForDoubt && !drops_large();
-}
-
-void PathMeter::start_afresh() {
-  const PathMeter old = std::exchange(*this, {});
-  distance_ = old.distance_;
-  round_trip_ = old.round_trip_;
-  slow_transit_ = old.slow_transit_;
-  usual_transit_ = old.usual_transit_;
-  fast_transit_ = old.fast_transit_;
-}
-
-void PathMeter::doubt_large(LocalTime now) {
-  next_size_test_ = std::min(next_size_test_, now);
-  small_answers_in_test_ = std::max(small_answers_in_test_, kSmallAnswersForDoubt);
+void PathMeters::forget(NodeId peer) {
+  for (const Path path : possible_paths(peer)) meters_.erase(path);
 }
 
 }  // namespace lockstep

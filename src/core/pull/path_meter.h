@@ -1,86 +1,125 @@
 #pragma once
 
 // A backup carries nothing until it is needed, so the feed cannot show how good its path is. Probes
-// and their answers do: its delay, its loss, and whether it passes packets of the feed's size.
+// and their answers do. A path belongs to the host, so one meter pools those of all its feeds.
+//
+// The feeds' jobs only read the meters. Each leaves notes of its probes and answers (path_view.h),
+// which the host's own part of the turn brings here.
 
 #include <array>
+#include <deque>
+#include <map>
 #include <optional>
 
+#include "core/link/line.h"
 #include "core/pull/recent_extreme.h"
-#include "core/tree/messages.h"
 
 namespace lockstep {
 
+/// Tells one of a host's feeds from the others.
+enum class Prober : std::uint64_t { kNone };
+
+struct ProbeNote {
+  LocalTime sent{};
+  /// How often the feed needs the path probed when all is well.
+  Duration usual_interval{};
+  /// The server is not answering this feed. It may not have it, and answer all the others.
+  bool is_in_doubt = false;
+  /// The feed should have come by this path, and has stopped.
+  bool misses_feed = false;
+};
+
+struct AnswerNote {
+  /// Of the probe.
+  LocalTime sent{};
+  LocalTime arrived{};
+  Duration round_trip{};
+  Duration transit{};
+  /// The feed's clock is locked, so `transit` is more than a guess.
+  bool is_timed = false;
+  /// The size of symbol that a padded answer has shown to pass.
+  size_t passed_bytes = 0;
+};
+
+struct PathFigures {
+  /// With no queue in the way.
+  Duration distance{};
+  /// Longer than most.
+  Duration round_trip{};
+  // One way, from the server. Unlike half a round trip, they include the two clocks' difference.
+  Duration slow_transit{};
+  Duration usual_transit{};
+  Duration fast_transit{};
+  /// Of probes, lost either way.
+  double unanswered_share = 0;
+};
+
+/// All that a feed reads of a path.
+struct PathReading {
+  /// The feed that needs the path probed most often keeps it measured for the others.
+  struct Keeper {
+    Prober feed = Prober::kNone;
+    Duration interval{};
+    /// Its next probe is overdue then.
+    LocalTime until = kLongAgo;
+  };
+
+  /// Nothing before the first answer.
+  std::optional<PathFigures> figures;
+  Keeper keeper;
+  /// When some feed last found that it had stopped coming by this path.
+  LocalTime feed_missed_at = kLongAgo;
+  /// Of the largest recent padded answer.
+  size_t passed_bytes = 0;
+  LocalTime passed_at = kLongAgo;
+};
+
+inline constexpr Duration kSizeTestEvery = 5s;
+
 class PathMeter {
  public:
-  /// Numbers the probe, and decides whether it tests the full packet size.
-  void send(LocalTime now, Probe& probe);
-  /// `transit` is from the server's feed time at sending to ours at arrival.
-  void answer(LocalTime arrived, const Offer::Echo& echo, std::optional<Duration> transit);
-  /// A packet of the feed has come, after `lost` that have not.
-  void note_packet(LocalTime now, bool is_full_size, int lost);
+  void add(Prober feed, const ProbeNote& probe);
+  void add(Prober feed, const AnswerNote& answer);
 
-  [[nodiscard]] std::uint64_t answers() const { return answers_; }
-  /// Whether the last `count` probes that have had time to be answered have not been.
-  [[nodiscard]] bool has_missed(LocalTime now, unsigned count) const;
-  /// With no queue in the way, so it is fit for comparing servers.
-  [[nodiscard]] Duration distance() const { return distance_; }
-  /// Longer than most.
-  [[nodiscard]] Duration round_trip() const { return round_trip_; }
-  // One way, from the server. Unlike half a round trip, they include the two clocks' difference.
-  [[nodiscard]] Duration slow_transit() const { return slow_transit_; }
-  [[nodiscard]] Duration usual_transit() const { return usual_transit_; }
-  [[nodiscard]] Duration fast_transit() const { return fast_transit_; }
-  /// How much longer the last answer took than the fastest.
-  [[nodiscard]] Duration queue() const {
-    return samples_.at((answers_ + samples_.size() - 1) % samples_.size()).transit - fast_transit_;
-  }
-  /// One way, if both ways are alike.
-  [[nodiscard]] double loss() const;
-  /// Small packets cross, and those of the feed's size do not.
-  [[nodiscard]] bool drops_large() const;
-  /// Whether the feed's own packets suggest that. A full line drops large ones first too, but never
-  /// all of them.
-  [[nodiscard]] bool brings_only_small(LocalTime now) const;
-  /// Whether large probes have begun to go missing, so that more should be sent to find out.
-  [[nodiscard]] bool doubts_large() const;
-  /// The server has gone. If it comes back, the path will be about as long as it was.
-  void start_afresh();
-  /// For a path that has failed to bring the feed, so that the cause can be named.
-  void doubt_large(LocalTime now);
+  [[nodiscard]] const PathReading& reading() const { return reading_; }
 
  private:
-  /// A probe bears only the low bits, which a long silence would run through.
-  using Count = std::int64_t;
-  struct Outstanding {
-    LocalTime sent = kLongAgo;
-    Count number = 0;
-    bool full_size = false;
-    bool answered = false;
+  struct Counted {
+    Prober feed{};
+    LocalTime sent{};
+    bool is_in_doubt = false;
+    bool is_answered = false;
+    /// A later probe has been answered.
+    bool is_passed = false;
   };
   struct Sample {
     Duration round_trip{};
     Duration transit{};
   };
 
-  void summarize();
+  void review_keeper(Prober feed, const ProbeNote& probe);
+  void count_losses(Counted& answered);
+  void add_sample(const AnswerNote& answer);
 
-  std::array<Outstanding, 64> outstanding_{};
-  Count next_number_ = kFirstShortCount;
-  Count last_answered_ = kFirstShortCount;
+  PathReading reading_;
+  /// The newest probes. Those that leave together share a datagram, so one stands for them all.
+  std::deque<Counted> probes_;
   std::array<Sample, 12> samples_{};
-  std::uint64_t answers_ = 0;
+  std::uint64_t sample_count_ = 0;
+  LocalTime timed_at_ = kLongAgo;
   RecentLeast<Duration> least_round_trip_{30s};
-  Duration distance_{};
-  Duration round_trip_{};
-  Duration slow_transit_{};
-  Duration usual_transit_{};
-  Duration fast_transit_{};
   double unanswered_share_ = 0;
-  LocalTime next_size_test_ = kLongAgo;
-  LocalTime passed_large_at_ = kLongAgo;
-  Count lost_since_large_ = 0;
-  unsigned small_answers_in_test_ = 0;
+};
+
+class PathMeters {
+ public:
+  /// Null until some feed has probed the path.
+  [[nodiscard]] const PathMeter* find(Path path) const;
+  PathMeter& of(Path path) { return meters_[path]; }
+  void forget(NodeId peer);
+
+ private:
+  std::map<Path, PathMeter> meters_;
 };
 
 }  // namespace lockstep

@@ -24,12 +24,26 @@ constexpr double kFeedsOfBidder = 16;
 constexpr int kFullPercent = 95;
 constexpr double kBitsOfASeal = 8 * 150;
 constexpr size_t kMaxReportBytes = 1000;
+/// A server that has been asked something, or feeds anything at 25 fps, is heard sooner.
+constexpr Duration kHushedAfter = 60ms;
+/// After a move, other nodes may still be moving too.
+constexpr Duration kSettledAfter = 2s;
+constexpr int kMostLoadAtRest = 75;
+/// At rest. A server forgets a node after 3 s, which matters only if the node counts on it.
+constexpr Duration kTellsWithin = 2s;
+constexpr Duration kRestingCandidateInterval = 4s;
+/// The intervals of orders at rest, longest first. On the grid they meet the probes.
+constexpr std::array<Duration, 2> kRestingOrderIntervals{200ms, 100ms};
 
 /// With several feeds, messages fall due on a grid of the host's clock, so that all feeds ask a
 /// server in the same tick.
 bool is_due(const TreeContext& context, LocalTime now, LocalTime last, Duration interval) {
   const Duration in_ticks = kPullTick * ((interval + kPullTick - 1ns) / kPullTick);
   return now >= (context.shares_datagrams ? next_on_grid(last, in_ticks) : last + interval);
+}
+
+bool has_just_lost(LocalTime now, const Rung& rung) {
+  return now < rung.supplier->arrivals.last_loss_at() + rung.terms.gathering + 35ms;
 }
 
 /// A new supplier is measured quickly, and a doubt about an old one is settled quickly.
@@ -48,6 +62,21 @@ Duration quick_probe_interval(const Supplier& supplier) {
   // A doubt about the size takes some fifty probes to settle.
   if (supplier.meter.doubts_large()) return 28ms;
   return supplier.use == Use::kCandidate ? 78ms : 48ms;
+}
+
+Duration resting_probe_interval(const Supplier& supplier, Duration usual) {
+  switch (supplier.use) {
+    case Use::kCandidate:
+      return kRestingCandidateInterval;
+    case Use::kBackup:
+      return kTellsWithin;
+    case Use::kFirstBackup:
+      return kRestingProbeInterval;
+    case Use::kMain:
+      break;
+  }
+  // Its answers bring the beacons.
+  return usual;
 }
 
 /// For a relay that nobody depends on. Only its votes need fresh beacons.
@@ -81,6 +110,7 @@ void Puller::frame_rejected(LocalTime now, NodeId supplier) {
 }
 
 void Puller::tick(LocalTime now, const Demand& children) {
+  scout_.read_meters();
   demand_ = {children.last + kHandlingTime, children.reserve + kHandlingTime,
              children.reserve_is_firm};
   if (!context_.is_server() && main() != nullptr) {
@@ -99,9 +129,11 @@ void Puller::tick(LocalTime now, const Demand& children) {
   if (context_.leading || !context_.feed.has_epoch()) {
     choice_.clear();
     plan_.clear();
+    is_at_rest_ = false;
   } else {
     receiver_.measure_paths(now);
     if (has_explored || searching || now >= next_plan_) replan(now);
+    is_at_rest_ = is_at_rest(now);
     if (const auto feed_now = main() != nullptr ? feed_time(now) : std::nullopt) {
       stand_by(now, *feed_now);
       if (context_.duty != Duty::kIdle) place_orders(now, *feed_now);
@@ -109,10 +141,7 @@ void Puller::tick(LocalTime now, const Demand& children) {
     }
   }
   for (auto& [path, supplier] : scout_.suppliers()) {
-    if (is_due(context_, now, supplier.probed_at,
-               std::max(probe_interval(now, supplier, searching), 2 * supplier.spacing()))) {
-      send_probe(now, supplier);
-    }
+    if (is_probe_due(now, supplier, searching)) send_probe(now, supplier);
   }
   contact_.watch(now, scout_.answered_at(), main());
 }
@@ -174,11 +203,36 @@ bool Puller::is_quiet(LocalTime now) const {
   const double frames_per_second = std::max(context_.feed.beacon().frames_per_second, 10.0F);
   const LocalTime expected_from =
       std::max(choice_.main_since(), idle_at_) + main()->round_trip(now);
+  if (now > expected_from && is_main_hushed(now)) return true;
   // Jitter that keeps packets in order holds them back in clumps.
   const Duration jitter =
       std::min(main()->transit(now) - main()->meter.usual_transit(), 2 * kQuietMargin);
   return now > std::max(main()->arrivals.last_at(), expected_from) + plan_.front().terms.gathering +
                    jitter + from_seconds(2 / frames_per_second) + kQuietMargin;
+}
+
+bool Puller::is_main_hushed(LocalTime now) const {
+  const LocalTime missed_at = main()->meter.feed_missed_at();
+  const Peer* peer = now < missed_at + 1s ? context_.links.find(main()->id()) : nullptr;
+  return peer != nullptr && missed_at > peer->last_heard + kHushedAfter;
+}
+
+bool Puller::is_at_rest(LocalTime now) const {
+  if (context_.is_server() || main() == nullptr || quiet_since_) return false;
+  const Offer& offer = main()->offer;
+  return context_.duty == Duty::kServing && choice_.ladder().main_state == MainState::kSending &&
+         now > choice_.main_since() + kSettledAfter && !choice_.is_about_to_move() &&
+         offer.room.spare > 0 && offer.room.load_percent <= kMostLoadAtRest && !offer.gives_way &&
+         !offer.draining && !main()->is_needless && !main()->meter.has_missed(now, 2);
+}
+
+// A source goes by its probers' news in taking the lead, so it is never left be.
+bool Puller::may_leave_be(LocalTime now, const Supplier& supplier) const {
+  return is_at_rest_ && supplier.role == Role::kRelay && supplier.offer.allows_rest &&
+         supplier.offer.frontier.epoch == main()->offer.frontier.epoch &&
+         supplier.told == std::pair(supplier.use, main()->id()) &&
+         !supplier.meter.has_missed(now, 1) &&
+         supplier.meter.is_kept_by_another(now, usual_probe_interval(supplier));
 }
 
 bool Puller::is_searching(LocalTime now) const {
@@ -252,10 +306,14 @@ void Puller::place_orders(LocalTime now, FeedTime feed_now) {
     const bool may_fill = planned != plan_.end() && whole_for < rung.asked_from &&
                           supplier.starved_for(context_) < latency;
     if (may_fill || !rung.terms.stripe.empty()) supplier.needed_until = now + kFarewell;
+    if (now >= supplier.needed_until) continue;
     const Duration interval = order_interval(now, rung);
-    if (now < supplier.needed_until && is_due(context_, now, supplier.ordered_at, interval)) {
+    const Duration pause = pause_in_orders(now, rung, interval);
+    rung.terms.pause = to_millis16(pause);
+    // A pause has to be announced in the order before it.
+    const Duration wait = interval + (supplier.last_terms.pause > 0ms ? pause : 0ms);
+    if (is_due(context_, now, supplier.ordered_at, wait))
       send_order(now, feed_now, supplier, rung.terms);
-    }
   }
 }
 
@@ -291,10 +349,29 @@ Duration Puller::order_interval(LocalTime now, const Rung& rung) const {
   if (terms.stripe.empty() || supplier.last_terms.stripe.empty()) return spaced(8ms);
   if (quiet_since_) return spaced(now < *quiet_since_ + 2s ? 18ms : 58ms);
   if (is_hurried) return 8ms;
-  if (now < supplier.arrivals.last_loss_at() + terms.gathering + 35ms) {
+  if (has_just_lost(now, rung)) {
     return spaced(std::max<Duration>(18ms, terms.gathering - 2ms));
   }
   return 38ms + terms.gathering;
+}
+
+// An order that lists nothing only confirms what has come. It is in time if it gets there before
+// the supplier would guard those symbols with parity, so a late one costs bytes and no frame.
+Duration Puller::pause_in_orders(LocalTime now, const Rung& rung, Duration interval) const {
+  const Supplier& supplier = *rung.supplier;
+  const Terms& terms = rung.terms;
+  const auto is_whole = [](const Stream& stream) { return stream.missing().empty(); };
+  if (plan_.front().supplier != &supplier || choice_.ladder().carriers.size() > 1 ||
+      terms.gathering == 0ms || !may_leave_be(now, supplier) || has_just_lost(now, rung) ||
+      !std::ranges::all_of(context_.feed.streams(), is_whole))
+    return {};
+  const Duration time_to_confirm = context_.feed.beacon().latency - supplier.offer.age -
+                                   terms.gathering - std::max(terms.reserve_lead, terms.last_lead) -
+                                   terms.round_trip - (2 * kReportDelay);
+  for (const Duration resting : kRestingOrderIntervals) {
+    if (resting <= time_to_confirm) return std::max<Duration>(resting - interval, 0ms);
+  }
+  return {};
 }
 
 void Puller::send_order(LocalTime now, FeedTime feed_now, Supplier& supplier, Terms terms) {
@@ -308,11 +385,13 @@ void Puller::send_order(LocalTime now, FeedTime feed_now, Supplier& supplier, Te
   Order order{.settled = static_cast<std::uint32_t>(supplier.arrivals.settled(now)),
               .quiet = now > supplier.arrivals.last_at() + terms.gathering + 30ms,
               .receipt = supplier.receipt,
-              .terms = terms};
+              .terms = terms,
+              .probe = probe_in_order(now, supplier)};
   const auto flush = [&] {
     order.count = ++supplier.order_count;
     context_.send(now, supplier.path, FeedMessage::kOrder, order);
     order.reports.clear();
+    order.probe.reset();
   };
   size_t bytes = 0;
   for (const Stream& stream : context_.feed.streams()) {
@@ -344,6 +423,15 @@ Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool se
   const bool has_news =
       supplier.use == Use::kMain && context_.is_dead_end && now < passed_on_at_ + kFarewell;
   if (has_news || is_open_question(now, supplier, main())) return quick_probe_interval(supplier);
+  const Duration usual = usual_probe_interval(supplier);
+  // With no slack, the first backup's offers must be fresh when it is needed.
+  const bool is_needed_fresh =
+      supplier.use == Use::kFirstBackup && main()->last_terms.gathering == 0ms;
+  return may_leave_be(now, supplier) && !is_needed_fresh ? resting_probe_interval(supplier, usual)
+                                                         : usual;
+}
+
+Duration Puller::usual_probe_interval(const Supplier& supplier) const {
   if (supplier.use == Use::kMain) return supplier.last_terms.gathering > 20ms ? 200ms : 100ms;
   if (context_.duty == Duty::kIdle) return 1s;
   // Two sources that both lead must find that out soon.
@@ -351,6 +439,38 @@ Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool se
   // The source's uplink is spared.
   const bool is_spared = supplier.role == Role::kSource && !context_.is_server();
   return (supplier.use == Use::kFirstBackup && !is_spared) || is_rival ? 200ms : 1s;
+}
+
+bool Puller::is_probe_due(LocalTime now, const Supplier& supplier, bool searching) const {
+  return is_due(context_, now, supplier.probed_at,
+                std::max(probe_interval(now, supplier, searching), 2 * supplier.spacing()));
+}
+
+std::optional<ProbeAgain> Puller::probe_in_order(LocalTime now, Supplier& supplier) {
+  if (supplier.use != Use::kMain || !may_leave_be(now, supplier) ||
+      now >= supplier.told_at + kTellsWithin || supplier.meter.is_size_test_due(now) ||
+      supplier.offer.epoch_start || !is_probe_due(now, supplier, /*searching=*/false))
+    return std::nullopt;
+  Probe probe;
+  note_probe(now, supplier, probe);
+  return ProbeAgain{probe.number, context_.feed.frontier().beacon, spares_beacon()};
+}
+
+FeedTime Puller::spares_beacon() const {
+  const Stream* spares = context_.feed.spares();
+  return spares != nullptr ? spares->signed_epoch().beacon.body.time : FeedTime{};
+}
+
+void Puller::note_probe(LocalTime now, Supplier& supplier, Probe& probe) {
+  scout_.note_probe(
+      supplier.path,
+      {.sent = now,
+       .usual_interval = usual_probe_interval(supplier),
+       .is_in_doubt = supplier.meter.answers() == 0 || supplier.meter.has_missed(now, 2),
+       .misses_feed = &supplier == main() && quiet_since_ && context_.duty != Duty::kIdle &&
+                      context_.feed.beacon().input == InputState::kReceiving});
+  supplier.meter.send(now, probe);
+  supplier.probed_at = now;
 }
 
 void Puller::send_probe(LocalTime now, Supplier& supplier) {
@@ -370,6 +490,7 @@ void Puller::send_probe(LocalTime now, Supplier& supplier) {
               .capture = frontier.capture,
               .holes = frontier.holes,
               .spared = frontier.spared,
+              .spares_beacon = spares_beacon(),
               .is_joining = context_.feed.is_joining(now),
               .is_dead_end = context_.is_dead_end};
   if (!context_.is_server() && supplier.use == Use::kMain) probe.home = scout_.home();
@@ -379,13 +500,12 @@ void Puller::send_probe(LocalTime now, Supplier& supplier) {
       !context_.is_dead_end &&
       context_.uplink_bps.value_or(HUGE_VAL) > kFeedsOfBidder * context_.feed.beacon().full_bps())
     probe.bid = to_millis16(supplier.meter.round_trip());
-  if (const Stream* spares = context_.feed.spares())
-    probe.spares_beacon = spares->signed_epoch().beacon.body.time;
   if (const auto rung = std::ranges::find(plan_, &supplier, &Rung::supplier); rung != plan_.end()) {
     probe.last_lead = rung->terms.last_lead;
   }
-  supplier.meter.send(now, probe);
-  supplier.probed_at = now;
+  note_probe(now, supplier, probe);
+  supplier.told_at = now;
+  supplier.told = {probe.use, probe.main};
   context_.send(now, supplier.path, TreeMessage::kProbe, probe);
 }
 

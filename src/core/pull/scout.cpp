@@ -17,7 +17,7 @@ constexpr size_t kJoinAtOnce = 6;
 constexpr size_t kEnoughRelays = 5;
 /// For the handshake and a few answers over a long path.
 constexpr Duration kTimeToAnswer = 1500ms;
-/// A relay that is not in use is probed once a second, and sooner if it does not answer.
+/// Some feed probes a relay that is not in use once a second, and sooner if it does not answer.
 constexpr Duration kHomeUnheard = 2500ms;
 
 auto paths_to(auto& suppliers, NodeId id) {
@@ -36,10 +36,12 @@ std::set<std::string> regions_of_relays(const auto& watched) {
 
 }  // namespace
 
-Scout::Scout(TreeContext& context, const Directory& directory, std::vector<Address> join,
-             LocalTime now)
+Scout::Scout(TreeContext& context, const Directory& directory, PathMeters& meters,
+             std::vector<Address> join, LocalTime now)
     : context_(context),
       directory_(directory),
+      meters_(meters),
+      self_(Prober{stable_hash(context.links.feed())}),
       join_(std::move(join)),
       join_offset_(context.random.below(1U << 20U)),
       started_at_(now),
@@ -51,6 +53,25 @@ Supplier* Scout::find(Path path) {
 }
 
 size_t Scout::room() const { return context_.is_server() ? kServerSample : kEdgeSample; }
+
+size_t Scout::symbol_bytes() const {
+  return context_.feed.has_epoch() ? context_.feed.signed_epoch().epoch_start.body.symbol_bytes : 0;
+}
+
+void Scout::read_meters() {
+  const size_t bytes = symbol_bytes();
+  for (auto& [path, supplier] : suppliers_) {
+    if (const PathMeter* meter = meters_.find(path))
+      supplier.meter.read(meter->reading(), self_, bytes);
+  }
+}
+
+void Scout::write_meters() {
+  for (const auto& [path, note] : answers_) meters_.of(path).add(self_, note);
+  for (const auto& [path, note] : probes_) meters_.of(path).add(self_, note);
+  answers_.clear();
+  probes_.clear();
+}
 
 bool Scout::is_essential(NodeId id, Role role) const {
   return id == context_.policy.pinned_to ||
@@ -106,7 +127,10 @@ const Supplier* Scout::handle_offer(LocalTime now, LocalTime arrived, Path path,
         offer.frontier.epoch == context_.feed.frontier().epoch) {
       transit = context_.clock.to_feed(arrived) - *offer.sent;
     }
-    supplier->meter.answer(arrived, *offer.echo, transit);
+    if (auto note = supplier->meter.answer(arrived, *offer.echo, transit, symbol_bytes())) {
+      note->is_timed = transit && context_.clock.locked(now);
+      answers_.emplace_back(path, *note);
+    }
     // It answers a probe from an earlier spell in the sample, so the path has no length yet.
     if (supplier->meter.answers() == 0) return nullptr;
     answered_at_ = supplier->answered_at = now;
@@ -168,8 +192,8 @@ void Scout::find_home(LocalTime now) {
   Duration least = kForever;
   const RegionId before = home_;
   for (const auto& [path, relay] : suppliers_) {
-    if (relay.role != Role::kRelay || now > relay.answered_at + kHomeUnheard ||
-        relay.offer.draining || context_.policy.bans(relay.id()))
+    if (relay.role != Role::kRelay || relay.is_unheard(now, kHomeUnheard) || relay.offer.draining ||
+        context_.policy.bans(relay.id()))
       continue;
     const RegionId region = region_of(relay.id(), relay.region);
     const Duration distance = relay.meter.distance() * (region == before ? 4 : 5);
@@ -248,7 +272,7 @@ void Scout::drop_worst(LocalTime now) {
     }
     Duration distance = kForever;
     for (const Supplier& supplier : paths_to(suppliers_, id)) {
-      const bool is_useless = now > supplier.answered_at + 3s || supplier.offer.room.spare == 0;
+      const bool is_useless = supplier.is_unheard(now, 3s) || supplier.offer.room.spare == 0;
       distance = std::min(distance, supplier.meter.distance() + (is_useless ? 1s : 0s));
     }
     if (distance > worst_distance) {

@@ -1,7 +1,8 @@
 #pragma once
 
 // Measuring every server from every node would not scale. So a node keeps a handful under
-// measurement, over every path: the near ones, and a changing sample of the rest.
+// measurement, over every path: the near ones, and a changing sample of the rest. The meters are
+// the host's (path_meter.h).
 
 #include "core/pull/supplier.h"
 #include "core/tree/directory.h"
@@ -10,7 +11,8 @@ namespace lockstep {
 
 class Scout {
  public:
-  Scout(TreeContext& context, const Directory& directory, std::vector<Address> join, LocalTime now);
+  Scout(TreeContext& context, const Directory& directory, PathMeters& meters,
+        std::vector<Address> join, LocalTime now);
 
   void set_join(std::vector<Address> join) { join_ = std::move(join); }
   /// Any but a main supplier may be dropped in explore().
@@ -22,6 +24,12 @@ class Scout {
   void peer_down(NodeId peer);
   /// Null if the sender is not under measurement.
   const Supplier* handle_offer(LocalTime now, LocalTime arrived, Path path, Offer offer);
+
+  void note_probe(Path path, const ProbeNote& note) { probes_.emplace_back(path, note); }
+  /// Brings every supplier up to date with the host's meters.
+  void read_meters();
+  /// Gives those the notes of the last job. Only on the host's thread.
+  void write_meters();
 
   /// Dials, and changes the sample. `searching`: the feed is not coming as it should.
   /// False if it was too soon for that.
@@ -39,6 +47,8 @@ class Scout {
   };
 
   [[nodiscard]] size_t room() const;
+  /// Zero until the feed is known.
+  [[nodiscard]] size_t symbol_bytes() const;
   [[nodiscard]] bool is_essential(NodeId id, Role role) const;
   [[nodiscard]] bool is_in_use(NodeId id) const;
   [[nodiscard]] size_t shortlisted_in_sample() const;
@@ -54,6 +64,10 @@ class Scout {
 
   TreeContext& context_;
   const Directory& directory_;
+  PathMeters& meters_;
+  Prober self_;
+  std::vector<std::pair<Path, ProbeNote>> probes_;
+  std::vector<std::pair<Path, AnswerNote>> answers_;
   std::vector<Address> join_;
   size_t join_offset_;
   std::map<NodeId, Watched> watched_;

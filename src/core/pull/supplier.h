@@ -8,7 +8,7 @@
 #include "core/feed/packing.h"
 #include "core/pull/arrivals.h"
 #include "core/pull/line_gauge.h"
-#include "core/pull/path_meter.h"
+#include "core/pull/path_view.h"
 #include "core/tree/context.h"
 
 namespace lockstep {
@@ -61,7 +61,7 @@ struct Supplier {
   bool defers = false;
   Use use = Use::kCandidate;
 
-  PathMeter meter;
+  PathView meter;
   Arrivals arrivals;
   PathReceipt receipt;
   /// Parity and copies included. A packet can hold many.
@@ -70,6 +70,9 @@ struct Supplier {
   Unpacker unpacker;
   Offer offer;
   LocalTime probed_at = kLongAgo;
+  /// What its last whole probe told it: when, its use, and which is the main supplier.
+  LocalTime told_at = kLongAgo;
+  std::pair<Use, NodeId> told{};
   /// Its last offer that answered a probe.
   LocalTime answered_at = kLongAgo;
   LocalTime ordered_at = kLongAgo;
@@ -101,6 +104,12 @@ struct Supplier {
   /// Whether it has answered a probe that was sent after `time`.
   [[nodiscard]] bool has_answered_since(LocalTime time) const {
     return answered_at - meter.distance() > time;
+  }
+  /// Whether it has not answered for so long, unless that is because another feed does the asking.
+  [[nodiscard]] bool is_unheard(LocalTime now, Duration time) const {
+    const bool is_left_to_another =
+        answered_at != kLongAgo && !meter.has_missed(now, 2) && meter.is_kept_by_another(now, time);
+    return now > answered_at + time && !is_left_to_another;
   }
   /// Whether a dropout has ended so lately that others may not have had time to answer.
   [[nodiscard]] bool has_just_returned(LocalTime now) const { return now < returned_at + 500ms; }

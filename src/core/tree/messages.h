@@ -98,6 +98,9 @@ struct Probe {
   }
 };
 
+/// Between the probes that a feed at rest sends its first backup.
+inline constexpr Duration kRestingProbeInterval = 1s;
+
 /// No server can make a node wait longer between messages.
 inline constexpr Duration kLongestSpacing = 100ms;
 
@@ -171,12 +174,15 @@ struct Offer {
   bool gives_way = false;
   /// From a full source that is handing its first copy to a nearer relay: that relay.
   std::optional<NodeId> first_copy;
+  /// It takes any message from a host as a sign of life for all its feeds, and knows Terms::pause
+  /// and ProbeAgain. Only a server of release 0.4.0 does not.
+  bool allows_rest = false;
 
   static auto fields(auto& self) {
     return std::tie(self.echo, self.sent, self.frontier, self.ready, self.draining, self.room,
                     self.age, self.usual_age, self.repaired_age, self.capture_lag,
                     self.narrowest_kbps, self.path, self.directory_version, self.epoch_start,
-                    self.beacon, self.gives_way, self.first_copy);
+                    self.beacon, self.gives_way, self.first_copy, self.allows_rest);
   }
 };
 

@@ -1,13 +1,13 @@
-#include "core/pull/path_meter.h"
+#include "core/pull/path_view.h"
 
 #include <gtest/gtest.h>
 
 namespace lockstep {
 namespace {
 
-TEST(PathMeter, AServerThatAnswersIsNotSilentHoweverLongItWas) {
+TEST(PathView, AServerThatAnswersIsNotSilentHoweverLongItWas) {
   for (const int unanswered : {100, 33'000, 65'530, 65'536, 100'000}) {
-    PathMeter meter;
+    PathView meter;
     LocalTime now{};
     Probe probe;
     for (int sent = 0; sent < unanswered; ++sent) meter.send(now += 100ms, probe);
