@@ -236,13 +236,25 @@ bool is_needed_as_second(const Situation& situation, const Draft& draft, const S
          });
 }
 
+bool can_fail_with(const Supplier& main, const Supplier& other) {
+  return other.role == Role::kRelay &&
+         (other.shares_region_with(main) || other.shares_relay_with(main));
+}
+
+/// Whether a backup has not been heard since the main supplier stopped, and one failure would
+/// explain both.
+bool may_be_gone_too(const Ladder& ladder, const Supplier& backup) {
+  const Supplier& main = *ladder.carriers.front();
+  return ladder.main_state != MainState::kSending && can_fail_with(main, backup) &&
+         backup.heard_at() < main.heard_at() + (2 * kReportDelay) &&
+         !std::ranges::all_of(
+             ladder.backups, [&](const Supplier* other) { return can_fail_with(main, *other); });
+}
+
 /// Whether one failure could take the main supplier and every backup so far, and leave this one.
 bool is_first_apart(const Draft& draft, const Supplier& backup) {
   const Supplier& main = *draft.rungs.front().supplier;
-  const auto fails_with_main = [&](const Supplier* other) {
-    return other->role == Role::kRelay &&
-           (other->shares_region_with(main) || other->shares_relay_with(main));
-  };
+  const auto fails_with_main = [&](const Supplier* other) { return can_fail_with(main, *other); };
   return !fails_with_main(&backup) &&
          std::ranges::all_of(draft.rungs, fails_with_main, &Rung::supplier);
 }
@@ -293,7 +305,8 @@ void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft)
     const Cover cover = cover_of(situation, *backup, main);
     const double left = draft.left_on(backup->path.line);
     const bool has_taken_over = is_first && ladder.main_state != MainState::kSending;
-    const double bps = has_taken_over ? left : left * kBackupsShare;
+    const bool is_doubted = may_be_gone_too(ladder, *backup);
+    const double bps = has_taken_over && !is_doubted ? left : left * kBackupsShare;
     const bool is_worth_it =
         is_first ? is_worth_it_as_first(situation, *backup, cover, bps)
                  : latest < std::max(main_is_done, above_is_done) ||
@@ -301,7 +314,9 @@ void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft)
                        is_needed_as_second(situation, draft, *backup, cover);
     if (!is_worth_it || bps < kLeastWorthAsking * wire_bps(situation.beacon)) continue;
 
-    draft.take(backup->path.line, std::min(bps, full_pace_bps(situation.beacon)));
+    // One that seems dead must not keep the line from a rung that lives.
+    if (!is_doubted || !backup->meter.has_missed(situation.now, 1))
+      draft.take(backup->path.line, std::min(bps, full_pace_bps(situation.beacon)));
     Rung rung{backup, terms_for(situation, *backup, bps)};
     rung.terms.stands_in = has_taken_over;
     const Duration round = round_of(situation, *backup);
