@@ -58,12 +58,16 @@ std::optional<double> part_of(double bps, const Taker& taker, double all, bool i
 }
 
 /// At its own part of a line, a thin feed's keyframe can take longer than the latency leaves. So on
-/// an ample line each may go as fast as an equal part. That promises more than the line has, but
-/// only for the few bytes that a thin feed can be behind.
-double pace_for_thin_feeds(std::span<Taker* const> takers, double bps) {
-  const bool is_ample = std::ranges::all_of(takers, [](const Taker* one) { return runs(*one); }) &&
-                        bps >= kAmple * need_of(takers, runs);
-  return is_ample && !takers.empty() ? bps / static_cast<double>(takers.size()) : 0;
+/// an ample line it may come as fast as an equal part. That is beyond the budget, but only for the
+/// few bytes that a thin feed can be behind.
+void allow_keyframes(LineIndex line, std::span<Taker* const> takers, double bps) {
+  const bool do_all_run = std::ranges::all_of(takers, [](const Taker* one) { return runs(*one); });
+  if (!do_all_run || bps < kAmple * need_of(takers, runs)) return;
+  for (Taker* taker : takers) {
+    Ration::Line& share = taker->ration.lines.at(line);
+    if (!share.is_crowded && !share.is_choppy && !std::isinf(bps))
+      share.keyframe_bps = bps / static_cast<double>(takers.size());
+  }
 }
 
 }  // namespace
@@ -92,15 +96,12 @@ void Downlinks::share(LocalTime now, std::span<Taker* const> takers,
 
   is_starved_ = all.bps < kLeastToStay * need_of(takers, runs);
   const double weight = weight_of(takers, runs);
-  const double least_pace_bps = overflows ? 0 : pace_for_thin_feeds(takers, host.bps);
-  for (Taker* taker : takers) {
-    std::optional<double>& bps = taker->ration.host_bps;
-    bps = part_of(host.bps, *taker, weight, runs(*taker));
-    if (bps) bps = std::max(*bps, least_pace_bps);
-  }
+  for (Taker* taker : takers)
+    taker->ration.host_bps = part_of(host.bps, *taker, weight, runs(*taker));
   for (LineIndex line = 0; line < static_cast<LineIndex>(lines.size()); ++line) {
     budgets.at(line).is_measured &= budgets.at(line).bps < host.bps;
     share_line(now, line, takers, budgets.at(line));
+    if (!overflows) allow_keyframes(line, takers, std::min(budgets.at(line).bps, host.bps));
   }
 }
 
@@ -174,7 +175,6 @@ void Downlinks::share_line(LocalTime now, LineIndex line, std::span<Taker* const
   const auto is_tried = [&](const Taker& taker) { return is_starved_ || !runs(taker); };
   const double tried_bps = need_of(takers, is_tried);
   const bool is_in_doubt = limit && meter.budget_bps() < budget.bps;
-  const double least_pace_bps = pace_for_thin_feeds(takers, budget.bps);
   for (Taker* taker : takers) {
     const double need_bps = need_of(taker);
     Ration::Line& share = taker->ration.lines.at(line);
@@ -185,7 +185,6 @@ void Downlinks::share_line(LocalTime now, LineIndex line, std::span<Taker* const
              .overflows = budget.is_measured && meter.overflows(now) && !meter.is_crowded() &&
                           !meter.is_choppy(),
              .is_clogged = is_starved_ && meter.other_bps() > budget.line_bps / 4};
-    if (share.bps && !share.overflows) share.bps = std::max(*share.bps, least_pace_bps);
     if (budget.is_measured) {
       // A supplier that is given less than its feed needs would leave pictures out.
       const double least_bps = is_starved_ ? 0 : std::min(*share.bps, kLeastToKeep * need_bps);

@@ -33,6 +33,8 @@ constexpr double kMostLossOnLine = 0.4;
 /// Each backup leaves some of the line for the rungs below it.
 constexpr double kBackupsShare = 2.0 / 3;
 constexpr double kNoLimit = 1e12;
+/// After a failure a keyframe has to come again, in what is left of the latency.
+constexpr int kKeyframesInALatency = 8;
 
 Duration round_of(const Situation& situation, const Supplier& supplier) {
   return supplier.round_trip(situation.now) + kReportDelay;
@@ -336,6 +338,15 @@ void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft)
   }
 }
 
+void hasten_keyframes(const Situation& situation, Rung& carrier) {
+  const Supplier& main = *carrier.supplier;
+  if (situation.path_bps.contains(main.path) ||
+      kKeyframesInALatency * keyframe_time(situation, main) < situation.beacon.latency)
+    return;
+  const double kbps = situation.keyframe_bps.at(main.path.line) / 1e3;
+  carrier.terms.kbps = std::max(carrier.terms.kbps, static_cast<std::uint32_t>(kbps));
+}
+
 }  // namespace
 
 std::optional<double> Situation::capacity_of(Path path) const {
@@ -406,6 +417,7 @@ std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
              draft.rungs.back().terms.stripe.to == Stripe::kWhole,
          "the carriers' stripes make up the whole feed");
   add_backups(situation, ladder, draft);
+  if (ladder.carriers.size() == 1) hasten_keyframes(situation, draft.rungs.front());
   return draft.rungs;
 }
 

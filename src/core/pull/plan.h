@@ -43,6 +43,8 @@ struct Situation {
   std::optional<double> host_bps;
   /// Of late.
   double largest_frame_bytes = 0;
+  /// By line, as in Ration.
+  std::array<double, kMaxLines> keyframe_bps{};
 
   [[nodiscard]] std::optional<double> capacity_of(Path path) const;
 };

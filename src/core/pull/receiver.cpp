@@ -131,6 +131,7 @@ void Receiver::describe_lines(Situation& situation, bool is_catching_up) const {
     if (line.bps && line.is_crowded && line.is_measured && is_catching_up)
       *line.bps *= kPushInCrowd;
     situation.line_bps.push_back(tighter(line.bps, situation.host_bps));
+    situation.keyframe_bps.at(index) = line.keyframe_bps;
     if (line.path_bps) situation.path_bps.insert(*line.path_bps);
   }
 }

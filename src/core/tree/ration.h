@@ -47,6 +47,8 @@ struct Ration {
     bool is_clogged = false;
     /// What to order beyond that, even if the feed gives way, to see whether there is more room.
     double trial_bps = 0;
+    /// How fast the main supplier may send, if `bps` is too slow for a keyframe.
+    double keyframe_bps = 0;
   };
 
   /// Of all lines together.
