@@ -55,11 +55,22 @@ Duration last_chance(const Situation& situation, const Supplier& backup) {
   return last_chance(situation.demand.last, backup.round_trip(situation.now));
 }
 
+/// Zero unless the feed's share of the line is too slow for its keyframes.
+double pace_for_keyframes(const Situation& situation, const Supplier& supplier) {
+  const double wanted = 8 * situation.largest_frame_bytes * kKeyframesInALatency /
+                        to_seconds(std::max<Duration>(situation.beacon.latency, 1ms));
+  const bool is_slow = situation.capacity_of(supplier.path).value_or(kNoLimit) < wanted;
+  return is_slow && !situation.path_bps.contains(supplier.path)
+             ? situation.keyframe_bps.at(supplier.path.line)
+             : 0;
+}
+
 /// How much later than other frames a keyframe is whole, for the time that it takes on a narrow
 /// line.
 Duration keyframe_time(const Situation& situation, const Supplier& supplier) {
   if (situation.largest_frame_bytes == 0) return {};
-  const double bps = situation.capacity_of(supplier.path).value_or(kNoLimit);
+  const double bps = std::max(situation.capacity_of(supplier.path).value_or(kNoLimit),
+                              pace_for_keyframes(situation, supplier));
   return from_seconds(8 * situation.largest_frame_bytes / std::max(bps, 1e3));
 }
 
@@ -338,13 +349,15 @@ void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft)
   }
 }
 
-void hasten_keyframes(const Situation& situation, Rung& carrier) {
-  const Supplier& main = *carrier.supplier;
-  if (situation.path_bps.contains(main.path) ||
-      kKeyframesInALatency * keyframe_time(situation, main) < situation.beacon.latency)
-    return;
-  const double kbps = situation.keyframe_bps.at(main.path.line) / 1e3;
-  carrier.terms.kbps = std::max(carrier.terms.kbps, static_cast<std::uint32_t>(kbps));
+/// The main supplier has the pace for a keyframe, and so have its backups once it has fallen
+/// silent.
+void hasten_keyframes(const Situation& situation, const Ladder& ladder, std::vector<Rung>& rungs) {
+  if (ladder.carriers.size() > 1) return;
+  for (Rung& rung : rungs) {
+    const double kbps = pace_for_keyframes(situation, *rung.supplier) / 1e3;
+    rung.terms.kbps = std::max(rung.terms.kbps, static_cast<std::uint32_t>(kbps));
+    if (ladder.main_state != MainState::kSilent) return;
+  }
 }
 
 }  // namespace
@@ -417,7 +430,7 @@ std::vector<Rung> make_plan(const Situation& situation, const Ladder& ladder) {
              draft.rungs.back().terms.stripe.to == Stripe::kWhole,
          "the carriers' stripes make up the whole feed");
   add_backups(situation, ladder, draft);
-  if (ladder.carriers.size() == 1) hasten_keyframes(situation, draft.rungs.front());
+  hasten_keyframes(situation, ladder, draft.rungs);
   return draft.rungs;
 }
 
