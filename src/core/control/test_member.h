@@ -5,7 +5,7 @@
 namespace lockstep::test {
 
 /// A host that has links and decisions, and no feed.
-class Member final : public LinkHost {
+class Member : public LinkHost {
  public:
   Member(TestNetwork& test_network, Credentials credentials,
          std::optional<Address> own_address = {}, Control::Stored stored = {})
