@@ -599,7 +599,7 @@ Assessment assess(const Snapshot& snapshot) {
 }
 
 bool frozen(const Snapshot& snapshot, LocalTime now) {
-  return now - snapshot.taken_at > kFrozenAfter;
+  return now - snapshot.taken_at > kFrozenAfter + snapshot.extra_pause;
 }
 
 // Off air every edge is alike, and a balancer that avoided all would be no help.

@@ -17,6 +17,8 @@ constexpr size_t kMostErrands = 32'768;
 // A snapshot walks every node, so those of a large set are made less often.
 constexpr Duration kPauseForEachNode = 1ms;
 constexpr Duration kLongestPause = 450ms;
+/// But they never take over about a fifth of the thread, which has to keep up with the reports.
+constexpr Duration kLeastPauseForEachNode = 50us;
 
 void move_to(auto& list, auto& more) {
   std::ranges::move(more, std::back_inserter(list));
@@ -150,9 +152,14 @@ void CollectorThread::publish_now(std::vector<std::pair<Desk, Snapshot>> feeds) 
     } else {
       snapshot.charts = std::make_shared<Charts>();
     }
+  }
+  const Duration extra_pause =
+      std::max<Duration>((nodes * kLeastPauseForEachNode) - kLongestPause, 0ms);
+  publish_at_ = taken_at + std::min(nodes * kPauseForEachNode, kLongestPause) + extra_pause;
+  for (auto& [desk, snapshot] : feeds) {
+    snapshot.extra_pause = extra_pause;
     fresh.push_back(std::make_shared<const Snapshot>(std::move(snapshot)));
   }
-  publish_at_ = taken_at + std::min(nodes * kPauseForEachNode, kLongestPause);
   const std::lock_guard lock(latest_mutex_);
   latest_.swap(fresh);
 }

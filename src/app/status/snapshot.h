@@ -107,6 +107,8 @@ struct Snapshot {
     }
     return nullptr;
   }
+  /// How much later than usual the next one is due, since the set is so large.
+  Duration extra_pause{};
 };
 
 /// One for each of the node's feeds, the open ones first. Never empty.

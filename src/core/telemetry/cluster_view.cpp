@@ -18,6 +18,10 @@ constexpr Duration kSpareSilentAfter = 8s;
 constexpr Duration kExpiryToldFor = 1min;
 constexpr size_t kReportsASecond = 1500;
 constexpr Duration kAskEvery = 180ms;
+/// To review every node in every turn would take a core at 20,000 pairs of a node and a feed.
+constexpr Duration kLongestRest = 4s;
+/// A right begins or ends this much sooner or later, if the date steps by less.
+constexpr Duration kStepOfDate = 100ms;
 /// After a short break a node may have no news, and then only a request makes it report soon.
 constexpr Duration kAskSilentEvery = 500ms;
 constexpr Duration kAskSilentFor = 15s;
@@ -131,6 +135,12 @@ void ClusterView::begin_turn(Viewpoint viewpoint) {
     for (auto& [id, known] : nodes_) known.terms.reset();
   }
   has_new_rights_ = here_.roll.rights != before.roll.rights || here_.latency != before.latency;
+  reviews_all_ = has_new_rights_ || before.now == kNever || here_.leader != before.leader ||
+                 here_.roll.revocations != before.roll.revocations ||
+                 here_.roll.decisions != before.roll.decisions ||
+                 here_.roll.plan != before.roll.plan ||
+                 std::chrono::abs(here_.roll.today - before.roll.today - (here_.now - before.now)) >
+                     kStepOfDate;
   // While this process was not running it heard nobody, which says nothing about them.
   if (before.now == kNever || here_.now > before.now + kOwnFreeze) {
     thawed_at_ = here_.now;
@@ -361,6 +371,7 @@ void ClusterView::keep_last_words(Known& known) {
 }
 
 void ClusterView::set_summary(Known& known, NodeSummary summary) {
+  known.settled_until = kLongAgo;
   if (!known.summary || known.summary->site() != summary.site()) {
     if (known.summary) leave_site(*known.summary);
     if (summary.role == Role::kEdge) sites_[summary.site()].hosts.insert(node_id(summary.name));
@@ -383,6 +394,7 @@ void ClusterView::take_summary(Known& known, NodeSummary summary) {
 void ClusterView::set_standing(UtcTime date, Known& known, Standing standing) {
   const Standing before = std::exchange(known.standing, standing);
   if (before == standing) return;
+  known.settled_until = kLongAgo;
   known.was_excluded = known.was_excluded || is_excluded(standing);
   known.history.end(kSilentEpisode, date);
   if (is_unheard(standing)) {
@@ -413,6 +425,7 @@ bool ClusterView::take_entry(NodeEntry& named) {
     learn_key(entry.subject, entry.issued);
     // A source that led in a cut may have lacked a decision or a revocation.
     if (node_id(named.node) != here_.self) edge->terms.reset();
+    edge->settled_until = kLongAgo;
   }
   if (counted_.add(node_id(named.node), named.boot, named.number))
     account_.add(named, node_id(named.node) == here_.self);
@@ -477,8 +490,10 @@ void ClusterView::review_site(UtcTime date, const std::string& name) {
     const bool owed =
         std::exchange(host.owes_entries, site.hosts.size() > 1 && view.delivers() &&
                                              host.told_until < site.newest_gap + kDoubt);
-    if (host.owes_entries != owed)
+    if (host.owes_entries != owed) {
       host.ask_at = owed ? host.heard_at + host.overdue_after() : kLongAgo;
+      host.settled_until = kLongAgo;
+    }
     delivers = delivers || view.delivers();
     is_expected = is_expected ||
                   (is_expected_to_play(host.standing) && host.summary->state != NodeState::kOffAir);
@@ -502,6 +517,7 @@ void ClusterView::suspect(NodeId witness, const std::vector<NodeId>& quiet) {
     if (known.suspicion || !parent || node_id(parent->name) != server) return;
     known.suspicion = Suspicion{here_.now};
     known.ask_at = std::min(known.ask_at, ask_at);
+    known.settled_until = kLongAgo;
     if (known.summary->role != Role::kEdge) servers.push_back(node_id(known.summary->name));
   };
   for (const NodeId child : quiet) {
@@ -738,6 +754,30 @@ void ClusterView::watch_spare_relays(LinkedRelays relays) {
   }
 }
 
+void ClusterView::review(Known& known, bool repeats_terms, bool tells_all) {
+  review_standing(known);
+  if (here_.leads()) {
+    record_terms(known, repeats_terms);
+    tell_silence(known, tells_all);
+    if (const auto request =
+            findings_.requests.size() < kMaxAsksAtOnce ? known.ask(here_.now) : std::nullopt)
+      findings_.requests.emplace_back(node_id(carrier_of(known.summary->name)), *request);
+  }
+  known.settled_until = end_of_rest(known);
+}
+
+// Only an edge that answers rests, and only while its report is not overdue and its right goes on.
+LocalTime ClusterView::end_of_rest(const Known& known) const {
+  const NodeSummary& node = *known.summary;
+  if (node.role != Role::kEdge || known.standing != Standing::kAnswering || !known.was_heard ||
+      known.suspicion || known.silenced_at > known.heard_at || is_taker(node.name) ||
+      !here_.has_date() ||
+      !here_.roll.allows(node.name, here_.feed, here_.roll.today + kLongestRest + kStepOfDate))
+    return kLongAgo;
+  return std::min(here_.now + kLongestRest,
+                  here_.leads() ? known.ask_at : known.heard_at + (kLostNews * known.period));
+}
+
 ClusterView::Findings ClusterView::end_turn() {
   const LocalTime now = here_.now;
   if (here_.role == Role::kSource && here_.has_date() && !std::exchange(has_started_, true)) {
@@ -746,20 +786,15 @@ ClusterView::Findings ClusterView::end_turn() {
   const bool repeats_terms = now >= repeat_terms_at_;
   if (repeats_terms) repeat_terms_at_ = now + kRepeatTermsEvery;
   const bool tells_all = all_silences_.allow(now);
-  std::erase_if(nodes_, [&](const auto& node) {
+  const auto forget_if_old = [&](const auto& node) {
     const bool is_forgotten = now - node.second.heard_at > kForgetAfter && !node.second.is_planned;
     if (is_forgotten) leave_site(*node.second.summary);
     return is_forgotten;
-  });
+  };
+  if (tells_all) std::erase_if(nodes_, forget_if_old);
   for (auto& [id, known] : nodes_) {
-    review_standing(known);
-    if (!here_.leads()) continue;
-    record_terms(known, repeats_terms);
-    tell_silence(known, tells_all);
-    if (findings_.requests.size() < kMaxAsksAtOnce) {
-      if (const auto request = known.ask(now))
-        findings_.requests.emplace_back(node_id(carrier_of(known.summary->name)), *request);
-    }
+    if (reviews_all_ || repeats_terms || now >= known.settled_until)
+      review(known, repeats_terms, tells_all);
   }
   std::erase_if(expiring_,
                 [now](const auto& key) { return now > key.second.second + kExpiryToldFor; });

@@ -101,6 +101,8 @@ class ClusterView {
     bool operator==(const Terms&) const = default;
   };
   struct Known {
+    /// Time alone changes nothing about it before then. Any news of it ends that.
+    LocalTime settled_until = kLongAgo;
     std::shared_ptr<const NodeSummary> summary;
     Standing standing = Standing::kAnswering;
     /// Otherwise the summary holds only what others say of it.
@@ -176,7 +178,9 @@ class ClusterView {
   void keep_last_words(Known& known);
   void set_standing(UtcTime date, Known& known, Standing standing);
   void fall_silent(Known& known, UtcTime since, bool was_heard);
+  void review(Known& known, bool repeats_terms, bool tells_all);
   void review_standing(Known& known);
+  [[nodiscard]] LocalTime end_of_rest(const Known& known) const;
   Entry& record(std::string_view kind);
   void record_terms(Known& known, bool even_if_repeated);
   void tell_silence(const Known& known, bool even_if_old);
@@ -202,6 +206,8 @@ class ClusterView {
   LocalTime thawed_at_ = kLongAgo;
   /// Since the last turn.
   bool has_new_rights_ = false;
+  /// Something has changed since the last turn that bears on every node.
+  bool reviews_all_ = false;
   /// That of the terms on record.
   Dating terms_dating_;
   LiveAccount account_;
