@@ -20,19 +20,12 @@ constexpr int kPartsOfTurn = 4;
 /// The least and the most work that a thread is woken for.
 constexpr Duration kLeastShare = 250us;
 constexpr Duration kMostShare = 2ms;
-/// Jobs that take less of a processor are left to the caller, however they bunch, unless that would
-/// hold a turn up for longer than this. The same work costs more on several threads.
-constexpr double kLightLoad = 1. / 3;
-constexpr Duration kLightShare = 4ms;
+/// The same work costs more on more threads. So however the jobs bunch, no more are woken than
+/// their lasting load keeps this busy, unless each would otherwise hold the turn up for longer than
+/// this.
+constexpr double kLoadOfEach = 1. / 3;
+constexpr Duration kLongestShare = 4ms;
 constexpr Duration kLoadRemembered = 250ms;
-
-/// Where among the jobs thread `number` begins, from 0 to 1: at 0, 1/2, 1/4, 3/4, 1/8 and so on. So
-/// the first few are evenly spread, however many they are.
-double home_of(size_t number) {
-  double home = 0;
-  for (double step = 0.5; number > 0; number /= 2, step /= 2) home += number % 2 == 1 ? step : 0;
-  return home;
-}
 
 }  // namespace
 
@@ -60,13 +53,14 @@ void JobPool::run(size_t count, const Job& job, const std::function<void()>& bet
   const LocalTime began = local_now();
   const Duration period = std::min(began - std::exchange(last_began_, began), kLoadRemembered);
   recent_work_ -= from_seconds(to_seconds(recent_work_) * (1.0 * period / kLoadRemembered));
-  const Duration share = recent_work_ < kLightLoad * kLoadRemembered
-                             ? kLightShare
-                             : std::clamp(period / kPartsOfTurn, kLeastShare, kMostShare);
+  const Duration share = std::clamp(period / kPartsOfTurn, kLeastShare, kMostShare);
+  const auto is_too_much = [&](Duration work, size_t team) {
+    const int threads = static_cast<int>(team);
+    const bool are_busy = recent_work_ > threads * kLoadOfEach * kLoadRemembered;
+    return work > threads * (are_busy ? share : kLongestShare);
+  };
   job_ = &job;
   count_ = count;
-  if (count > is_claimed_.size()) is_claimed_ = std::vector<std::atomic<bool>>(count);
-  for (size_t at = 0; at < count; ++at) is_claimed_[at].store(false, std::memory_order_relaxed);
   unfinished_ = count + 1;
   unclaimed_ = count;
 
@@ -75,8 +69,8 @@ void JobPool::run(size_t count, const Job& job, const std::function<void()>& bet
   for (int done = 1;; ++done) {
     const size_t left = unclaimed_;
     const Duration work_left = std::max(each, usual_job_) * static_cast<int>(left);
-    while (team < left && work_left > share * static_cast<int>(team) && call(team - 1)) ++team;
-    if (!run_one(0)) break;
+    while (team < left && is_too_much(work_left, team) && call(team - 1)) ++team;
+    if (!run_one()) break;
     between();
     each = (local_now() - began) / done;
   }
@@ -92,22 +86,13 @@ void JobPool::run(size_t count, const Job& job, const std::function<void()>& bet
   if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
 }
 
-size_t JobPool::claim_near(double home) {
-  const auto first = static_cast<size_t>(home * static_cast<double>(count_));
-  for (size_t tried = 0;; ++tried) {
-    const size_t away = (tried + 1) / 2;
-    const size_t job = (tried % 2 == 1 ? first + away : first + count_ - away) % count_;
-    if (!is_claimed_[job] && !is_claimed_[job].exchange(true)) return job;
-  }
-}
-
-bool JobPool::run_one(double home) {
+bool JobPool::run_one() {
   size_t left = unclaimed_;
   while (left > 0 && !unclaimed_.compare_exchange_weak(left, left - 1)) {
   }
   if (left == 0) return false;
   try {
-    (*job_)(claim_near(home));
+    (*job_)(count_ - left);
   } catch (...) {
     const std::scoped_lock lock(failure_mutex_);
     failure_ = std::current_exception();
@@ -120,7 +105,6 @@ bool JobPool::call(size_t number) {
   if (number == workers_.size()) {
     if (threads() >= most_threads_ || last_began_ < may_start_at_) return false;
     Worker& worker = workers_.emplace_back();
-    worker.home = home_of(workers_.size());
     try {
       worker.thread =
           std::jthread([this, &worker](const std::stop_token& stop) { work(stop, worker); });
@@ -148,7 +132,7 @@ void JobPool::work(const std::stop_token& stop, Worker& worker) {
     worker.is_called = false;
     while (unclaimed_ > 0) {
       watchdog->check_in();
-      run_one(worker.home);
+      run_one();
     }
     watchdog->rest();
   }

@@ -5,8 +5,6 @@
 // To wake a thread costs as much as a small job. So the caller begins alone, and wakes others only
 // while what is left would take it too long. A thread starts when it is first needed, so a host
 // with little to do has none. Any thread takes any job, so one that wakes late holds up nothing.
-// But each begins at a place of its own among them, so a feed tends to stay with one thread, and
-// with that thread's cache and heap.
 
 #include <semaphore.h>
 
@@ -17,7 +15,6 @@
 #include <mutex>
 #include <optional>
 #include <thread>
-#include <vector>
 
 #include "os/net/scheduling.h"
 #include "os/net/watchdog.h"
@@ -68,14 +65,11 @@ class JobPool {
     Semaphore calls;
     /// Keeps calls from piling up while it is slow to wake.
     std::atomic<bool> is_called = false;
-    double home = 0;
     std::jthread thread;
   };
 
   /// Returns false if no job is left to begin.
-  bool run_one(double home);
-  /// The job nearest to `home` that has not begun. Only for one who has counted `unclaimed_` down.
-  size_t claim_near(double home);
+  bool run_one();
   /// Returns false if there is no such worker, and none can be started.
   bool call(size_t number);
   void work(const std::stop_token& stop, Worker& worker);
@@ -95,7 +89,6 @@ class JobPool {
   const Job* job_ = nullptr;
   size_t count_ = 0;
   std::atomic<size_t> unclaimed_ = 0;
-  std::vector<std::atomic<bool>> is_claimed_;
   /// The jobs that have not ended, and one more while the caller does not wait for them.
   std::atomic<size_t> unfinished_ = 0;
   Semaphore finished_;
