@@ -165,7 +165,7 @@ TEST_F(TwoSources, ANewLeaderCountsOnFromAboveTheLastFrameThatEdgesHave) {
   add(200, 240);
   Frame played = frames[199];
   played.first_datagram += 7;
-  standby.go_on_from(&played);
+  standby.go_on_from(played);
   standby.commit(200, kRate);
   EXPECT_EQ(standbys(200).first_datagram, frames[200].first_datagram + 7);
   EXPECT_EQ(standbys(239).first_datagram, frames[239].first_datagram + 7);
@@ -176,7 +176,7 @@ TEST_F(TwoSources, ASourceThatGoesBackOverFramesThatItHasNotSeenLeavesTheirNumbe
   Numbering moved = decode_body<Numbering>(news[230]).value();
   moved.counts = moved.counts.plus(10);
   standby.hear(encode_body(moved), true);
-  standby.go_on_from(&frames[199]);
+  standby.go_on_from(frames[199]);
   standby.commit(200, kRate);
   EXPECT_GT(standbys(200).first_datagram, frames[239].first_datagram + 10 + kMergeWindow);
 }
@@ -210,7 +210,7 @@ TEST_F(TwoSources, EachLossMovesTheCountByAMarginWhileTheOtherSourceIsHeard) {
 
 TEST_F(TwoSources, FramesThatAreSignedAgainKeepTheNumbersOfTheLastSourcesCopies) {
   add(200, 240);
-  standby.go_on_from(&frames[199]);
+  standby.go_on_from(frames[199]);
   // That source lost three frames, and moved its count by ten more than those.
   for (size_t index = 203; index < 206; ++index) {
     Frame theirs = frames[index];
@@ -225,7 +225,7 @@ TEST_F(TwoSources, FramesThatAreSignedAgainKeepTheNumbersOfTheLastSourcesCopies)
 
 TEST_F(TwoSources, AMendedFrameGoesBeyondAnIncompleteCopyOnlyIfThereIsRoom) {
   add(200, 240);
-  standby.go_on_from(&frames[199]);
+  standby.go_on_from(frames[199]);
   const auto has_signed = [&](size_t index, DatagramNumber moved, bool is_incomplete) {
     Frame theirs = frames[index];
     theirs.first_datagram += moved;
@@ -298,7 +298,7 @@ TEST_F(TwoSources, BytesAfterACutShareNoNameWhereverAnEdgeChangesOver) {
     Marker other = standby;
     std::vector<Frame> remuxed = frames;
     other.cut_in();
-    other.go_on_from(&frames[first - 1]);
+    other.go_on_from(frames[first - 1]);
     for (size_t index = 200; index < frames.size(); ++index) {
       Frame& frame = remuxed[index];
       ++frame.epoch;

@@ -259,25 +259,22 @@ void Marker::commit(FrameNumber first, double bits_per_second, bool is_alone) {
   }
 }
 
-void Marker::go_on_from(const Frame* frame) {
+void Marker::go_on_from(const std::optional<Counted>& frame) {
   copies_.clear();
   replaced_until_.reset();
   is_taking_over_ = true;
   last_word_.reset();
   may_be_outrun_ = false;
-  least_counts_ = frame == nullptr
-                      ? Numbering::Counts{}
-                      : after({frame->first_datagram, frame->first_packet}, frame->bytes.size());
+  least_counts_ = frame ? after(frame->first, frame->bytes) : Numbering::Counts{};
 }
 
-void Marker::sign_again(FrameNumber number, const Frame& theirs) {
+void Marker::sign_again(FrameNumber number, const Counted& theirs) {
   if (theirs.traits.damaged) return;
-  const Numbering::Counts first{theirs.first_datagram, theirs.first_packet};
-  copies_[number] = {first, after(first, theirs.bytes.size()), !theirs.traits.incomplete};
+  copies_[number] = {theirs.first, after(theirs.first, theirs.bytes), !theirs.traits.incomplete};
 }
 
-void Marker::sign_instead_of(const Frame& theirs) {
-  replaced_until_ = after({theirs.first_datagram, theirs.first_packet}, theirs.bytes.size());
+void Marker::sign_instead_of(const Counted& theirs) {
+  replaced_until_ = after(theirs.first, theirs.bytes);
 }
 
 /// Some edges play the last source's copies while others play ours. So a frame keeps the numbers of

@@ -19,6 +19,18 @@ namespace lockstep {
 
 class Marker {
  public:
+  /// Another source's frame, of whose bytes only the number matters.
+  struct Counted {
+    Counted(const Frame& frame, size_t its_bytes)
+        : first{frame.first_datagram, frame.first_packet}, bytes(its_bytes), traits(frame.traits) {}
+    // NOLINTNEXTLINE(google-explicit-constructor)
+    Counted(const Frame& frame) : Counted(frame, frame.bytes.size()) {}
+
+    Numbering::Counts first;
+    size_t bytes;
+    FrameTraits traits;
+  };
+
   explicit Marker(bool is_standby = false) : is_standby_(is_standby) {}
 
   /// For each frame of the source's input, sent or not, in order, with all its other fields set.
@@ -33,14 +45,14 @@ class Marker {
   /// Whether the next frames to be committed follow a cut. They then share no number and no name
   /// with those that were heard of.
   void cut_in(bool is_cut = true) { is_cutting_in_ = is_cut; }
-  /// At a takeover: edges may play `frame`, unless it is null, before the next to be committed.
-  void go_on_from(const Frame* frame);
+  /// At a takeover: edges may play `frame`, if there is one, before the next to be committed.
+  void go_on_from(const std::optional<Counted>& frame);
   /// After that: the frame `number` is about to be signed again, and edges may play `theirs` for
   /// it.
-  void sign_again(FrameNumber number, const Frame& theirs);
+  void sign_again(FrameNumber number, const Counted& theirs);
 
   /// Or: edges may play `theirs`, which our input never had, in the place of one of ours.
-  void sign_instead_of(const Frame& theirs);
+  void sign_instead_of(const Counted& theirs);
 
   // At the ends of a slate.
   /// The frames from `first` on have not gone to edges, and never will.

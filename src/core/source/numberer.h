@@ -34,12 +34,12 @@ class Numberer {
     marker_.cut_in(is_cut);
     uncommitted_ = first;
   }
-  void go_on_from(const Frame* frame) { marker_.go_on_from(frame); }
-  void sign_again(Intake::Serial serial, const Frame& theirs) {
+  void go_on_from(const std::optional<Marker::Counted>& frame) { marker_.go_on_from(frame); }
+  void sign_again(Intake::Serial serial, const Marker::Counted& theirs) {
     marker_.sign_again(serial, theirs);
   }
   // As the Marker's.
-  void sign_instead_of(const Frame& theirs) { marker_.sign_instead_of(theirs); }
+  void sign_instead_of(const Marker::Counted& theirs) { marker_.sign_instead_of(theirs); }
   void forget_from(Intake::Serial first) { marker_.forget_from(first); }
   void move_above_heard() { marker_.move_above_heard(); }
   void doubt_all() { marker_.doubt_all(); }

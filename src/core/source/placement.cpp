@@ -59,12 +59,12 @@ void Placement::take_input() {
 void Placement::add(const FramePtr& frame) {
   if (frames_.contains(frame->number)) return;
   if (is_slate(*frame)) {
-    keep(frame, std::nullopt);
+    keep(*frame, std::nullopt);
     // The leader's looped file can be replaced by our input only until its first frame is due.
     if (is_slate(*frames_.begin()->second.frame)) note_slate(frame->capture);
     return;
   }
-  if (frame->capture > slate_until_) keep(frame, std::nullopt);
+  if (frame->capture > slate_until_) keep(*frame, std::nullopt);
   if (frame->traits.is_flawed()) match_.note_flaw();
   enter(frame->epoch, frame->run,
         {.number = frame->number,
@@ -114,7 +114,7 @@ void Placement::add(const Beacon& beacon, const Landmark& landmark) {
 }
 
 void Placement::add_own(const Frame& frame, Intake::Serial serial) {
-  keep(std::make_shared<const Frame>(frame), serial);
+  keep(frame, serial);
   admit(frame, serial);
 }
 
@@ -128,10 +128,14 @@ void Placement::admit(const Frame& frame, Intake::Serial serial) {
   own_run_ = frame.run;
 }
 
-void Placement::keep(const FramePtr& frame, std::optional<Intake::Serial> twin) {
-  if (frame->number <= settled_) settled_ = 0;
-  frames_.insert_or_assign(frames_.end(), frame->number, Entry{frame, twin});
-  while (frames_.begin()->second.frame->deadline() < frame->capture) frames_.erase(frames_.begin());
+void Placement::keep(Frame frame, std::optional<Intake::Serial> twin) {
+  const std::optional<ts::Ticks> stamp = ts::stamped(frame).stamp;
+  const Bytes bytes = std::exchange(frame.bytes, {});
+  const FramePtr kept = std::make_shared<const Frame>(std::move(frame));
+  if (kept->number <= settled_) settled_ = 0;
+  frames_.insert_or_assign(frames_.end(), kept->number,
+                           Entry{kept, twin, bytes.size(), weight_of(bytes), stamp});
+  while (frames_.begin()->second.frame->deadline() < kept->capture) frames_.erase(frames_.begin());
 }
 
 void Placement::enter(Epoch epoch, RunId run, const Ledger::Picture& picture) {
@@ -308,17 +312,16 @@ std::optional<FeedTime> Placement::feeds_zero() const {
   return match_.pair ? std::optional(zero_ - match_.pair->lag) : std::nullopt;
 }
 
-const Frame* Placement::whole_before(FrameNumber number) const {
+const Placement::Entry* Placement::whole_before(FrameNumber number) const {
   for (auto place = frames_.lower_bound(number); place != frames_.begin();) {
-    if (!(--place)->second.frame->traits.damaged) return place->second.frame.get();
+    if (!(--place)->second.frame->traits.damaged) return &place->second;
   }
   return nullptr;
 }
 
 bool Placement::holds_more_between(Frames::const_iterator first,
                                    Frames::const_iterator last) const {
-  const Intake::Serial begin =
-      intake_.last_piece_of(*first->second.twin, first->second.frame->bytes.size());
+  const Intake::Serial begin = intake_.last_piece_of(*first->second.twin, first->second.bytes);
   const Intake::Serial end = *last->second.twin;
   if (end <= begin + 1 || !intake_.holds(begin)) return false;
   size_t ours = 0;
@@ -336,7 +339,7 @@ bool Placement::holds_more_between(Frames::const_iterator first,
   for (auto entry = std::next(first); entry != last; ++entry, ++next) {
     const Frame& frame = *entry->second.frame;
     if (frame.traits.damaged || (frame.traits.incomplete && are_ours_whole)) return true;
-    theirs += weight_of(frame.bytes);
+    theirs += entry->second.weight;
   }
   // A loss need not show in the stream, but it always leaves fewer bytes. So does
   // a stretch that our own input has brought twice.
@@ -349,14 +352,14 @@ void Placement::find_losses() {
   for (auto entry = frames_.lower_bound(settled_); entry != frames_.end(); ++entry) {
     const Frame& frame = *entry->second.frame;
     const std::optional<Intake::Serial> twin = entry->second.twin;
-    is_settled = is_settled && twin && !frame.traits.damaged && !frame.bytes.empty() &&
+    is_settled = is_settled && twin && !frame.traits.damaged && entry->second.bytes > 0 &&
                  (previous == frames_.end() || previous->second.twin == *twin - 1);
     if (is_settled) settled_ = entry->first;
     if (!twin || frame.traits.damaged) continue;
     if (previous != frames_.end() && holds_more_between(previous, entry))
       losses_.emplace_back(previous->first, entry->first);
     // Our own frames may be what the other source has put right.
-    previous = frame.bytes.empty() ? frames_.end() : entry;
+    previous = entry->second.bytes == 0 ? frames_.end() : entry;
   }
 }
 

@@ -19,9 +19,14 @@ namespace lockstep {
 class Placement {
  public:
   struct Entry {
-    /// This source's own frames are kept without their bytes.
+    /// Without its bytes, which would be an eighth of a follower's memory.
     FramePtr frame;
     std::optional<Intake::Serial> twin;
+    /// How many it had, and how many of those were its picture's. Both are 0 for this source's own.
+    size_t bytes = 0;
+    size_t weight = 0;
+    /// What they showed of the encoder's clock.
+    std::optional<ts::Ticks> stamp;
   };
   using Frames = std::map<FrameNumber, Entry>;
   /// A beacon's landmark, and where our input has had it.
@@ -95,7 +100,7 @@ class Placement {
   }
   [[nodiscard]] const Frames& frames() const { return frames_; }
   /// The last frame before `number` that an edge would play. Null if none is held.
-  [[nodiscard]] const Frame* whole_before(FrameNumber number) const;
+  [[nodiscard]] const Entry* whole_before(FrameNumber number) const;
   /// The last twin before a stretch that the input of `epoch` lost and ours holds whole, and that
   /// ends with a deadline after `due_after`. The end if there is none.
   [[nodiscard]] Frames::const_iterator before_loss(Epoch epoch, FeedTime due_after) const;
@@ -112,7 +117,7 @@ class Placement {
 
   void add(const Beacon& beacon, const Landmark& landmark);
   void enter(Epoch epoch, RunId run, const Ledger::Picture& picture);
-  void keep(const FramePtr& frame, std::optional<Intake::Serial> twin);
+  void keep(Frame frame, std::optional<Intake::Serial> twin);
   void note_slate(FeedTime until);
   void restart_ledger();
   /// Keeps the two ledgers on one clock when this node's view of feed time steps.

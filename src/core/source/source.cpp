@@ -52,6 +52,8 @@ bool count_alike(const Beacon& one, const Beacon& other, const Intake& intake) {
   return 2 * std::abs(step - (numbers * *period)) < *period;
 }
 
+Marker::Counted counted(const Placement::Entry& entry) { return {*entry.frame, entry.bytes}; }
+
 }  // namespace
 
 Source::Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
@@ -678,11 +680,12 @@ void Source::go_on(const Start& start, Epoch epoch, std::optional<Duration> offs
   publisher_.go_on(start, epoch);
   numberer_.publish_from(start.first_serial, start.is_cut);
   // Our counts may have been worked back from the last source's later ones, which can be short.
-  numberer_.go_on_from(placement_.whole_before(start.first_number));
+  const Placement::Entry* last = placement_.whole_before(start.first_number);
+  numberer_.go_on_from(last != nullptr ? std::optional(counted(*last)) : std::nullopt);
   for (const auto& [number, entry] : placement_.frames()) {
-    if (entry.twin >= start.first_serial) numberer_.sign_again(*entry.twin, *entry.frame);
+    if (entry.twin >= start.first_serial) numberer_.sign_again(*entry.twin, counted(entry));
     if (number >= start.first_number && is_slate(*entry.frame))
-      numberer_.sign_instead_of(*entry.frame);
+      numberer_.sign_instead_of(counted(entry));
   }
 }
 

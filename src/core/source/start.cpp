@@ -24,8 +24,9 @@ FrameNumber frames_by_time(Duration span, float frames_per_second) {
   return std::max(std::llround(to_seconds(span) * frames_per_second) - 1, 0LL);
 }
 
-Reached reached_at(const Frame& frame, bool had_input) {
-  return {frame.number + 1, frame.capture, frame, ts::stamped(frame).stamp, had_input};
+Reached reached_at(const Placement::Entry& entry, bool had_input) {
+  const Frame& frame = *entry.frame;
+  return {frame.number + 1, frame.capture, frame, entry.stamp, had_input};
 }
 
 bool has_begun(const Reached& reached) {
@@ -52,7 +53,7 @@ class Finder {
     const Match::Pair& pair = placement_.match().pair.value();
     Start start{.first_serial = pair.copy + 1, .first_number = pair.feed + 1};
     if (anchor != frames_.end()) {
-      const size_t bytes = anchor->second.frame->bytes.size();
+      const size_t bytes = anchor->second.bytes;
       start = {.first_serial = intake_.last_piece_of(*anchor->second.twin, bytes) + 1,
                .first_number = anchor->first + 1,
                .previous = *anchor->second.frame};
@@ -295,7 +296,7 @@ Reached reached_by(const Placement& placement, const Beacon& last) {
   const bool had_input = last.input == InputState::kReceiving || last.unseen_since;
   const auto newest = placement.frames().rbegin();
   if (newest != placement.frames().rend() && newest->first >= last.next_frame)
-    return reached_at(*newest->second.frame, had_input);
+    return reached_at(newest->second, had_input);
   // Just after a takeover, a source's newest frame is well behind its beacon.
   const FeedTime until =
       last.newest_capture > last.time - last.latency ? last.newest_capture : last.time;
