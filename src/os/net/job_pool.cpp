@@ -122,14 +122,14 @@ void JobPool::work(const std::stop_token& stop, Worker& worker) {
   pthread_setname_np(pthread_self(), "feeds");
   if (priority_) raise_priority(*priority_);
   std::optional<Watchdog> watchdog;
-  try {
-    watchdog.emplace(alarm_);
-  } catch (const std::system_error&) {
-    // No job may run unwatched, so the other threads do them all.
-    return;
-  }
   for (worker.calls.wait(); !stop.stop_requested(); worker.calls.wait()) {
     worker.is_called = false;
+    try {
+      if (!watchdog) watchdog.emplace(alarm_);
+    } catch (const std::system_error&) {
+      // No job may run unwatched, so the other threads do them all for now.
+      continue;
+    }
     while (unclaimed_ > 0) {
       watchdog->check_in();
       run_one();

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -71,6 +72,21 @@ TEST(JobPool, NorIfItIsAllowedOnlyTheCallers) {
 TEST(JobPool, ThrowsWhatAWorkersJobThrewAndCarriesOn) {
   WatchedPool jobs(2);
   EXPECT_THROW(jobs.run_on_worker([] { throw std::range_error("job"); }), std::range_error);
+  bool has_run = false;
+  jobs.run_on_worker([&] { has_run = true; });
+  EXPECT_TRUE(has_run);
+}
+
+TEST(JobPool, AWorkerThatWasRefusedATimerHelpsOnceItCanHaveOne) {
+  WatchedPool jobs(2);
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_SIGPENDING, &usual), 0);
+  const rlimit none{.rlim_cur = 0, .rlim_max = usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_SIGPENDING, &none), 0);
+  jobs.run(4, [](size_t) { sleep_until(local_now() + 5ms); });
+  ASSERT_EQ(setrlimit(RLIMIT_SIGPENDING, &usual), 0);
+  EXPECT_EQ(jobs.pool.threads(), 2);
+
   bool has_run = false;
   jobs.run_on_worker([&] { has_run = true; });
   EXPECT_TRUE(has_run);
