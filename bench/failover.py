@@ -62,6 +62,7 @@ class Cluster(contextlib.ExitStack):
             text = f'key = "{node}.key"\nlisten = "{self.host}:{7000 + index}"\njoin = {servers}\n'
             if role == "source":
                 text += f'input = "udp://{self.host}:{5000 + index}"\n'
+                text += 'encoder_delay = "0 ms"\n'
                 text += f"standby = {str(node == 'standby').lower()}\n"
             text += f'[status]\nlisten = "{self.host}:{7080 + index}"\n'
             if role == "edge":

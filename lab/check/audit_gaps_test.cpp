@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "lab/check/record.h"
+#include "lab/check/input_lag.h"
 
 namespace lockstep::lab {
 namespace {
@@ -154,6 +154,23 @@ TEST(Holes, WillDoThoughALegThatCannotShowTheLossIsRtp) {
 TEST(Holes, WillDoAtACutBetweenRtpLegsThatAreNotMerged) {
   EXPECT_TRUE(is_hole_enough(kRtp + "{at='source', rtp=true, lag_ms=300}", kInputCut));
   EXPECT_FALSE(is_hole_enough(kRtp + kRtp, kInputCut));
+}
+
+TEST(Holes, EarnAStepInTimeOnlyAtACutThatASourceHasLogged) {
+  const World world(
+      load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/takeover.toml",
+                    {"source.leg=[" + kRtp + "{at='source', rtp=true, lag_ms=300}]"}));
+  Record record{.world = &world, .nodes = std::vector<NodeRecord>(world.size())};
+  NodeRecord& edge = record.nodes[world.first_edge()];
+  for (size_t slot = 0; slot < 100; ++slot) {
+    record.slots.push_back({{{{kMeasuredStart + (20ms * slot), {}, 1, false}}}});
+    const Duration delay = record.latency() + (slot < 50 ? 300ms : 285ms);
+    edge.outputs.push_back({static_cast<std::int32_t>(delay / 1us), 0, 1});
+  }
+  edge.holes = {record.output_time(edge, 50)};
+  EXPECT_LT(capture_leads_with_lag(record, edge)[50], -295ms);
+  record.nodes[0].leg_changes = {record.slots[50].any().time};
+  EXPECT_EQ(capture_leads_with_lag(record, edge)[50], -285ms);
 }
 
 TEST(Holes, WillDoAfterAReconnection) {

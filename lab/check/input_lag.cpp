@@ -88,11 +88,17 @@ bool restarts(const Record& record, TrueTime from, TrueTime to) {
   });
 }
 
-/// Whether the edge has logged a hole with that frame, and its source can have cut to a quicker
-/// leg.
+/// Whether the edge has logged a hole with that frame, and a source has logged a cut to a leg,
+/// which may be a quicker one, as that frame came in.
 bool may_follow_cut(const Record& record, const NodeRecord& edge, size_t slot) {
   const TrueTime played = record.output_time(edge, slot);
-  return has_fallback_legs(record) && last_up_to(edge.holes, played + kWindow) > played - kWindow;
+  if (!has_fallback_legs(record) || last_up_to(edge.holes, played + kWindow) <= played - kWindow)
+    return false;
+  const TrueTime sent = record.slots[slot].any().time;
+  const auto has_cut = [&](const NodeRecord& source) {
+    return last_up_to(source.leg_changes, played) > sent - kWayToEdges;
+  };
+  return std::ranges::any_of(record.nodes, has_cut);
 }
 
 /// By the edge's own log.

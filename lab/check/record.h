@@ -113,6 +113,8 @@ struct NodeRecord {
   /// When a source began to lead, and when it gave way.
   std::vector<TrueTime> leads;
   std::vector<TrueTime> yields;
+  /// When it cut to another leg.
+  std::vector<TrueTime> leg_changes;
   std::map<std::string, std::uint64_t> gap_causes;
   std::map<std::string, std::uint64_t> warnings;
   std::set<std::string> troubles;

@@ -46,6 +46,34 @@ TEST_P(HeldUp, NoPictureIsSignedWithTwoTimes) {
   }
 }
 
+TEST(HeldUpLeader, SignsNoPictureLateThatAStandbyWhichCannotLendHasSignedOnTime) {
+  for (const Duration span : {120ms, 200ms, 280ms, 360ms, 440ms}) {
+    Site site;
+    site.source.arrivals = stuttering(kTrouble, span);
+    Machine near(site.network, "near", Role::kEdge);
+    near.join({site.source.address});
+    site.cuts = {{&near, &site.standby}, {&near, &site.relay}, {&site.edge, &site.source}};
+    site.run_until(kTrouble);
+    site.drops = [&](const Datagram& sent) {
+      const bool is_leaders = sent.from == site.source.address;
+      return is_large(sent) &&
+             (is_leaders ? sent.to != near.address : sent.to == site.source.address);
+    };
+    site.run_until(kTrouble + 30);
+    site.drops = {};
+    const size_t missed = Site::every_frame().size() - site.finish().size();
+
+    std::map<Digest, FeedTime> times;
+    for (const FramePtr& frame : near.played) times[frame->digest] = frame->capture;
+    for (const FramePtr& frame : site.edge.played) {
+      const FeedTime theirs = times.try_emplace(frame->digest, frame->capture).first->second;
+      ASSERT_NEAR(to_ms(frame->capture - theirs), 0, 8) << frame->number << ' ' << to_ms(span);
+    }
+    EXPECT_EQ(logged_gaps(site.edge), missed) << to_ms(span);
+    EXPECT_EQ(near.played.back()->bytes, site.source.input.back());
+  }
+}
+
 /// The leader and an edge of its own are on one side of a split, and the standby on the other.
 class SplitPair : public testing::Test {
  protected:

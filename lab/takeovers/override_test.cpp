@@ -57,5 +57,32 @@ TEST(Roll, OutlastsTheFeedsTakersSoThatASplitBetweenMatchesHasNoTwoLeaders) {
   EXPECT_EQ(site.edge.status().state, NodeState::kLive);
 }
 
+TEST(Roll, OfAFeedThatNobodyHasTakenLeavesASplitToTheFirstSource) {
+  Site site;
+  site.source.input = site.standby.input = encode_frames(1, 10s, 1300);
+  site.isolate(site.relay);
+  site.isolate(site.edge);
+  site.run_until(kTrouble);
+  site.cuts = {{&site.source, &site.source}};
+  site.run_until(1300);
+  EXPECT_EQ(site.source.count("no_lease"), 0);
+  EXPECT_TRUE(has_trouble(site.standby, "run `lockstep take-lease`")) << site.standby.log();
+  EXPECT_THAT(site.edge.played, testing::IsEmpty());
+}
+
+TEST(Roll, SeatsAFeedsFirstTakersSoThatTheStandbyCanTakeOver) {
+  Site site;
+  site.source.input = site.standby.input = encode_frames(1, 10s, 1300);
+  site.isolate(site.relay);
+  site.isolate(site.edge);
+  site.run_until(kTrouble);
+  site.cuts.clear();
+  site.run_until(900);
+  site.isolate(site.source);
+  site.run_until(1300, 2s);
+  EXPECT_EQ(site.edge.played.back()->bytes, site.standby.input.back());
+  EXPECT_EQ(logged_gaps(site.edge), 0);
+}
+
 }  // namespace
 }  // namespace lockstep::test::races

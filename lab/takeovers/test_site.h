@@ -52,7 +52,7 @@ class Machine final : public TestNode {
                  {.settings = {.region = "here"},
                   .credentials = test_credentials(name, role),
                   .seed = seed_of(own_address ? name + " again" : name),
-                  .feeds = {{.standby = name == "standby"}}}) {}
+                  .feeds = {{.standby = name == "standby", .is_delay_stated = true}}}) {}
 
   void join(std::vector<Address> addresses) { node.set_join(std::move(addresses)); }
   [[nodiscard]] size_t count(std::string_view name) const {

@@ -41,7 +41,8 @@ def _input(plan: Plan, source: str) -> Table:
             "input": f"srt://{addresses[0]}?mode=listener&latency={SRT_INPUT_LATENCY_MS}",
             "encoder_delay": f"{SRT_INPUT_LATENCY_MS} ms",
         }
-    return {"input": [f"{plan.input_of(source)}://{address}" for address in addresses]}
+    table: Table = {"input": [f"{plan.input_of(source)}://{address}" for address in addresses]}
+    return table | ({"encoder_delay": "0 ms"} if plan.two_encoders else {})
 
 
 def _edge(plan: Plan, edge: str) -> Table:

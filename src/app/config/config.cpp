@@ -352,6 +352,7 @@ class ConfigReader {
     }
     if (const auto setting = of_source("encoder_delay", R"("100 ms")")) {
       assign(settings.encoder_delay, read_duration(*setting, 0ms, settings.latency - kMinLatency));
+      settings.is_delay_stated = true;
     }
     if (const auto setting = of_source("packet_size", "1500")) {
       assign(settings.packet_bytes, setting->integer(kDefaultPacketBytes, kMaxPacketBytes));

@@ -22,6 +22,15 @@ struct TimeBase {
   static auto fields(auto& self) { return std::tie(self.set_in, self.moved, self.offset); }
 };
 
+/// A frame that the leader is about to sign off the feed's line of time, as after a hold-up.
+struct Departure {
+  FrameNumber number = 0;
+  FeedTime capture{};
+
+  bool operator==(const Departure&) const = default;
+  static auto fields(auto& self) { return std::tie(self.number, self.capture); }
+};
+
 /// The feed's newest whole picture. By it another source finds its place in the run, even if none
 /// of the frames gets through.
 struct Landmark {
@@ -160,6 +169,8 @@ struct Beacon {
   bool is_apart = false;
   Leave leave = Leave::kGiven;
   Millis16 term{};
+  /// The latest, until it is due. A standby that has that frame at another time stops its spares.
+  std::optional<Departure> departure;
 
   /// A source that knows of later decisions, and holds no slate, shows that the command has ended.
   [[nodiscard]] SlateState slate_beside(const Beacon& other) const {
@@ -181,13 +192,14 @@ struct Beacon {
   }
 
   static auto fields(auto& self) {
-    return std::tie(
-        self.epoch, self.time, self.utc_offset, self.oldest_frame, self.oldest_seq, self.next_frame,
-        self.next_seq, self.latency, self.age, self.input, self.bits_per_second, self.past_bps,
-        self.frames_per_second, self.newest_capture, self.newest_run, self.numbers,
-        self.stamp_at_zero, self.landmark, self.lacks_pictures, self.unseen_since, self.samples,
-        self.unlike, self.lacks_keyframes, self.may_be_apart, self.slate, self.slate_until,
-        self.slate_by, self.last_counts, self.roll, self.is_apart, self.leave, self.term);
+    return std::tie(self.epoch, self.time, self.utc_offset, self.oldest_frame, self.oldest_seq,
+                    self.next_frame, self.next_seq, self.latency, self.age, self.input,
+                    self.bits_per_second, self.past_bps, self.frames_per_second,
+                    self.newest_capture, self.newest_run, self.numbers, self.stamp_at_zero,
+                    self.landmark, self.lacks_pictures, self.unseen_since, self.samples,
+                    self.unlike, self.lacks_keyframes, self.may_be_apart, self.slate,
+                    self.slate_until, self.slate_by, self.last_counts, self.roll, self.is_apart,
+                    self.leave, self.term, self.departure);
   }
 };
 

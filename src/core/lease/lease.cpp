@@ -35,8 +35,8 @@ void Lease::count(LocalTime now, NodeId from, Role role, const LeaseBallot& ball
   if (answered == calls_.end()) return;
   const auto& [call, called_at] = *answered;
   const Vote vote{now + ballot.begins_in,
-                  called_at + (role == Role::kSource ? call.term : kLeaseTerm), called_at, now,
-                  ballot};
+                  called_at + (role == Role::kSource ? relied_part_of(call.term) : kLeaseTerm),
+                  called_at, now, ballot};
   if (role == Role::kSource) {
     const Duration slower = now - called_at - answer_time_;
     answer_time_ += slower > 0s ? std::min(slower, kMostSlowing) : slower / kAnswersToRecover;
@@ -73,8 +73,7 @@ std::vector<NodeId> Lease::other_sources() const {
 
 bool Lease::is_needed() const {
   if (!papers_.roll) return expects_roll_;
-  // Where nobody takes the feed, nobody could vote for a source whose partner has died.
-  return papers_.roll->body.size() > 0 && !other_sources().empty();
+  return !papers_.roll->body.sources.empty() && !other_sources().empty();
 }
 
 LocalTime Lease::in_touch_at() const {
@@ -93,6 +92,16 @@ bool Lease::is_apart(LocalTime now) const {
 bool Lease::may_others_stand_in() const {
   return std::ranges::any_of(sources_,
                              [](const auto& entry) { return entry.second.ballot.may_stand_in; });
+}
+
+std::optional<std::uint64_t> Lease::spares_until(LocalTime asked_at) const {
+  std::uint64_t until = 0;
+  for (const NodeId source : other_sources()) {
+    const auto vote = sources_.find(source);
+    if (vote == sources_.end() || vote->second.called_at < asked_at) return std::nullopt;
+    until = std::max(until, vote->second.ballot.spares_until);
+  }
+  return until;
 }
 
 std::vector<NodeId> Lease::sources_in_touch(LocalTime now) const {
@@ -136,7 +145,8 @@ bool Lease::is_most(size_t count, const LeaseRoll& roll) const {
 
 LocalTime Lease::horizon_by_roll(const LeaseRoll& roll, LocalTime now,
                                  LocalTime renewed_since) const {
-  if (roll.size() == 0) return kLongAgo;
+  // With no seats every count is a tie.
+  if (roll.size() == 0) return roll.sources.empty() || is_most(0, roll) ? kLongAgo : kNever;
   std::vector<std::pair<LocalTime, Seat>> votes;
   for (const auto& [seat, vote] : voters_) {
     if (vote.lasts(now, renewed_since) && vote.ballot.is_briefed &&
@@ -230,6 +240,12 @@ std::optional<Briefing> Lease::briefing_for(LocalTime now, Role role,
 // A source's vote counts only beside those of all the others, so its votes for them do not matter.
 void Lease::amend_own(LocalTime now, const Call& call, LeaseBallot& ballot) {
   is_roll_sure_ |= papers_.roll && call.roll == papers_.version();
+  // This source may have lost the lead before the other had its roll.
+  if (papers_.previous && call.roll == papers_.version() &&
+      papers_.roll->body.sources.size() == 2) {
+    least_horizon_ = now;
+    papers_.previous.reset();
+  }
   ballot.begins_in = time_until(now, used_at_);
 }
 

@@ -49,6 +49,8 @@ class Lease {
   [[nodiscard]] LocalTime in_touch_at() const;
   /// Whether the last of any said so.
   [[nodiscard]] bool may_others_stand_in() const;
+  /// As in their ballots. Nothing until all have answered a call made at `asked_at` or later.
+  [[nodiscard]] std::optional<std::uint64_t> spares_until(LocalTime asked_at) const;
   /// The sources whose ballots come now, on the roll or not.
   [[nodiscard]] std::vector<NodeId> sources_in_touch(LocalTime now) const;
 

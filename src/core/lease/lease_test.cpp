@@ -129,7 +129,7 @@ class Set {
     LeaseBallot ballot = member.voter->vote(now_at(node), id_of(source), call, now_at(node));
     if (node < kSources) member.lease->amend_own(now_at(node), call, ballot);
     send(node, source, [=, this] { count(source, node, ballot); });
-    if (member.papers.roll && call.roll < member.papers.version() && !member.papers.previous)
+    if (member.papers.roll && call.roll < member.papers.version())
       send(node, source,
            [=, this, roll = *member.papers.roll] { nodes[source].lease->learn(roll); });
   }
@@ -224,7 +224,7 @@ TEST_F(TwelveVoters, AFencedSourceOutlivesEverySiteAndItsOwnRestart) {
   lose_standby();
   set_.move(kFirstEdge, kEnd, 0);
   set_.restart(0, LeasePapers(set_.nodes[0].papers));
-  set_.nodes[0].voter->note_last_call(kLongAgo);
+  set_.nodes[0].voter->note_last_call(kLeaseTerm, kLongAgo);
   set_.nodes[0].leads = true;
   set_.run_for(3s);
   EXPECT_TRUE(set_.holds(0));
@@ -293,6 +293,25 @@ TEST(Lease, AnOnlyRelayKeepsAFencedSourceOnAirWhenTheNextMatchHasOtherTakers) {
   set.move(kSources + 1, set.nodes.size(), 0);
   set.run_for(3s);
   EXPECT_TRUE(set.holds(0));
+}
+
+TEST(Lease, ARollWhoseAuthorLostTheLeadAtOnceStillReachesEveryNode) {
+  Set set(1, 1, 2);
+  Set::Member& author = set.nodes[1];
+  LeaseRoll roll = author.papers.roll->body;
+  ++roll.version;
+  author.papers.previous = std::exchange(author.papers.roll, Signed<LeaseRoll>{.body = roll});
+  set.run_for(3s);
+  EXPECT_TRUE(set.have_all_one_roll());
+  EXPECT_EQ(set.nodes[0].papers.version(), roll.version);
+}
+
+TEST(Lease, ARestartedSourceWaitsOutAVoteThatItMayHaveCastOnTheOtherSideOfASplit) {
+  LeasePapers papers;
+  LeaseVoter voter(papers, Role::kSource, LocalTime{});
+  voter.note_last_call(kLeaseTerm);
+  EXPECT_GE(voter.free_for(id_of(0)), LocalTime{relied_part_of(kLeaseTerm)});
+  EXPECT_LT(voter.free_for(id_of(0)), LocalTime{kLongestTerm});
 }
 
 TEST(Lease, ASourceThatHasNeverMetAnotherNeedsNobodysLeave) {

@@ -22,10 +22,10 @@ LeaseVoter::LeaseVoter(LeasePapers& papers, Role role, LocalTime now)
                 .others_end = now + (is_source_ ? kLongestTerm : kLeaseTerm) + kDrift},
       started_at_(now) {}
 
-void LeaseVoter::note_last_call(LocalTime asked_until) {
+void LeaseVoter::note_last_call(Duration term, LocalTime ended_by) {
   if (!started_at_) return;
   promises_.others_end =
-      std::clamp(asked_until, *started_at_ - kAgesAgo, *started_at_ + kLongestTerm) + kDrift;
+      std::clamp(ended_by, *started_at_ - kAgesAgo, *started_at_ + relied_part_of(term)) + kDrift;
 }
 
 void LeaseVoter::take(const Briefing& briefing) {

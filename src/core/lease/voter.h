@@ -13,6 +13,11 @@ inline constexpr Duration kLeaseTerm = 1s;
 /// Sources that are short of processor time give each other longer votes.
 inline constexpr Duration kLongestTerm = 3s;
 
+/// A leader counts on the other source's vote for only so long, since that source must wait as long
+/// after a restart. The rest of the term lets it use a keyframe that comes a second after its
+/// start.
+constexpr Duration relied_part_of(Duration term) { return term - 50ms; }
+
 /// What a beacon asks of voters.
 struct Call {
   std::uint64_t epoch = 0;
@@ -37,10 +42,12 @@ struct LeaseBallot {
   std::optional<Siding> siding;
   /// From a source: it is hot, or may be with its next pictures, and so may sign spares.
   bool may_stand_in = false;
+  /// From a source: its spares before this frame may have other times than the call's departure.
+  std::uint64_t spares_until = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.epoch, self.time, self.begins_in, self.roll, self.is_briefed, self.siding,
-                    self.may_stand_in);
+                    self.may_stand_in, self.spares_until);
   }
 };
 
@@ -77,9 +84,9 @@ class LeaseVoter {
   /// When its votes for all sources but that one end.
   [[nodiscard]] LocalTime free_for(NodeId source) const;
 
-  /// For a source, whose restart would otherwise cost a whole term: the feed shows that the last
-  /// call which it can have answered before its start asked for votes until then.
-  void note_last_call(LocalTime asked_until);
+  /// For a source, whose restart would otherwise cost the longest term: the last call that it can
+  /// have answered asked for `term`, and that vote has `ended_by` then, if this is known.
+  void note_last_call(Duration term, LocalTime ended_by = kNever);
   /// Whether that could still free it sooner. It cannot after the first vote.
   [[nodiscard]] bool awaits_last_call(LocalTime now) const {
     return started_at_ && now < *started_at_ + kLongestTerm;

@@ -14,6 +14,8 @@ constexpr Duration kUrgentFor = 1500ms;
 constexpr Duration kCandidateFor = 3s;
 constexpr Duration kInviteEvery = 400ms;
 constexpr Duration kProposeEvery = 500ms;
+/// A leader that is back so soon after its last beacon is taken not to have voted meanwhile.
+constexpr Duration kQuickRestart = 500ms;
 /// An edge probes a server that it does not need once a second.
 constexpr Duration kWayUnheard = 1300ms;
 
@@ -28,7 +30,8 @@ Voting::Voting(TreeContext& context, Routes& routes, const Puller& puller, bool 
       puller_(puller),
       wins_ties_(wins_ties),
       voter_(papers_, context.role, now),
-      lease_(context.self, papers_, voter_, now) {}
+      lease_(context.self, papers_, voter_, now),
+      started_at_(now) {}
 
 std::optional<Bytes> Voting::take_unsaved() {
   const Summary summary{papers_.version(), papers_.is_briefed,
@@ -92,11 +95,11 @@ void Voting::brief(LocalTime now, NodeId node, const std::optional<Briefing>& br
     routes_.send_from_source(now, node, encode_message(TreeMessage::kBriefing, *briefing));
 }
 
-void Voting::tick(LocalTime now, bool may_stand_in) {
+void Voting::tick(LocalTime now, std::optional<FrameNumber> spares_until) {
   if (std::exchange(leads_, context_.leading) != context_.leading) {
     candidates_.start_from(now, papers_.roll ? &papers_.roll->body : nullptr);
   }
-  if (!context_.leading && context_.feed.has_epoch()) vote(now, may_stand_in);
+  if (!context_.leading && context_.feed.has_epoch()) vote(now, spares_until);
   if (now < next_review_) return;
   next_review_ = now + kReviewEvery;
   heed_revocations();
@@ -127,16 +130,21 @@ bool Voting::is_to_vote(LocalTime now, Duration term) {
   const Certificate& leader = *routes_.leader();
   const Beacon& beacon = context_.feed.beacon();
   lease_.expect_roll(!papers_.roll && beacon.roll > 0 && !context_.feed.is_former(leader));
+  // It may have answered later calls on the other side of a split. But sources that meet make a new
+  // roll, so there were none if the feed's last leader is still fenced under the roll that we hold.
+  const bool has_not_met = beacon.leave == Leave::kFenced && beacon.roll == papers_.version();
   if (leader.id() == context_.self) {
-    voter_.note_last_call(kLongAgo);
+    const bool was_quick = context_.clock.locked(now) &&
+                           started_at_ < context_.clock.to_local(beacon.time) + kQuickRestart;
+    voter_.note_last_call(term, has_not_met || was_quick ? kLongAgo : kNever);
     return false;
   }
   if (!context_.clock.locked(now)) return !voter_.awaits_last_call(now);
-  voter_.note_last_call(context_.clock.to_local(beacon.time) + term);
+  voter_.note_last_call(term, has_not_met ? context_.clock.to_local(beacon.time) + term : kNever);
   return true;
 }
 
-void Voting::vote(LocalTime now, bool may_stand_in) {
+void Voting::vote(LocalTime now, std::optional<FrameNumber> spares_until) {
   const Certificate& leader = *routes_.leader();
   const Beacon& beacon = context_.feed.beacon();
   const bool is_source = context_.role == Role::kSource;
@@ -154,16 +162,20 @@ void Voting::vote(LocalTime now, bool may_stand_in) {
   if (is_new) asked_since_ = now;
   const bool is_urgent = is_source || (call.is_apart && now < asked_since_ + kUrgentFor);
   const Duration pause = is_urgent ? kUrgentVoteEvery : call.is_apart ? kVoteEvery : kIdleVoteEvery;
-  if (!is_new && now < voted_at_ + pause) return;
+  const bool holds_frames_up =
+      spares_until && beacon.departure && beacon.departure != answered_departure_;
+  if (!is_new && !holds_frames_up && now < voted_at_ + pause) return;
   const std::vector<NodeId> all = ways(now, leader.id());
   if (all.empty()) return;
   answered_ = call;
+  answered_departure_ = beacon.departure;
   voted_at_ = now;
 
   LeaseBallot ballot = voter_.vote(now, leader.id(), call, heard_at);
   if (is_source) {
     lease_.amend_own(now, call, ballot);
-    ballot.may_stand_in = may_stand_in;
+    ballot.may_stand_in = spares_until.has_value();
+    ballot.spares_until = spares_until.value_or(0);
   }
   const Bytes message = encode_message(TreeMessage::kBallot, ballot);
   ++turn_;
@@ -172,7 +184,7 @@ void Voting::vote(LocalTime now, bool may_stand_in) {
         (is_source && all[way] == leader.id()))
       routes_.send_to_source_by(now, all[way], message);
   }
-  if (call.roll < papers_.version() && now >= shown_at_ + kUrgentVoteEvery && !papers_.previous) {
+  if (call.roll < papers_.version() && now >= shown_at_ + kUrgentVoteEvery) {
     shown_at_ = now + kIdleVoteEvery;
     routes_.send_to_source(now, encode_message(TreeMessage::kShowRoll, *papers_.roll));
   }
@@ -191,7 +203,7 @@ std::vector<NodeId> Voting::ways(LocalTime now, NodeId leader) const {
   return found;
 }
 
-LeaseRoll Voting::next_roll(LocalTime now) const {
+std::optional<LeaseRoll> Voting::next_roll(LocalTime now, bool has_mute) const {
   LeaseRoll roll{.version = papers_.version() + 1,
                  .author = context_.links.credentials().certificate};
   for (const NodeId source : lease_.sources_in_touch(now)) {
@@ -200,32 +212,41 @@ LeaseRoll Voting::next_roll(LocalTime now) const {
   }
   roll.sources.insert(wins_ties_ ? roll.sources.begin() : roll.sources.end(),
                       entry_for(roll.author));
+  const LeaseRoll none;
+  const LeaseRoll& last = papers_.roll ? papers_.roll->body : none;
+  if (last.size() == 0 && has_mute) {
+    // Nodes of release 0.4.0 never vote, and the rest must not decide for them. A roll that lists
+    // no sources binds none.
+    if (last.sources.empty() || now < mute_since_ + kCandidateFor) return std::nullopt;
+    roll.sources.clear();
+    return roll;
+  }
   candidates_.fill(roll);
-  return roll;
+  // Between matches the last takers keep their seats. Before the first, the roll has no seats.
+  const auto takes_feed = [](const Peer* peer) { return peer->role() != Role::kSource; };
+  if (roll.size() == 0 &&
+      (last.size() > 0 || std::ranges::any_of(context_.links.peers(), takes_feed)))
+    return std::nullopt;
+  const bool is_same =
+      last.sources == roll.sources && last.relays == roll.relays && last.edges == roll.edges;
+  return is_same && !lease_.has_sidings() ? std::nullopt : std::optional(std::move(roll));
 }
 
 void Voting::keep_roll(LocalTime now) {
   candidates_.forget_silent(now);
   if (!lease_.is_needed() && lease_.sources_in_touch(now).empty()) return;
   const std::vector<NodeId> mute = candidates_.mute();
+  mute_since_ = mute.empty() ? kNever : std::min(mute_since_, now);
   if (now >= invited_at_ + kInviteEvery) {
     invited_at_ = now;
     for (const NodeId node : mute) brief(now, node, lease_.briefing_for(now, Role::kEdge));
   }
   if (now < proposed_at_ + kProposeEvery || !lease_.may_propose(now)) return;
-  LeaseRoll roll = next_roll(now);
-  // Nodes of release 0.4.0 do not vote, and the rest must not decide for them.
-  if (!papers_.roll && !mute.empty()) return;
-  // Between matches the last takers keep their seats, or a split then would have two leaders.
-  if (roll.size() == 0) return;
-  if (papers_.roll && !lease_.has_sidings()) {
-    const LeaseRoll& last = papers_.roll->body;
-    if (last.sources == roll.sources && last.relays == roll.relays && last.edges == roll.edges)
-      return;
-  }
+  std::optional<LeaseRoll> roll = next_roll(now, !mute.empty());
+  if (!roll) return;
   proposed_at_ = now;
   lease_.propose(
-      now, Signed<LeaseRoll>::by(context_.links.credentials().signing_key(), std::move(roll)));
+      now, Signed<LeaseRoll>::by(context_.links.credentials().signing_key(), *std::move(roll)));
   for (const NodeId source : lease_.sources_in_touch(now))
     brief(now, source, lease_.briefing_for(now, Role::kSource));
 }

@@ -26,8 +26,8 @@ class Voting {
   void handle_briefing(LocalTime now, const Briefing& briefing);
   /// At a source, from any node.
   void handle_roll(Signed<LeaseRoll> roll);
-  /// Called every kPullTick. `may_stand_in` is as in a LeaseBallot.
-  void tick(LocalTime now, bool may_stand_in);
+  /// Called every kPullTick. `spares_until` is as in a LeaseBallot, if this source may stand in.
+  void tick(LocalTime now, std::optional<FrameNumber> spares_until);
 
   /// What to store, if it has changed since the last call.
   std::optional<Bytes> take_unsaved();
@@ -38,11 +38,12 @@ class Voting {
   void heed_revocations();
   /// For a source, also notes what the beacon shows of the roll and of its own earlier votes.
   bool is_to_vote(LocalTime now, Duration term);
-  void vote(LocalTime now, bool may_stand_in);
+  void vote(LocalTime now, std::optional<FrameNumber> spares_until);
   /// The servers by which a ballot could go, the main supplier first.
   [[nodiscard]] std::vector<NodeId> ways(LocalTime now, NodeId leader) const;
   void keep_roll(LocalTime now);
-  [[nodiscard]] LeaseRoll next_roll(LocalTime now) const;
+  /// Nothing if the last one is to stand. `has_mute` if some node has yet to vote.
+  [[nodiscard]] std::optional<LeaseRoll> next_roll(LocalTime now, bool has_mute) const;
   void brief(LocalTime now, NodeId node, const std::optional<Briefing>& briefing);
 
   TreeContext& context_;
@@ -55,10 +56,12 @@ class Voting {
   /// All that tells one state of the papers from another.
   using Summary = std::tuple<std::uint32_t, bool, std::optional<Siding>, bool, bool, bool>;
   Summary saved_;
+  LocalTime started_at_;
   LocalTime next_review_ = kLongAgo;
 
   /// The call that it last answered, and since when calls have been like that.
   Call answered_;
+  std::optional<Departure> answered_departure_;
   LocalTime asked_since_ = kLongAgo;
   LocalTime voted_at_ = kLongAgo;
   size_t turn_ = 0;
@@ -70,6 +73,7 @@ class Voting {
   bool leads_ = false;
   LocalTime proposed_at_ = kLongAgo;
   LocalTime invited_at_ = kLongAgo;
+  LocalTime mute_since_ = kNever;
 };
 
 }  // namespace lockstep

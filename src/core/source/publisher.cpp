@@ -246,7 +246,21 @@ Gate::Verdict Publisher::ask_gate(LocalTime now) {
   const std::optional<Duration> late = lateness(now, piece);
   has_departed_ = !late || std::chrono::abs(*late) > kMostOffLine || begins_slate || moves_count;
   const LocalTime was_due_at = arrival - std::max<Duration>(late.value_or(0s), 0s);
-  return gate_.judge(now, arrival, has_departed_ ? std::optional(was_due_at) : std::nullopt);
+  const Gate::Verdict verdict =
+      gate_.judge(now, arrival, has_departed_ ? std::optional(was_due_at) : std::nullopt);
+  if (!late || std::chrono::abs(*late) <= kMostOffLine || !gate_.has_standby_in_touch(now))
+    return verdict;
+  return std::max(verdict, ask_standby(now));
+}
+
+// One answer does for all the frames of a burst.
+Gate::Verdict Publisher::ask_standby(LocalTime now) {
+  const Intake::Piece& piece = intake_[next_.first_serial];
+  if (!beacon_.departure || std::min(piece.capture, now) > departure_told_at_) {
+    beacon_.departure = {next_.first_number, own_capture(now, piece)};
+    next_beacon_ = departure_told_at_ = now;
+  }
+  return gate_.judge_departure(next_.first_number, departure_told_at_);
 }
 
 bool Publisher::find_usable_frame(LocalTime now) {
@@ -421,6 +435,7 @@ void Publisher::sign_beacon(LocalTime now) {
   // After a break that the operator has announced, the encoder need not be running.
   if (context_.policy.off_air) unseen_since_.reset();
   beacon_.unseen_since = unseen_since_;
+  if (!has_departed_ && now > departure_told_at_ + latency()) beacon_.departure.reset();
   // The numbers of lost pictures go with the frame after them, which tells edges their cause.
   const bool has_next =
       open_ || (has_departed_ && !is_waiting_ && intake_.holds(next_.first_serial));

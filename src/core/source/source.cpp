@@ -142,7 +142,8 @@ Standing Source::standing(LocalTime now) const {
   using enum Standing;
   const Match& match = placement_.match();
   if (intake_.end_serial() == 0 || intake_.is_on_slate()) return kNoInput;
-  if (placement_.has_another_encoder()) return kOtherEncoder;
+  if (placement_.has_another_encoder())
+    return settings_.is_delay_stated ? kOtherEncoder : kUntimedEncoder;
   if (!intake_.has_stamped_video()) return kNoStamps;
   if (match.has_another_muxer() || (match.pair && !match.pair->has_same_stamp)) return kOtherMuxer;
   if (!placement_.is_placed() || !clock_.has_mapping()) return kUnmatched;
@@ -151,7 +152,8 @@ Standing Source::standing(LocalTime now) const {
   if (placement_.feed().entries().back().time >
       match.pair->aired_at + most_lag() + kLongestUsualPause)
     return now > intake_.newest_at() + kLongestUsualPause ? kNoInput : kUnmatched;
-  return std::chrono::abs(offset + lag(now)) > kOnTheLine ? kOffTheLine : kHot;
+  const bool is_off = std::chrono::abs(offset + lag(now)) > kOnTheLine || understudy_.is_left();
+  return is_off ? kOffTheLine : kHot;
 }
 
 void Source::report(Event event) {
@@ -337,6 +339,7 @@ void Source::stand_in(LocalTime now, std::span<const Placement::Sighting> sighti
       understudy_.take_place(sighting);
     if (!understudy_.is_contradicted()) line_.note(sighting.capture, sighting.landmark);
   }
+  understudy_.heed_departures(now);
   // A leader that contradicts the spares is the one that has left the line.
   const bool is_level = is_hot(now) || understudy_.is_contradicted();
   understudy_.advance(now, publisher_.input_zero(now),
@@ -639,7 +642,12 @@ LocalTime Source::end_of_repeats(LocalTime now, LocalTime horizon) const {
   const bool has_far_leg = std::ranges::any_of(framer_.status(now).legs, [](const LegStatus& leg) {
     return !leg.is_slate && (leg.is_fallback || leg.is_down);
   });
-  if (!has_far_leg && !may_hide_lag(feed, placement_.input(), placement_.match())) return horizon;
+  // Nor how much slower another encoder or muxer is, unless the operator has.
+  const bool may_be_slower =
+      !settings_.is_delay_stated &&
+      (placement_.has_another_encoder() || !stamps_run_on(feed, placement_.input()));
+  if (!has_far_leg && !may_be_slower && !may_hide_lag(feed, placement_.input(), placement_.match()))
+    return horizon;
   return std::max(horizon, feed.entries().back().time) + Ledger::kMostLag;
 }
 

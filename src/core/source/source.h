@@ -43,6 +43,9 @@ class Source : EventSink {
     return !context_.leading && standing(now) == Standing::kHot;
   }
 
+  /// For its ballots. Nothing if it leads, or stays cold.
+  [[nodiscard]] std::optional<FrameNumber> spares_until(LocalTime now) const;
+
   [[nodiscard]] const Gate& gate() const { return gate_; }
   /// As in the Gate.
   bool override_lease(LocalTime now);
@@ -50,8 +53,10 @@ class Source : EventSink {
   void handle_date(LocalTime now, UtcTime date) { publisher_.handle_date(now, date); }
   /// A latency that goes with another `encoder_delay` may be too short for ours, so it waits for a
   /// restart with that.
-  void set_latency(Duration latency, Duration encoder_delay) {
-    if (encoder_delay == settings_.encoder_delay) settings_.latency = latency;
+  void set_latency(Duration latency, Duration encoder_delay, bool is_delay_stated) {
+    if (encoder_delay != settings_.encoder_delay) return;
+    settings_.latency = latency;
+    settings_.is_delay_stated = is_delay_stated;
   }
   /// The newest signed epoch that this source held before it restarted.
   void recall(const SignedEpoch& signed_epoch) { recalled_ = signed_epoch; }

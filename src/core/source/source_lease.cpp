@@ -55,6 +55,12 @@ Gate::Verdict Gate::judge(LocalTime now, LocalTime arrival, std::optional<LocalT
   return is_past_horizon_ ? Verdict::kSign : Verdict::kSkip;
 }
 
+Gate::Verdict Gate::judge_departure(FrameNumber number, LocalTime told_at) const {
+  const std::optional<FrameNumber> spares_until = lease_.spares_until(told_at);
+  if (!spares_until) return Verdict::kWait;
+  return number < *spares_until ? Verdict::kSkip : Verdict::kSign;
+}
+
 bool Gate::review(LocalTime now) {
   // A ballot that comes by a slower way can still move the horizon, and must cost no frame.
   if (const std::optional<LocalTime> since = lease_.horizon(now);
@@ -96,6 +102,12 @@ bool Source::override_lease(LocalTime now) {
   const bool hears_leader = context_.feed.has_epoch() && !is_own_epoch() &&
                             now < context_.feed.beacon_rose_at() + kLongestAnswer;
   return !hears_leader && gate_.override_lease(now);
+}
+
+std::optional<FrameNumber> Source::spares_until(LocalTime now) const {
+  if (context_.leading || !context_.feed.has_epoch() || stays_cold(standing(now)))
+    return std::nullopt;
+  return understudy_.spares_until();
 }
 
 bool Source::may_overlap(LocalTime now) const {

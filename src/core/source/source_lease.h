@@ -8,7 +8,9 @@
 // A hot pair overlaps for a moment, so that a death costs no frame: the standby signs spares, and
 // goes on as soon as it is elected, though the old term has yet to run out. Both then sign the same
 // pictures at the same times. A *departure* from those times waits for a word from the other
-// source, and without one is skipped until the overlap is over (journal/no-coasting.md).
+// source, and without one is skipped until the overlap is over (journal/no-coasting.md). A
+// standby that is in touch says which of those frames it has signed on time, and signs no more of
+// them (journal/last-wrong-sources.md).
 
 #include "core/base/event.h"
 #include "core/feed/signed_epoch.h"
@@ -21,6 +23,7 @@ inline constexpr Duration kStandInBeyondTerm = 500ms;
 
 class Gate {
  public:
+  /// The later overrules the earlier.
   enum class Verdict : std::uint8_t {
     kSign,
     /// Another source may have signed something else for that moment.
@@ -46,6 +49,11 @@ class Gate {
   /// Of a frame that came in at `arrival`. If it departs, `was_due_at` is when the other source may
   /// have had it.
   Verdict judge(LocalTime now, LocalTime arrival, std::optional<LocalTime> was_due_at);
+  [[nodiscard]] bool has_standby_in_touch(LocalTime now) const {
+    return lease_.is_needed() && !lease_.is_apart(now) && lease_.may_others_stand_in();
+  }
+  /// Of a frame that departs in time, by that standby's answer to the beacons since `told_at`.
+  [[nodiscard]] Verdict judge_departure(FrameNumber number, LocalTime told_at) const;
   void note_signed(LocalTime now) { lease_.note_use(now); }
   /// Whether the last answer was to wait.
   [[nodiscard]] bool is_shut() const { return shut_at_ != kNever; }

@@ -46,6 +46,9 @@ void Understudy::stop() {
   spares_.clear();
   share_of_spares_ = 0;
   is_contradicted_ = false;
+  departures_.clear();
+  last_departure_.reset();
+  left_at_ = sighted_ = 0;
   signed_until_ = 0;
   spares_in_a_row_ = 0;
   context_.spare_age.reset();
@@ -90,6 +93,35 @@ void Understudy::advance(LocalTime now, FeedTime input_zero, bool may_sign) {
   if (feed_now >=
       beacon_.time + (beacon_.next_seq == stream->end_seq() ? kIdleBeaconEvery : kBeaconEvery))
     sign_beacon(now, *stream);
+}
+
+void Understudy::heed_departures(LocalTime now) {
+  const std::optional<Departure>& told = context_.feed.beacon().departure;
+  if (told && std::exchange(last_departure_, told) != told) departures_.push_back(*told);
+  const std::optional<FeedTime> zero = line_.input_zero(now);
+  for (; !departures_.empty(); departures_.pop_front()) {
+    const auto [number, capture] = departures_.front();
+    departs_alike_ = false;
+    // A landmark has shown the leader's times since, or will have to before the next spare.
+    if (number <= sighted_ || capture < departures_.back().capture - Ledger::kMemory) continue;
+    if (!next_ || !zero) return;
+    const Intake::Serial serial = next_->first_serial + number - next_->first_number;
+    // An input that lags has yet to bring that frame.
+    if (number >= next_->first_number && serial >= intake_.end_serial()) return;
+    departs_alike_ = intake_.holds(serial) &&
+                     std::chrono::abs(*zero + intake_[serial].capture.time_since_epoch() -
+                                      capture) <= 2 * kSameMoment;
+    // Sites may have our spares for those frames, so it is the leader that has to give way.
+    is_contradicted_ |= !departs_alike_ && number < signed_until_;
+    if (departs_alike_ || is_contradicted_) continue;
+    left_at_ = number;
+    next_.reset();
+  }
+}
+
+FrameNumber Understudy::spares_until() const {
+  if (is_contradicted()) return std::numeric_limits<FrameNumber>::max();
+  return departs_alike_ && context_.feed.beacon().departure == last_departure_ ? 0 : signed_until_;
 }
 
 bool Understudy::is_next_held_up() const {
@@ -192,6 +224,8 @@ Stream* Understudy::own_stream(LocalTime now) {
 
 void Understudy::take_place(const Placement::Sighting& sighting) {
   const auto& [landmark, serial, capture] = sighting;
+  sighted_ = landmark.number;
+  if (is_left()) return;
   if (serial < broke_at_ || !intake_.holds(serial)) return;
   const Intake::Piece& piece = intake_[serial];
   const bool is_in_step =

@@ -37,6 +37,8 @@ class Understudy {
   /// While following, with a clock that has a mapping. `input_zero` is the feed time of a frame
   /// captured at LocalTime{}.
   void advance(LocalTime now, FeedTime input_zero, bool may_sign);
+  /// Before each advance(). Gives up our place if the leader's times are about to leave ours.
+  void heed_departures(LocalTime now);
   /// This source leads now.
   void stop();
   /// Its clock was wrong, and so is what it has signed and measured by that.
@@ -47,6 +49,10 @@ class Understudy {
 
   /// Whether it could sign the leader's next frame.
   [[nodiscard]] bool is_ready() const { return next_.has_value(); }
+  /// Whether the leader has left our times, and has shown no landmark since.
+  [[nodiscard]] bool is_left() const { return left_at_ > sighted_; }
+  /// As in a LeaseBallot.
+  [[nodiscard]] FrameNumber spares_until() const;
   /// Whether it has been signing much of the feed for a while.
   [[nodiscard]] bool is_busy() const { return share_of_spares_ > 1.0 / 3; }
   /// Whether the leader has come back with other pictures or later times under names that spares
@@ -109,6 +115,14 @@ class Understudy {
   FrameNumber signed_until_ = 0;
   int spares_in_a_row_ = 0;
   bool is_contradicted_ = false;
+  /// The leader's departures that have yet to be compared with our input.
+  std::deque<Departure> departures_;
+  /// The last that it has told of, and whether our input has been found to depart with it.
+  std::optional<Departure> last_departure_;
+  bool departs_alike_ = false;
+  /// The frames of the last departure that ours did not share, and of the last landmark found.
+  FrameNumber left_at_ = 0;
+  FrameNumber sighted_ = 0;
   /// How long after its end a frame of the leader's can be here, and when that was last seen.
   Duration least_lag_{};
   LocalTime lag_seen_at_ = kLongAgo;

@@ -360,7 +360,7 @@ class Framer::State {
     if (cutter_.lacks_video() || (lists_video() && is_cut_by_time_))
       sound_.add(packet, verdict.starts_frame);
     if (!cutter_.lacks_video()) return;
-    sound_has_loss_ |= verdict.follows_shortfall;
+    sound_falls_short_ |= verdict.follows_shortfall;
     if (verdict.follows_shortfall) sound_check_.note_hole(kUnknownLoss);
     sound_check_.note_counter(packet);
     if (verdict.starts_frame && !packet.starts_unit()) sound_check_.note_cut_in_sound();
@@ -631,6 +631,7 @@ class Framer::State {
     }
     const bool has_loss =
         std::exchange(sound_has_loss_, false) || cutter_.pictures().has_any_loss();
+    const bool falls_short = std::exchange(sound_falls_short_, false);
     const bool has_seam = std::exchange(sound_has_seam_, false);
     // Where the video only rests, a picture may lie in any other step.
     if (!cutter_.lacks_video() && (has_seam || !is_cut_by_time_ || packet.scrambled()))
@@ -639,7 +640,8 @@ class Framer::State {
     if (has_seam) way = resumes_ ? kLossOrOtherStream : kOtherStream;
     if (has_seam && has_same_stream_) way = kLoss;
     const size_t lost = sound_.add_cut(arrived, *pcr, way);
-    frame_->follows_hole = sound_.has_hole();
+    // A muxer that pauses falls short of its rate too, so that alone counts no frames.
+    frame_->follows_hole = sound_.has_hole() || (falls_short && way == kWhole && lost == 0);
     return lost;
   }
 
@@ -961,6 +963,7 @@ class Framer::State {
   ts::SoundCount sound_;
   /// Since its last cut.
   bool sound_has_loss_ = false;
+  bool sound_falls_short_ = false;
   bool sound_has_seam_ = false;
   std::optional<ts::SeamWait> wait_;
   Duration slack_ = kForever;

@@ -180,7 +180,7 @@ TEST_F(Lumps, AnUnfinishedOneIsNoLossIfTheCutFallsInsideIt) {
   EXPECT_FALSE(check.is_harmed());
 }
 
-TEST(SoundCount, AtAConstantRateThePcrShowsALossBeforeAnyCounterDoes) {
+TEST(SoundCount, AtAConstantRateAShortfallThatNoCounterHasShownIsAHoleOfUnknownSize) {
   struct : TestFramer {
     void note_skipped(size_t frames) override { lost += frames; }
     size_t lost = 0;
@@ -194,7 +194,8 @@ TEST(SoundCount, AtAConstantRateThePcrShowsALossBeforeAnyCounterDoes) {
     if (frame < 100 || frame >= 110) test.send(bytes);
     test.wait_until(test.now + 20ms);
   }
-  EXPECT_EQ(test.lost, 10);
+  EXPECT_EQ(test.lost, 0);
+  EXPECT_EQ(test.having(&FrameTraits::follows_hole).size(), 1);
 }
 
 /// A stream at a constant rate, which comes by a transport that counts its losses.

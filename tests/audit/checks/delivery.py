@@ -60,6 +60,8 @@ def check_delivery(evidence: Evidence, accounts: dict[str, Account], verdict: Ve
     verdict.figures[
         "  for other causes"
     ] = f"{missed - by_host}; worst edge {worst_other[1] - worst_other[2]}"
+    in_splits = [account.lost_in_splits for account in accounts.values()]
+    verdict.figures["frames lost in splits"] = f"{sum(in_splits)}; worst edge {max(in_splits)}"
     stalls = {
         (s.start_s, s.end_s) for edge in evidence.plan.edges for s in evidence.host_stalls[edge]
     }

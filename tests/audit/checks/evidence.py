@@ -18,6 +18,7 @@ _OF_HOSTS = ("control", "not_json")
 _RIGHT_STARTS_S = 5.0  # A second to spread, and the 4 s that an edge may need.
 STATUS_AGE_S = 0.5  # A right's times are reckoned from the date in a source's status.
 RECOVERY_S = 2.0
+SPLIT_STALL = "a stall in a split"
 CONTROL_S = 5.5  # The docs say "within seconds", and "a random few seconds at most".
 _SILENT_PROBES_S = 1.0
 _SRT_GIVES_UP_S, _SRT_CALLS_S = 5.0, 1.0
@@ -51,6 +52,7 @@ class Outage:
     kind: str
     start_s: float
     end_s: float = math.inf
+    resumed_s: float = math.inf  # It excuses no frame from then on.
 
     def overlaps(self, start_s: float, end_s: float) -> bool:
         return self.start_s < end_s and start_s < self.end_s
@@ -256,25 +258,39 @@ class Evidence:
                 next(cut for cut in cuts if cut.end_s == math.inf).end_s = at_s
         return cuts
 
+    def _is_on_smaller_side(self, edge: str, split: Outage) -> bool:
+        """Of the relays and edges that run as the split begins."""
+        planned = [fault for fault in self.plan.faults if fault.do == "split"]
+        side = min(planned, key=lambda fault: abs(fault.at_s - split.start_s)).words
+        voters = {
+            node
+            for node in (*self.plan.relays, *self.plan.edges)
+            if any(life.start_s <= split.start_s < life.end_s for life in self.lives[node])
+        }
+        # The side that is named has the first source, which wins a tie.
+        return (edge in side) == (2 * len(voters.intersection(side)) < len(voters))
+
     def _stalls_on_smaller_sides(self, edge: str) -> list[Outage]:
-        """From where it logged that its source lacks the lease, to the split's end."""
+        """Each from where it logged that its source lacks the lease, until it played again."""
         logged = [
             at_s
             for life in self.lives[edge]
             for at_s, event in life.events("stall")
             if event["cause"] == "the source lacks the lease"
         ]
-        voters = {*self.plan.relays, *self.plan.edges}
-        planned = [fault for fault in self.plan.faults if fault.do == "split"]
-        stalls = []
-        for split in self.splits:
-            side = min(planned, key=lambda fault: abs(fault.at_s - split.start_s)).words
-            # The side that is named has the first source, which wins a tie.
-            is_smaller = (edge in side) == (2 * len(voters.intersection(side)) < len(voters))
-            during = [at_s for at_s in logged if split.start_s < at_s < split.end_s + RECOVERY_S]
-            if is_smaller and during:
-                stalls.append(Outage("split", min(during[0] - 0.5, split.end_s), split.end_s))
-        return stalls
+        played_s = [output.first_s for output in self.played(edge)] + [math.inf]
+        return [
+            Outage(
+                SPLIT_STALL,
+                min(at_s - 0.5, split.end_s),
+                split.end_s,
+                played_s[bisect.bisect(played_s, at_s)],
+            )
+            for split in self.splits
+            if self._is_on_smaller_side(edge, split)
+            for at_s in logged
+            if split.start_s < at_s < split.end_s + RECOVERY_S
+        ]
 
     def _outages(self, node: str) -> list[Outage]:
         outages: list[Outage] = []

@@ -5,7 +5,7 @@ import itertools
 from collections import Counter
 from dataclasses import dataclass
 
-from .evidence import RECOVERY_S, Evidence, Outage, Output
+from .evidence import RECOVERY_S, SPLIT_STALL, Evidence, Outage, Output
 from .names import gap_causes
 
 HOST_CAUSE = "this host woke too late"
@@ -17,6 +17,7 @@ class Account:
     owed: dict[int, float]  # The deadline of each frame.
     missed: dict[int, str]  # The logged cause of each; HOST_CAUSE only if our timer agrees.
     cut_overs: list[tuple[Output, Output]]  # The last frame of one encoder, the first of the other.
+    lost_in_splits: int  # Not played, and excused by nothing but a logged stall on a smaller side.
 
 
 def _skipped_for_latency(evidence: Evidence) -> set[int]:
@@ -54,7 +55,9 @@ def _deadlines_owed(evidence: Evidence) -> dict[int, float]:
 
 
 def is_excused(outages: list[Outage], deadline_s: float) -> bool:
-    return any(o.start_s - 0.06 < deadline_s < o.end_s + RECOVERY_S for o in outages)
+    return any(
+        o.start_s - 0.06 < deadline_s < min(o.end_s + RECOVERY_S, o.resumed_s) for o in outages
+    )
 
 
 def _cut_overs(
@@ -88,5 +91,11 @@ def accounts(evidence: Evidence) -> dict[str, Account]:
             span_s = owed[index] - 0.06, owed[index] + 0.01
             if not evidence.host_had_stalled(edge, *span_s):
                 missed[index] = _UNSEEN_STALL + evidence.main_thread_note(edge, *span_s)
-        result[edge] = Account(owed, missed, cut_overs)
+        stalls = [outage for outage in outages if outage.kind == SPLIT_STALL]
+        others = [outage for outage in outages if outage.kind != SPLIT_STALL]
+        lost_in_splits = sum(
+            index not in played and is_excused(stalls, at_s) and not is_excused(others, at_s)
+            for index, at_s in deadlines.items()
+        )
+        result[edge] = Account(owed, missed, cut_overs, lost_in_splits)
     return result

@@ -16,7 +16,7 @@ def check(control):
     leaders, standbys = Leg(5000), Leg(5002)
     Encoder(Stream(1), leaders)
     Encoder(Stream(2), standbys)
-    cup = Set({"a": [leaders], "b": [standbys]})
+    cup = Set({"a": [leaders], "b": [standbys]}, more='encoder_delay = "0 ms"')
     cup.await_playing(5)
     refused = desk.run_in_one_line("take-lease", "b.toml")[0] != 0
     desk.kill(*("a" if control else "ar"))
