@@ -46,6 +46,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Networks as they are](networks.md)
 - [A far edge changes its address](address-change.md)
 - [Partial faults that cost more than whole ones](partial-faults.md)
+- [Sites that pass only TCP](tcp.md)
 
 ## Links and security
 

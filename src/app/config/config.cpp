@@ -97,6 +97,7 @@ class ConfigReader {
     config_.channel.is_local = read_channel();
     std::swap(local.feeds, config_.feeds);
     take_lines();
+    read_proxy();
     read_services();
     read_allowed_remote();
     top_.reject_unknown_keys();
@@ -108,6 +109,7 @@ class ConfigReader {
     if (!local.allows_others || top.contains("status")) keys.emplace_back("[status]");
     if (top.contains("channel")) keys.emplace_back("[channel]");
     if (top.contains("lines")) keys.emplace_back("lines");
+    if (top.contains("proxy")) keys.emplace_back("proxy");
     config = std::move(config_);
     return local;
   }
@@ -228,6 +230,34 @@ class ConfigReader {
     }
     take_lines();
     read_join();
+    read_tunnels();
+    read_proxy();
+  }
+
+  void read_tunnels() {
+    if (const auto setting = find_for({Role::kSource, Role::kRelay}, "tcp_listen", R"(":443")")) {
+      const std::optional<HostPort> place = read_listen(*setting);
+      if (place) config_.tcp_listen = place->numeric();
+      if (place && !config_.tcp_listen) setting->reject("a port, or a numeric address and a port");
+    }
+    const auto setting = find_for({Role::kEdge}, "tcp_join", R"(["relay-1.example.net:7000/443"])");
+    if (!setting) return;
+    if (setting->items().size() > kMostJoins)
+      setting->reject(fmt::format("a list of up to {}", kMostJoins));
+    for (const Setting& item : setting->items()) {
+      const auto target = TunnelTarget::parse(item.node().value_or(std::string_view{}));
+      if (target) config_.tunnels.targets.push_back(*target);
+      if (!target) item.reject(R"(a list of "HOST:UDP_PORT/TCP_PORT")");
+    }
+  }
+
+  /// The complaint does not quote it, since it may hold a password.
+  void read_proxy() {
+    const auto setting = find_for({Role::kEdge}, "proxy", R"("http://proxy.example.net:3128")");
+    if (!setting) return;
+    config_.tunnels.proxy = HttpProxy::parse(setting->node().value_or(std::string_view{}));
+    if (!config_.tunnels.proxy)
+      setting->complain("write it as http://HOST:PORT, or http://USER:PASSWORD@HOST:PORT");
   }
 
   void take_lines() {
@@ -728,6 +758,7 @@ std::vector<std::string> keys_needing_restart(const Config& running, const Confi
   compare("site", running.node.site, fresh.node.site);
   compare("listen", as_written(running.listen, running.listen_names.node),
           as_written(fresh.listen, fresh.listen_names.node));
+  compare("tcp_listen", running.tcp_listen, fresh.tcp_listen);
   compare("lines", running.lines, fresh.lines);
   compare("public_address", running.public_name, fresh.public_name);
   compare("uplink", running.node.uplink_bps, fresh.node.uplink_bps);

@@ -19,6 +19,7 @@
 #include "core/node/settings.h"
 #include "os/io/stream_url.h"
 #include "os/net/socket_address.h"
+#include "os/tunnel/settings.h"
 
 namespace lockstep {
 
@@ -95,6 +96,10 @@ struct Config {
   } listen_names;
   /// Empty unless the file lists them.
   std::vector<LineConfig> lines;
+  /// A server's.
+  std::optional<Address> tcp_listen;
+  /// An edge's.
+  TunnelSettings tunnels;
   bool realtime = true;
   /// How many may run the feeds' jobs. By default it follows from the processors.
   std::optional<size_t> threads;

@@ -523,15 +523,36 @@ class PlanReader {
     }
   }
 
+  /// Servers' files are written before the edges'.
+  void add_tcp_joins(std::vector<std::string>& joins, size_t line, Draft& draft) const {
+    std::vector<std::string> targets;
+    for (const std::string& server : joins) {
+      if (const auto port = tcp_ports_.find(server); port != tcp_ports_.end())
+        targets.push_back(fmt::format("{}/{}", server, port->second));
+    }
+    // An edge may join none of the few servers that take TCP.
+    for (const auto& [server, port] : tcp_ports_) {
+      if (targets.size() >= 2 || contains(joins, server)) continue;
+      joins.push_back(server);
+      targets.push_back(fmt::format("{}/{}", server, port));
+    }
+    if (!targets.empty()) draft.set({"tcp_join"}, to_array(targets), line);
+  }
+
+  void add_joins(const PlannedHost& host, size_t line, Draft& draft) const {
+    std::vector<std::string> joins;
+    for (const HostPort& place : choose_joins(host, plan_.hosts))
+      joins.push_back(place.to_string());
+    if (host.role == Role::kEdge) add_tcp_joins(joins, line, draft);
+    if (!joins.empty()) draft.set({"join"}, to_array(joins), line);
+  }
+
   void write_file(size_t index, const RightsIndex& rights) {
     PlannedHost& host = plan_.hosts[index];
     const HostTables& tables = tables_[index];
     const size_t line = line_of(tables.own);
     Draft draft;
-    std::vector<std::string> joins;
-    for (const HostPort& place : choose_joins(host, plan_.hosts))
-      joins.push_back(place.to_string());
-    if (!joins.empty()) draft.set({"join"}, to_array(joins), line);
+    add_joins(host, line, draft);
     if (host.role != Role::kEdge) {
       draft.set({"listen"}, toml::value(fmt::format(":{}", host.addresses.front().port)), line);
     }
@@ -552,6 +573,8 @@ class PlanReader {
     if (host.role == Role::kEdge) hide_others_feeds(index, rights, config.priority, draft);
     host.text = draft.text();
     host.ports = ports_of(config);
+    if (config.tcp_listen && !host.addresses.empty())
+      tcp_ports_[host.addresses.front().to_string()] = config.tcp_listen->port;
     host.uplink_bps = config.node.uplink_bps;
     host.downlink_bps = config.node.downlink_bps;
     FeedConfig channel;
@@ -582,6 +605,8 @@ class PlanReader {
   PlanTakers takers_;
   std::map<std::string, FeedTable> feeds_;
   std::map<HostPort, std::string> servers_;
+  /// By the first address of each server that has a `tcp_listen`.
+  std::map<std::string, std::uint16_t> tcp_ports_;
   std::map<PublicKey, std::string> key_owners_;
   std::optional<Setting> latency_;
   std::optional<Setting> priority_;

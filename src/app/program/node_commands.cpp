@@ -36,6 +36,7 @@ AppliedPlan load_applied_plan(const Config& own) {
 /// The file may name other ports by now, and this must be found while the old program still plays.
 void try_ports(const Config& config) {
   Port::try_listen(config.listen);
+  if (config.tcp_listen) try_listen_tcp(*config.tcp_listen);
   if (config.viewers) try_listen_tcp(config.viewers->listen);
   if (config.status.listen) try_listen_tcp(*config.status.listen);
 }

@@ -41,6 +41,17 @@ Port::Port(const Address& listen, Role role, const std::vector<LinePlace>& lines
                                          first_.socket.buffer_bytes() >> 10, kSocketBufferBytes)});
 }
 
+void Port::set_tunnels(const TunnelSettings& settings, HelperThreads& helpers) {
+  if (tunnels_ && tunnels_->settings() == settings) return;
+  tunnels_.reset();
+  try {
+    if (!settings.targets.empty()) tunnels_.emplace(settings, address(), helpers, events_);
+  } catch (const std::runtime_error& error) {
+    events_.report({Severity::kWarning, "tcp_failed",
+                    std::string("there is no way by TCP until a reload: ") + error.what()});
+  }
+}
+
 bool Port::receive(Host& host, LocalTime until) {
   size_t count = 0;
   behind_ = false;
@@ -56,6 +67,7 @@ size_t Port::receive(PortRotation::Turn turn, Station& station, Host& host, Loca
   };
   std::optional<std::pair<Address, Address>> ends;
   LineIndex line = 0;
+  std::optional<Address> tunnelled;
   station.receiver.begin_turn();
   while (true) {
     const OpeningReceiver::Arrival arrival = station.receiver.next(lender);
@@ -67,13 +79,14 @@ size_t Port::receive(PortRotation::Turn turn, Station& station, Host& host, Loca
       ends = {datagram.from, datagram.to};
       line = static_cast<LineIndex>(lines_.line_of(datagram.to));
       replies_[line].note(now, datagram.from, datagram.to);
-      if (rotation_) rotation_->note_heard({line, datagram.from}, turn);
+      if (tunnels_) tunnelled = tunnels_->note_arrival(now, datagram.from);
+      if (rotation_ && !tunnelled) rotation_->note_heard({line, datagram.from}, turn);
       last_to_.reset();
     }
     drops_ +=
         datagram.drops - std::exchange(station.drops, datagram.drops).value_or(datagram.drops);
-    host.handle_datagram(now, datagram.arrived, line, datagram.from, datagram.bytes,
-                         arrival.opened_by, arrival.lasts);
+    host.handle_datagram(now, datagram.arrived, line, tunnelled.value_or(datagram.from),
+                         datagram.bytes, arrival.opened_by, arrival.lasts);
     if (now >= until) {
       behind_ = true;
       break;
@@ -87,11 +100,13 @@ size_t Port::receive(PortRotation::Turn turn, Station& station, Host& host, Loca
 MutableBytes Port::add_datagrams(LineIndex line, const Address& to, size_t size, size_t count) {
   if (last_to_ != std::pair(line, to)) {
     last_to_ = {line, to};
-    last_from_ = origin_for(line, to);
-    last_sender_ = &station_for(line, to).sender;
+    last_door_ = tunnels_ && line == 0 ? tunnels_->door_for(received_at_, to) : std::nullopt;
+    last_from_ = last_door_ ? Origin{} : origin_for(line, to);
+    last_sender_ = &(last_door_ ? first_ : station_for(line, to)).sender;
     if (!last_from_ || has_left_) last_sender_ = nullptr;
   }
-  if (last_sender_ != nullptr) return last_sender_->add(to, size, *last_from_, count);
+  if (last_sender_ != nullptr)
+    return last_sender_->add(last_door_.value_or(to), size, *last_from_, count);
   discarded_.resize(size);
   return discarded_;
 }
@@ -146,6 +161,8 @@ void Port::leave() {
   first_.sender.stop_thread();
   flush();
   has_left_ = true;
+  tunnels_.reset();
+  tunnel_server_.reset();
 }
 
 void Port::allow_threads(size_t threads, std::optional<Priority> priority) {
@@ -200,6 +217,7 @@ void Port::review(LocalTime now) {
   }
   const double room = static_cast<double>(first_.socket.buffer_bytes()) / kDefaultPacketBytes;
   patience_ = from_seconds(room / (kBurstFactor * (packets_a_second + 1)));
+  if (tunnels_) tunnels_->review(now);
   if (!rotation_) return;
   flush();
   rotation_->forget_idle(now);

@@ -10,9 +10,11 @@
 #include "app/program/opening_receiver.h"
 #include "app/program/port_load.h"
 #include "app/program/sealing_sender.h"
+#include "app/program/tunnels.h"
 #include "core/host/host.h"
 #include "os/net/port_rotation.h"
 #include "os/net/reply_addresses.h"
+#include "os/tunnel/server.h"
 
 namespace lockstep {
 
@@ -22,6 +24,12 @@ class Port {
   Port(const Address& listen, Role role, const std::vector<LinePlace>& lines, EventSink& events);
   /// Throws if that would.
   static void try_listen(const Address& listen);
+
+  /// At a server. Throws std::system_error if it cannot listen.
+  void listen_tcp(const Address& listen) { tunnel_server_.emplace(listen, address()); }
+  /// At an edge. It keeps its tunnels if the settings are the same.
+  void set_tunnels(const TunnelSettings& settings, HelperThreads& helpers);
+  [[nodiscard]] bool is_on_tcp() const { return tunnels_ && tunnels_->is_in_use(); }
 
   /// Hands the node what has arrived, and stops early at about `until`, so that a flood cannot keep
   /// it from its deadlines. Returns whether there was anything. The host must advance before the
@@ -86,6 +94,8 @@ class Port {
   Station& first_;
   /// A server has none, since others learn its port from its packets.
   std::optional<PortRotation> rotation_;
+  std::optional<TunnelServer> tunnel_server_;
+  std::optional<Tunnels> tunnels_;
   LocalLines lines_;
   std::array<ReplyAddresses, kMaxLines> replies_;
   /// Takes a datagram for a line that is missing.
@@ -99,6 +109,8 @@ class Port {
   /// The last datagram's ends: most datagrams continue a run to one peer.
   std::optional<std::pair<LineIndex, Address>> last_to_;
   std::optional<Origin> last_from_;
+  /// Where it went instead.
+  std::optional<Address> last_door_;
   /// Null if that datagram was discarded.
   SealingSender* last_sender_ = nullptr;
   PortLoad load_;

@@ -68,6 +68,7 @@ Runtime::Runtime(Config config, AppliedPlan& applied, const Signals& signals, Ex
       saving_state_(exit_timer, kLongestSaving, "the disk of its state folder"),
       jobs_(config_.threads.value_or(default_job_threads()), priority_of(config_), watchdog_,
             end_stuck_node) {
+  if (config_.tcp_listen) port_.listen_tcp(*config_.tcp_listen);
   if (!upgrades.state.empty()) host_.take_over(local_now(), utc_now(), upgrades.state);
   host_.handle_date(local_now(), utc_now());
   console_.take_signed_files(local_now(), config_);
@@ -83,6 +84,7 @@ void Runtime::instruct_host(const Config& config) {
   }
   host_.set_feeds(local_now(), std::move(feeds));
   host_.set_priority(config.priority);
+  port_.set_tunnels(config.tunnels, helpers_);
 }
 
 HostStatus Runtime::review_content(const std::string& feed) {
@@ -120,6 +122,7 @@ void Runtime::feed_opened(LocalTime now, Node& node) {
     HostStatus status = read_ends ? read_ends() : HostStatus{};
     std::ranges::move(host_troubles_.current(local_now()), std::back_inserter(status.troubles));
     std::ranges::move(plan_.troubles(local_now()), std::back_inserter(status.troubles));
+    status.is_on_tcp = port_.is_on_tcp();
     if (const auto& trouble = record_upkeep_.trouble()) status.troubles.push_back(*trouble);
     if (console_.fails_to_store())
       status.troubles.emplace_back("this host cannot store its state, and its log says why");

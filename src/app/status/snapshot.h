@@ -45,6 +45,8 @@ struct HostStatus {
   std::vector<std::string> troubles;
   /// It serves viewers, but could not give them HLS yet.
   bool lacks_playlist = false;
+  /// Its links go over TCP, since UDP does not pass.
+  bool is_on_tcp = false;
   std::optional<std::uint32_t> viewers;
   std::vector<Figure> figures;
   /// As in NodeSummary.

@@ -87,6 +87,7 @@ class FeedWatch {
     lookups.amend = [this](NodeSummary& summary) {
       summary.viewers = host_.viewers;
       summary.channel = host_.channel;
+      if (host_.is_on_tcp) summary.lines.push_back({.name = "tcp", .state = LineState::kAlive});
       summary.version = LOCKSTEP_VERSION;
     };
     return lookups;

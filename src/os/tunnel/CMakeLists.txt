@@ -1,0 +1,2 @@
+find_package(Boost 1.81 REQUIRED CONFIG)
+lockstep_module(tunnel lockstep_http Boost::headers OpenSSL::SSL)
