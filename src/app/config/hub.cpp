@@ -136,7 +136,6 @@ std::vector<HubTaker> read_hub_takers(const Setting& takers, const std::optional
 StreamUrl port_of(const HubTaker& taker) {
   StreamUrl port = taker.channel.srt_port();
   port.name = "the takers' srt_listen";
-  port.is_hub_stream = true;
   return port;
 }
 

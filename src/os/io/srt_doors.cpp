@@ -1,9 +1,11 @@
 #include "os/io/srt_doors.h"
 
+#include <algorithm>
 #include <mutex>
 
 #include "os/io/srt_tuning.h"
 #include "os/net/os_clock.h"
+#include "os/net/scheduling.h"
 
 namespace lockstep::io {
 namespace {
@@ -11,12 +13,17 @@ namespace {
 /// After a restart, all of a hub's receivers call at once.
 constexpr int kBacklog = 256;
 constexpr Duration kTendEvery = 20ms;
-/// Each costs two of libsrt's threads.
 constexpr size_t kMostAddresses = 32;
+/// At each address. Every socket costs two of libsrt's threads.
+constexpr size_t kMostHubSockets = 8;
 constexpr int kMostKnocksAtOnce = 64;
 
 bool takes_only_ipv6(const StreamUrl& url) {
   return srt_tuning_of(url, "ipv6only").value_or(0) == 1;
+}
+
+size_t sockets_for(const StreamUrl& url) {
+  return url.is_hub_stream ? std::clamp<size_t>(usable_cores(), 1, kMostHubSockets) : 1;
 }
 
 /// libsrt keeps a socket for some seconds after it is closed. The next listener on that port must
@@ -69,18 +76,36 @@ SrtDoors::SrtDoors(const StreamUrl& url, const Place& place, SrtScreen& screen)
 }
 
 SrtDoors::~SrtDoors() {
-  for (const auto& [address, socket] : sockets_) closed_sockets.add(address);
+  for (const auto& [address, listening] : sockets_) {
+    closed_sockets.add(address);
+    // Or the next ones would be dealt callers together with these, and anew when these have gone.
+    listening.peers->socket().set_option(SOL_SOCKET, SO_REUSEPORT, 0);
+  }
 }
 
 void SrtDoors::listen_on(const Address& address) {
   const std::string failure = "cannot listen on " + address.to_string();
-  SrtSocket socket(url_);
-  auto peers = std::make_shared<SrtPeers>(
-      socket.bind({.own = address, .interface = place_.interface}, shares_port_, failure));
-  screen_.guard(socket.id(), peers, failure);
-  srt_checked(srt_listen(socket.id(), kBacklog), failure);
-  poller_.add(socket.id(), SRT_EPOLL_IN);
-  sockets_.emplace(address, Listening{std::move(peers), std::move(socket)});
+  std::vector<Listening> all;
+  while (all.size() < sockets_for(url_)) {
+    SrtSocket socket(url_);
+    UdpSocket port = all.empty() ? socket.bind({.own = address, .interface = place_.interface},
+                                               shares_port_, failure)
+                                 : all.front().peers->socket().sending_twin();
+    if (!all.empty()) {
+      socket.use(port, failure);
+      port.ask_for_buffers(kSocketBufferBytes);
+    }
+    all.push_back({std::make_shared<SrtPeers>(std::move(port)), std::move(socket)});
+  }
+  // Until now the first got all. From here on a caller's address decides, and nobody is moved.
+  if (all.size() > 1)
+    all.front().peers->socket().set_option(SOL_SOCKET, SO_DETACH_REUSEPORT_BPF, 0);
+  for (const auto& [peers, socket] : all) {
+    screen_.guard(socket.id(), peers, failure);
+    srt_checked(srt_listen(socket.id(), kBacklog), failure);
+    poller_.add(socket.id(), SRT_EPOLL_IN);
+  }
+  for (Listening& listening : all) sockets_.emplace(address, std::move(listening));
 }
 
 void SrtDoors::open_called_addresses(Door& door) {
@@ -95,8 +120,8 @@ void SrtDoors::open_called_addresses(Door& door) {
 }
 
 void SrtDoors::open_address(const Address& called) {
-  if (sockets_.contains(called) || sockets_.size() == kMostAddresses || is_multicast(called) ||
-      (called.is_v4() && takes_only_ipv6(url_))) {
+  if (sockets_.contains(called) || sockets_.size() >= kMostAddresses * sockets_for(url_) ||
+      is_multicast(called) || (called.is_v4() && takes_only_ipv6(url_))) {
     return;
   }
   try {

@@ -5,6 +5,10 @@
 // A libsrt socket on every address answers from whichever the routing table picks, which a caller
 // of a second or floating address ignores. So a socket of ours waits there instead, and libsrt is
 // given one for each address that is called. The caller asks again within 250 ms.
+//
+// libsrt encrypts and sends for all of a socket's connections on one thread, which carries about
+// 1.3 Gbps. So a hub has several sockets at each address, and the kernel deals its callers out
+// among them (journal/one-srt-port.md).
 
 #include <map>
 #include <optional>
@@ -52,7 +56,7 @@ class SrtDoors {
   bool shares_port_ = false;
   std::optional<Door> door_;
   SrtPoller poller_;
-  std::map<Address, Listening> sockets_;
+  std::multimap<Address, Listening> sockets_;
   std::optional<std::string> trouble_;
 };
 

@@ -50,6 +50,7 @@ class SrtPeers {
   SrtPeers(const SrtPeers&) = delete;
   SrtPeers& operator=(const SrtPeers&) = delete;
 
+  [[nodiscard]] const UdpSocket& socket() const { return socket_; }
   /// Call it many times a second. It never blocks.
   void tend(LocalTime now);
   /// The same for each of the many calls that may share it.

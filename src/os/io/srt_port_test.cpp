@@ -153,6 +153,27 @@ TEST(SrtPort, AReceiverGetsOnlyTheFeedThatHasItsStreamNow) {
   }
 }
 
+TEST(SrtPort, AHubsSocketsServeEveryCallerAlsoWhenItsPortIsOpenedAnew) {
+  const std::string port = free_port();
+  TestOutputs hub({});
+  size_t calls = 0;
+  for (const char* host : {"127.0.0.1", "0.0.0.0"}) {
+    StreamUrl url = parse_output_url(listener(port, "a")).value();
+    url.host = host;
+    url.is_hub_stream = true;
+    hub.outputs.set({url});
+    std::list<TestInput> receivers;
+    while (receivers.size() < 6) {
+      receivers.emplace_back(stream(port, "a"));
+      ASSERT_TRUE(hub.logs("sending to", ++calls));
+    }
+    hub.play(frames_of(0));
+    for (TestInput& receiver : receivers) EXPECT_TRUE(receiver.receives(ts::joined(frames_of(0))));
+    hub.set({});
+    ASSERT_TRUE(eventually([&] { return hub.outputs.take_deliveries().empty(); }));
+  }
+}
+
 TEST(SrtPort, CallsShareOneUnlessTheyHaveOnePeer) {
   const StreamUrl url = parse_output_url("srt://127.0.0.1:9").value();
   const SrtSocket starts_libsrt(url);

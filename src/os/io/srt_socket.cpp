@@ -213,11 +213,15 @@ UdpSocket SrtSocket::bind(const Place& place, bool shared, std::string_view fail
   UdpSocket ours(place.own, shared, place.interface);
   // Only now, so that a port that is taken is still noticed, but this holds up no successor.
   ours.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
-  // libsrt expects it to block, and will close it.
-  checked(fcntl(ours.descriptor(), F_SETFL, 0), failure);
-  const int theirs = checked(fcntl(ours.descriptor(), F_DUPFD_CLOEXEC, 0), failure);
-  srt_checked(srt_bind_acquire(id_, theirs), failure);
+  use(ours, failure);
   return ours;
+}
+
+void SrtSocket::use(const UdpSocket& port, std::string_view failure) const {
+  // libsrt expects it to block, and will close it.
+  checked(fcntl(port.descriptor(), F_SETFL, 0), failure);
+  const int theirs = checked(fcntl(port.descriptor(), F_DUPFD_CLOEXEC, 0), failure);
+  srt_checked(srt_bind_acquire(id_, theirs), failure);
 }
 
 SrtSocket::~SrtSocket() {

@@ -43,6 +43,8 @@ class SrtSocket {
   /// Binds a socket of ours, which will not keep a successor from its port while libsrt holds on to
   /// it. A `shared` port may be held by another such socket. Returns it, now blocking.
   UdpSocket bind(const Place& place, bool shared, std::string_view failure) const;
+  /// Gives libsrt a socket that is bound already, and makes it block.
+  void use(const UdpSocket& port, std::string_view failure) const;
 
   /// Keeps a call on record for the next run, and ends the last run's. Call it many times a second.
   void tend(LocalTime now) {

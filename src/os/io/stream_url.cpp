@@ -384,6 +384,7 @@ StreamUrl StreamUrl::srt_port() const {
   own.port = port;
   // A listener names the length before it hears which stream is wanted.
   own.key_bytes = key_bytes;
+  own.is_hub_stream = is_hub_stream;
   return own;
 }
 

@@ -75,6 +75,7 @@ UdpSocket UdpSocket::sending_twin() const {
   // The first socket was bound without this, so a second node on the port is still refused.
   set_option(SOL_SOCKET, SO_REUSEPORT, 1);
   twin.set_option(SOL_SOCKET, SO_REUSEPORT, 1);
+  twin.set_option(SOL_SOCKET, SO_REUSEADDR, option(SOL_SOCKET, SO_REUSEADDR));
   // To decide whether to join arrivals into runs, the kernel asks any one socket of the port.
   twin.set_option(SOL_UDP, UDP_GRO, option(SOL_UDP, UDP_GRO));
   twin.bind_to(address());
