@@ -96,15 +96,16 @@ function noteTrouble(part, why) {
 }
 
 function showSchedule(schedule) {
+  document.title = byId("name").textContent = schedule.title ?? site;
   show(byId("matches"), tableOr("You have no match.", ["Match", "Feeds", "From (UTC)", "Until (UTC)", "State"],
-    schedule.matches.map((match) => [match.name, match.feeds.join(", "), dateText(match.from),
+    schedule.matches.map((match) => [match.title ?? match.name, match.feeds.join(", "), dateText(match.from),
       dateText(match.until, "it is ended"), match.state])));
   show(byId("rights"), tableOr("You have no right.", ["Feed", "From (UTC)", "Until (UTC)"],
     schedule.rights.map((right) => [right.feed === "*" ? "every feed" : right.feed,
       dateText(right.from, "no limit"), dateText(right.until, "no limit")])));
   const begun = schedule.matches.filter((match) => match.state !== "coming").reverse();
   const chosen = byId("match").selectedOptions[0]?.value;
-  show(byId("match"), begun.map(({ name }) => new Option(name, name)), new Option("A span of time", ""));
+  show(byId("match"), begun.map(({ name, title }) => new Option(title ?? name, name)), new Option("A span of time", ""));
   if (chosen !== undefined) byId("match").value = chosen;
   offerSpan();
 }

@@ -3,6 +3,7 @@
 import { element, lamp, table } from "./dom.js";
 import { answers, count, levelOf, missedText, ms, percent, readings, stateOf, valueOf } from "./readings.js";
 import { levelOfLine, remarkOn } from "./sites.js";
+import { withTitle } from "./titles.js";
 import { levelOfLeg } from "./tree.js";
 
 const megabytes = (bytes) => `${count(Math.round(bytes / 1e6))} MB`;
@@ -69,7 +70,7 @@ function legTable(node) {
   ]);
 }
 
-const title = (tag, subject, state) => element(`${tag}.title`, subject.name, element(`span.${levelOf(subject)}`, state));
+const title = (tag, subject, state) => element(`${tag}.title`, withTitle(subject.name), element(`span.${levelOf(subject)}`, state));
 
 const hostPanel = (node, hasTitle) => element("div",
   hasTitle && title("h3", node, stateOf(node)), facts(node),

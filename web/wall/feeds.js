@@ -4,6 +4,7 @@ import { element, lamp, titled } from "./dom.js";
 import { thumbnail } from "./monitors.js";
 import { alarmItem } from "./panels.js";
 import { alignmentOf, groupBy, levelOf, levelOfFeed, stateOf, troubleFirst, WORST_FIRST, worstOf } from "./readings.js";
+import { titleOf } from "./titles.js";
 import { byRegion } from "./sites.js";
 
 /** Of more sites than this, the table has only the worst. */
@@ -69,7 +70,7 @@ export function sitesByFeed(all, matches, isSought) {
   const channelOf = (name) => sitesOf.map((sites) => sites.get(name)?.channel).find((channel) => channel != null);
   const hasChannels = feeds.some(({ sites }) => sites.some(({ channel }) => channel != null));
   const channelCell = (channel) => element("td.name.channel", channel === "" ? "silent" : channel);
-  const row = ({ name }) => element("tr", element("td.name", name),
+  const row = ({ name }) => element("tr", element("td.name", titleOf(name)),
     feeds.map((feed, index) => element("td", sitesOf[index].has(name) && tile(feed, sitesOf[index].get(name)))),
     hasChannels && channelCell(channelOf(name)));
   const headings = () => [...feeds.map((feed) => titled(feed.feed, element("th", all.feeds.indexOf(feed) + 1))),

@@ -5,10 +5,12 @@ import { bannerBeforeKickOff, matchCards, matchHeading, matchIncidents, matchTab
 import { offerOrders } from "./operator.js";
 import { slateCards, SLATES, slatesHeading, slatesTable } from "./slates.js";
 import { alarmsOfSwitches, switchCards, switchHeading, switchTable } from "./switches.js";
+import { setTitles } from "./titles.js";
 
 /**
  * @typedef {{date: ?string, plan: ?import("./matches.js").Plan, matches: import("./matches.js").Match[],
- *   alarms: import("./matches.js").Alarm[], slates: import("./slates.js").Slate[], switches: import("./switches.js").Switch[]}} Board
+ *   alarms: import("./matches.js").Alarm[], slates: import("./slates.js").Slate[], switches: import("./switches.js").Switch[],
+ *   titles?: Record<string, string>}} Board
  */
 
 /** An answer's date is older than it seems by less than this. */
@@ -23,6 +25,8 @@ export class MatchDay {
   #opened = "";
   #dialog = /** @type {HTMLDialogElement} */ (byId("match"));
   #find = /** @type {HTMLInputElement} */ (byId("match-find"));
+  /** The entry of the log that the titles are as of. They are many, and seldom change. @type {?number} */
+  #titledAt = null;
   #ask;
   #feed;
 
@@ -72,10 +76,15 @@ export class MatchDay {
     /** @type {() => Record<string, string>} */
     const question = () => (this.#dialog.open ? { match: this.#opened, find: this.#find.value.trim() } : { match: "", find: "" });
     const asked = question();
-    const board = await this.#ask("matches.json", asked).catch(() => null);
+    const hasTitles = this.#titledAt !== null && this.#titledAt === this.#board.plan?.entry;
+    const board = await this.#ask("matches.json", hasTitles ? asked : { ...asked, titles: "" }).catch(() => null);
     byId("matches")?.classList.toggle("stale", board === null);
     if (!board || JSON.stringify(asked) !== JSON.stringify(question())) return;
     this.#board = board;
+    if (!hasTitles) {
+      setTitles(board.titles ?? {});
+      this.#titledAt = board.plan?.entry ?? null;
+    }
     const offset = Date.parse(board.date ?? "") - performance.now();
     // The freshest answer counts, so that the countdown never steps back.
     if (offset > this.#dateOffset || offset < this.#dateOffset - DATE_STEP_MS) this.#dateOffset = offset;

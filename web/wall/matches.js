@@ -2,6 +2,7 @@
 
 import { element, lamp, table, titled } from "./dom.js";
 import { count, counted, ms, stateOf, timeOfDay, troubleFirst } from "./readings.js";
+import { titleOf, withTitle } from "./titles.js";
 
 /**
  * @typedef {{name: string, heard_ms_ago: ?number, servers: ?number, round_trip_ms: ?number, jitter_ms: ?number,
@@ -70,7 +71,7 @@ function tally({ site_count, playing, ready, not_ready, at_risk, awaited, least_
 
 /** @type {(label: string, some: {name: string}[], total: number) => string} */
 export function firstNames(label, some, total) {
-  const names = some.slice(0, 3).map(({ name }) => name);
+  const names = some.slice(0, 3).map(({ name }) => titleOf(name));
   return names.length === 0 ? "" : `${label}: ${names.join(", ")}${total > names.length ? ` and ${count(total - names.length)} more` : ""}`;
 }
 
@@ -106,13 +107,13 @@ export function matchCards(matches, plan, now) {
   const current = troubleFirst(matches.filter(({ phase }) => phase !== "over"), (/** @type {Match} */ one) => levelOfMatch(one, now));
   return [opening("", card(levelOfPlan(plan), "The plan", `change ${plan.entry}`, [spread(plan), lackers(plan)])),
     ...current.map((match) =>
-      opening(match.name, card(levelOfMatch(match, now), match.name, countdown(match, now), [tally(match), worstSites(match)])))];
+      opening(match.name, card(levelOfMatch(match, now), titleOf(match.name), countdown(match, now), [tally(match), worstSites(match)])))];
 }
 
 /** The level, headline and subhead while no match is on. @type {(matches: Match[], now: number) => ?string[]} */
 export function bannerBeforeKickOff(matches, now) {
   const first = matches.find(({ phase }) => phase !== "over");
-  return first?.phase === "next" ? [levelOfMatch(first, now), `${first.name} begins ${countdown(first, now)}`, tally(first)] : null;
+  return first?.phase === "next" ? [levelOfMatch(first, now), `${titleOf(first.name)} begins ${countdown(first, now)}`, tally(first)] : null;
 }
 
 /** @type {(alarm: Alarm) => HTMLElement} */
@@ -137,13 +138,13 @@ export const title = (name, level, state) => element("h2.title", name, element(`
 function siteCells(site) {
   /** @type {(text: (host: Host) => string) => string} */
   const ofHosts = (text) => site.hosts.map((host) => (host.servers === null ? "–" : text(host))).join(" / ");
-  return [element("span", lamp(isDark(site) ? "error" : LEVELS[site.readiness]), site.name), site.region,
+  return [element("span", lamp(isDark(site) ? "error" : LEVELS[site.readiness]), withTitle(site.name)), site.region,
     stateOf({ state: site.state ?? site.readiness }), shareText(site.share_percent), ofHosts((host) => ms(host.round_trip_ms)),
     ofHosts((host) => ms(host.jitter_ms)), ofHosts((host) => `${host.loss_percent}%`), site.why];
 }
 
 /** @type {(match: Match, now: number) => HTMLElement[]} */
-export const matchHeading = (match, now) => [title(match.name, levelOfMatch(match, now), countdown(match, now)),
+export const matchHeading = (match, now) => [title(withTitle(match.name), levelOfMatch(match, now), countdown(match, now)),
   element("p.note", `From ${dateText(match.from)} UTC until ${match.until ? dateText(match.until) : "it is ended"}, on ${match.feeds.join(", ")}`),
   match.phase !== "over" && element("p", tally(match))];
 

@@ -2,6 +2,7 @@
 
 import { element, lamp, linkTo, titled } from "./dom.js";
 import { answers, count, groupBy, inOrder, levelOf, missedText, stateOf, troubleFirst } from "./readings.js";
+import { titleOf } from "./titles.js";
 
 export const levelOfLine = (line, node) =>
   (answers(node) && { alive: "good", dead: "warning" }[line.state]) || "idle";
@@ -31,7 +32,7 @@ export function siteTables(sites, status) {
     const hosts = hostsOf.get(site.name);
     const remark = remarkOn(site, hosts);
     return linkTo(site.name, element(`tr.${levelOf(site)}`,
-      element("td.name", site.name, remark && element("small", remark)),
+      element("td.name", titleOf(site.name), remark && element("small", remark)),
       element("td", hosts.map(hostMark)), element("td", `${count(site.outages)}×`), element("td", missedText(site))));
   };
   return byRegion(sites, () => ["Hosts", "Dark", "Missed"].map((words) => element("th", words)), row);

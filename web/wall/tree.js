@@ -5,6 +5,7 @@ import { thumbnail } from "./monitors.js";
 import {
   answers, count, counted, grade, groupBy, hasJustLost, levelOf, missedText, ms, percent, readings, stateOf, troubleFirst, valueOf, worstOf,
 } from "./readings.js";
+import { titleOf } from "./titles.js";
 import { lineBars } from "./sites.js";
 
 const COLUMNS = [readings.roundTrip, readings.loss, readings.spare, readings.lowest, readings.clock];
@@ -24,7 +25,7 @@ export function edgeTable(edges, status, { withParent = false } = {}) {
   const missed = (edge) => element(`td.${hasJustLost(edge) ? "warning" : ""}`, missedText(edge));
   const row = (edge) =>
     linkTo(edge.name, element("tr",
-      element("td.name", lamp(levelOf(edge)), edge.name, " ", lineBars(edge)),
+      element("td.name", lamp(levelOf(edge)), titleOf(edge.name), " ", lineBars(edge)),
       withParent && element("td.name", edge.parent?.name ?? "–"),
       cells(edge), missed(edge)));
   return element("table",

@@ -11,6 +11,7 @@ import { alarmItem, alarmList, figures } from "./panels.js";
 import { alignmentOf, count, levelOf, levelOfFeed, ranked, readings, timeOfDay } from "./readings.js";
 import { siteTables } from "./sites.js";
 import { lanes, Timeline } from "./timeline.js";
+import { titleOf } from "./titles.js";
 import { edgeTable, tree } from "./tree.js";
 import { trends } from "./trends.js";
 
@@ -49,7 +50,7 @@ const isExcerpt = ({ sites, totals }) => sites.length < totals.sites;
 const opened = () => new URLSearchParams(`name=${location.hash.slice(1)}`).get("name");
 const sought = () => byId("find").value.trim().toLowerCase();
 const isSought = (words) => words?.toLowerCase().includes(sought());
-const matches = ({ name, site, region, hosts = [] }) => [name, site, region, ...hosts].some(isSought);
+const matches = ({ name, site, region, hosts = [] }) => [name, site, titleOf(site ?? name), region, ...hosts].some(isSought);
 const isSoughtFeed = (name) => sought() !== "" && isSought(name);
 const soughtFeed = () => allFeeds?.feeds.find(({ feed }) => isSoughtFeed(feed));
 
@@ -259,7 +260,7 @@ async function openFound() {
   // An excerpt may not have it yet.
   if (status && isExcerpt(status)) await refreshStatus();
   const all = status ? [...status.sites, ...status.nodes] : [];
-  const found = all.find(({ name }) => name.toLowerCase() === sought()) ?? all.find(({ name, site }) => [name, site].some(isSought));
+  const found = all.find(({ name }) => name.toLowerCase() === sought()) ?? all.find(({ name, site }) => [name, site, titleOf(name)].some(isSought));
   if (sought() && found && !showsAllFeeds()) open(found.name);
   else if (soughtFeed()) byId("feeds").querySelectorAll("a")[1].click();
   else if (showsAllFeeds()) byId("sites").querySelector("a")?.focus();

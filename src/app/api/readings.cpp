@@ -28,6 +28,11 @@ HttpResponse dated(const InForce& state, const Json& body) {
   return json_response(all);
 }
 
+std::string title_of(const InForce& state, const std::string& name) {
+  const auto found = state.table().titles.find(name);
+  return found == state.table().titles.end() ? name : found->second;
+}
+
 /// Each match with those of its feeds that `shows`, if there are any.
 Json matches_json(const InForce& state, const auto& shows) {
   std::vector<Rights::Match> matches = state.table().matches;
@@ -40,7 +45,10 @@ Json matches_json(const InForce& state, const auto& shows) {
     const char* phase = match.period.contains(state.date) ? "on"
                         : state.date < match.period.from  ? "coming"
                                                           : "over";
-    list.push_back(with_period({{"name", match.name}, {"feeds", match.feeds}, {"state", phase}},
+    list.push_back(with_period({{"name", match.name},
+                                {"title", title_of(state, match.name)},
+                                {"feeds", match.feeds},
+                                {"state", phase}},
                                match.period));
   }
   return list;
@@ -222,8 +230,10 @@ HttpResponse site_schedule(const ApiCall& call) {
     return rights.contains(feed) &&
            std::ranges::any_of(rights.at(feed), std::bind_front(&Period::overlaps, time));
   };
-  return dated(*state,
-               {{"site", site}, {"matches", matches_json(*state, shows)}, {"rights", list}});
+  return dated(*state, {{"site", site},
+                        {"title", title_of(*state, site)},
+                        {"matches", matches_json(*state, shows)},
+                        {"rights", list}});
 }
 
 }  // namespace lockstep::api

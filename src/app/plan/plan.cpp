@@ -14,6 +14,7 @@
 #include "app/plan/names.h"
 #include "app/plan/plan_rights.h"
 #include "app/plan/plan_takers.h"
+#include "app/plan/titles.h"
 #include "core/host/messages.h"
 
 namespace lockstep {
@@ -160,6 +161,8 @@ class PlanReader {
     for (size_t host = 0; host < plan_.hosts.size(); ++host) choose_feeds(host, rights);
     if (plan_.rights) plan_.warnings = warn_of_unused(*plan_.rights, plan_);
     check_stray_regions();
+    if (const auto setting = top_.find("titles", R"({ final = "The final" })"))
+      plan_.titles = read_titles(*setting, plan_);
     top_.reject_unknown_keys();
     for (size_t host = 0; host < plan_.hosts.size(); ++host) write_file(host, rights);
     document_.throw_complaints();

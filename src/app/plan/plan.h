@@ -69,6 +69,8 @@ struct Plan {
   std::map<std::string, double> rates_bps;
   /// By site.
   std::map<std::string, std::string> opening_hours;
+  /// See Rights::titles.
+  std::map<std::string, std::string> titles;
   /// Those who get a key for the daily work.
   std::vector<std::string> operators;
   /// Without a table, every edge has every feed.

@@ -220,6 +220,7 @@ Rights table_to_sign(const Plan& plan) {
   table.feeds = plan.feeds;
   table.seal = plan.seal;
   table.opening_hours = plan.opening_hours;
+  table.titles = plan.titles;
   std::ranges::copy_if(plan.feeds, std::back_inserter(table.slates), [&](const std::string& feed) {
     return std::ranges::all_of(plan.hosts, [&](const PlannedHost& host) {
       return host.role != Role::kSource || !contains(host.feeds, feed) ||

@@ -457,6 +457,17 @@ TEST_F(PlanTest, RefusesOrPointsOutEverySlipInARegionThatHasRights) {
   }
 }
 
+TEST_F(PlanTest, TitlesAreOneLineForAKnownSiteOrMatch) {
+  text += "\n[titles]\noslo = \"São <b>Paulo\"\n";
+  run();
+  EXPECT_THAT(node("north").rights.read().value().rights().titles,
+              ElementsAre(testing::Pair("oslo", "São <b>Paulo")));
+  edit("<b>", "\\n");
+  EXPECT_THAT([&] { run(); }, refuses("one line"));
+  edit("oslo = \"São \\n", "olso = \"");
+  EXPECT_THAT([&] { run(); }, refuses("did you mean oslo"));
+}
+
 TEST_F(PlanTest, OpeningHoursAreTheSitesAndGoIntoTheTable) {
   edit("oslo = {", "oslo = { hours = '09:00-18:00 Europe/Oslo',");
   run();

@@ -289,6 +289,8 @@ Json MatchBoard::json(const Snapshots& feeds, const Query& query) {
   const BoardPage page(feeds, tournament);
   board["date"] = utc_text(tournament.date);
   board["plan"] = page.plan_json(tournament.decisions->position());
+  if (query.wants_titles && tournament.decisions->table())
+    board["titles"] = tournament.decisions->table()->titles;
   board["slates"] = page.slates_json();
   board["switches"] = switches_.json(feeds, query.match);
   for (const MatchOutlook& one : feeds.front()->outlook->matches)

@@ -17,6 +17,8 @@ class MatchBoard {
     std::string match;
     /// Of that match, only the sites with this in a name of theirs, a host's or their region's.
     std::string find;
+    /// There may be one for each site.
+    bool wants_titles = false;
   };
 
   /// It has no matches and no plan unless `feeds` are a source's.

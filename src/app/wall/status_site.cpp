@@ -159,7 +159,8 @@ HttpResponse StatusSite::answer(const HttpRequest& request, const Snapshots& fee
     return serve(request, "", now, [&] { return json_text(overview(feeds, own_only, *excerpt)); });
   }
   if (request.path == "/matches.json") {
-    const MatchBoard::Query query{request.parameter("match").value_or(""), excerpt->find};
+    const MatchBoard::Query query{request.parameter("match").value_or(""), excerpt->find,
+                                  request.parameter("titles").has_value()};
     return serve(request, "", now, [&] { return json_text(board_.json(feeds, query)); });
   }
   const Snapshot* feed = feed_for(request, feeds);

@@ -133,6 +133,7 @@ FactMap facts_of(const Rights& table) {
   for (const std::string& feed : table.slates) facts.set(fact::key(fact::kSlate, feed), true);
   for (const auto& [site, hours] : table.opening_hours)
     facts.set(fact::key(fact::kHours, site), hours);
+  for (const auto& [name, title] : table.titles) facts.set(fact::key(fact::kTitle, name), title);
   for (const Rights::Site& site : table.sites) set_list(facts, fact::kSite, site.name, site.nodes);
   for (const Rights::Group& group : table.groups)
     set_list(facts, fact::kGroup, group.name, group.members);
@@ -181,6 +182,9 @@ std::optional<Rights> table_in(const FactMap& facts) {
   });
   for (const auto& [key, value] : facts.under(fact::kSlate))
     table.slates.emplace_back(fact::word(key, 2));
+  for_each<std::string>(facts, fact::kTitle, [&](std::string name, std::string title) {
+    table.titles.emplace(std::move(name), std::move(title));
+  });
   for_each<std::string>(facts, fact::kHours, [&](std::string site, std::string hours) {
     table.opening_hours.emplace(std::move(site), std::move(hours));
   });

@@ -14,6 +14,7 @@
 //   table/match/MATCH          MatchFact, as it is planned
 //   table/grants/HOLDER        GrantsFact
 //   table/hours/SITE           its opening hours, as text
+//   table/title/NAME           what pages call that site or match
 //   table/seal                 Rights::seal
 //   pass/FEED                  only in the view of an edge with a right to the feed
 //   stamp                      TableStamp of the last change to the table
@@ -49,6 +50,7 @@ inline constexpr std::string_view kClock = "table/clock/";
 inline constexpr std::string_view kMatch = "table/match/";
 inline constexpr std::string_view kGrants = "table/grants/";
 inline constexpr std::string_view kHours = "table/hours/";
+inline constexpr std::string_view kTitle = "table/title/";
 inline constexpr std::string_view kSeal = "table/seal";
 inline constexpr std::string_view kPass = "pass/";
 inline constexpr std::string_view kStamp = "stamp";

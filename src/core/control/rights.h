@@ -156,6 +156,8 @@ struct Rights {
   std::optional<SecretSeed> seal;
   /// By site, as the plan words them. Only alarms go by them.
   std::map<std::string, std::string> opening_hours;
+  /// By the name of a site or match, what pages call it.
+  std::map<std::string, std::string> titles;
 
   /// What holds while no table has been signed.
   static Rights open_to_all();

@@ -91,6 +91,12 @@ bool puts_nothing_back(const FiledTable& file, const Rights& filed,
   return !history.empty();
 }
 
+std::string describe_labels(const Rights& running, const Rights& wanted) {
+  std::string lines = running.titles == wanted.titles ? "" : "  titles change\n";
+  if (running.opening_hours != wanted.opening_hours) lines += "  sites' opening hours change\n";
+  return lines;
+}
+
 }  // namespace
 
 std::string describe_rights_changes(const Rights& running, const Rights& wanted) {
@@ -164,7 +170,7 @@ std::string describe_plan_changes(const Rights& running, const Rights& wanted) {
                         !describe_changes(wanted, running).empty())) {
     lines = "  the hosts' groups, sites, regions, feeds, offsets or trusted clocks change\n";
   }
-  return lines;
+  return lines + describe_labels(running, wanted);
 }
 
 FileStanding standing_of_proposal(const FiledTable& file, const FactMap& in_force,
