@@ -24,7 +24,7 @@ integration_packages=(chromium iproute2 man-db nftables nginx-light openssl prom
   prometheus-alertmanager)
 # For the scripts in tests/cases.
 case_packages=(ethtool faketime gstreamer1.0-plugins-bad gstreamer1.0-plugins-ugly python3-numpy
-  python3-jsonschema tinyproxy-bin)
+  minisign python3-jsonschema tinyproxy-bin)
 # For packaging/test/boot.
 boot_packages=(e2fsprogs ffmpeg mmdebstrap qemu-system-x86)
 # clang-tidy passes over system headers from version 22 on, which makes it four times as fast.

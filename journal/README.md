@@ -166,6 +166,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 
 - [What the as-run record stores](as-run-record.md)
 - [What a site delivered, and when it is dark](sites.md)
+- [Signed statements](statements.md)
 - [One account, collected off the feed's thread](one-account.md)
 - [The account as a difference of sets](difference-of-sets.md)
 - [A source goes through the entries that it missed](missed-entries.md)

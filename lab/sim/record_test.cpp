@@ -9,6 +9,7 @@
 #include "app/record/as_run.h"
 #include "app/record/as_run_line.h"
 #include "app/record/recorded_match.h"
+#include "app/statement/blame.h"
 #include "lab/sim/test_seeds.h"
 #include "lab/sim/test_tournament.h"
 
@@ -111,6 +112,41 @@ void expect_exact(const Tournament& world) {
   }
 }
 
+/// Whether a server or the encoder had trouble in this time, or shortly before it.
+bool may_be_ours(const Tournament& world, const std::string& site, const Tournament::Spell& time) {
+  const Span dates = world.span({time.from - 3s, time.to + 1s});
+  const auto is_unmade = [&](const Tournament::Fate& frame) {
+    return !frame.is_made && frame.capture >= dates.from && frame.capture < dates.to;
+  };
+  return std::ranges::any_of(world.fates(site), is_unmade) ||
+         std::ranges::any_of(world.machines(), [&](const Tournament::Machine& one) {
+           return one.role != Role::kEdge && one.troubles.meets({time.from - 5s, time.to + 2s});
+         });
+}
+
+/// A statement blames nobody who had no trouble then.
+void expect_fair_blame(const Tournament& world) {
+  for (const SiteReport& report : report_of(world, {{Role::kSource}})) {
+    Airtime airtime;
+    for (const Tournament::Machine& machine : world.machines()) {
+      if (machine.role != Role::kSource) continue;
+      for (const NodeEntry& named : machine.disk.as_run.value()) airtime.add(named, report.site);
+    }
+    for (const BlamedGap& gap : blame_gaps(report, airtime.times())) {
+      const Tournament::Spell time{gap.span.from - world.span().from,
+                                   gap.span.to - world.span().from};
+      SCOPED_TRACE(fmt::format("{} from {:.1f} to {:.1f}: {}", report.site, to_seconds(time.from),
+                               to_seconds(time.to), gap.cause));
+      const auto is_in_order = [&](const Tournament::Machine& one) {
+        return one.site == report.site && !one.troubles.meets({time.from - 1s, time.to + 2s});
+      };
+      EXPECT_TRUE(gap.blame != Blame::kOurs || may_be_ours(world, report.site, time));
+      EXPECT_TRUE(gap.blame != Blame::kTheirs ||
+                  std::ranges::none_of(world.machines(), is_in_order));
+    }
+  }
+}
+
 void expect_true_colours(const Tournament& world) {
   for (const auto& [at, source, assessment] : world.looks()) {
     SCOPED_TRACE(fmt::format("wall by {} at {:.0f} s: {}; {}", source, to_seconds(at),
@@ -155,6 +191,7 @@ void expect_true(int seed) {
   expect_true(world, report_of(world, {{Role::kSource, Role::kEdge}}), "all");
   expect_exact(world);
   expect_true_colours(world);
+  expect_fair_blame(world);
   for (const Tournament::Machine& source : world.machines()) {
     if (source.role != Role::kSource) continue;
     expect_true(world, report_of(world, {{Role::kSource}}, source.name), source.name);

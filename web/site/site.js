@@ -149,6 +149,20 @@ async function askForReport(event) {
   }
 }
 
+/** The three files are made together, since a signature fits only the statement that it was made for. */
+async function askForStatement() {
+  const place = byId("statement-files");
+  place.replaceChildren("Reading the record…");
+  try {
+    const { json, html, minisig } = await (await call("statement?format=bundle")).json();
+    const link = (text, download) =>
+      Object.assign(element("a", download), { href: URL.createObjectURL(new Blob([text], { type: "application/octet-stream" })), download });
+    place.replaceChildren("Save ", link(html, `${site}.html`), ", ", link(json, `${site}.json`), " and ", link(minisig, `${site}.json.minisig`));
+  } catch (error) {
+    place.replaceChildren(`No statement: ${error.message}.`);
+  }
+}
+
 async function refreshStatus() {
   const askedAt = Date.now();
   const status = await read("site-status");
@@ -195,6 +209,7 @@ byId("entrance").onsubmit = (event) => {
 byId("leave").onclick = () => leave();
 byId("match").onchange = offerSpan;
 byId("asking").onsubmit = askForReport;
+byId("statement").onclick = askForStatement;
 byId("from").value = `${new Date().toISOString().slice(0, 10)}T00:00`;
 if (sessionStorage.getItem("token")) enter();
 else if (sessionStorage.getItem("left")) byId("trouble").textContent = `Signed out: ${sessionStorage.getItem("left")}.`;

@@ -103,3 +103,13 @@ await scene("nor does one with time that nobody saw", {
   await waitForText(page, "#report", "sealed");
   assert.match(await page.textContent("#report"), /nobody saw whether 9.0 s.*No other gap/);
 });
+
+await scene("a statement's three files are saved as they were signed", {
+  "site-status": PLAYING, statement: { json: '{ "a": 1.0 }\n', html: "<p>", minisig: "sig" },
+}, async (page) => {
+  await waitForText(page, "#matches", "final");
+  await page.click("#statement");
+  const [saved] = await Promise.all([page.waitForEvent("download"), page.click("a[download='oslo.json']")]);
+  assert.equal(await readFile(await saved.path(), "utf8"), '{ "a": 1.0 }\n');
+  assert.match(await page.textContent("#statement-files"), /oslo.html.*oslo.json.minisig/);
+});

@@ -69,6 +69,13 @@ const std::vector<ApiEndpoint> kEndpoints{
       {"format", &kText, "JSON by default; or CSV with a row for each site, gap or output", false,
        {"json", "csv", "gaps-csv", "outputs-csv"}}},
      show_report, "Report"},
+    {"GET", "statement", kAnyToken, "Sign what one site got, and whose fault each gap was",
+     {kSite, {"match", &kName, "This match alone, and not all"},
+      {"from", &kDate, "The first capture time, for a span in place of the matches"},
+      {"to", &kDate, "The capture time at which to stop"},
+      {"format", &kText, "The signed JSON by default; or a bundle of it, its page and its minisig",
+       false, {"json", "bundle"}}},
+     show_statement, "Statement"},
 
     {"GET", "status", kOperator, "Show every feed, with its alarms and sites",
      {}, show_status, "Status"},

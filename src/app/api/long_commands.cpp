@@ -36,11 +36,11 @@ CommandResult run_in_turn(const ApiCall& call, Words words) {
   return run_own_command(std::move(words), call.is_awaited);
 }
 
-Words report_words(const ApiCall& call) {
+/// For a command that reads the record.
+Words words_for_span(const ApiCall& call, const char* command) {
   const ApiSettings& settings = call.backend.settings;
   require_setting(settings.records, "records");
-  Words words{"report", "--key=" + settings.key.string()};
-  words.insert(words.end(), settings.records.begin(), settings.records.end());
+  Words words{command, "--key=" + settings.key.string()};
   for (const char* name : {"from", "to"}) {
     call.refuse_both("match", name);
     if (const auto date = call.date(name))
@@ -51,6 +51,13 @@ Words report_words(const ApiCall& call) {
   for (const char* name : {"match", "feed"}) {
     if (call.given.contains(name)) words.push_back(fmt::format("--{}={}", name, call.text(name)));
   }
+  return words;
+}
+
+Words report_words(const ApiCall& call) {
+  const std::vector<fs::path>& records = call.backend.settings.records;
+  Words words = words_for_span(call, "report");
+  words.insert(words.end(), records.begin(), records.end());
   if (const std::string site = site_in(call); !site.empty())
     words.push_back((call.token.role == TokenRole::kSite ? "--for-site=" : "--site=") + site);
   const std::string format = call.given.value("format", "json");
@@ -176,6 +183,25 @@ HttpResponse show_report(const ApiCall& call) {
   throw ApiFailure(kRefused, sees_all
                                  ? result.complaint
                                  : "the record has been edited, so a report would prove nothing");
+}
+
+HttpResponse show_statement(const ApiCall& call) {
+  const ApiSettings& settings = call.backend.settings;
+  require_feed(call.token, "");
+  const std::string site = required_site_in(call);
+  require_setting(settings.node, "node");
+  Words words = words_for_span(call, "statement");
+  words.insert(words.end(), {settings.node, "--bundle", "--site=" + site});
+  for (const fs::path& record : settings.records) words.push_back("--record=" + record.string());
+  CommandResult result = run_in_turn(call, std::move(words));
+  if (result.code != 0) {
+    throw ApiFailure(kNotFound, call.token.role != TokenRole::kSite
+                                    ? result.complaint
+                                    : "the record bears out no such statement for this token");
+  }
+  if (call.given.value("format", "json") == "json")
+    result.output = Json::parse(result.output).at("json").get<std::string>();
+  return {200, "application/json", std::move(result.output)};
 }
 
 HttpResponse examine_node(const char* command, const ApiCall& call) {

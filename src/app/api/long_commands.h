@@ -7,6 +7,7 @@
 namespace lockstep::api {
 
 HttpResponse show_report(const ApiCall& call);
+HttpResponse show_statement(const ApiCall& call);
 /// Runs `doctor` or `check` on the node beside the API.
 HttpResponse examine_node(const char* command, const ApiCall& call);
 HttpResponse show_plan(const ApiCall& call);

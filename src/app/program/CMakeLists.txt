@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 lockstep_module(app lockstep_api lockstep_apply lockstep_channel lockstep_config lockstep_console lockstep_doctor lockstep_fleet lockstep_node lockstep_wall
-                lockstep_plan lockstep_upgrade CLI11::CLI11 nlohmann_json::nlohmann_json)
+                lockstep_plan lockstep_statement lockstep_upgrade CLI11::CLI11 nlohmann_json::nlohmann_json)
 target_compile_definitions(lockstep_app PUBLIC LOCKSTEP_VERSION="${PROJECT_VERSION}")
 
 add_executable(lockstep main.cpp)

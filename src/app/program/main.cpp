@@ -14,6 +14,7 @@
 #include "app/program/log.h"
 #include "app/program/node_commands.h"
 #include "app/record/report_command.h"
+#include "app/statement/commands.h"
 #include "app/status/status_command.h"
 
 int main(int argc, char** argv) {
@@ -33,6 +34,7 @@ int main(int argc, char** argv) {
   lockstep::add_key_commands(app);
   lockstep::add_status_command(app);
   lockstep::add_report_command(app);
+  lockstep::add_statement_commands(app);
   lockstep::add_control_commands(app);
   lockstep::add_api_commands(app, [] { return std::make_unique<lockstep::Log>(STDERR_FILENO); });
   try {

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "app/record/json.h"
 #include "core/base/taker_name.h"
 #include "core/base/utc_text.h"
 
@@ -175,32 +174,6 @@ Json host_json(const Report& report, const HostReport& host) {
   return row;
 }
 
-Json whole_json(const Report& report) {
-  Json rows = Json::array();
-  for (const SiteReport& site : report.sites) {
-    Json& row = rows.emplace_back(
-        with_account(report, {{"site", site.site}, {"feed", site.feed}}, site.account));
-    if (report.match_length) {
-      const std::optional<double> share = availability_percent(report, site.account);
-      row["availability_percent"] = share ? Json(*share) : Json();
-    }
-    if (!played_means(site).empty()) row["played_means"] = played_means(site);
-    SupplyFigures supply;
-    Json hosts = Json::array();
-    for (const HostReport& host : site.hosts) {
-      supply.add(host.supply);
-      hosts.push_back(host_json(report, host));
-    }
-    row.update(supply_json(supply));
-    row["hosts"] = std::move(hosts);
-  }
-  return {{"version", 1},
-          {"record", proof_name(report.record.proof)},
-          {"sealed_by", report.record.signers},
-          {"remarks", report.record.remarks},
-          {"sites", std::move(rows)}};
-}
-
 }  // namespace
 
 std::string sites_csv(const Report& report) {
@@ -252,7 +225,35 @@ std::string gaps_csv(const Report& report) {
   return csv;
 }
 
-std::string report_json(const Report& report) { return json_text(whole_json(report), 2) + '\n'; }
+Json whole_report_json(const Report& report) {
+  Json rows = Json::array();
+  for (const SiteReport& site : report.sites) {
+    Json& row = rows.emplace_back(
+        with_account(report, {{"site", site.site}, {"feed", site.feed}}, site.account));
+    if (report.match_length) {
+      const std::optional<double> share = availability_percent(report, site.account);
+      row["availability_percent"] = share ? Json(*share) : Json();
+    }
+    if (!played_means(site).empty()) row["played_means"] = played_means(site);
+    SupplyFigures supply;
+    Json hosts = Json::array();
+    for (const HostReport& host : site.hosts) {
+      supply.add(host.supply);
+      hosts.push_back(host_json(report, host));
+    }
+    row.update(supply_json(supply));
+    row["hosts"] = std::move(hosts);
+  }
+  return {{"version", 1},
+          {"record", proof_name(report.record.proof)},
+          {"sealed_by", report.record.signers},
+          {"remarks", report.record.remarks},
+          {"sites", std::move(rows)}};
+}
+
+std::string report_json(const Report& report) {
+  return json_text(whole_report_json(report), 2) + '\n';
+}
 
 std::string matches_csv(const std::vector<Report>& reports, std::string (*csv)(const Report&)) {
   std::string all;
@@ -266,7 +267,7 @@ std::string matches_csv(const std::vector<Report>& reports, std::string (*csv)(c
 std::string matches_json(const std::vector<Report>& reports) {
   Json matches = Json::array();
   for (const Report& report : reports)
-    matches.emplace_back(Json{{"match", report.match}}).update(whole_json(report));
+    matches.emplace_back(Json{{"match", report.match}}).update(whole_report_json(report));
   return json_text({{"version", 1}, {"matches", std::move(matches)}}, 2) + '\n';
 }
 

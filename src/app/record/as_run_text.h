@@ -4,6 +4,7 @@
 
 #include "app/record/as_run.h"
 #include "app/record/as_run_reader.h"
+#include "app/record/json.h"
 
 namespace lockstep {
 
@@ -14,6 +15,11 @@ struct Report {
   std::optional<Duration> match_length;
   /// Its name, if the report is one of several.
   std::string match;
+  Span span;
+  /// The span is over, and its last entries have had time to come.
+  bool is_final = false;
+  /// Another match's report has some of its time too.
+  bool shares_time = false;
 };
 
 /// A row for each site.
@@ -22,6 +28,7 @@ std::string sites_csv(const Report& report);
 std::string outputs_csv(const Report& report);
 /// A row for each of a site's gaps.
 std::string gaps_csv(const Report& report);
+Json whole_report_json(const Report& report);
 std::string report_json(const Report& report);
 
 /// The rows that `csv` gives for each match, under one heading and with the match's name last.

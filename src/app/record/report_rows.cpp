@@ -39,7 +39,7 @@ std::vector<std::string> ReportRows::remarks(const std::vector<SiteReport>& site
   std::vector<std::string> all;
   for (const auto& [end, run] : runs_)
     std::ranges::move(run.remarks(sites), std::back_inserter(all));
-  if (match_ && now_ < match_->period.until + (2 * kEntryPeriod))
+  if (match_ && !is_all_recorded())
     all.emplace_back(
         "The match is not over, or not yet all recorded; the rest counts as not played.");
   return all;

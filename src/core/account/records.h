@@ -14,6 +14,10 @@ inline constexpr std::string_view kWithProcess = "with the process";
 
 /// The cause of a gap whose frames the edge had on time.
 inline constexpr std::string_view kNoOutputTookIt = "no output took it";
+/// The usual cause of an output's gap.
+inline constexpr std::string_view kOutputFailed = "the output was blocked or broken";
+/// Its cause if the last receiver hung up on a working stream, and nobody has called since.
+inline constexpr std::string_view kReceiverLeft = "its receiver had hung up";
 /// The cause of a gap whose frames may have reached the decoder, or may not have been wanted.
 inline constexpr std::string_view kFateUnknown = "their fate is unknown";
 /// The subject of played frames that were only on offer to viewers, none of whom was there.

@@ -35,6 +35,8 @@ struct FrameFate {
   /// It is neither played nor missed. If it was `taken`, nothing shows a fault: its receiver tells
   /// of no loss, or its channel may have had no use for it. Otherwise it was not confirmed in time.
   bool is_unknown = false;
+  /// It was dropped since the last receiver had hung up by itself, and nobody had called since.
+  bool receiver_had_left = false;
 };
 
 /// What a sender knows of the way to its SRT or RIST receivers. It cannot know what they gave up.

@@ -14,13 +14,13 @@ constexpr Duration kLongestWait = 5s;
 }  // namespace
 
 void Confirmations::add(LocalTime now, const FrameLabel& frame, Duration holds_for,
-                        LocalTime played_at) {
+                        LocalTime played_at, bool receiver_had_left) {
   if (sent_.size() == kMaxUnreadDeliveries) return;
   // A receiver that calls later is not sent this one.
   const LocalTime lost_at =
       heard_at_ ? now + std::min(holds_for + kTimeToAnswer, kLongestWait) : kLongAgo;
   sent_.push_back({frame, now, lost_at, played_at, false, std::exchange(is_next_given_up_, false),
-                   !tells_of_loss_});
+                   !tells_of_loss_, receiver_had_left});
   // A group need not answer.
   if (heard_at_ == kNever) mark_answered(now);
 }
@@ -63,7 +63,8 @@ void Confirmations::settle(LocalTime now, bool has_ended, std::vector<FrameFate>
     const bool may_have_played = sent.is_answered && now >= sent.played_at;
     fates.push_back({.frame = sent.frame,
                      .taken = may_have_played && !sent.is_given_up,
-                     .is_unknown = may_have_played && (sent.is_given_up || sent.is_unwitnessed)});
+                     .is_unknown = may_have_played && (sent.is_given_up || sent.is_unwitnessed),
+                     .receiver_had_left = sent.receiver_had_left});
   }
 }
 

@@ -16,8 +16,9 @@ class Confirmations {
   /// `heard_at` is when a receiver last answered. Without it, none is there.
   void note_receiver(LocalTime now, std::optional<LocalTime> heard_at);
   /// The frame has left, and is of use to a receiver for `holds_for`. Until `played_at`, hanging up
-  /// would take it back.
-  void add(LocalTime now, const FrameLabel& frame, Duration holds_for, LocalTime played_at);
+  /// would take it back. The last is as in FrameFate.
+  void add(LocalTime now, const FrameLabel& frame, Duration holds_for, LocalTime played_at,
+           bool receiver_had_left = false);
   /// Whatever its receivers answer, they may lack some of the frame that was leaving at `sent_at`.
   void note_given_up(LocalTime sent_at);
   /// Whether some receiver would tell of a loss in the frames that leave from now on.
@@ -39,6 +40,7 @@ class Confirmations {
     bool is_answered = false;
     bool is_given_up = false;
     bool is_unwitnessed = false;
+    bool receiver_had_left = false;
   };
 
   void mark_answered(LocalTime until);

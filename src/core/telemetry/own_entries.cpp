@@ -238,9 +238,10 @@ void OwnEntries::note_waiting(const NodeStatus& status) {
 }
 
 void OwnEntries::log_fate(RunLog& output, const FrameFate& fate) {
-  const auto& [frame, taken, is_late, is_unknown] = fate;
+  const auto& [frame, taken, is_late, is_unknown, receiver_had_left] = fate;
   if (is_unknown) return output.add_gap(now_, gap_of(frame, kFateUnknown));
-  if (!taken && !is_late) return output.add_gap(now_, gap_of(frame, kOutputFailed));
+  if (!taken && !is_late)
+    return output.add_gap(now_, gap_of(frame, receiver_had_left ? kReceiverLeft : kOutputFailed));
   output.add_played(now_, frame, clock_error_, is_late ? kWrittenLate : "");
   if (!is_late || !late_frames_.emplace(frame.epoch, frame.number).second) return;
   written_late_.add_played(now_, frame, clock_error_, kWrittenLate);

@@ -19,7 +19,6 @@
 
 namespace lockstep {
 
-inline constexpr std::string_view kOutputFailed = "the output was blocked or broken";
 /// No receiver holds a frame for longer before it plays it.
 inline constexpr Duration kLongestHeld = 70s;
 

@@ -84,7 +84,20 @@ class SrtPort {
  private:
   void announce(const Worker::Health& health) {
     if (std::exchange(health_, health) == health) return;
-    for (const auto& [stream, listener] : listeners_) tell(*listener, /*is_news=*/true);
+    for (const auto& [stream, listener] : listeners_) {
+      listener->was_left_ = false;
+      tell(*listener, /*is_news=*/true);
+    }
+  }
+
+  /// A taker may call again for any of its streams.
+  void note_call(const SrtScreen::Stream& called) {
+    if (!called) return;
+    const std::lock_guard lock(ports_mutex);
+    for (const auto& [stream, listener] : listeners_) {
+      if (stream == called || (!stream->site.empty() && stream->site == called->site))
+        listener->was_left_ = false;
+    }
   }
 
   void run() {
@@ -120,6 +133,7 @@ class SrtPort {
   /// Leaves the caller where it is if nobody takes it.
   void pass_on(SrtSocket& caller) {
     const SrtScreen::Stream stream = screen_.seat(caller);
+    note_call(stream);
     const std::lock_guard lock(ports_mutex);
     const auto found = listeners_.find(stream);
     if (found == listeners_.end()) return;
@@ -131,6 +145,7 @@ class SrtPort {
 
   void log(const SrtScreen::Refusal& refusal) {
     const auto& [from, stream, reason] = refusal;
+    note_call(stream);
     warn(stream, fmt::format("refused {}: {}", from.to_string(), reason),
          fmt::format("{} {} {}", Address{from.ip}.to_string(), stream ? stream->stream_id : "",
                      reason));
@@ -177,6 +192,7 @@ SrtListener::~SrtListener() { close(); }
 std::optional<SrtSocket> SrtListener::accept() {
   const std::lock_guard lock(ports_mutex);
   if (callers_.empty()) return std::nullopt;
+  was_left_ = false;
   SrtSocket caller = std::move(callers_.front());
   callers_.pop_front();
   return caller;

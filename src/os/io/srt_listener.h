@@ -4,6 +4,7 @@
 // what belongs to it, share its sockets and one thread. That thread gives each caller to the
 // listener whose stream id it named, and whose passphrase it has shown.
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -30,6 +31,11 @@ class SrtListener {
   /// Asks its worker to hang up on those who are connected now. They may call again.
   void dismiss();
   bool take_dismissal();
+  /// Its last receiver has hung up on a working stream.
+  void note_left() { was_left_ = true; }
+  /// Whether that is so, and since then the port has worked and its taker has not called, even in
+  /// vain. A statement blames the taker by this. It takes no lock.
+  [[nodiscard]] bool was_left() const { return was_left_; }
   /// Starts the port's thread if the host refused that before.
   void review();
   /// It takes no more callers, and the port closes with its last listener.
@@ -43,6 +49,7 @@ class SrtListener {
   SrtScreen::Stream stream_;
   Worker& worker_;
   std::shared_ptr<SrtPort> port_;
+  std::atomic<bool> was_left_ = false;
   // These need the port's lock.
   std::deque<SrtSocket> callers_;
   bool is_resting_ = true;

@@ -21,6 +21,9 @@ namespace {
 constexpr Duration kTimeToRead = 30ms;
 /// So that the last frames are seen to have played while the receiver was still there.
 constexpr Duration kDismissalSlack = 100ms;
+/// A connection that ends so soon after an answer was ended by its receiver. One that fails does so
+/// only after a longer silence.
+constexpr Duration kJustAnswered = 500ms;
 constexpr std::int64_t kPacketsToJudge = 200;
 /// libsrt forgets a packet after this or the latency, as if it had been acknowledged.
 constexpr Duration kLeastKept = 1s;
@@ -137,7 +140,14 @@ class SrtWriter : public OutputWriter {
         receiver.socket.peer().to_string()));
   }
 
-  void drop_if(const auto& is_gone) { has_changed_ |= receivers_.remove_if(is_gone) > 0; }
+  void drop_if(const auto& is_gone) {
+    if (receivers_.remove_if(is_gone) == 0) return;
+    has_changed_ = true;
+    const LocalTime lately = local_now() - kJustAnswered;
+    const bool is_our_doing = hung_up_at_ > lately || hang_up_at_ != kNever;
+    if (listener_ != nullptr && receivers_.empty() && confirmed_at_ > lately && !is_our_doing)
+      listener_->note_left();
+  }
 
   /// How many receivers would ask for what they lack.
   [[nodiscard]] size_t witnesses() const {
@@ -250,6 +260,7 @@ class SrtWriter : public OutputWriter {
   /// Returns false, as send_to() then does.
   bool hang_up_on(const Receiver& receiver) {
     worker_.warn("hung up on " + receiver.socket.peer().to_string() + ", which does not keep up");
+    hung_up_at_ = local_now();
     return false;
   }
 
@@ -259,6 +270,8 @@ class SrtWriter : public OutputWriter {
   /// Null for a caller.
   SrtListener* listener_;
   LocalTime hang_up_at_ = kNever;
+  /// On one that did not keep up.
+  LocalTime hung_up_at_ = kLongAgo;
   std::list<Receiver> receivers_;
   /// Since the worker was last told who they are.
   bool has_changed_ = false;

@@ -140,6 +140,8 @@ get("schedule", site="oslo")
 get("report", match="final", site="oslo", feed="north")
 for form in request_schema(operations["get", "report"])["properties"]["format"]["enum"]:
     get("report", format=form, to=soon, **{"from": date(time.time() - 600)})
+get("statement", site="oslo", match="final")
+get("statement", site="oslo", format="bundle", to=soon, **{"from": date(time.time() - 600)})
 post("rights", file=Path("desk/by-hand.rights").read_text(), force=True)
 must("ban", "127.0.0.1:7000", "east", "--key", "desk/ann.operator-key")
 must("keys", "revoke", "desk/cup.admitting-key", "ann")

@@ -25,7 +25,7 @@ await_that("both sites were on record", lambda: len(call(admin, "report")[1].get
 for path in "site-status", "schedule", "report", "report?match=final", "report?format=csv", "report?format=outputs-csv":
     answer = json.dumps(expect(200, oslo, path))
     require("oslo" in answer and not any(other in answer for other in ("rome", "south", "semi")), f"oslo's {path} is {answer}")
-for path in "site-status", "schedule", "report":
+for path in "site-status", "schedule", "report", "statement":
     expect(403, oslo, f"{path}?site=rome")
     expect(400, oslo, f"{path}?site=oslo&site=rome")
 refusals = {json.dumps(expect(404, oslo, f"report?{query}")) for query in ("match=semi", "match=none", "feed=south", "feed=none")}
@@ -35,7 +35,7 @@ expect(200, admin, "ban", {"relay": "west", "feed": "south"})
 for path in "status", "feed-status?feed=north", "matches", "rights", "controls", "report?match=final", "schedule?site=rome", "site-status?site=rome":
     answer = json.dumps(expect(200, north, path))
     require("south" not in answer and "semi" not in answer, f"north's {path} is {answer}")
-for path in "feed-status?feed=south", "report", "report?feed=south", "report?match=semi", "report?match=both", "history":
+for path in "feed-status?feed=south", "report", "report?feed=south", "report?match=semi", "report?match=both", "history", "statement?site=oslo":
     expect(403, north, path)
 last = expect(200, admin, "grant", {"what": ["both"], "to": ["oslo"]})["entry"]
 for path, body in [("off-air", {}), ("off-air", {"feed": "south"}), ("unban", {"relay": "west"}), ("end", {"match": "semi"}),

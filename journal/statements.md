@@ -1,0 +1,38 @@
+# Signed statements
+
+## The problem
+
+Tried as a host broadcaster would, 0.4.0's report said `sealed` and had no signature that a taker could check. It assigned no fault: a hub's upgrade and an absent receiver both read `no output took it`. It had no total for a tournament.
+
+## The figures
+
+A statement copies the report's own rows, so there is one account and not two. Only the blame and the total are new.
+
+## Blame
+
+The first idea was a table from each cause to a side. Reading how causes arise showed that it would give false statements:
+
+| cause | why it proves less than it says | rule |
+| --- | --- | --- |
+| `this host woke too late` | For up to 10 s after a freeze, an edge gives it for whatever is missing | `theirs` only if the outage has no other cause, the frames have numbers, and the feed was on air |
+| `the source restarted or changed` | An edge that was cut off across a takeover gives it for the whole outage | `ours` only if it is short, and other sites did not play on |
+| `cut off from the feed` | The site's line, our relay or the internet | `unknown`, unless no source was on air. That other sites played proves nothing: our relay may have refused this one |
+| `no output took it` | An absent receiver, our upgrade, our firewall, a selection that waits for tables | `theirs` only after an orderly hang-up, which is one new cause in the record |
+
+A receiver that never calls is left `unknown`, though it is usually the taker's doing. A hub cannot tell that from its own firewall.
+
+With two hosts, the evidence that counts is that of the host which was playing until the outage began. Otherwise a receiver that once left one hub for the other would be blamed when the other died.
+
+One case errs against the broadcaster. A killed source loses its last 10 s of record, so a lone site that was cut off in just that time is told `ours`.
+
+The random worlds of `lab/sim/record_test.cpp` now also check that nobody is blamed who had no trouble at that time. In 200 of them it found no such case among 443 gaps: 343 `ours`, 21 `theirs` and 79 `unknown`. They have no hubs, whose rules have only unit tests and a case on real processes.
+
+## The signature
+
+| option | for | against |
+| --- | --- | --- |
+| only minisign's separate file | one format | a statement that is passed on without it cannot be checked |
+| a signature of canonical JSON, inside it | survives reformatting | white space could change unnoticed, and minisign cannot check it |
+| **both: the file's exact bytes, signed inside it and beside it** | any changed byte fails | two signatures |
+
+The key is derived from the secret that a set's sources share. A node's own key would differ between the two sources and change at each renewal, so no contract could name it. The price is that a revoked source still knows it.

@@ -1,0 +1,1 @@
+lockstep_module(statement lockstep_record PkgConfig::sodium)

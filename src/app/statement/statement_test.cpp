@@ -1,0 +1,175 @@
+// lab/sim/record_test.cpp holds the blame for sites with edges against the faults of random worlds.
+
+#include "app/statement/statement.h"
+
+#include <gmock/gmock.h>
+
+#include "app/statement/signature.h"
+
+namespace lockstep {
+namespace {
+
+using enum Blame;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr UtcTime kKickOff{1'800'000'000s};
+
+Span at(Duration from, Duration to) { return {kKickOff + from, kKickOff + to}; }
+
+lockstep::Run gap(Duration from, Duration to, std::string_view cause) {
+  return {.span = at(from, to),
+          .frames = static_cast<std::uint64_t>((to - from) / 40ms),
+          .is_missed = true,
+          .cause = std::string(cause)};
+}
+
+lockstep::Run gap(Duration from, Duration to, Cause cause) {
+  return gap(from, to, to_string(cause));
+}
+
+const Airtime::Times kAllOnAir{.on_air = at(0s, 100s), .played_elsewhere = at(0s, 100s)};
+
+HostReport hub(const std::string& name, const Runs& gaps, const Runs& of_output = {}) {
+  return {name, {.gaps = gaps}, {{"srt://:9000", {.gaps = of_output.empty() ? gaps : of_output}}}};
+}
+
+/// The site lacks what its first host lacks.
+std::vector<Blame> blames(const std::vector<HostReport>& hosts,
+                          const Airtime::Times& feed = kAllOnAir) {
+  std::vector<Blame> all;
+  for (const BlamedGap& one : blame_gaps({.account = hosts[0].account, .hosts = hosts}, feed))
+    all.push_back(one.blame);
+  return all;
+}
+
+const HostReport kNeverCalled = hub("tv2@b", {gap(0s, 100s, kNoOutputTookIt)});
+
+TEST(Blame, ALineThatFailsIsOursOnlyAtOurHub) {
+  const Runs cut{gap(10s, 20s, Cause::kCutOff)};
+  EXPECT_THAT(blames({{"oslo", {.gaps = cut}}}), ElementsAre(kUnknown));
+  EXPECT_THAT(blames({{"oslo", {.gaps = cut}}}, {.unmade = at(10s, 20s)}), ElementsAre(kOurs));
+  EXPECT_THAT(blames({hub("tv2@a", cut)}), ElementsAre(kOurs));
+  EXPECT_THAT(blames({hub("tv2@a", cut), kNeverCalled}), ElementsAre(kOurs));
+}
+
+TEST(Blame, AStallIsTheirsOnlyIfNothingElseFailed) {
+  const lockstep::Run late = gap(10s, 12s, Cause::kTooLate);
+  EXPECT_THAT(blames({{"oslo", {.gaps = {late}}}}), ElementsAre(kTheirs));
+  EXPECT_THAT(blames({{"oslo", {.gaps = {late}}}}, {}), ElementsAre(kUnknown));
+  EXPECT_THAT(blames({{"oslo", {.gaps = {late, gap(12s, 20s, Cause::kCutOff)}}}}),
+              ElementsAre(kUnknown, kUnknown));
+  EXPECT_THAT(blames({{"a", {.gaps = {late}}}, {"b", {.gaps = {gap(0s, 20s, Cause::kCutOff)}}}}),
+              ElementsAre(kUnknown));
+  EXPECT_THAT(blames({hub("tv2@a", {late})}), ElementsAre(kOurs));
+}
+
+TEST(Blame, AnAbsentReceiverIsTheirsOnlyIfItHungUp) {
+  const Runs dark{gap(10s, 20s, kNoOutputTookIt)};
+  const HostReport left =
+      hub("tv2@a", dark, {gap(10s, 10120ms, kOutputFailed), gap(10120ms, 20s, kReceiverLeft)});
+  EXPECT_THAT(blames({left}), ElementsAre(kTheirs));
+  EXPECT_THAT(blames({left, kNeverCalled}), ElementsAre(kTheirs));
+  EXPECT_THAT(blames({hub("tv2@a", dark, {gap(10s, 20s, kOutputFailed)})}), ElementsAre(kUnknown));
+  EXPECT_THAT(blames({left, {"tv2@b", {.unrecorded_spans = at(5s, 30s)}}}), ElementsAre(kUnknown))
+      << "it may have left for the hub that was down";
+  const HostReport left_before =
+      hub("tv2@b", {gap(1s, 100s, kNoOutputTookIt)}, {gap(1s, 100s, kReceiverLeft)});
+  EXPECT_THAT(blames({hub("tv2@a", dark), left_before}), ElementsAre(kUnknown))
+      << "it had moved to the hub that then lost it";
+  HostReport two_streams = hub("tv2@a", dark, {gap(10s, 20s, kOutputFailed)});
+  two_streams.outputs["other"].gaps = {gap(1s, 1120ms, kOutputFailed),
+                                       gap(1120ms, 100s, kReceiverLeft)};
+  EXPECT_THAT(blames({two_streams}), ElementsAre(kUnknown)) << "or to the hub's other stream";
+  two_streams.outputs["other"] = left.outputs.begin()->second;
+  EXPECT_THAT(blames({two_streams}), ElementsAre(kTheirs));
+  EXPECT_THAT(blames({hub("tv2@a", dark, {gap(10s, 20s, kReceiverLeft)})}), ElementsAre(kUnknown))
+      << "it hung up before this match";
+  const Runs lapsed{gap(10s, 12s, Cause::kTooLate), gap(12s, 20s, kNoOutputTookIt)};
+  EXPECT_THAT(
+      blames({hub("tv2@a", lapsed, {gap(10s, 12s, kOutputFailed), gap(12s, 20s, kReceiverLeft)})}),
+      ElementsAre(kOurs, kUnknown))
+      << "it gave up on a hub that had stalled";
+}
+
+TEST(Blame, ASilentHubIsDownOnceItsLastEntriesCannotExplainIt) {
+  const Account silent{.unrecorded_spans = at(10s, 70s)};
+  EXPECT_THAT(blames({{"tv2@a", silent}}), ElementsAre(kUnknown, kOurs));
+  EXPECT_THAT(blames({{"tv2@a", silent}}, {}), ElementsAre(kUnknown));
+  EXPECT_THAT(blames({{"oslo", silent}}), ElementsAre(kUnknown));
+}
+
+Report match_report(const std::string& name, const Runs& gaps) {
+  const Account account{.frames_played = 100,
+                        .frames_missed = 25,
+                        .owed = 5s,
+                        .played = 4s,
+                        .missed = 1s,
+                        .gaps = gaps};
+  return {.sites = {{"world", "oslo", account, {{"oslo", account}}}},
+          .match_length = 5s,
+          .match = name,
+          .span = at(0s, 5s),
+          .is_final = true};
+}
+
+TEST(Statement, AddsUpItsMatchesUnlessTheyShareTime) {
+  std::vector reports{match_report("semi", {gap(1s, 2s, Cause::kDamaged)}),
+                      match_report("final", {gap(1s, 2s, "<script>")})};
+  reports[1].is_final = false;
+  const Json statement = statement_json({.site = "oslo"}, reports, {});
+  EXPECT_EQ(statement["total"]["frames_played"], 200);
+  EXPECT_EQ(json_text(statement["total"]["by_fault"]),
+            R"({"ours":{"frames":25,"seconds":1.0},"theirs":{"frames":0,"seconds":0.0},)"
+            R"("unknown":{"frames":25,"seconds":1.0}})");
+  EXPECT_EQ(statement["matches"][0]["feeds"][0]["availability_percent"], 80);
+  EXPECT_TRUE(statement["matches"][1]["feeds"][0]["availability_percent"].is_null());
+  EXPECT_THAT(statement_page(statement), HasSubstr("not final"));
+  EXPECT_THAT(statement_page(statement), HasSubstr("&#60;script&#62;"));
+
+  reports[0].shares_time = reports[1].shares_time = true;
+  EXPECT_THAT(statement_page(statement_json({.site = "oslo"}, reports, {})), HasSubstr("no total"));
+}
+
+Credentials node(const std::string& name, Role role) {
+  return Authority{"cup", digest_of(bytes_of("cup"))}.admit(name, role, digest_of(bytes_of(name)),
+                                                            {}, {});
+}
+
+TEST(StatementKey, IsTheSameAtAllSourcesAndAtNoEdge) {
+  const std::string key = StatementKey(node("main", Role::kSource)).public_key();
+  EXPECT_EQ(key, StatementKey(node("spare", Role::kSource)).public_key());
+  EXPECT_NE(key, StatementKey(node("oslo", Role::kEdge)).public_key());
+  EXPECT_EQ(read_statement_key(key),
+            read_statement_key("untrusted comment: ours\n" + key + "\r\n"));
+  for (const std::string& wrong : {std::string(), std::string("RW"), key.substr(4), key + "AAAA"})
+    EXPECT_THROW(read_statement_key(wrong), std::runtime_error);
+}
+
+void expect_no_change_passes(const std::string& file, const PublicKey& key) {
+  for (size_t at = 0; at < file.size(); ++at) {
+    for (const unsigned bit : {0x01U, 0x02U, 0x20U}) {
+      std::string changed = file;
+      changed[at] = static_cast<char>(static_cast<std::uint8_t>(changed[at]) ^ bit);
+      EXPECT_FALSE(is_signed_by(changed, key)) << changed;
+    }
+    EXPECT_FALSE(is_signed_by(file.substr(0, at), key));
+    EXPECT_FALSE(is_signed_by(file.substr(0, at + 1) + ' ' + file.substr(at + 1), key));
+  }
+}
+
+TEST(StatementKey, AnyChangedByteFails) {
+  const StatementKey signer(node("main", Role::kSource));
+  const PublicKey key = read_statement_key(signer.public_key());
+  const PublicKey other = read_statement_key(StatementKey(node("oslo", Role::kEdge)).public_key());
+  EXPECT_EQ(Json::parse(signer.signed_text("{\n  \"frames\": 7", kInJson))["frames"], 7);
+  for (const SignaturePlace& place : {kInJson, kInHtml}) {
+    const std::string file = signer.signed_text("{\n  \"frames\": 7", place);
+    EXPECT_TRUE(is_signed_by(file, key));
+    EXPECT_FALSE(is_signed_by(file, other));
+    expect_no_change_passes(file, key);
+  }
+}
+
+}  // namespace
+}  // namespace lockstep
