@@ -190,6 +190,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Turning a crowd away](turning-away.md)
 - [Five thousand nodes, and the rest at ten times its size](five-thousand.md)
 - [Ten thousand sites that start together](ten-thousand.md)
+- [One meter for each path](one-meter.md)
 
 ## The lab and the tests
 
