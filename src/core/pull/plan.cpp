@@ -264,6 +264,17 @@ bool may_be_gone_too(const Ladder& ladder, const Supplier& backup) {
              ladder.backups, [&](const Supplier* other) { return can_fail_with(main, *other); });
 }
 
+double share_of_line(const Ladder& ladder, const Supplier& backup, bool has_taken_over) {
+  return has_taken_over && !may_be_gone_too(ladder, backup) ? 1 : kBackupsShare;
+}
+
+/// One that seems dead must not keep the line from a rung that lives.
+double claim_of_backup(const Situation& situation, const Ladder& ladder, const Supplier& backup,
+                       double bps) {
+  if (may_be_gone_too(ladder, backup) && backup.meter.has_missed(situation.now, 1)) return 0;
+  return std::min(bps, full_pace_bps(situation.beacon));
+}
+
 /// Whether one failure could take the main supplier and every backup so far, and leave this one.
 bool is_first_apart(const Draft& draft, const Supplier& backup) {
   const Supplier& main = *draft.rungs.front().supplier;
@@ -318,8 +329,7 @@ void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft)
     const Cover cover = cover_of(situation, *backup, main);
     const double left = draft.left_on(backup->path.line);
     const bool has_taken_over = is_first && ladder.main_state != MainState::kSending;
-    const bool is_doubted = may_be_gone_too(ladder, *backup);
-    const double bps = has_taken_over && !is_doubted ? left : left * kBackupsShare;
+    const double bps = left * share_of_line(ladder, *backup, has_taken_over);
     const bool is_worth_it =
         is_first ? is_worth_it_as_first(situation, *backup, cover, bps)
                  : latest < std::max(main_is_done, above_is_done) ||
@@ -327,9 +337,7 @@ void add_backups(const Situation& situation, const Ladder& ladder, Draft& draft)
                        is_needed_as_second(situation, draft, *backup, cover);
     if (!is_worth_it || bps < kLeastWorthAsking * wire_bps(situation.beacon)) continue;
 
-    // One that seems dead must not keep the line from a rung that lives.
-    if (!is_doubted || !backup->meter.has_missed(situation.now, 1))
-      draft.take(backup->path.line, std::min(bps, full_pace_bps(situation.beacon)));
+    draft.take(backup->path.line, claim_of_backup(situation, ladder, *backup, bps));
     Rung rung{backup, terms_for(situation, *backup, bps)};
     rung.terms.stands_in = has_taken_over;
     const Duration round = round_of(situation, *backup);

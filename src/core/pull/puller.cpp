@@ -306,15 +306,19 @@ void Puller::place_orders(LocalTime now, FeedTime feed_now) {
     const bool may_fill = planned != plan_.end() && whole_for < rung.asked_from &&
                           supplier.starved_for(context_) < latency;
     if (may_fill || !rung.terms.stripe.empty()) supplier.needed_until = now + kFarewell;
-    if (now >= supplier.needed_until) continue;
-    const Duration interval = order_interval(now, rung);
-    const Duration pause = pause_in_orders(now, rung, interval);
-    rung.terms.pause = to_millis16(pause);
-    // A pause has to be announced in the order before it.
-    const Duration wait = interval + (supplier.last_terms.pause > 0ms ? pause : 0ms);
-    if (is_due(context_, now, supplier.ordered_at, wait))
-      send_order(now, feed_now, supplier, rung.terms);
+    if (now < supplier.needed_until) order_if_due(now, feed_now, rung);
   }
+}
+
+void Puller::order_if_due(LocalTime now, FeedTime feed_now, Rung rung) {
+  Supplier& supplier = *rung.supplier;
+  const Duration interval = order_interval(now, rung);
+  const Duration pause = pause_in_orders(now, rung, interval);
+  rung.terms.pause = to_millis16(pause);
+  // A pause has to be announced in the order before it.
+  const Duration wait = interval + (supplier.last_terms.pause > 0ms ? pause : 0ms);
+  if (is_due(context_, now, supplier.ordered_at, wait))
+    send_order(now, feed_now, supplier, rung.terms);
 }
 
 void Puller::hold_orders(LocalTime now, FeedTime feed_now) {
