@@ -670,3 +670,4 @@ The grouping is model-labelled from each entry's first account of its cause, whi
 - [viewers-billed-for-waiting-feed](viewers-billed-for-waiting-feed.md)
 - [forbidden-slate-airs-match](forbidden-slate-airs-match.md)
 - [rename-heard-late-is-billed-twice](rename-heard-late-is-billed-twice.md)
+- [first-wait-counted-when-right-returns](first-wait-counted-when-right-returns.md)

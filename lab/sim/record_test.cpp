@@ -344,6 +344,10 @@ TEST(Record, IsTrueOfLumpsAndMissedPlansWhereItOnceWasNot) {
   for (const int seed : {25, 26}) expect_true_of_new_plans(seed);
 }
 
+TEST(Record, DoesNotCountTheFirstWaitAsMissedWhenARightReturns) {
+  for (const int seed : {91, 94}) expect_true(seed);
+}
+
 TEST(Record, OwesNoneOfABreakThatASourceWasAwayFor) {
   for (const int seed : {1165, 1295}) expect_true_of_each_match(seed);
 }

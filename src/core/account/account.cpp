@@ -293,9 +293,9 @@ Spans Accountant::on_air_for(const Hosts& hosts) const {
 
 Accountant::Debt Accountant::debt_of(const HostRecord& host, const Playback& playback,
                                      const Entitlement& entitlement, const Spans& on_air) const {
-  const Spans unowed =
-      entitlement.excused | entitlement.away | air_.off_air | Span{host.told_until, kAllTime.to};
+  const Spans unowed = entitlement.excused | entitlement.away | air_.off_air;
   const Spans due = (on_air | playback.unheard).closed(kSliver) - unowed;
+  const Spans untold(Span{host.told_until, kAllTime.to});
   const Spans played = spans_of(playback.frames.played);
   std::vector<Span> waits;
   for (const UtcTime start : entitlement.starts) {
@@ -305,7 +305,12 @@ Accountant::Debt Accountant::debt_of(const HostRecord& host, const Playback& pla
   }
   // In a match with no source there is nothing to join.
   const Spans joining = Spans(std::move(waits)) - air_.due;
-  return {due - joining, due & joining, (air_.may_be_owed | air_.undecided) - unowed};
+  // An edge that opens the feed again has told nothing yet, but its earlier waits stay what they
+  // were.
+  const Spans still_waiting =
+      played.empty() ? untold : untold & Span{played.hull().to, kAllTime.to};
+  return {due - joining - untold, (due & joining) - still_waiting,
+          (air_.may_be_owed | air_.undecided) - unowed - untold};
 }
 
 // A host with no entries was down, unless it had no time to make them or the sources have lost
