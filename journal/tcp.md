@@ -38,3 +38,8 @@ The first nine runs all passed, which I had not expected. The machine's default 
 No run found BBR's limit, and bursts of loss were not tried.
 
 In `tests/cases/hosts/site-behind-a-proxy.py`, UDP's stopping in mid-match cost 33 frames at 25 fps. The return to UDP, the upgrade of the edge and of a relay, and a relay's death cost none.
+
+## An independent check
+
+With one feed and one edge, no frame was lost by 24 callers that sent garbage or nothing, by reloads, `apply`, a relay's restart or a frozen relay. It found three faults of wording, now mended:
+the doctor said that a node which played by TCP would get no feed, each refused try of UDP was logged, and `tcp_failed` named both ports. A reload with a wrong proxy password drops the working tunnels, and that is left.

@@ -132,7 +132,8 @@ Facts gather(const Config& config) {
   Facts facts{.certificate = config.credentials.certificate,
               .settings = config.node,
               .feed = config.feeds.empty() ? FeedSettings{} : config.feeds.front().settings,
-              .host_date = utc_now()};
+              .host_date = utc_now(),
+              .may_use_tcp = !config.tunnels.targets.empty()};
   facts.host_date_offset = facts.host_date.time_since_epoch() - local_now().time_since_epoch();
   for (const FeedConfig& feed :
        config.role() == Role::kRelay ? std::span<const FeedConfig>() : std::span(config.feeds)) {

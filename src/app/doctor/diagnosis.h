@@ -35,6 +35,8 @@ struct Facts {
   /// What failed outright, such as a name that does not resolve.
   std::vector<std::string> failures;
   std::vector<Visit> visits;
+  /// It has a `tcp_join`.
+  bool may_use_tcp = false;
 };
 
 enum class Verdict : std::uint8_t {

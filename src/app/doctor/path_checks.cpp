@@ -26,6 +26,10 @@ void Examination::check_reach() {
   if (!others_.empty()) return;
   if (role() == Role::kSource) {
     say(kRisk, "reach", "No other node answers, so no path was tried. Start the relays first.");
+  } else if (facts_.may_use_tcp) {
+    say(kRisk, "reach",
+        "No relay or source can be reached by UDP. The node then tries TCP, which the doctor does "
+        "not; its log says `on_tcp` or `tcp_failed`.");
   } else {
     say(kBroken, "reach", "No relay or source can be reached, so this node would get no feed.");
   }

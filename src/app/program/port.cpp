@@ -184,7 +184,8 @@ void Port::note_turn(LocalTime now, Duration length) {
 }
 
 void Port::report(const SendFailures& failures) {
-  if (failures.datagrams == 0) return;
+  // The host's own firewall may refuse each try of UDP, and the log has said once that it fails.
+  if (failures.datagrams == 0 || is_on_tcp()) return;
   // How the kernel refuses a source address or an interface that this host no longer has.
   const bool is_gone =
       failures.error == ENETUNREACH || failures.error == EINVAL || failures.error == ENODEV;

@@ -51,8 +51,8 @@ void Tunnels::take_up(const std::vector<TunnelClient::Door>& doors) {
     if (std::exchange(failures_[index], door.failure) == door.failure || door.failure.empty())
       continue;
     events_.report({Severity::kWarning, "tcp_failed",
-                    fmt::format("cannot call {} over TCP: {}", settings_.targets[index].to_string(),
-                                door.failure)});
+                    fmt::format("cannot call {} over TCP: {}",
+                                settings_.targets[index].by_tcp().to_string(), door.failure)});
   }
 }
 

@@ -92,7 +92,7 @@ class TunnelClient::State {
   }
 
   asio::awaitable<void> call(tunnel::Stream& stream, const TunnelTarget& target) {
-    const HostPort server{target.server.host, target.tcp_port};
+    const HostPort server = target.by_tcp();
     const HostPort& first = settings_.proxy ? settings_.proxy->place : server;
     tcp::resolver resolver(context_);
     const std::string port = std::to_string(first.port);

@@ -59,8 +59,8 @@ TEST(TcpFallback, AfterRandomChangesItFindsAWayAndComesBackToUdp) {
 }
 
 TEST(TunnelSettings, ReadOnlyWhatIsWhole) {
-  EXPECT_EQ(TunnelTarget::parse("[2001:db8::1]:7000/443").value().to_string(),
-            "[2001:db8::1]:7000/443");
+  EXPECT_EQ(TunnelTarget::parse("[2001:db8::1]:7000/443"),
+            (TunnelTarget{{"2001:db8::1", 7000}, 443}));
   for (const char* text : {"relay:7000", "relay/443", ":7000/443", "relay:7000/0", "relay:7000/x"})
     EXPECT_FALSE(TunnelTarget::parse(text)) << text;
   EXPECT_EQ(HttpProxy::parse("http://ann:p@ss@proxy:3128/"),

@@ -12,9 +12,7 @@ struct TunnelTarget {
 
   /// Reads "HOST:UDP_PORT/TCP_PORT".
   static std::optional<TunnelTarget> parse(std::string_view text);
-  [[nodiscard]] std::string to_string() const {
-    return server.to_string() + '/' + std::to_string(tcp_port);
-  }
+  [[nodiscard]] HostPort by_tcp() const { return {server.host, tcp_port}; }
   bool operator==(const TunnelTarget&) const = default;
 };
 
