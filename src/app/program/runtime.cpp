@@ -198,7 +198,7 @@ void Runtime::take_turn() {
   const LocalTime start = local_now();
   const Duration had_core = is_server ? thread_time() : 0ns;
   if (const Duration slept = time_suspended(); std::exchange(suspended_, slept) != slept) {
-    for (Node* feed : host_.feeds()) feed->clock().handle_suspension(start);
+    host_.handle_suspension(start);
   } else {
     ends_.output_due();
   }

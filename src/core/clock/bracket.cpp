@@ -169,6 +169,14 @@ struct Bracket::End {
   std::ptrdiff_t waits = 0;
 };
 
+void Bracket::shift(Duration by) {
+  for (Sample& sample : samples_) {
+    sample.bounds.least.offset += by;
+    sample.bounds.most.offset += by;
+  }
+  if (by != Duration{}) move_.reset();
+}
+
 void Bracket::add(LocalTime now, NodeId peer, const Bounds& bounds) {
   samples_.push_back({now, peer, bounds});
   while (now - samples_.front().at > kWindow || samples_.size() > kMostSamples)

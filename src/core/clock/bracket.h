@@ -79,6 +79,8 @@ class Bracket {
 
   /// `bounds` are on this node's offset from feed time.
   void add(LocalTime now, NodeId peer, const Bounds& bounds);
+  /// For a timeline that is so much ahead.
+  void shift(Duration by);
   /// Nothing unless `parent` or two other peers have given bounds of late. `by_oscillator` is what
   /// is left of the node's last sure time, if it has had one.
   [[nodiscard]] std::optional<Reading> read(LocalTime now, std::optional<NodeId> parent,

@@ -7,8 +7,6 @@
 namespace lockstep {
 namespace {
 
-/// Beyond this the skew promise is already broken, and slewing would only prolong that.
-constexpr Duration kLargestSlew = 12ms;
 /// In seconds a second.
 constexpr double kSlowestSlew = 1e-3;
 /// How far an oscillator's rate typically moves in the minutes of a holdover.
@@ -35,6 +33,29 @@ Measurement aged(Measurement known, LocalTime now) {
 }
 
 }  // namespace
+
+// A step forward makes frames overdue. A short wait has them skipped rather than played late.
+Duration wait_after_step(Duration ahead) {
+  return std::clamp(-ahead, kUnlockBeyond, kLongestCatchUp);
+}
+
+Event step_event(Duration ahead, std::string_view by) {
+  return {Severity::kWarning,
+          "clock_step",
+          fmt::format("the clock was {:.1f} ms {} according to {}, and has been set right",
+                      std::abs(to_ms(ahead)), ahead < Duration{} ? "ahead" : "behind", by),
+          {{"step_ms", to_ms(ahead)}}};
+}
+
+void Estimate::go_on_from(const Estimate& other, Duration ahead) {
+  EventSink* events = events_;
+  *this = other;
+  events_ = events;
+  leads_ = false;
+  last_.mapping.offset += ahead;
+  if (last_sure_) last_sure_->mapping.offset += ahead;
+  output_.shift(ahead);
+}
 
 Measurement Estimate::known(LocalTime now) const { return aged(last_, now); }
 
@@ -115,16 +136,8 @@ void Estimate::take(LocalTime now, const Measurement& measured, std::string_view
   } else {
     output_.step_to(measured.mapping);
     encoder_agrees_ = false;
-    // A step forward makes frames overdue. A short wait has them skipped rather than played late.
-    if (is_in_use) plays_from_ = now + std::clamp(-gap, kUnlockBeyond, kLongestCatchUp);
-    if (is_locked_) {
-      events_.report(
-          {Severity::kWarning,
-           "clock_step",
-           fmt::format("the clock was {:.1f} ms {} according to {}, and has been set right",
-                       std::abs(to_ms(gap)), gap < Duration{} ? "ahead" : "behind", by),
-           {{"step_ms", to_ms(gap)}}});
-    }
+    if (is_in_use) plays_from_ = now + wait_after_step(gap);
+    if (is_locked_) events_->report(step_event(gap, by));
   }
   review(now, by);
   ensure(!is_locked_ || measured.error <= kUnlockBeyond, "a locked clock rests on a small error");
@@ -139,7 +152,7 @@ void Estimate::review(LocalTime now, std::string_view by) {
                : "no peer can be measured, because this host is cut off or was not running");
   } else if (error <= kLockWithin && now >= steady_from_ && !std::exchange(is_locked_, true)) {
     plays_from_ = std::max(plays_from_, now + (error > Duration{} ? kUnlockBeyond : Duration{}));
-    events_.report(
+    events_->report(
         {Severity::kInfo, "clock_locked", fmt::format("the clock has locked to {}", by)});
   }
 }
@@ -158,10 +171,10 @@ void Estimate::forget(std::string_view cause) {
 
 void Estimate::unlock(std::string_view cause) {
   if (!std::exchange(is_locked_, false)) return;
-  events_.report({Severity::kWarning,
-                  "clock_unlocked",
-                  fmt::format("the clock is no longer locked: {}", cause),
-                  {{"cause", std::string(cause)}}});
+  events_->report({Severity::kWarning,
+                   "clock_unlocked",
+                   fmt::format("the clock is no longer locked: {}", cause),
+                   {{"cause", std::string(cause)}}});
 }
 
 void Estimate::refute(LocalTime now) {
@@ -172,9 +185,9 @@ void Estimate::refute(LocalTime now) {
 void Estimate::hold_unsteady(LocalTime now) {
   doubt("this machine's oscillator runs fast or slow");
   if (now < std::exchange(steady_from_, now + kSteadyAfter)) return;
-  events_.report({Severity::kError, "clock_unsteady",
-                  "this machine's oscillator keeps jumping, or runs fast or slow, so nothing is "
-                  "played until it has been steady for 10 s; check the kernel's clock source"});
+  events_->report({Severity::kError, "clock_unsteady",
+                   "this machine's oscillator keeps jumping, or runs fast or slow, so nothing is "
+                   "played until it has been steady for 10 s; check the kernel's clock source"});
 }
 
 }  // namespace lockstep

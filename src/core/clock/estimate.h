@@ -18,6 +18,8 @@ namespace lockstep {
 inline constexpr Duration kLockWithin = 6ms;
 /// It unlocks beyond half of the skew gate.
 inline constexpr Duration kUnlockBeyond = 8ms;
+/// Beyond this the skew promise is already broken, and slewing would only prolong that.
+inline constexpr Duration kLargestSlew = 12ms;
 /// The error of a mapping about which nothing is known.
 inline constexpr Duration kUnknownError = 10s;
 
@@ -37,10 +39,16 @@ struct Measurement {
   }
 };
 
+/// How long playout waits after the clock has been set `ahead`.
+Duration wait_after_step(Duration ahead);
+Event step_event(Duration ahead, std::string_view by);
+
 class Estimate {
  public:
-  explicit Estimate(EventSink& events) : events_(events) {}
+  explicit Estimate(EventSink& events) : events_(&events) {}
 
+  /// Takes all that `other` knows, for a timeline that is `ahead` of its.
+  void go_on_from(const Estimate& other, Duration ahead);
   /// Takes `measured` whatever was known. It may have been made a while ago.
   void take(LocalTime now, const Measurement& measured, std::string_view by);
   /// Takes `measured` if it is surer, or proves the mapping wrong. Returns whether it did.
@@ -79,7 +87,7 @@ class Estimate {
   [[nodiscard]] Duration error_of_target(LocalTime at) const;
   void unlock(std::string_view cause);
 
-  EventSink& events_;
+  EventSink* events_;
   /// Stated at the instant when it was measured.
   Measurement last_;
   std::optional<Measurement> last_sure_;

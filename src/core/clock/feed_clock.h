@@ -1,180 +1,167 @@
 #pragma once
 
-// One node's mapping from its oscillator to feed time, and the protocol that keeps it. Neighbours
-// measures the peers that PeerChoice names, the leading source's Solver turns all nodes' links into
-// mappings, and Estimate keeps the surest one and its error.
+// Feed time at one node. The feed either keeps a NodeClock of its own, or borrows one that its host
+// keeps for several feeds (host/lent_clocks.h) and adds a fixed offset to that.
+//
+// A feed's job only reads a borrowed clock. What it has for that clock waits in the mail, and
+// before it must move the time for reasons of its own, it takes a copy.
+
+#include <memory>
 
 #include "core/base/membership.h"
-#include "core/clock/date_watch.h"
-#include "core/clock/peer_choice.h"
-#include "core/clock/solver.h"
+#include "core/base/random.h"
+#include "core/clock/old_nodes.h"
+#include "core/clock/own_clock.h"
 
 namespace lockstep {
 
-struct ClockSettings {
-  std::string region;
-  /// The host's date comes from GNSS or PTP.
-  bool trusted = false;
-};
-
-/// What a process that restarts on the same boot of its host needs, to lock without measuring.
-struct SavedClock {
-  TimelineId timeline{};
-  Measurement known;
-
-  static auto fields(auto& self) { return std::tie(self.timeline, self.known); }
-};
+class NodeClock;
 
 class FeedClock {
  public:
+  struct Borrowed {
+    const NodeClock* clock = nullptr;
+    /// The source that solves it. No other has a say in it.
+    NodeId lender{};
+    ClockLoan loan;
+  };
+  /// What a job has for the borrowed clock.
+  struct Mail {
+    std::vector<std::pair<Sender, ClockReport>> reports;
+    std::vector<Solution> solutions;
+    bool has_question = false;
+  };
+
   FeedClock(ClockSettings settings, std::uint64_t seed, FeedLinks& links, Router& router,
             EventSink& events);
+  ~FeedClock();
   FeedClock(const FeedClock&) = delete;
   FeedClock& operator=(const FeedClock&) = delete;
 
-  /// Keeps to `timeline`, which a source's signed beacon named. A change forgets the mapping.
+  // As in NodeClock, and in the feed's time.
   void follow(LocalTime now, TimelineId timeline);
-  /// A source starts a timeline on which `now` is `reading`. It is locked at once.
   void found(LocalTime now, TimelineId timeline, FeedTime reading);
-  /// Whether this source leads the feed, and so solves the clocks of all nodes. Leading
-  /// needs a mapping, which carries on without a step.
   void set_leading(LocalTime now, bool leading);
-
+  void guess(LocalTime now, FeedTime reading);
+  void question(LocalTime now);
+  [[nodiscard]] bool is_borne_out() const;
+  [[nodiscard]] OwnClock own() const;
   /// Whether the neighbours' clocks, as far as they have been measured, allow `now` to be
   /// `reading`. In heavy jitter, successive readings must also agree.
   [[nodiscard]] bool allows(LocalTime now, FeedTime reading);
-  /// Moves a mapping that is not locked, so that `now` is `reading`. Its error is no less then,
-  /// unless jitter leaves no better evidence.
-  void guess(LocalTime now, FeedTime reading);
 
-  /// There is a sign that the oscillator has jumped, so the neighbours are asked at once.
-  void question(LocalTime now) { neighbours_.question(now); }
-  [[nodiscard]] bool is_borne_out() const { return neighbours_.is_borne_out(); }
-  [[nodiscard]] const OwnClock& own() const { return own_; }
-
-  /// Nothing unless it is locked.
   [[nodiscard]] std::optional<SavedClock> save(LocalTime now) const;
-  /// The clock takes `saved` once a peer bears it out, if the feed is still on the same timeline.
-  void recall(const SavedClock& saved) { recalled_ = saved; }
-  /// Takes it at once, since the last program went by it a moment ago.
-  void trust_recalled(LocalTime now);
-  /// The host has been suspended. The oscillator counts that time, but only roughly.
-  void handle_suspension(LocalTime now);
-
-  /// Which hosts' dates this source may believe.
-  void set_membership(std::shared_ptr<const Membership> known) { membership_ = std::move(known); }
-  void set_rights(KnowsRight knows_right) { knows_right_ = std::move(knows_right); }
+  void set_membership(std::shared_ptr<const Membership> known);
+  void set_rights(KnowsRight knows_right);
 
   /// Whether to_feed and to_local are roughly right: good for repair deadlines, not for playout.
-  [[nodiscard]] bool has_mapping() const { return estimate_.has_mapping(); }
+  [[nodiscard]] bool has_mapping() const { return estimate_->has_mapping(); }
   /// Whether the skew promise holds.
-  [[nodiscard]] bool locked(LocalTime now) const { return estimate_.locked(now); }
-  /// Its own feed may be what keeps it from locking, and is of no use to an edge until it has.
-  [[nodiscard]] bool needs_idle_line() const { return own_.needs_idle_line; }
-  /// Its neighbours keep the time, and a queue hides it from this node.
-  [[nodiscard]] bool is_behind_queue(LocalTime now) const;
-  // Cheap enough for every packet. They need a mapping.
-  [[nodiscard]] FeedTime to_feed(LocalTime time) const { return estimate_.output().to_feed(time); }
-  [[nodiscard]] LocalTime to_local(FeedTime time) const {
-    return estimate_.output().to_local(time);
+  [[nodiscard]] bool locked(LocalTime now) const {
+    return estimate_->locked(now) && now >= move_.plays_from;
   }
-  /// As in ClockStatus.
+  // Cheap enough for every packet. They need a mapping.
+  [[nodiscard]] FeedTime to_feed(LocalTime time) const {
+    return estimate_->output().to_feed(time) + offset() + move_.gap_at(time);
+  }
+  [[nodiscard]] LocalTime to_local(FeedTime time) const {
+    const LocalTime settled = estimate_->output().to_local(time - offset());
+    return settled - move_.gap_at(settled - move_.gap_at(settled));
+  }
+  [[nodiscard]] bool needs_idle_line() const;
+  [[nodiscard]] bool is_behind_queue(LocalTime now) const;
   [[nodiscard]] Duration estimated_error(LocalTime now) const;
-  /// The part of that which can set this edge apart from another.
   [[nodiscard]] Duration error_among_edges(LocalTime now) const;
-
   [[nodiscard]] ClockStatus status(LocalTime now) const;
 
   /// Whether `message` is a probe that names this timeline, as only a node that has had the feed
   /// can.
   [[nodiscard]] bool is_on_timeline(ByteView message) const;
-
-  void peer_up(LocalTime now, const Peer& peer);
   // Messages of Channel::kClock, type byte included.
   void handle_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                       ByteView message);
   void handle_from_node(LocalTime now, const Sender& sender, ByteView message);
   void handle_from_source(LocalTime now, ByteView message);
-  /// The host's date at `now`; called a few times a second.
-  void handle_date(LocalTime now, UtcTime date);
-  /// The source's date less feed time, from its newest beacon.
-  void handle_utc_offset(Duration offset) { utc_offset_ = offset; }
 
+  // These are for the feed's own clock. The host does the same for a borrowed one.
+  void recall(const SavedClock& saved);
+  void trust_recalled(LocalTime now);
+  void handle_suspension(LocalTime now);
+  void peer_up(LocalTime now, const Peer& peer);
+  void handle_date(LocalTime now, UtcTime date);
+  void handle_utc_offset(Duration offset);
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const;
 
+  /// What the leading source's beacon is to say.
+  [[nodiscard]] std::optional<ClockLoan> loan_to_sign() const;
+
+  // The rest is for the host.
+  /// The clock must last until the feed has moved to another.
+  void borrow(LocalTime now, const Borrowed& borrowed);
+  /// Goes on from a copy of the borrowed clock, if there is one.
+  void keep_own(LocalTime now);
+  [[nodiscard]] const std::optional<Borrowed>& borrowed() const { return borrowed_; }
+  /// The one that it goes by, whose time is the feed's less offset().
+  [[nodiscard]] const NodeClock& clock() const;
+  [[nodiscard]] Duration offset() const { return borrowed_ ? borrowed_->loan.offset : Duration{}; }
+  [[nodiscard]] std::optional<TimelineId> timeline() const { return timeline_; }
+  [[nodiscard]] bool is_leading() const { return led_since_ != kNever; }
+  /// On its present clock. kNever unless it leads.
+  [[nodiscard]] LocalTime led_since() const { return led_since_; }
+  [[nodiscard]] LocalTime founded_at() const { return founded_at_; }
+  [[nodiscard]] const OldNodes& old_nodes() const { return old_nodes_; }
+  [[nodiscard]] const std::shared_ptr<const Membership>& membership() const { return membership_; }
+  [[nodiscard]] Mail take_mail() { return std::exchange(mail_, {}); }
+  [[nodiscard]] EventSink& events() { return events_; }
+  void count_traffic(std::uint64_t bytes) { other_traffic_bytes_ += bytes; }
+
  private:
-  void handle_report(LocalTime now, const Sender& sender, ClockReport report);
-  void handle_solution(LocalTime now, const Solution& solution);
-  void handle_verdict(DateVerdict verdict);
-  void change_timeline(LocalTime now, TimelineId timeline);
-  void gather_evidence(LocalTime now);
-  /// Gives a measurement that nothing bears out the whole error that it may have.
-  void discount_guess(LocalTime now, Measurement& measured);
-  [[nodiscard]] Duration error_without(LocalTime now, Duration shared) const;
-  void begin_era(LocalTime now);
-  void review(LocalTime now);
-  [[nodiscard]] bool can_use_recalled(LocalTime now) const;
-  void check_recalled(LocalTime now);
-  void consult_neighbours(LocalTime now);
-  void report_holdover(LocalTime now);
-  void report_wait(LocalTime now);
-  void publish(LocalTime now);
-  void choose_peers(LocalTime now);
-  void send_report(LocalTime now);
-  void deliver(LocalTime now, NodeId to, const Solution& solution);
-  void report_route_change(LocalTime now, const Peer& peer);
-  ByteView counted(ByteView message);
+  /// Two clocks never quite agree, so a feed that moves between them slews the gap away.
+  struct Move {
+    LocalTime at{};
+    /// By how much the last clock was ahead.
+    Duration gap{};
+    /// A gap that is too wide to slew holds playout back for a moment, as any step does.
+    LocalTime plays_from = kLongAgo;
+
+    [[nodiscard]] Duration gap_at(LocalTime time) const {
+      if (gap == Duration{}) return gap;
+      const Duration closed = std::max(time - at, Duration{}) / 1000;
+      return gap - std::clamp(gap, -closed, closed);
+    }
+  };
+
+  void make_own(std::uint64_t seed);
+  /// Runs `change`, which sets the feed on another clock, and keeps its time and era unbroken.
+  void move(LocalTime now, const std::function<void()>& change);
 
   ClockSettings settings_;
-  std::shared_ptr<const Membership> membership_ = std::make_shared<Membership>();
-  KnowsRight knows_right_ = [](LocalTime /*now*/, NodeId /*edge*/) { return true; };
   Random random_;
-  NodeId id_;
-  Role role_;
+  FeedLinks& links_;
   Router& router_;
   EventSink& events_;
+  std::shared_ptr<const Membership> membership_ = std::make_shared<Membership>();
+  KnowsRight knows_right_ = [](LocalTime /*now*/, NodeId /*edge*/) { return true; };
 
-  OwnClock own_;
-  Neighbours neighbours_;
-  PeerChoice choice_;
-  Estimate estimate_;
-  std::optional<Bracket::Reading> bracket_;
-  /// Only while the clock is not locked.
-  std::optional<Evidence> evidence_;
-  /// The source's date, less feed time.
-  std::optional<Duration> utc_offset_;
-  std::optional<SavedClock> recalled_;
-  /// The mapping when it was last locked, in this era or in the process before.
-  std::optional<Line> last_locked_;
+  // It has one or the other.
+  std::unique_ptr<NodeClock> own_;
+  std::optional<Borrowed> borrowed_;
+  const Estimate* estimate_ = nullptr;
+  Move move_;
+  /// A new era is a sign of a jump, so a move must not show one.
+  std::uint32_t era_mask_ = 0;
+  Mail mail_;
+  OldNodes old_nodes_{router_};
+
+  std::optional<TimelineId> timeline_;
+  LocalTime founded_at_ = kLongAgo;
+  LocalTime led_since_ = kNever;
+  LocalTime questioned_at_ = kNever;
   /// The mapping that allows() has been asked about, since it last changed.
   std::optional<Line> offered_;
-  std::optional<TimelineId> founded_;
-  DateWatch date_;
-  std::optional<Solver> solver_;
-
-  Duration report_every_ = 1s;
-  Duration shared_error_{};
-  /// Until then the last solution is fresh, and neighbours only check it.
-  LocalTime solved_until_ = kLongAgo;
-  /// Solutions have been coming since then.
-  LocalTime solved_since_{};
-  LocalTime says_why_it_waits_at_ = kNever;
-  LocalTime holdover_from_ = kNever;
-  bool has_joined_running_set_ = false;
-  bool holdover_ = false;
-  /// But for the lack of evidence, it would have locked.
-  bool has_refused_guess_ = false;
-  bool paths_disagree_ = false;
-  std::optional<Duration> region_correction_;
-  DateVerdict verdict_ = DateVerdict::kUnused;
-  LocalTime last_route_event_ = kLongAgo;
-  LocalTime last_date_step_ = kLongAgo;
-  std::uint64_t traffic_bytes_ = 0;
-
-  LocalTime next_review_ = kNever;
-  LocalTime next_choice_ = kLongAgo;
-  LocalTime next_report_ = kLongAgo;
+  /// Beside that of its present own clock.
+  std::uint64_t other_traffic_bytes_ = 0;
 };
 
 }  // namespace lockstep

@@ -33,6 +33,10 @@ bool is_plausible(const Measurement& measured) {
          within(measured.guaranteed_error, kLongestUptime);
 }
 
+bool ClockLoan::names_clock() const {
+  return serial != 0 && offset >= -kLongestUptime && offset <= kLongestUptime;
+}
+
 PathMemory PathMemory::seen_from_peer() const {
   PathMemory seen = *this;
   std::swap(seen.floors.outward, seen.floors.back);

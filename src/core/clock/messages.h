@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/base/address.h"
+#include "core/base/codec.h"
 #include "core/base/identity.h"
 #include "core/clock/clock_status.h"
 #include "core/clock/estimate.h"
@@ -15,7 +16,32 @@
 
 namespace lockstep {
 
-enum class ClockMessage : std::uint8_t { kProbe = 0x30, kReport = 0x31, kSolution = 0x32 };
+enum class ClockMessage : std::uint8_t {
+  kProbe = 0x30,
+  kReport = 0x31,
+  kSolution = 0x32,
+  /// Of no one feed: the TimelineId of a lent clock, and then a whole kProbe.
+  kLentProbe = 0x33,
+  /// To the leading source, with no body (old_nodes.h).
+  kOldNode = 0x34,
+};
+
+/// In a beacon: the feed goes by a clock that the signing source lends to several feeds.
+struct ClockLoan {
+  /// With that source's name, it names the clock. It is 0 while a new leader has yet to choose.
+  std::uint32_t serial = 0;
+  /// Feed time less that clock's.
+  Duration offset{};
+
+  [[nodiscard]] bool names_clock() const;
+  bool operator==(const ClockLoan&) const = default;
+
+  static auto fields(auto& self) { return std::tie(self.serial, self.offset); }
+};
+
+constexpr std::uint32_t short_name(TimelineId timeline) {
+  return static_cast<std::uint32_t>(timeline);
+}
 
 /// Names one unbroken run of a node's oscillator: it changes with a restart or a jump.
 enum class Era : std::uint32_t {};
@@ -111,6 +137,8 @@ struct ClockProbe {
   static constexpr std::uint8_t kMayBeQueued = 8;
   /// The sender takes the feed from the receiver.
   static constexpr std::uint8_t kTakesFeed = 16;
+  /// All but 0.4.0 set it.
+  static constexpr std::uint8_t kCanBorrow = 32;
 
   struct Echo {
     LocalTime sent{};
@@ -254,6 +282,15 @@ struct Solution {
     return std::tie(self.timeline, self.era, self.report_every, self.settled, self.roster);
   }
 };
+
+/// Nothing unless `bytes` are a plausible message of that type.
+template <class Message>
+std::optional<Message> parse(ClockMessage type, ByteView bytes) {
+  Reader reader(bytes);
+  if (reader.take<ClockMessage>() != type) return std::nullopt;
+  auto message = decode_body<Message>(reader.rest());
+  return message && message->plausible() ? message : std::nullopt;
+}
 
 /// What a message costs on one hop.
 inline size_t wire_bytes(ByteView message) { return message.size() + kSealBytes + kIpUdpBytes; }

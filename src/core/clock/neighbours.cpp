@@ -23,8 +23,6 @@ constexpr size_t kPeersToShowJump = 3;
 constexpr Duration kLargestUnseenJump = 25ms;
 constexpr Duration kAnswersCountFor = 10s;
 
-std::uint32_t short_name(TimelineId timeline) { return static_cast<std::uint32_t>(timeline); }
-
 auto paths_to(auto& neighbours, NodeId peer) {
   const auto first = neighbours.lower_bound({peer});
   return std::ranges::subrange(
@@ -34,13 +32,28 @@ auto paths_to(auto& neighbours, NodeId peer) {
 
 }  // namespace
 
-bool OwnClock::keeps_timeline_of(const std::optional<ClockProbe::Reading>& reading) const {
-  return reading && timeline && reading->timeline == short_name(*timeline);
-}
-
 Neighbours::Neighbours(const OwnClock& own, FeedLinks& links, const KnowsRight& knows_right,
                        std::uint64_t seed)
     : own_(own), links_(links), knows_right_(knows_right), random_(seed) {}
+
+void Neighbours::go_on_from(LocalTime now, const Neighbours& other, Duration ahead) {
+  chosen_peers_ = other.chosen_peers_;
+  neighbours_ = other.neighbours_;
+  for (auto& [path, neighbour] : neighbours_) {
+    if (!other.own_.keeps_timeline_of(neighbour.reading)) continue;
+    neighbour.reading.value().timeline = short_name(own_.timeline.value());
+    neighbour.reading.value().offset += ahead;
+  }
+  lines_ = other.lines_;
+  bracket_ = other.bracket_;
+  bracket_.shift(ahead);
+  widest_ = other.widest_;
+  widest_.shift(ahead);
+  objectors_ = other.objectors_;
+  questioned_at_ = other.questioned_at_;
+  answers_ = other.answers_;
+  next_tick_ = now;
+}
 
 void Neighbours::choose(LocalTime now, std::vector<NodeId> peers) {
   chosen_peers_ = std::move(peers);
@@ -181,10 +194,10 @@ Finding Neighbours::measure(LocalTime now, LocalTime arrived, const Peer& from, 
   const Duration error = own_.known->error + from_seconds(reading->error);
   const Verdict verdict = clock.judge(exchange, *expected, error);
   // Two sources can be paused or moved together, so they do not vouch for each other.
-  if (sent >= questioned_at_ && sent < questioned_at_ + kAnswersCountFor &&
-      from.role() != Role::kSource) {
-    answers_[from.id] =
-        verdict < Verdict::kDoubts && clock.allows(exchange, *expected, error + kLargestUnseenJump);
+  if (sent < questioned_at_ + kAnswersCountFor && from.role() != Role::kSource &&
+      sent >= answers_[from.id].asked_at) {
+    answers_[from.id] = {sent, verdict < Verdict::kDoubts &&
+                                   clock.allows(exchange, *expected, error + kLargestUnseenJump)};
   }
   // Whichever oscillator has jumped, the floors must not take the blame.
   if (clock.is_tracking() &&
@@ -303,7 +316,8 @@ bool Neighbours::is_rate_in_doubt(LocalTime now) const {
 
 void Neighbours::question(LocalTime now) {
   questioned_at_ = now;
-  answers_.clear();
+  std::erase_if(answers_,
+                [now](const auto& one) { return now > one.second.asked_at + kAnswersCountFor; });
   // A node chooses its peers only every few seconds, so its first one may not be chosen yet.
   const bool has_chosen = std::ranges::any_of(std::views::values(neighbours_), &Neighbour::chosen);
   for (auto& [path, neighbour] : neighbours_) {
@@ -312,8 +326,12 @@ void Neighbours::question(LocalTime now) {
   }
 }
 
-bool Neighbours::is_borne_out() const {
-  return 2 * std::ranges::count(std::views::values(answers_), true) > std::ssize(answers_);
+bool Neighbours::is_borne_out(LocalTime since) const {
+  int lead = 0;
+  for (const auto& [peer, answer] : answers_) {
+    if (answer.asked_at >= since) lead += answer.agrees ? 1 : -1;
+  }
+  return lead > 0;
 }
 
 void Neighbours::forget_clocks(LocalTime now) {
@@ -371,7 +389,7 @@ void Neighbours::probe_if_due(LocalTime now, Path path, Neighbour& neighbour) {
 }
 
 void Neighbours::send(LocalTime now, Path path, Neighbour& neighbour, bool answer_at_once) {
-  ClockProbe probe{.era = own_.era, .sent = now};
+  ClockProbe probe{.era = own_.era, .sent = now, .flags = ClockProbe::kCanBorrow};
   if (neighbour.chosen) probe.flags |= ClockProbe::kChosen;
   if (!neighbour.seen_clear) probe.flags |= ClockProbe::kMayBeQueued;
   if (path.peer == own_.parent && !own_.needs_idle_line) probe.flags |= ClockProbe::kTakesFeed;
@@ -391,7 +409,8 @@ void Neighbours::send(LocalTime now, Path path, Neighbour& neighbour, bool answe
                      static_cast<float>(to_seconds(known->error)),
                      static_cast<std::uint16_t>(bound_ms)};
   }
-  const Bytes message = encode_message(ClockMessage::kProbe, probe);
+  Bytes message = head_;
+  Writer(message).raw(encode_message(ClockMessage::kProbe, probe));
   if (links_.send(now, path, message)) bytes_sent_ += wire_bytes(message);
 }
 

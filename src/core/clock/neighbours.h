@@ -5,35 +5,16 @@
 // oscillator has jumped, that its own line has a queue, and what the time is behind that queue.
 
 #include <array>
-#include <functional>
 #include <map>
 
 #include "core/base/random.h"
 #include "core/clock/evidence.h"
+#include "core/clock/own_clock.h"
 #include "core/clock/peer_clock.h"
 #include "core/clock/rate_watch.h"
 #include "core/clock/votes.h"
 
 namespace lockstep {
-
-/// What a node tells its neighbours of its own clock.
-struct OwnClock {
-  Era era{};
-  LocalTime era_began{};
-  std::optional<TimelineId> timeline;
-  std::optional<Measurement> known;
-  ClockStanding standing = ClockStanding::kStarting;
-  std::optional<NodeId> parent;
-  /// It takes no feed, so that its probes have the line to themselves.
-  bool needs_idle_line = false;
-  bool is_locked = false;
-
-  [[nodiscard]] bool is_sure() const { return known && known->error <= kLockWithin; }
-  [[nodiscard]] bool keeps_timeline_of(const std::optional<ClockProbe::Reading>& reading) const;
-};
-
-/// Whether this node knows that an edge has a right to the feed.
-using KnowsRight = std::function<bool(LocalTime, NodeId)>;
 
 class Neighbours {
  public:
@@ -46,6 +27,10 @@ class Neighbours {
   Neighbours(const OwnClock& own, FeedLinks& links, const KnowsRight& knows_right,
              std::uint64_t seed);
 
+  /// Takes all that `other` knows, for a timeline that is `ahead` of its.
+  void go_on_from(LocalTime now, const Neighbours& other, Duration ahead);
+  void set_head(Bytes head) { head_ = std::move(head); }
+
   /// Replaces the choice of peers. Their links are opened by the caller.
   void choose(LocalTime now, std::vector<NodeId> peers);
   void peer_up(LocalTime now, NodeId peer);
@@ -53,8 +38,8 @@ class Neighbours {
                        const ClockProbe& probe);
   /// Asks every neighbour at once whether this node's clock is still right.
   void question(LocalTime now);
-  /// Whether most of those that have answered since say so.
-  [[nodiscard]] bool is_borne_out() const;
+  /// Whether most of those that have answered a probe that left `since` then say so.
+  [[nodiscard]] bool is_borne_out(LocalTime since) const;
   /// This node's oscillator has started a new era.
   void forget_clocks(LocalTime now);
   /// Feed time has been replaced by another timeline.
@@ -120,6 +105,10 @@ class Neighbours {
     /// before a restart can show that. Nothing until one has been heard.
     std::optional<bool> has_been_clear;
   };
+  struct Answer {
+    LocalTime asked_at = kLongAgo;
+    bool agrees = false;
+  };
   using Entry = std::pair<const Path, Neighbour>;
 
   void choose_paths(LocalTime now, NodeId peer);
@@ -156,6 +145,8 @@ class Neighbours {
   FeedLinks& links_;
   const KnowsRight& knows_right_;
   Random random_;
+  /// It goes before each probe.
+  Bytes head_;
   std::vector<NodeId> chosen_peers_;
   std::map<Path, Neighbour> neighbours_;
   std::array<OwnLine, kMaxLines> lines_;
@@ -166,9 +157,9 @@ class Neighbours {
   size_t guests_ = 0;
   /// Those who have contradicted this node's clock since anyone last agreed with it.
   std::map<NodeId, LocalTime> objectors_;
-  LocalTime questioned_at_ = kNever;
-  /// Whether each peer's last exchange since then allows this node's clock to be right.
-  std::map<NodeId, bool> answers_;
+  LocalTime questioned_at_ = kLongAgo;
+  /// Whether each peer's last exchange soon after a question allows this node's clock to be right.
+  std::map<NodeId, Answer> answers_;
   LocalTime last_check_ = kLongAgo;
   LocalTime next_tick_ = kNever;
   std::uint64_t bytes_sent_ = 0;

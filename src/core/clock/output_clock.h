@@ -14,6 +14,11 @@ class OutputClock {
  public:
   void step_to(const Line& target) { target_ = approach_ = target; }
 
+  void shift(Duration by) {
+    approach_.offset += by;
+    target_.offset += by;
+  }
+
   /// Closes the gap at `slew` seconds a second.
   void slew_to(LocalTime now, const Line& target, double slew) {
     const Duration offset = current(now).offset_at(now);

@@ -24,6 +24,13 @@ PeerChoice::PeerChoice(std::string region, FeedLinks& links, const Router& route
       id_(links.credentials().certificate.id()),
       role_(links.credentials().certificate.role) {}
 
+void PeerChoice::go_on_from(const PeerChoice& other) {
+  roster_ = other.roster_;
+  reaches_edges_ = other.reaches_edges_;
+  servers_only_ = other.servers_only_;
+  edges_missed_since_ = other.edges_missed_since_;
+}
+
 void PeerChoice::choose(LocalTime now) {
   review_reach(now);
   Roster contacts = choose_servers(now);

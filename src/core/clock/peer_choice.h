@@ -19,6 +19,7 @@ class PeerChoice {
   PeerChoice(std::string region, FeedLinks& links, const Router& router, Neighbours& neighbours,
              EventSink& events);
 
+  void go_on_from(const PeerChoice& other);
   void set_roster(Roster roster) { roster_ = std::move(roster); }
   /// Call it every few seconds, and whenever the choice may have changed.
   void choose(LocalTime now);

@@ -38,12 +38,11 @@ constexpr size_t kLeastToOutvoteSource = 3;
 }  // namespace
 
 Solver::Solver(NodeId self, const Line& own_mapping, bool has_founded,
-               const KnowsRight& knows_right, Deliver deliver)
+               const KnowsRight& knows_right)
     : self_(self),
       own_mapping_(own_mapping),
       has_founded_(has_founded),
-      knows_right_(knows_right),
-      deliver_(std::move(deliver)) {}
+      knows_right_(knows_right) {}
 
 Duration Solver::report_every() const { return std::max<Duration>(1s, 2ms * std::ssize(members_)); }
 
@@ -354,7 +353,7 @@ Work Solver::answer_all() {
       solution.settled = {measured, correction, node.paths_disagree, verdicts_[index],
                           node.shared_error};
     }
-    if (solution.plausible()) deliver_(now_, member.sender.id, solution);
+    if (solution.plausible()) answers_.emplace_back(member.sender.id, std::move(solution));
     // The more answers there are, the thinner they are spread, since the feed shares their uplink.
     co_yield kCostOfSealing + (10ns * std::ssize(solved_));
   }

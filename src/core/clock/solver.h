@@ -4,7 +4,6 @@
 // leading source already hears from everyone. A round runs in slices, so that it never holds up the
 // feed.
 
-#include <functional>
 #include <map>
 
 #include "core/clock/mesh.h"
@@ -17,15 +16,15 @@ namespace lockstep {
 /// answers each. All that it needs is in the reports, so a new leader carries on without a step.
 class Solver {
  public:
-  using Deliver = std::function<void(LocalTime, NodeId, const Solution&)>;
+  using Answers = std::vector<std::pair<NodeId, Solution>>;
 
   /// `own_mapping` is the source's, and is read at each round. `has_founded`: that is the
   /// timeline's origin.
-  Solver(NodeId self, const Line& own_mapping, bool has_founded, const KnowsRight& knows_right,
-         Deliver deliver);
+  Solver(NodeId self, const Line& own_mapping, bool has_founded, const KnowsRight& knows_right);
 
   void handle_report(LocalTime now, const Sender& sender, ClockReport report);
   void advance(LocalTime now);
+  [[nodiscard]] Answers take_answers() { return std::exchange(answers_, {}); }
   [[nodiscard]] LocalTime next_wake() const { return next_wake_; }
 
  private:
@@ -77,7 +76,7 @@ class Solver {
   const Line& own_mapping_;
   bool has_founded_;
   const KnowsRight& knows_right_;
-  Deliver deliver_;
+  Answers answers_;
 
   std::map<NodeId, Member> members_;
   /// What trusted clocks have shown this source, and what nodes say that they showed an earlier

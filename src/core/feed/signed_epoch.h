@@ -171,6 +171,8 @@ struct Beacon {
   Millis16 term{};
   /// The latest, until it is due. A standby that has that frame at another time stops its spares.
   std::optional<Departure> departure;
+  /// Nothing if the feed keeps a clock of its own.
+  std::optional<ClockLoan> loan;
 
   /// A source that knows of later decisions, and holds no slate, shows that the command has ended.
   [[nodiscard]] SlateState slate_beside(const Beacon& other) const {
@@ -199,7 +201,7 @@ struct Beacon {
                     self.landmark, self.lacks_pictures, self.unseen_since, self.samples,
                     self.unlike, self.lacks_keyframes, self.may_be_apart, self.slate,
                     self.slate_until, self.slate_by, self.last_counts, self.roll, self.is_apart,
-                    self.leave, self.term, self.departure);
+                    self.leave, self.term, self.departure, self.loan);
   }
 };
 

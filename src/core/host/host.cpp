@@ -21,6 +21,8 @@ Host::State::State(NodeSettings settings, const Credentials& credentials, const 
           [this](LocalTime at, const std::string& feed) { return status(at, feed); },
           std::bind_front(&State::known_servers, this)),
       hellos_(links_, peer_feeds_, feeds_, secrets_.next_number()),
+      lent_clocks_(shared(), feeds_,
+                   SecretSource(keyed_digest(seed, bytes_of("clocks"))).next_number()),
       ticked_at_(now),
       started_at_(now),
       next_tick_(now),
@@ -129,6 +131,12 @@ void Host::handle_date(LocalTime now, UtcTime date) {
   state_->dates_.note_host_date(now, chosen);
   state_->control_.handle_date(now, chosen);
   for (const auto& [name, feed] : state_->feeds_) feed->node.handle_date(now, date, chosen);
+  state_->lent_clocks_.handle_date(now, date);
+}
+
+void Host::handle_suspension(LocalTime now) {
+  for (Node* node : feeds()) node->clock().handle_suspension(now);
+  state_->lent_clocks_.handle_suspension(now);
 }
 
 std::vector<std::string> Host::troubles(LocalTime now) const {

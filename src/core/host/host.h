@@ -73,6 +73,8 @@ class Host {
   /// Likewise, but before any feed is open and only on the same boot; see saved_clocks.h.
   void restore_clocks(LocalTime now, UtcTime date, ByteView saved);
   Bytes save_clocks(LocalTime now, UtcTime date);
+  /// The machine has slept. The oscillator counts that time, but only roughly.
+  void handle_suspension(LocalTime now);
   /// Which feeds get a short line first. Those not listed come last, and equally.
   void set_priority(std::vector<std::string> feeds);
 

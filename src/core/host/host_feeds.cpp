@@ -29,6 +29,10 @@ void Host::State::follow_rights(LocalTime now) {
   }
 }
 
+OpenFeed::Shared Host::State::shared() {
+  return {settings_, links_, outbox_, path_meters_, peer_feeds_, control_, dates_, platform_};
+}
+
 OpenFeed* Host::State::find(std::string_view name) const {
   const auto found = feeds_.find(name);
   return found == feeds_.end() ? nullptr : found->second.get();
@@ -84,10 +88,7 @@ OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
     tag = static_cast<FeedTag>(++feeds_opened_ & static_cast<unsigned>(FeedTag::kLast));
   }
   FrameOutput* output = role() == Role::kEdge ? &platform_.output_for(settings.name) : nullptr;
-  auto opened =
-      std::make_unique<OpenFeed>(OpenFeed::Shared{settings_, links_, outbox_, path_meters_,
-                                                  peer_feeds_, control_, dates_, platform_},
-                                 settings, tag, secrets_.next(), output, now);
+  auto opened = std::make_unique<OpenFeed>(shared(), settings, tag, secrets_.next(), output, now);
   OpenFeed& feed = *(feeds_[settings.name] = std::move(opened));
   feed.wanted_at = next_sharing_ = now;
   reschedule();
@@ -98,6 +99,7 @@ OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
   platform_.feed_opened(now, feed.node);
   if (const auto left = inherited_.extract(settings.name)) feed.node.take_over(now, left.mapped());
   for (const Peer* peer : feed.view.peers()) feed.node.peer_up(now, *peer);
+  lent_clocks_.conclude(now, feed);
   return feed;
 }
 
@@ -106,6 +108,7 @@ void Host::State::close_if(LocalTime now, const std::function<bool(const OpenFee
     if (!is_done(*entry.second)) return false;
     clocks_.keep(now, entry.second->node);
     platform_.feed_closing(now, entry.second->node);
+    lent_clocks_.feed_closing(now, *entry.second);
     return true;
   });
   if (closed == 0) return;

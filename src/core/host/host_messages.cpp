@@ -20,6 +20,7 @@ void Host::State::peer_up(LocalTime now, const Peer& peer) {
   for (const auto& [name, feed] : feeds_) {
     if (feed->view.is_member(peer)) feed->node.peer_up(now, peer);
   }
+  lent_clocks_.peer_up(now, peer);
   control_.peer_up(now, peer);
 }
 
@@ -46,6 +47,8 @@ void Host::State::handle_message(LocalTime now, LocalTime arrived, const Peer& f
   if (channel_of(message[0]) == Channel::kControl) {
     return control_.handle_message(now, from, message);
   }
+  if (static_cast<ClockMessage>(message[0]) == ClockMessage::kLentProbe)
+    return lent_clocks_.handle_probe(now, arrived, from, path, message);
   if (static_cast<HostMessage>(message[0]) == HostMessage::kBundle) {
     ByteView body = message.subspan(1);
     for (ByteView one = take_bundled(body); !one.empty(); one = take_bundled(body))

@@ -8,6 +8,7 @@
 #include "core/host/attendance.h"
 #include "core/host/hellos.h"
 #include "core/host/host.h"
+#include "core/host/lent_clocks.h"
 #include "core/host/memory.h"
 #include "core/host/own_rights.h"
 #include "core/host/processor_load.h"
@@ -67,6 +68,7 @@ class Host::State final : LinkListener, EventSink {
   void tell_dates(LocalTime now, const Peer& edge);
   void hear_dates(LocalTime now, const std::vector<FeedDate>& dates);
 
+  [[nodiscard]] OpenFeed::Shared shared();
   [[nodiscard]] OpenFeed* find(std::string_view name) const;
   [[nodiscard]] OpenFeed* foremost() const;
   /// The open feeds in the operator's order: those of `priority`, then as listed, then by name.
@@ -143,6 +145,7 @@ class Host::State final : LinkListener, EventSink {
   /// The one that is being handled stays valid until the jobs have run.
   bool datagram_lasts_ = false;
   OwnRights own_rights_{links_, control_, dates_, platform_};
+  LentClocks lent_clocks_;
 
   std::vector<FeedSettings> listed_;
   std::vector<std::string> priority_;

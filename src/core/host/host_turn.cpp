@@ -3,7 +3,8 @@
 // 1. The host reads what has arrived, and queues each feed's messages (host_messages.cpp).
 // 2. Each feed that has work runs a job: it takes its messages and its input, and advances. A job
 //    writes only its own feed's state, and the host stands still meanwhile. So the jobs may run in
-//    any order and on any threads, and the result is the same.
+//    any order and on any threads, and the result is the same. The solver of a lent clock is one
+//    more job.
 // 3. The host does what the jobs left for it, in the order of the feeds, and sends.
 
 #include "core/host/host_state.h"
@@ -19,7 +20,10 @@ void Host::State::advance(LocalTime now) {
   }
   if (has_handed_over_) return conclude_jobs(now);
 
-  now = platform_.run_jobs(now, due_.size(), [this, now](size_t job) { run_job(now, *due_[job]); });
+  const size_t solvers = lent_clocks_.advance(now);
+  now = platform_.run_jobs(now, solvers + due_.size(), [this, now, solvers](size_t job) {
+    job < solvers ? lent_clocks_.solve(now, job) : run_job(now, *due_[job - solvers]);
+  });
   downlinks_.read_notes();
   // A lone feed repeats some messages against loss, and those must not share a datagram.
   if (feeds_.size() > 1) {
@@ -42,8 +46,10 @@ void Host::State::run_job(LocalTime now, OpenFeed& feed) {
 }
 
 void Host::State::conclude_jobs(LocalTime now) {
+  lent_clocks_.send_solutions(now);
   for (OpenFeed* feed : due_) {
     feed->end_job(now);
+    if (!has_handed_over_) lent_clocks_.conclude(now, *feed);
     feed->node.conclude(now);
     schedule_[feed->place] = {feed, feed->node.next_wake(), feed->node.patience()};
   }

@@ -45,6 +45,7 @@ class OpenFeed final : NodeHost {
     node.clock().set_rights(std::bind_front(&OpenFeed::has_right, this));
   }
 
+  [[nodiscard]] FeedId id() const { return id_; }
   /// Whether it flows here, or would if it were not shed.
   [[nodiscard]] bool makes_work(LocalTime now) const {
     return taker.appetite.feed_bps > 0 || now < input_at + 3s;

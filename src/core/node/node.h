@@ -162,6 +162,7 @@ class Node {
   /// The date in the source's newest beacon, run on to `now`.
   [[nodiscard]] std::optional<UtcTime> signed_date(LocalTime now) const;
   [[nodiscard]] bool has_fresh_beacon(LocalTime now) const;
+  [[nodiscard]] LocalTime beacon_rose_at() const;
   [[nodiscard]] NodeStatus status(LocalTime now) const;
 
   /// `service` must outlive the node's last call.

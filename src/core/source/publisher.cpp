@@ -158,6 +158,7 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, cons
   }
   tell_of_slate(beacon_, slate_state_, context_.policy);
   if (is_up(slate_state_)) beacon_.slate_until = newest_.capture;
+  beacon_.loan = context_.clock.loan_to_sign();
   beacon_.note_newest(newest_);
   beacon_.unseen_since = unseen_since_;
   beacon_.numbers = numberer_.news();
@@ -413,6 +414,7 @@ void Publisher::sign_beacon(LocalTime now) {
   const InputStatus input = input_status(now);
   beacon_.time = std::max(context_.clock.to_feed(now), beacon_.time + 1ns);
   beacon_.utc_offset = utc_offset(now);
+  beacon_.loan = context_.clock.loan_to_sign();
   beacon_.next_frame = next_.first_number;
   beacon_.next_seq = stream().end_seq();
   beacon_.numbers = numberer_.news();
