@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "core/base/codec.h"
-#include "core/clock/peer_choice.h"
 #include "core/clock/statistics.h"
 
 namespace lockstep {
@@ -15,9 +14,13 @@ constexpr Duration kSlice = 200us;
 constexpr Duration kSliceForEachMember = 1us;
 constexpr int kTimeForEachSlice = 5;
 constexpr Duration kLongestSlice = 2ms;
+// While most of a crowd waits to lock, few have frames to lose.
+constexpr double kShareAtStart = 0.75;
+constexpr Duration kLongestSliceAtStart = 5ms;
 constexpr Duration kBetweenSlices = 1ms;
 constexpr Duration kCostOfSealing = 40us;
-constexpr size_t kPeersOfEachKind = 4;
+constexpr Duration kCostOfRoster = 5us;
+constexpr size_t kLeastCrowd = 500;
 
 /// A mapping further than this from the source's is of no use even as a first guess.
 constexpr Duration kFarthestMapping = 60s;
@@ -47,7 +50,13 @@ Solver::Solver(NodeId self, const Line& own_mapping, bool has_founded,
 Duration Solver::report_every() const { return std::max<Duration>(1s, 2ms * std::ssize(members_)); }
 
 Duration Solver::shortest_round() const {
-  return std::max<Duration>(200ms, 400us * std::ssize(members_));
+  return std::max<Duration>(200ms, (is_starting_ ? 50us : 400us) * std::ssize(members_));
+}
+
+bool Solver::is_crowd() const { return members_.size() >= kLeastCrowd; }
+
+bool Solver::is_waiting(const Member& member) const {
+  return is_crowd() && !member.report().locked && now_ - member.latest.at < report_every() / 2;
 }
 
 void Solver::handle_report(LocalTime now, const Sender& sender, ClockReport report) {
@@ -76,6 +85,9 @@ void Solver::advance(LocalTime now) {
   const Duration share =
       std::min(since_last_slice / kTimeForEachSlice, kSliceForEachMember * std::ssize(members_));
   Duration budget = std::clamp(share, kSlice, kLongestSlice);
+  if (is_starting_)
+    budget =
+        std::min(from_seconds(kShareAtStart * to_seconds(since_last_slice)), kLongestSliceAtStart);
   if (round_ && round_->run(budget)) round_.reset();
   next_wake_ = round_ ? now + kBetweenSlices : next_round_;
 }
@@ -85,6 +97,8 @@ Work Solver::round() {
   const auto own = members_.find(self_);
   if (own == members_.end() || !own->second.index) co_return;
   const std::uint32_t root = *own->second.index;
+  if (std::exchange(rosters_cast_, cast_) != cast_) co_yield list_edges();
+  co_yield send_rosters();
   recall_corrections();
   co_yield 100ns * std::ssize(solved_);
   co_yield build_mesh();
@@ -108,6 +122,7 @@ Work Solver::take_in_reports() {
       }
       member.latest = *std::exchange(member.waiting, std::nullopt);
       member.answered = false;
+      member.sent_roster.reset();
     }
     member.index.reset();
     if (now_ - member.latest.at <= kFadeFor) {
@@ -118,6 +133,51 @@ Work Solver::take_in_reports() {
                                           member.sender.address, member.report().region)));
     }
     co_yield 400ns;
+  }
+  const auto waits = [this](const Member* member) { return is_waiting(*member); };
+  is_starting_ = 2 * std::ranges::count_if(solved_, waits) > std::ssize(solved_);
+}
+
+Work Solver::list_edges() {
+  rosters_ = {};
+  for (const Member* member : solved_) {
+    if (member->is_for_rosters) rosters_.add(member->sender, member->report().region);
+  }
+  rosters_.sort();
+  if (is_crowd()) co_yield 200ns * std::ssize(solved_);
+}
+
+Solution Solver::begin_answer(Member& member) {
+  const ClockReport& report = member.report();
+  Solution solution{report.timeline, report.era, report_every()};
+  // A node keeps an earlier leader's roster until this one has had time to hear from everyone.
+  const bool may_change =
+      report.roster == name_of({}) || !report.locked || now_ - member.era_seen >= 2 * kPatience;
+  if (std::exchange(member.roster_cast, cast_) != cast_)
+    member.roster = rosters_.of(member.sender, report.region);
+  const std::uint32_t name = name_of(member.roster);
+  if (may_change && name != report.roster && std::exchange(member.sent_roster, name) != name)
+    solution.roster = member.roster;
+  return solution;
+}
+
+Work Solver::send_rosters() {
+  Answers sent;
+  for (Member* member : solved_) {
+    if (member->answered || !is_waiting(*member)) continue;
+    Solution solution = begin_answer(*member);
+    co_yield kCostOfRoster;
+    if (!solution.roster) continue;
+    sent.push_back(answers_.emplace_back(member->sender.id, std::move(solution)));
+    co_yield kCostOfSealing;
+  }
+  co_yield repeat(std::move(sent));
+}
+
+Work Solver::repeat(Answers answers) {
+  for (auto& answer : answers) {
+    answers_.push_back(std::move(answer));
+    co_yield kCostOfSealing;
   }
 }
 
@@ -264,39 +324,6 @@ Solver::Shift Solver::anchor() const {
           std::clamp(own.rate, rate - kMostRateDrag, rate + kMostRateDrag)};
 }
 
-// A few edges in its own region, which pool the region's long paths, and a few outside it. The
-// choice follows from the names alone, so any leader sends a node back to the peers that know its
-// floors.
-Roster Solver::roster_of(std::uint32_t index) const {
-  const Sender& chooser = solved_[index]->sender;
-  std::vector<std::pair<std::uint64_t, const Sender*>> near;
-  std::vector<std::pair<std::uint64_t, const Sender*>> far;
-  for (size_t other = 0; other < solved_.size(); ++other) {
-    const Sender& peer = solved_[other]->sender;
-    const std::uint64_t place = rank(chooser.id, peer.id);
-    // Of two edges only one may choose the other, so that no choice is wasted.
-    if (!solved_[other]->is_for_rosters || chooser.role == Role::kRelay ||
-        (chooser.role == Role::kEdge && place >= rank(peer.id, chooser.id))) {
-      continue;
-    }
-    (mesh_.nodes[other].region == mesh_.nodes[index].region ? near : far)
-        .emplace_back(place, &peer);
-  }
-  Roster roster;
-  const auto take = [&](auto& ranked, size_t most) {
-    const auto end = ranked.begin() + std::min<std::ptrdiff_t>(most, std::ssize(ranked));
-    std::ranges::partial_sort(ranked, end);
-    for (const auto& [place, peer] : std::span(ranked.begin(), end)) {
-      roster.push_back({peer->id, peer->address});
-    }
-  };
-  // A source is tied to the mesh best by short paths that the feed does not load.
-  const bool near_only = chooser.role == Role::kSource && near.size() >= 2 * kPeersOfEachKind;
-  take(near, near_only ? 2 * kPeersOfEachKind : kPeersOfEachKind);
-  take(far, near_only ? 0 : kPeersOfEachKind);
-  return roster;
-}
-
 bool Solver::is_ready(const Member& member, const Roster& roster) const {
   // One that nothing measures is better off going by its own oscillator, and knowing that it does.
   if (!mesh_.nodes[member.index.value_or(0)].measured) return false;
@@ -329,19 +356,12 @@ Work Solver::answer_all() {
   const Duration own_correction = correction_for(members_.at(self_));
   co_yield 300ns * std::ssize(solved_);
 
+  Answers to_repeat;
   for (std::uint32_t index = 0; index < solved_.size(); ++index) {
     Member& member = *solved_[index];
     if (std::exchange(member.answered, true)) continue;
-    Solution solution{member.report().timeline, member.report().era, report_every()};
-
-    // A node keeps an earlier leader's roster until this one has had time to hear from everyone.
-    const bool may_change = member.report().roster == name_of({}) || !member.report().locked ||
-                            now_ - member.era_seen >= 2 * kPatience;
-    if (std::exchange(member.roster_cast, cast_) != cast_) member.roster = roster_of(index);
-    const Roster& roster = member.roster;
-    if (may_change && name_of(roster) != member.report().roster) solution.roster = roster;
-
-    if (is_connected(member) && is_ready(member, roster)) {
+    Solution solution = begin_answer(member);
+    if (is_connected(member) && is_ready(member, member.roster)) {
       const Mesh::Node& node = mesh_.nodes[index];
       const Duration correction = correction_for(member);
       Line mapping = corrected(member);
@@ -353,10 +373,20 @@ Work Solver::answer_all() {
       solution.settled = {measured, correction, node.paths_disagree, verdicts_[index],
                           node.shared_error};
     }
-    if (solution.plausible()) answers_.emplace_back(member.sender.id, std::move(solution));
+    if (is_waiting(member) && !solution.settled && !solution.roster && member.roster.size() > 0) {
+      member.answered = false;
+      next_round_ = std::min(next_round_, round_began_ + shortest_round());
+      co_yield kCostOfRoster;
+      continue;
+    }
+    if (solution.plausible()) {
+      answers_.emplace_back(member.sender.id, std::move(solution));
+      if (is_waiting(member)) to_repeat.push_back(answers_.back());
+    }
     // The more answers there are, the thinner they are spread, since the feed shares their uplink.
-    co_yield kCostOfSealing + (10ns * std::ssize(solved_));
+    co_yield kCostOfSealing + (is_starting_ ? 0ns : 10ns * std::ssize(solved_));
   }
+  co_yield repeat(std::move(to_repeat));
 }
 
 }  // namespace lockstep

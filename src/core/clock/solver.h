@@ -3,11 +3,16 @@
 // Only a node that sees all links can fit them together and compare the trusted clocks, and the
 // leading source already hears from everyone. A round runs in slices, so that it never holds up the
 // feed.
+//
+// In a crowd a round takes long and reports are far apart, so a node that waits to lock must not
+// also wait for those. It gets its roster before the solve, every answer twice, and is settled by
+// the first round that can, whether or not it has reported again.
 
 #include <map>
 
 #include "core/clock/mesh.h"
 #include "core/clock/neighbours.h"
+#include "core/clock/rosters.h"
 #include "core/clock/trusted_clocks.h"
 
 namespace lockstep {
@@ -38,12 +43,14 @@ class Solver {
     /// Waits for the next round, so that a round sees one report throughout.
     std::optional<Arrival> waiting;
     bool answered = true;
+    /// The roster that it has been sent since its last report.
+    std::optional<std::uint32_t> sent_roster;
     /// It is an edge, and still has its right, which other edges cannot know.
     bool is_for_rosters = false;
     LocalTime era_seen{};
     /// Its place in this round's mesh, if its report is recent enough to have one.
     std::optional<std::uint32_t> index;
-    /// Making it takes a walk over all members, so it is kept until the cast changes.
+    /// It is kept until the cast changes.
     Roster roster;
     std::uint64_t roster_cast = 0;
 
@@ -62,8 +69,15 @@ class Solver {
   Work consult_dates();
   [[nodiscard]] Duration distance_of_region(size_t index) const;
   [[nodiscard]] Shift anchor() const;
+  Work list_edges();
+  Work send_rosters();
   Work answer_all();
-  [[nodiscard]] Roster roster_of(std::uint32_t index) const;
+  Work repeat(Answers answers);
+  /// With the member's roster, if it needs that.
+  [[nodiscard]] Solution begin_answer(Member& member);
+  [[nodiscard]] bool is_crowd() const;
+  /// Of a crowd, it is waiting to lock.
+  [[nodiscard]] bool is_waiting(const Member& member) const;
   [[nodiscard]] bool is_ready(const Member& member, const Roster& roster) const;
   [[nodiscard]] Duration correction_for(const Member& member) const;
   [[nodiscard]] bool is_present(const Member& member) const;
@@ -93,6 +107,10 @@ class Solver {
   std::vector<Member*> solved_;
   /// A hash of all that the rosters depend on.
   std::uint64_t cast_ = 0;
+  Rosters rosters_;
+  std::uint64_t rosters_cast_ = 0;
+  /// Most of a crowd is waiting to lock.
+  bool is_starting_ = false;
   Mesh mesh_;
   std::vector<DateVerdict> verdicts_;
   std::optional<Work> round_;

@@ -21,6 +21,8 @@ struct Site {
   size_t region = 0;
   Address address;
   bool trusted = false;
+  /// Which of its region's relays it is, or goes to.
+  size_t row = 0;
   /// How far its date is from the truth, and how fast that grows.
   Duration date_error{};
   double date_drift = 0;
@@ -104,6 +106,8 @@ class ClockHost : public LinkHost, public Router {
 struct Layout {
   size_t regions = 3;
   size_t edges_per_region = 6;
+  /// Beside `relay-R`. They are named `relay-R-N`, and each edge goes to one relay of each region.
+  size_t further_relays = 0;
   /// Each path's unevenness is drawn from this much either way.
   double unevenness = 0.05;
   /// Added for every path between regions, in the same direction.
@@ -128,9 +132,12 @@ class ClockCluster {
     add_site("standby", Role::kSource, 0);
     for (size_t region = 0; region < layout.regions; ++region) {
       if (region != 1) add_site(fmt::format("relay-{}", region), Role::kRelay, region);
+      for (size_t row = 1; row <= layout.further_relays; ++row)
+        add_site(fmt::format("relay-{}-{}", region, row), Role::kRelay, region).row = row;
       for (size_t edge = 0; edge < layout.edges_per_region; ++edge) {
-        add_site(fmt::format("edge-{}-{}", region, edge), Role::kEdge, region).trusted =
-            layout.trusted_clocks && edge == 0;
+        Site& site = add_site(fmt::format("edge-{}-{}", region, edge), Role::kEdge, region);
+        site.trusted = layout.trusted_clocks && edge == 0;
+        site.row = edge % (1 + layout.further_relays);
       }
     }
     network.loss = layout.loss;
@@ -141,6 +148,9 @@ class ClockCluster {
   }
 
   ClockHost& host(const std::string& name) { return *hosts.at(name); }
+  [[nodiscard]] const Site& site_at(const Address& address) const {
+    return *by_address_.at(address).first;
+  }
   void start(const std::string& name) {
     hosts[name] = std::make_unique<ClockHost>(*this, sites.at(name));
     const std::vector<Address>& addresses = host(name).line_addresses;
@@ -261,8 +271,10 @@ inline void ClockHost::tend_tree() {
   if (cluster.leader == &site) return;
   Duration nearest = kForever;
   for (const Server& server : cluster.servers) {
-    const bool candidate = site.role() == Role::kEdge ? server.role == Role::kRelay
-                                                      : server.id == cluster.leader->id();
+    const bool candidate =
+        site.role() == Role::kEdge
+            ? server.role == Role::kRelay && cluster.site_at(server.address).row == site.row
+            : server.id == cluster.leader->id();
     if (candidate) links.dial(local(), server.address, Urgency::kFeed);
     const Peer* peer = links.find(server.id);
     if (peer == nullptr) continue;
