@@ -237,11 +237,12 @@ void Directory::tick(LocalTime now, Router& router, const std::optional<RelaySta
                               .line_addresses = addresses_of(context_.links.lines()),
                               .relay = own};
     const Certificate* leader = router.leader();
-    if (const Peer* source = leader != nullptr ? context_.links.find(leader->id()) : nullptr) {
-      announcement.source_address = source->address;
-    }
+    const Peer* source = leader != nullptr ? context_.links.find(leader->id()) : nullptr;
+    if (source != nullptr) announcement.source_address = source->address;
     router.send_to_source(now, encode_message(TreeMessage::kAnnounce, announcement));
-    next_announcement_ = now + 1s;
+    // With no hello beside them, one that is lost would take this relay off the short list.
+    const bool is_cut_off = source == nullptr || now > source->last_heard + 500ms;
+    next_announcement_ = now + (own && own->work && is_cut_off ? 400ms : 1s);
   }
 }
 
