@@ -14,7 +14,8 @@ constexpr Duration kUnlockedReviewEvery = 50ms;
 constexpr Duration kChooseEvery = 2s;
 constexpr Duration kUnlockedChooseEvery = 200ms;
 constexpr Duration kUnsolvedReportEvery = 350ms;
-constexpr Duration kRosterMeasuredIn = 1200ms;
+/// In a crowd. A roster is measured in this time.
+constexpr Duration kUnsolvedReportAtLeastEvery = 1200ms;
 /// The first solutions know the oscillator's rate only roughly, so they must not be far apart.
 constexpr Duration kFirstSolutionsEvery = 3s;
 constexpr Duration kRouteEventEvery = 30s;
@@ -70,7 +71,8 @@ void NodeClock::handle_probe(LocalTime now, LocalTime arrived, const Peer& from,
   }
   // A leader's rate is feed time's.
   if (finding == Neighbours::Finding::kOwnRateIsWrong && !solver_) {
-    estimate_.hold_unsteady(now);
+    // Before the feed begins, one path may be all that it has. A true fault will show again.
+    if (own_.timeline) estimate_.hold_unsteady(now);
     begin_era(now);
   }
   if (finding == Neighbours::Finding::kRouteChange) report_route_change(now, from);
@@ -279,7 +281,6 @@ void NodeClock::handle_solution(LocalTime now, const Solution& solution) {
   if (solution.roster) {
     choice_.set_roster(*solution.roster);
     choose_peers(now);
-    if (!locked(now)) next_report_ = std::min(next_report_, now + kRosterMeasuredIn);
   }
   if (!solution.settled || (!locked(now) && !solver_ && neighbours_.is_route_disputed(now))) return;
   Measurement measured = solution.settled->measured;
@@ -514,9 +515,10 @@ void NodeClock::send_report(LocalTime now) {
                            .date = settings_.trusted ? date_.report() : std::nullopt,
                            .links = neighbours_.reports(now)};
   const bool starting = !report.locked || (solver_ && now >= solved_.until);
-  const Duration wait = starting ? std::max(kUnsolvedReportEvery, solved_.report_every / 8)
-                                 : std::min(solved_.report_every,
-                                            std::max(kFirstSolutionsEvery, now - solved_.since));
+  const Duration wait =
+      starting
+          ? std::clamp(solved_.report_every / 8, kUnsolvedReportEvery, kUnsolvedReportAtLeastEvery)
+          : std::min(solved_.report_every, std::max(kFirstSolutionsEvery, now - solved_.since));
   next_report_ = now + from_seconds(to_seconds(wait) * random_.between(0.9, 1.1));
   if (solver_) {
     handle_report(now, {id_, Role::kSource}, report);

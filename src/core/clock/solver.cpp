@@ -20,6 +20,7 @@ constexpr Duration kLongestSliceAtStart = 5ms;
 constexpr Duration kBetweenSlices = 1ms;
 constexpr Duration kCostOfSealing = 40us;
 constexpr Duration kCostOfRoster = 5us;
+constexpr Duration kAnswerArrivesWithin = 500ms;
 constexpr size_t kLeastCrowd = 500;
 
 /// A mapping further than this from the source's is of no use even as a first guess.
@@ -69,6 +70,12 @@ void Solver::handle_report(LocalTime now, const Sender& sender, ClockReport repo
   const Duration wait = report.locked && !is_new ? report_every() : shortest_round();
   next_round_ = std::min(next_round_, round_began_ + wait);
   next_wake_ = std::min(next_wake_, std::max(now, next_round_));
+  if (const auto& last = entry->second.settled;
+      last && !report.locked && report.era == last->second.era && now < last->first + kPatience &&
+      now > last->first + kAnswerArrivesWithin) {
+    answers_.emplace_back(sender.id, last->second);
+    next_wake_ = now;
+  }
   entry->second.sender = sender;
   entry->second.waiting = {std::move(report), now};
 }
@@ -135,7 +142,9 @@ Work Solver::take_in_reports() {
     co_yield 400ns;
   }
   const auto waits = [this](const Member* member) { return is_waiting(*member); };
-  is_starting_ = 2 * std::ranges::count_if(solved_, waits) > std::ssize(solved_);
+  const auto waiting = std::ranges::count_if(solved_, waits);
+  if (2 * waiting > std::ssize(solved_)) most_waited_at_ = now_;
+  is_starting_ = waiting > 0 && now_ < most_waited_at_ + kPatience;
 }
 
 Work Solver::list_edges() {
@@ -373,13 +382,14 @@ Work Solver::answer_all() {
       solution.settled = {measured, correction, node.paths_disagree, verdicts_[index],
                           node.shared_error};
     }
-    if (is_waiting(member) && !solution.settled && !solution.roster && member.roster.size() > 0) {
+    if (is_waiting(member) && !solution.settled && !solution.roster && !member.roster.empty()) {
       member.answered = false;
       next_round_ = std::min(next_round_, round_began_ + shortest_round());
       co_yield kCostOfRoster;
       continue;
     }
     if (solution.plausible()) {
+      if (is_waiting(member) && solution.settled) member.settled = {now_, solution};
       answers_.emplace_back(member.sender.id, std::move(solution));
       if (is_waiting(member)) to_repeat.push_back(answers_.back());
     }

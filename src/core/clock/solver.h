@@ -6,7 +6,8 @@
 //
 // In a crowd a round takes long and reports are far apart, so a node that waits to lock must not
 // also wait for those. It gets its roster before the solve, every answer twice, and is settled by
-// the first round that can, whether or not it has reported again.
+// the first round that can, whether or not it has reported again. If it asks once more, that answer
+// was lost, and it has it again at once.
 
 #include <map>
 
@@ -45,6 +46,8 @@ class Solver {
     bool answered = true;
     /// The roster that it has been sent since its last report.
     std::optional<std::uint32_t> sent_roster;
+    /// What it was last settled by while it waited, and when.
+    std::optional<std::pair<LocalTime, Solution>> settled;
     /// It is an edge, and still has its right, which other edges cannot know.
     bool is_for_rosters = false;
     LocalTime era_seen{};
@@ -109,7 +112,8 @@ class Solver {
   std::uint64_t cast_ = 0;
   Rosters rosters_;
   std::uint64_t rosters_cast_ = 0;
-  /// Most of a crowd is waiting to lock.
+  /// When most of a crowd was last waiting to lock, and whether some of those may still be.
+  LocalTime most_waited_at_ = kLongAgo;
   bool is_starting_ = false;
   Mesh mesh_;
   std::vector<DateVerdict> verdicts_;
