@@ -449,7 +449,7 @@ void NodeClock::report_holdover(LocalTime now) {
   // A node that has not been running could not have had solutions.
   const bool has_slept = next_review_ < now - kReviewEvery;
   if (!locked(now) || (solver_ && now >= solved_.until) || (has_slept && !told_.holdover))
-    told_.holdover_from = now + kHoldoverAfter;
+    told_.holdover_from = now + std::max(kHoldoverAfter, 2 * solved_.report_every);
   if (std::exchange(told_.holdover, now > told_.holdover_from) == told_.holdover || !locked(now))
     return;
   if (told_.holdover) {

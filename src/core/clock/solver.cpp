@@ -67,7 +67,9 @@ void Solver::handle_report(LocalTime now, const Sender& sender, ClockReport repo
   const auto [entry, is_new] = members_.try_emplace(sender.id);
   if (is_new) last_newcomer_ = now;
 
-  const Duration wait = report.locked && !is_new ? report_every() : shortest_round();
+  // A crowd's first solutions know its rates only roughly.
+  const bool is_young = is_new || (is_crowd() && now < entry->second.era_seen + report_every());
+  const Duration wait = report.locked && !is_young ? report_every() : shortest_round();
   next_round_ = std::min(next_round_, round_began_ + wait);
   next_wake_ = std::min(next_wake_, std::max(now, next_round_));
   if (const auto& last = entry->second.settled;
