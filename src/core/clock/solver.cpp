@@ -14,7 +14,7 @@ constexpr Duration kSlice = 200us;
 constexpr Duration kSliceForEachMember = 1us;
 constexpr int kTimeForEachSlice = 5;
 constexpr Duration kLongestSlice = 2ms;
-// While most of a crowd waits to lock, few have frames to lose.
+// Until a crowd has locked, and had the solutions that correct its first ones.
 constexpr double kShareAtStart = 0.75;
 constexpr Duration kLongestSliceAtStart = 5ms;
 constexpr Duration kBetweenSlices = 1ms;
@@ -146,7 +146,7 @@ Work Solver::take_in_reports() {
   const auto waits = [this](const Member* member) { return is_waiting(*member); };
   const auto waiting = std::ranges::count_if(solved_, waits);
   if (2 * waiting > std::ssize(solved_)) most_waited_at_ = now_;
-  is_starting_ = waiting > 0 && now_ < most_waited_at_ + kPatience;
+  is_starting_ = now_ < most_waited_at_ + report_every() / 2;
 }
 
 Work Solver::list_edges() {

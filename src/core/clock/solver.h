@@ -112,7 +112,7 @@ class Solver {
   std::uint64_t cast_ = 0;
   Rosters rosters_;
   std::uint64_t rosters_cast_ = 0;
-  /// When most of a crowd was last waiting to lock, and whether some of those may still be.
+  /// When most of a crowd was last waiting to lock, and whether that was of late.
   LocalTime most_waited_at_ = kLongAgo;
   bool is_starting_ = false;
   Mesh mesh_;
