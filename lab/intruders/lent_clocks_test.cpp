@@ -60,7 +60,8 @@ class Set {
   void expect_no_edge_lost_its_clock() const {
     for (const Station* edge : edges) {
       for (const Event& event : edge->events) {
-        ASSERT_THAT(event.name, testing::Not(testing::AnyOf("clock_unlocked", "clock_step"))) << edge->log();
+        ASSERT_THAT(event.name, testing::Not(testing::AnyOf("clock_unlocked", "clock_step")))
+            << edge->log();
       }
     }
   }
