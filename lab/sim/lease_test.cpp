@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "lab/sim/simulation.h"
+#include "lab/sim/test_seeds.h"
 
 namespace lockstep::lab {
 namespace {
@@ -92,6 +92,20 @@ TEST(Lease, EdgesThatReachNoSourceVoteThroughTheRelayThatIsLeft) {
       run("three-of-four-relays-die", {"seconds=20", "region.*.twins=false", faults});
   EXPECT_FALSE(names_the_override(report)) << to_text(report);
   EXPECT_THAT(wrong_answers(report), IsEmpty()) << to_text(report);
+}
+
+// The votes take up to 400 ms, and a frame that waited for them would have no time for a repair.
+TEST(Lease, AHotStandbyDoesNotPauseForItsElection) {
+  std::uint64_t missed = 0;
+  for (int seed = 1; seed <= seeds_to_run(6); ++seed) {
+    Random random(mix(seed));
+    const std::string fault = fmt::format("fault=[{{at_s={:.2f}, do='{}', node='source'}}]",
+                                          random.between(0, 1), seed % 2 == 0 ? "kill" : "mute");
+    missed += simulate(World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/found/far-voters.toml",
+                                           {fmt::format("seed={}", seed), fault})))
+                  .missed;
+  }
+  EXPECT_LT(missed, 10);
 }
 
 TEST(Lease, PassesToTheNextProgramWhenALeaderIsUpgradedWithItsStandbyDead) {

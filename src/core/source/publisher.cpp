@@ -234,6 +234,10 @@ std::optional<Duration> Publisher::lateness(LocalTime now, const Intake::Piece& 
 Gate::Verdict Publisher::ask_gate(LocalTime now) {
   const Intake::Piece& piece = intake_[next_.first_serial];
   const LocalTime arrival = piece.capture + line_.offset();
+  // A spare would not be signed beside a break, where the other source may have other bytes.
+  const Intake::Serial after = next_.first_serial + 1;
+  if (piece.may_differ() || (piece.ended && (!intake_.holds(after) || intake_[after].may_differ())))
+    gate_.stand_in_until(kLongAgo);
   // The frames of an encoder at a constant rate never keep to their stamps, but do so alike at both
   // sources. Only a break or an unusual pause can be this input's alone.
   const bool is_upset = has_departed_ || piece.follows_loss || has_new_sender(now, piece) ||

@@ -608,6 +608,7 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
   } else if (understudy_.is_ready() && keeps_timeline && !understudy_.has_overtaken_spares() &&
              (understudy_.is_contradicted() || !could_mend_leaders_loss(now))) {
     go_on(*understudy_.position(), epoch, offset_of_line(now));
+    if (understudy_.is_in_step()) gate_.stand_in_until(may_overlap_until());
   } else {
     try_start(now, epoch, /*is_open=*/false);
   }

@@ -185,7 +185,8 @@ class Source : EventSink {
   /// While leading. A source that has stalled waits for a start, as it does after a restart.
   void review_lease(LocalTime now);
   /// While following: whether the leader still allows for what this source signs beside it.
-  [[nodiscard]] bool may_overlap(LocalTime now) const;
+  [[nodiscard]] bool may_overlap(LocalTime now) const { return now < may_overlap_until(); }
+  [[nodiscard]] LocalTime may_overlap_until() const;
   /// Whether any lease of its must have ended, so that there is no horizon to wait for.
   [[nodiscard]] bool is_leader_long_gone(LocalTime now) const;
 

@@ -16,6 +16,7 @@ void Gate::resign() {
   lease_.resign();
   succeeds_level_ = is_past_horizon_ = is_stalled_ = false;
   shut_at_ = kNever;
+  stands_in_until_ = kLongAgo;
   review_override();
 }
 
@@ -43,8 +44,11 @@ LocalTime Gate::overlap_ends(LocalTime now) const {
 }
 
 Gate::Verdict Gate::judge(LocalTime now, LocalTime arrival, std::optional<LocalTime> was_due_at) {
-  const std::optional<LocalTime> since =
-      succeeds_level_ && is_elected(now) ? note_answer(now, kLongAgo) : horizon(now);
+  // What could have been a spare needs no votes, which take a round trip to most of the roll.
+  const bool could_be_spare = now < stands_in_until_ && !was_due_at;
+  const std::optional<LocalTime> since = succeeds_level_ && (could_be_spare || is_elected(now))
+                                             ? note_answer(now, kLongAgo)
+                                             : horizon(now);
   if (!since) return Verdict::kWait;
   if (was_due_at && lease_.is_needed() && *was_due_at < overlap_ends(now)) {
     // A successor has only just called for votes, and the old leader's may yet come.
@@ -110,12 +114,12 @@ std::optional<FrameNumber> Source::spares_until(LocalTime now) const {
   return understudy_.spares_until();
 }
 
-bool Source::may_overlap(LocalTime now) const {
-  if (!context_.feed.has_epoch() || is_own_epoch()) return false;
+LocalTime Source::may_overlap_until() const {
+  if (!context_.feed.has_epoch() || is_own_epoch()) return kLongAgo;
   const Beacon& beacon = context_.feed.beacon();
+  if (beacon.leave == Leave::kFenced) return kLongAgo;
   const Duration term = std::clamp<Duration>(beacon.term, kLeaseTerm, kLongestTerm);
-  return beacon.leave != Leave::kFenced &&
-         now < context_.feed.beacon_rose_at() + term + kStandInBeyondTerm;
+  return context_.feed.beacon_rose_at() + term + kStandInBeyondTerm;
 }
 
 bool Source::is_leader_long_gone(LocalTime now) const {

@@ -6,7 +6,7 @@
 // and one that has waited for long is stalled, and numbers nothing until it has the lease.
 //
 // A hot pair overlaps for a moment, so that a death costs no frame: the standby signs spares, and
-// goes on as soon as it is elected, though the old term has yet to run out. Both then sign the same
+// goes on in its own epoch at once, though the old term has yet to run out. Both then sign the same
 // pictures at the same times. A *departure* from those times waits for a word from the other
 // source, and without one is skipped until the overlap is over (journal/no-coasting.md). A
 // standby that is in touch says which of those frames it has signed on time, and signs no more of
@@ -37,6 +37,8 @@ class Gate {
   void set_level(bool is_level) { succeeds_level_ = is_level; }
   /// Whether it may go on from that source's frames before the horizon.
   [[nodiscard]] bool succeeds_level() const { return succeeds_level_; }
+  /// It has taken the lead where its spares ended, and could have signed more of them until `end`.
+  void stand_in_until(LocalTime end) { stands_in_until_ = end; }
   [[nodiscard]] bool is_elected(LocalTime now) const { return lease_.held_from(now) != kNever; }
   /// The other source, if this one is apart from it, may have signed the pictures until then.
   [[nodiscard]] LocalTime overlap_ends(LocalTime now) const;
@@ -80,6 +82,7 @@ class Gate {
   EventSink& events_;
   /// It was level as it took the lead, and the old lease has yet to run out.
   bool succeeds_level_ = false;
+  LocalTime stands_in_until_ = kLongAgo;
   /// When the old lease ran out, if this source went on before that.
   LocalTime succeeded_at_ = kLongAgo;
   LocalTime shut_at_ = kNever;

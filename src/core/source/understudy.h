@@ -58,6 +58,8 @@ class Understudy {
   /// Whether the leader has come back with other pictures or later times under names that spares
   /// bear. Only a new epoch ends that.
   [[nodiscard]] bool is_contradicted() const { return is_ready() && is_contradicted_; }
+  /// Whether the leader's names and times are still ours, by all that it has said.
+  [[nodiscard]] bool is_in_step() const { return !is_contradicted_ && departures_.empty(); }
   /// Whether the leader has lengthened the latency since spares were signed for later frames. Those
   /// are due before its own, so an edge may be unable to play them.
   [[nodiscard]] bool has_overtaken_spares() const;
