@@ -15,6 +15,7 @@ constexpr size_t kRoomForUnlisted = 2;
 constexpr size_t kJoinAtOnce = 6;
 /// An edge among so many relays leaves the source alone.
 constexpr size_t kEnoughRelays = 5;
+constexpr size_t kListedForLoneEdge = 2;
 /// For the handshake and a few answers over a long path.
 constexpr Duration kTimeToAnswer = 1500ms;
 /// Some feed probes a relay that is not in use once a second, and sooner if it does not answer.
@@ -74,9 +75,12 @@ void Scout::write_meters() {
 }
 
 bool Scout::is_essential(NodeId id, Role role) const {
+  // So short a list is a lone edge's, and has the sources for its reserve.
+  const size_t listed = directory_.shortlist().size();
+  const bool has_few_ways =
+      directory_.relay_count() < kEnoughRelays || (listed > 0 && listed <= kListedForLoneEdge);
   return id == context_.policy.pinned_to ||
-         (role == Role::kSource &&
-          (context_.is_server() || directory_.relay_count() < kEnoughRelays));
+         (role == Role::kSource && (context_.is_server() || has_few_ways));
 }
 
 bool Scout::is_in_use(NodeId id) const {
