@@ -39,11 +39,12 @@ void Deliveries::note_sent(LocalTime now, std::uint64_t bytes_sent) {
   bytes_.at(place_of(step_)) += bytes_sent - std::exchange(bytes_sent_, bytes_sent);
 }
 
-void Deliveries::add(LocalTime now, const PathDelivery& delivery) {
-  if (delivery.from < now - ((kSteps - 1) * kStep)) return;
+bool Deliveries::add(LocalTime now, const PathDelivery& delivery) {
+  if (delivery.from < now - ((kSteps - 1) * kStep)) return false;
   auto found = witnesses_.find(delivery.peer);
-  if (found == witnesses_.end()) {
-    if (witnesses_.size() == kMostWitnesses) return;
+  const bool is_new = found == witnesses_.end();
+  if (is_new) {
+    if (witnesses_.size() == kMostWitnesses) return false;
     found = witnesses_
                 .emplace(delivery.peer, Witness{.first = delivery.from,
                                                 .last = delivery.from,
@@ -76,6 +77,7 @@ void Deliveries::add(LocalTime now, const PathDelivery& delivery) {
     tally.queue += from_seconds(to_seconds(delivery.queue - tally.queue) * sent / tally.sent);
     tally.received += delivery.received / static_cast<double>(count);
   }
+  return is_new;
 }
 
 std::optional<LocalTime> Deliveries::known_until(LocalTime now) const {
@@ -153,9 +155,9 @@ std::optional<Deliveries::Passage> Deliveries::between(LocalTime from, LocalTime
   // A full line drops the ends of batches, so some paths lose far less than others.
   if (expected - received > kBeyondChance * std::sqrt(variance)) passage.whole_loss = passage.loss;
   passage.common_loss = std::clamp(2 * of_nearly_all(losses), 0.0, passage.whole_loss);
-  // The rest is the trouble of a few paths.
-  passage.loss =
-      std::clamp(passage.loss, -kLossByChance, (2 * passage.common_loss) + kLossByChance);
+  // The rest is the trouble of a few paths, unless all wait in one queue.
+  const double most_loss = passage.queue > kQueue ? 1 : (2 * passage.common_loss) + kLossByChance;
+  passage.loss = std::clamp(passage.loss, -kLossByChance, most_loss);
   const Duration rise = std::min(passage.rise, 4 * of_nearly_all(least_rises));
   passage.swelling = std::max(to_seconds(rise) / to_seconds(2 * half * kStep), 0.0);
   return passage;

@@ -31,6 +31,8 @@ inline constexpr int kVoicesForALimit = 4;
 class Deliveries {
  public:
   static constexpr Duration kStep = 50ms;
+  /// The least that counts as a queue.
+  static constexpr Duration kQueue = 10ms;
 
   /// A span of the line's sending.
   struct Passage {
@@ -58,7 +60,8 @@ class Deliveries {
 
   /// `bytes_sent` is the line's running total.
   void note_sent(LocalTime now, std::uint64_t bytes_sent);
-  void add(LocalTime now, const PathDelivery& delivery);
+  /// Returns whether it is that peer's first word.
+  bool add(LocalTime now, const PathDelivery& delivery);
 
   /// The end of the last step on which the takers of much of the traffic have reported.
   [[nodiscard]] std::optional<LocalTime> known_until(LocalTime now) const;

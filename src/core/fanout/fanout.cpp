@@ -11,6 +11,8 @@ constexpr size_t kMostReports = 6;
 /// Until then a child's link numbers carry on, should it come back.
 constexpr Duration kForgetAfter = 5s;
 constexpr Duration kAnnouncementEvery = 60ms;
+/// Every third.
+constexpr Duration kBeaconsOnAShortLine = 280ms;
 constexpr Duration kStocktakingEvery = 250ms;
 /// At each stocktaking. The clock's answers to a large set come in rounds, up to half a minute
 /// apart.
@@ -95,9 +97,8 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
       context_.feed.has_epoch() ? &context_.feed.signed_epoch() : nullptr;
   if (signed_epoch != nullptr && probe.epoch != signed_epoch->epoch())
     offer.epoch_start = signed_epoch->epoch_start;
-  const Duration lead = lead_for_beacon(probe.use);
-  if (offer.epoch_start ||
-      (signed_epoch != nullptr && offer.frontier.beacon > probe.beacon + lead)) {
+  if (signed_epoch != nullptr && (offer.epoch_start || is_beacon_due(now, path, watcher))) {
+    watchers_.note_beacon(now, path);
     offer.beacon = signed_epoch->beacon;
   }
 
@@ -110,6 +111,14 @@ void Fanout::send_offer(LocalTime now, Path path, const Watchers::Watcher& watch
   if (is_owed || can_afford_offer(now, path, wire_bytes(message.size()))) {
     context_.links.send(now, path, message);
   }
+}
+
+bool Fanout::is_beacon_due(LocalTime now, Path path, const Watchers::Watcher& watcher) const {
+  const Beacon& beacon = context_.feed.beacon();
+  // Beacons can take a fifth of a thin line. But votes hang on them while the sources are apart.
+  const bool can_wait = seats_.at(path.line).spares_beacons() && watcher.role != Role::kSource &&
+                        !beacon.is_apart && now < watcher.beacon_sent_at + kBeaconsOnAShortLine;
+  return !can_wait && beacon.time > watcher.probe.beacon + lead_for_beacon(watcher.probe.use);
 }
 
 // Every node's frames, and the standby's news of a failure, take the way of the first copy. So a
@@ -217,6 +226,7 @@ bool Fanout::is_dead_end(LocalTime now) const {
   // A process that stands still for longer than it runs holds up all that it passes on.
   const auto [began, ended] = context_.freeze;
   if (now < ended + std::min(ended - began, kLongestThaw)) return true;
+  if (std::ranges::any_of(seats_, &Seating::starves_first_copy)) return true;
   return std::ranges::all_of(seats_, &Seating::is_empty) &&
          (keeps_relay_waiting_ || !watchers_.is_counted_on(now, context_.links));
 }

@@ -73,6 +73,8 @@ class Fanout {
   [[nodiscard]] LocalTime turn_for(LocalTime due, LocalTime known) const;
   void send_offer(LocalTime now, Path path, const Watchers::Watcher& watcher,
                   std::optional<Offer::Echo> echo);
+  [[nodiscard]] bool is_beacon_due(LocalTime now, Path path,
+                                   const Watchers::Watcher& watcher) const;
   /// At a full source, hands the first copy to a nearer relay that bids for it.
   void name_first_copy(LocalTime now, Path asker, Offer& offer) const;
   [[nodiscard]] bool can_afford_offer(LocalTime now, Path path, size_t bytes);

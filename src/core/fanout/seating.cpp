@@ -356,7 +356,7 @@ LocalTime Seating::last_chance() const {
 bool Seating::fits_well() const {
   if (!given_) return true;
   const double earlier_bps = kMostLoad * (given_->whole - given_->needed);
-  return earlier_bps + load_.least <= kWaveringOfRates * given_->whole;
+  return earlier_bps + load_.least + given_->other <= kWaveringOfRates * given_->whole;
 }
 
 bool Seating::has_part_in(Round round, const Seat& seat) const {

@@ -65,6 +65,8 @@ struct Ceilings {
   /// How much more may leave for now. A measured limit that has not shown itself lately
   /// sends newcomers elsewhere, but takes nothing from those who stay.
   double leeway = 0;
+  /// What offers, orders and the clocks take of a line that has sagged.
+  double other = 0;
   /// They come from the host's processor, and not from a line.
   bool is_processors = false;
   /// The line has shown a limit that nobody stated.
@@ -122,7 +124,8 @@ class Seating {
   [[nodiscard]] LocalTime next_wake(LocalTime now) const;
   /// The earliest of the needed copies.
   [[nodiscard]] LocalTime last_chance() const;
-  /// Whether the needed copies have room for ordinary repair, behind those of earlier feeds.
+  /// Whether the needed copies have room for ordinary repair, behind those of earlier feeds and
+  /// the other messages.
   [[nodiscard]] bool fits_well() const;
   /// What one copy takes, with room for ordinary repair.
   [[nodiscard]] double least_bps() const { return bps_for(Role::kEdge); }
@@ -135,6 +138,10 @@ class Seating {
   [[nodiscard]] bool gives_way(LocalTime now, const Child& child) const;
   /// How many edges of a dead relay it could take over without loss, if the line has a limit.
   [[nodiscard]] std::optional<std::uint32_t> room_for_orphans() const;
+  /// Whether the line has sagged, and members are short of what offers take.
+  [[nodiscard]] bool spares_beacons() const {
+    return given_ && given_->is_noisy && given_->is_measured;
+  }
   /// Whether some subscriber does not fit.
   [[nodiscard]] bool is_overloaded() const { return is_overloaded_; }
   [[nodiscard]] bool is_bound_by_processor() const { return given_ && given_->is_processors; }
@@ -143,6 +150,10 @@ class Seating {
   [[nodiscard]] bool is_empty() const { return members_.empty(); }
   /// Whether a relay that subscribes has no seat, and gets less than it asks for.
   [[nodiscard]] bool keeps_relay_waiting() const;
+  /// Whether the line has overflowed, and the first copy has only what other feeds leave.
+  [[nodiscard]] bool starves_first_copy() const {
+    return first_copy_ && given_ && given_->has_overflowed && !fits_well();
+  }
   /// Whether some needed copy does not fit.
   [[nodiscard]] bool lacks_room() const { return lacks_room_; }
   /// What each subscriber has of the line when all have a keyframe to take.

@@ -8,7 +8,7 @@ namespace {
 
 /// What is judged at once. A trial lasts as long.
 constexpr Duration kSpan = 4 * Deliveries::kStep;
-constexpr Duration kQueue = 10ms;
+constexpr Duration kQueue = Deliveries::kQueue;
 /// A line with a queue is full when it loses or holds back this much of what it is offered.
 constexpr double kShortfall = 0.05;
 // Loss with no queue is taken for a policer's when it is this heavy or goes on for this long.
@@ -42,14 +42,21 @@ constexpr Duration kForgetAfter = 2s;
 constexpr Duration kLongestDip = 650ms;
 /// Of what all feeds need. In a deeper dip, too many would be held up for the sake of too few.
 constexpr double kLeastOfAPartialDip = 0.4;
-/// For so long after a dip began, its limit is tried boldly. There is no pause between trials
-/// either, unless they would cost feeds that fit.
+/// For so long after a dip began, its limit is tried boldly and with no pause, unless that would
+/// cost feeds that fit.
 constexpr Duration kLongestSag = 2500ms;
+/// Rates that are further apart are not those of one narrow place.
+constexpr double kAlike = 1.25;
+/// Longer than most groups of pictures, whose keyframes may be all that overflows.
+constexpr Duration kBrimRecursWithin = 4s;
 
 }  // namespace
 
 void UplinkMeter::add(LocalTime now, const PathDelivery& delivery) {
-  deliveries_.add(now, delivery);
+  if (deliveries_.add(now, delivery) && limit_ && limit_->is_of_few) {
+    limit_.reset();
+    cut_.reset();
+  }
   if (delivery.voices > 1) in_use_at_ = now;
 }
 
@@ -59,9 +66,9 @@ void UplinkMeter::note_turn(LocalTime now, std::uint64_t bytes_sent, Held held) 
   deliveries_.note_sent(now, bytes_sent);
   (is_held ? in_use_at_ : unheld_at_) = now;
   if (dip_.bps) return;
-  if (now < dip_.from + kLongestSag) {
+  if (now < dip_.from + kLongestSag && !dip_.is_partial) {
     trials_passed_ = std::max(trials_passed_, 1);
-    if (!dip_.is_partial) next_trial_ = now;
+    next_trial_ = now;
   }
   if (!limit_ || trial_ || cut_ || is_stale(now) ||
       now < std::max({next_trial_, unheld_at_ + kHeldBeforeTrial, drain_.until()}))
@@ -142,7 +149,7 @@ void UplinkMeter::judge(LocalTime now, const Passage& passage) {
       limit_->bps = limit_->full_bps = again->carried_bps();
     cut_.reset();
   }
-  if (is_full(passage) && (passage.is_borne_out || bps())) return judge_full(now, passage);
+  if (take_as_full(now, passage)) return;
   if (passage.queue <= kQueue && passage.common_loss < kLossOfAFlood) dip_.bps.reset();
   full_steps_ = 0;
   // What left before the cut puts it to the test: a line that has just overflowed has nothing
@@ -161,6 +168,42 @@ void UplinkMeter::judge(LocalTime now, const Passage& passage) {
   // Near a limit, further loss may be the line's own.
   const bool may_rise = !limit_ && passage.common_loss < kLossOfAFlood;
   deliveries_.learn_loss(from, known_until_, 0.04, may_rise ? 0.004 : 0.001);
+}
+
+bool UplinkMeter::take_as_full(LocalTime now, Passage passage) {
+  if (meets_brim(passage) && (!bps() || (limit_ && is_stale(now)))) {
+    const bool is_of_few = !passage.is_borne_out && (!limit_ || limit_->is_of_few);
+    passage.is_borne_out = true;
+    judge_full(now, passage);
+    if (limit_) limit_->is_of_few = is_of_few;
+    return true;
+  }
+  const bool is_queued = passage.queue > kQueue;
+  // A source's only relay speaks for all below it. If the queue is at its own end, those who turn
+  // to the source meet none, and that ends the dip.
+  if (!bps() && passage.is_hearsay && !passage.is_one_edges && is_queued && is_full(passage) &&
+      passage.carried_bps() < need_.all && now > dip_.from + kStaleAfter) {
+    dip_.from = now;
+    note_dip(now, passage);
+    return true;
+  }
+  // A dip is offered more than it carries, so a queue alone shows that it goes on.
+  const bool is_sure =
+      (is_full(passage) && (passage.is_borne_out || bps())) || (dip_.bps && is_queued);
+  if (is_sure) judge_full(now, passage);
+  return is_sure;
+}
+
+bool UplinkMeter::meets_brim(const Passage& passage) {
+  const double carried = passage.carried_bps();
+  if (brim_ &&
+      (known_until_ > brim_->at + kBrimRecursWithin || carried > kAlike * brim_->carried_bps))
+    brim_.reset();
+  if (passage.common_loss < 2 * kLossOfAFlood || passage.is_hearsay) return false;
+  if (!brim_ || kAlike * carried < brim_->carried_bps)
+    brim_ = {known_until_, passage.offered_bps, carried};
+  return known_until_ >= brim_->at + kSpan &&
+         (lossless_at_ > brim_->at || passage.offered_bps > kAlike * brim_->offered_bps);
 }
 
 void UplinkMeter::judge_full(LocalTime now, const Passage& passage) {
@@ -198,7 +241,10 @@ bool UplinkMeter::may_be_dip(LocalTime now, const Passage& passage) {
   // One server's word paces nobody until it has lasted.
   if (passage.is_hearsay) return false;
   const bool had_room = !limit_ || limit_->bps >= need_.all;
-  if (had_room && passage.carried_bps() < need_.all && now > dip_.from + kStaleAfter) {
+  // A line that is full at its known rate has not dipped.
+  const bool has_fallen = !limit_ || cut_ || kAlike * passage.carried_bps() < limit_->full_bps;
+  if (had_room && has_fallen && passage.carried_bps() < need_.all &&
+      now > dip_.from + kStaleAfter) {
     dip_.from = cut_ ? cut_->at : now;
     // The first span took in some time before the dip.
     if (cut_) withdraw_cut();
@@ -254,7 +300,7 @@ void UplinkMeter::note_full(LocalTime now, const Passage& passage) {
     bps = limit_->bps + (std::clamp(carried - limit_->bps, -most_step, most_step) / 5);
   }
   if (cut_) cut_->loss = std::max(cut_->loss, 1 - (passage.carried_bps() / passage.offered_bps));
-  limit_ = {bps, bps, is_hearsay};
+  limit_ = {bps, bps, is_hearsay, limit_ && limit_->is_of_few && !passage.is_borne_out};
 }
 
 bool UplinkMeter::is_in_doubt(LocalTime now, double carried_bps) const {
@@ -290,7 +336,9 @@ void UplinkMeter::judge_trial(LocalTime now) {
   const Trial trial = *std::exchange(trial_, std::nullopt);
   const std::optional<Passage> passage = deliveries_.between(trial.from, trial.from + kSpan);
   if (!passage || !limit_) return;
-  if (passage->whole_loss > kLossOfAFlood || passage->rise > kQueue) {
+  // A queue that is full already cannot rise.
+  const bool overflows = passage->queue > kQueue && passage->loss > kShortfall;
+  if (passage->whole_loss > kLossOfAFlood || passage->rise > kQueue || overflows) {
     confirmed_at_ = now;
     next_trial_ = trial.from + kTrialEvery;
     // The line's rate then lies between those of two trials, and its queue shows where.

@@ -5,8 +5,9 @@
 // No child can tell that from trouble on its own path. But when nearly all at once meet a queue
 // that grows or overflows, the trouble is at this end, and the line's rate is what got through. A
 // policer keeps no queue, so loss alone counts too if it is worse or longer than a burst. Such a
-// limit is withdrawn if sending less does not lessen the loss. The word of a few sets no limit:
-// their trouble may be their own, and each keeps within what it receives by itself.
+// limit is withdrawn if sending less does not lessen the loss. Shorter spells count, and so does
+// the word of two or three, if the same rate gets through each time, however much is sent. What the
+// few have shown may be their own lines, so it holds only until a newcomer reports.
 //
 // A source's line that dips below what its feeds need is at first treated like one that has dropped
 // out. News of a short dip comes when it is over, and a limit would then hold the backlog up for
@@ -57,6 +58,8 @@ class UplinkMeter {
     double full_bps = 0;
     /// It may lie on one child's path. Children may split the feed by it, but it paces nobody yet.
     bool is_hearsay = false;
+    /// It may be the sum of a few children's own lines, and says nothing of a newcomer's way.
+    bool is_of_few = false;
   };
   struct Trial {
     LocalTime from;
@@ -92,6 +95,17 @@ class UplinkMeter {
     std::optional<double> bps;
   };
 
+  /// A span with heavy loss, since which none has carried clearly more.
+  struct Brim {
+    LocalTime at;
+    double offered_bps = 0;
+    double carried_bps = 0;
+  };
+
+  /// Returns false, and changes no limit, unless the span shows that the line was full.
+  bool take_as_full(LocalTime now, Passage passage);
+  /// Whether loss has come again, or has grown with the load, while the same rate got through.
+  bool meets_brim(const Passage& passage);
   void judge(LocalTime now, const Passage& passage);
   void judge_full(LocalTime now, const Passage& passage);
   void withdraw_cut();
@@ -117,6 +131,7 @@ class UplinkMeter {
   std::optional<Limit> limit_;
   std::optional<Trial> trial_;
   std::optional<Cut> cut_;
+  std::optional<Brim> brim_;
   Drain drain_;
   Need need_{};
   Dip dip_;

@@ -44,7 +44,7 @@ class UplinkMeterTest : public testing::Test {
       for (; on_the_way.front().to + on_the_way.front().queue + round_trip <= now;
            on_the_way.pop_front())
         meter.add(now, on_the_way.front());
-      meter.review(now);
+      meter.review(now, need);
       has_had_limit |= meter.bps().has_value();
     }
     return offered / to_seconds(length);
@@ -58,6 +58,7 @@ class UplinkMeterTest : public testing::Test {
   int children = 10;
   int first_child = 0;
   int voices = 1;
+  UplinkMeter::Need need{};
   /// So many have this loss and queue on their own paths.
   int troubled = 0;
   double own_loss = 0.03;
@@ -202,6 +203,43 @@ TEST_F(UplinkMeterTest, TheWordOfAFewIsNoLimit) {
   own_queue = 50ms;
   run(3s);
   EXPECT_FALSE(has_had_limit);
+}
+
+TEST_F(UplinkMeterTest, AFewSetALimitIfTheSameRateGetsThroughAgainAndANewcomerLiftsIt) {
+  children = 2;
+  line_bps = 40e6;
+  for (int spell = 0; spell < 2; ++spell) {
+    wanted_bps = 30e6;
+    run(1500ms);
+    wanted_bps = 100e6;
+    run(600ms);
+  }
+  EXPECT_NEAR(meter.bps().value_or(0), 40e6, 8e6);
+  run(2s);
+  EXPECT_NEAR(run(5s), 1, 0.1);
+  line_bps = 1000e6;
+  children = 3;
+  run(round_trip + 100ms);
+  EXPECT_FALSE(meter.bps());
+}
+
+TEST_F(UplinkMeterTest, ALineThatCarriesJustWhatTheFeedsNeedDipsOnlyOnce) {
+  line_bps = 40e6;
+  need = {.first = 10e6, .all = 41e6};
+  run(3s);
+  for (int spell = 0; spell < 4; ++spell) EXPECT_NEAR(run(5s), 1, 0.1) << spell;
+}
+
+TEST_F(UplinkMeterTest, ASourceHeedsItsOnlyRelayAtOnce) {
+  children = 1;
+  voices = kVoicesForALimit - 1;
+  first_child = 100;
+  need = {.first = 10e6, .all = 80e6};
+  run(3s);
+  line_bps = 40e6;
+  run(700ms);
+  EXPECT_LT(run(1s), 1.4);
+  EXPECT_NEAR(meter.bps().value_or(0), 40e6, 6e6);
 }
 
 TEST_F(UplinkMeterTest, ALongerRouteOrAnotherFlowsQueueIsNoLimit) {

@@ -13,6 +13,8 @@ constexpr double kShareLeftWhenLate = 1.0 / 3;
 constexpr Duration kShortageLingers = 1s;
 /// Of a line: more than offers, orders and the clocks should take from members.
 constexpr double kNoisyShare = 0.1;
+/// A line that has sagged was never planned to have room for them.
+constexpr double kNoisyShareInASag = 0.03;
 
 /// Hands out one limit's room, to each feed in turn.
 class Division {
@@ -120,10 +122,7 @@ std::optional<double> Uplinks::share(LocalTime now, const Limits& limits) {
               ceilings->whole;
         }
         ceilings->is_processors = ceilings->whole == limits.processor_capacity;
-        ceilings->is_measured = lines_[line].meter.bps().has_value();
-        ceilings->has_overflowed = lines_[line].meter.has_overflowed(now);
-        ceilings->is_noisy = now < lines_[line].held_back_at + kShortageLingers &&
-                             lines_[line].other_bps > kNoisyShare * ceilings->whole;
+        describe_line(now, line, *ceilings);
       }
       feed->set_ceilings(now, line, ceilings);
       lines.at(line).take(feed->load_on(line));
@@ -134,6 +133,16 @@ std::optional<double> Uplinks::share(LocalTime now, const Limits& limits) {
   std::optional<double> spare = host.spare();
   for (const Division& line : lines) spare = tighter(spare, line.spare());
   return spare;
+}
+
+void Uplinks::describe_line(LocalTime now, LineIndex index, Ceilings& ceilings) const {
+  const Line& line = lines_[index];
+  ceilings.is_measured = line.meter.bps().has_value();
+  ceilings.other = ceilings.is_measured && !ceilings.is_processors ? line.other_bps : 0;
+  ceilings.has_overflowed = line.meter.has_overflowed(now);
+  const double share = ceilings.is_measured ? kNoisyShareInASag : kNoisyShare;
+  ceilings.is_noisy =
+      now < line.held_back_at + kShortageLingers && line.other_bps > share * ceilings.whole;
 }
 
 void Uplinks::find_room_to_lead(double bps, double other_bps) {

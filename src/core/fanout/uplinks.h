@@ -69,6 +69,7 @@ class Uplinks {
   /// After a turn of sending.
   [[nodiscard]] UplinkMeter::Held who_is_held(LineIndex line) const;
   void measure(LocalTime now, LineIndex line);
+  void describe_line(LocalTime now, LineIndex index, Ceilings& ceilings) const;
   /// `host` is what is left for all lines together.
   void serve(std::span<const Turn* const> turns, Round round, Allowance& host);
   [[nodiscard]] std::uint64_t bytes_sent(LineIndex line) const;

@@ -21,12 +21,14 @@ class Watchers {
     /// Since when its use and main supplier have been what they are.
     LocalTime since{};
     std::uint16_t claims_ahead = 0;
+    LocalTime beacon_sent_at = kLongAgo;
   };
 
   /// Null if it asks far too often. It is valid until the next call.
   Watcher* handle_probe(LocalTime arrived, Path path, Role role, const Probe& probe);
   /// The whole probe that `again` stands for, unless the last one has been forgotten.
   [[nodiscard]] std::optional<Probe> recall(Path path, const ProbeAgain& again) const;
+  void note_beacon(LocalTime now, Path path) { watchers_.at(path).beacon_sent_at = now; }
   void forget(NodeId peer);
   /// Drops the silent, and ranks the rest afresh.
   void take_stock(LocalTime now);
