@@ -25,3 +25,23 @@ A server puts all claims that came during one vote into the next.
 
 - The first keys were to be revoked. But a set holds 2,048 revocations, and each goes to every edge, so 2,000 shops would have used them up. They are facts of the log instead, which only servers obey. Such a key can still open a link to another edge, which gives it no feed.
 - To retire a key in the entry that brings the next would cut the host off before it had heard. So `apply` makes a second entry, 5 s after its roll call. A host that was off gets its part with the refusal of its first key, as one with an expired key does.
+
+## Figures
+
+By `bench/fleet.py`, with real processes on one busy machine, a feed of 200 kbps at 10 fps, and paths with NAT but no delay or loss. One run each.
+
+| hosts, cores | inviting and enrolling | waves | frames missed at rest | while keys change | in the waves |
+| --- | --- | --- | --- | --- | --- |
+| 200 on 12 | 1.9 s | 65 s | 0 of 120,000 | 0 of 17,400 | 0 of 130,200 |
+| 50 on 3, with `--wave 10` | | 47 s | 44 and 8 of 10,000 | 0 of 2,950 | 35 of 23,300 |
+| 200 on 3 | 2.0 s | not reached: the cores were overloaded, and some hosts never played | | | |
+
+In a set whose source and one keeper ran 0.4.0, a host enrolled at the one new relay. Once upgraded, that source refused the code to a second host.
+
+An independent check raced one code at three servers, and one won. It also tried twins, two sources, an edge on 0.4.0, a broken program, two upgrades at once, a restart of the leader and a revoked operator. It found no fault and no lost frame.
+
+## Left
+
+- A server that starts takes up 160 retired keys a second, so with 2,000 it accepts some for 12 s.
+- A host that has claimed its code, but has not got its box by the next `apply`, must be replaced.
+- Sources and relays do not enrol, and nor does a site that passes only TCP.
