@@ -102,7 +102,6 @@ void ChannelOutputs::set_outputs(const std::vector<StreamUrl>& outputs, ViewerSe
   take_over();
   outputs_.set(outputs);
   has_outputs_ = !outputs.empty();
-  has_receiver_ &= has_outputs_;
 }
 
 // Later releases must spell it alike.
@@ -320,7 +319,6 @@ void ChannelOutputs::share_out_deliveries() {
       const auto given = std::ranges::find(given_, *output.handed_over, &Given::number);
       if (given != given_.end()) share_of(given->feed).handed_over = output.handed_over;
     }
-    if (!taker_.empty() && !output.is_closing) has_receiver_ = !output.is_unwatched;
     if (given_.empty()) continue;
     OutputDeliveries& carried = share_of(given_.front().feed);
     carried.is_closing = output.is_closing;
@@ -350,8 +348,7 @@ void ChannelOutputs::take_deliveries(const std::string& feed, std::vector<Output
   const bool has_own_output = std::ranges::any_of(
       all, [this](const OutputDeliveries& one) { return one.site == taker_ && !one.is_unwatched; });
   // A feed that only waits for its turn has no decoder to be dark. A taker's is not the site's.
-  const bool waits =
-      !has_own_output && (taker_.empty() ? has_outputs_ || is_watched : has_receiver_);
+  const bool waits = !has_own_output && (has_outputs_ || is_watched);
   if (!unread.withheld.empty() || !is_carried) {
     if (waits) {
       all.push_back(standing_by(feed, std::move(unread.withheld)));

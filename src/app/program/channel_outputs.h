@@ -112,9 +112,6 @@ class ChannelOutputs {
   Outputs outputs_;
   std::optional<ChannelViewers> viewers_;
   bool has_outputs_ = false;
-  /// A taker's channel excuses a feed only while it has one, since the taker may call for that
-  /// feed.
-  bool has_receiver_ = false;
   bool has_twin_ = false;
   std::map<std::string, std::shared_ptr<const TrackSelection>> selections_;
   std::vector<Turn> turns_;

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Three takers call a hub by what their pages say. tv2 takes its channel through two matches on two feeds, and rai the second match's feed.
-zdf has a right to the first, and no receiver. Strangers call with a wrong id, address and passphrase, and tv2 calls once too often.
+zdf has a right to the first and to the other feed, and no receiver. Strangers call with a wrong id, address and passphrase, and tv2 calls once too often.
 Right outcome: each gets just what it bought, unbroken through a new plan that adds a taker; all else is refused and logged; only zdf is not ready;
-the streams close when their rights end; and the report has what the receivers got."""
+the streams close when their rights end; and the report has what the receivers got, and zdf missing only one feed at a time."""
 import json
 import time
 
@@ -35,6 +35,10 @@ to = ["tv2", "zdf"]
 [[rights]]
 matches = "second"
 to = ["tv2", "south"]
+[[rights]]
+feeds = "b"
+to = "zdf"
+until = {desk.date(zero + 9)}
 [takers]
 tv2 = {{ via = ["hub-1", "hub-2"], receivers = 1, latency = "1 s" }}
 rai = {{ via = "hub-1", region = "south", allow = "127.0.0.2", latency = "1 s" }}
@@ -87,4 +91,6 @@ def is_right(rows):
             and all(rows[key][0] >= 284 and rows[key][1] == 0 for key in rows if key[1] != "zdf"))
 
 
-verdict(comes_about(lambda: is_right(played()), 30, 1), f"got and sent: {counts}; played and missed: {played()}")
+expect(comes_about(lambda: is_right(played()), 30, 1), f"played and missed: {played()}")
+waiting = desk.report_by_feed("source", "--from", desk.date(zero), "--to", desk.date(zero + 6))["zdf", "b"]
+verdict(waiting["frames_missed"] == 0 and waiting["standby_seconds"] > 5, f"got and sent: {counts}; played and missed: {played()}; zdf missed {waiting['frames_missed']} of the feed that waited")

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Sixty takers, each with its own languages, play a match from two hubs, and one hub is killed. A third of them have a receiver on each hub, a third
 call the other hub 3 s later, and the rest were on that one all along. Of those, one hangs up later, and another's receiver freezes and times out.
-Right outcome: each gets just its languages; each statement verifies, and has what the receivers got but for its unknown time; and only the one
+Half take their channel, and half the feed by its name.
+Right outcome: each gets just its languages; those on both hubs lack no frame; each statement verifies, and has what the receivers got but for its unknown time; and only the one
 that hung up is blamed. TAKERS=12 runs fewer."""
 import itertools
 import json
@@ -40,7 +41,7 @@ ports, receivers = itertools.count(6000), {name: [] for name in takers}
 
 def connect(names, hub):
     for name in names:
-        receivers[name].append(call(url_on_page(name, hub), next(ports)))
+        receivers[name].append(call(url_on_page(name, hub, "world" * (int(name[2:]) % 2)), next(ports)))
 
 
 connect(on_both + moving, "hub-1")
@@ -56,7 +57,9 @@ connect(moving, "hub-2")
 desk.until(zero + 30 + 22)
 
 key = desk.run("statement", desk.file("source"), "--public-key")[1].strip()
-owed = {head(frame) for at, frame in sent if zero - 0.1 <= at < zero + 30.1}
+owed = {head(frame) for at, frame in sent if zero <= at < zero + 30}
+# A channel begins at a keyframe.
+sure = {head(frame) for at, frame in sent if zero + 1.1 <= at < zero + 29.9}
 wrong = []
 for name, audio in takers.items():
     desk.must("statement", desk.file("source"), "--site", name, "--out", f"{name}.json")
@@ -71,6 +74,7 @@ for name, audio in takers.items():
     # The match's ends lie within a frame or two. No sender can know that a frozen receiver never plays what it has acknowledged.
     is_true = -3 - (0.4 * FPS if name == staying[1] else 0) <= got - total["frames_played"] <= 3 + unseen
     has_its_own = {pid(packet) for packet in came} & {*SOUND_PIDS.values(), 0x104, 0x105} == {SOUND_PIDS[one] for one in audio}
-    if not (is_true and has_its_own and (faults["theirs"] > 0) == (name == staying[0])):
-        wrong.append((name, got, total["frames_played"], faults, has_its_own))
+    is_whole = name not in on_both or sure <= came
+    if not (is_true and has_its_own and is_whole and (faults["theirs"] > 0) == (name == staying[0])):
+        wrong.append((name, got, total["frames_played"], faults, has_its_own, is_whole))
 verdict(not wrong, f"of {len(takers)} statements these are wrong: {wrong}")
