@@ -156,6 +156,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 
 - [A site's own settings, key and image](local-settings.md)
 - [A taker that only speaks SRT or RIST](takers-without-an-edge.md)
+- [One SRT port, and takers at hubs](one-srt-port.md)
 - [An upgrade that costs no frame](upgrades.md)
 - [Upgrades that left a site dark](room-for-an-upgrade.md)
 - [Reaching any host through the set](remote-hosts.md)

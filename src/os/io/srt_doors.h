@@ -6,8 +6,8 @@
 // of a second or floating address ignores. So a socket of ours waits there instead, and libsrt is
 // given one for each address that is called. The caller asks again within 250 ms.
 //
-// libsrt encrypts and sends for all of a socket's connections on one thread, which carries about
-// 1.3 Gbps. So a hub has several sockets at each address, and the kernel deals its callers out
+// libsrt encrypts and sends for all of a socket's connections on one thread, which is full at
+// about 1 Gbps. So a hub has several sockets at each address, and the kernel deals its callers out
 // among them (journal/one-srt-port.md).
 
 #include <map>

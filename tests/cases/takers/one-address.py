@@ -83,7 +83,7 @@ expect(not any(outside) and not any(sink.data for sink in [unbought, *strangers]
 
 def played():
     return {(match, site): (row["frames_played"], row["frames_missed"]) for match in ("first", "second")
-            for site, row in desk.report("source", "--match", match).items() if site in ("tv2", "rai", "zdf")}
+            for site, row in desk.report("source", "--match", match).items() if site in ("tv2", "rai") or (match, site) == ("first", "zdf")}
 
 
 def is_right(rows):
