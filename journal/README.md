@@ -185,6 +185,8 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 
 - [What a relay and an edge cost](cost.md)
 - [A feed's own work, against its floor](feeds-floor.md)
+- [Checking signatures by tables](signatures-by-tables.md)
+- [Wakings, threads and a standby's memory](wakings-and-threads.md)
 - [What a relay costs when it gathers by slack](cost-of-a-crowd.md)
 - [A relay's cycles, against the floor](sending-path.md)
 - [A relay that is past its core](full-core.md)

@@ -105,7 +105,7 @@ On this machine a source's signatures, digests and kernel time alone are a third
 
 Two things would take most of those from an edge. [Chained seals](chained-seals.md) cost 17 bytes a frame, and no cycle is to be saved at the cost of a byte.
 [Tables of the key's multiples](trials/verify-by-tables.cpp.txt), on libdecaf's points, check a signature in 32 µs where libsodium takes 89, and change no wire.
-But that is our own Ed25519 from a library's parts, guarding the one check that an edge rests on. It wants a review and a test against libsodium on malformed signatures, which it has not had.
+But that is our own Ed25519 from a library's parts, guarding the one check that an edge rests on. It wants a review and a test against libsodium on malformed signatures, which it had not had. [It was built later](signatures-by-tables.md).
 
 ## Work for each peer and feed
 

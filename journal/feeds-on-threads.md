@@ -123,4 +123,4 @@ Real, at `14758d92`, with `L run scenarios/cliffs/one-site-16-feeds.toml` on ten
 
 At `2c1175ed`, alternately with 0.4.0 on seeds 11 to 13, `package` missed no frame and kept every promise. 0.4.0 missed 176,521, 161,593 and 101,540. The lab's own sockets lost about 5,000 packets in two of the three new runs.
 
-One weakness is left in the pool: a thread that is refused its watchdog's timer ends but keeps its place, so the pool stays that much smaller until a restart.
+One weakness was left in the pool: a thread that was refused its watchdog's timer ended but kept its place. It now tries again when it is next called.

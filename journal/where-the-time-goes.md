@@ -114,3 +114,27 @@ The large run on separate machines was not repeated: what filled its sources gro
 
 **No thread is full now, and nobody waits for a processor.** The frames that were missed in runs 3 and 5 are a tail of the takeover: one or two feeds that only the hub takes, for under a second. Why they are last was not traced.
 A source still costs nine times its floor, and [its profile is flat](feeds-floor.md). At twice this load the first thread to fill is [an edge's own](sender-thread.md).
+
+## After the work on wakings, on a machine that stalled
+
+`package` with seeds 4 to 6, alternately at `d7c93e98` and at `bda4adf0`, which has [that work](wakings-and-threads.md). The virtual machine waited 150 to 560 s in each run for its 32 processors.
+**So this shows what a starved machine does, and cannot compare the two.** Nor does it rule out that the later one is worse. One run of the six was nearly calm.
+
+| | limit | `d7c93e98` | `bda4adf0` |
+| --- | --- | --- | --- |
+| a bare timer's stalls of over 8 ms | none | 906; 45; 1,779 | 4,940; 13,504; 3,667 |
+| frames missed, of 317,400 | none | 45,049; 29; 97,940 | 135,868; 181,869; 122,693 |
+| start, until the median site plays the first feed, and the last, in s | 2.2 | 7.8, 9.0; 7.4, 7.7; 2.9, 3.4 | 3.0, 3.7; 3.0, 3.3; 9.4, 10.1 |
+| skew in ms: steady; slowest 1%; worst | | 2.1 to 3.6; 5.0 to 6.6; 6.6 to 10.7 | 2.2 to 3.7; 6.8 to 8.5; 11.0 to 13.3 |
+| the larger source's memory, MB | 540 | 1,311; 1,594; 1,526 | 1,515; 1,850; 1,248 |
+
+| from 12 to 50 s, % of a core: the calm run, and then `bda4adf0` | own thread: computing | kernel | queued | disk | other threads |
+| --- | --- | --- | --- | --- | --- |
+| leader | 30; 15 to 28 | 8; 5 to 16 | 4; **19 to 36** | 0 | 155; 117 to 222 |
+| standby | 35; 21 to 24 | 8; 4 to 16 | 5; **14 to 37** | 0 | 146; 118 to 216 |
+| median relay | 28; 17 to 22 | 9; 6 to 14 | 5; **29 to 36** | 0 | 30; 25 to 41 |
+| hub | 31; 16 to 22 | 15; 23 to 37 | 2; 7 to 10 | 0 | 71; 80 to 141 |
+| median edge | 11; 8 to 12 | 5; 12 to 25 | 1; 5 to 8 | 0 | 5; 9 to 23 |
+
+No thread was full. The servers waited for processors, for up to a third of the time, in the earlier commit's stalled runs too (19 to 26%). Asia's sites, which have the least slack, missed the most of the first feed.
+The run with seed 6 at `bda4adf0` also reported `out_of_order` at the hub, and so did a stalled run of 48 feeds. Their logs were not kept, so [late logs](feeds-floor.md#overload-misleads-the-lab) are not confirmed as the cause.
