@@ -17,6 +17,9 @@ constexpr Duration kMostHeld = 3s;
 /// change takes longer than the first of these, and other sites may play on through the second.
 constexpr Duration kLongestTakeover = 15s;
 constexpr Duration kLongestSeamOfSources = 2s;
+/// A receiver that is away for longer after we have ended its connection has a fault of its own
+/// too.
+constexpr Duration kTimeToCallAgain = 10s;
 /// A host that is killed takes its last entries with it, and others may be on their way.
 constexpr Duration kLongestUntold = 30s;
 
@@ -127,6 +130,8 @@ class Judge {
     const auto hub_failed = [&](const HostEvidence& host) { return covers(host.hub_failed, span); };
     if (std::ranges::all_of(hosts_, hub_failed) || last_host_shows(&HostEvidence::hub_failed, span))
       return {kOurs, "Our hub did not have the frames."};
+    if (gap.cause == kNoOutputTookIt && covers(feed_.calling_again, outage_around(outages_, span)))
+      return {kOurs, "Our hub was upgraded or restarted, so your receiver had to call again."};
     const auto stalled = [&](const HostEvidence& host) { return covers(host.stalled, span); };
     if (std::ranges::all_of(hosts_, stalled) && covers(feed_.on_air | feed_.played_elsewhere, span))
       return {kTheirs, "Your host's own record says that it stalled, while the feed was on air."};
@@ -174,6 +179,11 @@ class Judge {
 
 void Airtime::add(const NodeEntry& named, std::string_view site) {
   const Entry& entry = named.entry;
+  if (named.site == site && is_taker(named.node) && entry.tells_of_play()) {
+    Boot& boot = hubs_[named.node][named.boot];
+    boot.first_entry = std::min(boot.first_entry, entry.from);
+    if (entry.kind == kPlayedEntry) boot.played_until = std::max(boot.played_until, entry.to);
+  }
   const bool is_on_air = named.role == Role::kSource && entry.kind == kOnAirEntry;
   if (!is_on_air && (entry.kind != kPlayedEntry || named.site == site)) return;
   const Duration offset =
@@ -187,6 +197,20 @@ void Airtime::add(const NodeEntry& named, std::string_view site) {
   }
 }
 
+Spans Airtime::calling_again() const {
+  std::vector<Span> spans;
+  for (const auto& boots : std::views::values(hubs_)) {
+    for (const auto& [id, last] : boots) {
+      for (const auto& [next_id, next] : boots) {
+        if (next_id != id && abs(next.first_entry - last.played_until) <= kMostHeld &&
+            next.first_entry > last.first_entry)
+          spans.push_back({last.played_until, last.played_until + kTimeToCallAgain});
+      }
+    }
+  }
+  return Spans(std::move(spans));
+}
+
 Airtime::Times Airtime::times() const {
   if (has_two_dates_) return {};
   const auto joined = [](const ByNode& nodes) {
@@ -197,6 +221,7 @@ Airtime::Times Airtime::times() const {
   Times times{joined(on_air_), joined(played_)};
   times.unmade =
       Span{kAllTime.from, times.on_air.hull().to} - times.on_air - times.played_elsewhere;
+  times.calling_again = calling_again();
   return times;
 }
 

@@ -13,7 +13,7 @@ namespace lockstep {
 enum class Blame : std::uint8_t { kOurs, kTheirs, kUnknown };
 inline constexpr std::array<std::string_view, 3> kBlameNames{"ours", "theirs", "unknown"};
 
-/// When one feed was there to be had, by the word of the sources and of other sites.
+/// When one feed was there to be had, by the word of the sources, other sites and hubs.
 class Airtime {
  public:
   /// Takes the feed's entries in any order, and more than once.
@@ -25,6 +25,8 @@ class Airtime {
     Spans played_elsewhere;
     /// Up to the last time on air: no source published, and no other site played.
     Spans unmade;
+    /// A hub's process had just been replaced, and the site had been receiving from it until then.
+    Spans calling_again;
   };
   [[nodiscard]] Times times() const;
 
@@ -32,6 +34,16 @@ class Airtime {
   /// By node, so that each entry can extend the last.
   using ByNode = std::map<std::string, std::vector<Span>>;
 
+  /// One start of a hub, as the site's host.
+  struct Boot {
+    UtcTime first_entry = kAllTime.to;
+    UtcTime played_until{};
+  };
+
+  [[nodiscard]] Spans calling_again() const;
+
+  /// By host, and by boot.
+  std::map<std::string, std::map<std::uint32_t, Boot>> hubs_;
   ByNode on_air_;
   ByNode played_;
   /// By timeline.

@@ -92,6 +92,28 @@ TEST(Blame, AnAbsentReceiverIsTheirsOnlyIfItHungUp) {
       << "it gave up on a hub that had stalled";
 }
 
+TEST(Blame, AHubsUpgradeIsOursIfTheReceiverWasThereAndSoonCameBack) {
+  const auto upgraded = [](Duration played_until) {
+    Airtime airtime;
+    const auto add = [&](std::uint32_t boot, std::string_view kind, const Span& span) {
+      airtime.add({.node = "tv2@a",
+                   .site = "tv2",
+                   .boot = boot,
+                   .entry{std::string(kind), span.from, span.to}},
+                  "tv2");
+    };
+    add(1, kPlayedEntry, at(0s, played_until));
+    add(2, kGapEntry, at(10s, 11s));
+    return airtime.times();
+  };
+  EXPECT_THAT(blames({hub("tv2@a", {gap(10s, 11s, kNoOutputTookIt)})}, upgraded(10s)),
+              ElementsAre(kOurs));
+  EXPECT_THAT(blames({hub("tv2@a", {gap(10s, 60s, kNoOutputTookIt)})}, upgraded(10s)),
+              ElementsAre(kUnknown));
+  EXPECT_THAT(blames({hub("tv2@a", {gap(4s, 11s, kNoOutputTookIt)})}, upgraded(4s)),
+              ElementsAre(kUnknown));
+}
+
 TEST(Blame, ASilentHubIsDownOnceItsLastEntriesCannotExplainIt) {
   const Account silent{.unrecorded_spans = at(10s, 70s)};
   EXPECT_THAT(blames({{"tv2@a", silent}}), ElementsAre(kUnknown, kOurs));
