@@ -6,7 +6,7 @@ Tried as a host broadcaster would, 0.4.0's report said `sealed` and had no signa
 
 ## The figures
 
-A statement copies the report's own rows, so there is one account and not two. Only the blame and the total are new.
+A statement copies the report's own rows, so there is one account and not two. Only the blame, the total and one doubt (below) are new.
 
 ## Blame
 
@@ -26,6 +26,9 @@ With two hosts, the evidence that counts is that of the host which was playing u
 One case errs against the broadcaster. A killed source loses its last 10 s of record, so a lone site that was cut off in just that time is told `ours`.
 
 The random worlds of `lab/sim/record_test.cpp` now also check that nobody is blamed who had no trouble at that time. In 200 of them it found no such case among 443 gaps: 343 `ours`, 21 `theirs` and 79 `unknown`. They have no hubs, whose rules have only unit tests and a case on real processes.
+
+An independent check then cut only the way back from a receiver. It got 125 frames that the report had as missed. Making every unanswered frame unknown in the record was tried first. But then a deaf receiver, which lacked 450 frames, had none missed, and three runs of existing cases failed. So the report stays as it was, and a statement calls the start of such a gap `not confirmed`.
+It also found that a hub's upgrade was `unknown`, which is now `ours`. An absent program is still `unknown`, since the record has no cause for it.
 
 ## The signature
 

@@ -34,12 +34,13 @@ HostReport hub(const std::string& name, const Runs& gaps, const Runs& of_output 
   return {name, {.gaps = gaps}, {{"srt://:9000", {.gaps = of_output.empty() ? gaps : of_output}}}};
 }
 
-/// The site lacks what its first host lacks.
+/// The site lacks what its first host lacks. A gap that is split counts once.
 std::vector<Blame> blames(const std::vector<HostReport>& hosts,
                           const Airtime::Times& feed = kAllOnAir) {
   std::vector<Blame> all;
   for (const BlamedGap& one : blame_gaps({.account = hosts[0].account, .hosts = hosts}, feed))
-    all.push_back(one.blame);
+    if (one.cause != kNotConfirmed || one.span.to == hosts[0].account.gaps.back().span.to)
+      all.push_back(one.blame);
   return all;
 }
 
@@ -70,6 +71,10 @@ TEST(Blame, AnAbsentReceiverIsTheirsOnlyIfItHungUp) {
       hub("tv2@a", dark, {gap(10s, 10120ms, kOutputFailed), gap(10120ms, 20s, kReceiverLeft)});
   EXPECT_THAT(blames({left}), ElementsAre(kTheirs));
   EXPECT_THAT(blames({left, kNeverCalled}), ElementsAre(kTheirs));
+  EXPECT_THAT(
+      blames({hub("tv2@a", dark, {gap(10s, 12s, kOutputFailed), gap(12s, 20s, kReceiverLeft)})}),
+      ElementsAre(kTheirs))
+      << "with a long latency";
   EXPECT_THAT(blames({hub("tv2@a", dark, {gap(10s, 20s, kOutputFailed)})}), ElementsAre(kUnknown));
   EXPECT_THAT(blames({left, {"tv2@b", {.unrecorded_spans = at(5s, 30s)}}}), ElementsAre(kUnknown))
       << "it may have left for the hub that was down";
@@ -151,6 +156,20 @@ TEST(Statement, AddsUpItsMatchesUnlessTheyShareTime) {
 
   reports[0].shares_time = reports[1].shares_time = true;
   EXPECT_THAT(statement_page(statement_json({.site = "oslo"}, reports, {})), HasSubstr("no total"));
+}
+
+TEST(Statement, WhatASilentReceiverMayHaveHadIsNotMissed) {
+  for (const auto& [output, missed] :
+       {std::pair("udp://a:1", 250), {"srt://:9", 100}, {"rist://a:2", 0}}) {
+    const Account account{
+        .frames_missed = 250, .owed = 10s, .missed = 10s, .gaps = {gap(10s, 20s, kNoOutputTookIt)}};
+    const Report report{
+        .sites = {{"world", "tv2", account, {{"tv2@a", account, {{output, account}}}}}}};
+    const Json total = statement_json({.site = "tv2"}, {report}, {})["total"];
+    EXPECT_EQ(total["frames_missed"], missed);
+    EXPECT_EQ(total["missed_seconds"], missed / 25);
+    EXPECT_EQ(total["unknown_seconds"], 10 - (missed / 25));
+  }
 }
 
 Credentials node(const std::string& name, Role role) {
