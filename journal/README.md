@@ -65,6 +65,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [A clock that has guessed says so](stated-error.md)
 - [Capture time](capture-time.md)
 - [No lock by a guess](no-lock-by-a-guess.md)
+- [One clock for the feeds that a source leads](lent-clocks.md)
 
 ## The source's input
 

@@ -2,6 +2,8 @@
 
 **Problem.** `scenarios/cliffs/many-sites.toml` starts 10,000 edges and 49 relays in one instant. All should play within 8 s and 5 ms of each other, for twice the source's traffic and work at 1,000.
 
+The solver has [since been changed](lent-clocks.md#a-crowds-start).
+
 ## Where it stood
 
 Simulated at `30ae6113` or just before, one seed, on a shared machine, with no node charged for its work. Counters that were not kept took the leading source's messages by type, and the CPU time of its turns, over the 19 s of a run.
