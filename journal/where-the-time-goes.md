@@ -137,4 +137,7 @@ A source still costs nine times its floor, and [its profile is flat](feeds-floor
 | median edge | 11; 8 to 12 | 5; 12 to 25 | 1; 5 to 8 | 0 | 5; 9 to 23 |
 
 No thread was full. The servers waited for processors, for up to a third of the time, in the earlier commit's stalled runs too (19 to 26%). Asia's sites, which have the least slack, missed the most of the first feed.
-The run with seed 6 at `bda4adf0` also reported `out_of_order` at the hub, and so did a stalled run of 48 feeds. Their logs were not kept, so [late logs](feeds-floor.md#overload-misleads-the-lab) are not confirmed as the cause.
+The run with seed 6 at `bda4adf0` also reported `out_of_order` at the hub, and so did a stalled run of 48 feeds. Their logs were not kept, so it was provoked again, with `package-small` on five busy cores.
+There all three cases came from the audit of log lines, and none from the frames' bytes. [The lines were up to 2.1 s late](feeds-floor.md#overload-misleads-the-lab), where the lab allows 0.3.
+In the plainest, the edge stamped frames 70 and 96 with times 433 ms apart, which is 26 frames; the lab got the second line late, and had counted to 146. In two more overloaded runs with that breach, every logged number rose.
+Under such overload an edge's first gaps can name a higher epoch and then a lower one, with numbers that rise. That was not traced.
