@@ -36,6 +36,17 @@ std::string first_feed_for(const std::string& taker, const PlannedHost& hub, con
   return plan.matches.empty() && first != hub.feeds.end() ? *first : "";
 }
 
+PlannedTaker read_place(Section& section, const std::vector<std::string>& edges) {
+  PlannedTaker taker;
+  if (const auto via = section.require("via", R"(["hub-1", "hub-2"])"))
+    taker.via = read_names(*via, "edge", edges);
+  if (const auto region = section.find("region", R"("europe")")) {
+    taker.region = region->text().value_or("none");
+    if (!is_valid_name(taker.region)) region->reject(kNameRule);
+  }
+  return taker;
+}
+
 /// Whatever is wrong with them has been said.
 std::vector<std::string> names_in(Section& section, std::string_view key) {
   std::vector<std::string> names;
@@ -130,13 +141,7 @@ void PlanTakers::read(const Setting& tables, Plan& plan) {
       continue;
     }
     Section section(table);
-    PlannedTaker& taker = plan.takers[name];
-    if (const auto via = section.require("via", R"(["hub-1", "hub-2"])"))
-      taker.via = read_names(*via, "edge", edges);
-    if (const auto region = section.find("region", R"("europe")")) {
-      taker.region = region->text().value_or("none");
-      if (!is_valid_name(taker.region)) region->reject(kNameRule);
-    }
+    const PlannedTaker& taker = plan.takers[name] = read_place(section, edges);
     Table& own = tables_[name] = {table.node().source().begin.line};
     for (const std::string_view key :
          {"passphrase", "allow", "receivers", "latency", "first_feed", "program", "audio"}) {

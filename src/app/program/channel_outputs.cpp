@@ -244,23 +244,26 @@ void ChannelOutputs::keep_to_twins_count(Duration shift, const ChannelLane& lane
     outputs_.recall(notes);
 }
 
+ChannelLane::Outcome ChannelOutputs::offer(ChannelLane& lane, const std::string& feed,
+                                           Release& release) {
+  if (taker_.empty()) {
+    return lane.offer(feed, *release.frame, release.due, has_twin_ ? &twins_ : nullptr,
+                      viewers_ && release.shift == 0s);
+  }
+  release.sites = {taker_};
+  if (selections_.contains(feed)) release.selection = selections_.at(feed);
+  // SRT needs no numbers, which would cost a copy of each frame for each taker.
+  return {lane.switcher.choose(feed, *release.frame)};
+}
+
 void ChannelOutputs::judge(const std::string& feed, Release release, bool is_known) {
   const auto lane = lanes_.find(release.shift);
   if (lane == lanes_.end()) return;
   const Switcher& switcher = lane->second.switcher;
   const FramePtr frame = release.frame;
   const std::string from = switcher.turn().feed;
-  ChannelLane::Outcome outcome{{kUnsure}};
-  if (is_known && taker_.empty()) {
-    outcome = lane->second.offer(feed, *frame, release.due, has_twin_ ? &twins_ : nullptr,
-                                 viewers_ && release.shift == 0s);
-  } else if (is_known) {
-    // SRT needs no numbers, which would cost a copy of each frame for each taker.
-    outcome.choice = lane->second.switcher.choose(feed, *frame);
-    release.sites = {taker_};
-    if (selections_.contains(feed)) release.selection = selections_.at(feed);
-  }
-  auto& [choice, numbered, marked] = outcome;
+  auto [choice, numbered, marked] =
+      is_known ? offer(lane->second, feed, release) : ChannelLane::Outcome{{kUnsure}};
   if (choice.passes()) {
     release.lacks_numbers = !numbered;
     if (numbered && !recalled_.empty()) keep_to_twins_count(release.shift, lane->second, *numbered);

@@ -99,6 +99,8 @@ class ChannelOutputs {
 
   /// Goes on with the last program's turn and numbers, if it has passed them.
   void take_over();
+  /// For a taker's channel, it also readies `release` for that taker's output.
+  ChannelLane::Outcome offer(ChannelLane& lane, const std::string& feed, Release& release);
   void judge(const std::string& feed, Release release, bool is_known);
   /// At the first frame of each shift after a restart.
   void keep_to_twins_count(Duration shift, const ChannelLane& lane, const Frame& frame);

@@ -131,7 +131,7 @@ TEST(SrtPort, AReceiverGetsOnlyTheFeedThatHasItsStreamNow) {
   std::array feeds{TestOutputs({}), TestOutputs({}), TestOutputs({})};
   std::array<std::string, 3> ids{"a", "b", "c"};
   std::array<size_t, 3> order{0, 1, 2};
-  std::mt19937 random(1);
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed): a failure must replay.
   for (int round = 0; round < 3; ++round) {
     std::ranges::shuffle(ids, random);
     std::ranges::shuffle(order, random);
