@@ -73,7 +73,7 @@ They were measured in two groups, since one run at 10,000 takes half an hour of 
 
 | group | change |
 | --- | --- |
-| 1 | A roster ranks 256 edges from a ring of hashed names. The stretch is not beside the chooser's own place, as it was in the trial, since that makes the mesh a long chain |
+| 1 | A roster ranks 256 edges from a ring of hashed names. The stretch is not beside the chooser's own place, as it was in the trial, since that makes the mesh a long chain, which we guess raised the trial's skew |
 | 1 | Rosters leave before the solve. A waiting node gets each answer twice, and is settled by the first round that can, with no further report |
 | 1 | While most wait, a round may take three quarters of the time, where it had a fifth |
 | 2 | That pace lasts for half a report period more, and young members get rounds as newcomers do. A node that asks again has its last answer at once, and asks at least every 1.2 s |
@@ -86,7 +86,7 @@ They were measured in two groups, since one run at 10,000 takes half an hour of 
 | groups 1 and 2 | not run | 10.5 s; **11.7 ms**, with a steady skew of 2.4 and 2.8 in 99 frames of 100 |
 | both, with five feeds and the work of sources and edges charged | 7.4 s; 2.5 ms | stopped: it would have taken 45 minutes |
 
-Each is one seed. **The aims of 8 s and 5 ms are missed at 10,000, and the worst frame's skew is higher than it was.** It lasts for a frame or two; which edges have it was not traced. We guess that they lock on few links, just before their next solution.
+Each is one seed. **The aims of 8 s and 5 ms are missed at 10,000, and the worst frame's skew is higher than it was.** Only a frame or two of those measured have it, but the figures begin 11 s after the start, and earlier frames are known only to have kept the gate. Which edges have it was not traced. We guess that they lock on few links, just before their next solution.
 With five feeds, 3,000 sites bring the source 36 Mbps and 1,000 bring it 23. The clocks' share is about 600 messages a second in both, and the rest is mostly orders and reports.
 At 10,000 the quick rounds cost the source: 1.1 cores of real processor time in the 8 s after the start, for 0.6 with group 1 alone.
 
