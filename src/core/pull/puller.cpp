@@ -426,7 +426,11 @@ Duration Puller::probe_interval(LocalTime now, const Supplier& supplier, bool se
   // Others may be waiting for this node's seat.
   const bool has_news =
       supplier.use == Use::kMain && context_.is_dead_end && now < passed_on_at_ + kFarewell;
-  if (has_news || is_open_question(now, supplier, main())) return quick_probe_interval(supplier);
+  // An unlisted relay draws the feed until it hears that it has left the ladder.
+  const bool is_released =
+      supplier.is_needless && !is_in_use && supplier.told.first != Use::kCandidate;
+  if (has_news || is_released || is_open_question(now, supplier, main()))
+    return quick_probe_interval(supplier);
   const Duration usual = usual_probe_interval(supplier);
   // With no slack, the first backup's offers must be fresh when it is needed.
   const bool is_needed_fresh =
