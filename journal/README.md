@@ -17,6 +17,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Spares, dead ends and full processors](scarce-servers.md)
 - [Silent relays, lasting shortages and sags](seats.md)
 - [Few relays for each feed](short-lists.md)
+- [The wait for an election, and lines that sag](elections-and-sags.md)
 
 ## Relays and routes
 
