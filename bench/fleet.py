@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Blank hosts behind NAT enrol by code, play, get their own keys certified, and are upgraded in waves from one command.
+Then a relay dies. Prometheus and Alertmanager watch from before the first rest.
 
     PYTHONPATH=. bench/fleet.py HOSTS [--kbps 200] [--fps 10] [--wave 25] [--rest 30]
 
 It needs root. Each host has a network namespace, and every 25 share a router that masquerades. The paths have no delay and no loss.
-It passes if every host does all that, no decoder gets a foreign byte, and no phase misses a greater share of its frames than a
-rest does. Rests come before and after.
+It passes if every host does all that, no decoder gets a foreign byte, no phase misses a greater share of its frames than a
+rest does, and the only page is for that relay. Rests come before and after.
 """
 
 import argparse
@@ -13,6 +14,7 @@ import contextlib
 import os
 import selectors
 import shutil
+import signal
 import socket
 import subprocess
 import time
@@ -25,6 +27,7 @@ from tests.rig.loopback import desk
 from tests.rig.loopback.clips import looped
 from tests.rig.loopback.encoders import encode
 from tests.rig.loopback.sandbox import sh, spawn
+from tests.rig.loopback.services import start_pager, start_prometheus
 from tests.rig.loopback.successors import processes, running
 from tests.rig.namespaces import checked, inside, libc
 from tests.rig.threads import comes_about, in_background
@@ -163,6 +166,8 @@ def main() -> None:
                 start(name)
         given(comes_about(lambda: all(got.values()), 90), "some hosts did not play")
     time.sleep(10)
+    pages = start_pager()
+    start_prometheus(7080, alertmanager=9093)
     install(os.path.abspath("next-release"))
     phases: list[tuple[str, Callable[[], object]]] = [
         ("rest", lambda: time.sleep(asked.rest)),
@@ -175,7 +180,10 @@ def main() -> None:
         began = time.time()
         work()
         spans.append((phase, began, time.time()))
-    time.sleep(3)
+    upgraded = sum(len(processes(name)) == 2 and running(name) == processes(name)[1:] for name in (*SERVERS, *names))
+    os.kill(running("relay-1")[0], signal.SIGKILL)
+    spans.append(("a relay's death", time.time() - 2, time.time() + 57))
+    time.sleep(60)
 
     given(len(sent) < len(feed), "the feed ran out")
     played = {name: pictures(bytes(data))[1:-1] for name, data in got.items()}
@@ -188,10 +196,11 @@ def main() -> None:
         missed = [sum(frame not in had for frame in owed) for had in came]
         print(f"{phase}: {ended - began:.0f} s; {sum(missed)} of {len(owed) * len(names)} frames missed, {max(missed)} at the worst host")
         shares[phase] = max(shares.get(phase, 0), sum(missed) / (len(owed) * len(names)))
-    upgraded = sum(len(processes(name)) == 2 and running(name) == processes(name)[1:] for name in (*SERVERS, *names))
     own_keys = len(list(Path("desk/hosts").glob("*/node.enrolled")))
-    verdict(upgraded == len(SERVERS) + len(names) and own_keys == len(names) and not foreign and max(shares.values()) == shares["rest"],
-            f"{own_keys} hosts have their own keys; {upgraded} nodes were upgraded; {foreign} foreign frames")
+    paged = [[(alert["alertname"], alert.get("site")) for alert in page] for page in pages]
+    is_one_page = paged == [[("LockstepNodeSilent", "relay-1")]]
+    verdict(is_one_page and upgraded == len(SERVERS) + len(names) and own_keys == len(names) and not foreign and max(shares.values()) == shares["rest"],
+            f"{own_keys} hosts have their own keys; {upgraded} nodes were upgraded; {foreign} foreign frames; the pages were {paged}")
 
 
 main()
