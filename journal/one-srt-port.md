@@ -74,6 +74,11 @@ Three wrong answers were found on the way.
 
 That check also tried wrong ids and passphrases, a change of languages and of passphrase, switches, a withdrawal and an upgrade, and found them as documented.
 
+## Sixty takers
+
+`statements-through-a-hubs-death` passes in a lane. On the true clock, on an overloaded machine, a hub woke late for ten frames. The receivers got them, and the statements had them as missed and ours.
+A taker's record takes the edge's gaps as its own, and never learns that its output sent such a frame. That is a known issue.
+
 ## Left as it is
 
 An upgrade of a hub makes its receivers call again, which cost 17 to 25 frames at 25 fps. libsrt cannot pass a connection to another process.
