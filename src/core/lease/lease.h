@@ -44,6 +44,7 @@ class Lease {
   /// Whether some other source may have to be kept from signing.
   [[nodiscard]] bool is_needed() const;
   [[nodiscard]] bool is_apart(LocalTime now) const;
+  [[nodiscard]] bool has_voters() const { return papers_.roll && papers_.roll->body.size() > 0; }
   [[nodiscard]] bool is_fenced() const { return papers_.is_fenced; }
   /// When the ballots of all other sources had last come.
   [[nodiscard]] LocalTime in_touch_at() const;

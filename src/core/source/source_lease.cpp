@@ -44,8 +44,9 @@ LocalTime Gate::overlap_ends(LocalTime now) const {
 }
 
 Gate::Verdict Gate::judge(LocalTime now, LocalTime arrival, std::optional<LocalTime> was_due_at) {
-  // What could have been a spare needs no votes, which take a round trip to most of the roll.
-  const bool could_be_spare = now < stands_in_until_ && !was_due_at;
+  // What could have been a spare needs no votes, which take a round trip to most of the roll. With
+  // nobody on that, no election is coming.
+  const bool could_be_spare = now < stands_in_until_ && !was_due_at && lease_.has_voters();
   const std::optional<LocalTime> since = succeeds_level_ && (could_be_spare || is_elected(now))
                                              ? note_answer(now, kLongAgo)
                                              : horizon(now);
