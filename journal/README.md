@@ -231,6 +231,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [The sweep after the lease: splits](sweep-after-the-lease-splits.md)
 - [One source's input: a size only where it is certain](certain-sizes.md)
 - [The input's last wrong answers](last-wrong-inputs.md)
+- [The sources' last wrong answers](last-wrong-sources.md)
 
 ## The manual
 

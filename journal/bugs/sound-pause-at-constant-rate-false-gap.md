@@ -1,5 +1,7 @@
 # A pause in sound at a constant rate is logged as lost frames
 
+**Mended:** such a pause is [a `hole`](../last-wrong-sources.md#the-known-rows).
+
 **Found** by an independent check, whose report follows. `tests/cases/sound/sound-pause-at-constant-rate-false-gap.py` shows it.
 
 New with 1ec97e1: when a constant-rate muxer of sound alone pauses on raw UDP, the pause is logged as lost frames, though every byte that it sent plays.

@@ -87,12 +87,13 @@ TEST_F(SlateNumbers, MayLieInAnEdgesGapAsFarAsAnotherPlayedThem) {
 
 /// Whether an edge may log a `hole` for half a second of frames that the faults have cost. The
 /// first source leads.
-bool is_hole_enough(const std::string& legs, const std::string& faults) {
+bool is_hole_enough(const std::string& legs, const std::string& faults, bool logs_cut = false) {
   const World world(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/takeover.toml",
                                   {"source.leg=[" + legs + "]", "fault=[" + faults + "]"}));
   Record record{.world = &world, .nodes = std::vector<NodeRecord>(world.size())};
   record.faults = world.faults();
   record.nodes[0].epochs = {7};
+  if (logs_cut) record.nodes[0].leg_changes = {kMeasuredStart + 1500ms};
   NodeRecord& edge = record.nodes[world.first_edge()];
   for (size_t slot = 0; slot < 100; ++slot) {
     const Duration sent = 10ms + (20ms * slot);
@@ -171,6 +172,11 @@ TEST(Holes, EarnAStepInTimeOnlyAtACutThatASourceHasLogged) {
   EXPECT_LT(capture_leads_with_lag(record, edge)[50], -295ms);
   record.nodes[0].leg_changes = {record.slots[50].any().time};
   EXPECT_EQ(capture_leads_with_lag(record, edge)[50], -285ms);
+}
+
+TEST(Holes, WillDoAtALoggedCutOnlyBetweenLegsThatAreNotMerged) {
+  EXPECT_FALSE(is_hole_enough(kRtp + kRtp, "", /*logs_cut=*/true));
+  EXPECT_TRUE(is_hole_enough(kRtp + "{at='source', rtp=true, lag_ms=300}", "", /*logs_cut=*/true));
 }
 
 TEST(Holes, WillDoAfterAReconnection) {

@@ -157,10 +157,12 @@ bool is_loss_numbered(const Record& record, NodeIndex source, TrueTime before, T
     bool has_both_sides = true;
     bool has_reconnected = false;
     for (const Fault& fault : record.faults) {
-      if (!cuts(input, fault, leg) || fault.begin > to || fault.end < from) continue;
+      if (!cuts(input, fault, leg) || fault.begin > to) continue;
+      // The record's times may hold the leg's lag already.
+      has_reconnected |= fault.kind == FaultKind::kReconnectLeg && fault.end >= before;
+      if (fault.end < from) continue;
       has_lost = true;
       has_both_sides &= !fault.covers(from) && !fault.covers(to);
-      has_reconnected |= fault.kind == FaultKind::kReconnectLeg;
     }
     has_both_sides &= !may_other_leg_go_on(record, leg, before, after);
     if (!has_reconnected && (legs == 1 || (has_lost && has_both_sides))) return true;

@@ -191,6 +191,35 @@ TEST(TwoSources, ALeaderThatIsReplacedWhileItsLegIsHeldSignsNoLateSpare) {
   EXPECT_THAT(wrong_answers(report), testing::IsEmpty()) << to_text(report);
 }
 
+/// A scenario that once gave a wrong answer, and the seconds that it takes to come to it.
+class FoundWorld : public testing::TestWithParam<std::pair<const char*, int>> {};
+INSTANTIATE_TEST_SUITE_P(TwoSources, FoundWorld,
+                         testing::Values(std::pair("tail-of-another-run-plays", 8),
+                                         std::pair("stalled-source-hides-its-count", 14),
+                                         std::pair("twins-stop-at-different-frames", 10),
+                                         std::pair("loan-crosses-lenders-new-muxer", 19),
+                                         std::pair("stamps-from-another-timeline", 16),
+                                         std::pair("restart-on-a-slower-leg", 9),
+                                         std::pair("loan-overtakes-a-quicker-leg", 9),
+                                         std::pair("cut-in-a-burst-is-unlogged", 30),
+                                         std::pair("loan-fills-a-counted-cut", 33),
+                                         std::pair("count-moves-beside-spares", 7),
+                                         std::pair("late-frames-meet-spares", 14),
+                                         std::pair("slower-backup-encoder-repeats", 20)),
+                         [](const auto& world) {
+                           std::string name = world.param.first;
+                           std::ranges::replace(name, '-', '_');
+                           return name;
+                         });
+
+TEST_P(FoundWorld, GivesNoWrongAnswer) {
+  const auto [name, seconds] = GetParam();
+  const Report report = simulate(
+      World(load_scenario(std::string(LOCKSTEP_SOURCE_DIR "/scenarios/found/") + name + ".toml",
+                          {"seconds=" + std::to_string(seconds)})));
+  EXPECT_THAT(wrong_answers(report), testing::IsEmpty()) << to_text(report);
+}
+
 TEST(TwoSources, NameAPartByItsBytesIfThereIsNoTimeToWaitForSound) {
   const Report report = simulate(World(
       load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/splits/lost-sound.toml", {"latency_ms=900"})));

@@ -29,9 +29,12 @@ RtpNumbering::Numbered RtpNumbering::number(const Frame& frame) const {
     in_last_second = is_same_second ? last_->in_last_second : last_->in_second;
     first += is_still_low ? last_->shift : 0;
     // A long gap has used up the margin between two sources' counts, and a small shift would put
-    // other bytes under the numbers that other edges are sending. Rounding keeps edges alike.
-    if (first < last_->feed_end && frame.capture - last_->capture > kLongGap)
-      first += std::bit_ceil(std::max(last_->in_second, last_->in_last_second));
+    // other bytes under the numbers that other edges are sending. Whole steps keep two edges that
+    // stopped at different frames either alike or a second apart.
+    if (first < last_->feed_end && frame.capture - last_->capture > kLongGap) {
+      const DatagramNumber step = std::bit_ceil(std::max(last_->in_second, last_->in_last_second));
+      first += (last_->feed_end - first + step - 1) / step * step;
+    }
     first = std::max(first, last_->feed_end);
     // At the usual size the two counts stay equal.
     sent_first = last_->sent_end + (first - last_->feed_end);

@@ -26,9 +26,11 @@ struct TimeBase {
 struct Departure {
   FrameNumber number = 0;
   FeedTime capture{};
+  /// Its RTP count moves by a margin, after a loss that no loan has mended.
+  bool moves_count = false;
 
   bool operator==(const Departure&) const = default;
-  static auto fields(auto& self) { return std::tie(self.number, self.capture); }
+  static auto fields(auto& self) { return std::tie(self.number, self.capture, self.moves_count); }
 };
 
 /// The feed's newest whole picture. By it another source finds its place in the run, even if none

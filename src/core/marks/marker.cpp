@@ -161,6 +161,10 @@ void Marker::hear(ByteView news, bool is_another_source) {
   is_apart_ &= !has_news_;
   if (has_news_) margins_unheard_ = 0;
   if (!last_heard_ || theirs->clock.capture >= last_heard_->clock.capture) last_heard_ = theirs;
+  if (!theirs->is_guess &&
+      (!furthest_heard_ || theirs->clock.capture > furthest_heard_->clock.capture + 1min ||
+       stamps_apart(furthest_heard_->clock.stamp, theirs->clock.stamp) > 0s))
+    furthest_heard_ = theirs;
   for (size_t index = recent_.size(); index-- > 0;) {
     if (count_from(*theirs, index)) return forget_unmatched_until(*theirs, recent_[index].numbers);
   }
@@ -330,6 +334,7 @@ void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
     }
     unmatched_.clear();
   }
+  if (is_taking_over_) keep_stamps_rising(index);
   own.is_guess = false;
   const bool may_clash = std::exchange(is_taking_over_, false) &&
                          (replaced_until_ || may_have_moved_unseen(index, bits_per_second));
@@ -347,6 +352,7 @@ void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
     least_counts_ = after(own.counts, facts.bytes);
   }
   own.is_signed = true;
+  if (!recent_[index].facts.traits.damaged) last_committed_ = own;
   // The next frame counts on from this one, but for what has been heard of it.
   if (index + 1 == recent_.size()) return;
   Entry& next = recent_[index + 1];
@@ -401,6 +407,17 @@ void Marker::move_above_others(size_t index, double bits_per_second, bool is_alo
   if (own.pending == Break::kNothing) own.shortfall.reset();
 }
 
+void Marker::keep_stamps_rising(size_t index) {
+  Numbering& own = recent_[index].numbers;
+  if (!furthest_heard_) return;
+  const Duration since = own.clock.capture - furthest_heard_->clock.capture;
+  const StreamTime behind = stamps_apart(own.clock.stamp, furthest_heard_->clock.stamp);
+  if (since > 1h || behind < Numbering::kMostLag - std::min<Duration>(since, 0s)) return;
+  const Numbering::Counts counts = own.counts;
+  take_over_from(*furthest_heard_, index, /*were_ours_played=*/false);
+  own.counts.raise_to(counts);
+}
+
 /// Starts a new count of segments above theirs, and goes on from their time stamp.
 void Marker::take_over_from(const Numbering& theirs, size_t index, bool were_ours_played) {
   Numbering& own = recent_[index].numbers;
@@ -448,6 +465,8 @@ void Marker::mark(Frame& frame, bool is_slate) const {
   frame.marks = encode_body(marks);
   if (!marks.opens_segment() && !entry->begins_group) frame.opening.clear();
 }
+
+Bytes Marker::last_word() const { return last_committed_ ? encode_body(*last_committed_) : news(); }
 
 Bytes Marker::news() const {
   if (!recent_.empty()) return encode_body(recent_.back().numbers);

@@ -74,6 +74,9 @@ class Marker {
 
   /// For the beacon. Before the first frame, it passes on what was last heard.
   [[nodiscard]] Bytes news() const;
+  /// The same for the last frame that was committed. Edges may have sent its numbers, which a
+  /// source that has since stalled cannot tell by its newest.
+  [[nodiscard]] Bytes last_word() const;
   /// From a beacon of any other epoch, which may be this source's own from before a restart.
   void hear(ByteView news, bool is_another_source);
   /// Another source may be following, and so have taken over our count long before it can say so.
@@ -116,6 +119,8 @@ class Marker {
   [[nodiscard]] Numbering::Counts least_beside_copies(size_t index) const;
   [[nodiscard]] bool may_have_moved_unseen(size_t index, double bits_per_second) const;
   void move_above_others(size_t index, double bits_per_second, bool is_alone);
+  /// Ours may have come from a source that began a timeline of its own.
+  void keep_stamps_rising(size_t index);
   void take_over_from(const Numbering& theirs, size_t index, bool were_ours_played);
   [[nodiscard]] Numbering::Counts beyond(const Numbering::Counts& counts, Duration time,
                                          double bits_per_second) const;
@@ -126,6 +131,9 @@ class Marker {
   /// Others' numbers for frames that our input has not had, or not yet.
   std::deque<Numbering> unmatched_;
   std::optional<Numbering> last_heard_;
+  /// Of the last minute's news, that with the latest time stamp.
+  std::optional<Numbering> furthest_heard_;
+  std::optional<Numbering> last_committed_;
   Bytes last_news_;
   std::optional<FeedTime> ignored_from_;
   /// The fingerprint of the frame that hear_last_word() has told of.

@@ -33,6 +33,14 @@ bool is_reading(LocalTime time) {
   return time > LocalTime{-kLongestUptime} && time < LocalTime{kLongestUptime};
 }
 
+/// A loan stops there, since nothing shows that a new sender has the borrower's muxer.
+PacketLog::Serial end_of_sender(const PacketLog& input, PacketLog::Serial next) {
+  for (next = std::max(next, input.begin()); next < input.end(); ++next) {
+    if (const auto* gap = input[next].break_before; gap != nullptr && gap->new_sender) break;
+  }
+  return next;
+}
+
 /// From the earliest of some times to the latest.
 class Spread {
  public:
@@ -109,8 +117,7 @@ void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range
   for (Serial next = std::max(range.first, own.begin()); next < range.end;) {
     Packets packets{loan.id, loan.start, next, own.trail_before(next), own[next].arrived};
     if (const auto* gap = own[next].break_before) {
-      packets.lost_bytes_before =
-          static_cast<std::uint32_t>(gap->new_sender ? InputSink::kUnknownLoss : gap->lost_bytes);
+      packets.lost_bytes_before = static_cast<std::uint32_t>(gap->lost_bytes);
       packets.is_loss_exact = gap->is_exact;
     }
     do {
@@ -203,8 +210,9 @@ void InputLoans::advance(LocalTime now, Duration latency, bool leads) {
   if (now >= measured_at_ + kMeasureRoomEvery) measure_room(now, leads);
   std::erase_if(lending_, [&](const auto& entry) { return now > entry.second.asked_at + kLinger; });
   for (auto& [borrower, loan] : lending_) {
-    lend(now, borrower, loan, {loan.next, splicer_.own().end()});
-    loan.next = splicer_.own().end();
+    const Serial end = end_of_sender(splicer_.own(), loan.next);
+    lend(now, borrower, loan, {loan.next, end});
+    loan.next = end;
   }
   if (lender_ && now > lender_->answered_at + kLenderGoneAfter) lender_.reset();
   const bool had_proof = std::exchange(has_proof_, splicer_.has_proof_of_stream());

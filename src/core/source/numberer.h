@@ -52,6 +52,7 @@ class Numberer {
   [[nodiscard]] bool is_committed(Intake::Serial serial) const { return serial < uncommitted_; }
 
   [[nodiscard]] Bytes news() const { return marker_.news(); }
+  [[nodiscard]] Bytes last_word() const { return marker_.last_word(); }
   void hear(ByteView news, bool is_another_source) { marker_.hear(news, is_another_source); }
   void note_follower() { marker_.note_follower(); }
   void hear_last_word(ByteView news, bool is_another_source) {

@@ -107,7 +107,7 @@ void Publisher::go_on(const Start& start, Epoch epoch) {
   is_waiting_ = false;
   unseen_since_.reset();
   counts_on_ = start.counts_on;
-  has_departed_ = false;
+  has_departed_ = has_lost_ = false;
   // The frame before may have been a spare of ours.
   if (counts_on_ && placement_.feed().find(start.first_number - 1) == nullptr) {
     placement_.admit({.epoch = epoch,
@@ -243,9 +243,10 @@ Gate::Verdict Publisher::ask_gate(LocalTime now) {
   const bool is_upset = has_departed_ || piece.follows_loss || has_new_sender(now, piece) ||
                         held_up_at_ + kSameMoment >= piece.capture;
   const bool begins_slate = piece.is_slate && !is_slate(newest_);
-  // The RTP count moves by a margin there. On the smaller side of a split, edges would stay above
-  // the holder's count.
-  const bool moves_count = numberer_.is_alone() && (piece.follows_loss || newest_.traits.damaged);
+  // The RTP count may move by a margin there. On the smaller side of a split, edges would stay
+  // above the holder's count.
+  has_lost_ |= piece.follows_loss || piece.traits.damaged;
+  const bool moves_count = has_lost_ || newest_.traits.damaged;
   if (open_ || !(is_upset || begins_slate || moves_count))
     return gate_.judge(now, arrival, std::nullopt);
   const std::optional<Duration> late = lateness(now, piece);
@@ -253,16 +254,16 @@ Gate::Verdict Publisher::ask_gate(LocalTime now) {
   const LocalTime was_due_at = arrival - std::max<Duration>(late.value_or(0s), 0s);
   const Gate::Verdict verdict =
       gate_.judge(now, arrival, has_departed_ ? std::optional(was_due_at) : std::nullopt);
-  if (!late || std::chrono::abs(*late) <= kMostOffLine || !gate_.has_standby_in_touch(now))
-    return verdict;
-  return std::max(verdict, ask_standby(now));
+  const bool is_off_line = late && std::chrono::abs(*late) > kMostOffLine;
+  if (!(is_off_line || moves_count) || !gate_.has_standby_in_touch(now)) return verdict;
+  return std::max(verdict, ask_standby(now, moves_count));
 }
 
 // One answer does for all the frames of a burst.
-Gate::Verdict Publisher::ask_standby(LocalTime now) {
+Gate::Verdict Publisher::ask_standby(LocalTime now, bool moves_count) {
   const Intake::Piece& piece = intake_[next_.first_serial];
   if (!beacon_.departure || std::min(piece.capture, now) > departure_told_at_) {
-    beacon_.departure = {next_.first_number, own_capture(now, piece)};
+    beacon_.departure = {next_.first_number, own_capture(now, piece), moves_count};
     next_beacon_ = departure_told_at_ = now;
   }
   return gate_.judge_departure(next_.first_number, departure_told_at_);
@@ -407,7 +408,7 @@ void Publisher::close_frame(Intake::Piece& piece) {
   placement_.add_own(frame, next_.first_serial);
   next_.is_cut = next_.counts_skip = false;
   counts_on_ = true;
-  has_departed_ = false;
+  has_departed_ = has_lost_ = false;
   ++next_.first_serial;
   ++next_.first_number;
   open_.reset();

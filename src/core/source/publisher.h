@@ -99,8 +99,8 @@ class Publisher {
   [[nodiscard]] std::optional<Duration> lateness(LocalTime now, const Intake::Piece& piece) const;
   /// Of the next frame.
   Gate::Verdict ask_gate(LocalTime now);
-  /// The same, if that frame is off the line of time, and a standby may have signed it on time.
-  Gate::Verdict ask_standby(LocalTime now);
+  /// The same, if that frame leaves the times or the count of a standby that is in touch.
+  Gate::Verdict ask_standby(LocalTime now, bool moves_count);
   bool find_usable_frame(LocalTime now);
   /// Leaves numbers for pictures that the stamps skip before the next frame, if other counters show
   /// that they were lost. Returns false if it is too soon to say.
@@ -137,6 +137,8 @@ class Publisher {
   bool counts_on_ = false;
   /// The input has left the feed's line of time since the last frame was signed.
   bool has_departed_ = false;
+  /// It has lost something since then, even if the frames beside that were skipped.
+  bool has_lost_ = false;
   /// When a beacon first told of the latest departure.
   LocalTime departure_told_at_ = kLongAgo;
   /// The last frame signed, or else the one that the epoch goes on from, without its bytes.

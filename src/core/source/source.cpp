@@ -215,7 +215,7 @@ void Source::follow(LocalTime now, std::string_view reason) {
   if (!std::exchange(context_.leading, false)) return;
   // A successor that counts on from our frames knows that we have its stream.
   same_bytes_since_ = context_.feed.signed_epoch().epoch_start.body.landmark ? kLongAgo : kNever;
-  parting_numbers_ = numberer_.news();
+  parting_numbers_ = numberer_.last_word();
   parted_at_ = now;
   slate_.drop();
   clock_.set_leading(now, false);
@@ -663,6 +663,7 @@ void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
   if (!horizon && !gate_.succeeds_level()) return;
   legacy_.not_before = horizon.value_or(kLongAgo);
   legacy_.repeats_until = end_of_repeats(now, legacy_.not_before);
+  legacy_.has_legs = std::ranges::count(framer_.status(now).legs, false, &LegStatus::is_slate) > 1;
   if (intake_.is_on_slate()) placement_.forget_for_slate();
   // After an upgrade this source goes on from its own frames, whatever its stream is like.
   const bool is_level = legacy_.is_own

@@ -30,6 +30,12 @@ bool begins_picture(const PacketLog::Entry& entry) {
   return entry.is_anchored && entry.packet().starts_unit();
 }
 
+/// The loan has brought some of the pictures that a cut has leapt over, so their count is void.
+InputSender after_loan(InputSender sender) {
+  sender.skipped_frames = 0;
+  return sender;
+}
+
 PacketLog::Break break_before(const PacketLog::Entry& entry) {
   return entry.break_before != nullptr ? *entry.break_before : PacketLog::Break{};
 }
@@ -322,7 +328,7 @@ void Splicer::pass_own_run(LocalTime now) {
   const size_t told = break_before(own_[next]).lost_bytes;
   if (has_unplaced_sender()) left_loan_at_ = now;
   is_own_unplaced_ |= !own_start();
-  if (skipped_sender_) output_.handle_restart(now, *skipped_sender_);
+  if (skipped_sender_) output_.handle_restart(now, after_loan(*skipped_sender_));
   cross_break(now, own_, own_place_, first,
               falls_short && told < own_place_.lacked * ts::kPacketBytes);
   pass_own_packets(now);
@@ -332,6 +338,8 @@ void Splicer::pass_own_packets(LocalTime now) {
   if (left_loan_at_ < now - Ledger::kMemory && !is_own_unplaced_) lent_.clear();
   own_reached_ = kNever;
   skipped_sender_.reset();
+  skip_overtaken(now);
+  if (!has_own()) return;
   Serial& next = own_place_.next;
   do {
     pass(now, own_[next], own_[next].arrived);
@@ -339,6 +347,20 @@ void Splicer::pass_own_packets(LocalTime now) {
     ++next;
     if (borrowed_place_) ++borrowed_place_->lacked;
   } while (next < own_.end() && own_[next].break_before == nullptr);
+}
+
+void Splicer::skip_overtaken(LocalTime now) {
+  const auto is_overtaken = [this] {
+    return has_own() && own_[own_place_.next].arrived + kShortestSilence < lent_until_;
+  };
+  if (!is_overtaken() || new_sender_at_ < lent_until_ - Ledger::kMostLag) return;
+  flush(now);
+  // The last picture that was lent needs its time too.
+  lent_until_ = passed_arrival_ + kShortestSilence + kLongestUnvouched;
+  while (is_overtaken()) ++own_place_.next;
+  passed_break_ = {.lost_bytes = kUnknownLoss};
+  passed_counters_ = {};
+  output_.handle_loss(now);
 }
 
 LocalTime Splicer::borrowed_arrival() const {
@@ -374,6 +396,7 @@ void Splicer::pass_borrowed_run(LocalTime now) {
     if (waiting == nullptr && arrived > now) break;
     if (borrowed_[next].is_anchor && has_unplaced_sender()) break;
   }
+  lent_until_ = passed_arrival_;
   flush(now);
 }
 
@@ -389,6 +412,7 @@ void Splicer::cross_break(LocalTime now, const PacketLog& input, CopyPlace& plac
     may_lack_more = true;
   }
   if (may_lack_more) gap.lost_bytes = kUnknownLoss;
+  if (gap.new_sender && place.lacked > 0) gap.new_sender = after_loan(*gap.new_sender);
   place.lacked = 0;
   pass_break(now, gap);
   if (!gap.is_exact || gap.lost_bytes > 0) passed_break_ = gap;

@@ -140,6 +140,8 @@ class Splicer final : public InputSink {
   /// Both go on up to the next break, and the first begins by crossing one.
   void pass_own_run(LocalTime now);
   void pass_own_packets(LocalTime now);
+  /// After a cut to a quicker leg, a loan may have used up the time of that leg's first pictures.
+  void skip_overtaken(LocalTime now);
   void pass_borrowed_run(LocalTime now);
   /// Moves `place` on to `first`, and tells the output what may be missing before that.
   void cross_break(LocalTime now, const PacketLog& input, CopyPlace& place, Serial first,
@@ -195,6 +197,8 @@ class Splicer final : public InputSink {
   /// Or when that was handed to us, if legs had waited for each other, which is no silence.
   LocalTime heard_at_ = kLongAgo;
   LocalTime passed_arrival_ = kLongAgo;
+  /// The time that the last loan has taken up.
+  LocalTime lent_until_ = kLongAgo;
   LocalTime held_up_at_ = kLongAgo;
   /// It is kNever until they have.
   LocalTime new_sender_at_ = kLongAgo;

@@ -72,11 +72,13 @@ class Finder {
   [[nodiscard]] std::optional<Start> go_past_tip() const {
     const bool follows_slate = placement_.ends_in_slate();
     const bool is_cut = follows_slate || (has_begun(reached_) && !is_level_ && !legacy_.is_own);
-    const LocalTime horizon = is_cut ? legacy_.not_before : kLongAgo;
+    // A source that has restarted may itself have signed more than its side of a split has heard.
+    const LocalTime horizon = is_cut || !is_level_ ? legacy_.not_before : kLongAgo;
+    const Duration backlog = legacy_.has_legs ? Ledger::kMemory : kLongestBacklog;
     const bool needs_no_ledger =
         placement_.has_another_encoder() || placement_.feed().entries().empty() ||
         (legacy_.is_own && !placement_.match().pair &&
-         lead_of_stamps(intake_, last_, input_zero_).value_or(-kForever) < -kLongestBacklog);
+         lead_of_stamps(intake_, last_, input_zero_).value_or(-kForever) < -backlog);
     const std::optional<Intake::Serial> unaired =
         needs_no_ledger ? 0 : placement_.first_unaired(horizon);
     if (!unaired) return std::nullopt;
@@ -108,11 +110,13 @@ class Finder {
       return frames_by_time(capture - reached_.until, last_.frames_per_second);
     };
     // An equal picture shows how far apart the two inputs are, so time counts as well as stamps do.
+    // But a burst takes no time.
     const std::optional<FeedTime> feeds_zero =
         placement_.ends_in_slate() ? std::nullopt : placement_.feeds_zero();
     std::optional<FrameNumber> counted = frames_by_stamps(first);
     if (!counted && feeds_zero)
-      counted = reached_.had_input ? frames_until(*feeds_zero) : frames_passed_over(first);
+      counted =
+          std::max(reached_.had_input ? frames_until(*feeds_zero) : 0, frames_passed_over(first));
     const FrameNumber by_time = reached_.had_input ? frames_until(input_zero_)
                                 : is_cut           ? 0
                                                    : frames_passed_over(first);

@@ -45,6 +45,8 @@ struct Legacy {
   LocalTime not_before = kLongAgo;
   /// What our input brings until then may be of moments that have aired, with nothing to show it.
   LocalTime repeats_until = kLongAgo;
+  /// Our input has several legs, so the one on air may be slower than before a restart.
+  bool has_legs = false;
 };
 
 /// Where the last source is known to have got to. An epoch stands there until it has a Start.

@@ -100,7 +100,7 @@ void Understudy::heed_departures(LocalTime now) {
   if (told && std::exchange(last_departure_, told) != told) departures_.push_back(*told);
   const std::optional<FeedTime> zero = line_.input_zero(now);
   for (; !departures_.empty(); departures_.pop_front()) {
-    const auto [number, capture] = departures_.front();
+    const auto [number, capture, moves_count] = departures_.front();
     departs_alike_ = false;
     // A landmark has shown the leader's times since, or will have to before the next spare.
     if (number <= sighted_ || capture < departures_.back().capture - Ledger::kMemory) continue;
@@ -108,7 +108,7 @@ void Understudy::heed_departures(LocalTime now) {
     const Intake::Serial serial = next_->first_serial + number - next_->first_number;
     // An input that lags has yet to bring that frame.
     if (number >= next_->first_number && serial >= intake_.end_serial()) return;
-    departs_alike_ = intake_.holds(serial) &&
+    departs_alike_ = !moves_count && intake_.holds(serial) &&
                      std::chrono::abs(*zero + intake_[serial].capture.time_since_epoch() -
                                       capture) <= 2 * kSameMoment;
     // Sites may have our spares for those frames, so it is the leader that has to give way.

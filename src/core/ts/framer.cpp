@@ -701,7 +701,10 @@ class Framer::State {
 
   /// Takes each picture, even at a seam. A run opens with whole units, and a lost frame's rest not.
   void skip_rest_after_loss(bool after_loss) {
-    if (after_loss && frame_ && frame_->is_rest && frame_->lacks_head) frame_->damage = kLost;
+    if (!frame_ || !frame_->is_rest) return;
+    // Another run's counter may happen to follow on from the last one's.
+    const bool has_other_tail = seam_ && frame_->has_video && frame_->follows_silence;
+    if ((after_loss && frame_->lacks_head) || has_other_tail) frame_->damage = kLost;
   }
 
   [[nodiscard]] bool is_rest_of_skipped_sound(const ts::Packet& packet,
