@@ -38,7 +38,7 @@ So the probes stay as they are, and the host pools them. What is saved is the pr
 | an order carries the probe | 58 | 81 | 296; 1,431 | 2.209 |
 
 The last row is mostly a matter of counting: the offer still comes. With 32 feeds, probes went from 484 to 159 and orders from 388 to 312. With reports and ballots that leaves 150 and 520 a second beside the clock's,
-so **the aims of 160 and 450 for all messages are missed.** An edge's and a relay's CPU time fell by about 7% and 11% there, in one run each.
+and 188 and 558 with one clock for all feeds, where there were 524 and 2,092. So **the aims of 160 and 450 are missed.** By this entry's changes alone, an edge's and a relay's CPU time fell by about 7% and 11% there, in one run each.
 
 Of the orders that remain, 38% are paused ones, 31% are the keepers', and 21% list holes that the supplier knows of. Pausing those too should save a seventh of all (calculated), and was not tried.
 
@@ -89,6 +89,13 @@ Five of the worlds that newly broke were run again with other seeds for their pa
 The collector has one thread, and reviewed every node of every feed ten times a second, so it would have fallen behind from about 4,000 sites. It now reviews an edge that answers only on news, when its report is overdue, or before its right ends.
 Snapshots are spaced by 50 µs for each node. The two were not measured apart. **The aim of twice the traffic and work is missed**, at 4.6 and 5.7 times. At 1,000 sites the writer takes a third.
 Each site's record has an entry every 10 s for each feed, which is 5,000 a second, and no period of reports changes that. A period over 8 s would also lose more of the record of a host that dies, so it was left.
+
+## A thousand real edges: not reached
+
+`lockstep-lab run scenarios/cliffs/shops.toml --set 'region.*.edges=200' --seconds 13` is 400 edges of five thin feeds. On 32 quiet cores the lab could not carry even those: it delivered packets 2 s late in the mean, its sockets lost up to two million,
+and nearly no frame played, in three runs each of `d7c93e98` and `8ec602c2`. So the runs say nothing of the promises. Whether the start's burst or the steady traffic overloads the lab was not traced.
+An edge took 4.5 to 4.7% of a core before and 4.3 to 4.5% after, while it searched. At that rate a thousand need over 40 cores (calculated), so they need several machines.
+Thirty edges on four busy cores missed no frame through a relay's death, and each took 4.6% while it played. One frame left 10 ms late there, before the measured time.
 
 ## Plans
 
