@@ -24,7 +24,12 @@ Bytes Openings::add(ByteView frame, bool keyframe) {
   const std::optional<ts::Ticks> stamp = stamp_of(frame);
   pat_.begin_frame(stamp);
   pmt_.begin_frame(stamp);
-  ts::for_each_packet(frame, [this](const ts::Packet& packet) { tables_.add(packet); });
+  ts::for_each_packet(frame, [this](const ts::Packet& packet) {
+    if (!tables_.add(packet)) return;
+    const ts::Program* main = tables_.main_program();
+    pat_.note_table(main != nullptr ? ByteView(tables_.pat_of(*main)) : ByteView{});
+    pmt_.note_table(main != nullptr ? ByteView(main->pmt) : ByteView{});
+  });
   const ts::Program* program = tables_.main_program();
   ts::for_each_packet(frame, [&](const ts::Packet& packet) {
     if (packet.pid() == ts::kPatPid) pat_.add(packet);
@@ -33,8 +38,8 @@ Bytes Openings::add(ByteView frame, bool keyframe) {
   if (program == nullptr) return {};
 
   Bytes opening;
-  pat_.append_repeat(opening, ts::kPatPid, tables_.pat_of(*program));
-  pmt_.append_repeat(opening, program->pmt_pid, program->pmt);
+  pat_.append_repeat(opening, ts::kPatPid);
+  pmt_.append_repeat(opening, program->pmt_pid);
   if (const std::optional<ts::Stream> video = program->video()) {
     Writer(opening).raw(codec_headers_.add(frame, keyframe, *video));
   }
@@ -49,6 +54,7 @@ void Openings::Carriage::begin_frame(std::optional<ts::Ticks> stamp) {
     last_sent_ = frame_stamp_;
     is_old_ = false;
   }
+  has_changed_in_frame_ = false;
   frame_stamp_ = stamp;
   if (!last_sent_) last_sent_ = stamp;
   is_old_ |= stamp && ts::ticks_between(*last_sent_, *stamp) > kOldAfter;
@@ -60,19 +66,26 @@ void Openings::Carriage::add(const ts::Packet& packet) {
   in_frame_.assign(packet.bytes().begin(), packet.bytes().end());
 }
 
-void Openings::Carriage::append_repeat(Bytes& out, ts::Pid pid, ByteView section) const {
+void Openings::Carriage::note_table(ByteView section) {
+  if (std::ranges::equal(section, section_)) return;
+  section_.assign(section.begin(), section.end());
+  has_changed_in_frame_ = true;
+}
+
+void Openings::Carriage::append_repeat(Bytes& out, ts::Pid pid) const {
   // A source that has just started has only this frame to go by, and must agree with the other.
   const Bytes& model = before_.empty() ? in_frame_ : before_;
+  const bool is_flagged = is_old_ || (has_changed_in_frame_ && !before_.empty());
   const std::optional<ts::Packet> last =
       model.empty() ? std::nullopt : std::optional(ts::Packet(model));
   const size_t start = out.size();
   // A duplicate must be stuffed in the same way as the original.
-  if (last && last->pid() == pid && !is_old_ && !last->pcr() &&
-      std::ranges::equal(ts::sole_section(*last).value_or(ByteView{}), section)) {
+  if (last && last->pid() == pid && !is_flagged && !last->pcr() &&
+      std::ranges::equal(ts::sole_section(*last).value_or(ByteView{}), section_)) {
     Writer(out).raw(model);
   } else {
     unsigned unused = 0;
-    ts::append_section(out, pid, unused, section, is_old_ ? kDiscontinuity : ByteView{});
+    ts::append_section(out, pid, unused, section_, is_flagged ? kDiscontinuity : ByteView{});
   }
   unsigned counter = counter_;
   for (size_t end = out.size(); end > start; end -= ts::kPacketBytes) {

@@ -7,7 +7,8 @@
 // The repeated tables end on the counter of the last packet that the encoder sent on their PID, so
 // that its next packet follows them. In HLS each is one packet (hls/player_tables.h), which makes
 // it a duplicate of that last one. The standard allows one duplicate in a row, so tables that are
-// old enough to have been repeated already are flagged as a discontinuity.
+// old enough to have been repeated already are flagged as a discontinuity. So is a table that
+// changes within the frame: it is no duplicate, and does not hold for the frame's first packets.
 
 #include "core/marks/codec_headers.h"
 
@@ -24,9 +25,13 @@ class Openings {
    public:
     void begin_frame(std::optional<ts::Ticks> stamp);
     void add(const ts::Packet& packet);
-    void append_repeat(Bytes& out, ts::Pid pid, ByteView section) const;
+    /// The table as it stands now. It is empty if there is none.
+    void note_table(ByteView section);
+    void append_repeat(Bytes& out, ts::Pid pid) const;
 
    private:
+    Bytes section_;
+    bool has_changed_in_frame_ = false;
     /// The last packet before this frame, and the last one in it. Either may be empty.
     Bytes before_;
     Bytes in_frame_;

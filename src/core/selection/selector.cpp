@@ -40,6 +40,12 @@ Frame heading_of(const Frame& frame) {
           .bound_by = frame.bound_by};
 }
 
+bool has_pid(ByteView packets, ts::Pid pid) {
+  bool has = false;
+  ts::for_each_packet(packets, [&](const ts::Packet& packet) { has |= packet.pid() == pid; });
+  return has;
+}
+
 }  // namespace
 
 Event selection_event(const std::string& output, const std::string& trouble) {
@@ -102,9 +108,11 @@ void Selector::forget(FeedTime now) {
 
 void Selector::read_opening(const Frame& frame) {
   if (frame.opening.empty() || marks_of(frame).value_or(Marks{}).opening_may_differ) return;
-  ts::for_each_packet(frame.opening, [this](const ts::Packet& packet) {
-    if (treatments_[packet.pid()].has_tables && packet.has_payload())
-      read_tables(carrier_of(packet.pid()), packet);
+  ts::for_each_packet(frame.opening, [&](const ts::Packet& packet) {
+    if (!treatments_[packet.pid()].has_tables || !packet.has_payload()) return;
+    // The table may have changed within this frame, and then the packets before it had another.
+    if (packet.discontinuity() && has_pid(frame.bytes, packet.pid())) return;
+    read_tables(carrier_of(packet.pid()), packet);
   });
   std::ranges::for_each(table_pids_, &TablePid::break_off);
 }

@@ -164,6 +164,19 @@ TEST(Selector, StartsAtAKeyframeOrAfterTheNextTables) {
   }
 }
 
+TEST(Selector, DoesNotStartAtAKeyframeInWhichLanguagesSwap) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    TestMultiplex feed(seed);
+    for (int count = 0; count < TestMultiplex::kGroup; ++count) feed.next();
+    std::swap(feed.services[0].tracks[1].language, feed.services[0].tracks[2].language);
+    Selector selector;
+    const TrackSelection english{1, {"eng"}};
+    const auto [in, out, withheld] = play(feed, selector, english, 20);
+    EXPECT_TRUE(tracks_in(out) == tracks_in(out, english)) << seed;
+    EXPECT_LE(withheld, 1) << seed;
+  }
+}
+
 TEST(Languages, DualMonoHasTwoAndSubtitlesAreNoSound) {
   const Bytes two{0x0a, 8, 'e', 'n', 'g', 0, 'f', 'r', 'e', 0};
   const Bytes subtitles{0x59, 0};
@@ -188,11 +201,12 @@ class RandomTwins {
     rest_ = random_.chance(0.5) ? kLeftOut : kMadeNull;
   }
 
-  void run() {
+  /// The tables may change at that frame of each group, and the twin may start at a later keyframe.
+  void run(int changes_at, double start_chance) {
     for (int count = 0; count < 300 && !testing::Test::HasFailure(); ++count) {
-      // An opening is believed from its frame's start, so no change is timed to end in a keyframe.
-      if (count % TestMultiplex::kGroup == 5 && feed_.is_settled() && random_.chance(0.5))
-        change_tables();
+      const int place = count % TestMultiplex::kGroup;
+      if (place == changes_at && feed_.is_settled() && random_.chance(0.5)) change_tables();
+      if (place == 0 && start_chance > 0 && random_.chance(start_chance)) start_or_resume();
       step();
     }
     for (int count = 0; count < 30; ++count) step();
@@ -204,6 +218,14 @@ class RandomTwins {
   void change_tables() {
     auto& tracks = feed_.services[random_.below(2)].tracks;
     std::swap(tracks[1].language, tracks[2].language);
+  }
+
+  void start_or_resume() {
+    if (random_.chance(0.5)) {
+      twin_ = {};
+    } else {
+      twin_.select(Frame{.epoch = 2}, selection_, rest_);
+    }
   }
 
   [[nodiscard]] std::vector<std::string> expected_list() const {
@@ -257,7 +279,9 @@ class RandomTwins {
 TEST(Selector, TwinsGiveTheSameBytesAndNothingThatWasNotChosen) {
   for (std::uint64_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    RandomTwins(seed).run();
+    RandomTwins(seed).run(5, 0);
+    // Slow tables that set out before a keyframe end in it too.
+    RandomTwins(seed).run(seed % 4 == 0 ? TestMultiplex::kGroup - 5 : 0, 0.5);
   }
 }
 
