@@ -18,10 +18,23 @@ Only the chosen design was built. The others were ruled out by reasoning, and ha
 | A PCR on sound that is left out | move it to the video; keep it alone | Alone. Moving it would change packets that are promised exact |
 | Viewers | by each request; by the edge's settings | Settings, since a viewer must not be able to ask for more. Each selection by request would need its own cache of segments |
 
-A keyframe's opening has the tables as they stand at its end, and an edge that knows no others believes them from its start. If tables swap two languages inside that very frame, the packets before the swap are judged wrongly.
-Withholding every keyframe that holds tables would close that, but at a constant rate most do, so most cuts of a channel would lose a group. The random test therefore begins no change of tables near a keyframe.
-
 A wrong guess: that the signed opening would do for everything. It has only the main program's PMT, and only at keyframes.
+
+## Tables that change in a keyframe
+
+A keyframe's opening has the tables as they stand at its end, and an edge that knew no others believed them from its start. If two languages swapped inside that very frame, the packets before the swap were judged wrongly.
+The random test had avoided the case. With it included, twins differed, and a direct test leaked a language in 4 of 20 seeds.
+
+| option | verdict |
+| --- | --- |
+| Withhold every keyframe that holds tables | It needs nothing of the source. But at a constant rate most do, so most cuts of a channel would lose a group |
+| Sign the tables of the frame's start | HLS rewrites a whole segment's long tables from the opening, so it would serve stale ones |
+| A new mark by which the source vouches for the opening | It would leave no hole, but adds a field to every frame's marks. Not built |
+| **The source flags a table that changed in the frame as a discontinuity** | Chosen. Such a table is no duplicate anyway. An edge does not believe a flagged table if the frame has packets on its PID, so it withholds the frame and learns the tables from the stream |
+
+Only the last was built. The random test passed 3,000 seeds with it, and CI runs 100. Tables that are over 0.7 s old have the same flag, so a keyframe that repeats them is withheld needlessly at a start.
+
+Two sources cannot flag a change: one of 0.4.0, and one whose very first tables come in that frame. The leak remains with them. The second also gives that HLS segment another opening than its peer does, by the flag.
 
 ## Cost
 

@@ -30,6 +30,23 @@ The random worlds of `lab/sim/record_test.cpp` now also check that nobody is bla
 An independent check then cut only the way back from a receiver. It got 125 frames that the report had as missed. Making every unanswered frame unknown in the record was tried first. But then a deaf receiver, which lacked 450 frames, had none missed, and three runs of existing cases failed. So the report stays as it was, and a statement calls the start of such a gap `not confirmed`.
 It also found that a hub's upgrade was `unknown`, which is now `ours`. An absent program is still `unknown`, since the record has no cause for it.
 
+## Why the report still says missed
+
+The rule "sent on a live connection and never answered is unknown" was built again, and run once against the two cases that it breaks.
+
+| case | the decoder lacked | missed, with the rule | can a sender know what the case expects? |
+| --- | --- | --- | --- |
+| `deaf-receiver-counts-as-played` | 451 | 0 | Yes. The RIST receiver is heard, and returns no echo |
+| the same with `srt` | 446 | 0 | Probably. The receiver is heard, but no frame is confirmed |
+| the same with `control`, cut both ways | 451 | 302 | No |
+| `taker-without-an-edge`, RIST cut both ways | 361 | 210 | No |
+
+A cut both ways looks to the sender just like a cut of the way back. The last two rows expect the 5.2 s until the timeout to be missed, so no rule can pass them and also call lost answers unknown.
+A cure must tell a silent receiver from one that is heard but gets nothing, and those two checks must then accept unknown time for the silence. Neither was done, so the record is unchanged.
+
+With only the way back cut, an SRT receiver again got 125 frames more than were played, 611 against 486. In the same run its hub was stopped for 6.5 s. A steady receiver got 702 frames against 701 played, and the statement had one frame as `not confirmed`.
+It got none of the 164 that the hub woke too late for. After [a short stall](one-srt-port.md#sixty-takers), receivers do get such frames.
+
 ## The signature
 
 | option | for | against |
