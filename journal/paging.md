@@ -41,3 +41,7 @@ So a mute is a fact of its own, which stays with the servers, and takes an opera
 
 The first limit was 1,000 sites in one feed. With 48 feeds that hardly any had, and 10,000 sites of five feeds still gave 102 MB. What is left is seven series for each site and feed, which the alerts need.
 Prometheus asks for gzip, so far less travels. The cheaper formatting went in with the same change, and was not timed by itself.
+
+## An independent check
+
+A hub's death paged twice for a taker that lists two hubs and has a receiver at only one. Such a site now has that hub as its cause, if it went dark within 5 s of the hub's last word.

@@ -8,6 +8,7 @@
 
 #include "app/config/contested_ports.h"
 #include "app/config/sealed_feed.h"
+#include "app/config/units.h"
 #include "app/config/values.h"
 #include "app/keys/key_file.h"
 #include "app/keys/own_secret.h"
@@ -205,7 +206,9 @@ class ConfigReader {
       assign(config_.realtime, setting->flag());
     }
     if (const auto setting = top_.find("keep_records", R"("400 d")")) {
-      config_.keep_records = read_duration(*setting, 2 * 24h, 36'500 * 24h);
+      config_.keep_records = parse_duration(setting->node().value_or(std::string_view{}));
+      if (config_.keep_records < 2 * 24h || config_.keep_records > 36'500 * 24h)
+        setting->reject(R"(a time of two days or more, such as "400 d")");
     }
     if (const auto setting = top_.find("threads", "4")) {
       config_.threads = setting->integer(1, JobPool::kMostThreads);

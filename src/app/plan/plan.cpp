@@ -550,6 +550,16 @@ class PlanReader {
     if (!joins.empty()) draft.set({"join"}, to_array(joins), line);
   }
 
+  static void note_demand(PlannedHost& host, Config config) {
+    host.uplink_bps = config.node.uplink_bps;
+    host.downlink_bps = config.node.downlink_bps;
+    // The file gets its true stamp as it is written.
+    config.planned_at = UtcTime::max();
+    for (const FeedConfig& feed : config.feeds) {
+      if (config.has_no_use_for(feed)) host.unused_feeds.push_back(feed.settings.name);
+    }
+  }
+
   void write_file(size_t index, const RightsIndex& rights) {
     PlannedHost& host = plan_.hosts[index];
     const HostTables& tables = tables_[index];
@@ -578,8 +588,7 @@ class PlanReader {
     host.ports = ports_of(config);
     if (config.tcp_listen && !host.addresses.empty())
       tcp_ports_[host.addresses.front().to_string()] = config.tcp_listen->port;
-    host.uplink_bps = config.node.uplink_bps;
-    host.downlink_bps = config.node.downlink_bps;
+    note_demand(host, config);
     FeedConfig channel;
     channel.outputs = config.channel.outputs;
     note_outputs(host, channel, rights);

@@ -43,6 +43,8 @@ struct PlannedHost {
   std::vector<PlannedPort> ports;
   /// The feeds for which it has a slate.
   std::vector<std::string> slates;
+  /// Those of an edge's feeds that it will not draw, unless its local.toml wires them up.
+  std::vector<std::string> unused_feeds;
   std::optional<double> uplink_bps;
   std::optional<double> downlink_bps;
 };

@@ -102,6 +102,7 @@ class Sizer {
   void add_edge(const PlannedHost& edge) {
     Demand in;
     for (const std::string& feed : edge.feeds) {
+      if (std::ranges::count(edge.unused_feeds, feed) > 0) continue;
       const Demand one = demand_of(edge.name, feed);
       in.add(one, 1);
       of_feeds_[feed].add(one, 1);

@@ -62,6 +62,11 @@ far = { address = '192.0.2.4', region = 'sa', uplink = '100 Mbps' })",
       ElementsAre("an uplink of 100.0 Mbps cannot carry 195.0 Mbps once a relay has died: small"));
 }
 
+TEST_F(Sizing, AFeedThatAnEdgeDoesNotDrawAsksForNothing) {
+  size("one = { address = '192.0.2.2' }", 0, "oslo = { feeds.b.outputs = 'udp://127.0.0.1:6000' }");
+  EXPECT_NEAR(of("oslo").peak_bps, 6.5e6, 1);
+}
+
 TEST_F(Sizing, OnlyMatchesThatOverlapAddUp) {
   size("one = { address = '192.0.2.2' }", 1, R"([matches]
 past = { feeds = ["a", "b"], from = 2027-05-01T12:00:00Z, until = 2027-05-01T14:00:00Z }

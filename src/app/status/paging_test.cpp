@@ -53,6 +53,18 @@ TEST(SharedCauses, AHubAccountsForATakerOnlyIfItHasNoOtherWay) {
                           Pair("tv2@edge-0", "edge-0")));
 }
 
+TEST(SharedCauses, AHubAccountsForATakerThatWentDarkAsItDied) {
+  for (const Duration dark_for : {Duration(10min - 2s), Duration(1min)}) {
+    Snapshot snapshot = healthy_cluster(2, 20);
+    silence(snapshot, "edge-0", 10min);
+    add_taker(snapshot, "tv2", {"edge-0", "edge-1"});
+    change(snapshot, "tv2@edge-1", [](NodeSummary& taker) { taker.delivers_nothing = true; });
+    const UtcTime since = kTestDate - dark_for;
+    snapshot.cluster.sites.back().tally.losses.add({.kind = "dark", .from = since, .to = since}, 9);
+    EXPECT_EQ(shared_causes(snapshot).contains("tv2"), dark_for > 1min);
+  }
+}
+
 TEST(SharedCauses, ARelayAccountsOnlyForWhatFollowedItsDeath) {
   Snapshot snapshot = healthy_cluster(2, 20);
   silence(snapshot, "relay-1", 30s);

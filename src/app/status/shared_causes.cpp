@@ -54,7 +54,7 @@ class CauseFinder {
       const NodeView& node = snapshot_.cluster.nodes[host];
       if (!is_expected_to_play(node.standing)) continue;
       cause = of_node(node);
-      if (cause.empty()) return node.delivers() ? of_losses(site.tally) : "";
+      if (cause.empty()) return node.delivers() ? of_losses(site.tally) : of_darkness(site);
     }
     return cause;
   }
@@ -92,6 +92,22 @@ class CauseFinder {
     return is_down(node) && node.standing != Standing::kStopped &&
            node.standing != Standing::kAbsent &&
            node.last_heard_ago < supplier.last_heard_ago + kAfterSilence;
+  }
+
+  /// A taker may list two hubs and call only one. That one's death counts if the site went dark
+  /// then.
+  [[nodiscard]] std::string of_darkness(const SiteView& site) const {
+    const auto& losses = *site.tally.losses.episodes();
+    const auto dark = std::ranges::find_if(
+        losses, [](const auto& loss) { return loss->ongoing && loss->entry.kind == kDarkEpisode; });
+    for (const size_t host : site.hosts) {
+      std::string cause = of_node(snapshot_.cluster.nodes[host]);
+      const auto failed = nodes_.find(cause);
+      if (dark == losses.end() || failed == nodes_.end() || failed->second->answers()) continue;
+      const UtcTime died = date_ - failed->second->last_heard_ago;
+      if (std::chrono::abs((*dark)->entry.from - died) <= kAfterSilence) return cause;
+    }
+    return {};
   }
 
   /// Empty unless one cause accounts for all that the site has lately lost.
