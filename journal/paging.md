@@ -45,3 +45,5 @@ Prometheus asks for gzip, so far less travels. The cheaper formatting went in wi
 ## An independent check
 
 A hub's death paged twice for a taker that lists two hubs and has a receiver at only one. Such a site now has that hub as its cause, if it went dark within 5 s of the hub's last word.
+An edge that died with its relay stayed excused for as long as the relay was down, though the relay's other edges played on. It now pages after a minute if any other node has moved away from that relay.
+The same check found that a report which reached back into days that `keep_records` had deleted said nothing of them. It now has a remark.

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "app/record/as_run_line.h"
+#include "app/record/retention.h"
 #include "core/account/spans.h"
 #include "core/base/host_name.h"
 #include "core/base/taker_name.h"
@@ -410,7 +411,10 @@ std::string_view proof_name(Proof proof) {
 AsRunReading read_entries(const fs::path& folder, UtcTime from, UtcTime to, const Trust& trust,
                           const EntryVisitor& visit) {
   Listing listing = steady_listing_of(folder, {from, to});
-  return FolderReader(folder, {from, to}, trust, visit).read(std::move(listing));
+  AsRunReading reading = FolderReader(folder, {from, to}, trust, visit).read(std::move(listing));
+  if (const std::string day = last_removed_day(folder); parse_utc(day) > from - 24h)
+    reading.deleted_until = day;
+  return reading;
 }
 
 std::optional<std::string> feed_of_folder(const fs::path& folder) {

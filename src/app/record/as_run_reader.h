@@ -43,6 +43,8 @@ struct AsRunReading {
   std::vector<std::string> signers;
   /// The folder has days after those that were read.
   bool is_cut_short = false;
+  /// The last day that `keep_records` has deleted, if the span reaches back to that.
+  std::string deleted_until;
 };
 
 /// Is told whether the entry is a node's word about itself, in its own record.

@@ -212,6 +212,7 @@ AsRunReading read_folders(const std::vector<Folder>& folders, const Span& span,
                                         });
     all.proof = std::max(all.proof, reading.proof);
     all.is_cut_short = all.is_cut_short || reading.is_cut_short;
+    all.deleted_until = std::max(all.deleted_until, reading.deleted_until);
     std::ranges::move(reading.signers, std::back_inserter(all.signers));
     std::ranges::move(reading.remarks, std::back_inserter(all.remarks));
   }
@@ -242,10 +243,16 @@ Report make_report(const ReportRequest& options, const std::vector<Folder>& fold
   if (!options.all_matches) require_sites(report.sites, options);
   std::erase_if(report.sites,
                 [&](const SiteReport& site) { return !is_chosen(site, choices_in(options)); });
+  std::vector<std::string> remarks = rows.remarks(report.sites);
+  if (!report.record.deleted_until.empty()) {
+    remarks.push_back(fmt::format(
+        "keep_records has deleted a record up to the end of {}, so that time may not be counted.",
+        report.record.deleted_until));
+  }
   // The sealers and the remarks on files may name other sites.
   if (!options.for_site.empty()) report.record = {report.record.proof};
   if (options.all_matches) report.match = match.value().title;
-  for (std::string& remark : rows.remarks(report.sites)) {
+  for (std::string& remark : remarks) {
     fmt::print(stderr, "{}{}{}\n", report.match, options.all_matches ? ": " : "", remark);
     report.record.remarks.push_back(std::move(remark));
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
 #include <map>
 #include <ranges>
 
@@ -14,6 +15,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint64_t kDaysOfNotice = 7;
+/// It needs no seal, since it only adds a remark to reports.
+constexpr const char* kLastRemoved = "deleted-until";
 
 std::map<std::string, std::vector<fs::path>> files_by_day(const fs::path& folder) {
   std::map<std::string, std::vector<fs::path>> days;
@@ -35,6 +38,7 @@ std::vector<std::string> remove_old_days(const fs::path& folder, Duration kept, 
   const auto days = files_by_day(folder);
   for (const auto& [day, files] : days) {
     if (day == days.rbegin()->first || parse_utc(day).value() + 24h > date - kept) break;
+    if (day > last_removed_day(folder)) write_durably(folder / kLastRemoved, 0, day);
     for (const fs::path& file : files) {
       fs::remove(file);
       fs::remove(seal_path(file));
@@ -42,6 +46,12 @@ std::vector<std::string> remove_old_days(const fs::path& folder, Duration kept, 
     removed.push_back(day);
   }
   return removed;
+}
+
+std::string last_removed_day(const fs::path& folder) {
+  std::string day;
+  std::ifstream(folder / kLastRemoved) >> day;
+  return parse_utc(day) ? day : "";
 }
 
 std::optional<std::string> warning_of_room(const fs::path& folder, std::uint64_t free_bytes) {

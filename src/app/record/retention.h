@@ -17,6 +17,9 @@ namespace lockstep {
 std::vector<std::string> remove_old_days(const std::filesystem::path& folder, Duration kept,
                                          UtcTime date, const Certificate& key);
 
+/// The last day that has been removed in that way, or else empty.
+std::string last_removed_day(const std::filesystem::path& folder);
+
 /// In words, if `free_bytes` would not hold a week like the larger of the record's last two days.
 std::optional<std::string> warning_of_room(const std::filesystem::path& folder,
                                            std::uint64_t free_bytes);

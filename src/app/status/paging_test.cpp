@@ -84,6 +84,18 @@ TEST(SharedCauses, ARelayAccountsOnlyForWhatFollowedItsDeath) {
   EXPECT_THAT(shared_causes(snapshot), IsEmpty());
 }
 
+TEST(SharedCauses, AnEdgeThatStaysDownWhileOthersHaveMovedIsOnItsOwn) {
+  Snapshot snapshot = healthy_cluster(2, 20);
+  silence(snapshot, "relay-1", 2min);
+  silence(snapshot, "edge-1", 2min);
+  EXPECT_THAT(shared_causes(snapshot), ElementsAre(Pair("edge-1", "relay-1")));
+  change(snapshot, "edge-3")
+      .history.add(
+          {.kind = "parent", .from = kTestDate - 2min, .subject = "relay-1", .moved_to = "relay-0"},
+          100);
+  EXPECT_THAT(shared_causes(snapshot), IsEmpty());
+}
+
 // A cause that had a cause of its own, or worked, would leave its sites without any alert.
 TEST(SharedCauses, InRandomFailuresEachCauseIsDownAndHasNoneItself) {
   size_t excused = 0;

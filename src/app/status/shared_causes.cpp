@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "app/status/timeline.h"
 #include "core/base/taker_name.h"
@@ -27,6 +28,10 @@ class CauseFinder {
     for (const NodeView& node : snapshot.cluster.nodes) {
       nodes_.emplace(node.summary->name, &node);
       if (node.summary->role != Role::kEdge) note_silences(node);
+      for (const auto& episode : *node.history.episodes()) {
+        if (node.answers() && !episode->entry.moved_to.empty())
+          escaped_.insert(episode->entry.subject);
+      }
     }
     for (const Incident& incident : cuts_of(snapshot.cluster)) note_cut(incident);
   }
@@ -87,8 +92,11 @@ class CauseFinder {
   }
 
   /// A host that had fallen silent well before its supplier has a fault of its own.
-  static bool could_follow(const NodeView& node, const NodeView& supplier) {
+  /// So has one that stays down while its supplier's other children have found another.
+  [[nodiscard]] bool could_follow(const NodeView& node, const NodeView& supplier) const {
     if (is_taker(node.summary->name)) return true;
+    if (supplier.last_heard_ago > kRecent && escaped_.contains(supplier.summary->name))
+      return false;
     return is_down(node) && node.standing != Standing::kStopped &&
            node.standing != Standing::kAbsent &&
            node.last_heard_ago < supplier.last_heard_ago + kAfterSilence;
@@ -133,6 +141,8 @@ class CauseFinder {
   /// By node, its region.
   std::unordered_map<std::string_view, std::string> cut_off_;
   std::vector<Silence> silences_;
+  /// The servers that some node which still answers has moved away from.
+  std::unordered_set<std::string_view> escaped_;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A plan says `keep_records = "30 d"`. The source's record has a day from last year and one from last week.
-Right outcome: the first is deleted and logged, the second stays, and today's report is sealed. With the argument `control`, the plan has no
+Right outcome: the first is deleted and logged, the second stays, and today's report is sealed. One from last year on says what is gone.
+With the argument `control`, the plan has no
 such key, and both stay."""
 import json
 import time
@@ -26,5 +27,7 @@ in_background(play, looped(20, 25, 300), udp())
 await_given("oslo played", lambda: log("oslo", "playing"))
 comes_about(lambda: log("source", "record_expired"), 45)
 proof = json.loads(sh(f"{BIN} report {file('source')} --json --from {began}"))["record"]
-verdict((old.exists(), recent.exists(), proof) == (CONTROL, True, "sealed") and bool(log("source", "record_expired")) != CONTROL,
-        f"last year's day exists: {old.exists()}; last week's: {recent.exists()}; the report is {proof}")
+remarks = json.loads(sh(f"{BIN} report {file('source')} --json --from {date(time.time() - 400 * 86400)}"))["remarks"]
+is_told = any("keep_records has deleted" in remark for remark in remarks)
+verdict(is_told != CONTROL and (old.exists(), recent.exists(), proof) == (CONTROL, True, "sealed") and bool(log("source", "record_expired")) != CONTROL,
+        f"last year's day exists: {old.exists()}; last week's: {recent.exists()}; the report is {proof}; the longer one remarks {remarks}")

@@ -9,8 +9,9 @@ import time
 from tests.rig.case import CONTROL, await_given, verdict
 from tests.rig.loopback.clips import looped
 from tests.rig.loopback.decoders import Result, lacks
-from tests.rig.loopback.desk import done, file, kill, log
+from tests.rig.loopback.desk import file, kill, log
 from tests.rig.loopback.situations.walled_site import WalledSite
+from tests.rig.loopback.successors import must_upgrade
 
 site = WalledSite(round_trip_ms=30, loss=0, has_proxy=True)
 
@@ -36,8 +37,8 @@ sent = site.start(looped(90, 25, 2000))
 await_given("both sites played", lambda: log("shop", "playing") and log("oslo", "playing"))
 time.sleep(4)
 steps = {}
-step("edge upgraded", lambda: done("upgrade", file("shop")), 4)
-step("relay upgraded", lambda: done("upgrade", file("north")), 5)
+step("edge upgraded", lambda: must_upgrade(file("shop")), 4)
+step("relay upgraded", lambda: must_upgrade(file("north")), 5)
 step("relay dead", lambda: kill("south"), 4)
 step("one way", lambda: stop_udp("input"), 8)
 step("both ways", stop_udp, 9)
