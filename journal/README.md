@@ -224,6 +224,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [The checker and the tests of sources, read by someone who changed none](changed-tests-of-sources.md)
 - [The tests of bills, commands and status, and their limits, read by someone who changed none](changed-tests-of-answers.md)
 - [The checker, the tests and the limits after coasting ended, read by someone who changed none](changed-tests-after-coasting.md)
+- [Changed tests, paging and retention, tried by someone who changed none](changed-tests-of-fleet-and-clocks.md)
 - [Chained seals](chained-seals.md)
 - [Every case on e880e01e](cases-of-e880e01e.md)
 - [Legs, standbys and the lease, tried on real processes](sources-on-real-processes.md)
