@@ -295,8 +295,9 @@ TEST_F(ControlsTest, ASourceThatKnowsItIsRevokedFeedsNoNewcomer) {
 }
 
 TEST_F(ControlsTest, RevokingTheLeadingSourceHandsTheFeedToTheOther) {
-  VirtualNode& second =
-      cluster.add("second", Role::kSource, {.join = {cluster.north.address}}, {.standby = true});
+  // It has its own encoder, so its takeover would pause for 10 s if no delay were stated.
+  VirtualNode& second = cluster.add("second", Role::kSource, {.join = {cluster.north.address}},
+                                    {.standby = true, .is_delay_stated = true});
   network.run_for(8s);
   second.control.issue(network.now,
                        ControlRecord::revocation(test_authority(), "source", kTestDate));
