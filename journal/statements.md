@@ -27,6 +27,9 @@ One case errs against the broadcaster. A killed source loses its last 10 s of re
 
 The random worlds of `lab/sim/record_test.cpp` now also check that nobody is blamed who had no trouble at that time. In 200 of them it found no such case among 443 gaps: 343 `ours`, 21 `theirs` and 79 `unknown`. They have no hubs, whose rules have only unit tests and a case on real processes.
 
+A later world (seed 2358) had two frames as `ours` while another site played them, because an edge that froze during `no word from the source` still gave that cause when it woke, 7 s after the source was back.
+So that cause now proves nothing after a freeze in the same outage, and such a gap is `unknown` unless no source was on air or the host is our hub.
+
 An independent check then cut only the way back from a receiver. It got 125 frames that the report had as missed. Making every unanswered frame unknown in the record was tried first. But then a deaf receiver, which lacked 450 frames, had none missed, and three runs of existing cases failed. So the report stays as it was, and a statement calls the start of such a gap `not confirmed`.
 It also found that a hub's upgrade was `unknown`, which is now `ours`. An absent program is still `unknown`, since the record has no cause for it.
 

@@ -63,7 +63,10 @@ Span outage_around(const Spans& outages, const Span& span) {
 /// What the record of one of the site's hosts shows.
 struct HostEvidence {
   HostEvidence(const HostReport& host, const Airtime::Times& feed)
-      : outages(outages_of(host.account)), unrecorded(host.account.unrecorded_spans) {
+      : outages(outages_of(host.account)),
+        unrecorded(host.account.unrecorded_spans),
+        frozen(gaps_where(host.account,
+                          [](const Run& gap) { return gap.has_cause(Cause::kTooLate); })) {
     const Spans lapses =
         gaps_where(host.account, [](const Run& gap) { return gap.cause != kNoOutputTookIt; });
     is_taker(host.name) ? read_hub(lapses, feed) : read_own_host(host.account);
@@ -72,6 +75,7 @@ struct HostEvidence {
 
   Spans outages;
   Spans unrecorded;
+  Spans frozen;
   /// It is our hub, and lacked the frames or was down.
   Spans hub_failed;
   /// It is the site's, and had the frames or was frozen.
@@ -173,11 +177,19 @@ class Judge {
  private:
   [[nodiscard]] bool is_upstream(const Run& gap) const {
     using enum Cause;
+    // An edge that wakes still gives the silence from before its freeze, which may be long over.
+    if (gap.has_cause(kSourceSilent)) return !follows_freeze(gap.span);
     if (!gap.has_cause(kSourceChanged))
-      return has_any_cause(gap,
-                           {kNoInput, kDamaged, kSourceSilent, kNumberUsed, kShortened, kNoLease});
+      return has_any_cause(gap, {kNoInput, kDamaged, kNumberUsed, kShortened, kNoLease});
     const Duration others_played = (gap.span & feed_.played_elsewhere).total();
     return gap.span.length() <= kLongestTakeover && others_played <= kLongestSeamOfSources;
+  }
+
+  /// Whether one of the site's hosts was frozen earlier in the same outage.
+  [[nodiscard]] bool follows_freeze(const Span& span) const {
+    const Span earlier{std::min(outage_around(outages_, span).from, span.from), span.from};
+    return std::ranges::any_of(
+        hosts_, [&](const HostEvidence& host) { return !(host.frozen & earlier).empty(); });
   }
 
   /// Whether it holds of a host that was playing until the site's outage began.

@@ -65,6 +65,14 @@ TEST(Blame, AStallIsTheirsOnlyIfNothingElseFailed) {
   EXPECT_THAT(blames({hub("tv2@a", {late})}), ElementsAre(kOurs));
 }
 
+TEST(Blame, TheSourcesSilenceProvesNothingAfterAFreezeInTheSameOutage) {
+  const Runs gaps{gap(10s, 15s, Cause::kSourceSilent), gap(15s, 30s, Cause::kTooLate),
+                  gap(30s, 31s, Cause::kSourceSilent), gap(40s, 45s, Cause::kSourceSilent)};
+  EXPECT_THAT(blames({{"oslo", {.gaps = gaps}}}), ElementsAre(kOurs, kUnknown, kUnknown, kOurs));
+  EXPECT_THAT(blames({{"oslo", {.gaps = gaps}}}, {.unmade = at(10s, 45s)}), testing::Each(kOurs));
+  EXPECT_THAT(blames({hub("tv2@a", gaps)}), testing::Each(kOurs));
+}
+
 TEST(Blame, AnAbsentReceiverIsTheirsOnlyIfItHungUp) {
   const Runs dark{gap(10s, 20s, kNoOutputTookIt)};
   const HostReport left =
