@@ -1,14 +1,20 @@
 # Changed tests, paging and retention, tried by someone who changed none
 
-An independent check read every existing test, checker, scenario and limit that changed between d7c93e98 and 4f78512f. It also tried paging, sizing and `keep_records` from the manual.
+An independent check read every existing test, checker, scenario and limit that changed between d7c93e98 and b058f7d0. It also tried paging, sizing and `keep_records` from the manual.
 It built nothing and ran no unit test. Its real processes shared three cores of an overloaded machine, and each trial ran once.
 
 ## Still wrong
 
-| what | how it showed |
-| --- | --- |
-| A report or a signed statement says nothing of days that `keep_records` has deleted | A set played 8 s on each of four dates: 6, 5 and 2 days ago, and today. With `"2 d"`, the first two went. A statement of the last seven days named that whole span, said `sealed`, and had 16 s played. No remark or figure told of the days that had gone. A report of those days alone is refused |
-| An edge that dies with its relay pages nobody until that relay is back | Six edges and two relays. One relay and one of its edges were killed together, and the other relay went on serving. The relay paged. The edge was excused for all 260 s, and paged 33 s after the relay's return. The manual says so, but sets no bound. Edges that were killed 5 and 25 s later paged as usual |
+The counts in `tests/cases/open.txt` were taken again, and six lines now allow more than before. Three allow less. The check ran the first two with the labs of d7c93e98 and of b058f7d0's time, and traced neither, so chance is not ruled out.
+
+| world, simulated | before | now |
+| --- | --- | --- |
+| `ailing`, seed 16 | 29 missed | 872 missed |
+| `restarted-edge-repeats` | every promise kept | 12 missed, and an edge took 7.6 s or more to play again |
+| `splits`, seed 5000040 | none | 30 missed, 2 `slow_recovery` |
+| `splits`, seed 41300010 | 68 missed | 184 missed |
+| `ailing`, seed 6000156 | 722 missed | 628 missed, 2 `flooded` |
+| `mixed`, seed 1210 | none | 1 missed |
 
 Two smaller things:
 
@@ -19,6 +25,8 @@ Two smaller things:
 
 | what | now |
 | --- | --- |
+| A report or a signed statement said nothing of days that `keep_records` had deleted. One that named seven days said `sealed`, and had two of the four dates that were played | It has a remark, in the same trial with the mended program |
+| An edge that died with its relay paged nobody while that relay was down, 260 s in the trial, though the relay's other edges played on | It paged after 82 s |
 | A hub's death paged twice if a taker listed two hubs and called only that one | One page, in the same trial with the mended program |
 | `plan --check` counted a feed that an edge does not draw, and failed a line that was large enough: 26 Mbps for 13 | 13 Mbps |
 | Sizing ignores `receivers`, and an edge's own outputs | The manual says so |
@@ -30,7 +38,7 @@ Two smaller things:
 
 | where | what | judgement |
 | --- | --- | --- |
-| Ten cases in `tests/cases/sources`, the audit, `lab/takeovers/test_site.h`, and `has_level_encoder` in `lab/world/world.cpp` | They now state `encoder_delay`. No scenario's file changed, but worlds such as `two-encoders` state it unasked | A changed workload, with the old limits. A pair that is set up as 0.4.0's manual allows now pauses for 10 s at a takeover from another encoder. That withholds repeats, and the changelog says so. Two new tests in virtual time cover the default, and these cases no longer do |
+| Ten cases in `tests/cases/sources`, the audit, `lab/takeovers/test_site.h`, a test in `lab/intruders/controls_test.cpp`, and `has_level_encoder` in `lab/world/world.cpp` | They now state `encoder_delay`. No scenario's file changed, but worlds such as `two-encoders` state it unasked | A changed workload, with the old limits. A pair that is set up as 0.4.0's manual allows now pauses for 10 s at a takeover from another encoder. That withholds repeats, and the changelog says so. Two new tests in virtual time cover the default, and these cases no longer do |
 | `src/core/ts/sound_count_test.cpp` | It demanded a loss of exactly 10 frames, and now demands none and one `hole` | Sound, since a muxer's pause looks the same. Such a real loss no longer has a size in a report |
 | `lab/check/audit_gaps.cpp` | A `hole` will do at a logged cut between fallback legs, or in a still, if no edge played those frames | Narrow, and the frames still count as missed. It takes the product's word that a cut was needed |
 | `lab/check/input_cuts.cpp` | A reconnection is looked for from one lag earlier | A small widening, with no test of its own |
@@ -42,7 +50,7 @@ Two smaller things:
 - The test of a long silence left `path_meter_test.cpp`, and is in `path_view_test.cpp` with the same figures.
 - Two SRT listeners with different stream ids may now share a port. The tests that refused them have other conflicts in their place.
 - Three cases left `open.txt`, and each is now a test that must pass. `FoundWorld` cuts its twelve worlds short. With the author's build from just before they landed, none gave a wrong answer at full length either.
-- No test file was deleted, and no seed or numeric limit was changed. One scenario has a new comment.
+- No test file was deleted, and no seed was changed, nor any numeric limit outside `open.txt`. One scenario has a new comment.
 
 ## Tried and right
 
