@@ -141,3 +141,26 @@ The run with seed 6 at `bda4adf0` also reported `out_of_order` at the hub, and s
 There all three cases came from the audit of log lines, and none from the frames' bytes. [The lines were up to 2.1 s late](feeds-floor.md#overload-misleads-the-lab), where the lab allows 0.3.
 In the plainest, the edge stamped frames 70 and 96 with times 433 ms apart, which is 26 frames; the lab got the second line late, and had counted to 146. In two more overloaded runs with that breach, every logged number rose.
 Under such overload an edge's first gaps can name a higher epoch and then a lower one, with numbers that rise. That was not traced.
+
+## One run with `name_reused`
+
+At `6ceb2df7`, seed 4 missed 6,029 frames on a machine that stalled 82 times. The lab reported `name_reused` for 3,218 frames of `hd-17`, and `out_of_order`, `false_gap`, `unlogged` and `late`.
+They began at a change of epoch during the start. No logs were kept. Run it with `--keep DIR`.
+
+**It did not come again on a quiet machine.** Seeds 4 to 6 kept every promise at `4f78512f`, and alternately at `d7c93e98`; [the results](../docs/results.md#a-whole-package) have the figures. No stall was over 8 ms.
+Before the leader's death the sources logged 58, 70 and 50 epochs for the 48 feeds, and 55, 48 and 50 at the earlier commit. So further epochs are usual, and did no harm there.
+
+**The lab can give that verdict falsely.** It sees no number in a frame. It ties each `playing` line to an output by the time at which it read the line, and counts on from there.
+If it is sure of the wrong output, the later frames of that epoch get other numbers than at the other edges. A trial with `Trial` of `checker_test.cpp` had two faultless edges at 60 fps change epoch 1,902 frames before the end, and delayed the lines of one.
+
+| the lines are late by, in ms | verdict |
+| --- | --- |
+| 0, 2, 45 or 55 | none |
+| 50 or 500, so that `playing` is read just as a later frame leaves | `name_reused` for 1,899 or 1,872 frames, and `out_of_order` |
+| 505 | `out_of_order` |
+| with a logged gap half a second after the change: 0, 2, 105 or 255 | none |
+| the same: 355, 505 or 705 | `name_reused` for 30 frames, `out_of_order`, `false_gap` and `unlogged` |
+| the same: 1,005 or 2,005 | `out_of_order` and `false_gap` |
+
+3,218 frames at 50 fps are 64 s, which would fit one such slip that lasted from the start to the end. That makes the lab the likelier cause, but does not show that its lines were late in that run.
+Nor does it explain `late` or the missed frames, which are not judged by log lines. Whether the changes since `d7c93e98` bear stalls worse is not known. Nothing was mended: the lab would have to place a line by the node's own stamp.
