@@ -18,6 +18,7 @@ import signal
 import socket
 import subprocess
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -196,6 +197,7 @@ def main() -> None:
         missed = [sum(frame not in had for frame in owed) for had in came]
         print(f"{phase}: {ended - began:.0f} s; {sum(missed)} of {len(owed) * len(names)} frames missed, {max(missed)} at the worst host")
         shares[phase] = max(shares.get(phase, 0), sum(missed) / (len(owed) * len(names)))
+    print("Gaps by cause:", dict(Counter(gap["cause"] for name in names for gap in desk.log(name, "gap"))))
     own_keys = len(list(Path("desk/hosts").glob("*/node.enrolled")))
     paged = [[(alert["alertname"], alert.get("site")) for alert in page] for page in pages]
     is_one_page = paged == [[("LockstepNodeSilent", "relay-1")]]

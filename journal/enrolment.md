@@ -45,3 +45,15 @@ An independent check raced one code at three servers, and one won. It also tried
 - A server that starts takes up 160 retired keys a second, so with 2,000 it accepts some for 12 s.
 - A host that has claimed its code, but has not got its box by the next `apply`, must be replaced.
 - Sources and relays do not enrol, and nor does a site that passes only TCP.
+
+## With Prometheus, and a relay's death
+
+The script then gained a dead relay, which is to raise one page. **Both runs of 200 hosts failed.** Every host enrolled and was upgraded, and no frame was foreign.
+
+| cores | missed: at rest | while keys changed | in the waves | at rest again | after the relay's death |
+| --- | --- | --- | --- | --- | --- |
+| 24 | 1 of 60,000 | 20 of 14,000 | 215 of 125,600 | 0 of 60,000 | 94 of 118,000 |
+| 32 | 61 of 60,000 | 0 of 14,400 | 168 of 123,200 | 122 of 60,000 | 0 of 118,000 |
+
+The second run counted the causes, and all 351 misses were `this host woke too late`. Two hundred edges share the machine and wake at one instant, so that may be the trial's own doing, but the earlier run on fewer cores had none. I did not trace the difference.
+At 10 fps two missed frames are over 0.1% of two minutes, so those sites raised `LockstepFramesMissed`, rightly. The first run had five pages in all.
