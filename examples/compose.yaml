@@ -1,4 +1,4 @@
-# One edge, from the image that ./run image builds. See docs/your-site.md.
+# One edge, from the image that ./run image builds. See docs/manual/your-site.md.
 # Its files are in ./node, and belong to the user 65532.
 services:
   edge:

@@ -1,4 +1,4 @@
-# One edge, from the image that ./run image builds. See docs/your-site.md.
+# One edge, from the image that ./run image builds. See docs/manual/your-site.md.
 # Its files are in a secret: kubectl create secret generic lockstep-edge --from-file=node/
 apiVersion: apps/v1
 kind: StatefulSet

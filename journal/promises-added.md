@@ -3,7 +3,7 @@
 Drawn from `git diff f0c82e3 55013e2 -- README.md docs CHANGELOG.md` by a model that wrote none of it. It extends the list that the independent checks of `f0c82e3` used; "Was X" names the line of that list which it replaces. docs/results.md is drawn on only through the README.
 
 ## Apply, the plan and matches
-- **NEW-1** `lockstep apply` puts a plan into force on all running hosts, with the admitting key or an operator's, from wherever a server's UDP port can be reached. It does `plan` and `push` without logins. [docs/operations.md, Changing the tournament; docs/guide.md, 6; CHANGELOG.md, New]
+- **NEW-1** `lockstep apply` puts a plan into force on all running hosts, with the admitting key or an operator's, from wherever a server's UDP port can be reached. It does `plan` and `push` without logins. [docs/operations.md, Changing the tournament; docs/manual/guide.md, 6; CHANGELOG.md, New]
 - **NEW-2** An applied plan takes effect everywhere within 5.5 s, costs no frame, and outlasts a lost disk. [docs/promises.md, What is promised]
 - **NEW-3** `apply` lists each host's state and version. `--check` only compares. [docs/operations.md, Changing the tournament]
 - **NEW-4** `apply` refuses to undo someone else's change without `--force`. [docs/operations.md, Changing the tournament]

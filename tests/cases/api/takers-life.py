@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A taker is invited, starts the image, names its decoder, gets a match by curl, loses its line, reads its report and is removed.
-The commands and files are cut from docs/takers.md, your-site.md and api.md as it runs. It needs the image, which `./run image amd64` builds.
+The commands and files are cut from docs/manual/takers.md, your-site.md and api.md as it runs. It needs the image, which `./run image amd64` builds.
 Right outcome: each step works as written, the taker's report agrees with its decoder, and it learns nothing of Rome, which plays on."""
 import csv
 import json
@@ -58,7 +58,7 @@ def state():
 
 
 def own_report():
-    return list(csv.DictReader(shell(line("your-site.md", "curl"), "taker", login).splitlines()))
+    return list(csv.DictReader(shell(line("manual/your-site.md", "curl"), "taker", login).splitlines()))
 
 
 def decoded():
@@ -94,15 +94,15 @@ serve()
 admin = shell(line("api.md", "api token") + "\necho -n $TOKEN", "api")
 
 # Oslo is invited, with two hosts, of which it starts one.
-invitation = block("takers.md", "public_key")
+invitation = block("manual/takers.md", "public_key")
 for folder in "taker", "spare":
     os.mkdir(folder)
-    said = shell("\n".join(line("your-site.md", words) for words in ("mkdir", "keys make -o")), folder)
+    said = shell("\n".join(line("manual/your-site.md", words) for words in ("mkdir", "keys make -o")), folder)
     invitation = invitation.replace('public_key = "..."', re.search("public_key.*", said)[0], 1)
 apply(PLAN + invitation)
 require("10.0.0.1" in Path("desk/cup.sites/oslo.md").read_text(), "the site's page names no address to allow")
 shutil.copytree("desk/hosts/oslo-1", "taker/node", dirs_exist_ok=True)
-Path("taker/node/local.toml").write_text(block("your-site.md", "allow_plan_outputs"))
+Path("taker/node/local.toml").write_text(block("manual/your-site.md", "allow_plan_outputs"))
 site.run("ip address add 192.0.2.20 dev lo")
 image = Image("oslo")
 image.give("taker/node")
@@ -110,10 +110,10 @@ with inside(site.netns):
     decoder = sink_at("192.0.2.20", 6000)
     image.start()
 await_that("the edge started", lambda: log("oslo", "started"))
-login = json.loads(shell(line("takers.md", "api tokens"), "desk", admin))["token"]
+login = json.loads(shell(line("manual/takers.md", "api tokens"), "desk", admin))["token"]
 require(gets(5, decoder) == [0], "the taker plays a match that it has not been given")
 
-shell(line("takers.md", "api grant"), "desk", admin)
+shell(line("manual/takers.md", "api grant"), "desk", admin)
 await_that("the match played", lambda: len(decoded()) > 5 * FPS and state() == ["live"])
 site.run("ip link set line down")
 cut = time.time()
@@ -135,9 +135,9 @@ for path in "report?site=rome", "site-status?site=rome", "status", "rights":
     require('"refused"' in shell(f"api '{path}'", "taker", login, fails=True), f"the taker's {path} was not refused")
 require("\nrome," in shell(line("api.md", "report?").replace("final", "semi-final"), "desk", admin), "rome has no report")
 
-shell(block("takers.md", "api withdraw"), "desk", admin)
+shell(block("manual/takers.md", "api withdraw"), "desk", admin)
 apply(PLAN)
 await_that("the edge learned that it is revoked", lambda: any("revoked" in event["message"] for event in log("oslo")))
-require("revoked" in shell(line("your-site.md", "curl"), "taker", login, fails=True), "the token still works")
+require("revoked" in shell(line("manual/your-site.md", "curl"), "taker", login, fails=True), "the token still works")
 playing(rome)
 verdict(True, f"the decoder got {len(got)} frames and lacks {lacks}; the taker's own report has {row['frames_played']} played in the match and {row['frames_missed']} missed")

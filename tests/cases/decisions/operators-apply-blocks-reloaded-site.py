@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """An operator applies a plan that only moves Rome's output, and gives the owner that plan. The owner adds a site and a match to it, and rolls that out
-as docs/guide.md does, with `plan` and reloads. The owner's plan has all of the operator's change, and undoes nothing.
+as docs/manual/guide.md does, with `plan` and reloads. The owner's plan has all of the operator's change, and undoes nothing.
 Right outcome: the servers take it, as under 0.3.0.
 With the argument `control`, the owner has applied the first change."""
 import shutil, time

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A plan gives rome a recording, and rome refuses: "its own file does not allow" that folder. The site adds it to `allow_paths`, and reloads.
-Right outcome: "if the host's own file or disk was in the way, it takes the plan by itself" (docs/takers.md).
+Right outcome: "if the host's own file or disk was in the way, it takes the plan by itself" (docs/manual/takers.md).
 With the argument `control`, the folder is allowed before the plan is applied."""
 import os
 import time
