@@ -2,7 +2,7 @@
 # Its files are in ./node, and belong to the user 65532.
 services:
   edge:
-    image: localhost/lockstep:0.4.0
+    image: localhost/lockstep:0.5.0
     restart: unless-stopped
     # Decoders, multicast groups and lines are then the host's own.
     network_mode: host

@@ -26,7 +26,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: edge
-          image: localhost/lockstep:0.4.0
+          image: localhost/lockstep:0.5.0
           securityContext:
             readOnlyRootFilesystem: true
             allowPrivilegeEscalation: false
