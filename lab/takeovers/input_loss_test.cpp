@@ -252,5 +252,20 @@ TEST(Takeover, TwoInputsThatKeepLosingCostNoFrameAndNoTakeover) {
   EXPECT_EQ(site.source.count("epoch") + site.standby.count("epoch"), 1);
 }
 
+TEST(EncodersRestart, IsNotLoggedAsALossOfTouchWithTheOtherSource) {
+  Site site;
+  for (Machine* source : {&site.source, &site.standby}) {
+    source->input.resize(kTrouble);
+    std::ranges::copy(encode_frames(2, 2h, 150), std::back_inserter(source->input));
+    source->arrivals = [](int frame) {
+      return (frame * kFrameTime) + (frame < kTrouble ? 0s : 5s);
+    };
+    source->new_sender_at = kTrouble;
+  }
+  site.run_until(kFrames, 5s);
+  EXPECT_THAT(site.source.log(), testing::HasSubstr("the other source did not fill the break"));
+  EXPECT_THAT(site.source.log(), testing::Not(testing::HasSubstr("out of touch")));
+}
+
 }  // namespace
 }  // namespace lockstep::test::races

@@ -719,7 +719,7 @@ void Source::publish_frames(LocalTime now) {
                           next.first_number == own.epoch_start.body.first_frame;
     publisher_.note_skip_counted();
     if (is_first) continue;
-    move_just_above(now, "the input broke while the other source was out of touch",
+    move_just_above(now, "the input broke, and the other source did not fill the break",
                     Severity::kWarning);
   }
 }
