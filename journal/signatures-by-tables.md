@@ -38,3 +38,9 @@ An edge of 0.4.0 plays beside a new one, and a key is checked by libsodium 63 ti
 
 `bench-cost --input bursty --loss 0.03 --mbps 8 --edges 2 --feeds 16`, once, side by side on five busy cores: an edge took 23.5% of a core against 31.4, and 6 MB more. Source and relay were within 2%.
 With one feed the checks are 13% of an edge after the change. Most of the rest is [waking](wakings-and-threads.md).
+
+## An independent reading
+
+An independent check read `key_table.cpp` and gave it 20,000 hostile signatures, on which it agreed with libsodium. It found one hole. `KeyTable::of` leaned on libsodium's test of a point,
+which before Debian's 1.0.18-1+deb12u1 passes a key that is the sum of a good one and the point of order two. With that test bypassed, such a key's table took 5,335 of 20,000 signatures that libsodium refuses.
+It needs an unpatched host and a dishonest source. The table now tests the key itself: an eighth of it, encoded, must give its bytes again. That replaces libsodium's test.

@@ -4,6 +4,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "core/base/prefetch.h"
@@ -18,19 +19,28 @@ using Encoded = std::array<std::uint8_t, 32>;
 constexpr unsigned kScalarBits = 254;
 constexpr Encoded kNeutralPoint{1};
 
+/// An eighth of `encoded`, since libdecaf's decoding and encoding together multiply by eight. That
+/// drops any part of small order, so there is none unless the point is of the group's prime order.
+std::optional<Point> eighth_of(const Encoded& encoded) {
+  static_assert(DECAF_255_EDDSA_DECODE_RATIO * DECAF_255_EDDSA_ENCODE_RATIO == 8);
+  Point point{};
+  if (decaf_255_point_decode_like_eddsa_and_mul_by_ratio(&point, encoded.data()) != DECAF_SUCCESS)
+    return std::nullopt;
+  decaf_255_scalar_s eighth = *decaf_255_scalar_one;
+  for (int halved = 0; halved < 3; ++halved) decaf_255_scalar_halve(&eighth, &eighth);
+  decaf_255_point_scalarmul(&point, &point, &eighth);
+  Encoded again{};
+  decaf_255_point_mul_by_ratio_and_encode_like_eddsa(again.data(), &point);
+  if (again != encoded || again == kNeutralPoint) return std::nullopt;
+  return point;
+}
+
 /// For each digit of a scalar, every multiple of one point that the digit can stand for.
 template <unsigned kDigitBits>
 class Multiples {
  public:
-  /// Of an eighth of `point`, since libdecaf's decoding and encoding together multiply by eight.
-  explicit Multiples(const Encoded& point) : table_(kDigits * kRow) {
-    static_assert(DECAF_255_EDDSA_DECODE_RATIO * DECAF_255_EDDSA_ENCODE_RATIO == 8);
-    Point power{};
-    if (decaf_255_point_decode_like_eddsa_and_mul_by_ratio(&power, point.data()) != DECAF_SUCCESS)
-      throw std::logic_error("libdecaf refuses a point that libsodium takes");
-    decaf_255_scalar_s eighth = *decaf_255_scalar_one;
-    for (int halved = 0; halved < 3; ++halved) decaf_255_scalar_halve(&eighth, &eighth);
-    decaf_255_point_scalarmul(&power, &power, &eighth);
+  explicit Multiples(const Point& point) : table_(kDigits * kRow) {
+    Point power = point;
     for (size_t row = 0; row < table_.size(); row += kRow) {
       table_[row] = power;
       for (size_t at = row + 1; at < row + kRow; ++at)
@@ -82,7 +92,7 @@ const Multiples<8>& base_multiples() {
     constexpr Encoded kOne{1};
     Encoded base{};
     std::ignore = crypto_scalarmult_ed25519_base_noclamp(base.data(), kOne.data());
-    return base;
+    return eighth_of(base).value();
   }());
   return multiples;
 }
@@ -103,7 +113,7 @@ Encoded challenge_of(const Signature& signature, const PublicKey& key, ByteView 
 
 class Table final : public KeyTable {
  public:
-  explicit Table(const PublicKey& key) : key_(key), multiples_(key) {}
+  Table(const PublicKey& key, const Point& eighth) : key_(key), multiples_(eighth) {}
 
   [[nodiscard]] bool verify(ByteView text, const Signature& signature) const override {
     Encoded response{};
@@ -133,8 +143,9 @@ class Table final : public KeyTable {
 }  // namespace
 
 std::shared_ptr<const KeyTable> KeyTable::of(const PublicKey& key) {
-  if (crypto_core_ed25519_is_valid_point(key.data()) != 1) return nullptr;
-  return std::make_shared<Table>(key);
+  // libsodium's own test of a point passes one with a part of order two, unless it is patched.
+  const std::optional<Point> eighth = eighth_of(key);
+  return eighth ? std::make_shared<Table>(key, *eighth) : nullptr;
 }
 
 }  // namespace lockstep

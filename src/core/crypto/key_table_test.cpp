@@ -133,6 +133,7 @@ TEST_F(KeyTableTest, IsNotMadeForAKeyOfAnotherOrder) {
   EXPECT_EQ(KeyTable::of(kNeutral), nullptr);
   EXPECT_EQ(KeyTable::of(kOfOrderFour), nullptr);
   EXPECT_EQ(KeyTable::of(sum_of(key, kOfOrderFour)), nullptr);
+  EXPECT_EQ(KeyTable::of(sum_of(key, sum_of(kOfOrderFour, kOfOrderFour))), nullptr);
   EXPECT_EQ(KeyTable::of(Encoded{2}), nullptr);
 }
 
