@@ -32,6 +32,8 @@ struct TakenCue {
   bool in_time = false;
   /// It would have been in time, but for the work of writing the frames before it.
   bool was_queued = false;
+  /// The edge has no right to the frame, so no output got it. That is no gap.
+  bool is_barred = false;
 };
 
 class FrameOutput {

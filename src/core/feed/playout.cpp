@@ -224,6 +224,7 @@ void Playout::forget_revoked_source(LocalTime now) {
   order_ = {};
   last_released_.reset();
   last_played_.reset();
+  written_epoch_.reset();
   epoch_.reset();
   source_.reset();
   if (!stalled()) state_ = Starting{now};
@@ -659,6 +660,8 @@ void Playout::note_released(LocalTime now, const TakenCue& taken) {
   }
   gaps_.note_released(*frame, gaps_.missed() != missed_at_release_);
   if (taken.in_time) {
+    gaps_.note_played(frame->number);
+    if (!taken.is_barred) note_written(*frame);
     note_played(taken.cue.due, frame);
   } else {
     gaps_.skip_to(now, frame->number + 1, why_late(now, taken), frame->epoch);
@@ -678,19 +681,20 @@ Cause Playout::why_late(LocalTime now, const TakenCue& taken) const {
   return taken.was_queued ? kWritesQueued : kTooLate;
 }
 
+void Playout::note_written(const Frame& frame) {
+  ++frames_output_;
+  if (std::exchange(written_epoch_, frame.epoch) == frame.epoch) return;
+  events_.report({Severity::kInfo,
+                  "playing",
+                  fmt::format("playing from frame {}", frame.number),
+                  {{"epoch", frame.epoch}, {"number", frame.number}}});
+}
+
 void Playout::note_played(LocalTime at, const FramePtr& frame) {
-  gaps_.note_played(frame->number);
-  if (!last_played_ || last_played_->epoch != frame->epoch) {
-    events_.report({Severity::kInfo,
-                    "playing",
-                    fmt::format("playing from frame {}", frame->number),
-                    {{"epoch", frame->epoch}, {"number", frame->number}}});
-  }
   if (std::exchange(first_stall_, {}) || stalled())
     events_.report({Severity::kInfo, "resume", "playing again"});
   state_ = Playing{at};
   last_played_ = frame;
-  ++frames_output_;
 }
 
 bool Playout::is_stalled_by(Cause cause) const {

@@ -166,6 +166,7 @@ class Playout {
   void note_released(LocalTime now, const TakenCue& taken);
   /// Why a frame that was released has missed its window.
   [[nodiscard]] Cause why_late(LocalTime now, const TakenCue& taken) const;
+  void note_written(const Frame& frame);
   void note_played(LocalTime at, const FramePtr& frame);
 
   /// Whether a freeze of this host explains whatever is missing now.
@@ -212,6 +213,8 @@ class Playout {
   Freeze long_freeze_;
   /// The last of them that was in time.
   FramePtr last_played_;
+  /// The epoch of the last frame that the outputs got.
+  std::optional<Epoch> written_epoch_;
   /// The first whole frame of its epoch that was passed over since the last release.
   FramePtr first_barred_;
   /// Who signs the epoch that the node follows, and who signed the one before.

@@ -229,6 +229,16 @@ TEST_F(PlayoutTest, FramesLeaveInOrderAndEveryOtherNumberIsLoggedOnce) {
   EXPECT_EQ(playout.counters().missed, 3);
 }
 
+TEST_F(PlayoutTest, AFrameWithoutARightIsNeitherPlayedNorAGap) {
+  for (const FrameNumber number : {0, 1}) add(number);
+  run_for(199ms);
+  played_on_cue.push_back({.cue = cues.at(0), .in_time = true, .is_barred = true});
+  run_for(40ms);
+  EXPECT_THAT(told("playing"), ElementsAre("playing from frame 1"));
+  EXPECT_THAT(told("gap"), testing::IsEmpty());
+  EXPECT_EQ(playout.counters().output, 1);
+}
+
 TEST_F(PlayoutTest, FramesThatANewEdgeNeverAskedForAreNotBlamedOnTheNetwork) {
   for (const FrameNumber number : {10, 12}) add(number);
   run_for(450ms);
