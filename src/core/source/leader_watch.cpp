@@ -133,7 +133,7 @@ std::optional<LeaderWatch::Lack> LeaderWatch::lack_of_frames(LocalTime now,
   if (!unmatched_since_ || situation.has_nothing_new || !knows_time(now, situation))
     return std::nullopt;
   // That source can go on without a break, and this one may not.
-  if (situation.has_understudy) return std::nullopt;
+  if (situation.has_others_spares) return std::nullopt;
 
   LocalTime since = *unmatched_since_;
   bool is_urgent = situation.is_own_epoch;

@@ -47,7 +47,7 @@ class LeaderWatch {
     /// The leader has contradicted those spares.
     bool is_contradicted = false;
     /// Another source is doing so just now.
-    bool has_understudy = false;
+    bool has_others_spares = false;
     /// The leader's stream comes here so slowly or so late that much of it is lacking.
     bool is_falling_behind = false;
     RoomToLead room = RoomToLead::kEnough;

@@ -67,12 +67,12 @@ Source::Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
       loans_(context.links, splicer_),
       gate_(lease, context.events),
       publisher_(settings_, context, intake_, placement_, numberer_, framer_, slate_, line_, gate_),
-      understudy_(context, intake_, placement_, inflow_, line_, splicer_, loans_),
+      spare_signer_(context, intake_, placement_, inflow_, line_, splicer_, loans_),
       watch_(now, settings.standby),
       awake_since_(now) {}
 
 void Source::handle_frame(LocalTime now, const FramePtr& frame) {
-  if (!clock_check_.is_in_doubt()) understudy_.handle_frame(now, *frame);
+  if (!clock_check_.is_in_doubt()) spare_signer_.handle_frame(now, *frame);
   const EpochStart& epoch_start = context_.feed.signed_epoch().epoch_start.body;
   if (frame->epoch == epoch_start.epoch || frame->number < epoch_start.first_frame)
     placement_.add(frame);
@@ -152,7 +152,7 @@ Standing Source::standing(LocalTime now) const {
   if (placement_.feed().entries().back().time >
       match.pair->aired_at + most_lag() + kLongestUsualPause)
     return now > intake_.newest_at() + kLongestUsualPause ? kNoInput : kUnmatched;
-  const bool is_off = std::chrono::abs(offset + lag(now)) > kOnTheLine || understudy_.is_left();
+  const bool is_off = std::chrono::abs(offset + lag(now)) > kOnTheLine || spare_signer_.is_left();
   return is_off ? kOffTheLine : kHot;
 }
 
@@ -209,7 +209,7 @@ void Source::follow(LocalTime now, std::string_view reason) {
     placement_.forget();
     line_.forget();
   }
-  understudy_.stop();
+  spare_signer_.stop();
   if (context_.leading || !is_own_epoch()) gate_.resign();
   watch_.follow(now, context_.feed.frontier(), context_.leading);
   if (!std::exchange(context_.leading, false)) return;
@@ -299,7 +299,7 @@ bool Source::advance(LocalTime now, bool may_lead) {
   if (!context_.leading) {
     if (clock_.has_mapping()) sightings = compare(now, /*at_once=*/is_resuming(now));
     follow_slate();
-    gate_.set_level(may_overlap(now) && (understudy_.is_ready() || is_hot(now)));
+    gate_.set_level(may_overlap(now) && (spare_signer_.is_ready() || is_hot(now)));
     if (const auto reason = reason_to_lead(now); reason && may_lead) take_lead(now, *reason);
   } else if (const EpochStart& epoch_start = context_.feed.signed_epoch().epoch_start.body;
              must_move_above_ && now > deferred_to_.second + kLongestAnswer &&
@@ -336,15 +336,15 @@ void Source::stand_in(LocalTime now, std::span<const Placement::Sighting> sighti
     // A leader that has yet to hear that we have its stream neither borrows at a loss nor leaves
     // room for our spares. And a source that has restarted must not stand in for itself.
     if (sighting.capture - lag(now) - kLeaderHearsWithin >= same_bytes_since_ && !is_own_epoch())
-      understudy_.take_place(sighting);
-    if (!understudy_.is_contradicted()) line_.note(sighting.capture, sighting.landmark);
+      spare_signer_.take_place(sighting);
+    if (!spare_signer_.is_contradicted()) line_.note(sighting.capture, sighting.landmark);
   }
-  understudy_.heed_departures(now);
+  spare_signer_.heed_departures(now);
   // A leader that contradicts the spares is the one that has left the line.
-  const bool is_level = is_hot(now) || understudy_.is_contradicted();
-  understudy_.advance(now, publisher_.input_zero(now),
-                      is_level && may_overlap(now) && may_lead && !is_slate_held() &&
-                          first_locked_at_ <= now - kTimeToSettle);
+  const bool is_level = is_hot(now) || spare_signer_.is_contradicted();
+  spare_signer_.advance(now, publisher_.input_zero(now),
+                        is_level && may_overlap(now) && may_lead && !is_slate_held() &&
+                            first_locked_at_ <= now - kTimeToSettle);
 }
 
 bool Source::check_clock(LocalTime now) {
@@ -363,7 +363,7 @@ bool Source::check_clock(LocalTime now) {
   if (has_jumped) {
     framer_.forget_arrivals();
     line_.forget();
-    understudy_.start_over();
+    spare_signer_.start_over();
     first_locked_at_ = kNever;
   }
   // It went on because nobody answered. Within an epoch times only rise.
@@ -449,11 +449,11 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
        .is_cold = !placement_.feed().entries().empty() && !offers_slate && !is_own_epoch() &&
                   !is_in_time && !is_leader_long_gone(now) &&
                   !is_leader_upgrading_without_frames(now),
-       .signs_spares = understudy_.is_ready(),
-       .is_contradicted = understudy_.is_contradicted(),
-       .has_understudy = has_understudy(now),
-       .is_falling_behind = understudy_.is_ready() ? understudy_.is_busy()
-                                                   : feed.frontier().holes >= kSilence && is_slow,
+       .signs_spares = spare_signer_.is_ready(),
+       .is_contradicted = spare_signer_.is_contradicted(),
+       .has_others_spares = has_others_spares(now),
+       .is_falling_behind = spare_signer_.is_ready() ? spare_signer_.is_busy()
+                                                     : feed.frontier().holes >= kSilence && is_slow,
        .room = context_.room_to_lead,
        .alone_has_pictures =
            alone_has_pictures(now) ||
@@ -477,7 +477,7 @@ bool Source::alone_has_pictures(LocalTime now) const {
   return input.receiving && !input.lacks_pictures();
 }
 
-bool Source::has_understudy(LocalTime now) const {
+bool Source::has_others_spares(LocalTime now) const {
   const Stream* spares = context_.feed.spares();
   if (spares == nullptr || !clock_.has_mapping()) return false;
   const auto& [start, beacon] = spares->signed_epoch();
@@ -562,12 +562,12 @@ void Source::choose_past() {
 
 void Source::inherit(const SignedEpoch& past, bool keeps_timeline) {
   const Certificate& source = past.epoch_start.body.source;
-  legacy_.beacon = past.beacon.body;
-  legacy_.is_own = source.id() == context_.self && past.has_numbered();
-  legacy_.is_handed_over = legacy_.is_own && handed_epoch_ == past.epoch();
-  legacy_.has_times = keeps_timeline;
+  previous_.beacon = past.beacon.body;
+  previous_.is_own = source.id() == context_.self && past.has_numbered();
+  previous_.is_handed_over = previous_.is_own && handed_epoch_ == past.epoch();
+  previous_.has_times = keeps_timeline;
   if (source.id() != context_.self) last_leader_ = source;
-  if (legacy_.beacon.lacks_keyframes) intake_.expect_no_keyframes();
+  if (previous_.beacon.lacks_keyframes) intake_.expect_no_keyframes();
 }
 
 void Source::take_lead(LocalTime now, std::string_view reason) {
@@ -587,34 +587,36 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
   clock_.set_leading(now, true);
   context_.leading = true;
 
-  legacy_ = {.taken_at = now, .listens_since = awake_since_};
+  previous_ = {.taken_at = now, .listens_since = awake_since_};
   if (signed_epoch != nullptr) inherit(*signed_epoch, keeps_timeline);
   for (const auto& [landmark, serial, capture] : compare(now, /*at_once=*/true))
     line_.note(capture, landmark);
   // If the other source has taken over after all, it stays.
   const Epoch epoch = is_resuming(now)
                           ? context_.feed.unused_epoch_above(
-                                std::max(epoch_floor_, legacy_.beacon.epoch), context_.random)
+                                std::max(epoch_floor_, previous_.beacon.epoch), context_.random)
                           : next_epoch();
   resumes_until_ = kLongAgo;
   if (intake_.begin_serial() == intake_.end_serial())
-    leave_numbers_until(clock_.to_feed(now) - settings_.encoder_delay, placement_, legacy_.beacon);
-  publisher_.wait_at(reached_by(placement_, legacy_.beacon));
+    leave_numbers_until(clock_.to_feed(now) - settings_.encoder_delay, placement_,
+                        previous_.beacon);
+  publisher_.wait_at(reached_by(placement_, previous_.beacon));
   publisher_.set_slate(own_slate(now), is_slate_due(now));
   if (is_slate_due(now)) {
     start_on_slate(now, epoch);
   } else if (signed_epoch == nullptr) {
     go_on({.first_serial = intake_.begin_serial()}, epoch, std::nullopt);
-  } else if (understudy_.is_ready() && keeps_timeline && !understudy_.has_overtaken_spares() &&
-             (understudy_.is_contradicted() || !could_mend_leaders_loss(now))) {
-    go_on(*understudy_.position(), epoch, offset_of_line(now));
-    if (understudy_.is_in_step()) gate_.stand_in_until(may_overlap_until());
+  } else if (spare_signer_.is_ready() && keeps_timeline && !spare_signer_.has_overtaken_spares() &&
+             (spare_signer_.is_contradicted() || !could_mend_leaders_loss(now))) {
+    go_on(*spare_signer_.position(), epoch, offset_of_line(now));
+    if (spare_signer_.is_in_step()) gate_.stand_in_until(may_overlap_until());
   } else {
     try_start(now, epoch, /*is_open=*/false);
   }
-  understudy_.stop();
-  if (keeps_timeline && (publisher_.next().is_cut ||
-                         (publisher_.is_waiting() && !legacy_.is_own && stays_cold(standing(now)))))
+  spare_signer_.stop();
+  if (keeps_timeline &&
+      (publisher_.next().is_cut ||
+       (publisher_.is_waiting() && !previous_.is_own && stays_cold(standing(now)))))
     claim_ = {*signed_epoch, now};
   open_epoch(now, epoch, timeline, reason);
 }
@@ -625,8 +627,8 @@ Duration Source::offset_of_line(LocalTime now) const {
 }
 
 std::optional<Duration> Source::recalled_offset(LocalTime now) const {
-  const Beacon& last = legacy_.beacon;
-  if (!legacy_.is_own || !legacy_.has_times || !last.landmark) return std::nullopt;
+  const Beacon& last = previous_.beacon;
+  if (!previous_.is_own || !previous_.has_times || !last.landmark) return std::nullopt;
   const Duration added = last.landmark->base.offset;
   const std::optional<Duration> lead = lead_of_stamps(intake_, last, publisher_.input_zero(now));
   // The input may have come back by another way.
@@ -655,23 +657,24 @@ LocalTime Source::end_of_repeats(LocalTime now, LocalTime horizon) const {
 void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
   // After a break that the operator has announced, the encoder need not be running.
   if (is_open && context_.policy.off_air) {
-    legacy_.beacon.input = InputState::kOffAir;
-    legacy_.beacon.unseen_since.reset();
+    previous_.beacon.input = InputState::kOffAir;
+    previous_.beacon.unseen_since.reset();
   }
   if (is_slate_due(now)) return start_on_slate(now, epoch);
   const std::optional<LocalTime> horizon = gate_.horizon(now);
   if (!horizon && !gate_.succeeds_level()) return;
-  legacy_.not_before = horizon.value_or(kLongAgo);
-  legacy_.repeats_until = end_of_repeats(now, legacy_.not_before);
-  legacy_.has_legs = std::ranges::count(framer_.status(now).legs, false, &LegStatus::is_slate) > 1;
+  previous_.not_before = horizon.value_or(kLongAgo);
+  previous_.repeats_until = end_of_repeats(now, previous_.not_before);
+  previous_.has_legs =
+      std::ranges::count(framer_.status(now).legs, false, &LegStatus::is_slate) > 1;
   if (intake_.is_on_slate()) placement_.forget_for_slate();
   // After an upgrade this source goes on from its own frames, whatever its stream is like.
-  const bool is_level = legacy_.is_own
+  const bool is_level = previous_.is_own
                             ? placement_.is_placed() && offset_of_line(now) >= -most_lag()
                             : standing(now) == Standing::kHot;
   const std::optional<Duration> offset = is_level ? offset_of_line(now) : recalled_offset(now);
   const Way way = !is_level ? Way::kCold : is_open ? Way::kOnward : Way::kBack;
-  std::optional<Start> start = find_start(intake_, placement_, legacy_, clock_.to_feed(now),
+  std::optional<Start> start = find_start(intake_, placement_, previous_, clock_.to_feed(now),
                                           publisher_.input_zero(now) + offset.value_or(0ms), way);
   if (!start) return;
   if (!horizon && !start->counts_on && (start->is_cut || !gate_.is_elected(now))) return;
@@ -679,7 +682,7 @@ void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
     // The epoch may have moved above another source's numbers while it waited.
     const FrameNumber first = publisher_.next().first_number;
     const FrameNumber moved =
-        first - std::min(first, reached_by(placement_, legacy_.beacon).next_number);
+        first - std::min(first, reached_by(placement_, previous_.beacon).next_number);
     start->first_number = std::max(start->first_number + moved, first);
   }
   go_on(*start, epoch, offset);

@@ -14,8 +14,8 @@
 #include "core/source/input_loans.h"
 #include "core/source/leader_watch.h"
 #include "core/source/publisher.h"
+#include "core/source/spare_signer.h"
 #include "core/source/standing.h"
-#include "core/source/understudy.h"
 
 namespace lockstep {
 
@@ -128,7 +128,7 @@ class Source : EventSink {
   [[nodiscard]] bool is_own_epoch() const;
   [[nodiscard]] bool alone_has_pictures(LocalTime now) const;
   /// Whether another source is signing spares just now.
-  [[nodiscard]] bool has_understudy(LocalTime now) const;
+  [[nodiscard]] bool has_others_spares(LocalTime now) const;
   /// After a restart, the feed's time by the encoder's time stamps, which have run on meanwhile.
   /// Nothing if the neighbours' clocks rule that out, as when the encoder has restarted too.
   [[nodiscard]] std::optional<FeedTime> time_by_encoder(LocalTime now) const;
@@ -233,7 +233,7 @@ class Source : EventSink {
   Gate gate_;
   Publisher publisher_;
   Inflow inflow_;
-  Understudy understudy_;
+  SpareSigner spare_signer_;
   LeaderWatch watch_;
 
   std::optional<SignedEpoch> recalled_;
@@ -241,7 +241,7 @@ class Source : EventSink {
   std::optional<SignedEpoch> predecessor_;
   std::optional<Claim> claim_;
   /// Of this source's latest spell in the lead.
-  Legacy legacy_;
+  PreviousEpoch previous_;
   /// The other source that it went on from.
   std::optional<Certificate> last_leader_;
   LocalTime first_locked_at_ = kNever;

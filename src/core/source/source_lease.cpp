@@ -112,7 +112,7 @@ bool Source::override_lease(LocalTime now) {
 std::optional<FrameNumber> Source::spares_until(LocalTime now) const {
   if (context_.leading || !context_.feed.has_epoch() || stays_cold(standing(now)))
     return std::nullopt;
-  return understudy_.spares_until();
+  return spare_signer_.spares_until();
 }
 
 LocalTime Source::may_overlap_until() const {
@@ -137,13 +137,13 @@ void Source::outbid(const SignedEpoch& other) {
 
 void Source::review_lease(LocalTime now) {
   if (!gate_.review(now) || publisher_.is_waiting()) return;
-  legacy_ = {.beacon = context_.feed.beacon(),
-             .is_own = publisher_.newest().epoch > legacy_.beacon.epoch || legacy_.is_own,
-             .has_times = true,
-             .taken_at = now,
-             .listens_since = awake_since_};
+  previous_ = {.beacon = context_.feed.beacon(),
+               .is_own = publisher_.newest().epoch > previous_.beacon.epoch || previous_.is_own,
+               .has_times = true,
+               .taken_at = now,
+               .listens_since = awake_since_};
   slate_.drop();
-  publisher_.wait_at(reached_by(placement_, legacy_.beacon));
+  publisher_.wait_at(reached_by(placement_, previous_.beacon));
   // Part of that frame has gone out, and the rest never will.
   if (publisher_.has_open_frame()) move_just_above(now, "it lacks the lease", Severity::kInfo);
 }

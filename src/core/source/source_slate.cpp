@@ -60,7 +60,7 @@ bool Source::is_slate_due(LocalTime now) const {
   if (slate_.is_up()) return false;
   const bool takes_over_in_slate =
       publisher_.is_waiting() &&
-      (is_up(legacy_.beacon.slate) || (placement_.ends_in_slate() && !intake_.is_on_slate()));
+      (is_up(previous_.beacon.slate) || (placement_.ends_in_slate() && !intake_.is_on_slate()));
   return is_slate_held() || (slate_.has_clip() && (takes_over_in_slate || has_input_failed(now)));
 }
 
@@ -113,7 +113,7 @@ void Source::advance_slate(LocalTime now) {
 void Source::follow_slate() {
   const std::optional<FeedTime> until = placement_.slate_until();
   if (std::exchange(slate_followed_until_, until) == until || intake_.is_on_slate()) return;
-  understudy_.stop();
+  spare_signer_.stop();
   numberer_.doubt_all();
 }
 
@@ -141,9 +141,9 @@ void Source::start_on_slate(LocalTime now, Epoch epoch) {
   if (!horizon) return;
   intake_.note_slate(true);
   const FeedTime capture =
-      time_for_slate(placement_, legacy_, clock_.to_feed(now), settings_.encoder_delay);
-  raise_slate(now, capture, is_up(legacy_.beacon.slate) ? kLongAgo : *horizon);
-  Start start = start_with_slate(intake_, placement_, legacy_, capture);
+      time_for_slate(placement_, previous_, clock_.to_feed(now), settings_.encoder_delay);
+  raise_slate(now, capture, is_up(previous_.beacon.slate) ? kLongAgo : *horizon);
+  Start start = start_with_slate(intake_, placement_, previous_, capture);
   start.first_number = std::max(start.first_number, publisher_.next().first_number);
   go_on(start, epoch, std::nullopt);
 }

@@ -35,13 +35,13 @@ bool has_begun(const Reached& reached) {
 
 class Finder {
  public:
-  Finder(const Intake& intake, const Placement& placement, const Legacy& legacy, FeedTime now,
-         FeedTime input_zero, bool is_level)
+  Finder(const Intake& intake, const Placement& placement, const PreviousEpoch& previous,
+         FeedTime now, FeedTime input_zero, bool is_level)
       : intake_(intake),
         placement_(placement),
         frames_(placement.frames()),
-        legacy_(legacy),
-        last_(legacy.beacon),
+        previous_(previous),
+        last_(previous.beacon),
         now_(now),
         input_zero_(input_zero),
         is_level_(is_level),
@@ -71,13 +71,13 @@ class Finder {
 
   [[nodiscard]] std::optional<Start> go_past_tip() const {
     const bool follows_slate = placement_.ends_in_slate();
-    const bool is_cut = follows_slate || (has_begun(reached_) && !is_level_ && !legacy_.is_own);
+    const bool is_cut = follows_slate || (has_begun(reached_) && !is_level_ && !previous_.is_own);
     // A source that has restarted may itself have signed more than its side of a split has heard.
-    const LocalTime horizon = is_cut || !is_level_ ? legacy_.not_before : kLongAgo;
-    const Duration backlog = legacy_.has_legs ? Ledger::kMemory : kLongestBacklog;
+    const LocalTime horizon = is_cut || !is_level_ ? previous_.not_before : kLongAgo;
+    const Duration backlog = previous_.has_legs ? Ledger::kMemory : kLongestBacklog;
     const bool needs_no_ledger =
         placement_.has_another_encoder() || placement_.feed().entries().empty() ||
-        (legacy_.is_own && !placement_.match().pair &&
+        (previous_.is_own && !placement_.match().pair &&
          lead_of_stamps(intake_, last_, input_zero_).value_or(-kForever) < -backlog);
     const std::optional<Intake::Serial> unaired =
         needs_no_ledger ? 0 : placement_.first_unaired(horizon);
@@ -85,7 +85,7 @@ class Finder {
 
     const bool is_next =
         is_level_ && !is_cut && placement_.has_next_picture() && intake_.holds(*unaired);
-    const LocalTime safe_from = is_cut ? std::max(horizon, legacy_.repeats_until) : kLongAgo;
+    const LocalTime safe_from = is_cut ? std::max(horizon, previous_.repeats_until) : kLongAgo;
     const Intake::Serial first = is_next ? *unaired : first_to_send(*unaired, safe_from);
     if (!intake_.holds(first) || intake_[first].bytes.empty()) return std::nullopt;
     Start start{.first_serial = first,
@@ -181,7 +181,7 @@ class Finder {
           intake_[first].capture < horizon)
         continue;
       if (capture_of(first) >= (is_new ? reached_.newest.capture : until + kSameMoment) &&
-          (capture_of(first) >= earliest || intake_[first].capture >= legacy_.taken_at))
+          (capture_of(first) >= earliest || intake_[first].capture >= previous_.taken_at))
         break;
     }
     return first;
@@ -198,8 +198,8 @@ class Finder {
   /// Otherwise the encoder may have ended a pause unheard.
   [[nodiscard]] bool can_compare_counters() const {
     return !last_.last_counts.empty() && intake_.holds(0) &&
-           (intake_[0].capture - kFlowingWithin > legacy_.listens_since ||
-            (legacy_.has_times && capture_of(0) < last_.time));
+           (intake_[0].capture - kFlowingWithin > previous_.listens_since ||
+            (previous_.has_times && capture_of(0) < last_.time));
   }
 
   [[nodiscard]] bool have_counters_jumped() const {
@@ -228,7 +228,7 @@ class Finder {
   /// An older release tells no counters, and its upgrade goes by the stamps alone.
   [[nodiscard]] bool follows_dropout() const {
     return follows_silence() &&
-           (can_compare_counters() ? have_counters_jumped() : legacy_.is_handed_over);
+           (can_compare_counters() ? have_counters_jumped() : previous_.is_handed_over);
   }
 
   /// The first frame may have no stamp. And the video's counter misses one loss in 16, which those
@@ -286,7 +286,7 @@ class Finder {
   const Intake& intake_;
   const Placement& placement_;
   const Placement::Frames& frames_;
-  const Legacy& legacy_;
+  const PreviousEpoch& previous_;
   const Beacon& last_;
   FeedTime now_;
   FeedTime input_zero_;
@@ -319,33 +319,35 @@ void leave_numbers_until(FeedTime now, const Placement& placement, Beacon& last)
 }
 
 std::optional<Start> find_start(const Intake& intake, const Placement& placement,
-                                const Legacy& legacy, FeedTime now, FeedTime input_zero, Way way) {
-  const Finder finder(intake, placement, legacy, now, input_zero, way != Way::kCold);
+                                const PreviousEpoch& previous, FeedTime now, FeedTime input_zero,
+                                Way way) {
+  const Finder finder(intake, placement, previous, now, input_zero, way != Way::kCold);
   std::optional<Start> start;
   if (way == Way::kBack && !placement.has_slate_after(placement.match().pair.value().feed))
     start = finder.count_on();
   return start ? start : finder.go_past_tip();
 }
 
-FeedTime time_for_slate(const Placement& placement, const Legacy& legacy, FeedTime now,
+FeedTime time_for_slate(const Placement& placement, const PreviousEpoch& previous, FeedTime now,
                         Duration encoder_delay) {
-  const Frame newest = reached_by(placement, legacy.beacon).newest;
-  const Duration usual = from_seconds(1 / std::max(legacy.beacon.frames_per_second, 5.0F));
+  const Frame newest = reached_by(placement, previous.beacon).newest;
+  const Duration usual = from_seconds(1 / std::max(previous.beacon.frames_per_second, 5.0F));
   const FeedTime next = newest.capture + (newest.traits.span > 0s ? newest.traits.span : usual);
-  const bool goes_on = legacy.has_times && is_up(legacy.beacon.slate) &&
-                       next + legacy.beacon.latency > worth_going_back_after(now, legacy.beacon);
+  const bool goes_on =
+      previous.has_times && is_up(previous.beacon.slate) &&
+      next + previous.beacon.latency > worth_going_back_after(now, previous.beacon);
   return goes_on ? next : now - encoder_delay;
 }
 
-Start start_with_slate(const Intake& intake, const Placement& placement, const Legacy& legacy,
-                       FeedTime capture) {
-  const Reached reached = reached_by(placement, legacy.beacon);
+Start start_with_slate(const Intake& intake, const Placement& placement,
+                       const PreviousEpoch& previous, FeedTime capture) {
+  const Reached reached = reached_by(placement, previous.beacon);
   const FrameNumber missed =
-      reached.had_input ? frames_by_time(capture - reached.until, legacy.beacon.frames_per_second)
+      reached.had_input ? frames_by_time(capture - reached.until, previous.beacon.frames_per_second)
                         : 0;
   return {.first_serial = intake.begin_serial(),
           .first_number = reached.next_number + missed,
-          .is_cut = has_begun(reached) && !legacy.is_own,
+          .is_cut = has_begun(reached) && !previous.is_own,
           .counts_skip = true,
           .previous = reached.newest};
 }

@@ -30,7 +30,7 @@ struct Start {
 };
 
 /// What a new leader goes on from.
-struct Legacy {
+struct PreviousEpoch {
   Beacon beacon;
   /// This source made those frames itself, before a restart, so its input is their stream.
   bool is_own = false;
@@ -82,13 +82,14 @@ enum class Way : std::uint8_t {
 /// Nothing if the input has no frame yet that may go on air. `input_zero` is the capture time that
 /// the new epoch would give to a frame that we took at LocalTime{}.
 std::optional<Start> find_start(const Intake& intake, const Placement& placement,
-                                const Legacy& legacy, FeedTime now, FeedTime input_zero, Way way);
+                                const PreviousEpoch& previous, FeedTime now, FeedTime input_zero,
+                                Way way);
 /// The capture time at which a new leader's slate begins. It goes straight on from the last
 /// source's slate, if there is time to send that.
-FeedTime time_for_slate(const Placement& placement, const Legacy& legacy, FeedTime now,
+FeedTime time_for_slate(const Placement& placement, const PreviousEpoch& previous, FeedTime now,
                         Duration encoder_delay);
 /// For an intake that holds nothing but the feed's slate, which begins at `capture`.
-Start start_with_slate(const Intake& intake, const Placement& placement, const Legacy& legacy,
-                       FeedTime capture);
+Start start_with_slate(const Intake& intake, const Placement& placement,
+                       const PreviousEpoch& previous, FeedTime capture);
 
 }  // namespace lockstep

@@ -28,12 +28,12 @@ void take_in(Intake& intake, LocalTime now, const Bytes& bytes, bool follows_los
 }
 
 /// For a source that takes over at `now`, and keeps the feed's times.
-Start start_at(FeedTime now, const Intake& intake, Placement& placement, Legacy legacy) {
-  legacy.taken_at = LocalTime{now - kZero};
+Start start_at(FeedTime now, const Intake& intake, Placement& placement, PreviousEpoch previous) {
+  previous.taken_at = LocalTime{now - kZero};
   placement.take_input();
-  placement.compare(legacy.taken_at, kZero, /*at_once=*/true);
+  placement.compare(previous.taken_at, kZero, /*at_once=*/true);
   const Way way = placement.is_placed() ? Way::kBack : Way::kCold;
-  return find_start(intake, placement, legacy, now, kZero, way).value();
+  return find_start(intake, placement, previous, now, kZero, way).value();
 }
 
 ts::Ticks stamp_at_zero(const Bytes& picture, FeedTime capture) {

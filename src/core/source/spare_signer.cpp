@@ -1,4 +1,4 @@
-#include "core/source/understudy.h"
+#include "core/source/spare_signer.h"
 
 #include "core/feed/frame_seal.h"
 #include "core/feed/shorthand.h"
@@ -23,7 +23,7 @@ bool may_have_signed(const Beacon& leader, FrameNumber number) {
 
 }  // namespace
 
-void Understudy::handle_frame(LocalTime now, const Frame& frame) {
+void SpareSigner::handle_frame(LocalTime now, const Frame& frame) {
   if (frame.is_spare || !context_.clock.has_mapping()) return;
   const Duration lag = context_.clock.to_feed(now) - frame.capture - frame.traits.span;
   const Duration elapsed = std::min<Duration>(now - std::exchange(lag_seen_at_, now), 2s);
@@ -40,7 +40,7 @@ void Understudy::handle_frame(LocalTime now, const Frame& frame) {
       frame.bytes.size() != spare->size || frame.deadline() > spare->deadline + (2 * kSameMoment);
 }
 
-void Understudy::stop() {
+void SpareSigner::stop() {
   next_.reset();
   has_found_landmark_ = false;
   spares_.clear();
@@ -54,7 +54,7 @@ void Understudy::stop() {
   context_.spare_age.reset();
 }
 
-bool Understudy::has_overtaken_spares() const {
+bool SpareSigner::has_overtaken_spares() const {
   if (placement_.frames().empty()) return false;
   const Frame& newest = *placement_.frames().rbegin()->second.frame;
   return std::ranges::any_of(spares_, [&](const Spare& spare) {
@@ -62,16 +62,16 @@ bool Understudy::has_overtaken_spares() const {
   });
 }
 
-Duration Understudy::slack() const { return slack_in(context_.feed.beacon().latency); }
+Duration SpareSigner::slack() const { return slack_in(context_.feed.beacon().latency); }
 
-Duration Understudy::latency() const {
+Duration SpareSigner::latency() const {
   const Beacon& leader = context_.feed.beacon();
   const auto newest = placement_.frames().rbegin();
   const bool is_newer = newest != placement_.frames().rend() && newest->first >= leader.next_frame;
   return is_newer ? newest->second.frame->latency : Duration(leader.latency);
 }
 
-void Understudy::advance(LocalTime now, FeedTime input_zero, bool may_sign) {
+void SpareSigner::advance(LocalTime now, FeedTime input_zero, bool may_sign) {
   const Beacon& leader = context_.feed.beacon();
   // A source that has restarted must not stand in for itself, in the place of a true follower.
   if (context_.feed.signed_epoch().epoch_start.body.source.id() == context_.self) return;
@@ -95,7 +95,7 @@ void Understudy::advance(LocalTime now, FeedTime input_zero, bool may_sign) {
     sign_beacon(now, *stream);
 }
 
-void Understudy::heed_departures(LocalTime now) {
+void SpareSigner::heed_departures(LocalTime now) {
   const std::optional<Departure>& told = context_.feed.beacon().departure;
   if (told && std::exchange(last_departure_, told) != told) departures_.push_back(*told);
   const std::optional<FeedTime> zero = line_.input_zero(now);
@@ -119,30 +119,30 @@ void Understudy::heed_departures(LocalTime now) {
   }
 }
 
-FrameNumber Understudy::spares_until() const {
+FrameNumber SpareSigner::spares_until() const {
   if (is_contradicted()) return std::numeric_limits<FrameNumber>::max();
   return departs_alike_ && context_.feed.beacon().departure == last_departure_ ? 0 : signed_until_;
 }
 
-bool Understudy::is_next_held_up() const {
+bool SpareSigner::is_next_held_up() const {
   return !is_contradicted_ &&
          splicer_.held_up_at() + kSameMoment >= intake_[next_->first_serial].capture;
 }
 
 // That beacon tells whether the leader has signed the frame, and then our time for it is of no use.
-Duration Understudy::wait_for_beacon() const {
+Duration SpareSigner::wait_for_beacon() const {
   return is_next_held_up() ? kLeadersBeaconEvery : 0ms;
 }
 
 // A burst after a pause is no sign that our input's lag has ended.
-Duration Understudy::offset_for_next(Duration offset, FeedTime input_zero) const {
+Duration SpareSigner::offset_for_next(Duration offset, FeedTime input_zero) const {
   if (is_next_held_up()) return offset;
   return without_ended_lag(offset, placement_, intake_, next_->first_serial, next_->first_number,
                            input_zero);
 }
 
-void Understudy::sign_overdue(Stream& stream, FeedTime input_zero, Duration offset,
-                              FeedTime feed_now, Duration wait) {
+void SpareSigner::sign_overdue(Stream& stream, FeedTime input_zero, Duration offset,
+                               FeedTime feed_now, Duration wait) {
   const Beacon& leader = context_.feed.beacon();
   while (next_ && intake_.holds(next_->first_serial) && intake_[next_->first_serial].ended) {
     const Intake::Piece& piece = intake_[next_->first_serial];
@@ -189,7 +189,7 @@ void Understudy::sign_overdue(Stream& stream, FeedTime input_zero, Duration offs
   if (next_ && next_->first_serial < intake_.begin_serial()) next_.reset();
 }
 
-Stream* Understudy::own_stream(LocalTime now) {
+Stream* SpareSigner::own_stream(LocalTime now) {
   Feed& feed = context_.feed;
   const Credentials& credentials = context_.links.credentials();
   const Stream* held = feed.spares();
@@ -222,7 +222,7 @@ Stream* Understudy::own_stream(LocalTime now) {
   return &opened;
 }
 
-void Understudy::take_place(const Placement::Sighting& sighting) {
+void SpareSigner::take_place(const Placement::Sighting& sighting) {
   const auto& [landmark, serial, capture] = sighting;
   sighted_ = landmark.number;
   if (is_left()) return;
@@ -249,7 +249,7 @@ void Understudy::take_place(const Placement::Sighting& sighting) {
 // A needless spare costs bytes on every line below, so slack goes into waiting out jitter. A leader
 // whose stream flows gets time for repairs too. So does one that waits for its input: it is about
 // to sign those frames, perhaps with later times than ours.
-Duration Understudy::patience() const {
+Duration SpareSigner::patience() const {
   const Beacon& leader = context_.feed.beacon();
   const Duration margin = Duration(leader.latency) / 16;
   const Duration frame_time = from_seconds(1 / std::max(leader.frames_per_second, 10.0F));
@@ -258,7 +258,7 @@ Duration Understudy::patience() const {
          (has_all_but_stopped && !loans_.is_lending() ? margin : 4 * margin);
 }
 
-void Understudy::sign_frame(Stream& stream, Frame frame) {
+void SpareSigner::sign_frame(Stream& stream, Frame frame) {
   ensure(frame.number >= signed_until_, "a number is signed for one spare only");
   frame.bytes = intake_[next_->first_serial].bytes;
   frame.digest = intake_.digest(next_->first_serial);
@@ -275,7 +275,7 @@ void Understudy::sign_frame(Stream& stream, Frame frame) {
   signed_until_ = frame.number + 1;
 }
 
-void Understudy::forget_spares(Stream& stream, FeedTime now) {
+void SpareSigner::forget_spares(Stream& stream, FeedTime now) {
   while (!spares_.empty() && spares_.front().deadline < now) spares_.pop_front();
   is_contradicted_ &= !spares_.empty();
   // A node that asks from now on gets the leader's copy alone. Those that have ours keep it.
@@ -285,7 +285,7 @@ void Understudy::forget_spares(Stream& stream, FeedTime now) {
   }
 }
 
-void Understudy::sign_beacon(LocalTime now, Stream& stream) {
+void SpareSigner::sign_beacon(LocalTime now, Stream& stream) {
   beacon_.time = context_.clock.to_feed(now);
   beacon_.next_frame = signed_until_;
   beacon_.next_seq = stream.end_seq();

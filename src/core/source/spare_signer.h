@@ -17,11 +17,11 @@
 
 namespace lockstep {
 
-class Understudy {
+class SpareSigner {
  public:
-  Understudy(TreeContext& context, const Intake& intake, const Placement& placement,
-             const Inflow& inflow, const LineOfTime& line, const Splicer& splicer,
-             const InputLoans& loans)
+  SpareSigner(TreeContext& context, const Intake& intake, const Placement& placement,
+              const Inflow& inflow, const LineOfTime& line, const Splicer& splicer,
+              const InputLoans& loans)
       : context_(context),
         intake_(intake),
         placement_(placement),
