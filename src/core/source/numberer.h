@@ -34,31 +34,12 @@ class Numberer {
     marker_.cut_in(is_cut);
     uncommitted_ = first;
   }
-  void go_on_from(const std::optional<Marker::Counted>& frame) { marker_.go_on_from(frame); }
-  void sign_again(Intake::Serial serial, const Marker::Counted& theirs) {
-    marker_.sign_again(serial, theirs);
-  }
-  // As the Marker's.
-  void sign_instead_of(const Marker::Counted& theirs) { marker_.sign_instead_of(theirs); }
-  void forget_from(Intake::Serial first) { marker_.forget_from(first); }
-  void move_above_heard() { marker_.move_above_heard(); }
-  void doubt_all() { marker_.doubt_all(); }
-  void ignore_followers_from(std::optional<FeedTime> capture) {
-    marker_.ignore_followers_from(capture);
-  }
+  /// The counts themselves, and what the sources tell each other of them.
+  Marker& marker() { return marker_; }
 
   /// Whether the other source may have had input that it could not lend, before the newest frames.
   [[nodiscard]] bool is_alone() const { return is_alone_; }
   [[nodiscard]] bool is_committed(Intake::Serial serial) const { return serial < uncommitted_; }
-
-  [[nodiscard]] Bytes news() const { return marker_.news(); }
-  [[nodiscard]] Bytes last_word() const { return marker_.last_word(); }
-  void hear(ByteView news, bool is_another_source) { marker_.hear(news, is_another_source); }
-  void note_follower() { marker_.note_follower(); }
-  void hear_last_word(ByteView news, bool is_another_source) {
-    marker_.hear_last_word(news, is_another_source);
-  }
-  void recall(ByteView news) { marker_.recall(news); }
 
  private:
   /// Whether the next frame may be numbered. It is marked if it turns out that it may lack sound.

@@ -45,8 +45,7 @@ void Placement::take_input() {
   next_serial_ = std::max(next_serial_, intake_.begin_serial());
   for (; intake_.holds(next_serial_) && intake_[next_serial_].ended; ++next_serial_) {
     const Intake::Piece& piece = intake_[next_serial_];
-    if (piece.bytes.empty()) continue;
-    if (piece.is_slate) continue;
+    if (piece.bytes.empty() || piece.is_slate) continue;
     if (piece.traits.is_flawed()) match_.note_flaw();
     input_.add({.number = next_serial_,
                 .time = piece.capture,

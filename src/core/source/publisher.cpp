@@ -71,10 +71,10 @@ void Publisher::number_input(LocalTime now, const Splicer& splicer,
   held_up_at_ = splicer.held_up_at();
   if (splicer.new_sender_at() != kNever) new_sender_at_ = splicer.new_sender_at();
   if (other_source_heard_at < now - kInTouch) out_of_touch_at_ = now;
-  if (other_source_heard_at > now - kLongestStandIn) numberer_.note_follower();
+  if (other_source_heard_at > now - kLongestStandIn) numberer_.marker().note_follower();
   const bool awaits_sound =
       context_.leading && input_may_hide_loss_ && is_parted(now) && now < gate_.overlap_ends(now);
-  const Duration wait = latency() - settings_.encoder_delay >= kLeastLatencyForSound
+  const Duration wait = budget() >= kLeastLatencyForSound
                             ? kLongestWaitForSound + std::min<Duration>(line_.offset(), 0ms)
                             : 0ms;
   numberer_.catch_up({.input_zero = feeds_zero(now),
@@ -161,7 +161,7 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, cons
   beacon_.loan = context_.clock.loan_to_sign();
   beacon_.note_newest(newest_);
   beacon_.unseen_since = unseen_since_;
-  beacon_.numbers = numberer_.news();
+  beacon_.numbers = numberer_.marker().news();
   beacon_.landmark = landmark();
   gate_.call_for_votes(now, beacon_);
 
@@ -180,8 +180,7 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, cons
 
 bool Publisher::advance(LocalTime now) {
   // A shorter latency may leave no time to make up for our input's lag.
-  if (!is_waiting_ && line_.offset() < -most_lag_in(latency() - settings_.encoder_delay))
-    line_.move_to(0ms);
+  if (!is_waiting_ && line_.offset() < -most_lag_in(budget())) line_.move_to(0ms);
   const size_t payload_bytes = stream().symbol_bytes() - SymbolHeader::kBytes;
   while (true) {
     if (!open_ && !find_usable_frame(now)) break;
@@ -422,7 +421,7 @@ void Publisher::sign_beacon(LocalTime now) {
   beacon_.loan = context_.clock.loan_to_sign();
   beacon_.next_frame = next_.first_number;
   beacon_.next_seq = stream().end_seq();
-  beacon_.numbers = numberer_.news();
+  beacon_.numbers = numberer_.marker().news();
   beacon_.landmark = landmark();
   if (beacon_.landmark && beacon_.landmark->numbers_hash)
     line_.note(intake_[next_.first_serial - 1].capture, *beacon_.landmark);

@@ -37,7 +37,7 @@ class Publisher {
   void renumber_from(FrameNumber first) {
     next_.first_number = std::max(next_.first_number, first);
   }
-  /// The same, for a clock that was ahead: times need only rise from `capture`.
+  /// For a clock that was ahead: times need only rise from `capture`. An epoch must be opened next.
   void retime_from(FeedTime capture) { newest_.capture = capture; }
   /// Goes on from where the last one of ours has got to. `last`: the last beacon of any epoch.
   void open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, const Beacon* last);
@@ -69,6 +69,8 @@ class Publisher {
   /// The feed time of a frame captured at LocalTime{}.
   [[nodiscard]] FeedTime input_zero(LocalTime now) const;
   [[nodiscard]] Duration latency() const;
+  /// What the encoder leaves of the latency.
+  [[nodiscard]] Duration budget() const { return latency() - settings_.encoder_delay; }
   /// How long frames wait here, since the last source's input was behind ours.
   [[nodiscard]] Duration delay_of_input() const { return std::max<Duration>(line_.offset(), 0ms); }
   /// Whether another source may be playing on by the times that we shared, unheard.
@@ -99,7 +101,7 @@ class Publisher {
   [[nodiscard]] std::optional<Duration> lateness(LocalTime now, const Intake::Piece& piece) const;
   /// Of the next frame.
   Gate::Verdict ask_gate(LocalTime now);
-  /// The same, if that frame leaves the times or the count of a standby that is in touch.
+  /// Of a next frame that leaves the times or the count of a standby that is in touch.
   Gate::Verdict ask_standby(LocalTime now, bool moves_count);
   bool find_usable_frame(LocalTime now);
   /// Leaves numbers for pictures that the stamps skip before the next frame, if other counters show

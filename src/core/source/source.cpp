@@ -71,36 +71,45 @@ Source::Source(SourceSettings settings, TreeContext& context, FeedClock& clock,
       watch_(now, settings.standby),
       awake_since_(now) {}
 
+Following& Source::following() {
+  Resuming* resuming = std::get_if<Resuming>(&state_);
+  return resuming != nullptr ? *resuming : std::get<Following>(state_);
+}
+
+Leading& Source::leading() {
+  Claiming* claiming = std::get_if<Claiming>(&state_);
+  return claiming != nullptr ? *claiming : std::get<Leading>(state_);
+}
+
 void Source::handle_frame(LocalTime now, const FramePtr& frame) {
   if (!clock_check_.is_in_doubt()) spare_signer_.handle_frame(now, *frame);
-  const EpochStart& epoch_start = context_.feed.signed_epoch().epoch_start.body;
-  if (frame->epoch == epoch_start.epoch || frame->number < epoch_start.first_frame)
+  if (frame->epoch == epoch_start().epoch || frame->number < epoch_start().first_frame)
     placement_.add(frame);
 }
 
 void Source::handle_message(LocalTime now, const Peer& from, ByteView message) {
   if (from.role() != Role::kSource) return;
-  other_source_heard_at_ = now;
+  other_.heard_at = now;
   loans_.handle_message(now, from.id, message);
   // A standby that does not lend may still go on with frames that our input has lost.
   if (context_.leading && now < gate_.overlap_ends(now) && !loans_.shares_stream_with(from.id))
     publisher_.note_out_of_touch(now);
   const auto type = static_cast<SourceMessage>(message[0]);
-  if (type == SourceMessage::kHasPictures) others_picture_at_ = now;
+  if (type == SourceMessage::kHasPictures) other_.picture_at = now;
   if (type == SourceMessage::kUpgrades)
-    leader_upgrades_at_ = decode_body<bool>(message.subspan(1)) == true ? now : kLongAgo;
+    upgrade_.told_at = decode_body<bool>(message.subspan(1)) == true ? now : kLongAgo;
   if (type != SourceMessage::kNumbers) return;
   if (const auto numbers = decode_body<Bytes>(message.subspan(1))) {
-    numberer_.hear(*numbers, /*is_another_source=*/true);
+    numberer_.marker().hear(*numbers, /*is_another_source=*/true);
     // It goes on numbering our encoder's frames, but its input is too far from ours to lend.
-    if (std::exchange(others_numbers_, *numbers) != *numbers && !loans_.shares_stream_with(from.id))
+    if (std::exchange(other_.numbers, *numbers) != *numbers && !loans_.shares_stream_with(from.id))
       publisher_.note_out_of_touch(now);
   }
 }
 
 void Source::share_numbers(LocalTime now) {
   if (context_.feed.has_epoch() && !context_.leading) {
-    numberer_.hear(context_.feed.beacon().numbers, !is_own_epoch());
+    numberer_.marker().hear(context_.feed.beacon().numbers, !is_own_epoch());
   }
   if (now < next_telling_) return;
   next_telling_ = now + kTellNumbersEvery;
@@ -117,7 +126,8 @@ void Source::share_numbers(LocalTime now) {
     if (intake_.is_on_slate() || may_have_missed_slate ||
         (!context_.leading && stays_cold(standing(now))))
       continue;
-    if (placement_.has_same_bytes() || loans_.shares_stream_with(peer->id)) tell(numberer_.news());
+    if (placement_.has_same_bytes() || loans_.shares_stream_with(peer->id))
+      tell(numberer_.marker().news());
   }
 }
 
@@ -159,7 +169,7 @@ Standing Source::standing(LocalTime now) const {
 void Source::report(Event event) {
   if (event.name == "input_damaged" && !context_.leading) {
     // The history begins in mid-frame, and the last program has told of any other damage in it.
-    if (resumes_until_ != kLongAgo) return;
+    if (std::holds_alternative<Resuming>(state_)) return;
     event.message = "the input is damaged, at a time when this source is not leading";
   }
   context_.events.report(std::move(event));
@@ -169,7 +179,9 @@ void Source::hear(LocalTime now, const PeerNews& news) {
   // A claim from the future would otherwise hide all real progress until then.
   const FeedTime claimed = std::max(news.frontier.capture, news.frontier.beacon);
   if (clock_.has_mapping() && claimed > clock_.to_feed(now) + kMostAhead) return;
-  if (news.frontier.epoch == context_.feed.frontier().epoch) claim_.reset();
+  if (std::holds_alternative<Claiming>(state_) &&
+      news.frontier.epoch == context_.feed.frontier().epoch)
+    state_ = Leading(leading());
   watch_.hear(now, news);
 }
 
@@ -182,29 +194,28 @@ void Source::yield(LocalTime now) {
   if (context_.leading && !gate_.is_stalled() && feed.streams().size() > 1 &&
       (alone_has_input || is_outranking) &&
       !is_former_source(context_.links.credentials().certificate, context_.links)) {
-    must_move_above_ = true;
+    leading().must_move_above = true;
     if (alone_has_input) return;
     leave_numbers_of(feed.beacon());
     hear_numbers(feed.signed_epoch());
     return;
   }
-  follow(now, "there is a newer record from " +
-                  context_.feed.signed_epoch().epoch_start.body.source.name);
+  follow(now, "there is a newer record from " + epoch_start().source.name);
 }
 
-void Source::withdraw_claim(LocalTime now) {
-  epoch_floor_ = std::max(epoch_floor_, context_.feed.signed_epoch().epoch());
-  context_.feed.open(now, claim_.value().before);
+void Source::review_claim(LocalTime now) {
+  const Claiming* claim = std::get_if<Claiming>(&state_);
+  if (claim == nullptr || now <= claim->since + kLongestAnswer) return;
+  epoch_floor_ = std::max(epoch_floor_, epoch_start().epoch);
+  context_.feed.open(now, claim->before);
   follow(now, "no node has followed this source");
   changed_epoch_ = true;
 }
 
 void Source::follow(LocalTime now, std::string_view reason) {
-  claim_.reset();
   // An epoch that carries on from the last leaves its frames standing, but no other timeline's.
-  const bool same_timeline = context_.feed.streams().size() > 1;
-  if (same_timeline) {
-    placement_.forget_from(context_.feed.signed_epoch().epoch_start.body.first_frame);
+  if (context_.feed.streams().size() > 1) {
+    placement_.forget_from(epoch_start().first_frame);
   } else {
     placement_.forget();
     line_.forget();
@@ -214,8 +225,8 @@ void Source::follow(LocalTime now, std::string_view reason) {
   watch_.follow(now, context_.feed.frontier(), context_.leading);
   if (!std::exchange(context_.leading, false)) return;
   // A successor that counts on from our frames knows that we have its stream.
-  same_bytes_since_ = context_.feed.signed_epoch().epoch_start.body.landmark ? kLongAgo : kNever;
-  parting_numbers_ = numberer_.last_word();
+  state_ = Following{.same_bytes_since = epoch_start().landmark ? kLongAgo : kNever};
+  parting_numbers_ = numberer_.marker().last_word();
   parted_at_ = now;
   slate_.drop();
   clock_.set_leading(now, false);
@@ -226,11 +237,11 @@ void Source::follow(LocalTime now, std::string_view reason) {
 void Source::hear_numbers(const SignedEpoch& other) {
   const bool is_another_source = other.epoch_start.body.source.id() != context_.self;
   if (context_.leading) {
-    numberer_.hear_last_word(other.beacon.body.numbers, is_another_source);
+    numberer_.marker().hear_last_word(other.beacon.body.numbers, is_another_source);
     if (is_another_source && (slate_.is_up() || is_up(other.beacon.body.slate)))
-      numberer_.move_above_heard();
+      numberer_.marker().move_above_heard();
   } else {
-    numberer_.hear(other.beacon.body.numbers, is_another_source);
+    numberer_.marker().hear(other.beacon.body.numbers, is_another_source);
   }
 }
 
@@ -269,11 +280,12 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
     yield(now);
     changed_epoch_ = true;
   } else {
-    must_move_above_ = context_.leading;
-    is_rival_better_ = other.timeline() == own.timeline() && other.epoch() < own.epoch() &&
+    if (context_.leading) leading().must_move_above = true;
+    rival_.is_better = other.timeline() == own.timeline() && other.epoch() < own.epoch() &&
                        other.beacon.body.input == InputState::kReceiving;
-    if (std::is_lt(rank_beside(now, other.beacon.body)) && deferred_to_.first != other.epoch())
-      deferred_to_ = {other.epoch(), now};
+    if (std::is_lt(rank_beside(now, other.beacon.body)) &&
+        rival_.deferred_to.first != other.epoch())
+      rival_.deferred_to = {other.epoch(), now};
   }
 }
 
@@ -294,28 +306,24 @@ bool Source::advance(LocalTime now, bool may_lead) {
   if (!check_clock(now)) return std::exchange(changed_epoch_, false);
   if (clock_.locked(now)) first_locked_at_ = std::min(first_locked_at_, now);
   share_numbers(now);
-  if (claim_ && now > claim_->since + kLongestAnswer) withdraw_claim(now);
+  review_claim(now);
   std::vector<Placement::Sighting> sightings;
   if (!context_.leading) {
     if (clock_.has_mapping()) sightings = compare(now, /*at_once=*/is_resuming(now));
     follow_slate();
     gate_.set_level(may_overlap(now) && (spare_signer_.is_ready() || is_hot(now)));
     if (const auto reason = reason_to_lead(now); reason && may_lead) take_lead(now, *reason);
-  } else if (const EpochStart& epoch_start = context_.feed.signed_epoch().epoch_start.body;
-             must_move_above_ && now > deferred_to_.second + kLongestAnswer &&
-             (!is_rival_better_ || (input_status(now).receiving && !gate_.is_stalled()))) {
-    open_epoch(now, next_epoch(), epoch_start.timeline, "a node holds a newer record");
-  } else if (epoch_start.source.signature != context_.links.credentials().certificate.signature) {
-    open_epoch(now, next_epoch(), epoch_start.timeline, "this source has a new key");
+  } else {
+    review_epoch(now);
   }
 
   if (context_.leading) review_lease(now);
   if (context_.leading && publisher_.is_waiting()) {
     compare(now);
-    try_start(now, context_.feed.signed_epoch().epoch(), /*is_open=*/true);
+    try_start(now, epoch_start().epoch, /*is_open=*/true);
   }
   const bool has_timeline = context_.feed.has_epoch() && clock_.has_mapping();
-  if (has_timeline) publisher_.number_input(now, splicer_, other_source_heard_at_);
+  if (has_timeline) publisher_.number_input(now, splicer_, other_.heard_at);
   if (context_.leading) {
     publish(now);
   } else if (has_timeline) {
@@ -325,17 +333,27 @@ bool Source::advance(LocalTime now, bool may_lead) {
   return std::exchange(changed_epoch_, false);
 }
 
+void Source::review_epoch(LocalTime now) {
+  if (leading().must_move_above && now > rival_.deferred_to.second + kLongestAnswer &&
+      (!rival_.is_better || (input_status(now).receiving && !gate_.is_stalled()))) {
+    open_epoch(now, next_epoch(), epoch_start().timeline, "a node holds a newer record");
+  } else if (epoch_start().source.signature != context_.links.credentials().certificate.signature) {
+    open_epoch(now, next_epoch(), epoch_start().timeline, "this source has a new key");
+  }
+}
+
 void Source::stand_in(LocalTime now, std::span<const Placement::Sighting> sightings,
                       bool may_lead) {
+  LocalTime& same_bytes_since = following().same_bytes_since;
   if (stays_cold(standing(now))) {
-    same_bytes_since_ = kNever;
+    same_bytes_since = kNever;
   } else if (placement_.has_same_bytes()) {
-    same_bytes_since_ = std::min(same_bytes_since_, now);
+    same_bytes_since = std::min(same_bytes_since, now);
   }
   for (const Placement::Sighting& sighting : sightings) {
     // A leader that has yet to hear that we have its stream neither borrows at a loss nor leaves
     // room for our spares. And a source that has restarted must not stand in for itself.
-    if (sighting.capture - lag(now) - kLeaderHearsWithin >= same_bytes_since_ && !is_own_epoch())
+    if (sighting.capture - lag(now) - kLeaderHearsWithin >= same_bytes_since && !is_own_epoch())
       spare_signer_.take_place(sighting);
     if (!spare_signer_.is_contradicted()) line_.note(sighting.capture, sighting.landmark);
   }
@@ -358,7 +376,7 @@ bool Source::check_clock(LocalTime now) {
             // It takes a walk over every peer, and only ends a doubt.
             .is_borne_out = clock_check_.is_in_doubt() && clock_.is_borne_out(),
             .thawed_at = freezes_.last(now).ended,
-            .slack = slack_in(publisher_.latency() - settings_.encoder_delay)});
+            .slack = input_slack()});
   if (asks_peers) clock_.question(now);
   if (has_jumped) {
     framer_.forget_arrivals();
@@ -370,8 +388,7 @@ bool Source::check_clock(LocalTime now) {
   if (has_jumped && context_.leading &&
       context_.feed.beacon().time > clock_.to_feed(now) + kMostAhead) {
     publisher_.retime_from(clock_.to_feed(now) - publisher_.latency());
-    open_epoch(now, next_epoch(), context_.feed.signed_epoch().timeline(),
-               "this source's clock was ahead");
+    open_epoch(now, next_epoch(), epoch_start().timeline, "this source's clock was ahead");
   }
   return !clock_check_.is_in_doubt();
 }
@@ -435,7 +452,7 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
       now,
       {.remembers_feed = recalled_.has_value(),
        .is_own_epoch = is_own_epoch(),
-       .hears_other_source = now < other_source_heard_at_ + kSilence,
+       .hears_other_source = now < other_.heard_at + kSilence,
        .is_locked = clock_.locked(now),
        .has_time = clock_.has_mapping(),
        .has_encoders_time = time_by_encoder(now).has_value(),
@@ -461,11 +478,6 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
        .could_mend_loss = could_mend_leaders_loss(now),
        .alone_holds_slate = is_slate_held() && offers_slate && feed.beacon().slate_by &&
                             std::is_gt(rank_beside(now, feed.beacon()))});
-}
-
-bool Source::is_own_epoch() const {
-  return context_.feed.has_epoch() &&
-         context_.feed.signed_epoch().epoch_start.body.source.id() == context_.self;
 }
 
 bool Source::alone_has_pictures(LocalTime now) const {
@@ -522,7 +534,7 @@ bool Source::has_match_beside_slate(LocalTime now) const {
 bool Source::could_mend_leaders_loss(LocalTime now) const {
   if (!context_.feed.has_epoch() || !clock_.has_mapping()) return false;
   const bool is_clean = now >= intake_.damaged_at() + kCleanFor;
-  const NodeId leader = context_.feed.signed_epoch().epoch_start.body.source.id();
+  const NodeId leader = epoch_start().source.id();
   if (is_clean && (loans_.has_lost_its_input(leader) || has_match_beside_slate(now))) return true;
   const Beacon& beacon = context_.feed.beacon();
   // An input that is far behind never goes back.
@@ -557,17 +569,19 @@ void Source::choose_past() {
   if (recalled_) epoch_floor_ = std::max(epoch_floor_, recalled_->epoch());
   if (predecessor_) recalled_ = predecessor_;
   if (recalled_) epoch_floor_ = std::max(epoch_floor_, recalled_->epoch());
-  if (recalled_ && !context_.feed.has_epoch()) numberer_.recall(recalled_->beacon.body.numbers);
+  if (recalled_ && !context_.feed.has_epoch())
+    numberer_.marker().recall(recalled_->beacon.body.numbers);
 }
 
 void Source::inherit(const SignedEpoch& past, bool keeps_timeline) {
   const Certificate& source = past.epoch_start.body.source;
-  previous_.beacon = past.beacon.body;
-  previous_.is_own = source.id() == context_.self && past.has_numbered();
-  previous_.is_handed_over = previous_.is_own && handed_epoch_ == past.epoch();
-  previous_.has_times = keeps_timeline;
+  PreviousEpoch& previous = leading().previous;
+  previous.beacon = past.beacon.body;
+  previous.is_own = source.id() == context_.self && past.has_numbered();
+  previous.is_handed_over = previous.is_own && handed_epoch_ == past.epoch();
+  previous.has_times = keeps_timeline;
   if (source.id() != context_.self) last_leader_ = source;
-  if (previous_.beacon.lacks_keyframes) intake_.expect_no_keyframes();
+  if (previous.beacon.lacks_keyframes) intake_.expect_no_keyframes();
 }
 
 void Source::take_lead(LocalTime now, std::string_view reason) {
@@ -585,22 +599,21 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
   if (signed_epoch == nullptr && recalled_) signed_epoch = &*recalled_;
   if (const std::optional<FeedTime> reading = time_by_encoder(now)) clock_.guess(now, *reading);
   clock_.set_leading(now, true);
+  const bool resumes = is_resuming(now);
   context_.leading = true;
+  state_ = Leading{.previous = {.taken_at = now, .listens_since = awake_since_}};
 
-  previous_ = {.taken_at = now, .listens_since = awake_since_};
+  PreviousEpoch& previous = leading().previous;
   if (signed_epoch != nullptr) inherit(*signed_epoch, keeps_timeline);
   for (const auto& [landmark, serial, capture] : compare(now, /*at_once=*/true))
     line_.note(capture, landmark);
   // If the other source has taken over after all, it stays.
-  const Epoch epoch = is_resuming(now)
-                          ? context_.feed.unused_epoch_above(
-                                std::max(epoch_floor_, previous_.beacon.epoch), context_.random)
-                          : next_epoch();
-  resumes_until_ = kLongAgo;
+  const Epoch epoch = resumes ? context_.feed.unused_epoch_above(
+                                    std::max(epoch_floor_, previous.beacon.epoch), context_.random)
+                              : next_epoch();
   if (intake_.begin_serial() == intake_.end_serial())
-    leave_numbers_until(clock_.to_feed(now) - settings_.encoder_delay, placement_,
-                        previous_.beacon);
-  publisher_.wait_at(reached_by(placement_, previous_.beacon));
+    leave_numbers_until(clock_.to_feed(now) - settings_.encoder_delay, placement_, previous.beacon);
+  publisher_.wait_at(reached_by(placement_, previous.beacon));
   publisher_.set_slate(own_slate(now), is_slate_due(now));
   if (is_slate_due(now)) {
     start_on_slate(now, epoch);
@@ -614,10 +627,9 @@ void Source::take_lead(LocalTime now, std::string_view reason) {
     try_start(now, epoch, /*is_open=*/false);
   }
   spare_signer_.stop();
-  if (keeps_timeline &&
-      (publisher_.next().is_cut ||
-       (publisher_.is_waiting() && !previous_.is_own && stays_cold(standing(now)))))
-    claim_ = {*signed_epoch, now};
+  if (keeps_timeline && (publisher_.next().is_cut || (publisher_.is_waiting() && !previous.is_own &&
+                                                      stays_cold(standing(now)))))
+    state_ = Claiming{leading(), *signed_epoch, now};
   open_epoch(now, epoch, timeline, reason);
 }
 
@@ -626,9 +638,10 @@ Duration Source::offset_of_line(LocalTime now) const {
   return zero ? *zero - publisher_.input_zero(now) : -lag(now);
 }
 
-std::optional<Duration> Source::recalled_offset(LocalTime now) const {
-  const Beacon& last = previous_.beacon;
-  if (!previous_.is_own || !previous_.has_times || !last.landmark) return std::nullopt;
+std::optional<Duration> Source::recalled_offset(LocalTime now,
+                                                const PreviousEpoch& previous) const {
+  const Beacon& last = previous.beacon;
+  if (!previous.is_own || !previous.has_times || !last.landmark) return std::nullopt;
   const Duration added = last.landmark->base.offset;
   const std::optional<Duration> lead = lead_of_stamps(intake_, last, publisher_.input_zero(now));
   // The input may have come back by another way.
@@ -655,26 +668,27 @@ LocalTime Source::end_of_repeats(LocalTime now, LocalTime horizon) const {
 }
 
 void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
+  PreviousEpoch& previous = leading().previous;
   // After a break that the operator has announced, the encoder need not be running.
   if (is_open && context_.policy.off_air) {
-    previous_.beacon.input = InputState::kOffAir;
-    previous_.beacon.unseen_since.reset();
+    previous.beacon.input = InputState::kOffAir;
+    previous.beacon.unseen_since.reset();
   }
   if (is_slate_due(now)) return start_on_slate(now, epoch);
   const std::optional<LocalTime> horizon = gate_.horizon(now);
   if (!horizon && !gate_.succeeds_level()) return;
-  previous_.not_before = horizon.value_or(kLongAgo);
-  previous_.repeats_until = end_of_repeats(now, previous_.not_before);
-  previous_.has_legs =
-      std::ranges::count(framer_.status(now).legs, false, &LegStatus::is_slate) > 1;
+  previous.not_before = horizon.value_or(kLongAgo);
+  previous.repeats_until = end_of_repeats(now, previous.not_before);
+  previous.has_legs = std::ranges::count(framer_.status(now).legs, false, &LegStatus::is_slate) > 1;
   if (intake_.is_on_slate()) placement_.forget_for_slate();
   // After an upgrade this source goes on from its own frames, whatever its stream is like.
-  const bool is_level = previous_.is_own
+  const bool is_level = previous.is_own
                             ? placement_.is_placed() && offset_of_line(now) >= -most_lag()
                             : standing(now) == Standing::kHot;
-  const std::optional<Duration> offset = is_level ? offset_of_line(now) : recalled_offset(now);
+  const std::optional<Duration> offset =
+      is_level ? offset_of_line(now) : recalled_offset(now, previous);
   const Way way = !is_level ? Way::kCold : is_open ? Way::kOnward : Way::kBack;
-  std::optional<Start> start = find_start(intake_, placement_, previous_, clock_.to_feed(now),
+  std::optional<Start> start = find_start(intake_, placement_, previous, clock_.to_feed(now),
                                           publisher_.input_zero(now) + offset.value_or(0ms), way);
   if (!start) return;
   if (!horizon && !start->counts_on && (start->is_cut || !gate_.is_elected(now))) return;
@@ -682,7 +696,7 @@ void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
     // The epoch may have moved above another source's numbers while it waited.
     const FrameNumber first = publisher_.next().first_number;
     const FrameNumber moved =
-        first - std::min(first, reached_by(placement_, previous_.beacon).next_number);
+        first - std::min(first, reached_by(placement_, previous.beacon).next_number);
     start->first_number = std::max(start->first_number + moved, first);
   }
   go_on(*start, epoch, offset);
@@ -694,11 +708,12 @@ void Source::go_on(const Start& start, Epoch epoch, std::optional<Duration> offs
   numberer_.publish_from(start.first_serial, start.is_cut);
   // Our counts may have been worked back from the last source's later ones, which can be short.
   const Placement::Entry* last = placement_.whole_before(start.first_number);
-  numberer_.go_on_from(last != nullptr ? std::optional(counted(*last)) : std::nullopt);
+  numberer_.marker().go_on_from(last != nullptr ? std::optional(counted(*last)) : std::nullopt);
   for (const auto& [number, entry] : placement_.frames()) {
-    if (entry.twin >= start.first_serial) numberer_.sign_again(*entry.twin, counted(entry));
+    if (entry.twin >= start.first_serial)
+      numberer_.marker().sign_again(*entry.twin, counted(entry));
     if (number >= start.first_number && is_slate(*entry.frame))
-      numberer_.sign_instead_of(counted(entry));
+      numberer_.marker().sign_instead_of(counted(entry));
   }
 }
 
@@ -709,17 +724,16 @@ void Source::publish(LocalTime now) {
   publish_frames(now);
   if (!is_due || !slate_.has_clip() || publisher_.has_open_frame()) return;
   cut_to_slate(now);
-  publisher_.number_input(now, splicer_, other_source_heard_at_);
+  publisher_.number_input(now, splicer_, other_.heard_at);
   publish_frames(now);
 }
 
 void Source::publish_frames(LocalTime now) {
   while (!publisher_.advance(now)) {
     const Start& next = publisher_.next();
-    const SignedEpoch& own = context_.feed.signed_epoch();
     // An epoch that starts after a mere pause has the right numbers already.
     const bool is_first = !next.counts_skip && intake_[next.first_serial].skipped > 0 &&
-                          next.first_number == own.epoch_start.body.first_frame;
+                          next.first_number == epoch_start().first_frame;
     publisher_.note_skip_counted();
     if (is_first) continue;
     move_just_above(now, "the input broke, and the other source did not fill the break",
@@ -744,7 +758,7 @@ void Source::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, std::st
   const std::optional<Beacon> rates =
       context_.feed.has_epoch() ? std::optional(context_.feed.beacon()) : std::nullopt;
   publisher_.open_epoch(now, epoch, timeline, rates ? &*rates : nullptr);
-  must_move_above_ = false;
+  leading().must_move_above = false;
   changed_epoch_ = true;
   context_.events.report({rates ? severity : Severity::kInfo,
                           "epoch",

@@ -2,7 +2,7 @@
 
 // What makes a node a source: its input, and the rules by which it takes and gives up the lead.
 //
-// Every source starts by following, like a relay. It leads when the leader has failed
+// source_state.h has its states, and says who may sign. A source leads when the leader has failed
 // (LeaderWatch), which covers a first start, a restart and a standby's takeover alike, and it
 // follows again as soon as it sees a higher epoch. Names never clash, because each spell in the
 // lead has an epoch of its own.
@@ -14,6 +14,7 @@
 #include "core/source/input_loans.h"
 #include "core/source/leader_watch.h"
 #include "core/source/publisher.h"
+#include "core/source/source_state.h"
 #include "core/source/spare_signer.h"
 #include "core/source/standing.h"
 
@@ -25,29 +26,28 @@ class Source : EventSink {
          const FreezeWatch& freezes, Lease& lease, LocalTime now);
 
   InputSink& input() { return splicer_; }
-  [[nodiscard]] Duration input_slack() const {
-    return slack_in(publisher_.latency() - settings_.encoder_delay);
-  }
-  /// Of this source's own input, whatever the other source lends it.
+  [[nodiscard]] Duration input_slack() const { return slack_in(publisher_.budget()); }
+  /// The status of this source's own input, whatever the other source lends it.
   [[nodiscard]] InputStatus input_status(LocalTime now) const;
   /// Whether that input has lately lost packets that edges need not lack.
   [[nodiscard]] bool has_hidden_input_loss(LocalTime now) const;
 
-  /// Null if there is none. Under `slate on`, nothing is signed while the clip `is_awaited`.
+  /// `clip` is null if there is none. Under `slate on`, nothing is signed while the clip
+  /// `is_awaited`.
   void set_slate(std::shared_ptr<const io::SlateClip> clip, bool is_awaited);
   [[nodiscard]] const SlateSwitch& slate() const { return slate_; }
 
-  /// While it follows.
+  /// Whether this source, as a follower, is hot, and if not, why.
   [[nodiscard]] Standing standing(LocalTime now) const;
   [[nodiscard]] bool is_hot(LocalTime now) const {
     return !context_.leading && standing(now) == Standing::kHot;
   }
 
-  /// For its ballots. Nothing if it leads, or stays cold.
+  /// For this source's ballots. Nothing if it leads, or stays cold.
   [[nodiscard]] std::optional<FrameNumber> spares_until(LocalTime now) const;
 
   [[nodiscard]] const Gate& gate() const { return gate_; }
-  /// As in the Gate.
+  /// Obeys `take-lease`. Returns false if this source hears a leader, or holds the lease.
   bool override_lease(LocalTime now);
 
   void handle_date(LocalTime now, UtcTime date) { publisher_.handle_date(now, date); }
@@ -62,27 +62,26 @@ class Source : EventSink {
   void recall(const SignedEpoch& signed_epoch) { recalled_ = signed_epoch; }
   /// A verified frame that came from upstream.
   void handle_frame(LocalTime now, const FramePtr& frame);
-  /// Of Channel::kSources.
+  /// A message of Channel::kSources.
   void handle_message(LocalTime now, const Peer& from, ByteView message);
   void hear(LocalTime now, const PeerNews& news);
   void peer_down(NodeId peer) { watch_.forget(peer); }
   /// The node has moved to another source's epoch.
   void yield(LocalTime now);
-  /// Of a genuine signed epoch other than ours.
+  /// Takes the RTP and HLS numbers of a genuine signed epoch other than ours.
   void hear_numbers(const SignedEpoch& other);
   /// A signed epoch that the node has refused. It may be that of a source which this one replaces.
   void hear_predecessor(const SignedEpoch& other);
   /// A genuine signed epoch that ours does not supersede, or whose numbers are ahead of ours.
   void handle_conflict(LocalTime now, const SignedEpoch& other);
-  /// While leading, of a higher epoch whose source lacks the lease.
+  /// A leader has met a higher epoch whose source lacks the lease, and is to move above it.
   void outbid(const SignedEpoch& other);
 
   /// Again and again before an upgrade. Returns whether the next program is to resume().
   bool prepare_handover(LocalTime now, bool is_input_replayed);
   /// How long its input waits for the feed's times. It is negative for one that lags.
   [[nodiscard]] Duration held_back() const;
-  /// The last program led until then.
-  /// Unless the last program `has_passed_input`, as 0.3.0 does not, the input must join on exactly.
+  /// Enters Resuming, at the start of a program whose last led until `handed_over_at`.
   void resume(LocalTime handed_over_at, bool has_passed_input);
   void note_handed_over(Epoch epoch) { handed_epoch_ = epoch; }
 
@@ -93,39 +92,71 @@ class Source : EventSink {
   }
 
  private:
-  /// An epoch that brings in another encoder, until some node is heard to follow it.
-  struct Claim {
-    SignedEpoch before;
-    LocalTime since;
-  };
-
   /// Of two leaders that meet, the higher stays, whichever has the higher epoch.
   enum class Rank : std::uint8_t { kNoPictures, kOnSlate, kOnInput, kHoldsSlate };
 
+  /// When the other source last spoke and last told of its input's pictures, and its last numbers.
+  struct OtherSource {
+    LocalTime heard_at = kLongAgo;
+    LocalTime picture_at = kLongAgo;
+    Bytes numbers;
+  };
+  /// The last epoch that was in conflict with ours.
+  struct Rival {
+    /// Its source has input, so this one moves above it only once it has too.
+    bool is_better = false;
+    /// The last of a higher rank, and when that was met. It is given time to move above ours.
+    std::pair<Epoch, LocalTime> deferred_to{0, kLongAgo};
+  };
+  /// What a follower knows of the leader's upgrade, which may excuse a pause in its frames.
+  struct LeadersUpgrade {
+    /// When the leader last said that it would keep the lead through one.
+    LocalTime told_at = kLongAgo;
+    /// Since when this source has had a reason to lead, but for that.
+    LocalTime fails_since = kNever;
+    /// How far the leader says that its frames have come, and when it first said so.
+    std::pair<Epoch, FrameNumber> count;
+    FeedTime count_since{};
+  };
+
+  // In every state.
+  /// The state's fields. Resuming is a kind of Following, and Claiming a kind of Leading.
+  Following& following();
+  Leading& leading();
+  [[nodiscard]] const EpochStart& epoch_start() const {
+    return context_.feed.signed_epoch().epoch_start.body;
+  }
+  [[nodiscard]] bool is_own_epoch() const {
+    return context_.feed.has_epoch() && epoch_start().source.id() == context_.self;
+  }
   /// Takes the framer's events, which speak as if this source led.
   void report(Event event) override;
-  /// Also tells the input whether another source has to keep to its times.
   void advance_loans(LocalTime now);
   /// Hears the leader's numbers, and tells other sources ours.
   void share_numbers(LocalTime now);
-  /// While following: measures the feed's times at the landmarks, and signs any spares that are
-  /// due.
-  void stand_in(LocalTime now, std::span<const Placement::Sighting> sightings, bool may_lead);
   /// Returns whether anything may be signed by the clock.
   bool check_clock(LocalTime now);
   /// Compares our input with the feed. The clock must have a mapping.
   std::vector<Placement::Sighting> compare(LocalTime now, bool at_once = false);
   /// How much later than the feed our input brings its pictures; 0 unless one has aired.
   [[nodiscard]] Duration lag(LocalTime now) const;
-  /// Whether the feed has had, or may have had, all that our input has brought, and well before.
-  [[nodiscard]] bool is_catching_up(LocalTime now) const;
-  /// Whether our input is far ahead, and by the feed's times the leader's next frame is not
-  /// overdue.
-  [[nodiscard]] bool is_ahead_of_leader(LocalTime now) const;
+  /// How far an input may be from the feed, and keep its times.
+  [[nodiscard]] Duration most_lag() const { return most_lag_in(publisher_.budget()); }
+  /// What to add to our own capture times to get the feed's. Our input must be placed.
+  [[nodiscard]] Duration offset_of_line(LocalTime now) const;
   void drop_old_input(LocalTime now);
+  /// Our next epoch must start above that beacon's numbers, and its source may be using more.
+  void leave_numbers_of(const Beacon& dropped);
+
+  // While following or resuming.
+  /// Measures the feed's times at the landmarks, and signs any spares that are due.
+  void stand_in(LocalTime now, std::span<const Placement::Sighting> sightings, bool may_lead);
   /// Returns the reason to lead, if there is one.
   std::optional<std::string_view> watch_leader(LocalTime now);
-  [[nodiscard]] bool is_own_epoch() const;
+  /// Whether the feed has had, or may have had, all that our input has brought, and well before.
+  [[nodiscard]] bool is_catching_up(LocalTime now) const;
+  /// Whether our input is far ahead, and by the feed's times the leader's next frame is not due.
+  [[nodiscard]] bool is_ahead_of_leader(LocalTime now) const;
   [[nodiscard]] bool alone_has_pictures(LocalTime now) const;
   /// Whether another source is signing spares just now.
   [[nodiscard]] bool has_others_spares(LocalTime now) const;
@@ -135,37 +166,34 @@ class Source : EventSink {
   /// Whether the leader shows its slate while our input brings pictures that the feed has not had.
   [[nodiscard]] bool has_match_beside_slate(LocalTime now) const;
   [[nodiscard]] bool could_mend_leaders_loss(LocalTime now) const;
-  /// Where feed time starts, when no running node can tell it.
-  [[nodiscard]] FeedTime first_reading(LocalTime now) const;
+
+  // From one state to another.
+  void take_lead(LocalTime now, std::string_view reason);
   /// Settles which earlier record a new epoch goes on from, if the node holds none.
   void choose_past();
+  /// Where feed time starts, when no running node can tell it.
+  [[nodiscard]] FeedTime first_reading(LocalTime now) const;
   void inherit(const SignedEpoch& past, bool keeps_timeline);
-  void take_lead(LocalTime now, std::string_view reason);
-  /// What to add to our own capture times to get the feed's. Our input must be placed.
-  [[nodiscard]] Duration offset_of_line(LocalTime now) const;
-  /// What this source added before its restart, if the stamps bear that out.
-  [[nodiscard]] std::optional<Duration> recalled_offset(LocalTime now) const;
-  /// How far an input may be from the feed, and keep its times.
-  [[nodiscard]] Duration most_lag() const {
-    return most_lag_in(publisher_.latency() - settings_.encoder_delay);
-  }
+  /// Withdraws a claim that no node has followed in time.
+  void review_claim(LocalTime now);
+  void follow(LocalTime now, std::string_view reason);
+
+  // While claiming or leading.
+  /// Opens a higher epoch if a rival's record or a new key calls for one.
+  void review_epoch(LocalTime now);
+  /// What this source added to its capture times before its restart, if the stamps bear that out.
+  [[nodiscard]] std::optional<Duration> recalled_offset(LocalTime now,
+                                                        const PreviousEpoch& previous) const;
   /// Until when our input may bring moments that the feed has had by `horizon`, with nothing in the
   /// pictures to show it.
   [[nodiscard]] LocalTime end_of_repeats(LocalTime now, LocalTime horizon) const;
   /// Ends the publisher's wait if the input has a frame to go on with. `is_open` if the epoch has
   /// begun, so that it cannot go back.
   void try_start(LocalTime now, Epoch epoch, bool is_open);
-  /// With no `offset`, it goes by its own input's times.
+  /// With no `offset`, the publisher goes by its own input's times.
   void go_on(const Start& start, Epoch epoch, std::optional<Duration> offset);
-  /// A source that was cut off just as it took the lead would come back with the highest epoch, and
-  /// make every edge wait for a keyframe. If some node did see the epoch, it is as if this source
-  /// had died.
-  void withdraw_claim(LocalTime now);
-  void follow(LocalTime now, std::string_view reason);
   void publish(LocalTime now);
   void publish_frames(LocalTime now);
-  /// Our next epoch must start above those, and their source may still be running and using more.
-  void leave_numbers_of(const Beacon& dropped);
   /// Above every epoch that this source knows of.
   Epoch next_epoch();
   void open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, std::string_view reason,
@@ -176,7 +204,7 @@ class Source : EventSink {
   // In source_handover.cpp.
   [[nodiscard]] bool is_resuming(LocalTime now) const;
   [[nodiscard]] bool is_leader_upgrading(LocalTime now) const;
-  /// Its own beacons show that, so it is not merely linking up again.
+  /// The leader's own beacons show that it has no frames, so it is not merely linking up again.
   [[nodiscard]] bool is_leader_upgrading_without_frames(LocalTime now) const;
   /// As watch_leader(), but it allows for either source's upgrade.
   std::optional<std::string_view> reason_to_lead(LocalTime now);
@@ -198,7 +226,7 @@ class Source : EventSink {
   /// Whether no picture has come for a while, and none is to be expected.
   [[nodiscard]] bool has_input_failed(LocalTime now) const;
   /// While leading. No further frame of the input is signed then.
-  [[nodiscard]] bool is_slate_due(LocalTime now) const;
+  [[nodiscard]] bool is_slate_due(LocalTime now);
   /// While following: whether our slate is as good as input, should the leader's frames stop.
   [[nodiscard]] bool could_lead_with_slate(LocalTime now) const;
   [[nodiscard]] static Rank rank_of(const Beacon& beacon);
@@ -236,53 +264,35 @@ class Source : EventSink {
   SpareSigner spare_signer_;
   LeaderWatch watch_;
 
+  SourceState state_;
+
+  // What a new epoch goes on from. It must also start above both floors.
   std::optional<SignedEpoch> recalled_;
   /// The furthest record of a revoked source, while the node has no other.
   std::optional<SignedEpoch> predecessor_;
-  std::optional<Claim> claim_;
-  /// Of this source's latest spell in the lead.
-  PreviousEpoch previous_;
-  /// The other source that it went on from.
-  std::optional<Certificate> last_leader_;
-  LocalTime first_locked_at_ = kNever;
-  /// Since when it has known, as a follower, that its input is the feed's stream.
-  LocalTime same_bytes_since_ = kNever;
-  LocalTime other_source_heard_at_ = kLongAgo;
-  /// The next epoch of ours must be above these.
+  std::optional<Epoch> handed_epoch_;
   Epoch epoch_floor_ = 0;
   FrameNumber number_floor_ = 0;
+
+  // What outlasts a change of state.
+  OtherSource other_;
+  Rival rival_;
+  LeadersUpgrade upgrade_;
+  /// The other source that this one last went on from.
+  std::optional<Certificate> last_leader_;
   /// Our numbers as we last gave up the lead, and when that was.
   Bytes parting_numbers_;
   LocalTime parted_at_ = kLongAgo;
-  LocalTime next_telling_ = kLongAgo;
-  /// The last that another source has told.
-  Bytes others_numbers_;
-  bool is_clip_awaited_ = false;
+  LocalTime first_locked_at_ = kNever;
   /// Since the start, or the last long freeze.
   LocalTime awake_since_;
-  /// When a follower last told of its input's pictures.
-  LocalTime others_picture_at_ = kLongAgo;
+  LocalTime next_telling_ = kLongAgo;
+  LocalTime next_upgrade_notice_ = kLongAgo;
+  bool is_clip_awaited_ = false;
   /// When this source last could have led with its slate.
   LocalTime slate_offered_at_ = kLongAgo;
   LocalTime slate_commanded_at_ = kLongAgo;
   std::optional<FeedTime> slate_followed_until_;
-  bool resumes_only_seamlessly_ = false;
-  LocalTime next_upgrade_notice_ = kLongAgo;
-  /// When the leader last said that it would keep the lead through its upgrade.
-  LocalTime leader_upgrades_at_ = kLongAgo;
-  /// Since when it has had a reason to lead, but for that.
-  LocalTime leader_fails_since_ = kNever;
-  /// How far the leader says that its frames have come, and when it first said so.
-  std::pair<Epoch, FrameNumber> leaders_count_;
-  FeedTime leaders_count_since_{};
-  /// Any later, the other source may have taken over.
-  LocalTime resumes_until_ = kLongAgo;
-  std::optional<Epoch> handed_epoch_;
-  bool must_move_above_ = false;
-  /// The source to move above has input, so that waits until this one has too.
-  bool is_rival_better_ = false;
-  /// The last epoch of a higher rank to be met, and when. It is given time to move above ours.
-  std::pair<Epoch, LocalTime> deferred_to_{0, kLongAgo};
   bool changed_epoch_ = false;
 };
 

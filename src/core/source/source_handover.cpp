@@ -11,7 +11,7 @@ namespace lockstep {
 bool Source::prepare_handover(LocalTime now, bool is_input_replayed) {
   const Stream* spares = context_.feed.spares();
   const bool has_stand_in =
-      spares != nullptr && clock_.has_mapping() && now < other_source_heard_at_ + kLongestAnswer &&
+      spares != nullptr && clock_.has_mapping() && now < other_.heard_at + kLongestAnswer &&
       spares->signed_epoch().epoch_start.body.source.id() != context_.self &&
       clock_.to_feed(now) < spares->signed_epoch().beacon.body.time + (3 * kLongestAnswer);
   const bool keeps_lead =
@@ -28,36 +28,42 @@ bool Source::prepare_handover(LocalTime now, bool is_input_replayed) {
 Duration Source::held_back() const { return context_.leading ? line_.offset() : 0s; }
 
 void Source::resume(LocalTime handed_over_at, bool has_passed_input) {
-  resumes_until_ = handed_over_at + kLongestAnswer;
-  resumes_only_seamlessly_ = !has_passed_input;
+  state_ = Resuming{following(), handed_over_at + kLongestAnswer, !has_passed_input};
 }
 
-bool Source::is_resuming(LocalTime now) const { return now < resumes_until_ && is_own_epoch(); }
+bool Source::is_resuming(LocalTime now) const {
+  const Resuming* resuming = std::get_if<Resuming>(&state_);
+  return resuming != nullptr && now < resuming->until && is_own_epoch();
+}
 
 bool Source::is_leader_upgrading(LocalTime now) const {
-  return now < leader_upgrades_at_ + kLongestAnswer + kSilence;
+  return now < upgrade_.told_at + kLongestAnswer + kSilence;
 }
 
 bool Source::is_leader_upgrading_without_frames(LocalTime now) const {
   return is_leader_upgrading(now) && context_.feed.has_epoch() &&
-         context_.feed.beacon().time > leaders_count_since_ + kSilence;
+         context_.feed.beacon().time > upgrade_.count_since + kSilence;
 }
 
 std::optional<std::string_view> Source::reason_to_lead(LocalTime now) {
   if (context_.feed.has_epoch()) {
     const Beacon& beacon = context_.feed.beacon();
     const std::pair count(beacon.epoch, beacon.next_frame);
-    if (std::exchange(leaders_count_, count) != count) leaders_count_since_ = beacon.time;
+    if (std::exchange(upgrade_.count, count) != count) upgrade_.count_since = beacon.time;
   }
   const std::optional<std::string_view> failure = watch_leader(now);
-  if (!is_resuming(now)) resumes_until_ = kLongAgo;
-  const bool has_input = resumes_only_seamlessly_ ? placement_.has_next_picture()
-                                                  : !placement_.input().entries().empty();
-  const bool can_go_on = is_up(feeds_slate()) ? slate_.has_clip() : has_input;
-  if (is_resuming(now) && clock_.locked(now) && can_go_on) return "going on after an upgrade";
+  if (is_resuming(now)) {
+    const bool has_input = std::get<Resuming>(state_).needs_next_picture
+                               ? placement_.has_next_picture()
+                               : !placement_.input().entries().empty();
+    const bool can_go_on = is_up(feeds_slate()) ? slate_.has_clip() : has_input;
+    if (clock_.locked(now) && can_go_on) return "going on after an upgrade";
+  } else {
+    state_ = Following(following());
+  }
   // An upgrade does not explain what was wrong while the old program still spoke.
-  leader_fails_since_ = failure ? std::min(leader_fails_since_, now) : kNever;
-  if (leader_fails_since_ < leader_upgrades_at_ || is_leader_upgrading_without_frames(now))
+  upgrade_.fails_since = failure ? std::min(upgrade_.fails_since, now) : kNever;
+  if (upgrade_.fails_since < upgrade_.told_at || is_leader_upgrading_without_frames(now))
     return failure;
   return is_leader_upgrading(now) ? std::nullopt : failure;
 }

@@ -131,19 +131,20 @@ bool Source::is_leader_long_gone(LocalTime now) const {
 void Source::outbid(const SignedEpoch& other) {
   epoch_floor_ = std::max(epoch_floor_, other.epoch());
   hear_numbers(other);
-  must_move_above_ = true;
-  is_rival_better_ = false;
+  leading().must_move_above = true;
+  rival_.is_better = false;
 }
 
 void Source::review_lease(LocalTime now) {
   if (!gate_.review(now) || publisher_.is_waiting()) return;
-  previous_ = {.beacon = context_.feed.beacon(),
-               .is_own = publisher_.newest().epoch > previous_.beacon.epoch || previous_.is_own,
-               .has_times = true,
-               .taken_at = now,
-               .listens_since = awake_since_};
+  PreviousEpoch& previous = leading().previous;
+  previous = {.beacon = context_.feed.beacon(),
+              .is_own = publisher_.newest().epoch > previous.beacon.epoch || previous.is_own,
+              .has_times = true,
+              .taken_at = now,
+              .listens_since = awake_since_};
   slate_.drop();
-  publisher_.wait_at(reached_by(placement_, previous_.beacon));
+  publisher_.wait_at(reached_by(placement_, previous.beacon));
   // Part of that frame has gone out, and the rest never will.
   if (publisher_.has_open_frame()) move_just_above(now, "it lacks the lease", Severity::kInfo);
 }

@@ -50,17 +50,17 @@ bool Source::has_input_failed(LocalTime now) const {
     return false;
   if (now > slate_.picture_at() + Ledger::kMemory) return true;
   // A slower leg, or the other source's slower input, may yet go on from the last picture.
-  return now >= others_picture_at_ + kBelieveOtherFor &&
+  return now >= other_.picture_at + kBelieveOtherFor &&
          std::ranges::none_of(framer_.status(now).legs, [](const LegStatus& leg) {
            return leg.receiving && !leg.lacks_pictures;
          });
 }
 
-bool Source::is_slate_due(LocalTime now) const {
+bool Source::is_slate_due(LocalTime now) {
   if (slate_.is_up()) return false;
   const bool takes_over_in_slate =
-      publisher_.is_waiting() &&
-      (is_up(previous_.beacon.slate) || (placement_.ends_in_slate() && !intake_.is_on_slate()));
+      publisher_.is_waiting() && (is_up(leading().previous.beacon.slate) ||
+                                  (placement_.ends_in_slate() && !intake_.is_on_slate()));
   return is_slate_held() || (slate_.has_clip() && (takes_over_in_slate || has_input_failed(now)));
 }
 
@@ -107,14 +107,14 @@ void Source::advance_slate(LocalTime now) {
   if (context_.policy.slate) slate_commanded_at_ = now;
   slate_.hold(is_slate_held());
   slate_.advance(now, most_lag(), std::min(publisher_.latency() / 4, kLongestWaitAtBreak));
-  if (!slate_.is_up()) numberer_.ignore_followers_from(std::nullopt);
+  if (!slate_.is_up()) numberer_.marker().ignore_followers_from(std::nullopt);
 }
 
 void Source::follow_slate() {
   const std::optional<FeedTime> until = placement_.slate_until();
   if (std::exchange(slate_followed_until_, until) == until || intake_.is_on_slate()) return;
   spare_signer_.stop();
-  numberer_.doubt_all();
+  numberer_.marker().doubt_all();
 }
 
 void Source::tell_of_pictures(LocalTime now, NodeId source) {
@@ -132,7 +132,7 @@ void Source::raise_slate(LocalTime now, FeedTime capture, LocalTime horizon) {
   line_.move_to(0ms);
   const LocalTime start{capture - publisher_.input_zero(now)};
   slate_.raise(now, start, passed_at);
-  numberer_.ignore_followers_from(capture - kSameMoment);
+  numberer_.marker().ignore_followers_from(capture - kSameMoment);
   publisher_.set_slate(own_slate(now), /*is_due=*/false);
 }
 
@@ -140,10 +140,11 @@ void Source::start_on_slate(LocalTime now, Epoch epoch) {
   const std::optional<LocalTime> horizon = slate_.has_clip() ? gate_.horizon(now) : std::nullopt;
   if (!horizon) return;
   intake_.note_slate(true);
+  const PreviousEpoch& previous = leading().previous;
   const FeedTime capture =
-      time_for_slate(placement_, previous_, clock_.to_feed(now), settings_.encoder_delay);
-  raise_slate(now, capture, is_up(previous_.beacon.slate) ? kLongAgo : *horizon);
-  Start start = start_with_slate(intake_, placement_, previous_, capture);
+      time_for_slate(placement_, previous, clock_.to_feed(now), settings_.encoder_delay);
+  raise_slate(now, capture, is_up(previous.beacon.slate) ? kLongAgo : *horizon);
+  Start start = start_with_slate(intake_, placement_, previous, capture);
   start.first_number = std::max(start.first_number, publisher_.next().first_number);
   go_on(start, epoch, std::nullopt);
 }
@@ -155,7 +156,7 @@ void Source::cut_to_slate(LocalTime now) {
   const FeedTime next =
       last.capture + std::clamp(last.traits.span, kSameMoment, kLongestUsualPause);
   const bool runs_on = slate_.has_pictures(now, kSilence) && next > present - most_lag();
-  numberer_.forget_from(publisher_.next().first_serial);
+  numberer_.marker().forget_from(publisher_.next().first_serial);
   raise_slate(now, runs_on ? next : std::max(present, last.capture + kSameMoment));
   publisher_.go_on_at(intake_.begin_serial());
 
@@ -164,9 +165,9 @@ void Source::cut_to_slate(LocalTime now) {
   const Stream* spares = context_.feed.spares();
   if (spares != nullptr)
     number_floor_ = std::max(number_floor_, spares->signed_epoch().beacon.body.next_frame);
-  const bool is_alone = spares == nullptr && other_source_heard_at_ == kLongAgo;
-  const bool has_encoder_stopped = !is_slate_held() && !publisher_.is_parted(now) &&
-                                   now >= others_picture_at_ + kBelieveOtherFor;
+  const bool is_alone = spares == nullptr && other_.heard_at == kLongAgo;
+  const bool has_encoder_stopped =
+      !is_slate_held() && !publisher_.is_parted(now) && now >= other_.picture_at + kBelieveOtherFor;
   if ((is_alone || has_encoder_stopped) && number_floor_ <= publisher_.next().first_number) return;
   move_just_above(now, "it cuts to the slate", Severity::kInfo);
 }
