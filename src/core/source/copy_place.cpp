@@ -14,8 +14,6 @@ using Serial = PacketLog::Serial;
 /// Stamps that are further apart may be of two runs of the encoder.
 constexpr Duration kLongestHole = 2s;
 
-size_t size_of(const PacketLog& log) { return log.end() - log.begin(); }
-
 std::optional<size_t> exact_hole_before(const PacketLog::Entry& entry) {
   if (entry.break_before == nullptr || !entry.break_before->is_exact) return std::nullopt;
   return entry.break_before->lost_bytes / ts::kPacketBytes;
@@ -23,7 +21,7 @@ std::optional<size_t> exact_hole_before(const PacketLog::Entry& entry) {
 
 std::optional<CopyPlace> by_trail(const PacketLog& copy, const PacketLog& passed,
                                   std::optional<CopyPlace> known) {
-  const size_t most = std::min(known ? known->lacked : size_of(passed), size_of(passed));
+  const size_t most = std::min(known ? known->lacked : passed.size(), passed.size());
   for (size_t lacked = 0; lacked < most; ++lacked) {
     const Fingerprint trail = passed[passed.end() - 1 - lacked].trail;
     const std::optional<Serial> found = copy.find_trail(trail);
@@ -50,7 +48,7 @@ std::optional<CopyPlace> by_count(const PacketLog& copy, const PacketLog& passed
   const std::optional<size_t> hole =
       entry.break_before != nullptr && entry.break_before->lost_bytes > 0 ? exact_hole_before(entry)
                                                                           : 0;
-  if (!hole || *hole >= place.lacked || place.lacked - *hole > size_of(passed)) return std::nullopt;
+  if (!hole || *hole >= place.lacked || place.lacked - *hole > passed.size()) return std::nullopt;
   const size_t behind = place.lacked - *hole;
   if (passed[passed.end() - behind].bytes != entry.bytes) return std::nullopt;
   return CopyPlace{place.next + 1, behind - 1};
@@ -124,7 +122,7 @@ std::optional<Serial> first_ahead(const PacketLog& copy, const PacketLog& passed
   if (lacked == 0) return next;
 
   // If what the copy lacks was passed on with no hole, any packet that is not in it comes later.
-  bool is_unbroken = copy[next].break_before != nullptr && lacked <= size_of(passed);
+  bool is_unbroken = copy[next].break_before != nullptr && lacked <= passed.size();
   std::unordered_set<std::string_view> lacking;
   for (Serial serial = passed.end() - lacked; is_unbroken && serial < passed.end(); ++serial) {
     is_unbroken = passed[serial].break_before == nullptr;

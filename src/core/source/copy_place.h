@@ -35,8 +35,8 @@ std::optional<PacketLog::Serial> first_ahead(const PacketLog& copy, const Packet
 std::optional<PacketLog::Serial> first_new_picture(const PacketLog& copy, const PacketLog& passed,
                                                    PacketLog::Serial from);
 
-/// Likewise, but it must also have come later than the last picture that was passed on, since the
-/// copy may have that picture in other bytes and with other stamps.
+/// Like first_new_picture(), but the anchor must also have come later than the last picture that
+/// was passed on, since the copy may have that picture in other bytes and with other stamps.
 std::optional<PacketLog::Serial> first_picture_since(const PacketLog& copy, const PacketLog& passed,
                                                      PacketLog::Serial from);
 

@@ -60,17 +60,12 @@ class Spread {
 void InputLoans::handle_message(LocalTime now, NodeId from, ByteView message) {
   if (is_cold_) return;
   if (shares_stream_with(from)) lender_->heard_at = now;
-  switch (static_cast<SourceMessage>(message[0])) {
-    case SourceMessage::kAskForInput:
-      if (const auto body = decode_body<Request>(message.subspan(1)))
-        handle_request(now, from, *body);
-      return;
-    case SourceMessage::kInput:
-      if (auto body = decode_body<Packets>(message.subspan(1)))
-        handle_packets(now, from, *std::move(body));
-      return;
-    default:
-      return;
+  const auto type = static_cast<SourceMessage>(message[0]);
+  const ByteView body = message.subspan(1);
+  if (type == SourceMessage::kAskForInput) {
+    if (const auto request = decode_body<Request>(body)) handle_request(now, from, *request);
+  } else if (type == SourceMessage::kInput) {
+    if (auto packets = decode_body<Packets>(body)) handle_packets(now, from, *std::move(packets));
   }
 }
 

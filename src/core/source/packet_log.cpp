@@ -181,8 +181,8 @@ std::optional<PacketLog::Serial> PacketLog::Index::find(const PacketLog& log, Fi
 }
 
 void PacketLog::Index::catch_up(const PacketLog& log) {
-  if (const size_t size = log.end() - log.begin(); size > links_.size()) {
-    buckets_.assign(std::bit_ceil(size), 0);
+  if (log.size() > links_.size()) {
+    buckets_.assign(std::bit_ceil(log.size()), 0);
     links_.assign(buckets_.size(), {});
     indexed_until_ = 0;
   }

@@ -69,6 +69,7 @@ class PacketLog {
 
   [[nodiscard]] Serial begin() const { return begin_; }
   [[nodiscard]] Serial end() const { return end_; }
+  [[nodiscard]] size_t size() const { return end_ - begin_; }
   [[nodiscard]] bool is_empty() const { return begin_ == end_; }
   const Entry& operator[](Serial serial) const;
 

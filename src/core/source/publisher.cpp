@@ -23,14 +23,6 @@ constexpr Duration kMostSmoothing = ts::CaptureClock::kMostSmoothing;
 /// Sites may be so far apart.
 constexpr Duration kMostOffLine = 8ms;
 
-void tell_of_slate(Beacon& beacon, SlateState state, const Policy& policy) {
-  beacon.slate = state;
-  beacon.slate_by.reset();
-  // A source that has yet to obey `slate on` must not seem to know of a later `slate off`.
-  if (state != SlateState::kNoClip && policy.slate == (state == SlateState::kHeld))
-    beacon.slate_by = policy.notices.binding(kNever);
-}
-
 }  // namespace
 
 Publisher::Publisher(const SourceSettings& settings, TreeContext& context, Intake& intake,
@@ -128,7 +120,8 @@ void Publisher::set_slate(SlateState state, bool is_due) {
   is_slate_due_ = is_due;
 }
 
-void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, const Beacon* last) {
+void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, FrameNumber floor) {
+  next_.first_number = std::max(next_.first_number, floor);
   const Credentials& credentials = context_.links.credentials();
   key_ = credentials.signing_key();
   placement_.forget_from(next_.first_number);
@@ -137,32 +130,27 @@ void Publisher::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, cons
   opened_at_ = now;
   beacon_ = {.epoch = epoch,
              .time = context_.clock.to_feed(now),
-             .utc_offset = utc_offset(now),
              .oldest_frame = next_.first_number,
              .oldest_seq = kFirstCount,
              .next_frame = next_.first_number,
              .next_seq = kFirstCount,
-             .latency = to_millis16(latency()),
              .input = input_status(now).receiving ? InputState::kReceiving : InputState::kNoInput,
              .bits_per_second = kAssumedBps};
-  if (last != nullptr) {
-    beacon_.bits_per_second = last->bits_per_second;
-    beacon_.past_bps = last->past_bps;
-    beacon_.frames_per_second = last->frames_per_second;
-    beacon_.stamp_at_zero = last->stamp_at_zero;
-    beacon_.samples = last->samples;
-    beacon_.last_counts = last->last_counts;
-    beacon_.unlike = last->unlike;
-    beacon_.lacks_keyframes = last->lacks_keyframes;
-    beacon_.slate_until = std::min(last->slate_until, std::optional(newest_.capture));
+  if (context_.feed.has_epoch()) {
+    const Beacon& last = context_.feed.beacon();
+    beacon_.bits_per_second = last.bits_per_second;
+    beacon_.past_bps = last.past_bps;
+    beacon_.frames_per_second = last.frames_per_second;
+    beacon_.stamp_at_zero = last.stamp_at_zero;
+    beacon_.samples = last.samples;
+    beacon_.last_counts = last.last_counts;
+    beacon_.unlike = last.unlike;
+    beacon_.lacks_keyframes = last.lacks_keyframes;
+    beacon_.slate_until = std::min(last.slate_until, std::optional(newest_.capture));
   }
-  tell_of_slate(beacon_, slate_state_, context_.policy);
   if (is_up(slate_state_)) beacon_.slate_until = newest_.capture;
-  beacon_.loan = context_.clock.loan_to_sign();
   beacon_.note_newest(newest_);
-  beacon_.unseen_since = unseen_since_;
-  beacon_.numbers = numberer_.marker().news();
-  beacon_.landmark = landmark();
+  refresh_beacon(now);
   gate_.call_for_votes(now, beacon_);
 
   const EpochStart epoch_start{epoch,
@@ -413,34 +401,43 @@ void Publisher::close_frame(Intake::Piece& piece) {
   open_.reset();
 }
 
+void Publisher::refresh_beacon(LocalTime now) {
+  beacon_.utc_offset = utc_offset(now);
+  beacon_.loan = context_.clock.loan_to_sign();
+  beacon_.latency = to_millis16(latency());
+  beacon_.numbers = numberer_.marker().news();
+  beacon_.landmark = landmark();
+  beacon_.unseen_since = unseen_since_;
+  beacon_.slate = slate_state_;
+  // A source that has yet to obey `slate on` must not seem to know of a later `slate off`.
+  const bool obeys = slate_state_ != SlateState::kNoClip &&
+                     context_.policy.slate == (slate_state_ == SlateState::kHeld);
+  beacon_.slate_by.reset();
+  if (obeys) beacon_.slate_by = context_.policy.notices.binding(kNever);
+}
+
 void Publisher::sign_beacon(LocalTime now) {
   next_beacon_ = now + kBeaconEvery;
   const InputStatus input = input_status(now);
   beacon_.time = std::max(context_.clock.to_feed(now), beacon_.time + 1ns);
-  beacon_.utc_offset = utc_offset(now);
-  beacon_.loan = context_.clock.loan_to_sign();
+  // After a break that the operator has announced, the encoder need not be running.
+  if (context_.policy.off_air) unseen_since_.reset();
+  refresh_beacon(now);
   beacon_.next_frame = next_.first_number;
   beacon_.next_seq = stream().end_seq();
-  beacon_.numbers = numberer_.marker().news();
-  beacon_.landmark = landmark();
   if (beacon_.landmark && beacon_.landmark->numbers_hash)
     line_.note(intake_[next_.first_serial - 1].capture, *beacon_.landmark);
   if (counts_on_) beacon_.samples = placement_.samples();
-  beacon_.latency = to_millis16(latency());
   beacon_.age = to_millis16(input.budget_eaten + settings_.encoder_delay);
   beacon_.input = input.receiving           ? InputState::kReceiving
                   : context_.policy.off_air ? InputState::kOffAir
                                             : InputState::kNoInput;
-  tell_of_slate(beacon_, slate_state_, context_.policy);
   if (input.receiving) {
     beacon_.last_counts.clear();
   } else if (counts_on_ && beacon_.last_counts.empty()) {
     beacon_.last_counts = framer_.counters().some();
   }
   beacon_.lacks_pictures = input.lacks_pictures();
-  // After a break that the operator has announced, the encoder need not be running.
-  if (context_.policy.off_air) unseen_since_.reset();
-  beacon_.unseen_since = unseen_since_;
   if (!has_departed_ && now > departure_told_at_ + latency()) beacon_.departure.reset();
   // The numbers of lost pictures go with the frame after them, which tells edges their cause.
   const bool has_next =

@@ -33,14 +33,10 @@ class Publisher {
   void wait_at(const Reached& reached);
   /// `epoch` is the one in which the frame will be signed.
   void go_on(const Start& start, Epoch epoch);
-  /// The next frame gets at least this number. An epoch must be opened next.
-  void renumber_from(FrameNumber first) {
-    next_.first_number = std::max(next_.first_number, first);
-  }
   /// For a clock that was ahead: times need only rise from `capture`. An epoch must be opened next.
   void retime_from(FeedTime capture) { newest_.capture = capture; }
-  /// Goes on from where the last one of ours has got to. `last`: the last beacon of any epoch.
-  void open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, const Beacon* last);
+  /// The epoch goes on from where our last has got to, but with no number below `floor`.
+  void open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, FrameNumber floor);
   /// The next frame is the intake's `serial`, and those before it get no numbers. None may be open.
   void go_on_at(Intake::Serial serial) {
     next_.first_serial = serial;
@@ -112,6 +108,8 @@ class Publisher {
   void move_line(LocalTime now, const Intake::Piece& piece);
   void open_frame(LocalTime now, const Intake::Piece& piece);
   void close_frame(Intake::Piece& piece);
+  /// Sets what an epoch's first beacon and all later ones take from the present.
+  void refresh_beacon(LocalTime now);
   void sign_beacon(LocalTime now);
 
   const SourceSettings& settings_;

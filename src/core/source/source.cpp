@@ -10,8 +10,6 @@ namespace {
 
 /// A source whose own input has lost something more lately is no better than the leader.
 constexpr Duration kCleanFor = 1s;
-/// An input that has lost something is likely to do so again.
-constexpr Duration kLossyFor = 10s;
 /// Allows for the error of two clocks.
 constexpr Duration kMostAhead = 200ms;
 /// A source that has just started does not yet smooth its capture times as the leader does, so its
@@ -742,9 +740,8 @@ void Source::publish_frames(LocalTime now) {
 }
 
 void Source::move_just_above(LocalTime now, std::string_view reason, Severity severity) {
-  const SignedEpoch& own = context_.feed.signed_epoch();
-  open_epoch(now, context_.feed.unused_epoch_above(own.epoch(), context_.random), own.timeline(),
-             reason, severity);
+  const Epoch epoch = context_.feed.unused_epoch_above(epoch_start().epoch, context_.random);
+  open_epoch(now, epoch, epoch_start().timeline, reason, severity);
 }
 
 Epoch Source::next_epoch() {
@@ -753,14 +750,12 @@ Epoch Source::next_epoch() {
 
 void Source::open_epoch(LocalTime now, Epoch epoch, TimelineId timeline, std::string_view reason,
                         Severity severity) {
-  publisher_.renumber_from(number_floor_);
+  if (!context_.feed.has_epoch()) severity = Severity::kInfo;
+  publisher_.open_epoch(now, epoch, timeline, number_floor_);
   const FrameNumber first = publisher_.next().first_number;
-  const std::optional<Beacon> rates =
-      context_.feed.has_epoch() ? std::optional(context_.feed.beacon()) : std::nullopt;
-  publisher_.open_epoch(now, epoch, timeline, rates ? &*rates : nullptr);
   leading().must_move_above = false;
   changed_epoch_ = true;
-  context_.events.report({rates ? severity : Severity::kInfo,
+  context_.events.report({severity,
                           "epoch",
                           fmt::format("leading from frame {}: {}", first, reason),
                           {{"epoch", epoch}, {"first", first}}});

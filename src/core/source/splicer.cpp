@@ -15,8 +15,6 @@ constexpr Duration kPausePeriod = 250ms;
 constexpr Duration kShortestSilence = 20ms;
 /// Longer than from one picture to the next.
 constexpr Duration kLongestUnvouched = 50ms;
-/// An input that has lost something is likely to do so again.
-constexpr Duration kLossyFor = 10s;
 /// After the wait for a loan, for a picture from which it is safe to go on.
 constexpr Duration kLongestWaitForAnchor = 300ms;
 /// A sender that has filled so many has filled the ones that were lost.
@@ -441,7 +439,7 @@ void Splicer::flush(LocalTime now) {
 
 std::vector<Fingerprint> Splicer::landmarks() const {
   std::vector<Fingerprint> found;
-  for (Serial back = 1; back <= passed_.end() - passed_.begin(); ++back) {
+  for (Serial back = 1; back <= passed_.size(); ++back) {
     found.push_back(passed_[passed_.end() - back].trail);
     back = (2 * back) + 6;
   }

@@ -19,6 +19,9 @@
 
 namespace lockstep {
 
+/// An input that has lost something is likely to do so again for so long.
+inline constexpr Duration kLossyFor = 10s;
+
 class Splicer final : public InputSink {
  public:
   explicit Splicer(InputSink& output) : output_(output) {}
