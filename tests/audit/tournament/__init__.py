@@ -1,0 +1,1 @@
+"""The audit of a whole tournament: many feeds, with languages, cues, takers and their bills."""
