@@ -16,12 +16,11 @@ from urllib.parse import urljoin
 from tests.rig.internet.ports import VIEWER_PORT
 from tests.rig.internet.recorded.recorder import TOKEN
 from tests.rig.namespaces import inside
-from tests.rig.sockets import SO_RCVBUFFORCE
+from tests.rig.sockets import SO_RCVBUFFORCE, stamp_arrivals
 from tests.rig.threads import in_background
 
 from .stream import Cutter, Frame, others_in
 
-_SO_TIMESTAMPNS = 35
 _SILENCE_S = 1
 _LISTED = re.compile(r'^#EXT-X-PART:(?!.*GAP=YES).*URI="([^"]+)"|(?<!GAP\n)^#EXTINF:.*\n(\S+)', re.M)
 
@@ -62,7 +61,7 @@ class Receivers:
         for port, (kind, feed) in self._ports.items():
             sink = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
             sink.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 32 << 20)
-            sink.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
+            stamp_arrivals(sink)
             sink.bind(("127.0.0.1", port))
             sink.setblocking(False)
             sinks[sink] = self._cutter(kind, feed), 12 * (kind == "rtp")

@@ -42,7 +42,7 @@ class Record:
         self.zero, self.plan, self.takers = whole["zero"], whole["plan"], whole["takers"]
         self.events: list[Event] = whole["events"]
         self.peak_mb: dict[str, float] = whole["peak_mb"]
-        self.carried_late: float = whole.get("carried_late", 0)
+        self.carried_late: float = whole["carried_late"]
         self.feeds, self.edges = list(self.plan["feeds"]), list(self.plan["edges"])
         self.damaged: str = self.of_kind("begin")[0]["damaged"]
         self.begins, self.ends = self.of_kind("end")[0]["span"]

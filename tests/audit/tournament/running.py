@@ -66,6 +66,10 @@ class RunningSet(Cluster):
             self._ports[hub][port] = name, feed
             self._callers.append((hub, f"streamid={name}/{feed}&passphrase={table['passphrase']}", port))
 
+    def pass_only_tcp(self, edge: str) -> None:
+        self._filter(edge, 'oifname != "lo" meta l4proto udp drop')
+        self.note("tcp", nodes=[edge])
+
     # Starting and ending
 
     def install(self, node: str, program: str) -> None:
@@ -100,7 +104,7 @@ class RunningSet(Cluster):
             call = f"srt://127.0.0.1:9000?{options}&conntimeo=500"
             words = ["srt-live-transmit", "-q", "-ll:fatal", "-a:yes", call, f"udp://127.0.0.1:{port}"]
             self.world.start_helper(["setpriv", "--pdeathsig=KILL", *self.world.enter(hub), *words])
-        # Sources that meet with other nodes already calling decide otherwise than those that meet alone.
+        # The standby comes last, as it does when hosts are started by hand.
         for node in [*self.sources[:1], *self.relays, *self.edges, *self.sources[1:]]:
             time.sleep(2 * (node in self.sources[1:]))
             self.install(node, self.program)
@@ -210,13 +214,13 @@ class RunningSet(Cluster):
                     self.throttle(node, rate)
                 time.sleep(wait)
 
-    def filter(self, host: str, rule: str) -> None:
+    def _filter(self, host: str, rule: str) -> None:
         """Replaces what the host's firewall does to the packets that it sends."""
         rules = f"flush ruleset\ntable ip audit {{ chain out {{ type filter hook output priority 0; {rule}\n}}\n}}\n"
         subprocess.run([*self.world.enter(host), "nft", "-f", "-"], input=rules, text=True, check=True)
 
     def lose_answers(self, hub: str, seconds: float) -> None:
         with self.during("answers", hub):
-            self.filter(hub, "udp dport 9000 drop")
+            self._filter(hub, "udp dport 9000 drop")
             time.sleep(seconds)
-            self.filter(hub, "")
+            self._filter(hub, "")

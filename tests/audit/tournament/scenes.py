@@ -53,6 +53,8 @@ def _cast(run: RunningSet) -> list[str]:
     run.add_decoders("shop", feeds[:1])
     run.add_viewers("oslo-2", feeds[:2])
     run.add_viewers("hub1", feeds[:2])
+    run.add_viewers("hub2", feeds[1:2])
+    run.plan["edges"]["hub2"]["viewers"]["audio"] = ["eng", "fra"]
     for hub in ("hub1", "hub2"):
         run.add_decoders(hub, feeds[:2])
     run.add_taker("tv-both", ["hub1", "hub2"], "f0", ["eng", "spa"])
@@ -60,7 +62,7 @@ def _cast(run: RunningSet) -> list[str]:
     run.add_taker("tv-spa", ["hub2"], "f1", ["spa"])
     for relay in run.relays:
         run.plan["relays"][relay]["tcp_listen"] = ":443"
-    run.filter("shop", 'oifname != "lo" meta l4proto udp drop')
+    run.pass_only_tcp("shop")
     for node in run.nodes:
         role = "sources" if node in run.sources else "relays" if node in run.relays else "edges"
         run.plan[role][node]["threads"] = 4
@@ -166,10 +168,10 @@ def pile_up(out: Path, feeds: int, mbps: float) -> None:
     _tournament(out, feeds, mbps, 3)
 
 
-def _small_set(out: Path, feeds: int, mbps: float, own_encoders: bool = False) -> RunningSet:
+def _small_set(out: Path, feeds: int, mbps: float, has_relays: bool = True, **more: bool) -> RunningSet:
     edges = {"oslo-1": "eu", "oslo-2": "eu", "ny": "na"}
-    relays = {"r1": "na", "r2": "eu"}
-    return RunningSet(out, SOURCES, relays, edges, _feeds(feeds, mbps), own_encoders=own_encoders)
+    relays = {"r1": "na", "r2": "eu"} if has_relays else {}
+    return RunningSet(out, SOURCES, relays, edges, _feeds(feeds, mbps), **more)
 
 
 def upgrade(out: Path, feeds: int, mbps: float) -> None:
@@ -220,8 +222,11 @@ def damaged(out: Path, feeds: int, mbps: float) -> None:
 
 
 def first_split(out: Path, feeds: int, mbps: float) -> None:
-    """Each source has its own encoders. The set splits before any edge has taken a feed but the first."""
-    with _small_set(out, feeds, mbps, own_encoders=True) as run:
+    """Each source has its own encoders. The set splits before any edge has taken a feed but the first.
+
+    An odd seed leaves the relays out, so that no node at all has had the other feeds.
+    """
+    with _small_set(out, feeds, mbps, case.SEED % 2 == 0, own_encoders=True) as run:
         names = list(run.feeds)
         for edge in run.edges:
             run.add_decoders(edge, names, rtp=names[:2])
@@ -232,7 +237,7 @@ def first_split(out: Path, feeds: int, mbps: float) -> None:
         for feed, site in itertools.product(names[2:4], ("oslo", "ny")):
             run.ask("s1", "grant", KEY, "@s1", "--from", run.when(18), feed, site, begins=18)
         run.wait_until(13)
-        run.cut_off([random.Random(case.SEED).choice(run.sources), "r1", "ny"], 15)
+        run.cut_off([random.Random(case.SEED).choice(run.sources), *run.relays[:1], "ny"], 15)
         time.sleep(8)
         _close(run, ["oslo", "ny"])
 

@@ -4,7 +4,7 @@ from ...checks.verdict import Verdict
 from ..record import Record
 from .bills import check_report, check_statements
 from .frames import check_content, check_rtp, check_times
-from .hls import check_cues, check_files, check_playlists
+from .hls import check_cues, check_cues_stay, check_files, check_playlists
 from .operation import check_decisions, check_processes
 from .rights import check_delivery, check_rights
 
@@ -18,6 +18,7 @@ def judge(record: Record) -> Verdict:
         check_files,
         check_playlists,
         check_cues,
+        check_cues_stay,
         check_rights,
         check_delivery,
         check_report,

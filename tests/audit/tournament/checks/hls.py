@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from datetime import datetime
 
 from ...checks.verdict import Verdict
-from ..record import Record
+from ..record import Record, is_within
 from ..stream import FPS, LANGUAGES, SOUND_PIDS, Frame
 from .frames import fault_in, is_unjudged
 
@@ -20,20 +20,26 @@ def _segments(record: Record, edge: str, feed: str) -> dict[str, list[Frame]]:
     return {name: [Frame(*one) for one in frames if one[1] >= 0] for _, name, _, frames in files}
 
 
+def _languages(record: Record, edge: str) -> tuple[str, ...]:
+    return tuple(record.plan["edges"][edge]["viewers"].get("audio", LANGUAGES))
+
+
 def check_files(record: Record, verdict: Verdict) -> None:
-    contents: dict[tuple[str, str], dict[int, float]] = defaultdict(dict)
+    contents: dict[tuple[str, str, tuple[str, ...]], dict[int, float]] = defaultdict(dict)
     count = sounds = 0
     for (edge, kind, feed), files in record.fetched.items():
-        segments = _segments(record, edge, feed)
+        segments, chosen = _segments(record, edge, feed), _languages(record, edge)
         for at, name, crc, inside in files if kind != "playlist" else ():
-            contents[feed, name][crc], count = at, count + 1
+            contents[feed, name, chosen][crc], count = at, count + 1
             where = f"{edge}/{feed}/{name}"
             if is_unjudged(record, feed, at) or is_unjudged(record, feed, at - 12):
                 continue
             if kind == "media":
                 frames = [Frame(*one) for one in inside]
                 numbers = [frame.number for frame in frames if frame.number >= 0]
-                faults = [fault for frame in frames if (fault := fault_in(record, feed, frame, LANGUAGES))]
+                faults = [fault for frame in frames if (fault := fault_in(record, feed, frame, chosen))]
+                if foreign := {one[2] for frame in frames for one in frame.others} & set(LANGUAGES) - set(chosen):
+                    verdict.breach("languages", where, at, f"it has {foreign}")
                 if faults or (numbers and numbers != list(range(numbers[0], numbers[-1] + 1))):
                     verdict.breach("hls content", where, at, f"{faults[:2] or numbers} {record.around(at)}")
                 continue
@@ -44,7 +50,7 @@ def check_files(record: Record, verdict: Verdict) -> None:
             if {one[2] for one in got} - {language} or (segment in segments and got != wanted):
                 found = sorted({one[2] for one in got})
                 verdict.breach("hls languages", where, at, f"{len(got)} packets of {found}, for {len(wanted)}")
-    for (feed, name), by_crc in contents.items():
+    for (feed, name, _), by_crc in contents.items():
         if len(by_crc) > 1:
             at = min(by_crc.values())
             verdict.breach("hls names", f"{feed}/{name}", at, f"it has two contents {record.around(at)}")
@@ -63,12 +69,27 @@ def check_playlists(record: Record, verdict: Verdict) -> None:
             verdict.breach("hls playlist", f"{edge}/{feed}/{path}", at, repr(odd[0]))
         declared = re.findall(r'TYPE=AUDIO.*LANGUAGE="(\w+)"', text)
         is_judged = path == "main.m3u8" and "AUDIO" in text and feed != record.damaged
-        if is_judged and (len(declared) != len(LANGUAGES) or "CC1" not in text):
+        if is_judged and (tuple(declared) != _languages(record, edge) or "CC1" not in text):
             verdict.breach("hls languages", f"{edge}/{feed}", at, f"it declares {declared}, or no captions")
 
 
 def _attributes(tag: str) -> dict[str, str]:
     return {name: value.strip('"') for name, value in re.findall(r'([A-Z0-9-]+)=("[^"]*"|[^,]*)', tag)}
+
+
+def check_cues_stay(record: Record, verdict: Verdict) -> None:
+    """A tag stays until its time has left the playlist, unless that starts afresh."""
+    last: dict[tuple[str, str, str], str] = {}
+    for edge, feed, at, path, text in _playlists(record):
+        before, last[edge, feed, path] = last.get((edge, feed, path), ""), text
+        first = re.search("#EXT-X-PROGRAM-DATE-TIME:(.*)", text)
+        if not first or first[0] not in before or is_within(at, record.troubles(edge, 0, 8)) or feed == record.damaged:
+            continue
+        for tag in (tag for tag in re.findall("#EXT-X-DATERANGE:(.*)", before) if tag not in text):
+            its = _attributes(tag)
+            ends_s = datetime.fromisoformat(its["START-DATE"]).timestamp() + float(its.get("PLANNED-DURATION", 0))
+            if ends_s > datetime.fromisoformat(first[1]).timestamp() + _MOST_DATE_ERROR_S:
+                verdict.breach("cues", f"{edge}/{feed}/{path}", at, f"{its['ID']} has gone before its time")
 
 
 def check_cues(record: Record, verdict: Verdict) -> None:

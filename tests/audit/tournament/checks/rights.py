@@ -57,6 +57,7 @@ def _excuses(record: Record, edge: str, feed: str) -> list[Span]:
 
 
 def check_delivery(record: Record, verdict: Verdict) -> None:
+    """No share of frames is promised over TCP, so such a site has a figure of its own."""
     owed = missed = in_stalls = 0
     for edge, table in record.plan["edges"].items():
         for feed in table["takes"]:
@@ -66,6 +67,9 @@ def check_delivery(record: Record, verdict: Verdict) -> None:
             due = {n: at for n, at in due.items() if record.begins < at < record.ends and is_within(at, surely)}
             numbers = [number for number, at in due.items() if not is_within(at, excuses)]
             lacking = [number for number in numbers if number not in got]
+            if any(edge in event["nodes"] for event in record.of_kind("tcp")):
+                verdict.figures[f"missed over TCP, of {feed}"] = f"{len(lacking)} of {len(numbers)}"
+                continue
             owed, missed = owed + len(numbers), missed + len(lacking)
             gaps = [line for line in record.logs[edge] if line["event"] == "gap" and line.get("feed") == feed]
             for _, pairs in itertools.groupby(enumerate(lacking), lambda pair: pair[1] - pair[0]):
