@@ -83,8 +83,10 @@ Catalog::Version Cataloguer::store(ByteView part) {
 void Cataloguer::add_part(const Packager::WholePart& part) {
   listed_ += std::chrono::duration_cast<Duration>(kUsualPartLength);
   Catalog::Versions versions{{"", store(part.bytes)}};
-  for (const SoundTrack& track : describer_.sound_tracks() | std::views::drop(1))
-    versions[track.name] = store(sound_alone(part.bytes, track));
+  const std::vector<SoundTrack>& tracks = describer_.sound_tracks();
+  cutters_.resize(tracks.size());
+  for (size_t index = 1; index < tracks.size(); ++index)
+    versions[tracks[index].name] = store(cutters_[index].cut(part.bytes, tracks[index]));
   size_t bytes = 0;
   for (const auto& [sound, version] : versions) bytes += version.body.bytes.size();
   media_[part.name] = {std::make_shared<const Catalog::Versions>(std::move(versions)), bytes,

@@ -97,6 +97,8 @@ class Cataloguer {
 
   Packager packager_;
   Describer describer_;
+  /// One for each of its sound tracks.
+  std::vector<SoundCutter> cutters_;
   bool has_playlist_ = false;
   std::optional<FeedTime> first_ready_;
   /// On a line that keeps failing the playlist never gets long, and viewers must not wait for that.

@@ -181,13 +181,34 @@ TEST(SoundTracks, EachHasANameAndPartsOfItsOwn) {
 
   Bytes part = frame.bytes;
   for (int count = 0; count < 10; ++count) Writer(part).raw(feed.next().bytes);
-  const Bytes alone = sound_alone(part, tracks[1]);
+  const Bytes alone = SoundCutter().cut(part, tracks[1]);
   ts::Tables tables;
   ts::for_each_packet(alone, [&](const ts::Packet& packet) { tables.add(packet); });
   ASSERT_EQ(tables.programs().size(), 1);
   EXPECT_THAT(tables.programs()[0].streams, ElementsAre(ts::Stream{0x102, 0x0f}));
   EXPECT_THAT(std::string(text_of(alone)), HasSubstr("<1 15 fre>"));
   EXPECT_THAT(std::string(text_of(alone)), Not(HasSubstr("spa>")));
+}
+
+TEST(SoundTracks, NoneHasAnotherLanguageThatTakesItsPidInsideASegment) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    TestMultiplex feed(seed);
+    Describer describer;
+    SoundCutter cutter;
+    Random random(seed);
+    std::string heard;
+    for (int count = 0; count < 10 * TestMultiplex::kGroup; ++count) {
+      std::vector<TestMultiplex::Track>& tracks = feed.services[0].tracks;
+      if (random.chance(0.05)) std::swap(tracks[2].pid, tracks[3].pid);
+      const Frame frame = feed.next();
+      describer.add(frame);
+      // The packager puts a keyframe's opening in front of its segment.
+      for (const Bytes& part : {frame.opening, frame.bytes})
+        heard += text_of(cutter.cut(part, describer.sound_tracks().at(1)));
+    }
+    EXPECT_THAT(heard, HasSubstr("fre>")) << seed;
+    EXPECT_THAT(heard, Not(HasSubstr("spa>"))) << seed;
+  }
 }
 
 }  // namespace

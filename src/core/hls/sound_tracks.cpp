@@ -14,6 +14,20 @@ namespace {
 constexpr size_t kMostTracks = 16;
 constexpr size_t kRoomInPacket = ts::kPacketBytes - 5;
 
+/// Whether the PMT in `packet` names another language for the track's PID.
+bool gives_pid_away(const ts::Packet& packet, const SoundTrack& track) {
+  for (const Bytes& section : ts::SectionReader().add(packet)) {
+    const ts::ProgramMap map = ts::ProgramMap::of(section).value_or(ts::ProgramMap{});
+    const auto entry = std::ranges::find(map.entries, track.pid, &ts::ProgramMap::Entry::pid);
+    if (entry == map.entries.end()) continue;
+    // A PMT that was cut down to one packet may name no language.
+    const std::vector<std::string> languages = languages_of(*entry);
+    if (!languages.empty() && languages.front() != "und" && languages.front() != track.language)
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<ts::Stream> usual_sound_of(const ts::Program& program) {
@@ -52,14 +66,15 @@ std::vector<SoundTrack> sound_tracks_of(const ts::Tables& tables) {
   return tracks;
 }
 
-Bytes sound_alone(ByteView part, const SoundTrack& track) {
+Bytes SoundCutter::cut(ByteView part, const SoundTrack& track) {
   Bytes out;
   ts::for_each_packet(part, [&](const ts::Packet& packet) {
     const ts::Pid pid = packet.pid();
     if ((pid == ts::kPatPid || pid == track.pmt_pid) && packet.has_payload()) {
+      if (pid == track.pmt_pid) has_lost_pid_ = gives_pid_away(packet, track);
       unsigned counter = packet.counter();
       ts::append_section(out, pid, counter, pid == ts::kPatPid ? track.pat : track.pmt);
-    } else if (pid == track.pid) {
+    } else if (pid == track.pid && !has_lost_pid_) {
       Writer(out).raw(packet.bytes());
     } else if (pid == track.pcr_pid && packet.pcr()) {
       append_clock_of(packet, out);

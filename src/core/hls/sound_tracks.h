@@ -28,7 +28,15 @@ std::optional<ts::Stream> usual_sound_of(const ts::Program& program);
 /// That one, and then the others of its codec. Empty if there is no other.
 std::vector<SoundTrack> sound_tracks_of(const ts::Tables& tables);
 
-/// `part` has one whole table in each packet of a table's PID (player_tables.h).
-Bytes sound_alone(ByteView part, const SoundTrack& track);
+/// Cuts one track from each part in turn. A segment's tracks are those of its opening, so one whose
+/// PID a later PMT gives to another language is silent until the next segment.
+class SoundCutter {
+ public:
+  /// `part` has one whole table in each packet of a table's PID (player_tables.h).
+  Bytes cut(ByteView part, const SoundTrack& track);
+
+ private:
+  bool has_lost_pid_ = false;
+};
 
 }  // namespace lockstep
