@@ -77,7 +77,7 @@ That check also tried wrong ids and passphrases, a change of languages and of pa
 ## Sixty takers
 
 `statements-through-a-hubs-death` passes in a lane. On the true clock, on an overloaded machine, a hub woke late for ten frames. The receivers got them, and the statements had them as missed and ours.
-A taker's record takes the edge's gaps as its own, and never learns that its output sent such a frame. That is a known issue.
+A taker's record takes the edge's gaps as its own, and never learns that its output sent such a frame. That was a known issue, and is [mended](statements.md#late-frames).
 
 ## Left as it is
 

@@ -50,6 +50,54 @@ A cure must tell a silent receiver from one that is heard but gets nothing, and 
 With only the way back cut, an SRT receiver again got 125 frames more than were played, 611 against 486. In the same run its hub was stopped for 6.5 s. A steady receiver got 702 frames against 701 played, and the statement had one frame as `not confirmed`.
 It got none of the 164 that the hub woke too late for. After [a short stall](one-srt-port.md#sixty-takers), receivers do get such frames.
 
+## Lost answers
+
+The section above is history: the report now says unknown, and a statement only copies it. The statement's own rule (6 s by SRT, all by RIST) went, since it guessed from an output's name what the sender can say exactly.
+
+The rule is in `Confirmations`. A frame that left for a receiver and was not answered for is unknown. It is missed only if it went to nobody, or a hang-up took it back.
+A connection that ends within 0.6 s of an answer was hung up, and any other has timed out. A RIST caller sends even when nobody answers, so all of that time is unknown.
+
+`deaf-receiver-counts-as-played`, on real processes, with 15 s of trouble in a span of 690 frames. One run each:
+
+| what is cut | the decoder lacked | missed before | missed now | unknown now |
+| --- | --- | --- | --- | --- |
+| answers of an SRT receiver | 300 | 449 | 297 | 157 |
+| answers to a RIST listener | 301 | 455 | 301 | 157 |
+| answers to a RIST caller | 0 | 455 | 0 | 458 |
+| both ways, RIST listener | 452 | not run | 301 | 157 |
+| the way there, RIST listener | 450 | not run | 0 | 455 |
+| large packets, SRT | 446 | not run | 0 | 447 |
+
+The last two rows are the price. A receiver that is heard but confirms nothing probably gets nothing, but libsrt does not say whether it hears one, and a RIST echo can be lost on its way back. A third state for it was not built. The wall still calls such a site dark.
+
+Both cases expected a figure that no sender can know. They now ask that no frame is played that the decoder lacks, that none is missed that it got, and that played, missed and unknown add up, each to within 3 frames. They had allowed 60 and 15.
+
+The stricter check showed a second wrong answer. The first answer after a silence counted for all frames that the buffer could still repair, but librist asked for none of them: 261 were played, and the decoder had 240.
+So an answer that ends a silence of over the buffer's length now speaks for no frame. A pause in sending begins the count anew, or one unanswered frame before a stall would put all the late frames after it in doubt.
+
+Left: an answer is taken to speak for all that has left by then. On a far path, the frames that are in flight when both ways are cut count as played. Counting back by the round trip was not tried.
+
+## Late frames
+
+An SRT or RIST output sends a frame that playout releases late, and its receiver plays it on time. The output's row said so. The site's row went by playout's gap.
+
+| option | why not |
+| --- | --- |
+| Send no late frame | The record would be true, but a stall of 40 ms would spoil a picture that SRT can save, against the promise `late waking` |
+| Lay the outputs' rows over the site's in the account | The wall and the metrics do not read outputs' entries. And a gap is stored at once while a played run takes 10 s, so a hub that is killed would leave the false gap alone |
+| **Let a late frame wait for the outputs' word, like any other** | Chosen. If no output takes it, it has the cause that playout gave, so the blame is the same |
+
+This holds where none of the site's outputs is timed by its write. A decoder on UDP does lack the frame, and its row gets that from the edge's gap. The edge's log and the hub's own row still show the stall.
+
+`hubs-stall-billed-as-missed` stops a hub for 0.5 s and for 2 s, in a span of 350 frames:
+
+| SRT latency | before: got, played, missed | now |
+| --- | --- | --- |
+| 1 s | 325, 288, 62 | 325, 325, 25 |
+| 200 ms | 298, 288, 62 | 296, 296, 54 |
+
+`RandomOutputs` has both triggers: 300 more seeds with silences, and the site's missed frames in all 1,400.
+
 ## The signature
 
 | option | for | against |

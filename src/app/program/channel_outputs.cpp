@@ -309,7 +309,10 @@ std::string ChannelOutputs::feed() const {
 void ChannelOutputs::share_out_deliveries() {
   for (const OutputDeliveries& output : outputs_.take_deliveries()) {
     const auto share_of = [&](const std::string& feed) -> OutputDeliveries& {
-      const OutputDeliveries none{.output = output.output, .is_closing = true, .site = taker_};
+      const OutputDeliveries none{.output = output.output,
+                                  .is_closing = true,
+                                  .site = taker_,
+                                  .late_frame = output.late_frame};
       return unread_[feed].by_output.try_emplace(output.output, none).first->second;
     };
     for (const FrameFate& fate : output.frames) {

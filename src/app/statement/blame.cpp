@@ -20,8 +20,6 @@ constexpr Duration kLongestSeamOfSources = 2s;
 /// A receiver that is away for longer after we have ended its connection has a fault of its own
 /// too.
 constexpr Duration kTimeToCallAgain = 10s;
-/// SRT goes on sending to a silent receiver for 5 s.
-constexpr Duration kLongestUnanswered = 6s;
 /// A host that is killed takes its last entries with it, and others may be on their way.
 constexpr Duration kLongestUntold = 30s;
 
@@ -126,13 +124,7 @@ class Judge {
  public:
   Judge(const SiteReport& site, const Airtime::Times& feed)
       : feed_(feed), outages_(outages_of(site.account)) {
-    for (const HostReport& host : site.hosts) {
-      hosts_.emplace_back(host, feed);
-      for (const std::string& output : std::views::keys(host.outputs)) {
-        has_srt_ |= output.starts_with("srt://");
-        has_rist_ |= output.starts_with("rist://");
-      }
-    }
+    for (const HostReport& host : site.hosts) hosts_.emplace_back(host, feed);
   }
 
   [[nodiscard]] Verdict of_gap(const Run& gap) const {
@@ -157,15 +149,6 @@ class Judge {
               "The host had the feed. The record does not show whether the receiver was away, the "
               "output failed, or the selected program was absent."};
     return {kUnknown, "Nothing shows on which side the way to your site failed."};
-  }
-
-  /// The start of a gap that no output took, as far as it may be only the receiver's answers that
-  /// were lost. A RIST output never stops sending.
-  [[nodiscard]] Span unconfirmed_in(const Span& gap) const {
-    if (has_rist_) return gap;
-    const UtcTime until =
-        has_srt_ ? outage_around(outages_, gap).from + kLongestUnanswered : gap.from;
-    return {gap.from, std::clamp(until, gap.from, gap.to)};
   }
 
   [[nodiscard]] Spans with_all_hubs_down() const {
@@ -204,8 +187,6 @@ class Judge {
   const Airtime::Times& feed_;
   Spans outages_;
   std::vector<HostEvidence> hosts_;
-  bool has_srt_ = false;
-  bool has_rist_ = false;
 };
 
 }  // namespace
@@ -263,16 +244,7 @@ std::vector<BlamedGap> blame_gaps(const SiteReport& site, const Airtime::Times& 
   std::vector<BlamedGap> gaps;
   for (const Run& gap : site.account.gaps) {
     const auto [blame, evidence] = judge.of_gap(gap);
-    const bool is_unexplained = blame == kUnknown && gap.cause == kNoOutputTookIt;
-    const Span doubt = is_unexplained ? judge.unconfirmed_in(gap.span) : Span{};
-    if (doubt.length() == 0s) {
-      gaps.push_back({gap.span, gap.frames, gap.cause, blame, evidence});
-      continue;
-    }
-    gaps.push_back({doubt, std::nullopt, std::string(kNotConfirmed), kUnknown,
-                    "No receiver answered for these frames, but one may have had them."});
-    if (const Span rest{doubt.to, gap.span.to}; rest.length() > 0s)
-      gaps.push_back({rest, cut(gap, rest).frames, gap.cause, blame, evidence});
+    gaps.push_back({gap.span, gap.frames, gap.cause, blame, evidence});
   }
   const auto add_times = [&gaps](const Spans& time, const char* cause, const Verdict& verdict) {
     for (const Span& span : time)

@@ -51,9 +51,6 @@ class Airtime {
   bool has_two_dates_ = false;
 };
 
-/// The cause of a time that the report has as missed, and a statement as unknown.
-inline constexpr std::string_view kNotConfirmed = "not confirmed";
-
 struct BlamedGap {
   Span span;
   /// Nothing for a time in which the record does not show whether frames were missed.

@@ -37,19 +37,6 @@ Json by_fault(std::span<const BlamedGap> gaps) {
   return all;
 }
 
-void move_unconfirmed(Json& row, std::span<const BlamedGap> gaps) {
-  double seconds = 0;
-  std::uint64_t missed = 0;
-  for (const BlamedGap& gap : gaps) {
-    missed += gap.frames.value_or(0);
-    if (gap.cause == kNotConfirmed) seconds += to_seconds(gap.span.length());
-  }
-  if (seconds == 0) return;
-  row["frames_missed"] = missed;
-  row["missed_seconds"] = rounded(std::max(row["missed_seconds"].get<double>() - seconds, 0.0));
-  row["unknown_seconds"] = rounded(row["unknown_seconds"].get<double>() + seconds);
-}
-
 /// `reported` is the site's row of the report.
 Json feed_json(const Json& reported, std::span<const BlamedGap> gaps, bool is_final) {
   Json row{
@@ -60,7 +47,6 @@ Json feed_json(const Json& reported, std::span<const BlamedGap> gaps, bool is_fi
   for (const char* name : {"not_owed_seconds", "played_means"}) {
     if (reported.contains(name)) row[name] = reported.at(name);
   }
-  move_unconfirmed(row, gaps);
   row["by_fault"] = by_fault(gaps);
   row["gaps"] = Json::array();
   std::ranges::transform(gaps, std::back_inserter(row["gaps"]), gap_json);

@@ -1,7 +1,7 @@
 #pragma once
 
 // One site's reports, with a word on whose fault each gap was and a total. Its figures are those of
-// `lockstep report`, but for what is kNotConfirmed, and it names no other site.
+// `lockstep report`, and it names no other site.
 
 #include "app/record/as_run_text.h"
 #include "app/record/json.h"

@@ -34,13 +34,12 @@ HostReport hub(const std::string& name, const Runs& gaps, const Runs& of_output 
   return {name, {.gaps = gaps}, {{"srt://:9000", {.gaps = of_output.empty() ? gaps : of_output}}}};
 }
 
-/// The site lacks what its first host lacks. A gap that is split counts once.
+/// The site lacks what its first host lacks.
 std::vector<Blame> blames(const std::vector<HostReport>& hosts,
                           const Airtime::Times& feed = kAllOnAir) {
   std::vector<Blame> all;
   for (const BlamedGap& one : blame_gaps({.account = hosts[0].account, .hosts = hosts}, feed))
-    if (one.cause != kNotConfirmed || one.span.to == hosts[0].account.gaps.back().span.to)
-      all.push_back(one.blame);
+    all.push_back(one.blame);
   return all;
 }
 
@@ -166,18 +165,20 @@ TEST(Statement, AddsUpItsMatchesUnlessTheyShareTime) {
   EXPECT_THAT(statement_page(statement_json({.site = "oslo"}, reports, {})), HasSubstr("no total"));
 }
 
-TEST(Statement, WhatASilentReceiverMayHaveHadIsNotMissed) {
-  for (const auto& [output, missed] :
-       {std::pair("udp://a:1", 250), {"srt://:9", 100}, {"rist://a:2", 0}}) {
-    const Account account{
-        .frames_missed = 250, .owed = 10s, .missed = 10s, .gaps = {gap(10s, 20s, kNoOutputTookIt)}};
-    const Report report{
-        .sites = {{"world", "tv2", account, {{"tv2@a", account, {{output, account}}}}}}};
-    const Json total = statement_json({.site = "tv2"}, {report}, {})["total"];
-    EXPECT_EQ(total["frames_missed"], missed);
-    EXPECT_EQ(total["missed_seconds"], missed / 25);
-    EXPECT_EQ(total["unknown_seconds"], 10 - (missed / 25));
-  }
+TEST(Statement, HasTheReportsFiguresAndBlamesNobodyForUnknownTime) {
+  const Account account{.frames_missed = 100,
+                        .owed = 10s,
+                        .missed = 4s,
+                        .unknown = 6s,
+                        .gaps = {gap(16s, 20s, kNoOutputTookIt)},
+                        .unknown_spans = at(10s, 16s)};
+  const Report report{
+      .sites = {{"world", "tv2", account, {{"tv2@a", account, {{"srt://:9", account}}}}}}};
+  const Json total = statement_json({.site = "tv2"}, {report}, {})["total"];
+  EXPECT_EQ(total["frames_missed"], 100);
+  EXPECT_EQ(total["missed_seconds"], 4);
+  EXPECT_EQ(total["unknown_seconds"], 6);
+  EXPECT_EQ(json_text(total["by_fault"]["unknown"]), R"({"frames":100,"seconds":10.0})");
 }
 
 Credentials node(const std::string& name, Role role) {

@@ -153,11 +153,21 @@ void Takers::observe_frame(const Frame& frame) {
   edge_.observe_frame(frame);
   note_delivery(on_offer_, frame, true);
   for (const auto& [site, taker] : running_) {
-    const auto times = rights_.times.find(site);
-    if (times != rights_.times.end() &&
-        times->second.meets({frame.capture_utc, frame.capture_utc + 1ns}))
-      taker->observe_frame(frame);
+    if (has_right(site, frame)) taker->observe_frame(frame);
   }
+}
+
+void Takers::observe_late_frame(const Frame& frame) {
+  edge_.observe_late_frame(frame);
+  for (const auto& [site, taker] : running_) {
+    if (has_right(site, frame)) taker->telemetry().observe_late_frame(frame);
+  }
+}
+
+bool Takers::has_right(const std::string& site, const Frame& frame) const {
+  const auto times = rights_.times.find(site);
+  return times != rights_.times.end() &&
+         times->second.meets({frame.capture_utc, frame.capture_utc + 1ns});
 }
 
 void Takers::tick(LocalTime now) {

@@ -27,6 +27,7 @@ class Takers final : public NodeService {
   void handle_from_source(LocalTime now, ByteView message) override;
   void observe(const Event& event) override;
   void observe_frame(const Frame& frame) override;
+  void observe_late_frame(const Frame& frame) override;
   void tick(LocalTime now) override;
   void stop(LocalTime now, Farewell farewell);
   // As in Telemetry, for the edge and each taker.
@@ -41,6 +42,8 @@ class Takers final : public NodeService {
 
  private:
   class Taker;
+
+  [[nodiscard]] bool has_right(const std::string& site, const Frame& frame) const;
 
   Router& router_;
   Telemetry& edge_;

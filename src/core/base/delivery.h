@@ -57,6 +57,16 @@ struct LastMile {
   }
 };
 
+/// What an output does with a frame that playout releases after its window.
+enum class LateFrame : std::uint8_t {
+  /// A recording or a viewer takes it whenever it comes.
+  kIsKept,
+  /// A decoder on UDP, RTP or standard output shows a frame as it comes.
+  kIsLost,
+  /// An SRT or RIST receiver shows it by its stamp, so on time if its buffer is long enough.
+  kIsStamped,
+};
+
 /// The frames that one output has taken or dropped since it was last asked.
 struct OutputDeliveries {
   std::string output;
@@ -74,6 +84,7 @@ struct OutputDeliveries {
   bool has_other_feed = false;
   /// For a channel: from when until when it is to give out this feed, as far as it has heard.
   std::vector<std::pair<UtcTime, UtcTime>> turns;
+  LateFrame late_frame = LateFrame::kIsKept;
 };
 
 /// An output that nobody asks stops noting deliveries at this many.

@@ -2,6 +2,10 @@
 // counts as delivered only once a receiver is heard from after it left, while repair could still
 // bring it. An SRT receiver also throws away what it holds when the connection ends, so the frame
 // counts only once its time to be played has passed on a live connection.
+//
+// A cut of the way there looks just like a cut of the way back. So a frame that left for a receiver
+// and was not answered for is unknown. It is missed only if it went to nobody, or a hang-up took it
+// back (journal/statements.md#lost-answers).
 #pragma once
 
 #include <deque>
@@ -32,20 +36,27 @@ class Confirmations {
   [[nodiscard]] std::optional<FrameNumber> newest_answered() const { return newest_answered_; }
 
  private:
+  enum class State : std::uint8_t { kAwaited, kAnswered, kInDoubt, kLost };
   struct Sent {
     FrameLabel frame;
     LocalTime at;
-    LocalTime lost_at;
+    LocalTime answer_by;
     LocalTime played_at;
-    bool is_answered = false;
+    State state = State::kAwaited;
     bool is_given_up = false;
     bool is_unwitnessed = false;
     bool receiver_had_left = false;
   };
 
-  void mark_answered(LocalTime until);
+  void note_answer(LocalTime heard_at);
+  void note_end(LocalTime now);
 
   std::optional<LocalTime> heard_at_;
+  /// The first frame that no answer has followed, even if it has been settled.
+  std::optional<Sent> first_unanswered_;
+  LocalTime last_sent_at_ = kLongAgo;
+  /// When the newest frame left whose fate has been told.
+  LocalTime settled_until_ = kLongAgo;
   std::optional<FrameNumber> newest_answered_;
   std::deque<Sent> sent_;
   /// A paced frame may be given up while its last part has yet to leave.

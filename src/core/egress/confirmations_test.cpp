@@ -20,11 +20,17 @@ class ConfirmationsTest : public testing::Test {
       confirmations_.settle(now_, false, fates_);
     }
   }
+  void stall(Duration time) { now_ += time; }
   /// Once the output has ended.
   std::ptrdiff_t taken() {
     confirmations_.settle(now_, true, fates_);
     EXPECT_EQ(fates_.size(), next_);
     return std::ranges::count(fates_, true, &FrameFate::taken);
+  }
+
+  /// After taken().
+  [[nodiscard]] std::ptrdiff_t unknown() const {
+    return std::ranges::count(fates_, true, &FrameFate::is_unknown);
   }
 
   /// How long the receiver holds a frame that a hang-up would take from it.
@@ -49,12 +55,40 @@ TEST_F(ConfirmationsTest, FramesIntoADeadConnectionAreNotDelivered) {
   send(50, Receiver::kIsSilent);
   send(50, Receiver::kIsAbsent);
   EXPECT_EQ(taken(), 9);
+  EXPECT_EQ(unknown(), 51) << "only the answers may have been lost";
+}
+
+TEST_F(ConfirmationsTest, AllOfALongerSilenceIsUnknown) {
+  send(10, Receiver::kAnswers);
+  send(30, Receiver::kIsSilent);
+  send(10, Receiver::kAnswers);
+  EXPECT_EQ(taken(), 19);
+  EXPECT_EQ(unknown(), 31);
+}
+
+TEST_F(ConfirmationsTest, AStallOfTheSenderCastsNoDoubtOnLaterFrames) {
+  send(10, Receiver::kAnswers);
+  stall(2s);
+  send(5, Receiver::kIsSilent);
+  send(10, Receiver::kAnswers);
+  EXPECT_EQ(taken(), 24);
+  EXPECT_EQ(unknown(), 1);
+}
+
+TEST_F(ConfirmationsTest, ATimeOutTakesNothingBack) {
+  held_ = 8s;
+  send(100, Receiver::kAnswers);
+  send(50, Receiver::kIsSilent);
+  send(10, Receiver::kIsAbsent);
+  EXPECT_EQ(taken(), 71);
+  EXPECT_EQ(unknown(), 79);
 }
 
 TEST_F(ConfirmationsTest, AReceiverThatCallsLateHasOnlyWhatCameAfter) {
   send(50, Receiver::kIsAbsent);
   send(10, Receiver::kAnswers);
   EXPECT_EQ(taken(), 10);
+  EXPECT_EQ(unknown(), 0);
 }
 
 TEST_F(ConfirmationsTest, WhatAReceiverStillHoldsWhenTheOutputEndsIsNotDelivered) {
@@ -69,6 +103,7 @@ TEST_F(ConfirmationsTest, NorIsWhatItHoldsWhenTheConnectionBreaks) {
   send(50, Receiver::kAnswers);
   send(50, Receiver::kIsAbsent);
   EXPECT_EQ(taken(), 31);
+  EXPECT_EQ(unknown(), 0);
 }
 
 TEST(Arrears, AnAnswerJustBeforeTheDeadlineCounts) {

@@ -61,7 +61,8 @@ struct Envelope {
 [[nodiscard]] bool asks_for_feed(ByteView message);
 
 /// A part that rides on a node's links without carrying the feed, such as telemetry. Only tick()
-/// and observe_frame() may write what feeds share, since the other calls can come from a job.
+/// and the two that see frames may write what feeds share, since the other calls can come from a
+/// job.
 class NodeService {
  public:
   virtual ~NodeService() = default;
@@ -74,6 +75,8 @@ class NodeService {
   virtual void observe(const Event& /*event*/) {}
   /// Sees every frame that an edge has output.
   virtual void observe_frame(const Frame& /*frame*/) {}
+  /// As observe_frame(), for one that was released after its window. A gap will name it too.
+  virtual void observe_late_frame(const Frame& /*frame*/) {}
   /// Called about every 100 ms.
   virtual void tick(LocalTime now) = 0;
 };

@@ -18,6 +18,8 @@ constexpr size_t kMaxEpochs = 64;
 constexpr Duration kDarkAfter = 1s;
 /// Longer than a player waits between two requests.
 constexpr Duration kWatchedFor = 10s;
+/// Playout logs a gap within this, if it is a loss.
+constexpr Duration kLoggedWithin = 1s;
 constexpr std::string_view kStall = "stall";
 
 bool is_notable(const Event& event) {
@@ -55,8 +57,23 @@ Entry gap_of(const Event& event) {
 
 bool is_surely_taken(const FrameFate& fate) { return fate.taken && !fate.is_unknown; }
 
-std::string_view cause_if_untaken(bool is_unknown) {
-  return is_unknown ? kFateUnknown : kNoOutputTookIt;
+std::string_view cause_if_untaken(bool is_unknown, std::string_view late_by) {
+  if (is_unknown) return kFateUnknown;
+  return late_by.empty() ? kNoOutputTookIt : late_by;
+}
+
+bool all_play_by_stamps(std::span<const OutputDeliveries> outputs) {
+  const auto has = [&](LateFrame kind) {
+    return std::ranges::any_of(outputs, [kind](const OutputDeliveries& one) {
+      return one.late_frame == kind && !one.is_closing;
+    });
+  };
+  return has(LateFrame::kIsStamped) && !has(LateFrame::kIsLost);
+}
+
+Entry with_numbers(Entry gap, FrameNumber first, FrameNumber end) {
+  std::tie(gap.first, gap.last, gap.frames) = std::tuple(first, end - 1, end - first);
+  return gap;
 }
 
 /// A frame that went out with no sign of a fault shows that the site is not dark.
@@ -88,6 +105,14 @@ void OwnEntries::observe_frame(const Frame& frame) {
       Waiting{.frame = label_of(frame), .subject = is_slate(frame) ? kSlate : ""});
 }
 
+void OwnEntries::observe_late_frame(const Frame& frame) {
+  if (!decoders_play_by_stamps_) return;
+  first_released_ = std::min(first_released_, frame.number);
+  last_released_ = label_of(frame);
+  late_.push_back(
+      {.frame = label_of(frame), .since = kNever, .subject = is_slate(frame) ? kSlate : ""});
+}
+
 // A hole is logged just after its frame is released. One that left too late has only the time due.
 void OwnEntries::note_hole(FrameNumber before) {
   if (!date_ || !holes_.allow(now_)) return;
@@ -105,15 +130,28 @@ void OwnEntries::observe(const Event& event) {
     return;
   }
   // The frames that an edge passes over as it joins are only logged.
-  if (event.severity == Severity::kInfo) return;
-  // A gap is logged just after the frame that ends it.
-  Entry gap = gap_of(event);
+  if (event.severity != Severity::kInfo) note_gap(gap_of(event));
+}
+
+// A gap is logged just after the frame that ends it. Its late frames go to await the outputs' word.
+void OwnEntries::note_gap(const Entry& gap) {
   auto place = unsorted_.end();
   for (; place != unsorted_.begin(); --place) {
     const auto* played = std::get_if<Waiting>(&*std::prev(place));
     if (played == nullptr || played->frame.number < gap.first) break;
   }
-  unsorted_.insert(place, std::move(gap));
+  const auto add = [&](auto item) { place = std::next(unsorted_.insert(place, std::move(item))); };
+  FrameNumber next = gap.first;
+  for (Waiting& late : std::exchange(late_, {})) {
+    const FrameNumber number = late.frame.number;
+    if (number > gap.last) late_.push_back(late);
+    if (number < next || number > gap.last) continue;
+    if (number > next) add(with_numbers(gap, next, number));
+    late.late_by = gap.subject;
+    add(std::move(late));
+    next = number + 1;
+  }
+  if (next <= gap.last) add(with_numbers(gap, next, gap.last + 1));
 }
 
 void OwnEntries::tick(LocalTime now, const NodeStatus& status, const Roll& roll,
@@ -186,20 +224,31 @@ void OwnEntries::sort_in(LocalTime now, const NodeStatus& status, const Roll& ro
       const Duration ago = date_ ? *date_ - played->frame.capture_utc - status.latency : 0s;
       if (waited_ && !gaps_.has_played())
         waited_->to = std::clamp(played->frame.capture_utc, waited_->to, waited_->to + kSliver);
+      // For playout, a late frame ends no stall.
+      const bool stays_stalled = gaps_.is_stalled() && !played->late_by.empty();
       gaps_.note_played(now_, now - std::clamp<Duration>(ago, 0s, now - now_), played->frame);
-      waiting_.emplace_back(Waiting{played->frame, now, open_outputs_, played->subject});
+      waiting_.emplace_back(
+          Waiting{played->frame, now, open_outputs_, played->subject, played->late_by});
+      if (stays_stalled) note_stall(now, status, roll);
     } else if (auto& entry = std::get<Entry>(item); entry.kind == kGapEntry) {
       entry.dating = dating_;
       gaps_.note_missed(std::move(entry));
     } else {
       stall_cause_ = std::move(entry.subject);
-      stall_is_off_air_ = false;
-      gaps_.note_stall(now, status.latency, stall_cause_);
-      follow_air(now, status, roll, kLongestEntry);
+      note_stall(now, status, roll);
     }
   }
   follow_air(now, status, roll, 0s);
-  gaps_.advance(now, due_);
+  for (Waiting& late : late_) late.since = std::min(late.since, now);
+  std::erase_if(late_, [now](const Waiting& late) { return now > late.since + kLoggedWithin; });
+  // The time of a late frame must not be told as a stall's.
+  if (late_.empty()) gaps_.advance(now, due_);
+}
+
+void OwnEntries::note_stall(LocalTime now, const NodeStatus& status, const Roll& roll) {
+  stall_is_off_air_ = false;
+  gaps_.note_stall(now, status.latency, stall_cause_);
+  follow_air(now, status, roll, kLongestEntry);
 }
 
 // An edge that hears no source goes by the decisions, whose last turn was `ago` unless they date
@@ -250,9 +299,10 @@ void OwnEntries::log_fate(RunLog& output, const FrameFate& fate) {
 
 void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
   open_outputs_ = std::ranges::count(outputs, false, &OutputDeliveries::is_closing);
+  decoders_play_by_stamps_ = all_play_by_stamps(outputs);
   if (std::ranges::none_of(outputs, &OutputDeliveries::is_unwatched)) watched_at_ = now_;
   for (const auto& [name, deliveries, is_unwatched, is_closing, handed_over, site, way,
-                    has_other_feed, turns] : outputs) {
+                    has_other_feed, turns, late_frame] : outputs) {
     handed_over_ = std::max(handed_over_, handed_over);
     // Frames that are only on offer must not hide that the site's decoder gets none.
     const bool is_seen = !is_unwatched || now_ < watched_at_ + kWatchedFor;
@@ -345,7 +395,8 @@ void OwnEntries::settle() {
     } else {
       untaken_since_ = dark_since(untaken_since_.value_or(waiting->since), answers.is_unwitnessed);
       if (answers.drops < outputs && now_ < waiting->since + kLongestWait) return;
-      edge_.add_gap(now_, gap_of(waiting->frame, cause_if_untaken(answers.is_unknown)));
+      edge_.add_gap(now_,
+                    gap_of(waiting->frame, cause_if_untaken(answers.is_unknown, waiting->late_by)));
     }
     answers_.erase(answers_.begin(), answers_.upper_bound(waiting->frame.number));
   }

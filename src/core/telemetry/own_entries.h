@@ -1,5 +1,9 @@
 // A node's own as-run entries. A frame counts as played only when playout has released it on time
 // and an output has taken it, so frames wait here, in order, for the outputs' word.
+//
+// An SRT or RIST receiver plays by stamps, so it can have a frame on time that was released late.
+// Where all of a site's decoders are of that kind, such a frame waits for their word like any other
+// (journal/statements.md#late-frames).
 #pragma once
 
 #include <deque>
@@ -26,6 +30,7 @@ inline constexpr Duration kLongestHeld = 70s;
 class OwnEntries {
  public:
   void observe_frame(const Frame& frame);
+  void observe_late_frame(const Frame& frame);
   void observe(const Event& event);
   /// `outputs` lists every output of the edge, even one with nothing new. While `roll` has the feed
   /// off air, silence is no stall, even if the source is not there to say so.
@@ -70,6 +75,8 @@ class OwnEntries {
     /// How many outputs it was given to.
     size_t outputs = 0;
     std::string_view subject;
+    /// If it was released late: the cause of the gap that playout logged for it.
+    std::string late_by;
   };
   struct Output {
     RunLog runs;
@@ -91,6 +98,8 @@ class OwnEntries {
     size_t drops = 0;
   };
 
+  void note_gap(const Entry& gap);
+  void note_stall(LocalTime now, const NodeStatus& status, const Roll& roll);
   void sort_in(LocalTime now, const NodeStatus& status, const Roll& roll);
   void follow_air(LocalTime now, const NodeStatus& status, const Roll& roll, Duration ago);
   void note_need(LocalTime now, std::span<const OutputDeliveries> outputs);
@@ -122,6 +131,9 @@ class OwnEntries {
 
   /// Since the last tick: frames played, gaps, and stalls.
   std::vector<std::variant<Waiting, Entry>> unsorted_;
+  /// Late frames, until playout logs the gap that they are in.
+  std::vector<Waiting> late_;
+  bool decoders_play_by_stamps_ = false;
   StallLog gaps_{[this](Entry entry) { waiting_.emplace_back(std::move(entry)); }};
   bool needs_output_ = false;
   /// Of the last stall: its cause as playout gave it, and whether it was taken as time off air.

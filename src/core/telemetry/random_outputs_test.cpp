@@ -1,8 +1,8 @@
 // Each row of a report against its own decoder's count, for random outputs of one edge: plain ones,
-// ones with `late=`, and SRT receivers behind paths that starve them. The edge stalls and is cut
-// off, a taker's right begins at any moment, and the feed closes and opens between matches while
-// receivers still hold frames. lab/sim/record_test.cpp does the same for whole sets and their
-// faults.
+// ones with `late=`, and SRT receivers behind paths that starve them, or fail one way or both. The
+// edge stalls and is cut off, a taker's right begins at any moment, and the feed closes and opens
+// between matches while receivers still hold frames. lab/sim/record_test.cpp does the same for
+// whole sets and their faults.
 
 #include <gtest/gtest.h>
 
@@ -23,6 +23,8 @@ constexpr Duration kStep = 20ms;
 constexpr Duration kFrame = 40ms;
 constexpr Duration kTick = 100ms;
 constexpr int kSeedsThatAsk = 1000;
+constexpr int kSeedsThatAnswer = 1100;
+constexpr int kSeeds = 1400;
 
 /// An output, with the decoder behind it.
 struct Decoder {
@@ -35,8 +37,12 @@ struct Decoder {
   std::uint64_t sent = 0;
   std::uint64_t got = 0;
   std::uint64_t got_late = 0;
-  /// They fell due while the edge stood still, so it could not see them acknowledged in time.
+  /// They fell due while the edge stood still, or left in a silence, so it could not see them
+  /// acknowledged in time.
   std::uint64_t unseen = 0;
+  /// No answer comes before this.
+  LocalTime silent_until = kLongAgo;
+  bool is_heard = true;
 
   /// `way` is how long the frame takes to be whole at an SRT receiver.
   void give(LocalTime now, const FrameLabel& frame, Duration late, Duration way) {
@@ -45,7 +51,7 @@ struct Decoder {
       if (due < now + 100ms) return unread.push_back({frame});
       ++sent;
       got += now + way < due ? 1 : 0;
-      flights.push_back({std::min(now + way, due), way > kStep, due});
+      flights.push_back({std::min(now + way, due), way > kStep, due, !is_heard});
       arrears.add(now, 1, due);
       confirmations.add(now, frame, latency, due + kStep);
     } else if (late <= takes_late) {
@@ -58,10 +64,15 @@ struct Decoder {
   /// A receiver acknowledges in order, what it has and what it has given up alike.
   void tend(LocalTime now) {
     confirmations.set_tells_of_loss(!never_asks);
-    const bool asks = !never_asks && std::ranges::any_of(flights, &Flight::needs_repair);
-    for (; !flights.empty() && flights.front().over_at <= now; flights.pop_front())
-      unseen += flights.front().over_at < flights.front().due && flights.front().due <= now ? 1 : 0;
-    confirmations.note_receiver(now, now);
+    is_heard = now >= silent_until;
+    const bool asks =
+        is_heard && !never_asks && std::ranges::any_of(flights, &Flight::needs_repair);
+    for (; is_heard && !flights.empty() && flights.front().over_at <= now; flights.pop_front()) {
+      const Flight& flight = flights.front();
+      unseen +=
+          flight.over_at < flight.due && (flight.due <= now || flight.left_in_silence) ? 1 : 0;
+    }
+    if (is_heard) confirmations.note_receiver(now, now);
     for (const LocalTime sent_at : arrears.review(now, flights.size(), asks))
       confirmations.note_given_up(sent_at);
   }
@@ -70,13 +81,15 @@ struct Decoder {
     confirmations.settle(now, false, unread);
     return {.output = name,
             .frames = std::exchange(unread, {}),
-            .handed_over = confirmations.newest_answered()};
+            .handed_over = confirmations.newest_answered(),
+            .late_frame = latency > 0s ? LateFrame::kIsStamped : LateFrame::kIsLost};
   }
 
   struct Flight {
     LocalTime over_at;
     bool needs_repair = false;
     LocalTime due;
+    bool left_in_silence = false;
   };
   std::deque<Flight> flights;
   Arrears arrears;
@@ -86,13 +99,13 @@ struct Decoder {
 
 class Day {
  public:
-  explicit Day(int seed) : random_(seed) {
+  explicit Day(int seed) : random_(seed), has_silences_(seed > kSeedsThatAnswer) {
     for (auto count = 1 + random_.below(4); count > 0; --count) {
       Decoder& decoder = decoders.emplace_back(Decoder{"output " + std::to_string(count)});
       const auto kind = random_.below(3);
       if (kind == 1) decoder.takes_late = draw(1, 25) * kFrame;
       if (kind == 2) decoder.latency = draw(10, 200) * kFrame;
-      decoder.never_asks = kind == 2 && seed > kSeedsThatAsk;
+      decoder.never_asks = kind == 2 && seed > kSeedsThatAsk && !has_silences_;
     }
     for (int matches = draw(1, 3); matches > 0; --matches) {
       play_match();
@@ -115,6 +128,8 @@ class Day {
   std::uint64_t owed = 0;
   std::uint64_t late_at_any = 0;
   std::uint64_t lacked_by_taker = 0;
+  /// The edge was cut off, or woke too late for them and no stamp saved them for the whole site.
+  std::uint64_t lacked_by_site = 0;
 
  private:
   int draw(int least, int most) {
@@ -132,6 +147,7 @@ class Day {
       if (kind == 1) cut(draw(50, 400));
       if (kind == 2) play(draw(10, 200), random_.uniform());
       play(draw(30, 100));
+      if (has_silences_) silence(draw(20, 300), random_.chance(0.5));
     }
     tick();
     open_->stop();
@@ -148,14 +164,23 @@ class Day {
             .traits = {.keyframe = true, .span = kFrame}};
   }
 
-  void play(int frames, double starved = 0) {
+  /// Frames that are cut off `on_the_way_there` are repaired afterwards, if there is time.
+  void silence(int frames, bool on_the_way_there) {
+    for (Decoder& decoder : decoders)
+      std::tie(decoder.silent_until, decoder.is_heard) =
+          std::pair(now() + (frames * kFrame), false);
+    for (; frames > 0; --frames) play(1, 0, on_the_way_there ? frames * kFrame : 0s);
+    play(30);
+  }
+
+  void play(int frames, double starved = 0, Duration held_up = {}) {
     for (; frames > 0; --frames) {
       const Frame frame = next_frame();
       open_->observe_frame(frame);
       if (taker_) taker_->observe_frame(frame);
       for (Decoder& decoder : decoders) {
         const Duration way = random_.chance(starved) ? 1h : random_.chance(0.1) ? 200ms : kStep;
-        decoder.give(now() + 1ms, label_of(frame), 0s, way);
+        decoder.give(now() + 1ms, label_of(frame), 0s, way + held_up);
       }
       pass(kFrame);
     }
@@ -170,6 +195,12 @@ class Day {
       for (Decoder& decoder : decoders) decoder.give(at, label_of(frame), late, kStep);
       const auto takes = [late](const Decoder& one) { return late <= one.takes_late; };
       late_at_any += std::ranges::any_of(decoders, takes) ? 1 : 0;
+      const auto is_plain = [](const Decoder& one) { return one.latency == 0s; };
+      const auto saves = [late](const Decoder& one) { return late + 100ms <= one.latency; };
+      const bool is_saved =
+          std::ranges::none_of(decoders, is_plain) && std::ranges::any_of(decoders, saves);
+      lacked_by_site += is_saved ? 0 : 1;
+      open_->observe_late_frame(frame);
     }
     log_gap(frames.size(), Cause::kTooLate);
   }
@@ -189,6 +220,7 @@ class Day {
     pass((frames - before_right) * kFrame);
     lacked_by_taker += frames - before_right;
     owed += frames;
+    lacked_by_site += frames;
     log_gap(frames, Cause::kCutOff);
   }
 
@@ -240,6 +272,7 @@ class Day {
   [[nodiscard]] LocalTime now() const { return LocalTime{elapsed_}; }
 
   Random random_;
+  bool has_silences_;
   Duration elapsed_{};
   std::unique_ptr<OwnEntries> open_;
   std::unique_ptr<OwnEntries> taker_;
@@ -249,7 +282,7 @@ class Day {
 };
 
 TEST(RandomOutputs, EachRowHasWhatItsDecoderGot) {
-  for (int seed = 1; seed <= kSeedsThatAsk + 100 && !HasFailure(); ++seed) {
+  for (int seed = 1; seed <= kSeeds && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     const Day day(seed);
     const HostReport edge = day.report(/*of_taker=*/false);
@@ -266,6 +299,7 @@ TEST(RandomOutputs, EachRowHasWhatItsDecoderGot) {
     }
     const Account& site = edge.account;
     EXPECT_EQ(site.frames_late, day.late_at_any);
+    EXPECT_EQ(site.frames_missed + site.frames_late, day.lacked_by_site);
     EXPECT_EQ(site.frames_played + site.frames_late + site.frames_missed +
                   std::llround(site.unknown / (1.0 * kFrame)),
               day.owed);

@@ -62,6 +62,7 @@ class Telemetry : public NodeService {
   void handle_from_source(LocalTime now, ByteView message) override;
   void observe(const Event& event) override { own_entries_.observe(event); }
   void observe_frame(const Frame& frame) override { own_entries_.observe_frame(frame); }
+  void observe_late_frame(const Frame& frame) override { own_entries_.observe_late_frame(frame); }
   void tick(LocalTime now) override;
 
   void run(LocalTime now, Errand errand);

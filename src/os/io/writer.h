@@ -54,7 +54,7 @@ class OutputWriter {
   [[nodiscard]] virtual LocalTime next_wake() const { return kNever; }
   /// Becomes readable when tend() has something to answer.
   [[nodiscard]] virtual int incoming() const { return -1; }
-  /// Otherwise it is still calling, and frames count as dropped.
+  /// Otherwise it is still calling, and nobody knows whether its frames arrive.
   [[nodiscard]] virtual bool is_heard() const { return true; }
   /// For a writer with a connection: when a receiver last answered, or nothing if there is none.
   /// kNever if it sends to a group, which need not answer.

@@ -1,18 +1,20 @@
 #!/usr/bin/env python3
 """ristreceiver calls an edge's RIST listener. For 15 s nothing from the edge reaches it, while its own packets still reach the edge.
-Right outcome: the report has the frames that the decoder lacks as missed.
+Right outcome: the report has no frame as played that the decoder lacks, none as missed that it got, and the whole loss as missed or unknown.
 With the argument `srt` or `rist`, the edge calls such a receiver, and the path drops only IP packets of over 1,300 bytes, as a tunnel does.
-With the argument `control`, the path to the listener is cut both ways."""
+With the argument `control`, the path to the listener is cut both ways.
+With `answers` as well as `srt` or `rist`, or alone, only the way back is cut."""
 import sys, time
 
 from tests.rig.case import CONTROL, verdict
 from tests.rig.loopback.clips import clip
-from tests.rig.loopback.decoders import Sink, lacks, playing
-from tests.rig.loopback.desk import host, log, report, start, until
+from tests.rig.loopback.decoders import Sink, got, playing
+from tests.rig.loopback.desk import date, host, log, report, start, until
 from tests.rig.loopback.encoders import encode
 from tests.rig.loopback.sandbox import firewall, spawn
 from tests.rig.ts import frames
 
+FPS = 30
 receiver, output, rules = ["ristreceiver", "-i", "rist://127.0.0.1:9000", "-o"], "rist://@127.0.0.1:9000", ["udp sport 9000 drop"]
 if CONTROL:
     rules.append("udp dport 9000 drop")
@@ -20,7 +22,9 @@ elif "srt" in sys.argv:
     receiver, output, rules = ["srt-live-transmit", "-q", "srt://:9000"], "srt://127.0.0.1:9000", ["udp dport 9000 meta length > 1300 drop"]
 elif "rist" in sys.argv:
     receiver[2], output, rules = output, receiver[2], ["udp dport 9000 meta length > 1300 drop"]
-feed = frames(clip(28, mux="-omit_video_pes_length 0"))
+if "answers" in sys.argv:
+    rules = ["udp dport 9000 drop" if "@" in output else "udp sport 9000 drop"]
+feed = frames(clip(28, rate=FPS, mux="-omit_video_pes_length 0"))
 spawn([*receiver, "udp://127.0.0.1:6000"])
 host("source", "source", 'listen = "127.0.0.1:7000"\ninput = "udp://127.0.0.1:5000"\nstatus.listen = 7080')
 host("relay", "relay", 'listen = "127.0.0.1:7001"\njoin = "127.0.0.1:7000"\nstatus.listen = 7081')
@@ -34,8 +38,11 @@ firewall(*rules)
 until(zero + 22)
 firewall()
 until(zero + 28 + 20)
-lacked, row = lacks(sent, sink, zero + 2, zero + 29), report("source")["rome"]
+begins, ends = int(zero) + 4, int(zero) + 27
+(had, made), row = got(sent, sink.data, begins, ends), report("source", "--from", date(begins), "--to", date(ends))["rome"]
+played, missed, unknown = row["frames_played"], row["frames_missed"], round(FPS * row["unknown_seconds"])
 warnings = [line for line in log("rome") if line["event"].startswith("output_") and line["level"] != "info"]
-verdict(lacked > 300 and row["frames_missed"] > lacked - 60,
-        f"the decoder lacks {lacked} of {len(sent)} frames; the report has {row['frames_played']} played, {row['frames_missed']} missed and "
+# The span's ends lie within a frame or two.
+verdict(made - played > 300 and played <= had + 3 and missed <= made - had + 3 and abs(played + missed + unknown - made) <= 3,
+        f"the decoder got {had} of {made} frames; the report has {played} played, {missed} missed, {unknown} unknown and "
         f"{row['unrecorded_seconds']} s unrecorded; the edge logged {len(warnings)} warnings of its output")

@@ -2,7 +2,7 @@
 """The edge hub serves three takers that run no node: tv2 by SRT over a lossy path, rai by RIST, and zdf by SRT. zdf has no right until it is granted one.
 rai's path is cut for 12 s. Then tv2's right is withdrawn.
 Right outcome: no taker gets a byte without a right. The wall and the metrics have rai as dark, and no other, and show tv2's loss and repairs.
-Each row has what its decoder got and lacked. With the argument `control`, rai is not cut."""
+Each row has what its decoder got as played, and the rest as missed or unknown. With the argument `control`, rai is not cut."""
 import json, re, time
 
 from tests.rig.case import CONTROL, verdict
@@ -15,6 +15,7 @@ from tests.rig.loopback.sandbox import firewall, spawn
 from tests.rig.loopback.viewers import open_url
 from tests.rig.ts import frames
 
+FPS = 30
 LOSS = "udp sport 9000 meta length > 200 numgen inc mod 25 == 0 drop"
 
 
@@ -23,7 +24,7 @@ def expect(holds, what):
         verdict(False, what)
 
 
-feed, sinks = frames(clip(55, mux="-omit_video_pes_length 0")), {"tv2": Sink(6000), "rai": Sink(6002), "zdf": Sink(6004)}
+feed, sinks = frames(clip(55, rate=FPS, mux="-omit_video_pes_length 0")), {"tv2": Sink(6000), "rai": Sink(6002), "zdf": Sink(6004)}
 start(*deploy(ONE_RELAY + """[edges.hub]
 status.listen = 7082
 feeds.final.outputs = ["srt://127.0.0.1:9000?mode=listener&latency=400&site=tv2", "rist://@127.0.0.1:9002?site=rai", "srt://127.0.0.1:9004?mode=listener&site=zdf"]
@@ -65,10 +66,13 @@ time.sleep(2)
 expect(gets(2, sinks["tv2"]) == [0], "tv2 got the feed after its right was withdrawn")
 until(zero + 51)
 rows = report("source", "--from", date(zero), "--to", date(zero + 27))
-counts = {site: (*got(sent, sink.data, zero, zero + 27), rows[site]["frames_played"], rows[site]["frames_missed"]) for site, sink in sinks.items()}
-said = f"got, sent, played and missed: {counts}; tv2's last mile: {way}"
+counts = {site: (*got(sent, sink.data, zero, zero + 27), rows[site]["frames_played"], rows[site]["frames_missed"], round(FPS * rows[site]["unknown_seconds"]))
+          for site, sink in sinks.items()}
+said = f"got, sent, played, missed and unknown: {counts}; tv2's last mile: {way}"
 expect([rows[site].get("played_means") for site in ("tv2", "rai", "hub")] == ["sent in time", "sent to a receiver that hears", None], "a row claims more than is known")
 expect(all(row["unrecorded_seconds"] < 0.5 for row in rows.values()), f"unrecorded: { {site: row['unrecorded_seconds'] for site, row in rows.items()} }")
 expect(report("hub").keys() == rows.keys(), "the edge's own record lacks a taker")
 expect(rows["hub"]["frames_missed"] < 30 and rows["zdf"]["frames_missed"] < 30, said)
-verdict(all(had - 60 <= played <= had + 15 and (site == "zdf" or abs(played + missed - made) <= 3) for site, (had, made, played, missed) in counts.items()), said)
+# The span's ends lie within a frame or two.
+verdict(all(had - 60 <= played <= had + 3 and missed <= made - had + 3 and (site == "zdf" or abs(played + missed + unknown - made) <= 3)
+            for site, (had, made, played, missed, unknown) in counts.items()), said)
