@@ -96,6 +96,8 @@ This holds where none of the site's outputs is timed by its write. A decoder on 
 | 1 s | 325, 288, 62 | 325, 325, 25 |
 | 200 ms | 298, 288, 62 | 296, 296, 54 |
 
+On a machine that stalled, `statement-says-whose-fault` then failed 7 runs of 8. After a hang-up, a late frame's time overlapped its neighbours' by a rounding, which made their gaps `unknown` in place of `theirs`. An overlap of under 10 ms now casts no doubt.
+
 `RandomOutputs` has both triggers: 300 more seeds with silences, and the site's missed frames in all 1,400.
 
 ## The signature

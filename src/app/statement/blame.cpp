@@ -20,6 +20,8 @@ constexpr Duration kLongestSeamOfSources = 2s;
 /// A receiver that is away for longer after we have ended its connection has a fault of its own
 /// too.
 constexpr Duration kTimeToCallAgain = 10s;
+/// Frames are taken to be evenly spaced, so the times of two gaps in a row may overlap this much.
+constexpr Duration kOverlapOfNeighbours = 10ms;
 /// A host that is killed takes its last entries with it, and others may be on their way.
 constexpr Duration kLongestUntold = 30s;
 
@@ -140,7 +142,7 @@ class Judge {
     if (std::ranges::all_of(hosts_, stalled) && covers(feed_.on_air | feed_.played_elsewhere, span))
       return {kTheirs, "Your host's own record says that it stalled, while the feed was on air."};
     const auto is_in_doubt = [&](const HostEvidence& host) {
-      return (host.hub_failed | host.unrecorded).meets(span);
+      return ((host.hub_failed | host.unrecorded) & span).total() > kOverlapOfNeighbours;
     };
     if (last_host_shows(&HostEvidence::left, span) && std::ranges::none_of(hosts_, is_in_doubt))
       return {kTheirs, "Your receiver hung up on a working stream, and no call came after that."};

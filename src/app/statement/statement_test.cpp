@@ -97,6 +97,10 @@ TEST(Blame, AnAbsentReceiverIsTheirsOnlyIfItHungUp) {
   EXPECT_THAT(blames({two_streams}), ElementsAre(kTheirs));
   EXPECT_THAT(blames({hub("tv2@a", dark, {gap(10s, 20s, kReceiverLeft)})}), ElementsAre(kUnknown))
       << "it hung up before this match";
+  const Runs stalls_later{gap(10s, 15001ms, kNoOutputTookIt), gap(15s, 15040ms, Cause::kTooLate),
+                          gap(15039ms, 20s, kNoOutputTookIt)};
+  EXPECT_THAT(blames({hub("tv2@a", stalls_later, left.outputs.begin()->second.gaps)}),
+              ElementsAre(kTheirs, kOurs, kTheirs));
   const Runs lapsed{gap(10s, 12s, Cause::kTooLate), gap(12s, 20s, kNoOutputTookIt)};
   EXPECT_THAT(
       blames({hub("tv2@a", lapsed, {gap(10s, 12s, kOutputFailed), gap(12s, 20s, kReceiverLeft)})}),
