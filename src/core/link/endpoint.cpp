@@ -69,7 +69,8 @@ Bytes Endpoint::hello(LocalTime now, wire::Index index, LineIndex line) {
                    .visitor = presence == Presence::kVisitor,
                    .index = index,
                    .lines = {.count = line_count()},
-                   .line = line};
+                   .line = line,
+                   .can_vote = true};
   for (size_t each = 0; each < lines.size(); ++each) {
     if (lines[each].costly) ours.lines.costly |= 1U << each;
   }

@@ -48,7 +48,8 @@ Link::Link(Endpoint& endpoint, NodeId id, const LinkAgreement& first)
            .region = first.hello.region,
            .address = first.from.address,
            .lines = first.hello.lines,
-           .boot = first.hello.boot},
+           .boot = first.hello.boot,
+           .can_vote = first.hello.can_vote},
       visitor(first.hello.visitor),
       introduced(first.started),
       endpoint_(endpoint) {

@@ -97,6 +97,8 @@ struct Peer {
   PeerLines lines;
   /// Changes when the peer restarts.
   std::uint64_t boot = 0;
+  /// Its release votes on a feed's lease, which 0.4.0 does not.
+  bool can_vote = false;
   LocalTime last_heard{};
 
   [[nodiscard]] const std::string& name() const { return certificate.name; }

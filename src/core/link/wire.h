@@ -119,10 +119,12 @@ struct Hello {
   /// The one that carries this handshake.
   LineIndex line = 0;
   Levels levels;
+  /// As in Peer.
+  bool can_vote = false;
 
   static auto fields(auto& self) {
     return std::tie(self.certificate, self.region, self.boot, self.age, self.host_date,
-                    self.visitor, self.index, self.lines, self.line, self.levels);
+                    self.visitor, self.index, self.lines, self.line, self.levels, self.can_vote);
   }
 };
 

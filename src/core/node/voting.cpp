@@ -203,7 +203,7 @@ std::vector<NodeId> Voting::ways(LocalTime now, NodeId leader) const {
   return found;
 }
 
-std::optional<LeaseRoll> Voting::next_roll(LocalTime now, bool has_mute) const {
+std::optional<LeaseRoll> Voting::next_roll(LocalTime now, std::span<const NodeId> mute) const {
   LeaseRoll roll{.version = papers_.version() + 1,
                  .author = context_.links.credentials().certificate};
   for (const NodeId source : lease_.sources_in_touch(now)) {
@@ -214,18 +214,25 @@ std::optional<LeaseRoll> Voting::next_roll(LocalTime now, bool has_mute) const {
                       entry_for(roll.author));
   const LeaseRoll none;
   const LeaseRoll& last = papers_.roll ? papers_.roll->body : none;
-  if (last.size() == 0 && has_mute) {
+  if (last.size() == 0 && !mute.empty()) {
+    // A feed's first takers are seated together.
+    if (now < mute_since_ + kCandidateFor) return std::nullopt;
     // Nodes of release 0.4.0 never vote, and the rest must not decide for them. A roll that lists
     // no sources binds none.
-    if (last.sources.empty() || now < mute_since_ + kCandidateFor) return std::nullopt;
-    roll.sources.clear();
-    return roll;
+    const auto can_vote = [this](NodeId node) {
+      const Peer* peer = context_.links.find(node);
+      return peer != nullptr && peer->can_vote;
+    };
+    if (!std::ranges::all_of(mute, can_vote)) {
+      roll.sources.clear();
+      return last.sources.empty() ? std::nullopt : std::optional(std::move(roll));
+    }
   }
   candidates_.fill(roll);
-  // Between matches the last takers keep their seats. Before the first, the roll has no seats.
-  const auto takes_feed = [](const Peer* peer) { return peer->role() != Role::kSource; };
+  // Between matches the last takers keep their seats. Before the first, the roll has no seats,
+  // unless a node of 0.4.0 could become a taker.
   if (roll.size() == 0 &&
-      (last.size() > 0 || std::ranges::any_of(context_.links.peers(), takes_feed)))
+      (last.size() > 0 || !std::ranges::all_of(context_.links.peers(), &Peer::can_vote)))
     return std::nullopt;
   const bool is_same =
       last.sources == roll.sources && last.relays == roll.relays && last.edges == roll.edges;
@@ -242,7 +249,7 @@ void Voting::keep_roll(LocalTime now) {
     for (const NodeId node : mute) brief(now, node, lease_.briefing_for(now, Role::kEdge));
   }
   if (now < proposed_at_ + kProposeEvery || !lease_.may_propose(now)) return;
-  std::optional<LeaseRoll> roll = next_roll(now, !mute.empty());
+  std::optional<LeaseRoll> roll = next_roll(now, mute);
   if (!roll) return;
   proposed_at_ = now;
   lease_.propose(

@@ -42,8 +42,9 @@ class Voting {
   /// The servers by which a ballot could go, the main supplier first.
   [[nodiscard]] std::vector<NodeId> ways(LocalTime now, NodeId leader) const;
   void keep_roll(LocalTime now);
-  /// Nothing if the last one is to stand. `has_mute` if some node has yet to vote.
-  [[nodiscard]] std::optional<LeaseRoll> next_roll(LocalTime now, bool has_mute) const;
+  /// Nothing if the last one is to stand. `mute` are the nodes that have yet to vote.
+  [[nodiscard]] std::optional<LeaseRoll> next_roll(LocalTime now,
+                                                   std::span<const NodeId> mute) const;
   void brief(LocalTime now, NodeId node, const std::optional<Briefing>& briefing);
 
   TreeContext& context_;
