@@ -51,10 +51,10 @@ class Sizer {
   Sizer(const Plan& plan, UtcTime date) : plan_(plan), rights_(table_to_sign(plan)), date_(date) {
     std::optional<UtcTime> first;
     for (const Rights::Match& match : plan.matches) {
-      if (match.period.until > date)
-        first = std::min(first.value_or(match.period.from), match.period.from);
+      const UtcTime rights_begin = match.period.from - Rights::Match::kLead;
+      if (match.period.until > date) first = std::min(first.value_or(rights_begin), rights_begin);
     }
-    month_ends_ = std::max(date, first.value_or(date)) + kMonth;
+    month_begins_ = std::max(date, first.value_or(date));
     for (const PlannedHost& host : plan.hosts) {
       if (host.role == Role::kRelay) relays_.push_back(&host);
     }
@@ -83,8 +83,9 @@ class Sizer {
  private:
   [[nodiscard]] LineLoad load_of(const std::string& host, bool is_uplink, const Demand& demand,
                                  std::optional<double> stated_bps) const {
-    return {host,          is_uplink,  demand.peak(),
-            demand.peak(), stated_bps, demand.bytes_before(month_ends_)};
+    const double bytes =
+        demand.bytes_before(month_begins_ + kMonth) - demand.bytes_before(month_begins_);
+    return {host, is_uplink, demand.peak(), demand.peak(), stated_bps, bytes};
   }
 
   /// An encoder may run between matches, so a right counts for all of its time.
@@ -161,7 +162,7 @@ class Sizer {
   const Plan& plan_;
   RightsIndex rights_;
   UtcTime date_;
-  UtcTime month_ends_;
+  UtcTime month_begins_;
   Servers relays_;
   // What all edges draw.
   std::map<std::string, Demand> of_regions_;

@@ -79,5 +79,11 @@ to = "*")");
   EXPECT_NEAR(of("shop-0").bytes_in_month, 19.5e6 / 8 * 7205, 1e3);
 }
 
+TEST_F(Sizing, AStandingRightCountsForThirtyDaysHoweverFarOffTheNextMatchIs) {
+  size("one = { address = '192.0.2.2' }", 1, R"([matches]
+final = { feeds = "a", from = 2030-07-21T18:00:00Z, until = 2030-07-21T21:00:00Z })");
+  EXPECT_NEAR(of("shop-0").bytes_in_month, 19.5e6 / 8 * 30 * 86400, 1e3);
+}
+
 }  // namespace
 }  // namespace lockstep
