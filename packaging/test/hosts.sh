@@ -66,7 +66,7 @@ mount -t tmpfs tmpfs /run
 rm -f /var/lib/man-db/auto-update
 
 mkdir -p "$HOME/checkout"
-cd "$HOME/checkout"
+cd "$HOME/checkout" || exit
 ln -s "$build" build
 printf '#!/bin/sh\nexec "%s/packaging/build-deb" build dist\n' "$source" >run
 chmod +x run
