@@ -33,7 +33,7 @@ scratch_copy() { # FOLDER, to be changed only in STORE
 
 add_host() { # NAME NUMBER
   local home=$HOSTS/$1 pid
-  mkdir "$home"
+  mkdir -p "$home/login"
   unshare --mount --net sleep infinity &
   pid=$!
   echo $pid >"$home/pid"
@@ -43,7 +43,7 @@ add_host() { # NAME NUMBER
     ip address add 192.0.2.$2/24 dev eth0; ip link set eth0 up; ip link set lo up
     for folder in /etc /usr /var; do scratch_copy \$folder $home\$folder; done
     mount -t tmpfs tmpfs /run; mount -t tmpfs tmpfs '$source'; mount -t tmpfs tmpfs '$build' || true
-    mkdir -m 1777 $home/tmp; mount --bind $home/tmp /tmp; rm -f /var/lib/man-db/auto-update"
+    rm -f /var/lib/man-db/auto-update"
 }
 
 node_js=$(command -v node || true)
