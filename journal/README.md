@@ -238,4 +238,4 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 
 ## The manual
 
-- [What the manual leaves out](manual.md)
+- [What the manual leaves out](manual.md), [what cannot be known](what-cannot-be-known.md), and [fine rules](fine-rules.md)

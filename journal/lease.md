@@ -75,7 +75,7 @@ On real processes, a set of two sources, a relay and two edges was upgraded from
 - **Outbidding a source that still coasts** cost its side 27 frames at the heal, which it could not go back for. Such a source keeps the lead now.
 - **"Most relays" first needed two**, so that no single relay could decide. An independent check found the next match dark, with one relay, other takers and a dead standby. One relay counts now. With none, that is still so.
 - **A hot successor waited out the horizon** at its first departure. That cost 46 frames when the leader died in an encoder's pause, and guards little, since the old leader may coast anyway. It now departs once it is elected. By reading, both can then depart within one term, if the old leader had just done so.
-- **A restarted source sat out a whole term** for votes that it might have cast. `dark/standby-returns` missed 600 frames. It now goes by the feed's last beacon, which leaves [a limit](../docs/limits.md#what-the-lease-rests-on).
+- **A restarted source sat out a whole term** for votes that it might have cast. `dark/standby-returns` missed 600 frames. It now goes by the feed's last beacon, which leaves [a limit](../docs/limits.md#sources-in-a-split).
 - **A fixed term was too short for an overload.** With 48 feeds on full processors, one real run logged `no_lease` 29 times while both sources were up. Their votes for each other now last twice as long as an answer takes. Only a unit test has shown that since.
 - **A voter that has lost its disk** may have forgotten a siding. It counts only once a source has told it the roll, and is then against both until the next one.
 

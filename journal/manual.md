@@ -31,3 +31,29 @@ These finer limits still hold, and were too rare to spend a reader's time on.
 | | A host's gap counts as unrecorded for its site if its twin's entries were lost with the sources' disks |
 | clocks | A difference within a solution's own error is closed at 1 ms a second |
 | | No node has over a third of the say in another's clock, or a fifth in a region's, except the source, a relay of its own region, and its only link |
+
+## A manual by task
+
+By `166fbaf2`, docs/ had 49,300 words. An independent check, which tried the product as a host broadcaster, found three pages good: those that were by task.
+It could not understand five sentences of the others, and found no "firewall", "GOP" or "MPTS".
+
+| option | why, or why not |
+| --- | --- |
+| Rewrite each page in place | Tried once, above. A page that serves both a first reader and a look-up fills with exceptions again |
+| Independent how-to pages, each with its own plan | Each needs a set to be built first, in the text and in its test |
+| One set that grows from page to page, with the reference apart | Chosen. The pages in order are the path from a blank machine to a bill, so a test can follow them as one script |
+
+[`recipes`](../packaging/test/recipes) makes that script. It runs the shell blocks, makes the plan's edits, tries every other TOML example with `plan --check`, and looks for the quoted output.
+The tables of messages and URLs were checked once, against the source and the program, and no test holds them. Nor does one hand the files to a running Prometheus; the case `one-page-for-each-cause` has its own.
+
+Following the pages found these:
+
+- `plan --check` gave 273,320 "GB in 30 days" for 19.2 Mbps, which is 44 times too much. Its month ran from today until 30 days after the next match, and that was three years off. Mended.
+- The guide's test hid `/tmp` from its hosts. Outside CI the lane's clock lies there, so the hosts ran on the true clock. Once a recipe booked a match by `date`, the desk's time was many seconds behind theirs. Mended.
+- A wrong guess: ffmpeg 5.1's `tee:` protocol was to send one multiplex to two sources. It ended with an I/O error at once. The recipe uses multicast to two gateways.
+- A wrong guess: a taker that calls one of its two hubs was expected to be ready. It is at risk.
+- A wrong guess: a plan's `address` was expected to set `public_address`. It does not, so a server behind NAT needs both.
+- A report has an empty row for each hub that is also a host of a site, since the plan grants it its takers' matches under its own name. Left as it is.
+
+The arguments that stood in the limits are now in [what cannot be known](what-cannot-be-known.md), and rules that an operator cannot act on in [fine rules](fine-rules.md).
+The aim was that docs/ should not grow. It was missed by about 4,000 words: what is left of the reference is keys, columns and limits that still hold.

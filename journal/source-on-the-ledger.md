@@ -47,7 +47,7 @@ In seeds 1 to 30, 13 worlds had late frames before and 12 after. The four that w
 
 ## Left
 
-- `splits` 5200054 and 7410026 leave 8 and 2 pictures unlogged, and are among [the limits](../docs/limits.md#what-no-parted-source-can-know).
+- `splits` 5200054 and 7410026 leave 8 and 2 pictures unlogged, and are among [the limits](what-cannot-be-known.md#what-no-parted-source-can-know).
 - A source that restarts on a timeline of its own, and then rejoins the old one, does not move its positions on for the time between (`lonely-reboot`). Edges then go by the
   pictures' stamps, which a scrambled feed does not show.
 - Legs gain time at 4% whether or not the other source answers, so two sources with legs can still part.

@@ -74,7 +74,7 @@ The stamps' lead was at first not stored, since a restarted twin was thought to 
 
 ## Left
 
-A twin that hears nothing from the other still has to guess, also after a feed that has stopped. See [the limits](../docs/limits.md#what-no-lone-twin-can-know).
+A twin that hears nothing from the other still has to guess, also after a feed that has stopped. See [the limits](what-cannot-be-known.md#what-no-lone-twin-can-know).
 
 ## No reset for a switch
 

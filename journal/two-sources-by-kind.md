@@ -57,7 +57,7 @@ A change of muxer opens a segment, and is now noticed. So the two sides of a spl
 - A leg that is held up at one source alone, in a split: `splits` 9200032, 9200089 and 9200193. A frame's time is its arrival, and the source cannot tell that from the encoder's own stutter.
 - A source that starts in a split cannot be placed, so its side's segments have other numbers: 9200011, 9200056.
 - Two muxers whose encoder restarts in a split can open a segment with the same first packet, and so under one name: 9200096, 9200110.
-- Hidden losses on raw UDP at a source that cannot borrow: 9200011, 9200193. They are among [the limits](../docs/limits.md#what-no-parted-source-can-know).
+- Hidden losses on raw UDP at a source that cannot borrow: 9200011, 9200193. They are among [the limits](what-cannot-be-known.md#what-no-parted-source-can-know).
 - The judge says `skew` where one of two parted sources was killed, though their inputs were beyond the slack: 9200180, 9200185.
 - An edge that has followed a higher RTP count keeps its own until the new leader hears of that: `splits` 8100084 with lagging inputs.
 - Nothing was deleted for these rules, so the code is no smaller.

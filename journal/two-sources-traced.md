@@ -52,7 +52,7 @@ Some of the fall in `skew` may be the judge's. The shared number in 9700066 is n
 - `no_stall` and `no_resume` went by the middle edge's deadlines. An edge behind a lagging source was then called dry while it played. They now go by its own outputs.
 - A hold-up adds to the delay that a feed has, as the encoder's stutter does. The judge allowed only the greater of the two.
 - While one of two encoders was stopped, the other's pictures counted as skipped (`takeover` 9200074).
-- Two kinds of skew are [limits](../docs/limits.md#what-no-parted-source-can-know), and are breaches under their own names. `skew_in_split` now takes in a split in which one source dies, and `skew_in_hold_up` is new.
+- Two kinds of skew are [limits](what-cannot-be-known.md#what-no-parted-source-can-know), and are breaches under their own names. `skew_in_split` now takes in a split in which one source dies, and `skew_in_hold_up` is new.
 
 ## The audit's seed 708
 

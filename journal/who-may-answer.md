@@ -62,6 +62,6 @@ The plan for 1,000 hosts through 49 relays took 5.4 s after this change, against
 | Both, as kept | 4.6, 4.4, 4.4, 4.2, 4.2 |
 
 ## Left
-- The rows of [limits.md](../docs/limits.md#what-no-keeper-can-know) that end in "is done". To refuse there is to refuse a new set's first command, or any after a power cut while the sites are off.
+- The rows of [limits.md](what-cannot-be-known.md#what-no-keeper-can-know) that end in "is done". To refuse there is to refuse a new set's first command, or any after a power cut while the sites are off.
 - A keeper that lies can vote twice. Two majorities of three share one keeper, so nothing but a fourth can mend that.
 - With one keeper, a change that ends as unknown is in force and may be undone. To hold it back would leave a set whose relay is dead unable to extend a match.

@@ -31,7 +31,7 @@ has its copy, but a copy can take seconds, for which channels would hold frames.
 unconfirmed branches of one lone keeper, and neither gives way. In 827/5, the first seating stands after two of its keepers have lost their voting
 keys, one of them with its disk.
 
-**Left: the rows of [limits.md](../../docs/limits.md#what-no-keeper-can-know) that end in "is done".** I built no refusal for them. The first needs
+**Left: the rows of [limits.md](../what-cannot-be-known.md#what-no-keeper-can-know) that end in "is done".** I built no refusal for them. The first needs
 the loss of every disk that had the change, and to refuse would stop each set after a power cut with its sites off. The third and fourth would stop a
 new set's first command. The second could be closed if the holders of copies changed only with one of them as witness. An only server would then
 confirm nothing whenever those three sites were switched off together, though others ran.
