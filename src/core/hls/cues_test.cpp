@@ -203,8 +203,9 @@ TEST(SoundTracks, NoneHasAnotherLanguageThatTakesItsPidInsideASegment) {
       const Frame frame = feed.next();
       describer.add(frame);
       // The packager puts a keyframe's opening in front of its segment.
-      for (const Bytes& part : {frame.opening, frame.bytes})
-        heard += text_of(cutter.cut(part, describer.sound_tracks().at(1)));
+      Bytes part = frame.opening;
+      Writer(part).raw(frame.bytes);
+      heard += text_of(cutter.cut(part, describer.sound_tracks().at(1)));
     }
     EXPECT_THAT(heard, HasSubstr("fre>")) << seed;
     EXPECT_THAT(heard, Not(HasSubstr("spa>"))) << seed;

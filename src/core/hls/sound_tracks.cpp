@@ -67,11 +67,19 @@ std::vector<SoundTrack> sound_tracks_of(const ts::Tables& tables) {
 }
 
 Bytes SoundCutter::cut(ByteView part, const SoundTrack& track) {
+  size_t pmts_left = 0;
+  ts::for_each_packet(part, [&](const ts::Packet& packet) {
+    if (packet.pid() == track.pmt_pid && packet.has_payload()) ++pmts_left;
+  });
   Bytes out;
   ts::for_each_packet(part, [&](const ts::Packet& packet) {
     const ts::Pid pid = packet.pid();
     if ((pid == ts::kPatPid || pid == track.pmt_pid) && packet.has_payload()) {
-      if (pid == track.pmt_pid) has_lost_pid_ = gives_pid_away(packet, track);
+      if (pid == track.pmt_pid) {
+        // An opening flags a table that changes in its keyframe, and holds only from there on.
+        const bool holds_later = --pmts_left > 0 && packet.discontinuity();
+        has_lost_pid_ = holds_later || gives_pid_away(packet, track);
+      }
       unsigned counter = packet.counter();
       ts::append_section(out, pid, counter, pid == ts::kPatPid ? track.pat : track.pmt);
     } else if (pid == track.pid && !has_lost_pid_) {
