@@ -7,6 +7,8 @@ namespace {
 
 /// After so long, a lower number is a new count, as when a source is revoked.
 constexpr Duration kMostDoubt = 1s;
+/// A receiver that has had nothing for longer takes any number.
+constexpr Duration kReceiverRemembers = 10s;
 
 }  // namespace
 
@@ -79,8 +81,9 @@ bool Cutter::begins_other_count(const Frame& frame) {
   if (last->end.timeline != frame.timeline)
     return is_lower || seems_lower ||
            stamps_apart(frame.stamp, last->stamp) >= RtpSeam::kLongestHold;
-  // Such a source may hear of the old count after all, and leap to it.
-  return !is_lower && seems_lower && frame.capture < last->capture + kLongestUsualPause;
+  // Such a source may hear of the old count after all and leap to it, and margins can add up.
+  return first > last->end.datagrams + kLongestRtpJump &&
+         frame.capture < last->capture + kReceiverRemembers;
 }
 
 std::vector<io::RtpHeader> Cutter::headers(const Frame& frame) {

@@ -132,6 +132,25 @@ TEST(Cutter, ItGoesForwardToAnyOtherCountAndThenAgreesWithANewEdge) {
   }
 }
 
+TEST(Cutter, NoLeapOfTheFeedsCountReadsAsAStepBackEvenAfterAGap) {
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    Random random(seed);
+    const DatagramNumber leap = 20'000 + random.below(80'000);
+    const Duration gap = random.below(9000) * 1ms;
+    std::vector<Frame> feed = feed_at(std::nullopt);
+    for (Frame& frame : std::span(feed).subspan(80)) {
+      frame.first_datagram += leap;
+      frame.first_packet += leap * kRtpPackets;
+      frame.capture += gap;
+      frame.stamp += std::chrono::floor<StreamTime>(gap).count();
+    }
+    const Cutter::Settings settings{.datagrams{.is_rtp = true}};
+    const Headers sent = play(feed, settings, settings);
+    ASSERT_NO_FATAL_FAILURE(expect_only_forward(sent)) << seed;
+    ASSERT_EQ(sent.back(), play({feed.begin() + 160, feed.end()}, settings, settings).back());
+  }
+}
+
 TEST(Cutter, APauseThatArisesAtTheEdgeUsesNoNumberTwice) {
   const std::vector<Frame> feed = feed_at(2e6);
   for (std::uint64_t seed = 1; seed <= 60; ++seed) {
