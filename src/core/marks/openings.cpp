@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 
 #include "core/base/codec.h"
 
@@ -24,7 +25,9 @@ Bytes Openings::add(ByteView frame, bool keyframe) {
   const std::optional<ts::Ticks> stamp = stamp_of(frame);
   pat_.begin_frame(stamp);
   pmt_.begin_frame(stamp);
-  ts::for_each_packet(frame, [this](const ts::Packet& packet) {
+  std::bitset<ts::kNullPid + 1> unlisted;
+  ts::for_each_packet(frame, [&](const ts::Packet& packet) {
+    if (tables_.main_program() == nullptr) unlisted.set(packet.pid());
     if (!tables_.add(packet)) return;
     const ts::Program* main = tables_.main_program();
     pat_.note_table(main != nullptr ? ByteView(tables_.pat_of(*main)) : ByteView{});
@@ -43,7 +46,14 @@ Bytes Openings::add(ByteView frame, bool keyframe) {
   if (const std::optional<ts::Stream> video = program->video()) {
     Writer(opening).raw(codec_headers_.add(frame, keyframe, *video));
   }
-  return opening;
+  // Nothing shows that the very first tables held for the sound that came before them.
+  const auto is_unlisted_sound = [&](const ts::Stream& any) {
+    return unlisted[any.pid] && !any.video_codec();
+  };
+  const auto has_such = [&](const ts::Program& any) {
+    return std::ranges::any_of(any.streams, is_unlisted_sound);
+  };
+  return std::ranges::any_of(tables_.programs(), has_such) ? Bytes{} : opening;
 }
 
 void Openings::Carriage::begin_frame(std::optional<ts::Ticks> stamp) {

@@ -177,6 +177,38 @@ TEST(Selector, DoesNotStartAtAKeyframeInWhichLanguagesSwap) {
   }
 }
 
+/// Whether an output leaks a language if it starts at a keyframe in which two swap. `opening_of`
+/// makes that frame's opening.
+bool leaks_at_a_swap(std::uint64_t seed, const auto& opening_of) {
+  TestMultiplex feed(seed);
+  for (int count = 0; count < TestMultiplex::kGroup; ++count) feed.next();
+  std::swap(feed.services[0].tracks[1].language, feed.services[0].tracks[2].language);
+  Frame frame = feed.next();
+  frame.opening = opening_of(frame);
+  const TrackSelection english{1, {"eng"}};
+  const FramePtr selected = Selector().select(frame, english, kLeftOut);
+  return selected && tracks_in(selected->bytes) != tracks_in(selected->bytes, english);
+}
+
+TEST(Selector, DoesNotStartThereEvenIfThoseAreTheSourcesFirstTables) {
+  const auto first_opening = [](const Frame& frame) { return Openings().add(frame.bytes, true); };
+  for (std::uint64_t seed = 1; seed <= 100; ++seed)
+    EXPECT_FALSE(leaks_at_a_swap(seed, first_opening)) << seed;
+}
+
+// An open bug: a source of 0.4.0 does not flag a table that has changed within the frame.
+TEST(Selector, DISABLED_DoesNotStartThereEvenIfTheSourceFlagsNoChange) {
+  const auto unflagged = [](const Frame& frame) {
+    Bytes opening = frame.opening;
+    for (size_t start = 0; start < opening.size(); start += ts::kPacketBytes) {
+      if (ts::Packet(ByteView(opening).subspan(start)).discontinuity()) opening[start + 5] = 0;
+    }
+    return opening;
+  };
+  for (std::uint64_t seed = 1; seed <= 100; ++seed)
+    ASSERT_FALSE(leaks_at_a_swap(seed, unflagged)) << "another language leaks";
+}
+
 TEST(Languages, DualMonoHasTwoAndSubtitlesAreNoSound) {
   const Bytes two{0x0a, 8, 'e', 'n', 'g', 0, 'f', 'r', 'e', 0};
   const Bytes subtitles{0x59, 0};
