@@ -185,6 +185,13 @@ TEST_F(Damage, OrAfterMoreThanThat) {
   EXPECT_THAT(damaged(), ElementsAre(119));
 }
 
+// An open bug: that padding passes for the picture's end.
+TEST_F(Damage, DISABLED_OrAfterTheFirstPaddingThatItsMuxerHasPutInsideAny) {
+  pad(frames_.back(), 5, 40);
+  frames_.back().resize(6 * kPacketBytes);
+  EXPECT_THAT(damaged(), ElementsAre(119)) << "a picture plays cut short";
+}
+
 TEST_F(Damage, NullPacketsFromBeyondALossCostTheFrameThatTookThemIn) {
   Bytes null(kPacketBytes);
   std::ranges::copy(Bytes{kSyncByte, 0x1f, 0xff, 0x10}, null.begin());

@@ -101,7 +101,7 @@ struct OpenFrame {
   std::int64_t sound_due = 0;
   /// The other programs' PIDs whose last packet has shown no end.
   std::vector<ts::Pid> unfinished;
-  /// When the input came back from a stall that began while there were such.
+  /// When the input came back from a stall that began while it lacked its tail.
   LocalTime resumed_at = kLongAgo;
   /// Why its bytes go no further, if they do not.
   std::string_view refused_for;
@@ -165,6 +165,7 @@ class Framer::State {
     cutter_ = ts::Cutter(sender, is_back ? *before_slate_ : cutter_);
     if (!sender.is_slate) before_slate_.reset();
     lead_in_.emplace(sender.under_way);
+    led_in_for_ = {};
     has_joined_late_ = sender.under_way && !started_;
     counters_broke_ = false;
     skipped_frames_ += sender.skipped_frames;
@@ -286,14 +287,13 @@ class Framer::State {
   }
 
   /// Other programs that run on are nearly always inside a picture, so only a stall is waited out.
-  [[nodiscard]] bool ends_stall_inside_other_program(LocalTime arrived) const {
-    return frame_->has_video && !frame_->unfinished.empty() && arrived - last_arrival_ > kIdle;
+  [[nodiscard]] bool ends_stall_before_tail(LocalTime arrived) const {
+    return lacks_tail() && arrived - last_arrival_ > kIdle;
   }
 
   [[nodiscard]] bool has_lasted_too_long(LocalTime now) {
-    // What was held up together with another program's tail is of this frame too.
-    const bool is_awaited = (frame_->has_video && expects_rest()) ||
-                            ends_stall_inside_other_program(now) ||
+    // What was held up together with the tail is of this frame too.
+    const bool is_awaited = (frame_->has_video && expects_rest()) || ends_stall_before_tail(now) ||
                             now - kGrace < frame_->resumed_at;
     if (is_awaited && now - frame_->arrived < kLongestForTail) return false;
     if (now - frame_->arrived <= cutter_.longest_frame(now)) return false;
@@ -367,7 +367,7 @@ class Framer::State {
   }
 
   void follow_other_programs(OpenFrame& frame, const ts::Packet& packet, LocalTime arrived) const {
-    if (ends_stall_inside_other_program(arrived)) frame.resumed_at = arrived;
+    if (ends_stall_before_tail(arrived)) frame.resumed_at = arrived;
     if (cutter_.is_of_other_program(packet.pid()) && packet.has_payload()) {
       std::erase(frame.unfinished, packet.pid());
       if (!packet.padded()) frame.unfinished.push_back(packet.pid());
@@ -458,8 +458,13 @@ class Framer::State {
   /// Returns whether the packet belongs to a frame whose head came before the sender was heard.
   bool follow_lead_in(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
                       LocalTime arrived) {
-    if (arrived - first_arrival_ > kLongestLeadIn) lead_in_.reset();
     if (!lead_in_) return false;
+    // A silence shows nothing of the stream, so it does not use that time up.
+    if (arrived > first_arrival_) led_in_for_ += std::min(arrived - last_arrival_, kLongIdle);
+    if (led_in_for_ > kLongestLeadIn) {
+      lead_in_.reset();
+      return false;
+    }
     lead_in_->add(packet);
     counters_broke_ |= !counters_.is_followed_by(packet);
     if (!verdict.starts_frame || !(verdict.video || cutter_.lacks_video())) {
@@ -905,6 +910,7 @@ class Framer::State {
   ts::CaptureClock clock_;
   /// Until the sender's first picture.
   std::optional<ts::LeadIn> lead_in_{true};
+  Duration led_in_for_{};
   /// The sender is the first, and was under way. Legs know the program of any later one.
   bool has_joined_late_ = true;
   LocalTime first_arrival_ = kNever;
