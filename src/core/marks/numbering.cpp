@@ -92,7 +92,8 @@ bool Numbering::advance(const FrameFacts& frame) {
   bool has_lost = false;
   const std::optional<Step> step = step_to(frame);
   // Every source sees an encoder restart, but a sender that changes within a run is ours alone.
-  if (!shortfall && pending == Break::kSeam && step && is_next_picture(step->length, last_step))
+  if (!shortfall && pending == Break::kSeam && step &&
+      (is_next_picture(step->length, last_step) || runs_on(frame, *step)))
     shortfall = {last_step};
   if (!step) {
     marks.step_by({});
