@@ -111,8 +111,10 @@ void SpareSigner::heed_departures(LocalTime now) {
     departs_alike_ = !moves_count && intake_.holds(serial) &&
                      std::chrono::abs(*zero + intake_[serial].capture.time_since_epoch() -
                                       capture) <= 2 * kSameMoment;
-    // Sites may have our spares for those frames, so it is the leader that has to give way.
-    is_contradicted_ |= !departs_alike_ && number < signed_until_;
+    // Sites may have our spares for those frames or their times, so the leader has to give way.
+    const bool is_time_taken =
+        !spares_.empty() && spares_.back().deadline - spares_.back().latency >= capture;
+    is_contradicted_ |= !departs_alike_ && (number < signed_until_ || is_time_taken);
     if (departs_alike_ || is_contradicted_) continue;
     left_at_ = number;
     next_.reset();
@@ -127,6 +129,13 @@ FrameNumber SpareSigner::spares_until() const {
 bool SpareSigner::is_next_held_up() const {
   return !is_contradicted_ &&
          splicer_.held_up_at() + kSameMoment >= intake_[next_->first_serial].capture;
+}
+
+bool SpareSigner::is_next_belied() const {
+  const auto after = placement_.frames().find(next_->first_number + 1);
+  if (after == placement_.frames().end() || is_contradicted_) return false;
+  const std::uint64_t theirs = after->second.frame->previous;
+  return theirs != 0 && theirs != short_digest(intake_.digest(next_->first_serial));
 }
 
 // That beacon tells whether the leader has signed the frame, and then our time for it is of no use.
@@ -178,7 +187,8 @@ void SpareSigner::sign_overdue(Stream& stream, FeedTime input_zero, Duration off
       previous.run = run;
       previous.bound_by = context_.policy.notices.binding(context_.clock.to_local(capture));
       const bool may_be_late = is_next_held_up() && may_have_signed(leader, previous.number);
-      if (previous.deadline() > feed_now && !may_be_late) sign_frame(stream, previous);
+      if (previous.deadline() > feed_now && !may_be_late && !is_next_belied())
+        sign_frame(stream, previous);
       ++spares_in_a_row_;
     }
     share_of_spares_ += std::min(to_seconds(piece.traits.span), 0.1) *

@@ -87,6 +87,8 @@ class SpareSigner {
   [[nodiscard]] Duration patience() const;
   /// Whether the leader may have had the next frame sooner than we did.
   [[nodiscard]] bool is_next_held_up() const;
+  /// Whether the leader's frame after it shows that the leader had other bytes for it.
+  [[nodiscard]] bool is_next_belied() const;
   [[nodiscard]] Duration wait_for_beacon() const;
   [[nodiscard]] Duration offset_for_next(Duration offset, FeedTime input_zero) const;
   /// Moves past the frames that the leader has sent, and signs those that are `wait` overdue.
