@@ -99,7 +99,7 @@ void Publisher::go_on(const Start& start, Epoch epoch) {
   is_waiting_ = false;
   unseen_since_.reset();
   counts_on_ = start.counts_on;
-  has_departed_ = has_lost_ = false;
+  has_departed_ = has_lost_ = has_hole_ = false;
   // The frame before may have been a spare of ours.
   if (counts_on_ && placement_.feed().find(start.first_number - 1) == nullptr) {
     placement_.admit({.epoch = epoch,
@@ -108,6 +108,8 @@ void Publisher::go_on(const Start& start, Epoch epoch) {
                       .run = newest_.run},
                      start.first_serial - 1);
   }
+  // What our input lagged by before a cut says nothing of the sender that it has now.
+  if (start.is_cut && line_.offset() < 0ms) line_.move_to(0ms);
   run_ = newest_.run;
   unlike_.reset();
   if (!start.is_cut && run_ != RunId{}) return;
@@ -289,6 +291,9 @@ bool Publisher::find_usable_frame(LocalTime now) {
     next_.counts_skip = false;
     if (verdict == Gate::Verdict::kSkip && (piece.traits.discontinuity || piece.is_slate))
       next_.is_cut = next_.discontinuity = true;
+    // A slate's picture is none of the encoder's, so a gap must not count it.
+    if (piece.is_slate) --next_.first_number;
+    has_hole_ |= piece.is_slate || piece.traits.follows_hole;
   }
   return false;
 }
@@ -363,6 +368,7 @@ void Publisher::close_frame(Intake::Piece& piece) {
   Frame& frame = open_->frame;
   frame.traits = piece.traits;
   frame.traits.discontinuity |= std::exchange(next_.discontinuity, false);
+  frame.traits.follows_hole |= std::exchange(has_hole_, false);
   frame.digest = intake_.digest(next_.first_serial);
   frame.previous = intake_.previous_of(next_.first_serial);
   frame.bytes = std::move(piece.bytes);

@@ -139,6 +139,8 @@ class Publisher {
   bool has_departed_ = false;
   /// It has lost something since then, even if the frames beside that were skipped.
   bool has_lost_ = false;
+  /// A frame that was skipped since then followed a hole, or stood in one.
+  bool has_hole_ = false;
   /// When a beacon first told of the latest departure.
   LocalTime departure_told_at_ = kLongAgo;
   /// The last frame signed, or else the one that the epoch goes on from, without its bytes.

@@ -326,7 +326,7 @@ void Splicer::pass_own_run(LocalTime now) {
   const size_t told = break_before(own_[next]).lost_bytes;
   if (has_unplaced_sender()) left_loan_at_ = now;
   is_own_unplaced_ |= !own_start();
-  if (skipped_sender_) output_.handle_restart(now, after_loan(*skipped_sender_));
+  if (skipped_sender_) pass_break(now, {.new_sender = after_loan(*skipped_sender_)});
   cross_break(now, own_, own_place_, first,
               falls_short && told < own_place_.lacked * ts::kPacketBytes);
   pass_own_packets(now);
@@ -419,6 +419,7 @@ void Splicer::cross_break(LocalTime now, const PacketLog& input, CopyPlace& plac
 }
 
 void Splicer::pass_break(LocalTime now, const PacketLog::Break& gap) {
+  has_passed_restart_ |= gap.new_sender && patience_;
   if (gap.new_sender) output_.handle_restart(now, *gap.new_sender);
   if (gap.lost_bytes > 0) output_.handle_loss(now, gap.lost_bytes);
 }
@@ -433,6 +434,8 @@ void Splicer::pass(LocalTime now, const PacketLog::Entry& entry, LocalTime arriv
 
 void Splicer::flush(LocalTime now) {
   if (datagram_.empty()) return;
+  if (std::exchange(has_passed_restart_, false))
+    new_sender_at_ = std::max(new_sender_at_, passed_arrival_);
   output_.handle_bytes(now, passed_arrival_, datagram_, passed_[passed_.end() - 1].doubt);
   datagram_.clear();
 }

@@ -70,7 +70,7 @@ class Splicer final : public InputSink {
   [[nodiscard]] LocalTime gave_up_at() const { return gave_up_at_; }
   /// When its own input last came after an unusual pause.
   [[nodiscard]] LocalTime held_up_at() const { return held_up_at_; }
-  /// When the first bytes of its present sender came.
+  /// When the first bytes of its present sender came, of those that were passed on.
   [[nodiscard]] LocalTime new_sender_at() const { return new_sender_at_; }
   [[nodiscard]] bool may_hide_loss() const { return may_hide_loss_; }
   /// When packets that its own input had lost were last replaced.
@@ -190,6 +190,8 @@ class Splicer final : public InputSink {
   std::optional<PacketLog::Break> break_;
   /// Comes before the output's next packet.
   std::optional<PacketLog::Break> passed_break_;
+  /// The output has been told of a new sender, and has had none of its bytes.
+  bool has_passed_restart_ = false;
   bool may_hide_loss_ = true;
   bool loan_may_hide_loss_ = false;
   Duration lag_behind_loan_{};
