@@ -193,24 +193,28 @@ TEST(TwoSources, ALeaderThatIsReplacedWhileItsLegIsHeldSignsNoLateSpare) {
 
 /// A scenario that once gave a wrong answer, and the seconds that it takes to come to it.
 class FoundWorld : public testing::TestWithParam<std::pair<const char*, int>> {};
-INSTANTIATE_TEST_SUITE_P(TwoSources, FoundWorld,
-                         testing::Values(std::pair("tail-of-another-run-plays", 8),
-                                         std::pair("stalled-source-hides-its-count", 14),
-                                         std::pair("twins-stop-at-different-frames", 10),
-                                         std::pair("loan-crosses-lenders-new-muxer", 19),
-                                         std::pair("stamps-from-another-timeline", 16),
-                                         std::pair("restart-on-a-slower-leg", 9),
-                                         std::pair("loan-overtakes-a-quicker-leg", 9),
-                                         std::pair("cut-in-a-burst-is-unlogged", 30),
-                                         std::pair("loan-fills-a-counted-cut", 33),
-                                         std::pair("count-moves-beside-spares", 7),
-                                         std::pair("late-frames-meet-spares", 14),
-                                         std::pair("slower-backup-encoder-repeats", 20)),
-                         [](const auto& world) {
-                           std::string name = world.param.first;
-                           std::ranges::replace(name, '-', '_');
-                           return name;
-                         });
+INSTANTIATE_TEST_SUITE_P(
+    TwoSources, FoundWorld,
+    testing::Values(
+        std::pair("tail-of-another-run-plays", 8), std::pair("stalled-source-hides-its-count", 14),
+        std::pair("twins-stop-at-different-frames", 10),
+        std::pair("loan-crosses-lenders-new-muxer", 19),
+        std::pair("stamps-from-another-timeline", 16), std::pair("restart-on-a-slower-leg", 9),
+        std::pair("loan-overtakes-a-quicker-leg", 9), std::pair("cut-in-a-burst-is-unlogged", 30),
+        std::pair("loan-fills-a-counted-cut", 33), std::pair("count-moves-beside-spares", 7),
+        std::pair("spares-overtake-a-quicker-leg", 28),
+        std::pair("unsigned-slate-counts-as-a-gap", 9), std::pair("cut-keeps-the-old-lag", 30),
+        std::pair("placed-standby-passes-for-another", 31),
+        std::pair("tail-after-a-silence-plays", 33),
+        std::pair("loop-pairs-with-its-last-round", 16), std::pair("lag-outlasts-a-slate", 37),
+        std::pair("held-tables-leave-alone", 7), std::pair("spare-beside-a-new-muxer", 7),
+        std::pair("new-stamps-hide-a-lag", 12), std::pair("seam-hides-a-short-count", 7),
+        std::pair("late-frames-meet-spares", 14), std::pair("slower-backup-encoder-repeats", 20)),
+    [](const auto& world) {
+      std::string name = world.param.first;
+      std::ranges::replace(name, '-', '_');
+      return name;
+    });
 
 TEST_P(FoundWorld, GivesNoWrongAnswer) {
   const auto [name, seconds] = GetParam();

@@ -21,6 +21,15 @@ std::uint32_t low_stamp(ts::Ticks stamp) {
   return static_cast<std::uint32_t>(stamp / (ts::kTicksPerSecond / StreamTime::period::den));
 }
 
+PictureSample sample_of(const PictureId& id) {
+  return {low_stamp(id.stamp.value()), static_cast<std::uint32_t>(id.picture)};
+}
+
+/// What stays the same if a muxer stamps the picture anew.
+std::uint32_t content_of(const PictureSample& sample) {
+  return sample.picture - (sample.stamp * (ts::kTicksPerSecond / StreamTime::period::den));
+}
+
 /// The bytes of the frame's own picture, which every muxer has alike.
 size_t weight_of(ByteView frame) {
   if (!ts::picture_stamp(frame)) return frame.size();
@@ -239,7 +248,7 @@ std::vector<Placement::Sighting> Placement::compare(LocalTime now, FeedTime inpu
   match_ = lockstep::match(feed_, input_, match_);
   if (!may_share_pictures(feed_, input_, match_)) {
     relation_ = Relation::kOther;
-  } else if (match_.pair && !is_placed()) {
+  } else if (match_.pair && (!is_placed() || has_another_encoder())) {
     relation_ = Relation::kUnknown;
   }
   if (!is_placed()) return {};
@@ -299,6 +308,27 @@ bool Placement::contradicts(const PictureSample& sample) const {
       return !at->follows_hole && at->id.whole && before.id.whole && before.step;
   }
   return false;
+}
+
+bool Placement::is_lag_known() const {
+  const auto& own = input_.entries();
+  return match_.pair && (match_.pair->lag > -kLongestUsualPause ||
+                         std::none_of(input_.from(match_.pair->copy + 1), own.end(),
+                                      std::mem_fn(&Ledger::Entry::is_seam)));
+}
+
+bool Placement::may_be_restamped(Duration patience) const {
+  const Ledger::Entries& own = input_.entries();
+  // Any second of what has aired holds a sample, or the feed's newest picture.
+  if (own.empty() || own.back().time < own.front().time + std::min(kSampleEvery, patience))
+    return true;
+  std::vector<std::uint32_t> aired(samples_.size());
+  std::ranges::transform(samples_, aired.begin(), content_of);
+  if (const PictureId& newest = feed_.entries().back().id; newest.stamp)
+    aired.push_back(content_of(sample_of(newest)));
+  return std::ranges::any_of(own, [&](const Ledger::Entry& any) {
+    return any.id.stamp && std::ranges::count(aired, content_of(sample_of(any.id))) > 0;
+  });
 }
 
 bool Placement::has_next_picture() const {
@@ -403,7 +433,7 @@ std::vector<PictureSample> Placement::samples() const {
   LocalTime taken = feed_.entries().back().time;
   for (const Ledger::Entry& entry : std::views::reverse(feed_.entries())) {
     if (entry.id.whole && entry.id.stamp && entry.time + kSampleEvery <= taken) {
-      samples.push_back({low_stamp(*entry.id.stamp), static_cast<std::uint32_t>(entry.id.picture)});
+      samples.push_back(sample_of(entry.id));
       taken = entry.time;
     }
     if (entry.is_seam || entry.time < feed_.entries().back().time - Ledger::kMostLag) break;

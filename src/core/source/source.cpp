@@ -651,15 +651,17 @@ std::optional<Duration> Source::recalled_offset(LocalTime now,
 
 LocalTime Source::end_of_repeats(LocalTime now, LocalTime horizon) const {
   const Ledger& feed = placement_.feed();
-  if (feed.entries().empty() || placement_.match().pair || intake_.is_on_slate()) return horizon;
+  if (feed.entries().empty() || placement_.is_lag_known() || intake_.is_on_slate()) return horizon;
   // Nothing tells us how far the legs are apart, and the one on air may be the slower.
   const bool has_far_leg = std::ranges::any_of(framer_.status(now).legs, [](const LegStatus& leg) {
     return !leg.is_slate && (leg.is_fallback || leg.is_down);
   });
   // Nor how much slower another encoder or muxer is, unless the operator has.
   const bool may_be_slower =
-      !settings_.is_delay_stated &&
-      (placement_.has_another_encoder() || !stamps_run_on(feed, placement_.input()));
+      placement_.match().pair ||
+      (!settings_.is_delay_stated &&
+       (placement_.has_another_encoder() || !stamps_run_on(feed, placement_.input()) ||
+        placement_.may_be_restamped(publisher_.latency() / 2)));
   if (!has_far_leg && !may_be_slower && !may_hide_lag(feed, placement_.input(), placement_.match()))
     return horizon;
   return std::max(horizon, feed.entries().back().time) + Ledger::kMostLag;
