@@ -93,7 +93,8 @@ bool Numbering::advance(const FrameFacts& frame) {
   const std::optional<Step> step = step_to(frame);
   // Every source sees an encoder restart, but a sender that changes within a run is ours alone.
   if (!shortfall && pending == Break::kSeam && step &&
-      (is_next_picture(step->length, last_step) || runs_on(frame, *step)))
+      (is_next_picture(step->length, last_step) ||
+       (frame.traits.follows_hole && runs_on(frame, *step))))
     shortfall = {last_step};
   if (!step) {
     marks.step_by({});
