@@ -234,6 +234,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [One source's input: a size only where it is certain](certain-sizes.md)
 - [The input's last wrong answers](last-wrong-inputs.md)
 - [The sources' last wrong answers](last-wrong-sources.md)
+- [Wrong pictures, traced](wrong-pictures-traced.md)
 - [The lease and lent clocks on real processes](lease-and-lent-clocks-on-real-processes.md)
 
 ## The manual
