@@ -26,6 +26,14 @@ endif()
 set(CMAKE_CXX_FLAGS_SANITIZED "-g1 -D_GLIBCXX_ASSERTIONS ${sanitizers}")
 set(CMAKE_CXX_FLAGS_THREADSANITIZED "-O1 -g1 -Wno-tsan -fsanitize=thread")
 
+# With this a random test stops at a bug's cause (core/base/invariant.h). It is off by default since
+# it costs time, and stops a node that might have played on. Turn it on to run many random worlds
+# without the sanitizers' cost. The Sanitized build always has it. See journal/invariants.md.
+option(LOCKSTEP_CHECK_INVARIANTS "Evaluate every ENSURE_IN_TESTS" OFF)
+if(LOCKSTEP_CHECK_INVARIANTS OR CMAKE_BUILD_TYPE STREQUAL Sanitized)
+  add_compile_definitions(LOCKSTEP_CHECK_INVARIANTS)
+endif()
+
 include(CTest)
 include(cmake/Libraries.cmake)
 include(cmake/ColdBuild.cmake)

@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "core/base/invariant.h"
 #include "core/egress/rtp_numbering.h"
 #include "core/ts/packet.h"
 
@@ -40,6 +41,7 @@ Pacer::Pacer(const Settings& settings)
     : settings_(settings), packets_in_datagram_(settings.datagram_bytes / ts::kPacketBytes) {}
 
 std::vector<Pacer::Datagram> Pacer::cut(const Frame& frame, LocalTime due) {
+  ENSURE_IN_TESTS(ready_.empty(), "every closed datagram has been handed out");
   const std::optional<Marks::Pace> pace = marks_of(frame).value_or(Marks{}).pace;
   // While a source counts too low, or after too much filler, this counts on by itself.
   std::uint64_t first = std::max(place_of(frame), feed_place_);
@@ -78,6 +80,7 @@ std::vector<Pacer::Datagram> Pacer::cut(const Frame& frame, LocalTime due) {
   has_had_grace_ = false;
   if (!pace) {
     close_datagram(leaves.value_or(due));
+    ENSURE_IN_TESTS(open_.empty(), "a frame without a pace shares no datagram with the next");
     feed_place_ = round_up(first + packets, kRtpPackets);
   }
   frame_ends_ = place_;
@@ -129,6 +132,9 @@ void Pacer::add_nulls(Place until, LocalTime time) {
 }
 
 void Pacer::close_datagram(LocalTime time) {
+  ENSURE_IN_TESTS(open_.size() % ts::kPacketBytes == 0, "a datagram holds whole packets");
+  ENSURE_IN_TESTS(filler_in_open_ * ts::kPacketBytes <= open_.size(),
+                  "filler is counted only in the open datagram");
   if (open_.empty()) return;
   place_ = round_up(place_, packets_in_datagram_);
   const Place begins = place_ - packets_in_datagram_;

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "core/base/invariant.h"
 #include "core/marks/marks.h"
 
 namespace lockstep {
@@ -52,6 +53,7 @@ RtpNumbering::Numbered RtpNumbering::number(const Frame& frame) const {
 }
 
 io::RtpHeader RtpNumbering::header(const Frame& frame, size_t offset) {
+  ENSURE_IN_TESTS(offset % payload_bytes_ == 0, "a frame is cut into datagrams from its start");
   // A channel's feeds may give two frames one name.
   if (!last_ || last_->epoch != frame.epoch || last_->number != frame.number ||
       last_->capture != frame.capture)

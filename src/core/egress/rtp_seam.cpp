@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/base/invariant.h"
 #include "core/egress/rtp_numbering.h"
 #include "core/marks/marks.h"
 
@@ -56,6 +57,7 @@ void RtpSeam::move_on(Numbers own, std::uint16_t last) {
 void RtpSeam::pass(std::span<io::RtpHeader> headers) {
   std::uint32_t stamp_shift = 0;
   for (io::RtpHeader& header : headers) {
+    ENSURE_IN_TESTS(io::parse_rtp(header).has_value(), "only headers of our own pass the seam");
     const io::RtpPacket own = io::parse_rtp(header).value_or(io::RtpPacket{});
     Numbers numbers{own.sequence, own.stamp};
     if (last_ && is_open_ && &header == headers.data()) move_on(numbers, last_->sequence);

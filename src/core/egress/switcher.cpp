@@ -4,6 +4,7 @@
 #include <span>
 #include <utility>
 
+#include "core/base/invariant.h"
 #include "core/marks/marks.h"
 #include "core/ts/packet.h"
 
@@ -128,6 +129,8 @@ void Switcher::catch_up(const std::string& feed, std::pair<Epoch, FrameNumber> d
 void Switcher::watch(const std::string& feed, const Seen& frame) {
   const auto [newest, is_first] = newest_.try_emplace(feed);
   const Seen before = std::exchange(newest->second, frame);
+  ENSURE_IN_TESTS(is_first || frame.name() > before.name(),
+                  "a feed's frames are watched in order, each once");
   for (Slot& slot : slots_) {
     if (slot.turn.at > frame.capture) break;
     if (slot.first || slot.has_hole || slot.turn.feed != feed) continue;
@@ -135,6 +138,8 @@ void Switcher::watch(const std::string& feed, const Seen& frame) {
     // Pictures that never reached the source are missing at every site.
     slot.has_hole = is_first || !has_watched || frame.first_lost > before.number + 1;
     if (slot.has_hole) continue;
+    ENSURE_IN_TESTS(frame.capture >= slot.turn.at,
+                    "a turn begins with no frame from before its time");
     if (frame.may_cut_in) slot.first = frame;
     slot.not_before = frame.capture + frame.latency + (slot.first ? 0s : frame.span);
   }
@@ -232,6 +237,7 @@ bool Switcher::never_began(Slots::const_iterator slot) const {
 Switcher::Choice Switcher::enter(Slots::const_iterator on, Slots::const_iterator slot,
                                  const Frame& frame) const {
   const bool is_same_feed = slot->turn.feed == on_.feed;
+  ENSURE_IN_TESTS(on == slots_.end() || on < slot, "a channel enters only a later turn");
   auto earliest = slot;
   const auto follows_break = [&] {
     return earliest == slots_.begin() ||

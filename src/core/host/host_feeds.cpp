@@ -1,6 +1,7 @@
 // The part of a Host that opens and closes its feeds, and shares its lines and time among them.
 
 #include "core/base/host_name.h"
+#include "core/base/invariant.h"
 #include "core/host/host_state.h"
 
 namespace lockstep {
@@ -81,12 +82,14 @@ OpenFeed* Host::State::find_or_open(LocalTime now, const std::string& name) {
 }
 
 OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
+  ENSURE_IN_TESTS(find(settings.name) == nullptr, "a feed is opened only while it is closed");
   FeedTag tag = FeedTag::kSetsOwn;
   const auto is_taken = [&](const auto& entry) { return entry.second->view.tag() == tag; };
   while (settings.name != links_.feed() &&
          (tag == FeedTag::kSetsOwn || std::ranges::any_of(feeds_, is_taken))) {
     tag = static_cast<FeedTag>(++feeds_opened_ & static_cast<unsigned>(FeedTag::kLast));
   }
+  ENSURE_IN_TESTS(std::ranges::none_of(feeds_, is_taken), "no two feeds have one tag");
   FrameOutput* output = role() == Role::kEdge ? &platform_.output_for(settings.name) : nullptr;
   auto opened = std::make_unique<OpenFeed>(shared(), settings, tag, secrets_.next(), output, now);
   OpenFeed& feed = *(feeds_[settings.name] = std::move(opened));

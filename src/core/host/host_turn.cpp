@@ -7,11 +7,13 @@
 //    more job.
 // 3. The host does what the jobs left for it, in the order of the feeds, and sends.
 
+#include "core/base/invariant.h"
 #include "core/host/host_state.h"
 
 namespace lockstep {
 
 void Host::State::advance(LocalTime now) {
+  ENSURE_IN_TESTS(schedule_.size() == feeds_.size(), "the schedule has each open feed");
   const bool has_input = role() == Role::kSource && !has_handed_over_;
   due_.clear();
   for (const Scheduled& entry : schedule_) {
@@ -48,6 +50,8 @@ void Host::State::run_job(LocalTime now, OpenFeed& feed) {
 void Host::State::conclude_jobs(LocalTime now) {
   lent_clocks_.send_solutions(now);
   for (OpenFeed* feed : due_) {
+    ENSURE_IN_TESTS(schedule_[feed->place].feed == feed,
+                    "no feed closes between its job and the end of the turn");
     feed->end_job(now);
     if (!has_handed_over_) lent_clocks_.conclude(now, *feed);
     feed->node.conclude(now);

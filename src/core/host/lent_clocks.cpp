@@ -1,5 +1,6 @@
 #include "core/host/lent_clocks.h"
 
+#include "core/base/invariant.h"
 #include "core/fanout/fanout.h"
 
 namespace lockstep {
@@ -59,6 +60,8 @@ class LentClocks::Lent final : Router, EventSink {
   }
 
   void advance(LocalTime now) {
+    ENSURE_IN_TESTS(std::ranges::count(feeds, carrier_) == 1,
+                    "a lent clock is carried by one of its own feeds");
     if (fitness(now, *carrier_) < kBestFitness) {
       for (OpenFeed* feed : feeds) {
         if (fitness(now, *feed) > fitness(now, *carrier_)) carrier_ = feed;

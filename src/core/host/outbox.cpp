@@ -1,6 +1,7 @@
 #include "core/host/outbox.h"
 
 #include "core/base/codec.h"
+#include "core/base/invariant.h"
 #include "core/host/messages.h"
 
 namespace lockstep {
@@ -12,6 +13,7 @@ constexpr size_t kLoneOverhead = sizeof(HostMessage) + sizeof(Length);
 }  // namespace
 
 bool Outbox::send(LocalTime now, Target to, ByteView head, ByteView body) {
+  ENSURE_IN_TESTS(is_gathering_ || bundles_.empty(), "no message is held beyond the gathering");
   const size_t size = head.size() + body.size();
   // A large message gains nothing, and a padded offer must keep the size that it tests.
   if (!is_gathering_ || size > kSafeMessageBytes / 2) return send_alone(now, to, head, body);
@@ -46,6 +48,8 @@ void Outbox::send_gathered(LocalTime now) {
 }
 
 void Outbox::send_bundle(LocalTime now, Target to, const Bundle& bundle) {
+  ENSURE_IN_TESTS(bundle.messages > 0 && bundle.bytes.size() <= kSafeMessageBytes,
+                  "a bundle has a message, and fits any path");
   const ByteView bytes = ByteView(bundle.bytes).subspan(bundle.messages == 1 ? kLoneOverhead : 0);
   std::visit([&](auto target) { links_.send(now, target, bytes); }, to);
 }

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "core/base/invariant.h"
+
 namespace lockstep {
 namespace {
 
@@ -97,6 +99,7 @@ bool Shedding::has_return_failed(LocalTime now) const {
 }
 
 void Shedding::shed(LocalTime now, size_t kept, size_t step) {
+  ENSURE_IN_TESTS(kept > 1, "the first feed is never shed");
   if (returned_at_ > shed_at_) failed_returns_ = has_return_failed(now) ? failed_returns_ + 1 : 0;
   count_ += std::clamp<size_t>(step, 1, kept - 1);
   shed_at_ = now;

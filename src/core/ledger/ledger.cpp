@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/base/invariant.h"
+
 namespace lockstep {
 namespace {
 
@@ -58,6 +60,8 @@ void Ledger::add(const Picture& picture) {
   if (index + 1 < entries_.size()) relate(index + 1);
   if (picture.id.has_content) {
     const std::optional<Number> last = list_head(picture);
+    ENSURE_IN_TESTS(!last || (find(*last) != nullptr && find(*last)->id.head == picture.id.head),
+                    "each listed head is that of an entry");
     Entry& entry = entries_[index];
     entry.recurs = last.has_value();
     // However short a clip is, each round opens as the last one did.
@@ -69,6 +73,7 @@ void Ledger::add(const Picture& picture) {
     unlist_head(entries_.front());
     entries_.pop_front();
   }
+  ENSURE_IN_TESTS(!entries_.empty(), "the newest entry never grows old");
 }
 
 void Ledger::forget_from(Number first) {
@@ -84,6 +89,7 @@ void Ledger::relate(size_t index) {
     return;
   }
   const Entry& before = entries_[index - 1];
+  ENSURE_IN_TESTS(before.number < entry.number, "entries are in the order of their numbers");
   const Duration elapsed = std::max<Duration>(entry.time - before.time, 0s);
   entry.guessed = {};
   if (!entry.clock && before.clock) {

@@ -4,6 +4,8 @@
 #include <functional>
 #include <ranges>
 
+#include "core/base/invariant.h"
+
 namespace lockstep {
 namespace {
 
@@ -67,6 +69,8 @@ const Entry* find_aired(const Ledger& feed, const Entry& picture, const Match& f
 }
 
 void pair_up(const Entry& entry, const Entry& picture, Match& found) {
+  ENSURE_IN_TESTS(entry.id.head == picture.id.head || (entry.id.keyframe && picture.id.keyframe),
+                  "only keyframes are paired by anything but their heads");
   found.pair = {entry.number, picture.number, entry.time, picture.time - entry.time,
                 entry.id.head == picture.id.head};
   if (!are_whole(entry, picture) || !picture.id.has_content) return;
@@ -76,6 +80,7 @@ void pair_up(const Entry& entry, const Entry& picture, Match& found) {
   if (!found.was_equal) found.has_differed = found.has_group_differed = true;
   found.unexplained = std::min(found.unexplained + (found.was_equal ? 0 : 1),
                                found.has_differed ? kMostUnexplained : 0);
+  ENSURE_IN_TESTS(found.was_equal || found.has_differed, "a picture in other bytes is remembered");
 }
 
 /// In a loop, the copy may have been paired with a round before or after the one that it is in.
@@ -184,6 +189,7 @@ Match match(const Ledger& feed, const Ledger& copy, Match last) {
   const Run entries = unreached(feed, found);
   const Run pictures = unpaired(copy, found);
   if (!found.pair || have_parted(entries, pictures)) found.was_equal = false;
+  ENSURE_IN_TESTS(!found.pair || found.pair->feed <= tip.number, "a pair's picture has aired");
   // Keyframes alone pair a muxer that stamps anew, and its other pictures all seem to differ.
   const bool has_own_stamps = found.pair && !found.pair->has_same_stamp;
   if (!found.was_equal && !found.is_told_apart && !has_own_stamps &&

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/base/invariant.h"
 #include "core/control/notice.h"
 #include "core/marks/marks.h"
 
@@ -29,6 +30,8 @@ void SlateGate::note_command(FeedTime now, bool is_on, Duration source_silent) {
     shuts_at_ = now + kTimeToHear;
   }
   if (source_silent > kOutOfTouch && now - source_silent < shuts_at_) shuts_at_ = *on_since_;
+  ENSURE_IN_TESTS(shuts_at_ >= *on_since_ && shuts_at_ <= *on_since_ + kTimeToHear,
+                  "the gate shuts within a second of the command");
 }
 
 bool SlateGate::note_date(LocalTime now, bool is_in_touch, std::optional<UtcTime> given) {

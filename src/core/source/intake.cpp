@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/base/codec.h"
+#include "core/base/invariant.h"
 #include "core/marks/marks.h"
 #include "core/ts/picture_stamp.h"
 #include "core/ts/stamp_leap.h"
@@ -18,6 +19,8 @@ constexpr Duration kTablesWithin = 120ms;
 }  // namespace
 
 void Intake::begin_frame(LocalTime now, LocalTime capture, bool follows_loss) {
+  ENSURE_IN_TESTS(!open_ && (frames_.empty() || frames_.back().ended),
+                  "a frame begins only when the last has ended");
   newest_at_ = now;
   open_ = {.capture = capture,
            .follows_loss = follows_loss || skipped_ > 0,
@@ -46,12 +49,14 @@ void Intake::add_bytes(LocalTime /*now*/, ByteView bytes, bool keyframe) {
     if (starts_frame || !last_was_damaged_ || !may_be_rest) place_open_piece();
   }
   Piece& piece = open_ ? *open_ : frames_.back();
+  ENSURE_IN_TESTS(!piece.ended, "a frame that has ended gets no more bytes");
   Writer(piece.bytes).raw(bytes);
   piece.traits.keyframe = keyframe;
 }
 
 void Intake::end_frame(LocalTime now, const FrameTraits& traits) {
   Piece& piece = open_ ? *open_ : frames_.back();
+  ENSURE_IN_TESTS(!piece.ended, "a frame ends once");
   buffer_ = std::exchange(piece.bytes, Bytes(piece.bytes));
   buffer_.clear();
   const FrameTraits counted = std::exchange(piece.traits, traits);

@@ -1,6 +1,7 @@
 #include "core/source/publisher.h"
 
 #include "core/base/ensure.h"
+#include "core/base/invariant.h"
 #include "core/ts/capture_clock.h"
 #include "core/ts/picture_stamp.h"
 
@@ -366,6 +367,14 @@ void Publisher::open_frame(LocalTime now, const Intake::Piece& piece) {
 void Publisher::close_frame(Intake::Piece& piece) {
   ensure(numberer_.is_committed(next_.first_serial), "a leader signs only committed numbers");
   Frame& frame = open_->frame;
+  ENSURE_IN_TESTS(context_.leading && !is_waiting_ && !gate_.is_shut(),
+                  "only a leader signs, and only through the open gate");
+  ENSURE_IN_TESTS(frame.epoch == beacon_.epoch && frame.number == next_.first_number,
+                  "a frame ends under the name that it began with");
+  ENSURE_IN_TESTS(frame.capture > beacon_.newest_capture, "capture times rise within an epoch");
+  ENSURE_IN_TESTS(
+      frame.epoch != newest_.epoch || static_cast<std::int64_t>(frame.number - newest_.number) > 0,
+      "numbers rise within an epoch");
   frame.traits = piece.traits;
   frame.traits.discontinuity |= std::exchange(next_.discontinuity, false);
   frame.traits.follows_hole |= std::exchange(has_hole_, false);

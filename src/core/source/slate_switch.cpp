@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/base/codec.h"
+#include "core/base/invariant.h"
 #include "core/ts/capture_clock.h"
 
 namespace lockstep {
@@ -132,6 +133,8 @@ void SlateSwitch::lower() {
 }
 
 void SlateSwitch::advance(LocalTime now, Duration most_lag, Duration longest_wait) {
+  ENSURE_IN_TESTS(is_up_ ? !is_passing_ : !player_,
+                  "the intake gets the input or the slate, and never both");
   const Duration of_input =
       std::max(has_pictures(now, kLongestUsualPause) ? lateness_ : 0s, longest_wait);
   lag_ = is_held_ ? 0s : std::min(of_input, most_lag) + ts::CaptureClock::kMostSmoothing;

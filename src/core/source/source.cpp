@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "core/base/invariant.h"
 #include "core/source/predecessor.h"
 #include "core/ts/picture_stamp.h"
 
@@ -296,6 +297,13 @@ void Source::advance_loans(LocalTime now) {
 }
 
 bool Source::advance(LocalTime now, bool may_lead) {
+  ENSURE_IN_TESTS(context_.leading == (std::holds_alternative<Claiming>(state_) ||
+                                       std::holds_alternative<Leading>(state_)),
+                  "the node's other parts know whether this source leads");
+  ENSURE_IN_TESTS(context_.leading ? !spare_signer_.is_ready() : !slate_.is_up(),
+                  "only a follower stands in, and only a leader shows the slate");
+  ENSURE_IN_TESTS(!context_.leading || is_own_epoch() || leading().must_move_above,
+                  "a leader in another's epoch is about to open its own");
   advance_slate(now);
   advance_loans(now);
   // The framer would take a wait for a loan for the input's silence.
@@ -583,6 +591,7 @@ void Source::inherit(const SignedEpoch& past, bool keeps_timeline) {
 }
 
 void Source::take_lead(LocalTime now, std::string_view reason) {
+  ENSURE_IN_TESTS(!context_.leading, "only a follower takes the lead");
   choose_past();
   const SignedEpoch* signed_epoch =
       context_.feed.has_epoch() ? &context_.feed.signed_epoch() : nullptr;
@@ -703,6 +712,9 @@ void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
 }
 
 void Source::go_on(const Start& start, Epoch epoch, std::optional<Duration> offset) {
+  ENSURE_IN_TESTS(publisher_.is_waiting(), "a leader looks for its start only while it has none");
+  ENSURE_IN_TESTS(start.first_serial <= intake_.end_serial(),
+                  "a leader passes over no input that has yet to come");
   offset ? line_.keep(*offset) : line_.start_afresh(epoch);
   publisher_.go_on(start, epoch);
   numberer_.publish_from(start.first_serial, start.is_cut);

@@ -1,5 +1,6 @@
 #include "core/source/spare_signer.h"
 
+#include "core/base/invariant.h"
 #include "core/feed/frame_seal.h"
 #include "core/feed/shorthand.h"
 
@@ -270,6 +271,10 @@ Duration SpareSigner::patience() const {
 
 void SpareSigner::sign_frame(Stream& stream, Frame frame) {
   ensure(frame.number >= signed_until_, "a number is signed for one spare only");
+  ENSURE_IN_TESTS(!context_.leading && stream.signed_epoch().is_of_spares(),
+                  "only a follower signs spares, and in a stream of their own");
+  ENSURE_IN_TESTS(!intake_[next_->first_serial].may_differ(),
+                  "no spare is signed where the two inputs may differ");
   frame.bytes = intake_[next_->first_serial].bytes;
   frame.digest = intake_.digest(next_->first_serial);
   frame.previous = intake_.previous_of(next_->first_serial);

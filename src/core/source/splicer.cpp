@@ -5,6 +5,7 @@
 
 #include "core/base/codec.h"
 #include "core/base/frame.h"
+#include "core/base/invariant.h"
 #include "core/ledger/ledger.h"
 
 namespace lockstep {
@@ -163,6 +164,8 @@ void Splicer::advance(LocalTime now) {
       pass_borrowed_run(now);
     }
   }
+  ENSURE_IN_TESTS(own_place_.next >= own_.begin() && own_place_.next <= own_.end(),
+                  "the input's log holds all that has yet to be passed on");
   own_.trim(own_place_.next);
   passed_.trim(passed_.end());
   borrowed_.trim(borrowed_.end());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "core/base/invariant.h"
 #include "core/base/progress.h"
 
 namespace lockstep::ts {
@@ -66,6 +67,8 @@ void Aligner::add(ByteView bytes) {
   }
   const ByteView rest = consume(bytes);
   if (!rest.empty() || !held_.empty()) held_ = Bytes(rest.begin(), rest.end());
+  ENSURE_IN_TESTS(held_.size() < kSyncsToLock * kStrides.back(),
+                  "bytes wait only while they are too few to lock on");
 }
 
 void Aligner::reset() {
@@ -128,6 +131,8 @@ ByteView Aligner::take_packets(ByteView bytes) {
 }
 
 void Aligner::hand_over(ByteView run, size_t bytes_from_run) {
+  ENSURE_IN_TESTS(!run.empty() && is_whole_packets(run), "only whole packets are handed on");
+  ENSURE_IN_TESTS(stride_ != 0, "packets are found only at a known stride");
   if (gap_.bytes > 0) {
     gap_.follows_split_packet = last_packet_split_;
     gap_.follows_short_packet = gap_.bytes < last_packet_.size() &&

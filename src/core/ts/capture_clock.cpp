@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/base/invariant.h"
+
 namespace lockstep::ts {
 namespace {
 
@@ -58,6 +60,8 @@ LocalTime TimelineFit::add(LocalTime arrived, Ticks stamp) {
 
   follow_step(sample);
   follow_earliest(sample, arrived - last_arrival_);
+  ENSURE_IN_TESTS(std::ranges::is_sorted(earliest_, {}, &Sample::offset),
+                  "the window's least delay comes first");
   last_stamp_ = stamp;
   last_arrival_ = arrived;
   return LocalTime{stream_time + offset_};

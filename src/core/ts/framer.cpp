@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "core/base/invariant.h"
 #include "core/ts/aligner.h"
 #include "core/ts/arrivals.h"
 #include "core/ts/cutter.h"
@@ -221,6 +222,7 @@ class Framer::State {
     allowance_ = std::clamp(allowance_ + earned - static_cast<double>(bytes.size()),
                             -double{kMaxFrameBytes}, kBurstBytes);
     aligner_.add(bytes);
+    ENSURE_IN_TESTS(unsent_.empty(), "the sink has had every packet before its bytes are gone");
     flushes_.note_datagram(arrivals_.newest().arrived, bytes.size());
     arrivals_.forget_all_but(aligner_.held_bytes());
     idle_at_ = now_ + patience();
@@ -320,6 +322,8 @@ class Framer::State {
     ts::for_each_packet(packets, [&](const ts::Packet& packet) {
       end += ts::kPacketBytes;
       const ts::Arrivals::Piece& piece = arrivals_.reaching(end);
+      ENSURE_IN_TESTS(end <= piece.end && piece.arrived >= last_arrival_,
+                      "each packet has its arrival, and none is before the last");
       if (std::exchange(piece_end_, piece.end) != piece.end) cutter_.pictures().note_datagram();
       first_arrival_ = std::min(first_arrival_, piece.arrived);
       take_packet(packet, piece, (piece.end - end) / aligner_.stride());
@@ -422,6 +426,8 @@ class Framer::State {
     if (frame.bytes + ts::kPacketBytes > kMaxFrameBytes) frame.refused_for = kTooLarge;
     // Even a refused frame keeps a packet, so that it has a number and edges log its gap.
     if (!frame.refused_for.empty() && frame.bytes > 0) return;
+    ENSURE_IN_TESTS(unsent_.empty() || unsent_.data() + unsent_.size() == packet.bytes().data(),
+                    "a frame's unsent packets lie side by side");
     frame.bytes += ts::kPacketBytes;
     unsent_ = {unsent_.empty() ? packet.bytes().data() : unsent_.data(),
                unsent_.size() + ts::kPacketBytes};
@@ -489,6 +495,7 @@ class Framer::State {
   void begin_lost_frame(LocalTime arrived) {
     if (!frame_ || frame_->has_video) {
       const LocalTime capture = clock_.capture(std::min(last_capture_ + span_, arrived), {});
+      ENSURE_IN_TESTS(capture > last_capture_, "capture times rise");
       last_capture_ = capture;
       end_frame(Ending::kNextPicture);
       frame_ = OpenFrame{.arrived = arrived, .capture = capture, .bytes = kNullPacket.size()};
@@ -770,6 +777,7 @@ class Framer::State {
         verdict.starts_frame ? cutter_.stamps(packets_after) : ts::CaptureClock::Stamps{};
     const std::optional<LocalTime> earlier = time_in_backlog(packet, piece, stamps, afresh);
     const LocalTime capture = capture_of(packet, stamps, piece.arrived, earlier, afresh);
+    ENSURE_IN_TESTS(capture > last_capture_, "capture times rise");
     last_capture_ = capture;
     if (frame_ && !has_waited_for_tail(piece.arrived))
       note_span(capture - frame_->capture, afresh, piece.arrived, verdict.follows_all);
@@ -822,6 +830,8 @@ class Framer::State {
   }
 
   void pass_on() {
+    ENSURE_IN_TESTS(unsent_.empty() || frame_.has_value(),
+                    "bytes go to the sink only within a frame");
     if (!unsent_.empty()) sink_.add_bytes(now_, std::exchange(unsent_, {}), keyframe());
   }
 
@@ -848,6 +858,8 @@ class Framer::State {
     lost_video_ |= !frame_ && harm == Harm::kLoss;
     if (!frame_) return std::nullopt;
     pass_on();
+    ENSURE_IN_TESTS(frame_->bytes > 0 && frame_->bytes <= kMaxFrameBytes,
+                    "a frame has a packet, and is within the limit");
     if (harm != Harm::kNone && frame_->has_video && frame_->damage.empty()) {
       frame_->damage = harm == Harm::kLoss ? kLost : kBrokeOff;
     }
