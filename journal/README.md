@@ -210,6 +210,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [The code against the manuals of what it uses](assumptions.md)
 - [An expected failure names its breach](expected-failures.md)
 - [A gate that a stalling host cannot fail](steady-clock.md)
+- [Assertions that only test builds check](invariants.md)
 
 ## Checks and past results
 
