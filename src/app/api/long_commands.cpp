@@ -147,6 +147,7 @@ HttpResponse apply_in_turn(const ApiCall& call) {
   for (const char* flag : {"check", "force"}) {
     if (call.flag(flag)) words.push_back(fmt::format("--{}", flag));
   }
+  if (call.flag("keep_grants")) words.emplace_back("--keep-grants");
   const CommandResult result = run_own_command(std::move(words), call.is_awaited);
   if (file != settings.plan) fs::remove(file);
   const Json standing = Json::parse(result.output, nullptr, false);

@@ -22,6 +22,7 @@
 #include "core/control/decisions.h"
 #include "core/control/known_operators.h"
 #include "core/control/overlaps.h"
+#include "core/control/overlay.h"
 #include "core/control/plan_revocations.h"
 #include "core/control/rules.h"
 #include "core/control/undoing.h"
@@ -50,6 +51,7 @@ struct Arguments {
   std::string remark;
   bool check = false;
   bool force = false;
+  bool keep_grants = false;
   bool json = false;
 };
 
@@ -93,6 +95,7 @@ class Application {
       plan_ = read_plan(document, running_.seal);
       wanted_.seal = running_.seal;
     }
+    lay_over_plan();
     for (const PlannedHost& host : plan.hosts) visit_.allow_for_renaming(host.name);
   }
 
@@ -114,13 +117,14 @@ class Application {
   /// Returns whether every host that answers has taken it.
   bool apply() {
     if (const Standing standing = survey(); !given_.force && !standing.matches()) {
-      if (const std::string change = unknown_change(); !change.empty()) {
-        print(standing, false,
-              fmt::format("Nothing was changed, since this folder does not know of {}. Put it in "
-                          "the plan, or add --force to make these changes:",
-                          change));
+      if (const std::string why = objection(); !why.empty()) {
+        print(standing, false, fmt::format("Nothing was changed, since {}:", why));
         return false;
       }
+    }
+    if (given_.keep_grants && !overlay_) {
+      throw std::runtime_error(
+          "nothing was changed, since the log does not show which rights are the last plan's");
     }
     if (!given_.force) require_sound_date(utc_now(), visit_.dates());
     recall_unconfirmed_revocations();
@@ -134,7 +138,7 @@ class Application {
           return receipt.position.has_edition_of(position) &&
                  (receipt.part_version >= version || unchanged_.contains(receipt.host));
         });
-    const Standing standing{changes(), expectation.judge(receipts)};
+    const Standing standing{changes(), expectation.judge(receipts), rights_over_plan()};
     notes += retire_first_keys();
     print(standing, true, fmt::format("Applied {} at {}.", plan_.name, date_text(version)));
     if (!given_.json) fmt::print("{}", notes);
@@ -217,10 +221,22 @@ class Application {
       if (!renews_) throw;
     }
     for (const ControlRecord& record : answer.revocations) revoked_.add(record);
+    note_running_table();
+  }
+
+  void note_running_table() {
     facts_ = client_.log().facts();
     stamp_ = facts_.get<TableStamp>(fact::kStamp);
-    running_ = table_in(client_.log().facts()).value_or(Rights::open_to_all());
+    running_ = table_in(facts_).value_or(Rights::open_to_all());
   }
+
+  void lay_over_plan() {
+    if (!given_.force || given_.keep_grants)
+      overlay_ = lay_over(wanted_, client_.log(), admitted_.rights);
+  }
+
+  [[nodiscard]] const Rights& next_table() const { return overlay_ ? overlay_->table : wanted_; }
+  [[nodiscard]] std::string rights_over_plan() const { return overlay_ ? overlay_->kept : ""; }
 
   /// Or, before there are any, every source that could seat them. Such servers may be gone already,
   /// and this plan revokes them.
@@ -272,7 +288,7 @@ class Application {
   /// A match keeps the end that a command has given it, unless the plan changes its times.
   [[nodiscard]] std::string changes() const {
     Rights running = running_;
-    Rights wanted = wanted_;
+    Rights wanted = next_table();
     for (Rights::Match& match : running.matches) {
       const auto end = facts_.get<UtcTime>(fact::key(fact::kEnd, match.name));
       if (!end) continue;
@@ -298,10 +314,25 @@ class Application {
       if (is_operator(name) && admitted_.find(name) == nullptr)
         lines += fmt::format("  the operator {} is revoked\n", name.substr(1));
     }
-    return {lines, hosts};
+    return {lines, hosts, rights_over_plan()};
   }
 
-  /// What applying the plan would undo unawares, or nothing.
+  /// Why the plan needs --force, or nothing.
+  [[nodiscard]] std::string objection() const {
+    const std::string_view force = rights_over_plan().empty() ? "--force" : "--force --keep-grants";
+    if (const std::string change = unknown_change(); !change.empty()) {
+      return fmt::format(
+          "this folder does not know of {}. Put it in the plan, or add {} to make these changes",
+          change, force);
+    }
+    if (!overlay_ || overlay_->undone.empty()) return {};
+    return fmt::format(
+        "the plan would undo what commands have done:\n{}Change the plan, or undo that by a "
+        "command, or add {} to make these changes",
+        overlay_->undone, force);
+  }
+
+  /// What this folder has never heard of, and its plan could undo; or nothing.
   [[nodiscard]] std::string unknown_change() const {
     if (has_changed_since()) {
       return fmt::format("the change by {} at {}", stamp_->signed_by, date_text(stamp_->serial));
@@ -323,15 +354,7 @@ class Application {
     const auto is_known = std::bind_front(knows_table, std::cref(admitted_));
     if (!stamp_ || is_known(stamp_->serial)) return false;
     if (!is_known(running_.applied_at) || !is_known(running_.planned_at)) return true;
-    // Only rights have changed. The plan may have come to say the same, or they may have been
-    // changed back.
-    if (describe_rights_changes(running_, wanted_).empty()) return false;
-    const Rights last = admitted_.rights.read().value_or(FiledTable{}).rights();
-    // A table that was planned and never applied says nothing of what was in force.
-    if (last.planned_at > running_.planned_at) return true;
-    if (keeps_what_was_added(last, running_, wanted_)) return false;
-    return !describe_rights_changes(running_, last).empty() ||
-           !describe_rights_changes(last, running_).empty();
+    return !overlay_ && !describe_rights_changes(running_, wanted_).empty();
   }
 
   /// This folder's last plan may have come into force after its command had ended.
@@ -561,6 +584,19 @@ class Application {
         .outcome;
   }
 
+  /// Takes in the commands that have come since this one began.
+  void follow_commands() {
+    const Edit plan = facts_.edit_to_keep(std::string(fact::kPlan));
+    note_running_table();
+    lay_over_plan();
+    const bool is_harmless =
+        plan == facts_.edit_to_keep(plan.key) && overlay_ && overlay_->undone.empty();
+    if (!is_harmless && (!given_.force || (given_.keep_grants && !overlay_))) {
+      throw std::runtime_error(
+          "the plan is not applied, since someone has changed the rights meanwhile; try again");
+    }
+  }
+
   /// Returns the version that it signed, and adds to `notes` for the operator.
   UtcTime publish(std::string& notes) {
     std::vector<FiledTable> previous = admitted_.rights.as_previous();
@@ -568,8 +604,12 @@ class Application {
     table.planned_at = std::max(
         running_.planned_at, previous.empty() ? UtcTime{} : previous.front().rights().planned_at);
     if (stamp_) {
+      // The file has only the plan's rights, so it must not pass for a successor of more.
+      const TableStamp stamp = rights_over_plan().empty()
+                                   ? *stamp_
+                                   : TableStamp{std::max(running_.planned_at, running_.applied_at)};
       previous.push_back(
-          {*stamp_, {running_.planned_at, running_.applied_at}, client_.log().position().edition});
+          {stamp, {running_.planned_at, running_.applied_at}, client_.log().position().edition});
     }
     const UtcTime version = table.applied_at = next_version(previous);
     RightsFile file = RightsFile::sign(table, signer_, version, previous);
@@ -590,12 +630,9 @@ class Application {
     const auto draft = [&] {
       const FactMap& facts = client_.log().facts();
       const TableStamp now = facts.get<TableStamp>(fact::kStamp).value_or(TableStamp{});
-      if (!given_.force && now.serial != stamp_.value_or(TableStamp{}).serial) {
-        throw std::runtime_error(
-            "the plan is not applied, since someone has changed the rights meanwhile; try again");
-      }
+      if (now.serial != stamp_.value_or(TableStamp{}).serial) follow_commands();
       Change change{.summary = with_remark("the plan is applied", given_.remark),
-                    .edits = edits_for_table(facts, filed.facts(), filed.stamp, filed.made_from)};
+                    .edits = edits_for_plan(facts, filed, next_table())};
       if (!given_.force) refuse_overlaps(facts, change.edits, client_.date());
       change.edits.insert(change.edits.end(), parts.begin(), parts.end());
       if (const std::uint16_t level = common_wire_level();
@@ -638,10 +675,12 @@ class Application {
   Rights wanted_;
   DeskVisit visit_;
   LogClient client_;
-  /// What was in force when the command began.
+  /// What is in force before this command.
   FactMap facts_;
   std::optional<TableStamp> stamp_;
   Rights running_;
+  /// Nothing if the plan's rights alone are to be in force.
+  std::optional<Overlay> overlay_;
   RevocationSet revoked_;
   /// The hosts that get no new part.
   std::set<NodeId> unchanged_;
@@ -676,7 +715,10 @@ void add_apply_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("apply", "Put a plan into force on the running hosts");
   command->add_option("PLAN.toml", given->file, "In the folder where `plan` was run")->required();
   command->add_flag("--check", given->check, "Change nothing, and fail unless the hosts match it");
-  command->add_flag("--force", given->force, "Even if that undoes someone else's change");
+  command->add_flag("--force", given->force,
+                    "Even if that undoes someone else's change, or a `grant` or `withdraw`");
+  command->add_flag("--keep-grants", given->keep_grants,
+                    "With --force, keep what `grant` and `withdraw` have laid over the plan");
   command->add_flag("--json", given->json, "Print JSON");
   command->add_option("--remark", given->remark, "For its entry in the log");
   command->add_option("--key", given->key,

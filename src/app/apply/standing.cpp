@@ -123,19 +123,26 @@ std::string Standing::text() const {
   }
   for (const auto& [effect, names] : with_local)
     text += fmt::format("With a local.toml ({}): {}\n", effect, fmt::join(names, " "));
-  return text;
+  if (over_plan.empty()) return text;
+  return text + "Commands have laid these rights over the plan:\n" + over_plan +
+         "To drop one, `withdraw` or `grant` it. To drop all, apply with --force.\n";
 }
 
 std::string Standing::json(bool was_applied) const {
   using Json = nlohmann::ordered_json;
+  const auto lines_of = [](const std::string& text) {
+    Json lines = Json::array();
+    for (size_t at = 0; at < text.size(); at = text.find('\n', at) + 1) {
+      const size_t start = text.find_first_not_of(' ', at);
+      lines.push_back(text.substr(start, text.find('\n', at) - start));
+    }
+    return lines;
+  };
   Json all{{"applied", was_applied},
            {"matches", was_applied ? Standing{"", hosts}.matches() : matches()},
-           {"changes", Json::array()},
+           {"changes", lines_of(changes)},
+           {"over_plan", lines_of(over_plan)},
            {"hosts", Json::array()}};
-  for (size_t at = 0; at < changes.size(); at = changes.find('\n', at) + 1) {
-    const size_t start = changes.find_first_not_of(' ', at);
-    all["changes"].push_back(changes.substr(start, changes.find('\n', at) - start));
-  }
   for (const HostStanding& host : hosts) {
     all["hosts"].push_back({{"name", host.name},
                             {"state", kJsonNames.at(static_cast<size_t>(host.state))},

@@ -55,6 +55,8 @@ struct Standing {
   /// What the plan's table would change in the running one, a line each.
   std::string changes;
   std::vector<HostStanding> hosts;
+  /// The grants and withdrawals that lie over the plan, a line each.
+  std::string over_plan;
 
   [[nodiscard]] bool has_any(HostStanding::State state) const;
   [[nodiscard]] bool matches() const;

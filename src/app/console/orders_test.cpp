@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/control/overlay.h"
 #include "core/control/switches.h"
 #include "core/control/test_member.h"
 
@@ -9,6 +10,7 @@ namespace lockstep::test {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 
 /// The owner and a thief give the commands' own orders to a set in virtual time.
@@ -220,6 +222,168 @@ TEST_F(RemoteLatency, IsNotObeyedOnceTheSourceHasOverruledIt) {
   source.control.amend(network.now, latency_record("default"), "cup");
   network.run_for(1s);
   EXPECT_THAT(check_latency(order), testing::StartsWith("The feed cup has not taken it"));
+}
+
+/// Rome has the final by the plan, and Oslo nothing.
+class OverThePlan : public Orders {
+ protected:
+  OverThePlan() {
+    propose(plan);
+    since = client.log().position().index + 1;
+  }
+
+  void propose(const Rights& table) {
+    signer = owner;
+    plan.applied_at = std::max(kTestDate, plan.applied_at + 1s);
+    file = RightsFile::sign(plan, owner, plan.applied_at, file.as_previous());
+    decide({}, [&](const LogClient& log, const std::string& /*author*/) {
+      return Change{.edits = edits_for_plan(log.log().facts(), file.read().value(), table)};
+    });
+  }
+  [[nodiscard]] Overlay overlay() const { return lay_over(plan, client.log(), {}).value(); }
+  /// Returns what lies over the plan.
+  std::string apply() {
+    const Overlay laid = overlay();
+    EXPECT_EQ(laid.undone, "");
+    propose(laid.table);
+    return laid.kept;
+  }
+  [[nodiscard]] bool has(const std::string& edge, const std::string& feed = "cup",
+                         UtcTime at = kKickOff) const {
+    return RightsIndex(table_in(client.log().facts()).value()).allows(node_id(edge), feed, at);
+  }
+
+  static constexpr UtcTime kKickOff = kTestDate + 24h;
+  Rights plan{
+      .is_complete = true,
+      .feeds = {"cup", "studio"},
+      .hosts = {{"oslo", Role::kEdge, "north", "oslo"}, {"rome", Role::kEdge, "south", "rome"}},
+      .matches = {{"final", {"cup", "studio"}, {kKickOff, kKickOff + 2h}}},
+      .match_grants = {{"final", {"rome"}}}};
+  RightsFile file;
+};
+
+TEST_F(OverThePlan, AGrantAndAWithdrawalOutlastEachPlanAndARenewal) {
+  edit(owner, grant_rights, {"final", {"oslo"}});
+  edit(owner, withdraw_rights, {"final", {"rome"}});
+  const std::string both = "  final is granted to oslo\n  final is withdrawn from rome\n";
+  EXPECT_EQ(apply(), both);
+  require_done(client.renew(test_authority(), [] { return Change{}; }));
+  plan.matches.front().period.from -= 1h;
+  EXPECT_EQ(apply(), both);
+  EXPECT_TRUE(has("oslo", "cup", kKickOff - 1h));
+  EXPECT_FALSE(has("rome"));
+}
+
+TEST_F(OverThePlan, APlanThatSaysTheSameTakesTheRightOver) {
+  edit(owner, grant_rights, {"final", {"oslo"}});
+  edit(owner, withdraw_rights, {"final", {"rome"}});
+  plan.match_grants = {{"final", {"oslo"}}};
+  EXPECT_EQ(apply(), "");
+  plan.match_grants = {{"final", {"rome"}}};
+  EXPECT_EQ(apply(), "");
+  EXPECT_TRUE(has("rome") && !has("oslo"));
+}
+
+TEST_F(OverThePlan, ANameThatReturnsToThePlanInheritsNothing) {
+  const Rights whole = plan;
+  edit(owner, grant_rights, {"final,cup", {"oslo"}});
+  edit(owner, grant_rights, {"studio", {"rome"}});
+  edit(owner, grant_rights, {"final", {"south"}});
+  plan.hosts.erase(plan.hosts.begin());
+  plan.feeds = {"cup"};
+  plan.matches.clear();
+  plan.match_grants.clear();
+  EXPECT_EQ(apply(), "");
+  plan.hosts = whole.hosts;
+  plan.feeds = whole.feeds;
+  plan.matches = whole.matches;
+  apply();
+  EXPECT_FALSE(has("oslo") || has("rome") || has("rome", "studio"));
+}
+
+TEST_F(OverThePlan, AGrantToARegionFollowsThePlansHosts) {
+  edit(owner, grant_rights, {"final", {"north"}});
+  plan.hosts.front().region = "west";
+  plan.hosts.push_back({"bergen", Role::kEdge, "north", "bergen"});
+  EXPECT_EQ(apply(), "  final is granted to north\n");
+  EXPECT_TRUE(has("bergen") && !has("oslo"));
+}
+
+TEST_F(OverThePlan, WhatIsLeftOfAMatchMovesAndGoesWithIt) {
+  edit(owner, withdraw_rights, {"studio", {"rome"}});
+  plan.matches.front().period = {kKickOff + 24h, kKickOff + 26h};
+  apply();
+  EXPECT_TRUE(has("rome", "cup", kKickOff + 24h));
+  EXPECT_FALSE(has("rome") || has("rome", "studio", kKickOff + 24h));
+  plan.match_grants.clear();
+  EXPECT_EQ(apply(), "");
+  EXPECT_FALSE(has("rome", "cup", kKickOff + 24h));
+}
+
+TEST_F(OverThePlan, AWithdrawnRightUnderAnotherNameIsNoticed) {
+  edit(owner, withdraw_rights, {"final", {"rome"}});
+  const Rights last = plan;
+  for (const auto& reword : std::vector<std::function<void()>>{
+           [&] { plan.match_grants = {{"final", {"*"}}}; },
+           [&] { plan.grant("cup", "rome", {kKickOff + 1h}); },
+           [&] { plan.matches.front().name = plan.match_grants.front().match = "last"; },
+           [&] {
+             plan.sites = {plan.region_as_site("south")};
+             plan.match_grants = {{"final", {"south"}}};
+           }}) {
+    reword();
+    EXPECT_THAT(overlay().undone, HasSubstr("final is given again"));
+    plan = last;
+  }
+  plan.grant("cup", "rome", {kKickOff + 2h});
+  plan.match_grants.push_back({"final", {"oslo"}});
+  EXPECT_EQ(apply(), "  final is withdrawn from rome\n");
+}
+
+TEST_F(OverThePlan, SoIsTheCopyOfAGrantThatWasWithdrawnSince) {
+  edit(owner, grant_rights, {"final", {"oslo"}});
+  plan.match_grants.push_back({"final", {"oslo"}});
+  edit(owner, withdraw_rights, {"final", {"oslo"}});
+  EXPECT_THAT(overlay().undone, HasSubstr("withdrawn from oslo"));
+  edit(owner, grant_rights, {"final", {"oslo"}});
+  EXPECT_EQ(apply(), "");
+}
+
+TEST_F(OverThePlan, AChangeOfMembersMustBeInThePlan) {
+  plan.groups = {{"buyers", {"rome"}}};
+  apply();
+  edit(owner, define_group, {"buyers", {"oslo"}});
+  edit(owner, define_site, {"rome", {"rome", "van"}});
+  edit(owner, trust_clocks, {"north", {"oslo"}});
+  EXPECT_EQ(std::ranges::count(overlay().undone, '\n'), 3);
+  plan.groups = {{"buyers", {"oslo"}}};
+  plan.sites = {{"rome", {"rome", "van"}}};
+  plan.trusted_clocks = {{"oslo", "north"}};
+  EXPECT_EQ(apply(), "");
+  edit(owner, define_site, {"rome", {"rome"}});
+  EXPECT_THAT(overlay().undone, HasSubstr("van is a host of rome by the plan"));
+}
+
+TEST_F(OverThePlan, TheNextFileOfThePlanDoesNotReplaceThem) {
+  edit(owner, withdraw_rights, {"final", {"rome"}});
+  apply();
+  plan.planned_at = plan.applied_at + 1h;
+  const RightsFile next = RightsFile::sign(plan, owner, plan.planned_at, file.as_previous());
+  EXPECT_THROW(change_of_file(client.log(), next, false), RefusedChange);
+}
+
+TEST_F(OverThePlan, AThiefsAreStillUndone) {
+  plan.grant("studio", "rome", {});
+  apply();
+  edit(thief, grant_rights, {"final", {"oslo"}});
+  edit(thief, withdraw_rights, {"*", {"rome"}});
+  plan.grants.clear();
+  apply();
+  undo_theft();
+  EXPECT_TRUE(has("rome"));
+  EXPECT_FALSE(has("oslo") || has("rome", "studio", kKickOff + 5h));
+  EXPECT_EQ(apply(), "");
 }
 
 }  // namespace

@@ -48,12 +48,8 @@ void resolve_holder(const RightsOrder& given, Rights& rights, const std::string&
       std::ranges::count(rights.groups, holder, &Rights::Group::name) > 0) {
     return;
   }
-  Rights::Site region{holder};
-  for (const Rights::Host& host : rights.hosts) {
-    if (host.role != Role::kEdge) continue;
-    if (host.name == holder) return;
-    if (host.region == holder) region.nodes.push_back(host.name);
-  }
+  if (contains(all_of(rights, &Rights::Host::name), holder)) return;
+  Rights::Site region = rights.region_as_site(holder);
   if (!region.nodes.empty()) return rights.sites.push_back(std::move(region));
   std::vector<std::string> known;
   for (const auto field : {&Rights::Host::name, &Rights::Host::site, &Rights::Host::region}) {

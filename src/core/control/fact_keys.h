@@ -16,6 +16,7 @@
 //   table/hours/SITE           its opening hours, as text
 //   table/title/NAME           what pages call that site or match
 //   table/seal                 Rights::seal
+//   planned/table/...          what the applied plan itself says there; see overlay.h
 //   pass/FEED                  only in the view of an edge with a right to the feed
 //   stamp                      TableStamp of the last change to the table
 //   seen/STAMP                 a table that the one in force was made from
@@ -52,6 +53,7 @@ inline constexpr std::string_view kGrants = "table/grants/";
 inline constexpr std::string_view kHours = "table/hours/";
 inline constexpr std::string_view kTitle = "table/title/";
 inline constexpr std::string_view kSeal = "table/seal";
+inline constexpr std::string_view kPlanned = "planned/";
 inline constexpr std::string_view kPass = "pass/";
 inline constexpr std::string_view kStamp = "stamp";
 inline constexpr std::string_view kEnd = "end/";

@@ -118,6 +118,14 @@ std::vector<Rights::Host> Rights::placed_hosts() const {
   return placed;
 }
 
+Rights::Site Rights::region_as_site(const std::string& region) const {
+  Site site{region};
+  for (const Host& host : hosts) {
+    if (host.role == Role::kEdge && host.region == region) site.nodes.push_back(host.name);
+  }
+  return site;
+}
+
 std::vector<std::string> Rights::leave_sites(const std::string& edge) {
   std::vector<std::string> left;
   const std::set<std::string_view> regions = regions_of(hosts);

@@ -171,6 +171,8 @@ struct Rights {
   /// `hosts`, each edge with the site whose rights it has, which `lockstep site` may have changed
   /// since the plan was made.
   [[nodiscard]] std::vector<Host> placed_hosts() const;
+  /// A grant reaches a region's edges only if the table lists this among its sites.
+  [[nodiscard]] Site region_as_site(const std::string& region) const;
   /// Takes `edge` out of every site, and returns their names. A region is no site here.
   std::vector<std::string> leave_sites(const std::string& edge);
 

@@ -11,15 +11,24 @@ namespace lockstep::test {
 class Command : public std::enable_shared_from_this<Command> {
  public:
   using Draft = std::function<Change(const FactMap&)>;
+  /// It may throw RefusedChange.
+  using DraftByLog = std::function<Change(const DecisionLog&)>;
 
   static std::shared_ptr<Command> give(LocalTime now, Control& server, Draft draft,
+                                       Signer signer = test_authority()) {
+    const auto by_log = [draft = std::move(draft)](const DecisionLog& log) {
+      return draft(log.facts());
+    };
+    return give(now, server, DraftByLog(by_log), std::move(signer));
+  }
+  static std::shared_ptr<Command> give(LocalTime now, Control& server, DraftByLog draft,
                                        Signer signer = test_authority()) {
     auto command = std::make_shared<Command>(server, std::move(draft), std::move(signer));
     command->read(now);
     return command;
   }
 
-  Command(Control& server, Draft draft, Signer signer)
+  Command(Control& server, DraftByLog draft, Signer signer)
       : server_(server), draft_(std::move(draft)), signer_(std::move(signer)) {}
 
   [[nodiscard]] bool is_done() const { return outcome && outcome->kind == Outcome::Kind::kDone; }
@@ -37,10 +46,15 @@ class Command : public std::enable_shared_from_this<Command> {
     if (is_killed) return;
     if (answer.outcome.kind != Outcome::Kind::kDone) return end(now, answer);
     log_.merge(answer.entries);
-    server_.serve(
-        now,
-        {.kind = DeskRequest::Kind::kPropose, .entry = log_.draft(draft_(log_.facts()), signer_)},
-        std::bind_front(&Command::end, shared_from_this()));
+    Change change;
+    try {
+      change = draft_(log_);
+    } catch (const RefusedChange& refusal) {
+      outcome = {Outcome::Kind::kRefused, refusal.what()};
+      return;
+    }
+    server_.serve(now, {.kind = DeskRequest::Kind::kPropose, .entry = log_.draft(change, signer_)},
+                  std::bind_front(&Command::end, shared_from_this()));
   }
   void end(LocalTime now, const DeskAnswer& answer) {
     if (is_killed) return;
@@ -49,7 +63,7 @@ class Command : public std::enable_shared_from_this<Command> {
   }
 
   Control& server_;
-  Draft draft_;
+  DraftByLog draft_;
   Signer signer_;
   DecisionLog log_{test_credentials("any", Role::kEdge), rules_of_decisions()};
 };

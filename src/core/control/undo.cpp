@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/base/turn.h"
+#include "core/control/overlay.h"
 #include "core/control/rules.h"
 
 namespace lockstep {
@@ -14,12 +15,12 @@ bool is_of_host(std::string_view key, std::string_view what) {
   return key.starts_with(fact::kForHost) && fact::word(key, 2) == what;
 }
 
-/// Serial numbers and levels only rise, the past stays, and a host itself drops a revoked
-/// operator's part.
+/// Serial numbers and levels only rise, the past and the note of a plan stay, and a host itself
+/// drops a revoked operator's part.
 bool is_kept(std::string_view key) {
   return key == fact::kPlan || key == fact::kStamp || fact::word(key, 0) == "seen" ||
-         key == fact::kSalt || key == fact::kWireLevel || is_of_host(key, "past") ||
-         is_of_host(key, "operators-part");
+         key.starts_with(fact::kPlanned) || key == fact::kSalt || key == fact::kWireLevel ||
+         is_of_host(key, "past") || is_of_host(key, "operators-part");
 }
 
 /// One fact has all of a holder's grants, or all of an edge's switches. Each of those is an item,
@@ -118,9 +119,15 @@ class Undoing {
     });
   }
 
-  void keep_table() {
-    keep_under(fact::kTable,
-               [](const std::string& /*key*/, const Earlier& /*was*/) { return true; });
+  /// A plan states all of `table` but the grants and withdrawals that lie over it.
+  void keep_table(const FactMap& table, const FactMap& plan) {
+    keep_under(fact::kTable, [&](const std::string& key, Earlier& was) {
+      if (!key.starts_with(fact::kGrants)) return true;
+      const auto overlay = changed_between(items_in(plan, key), items_in(table, key));
+      std::erase_if(
+          was, [&](const auto& item) { return !std::ranges::binary_search(overlay, item.first); });
+      return was.empty();
+    });
   }
 
   [[nodiscard]] FactMap applied_to(FactMap facts) const {
@@ -175,9 +182,11 @@ void note_entry(Undoing& undoing, const std::string& author, const SignedEntry& 
   for (const Edit& edit : change.edits) {
     if (edit.key.starts_with(fact::kControl)) undoing.keep_control(edit.key);
   }
-  // A file or a plan states the whole table.
-  if (!file_in(change).empty() || std::ranges::count(change.edits, fact::kPlan, &Edit::key) > 0)
-    undoing.keep_table();
+  if (!file_in(change).empty()) {
+    undoing.keep_table(after, after);
+  } else if (std::ranges::count(change.edits, fact::kPlan, &Edit::key) > 0) {
+    undoing.keep_table(after, noted_plan_in(after).value_or(after));
+  }
 }
 
 }  // namespace

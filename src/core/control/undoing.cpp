@@ -115,31 +115,6 @@ std::string describe_rights_changes(const Rights& running, const Rights& wanted)
   return lines;
 }
 
-bool keeps_what_was_added(const Rights& last, const Rights& running, const Rights& wanted) {
-  const FactMap before = facts_of(last);
-  const FactMap now = facts_of(running);
-  const FactMap after = facts_of(wanted);
-  const auto is_kept = [&](const Edit& edit) {
-    if (edit.key == fact::kPlan) return true;
-    if (!edit.key.starts_with(fact::kGrants))
-      return edit.value && after.edit_to_keep(edit.key) == edit;
-    const auto grants_in = [&](const FactMap& facts) {
-      return facts.get<GrantsFact>(edit.key).value_or(GrantsFact{});
-    };
-    const auto keeps = [&](auto list) {
-      const auto had = grants_in(before).*list;
-      const auto has = grants_in(now).*list;
-      const auto wants = grants_in(after).*list;
-      return std::ranges::includes(has, had) && std::ranges::all_of(has, [&](const auto& one) {
-               return std::ranges::binary_search(had, one) ||
-                      std::ranges::binary_search(wants, one);
-             });
-    };
-    return keeps(&GrantsFact::feeds) && keeps(&GrantsFact::matches);
-  };
-  return std::ranges::all_of(before.edits_towards(now, fact::kTable), is_kept);
-}
-
 std::string describe_plan_changes(const Rights& running, const Rights& wanted) {
   std::string lines = describe_rights_changes(running, wanted);
   const auto list_lacking = [&](const Rights& from, const Rights& other, std::string_view verb) {

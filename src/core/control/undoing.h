@@ -15,10 +15,6 @@ std::string describe_rights_changes(const Rights& running, const Rights& wanted)
 /// The same, and with the matches, hosts and feeds that come, go or change.
 std::string describe_plan_changes(const Rights& running, const Rights& wanted);
 
-/// Whether commands have only added to `last` to make `running`, and `wanted` states all of that
-/// too.
-bool keeps_what_was_added(const Rights& last, const Rights& running, const Rights& wanted);
-
 /// For whoever hands a file to the log. It is stricter than FileStanding::of(), by which stored
 /// entries are replayed, and which therefore cannot change. Without the log's `history`, it cannot
 /// tell what is new from what someone has removed.

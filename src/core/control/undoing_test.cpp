@@ -73,15 +73,5 @@ TEST(Undoing, AFileUndoesNothingOfAPlanThatItDoesNotKnow) {
   }
 }
 
-TEST(APlanWithAFurtherRight, KeepsACommandsWorkOnlyIfItStatesThatToo) {
-  const TableEdit grant = [](Rights& table) { table.grant("b", "oslo", {}); };
-  const auto changed = [](Rights table, const TableEdit& edit) { return edit(table), table; };
-  const Rights further = changed(kPlanned, [](Rights& table) { table.grant("b", "van", {}); });
-  EXPECT_TRUE(keeps_what_was_added(kPlanned, changed(kPlanned, grant), changed(further, grant)));
-  EXPECT_FALSE(keeps_what_was_added(kPlanned, changed(kPlanned, grant), further));
-  for (const TableEdit& command : kCommands)
-    EXPECT_FALSE(keeps_what_was_added(kPlanned, changed(kPlanned, command), further));
-}
-
 }  // namespace
 }  // namespace lockstep::test
