@@ -10,9 +10,7 @@ OtherServers::Claim OtherServers::highest(size_t own, const Position& have) {
     const DeskAnswer answer =
         DeskVisit(settings_.load_key(), std::span(settings_.servers).subspan(server, 1))
             .ask({.kind = DeskRequest::Kind::kRead, .have = have});
-    // Earlier releases do not state their head.
-    const Position head = answer.head.value_or(
-        answer.entries.empty() ? Position{} : answer.entries.back().position());
+    const Position head = answer.head.value_or(Position{});
     const std::lock_guard lock(mutex_);
     if (head > highest_.head) highest_ = {head, server};
     return true;

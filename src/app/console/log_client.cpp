@@ -117,12 +117,12 @@ DeskAnswer LogClient::propose(const DeskRequest& request, std::string summary) {
 DeskAnswer LogClient::decide(const Signer& signer, const std::function<Change()>& draft,
                              const std::function<bool()>& is_awaited) {
   for (const LocalTime end = local_now() + kContention;;) {
-    const bool can_all_keep_past = read(DeskRequest::Kind::kSettle).can_all_keep_past;
+    read(DeskRequest::Kind::kSettle);
     const LocalTime read_at = local_now();
     Change change;
     std::exception_ptr refusal;
     try {
-      change = keeping_past(draft(), can_all_keep_past);
+      change = draft();
     } catch (const AlreadySo& already) {
       change = already.fence();
       refusal = std::current_exception();

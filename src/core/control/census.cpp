@@ -224,7 +224,7 @@ void Census::merge_lists() {
   }
   for (const KnownServer& server : voter_.servers()) {
     add(server, true);
-    // The last release noted a lone keeper's witnesses only with its votes, and with no dates.
+    // 0.3.0 stored a lone keeper's witnesses only with its votes, and with no dates.
     if (log_.is_kept_here_alone() && server.issued == UtcTime{})
       in_log_.emplace(server.name, server);
   }
@@ -338,8 +338,8 @@ bool Census::holds_nothing(const std::string& server) const {
            std::ranges::any_of(informants_, std::bind_front(&Census::is_witness, this));
   }
   if (!folder_seen_at_ || told_mark_) return false;
-  // A source that was admitted before this one may have been a set of its own. The last
-  // release's commands bring no dates.
+  // A source that was admitted before this one may have been a set of its own. A key file's
+  // list has no dates.
   const auto known = servers_.find(server);
   return known == servers_.end() || known->second.role != Role::kSource ||
          known->second.issued == UtcTime{} || known->second.issued >= around_.own().issued;

@@ -306,6 +306,11 @@ std::vector<std::string> Control::troubles(LocalTime now) const {
   if (now < change_lost_at_ + 10min) found.push_back(lost_change_);
   if (decisions_->wire_level() > wire::Levels{}.newest)
     found.emplace_back("the set has gone on to a later level of the wire; upgrade this host");
+  for (const Peer* peer : around_.links.peers()) {
+    if (!around_.gossip.is_outdated(peer->id)) continue;
+    found.push_back(peer->name() + " runs 0.3.0, which may miss decisions; upgrade it");
+    break;
+  }
   if (replica_ && replica_->unread != Unread::kNothing) {
     found.emplace_back(
         "this server cannot read its state folder, so it takes no part in decisions");

@@ -274,6 +274,18 @@ TEST_F(ControlTest, EveryHostLearnsTheSetsLevelAndSaysIfItIsTooOld) {
   }
 }
 
+TEST_F(ControlTest, APeerOfAnOutdatedReleaseIsNamed) {
+  // Its sums end before the field that names the release.
+  north.links.send(network.now, node_id(source.name()),
+                   encode_message(ControlMessage::kSumsInAnswer, std::uint64_t{0}));
+  std::vector<std::string> troubles;
+  for (int step = 0; step < 500 && troubles.empty(); ++step) {
+    network.run_for(1ms);
+    troubles = source.control.troubles(network.now);
+  }
+  EXPECT_THAT(troubles, testing::ElementsAre(HasSubstr("north runs 0.3.0")));
+}
+
 TEST_F(ControlTest, AnExpiredOperatorChangesNothing) {
   const Credentials anna = test_credentials("@anna", Role::kEdge, kTestDate - (24h * 400));
   EXPECT_THAT(run(north, granting("oslo"), anna).reason, HasSubstr("expired"));

@@ -7,8 +7,8 @@ namespace {
 
 constexpr size_t kCopies = 3;
 constexpr Duration kAskAgain = 2s;
-/// What an edge of 0.3.0 can give back.
-constexpr size_t kLongestRest = 1'900'000;
+/// Each change sends the open volume again, so it is closed at this size.
+constexpr size_t kVolumeBytes = 1'900'000;
 
 /// It follows from the content, so no nonce is used for two.
 SecretSeed key_of_copy(const SecretSeed& secret, const Digest& digest) {
@@ -96,8 +96,7 @@ void Copies::tick(LocalTime now) {
     if (!word || log_.lacks_changes_of(word->position)) continue;
     if (!is_news(word->copy_serial) || read_.contains(edge.id())) {
       heard_.insert(edge.name);
-      // Such an edge cannot take a long log's copy.
-      if (!around_.gossip.is_of_earlier_release(edge.id())) untold_.insert(edge.id());
+      untold_.insert(edge.id());
     } else if (Left& left = left_[edge.id()];
                !left.was_given_back && now >= left.asked_at + kAskAgain) {
       left.asked_at = now;
@@ -184,7 +183,7 @@ SealedLog::Volume Copies::seal_rest() {
     return sealed(sealed_with_, pack(std::vector(rest.begin(), rest.end()), named(), serial_));
   };
   SealedLog::Volume rest = seal();
-  if (rest.box.size() <= kLongestRest) return rest;
+  if (rest.box.size() <= kVolumeBytes) return rest;
   volumes_.emplace_back(std::move(rest), log_.position());
   return seal();
 }
@@ -221,8 +220,7 @@ void Copies::leave(LocalTime now, bool is_only_server) {
     const bool has_news =
         left.sent != log_.position() || left.sent_serial != serial_ || left.sent_names != edges;
     // A later letter would take the place of one with volumes, and begin them again.
-    return has_news && left.sent_digests == left.received_digests &&
-           (volumes_.empty() || !around_.gossip.is_of_earlier_release(node_id(edge.name)));
+    return has_news && left.sent_digests == left.received_digests;
   };
   if (std::ranges::none_of(edges, is_due)) return;
   const SealedLog::Volume rest = seal_rest();

@@ -28,9 +28,10 @@ Change change_of_file(const DecisionLog& log, const RightsFile& file, bool is_fo
   if (table && !is_forced)
     standing_of_proposal(*table, log.facts(), log.entries()).refuse_if_unforeseen();
   const TableStamp stamp = table ? table->stamp : TableStamp{};
-  return {.summary = fmt::format("the rights signed {} by {} are in force", date_text(stamp.serial),
-                                 stamp.signed_by),
-          .document = pack(FiledDocument{file, is_forced})};
+  return {
+      .summary = fmt::format("the rights signed {} by {} are in force", date_text(stamp.serial),
+                             stamp.signed_by),
+      .document = pack(FiledDocument{.file = file, .is_forced = is_forced, .keeps_past = true})};
 }
 
 bool is_in_force(const RightsFile& file, const FactMap& facts) {

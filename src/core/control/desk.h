@@ -88,8 +88,8 @@ struct DeskAnswer {
   bool has_lost_rights = false;
   /// Of the server's log, beside its entries.
   std::optional<Position> head;
-  /// See FiledDocument::keeps_past.
-  bool can_all_keep_past = false;
+  /// Only the commands of 0.4.0 read this field, and then set FiledDocument::keeps_past.
+  bool can_all_keep_past = true;
   /// To leave beside the key.
   std::optional<LogMark> mark;
   /// From a lone keeper: all hosts that it has to hear before it decides, if nothing else stops it.

@@ -8,6 +8,9 @@
 namespace lockstep {
 namespace {
 
+/// 0.3.0 sends none, and 0.4.0 holds some changes back until each server has sent kCurrent.
+enum class Release : std::uint8_t { kOutdated = 0, kCurrent = 2 };
+
 /// Most buckets are empty, and each change makes every pair of neighbours compare, so only the sums
 /// of the buckets whose bits are set are sent.
 struct SumsMessage {
@@ -17,7 +20,7 @@ struct SumsMessage {
   Position position;
   bool is_unstored = false;
   bool has_open_vote = false;
-  Gossip::Release release = Gossip::Release::kEarlier;
+  Release release = Release::kOutdated;
   std::uint64_t copy_serial = 0;
 
   static auto fields(auto& self) {
@@ -173,23 +176,6 @@ void Gossip::review_catching_up() {
   });
 }
 
-bool Gossip::hears_below(Release release) const {
-  return std::ranges::any_of(links_.peers(), [&](const Peer* peer) {
-    const auto known = neighbours_.find(peer->id);
-    return is_between_servers(*peer) && known != neighbours_.end() &&
-           known->second.release < release;
-  });
-}
-
-void Gossip::review_release(LocalTime now) {
-  const Release own =
-      hears_below(Release::kBesideEarlier) ? Release::kBesideEarlier : Release::kAmongItsLike;
-  if (std::exchange(release_, own) == own) return;
-  for (const Peer* peer : links_.peers()) {
-    if (is_between_servers(*peer)) ask(now, *peer, 0ns);
-  }
-}
-
 void Gossip::tick(LocalTime now) {
   review_awaited(now);
   review_catching_up();
@@ -249,9 +235,7 @@ void Gossip::handle_sums(LocalTime now, const Peer& from, ByteView body, bool is
   known.has_told_sums = true;
   if (from.role() != Role::kEdge) servers_word_at_ = now;
   known.is_established = told->is_established;
-  known.release = told->release;
-  const bool is_upgrading = std::min(known.release, release_) != Release::kAmongItsLike;
-  if (is_upgrading && is_between_servers(from)) review_release(now);
+  known.is_outdated = told->release == Release::kOutdated;
   if (is_answer) {
     if (!may_lead_) review_awaited(now);
     return;
@@ -265,7 +249,7 @@ void Gossip::send_sums(LocalTime now, const Peer& to, bool is_answer) {
                    .position = word_.position,
                    .is_unstored = !word_.is_stored,
                    .has_open_vote = word_.has_open_vote,
-                   .release = release_,
+                   .release = Release::kCurrent,
                    .copy_serial = word_.copy_serial};
   for (size_t bucket = 0; const std::uint32_t sum : revocations_.sums()) {
     if (sum != 0) told.sums.push_back(sum);

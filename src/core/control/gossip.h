@@ -55,10 +55,9 @@ class Gossip {
   [[nodiscard]] bool may_lead() const { return may_lead_; }
   /// Nothing until the peer has said. Two nodes with nothing to tell say nothing unless asked.
   [[nodiscard]] std::optional<Word> word_of(const Peer& peer) const;
-  /// Whether no server that this one or its neighbours hear lacks FiledDocument::keeps_past.
-  [[nodiscard]] bool can_all_keep_past() const { return !hears_below(Release::kAmongItsLike); }
-  [[nodiscard]] bool is_of_earlier_release(NodeId peer) const {
-    return neighbours_.contains(peer) && neighbours_.at(peer).release == Release::kEarlier;
+  /// Whether the peer runs 0.3.0. Its handshake is that of 0.4.0, so only its sums show that.
+  [[nodiscard]] bool is_outdated(NodeId peer) const {
+    return neighbours_.contains(peer) && neighbours_.at(peer).is_outdated;
   }
   /// When any server last said it.
   [[nodiscard]] LocalTime servers_word_at() const { return servers_word_at_; }
@@ -70,8 +69,6 @@ class Gossip {
   /// Starts a comparison, unless the last began less than `pause` ago.
   void ask(LocalTime now, const Peer& peer, Duration pause);
 
-  enum class Release : std::uint8_t { kEarlier, kBesideEarlier, kAmongItsLike };
-
  private:
   /// The limits bound what one peer can make this node do.
   struct Neighbour {
@@ -80,7 +77,7 @@ class Gossip {
     RevocationSet::Sums sums{};
     Word word;
     bool has_told_sums = false;
-    Release release = Release::kAmongItsLike;
+    bool is_outdated = false;
     /// It has been among other nodes for long enough to hold all that they do.
     bool is_established = false;
     LocalTime met_at = kLongAgo;
@@ -100,9 +97,6 @@ class Gossip {
   [[nodiscard]] bool is_between_servers(const Peer& peer) const {
     return role() != Role::kEdge && peer.role() != Role::kEdge;
   }
-  /// Among servers.
-  [[nodiscard]] bool hears_below(Release release) const;
-  void review_release(LocalTime now);
   void review_awaited(LocalTime now);
   void review_catching_up();
   void send_sums(LocalTime now, const Peer& to, bool is_answer);
@@ -115,7 +109,6 @@ class Gossip {
   const RevocationSet& revocations_;
   std::function<void(LocalTime, const ControlRecord&)> offer_;
   Word word_;
-  Release release_ = Release::kAmongItsLike;
   std::map<NodeId, Neighbour> neighbours_;
   std::set<NodeId> caught_up_with_;
   /// The other linked servers.

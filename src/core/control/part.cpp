@@ -9,7 +9,7 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kMostPages = 4096;
-/// 0.3.0 would cut the settings of a longer part short, so it must not recognise one.
+/// Stored parts of up to so many pages have a heading of one byte.
 constexpr size_t kMostPagesOfShortPart = 64;
 constexpr size_t kLongestHeading = 3;
 

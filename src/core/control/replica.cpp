@@ -155,18 +155,9 @@ void Replica::take(LocalTime now, std::span<const SignedEntry> entries) {
   for (const Peer* peer : around_.live_servers(now)) exchange_.review(now, *peer);
 }
 
-bool Replica::has_seal_to_give() const {
-  // Only another server's word shows what releases the set runs.
-  return has_filed_seal_ && !log_.facts().contains(fact::kSeal) &&
-         around_.gossip.can_all_keep_past() &&
-         (!around_.gossip.caught_up_with().empty() || census_.servers().size() == 1);
-}
-
 std::optional<Change> Replica::change_by_file() const {
-  if (standing_.kind == FileStanding::Kind::kSuccessor) {
-    return keeping_past(change_of_file(log_, file_, false), around_.gossip.can_all_keep_past());
-  }
-  if (!has_seal_to_give()) return std::nullopt;
+  if (standing_.kind == FileStanding::Kind::kSuccessor) return change_of_file(log_, file_, false);
+  if (!has_filed_seal_ || log_.facts().contains(fact::kSeal)) return std::nullopt;
   // The edges' files are sealed with it, whatever becomes of the rights beside it.
   return Change{.summary = "the plan's secret for sealed feeds is taken",
                 .document = pack(FiledDocument{.file = file_, .gives_only_seal = true})};
@@ -241,7 +232,8 @@ void Replica::propose_file(LocalTime now) {
   }
   const bool has_table =
       standing_.kind == FileStanding::Kind::kSuccessor && !log_.keepers().empty();
-  const bool has_news = has_table ? complaint_about(standing_).empty() : has_seal_to_give();
+  const bool has_seal_to_give = has_filed_seal_ && !log_.facts().contains(fact::kSeal);
+  const bool has_news = has_table ? complaint_about(standing_).empty() : has_seal_to_give;
   if (!has_news || !clerk_.is_idle() || !own_changes_.allow(now)) return;
   if (log_.keepers().empty()) return add_documents(now);
   const auto draft = [this](LocalTime at) -> std::optional<SignedEntry> {
@@ -370,7 +362,6 @@ DeskAnswer Replica::answer_with_log(LocalTime now, const DeskRequest& request) c
                     .head = log_.position()};
   for (const auto& [name, held] : around_.revocations.all())
     answer.revocations.push_back(held.record);
-  answer.can_all_keep_past = around_.gossip.can_all_keep_past();
   answer.awaited = awaited_hosts(now);
   answer.is_current = is_current(now);
   answer.least_latencies = needs_.all();
@@ -465,7 +456,7 @@ void Replica::sign_for(LocalTime now, const DeskRequest& request, Duration patie
       answer->summary = change.summary;
       answer->outcome.reason.clear();
       if (is_file && is_in_force(request.file, log_.facts())) change.document.clear();
-      return clerk_.draft(at, keeping_past(change, around_.gossip.can_all_keep_past()));
+      return clerk_.draft(at, change);
     } catch (const AlreadySo& refusal) {
       answer->summary.clear();
       answer->outcome.kind = Outcome::Kind::kRefused;

@@ -62,7 +62,6 @@ class Replica {
   void add_documents(LocalTime now);
   void propose_file(LocalTime now);
   /// What this server's rights file has to add to the log.
-  [[nodiscard]] bool has_seal_to_give() const;
   [[nodiscard]] std::optional<Change> change_by_file() const;
   [[nodiscard]] std::string complaint_about(const FileStanding& standing) const;
   [[nodiscard]] Change change_for(LocalTime now, const DeskRequest& request) const;

@@ -126,14 +126,6 @@ LogRules::Effect effect_of(const Change& change, const Context& context) {
 
 }  // namespace
 
-Change keeping_past(Change change, bool are_servers_able) {
-  if (change.document.empty() || !are_servers_able) return change;
-  FiledDocument document = unpack<FiledDocument>(change.document).value();
-  document.keeps_past = true;
-  change.document = pack(document);
-  return change;
-}
-
 const LogRules& rules_of_decisions() {
   static constexpr LogRules kRules{
       effect_of, [](const FactMap& facts) { return Views(facts).root(); },

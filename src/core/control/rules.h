@@ -17,9 +17,9 @@ struct FiledDocument {
   /// What a server stored before the log. It counts only until there are keepers.
   std::vector<ControlRecord> old_records;
   /// The file's edits are followed by those of keep_past(), at the Change's date, and leave the set
-  /// its Rights::seal. Earlier releases would do neither.
+  /// its Rights::seal. Entries from before 0.4.0 do neither.
   bool keeps_past = false;
-  /// The file gives only its Rights::seal, to a set that has none. They would not know that either.
+  /// The file gives only its Rights::seal, to a set that has none.
   bool gives_only_seal = false;
 
   static auto fields(auto& self) {
@@ -27,9 +27,6 @@ struct FiledDocument {
                     self.gives_only_seal);
   }
 };
-
-/// If the change is a rights file, and no server is of such a release.
-Change keeping_past(Change change, bool are_servers_able);
 
 const LogRules& rules_of_decisions();
 

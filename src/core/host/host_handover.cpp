@@ -13,7 +13,7 @@ struct HandedOver {
   std::vector<FeedHandover> feeds;
   std::uint32_t feeds_carried = 0;
   Position decided;
-  /// 0.3.0 passes neither that, nor which feeds the next program is to lead.
+  /// Every release from 0.4.0 on sets this.
   bool names_leads = false;
   bool is_draining = false;
 
@@ -36,13 +36,6 @@ LocalTime before_unheard_cut(LocalTime now, const std::vector<Node*>& feeds) {
       soonest = std::min(soonest, now + kNotice - 1s + epoch->beacon.body.latency);
   }
   return soonest;
-}
-
-/// Whether its last beacon shows an input on air, which no decision holds back.
-bool was_airing_input(const FeedHandover& feed) {
-  if (!feed.epoch) return false;
-  const Beacon& beacon = feed.epoch->beacon.body;
-  return beacon.input == InputState::kReceiving && !is_up(beacon.slate);
 }
 
 }  // namespace
@@ -73,10 +66,12 @@ void Host::take_over(LocalTime now, UtcTime date, ByteView handed_over) {
   std::optional<HandedOver> state = decode_body<HandedOver>(handed_over);
   // Without the bookmarks, both processes would play the same frames.
   if (!state) throw std::invalid_argument("the running node's state cannot be read");
+  if (!state->names_leads)
+    throw std::invalid_argument(
+        "the running program is older than 0.4.0; restart the node instead");
   if (state->memory) restore_memory(*state->memory);
   restore_clocks(now, date, state->clocks);
   for (FeedHandover& feed : state->feeds) {
-    if (!state->names_leads && was_airing_input(feed)) feed.led_until = now;
     // A source whose disk lacks a decision must learn it from others before it signs.
     if (control().decisions()->position() < state->decided) feed.led_until.reset();
     std::swap(state_->inherited_[feed.feed], feed);
