@@ -20,12 +20,12 @@
 #include "app/plan/rollout.h"
 #include "core/base/taker_name.h"
 #include "core/control/decisions.h"
+#include "core/control/file_review.h"
 #include "core/control/known_operators.h"
 #include "core/control/overlaps.h"
 #include "core/control/overlay.h"
 #include "core/control/plan_revocations.h"
 #include "core/control/rules.h"
-#include "core/control/undoing.h"
 #include "os/net/os_clock.h"
 
 namespace lockstep {
@@ -238,7 +238,7 @@ class Application {
   [[nodiscard]] const Rights& next_table() const { return overlay_ ? overlay_->table : wanted_; }
   [[nodiscard]] std::string rights_over_plan() const { return overlay_ ? overlay_->kept : ""; }
 
-  /// Or, before there are any, every source that could seat them. Such servers may be gone already,
+  /// Or, before there are any, every source that could name them. Such servers may be gone already,
   /// and this plan revokes them.
   [[nodiscard]] bool removes_most_keepers() const {
     const Rights running = table_in(client_.log().facts()).value_or(Rights{});

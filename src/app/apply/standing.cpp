@@ -80,7 +80,7 @@ HostStanding Expectation::judge(const PlanReceipt& receipt) const {
   }
   if (has_old_key) return stands(State::kDiffers, "its key");
   if (receipt.settings != expected.settings) return stands(State::kDiffers, "its settings");
-  // Keepers that were seated a moment ago change no right.
+  // Keepers that were chosen a moment ago change no right.
   Position held = receipt.position;
   held.has_keepers = position_.has_keepers;
   if (!held.has_edition_of(position_)) return stands(State::kDiffers, "its rights");

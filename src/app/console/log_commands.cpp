@@ -55,7 +55,7 @@ void show_keepers(const LogArguments& given) {
   client.read(DeskRequest::Kind::kRead);
   if (client.log().keepers().empty()) {
     return fmt::print(
-        "The log has no keepers yet. The first command that changes anything seats them.\n");
+        "The log has no keepers yet. The first command that changes anything chooses them.\n");
   }
   fmt::print("The log is kept by {}.\n", names_of(client.log().keepers()));
   std::ignore = std::fflush(stdout);
@@ -82,7 +82,7 @@ void add_log_commands(CLI::App& app) {
       add("keepers", "Say which servers keep the log, and whether they can vote", show_keepers);
   keepers
       ->add_flag("--renew", given->renews,
-                 "With the admitting key: seat new ones, if most are lost for good")
+                 "With the admitting key: choose new ones, if most are lost for good")
       ->needs("--key");
   keepers->add_option("--lost", given->lost, "The servers to give up, with whatever only they have")
       ->delimiter(',')

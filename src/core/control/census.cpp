@@ -139,11 +139,11 @@ std::vector<Keeper> Census::possible_successors() const {
         std::ranges::none_of(voter_.cleared(), clears_it))
       sources.push_back({name});
   }
-  const auto seats_revoked_key = [&](const SignedEntry& entry) {
+  const auto names_revoked_key = [&](const SignedEntry& entry) {
     const std::vector<Keeper> keepers = entry.read_header().keepers;
     return keepers.size() == 1 && are_mostly_revoked(keepers, {revocation, 1});
   };
-  if (!sources.empty() && std::ranges::none_of(log_.proof_of_head(), seats_revoked_key))
+  if (!sources.empty() && std::ranges::none_of(log_.proof_of_head(), names_revoked_key))
     sources.clear();
   return sources;
 }

@@ -18,13 +18,14 @@ class Census {
   Census(const Neighbourhood& around, const DecisionLog& log, Voter& voter)
       : around_(around), log_(log), voter_(voter) {}
 
-  /// From the node's key file, and the revocations that came with its plan.
+  /// The servers in the node's key file, and the revocations that came with its plan.
   void note_files(std::span<const AdmittedServer> admitted,
                   std::span<const ControlRecord> revocations);
   void note_filed_plan(const FactMap& plan);
-  /// From a command that sees the admitting key's folder. Returns whether that is news.
+  /// The servers named by a command that sees the admitting key's folder. Returns whether that is
+  /// news.
   bool note_folder(LocalTime now, std::span<const KnownServer> admitted);
-  /// What such a command has just brought, or nothing.
+  /// The servers that note_folder() has just been given, or nothing.
   [[nodiscard]] std::vector<KnownServer> folder() const;
   void note_mark(const LogMark& mark);
   /// The servers that `peer` has met. Returns whether that is news.
@@ -41,41 +42,41 @@ class Census {
   void merge_lists();
   void tick(LocalTime now);
 
-  /// Of this server's log, or else of one that it has been told of.
+  /// The mark of this server's log, or else of one that it has been told of.
   [[nodiscard]] std::optional<LogMark> mark() const;
   /// Whether a mark says that this very log was confirmed beyond its head.
   [[nodiscard]] bool lacks_confirmed() const { return confirmed() > log_.position().rank(); }
-  /// Whether one says that the log on this server's disk has been renewed since. A log that has
+  /// Whether a mark says that the log on this server's disk has been renewed since. A log that has
   /// begun again in this run is another matter, since all who had the later one have lost it.
   [[nodiscard]] bool lacks_renewal() const;
-  /// All that are not struck off, sources first. They have no keys.
+  /// All servers that are not struck off, sources first. They have no keys.
   [[nodiscard]] std::vector<Keeper> servers() const;
   /// The sources that may be on air: those that have run, and those of the plan in force.
   [[nodiscard]] std::vector<Keeper> sources() const;
-  /// Those that vote on the first keepers.
+  /// The servers that vote on the first bootstrap.
   [[nodiscard]] std::vector<Keeper> first_voters() const;
   [[nodiscard]] bool has_run(const std::string& server) const;
   [[nodiscard]] bool is_struck_off(const std::string& server) const;
-  /// And it has no key that this server has yet to hear of, by the plan or the admitting key's
-  /// folder.
+  /// Whether the server is struck off, and has no key that this server has yet to hear of, by the
+  /// plan or the admitting key's folder.
   [[nodiscard]] bool is_surely_gone(const std::string& server) const;
-  /// Whether it is certain to be a spare, or has been away ever since the admitting key gave it up
-  /// for lost.
+  /// Whether the server is certain to be a spare, or has been away ever since the admitting key
+  /// gave it up for lost.
   [[nodiscard]] bool holds_nothing(const std::string& server) const;
-  /// The sources that may have taken this lone keeper's seat, knowing that its last key was revoked
+  /// The sources that may have replaced this lone keeper, knowing that its last key was revoked
   /// and not that it has another. Their own revocations may be just as misleading.
   [[nodiscard]] std::vector<Keeper> possible_successors() const;
   /// Whether the log has a candidacy of the server, with a key that is as new as `issued`.
   [[nodiscard]] bool is_in_log(const std::string& server, UtcTime issued = {}) const;
   /// Whether the log names another server that must store what is confirmed.
   [[nodiscard]] bool has_witness() const;
-  /// Whether it had one at any time since this server started.
+  /// Whether the log had such a witness at any time since this server started.
   [[nodiscard]] bool had_witness() const { return had_witness_; }
   [[nodiscard]] bool has_heard_a_node() const { return has_heard_a_node_; }
   /// A source's key file may be older than the other servers, so it alone shows no set of one.
   [[nodiscard]] bool may_be_cut_off() const;
 
-  /// Those of `servers` that may hold something, and whose logs this one is not known to have.
+  /// The `servers` that may hold something, and whose logs this one is not known to have.
   [[nodiscard]] std::vector<Keeper> unheard(LocalTime now, std::vector<Keeper> servers) const;
   /// Whether `server` is heard now, and holds nothing that this one lacks.
   [[nodiscard]] bool is_level_with(LocalTime now, NodeId server) const;
@@ -86,7 +87,7 @@ class Census {
   struct Server {
     Role role = Role::kRelay;
     UtcTime issued{};
-    /// Of the latest key with which it is known to have run in this set.
+    /// The date of the latest key with which it is known to have run in this set.
     std::optional<UtcTime> ran_with;
   };
 
@@ -121,16 +122,16 @@ class Census {
   Digest beginning_{};
   Digest restored_{};
   std::map<Digest, LogRank> confirmed_;
-  /// Of the last branch that lost a fork here. Nothing can bring that back, and an alarm has said
-  /// so.
+  /// The rank of the last branch that lost a fork here. Nothing can bring that back, and an alarm
+  /// has said so.
   LogRank given_up_;
-  /// Those that had run when this server began the log. They were awaited, even if it never named
-  /// them.
+  /// The servers that had run when this server began the log. They were awaited, even if it never
+  /// named them.
   std::vector<KnownServer> at_beginning_;
-  /// All of those lists, and the voter's.
+  /// All the lists above and the Voter's, merged.
   std::map<std::string, Server> servers_;
 
-  /// Those that have said whom they have met.
+  /// The servers that have said whom they have met.
   std::set<std::string> informants_;
   std::set<std::string> heard_in_generation_;
   /// When a command last brought `in_folder_`, for as long as it may still run.

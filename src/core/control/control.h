@@ -27,13 +27,13 @@ class Control {
   /// Contents are numbered from 1, in the order in which they were taken. No vote is given and no
   /// change is confirmed before it is stored.
   void note_stored(LocalTime now, Store store, std::uint64_t content);
-  /// Both of those, for a disk that takes no time.
+  /// Takes what is unsaved and notes it as stored, for a disk that takes no time.
   void store_at_once(LocalTime now, Stored& disk);
 
   /// `reply` is called once, in this call or later.
   void serve(LocalTime now, DeskRequest request, DeskReply reply,
              Duration patience = DeskRequest::kPatience);
-  /// The same for a revocation, or for a control that this source signs for `feed` or else for each
+  /// Hands in a revocation, or a control that this source signs for `feed` or else for each
   /// of its feeds, when nobody waits for the answer. Throws std::runtime_error if it is refused at
   /// once, and logs a later failure.
   void issue(LocalTime now, const ControlRecord& record, const std::string& feed = {});
@@ -88,7 +88,7 @@ class Control {
   bool has_caught_up(LocalTime now) {
     return view_ ? view_->is_current(now) : !gossip_.caught_up_with().empty();
   }
-  /// That of decisions(). An edge that goes by it calls this many times a second.
+  /// The freshness of decisions(). An edge that goes by it calls this many times a second.
   Freshness freshness(LocalTime now) {
     return {decisions_->position().rank(), view_ ? view_->out_of_touch_since(now) : kNever};
   }

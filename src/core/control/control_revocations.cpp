@@ -92,7 +92,8 @@ bool Control::have_revocations_reached_source(LocalTime now, LocalTime since) co
   const std::vector<const Peer*> peers = around_.links.peers();
   if (own.role == Role::kSource && peers.empty()) {
     const auto is_own = [&](const Keeper& server) { return server.name == key_name(own.name); };
-    return !replica_->census().may_be_cut_off() && replica_->seats().awaited(now, is_own).empty();
+    return !replica_->census().may_be_cut_off() &&
+           replica_->voter_set().awaited(now, is_own).empty();
   }
   const auto has_them = [this](const Peer* peer) { return !gossip_.differs_in_revocations(*peer); };
   // A revoked source confirms nothing, and it is enough that all others turn it away.
@@ -123,7 +124,7 @@ std::string Control::shortfall_of(LocalTime now, const Revoking& revoking) const
            (peer == nullptr ? !revoked_.covers(keeper.name, keeper.issued)
                             : gossip_.differs_in_revocations(*peer));
   };
-  if (replica_->seats().awaited(now, std::not_fn(lacks_it)).empty()) return {};
+  if (replica_->voter_set().awaited(now, std::not_fn(lacks_it)).empty()) return {};
   return "most of the log's keepers have not confirmed it, so the key may still make changes";
 }
 

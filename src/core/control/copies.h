@@ -41,7 +41,7 @@ class Copies {
   struct Left {
     Position sent;
     Position received;
-    /// Of the volumes.
+    /// The digests of the volumes.
     std::vector<Digest> sent_digests;
     std::vector<Digest> received_digests;
     /// The edges that the last copy named.

@@ -44,7 +44,7 @@ class Decisions {
   [[nodiscard]] std::vector<Period> off_air_periods(const std::string& feed) const;
   /// Whether the plan has `feed` off air, and whatever still plays is no match.
   [[nodiscard]] bool is_between_matches(const std::string& feed, UtcTime date) const;
-  /// Those on the feed.
+  /// The matches on the feed.
   [[nodiscard]] std::span<const Rights::Match* const> matches_on(std::string_view feed) const;
   /// In words, if rights to the feed end within five minutes.
   [[nodiscard]] std::optional<std::string> warning_of_end(const std::string& feed,
@@ -57,7 +57,7 @@ class Decisions {
   using DateOfFeed = std::function<UtcTime(const std::string&)>;
   /// The controls and the table, a line each. By `date_of`, an `off-air` may have ended.
   [[nodiscard]] std::string listing(const DateOfFeed& date_of = {}) const;
-  /// That of the control under `key`. Empty unless it is in force.
+  /// The listing's line for the control under `key`. Empty unless it is in force.
   [[nodiscard]] std::string line_for(const std::string& key, const DateOfFeed& date_of) const;
 
  private:

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "core/control/already_so.h"
+#include "core/control/file_review.h"
 #include "core/control/overlaps.h"
 #include "core/control/rules.h"
-#include "core/control/undoing.h"
 
 namespace lockstep {
 

@@ -2,7 +2,7 @@
 
 // What a command asks of a server, through its local socket or as a visitor with an operator's key.
 
-#include "core/control/clerk.h"
+#include "core/control/coordinator.h"
 #include "core/control/rights_file.h"
 
 namespace lockstep {
@@ -11,7 +11,7 @@ struct DeskRequest {
   enum class Kind : std::uint8_t {
     /// The entries after `have`, as this server has them.
     kRead,
-    /// The same, once a majority of the keepers has shown that there are no later ones.
+    /// As kRead, once a majority of the keepers has shown that there are no later ones.
     kSettle,
     kPropose,
     kFile,
@@ -58,7 +58,7 @@ struct DeskRequest {
 
   /// What a request to extend or end a match comes to at `date`. Throws RefusedChange.
   [[nodiscard]] Change move_end(const FactMap& facts, UtcTime date) const;
-  /// Of a control that is given at `date`. Throws RefusedChange if it has ended already.
+  /// The period of a control that is given at `date`. Throws RefusedChange if it has ended already.
   [[nodiscard]] Period period(UtcTime date) const {
     const Period lasting{date, length ? date + *length : until.value_or(Period{}.until)};
     if (lasting.until <= date) throw RefusedChange("that end has passed; it is " + date_text(date));
@@ -86,14 +86,14 @@ struct DeskAnswer {
   std::vector<Candidacy> candidacies;
   std::uint32_t generation = 0;
   bool has_lost_rights = false;
-  /// Of the server's log, beside its entries.
+  /// The head of the server's log, beside its entries.
   std::optional<Position> head;
   /// Only the commands of 0.4.0 read this field, and then set FiledDocument::keeps_past.
   bool can_all_keep_past = true;
   /// To leave beside the key.
   std::optional<LogMark> mark;
   /// From a lone keeper: all hosts that it has to hear before it decides, if nothing else stops it.
-  /// From a survey: see Seats::may_decide_apart().
+  /// From a survey: see VoterSet::may_decide_apart().
   std::vector<Keeper> awaited;
   /// From a change that is done: the sources that this server has not seen to have it.
   std::vector<Keeper> unaware;

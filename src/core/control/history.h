@@ -41,7 +41,7 @@ class DecisionHistory {
   std::shared_ptr<const Decisions> head_;
   std::vector<std::shared_ptr<const EntryTrace>> traces_;
   UtcTime end_moved_at_{};
-  /// That of the generation before, if this host had all that the renewal was made from.
+  /// The history of the generation before, if this host had all that the renewal was made from.
   std::shared_ptr<const DecisionHistory> renewed_;
 };
 

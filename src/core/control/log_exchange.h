@@ -47,7 +47,7 @@ class LogExchange {
     RateLimit letters{100ms, 32};
   };
 
-  /// Those after `theirs`, unless they take more than `room`. Returns whether it did.
+  /// Sends the entries after `theirs`, unless they take more than `room`. Returns whether it did.
   bool send_entries(LocalTime now, NodeId to, const Position& theirs, size_t room, bool is_whole);
   void take_entries(LocalTime now, NodeId from, ByteView body);
   void send_view(LocalTime now, const Peer& edge, const ViewQuestion& question);

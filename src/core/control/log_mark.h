@@ -12,7 +12,7 @@ namespace lockstep {
 struct KnownServer {
   Role role = Role::kRelay;
   std::string name;
-  /// Of its latest key that is known, if any is.
+  /// The date of its latest key that is known, if any is.
   UtcTime issued{};
 
   auto operator<=>(const KnownServer&) const = default;
@@ -26,11 +26,11 @@ bool add_server(std::vector<KnownServer>& servers, const KnownServer& server);
 /// empty state folder does not pass for a new set, nor an old one for the latest. It needs no
 /// signature, since it only makes a server wait.
 struct LogMark {
-  /// Those that held the log.
+  /// The servers that held the log.
   std::vector<KnownServer> servers;
   std::uint32_t generation = 0;
   bool has_rights = false;
-  /// The hash of the entry that first seated the log's keepers, and how far that log is confirmed.
+  /// The hash of the entry that first named the log's keepers, and how far that log is confirmed.
   Digest beginning{};
   LogRank confirmed;
 

@@ -10,10 +10,10 @@ enum class ControlMessage : std::uint8_t {
   kSumsInAnswer,
   kInventory,
   kRevocation,
-  /// Of a Swarm.
+  /// A Swarm's messages begin here.
   kStock,
   kSliceOfChange,
-  /// Of a Courier's letter.
+  /// A Courier's messages begin here.
   kSlice = static_cast<std::uint8_t>(Channel::kControl) + 11,
   kSliceReceived,
   /// The hosts' ids, answered by lists of receipts.
@@ -39,13 +39,13 @@ enum class Letter : std::uint8_t {
   kVoteAnswer,
   kAskCandidacy,
   kCandidacy,
-  /// To a source, since only a source may seat keepers without a vote.
-  kAskSeating,
+  /// To a source, since only a source may name keepers without a vote.
+  kAskBootstrap,
   /// Between a command and a server.
   kRequest,
   kAnswer,
-  /// In answer to kAskSeating.
-  kWhyNoSeating,
+  /// In answer to kAskBootstrap.
+  kWhyNoBootstrap,
   /// To an edge, which answers with its kSealedLog.
   kAskSealedLog,
   /// From a source to each server: its LeastLatencies.

@@ -29,7 +29,7 @@ struct MuteOrder {
 Change change_of_mute(const FactMap& facts, const MuteOrder& order, UtcTime date,
                       const std::string& author);
 
-/// Those that have not ended by `date`, by name.
+/// The mutes that have not ended by `date`, by name.
 std::map<std::string, MuteFact, std::less<>> mutes_in(const FactMap& facts, UtcTime date);
 
 /// Without a newline.

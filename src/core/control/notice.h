@@ -28,7 +28,8 @@ class Notices {
   [[nodiscard]] LogRank binding(LocalTime captured) const;
 
  private:
-  /// Of the newest entries. The first binds every frame that may yet be signed.
+  /// When each of the newest entries begins to bind. The first binds every frame that may yet be
+  /// signed.
   std::map<LogRank, LocalTime> binds_from_;
 };
 

@@ -31,7 +31,7 @@ struct ChannelOffer {
 
 /// An edge's offers as they stood just before a change, as far as they still matter.
 struct PastFact {
-  /// That of the change.
+  /// The date of the change.
   UtcTime date{};
   std::vector<ChannelOffer> offers;
 
@@ -48,8 +48,8 @@ std::vector<ChannelOffer> offers_by_table(const Decisions& decisions, std::strin
                                           std::span<const std::string> feeds,
                                           std::span<const Turn> switches);
 
-/// Those of `past` until its date, and of the table from then on. A match that the change brought
-/// is offered only once every site has had the time to draw its feed.
+/// The offers of `past` until its date, and of the table from then on. A match that the change
+/// brought is offered only once every site has had the time to draw its feed.
 std::vector<ChannelOffer> offers_after(const PastFact& past, std::span<const ChannelOffer> by_table,
                                        std::span<const Turn> switches);
 

@@ -15,7 +15,7 @@ std::string describe_new_overlaps(const FactMap& facts, std::span<const Edit> ed
 /// Throws RefusedChange if there is any such line.
 void refuse_overlaps(const FactMap& facts, std::span<const Edit> edits, UtcTime date);
 
-/// The same lines, for the overlaps that a plan's own times make.
+/// The lines of describe_new_overlaps(), for the overlaps that a plan's own times make.
 std::string describe_planned_overlaps(const Rights& table);
 
 }  // namespace lockstep

@@ -13,8 +13,8 @@ namespace lockstep {
 struct Overlay {
   /// The plan, with the grants and withdrawals that still lie over it.
   Rights table;
-  /// Those grants and withdrawals. A grant ends once the plan states it, or drops its holder, feed
-  /// or match. A withdrawal ends once the plan no longer states that right.
+  /// The grants and withdrawals that lie over the plan. A grant ends once the plan states it, or
+  /// drops its holder, feed or match. A withdrawal ends once the plan no longer states that right.
   std::string kept;
   /// What `table` would undo all the same: a withdrawn right that it gives anew or by another name,
   /// and the work of `site`, `group` and `trust`, which does not lie over a plan.

@@ -101,9 +101,9 @@ bool OwnView::is_lost_for(const View& lower) const {
   const std::vector<Keeper> theirs = lower.proof.back().read_header().keepers;
   return std::ranges::all_of(view_.proof.back().read_header().keepers, [&](const Keeper& keeper) {
     const auto known = servers_.find(keeper.id());
-    const auto seat = std::ranges::find(theirs, keeper.name, &Keeper::name);
+    const auto same = std::ranges::find(theirs, keeper.name, &Keeper::name);
     // A voting key is lost with the disk.
-    if (seat != theirs.end() && seat->has_key()) return seat->voting_key != keeper.voting_key;
+    if (same != theirs.end() && same->has_key()) return same->voting_key != keeper.voting_key;
     return around_.revocations.covers(keeper.name, keeper.issued) ||
            (known != servers_.end() && known->second.position == lower.position());
   });
@@ -132,7 +132,7 @@ bool OwnView::replaces_own(LocalTime now, const View& lower) const {
              known.second.position == position && known.second.has_moved;
     });
   }
-  const auto is_new_seating = [this](const SignedEntry& entry) {
+  const auto is_new_bootstrap = [this](const SignedEntry& entry) {
     return entry.read_header().is_unvoted &&
            std::ranges::count(view_.proof, entry.header, &SignedEntry::header) == 0;
   };
@@ -140,7 +140,7 @@ bool OwnView::replaces_own(LocalTime now, const View& lower) const {
   const bool is_unconfirmed =
       view_.proof.back().read_header().keepers.size() == 1 && standing_by(now, position) > 1;
   return position.index >= position_.index || is_unconfirmed ||
-         std::ranges::any_of(lower.proof, is_new_seating);
+         std::ranges::any_of(lower.proof, is_new_bootstrap);
 }
 
 void OwnView::review(LocalTime now, const Peer& peer) {

@@ -13,7 +13,7 @@ struct SealedPart {
   UtcTime version{};
   std::string signed_by;
   Bytes box;
-  /// Of the operator's key, if one signed it.
+  /// The date of the operator's key, if one signed it.
   std::optional<UtcTime> signer_issued;
   /// An operator has applied a later one, and has since been revoked.
   bool is_outdated = false;

@@ -17,9 +17,9 @@ namespace lockstep {
 struct PlanReceipt {
   NodeId host{};
   UtcTime key_issued{};
-  /// Of its log, or its view.
+  /// Where the host's log or view stands.
   Position position;
-  /// Of the last part that it has considered.
+  /// The version of the last part that the host has considered.
   UtcTime part_version{};
   /// If the host runs by its own file and not by a part, when the plan wrote that.
   std::optional<UtcTime> file_stamp;

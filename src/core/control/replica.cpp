@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "core/control/already_so.h"
+#include "core/control/file_review.h"
 #include "core/control/old_records.h"
 #include "core/control/rules.h"
-#include "core/control/undoing.h"
 
 namespace lockstep {
 namespace {
@@ -81,9 +81,9 @@ Replica::Replica(Neighbourhood& around, Saving& saving, const SecretSeed& seed,
       census_(around, log_, voter_),
       exchange_(around, log_, voter_, std::bind_front(&Replica::take, this)),
       copies_(around, log_, voter_),
-      seats_(around, log_, voter_, census_),
-      clerk_(
-          around, log_, voter_, census_, seats_,
+      voter_set_(around, log_, voter_, census_),
+      coordinator_(
+          around, log_, voter_, census_, voter_set_,
           {[this](LocalTime now, const SignedEntry& entry) { take(now, {&entry, 1}); },
            std::bind_front(&Replica::doubt, this), std::bind_front(&Replica::doubt_of_head, this),
            [this](const Position& entry) {
@@ -110,7 +110,8 @@ bool Replica::has_lost_rights() const {
 void Replica::note_folder(LocalTime now, std::span<const KnownServer> admitted,
                           const std::optional<LogMark>& mark) {
   if (mark) census_.note_mark(*mark);
-  if (census_.note_folder(now, admitted) && seats_.are_vacant(now)) clerk_.begin_again();
+  if (census_.note_folder(now, admitted) && voter_set_.needs_bootstrap(now))
+    coordinator_.begin_again();
 }
 
 void Replica::note_proof() {
@@ -167,7 +168,7 @@ void Replica::add_documents(LocalTime now) {
   const Position before = log_.position();
   const auto add = [&](const Change& change) {
     try {
-      const SignedEntry entry = clerk_.draft(now, change);
+      const SignedEntry entry = coordinator_.draft(now, change);
       if (voter_.objection_to(now, entry).empty()) log_.merge({&entry, 1});
     } catch (const RefusedChange&) {
       // The log has them already.
@@ -234,13 +235,13 @@ void Replica::propose_file(LocalTime now) {
       standing_.kind == FileStanding::Kind::kSuccessor && !log_.keepers().empty();
   const bool has_seal_to_give = has_filed_seal_ && !log_.facts().contains(fact::kSeal);
   const bool has_news = has_table ? complaint_about(standing_).empty() : has_seal_to_give;
-  if (!has_news || !clerk_.is_idle() || !own_changes_.allow(now)) return;
+  if (!has_news || !coordinator_.is_idle() || !own_changes_.allow(now)) return;
   if (log_.keepers().empty()) return add_documents(now);
   const auto draft = [this](LocalTime at) -> std::optional<SignedEntry> {
     const std::optional<Change> change = change_by_file();
-    return change ? std::optional(clerk_.draft(at, *change)) : std::nullopt;
+    return change ? std::optional(coordinator_.draft(at, *change)) : std::nullopt;
   };
-  clerk_.submit(now, draft, 3s, [this](LocalTime /*at*/, const Outcome& outcome) {
+  coordinator_.submit(now, draft, 3s, [this](LocalTime /*at*/, const Outcome& outcome) {
     const std::string complaint = "the file's rights are not in force yet: " + outcome.reason;
     if (outcome.kind != Outcome::Kind::kDone && complaint_.empty())
       around_.events.report({Severity::kWarning, "control_refused", complaint_ = complaint});
@@ -249,7 +250,7 @@ void Replica::propose_file(LocalTime now) {
 
 std::string Replica::doubt_of_lone_log(LocalTime now) const {
   if (log_.is_kept_here_alone() && voter_.has_forgotten_nothing()) return {};
-  std::vector<Keeper> unheard = census_.unheard(now, seats_.witnesses(now));
+  std::vector<Keeper> unheard = census_.unheard(now, voter_set_.witnesses(now));
   if (unheard.empty() && !census_.has_witness()) {
     if (std::string later = later_entry_in(exchange_.shown(), log_); !later.empty()) return later;
     unheard = copies_.unheard();
@@ -265,7 +266,7 @@ std::vector<Keeper> Replica::awaited_hosts(LocalTime now) const {
   if (!log_.is_kept_here_alone() || voter_.has_forgotten_nothing() ||
       !later_entry_in(exchange_.shown(), log_).empty())
     return {};
-  std::vector<Keeper> hosts = census_.unheard(now, seats_.witnesses(now));
+  std::vector<Keeper> hosts = census_.unheard(now, voter_set_.witnesses(now));
   if (!census_.has_witness()) std::ranges::move(copies_.unheard(), std::back_inserter(hosts));
   return hosts;
 }
@@ -279,7 +280,7 @@ std::string Replica::doubt_of_head(LocalTime now) {
   const auto is_level_source = [&](const Peer* peer) {
     return peer->role() == Role::kSource && census_.is_level_with(now, peer->id);
   };
-  if (seats_.are_in_question() && around_.own().role != Role::kSource &&
+  if (voter_set_.is_mostly_revoked() && around_.own().role != Role::kSource &&
       std::ranges::none_of(around_.live_servers(now), is_level_source)) {
     return "most keepers' keys were revoked, and no source has said that it has not replaced them";
   }
@@ -300,17 +301,18 @@ std::string Replica::doubt(LocalTime now) const {
   if (started_at_ == kNever || now < started_at_ + kFirstLinks)
     return "this source has just started";
   if (unread != Unread::kNothing) return doubt_of_vote(now);
-  const bool seats = seats_.are_vacant(now);
+  const bool bootstraps = voter_set_.needs_bootstrap(now);
   for (const Peer* peer : around_.live_servers(now)) {
-    if (seats && around_.gossip.word_of(*peer).value_or(Gossip::Word{}).position > log_.position())
+    if (bootstraps &&
+        around_.gossip.word_of(*peer).value_or(Gossip::Word{}).position > log_.position())
       return peer->name() + " has a later log, which has yet to come";
   }
   std::string objection = log_.keepers().empty()       ? census_.objection_to_beginning(now)
                           : log_.keepers().size() == 1 ? doubt_of_lone_log(now)
                                                        : "";
-  if (!objection.empty() && (seats || log_.is_kept_here_alone())) return objection;
+  if (!objection.empty() && (bootstraps || log_.is_kept_here_alone())) return objection;
   for (const Keeper& keeper : log_.keepers()) {
-    if (seats && keeper.name != around_.own().name && !census_.is_struck_off(keeper.name) &&
+    if (bootstraps && keeper.name != around_.own().name && !census_.is_struck_off(keeper.name) &&
         !census_.is_level_with(now, keeper.id())) {
       return unheard_text(around_.own().name, {&keeper, 1});
     }
@@ -321,7 +323,7 @@ std::string Replica::doubt(LocalTime now) const {
     return "this source has no log, and hears none of the servers that may have one. If they are "
            "lost for good, run `lockstep keepers --renew`";
   }
-  if (!has_lost_rights() || !seats) return {};
+  if (!has_lost_rights() || !bootstraps) return {};
   return "the edges know of rights that no server has any more. Reload a source with a rights "
          "file, or run `lockstep keepers --renew`";
 }
@@ -429,19 +431,19 @@ void Replica::propose(LocalTime now, DeskRequest request, Duration patience,
     reply(at, std::move(answer));
   };
   if (place.index > 0 && log_.contains(place))
-    return clerk_.await_storing(now, place, patience, report);
+    return coordinator_.await_storing(now, place, patience, report);
   if (entry.author || place.index != 1) {
     const Digest parent = entry.read_header().place.hash;
-    return clerk_.submit(now, std::move(entry), parent, patience, report);
+    return coordinator_.submit(now, std::move(entry), parent, patience, report);
   }
   if (request.made_from && request.made_from != log_.position())
     return report(now, {Outcome::Kind::kOvertaken, "another change came first"});
   if (request.made_from && !request.is_forced && !log_.keepers().empty())
-    return clerk_.submit(now, std::move(entry), request.made_from->hash, patience, report);
+    return coordinator_.submit(now, std::move(entry), request.made_from->hash, patience, report);
   take(now, {&entry, 1});
   if (!log_.contains(place))
     return report(now, {Outcome::Kind::kRefused, "the server has a later generation"});
-  clerk_.await_storing(now, place, patience, report);
+  coordinator_.await_storing(now, place, patience, report);
 }
 
 void Replica::sign_for(LocalTime now, const DeskRequest& request, Duration patience,
@@ -456,15 +458,15 @@ void Replica::sign_for(LocalTime now, const DeskRequest& request, Duration patie
       answer->summary = change.summary;
       answer->outcome.reason.clear();
       if (is_file && is_in_force(request.file, log_.facts())) change.document.clear();
-      return clerk_.draft(at, change);
+      return coordinator_.draft(at, change);
     } catch (const AlreadySo& refusal) {
       answer->summary.clear();
       answer->outcome.kind = Outcome::Kind::kRefused;
       answer->outcome.reason = refusal.what();
-      return clerk_.draft(at, refusal.fence());
+      return coordinator_.draft(at, refusal.fence());
     }
   };
-  clerk_.submit(now, draft, patience, [reply, answer](LocalTime at, const Outcome& outcome) {
+  coordinator_.submit(now, draft, patience, [reply, answer](LocalTime at, const Outcome& outcome) {
     if (outcome.kind != Outcome::Kind::kDone || answer->outcome.reason.empty())
       answer->outcome = outcome;
     reply(at, *answer);
@@ -482,7 +484,7 @@ void Replica::serve(LocalTime now, DeskRequest request, Duration patience, DeskR
   const auto is_gone = [this](const Keeper& keeper) { return census_.is_surely_gone(keeper.name); };
   if (!request.admitted.empty() && std::ranges::any_of(log_.keepers(), is_gone)) {
     for (const Peer* peer : around_.live_servers(now))
-      around_.courier.send(now, peer->id, Letter::kAskSeating, census_.folder(), census_.mark());
+      around_.courier.send(now, peer->id, Letter::kAskBootstrap, census_.folder(), census_.mark());
   }
   if (request.kind == Asked::kRead) {
     read_at_ = now;
@@ -491,7 +493,7 @@ void Replica::serve(LocalTime now, DeskRequest request, Duration patience, DeskR
   if (request.kind == Asked::kSurvey) {
     if (surveys_.size() < 16) surveys_.push_back({std::move(request), std::move(reply), now});
   } else if (request.kind == Asked::kSettle) {
-    clerk_.submit(now, no_entry, patience, [=, this](LocalTime at, const Outcome& outcome) {
+    coordinator_.submit(now, no_entry, patience, [=, this](LocalTime at, const Outcome& outcome) {
       if (outcome.kind != Outcome::Kind::kDone) return report(at, outcome);
       reply(at, answer_with_log(at, request));
     });
@@ -508,20 +510,20 @@ void Replica::serve(LocalTime now, DeskRequest request, Duration patience, DeskR
 }
 
 void Replica::amend(LocalTime now, const ControlRecord& control, const std::string& feed) {
-  if (!clerk_.is_idle() || !own_changes_.allow(now)) return;
+  if (!coordinator_.is_idle() || !own_changes_.allow(now)) return;
   const DeskRequest request{.kind = Asked::kControl, .records = {control}, .name = feed};
   const auto draft = [=, this, decisions = log_.position().decisions](LocalTime at) {
     return log_.position().decisions == decisions
-               ? std::optional(clerk_.draft(at, change_for(at, request)))
+               ? std::optional(coordinator_.draft(at, change_for(at, request)))
                : std::nullopt;
   };
-  clerk_.submit(now, draft, 3s, ignore);
+  coordinator_.submit(now, draft, 3s, ignore);
 }
 
 void Replica::answer_surveys(LocalTime now) {
   if (surveys_.empty()) return;
-  const bool has_all = seats_.gather(now);
-  const auto candidates = seats_.candidates(now);
+  const bool has_all = voter_set_.gather(now);
+  const auto candidates = voter_set_.candidates(now);
   const bool has_own = voter_.candidacy().has_value();
   for (Survey& survey : std::exchange(surveys_, {})) {
     if ((!has_all || !has_own) && now < survey.began + kLongestSurvey) {
@@ -533,10 +535,10 @@ void Replica::answer_surveys(LocalTime now) {
     answer.has_lost_rights =
         has_lost_rights() || (mark.has_rights && !log_.facts().contains(fact::kStamp));
     answer.generation = mark.generation;
-    answer.awaited = seats_.may_decide_apart(now);
+    answer.awaited = voter_set_.may_decide_apart(now);
     if (!candidates.empty()) {
-      Seats::Proposal proposal = seat_first_of(candidates);
-      answer.keepers = std::move(proposal.seating.keepers);
+      VoterSet::Proposal proposal = keepers_from(candidates);
+      answer.keepers = std::move(proposal.reconfiguration.keepers);
       answer.candidacies = std::move(proposal.change.candidacies);
     }
     for (const Peer* peer : around_.links.peers()) {
@@ -547,21 +549,22 @@ void Replica::answer_surveys(LocalTime now) {
   }
 }
 
-void Replica::review_seats(LocalTime now) {
+void Replica::review_keepers(LocalTime now) {
   if (!reviews_.allow(now)) return;
   // Nobody can catch up with a server that has an open vote, and any round closes it.
   vote_open_since_ = voter_.has_open_vote() ? std::min(vote_open_since_, now) : kNever;
   const bool wants_round = vote_open_since_ < now - kLongestVote ||
-                           (around_.own().role == Role::kSource && seats_.are_in_question() &&
-                            seats_.are_vacant(now) && log_.keepers().size() > 1);
-  if ((!seats_.review(now) && !wants_round) || !clerk_.is_idle() || !own_changes_.allow(now))
+                           (around_.own().role == Role::kSource && voter_set_.is_mostly_revoked() &&
+                            voter_set_.needs_bootstrap(now) && log_.keepers().size() > 1);
+  if ((!voter_set_.propose_reconfiguration(now) && !wants_round) || !coordinator_.is_idle() ||
+      !own_changes_.allow(now))
     return;
   const auto draft = [this](LocalTime at) -> std::optional<SignedEntry> {
-    const std::optional<Seats::Proposal> proposal = seats_.review(at);
+    const std::optional<VoterSet::Proposal> proposal = voter_set_.propose_reconfiguration(at);
     if (!proposal) return std::nullopt;
-    return clerk_.draft(at, proposal->change, proposal->seating);
+    return coordinator_.draft(at, proposal->change, proposal->reconfiguration);
   };
-  clerk_.submit(now, draft, 3s, ignore);
+  coordinator_.submit(now, draft, 3s, ignore);
 }
 
 void Replica::answer_plea(LocalTime now, const Peer& from, ByteView body) {
@@ -569,12 +572,12 @@ void Replica::answer_plea(LocalTime now, const Peer& from, ByteView body) {
   auto [admitted, mark] = decode_body<Told>(body).value_or(Told{});
   if (around_.gossip.differs_in_revocations(from)) admitted.clear();
   note_folder(now, admitted, mark);
-  if (around_.own().role != Role::kSource || !seats_.are_vacant(now)) return;
-  // Each source takes a lone seat by its own vote, so the one that has the command does.
+  if (around_.own().role != Role::kSource || !voter_set_.needs_bootstrap(now)) return;
+  // Each source becomes a lone keeper by its own vote, so the one that has the command does.
   if (from.role() == Role::kSource && log_.keepers().size() == 1 && !log_.is_kept_here_alone())
     return;
-  if (clerk_.is_idle()) return clerk_.submit(now, no_entry, 5s, ignore);
-  around_.courier.send(now, from.id, Letter::kWhyNoSeating, std::tuple(clerk_.hindrance()));
+  if (coordinator_.is_idle()) return coordinator_.submit(now, no_entry, 5s, ignore);
+  around_.courier.send(now, from.id, Letter::kWhyNoBootstrap, std::tuple(coordinator_.hindrance()));
 }
 
 void Replica::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteView body) {
@@ -591,23 +594,23 @@ void Replica::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteVi
       voter_.ask(now, from.id, *std::move(question));
   } else if (kind == Letter::kVoteAnswer) {
     if (auto answer = decode_body<VoteAnswer>(body))
-      clerk_.handle_answer(now, from.id, *std::move(answer));
+      coordinator_.handle_answer(now, from.id, *std::move(answer));
   } else if (kind == Letter::kAskCandidacy || kind == Letter::kCandidacy) {
-    if (seats_.handle_letter(from, kind, body)) clerk_.begin_again();
+    if (voter_set_.handle_letter(from, kind, body)) coordinator_.begin_again();
   } else if (kind == Letter::kLeastLatencies) {
     needs_.handle_letter(from, body);
-  } else if (kind == Letter::kAskSeating) {
+  } else if (kind == Letter::kAskBootstrap) {
     answer_plea(now, from, body);
-  } else if (kind == Letter::kWhyNoSeating && from.role() == Role::kSource) {
+  } else if (kind == Letter::kWhyNoBootstrap && from.role() == Role::kSource) {
     const auto [why] = decode_body<std::tuple<std::string>>(body).value_or(std::tuple(""));
-    clerk_.note_sources_doubt(now, why);
+    coordinator_.note_sources_doubt(now, why);
   }
 }
 
 void Replica::forget(NodeId peer) {
   exchange_.forget(peer);
   copies_.forget(peer);
-  seats_.forget(peer);
+  voter_set_.forget(peer);
   needs_.forget(peer);
 }
 
@@ -617,15 +620,15 @@ void Replica::advance(LocalTime now) {
     for (auto& [proposer, answer] :
          voter_.take_answers(now, [this](LocalTime at) { return doubt_of_vote(at); })) {
       if (proposer == around_.own().id()) {
-        clerk_.handle_answer(now, proposer, std::move(answer));
+        coordinator_.handle_answer(now, proposer, std::move(answer));
       } else {
         around_.courier.send(now, proposer, Letter::kVoteAnswer, answer);
       }
     }
-    has_moved = clerk_.advance(now, saving_.is_stored());
+    has_moved = coordinator_.advance(now, saving_.is_stored());
   }
   // A candidacy would make a voting key, in place of the one on the disk.
-  if (unread == Unread::kNothing) seats_.advance(now);
+  if (unread == Unread::kNothing) voter_set_.advance(now);
   answer_surveys(now);
   answer_confirmed(now);
   is_advancing_ = false;
@@ -637,7 +640,7 @@ void Replica::leave_copies(LocalTime now) {
   // the other server has confirmed.
   const bool is_only = log_.keepers().size() < 3 && !census_.has_witness();
   if (is_only ? voter_.has_forgotten_nothing() || copies_.unheard().empty()
-              : clerk_.awaited(now, log_.position(), true).empty()) {
+              : coordinator_.awaited(now, log_.position(), true).empty()) {
     copies_.leave(now, is_only);
   }
 }
@@ -655,7 +658,7 @@ void Replica::tick(LocalTime now) {
   if (unread != Unread::kNothing) return;
   leave_copies(now);
   propose_file(now);
-  review_seats(now);
+  review_keepers(now);
 }
 
 }  // namespace lockstep

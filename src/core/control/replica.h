@@ -26,7 +26,7 @@ class Replica {
   [[nodiscard]] const DecisionLog& log() const { return log_; }
   LogExchange& exchange() { return exchange_; }
   Voter& voter() { return voter_; }
-  [[nodiscard]] const Seats& seats() const { return seats_; }
+  [[nodiscard]] const VoterSet& voter_set() const { return voter_set_; }
   Census& census() { return census_; }
   [[nodiscard]] const Census& census() const { return census_; }
   /// Whether rights may have been stated that this server cannot get at.
@@ -40,7 +40,7 @@ class Replica {
 
   /// `old_records` are what a release before the log stored.
   void restore(LocalTime now, ByteView log, ByteView votes, std::vector<ControlRecord> old_records);
-  /// Those that may yet have to be adopted.
+  /// The records from before the log that may yet have to be adopted.
   [[nodiscard]] std::span<const ControlRecord> old_records() const { return old_records_; }
   /// See Control::file().
   std::string file(LocalTime now, RightsFile file);
@@ -65,7 +65,7 @@ class Replica {
   [[nodiscard]] std::optional<Change> change_by_file() const;
   [[nodiscard]] std::string complaint_about(const FileStanding& standing) const;
   [[nodiscard]] Change change_for(LocalTime now, const DeskRequest& request) const;
-  /// These two are the Clerk's hooks.
+  /// These two are the Coordinator's hooks.
   [[nodiscard]] std::string doubt(LocalTime now) const;
   std::string doubt_of_head(LocalTime now);
   [[nodiscard]] std::string doubt_of_vote(LocalTime now) const;
@@ -81,9 +81,9 @@ class Replica {
   /// For a change that this server drafts and signs.
   void sign_for(LocalTime now, const DeskRequest& request, Duration patience,
                 const DeskReply& reply);
-  /// For another server that wants keepers seated.
+  /// For another server that asks this source to bootstrap.
   void answer_plea(LocalTime now, const Peer& from, ByteView body);
-  void review_seats(LocalTime now);
+  void review_keepers(LocalTime now);
   void answer_surveys(LocalTime now);
   [[nodiscard]] DeskAnswer answer_with_log(LocalTime now, const DeskRequest& request) const;
   /// See DeskAnswer::is_current.
@@ -112,8 +112,8 @@ class Replica {
   Census census_;
   LogExchange exchange_;
   Copies copies_;
-  Seats seats_;
-  Clerk clerk_;
+  VoterSet voter_set_;
+  Coordinator coordinator_;
   LatencyNeeds needs_{around_, census_};
   std::vector<ControlRecord> old_records_;
   RightsFile file_;

@@ -11,7 +11,7 @@ namespace lockstep {
 
 class RevocationSet {
  public:
-  /// That an operator may hand in.
+  /// How many revocations an operator may hand in.
   static constexpr size_t kCapacity = 2048;
   static constexpr size_t kBuckets = 64;
 

@@ -97,7 +97,7 @@ struct Rights {
     std::string region;
     /// An edge's.
     std::string site;
-    /// Those that a source publishes, or an edge takes while it has the right, in the table's
+    /// The feeds that a source publishes, or an edge takes while it has the right, in the table's
     /// order.
     std::vector<std::string> feeds;
     /// How long after the deadline an edge's last output leaves.
@@ -148,7 +148,7 @@ struct Rights {
   std::vector<Match> matches;
   /// The stamp of the table with which the hosts last got their parts of the plan.
   UtcTime applied_at{};
-  /// That of the last table that `lockstep plan` signed.
+  /// The stamp of the last table that `lockstep plan` signed.
   UtcTime planned_at{};
   std::vector<Group> groups;
   std::vector<MatchGrant> match_grants;
@@ -165,7 +165,7 @@ struct Rights {
   void grant(const std::string& feed, const std::string& holder, Period period);
   /// Takes `holder` out of the grants of `feed`, or of all grants. Returns whether it was in any.
   bool withdraw(const std::string& feed, const std::string& holder);
-  /// Likewise for a match.
+  /// Takes `holder` out of the grants of `match`. Returns whether it was in any.
   bool withdraw_match(const std::string& match, const std::string& holder);
 
   /// `hosts`, each edge with the site whose rights it has, which `lockstep site` may have changed
@@ -219,7 +219,7 @@ class RightsIndex {
   [[nodiscard]] bool allows_all(NodeId edge, std::string_view feed, Period period) const;
   /// Whether the answer to allows() needs a date.
   [[nodiscard]] bool depends_on_date(NodeId edge, std::string_view feed) const;
-  /// Those that its rights name for only some time.
+  /// The feeds that the edge's rights name for only some time.
   [[nodiscard]] std::set<std::string> timed_feeds(NodeId edge) const;
   /// The capture times of the feed that the edge has a right to, in order and apart.
   [[nodiscard]] std::vector<Period> periods(NodeId edge, std::string_view feed) const;

@@ -16,7 +16,7 @@ struct RightChange {
   std::string feed;
   Period period;
   bool is_gain = false;
-  /// Of a loss: the narrower or wider rights by which some of those edges keep a part of it.
+  /// For a loss, the narrower or wider rights by which some of those edges keep a part of it.
   std::vector<RightChange> kept;
 };
 
@@ -25,10 +25,10 @@ std::vector<RightChange> changes_between(const Rights& from, const Rights& to);
 /// An indented line for each feed and period that is gained, lost, or kept of what is lost.
 std::string describe(std::span<const RightChange> changes);
 
-/// The same for all changes, with the sites and trusted clocks that `to` lacks.
+/// describe() for all changes, with the sites and trusted clocks that `to` lacks.
 std::string describe_changes(const Rights& from, const Rights& to);
 
-/// The same, with the hosts that leave the plan.
+/// describe_changes(), with the hosts that leave the plan.
 std::string describe_replacement(const Rights& from, const Rights& to);
 /// The grants that `to` drops or adds, and its changes to groups. One that changes no right today
 /// would once a wider grant is withdrawn, a match is extended, or the group is granted more.

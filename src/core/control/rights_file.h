@@ -24,7 +24,7 @@ struct FiledTable {
   std::vector<UtcTime> made_from;
   /// One more than that of the file before it.
   std::uint64_t edition = 1;
-  /// Those under table/.
+  /// The facts under table/.
   std::vector<Edit> content;
 
   [[nodiscard]] FactMap facts() const;
@@ -57,7 +57,7 @@ struct RightsFile {
   [[nodiscard]] bool empty() const { return table.empty() && old_pages.empty(); }
   /// Nothing if it is empty or damaged. It checks no signature.
   [[nodiscard]] std::optional<FiledTable> read() const;
-  /// The same, as a list for sign().
+  /// What read() gives, as a list for sign().
   [[nodiscard]] std::vector<FiledTable> as_previous() const;
   [[nodiscard]] bool is_genuine(const Credentials& ours) const;
   /// The operator who signed it, in either format.

@@ -33,7 +33,7 @@ class Swarm {
     /// The slices that it has asked for and has yet to be sent, and the number of that request.
     std::vector<std::uint32_t> owed;
     std::uint32_t their_request = 0;
-    /// Likewise the other way. It has one request at a time.
+    /// The slices that were asked of the peer, which has one request at a time.
     std::vector<std::uint32_t> asked;
     std::uint32_t request = 0;
     LocalTime asked_at;
@@ -57,7 +57,7 @@ class Swarm {
   size_t missing_ = 0;
   LocalTime progress_at_ = kLongAgo;
   std::map<NodeId, Partner> partners_;
-  /// Those that are owed slices, in the order of their turns.
+  /// The peers that are owed slices, in the order of their turns.
   std::deque<NodeId> turns_;
 };
 

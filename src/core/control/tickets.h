@@ -21,7 +21,7 @@ struct Ticket {
   std::string host;
   /// Follows from the code, and checks a Claim.
   PublicKey key{};
-  /// Of the host's key that is in the box.
+  /// The date of the host's key that is in the box.
   UtcTime issued{};
   UtcTime expires{};
   /// Only the code opens it.

@@ -60,7 +60,7 @@ std::uint64_t Voter::run() const {
 
 void Voter::empty_boxes(const Position& head) {
   stored_.head = head;
-  stored_.on_entry = stored_.on_seating = {};
+  stored_.on_entry = stored_.on_bootstrap = {};
 }
 
 void Voter::note_log(const Position& before) {
@@ -83,7 +83,7 @@ void Voter::note_candidacy(const Candidacy& candidacy, bool begins_generation) {
   note_copy_holders({}, stored_.copy_serial);
 }
 
-const Keeper* Voter::seat() const {
+const Keeper* Voter::own_keeper() const {
   const auto own = std::ranges::find(log_.keepers(), around_.own().name, &Keeper::name);
   const bool counts =
       own != log_.keepers().end() && (!own->has_key() || own->voting_key == voting_key());
@@ -104,7 +104,7 @@ void Voter::note_copy_holders(std::vector<KnownServer> edges, std::uint64_t seri
 
 bool Voter::has_open_vote() const {
   return stored_.head == log_.position() &&
-         (stored_.on_seating.entry || (stored_.on_entry.entry && seat() != nullptr));
+         (stored_.on_bootstrap.entry || (stored_.on_entry.entry && own_keeper() != nullptr));
 }
 
 void Voter::ask(LocalTime now, NodeId proposer, VoteQuestion question) {
@@ -117,7 +117,7 @@ std::vector<std::pair<NodeId, VoteAnswer>> Voter::take_answers(
   for (auto& [proposer, asked] : asked_) {
     const VoteQuestion& question = asked.question;
     if (asked.answer || question.head != log_.position() || !log_saving_.is_stored()) continue;
-    asked.answer = {question.head, question.is_on_seating, question.ballot};
+    asked.answer = {question.head, question.is_bootstrap, question.ballot};
     asked.answer->objection = doubt(now);
     if (asked.answer->objection.empty()) asked.answer = consider(now, question);
   }
@@ -131,14 +131,14 @@ std::vector<std::pair<NodeId, VoteAnswer>> Voter::take_answers(
 }
 
 VoteAnswer Voter::consider(LocalTime now, const VoteQuestion& question) {
-  VoteAnswer answer{question.head, question.is_on_seating, question.ballot};
+  VoteAnswer answer{question.head, question.is_bootstrap, question.ballot};
   answer.voting_key = key().public_key();
   answer.has_forgotten_nothing = has_forgotten_nothing_;
-  if (seat() != nullptr && !seat()->has_key())
+  if (own_keeper() != nullptr && !own_keeper()->has_key())
     answer.candidacy = Candidacy::of(around_.links.credentials(), answer.voting_key);
   ensure(stored_.head <= question.head, "a voter never returns to a place that it has forgotten");
   if (stored_.head != question.head) empty_boxes(question.head);
-  Box& box = question.is_on_seating ? stored_.on_seating : stored_.on_entry;
+  Box& box = question.is_bootstrap ? stored_.on_bootstrap : stored_.on_entry;
   const BallotBox before = box.votes;
   if (!question.entry) {
     if (box.votes.promise(question.ballot)) answer.entry = box.entry;
@@ -155,10 +155,9 @@ VoteAnswer Voter::consider(LocalTime now, const VoteQuestion& question) {
 std::string Voter::objection_to(LocalTime now, const VoteQuestion& question) const {
   const SignedEntry& entry = *question.entry;
   // A renewal needs no votes, but by winning them it keeps any other entry from following the head.
-  const bool is_seating = entry.read_header().is_unvoted && !log_.is_renewed_by(entry);
-  if (question.is_on_seating != is_seating ||
-      (question.is_on_seating &&
-       !entry.is_certified(log_.keepers(), around_.links.credentials()))) {
+  const bool is_bootstrap = entry.read_header().is_unvoted && !log_.is_renewed_by(entry);
+  if (question.is_bootstrap != is_bootstrap ||
+      (question.is_bootstrap && !entry.is_certified(log_.keepers(), around_.links.credentials()))) {
     return "the keepers may not be replaced without their votes";
   }
   try {
@@ -170,7 +169,7 @@ std::string Voter::objection_to(LocalTime now, const VoteQuestion& question) con
   const bool was_judged =
       earlier && earlier->counts(log_.keepers(), {question.earlier_ballot, entry.hash()},
                                  around_.links.credentials().authority);
-  return was_judged || question.is_on_seating ? "" : objection_to(now, entry);
+  return was_judged || question.is_bootstrap ? "" : objection_to(now, entry);
 }
 
 std::string Voter::objection_to(LocalTime now, const SignedEntry& entry) const {

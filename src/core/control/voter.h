@@ -1,6 +1,6 @@
 #pragma once
 
-// A server's side of a vote. Any server answers, and the proposer knows whose answers count. It
+// The acceptor's side of Paxos. Any server answers, and voter_set.h says whose answers count. It
 // answers only about the place after its own head, and only once its log and its answer are on
 // disk. Its voting key is made when it is first needed, and is stored with its votes.
 
@@ -14,45 +14,45 @@ namespace lockstep {
 struct VoteQuestion {
   /// The head that the entry is to follow.
   Position head;
-  /// The vote among servers on who seats keepers, which is apart from the keepers' own.
-  bool is_on_seating = false;
+  /// Whether this is the servers' vote on a bootstrap, which is apart from the keepers' own.
+  bool is_bootstrap = false;
   Ballot ballot;
-  /// Nothing asks for a promise.
+  /// The entry to accept. Without one, the question asks for a promise.
   std::optional<SignedEntry> entry;
-  /// If it has a keeper's vote from an earlier ballot, its author's standing was judged then, and
-  /// it may be chosen already.
+  /// If the entry has a keeper's vote from an earlier ballot, its author's standing was judged
+  /// then, and it may be chosen already.
   std::optional<KeeperVote> earlier_vote;
   Ballot earlier_ballot;
 
   static auto fields(auto& self) {
-    return std::tie(self.head, self.is_on_seating, self.ballot, self.entry, self.earlier_vote,
+    return std::tie(self.head, self.is_bootstrap, self.ballot, self.entry, self.earlier_vote,
                     self.earlier_ballot);
   }
 };
 
 struct VoteAnswer {
   Position head;
-  bool is_on_seating = false;
-  /// The one that was asked about.
+  bool is_bootstrap = false;
+  /// The ballot that was asked about.
   Ballot ballot;
   BallotBox box;
   PublicKey voting_key{};
-  /// Of what the box has accepted.
+  /// The voter's signature on what its box has accepted.
   Signature vote{};
-  /// That entry, with a promise.
+  /// The accepted entry, which comes with a promise.
   std::optional<SignedEntry> entry;
   std::string objection;
-  /// With a promise. See Gossip::caught_up_with().
+  /// The voter's Gossip::caught_up_with(), which comes with a promise.
   std::vector<NodeId> caught_up_with;
   /// See Voter::has_forgotten_nothing().
   bool has_forgotten_nothing = false;
-  /// If it was seated with no key.
+  /// The voter's candidacy, if the log names it as a keeper with no key.
   std::optional<Candidacy> candidacy;
 
   static auto fields(auto& self) {
-    return std::tie(self.head, self.is_on_seating, self.ballot, self.box, self.voting_key,
-                    self.vote, self.entry, self.objection, self.caught_up_with,
-                    self.has_forgotten_nothing, self.candidacy);
+    return std::tie(self.head, self.is_bootstrap, self.ballot, self.box, self.voting_key, self.vote,
+                    self.entry, self.objection, self.caught_up_with, self.has_forgotten_nothing,
+                    self.candidacy);
   }
 };
 
@@ -74,14 +74,15 @@ class Voter {
 
   /// Call it after each change of the log.
   void note_log(const Position& before);
-  /// For each that the log has gained.
+  /// Call it for each candidacy that the log has gained.
   void note_candidacy(const Candidacy& candidacy, bool begins_generation);
-  /// Whether it has run ever since the log took its candidacy. Its disk then cannot be old.
+  /// Whether this server has run ever since the log took its candidacy. Its disk then cannot be
+  /// old.
   [[nodiscard]] bool has_forgotten_nothing() const { return has_forgotten_nothing_; }
-  /// Whether that was when the admitting key began this generation.
+  /// Whether it has run ever since the admitting key began this generation with its candidacy.
   [[nodiscard]] bool is_founder() const { return is_founder_; }
 
-  /// Those that are known to have run. They are stored with the votes.
+  /// The servers that are known to have run. They are stored with the votes.
   [[nodiscard]] const std::vector<KnownServer>& servers() const { return stored_.servers; }
   /// Returns whether that is news.
   bool note_server(const KnownServer& server);
@@ -91,20 +92,21 @@ class Voter {
   }
   [[nodiscard]] std::uint64_t copy_serial() const { return stored_.copy_serial; }
   void note_copy_holders(std::vector<KnownServer> edges, std::uint64_t serial);
-  /// Likewise, what a command has brought to seal those with. See DeskRequest::sources_secret.
+  /// The stored secret that a command has brought to seal Copies with. See
+  /// DeskRequest::sources_secret.
   [[nodiscard]] const std::optional<SecretSeed>& sources_secret() const {
     return stored_.sources_secret;
   }
   void note_sources_secret(const SecretSeed& secret) {
     if (std::exchange(stored_.sources_secret, secret) != secret) saving.note_change();
   }
-  /// Likewise, the sources that have not taken this server's seat, each with the date up to which
-  /// this server's keys were then revoked.
+  /// The stored list of the sources that have not replaced this keeper, each with the date up to
+  /// which this server's keys were then revoked.
   [[nodiscard]] const std::vector<KnownServer>& cleared() const { return stored_.cleared; }
   void note_cleared(const KnownServer& source) {
     if (add_server(stored_.cleared, source)) saving.note_change();
   }
-  /// The last that it has accepted as a keeper.
+  /// The last entry that this server has accepted as a keeper.
   [[nodiscard]] const std::optional<SignedEntry>& accepted() const {
     return stored_.on_entry.entry;
   }
@@ -132,7 +134,7 @@ class Voter {
     std::optional<Digest> secret;
     Position head;
     Box on_entry;
-    Box on_seating;
+    Box on_bootstrap;
     std::vector<KnownServer> servers;
     std::vector<KnownServer> copy_holders;
     std::optional<SecretSeed> sources_secret;
@@ -140,7 +142,7 @@ class Voter {
     std::uint64_t copy_serial = 0;
 
     static auto fields(auto& self) {
-      return std::tie(self.secret, self.head, self.on_entry, self.on_seating, self.servers,
+      return std::tie(self.secret, self.head, self.on_entry, self.on_bootstrap, self.servers,
                       self.copy_holders, self.sources_secret, self.cleared, self.copy_serial);
     }
   };
@@ -153,8 +155,8 @@ class Voter {
   const SigningKey& key();
   void empty_boxes(const Position& head);
   [[nodiscard]] std::uint64_t run() const;
-  /// Null unless its vote counts.
-  [[nodiscard]] const Keeper* seat() const;
+  /// This server's place among the keepers. Null unless its vote counts.
+  [[nodiscard]] const Keeper* own_keeper() const;
   VoteAnswer consider(LocalTime now, const VoteQuestion& question);
   [[nodiscard]] std::string objection_to(LocalTime now, const VoteQuestion& question) const;
 
@@ -169,7 +171,7 @@ class Voter {
   bool is_founder_ = false;
 };
 
-/// Whether it is revoked, or a plan that is in force has no such server.
+/// Whether the keeper is revoked, or a plan that is in force has no such server.
 bool has_left(const Keeper& keeper, const RevocationSet& revocations, const FactMap& facts);
 
 }  // namespace lockstep

@@ -57,9 +57,9 @@ bool Candidacy::is_genuine(const PublicKey& authority) const {
 bool KeeperVote::counts(std::span<const Keeper> keepers, const Acceptance& accepted,
                         const PublicKey& authority) const {
   if (keeper >= keepers.size()) return false;
-  const Keeper& seated = keepers[keeper];
-  if (seated.has_key()) return is_vote_by(seated.voting_key, accepted, signature);
-  return candidacy && candidacy->certificate.name == seated.name &&
+  const Keeper& named = keepers[keeper];
+  if (named.has_key()) return is_vote_by(named.voting_key, accepted, signature);
+  return candidacy && candidacy->certificate.name == named.name &&
          candidacy->is_genuine(authority) && is_vote_by(candidacy->voting_key, accepted, signature);
 }
 

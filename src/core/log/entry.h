@@ -20,7 +20,7 @@ struct Position {
   bool has_keepers = false;
   /// Rises with what the admitting key or an operator has signed, so no server can raise it alone.
   std::uint64_t edition = 0;
-  /// The entries that did more than seat keepers.
+  /// The entries that did more than change the keepers.
   std::uint64_t decisions = 0;
   /// Zero for an empty log.
   std::uint64_t index = 0;
@@ -42,9 +42,10 @@ struct Position {
 /// A server whose vote counts.
 struct Keeper {
   std::string name;
-  /// Made by the server itself, and stored with its votes. Empty if it was away when it was seated.
+  /// Made by the server itself, and stored with its votes. Empty if it was away when the log named
+  /// it.
   PublicKey voting_key{};
-  /// Of the node's key when it was seated.
+  /// The date of the node's key when the log named it.
   UtcTime issued{};
   /// Where it was last reached. It is only a hint.
   Address address;
@@ -60,7 +61,7 @@ struct Keeper {
 /// With commas between.
 std::string names_of(std::span<const Keeper> keepers);
 
-/// A server's own word that a voting key is its own. Without it, one server could fill every seat.
+/// A server's own word that a voting key is its own. Without it, one server could cast every vote.
 struct Candidacy {
   Certificate certificate;
   PublicKey voting_key{};
@@ -130,7 +131,7 @@ struct KeeperVote {
   /// Its place among the keepers.
   std::uint8_t keeper = 0;
   Signature signature{};
-  /// If the keeper was seated with no key.
+  /// The keeper's candidacy, if the log names it with no key.
   std::optional<Candidacy> candidacy;
 
   [[nodiscard]] bool counts(std::span<const Keeper> keepers, const Acceptance& accepted,

@@ -43,14 +43,14 @@ std::vector<SignedEntry> DecisionLog::proof_of_head() const {
   return proof;
 }
 
-void DecisionLog::check_seats(const Change& change, const Certificate* author,
-                              const EntryHeader& header) const {
+void DecisionLog::check_keepers(const Change& change, const Certificate* author,
+                                const EntryHeader& header) const {
   const std::vector<Keeper>& next = header.keepers;
   if (next == keepers_) return;
   require(next.size() == 1 || next.size() == 3, "a log has one keeper or three");
   size_t staying = 0;
   for (const Keeper& keeper : next) {
-    require(std::ranges::count(next, keeper.name, &Keeper::name) == 1, "a server has one seat");
+    require(std::ranges::count(next, keeper.name, &Keeper::name) == 1, "a server has one vote");
     const bool stays = std::ranges::count(keepers_, keeper) > 0;
     staying += stays ? 1 : 0;
     const auto is_its_own = [&](const Candidacy& candidacy) {
@@ -69,7 +69,7 @@ void DecisionLog::check_seats(const Change& change, const Certificate* author,
 
 DecisionLog::Step DecisionLog::step_for(const Change& change, const Certificate* author,
                                         const EntryHeader& header) const {
-  check_seats(change, author, header);
+  check_keepers(change, author, header);
   LogRules::Effect effect = rules_->effect_of(change, {ours_, facts_, author, !keepers_.empty()});
   const bool begins_generation = entries_.empty() && author == nullptr;
   // What has no votes confirms nothing, so it holds only what was signed beforehand.
@@ -130,11 +130,11 @@ SignedEntry DecisionLog::complete(EntryHeader header, const Change& change,
 }
 
 SignedEntry DecisionLog::draft(const Change& change, const Signer& signer,
-                               std::optional<Seating> seating) const {
-  if (!seating) seating = {keepers_, keepers_.empty()};
-  return complete({.keepers = std::move(seating->keepers),
-                   .is_unvoted = seating->is_unvoted,
-                   .revocations = std::move(seating->revocations)},
+                               std::optional<Reconfiguration> reconfiguration) const {
+  if (!reconfiguration) reconfiguration = {keepers_, keepers_.empty()};
+  return complete({.keepers = std::move(reconfiguration->keepers),
+                   .is_unvoted = reconfiguration->is_unvoted,
+                   .revocations = std::move(reconfiguration->revocations)},
                   change, signer);
 }
 
@@ -183,7 +183,7 @@ size_t DecisionLog::append(std::span<const SignedEntry> entries) {
 
 bool DecisionLog::loses_to(const DecisionLog& rival) const {
   const auto has_strayed = [](const DecisionLog& lone, const DecisionLog& from) {
-    const auto seats_it = [&](size_t place) {
+    const auto names_it = [&](size_t place) {
       return std::ranges::count(from.entries_[place].read_header().keepers,
                                 lone.keepers_.front().name, &Keeper::name) > 0;
     };
@@ -194,11 +194,11 @@ bool DecisionLog::loses_to(const DecisionLog& rival) const {
     };
     return lone.keepers_.size() == 1 && lone.position_.generation == from.position_.generation &&
            std::ranges::none_of(lone.charters_, ousts_them) &&
-           std::ranges::any_of(from.charters_, seats_it);
+           std::ranges::any_of(from.charters_, names_it);
   };
   const bool is_stray = has_strayed(*this, rival);
   if (is_stray != has_strayed(rival, *this)) return is_stray;
-  // A log that ends with its first seating has confirmed nothing, so no server need insist on it.
+  // A log that ends with its first bootstrap has confirmed nothing, so no server need insist on it.
   const auto has_only_begun = [](const DecisionLog& log) {
     return log.charters_.front() + 1 == log.entries_.size() && log.position_.generation == 0;
   };

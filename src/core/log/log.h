@@ -74,8 +74,8 @@ class DecisionLog {
     return keepers_.size() == 1 && keepers_.front().name == ours_.certificate.name;
   }
   [[nodiscard]] bool contains(const Position& position) const;
-  /// Whether a log that is at `other` is ahead. A lone keeper's seatings do not count: they change
-  /// nothing, and the next can be made without them.
+  /// Whether a log that is at `other` is ahead. A lone keeper's bootstraps do not count: they
+  /// change nothing, and the next can be made without them.
   [[nodiscard]] bool lacks_changes_of(const Position& other) const {
     return other.rank() > position_.rank() ||
            (keepers_.size() != 1 && other > position_ && other.index > position_.index);
@@ -88,14 +88,14 @@ class DecisionLog {
   /// is certified by the keepers of the one before.
   [[nodiscard]] std::vector<SignedEntry> proof_of_head() const;
 
-  struct Seating {
+  struct Reconfiguration {
     std::vector<Keeper> keepers;
     bool is_unvoted = false;
     std::vector<ControlRecord> revocations;
   };
   /// The next entry, signed but without votes. Throws RefusedChange.
   [[nodiscard]] SignedEntry draft(const Change& change, const Signer& signer,
-                                  std::optional<Seating> seating = {}) const;
+                                  std::optional<Reconfiguration> reconfiguration = {}) const;
   /// The first entry of a new log, with these facts and `change`'s edits. It needs no vote.
   [[nodiscard]] SignedEntry draft_generation(std::uint32_t generation, Change change,
                                              const Authority& key,
@@ -124,8 +124,8 @@ class DecisionLog {
   [[nodiscard]] Step step_for(const Change& change, const Certificate* author,
                               const EntryHeader& header) const;
   [[nodiscard]] Step checked_step(const SignedEntry& entry) const;
-  void check_seats(const Change& change, const Certificate* author,
-                   const EntryHeader& header) const;
+  void check_keepers(const Change& change, const Certificate* author,
+                     const EntryHeader& header) const;
   [[nodiscard]] SignedEntry complete(EntryHeader header, const Change& change,
                                      const Signer& signer) const;
 

@@ -28,12 +28,12 @@ class Log : public testing::Test {
                                  const std::vector<std::string>& names, bool is_unvoted,
                                  std::vector<ControlRecord> revocations = {}) const {
     Change change;
-    DecisionLog::Seating seating{{}, is_unvoted, std::move(revocations)};
+    DecisionLog::Reconfiguration reconfiguration{{}, is_unvoted, std::move(revocations)};
     for (const std::string& name : names) {
       change.candidacies.push_back(Candidacy::of(key(name), voting_key(name).public_key()));
-      seating.keepers.push_back(change.candidacies.back().keeper());
+      reconfiguration.keepers.push_back(change.candidacies.back().keeper());
     }
-    return on.draft(change, key(author), seating);
+    return on.draft(change, key(author), reconfiguration);
   }
   static SignedEntry voted(const DecisionLog& on, SignedEntry entry,
                            const std::vector<std::uint8_t>& voters = {0, 1}) {

@@ -1,12 +1,13 @@
 #pragma once
 
-// Takes changes through the vote, one at a time, at whichever server they are given. A change that
-// loses its place is drafted again on the new head, if its author is here to sign it.
+// The proposer's side of Paxos. It takes changes through the vote, one at a time, at whichever
+// server they are given. A change that loses its place is drafted again on the new head, if its
+// author is here to sign it.
 
 #include <deque>
 
 #include "core/base/random.h"
-#include "core/control/seats.h"
+#include "core/control/voter_set.h"
 
 namespace lockstep {
 
@@ -14,7 +15,7 @@ struct Outcome {
   enum class Kind : std::uint8_t {
     /// It is not in the log, and never will be.
     kRefused,
-    /// It is stored; see Seats::awaited().
+    /// It is stored; see VoterSet::awaited().
     kDone,
     /// Another entry has taken its place, so it may be made again.
     kOvertaken,
@@ -25,13 +26,13 @@ struct Outcome {
   Kind kind = Kind::kRefused;
   /// Why it is not done.
   std::string reason;
-  /// Of the entry, if one was made.
+  /// The entry's index, if one was made.
   std::uint64_t index = 0;
 
   static auto fields(auto& self) { return std::tie(self.kind, self.reason, self.index); }
 };
 
-class Clerk {
+class Coordinator {
  public:
   /// Called with a head that a majority has just shown to be the newest. It returns the entry to
   /// follow that, or nothing if none is wanted, or throws RefusedChange.
@@ -41,7 +42,7 @@ class Clerk {
   struct Hooks {
     /// Puts a certified entry into the log.
     std::function<void(LocalTime, const SignedEntry&)> commit;
-    /// Why this source must not yet seat keepers or decide alone, or nothing.
+    /// Why this source must not yet bootstrap or decide alone, or nothing.
     std::function<std::string(LocalTime)> doubt;
     /// Why the head may not be the newest, though the voters say so; or nothing.
     std::function<std::string(LocalTime)> doubt_of_head;
@@ -49,13 +50,13 @@ class Clerk {
     std::function<std::vector<Keeper>(const Position&)> awaited_edges;
   };
 
-  Clerk(Neighbourhood& around, const DecisionLog& log, Voter& voter, Census& census, Seats& seats,
-        Hooks hooks, const SecretSeed& seed)
+  Coordinator(Neighbourhood& around, const DecisionLog& log, Voter& voter, Census& census,
+              VoterSet& voter_set, Hooks hooks, const SecretSeed& seed)
       : around_(around),
         log_(log),
         voter_(voter),
         census_(census),
-        seats_(seats),
+        voter_set_(voter_set),
         hooks_(std::move(hooks)),
         secrets_(seed) {}
 
@@ -66,20 +67,21 @@ class Clerk {
               Report report);
   /// Reports once a majority has stored an entry that needed no vote.
   void await_storing(LocalTime now, const Position& entry, Duration patience, Report report);
-  /// Those that have yet to store the log up to there, for it to be confirmed.
+  /// The hosts that have yet to store the log up to there, for it to be confirmed.
   std::vector<Keeper> awaited(LocalTime now, const Position& entry, bool is_log_stored);
-  /// In a new ballot.
+  /// Starts the vote again, in a new ballot.
   void begin_again() { round_.reset(); }
   [[nodiscard]] bool is_idle() const { return jobs_.empty(); }
   /// What the first job waits for.
   [[nodiscard]] std::string hindrance() const;
-  /// The same, at a source that was asked to seat keepers.
+  /// Takes the hindrance() of a source that was asked to bootstrap.
   void note_sources_doubt(LocalTime now, const std::string& why) {
     sources_doubt_ = {now, why.substr(0, 1000)};
   }
 
   /// The next entry, signed by this server.
-  SignedEntry draft(LocalTime now, Change change, std::optional<DecisionLog::Seating> seating = {});
+  SignedEntry draft(LocalTime now, Change change,
+                    std::optional<DecisionLog::Reconfiguration> reconfiguration = {});
 
   void handle_answer(LocalTime now, NodeId from, VoteAnswer answer);
   /// Call it whenever anything may have changed.
@@ -107,7 +109,7 @@ class Clerk {
   };
   struct Round {
     VoteQuestion question;
-    /// In a vote on seating, their keys are empty.
+    /// In a bootstrap, the voters' keys are empty.
     std::vector<Keeper> voters;
     std::vector<Keeper> witnesses;
     Proposer proposer;
@@ -115,14 +117,14 @@ class Clerk {
     LocalTime asked_at = kLongAgo;
     /// Set once a voter has promised a higher ballot.
     LocalTime retry_at = kNever;
-    /// Those that agree to the present question.
+    /// The answers of the voters that agree to the present question.
     std::map<size_t, VoteAnswer> answers;
   };
 
   void finish(LocalTime now, const Outcome& outcome);
   /// Returns whether the first job has come to its end.
   bool settle_job(LocalTime now);
-  void begin_round(LocalTime now, bool is_on_seating);
+  void begin_round(LocalTime now, bool is_bootstrap);
   /// A voter may have lost what it once stored. These servers could then hold a confirmed entry
   /// that nobody in this round knows of, so its promise counts only if there are none.
   [[nodiscard]] std::vector<Keeper> unheard_by(size_t voter) const;
@@ -130,24 +132,24 @@ class Clerk {
   bool ask_voters(LocalTime now);
   bool propose(LocalTime now);
   /// Nothing while it waits for candidates.
-  std::optional<SignedEntry> draft_seating(LocalTime now);
+  std::optional<SignedEntry> draft_bootstrap(LocalTime now);
   /// Nothing if the job wants no entry. Throws RefusedChange.
   std::optional<SignedEntry> draft_job(LocalTime now);
   void commit(LocalTime now);
-  void ask_source_to_seat(LocalTime now);
+  void ask_source_to_bootstrap(LocalTime now);
   void review_storing(LocalTime now, bool is_log_stored);
 
   Neighbourhood& around_;
   const DecisionLog& log_;
   Voter& voter_;
   Census& census_;
-  Seats& seats_;
+  VoterSet& voter_set_;
   Hooks hooks_;
   SecretSource secrets_;
   std::deque<Job> jobs_;
   std::vector<Storing> storing_;
   std::optional<Round> round_;
-  /// The highest that has been seen in the vote on this head.
+  /// The highest round that has been seen in the vote on this head.
   std::uint64_t highest_round_ = 0;
   std::string doubt_;
   std::pair<LocalTime, std::string> sources_doubt_{kLongAgo, ""};

@@ -1,14 +1,14 @@
-#include "core/control/seats.h"
+#include "core/control/voter_set.h"
 
 namespace lockstep {
 namespace {
 
 constexpr Duration kAskAgain = 2s;
-/// Longer than a restart, so that seats do not wander.
+/// Longer than a restart, so that the keepers do not keep changing.
 constexpr Duration kLongSilence = 30s;
 constexpr Duration kFirstLinks = 10s;
 
-Seats::Proposal proposal_for(std::vector<Keeper> keepers, std::vector<Candidacy> candidacies) {
+VoterSet::Proposal proposal_for(std::vector<Keeper> keepers, std::vector<Candidacy> candidacies) {
   return {
       {.summary = "the log is kept by " + names_of(keepers), .candidacies = std::move(candidacies)},
       {std::move(keepers)}};
@@ -16,7 +16,7 @@ Seats::Proposal proposal_for(std::vector<Keeper> keepers, std::vector<Candidacy>
 
 }  // namespace
 
-Seats::Proposal seat_first_of(std::span<const std::pair<Keeper, Candidacy>> candidates) {
+VoterSet::Proposal keepers_from(std::span<const std::pair<Keeper, Candidacy>> candidates) {
   std::vector<Keeper> keepers;
   std::vector<Candidacy> candidacies;
   for (const auto& [keeper, candidacy] : candidates | std::views::take(3)) {
@@ -26,7 +26,7 @@ Seats::Proposal seat_first_of(std::span<const std::pair<Keeper, Candidacy>> cand
   return proposal_for(std::move(keepers), std::move(candidacies));
 }
 
-bool Seats::handle_letter(const Peer& from, Letter kind, ByteView body) {
+bool VoterSet::handle_letter(const Peer& from, Letter kind, ByteView body) {
   if (kind == Letter::kAskCandidacy) {
     known_[from.id].wants_ours = true;
     return false;
@@ -39,10 +39,10 @@ bool Seats::handle_letter(const Peer& from, Letter kind, ByteView body) {
     return false;
   }
   known_[from.id].candidacy = candidacy;
-  return census_.note_met_by(from, servers) && (log_.keepers().size() < 3 || are_in_question());
+  return census_.note_met_by(from, servers) && (log_.keepers().size() < 3 || is_mostly_revoked());
 }
 
-void Seats::advance(LocalTime now) {
+void VoterSet::advance(LocalTime now) {
   for (auto& [peer, known] : known_) {
     const auto own = known.wants_ours ? voter_.candidacy() : std::nullopt;
     if (!own) continue;
@@ -51,7 +51,7 @@ void Seats::advance(LocalTime now) {
   }
 }
 
-bool Seats::gather(LocalTime now) {
+bool VoterSet::gather(LocalTime now) {
   bool has_all = true;
   for (const Peer* peer : around_.live_servers(now)) {
     Known& known = known_[peer->id];
@@ -65,7 +65,7 @@ bool Seats::gather(LocalTime now) {
   return has_all;
 }
 
-std::vector<std::pair<Keeper, Candidacy>> Seats::candidates(LocalTime now) {
+std::vector<std::pair<Keeper, Candidacy>> VoterSet::candidates(LocalTime now) {
   std::vector<std::pair<Keeper, Candidacy>> found;
   if (const std::optional<Candidacy> own = voter_.candidacy())
     found.emplace_back(own->keeper(), *own);
@@ -85,11 +85,11 @@ std::vector<std::pair<Keeper, Candidacy>> Seats::candidates(LocalTime now) {
   return found;
 }
 
-bool Seats::is_own(const Keeper& keeper) const {
+bool VoterSet::is_own(const Keeper& keeper) const {
   return keeper.name == around_.own().name && keeper.voting_key == voter_.voting_key();
 }
 
-std::vector<ControlRecord> Seats::revocations_of_keepers() const {
+std::vector<ControlRecord> VoterSet::revocations_of_keepers() const {
   std::vector<ControlRecord> revocations;
   for (const Keeper& keeper : log_.keepers()) {
     if (const ControlRecord* revocation = around_.revocations.find(keeper.name))
@@ -98,16 +98,16 @@ std::vector<ControlRecord> Seats::revocations_of_keepers() const {
   return revocations;
 }
 
-bool Seats::are_in_question() const {
+bool VoterSet::is_mostly_revoked() const {
   return !log_.keepers().empty() && are_mostly_revoked(log_.keepers(), revocations_of_keepers());
 }
 
-bool Seats::are_vacant(LocalTime now) const {
+bool VoterSet::needs_bootstrap(LocalTime now) const {
   const std::vector<Keeper>& keepers = log_.keepers();
   if (keepers.empty()) return true;
   if (keepers.size() == 1 && keepers.front().name == around_.own().name)
     return !is_own(keepers.front());
-  // A source seats itself again, and alone knows which edges it must hear first.
+  // A source bootstraps again, and alone knows which edges it must hear first.
   if (const Peer* lone = keepers.size() == 1 ? around_.links.find(keepers.front().id()) : nullptr;
       lone != nullptr && lone->role() == Role::kSource) {
     return false;
@@ -123,12 +123,12 @@ bool Seats::are_vacant(LocalTime now) const {
                                  : !census_.is_surely_gone(keeper.name);
     return !keeper.has_key() || known->second.candidacy->voting_key == keeper.voting_key;
   };
-  return are_in_question() &&
+  return is_mostly_revoked() &&
          std::cmp_less(std::ranges::count_if(keepers, may_vote), majority_of(keepers.size()));
 }
 
-std::vector<Keeper> Seats::witnesses(LocalTime now) const {
-  if (log_.keepers().size() > 1 && !are_vacant(now)) return log_.keepers();
+std::vector<Keeper> VoterSet::witnesses(LocalTime now) const {
+  if (log_.keepers().size() > 1 && !needs_bootstrap(now)) return log_.keepers();
   if (log_.keepers().empty()) return census_.first_voters();
   std::vector<Keeper> all = census_.servers();
   std::erase_if(all, [this](const Keeper& one) { return census_.holds_nothing(one.name); });
@@ -138,8 +138,8 @@ std::vector<Keeper> Seats::witnesses(LocalTime now) const {
   return all;
 }
 
-std::vector<Keeper> Seats::awaited(LocalTime now,
-                                   const std::function<bool(const Keeper&)>& has_it) const {
+std::vector<Keeper> VoterSet::awaited(LocalTime now,
+                                      const std::function<bool(const Keeper&)>& has_it) const {
   std::vector<Keeper> lacking = witnesses(now);
   const size_t enough = log_.keepers().size() == 1 ? lacking.size() : majority_of(lacking.size());
   if (std::erase_if(lacking, has_it) >= enough) return {};
@@ -147,7 +147,7 @@ std::vector<Keeper> Seats::awaited(LocalTime now,
   return lacking;
 }
 
-std::vector<Keeper> Seats::may_decide_apart(LocalTime now) const {
+std::vector<Keeper> VoterSet::may_decide_apart(LocalTime now) const {
   const std::vector<const Peer*> live = around_.live_servers(now);
   const auto is_here = [&](const Keeper& server) {
     return server.name == key_name(around_.own().name) ||
@@ -171,7 +171,7 @@ std::vector<Keeper> Seats::may_decide_apart(LocalTime now) const {
 }
 
 /// Two relays of a large set may have no other reason for a link.
-void Seats::meet_witnesses(LocalTime now) {
+void VoterSet::meet_witnesses(LocalTime now) {
   if (now < meet_at_ || std::exchange(meet_at_, now + kFirstLinks) == kLongAgo) return;
   const std::vector<Keeper> all = witnesses(now);
   const auto is_unmet = [this](const Keeper& one) {
@@ -181,11 +181,11 @@ void Seats::meet_witnesses(LocalTime now) {
   for (const Keeper& other : all | std::views::filter(is_unmet)) around_.reach(now, other.id());
 }
 
-std::optional<Seats::Proposal> Seats::fill(LocalTime now) {
+std::optional<VoterSet::Proposal> VoterSet::propose_bootstrap(LocalTime now) {
   if (!voter_.candidacy()) return std::nullopt;
   auto all = candidates(now);
   const size_t present = all.size();
-  // A third that is away is seated all the same, or the log would hang on this source.
+  // A third that is away is named all the same, or the log would hang on this source.
   for (const Keeper& witness : witnesses(now)) {
     const Keeper away{witness.name};
     const auto is_it = [&](const auto& one) { return one.first.name == away.name; };
@@ -195,22 +195,22 @@ std::optional<Seats::Proposal> Seats::fill(LocalTime now) {
     }
   }
   if (all.size() > present + 1) return std::nullopt;
-  Proposal proposal = seat_first_of(all);
-  proposal.seating.is_unvoted = true;
-  proposal.seating.revocations = revocations_of_keepers();
+  Proposal proposal = keepers_from(all);
+  proposal.reconfiguration.is_unvoted = true;
+  proposal.reconfiguration.revocations = revocations_of_keepers();
   return proposal;
 }
 
-Gossip::Word Seats::word_of(const Keeper& server) const {
+Gossip::Word VoterSet::word_of(const Keeper& server) const {
   const Peer* peer = around_.links.find(server.id());
   return (peer != nullptr ? around_.gossip.word_of(*peer) : std::nullopt).value_or(Gossip::Word{});
 }
 
-bool Seats::is_away(LocalTime now, const Keeper& keeper) const {
+bool VoterSet::is_away(LocalTime now, const Keeper& keeper) const {
   return now > heard_at_.at(keeper.id()) + Neighbourhood::kSilence;
 }
 
-bool Seats::is_first_to_act(LocalTime now) const {
+bool VoterSet::is_first_to_act(LocalTime now) const {
   for (const Keeper& keeper : log_.keepers()) {
     if (is_own(keeper)) return true;
     const auto known = known_.find(keeper.id());
@@ -222,9 +222,9 @@ bool Seats::is_first_to_act(LocalTime now) const {
   return false;
 }
 
-std::optional<Seats::Proposal> Seats::relieve_lone_relay(LocalTime now) {
+std::optional<VoterSet::Proposal> VoterSet::relieve_lone_relay(LocalTime now) {
   const std::vector<Keeper>& keepers = log_.keepers();
-  // Of two servers the source keeps the log, since it can seat itself again if it loses its disk.
+  // Of two servers the source keeps the log, since it can bootstrap again if it loses its disk.
   const std::vector<const Peer*> others = around_.live_servers(now);
   const bool relieves_relay = around_.own().role == Role::kSource && keepers.size() == 1 &&
                               others.size() == 1 && others.front()->id == keepers.front().id() &&
@@ -233,7 +233,7 @@ std::optional<Seats::Proposal> Seats::relieve_lone_relay(LocalTime now) {
   return own ? std::optional(proposal_for({own->keeper()}, {*own})) : std::nullopt;
 }
 
-void Seats::watch_keepers(LocalTime now) {
+void VoterSet::watch_keepers(LocalTime now) {
   const std::vector<Keeper>& keepers = log_.keepers();
   std::erase_if(heard_at_, [&](const auto& heard) {
     return std::ranges::count(keepers, heard.first, &Keeper::id) == 0;
@@ -249,8 +249,9 @@ void Seats::watch_keepers(LocalTime now) {
   }
 }
 
-std::optional<Seats::Proposal> Seats::review_lone_seat(LocalTime now, Candidates all) const {
-  // The log names the other servers before any is seated. So one that vouches for an old disk of
+std::optional<VoterSet::Proposal> VoterSet::review_lone_keeper(LocalTime now,
+                                                               Candidates all) const {
+  // The log names the other servers before any is a keeper. So one that vouches for an old disk of
   // this keeper knows of all that could have gone on without it.
   all.resize(std::min<size_t>(all.size(), 3));
   for (const auto& [server, candidacy] : all | std::views::drop(1)) {
@@ -267,12 +268,13 @@ std::optional<Seats::Proposal> Seats::review_lone_seat(LocalTime now, Candidates
            (word.is_stored && word.position == log_.position());
   };
   if (all.size() < 3 || !awaited(now, has_head).empty()) return std::nullopt;
-  Proposal grown = seat_first_of(all);
-  grown.seating.keepers.front() = log_.keepers().front();
+  Proposal grown = keepers_from(all);
+  grown.reconfiguration.keepers.front() = log_.keepers().front();
   return grown;
 }
 
-std::optional<Seats::Proposal> Seats::review_three_seats(LocalTime now, Candidates spare) const {
+std::optional<VoterSet::Proposal> VoterSet::review_three_keepers(LocalTime now,
+                                                                 Candidates spare) const {
   std::vector<Keeper> keepers = log_.keepers();
   const bool acts = is_first_to_act(now);
   const bool is_source = around_.own().role == Role::kSource;
@@ -289,7 +291,7 @@ std::optional<Seats::Proposal> Seats::review_three_seats(LocalTime now, Candidat
     spare.erase(same);
   }
   std::erase_if(spare, [this](const auto& one) { return !word_of(one.first).is_stored; });
-  const auto is_missed = std::bind_front(&Seats::is_away, this, now);
+  const auto is_missed = std::bind_front(&VoterSet::is_away, this, now);
   for (Keeper& keeper : keepers) {
     const bool is_gone = !is_own(keeper) && has_left(keeper, around_.revocations, log_.facts());
     if (spare.empty()) {
@@ -311,11 +313,11 @@ std::optional<Seats::Proposal> Seats::review_three_seats(LocalTime now, Candidat
   return std::nullopt;
 }
 
-std::optional<Seats::Proposal> Seats::review(LocalTime now) {
+std::optional<VoterSet::Proposal> VoterSet::propose_reconfiguration(LocalTime now) {
   const std::vector<Keeper>& keepers = log_.keepers();
   if (keepers.empty()) meet_witnesses(now);
-  if (are_in_question()) gather(now);
-  if (std::ranges::none_of(keepers, std::bind_front(&Seats::is_own, this))) {
+  if (is_mostly_revoked()) gather(now);
+  if (std::ranges::none_of(keepers, std::bind_front(&VoterSet::is_own, this))) {
     heard_at_.clear();
     return relieve_lone_relay(now);
   }
@@ -323,8 +325,8 @@ std::optional<Seats::Proposal> Seats::review(LocalTime now) {
   gather(now);
   Candidates all = candidates(now);
   if (all.empty() || all.front().first.name != around_.own().name) return std::nullopt;
-  return keepers.size() == 1 ? review_lone_seat(now, std::move(all))
-                             : review_three_seats(now, std::move(all));
+  return keepers.size() == 1 ? review_lone_keeper(now, std::move(all))
+                             : review_three_keepers(now, std::move(all));
 }
 
 }  // namespace lockstep

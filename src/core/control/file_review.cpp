@@ -1,4 +1,4 @@
-#include "core/control/undoing.h"
+#include "core/control/file_review.h"
 
 #include <fmt/format.h>
 

@@ -12,7 +12,7 @@ namespace lockstep {
 /// An indented line for each difference in what `grant`, `withdraw`, `group`, `site` and `trust`
 /// can change. The place of a host or group that is new in `wanted` undoes none of those.
 std::string describe_rights_changes(const Rights& running, const Rights& wanted);
-/// The same, and with the matches, hosts and feeds that come, go or change.
+/// describe_rights_changes(), with the matches, hosts and feeds that come, go or change.
 std::string describe_plan_changes(const Rights& running, const Rights& wanted);
 
 /// For whoever hands a file to the log. It is stricter than FileStanding::of(), by which stored

@@ -1,4 +1,4 @@
-#include "core/control/clerk.h"
+#include "core/control/coordinator.h"
 
 #include <fmt/format.h>
 
@@ -14,7 +14,7 @@ constexpr Duration kAskAgain = 1s;
 /// Proposers that outbid each other wait at random, for up to this times their earlier losses. A
 /// first loss costs no wait, since it is mostly to a ballot that has long been given up.
 constexpr Duration kBackOff = 400ms;
-/// For the servers that could be seated to say so, unless two relays have.
+/// For the servers that could be keepers to say so, unless two relays have.
 constexpr Duration kWaitForCandidates = 2s;
 /// An entry that is chosen is worth waiting for.
 constexpr Duration kLeastWaitForDisks = 3s;
@@ -28,13 +28,13 @@ bool is_by(const Keeper& keeper, const VoteAnswer& answer, const PublicKey& auth
 
 }  // namespace
 
-void Clerk::submit(LocalTime now, Drafter drafter, Duration patience, Report report) {
+void Coordinator::submit(LocalTime now, Drafter drafter, Duration patience, Report report) {
   if (jobs_.size() == kMostJobs) return report(now, {kRefused, "too many changes are waiting"});
   jobs_.push_back({std::move(drafter), std::move(report), now + patience});
 }
 
-void Clerk::submit(LocalTime now, SignedEntry entry, const Digest& parent, Duration patience,
-                   Report report) {
+void Coordinator::submit(LocalTime now, SignedEntry entry, const Digest& parent, Duration patience,
+                         Report report) {
   const size_t waiting = jobs_.size();
   const auto check = [this, entry = std::move(entry)](LocalTime /*now*/) {
     log_.check_proposal(entry);
@@ -44,25 +44,26 @@ void Clerk::submit(LocalTime now, SignedEntry entry, const Digest& parent, Durat
   if (jobs_.size() > waiting) jobs_.back().only_after = parent;
 }
 
-void Clerk::await_storing(LocalTime now, const Position& entry, Duration patience, Report report) {
+void Coordinator::await_storing(LocalTime now, const Position& entry, Duration patience,
+                                Report report) {
   storing_.push_back({entry, now + patience, std::move(report)});
 }
 
-SignedEntry Clerk::draft(LocalTime now, Change change,
-                         std::optional<DecisionLog::Seating> seating) {
+SignedEntry Coordinator::draft(LocalTime now, Change change,
+                               std::optional<DecisionLog::Reconfiguration> reconfiguration) {
   change.date = around_.date(now);
   change.nonce = secrets_.next_number();
-  return log_.draft(change, around_.links.credentials(), std::move(seating));
+  return log_.draft(change, around_.links.credentials(), std::move(reconfiguration));
 }
 
-void Clerk::finish(LocalTime now, const Outcome& outcome) {
+void Coordinator::finish(LocalTime now, const Outcome& outcome) {
   const Report report = std::move(jobs_.front().report);
   jobs_.pop_front();
   round_.reset();
   report(now, outcome);
 }
 
-std::string Clerk::hindrance() const {
+std::string Coordinator::hindrance() const {
   if (!jobs_.front().objection.empty()) return jobs_.front().objection;
   if (!round_ || !doubt_.empty()) return doubt_;
   for (const auto& [voter, answer] : round_->answers) {
@@ -81,9 +82,9 @@ std::string Clerk::hindrance() const {
     if (round_->proposer.awaits(index++)) silent.push_back(voter.name);
   }
   if (silent.empty()) return "this node's disk does not take its voting key";
-  if (round_->question.is_on_seating) {
+  if (round_->question.is_bootstrap) {
     return fmt::format(
-        "the log has no keepers yet, and too few servers can seat them: {} did not "
+        "the log has no keepers yet, and too few servers can choose them: {} did not "
         "answer, or cannot write to a disk",
         fmt::join(silent, ", "));
   }
@@ -93,7 +94,7 @@ std::string Clerk::hindrance() const {
       fmt::join(silent, ", "));
 }
 
-bool Clerk::settle_job(LocalTime now) {
+bool Coordinator::settle_job(LocalTime now) {
   Job& job = jobs_.front();
   if (job.entry && log_.contains(job.entry->position())) {
     await_storing(now, job.entry->position(), std::max(job.deadline - now, kLeastWaitForDisks),
@@ -117,7 +118,7 @@ bool Clerk::settle_job(LocalTime now) {
   return true;
 }
 
-bool Clerk::advance(LocalTime now, bool is_log_stored) {
+bool Coordinator::advance(LocalTime now, bool is_log_stored) {
   while (!jobs_.empty() && settle_job(now)) {
   }
   review_storing(now, is_log_stored);
@@ -128,28 +129,28 @@ bool Clerk::advance(LocalTime now, bool is_log_stored) {
   }
   if (jobs_.empty()) return false;
 
-  const bool is_on_seating = seats_.are_vacant(now);
-  const bool lacks_keepers = is_on_seating || log_.keepers().size() == 1;
-  if (lacks_keepers) seats_.gather(now);
+  const bool is_bootstrap = voter_set_.needs_bootstrap(now);
+  const bool lacks_keepers = is_bootstrap || log_.keepers().size() == 1;
+  if (lacks_keepers) voter_set_.gather(now);
   doubt_.clear();
   if (lacks_keepers && around_.own().role == Role::kSource) {
     doubt_ = hooks_.doubt(now);
-  } else if (is_on_seating) {
-    doubt_ = "no source answers this node, and one is needed to seat the log's keepers";
+  } else if (is_bootstrap) {
+    doubt_ = "no source answers this node, and one is needed to choose the log's keepers";
     if (now < sources_doubt_.first + (3 * kAskAgain))
-      doubt_ = "the source cannot seat the log's keepers: " + sources_doubt_.second;
-    ask_source_to_seat(now);
+      doubt_ = "the source cannot choose the log's keepers: " + sources_doubt_.second;
+    ask_source_to_bootstrap(now);
   }
-  if (lacks_keepers && !is_on_seating && round_ && now > round_->began + kAskAgain) {
-    // It may have lost its voting key, and can then seat itself again.
-    ask_source_to_seat(now);
+  if (lacks_keepers && !is_bootstrap && round_ && now > round_->began + kAskAgain) {
+    // It may have lost its voting key, and can then bootstrap again.
+    ask_source_to_bootstrap(now);
   }
   if (!doubt_.empty()) {
     round_.reset();
     return false;
   }
-  if (!round_ || round_->question.is_on_seating != is_on_seating || now >= round_->retry_at)
-    begin_round(now, is_on_seating);
+  if (!round_ || round_->question.is_bootstrap != is_bootstrap || now >= round_->retry_at)
+    begin_round(now, is_bootstrap);
   if (round_->proposer.is_chosen()) {
     commit(now);
     return true;
@@ -157,29 +158,29 @@ bool Clerk::advance(LocalTime now, bool is_log_stored) {
   return (round_->proposer.may_propose() && propose(now)) || ask_voters(now);
 }
 
-void Clerk::ask_source_to_seat(LocalTime now) {
+void Coordinator::ask_source_to_bootstrap(LocalTime now) {
   if (!pleas_.allow(now)) return;
   for (const Peer* peer : around_.live_servers(now)) {
     if (peer->role() == Role::kSource)
-      around_.courier.send(now, peer->id, Letter::kAskSeating, census_.folder(), census_.mark());
+      around_.courier.send(now, peer->id, Letter::kAskBootstrap, census_.folder(), census_.mark());
   }
 }
 
-void Clerk::begin_round(LocalTime now, bool is_on_seating) {
-  std::vector<Keeper> witnesses = seats_.witnesses(now);
-  std::vector<Keeper> voters = is_on_seating ? witnesses : log_.keepers();
-  if (is_on_seating && voters.size() < 3)
+void Coordinator::begin_round(LocalTime now, bool is_bootstrap) {
+  std::vector<Keeper> witnesses = voter_set_.witnesses(now);
+  std::vector<Keeper> voters = is_bootstrap ? witnesses : log_.keepers();
+  if (is_bootstrap && voters.size() < 3)
     voters = {log_.keepers().empty() ? witnesses.front() : Keeper{around_.own().name}};
   const Ballot ballot{++highest_round_, secrets_.next_number()};
   const Proposer proposer(ballot, voters.size());
-  round_ = {{log_.position(), is_on_seating, ballot},
+  round_ = {{log_.position(), is_bootstrap, ballot},
             std::move(voters),
             std::move(witnesses),
             proposer,
             now};
 }
 
-std::vector<Keeper> Clerk::unheard_by(size_t voter) const {
+std::vector<Keeper> Coordinator::unheard_by(size_t voter) const {
   if (round_->answers.at(voter).has_forgotten_nothing) return {};
   const std::vector<NodeId>& heard = round_->answers.at(voter).caught_up_with;
   std::vector<Keeper> unheard = round_->witnesses;
@@ -196,7 +197,7 @@ std::vector<Keeper> Clerk::unheard_by(size_t voter) const {
   return unheard;
 }
 
-bool Clerk::ask_voters(LocalTime now) {
+bool Coordinator::ask_voters(LocalTime now) {
   Round& round = *round_;
   const bool is_first_time = round.asked_at == kLongAgo;
   if (now < round.asked_at + kAskAgain) return false;
@@ -213,18 +214,18 @@ bool Clerk::ask_voters(LocalTime now) {
   return true;
 }
 
-std::optional<SignedEntry> Clerk::draft_seating(LocalTime now) {
-  const auto candidates = seats_.candidates(now);
+std::optional<SignedEntry> Coordinator::draft_bootstrap(LocalTime now) {
+  const auto candidates = voter_set_.candidates(now);
   const bool has_enough =
-      seats_.gather(now) ||
+      voter_set_.gather(now) ||
       (candidates.size() >= 3 && candidates[2].second.certificate.role == Role::kRelay);
   if (!has_enough && now <= round_->began + kWaitForCandidates) return std::nullopt;
-  const std::optional<Seats::Proposal> proposal = seats_.fill(now);
+  const std::optional<VoterSet::Proposal> proposal = voter_set_.propose_bootstrap(now);
   if (!proposal) return std::nullopt;
-  return draft(now, proposal->change, proposal->seating);
+  return draft(now, proposal->change, proposal->reconfiguration);
 }
 
-std::optional<SignedEntry> Clerk::draft_job(LocalTime now) {
+std::optional<SignedEntry> Coordinator::draft_job(LocalTime now) {
   // It is drafted once for each head, so that only one entry can be this job's.
   Job& job = jobs_.front();
   if (job.entry) return job.entry;
@@ -235,7 +236,7 @@ std::optional<SignedEntry> Clerk::draft_job(LocalTime now) {
   return job.entry = std::move(entry);
 }
 
-bool Clerk::propose(LocalTime now) {
+bool Coordinator::propose(LocalTime now) {
   Round& round = *round_;
   VoteQuestion& question = round.question;
   if (const std::optional<Digest> bound = round.proposer.bound_value()) {
@@ -249,12 +250,12 @@ bool Clerk::propose(LocalTime now) {
     if (doubt_ = hooks_.doubt_of_head(now); !doubt_.empty()) return false;
     if (round.witnesses.size() == 1) census_.note_alone();
     try {
-      question.entry = question.is_on_seating ? draft_seating(now) : draft_job(now);
+      question.entry = question.is_bootstrap ? draft_bootstrap(now) : draft_job(now);
     } catch (const RefusedChange& refusal) {
       finish(now, {kRefused, refusal.what()});
       return true;
     }
-    if (!question.entry && question.is_on_seating) return false;
+    if (!question.entry && question.is_bootstrap) return false;
     if (!question.entry) {
       finish(now, {kDone});
       return true;
@@ -267,15 +268,15 @@ bool Clerk::propose(LocalTime now) {
   return ask_voters(now);
 }
 
-void Clerk::handle_answer(LocalTime now, NodeId from, VoteAnswer answer) {
+void Coordinator::handle_answer(LocalTime now, NodeId from, VoteAnswer answer) {
   if (!round_ || jobs_.empty()) return;
   Round& round = *round_;
   const VoteQuestion& question = round.question;
   const auto voter = std::ranges::find(round.voters, from, &Keeper::id);
   if (voter == round.voters.end() || answer.head != question.head ||
       answer.head != log_.position() || answer.ballot != question.ballot ||
-      answer.is_on_seating != question.is_on_seating ||
-      (!question.is_on_seating && !is_by(*voter, answer, around_.links.credentials().authority))) {
+      answer.is_bootstrap != question.is_bootstrap ||
+      (!question.is_bootstrap && !is_by(*voter, answer, around_.links.credentials().authority))) {
     return;
   }
   if (!answer.objection.empty()) jobs_.front().objection = answer.objection.substr(0, 1000);
@@ -311,7 +312,7 @@ void Clerk::handle_answer(LocalTime now, NodeId from, VoteAnswer answer) {
   }
 }
 
-void Clerk::commit(LocalTime now) {
+void Coordinator::commit(LocalTime now) {
   const Round round = *std::exchange(round_, std::nullopt);
   SignedEntry entry = round.question.entry.value();
   entry.ballot = round.question.ballot;
@@ -325,8 +326,8 @@ void Clerk::commit(LocalTime now) {
   if (!log_.contains(entry.position())) finish(now, {kRefused, "the keepers chose what is void"});
 }
 
-std::vector<Keeper> Clerk::awaited(LocalTime now, const Position& entry, bool is_log_stored) {
-  const std::vector<Keeper> servers = seats_.awaited(now, [&](const Keeper& keeper) {
+std::vector<Keeper> Coordinator::awaited(LocalTime now, const Position& entry, bool is_log_stored) {
+  const std::vector<Keeper> servers = voter_set_.awaited(now, [&](const Keeper& keeper) {
     if (keeper.id() == around_.own().id()) return is_log_stored;
     around_.reach(now, keeper.id(), keeper.address);
     const Peer* peer = around_.links.find(keeper.id());
@@ -336,7 +337,7 @@ std::vector<Keeper> Clerk::awaited(LocalTime now, const Position& entry, bool is
   return servers.empty() ? hooks_.awaited_edges(entry) : servers;
 }
 
-void Clerk::review_storing(LocalTime now, bool is_log_stored) {
+void Coordinator::review_storing(LocalTime now, bool is_log_stored) {
   for (Storing& waiting : std::exchange(storing_, {})) {
     const std::vector<Keeper> lacking = awaited(now, waiting.entry, is_log_stored);
     if (log_.contains(waiting.entry) && lacking.empty()) {

@@ -1,4 +1,4 @@
-#include "core/control/undoing.h"
+#include "core/control/file_review.h"
 
 #include <gtest/gtest.h>
 
@@ -49,7 +49,7 @@ Kind standing_of(Rights next, const Rights& running) {
   return standing_of_proposal(file.read().value(), facts).kind;
 }
 
-TEST(Undoing, AFileUndoesNoCommandButMayAddAHostOnceItSaysTheSame) {
+TEST(FileReview, AFileUndoesNoCommandButMayAddAHostOnceItSaysTheSame) {
   for (size_t index = 0; index < kCommands.size(); ++index) {
     Rights running = kPlanned;
     kCommands[index](running);
@@ -62,7 +62,7 @@ TEST(Undoing, AFileUndoesNoCommandButMayAddAHostOnceItSaysTheSame) {
   }
 }
 
-TEST(Undoing, AFileUndoesNothingOfAPlanThatItDoesNotKnow) {
+TEST(FileReview, AFileUndoesNothingOfAPlanThatItDoesNotKnow) {
   for (size_t index = 0; index < kPlans.size(); ++index) {
     Rights running = kPlanned;
     kPlans[index](running);

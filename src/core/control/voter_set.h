@@ -1,24 +1,35 @@
 #pragma once
 
-// Who should keep the log. Nobody has to say: the first change that needs a vote has a source seat
-// itself and two other servers, or itself alone in a smaller set. From then on the keepers replace
-// one of their number at a time, when it has lost its disk, has left, or has long been silent.
+// Who may vote on the log of decisions.
 //
-// Any one disk may be old or empty. So a change is confirmed only once it is on the disks of other
-// witnesses, and a server that has started catches up with those before its vote counts.
+// The voters are the keepers that the log's last entry names: three servers, or one in a set of
+// fewer. An entry needs the votes of most of them. Other servers only copy the log, and edges and
+// operators never vote. A vote counts only if
+//  - it is signed with the voting key that the log has for that keeper, so a keeper that has lost
+//    its disk has no vote until the others have taken its new key; and
+//  - that keeper has caught up with the witnesses since it started, as its disk may be old.
+//
+// The voters change in three ways:
+//  - Reconfiguration. The keepers vote on an entry that replaces one of them, which has lost its
+//    disk, has left or has long been silent; or that goes from one keeper to three, or back.
+//  - Bootstrap. If there are no keepers, or they can never vote again, a source names itself and up
+//    to two others. The witnesses vote on that, or with fewer than three, one server alone.
+//  - Renewal. The admitting key begins a new generation of the log, and needs no vote.
+//
+// The witnesses are the servers whose disks confirm an entry. Usually they are the keepers.
 
 #include "core/control/census.h"
 
 namespace lockstep {
 
-class Seats {
+class VoterSet {
  public:
   struct Proposal {
     Change change;
-    DecisionLog::Seating seating;
+    DecisionLog::Reconfiguration reconfiguration;
   };
 
-  Seats(Neighbourhood& around, const DecisionLog& log, Voter& voter, Census& census)
+  VoterSet(Neighbourhood& around, const DecisionLog& log, Voter& voter, Census& census)
       : around_(around), log_(log), voter_(voter), census_(census) {}
 
   /// Returns whether the witnesses may have changed.
@@ -26,18 +37,18 @@ class Seats {
   void forget(NodeId peer) { known_.erase(peer); }
   /// Answers the servers that have asked for this one's candidacy.
   void advance(LocalTime now);
-  /// Asks each live server for its own. Returns whether all have come.
+  /// Asks each live server for its candidacy. Returns whether all have come.
   bool gather(LocalTime now);
-  /// Of this server and the live ones, the best first.
+  /// The candidacies of this server and the live ones, the best first.
   std::vector<std::pair<Keeper, Candidacy>> candidates(LocalTime now);
 
   /// Whether there are no keepers, or they can never vote again and a source may replace them.
-  [[nodiscard]] bool are_vacant(LocalTime now) const;
+  [[nodiscard]] bool needs_bootstrap(LocalTime now) const;
   /// The servers that hold whatever was confirmed: three keepers, or every server if one keeps the
-  /// log alone, or else those that vote on a seating. Only the first have keys.
+  /// log alone, or else those that vote on a bootstrap. Only keepers are given with their keys.
   [[nodiscard]] std::vector<Keeper> witnesses(LocalTime now) const;
   /// Whether most of the keepers' keys are revoked, so that a source may have replaced them.
-  [[nodiscard]] bool are_in_question() const;
+  [[nodiscard]] bool is_mostly_revoked() const;
   /// The witnesses for want of which a change is not yet confirmed. That takes most of them, or all
   /// if one keeps the log alone.
   [[nodiscard]] std::vector<Keeper> awaited(LocalTime now,
@@ -45,11 +56,12 @@ class Seats {
   /// The servers that are neither heard nor revoked, if they are enough to have confirmed a change
   /// that no server in reach has. Otherwise nothing.
   [[nodiscard]] std::vector<Keeper> may_decide_apart(LocalTime now) const;
-  /// At a source. Nothing while its voting key is not on disk, or it lacks a second of three.
-  std::optional<Proposal> fill(LocalTime now);
+  /// The keepers that this source would name. Nothing while its voting key is not on disk, or it
+  /// lacks a second of three.
+  std::optional<Proposal> propose_bootstrap(LocalTime now);
 
-  /// A few times a second: a change that the keepers should vote on.
-  std::optional<Proposal> review(LocalTime now);
+  /// The change of keepers that is due, if any. Call it a few times a second.
+  std::optional<Proposal> propose_reconfiguration(LocalTime now);
 
  private:
   struct Known {
@@ -64,9 +76,9 @@ class Seats {
   [[nodiscard]] std::vector<ControlRecord> revocations_of_keepers() const;
   [[nodiscard]] bool is_first_to_act(LocalTime now) const;
   std::optional<Proposal> relieve_lone_relay(LocalTime now);
-  /// Both are given this server's candidacy first.
-  [[nodiscard]] std::optional<Proposal> review_lone_seat(LocalTime now, Candidates all) const;
-  [[nodiscard]] std::optional<Proposal> review_three_seats(LocalTime now, Candidates spare) const;
+  /// These two take a list that begins with this server's candidacy.
+  [[nodiscard]] std::optional<Proposal> review_lone_keeper(LocalTime now, Candidates all) const;
+  [[nodiscard]] std::optional<Proposal> review_three_keepers(LocalTime now, Candidates spare) const;
   [[nodiscard]] bool is_away(LocalTime now, const Keeper& keeper) const;
   [[nodiscard]] Gossip::Word word_of(const Keeper& server) const;
   void watch_keepers(LocalTime now);
@@ -83,6 +95,6 @@ class Seats {
 };
 
 /// The first of `candidates`, and two more if there are, with their candidacies.
-Seats::Proposal seat_first_of(std::span<const std::pair<Keeper, Candidacy>> candidates);
+VoterSet::Proposal keepers_from(std::span<const std::pair<Keeper, Candidacy>> candidates);
 
 }  // namespace lockstep
