@@ -149,7 +149,8 @@ class Application {
     if (!given_.json && standing.has_any(State::kOwnFile)) {
       fmt::print(
           "A host whose file was changed elsewhere keeps it, and has only the plan's rights. Once "
-          "that change is in its local.toml or in the plan, apply with --force.\n");
+          "that change is in its local.toml or in the plan, apply with {}.\n",
+          force_option());
     }
     if (revoked.kind != Outcome::Kind::kDone) {
       fmt::print(stderr, "The plan's revocations may not hold everywhere yet: {}.\n",
@@ -236,6 +237,10 @@ class Application {
   }
 
   [[nodiscard]] const Rights& next_table() const { return overlay_ ? overlay_->table : wanted_; }
+  /// Advice to force a plan must not cost the rights that lie over it.
+  [[nodiscard]] std::string_view force_option() const {
+    return rights_over_plan().empty() ? "--force" : "--force --keep-grants";
+  }
   [[nodiscard]] std::string rights_over_plan() const { return overlay_ ? overlay_->kept : ""; }
 
   /// Or, before there are any, every source that could name them. Such servers may be gone already,
@@ -319,17 +324,16 @@ class Application {
 
   /// Why the plan needs --force, or nothing.
   [[nodiscard]] std::string objection() const {
-    const std::string_view force = rights_over_plan().empty() ? "--force" : "--force --keep-grants";
     if (const std::string change = unknown_change(); !change.empty()) {
       return fmt::format(
           "this folder does not know of {}. Put it in the plan, or add {} to make these changes",
-          change, force);
+          change, force_option());
     }
     if (!overlay_ || overlay_->undone.empty()) return {};
     return fmt::format(
         "the plan would undo what commands have done:\n{}Change the plan, or undo that by a "
         "command, or add {} to make these changes",
-        overlay_->undone, force);
+        overlay_->undone, force_option());
   }
 
   /// What this folder has never heard of, and its plan could undo; or nothing.

@@ -6,7 +6,7 @@ from tests.rig.case import await_given, verdict
 from tests.rig.loopback import desk, plans
 
 RIGHTS = '[[rights]]\nfeeds = ["final"]\nto = ["oslo"]\n'
-PLAN = plans.TWO_SITES + "paris = {}\n"
+PLAN = plans.TWO_SITES + "paris = { status.listen = 7084 }\n"
 
 
 def holders():

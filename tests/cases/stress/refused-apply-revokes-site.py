@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""By mistake, the operator applies a plan that leaves rome out. While `apply` waits for an edge that is off, someone grants a
-right, so it stops and says that the plan is not applied. Rome plays on. The operator puts the first plan back, word for word,
-and applies that, with --force because of the grant.
+"""By mistake, the operator applies a plan that leaves rome out. While `apply` waits for an edge that is off, someone makes a
+group, so it stops and says that the plan is not applied. Rome plays on. The operator puts the first plan back, word for word,
+and applies that, with --force because of the group.
 Right outcome: `apply` changes all or nothing. Rome is in every plan that was ever in force, so it keeps its key and plays on. With the argument `control`, the stopped plan only moves rome's output."""
 import subprocess, time
 
@@ -26,7 +26,7 @@ playing(oslo, rome)
 write(mistaken)
 stopped = spawn([BIN, "apply", "desk/cup.toml"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
 time.sleep(1.5)
-must("grant", "desk/cup.admitting-key", file("source"), "final", "paris")
+must("group", "desk/cup.admitting-key", file("source"), "late", "paris")
 why = " ".join(stopped.communicate(timeout=30)[0].decode().split())
 time.sleep(2)
 [between] = gets(2, rome)
