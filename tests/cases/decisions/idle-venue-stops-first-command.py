@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A set on 0.3.0 has been run by `plan` alone. Its plan has a second venue, whose source is not switched on until a later day. The source and both relays
+"""A set on 0.4.0 has been run by `plan` alone. Its plan has a second venue, whose source is not switched on until a later day. The source and both relays
 are upgraded on air. The first match goes to extra time, and an operator runs `extend`. It is refused, and so is the released command with the admitting key.
 Right outcome: the match is extended, as it was before the upgrade, with three of four servers running and no fault.
 With the argument `control`, the second venue runs."""
@@ -11,7 +11,7 @@ from tests.rig.loopback.desk import KEY, await_start, date, deploy, file, run_in
 from tests.rig.loopback.plans import TWO_RELAYS
 from tests.rig.loopback.successors import must_upgrade
 
-NEW, OLD = case.BIN, other_program("LAST", "0.3.0")
+NEW, OLD = case.BIN, other_program("LAST", "0.4.0")
 case.BIN = OLD
 VENUE = '[feeds.later]\nsources = ["venue"]\ninput = "udp://127.0.0.1:5001"\n[sources]\nvenue = { address = "127.0.0.1:7009", status.listen = 7089 }\n'
 deploy('operators = ["ann"]\n' + TWO_RELAYS.replace("[sources]\n", VENUE) + 'oslo = { status.listen = 7083 }\n'

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A set runs 0.3.0. Its first command was given while the source was alone. Then a relay and a spare were admitted, and only the relay was started.
+"""A set runs 0.4.0. Its first command was given while the source was alone. Then a relay and a spare were admitted, and only the relay was started.
 Commands say `Done`. The relay and the source are upgraded on air, with no fault. From then on every command is refused, even with the admitting key.
 Right outcome: the set takes commands after the upgrade as before, since a spare that has never run holds nothing.
 With the argument `control`, the relay runs before the first command."""
@@ -10,7 +10,7 @@ from tests.rig.case import CONTROL, other_program, verdict
 from tests.rig.loopback.desk import await_start, done, file, host, run_in_one_line, server_keys, start
 from tests.rig.loopback.successors import must_upgrade
 
-NEW, case.BIN = case.BIN, other_program("LAST", "0.3.0")
+NEW, case.BIN = case.BIN, other_program("LAST", "0.4.0")
 
 
 def grow():

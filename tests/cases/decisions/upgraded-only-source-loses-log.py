@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A set whose only server is its source was planned with 0.3.0. Every host is upgraded, `plan` is run again, and its folders are installed and reloaded.
+"""A set whose only server is its source was planned with 0.4.0. Every host is upgraded, `plan` is run again, and its folders are installed and reloaded.
 A match is extended. Then the source's machine is replaced by the recipe in docs/operations.md. The edges run all the time.
 Right outcome: as docs/decisions.md says, the only keeper gets the log back from an edge, with a new node key too. So `apply` succeeds, and the extension holds.
 With the argument `control`, the set is planned with the new program."""
@@ -14,7 +14,7 @@ from tests.rig.loopback.successors import must_upgrade, running
 
 NEW = case.BIN
 if not CONTROL:
-    case.BIN = other_program("LAST", "0.3.0")
+    case.BIN = other_program("LAST", "0.4.0")
 end = time.time() + 600
 hosts = deploy(without_relays(TWO_SITES) + f'[matches.derby]\nfeeds = ["final"]\nfrom = {date(end - 1200)}\nuntil = {date(end)}\n'
                '[[rights]]\nmatches = ["derby"]\nto = ["oslo", "rome"]\n')

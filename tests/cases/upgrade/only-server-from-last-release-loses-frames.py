@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A set of 0.3.0 has one source, no relay and one edge, with plain UDP in and out at the default latency. No step in CHANGELOG.md bears on it.
+"""A set of 0.4.0 has one source, no relay and one edge, with plain UDP in and out at the default latency. No step in CHANGELOG.md bears on it.
 The edge and then the source are upgraded on air. The new source waits 1.2 s before it leads, and the decoder loses frames.
 Right outcome: as docs/operations.md says, nothing is lost, even at a feed's only source.
 With the argument `control`, the set begins with the new program."""
@@ -15,7 +15,7 @@ from tests.rig.loopback.successors import must_upgrade
 
 NEW = case.BIN
 if not CONTROL:
-    case.BIN = other_program("LAST", "0.3.0")
+    case.BIN = other_program("LAST", "0.4.0")
 feeds = Feeds(45, "a", kbps=200)
 start(*deploy(without_relays(feeds.plan('[edges]\noslo = { feeds.a.outputs = "udp://127.0.0.1:6000", status.listen = 7090 }\n'))))
 await_start()

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A set runs 0.3.0. Oslo has bought two matches that overlap. During the first its channel is switched to the studio and back. The first ends,
+"""A set runs 0.4.0. Oslo has bought two matches that overlap. During the first its channel is switched to the studio and back. The first ends,
 and the channel carries the second. Then every host is upgraded on air, one at a time. Each twin goes dark at its upgrade, for the rest of the match.
 Right outcome: the match that is on a channel stays on it through an upgrade.
 With the argument `control`, there are no switches."""
@@ -12,7 +12,7 @@ from tests.rig.loopback.desk import await_start, date, deploy, file, order, repo
 from tests.rig.loopback.situations.channels import TWINS, Feeds, match
 from tests.rig.loopback.successors import must_upgrade
 
-NEW, case.BIN = case.BIN, other_program("LAST", "0.3.0")
+NEW, case.BIN = case.BIN, other_program("LAST", "0.4.0")
 feeds = Feeds(80, "a", "b", "studio", kbps=200)
 zero = int(time.time()) + 8
 deploy(feeds.plan(TWINS + match("early", "a", zero, zero + 18) + match("late", "b", zero + 3, zero + 500)
