@@ -148,6 +148,8 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Revocations and controls](controls.md)
 - [One log of decisions](log.md)
 - [The API is a process of its own, and a visitor like any operator](the-api.md)
+- [Rights that commands give lie over the plan](rights-over-the-plan.md)
+- [What could leave `control`: older programs did, and the census did not](older-programs-and-named-keepers.md)
 - [Answers that hold: old disks, old copies and unseen sources](answers-that-hold.md)
 - [Frames name the log](frames-name-the-log.md)
 - [Requests and their callers](requests-and-their-callers.md)

@@ -94,3 +94,5 @@ For those 4,000 edges a first `plan` took 23.5 s, with 6.3 s of processor time. 
 
 A right that the API gives is not in the plan, so `apply` stops until the plan has it too, as it does after `lockstep grant`. A flag to keep the rights in force
 was considered and not built: the plan's folder would then know that table, and the next plain `apply`, or `plan` and a reload, would drop the booked rights without a word.
+
+Since then, such rights [lie over the plan](rights-over-the-plan.md).
