@@ -26,6 +26,34 @@ The rules were not measured alone, but for the world that each closed. Each of t
 | An edge goes in steps to any count that leaps by over 30,000 within 10 s | It did so only within 0.5 s, and a takeover has a gap. Each of a successor's margins is capped, but three can add up. The world that once showed it is lost, so this cause is by reading | `Cutter.NoLeapOfTheFeedsCount…` |
 | A frame has no opening if sound comes in it before the source's very first tables | An output with `audio` believed those tables from the frame's start | `Selector.DoesNotStartThereEvenIfThose…` |
 
+## The sweep
+
+After six of the rules, 2 of 400 further `splits` from 91000300 were wrong: 91000620, which is `seam-hides-a-short-count`, and 91000380. The sweep below ran once, after all the rules, with `--any-options`.
+The `takeover` and `mixed` worlds were at 1 Mbps. Each of its wrong worlds is wrong without these rules too. So 1.4% are wrong, where 1.6% were: the rules close their own causes, and the tail is long.
+
+| kind | seeds | wrong | missed |
+| --- | --- | --- | --- |
+| `splits` | 300 from 91002000 | 4 | 25,337 |
+| `takeover` | 100 from 91003000 | 1 | 118,456 |
+| `mixed` | 100 from 91003000 | 2 | 1,139 |
+
+None of the seven is mended. All are in `open.txt`.
+
+| world | what happens |
+| --- | --- |
+| 91002214 | A loan runs on past the keyframe at which the leader cuts to a leg with other stamps, 73 ms slower. Nothing places that leg, and two pictures play twice. To skip as much of it as the loan lasted would close that. It was not tried |
+| 91002240 | A leader of a scrambled loop restarts in a split, and goes on from number 1183, though it had signed 1189. Six frames play 1.3 s apart. It was not traced further |
+| 91002060 | An edge that was stalled by a split resumes after 500 frames, and logs no gap. We guess that it is just one round of the loop, so that the stamps seem to run on |
+| 91003000 | A restarted source gives its first pictures nearly one capture time, and about 19 leave early at each edge. It was not traced further |
+| 91002115, 91003089, 91003097 | Early frames and gaps that are a few frames off, with few stamps; a dry edge that logs no stall, with sound alone. None was traced |
+
+| 30 plain worlds from 91100000, at 1 Mbps | missed before; after | not played at the worst edges, before; after |
+| --- | --- | --- |
+| `mixed` | 0; 0 | 3,128; 3,068 |
+| `takeover` | 321; 402 | 2,469; 2,504 |
+
+"After" has that hour's other changes too. The 81 more are of 91100014 and 91100027, which miss just as many with those changes and without these rules.
+
 ## What failed, and wrong guesses
 
 - **Every standby without an equal picture waits 10 s**, whatever its stamps. That closes the hidden lag outright. But `controls` was back after 12.2 s and `dark/standby-returns` after 8.2 s, where 2 s are promised.
