@@ -67,4 +67,7 @@ Each set had three feeds, and ran for 40 s before its first fault. That the cloc
 ## Two false lines in logs
 
 - An edge that rebooted with its only source logged frames 3434 to 3438 as skipped while joining, on two feeds of three. It had played them just before it was killed, over a second before its start. The line had `estimated`. It did not recur in a second run.
+  It is mended. It needs a relay that stays up, and an edge that is back within the latency. The relay still has the dead source's last beacon, whose oldest frame fell due long before, and the edge began its log there.
+  The rule that an edge with no bookmark logs only what fell due since it joined had a slack of one latency, and did not cover frames that had come. It now goes by each frame's own deadline, and has slack only between the pieces of a gap.
+  With a source and an edge killed together and back 0.1 to 2 s later, 4 reboots of 10 logged up to 3 played frames, and now 0 of 20. With no relay, 0 of 10 did before. `JoiningADeadSource` has the trigger in virtual time.
 - When the one encoder of a pair on raw UDP stopped for 5 s and started afresh, the leader warned that "the input broke while the other source was out of touch". Nothing had parted the sources. Both runs showed it.

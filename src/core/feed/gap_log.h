@@ -52,6 +52,7 @@ class GapLog {
   [[nodiscard]] std::optional<Cause> open_cause() const {
     return skipped_ ? std::optional(skipped_->cause) : std::nullopt;
   }
+  [[nodiscard]] bool has_skipped() const { return skipped_ || !recent_.empty(); }
   /// Since the first frame was played.
   [[nodiscard]] std::uint64_t missed() const { return missed_; }
 

@@ -424,6 +424,7 @@ void Playout::advance(LocalTime now, bool in_contact) {
                                     beacon.input == InputState::kReceiving;
   if (beacon.oldest_frame > feed_.signed_epoch().epoch_start.body.first_frame && ready_.empty() &&
       !awaits_first_picture) {
+    leave_to_last_run(beacon.oldest_frame, now);
     if (has_just_joined) gaps_.skip_to(now, beacon.oldest_frame, kJoining, beacon.epoch);
     skip_missing(now, std::min(beacon.oldest_frame, end_of_due(now)), beacon.epoch);
   } else if (!clock_.locked(now)) {
@@ -464,6 +465,20 @@ FrameNumber Playout::unlogged_before(const Frame& frame) const {
   return most - std::min(most, gaps_.missed() - missed_at_release_);
 }
 
+// With no bookmark, an earlier run of this edge may have played whatever fell due before this one
+// joined. A beacon does not show which frames those are: a dead source's is old, and a restarted
+// source leaves numbers from its last stored word on.
+void Playout::leave_to_last_run(FrameNumber end, LocalTime last_due) {
+  const Beacon& beacon = feed_.beacon();
+  if (has_played() || goes_on_from_bookmark()) return;
+  if (beacon.frames_per_second <= 0 && last_due > joined_at_) return;
+  const FrameNumber own = frames_in(last_due - joined_at_, beacon.frames_per_second);
+  // The rate is an estimate, and must open no holes between the pieces of one gap.
+  const FrameNumber slack =
+      gaps_.has_skipped() ? frames_in(beacon.latency, beacon.frames_per_second) : 0;
+  if (end > gaps_.next() + own + slack) gaps_.start_from(end - own);
+}
+
 void Playout::account_until(LocalTime now, const Frame& frame) {
   // Two epochs may count differently, and the numbers for which there is no picture are no gap.
   if (is_first_of(frame.epoch)) {
@@ -473,6 +488,7 @@ void Playout::account_until(LocalTime now, const Frame& frame) {
       unlogged = std::min(unlogged, end_of_due(now) - gaps_.next());
     gaps_.start_from(frame.number - std::min(frame.number, unlogged));
   }
+  leave_to_last_run(frame.number + 1, due_of(frame));
   skip_missing(now, frame.first_lost(), frame.epoch);
   const bool is_cut = has_played() && order_.step(*last_released_, frame) == Step::kCut &&
                       !ends_dropout(frame, *last_released_);
@@ -711,12 +727,6 @@ bool Playout::is_thawing(LocalTime now) const {
 
 // An outage that had begun before a freeze keeps its cause, but for the frames that were due in it.
 void Playout::skip_missing(LocalTime now, FrameNumber end, Epoch epoch) {
-  // A restarted source leaves numbers from its last stored word on, and an earlier run of this edge
-  // may have played those. So with no bookmark, only what fell due since it joined is its to log.
-  if (const Beacon& beacon = feed_.beacon();
-      !has_played() && !goes_on_from_bookmark() && beacon.frames_per_second > 0 &&
-      end > gaps_.next() + frames_in(now - joined_at_ + beacon.latency, beacon.frames_per_second))
-    gaps_.start_from(end - frames_in(now - joined_at_, beacon.frames_per_second));
   const Cause cause = why_missing(now);
   if (has_played() && long_freeze_.ended > last_due_ &&
       (cause == kCutOff || cause == kSourceSilent)) {

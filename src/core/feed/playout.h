@@ -177,6 +177,8 @@ class Playout {
   [[nodiscard]] bool is_stalled_by(Cause cause) const;
   bool is_dry(LocalTime now);
   void watch_for_stall(LocalTime now);
+  /// The frame before `end` was due at `last_due`.
+  void leave_to_last_run(FrameNumber end, LocalTime last_due);
   /// Logs the frames before `end` that have not come.
   void skip_missing(LocalTime now, FrameNumber end, Epoch epoch);
   void wait_for_feed(LocalTime now);

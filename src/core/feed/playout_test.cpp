@@ -1,5 +1,6 @@
 #include "core/feed/playout.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "core/base/random.h"
@@ -283,6 +284,33 @@ TEST_F(PlayoutTest, WithoutABookmarkItClaimsNoFrameThatWasDueBeforeItJoined) {
   run_for(600ms);
   EXPECT_THAT(told("gap"), ElementsAre(testing::StartsWith("skipped frames 450 to 499")));
 }
+
+class JoiningADeadSource : public PlayoutTest, public testing::WithParamInterface<int> {};
+
+// A relay still has the source's last beacon, and passes on some of the frames that are past.
+TEST_P(JoiningADeadSource, LogsJustTheFramesThatFellDueSince) {
+  Random random(GetParam());
+  const FrameNumber first_due = 1 + random.below(50);
+  const FrameNumber first_had = first_due + 1 + random.below(20);
+  Signed<Beacon> last = feed.signed_epoch().beacon;
+  last.body.time += 1ms;
+  last.body.next_frame = first_had + 1;
+  last.body.latency = Millis16{1200};
+  last.body.frames_per_second = 50;
+  feed.streams().back().follow({}, last);
+  now += 200ms + (first_due * kFrameTime) - (kFrameTime / 2);
+  freezes.note_awake(now);
+  for (FrameNumber past = 0; past < first_due; ++past) {
+    if (random.chance(0.1)) add(past);
+  }
+  add(first_had);
+  run_for(600ms);
+  EXPECT_THAT(played, ElementsAre(Name{7, first_had}));
+  EXPECT_THAT(told("gap"), ElementsAre(testing::StartsWith(
+                               fmt::format("skipped frames {} to {}:", first_due, first_had - 1))));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, JoiningADeadSource, testing::Range(1, 21));
 
 TEST_F(PlayoutTest, AfterAnUpgradeItWaitsItsTurnAndWhatWasLostMeanwhileIsALoss) {
   playouts.recall({7, 4, feed.beacon().time, kStart + 200ms + (3 * kFrameTime)});
