@@ -174,6 +174,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Signed statements](statements.md)
 - [One account, collected off the feed's thread](one-account.md)
 - [The account as a difference of sets](difference-of-sets.md)
+- [Converting old records as they are read](old-records-at-the-door.md)
 - [A source goes through the entries that it missed](missed-entries.md)
 - [A figure that nobody saw is unknown, and known numbers stand](unknown-time.md)
 - [The report and the wall against the decoders](report-against-decoders.md)
