@@ -42,7 +42,8 @@ begins, ends = int(zero) + 4, int(zero) + 27
 (had, made), row = got(sent, sink.data, begins, ends), report("source", "--from", date(begins), "--to", date(ends))["rome"]
 played, missed, unknown = row["frames_played"], row["frames_missed"], round(FPS * row["unknown_seconds"])
 warnings = [line for line in log("rome") if line["event"].startswith("output_") and line["level"] != "info"]
-# The span's ends lie within a frame or two.
-verdict(made - played > 300 and played <= had + 3 and missed <= made - had + 3 and abs(played + missed + unknown - made) <= 3,
+is_lost = "answers" in sys.argv or made - had > 300
+# A receiver is back within 3 s, and the span's ends lie within a frame or two.
+verdict(is_lost and 300 < made - played <= FPS * (15 + 3) and played <= had + 3 and missed <= made - had + 3 and abs(played + missed + unknown - made) <= 3,
         f"the decoder got {had} of {made} frames; the report has {played} played, {missed} missed, {unknown} unknown and "
         f"{row['unrecorded_seconds']} s unrecorded; the edge logged {len(warnings)} warnings of its output")
