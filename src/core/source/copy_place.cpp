@@ -54,10 +54,6 @@ std::optional<CopyPlace> by_count(const PacketLog& copy, const PacketLog& passed
   return CopyPlace{place.next + 1, behind - 1};
 }
 
-std::optional<ts::Ticks> stamp_of(const PacketLog::Entry& entry) {
-  return ts::pes_start(entry.packet()).value_or(ts::PesStart{}).dts;
-}
-
 /// Whether the picture that begins there comes soon after the one that begins at `earlier`.
 bool follows(const PacketLog::Entry& earlier, const PacketLog::Entry& later) {
   const std::optional<ts::Ticks> step = ts::stamp_step(earlier.bytes, later.bytes);
@@ -83,13 +79,13 @@ Serial next_of_picture(const PacketLog& log, Serial from) {
 }  // namespace
 
 bool is_among(const PacketLog& passed, const PacketLog::Entry& anchor) {
-  const std::optional<ts::Ticks> stamp = stamp_of(anchor);
+  const std::optional<ts::Ticks> stamp = anchor.stamp();
   bool has_earlier = false;
   for (Serial serial = passed.begin(); serial < passed.end(); ++serial) {
     const PacketLog::Entry& other = passed[serial];
     if (!other.is_anchor || other.packet().pid() != anchor.packet().pid()) continue;
     if (other.bytes == anchor.bytes) return true;
-    const std::optional<ts::Ticks> others = stamp_of(other);
+    const std::optional<ts::Ticks> others = other.stamp();
     if (!stamp || !others) continue;
     if (*stamp == *others || (has_earlier && ts::ticks_between(*stamp, *others) > 0)) return true;
     has_earlier |= ts::ticks_between(*others, *stamp) > 0;

@@ -87,14 +87,13 @@ std::optional<std::string_view> LeaderWatch::reason_to_lead(LocalTime now,
     if (!situation.is_locked || !situation.alone_holds_slate) return std::nullopt;
     return "the last source has not heard of `slate on`";
   }
-  // The leader itself has given the proof of this lack, so no other node need share it.
-  if (situation.is_locked && situation.could_mend_loss && peers_.is_heard(now)) {
-    return "the last source's input lost frames that this one has";
+  // The leader itself has given the proof of these lacks, so no other node need share them.
+  if (situation.is_locked && peers_.is_heard(now)) {
+    if (situation.could_mend_loss) return "the last source's input lost frames that this one has";
+    if (situation.is_contradicted)
+      return "the last source counts or times frames otherwise than their spares";
+    if (situation.alone_has_pictures) return "the last source's input has no pictures";
   }
-  if (situation.is_locked && situation.is_contradicted && peers_.is_heard(now))
-    return "the last source counts or times frames otherwise than their spares";
-  if (situation.is_locked && situation.alone_has_pictures && peers_.is_heard(now))
-    return "the last source's input has no pictures";
   const bool can_judge = now >= on_probation_until_;
   // A short uplink soon settles on one relay, which passes the feed on. Spares bridge the wait.
   const bool may_get_through =

@@ -46,12 +46,10 @@ void PacketLog::add_datagram(ByteView packets, LocalTime arrived, Duration doubt
 
 void PacketLog::add(const Entry& entry, LocalTime arrived, std::optional<Break> before) {
   Entry& copy = append(arrived, before);
-  copy.bytes = entry.bytes;
-  copy.is_anchor = entry.is_anchor;
-  copy.is_anchored = entry.is_anchored;
-  copy.ends_datagram = entry.ends_datagram;
-  copy.hash = entry.hash;
-  copy.doubt = entry.doubt;
+  const Break* own_break = copy.break_before;
+  copy = entry;
+  copy.arrived = arrived;
+  copy.break_before = own_break;
   follow(copy);
 }
 
@@ -78,7 +76,7 @@ void PacketLog::follow(Entry& entry) {
     if (telling_packets_ < kPacketsThatProve && trail_ != 0)
       proofs_.push_back({end_ - 1, trail_, stamp_});
     telling_packets_ = 0;
-    stamp_ = ts::pes_start(entry.packet()).value_or(ts::PesStart{}).dts.value_or(stamp_);
+    stamp_ = entry.stamp().value_or(stamp_);
   }
   // What follows a known loss is not what would have followed, however like it it is.
   if (entry.break_before != nullptr && entry.break_before->lost_bytes > 0 && trail_ != 0)

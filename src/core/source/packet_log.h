@@ -52,6 +52,9 @@ class PacketLog {
     const Break* break_before = nullptr;
 
     [[nodiscard]] ts::Packet packet() const { return ts::Packet(bytes); }
+    [[nodiscard]] auto stamp() const {
+      return ts::pes_start(packet()).value_or(ts::PesStart{}).dts;
+    }
     /// It may show where a copy goes on after a hole, if it is the only one of its kind.
     [[nodiscard]] bool is_telling() const { return is_anchored && bytes.back() != 0xff; }
   };

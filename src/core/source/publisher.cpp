@@ -425,10 +425,10 @@ void Publisher::refresh_beacon(LocalTime now) {
   beacon_.unseen_since = unseen_since_;
   beacon_.slate = slate_state_;
   // A source that has yet to obey `slate on` must not seem to know of a later `slate off`.
-  const bool obeys = slate_state_ != SlateState::kNoClip &&
-                     context_.policy.slate == (slate_state_ == SlateState::kHeld);
   beacon_.slate_by.reset();
-  if (obeys) beacon_.slate_by = context_.policy.notices.binding(kNever);
+  if (slate_state_ != SlateState::kNoClip &&
+      context_.policy.slate == (slate_state_ == SlateState::kHeld))
+    beacon_.slate_by = context_.policy.notices.binding(kNever);
 }
 
 void Publisher::sign_beacon(LocalTime now) {

@@ -107,9 +107,7 @@ void Source::handle_message(LocalTime now, const Peer& from, ByteView message) {
 }
 
 void Source::share_numbers(LocalTime now) {
-  if (context_.feed.has_epoch() && !context_.leading) {
-    numberer_.marker().hear(context_.feed.beacon().numbers, !is_own_epoch());
-  }
+  if (context_.feed.has_epoch() && !context_.leading) hear_numbers(context_.feed.signed_epoch());
   if (now < next_telling_) return;
   next_telling_ = now + kTellNumbersEvery;
   const bool may_have_missed_slate =
@@ -235,13 +233,11 @@ void Source::follow(LocalTime now, std::string_view reason) {
 
 void Source::hear_numbers(const SignedEpoch& other) {
   const bool is_another_source = other.epoch_start.body.source.id() != context_.self;
-  if (context_.leading) {
-    numberer_.marker().hear_last_word(other.beacon.body.numbers, is_another_source);
-    if (is_another_source && (slate_.is_up() || is_up(other.beacon.body.slate)))
-      numberer_.marker().move_above_heard();
-  } else {
-    numberer_.marker().hear(other.beacon.body.numbers, is_another_source);
-  }
+  const Beacon& beacon = other.beacon.body;
+  Marker& marker = numberer_.marker();
+  if (!context_.leading) return marker.hear(beacon.numbers, is_another_source);
+  marker.hear_last_word(beacon.numbers, is_another_source);
+  if (is_another_source && (slate_.is_up() || is_up(beacon.slate))) marker.move_above_heard();
 }
 
 void Source::hear_predecessor(const SignedEpoch& other) {
@@ -280,11 +276,10 @@ void Source::handle_conflict(LocalTime now, const SignedEpoch& other) {
     changed_epoch_ = true;
   } else {
     if (context_.leading) leading().must_move_above = true;
-    rival_.is_better = other.timeline() == own.timeline() && other.epoch() < own.epoch() &&
+    is_rival_better_ = other.timeline() == own.timeline() && other.epoch() < own.epoch() &&
                        other.beacon.body.input == InputState::kReceiving;
-    if (std::is_lt(rank_beside(now, other.beacon.body)) &&
-        rival_.deferred_to.first != other.epoch())
-      rival_.deferred_to = {other.epoch(), now};
+    if (std::is_lt(rank_beside(now, other.beacon.body)) && deferred_to_.first != other.epoch())
+      deferred_to_ = {other.epoch(), now};
   }
 }
 
@@ -340,8 +335,8 @@ bool Source::advance(LocalTime now, bool may_lead) {
 }
 
 void Source::review_epoch(LocalTime now) {
-  if (leading().must_move_above && now > rival_.deferred_to.second + kLongestAnswer &&
-      (!rival_.is_better || (input_status(now).receiving && !gate_.is_stalled()))) {
+  if (leading().must_move_above && now > deferred_to_.second + kLongestAnswer &&
+      (!is_rival_better_ || (input_status(now).receiving && !gate_.is_stalled()))) {
     open_epoch(now, next_epoch(), epoch_start().timeline, "a node holds a newer record");
   } else if (epoch_start().source.signature != context_.links.credentials().certificate.signature) {
     open_epoch(now, next_epoch(), epoch_start().timeline, "this source has a new key");
@@ -574,9 +569,9 @@ void Source::choose_past() {
     predecessor_.reset();
   if (recalled_) epoch_floor_ = std::max(epoch_floor_, recalled_->epoch());
   if (predecessor_) recalled_ = predecessor_;
-  if (recalled_) epoch_floor_ = std::max(epoch_floor_, recalled_->epoch());
-  if (recalled_ && !context_.feed.has_epoch())
-    numberer_.marker().recall(recalled_->beacon.body.numbers);
+  if (!recalled_) return;
+  epoch_floor_ = std::max(epoch_floor_, recalled_->epoch());
+  if (!context_.feed.has_epoch()) numberer_.marker().recall(recalled_->beacon.body.numbers);
 }
 
 void Source::inherit(const SignedEpoch& past, bool keeps_timeline) {
@@ -645,8 +640,8 @@ Duration Source::offset_of_line(LocalTime now) const {
   return zero ? *zero - publisher_.input_zero(now) : -lag(now);
 }
 
-std::optional<Duration> Source::recalled_offset(LocalTime now,
-                                                const PreviousEpoch& previous) const {
+std::optional<Duration> Source::recalled_offset(LocalTime now) {
+  const PreviousEpoch& previous = leading().previous;
   const Beacon& last = previous.beacon;
   if (!previous.is_own || !previous.has_times || !last.landmark) return std::nullopt;
   const Duration added = last.landmark->base.offset;
@@ -694,8 +689,7 @@ void Source::try_start(LocalTime now, Epoch epoch, bool is_open) {
   const bool is_level = previous.is_own
                             ? placement_.is_placed() && offset_of_line(now) >= -most_lag()
                             : standing(now) == Standing::kHot;
-  const std::optional<Duration> offset =
-      is_level ? offset_of_line(now) : recalled_offset(now, previous);
+  const std::optional<Duration> offset = is_level ? offset_of_line(now) : recalled_offset(now);
   const Way way = !is_level ? Way::kCold : is_open ? Way::kOnward : Way::kBack;
   std::optional<Start> start = find_start(intake_, placement_, previous, clock_.to_feed(now),
                                           publisher_.input_zero(now) + offset.value_or(0ms), way);

@@ -101,13 +101,6 @@ class Source : EventSink {
     LocalTime picture_at = kLongAgo;
     Bytes numbers;
   };
-  /// The last epoch that was in conflict with ours.
-  struct Rival {
-    /// Its source has input, so this one moves above it only once it has too.
-    bool is_better = false;
-    /// The last of a higher rank, and when that was met. It is given time to move above ours.
-    std::pair<Epoch, LocalTime> deferred_to{0, kLongAgo};
-  };
   /// What a follower knows of the leader's upgrade, which may excuse a pause in its frames.
   struct LeadersUpgrade {
     /// When the leader last said that it would keep the lead through one.
@@ -182,8 +175,7 @@ class Source : EventSink {
   /// Opens a higher epoch if a rival's record or a new key calls for one.
   void review_epoch(LocalTime now);
   /// What this source added to its capture times before its restart, if the stamps bear that out.
-  [[nodiscard]] std::optional<Duration> recalled_offset(LocalTime now,
-                                                        const PreviousEpoch& previous) const;
+  std::optional<Duration> recalled_offset(LocalTime now);
   /// Until when our input may bring moments that the feed has had by `horizon`, with nothing in the
   /// pictures to show it.
   [[nodiscard]] LocalTime end_of_repeats(LocalTime now, LocalTime horizon) const;
@@ -276,8 +268,11 @@ class Source : EventSink {
 
   // What outlasts a change of state.
   OtherSource other_;
-  Rival rival_;
   LeadersUpgrade upgrade_;
+  /// The source to move above has input, so that waits until this one has too.
+  bool is_rival_better_ = false;
+  /// The last epoch of a higher rank to be met, and when. It is given time to move above ours.
+  std::pair<Epoch, LocalTime> deferred_to_{0, kLongAgo};
   /// The other source that this one last went on from.
   std::optional<Certificate> last_leader_;
   /// Our numbers as we last gave up the lead, and when that was.

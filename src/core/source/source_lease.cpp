@@ -132,7 +132,7 @@ void Source::outbid(const SignedEpoch& other) {
   epoch_floor_ = std::max(epoch_floor_, other.epoch());
   hear_numbers(other);
   leading().must_move_above = true;
-  rival_.is_better = false;
+  is_rival_better_ = false;
 }
 
 void Source::review_lease(LocalTime now) {

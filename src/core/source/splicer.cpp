@@ -151,7 +151,7 @@ void Splicer::advance(LocalTime now) {
       pass_own_packets(now);
       continue;
     }
-    if (!is_held_up(now)) break;
+    if (!has_own() && !is_silent(now)) break;
     find_borrowed_place();
     const std::optional<Leg> leg = next_leg(now);
     if (!leg || (leg == Leg::kBorrowed && is_borrowed_early(now))) break;

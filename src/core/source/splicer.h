@@ -105,7 +105,6 @@ class Splicer final : public InputSink {
   void note_pause(LocalTime arrived, Duration pause);
   [[nodiscard]] Duration longest_usual_pause() const;
   [[nodiscard]] bool is_silent(LocalTime now) const;
-  [[nodiscard]] bool is_held_up(LocalTime now) const { return has_own() || is_silent(now); }
   /// `follows_break`: one has shown just after them, so it may lie before any of them.
   void log_unvouched(bool follows_break);
   void find_own_place(LocalTime now);
