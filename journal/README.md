@@ -107,6 +107,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [What a source spends on each feed](a-sources-cost.md)
 - [The leader alone places a slate, after the framer](slate-at-the-leader.md)
 - [Who may leave the feed's times in a split, and holes that no gap covers](splits-by-relays.md)
+- [Explicit states in `Source`, and why a loan is no leg](source-states.md)
 
 ## RTP and HLS numbers
 
