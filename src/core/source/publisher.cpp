@@ -289,14 +289,18 @@ bool Publisher::find_usable_frame(LocalTime now) {
     }
     // An open frame may yet turn out to be a keyframe.
     if (!piece.ended) break;
-    next_.counts_skip = false;
-    if (verdict == Gate::Verdict::kSkip && (piece.traits.discontinuity || piece.is_slate))
-      next_.is_cut = next_.discontinuity = true;
-    // A slate's picture is none of the encoder's, so a gap must not count it.
-    if (piece.is_slate) --next_.first_number;
-    has_hole_ |= piece.is_slate || piece.traits.follows_hole;
+    note_skipped(piece, verdict);
   }
   return false;
+}
+
+void Publisher::note_skipped(const Intake::Piece& piece, Gate::Verdict verdict) {
+  next_.counts_skip = false;
+  if (verdict == Gate::Verdict::kSkip && (piece.traits.discontinuity || piece.is_slate))
+    next_.is_cut = next_.discontinuity = true;
+  // A slate's picture is none of the encoder's, so a gap must not count it.
+  if (piece.is_slate) --next_.first_number;
+  has_hole_ |= piece.is_slate || piece.traits.follows_hole;
 }
 
 bool Publisher::count_hidden_loss(LocalTime now) {

@@ -100,6 +100,7 @@ class Publisher {
   /// Of a next frame that leaves the times or the count of a standby that is in touch.
   Gate::Verdict ask_standby(LocalTime now, bool moves_count);
   bool find_usable_frame(LocalTime now);
+  void note_skipped(const Intake::Piece& piece, Gate::Verdict verdict);
   /// Leaves numbers for pictures that the stamps skip before the next frame, if other counters show
   /// that they were lost. Returns false if it is too soon to say.
   bool count_hidden_loss(LocalTime now);
