@@ -52,6 +52,8 @@ mount -t tmpfs tmpfs $HOSTS
 cp -r "$here/stand-ins" "$HOSTS/bin"
 export PATH=$HOSTS/bin:/usr/sbin:/usr/bin HOME=$HOSTS/home HOSTS
 unset http_proxy
+# Compressing the package, and undoing that on each host, only makes the tests longer.
+export DPKG_DEB_COMPRESSOR_TYPE=none
 scratch_copy /etc "$HOSTS/etc"
 ip link add switch up type bridge
 ip address add 192.0.2.100/24 dev switch
