@@ -16,7 +16,10 @@ reload would have dropped them without a word.
 | **`apply` notes what the plan itself says, and the overlay is the difference from that** | The log holds the grants, sites, groups and clocks twice |
 
 Only the last was built. It is a three-way merge of the last plan, the table in force and the new plan. The result is proposed as plain edits, and the note is under `planned/`, which is in no
-edge's view. So no rule of the log changed, and any release's commands count. A plan that came as a file has no note, and is read from the folder or from the log's own entry.
+edge's view. So no rule of the log changed, and any release's commands count. A plan that came as a file, or from 0.4.0, has no note, and is found by going back through the log.
+
+The first version took 0.4.0's plan from the desk's folder. A trial on real processes of both releases showed that `apply` itself replaces that table before it proposes, so one grant in those seconds stopped it for good.
+The folder now serves only after a renewal.
 
 ## What a plain merge gets wrong
 
@@ -43,6 +46,6 @@ Each of these would give somebody a match, and each has a test in `OverThePlan`.
 
 - `group`, `site` and `trust` still stop an `apply` that lacks their work. A merge of members can put a host at two sites, and no booking needs them.
 - If every server loses its disk, the hosts' files bring back the plan without the overlay, as they did without any command since the last plan.
-- If 0.4.0 applied the last plan, and `plan` has changed the folder's table since, the last plan is unknown. A grant then stops `apply` once, as it used to.
+- If the last plan has no note, the log was renewed after a command, and the folder's table has changed since, the last plan is unknown. `apply` then stops until the rights are copied in, as it used to.
 - A grant of a feed for exactly a match's times cannot be told from the rest of that match, and moves with it.
 - The check of rights files could not go with the old check of `apply`, since `plan` and a reload is a documented way to change a set.

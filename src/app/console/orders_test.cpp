@@ -275,6 +275,23 @@ TEST_F(OverThePlan, AGrantAndAWithdrawalOutlastEachPlanAndARenewal) {
   EXPECT_FALSE(has("rome"));
 }
 
+TEST_F(OverThePlan, APlanThatWasNotNotedIsFoundInTheLogOrElseInTheFolder) {
+  for (const bool comes_as_file : {true, false}) {
+    const UtcTime serial = plan.applied_at + (comes_as_file ? 1h : 2h);
+    (comes_as_file ? plan.planned_at : plan.applied_at) = serial;
+    file = RightsFile::sign(plan, owner, serial, file.as_previous());
+    decide({}, [&](const LogClient& log, const std::string& /*author*/) {
+      if (comes_as_file) return change_of_file(log.log(), file, true);
+      return Change{.edits = edits_for_table(log.log().facts(), facts_of(plan), {serial})};
+    });
+    edit(owner, withdraw_rights, {"final", {"rome"}});
+    EXPECT_EQ(overlay().kept, "  final is withdrawn from rome\n");
+  }
+  require_done(client.renew(test_authority(), [] { return Change{}; }));
+  EXPECT_FALSE(lay_over(plan, client.log(), {}));
+  EXPECT_EQ(lay_over(plan, client.log(), file).value().kept, "  final is withdrawn from rome\n");
+}
+
 TEST_F(OverThePlan, APlanThatSaysTheSameTakesTheRightOver) {
   edit(owner, grant_rights, {"final", {"oslo"}});
   edit(owner, withdraw_rights, {"final", {"rome"}});

@@ -60,22 +60,39 @@ bool is_plan_in_force(const FactMap& plan, const FactMap& facts) {
   return facts.contains(key) && plan.edit_to_keep(key) == facts.edit_to_keep(key);
 }
 
+bool changes_plan(const std::shared_ptr<const EntryTrace>& trace) {
+  return std::ranges::count(trace->undoing, fact::kPlan, &Edit::key) > 0;
+}
+
+/// The serial that the entry gives to the table.
+std::optional<UtcTime> serial_of(const SignedEntry& entry) {
+  const Change change = unpack<Change>(entry.change).value_or(Change{});
+  FactMap edited;
+  edited.apply(change.edits);
+  if (const auto stamp = edited.get<TableStamp>(fact::kStamp)) return stamp->serial;
+  const auto file = unpack<FiledDocument>(change.document).value_or(FiledDocument{}).file.read();
+  return file ? std::optional(file->stamp.serial) : std::nullopt;
+}
+
+/// The table as the last plan left it, unless that entry has a command's work too. A renewal may.
+std::optional<FactMap> plan_by_traces(const DecisionLog& log) {
+  FactMap facts = log.facts();
+  size_t count = log.traces().size();
+  while (count > 0 && !changes_plan(log.traces()[count - 1]))
+    facts.apply(log.traces()[--count]->undoing);
+  if (count == 0) return std::nullopt;
+  const PlanFact plan = facts.get<PlanFact>(fact::kPlan).value_or(PlanFact{});
+  const std::optional<UtcTime> serial = serial_of(log.entries()[count - 1]);
+  if (serial != plan.planned_at && serial != plan.applied_at) return std::nullopt;
+  return facts;
+}
+
 /// A plan that came as a file, or by the `apply` of 0.4.0, is not noted.
 std::optional<FactMap> last_plan(const DecisionLog& log, const RightsFile& last_signed) {
   if (std::optional<FactMap> noted = noted_plan_in(log.facts())) return noted;
-  if (FactMap own = last_signed.read().value_or(FiledTable{}).facts();
-      is_plan_in_force(own, log.facts()))
-    return own;
-  const PlanFact plan = log.facts().get<PlanFact>(fact::kPlan).value_or(PlanFact{});
-  for (const SignedEntry& entry : log.entries() | std::views::reverse) {
-    const Bytes document = unpack<Change>(entry.change).value_or(Change{}).document;
-    const auto file = unpack<FiledDocument>(document).value_or(FiledDocument{}).file.read();
-    // A file with another serial has been edited by a command since it was planned.
-    if (file && file->stamp.serial == plan.planned_at &&
-        is_plan_in_force(file->facts(), log.facts()))
-      return file->facts();
-  }
-  return std::nullopt;
+  if (std::optional<FactMap> traced = plan_by_traces(log)) return traced;
+  FactMap own = last_signed.read().value_or(FiledTable{}).facts();
+  return is_plan_in_force(own, log.facts()) ? std::optional(std::move(own)) : std::nullopt;
 }
 
 /// The rights that have been held since the last plan, and are no longer. A desk may have copied a
@@ -83,7 +100,7 @@ std::optional<FactMap> last_plan(const DecisionLog& log, const RightsFile& last_
 RightSet withdrawn_since_plan(const DecisionLog& log) {
   RightSet withdrawn;
   for (const auto& trace : log.traces() | std::views::reverse) {
-    if (std::ranges::count(trace->undoing, fact::kPlan, &Edit::key) > 0) break;
+    if (changes_plan(trace)) break;
     withdrawn.merge(added_by(trace->undoing, log.facts()));
   }
   return withdrawn;
